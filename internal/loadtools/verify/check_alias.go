@@ -33,6 +33,12 @@ func (c *checker) findSpelling(id RecordID, subjectIndex int) (alias subjectFact
 	return getFacts(c.aliases, subjectIndex/c.history.SubjectsPerAlias), true
 }
 
+// wasKeyBy reports whether every partition had the alias of a subject as a subject key at instant. The rule change for the previous alias adds it.
+func (c *checker) wasKeyBy(subjectIndex int, instant Instant) bool {
+	aliasIndex := subjectIndex / c.history.SubjectsPerAlias
+	return aliasIndex > 0 && aliasIndex <= c.history.MergedKeyCount && getFacts(c.aliases, aliasIndex-1).completedAt < instant
+}
+
 // findAlias is findSpelling for a record that does not match its subject without that alias.
 func (c *checker) findAlias(id RecordID, subjectIndex int) (alias subjectFacts, found bool) {
 	alias, found = c.findSpelling(id, subjectIndex)

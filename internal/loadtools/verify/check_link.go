@@ -63,6 +63,8 @@ type naming struct {
 	subjectIndex int
 	// isCertain is false if the record may have arrived before its spelling was a matching rule.
 	isCertain bool
+	// isUnderMergedKey is set if it certainly arrived while its spelling was a subject key, which later became an alias.
+	isUnderMergedKey bool
 }
 
 // listNamings returns what record id names under a key, whether or not it has a trace.
@@ -71,10 +73,11 @@ func (c *checker) listNamings(id RecordID) (namings []naming) {
 	context := batch.getContext(id.ordinal())
 	if subjectIndex := batch.Subjects[id.ordinal()]; subjectIndex != noSubject && !context.IsKeyless {
 		alias, hasAlias := c.findSpelling(id, subjectIndex)
-		namings = append(namings, naming{id, subjectIndex, !hasAlias || alias.completedAt < c.batches[id.batchIndex()].sentAt})
+		sentAt := c.batches[id.batchIndex()].sentAt
+		namings = append(namings, naming{id, subjectIndex, !hasAlias || alias.completedAt < sentAt, hasAlias && c.wasKeyBy(subjectIndex, sentAt)})
 	}
 	if context.Session != 0 {
-		namings = append(namings, naming{id, context.Session, true})
+		namings = append(namings, naming{id, context.Session, true, false})
 	}
 	return namings
 }
@@ -132,7 +135,7 @@ func (c *checker) computeLinkRemoval(id RecordID, link naming, namings []naming)
 	if c.mustStayShared(id, link.subjectIndex, namings) {
 		linked.allowedAt = never
 	}
-	if mayNameOther || !link.isCertain || isShared(namings, key, func(naming) bool { return true }) {
+	if mayNameOther || !link.isCertain && !link.isUnderMergedKey || isShared(namings, key, func(naming) bool { return true }) {
 		return linked, true
 	}
 	firstSentAt := min(batch.sentAt, namingBatch.sentAt)

@@ -43,6 +43,8 @@ type History struct {
 	SubjectsPerAlias int `json:"subjects_per_alias,omitempty"`
 	// HasLateAliases is Config.HasLateAliases.
 	HasLateAliases bool `json:"late_aliases,omitempty"`
+	// MergedKeyCount aliases, from the second on, were subject keys before they became aliases.
+	MergedKeyCount int `json:"merged_key_count,omitempty"`
 	// LinkHorizon is Config.LinkHorizon.
 	LinkHorizon time.Duration `json:"link_horizon,omitempty"`
 	// LinksLostBefore is the end of the last recovery that has reported lost links. The

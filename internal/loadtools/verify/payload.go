@@ -16,6 +16,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/loadtools/workload"
 )
 
 // SubjectKey is the key of the riders that a Recorder sends and erases.
@@ -201,6 +202,7 @@ func (r *Recorder) encodeBatch(batchIndex int, batch Batch) (body []byte, conten
 		} else if subjectIndex != noSubject {
 			r.putSubject(resource, attributes, id, subjectIndex)
 		}
+		putNonPersonValue(resource, attributes, id)
 		if context.Session != 0 {
 			attributes.PutStr(sessionKey, formatSubject(r.config.Name, context.Session))
 		}
@@ -227,6 +229,18 @@ func (r *Recorder) encodeBatch(batchIndex int, batch Batch) (body []byte, conten
 		return body, jsonContentType, err
 	}
 	return body, "application/x-protobuf", err
+}
+
+// putNonPersonValue gives about half of the records a placeholder, an expression or the account of a process. None of those may keep a linked record.
+func putNonPersonValue(resource, attributes pcommon.Map, id RecordID) {
+	switch index := (id.batchIndex() + 7*id.ordinal()) % (2*len(workload.NonPersonAttributes) + 3); {
+	case index < len(workload.NonPersonAttributes):
+		attribute := workload.NonPersonAttributes[index]
+		// The prefix keeps it apart from the attributes of putSubject, and from the label user_id.
+		attributes.PutStr("verify."+attribute[0], attribute[1])
+	case index == len(workload.NonPersonAttributes):
+		resource.PutInt(workload.ProcessUserKey, workload.ProcessUserID)
+	}
 }
 
 // addedAliasVariant is the variant of the records that use the alias of Config.SubjectsPerAlias.
@@ -276,9 +290,26 @@ func (r *Recorder) putAlias(attributes pcommon.Map, id RecordID, alias, value st
 	}
 }
 
-func (r *Recorder) newAliasRules(alias string) client.Rules {
+// mergedKeyCount aliases, from the second on, are subject keys of their own until their rule change merges
+// them into SubjectKey. Each merged key adds a digest to every value, so the later aliases are not.
+const mergedKeyCount = 3
+
+func (r *Recorder) countMergedKeys() int {
+	if r.config.SubjectsPerAlias == 0 || r.config.HasLateAliases {
+		return 0
+	}
+	return mergedKeyCount
+}
+
+// newAliasRules returns the rule change for the alias of a subject.
+func (r *Recorder) newAliasRules(subjectIndex int) client.Rules {
+	alias := r.getAlias(subjectIndex)
 	if !r.config.HasLateAliases {
-		return client.Rules{Keys: []client.KeyRule{{Key: SubjectKey, Aliases: []string{alias}}}}
+		rules := client.Rules{Keys: []client.KeyRule{{Key: SubjectKey, Aliases: []string{alias}}}}
+		if subjectIndex/r.config.SubjectsPerAlias < mergedKeyCount {
+			rules.Keys = append(rules.Keys, client.KeyRule{Key: r.getAlias(subjectIndex + r.config.SubjectsPerAlias)})
+		}
+		return rules
 	}
 	return client.Rules{
 		Keys:    []client.KeyRule{{Key: SubjectKey, Aliases: []string{alias, "map_" + alias + ".id"}}},

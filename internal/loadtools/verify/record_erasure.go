@@ -79,7 +79,7 @@ func (r *Recorder) addAlias(ctx context.Context, subjectIndex int) bool {
 		return true
 	}
 	operation := Operation{Kind: KindRuleChange, Subject: subjectIndex}
-	r.call(ctx, &operation, newPostRequest("/api/v1/rules", r.newAliasRules(alias)), nil)
+	r.call(ctx, &operation, newPostRequest("/api/v1/rules", r.newAliasRules(subjectIndex)), nil)
 	if r.record(&operation); !operation.isSuccess() {
 		return false
 	}

@@ -207,7 +207,7 @@ func (r *Recorder) History() *History {
 	defer r.mutex.Unlock()
 	return &History{
 		Version: HistoryVersion, Name: r.config.Name, Epoch: r.epoch,
-		SubjectsPerAlias: r.config.SubjectsPerAlias, HasLateAliases: r.config.HasLateAliases, LinkHorizon: r.config.LinkHorizon,
+		SubjectsPerAlias: r.config.SubjectsPerAlias, HasLateAliases: r.config.HasLateAliases, MergedKeyCount: r.countMergedKeys(), LinkHorizon: r.config.LinkHorizon,
 		Retention: r.config.Retention, ExpiryDelay: r.config.ExpiryDelay,
 		Batches: slices.Clone(r.batches), Operations: slices.Clone(r.operations),
 	}

@@ -34,6 +34,9 @@ func (g *Generator) appendResourceGroup(dst []byte, signal record.Signal, events
 		pod := uint64(events[0].service)<<32 | uint64(g.random.below(s.podCount))
 		g.text = appendHex(g.text[:0], mixBits(pod^g.workload.config.Seed), 8)
 		dst = appendStringAttribute(dst, resourceAttributesField, "host.id", g.text)
+		if g.drawTrait(g.workload.config.NonPersonFraction) {
+			dst = appendIntAttribute(dst, resourceAttributesField, ProcessUserKey, ProcessUserID)
+		}
 	}
 	dst, scopeStart := beginField(endField(dst, resourceStart), 2)
 	dst = append(dst, s.scope...)
@@ -101,6 +104,10 @@ func (g *Generator) appendSpan(dst []byte, s *service, e *event) []byte {
 				dst = g.appendSessionAttribute(dst, spanAttributesField, e)
 			}
 		}
+	}
+	if e.rider == NoRider && g.drawTrait(g.workload.config.NonPersonFraction) {
+		attribute := NonPersonAttributes[g.random.below(len(NonPersonAttributes))]
+		dst = appendStringAttribute(dst, spanAttributesField, attribute[0], attribute[1])
 	}
 	if paddingBytes := g.workload.config.PaddingBytes; paddingBytes > 0 {
 		dst = g.appendPadding(dst, paddingBytes)

@@ -37,6 +37,9 @@ type Traits struct {
 	TwoRiderFraction float64
 	// SharedFraction of all traces are batch jobs, in which each span names another rider.
 	SharedFraction float64
+	// NonPersonFraction of the spans without a rider, and of the resources of services, have the words of a subject
+	// key with a value that identifies nobody: a placeholder, an expression or the account of a process.
+	NonPersonFraction float64
 	// WrongClockFraction of the riders have a clock error in their root spans and phone batches.
 	WrongClockFraction float64
 	// The clock of FastClockRider, unless that is 0, is a year ahead.
@@ -45,6 +48,20 @@ type Traits struct {
 
 // RealisticTraits are those of the benchmarks.
 var RealisticTraits = Traits{NamesRootOnly: true, MaxLateRootDelay: 10 * time.Minute, TwoRiderFraction: 0.005, SharedFraction: 0.001, WrongClockFraction: 0.001}
+
+// NonPersonAttributes holds keys and values that name no rider, although one of them has the words of RiderKey.
+var NonPersonAttributes = [][2]string{
+	{RiderKey, "anonymous"}, {"enduser.id", "-"}, {"http.request.header.x-user-id", "0"},
+	{"db.query.text", "SELECT 1 FROM trips t JOIN users u ON t.user_id = u.id JOIN cards t0 ON t.user_id = t0.owner"},
+	{"graphql.document", "query Trips($userId: ID!) { trips(userId: $userId) { pickup } }"},
+	{"url.template", "/users/:userId/2fa"}, {"exception.stacktrace", "main.(*Repo).FindByUserID(0xc000123456)\n    trips = load(user_id=user_id)"},
+}
+
+// The resource attribute with the account of a process, and its value.
+const (
+	ProcessUserKey = "process.user.id"
+	ProcessUserID  = 1000
+)
 
 // Trace describes the trace of a record.
 type Trace struct {

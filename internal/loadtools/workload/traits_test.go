@@ -1,11 +1,18 @@
 package workload
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/otlp"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
 func TestTraitsShapeTheTraces(t *testing.T) {
@@ -81,5 +88,26 @@ func TestRidersOfRidesChangeWithTime(t *testing.T) {
 	later := slices.DeleteFunc(listRiders(0, testTime.Add(rideDuration)), func(rider Rider) bool { return !slices.Contains(riders, rider) })
 	if len(later) > rideCount/4 {
 		t.Errorf("%d of %d riders are still active one ride later", len(later), len(riders))
+	}
+}
+
+func TestNonPersonValuesNameNoRider(t *testing.T) {
+	generator := New(Config{Seed: 5, Mix: Mix{Spans: 1}, Traits: Traits{NamesRootOnly: true, NonPersonFraction: 1}}).NewGenerator(0)
+	matcher, err := subject.NewMatcher([32]byte{}, subject.DefaultRules())
+	require.NoError(t, err)
+	var batch Batch
+	var parsed record.Batch
+	generator.Next(&batch, testTime)
+	_, err = otlp.Parse(&parsed, batch.Signal, batch.Body)
+	require.NoError(t, err)
+	for index := range parsed.Rows {
+		if namesRider := matcher.PreventsLink(matcher.AppendNamedSubjects(nil, &parsed.Rows[index]), link.PersonKey); namesRider != (batch.Riders[index] != NoRider) {
+			t.Fatalf("span %d names a rider = %t, expected the rider %d", index, namesRider, batch.Riders[index])
+		}
+	}
+	for _, attribute := range append(NonPersonAttributes, [2]string{ProcessUserKey}) {
+		if !bytes.Contains(batch.Body, []byte(attribute[0])) {
+			t.Errorf("the batch lacks the key %s", attribute[0])
+		}
 	}
 }
