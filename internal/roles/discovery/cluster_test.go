@@ -129,6 +129,9 @@ func startCluster(t testing.TB) *testCluster {
 		Serve(endpoint, c.tombstones, &c.layouts, testNode{c, id})
 		if id == leaderID {
 			c.finder = NewFinder(Config{Transport: endpoint, View: c, GetLayout: c.layouts.Layout, Clock: clusterclock.New(time.Hour), Horizon: link.DefaultHorizon})
+			partitionrpc.FlushMethod.Handle(endpoint, func(_ context.Context, _ cluster.NodeID, request *partitionrpc.FlushRequest) (*partitionrpc.FlushResponse, error) {
+				return &partitionrpc.FlushResponse{Offset: c.offsets[request.Partition]}, nil
+			})
 			partitionrpc.WaitForErasureMethod.Handle(endpoint, func(_ context.Context, _ cluster.NodeID, request *partitionrpc.WaitForErasureRequest) (*partitionrpc.WaitForErasureResponse, error) {
 				return &partitionrpc.WaitForErasureResponse{Offset: c.offsets[request.Partition]}, nil
 			})

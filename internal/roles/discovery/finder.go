@@ -6,6 +6,7 @@
 //     or fails. It may return a row twice. On the leader, it follows the rounds that overtake it.
 //   - A trace gets a tombstone for an erasure only after every partition has been read through
 //     the entry of that erasure, so all values that were acknowledged before it count (I13).
+//     For a pending marker, all values that were acknowledged before the marker count.
 //   - Rows are masked by the link tombstones of the ledger, so a repeated pass finds only the remainder.
 package discovery
 
@@ -120,6 +121,8 @@ type pass struct {
 	// writtenMarkers, unless nil, has the only owners that get tombstones. Such a pass starts with
 	// the spill of each partition, so that it does not wait for storage.
 	writtenMarkers map[record.TraceDigest]*row
+	// foundMarkers holds the pending markers that any other pass has yet to settle.
+	foundMarkers []record.Row
 	// maxArrival is SubjectRequest.MaxArrival.
 	maxArrival time.Duration
 }
@@ -188,6 +191,9 @@ func (p *pass) resolveBufferedTraces(ctx context.Context) error {
 		if err == nil && len(found.Links) > 0 {
 			p.Head, err = p.Commit(ctx, found)
 		}
+		if err == nil {
+			err = p.settleFoundMarkers(ctx)
+		}
 		if err != nil {
 			return err
 		}
@@ -224,6 +230,7 @@ func (p *pass) resolveTraces(ctx context.Context, traces []record.TraceDigest) (
 			erasedCount := len(summary.erased)
 			summary.erased = slices.DeleteFunc(summary.erased, func(erased erasedOwner) bool { return erased.erasure > p.Through })
 			p.hasDeferredMarker = p.hasDeferredMarker || len(summary.erased) < erasedCount
+			p.foundMarkers = summary.takePendingMarkers(p.foundMarkers, trace)
 		}
 		found.Links, now = summary.appendLinks(found.Links, trace, missing.findUnknownRounds(trace, summary), p.KeyGroups), max(now, summary.newestArrival)
 		if summary.oldestPending != 0 && len(summary.erased) > 0 {

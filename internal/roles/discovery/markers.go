@@ -14,7 +14,7 @@ import (
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 )
 
-// MarkerRequest asks for the link tombstones of the pending markers that batches have just written.
+// MarkerRequest asks for the link tombstones of the pending markers that are in the partition logs.
 type MarkerRequest struct {
 	// Map has every partition.
 	Map *cluster.Map
@@ -35,7 +35,7 @@ func (f *Finder) SettleMarkers(ctx context.Context, request MarkerRequest) error
 		markers := cmp.Or(markersByTrace[written.TraceID], &row{trace: written.TraceID})
 		markersByTrace[written.TraceID], markers.arrival = markers, max(markers.arrival, time.Duration(written.Time))
 		for _, marker := range written.Owners {
-			if !slices.ContainsFunc(markers.owners, func(known owner) bool { return known.Key == marker.Key }) {
+			if !slices.ContainsFunc(markers.owners, func(known owner) bool { return known.Owner == marker }) {
 				markers.owners = append(markers.owners, owner{marker, link.GetMarkerNumber(marker)})
 			}
 		}
@@ -57,6 +57,35 @@ func (f *Finder) SettleMarkers(ctx context.Context, request MarkerRequest) error
 		return err
 	}
 	return p.resolveBufferedTraces(ctx)
+}
+
+// takePendingMarkers removes the pending markers from e.erased, and appends their link row to dst.
+func (e *evidence) takePendingMarkers(dst []record.Row, trace record.TraceDigest) []record.Row {
+	taken := record.Row{Signal: record.Links, TraceID: trace, Time: uint64(e.oldestPending)}
+	e.erased = slices.DeleteFunc(e.erased, func(erased erasedOwner) bool {
+		isPending := link.GetKind(erased.Owner) == link.Pending
+		if isPending {
+			taken.Owners = append(taken.Owners, erased.Owner)
+		}
+		return isPending
+	})
+	if len(taken.Owners) == 0 {
+		return dst
+	}
+	return append(dst, taken)
+}
+
+// settleFoundMarkers commits the link tombstones of the pending markers that p has found. The offsets of p
+// are no consistent cut: they can have a marker, and lack values that were acknowledged before it.
+func (p *pass) settleFoundMarkers(ctx context.Context) error {
+	rows := p.foundMarkers
+	if p.foundMarkers = nil; len(rows) == 0 {
+		return nil
+	}
+	return p.SettleMarkers(ctx, MarkerRequest{Map: p.Map, Rows: rows, KeyGroups: p.KeyGroups, Commit: func(ctx context.Context, found Findings) (_ uint64, err error) {
+		p.Head, err = p.Commit(ctx, found)
+		return 0, err
+	}})
 }
 
 // keepWrittenMarkers drops the erased owners that written lacks. The rows of e are not masked, so those may be settled.

@@ -15,9 +15,6 @@ import (
 
 func TestWrittenMarkersAreSettledFromShardsAndSpills(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
-		partitionrpc.FlushMethod.Handle(c.finder.Transport, func(_ context.Context, _ cluster.NodeID, request *partitionrpc.FlushRequest) (*partitionrpc.FlushResponse, error) {
-			return &partitionrpc.FlushResponse{Offset: c.offsets[request.Partition]}, nil
-		})
 		marker := link.NewPendingMarker(userKey, c.eraseRider(1))
 		var values []record.Owner
 		for rider := range link.MaxValueCount {
@@ -41,6 +38,23 @@ func TestWrittenMarkersAreSettledFromShardsAndSpills(t *testing.T) {
 			if len(linksByTrace) != 3 || len(links) != 1 || links[0].Owner != marker || links[0].IsShared != (trace == 2) || links[0].MayMatchRounds(0, 1) != (trace < 3) {
 				t.Errorf("trace %d of %d has the tombstones %+v, expected one that only trace 2 shares, with round 1 for traces 1 and 2", trace, len(linksByTrace), links)
 			}
+		}
+	})
+}
+
+func TestPassCountsTheUncutValuesThatPrecedeAMarker(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		sequence := c.eraseRider(1)
+		c.cutSegment(1, []record.Row{makeLinkRow(1, link.NewPendingMarker(userKey, sequence))}, 2, 3)
+		// Partition 0 has acknowledged 9 values before that marker, and cuts them only for a flush.
+		partitionrpc.FlushMethod.Handle(c.finder.Transport, func(_ context.Context, _ cluster.NodeID, request *partitionrpc.FlushRequest) (*partitionrpc.FlushResponse, error) {
+			if request.Partition == 0 {
+				c.cutSegment(0, []record.Row{makeLinkRow(1, link.NewSharedMarker(userKey))})
+			}
+			return &partitionrpc.FlushResponse{Offset: c.offsets[request.Partition]}, nil
+		})
+		if found := c.expectTraces(sequence, 1)[0]; !found.IsShared {
+			t.Errorf("tombstone = %+v, expected that of a shared trace", found)
 		}
 	})
 }
