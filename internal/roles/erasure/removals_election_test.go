@@ -1,0 +1,40 @@
+package erasure_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+func TestRowCountsOnceAcrossAnElection(t *testing.T) {
+	var totalCount uint64
+	runCluster(t, controllerCount+1, func(_ *testing.T, c *testCluster) {
+		other := c.nodes[controllerCount]
+		other.holdBack(cluster.ConsumerReader, watermark.Stamp{})
+		var erasures []*client.Erasure
+		for _, value := range []string{"r-1", "r-2"} {
+			erasures = append(erasures, other.erase("user.id", value))
+			other.tombstones.Removals().Add(other.findTombstone("user.id", value), 0, record.Position{Offset: 1})
+		}
+		other.holdBack(cluster.ConsumerReader, watermark.Stamp{Sequence: erasures[0].Sequence})
+		other.waitForCompletion(erasures[0])
+		leaderIndex := c.findLeaderIndex()
+		c.startNode(leaderIndex, c.crashNode(leaderIndex), "/data")
+		other.setAdjustment(nil)
+		for _, erasure := range erasures {
+			if count := other.waitForCompletion(erasure).RemovedRecordCount; count != nil {
+				totalCount += *count
+			}
+		}
+	})
+	var violation error
+	if totalCount != 1 {
+		violation = fmt.Errorf("the erasures count %d records, expected 1", totalCount)
+	}
+	require.ExpectFailure(t, "a record can count for two concurrent erasures if the controller leader changes between their completions", violation)
+}
