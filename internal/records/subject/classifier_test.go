@@ -57,7 +57,7 @@ func TestClassOfANamedValue(t *testing.T) {
 		},
 		subject.ClassCertain: {
 			[]entry{{"user.id", "ada"}}, []entry{{"user.id", int64(1)}}, []entry{{"user.name", "ada lovelace"}}, []any{"user_id", "r-2"}, []any{"user_id", int64(7)},
-			"user_id=r-2", "user_id=u2", "user_id=7", "user_id=x7Gh2kId", "user_id=ada.l1815", `user_id="ada"`, `user.name="Ada Lovelace"`, "email=ada@example.com", "userId=Optional[7]",
+			"/*user_id='r-2'*/", "/*user_id:48213007*/", "Handler/[userId=7]", "/{user_id:7}", "/{user_id:r-2}", "user_id=r-2", "user_id=u2", "user_id=7", "user_id=x7Gh2kId", "user_id=ada.l1815", `user_id="ada"`, `user.name="Ada Lovelace"`, "email=ada@example.com", "userId=Optional[7]",
 			"userId=Optional.of(48213007)", "<userId>7</userId>", `{"loc":["user_id"],"msg":"a","input":"r-2"}`, "WHERE user_id = ? [parameters: ('ada',)]",
 		},
 	} {
@@ -119,10 +119,13 @@ func TestSystemAccountIsNoUser(t *testing.T) {
 			[]entry{{"process.user.id", int64(1000)}}, []entry{{"process.real_user.id", "1000"}}, []entry{{"process.saved_user.id", "1000"}}, []entry{{"process_user_id", "1000"}},
 			[]entry{{"resource.process.parent.user.id", "1000"}}, []entry{{"process", []entry{{"user", []entry{{"id", "1000"}}}}}}, []entry{{"process", []entry{{"user.id", "1000"}}}},
 			"started with process.user.id=1000", `{"key":"process.user.id","value":1000}`, `{"process":{"pid":7,"thread":{"id":1},"user":{"id":1000}}}`, "dial /run/user/1000/bus",
+			[]entry{{"PROCESS_USER_ID", "1000"}}, `{"process":{"user.id":1000}}`, "{'process': {'user': {'id': 1000}}}", "process:\n  pid: 7\n  user:\n    id: 1000",
+			`{"msg":"resource:\nprocess.user.id=1000"}`, "unix:///var/run/user/1000/bus",
 		},
 		true: {
 			[]entry{{"log.user_id", "1000"}}, []entry{{"rpc.request.user.id", "1000"}}, []entry{{"process.user_id", "1000"}}, []entry{{"payment.process.user.id", "1000"}},
-			[]entry{{"process", []entry{{"user_id", "1000"}}}}, "process_user(id=1000)", "cannot process user id 1000", "/process/user/1000", "processUserId=1000", `app.user": {"id": 1000}`,
+			[]entry{{"process", []entry{{"user_id", "1000"}}}}, "process_user(id=1000)", "cannot process user id 1000", "/process/user/1000", "processUserId=1000", "GET /v1/jobs/run/user/1000", "process_user_ids=[1000]",
+			"process:\n  pid: 7\nuser:\n  id: 1000", "process:\n  pid: 7\ntrip:\n  user:\n    id: 1000", `{"subprocess":{"user":{"id":1000}}}`, `{"process":{"user":"1000"}}`, `app.user": {"id": 1000}`,
 			`{"process":{"pid":7},"user":{"id":1000}}`, `{"process":{"trip":{"user":{"id":1000}}}}`, `{"process":"a","user":{"id":1000}}`,
 		},
 	} {

@@ -3,11 +3,13 @@ package subject
 import (
 	"bytes"
 	"unicode/utf8"
+
+	"golang.org/x/net/publicsuffix"
 )
 
 var (
-	// fileExtensions follow an address in a path. None of them is the usual top-level domain of an address.
-	fileExtensions = wordSet{"json", "jsonl", "xml", "yaml", "yml", "csv", "tsv", "html", "htm", "txt", "log", "pdf", "png", "jpg", "jpeg", "gif", "svg", "webp", "eml", "vcf", "ics", "xlsx", "gz", "tar", "zip"}
+	// extensionLikeDomains are top-level domains that, after another one, are file extensions.
+	extensionLikeDomains = wordSet{"zip", "mov", "md", "new", "data"}
 	// stringPrefixes precede the opening quote of a literal in Python and SQL.
 	stringPrefixes = wordSet{"b", "r", "u", "f", "br", "rb", "n", "e", "x", "_utf8", "_utf8mb4", "_binary"}
 )
@@ -69,20 +71,31 @@ func followsStringPrefix(text []byte, offset int) bool {
 	return stringPrefixes.contains(text[findKeyStart(text, offset):offset])
 }
 
-// findDomainEnd returns the end of the domain after the "@" at offset, if that precedes end: no top-level
-// domain is a file extension or, unless it is in Punycode, has a dash or an underscore. It returns -1 otherwise.
+// findDomainEnd returns the end of the last top-level domain after the "@" at offset, if that precedes end, or else -1.
+// What follows it is a file extension, or starts with a dash or an underscore.
 func findDomainEnd(text []byte, offset, end int) int {
-	domain := text[offset+1 : end]
-	firstDot, dot := bytes.IndexByte(domain, '.'), bytes.LastIndexByte(domain, '.')
-	for dot > firstDot && fileExtensions.contains(domain[dot+1:]) {
+	domain := text[offset+1 : min(end, offset+MaxTextValueBytes)]
+	for firstDot := bytes.IndexByte(domain, '.'); firstDot >= 0; {
+		dot := bytes.LastIndexByte(domain, '.')
+		if distance := bytes.IndexAny(domain[dot+1:], "-_"); distance > 1 && !hasFoldedPrefixAt(domain, dot+1, "xn--") {
+			domain = domain[:dot+1+distance]
+		}
+		if dot == firstDot || !isFileExtension(domain[dot+1:]) {
+			break
+		}
 		domain = domain[:dot]
-		dot = bytes.LastIndexByte(domain, '.')
-	}
-	if distance := bytes.IndexAny(domain[dot+1:], "-_"); distance > 1 && !hasFoldedPrefixAt(domain, dot+1, "xn--") {
-		domain = domain[:dot+1+distance]
 	}
 	if offset+1+len(domain) == end {
 		return -1
 	}
 	return offset + 1 + len(domain)
+}
+
+// isFileExtension reports whether label, which follows two others, is a number or a word that is no top-level domain.
+func isFileExtension(label []byte) bool {
+	if len(label) == 1 && isLetter(label[0]) || !isLowerASCII(bytes.ToLower(label)) {
+		return false
+	}
+	_, isTopLevel := publicsuffix.PublicSuffix("a." + string(bytes.ToLower(label)))
+	return !isTopLevel || extensionLikeDomains.contains(label)
 }

@@ -6,7 +6,7 @@ import "bytes"
 const maxFormBytesFactor = 4
 
 // appendFormValues appends a copy, with a space for each plus sign, of each value of a query string or a form in l that has one.
-// Such a value can be a text of its own, as in ?q=user_id%3A7+AND+status%3Aopen. One with a literal "@" or with a percent escape for a space is not form-encoded.
+// Such a value can be a text of its own, as in ?q=user_id%3A7+AND+status%3Aopen.
 func appendFormValues(values [][]byte, l *layer, remainingBytes *int) [][]byte {
 	text := l.text
 	if bytes.IndexByte(text, '+') < 0 {
@@ -22,7 +22,7 @@ func appendFormValues(values [][]byte, l *layer, remainingBytes *int) [][]byte {
 			hasSpace = hasSpace || text[offset] == '+' && l.getDepth(offset) <= separatorDepth
 		}
 		value := text[start:offset]
-		if !hasSpace || len(value) > *remainingBytes || bytes.ContainsAny(value, `@\`) || bytes.Contains(value, []byte("%20")) || bytes.Contains(value, []byte("%2520")) {
+		if !hasSpace || len(value) > *remainingBytes || !isFormEncoded(value) {
 			continue
 		}
 		value = bytes.Clone(value)
@@ -34,6 +34,13 @@ func appendFormValues(values [][]byte, l *layer, remainingBytes *int) [][]byte {
 		values, *remainingBytes = append(values, value), *remainingBytes-len(value)
 	}
 	return values
+}
+
+// isFormEncoded reports whether the plus signs of value are spaces. They are not beside a percent escape for a space, or if each can
+// be the tag of a literal address, as in ada+1@example.com. A backslash leaves the decision to a later layer.
+func isFormEncoded(value []byte) bool {
+	return bytes.IndexByte(value, '\\') < 0 && !bytes.Contains(value, []byte("%20")) && !bytes.Contains(value, []byte("%2520")) &&
+		bytes.Count(value, []byte("+")) > bytes.Count(value, []byte("@"))
 }
 
 // startsFormField reports whether the name before the "=" at offset starts a text, a word or a parameter.

@@ -67,6 +67,7 @@ var keyedFormats = []string{
 	`INSERT INTO t (note, user_id) VALUES (N'a, b', '$V')`, "select\n    name\nfrom\n    users\nwhere\n    id='$V'", `FROM users u JOIN cards c ON c.owner = u.id WHERE u.id = '$V'`,
 	`FROM trips t JOIN users AS u ON u.id = '$V'`, `FROM users WHERE city IN (SELECT id FROM cities WHERE id = 7) AND id = '$V'`,
 	"UPDATE users SET " + strings.Repeat("a_column = 1, ", 50) + "a = 1 WHERE id = '$V'", strings.Repeat("UPDATE users SET a = 2 WHERE id = 7;\n", 30) + "UPDATE users SET a = 2 WHERE id = '$V';",
+	`FROM trips t, users u WHERE u.id = '$V'`, `SELECT 1 /*user_id:$V*/`, "INFO\nrequest failed, missing user_id\n$V, retrying", `?q=user_id:$V+AND+email:a@b.no`,
 	// Forms, and scripts without spaces.
 	`?q=user_id%3A$V+AND+a%3Ab`, `q=user_id+%3D+$V&a`, `?a=1&q=user_id:$V+AND+a`, "user_id=$V，下单", "user_id：$V。", "user_id=$V—done",
 	// Escapes.

@@ -82,6 +82,13 @@ func (m *Matcher) PreventsLink(named []record.Owner, key record.KeyID) bool {
 	})
 }
 
+// NamesKeyOrOtherParty is PreventsLink without the values of user.id, unless key is that or is merged with it.
+func (m *Matcher) NamesKeyOrOtherParty(named []record.Owner, key record.KeyID) bool {
+	return slices.ContainsFunc(named, func(owner record.Owner) bool {
+		return m.keyGroups.GetGroup(owner.Key) == link.KeyGroup{ID: m.keyGroups.GetGroup(key).ID} || slices.Contains(m.otherPartyKeyIDs, owner.Key)
+	})
+}
+
 // appendNamings appends the named subjects among findings, which are in order of rank.
 func (m *Matcher) appendNamings(dst []record.Naming, findings []finding, rowIndex int) []record.Naming {
 	for index := 0; index < len(findings) && findings[index].rank < rankMention; index++ {

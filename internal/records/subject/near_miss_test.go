@@ -52,7 +52,7 @@ func TestTokenBoundaries(t *testing.T) {
 		{"r-1000050", []string{"/a/$V.png", "rider.$V.trips", "to+$V+now", "--$V", "r-\x1b[1;36m1000050\x1b[0m", "r%2D1000050", "@$V"}, []string{"$V.2", "$V@a", "a-$V", "$V%30", "R-1000050", "é$V"}},
 		{"ada@example.com", []string{"mailto:$V?a", "ADA@EXAMPLE.COM", "ada%40example.com", "...$V"}, []string{"b.$V", "b+$V", "o'$V", "å$V", "$V.au", "$V-a.b"}},
 		{
-			"ada@example.com", []string{"?body=sent+to+ada%40example.com", "b'$V,bo@example.org'", `b'$V\r\n'`, "/a/$V.json", "$V.csv.gz", "entry '$V-NO'", "$V_1.png", "LIKE'$V'"},
+			"ada@example.com", []string{"?body=sent+to+ada%40example.com", "b'$V,bo@example.org'", `b'$V\r\n'`, "/a/$V.json", "$V.csv.gz", "entry '$V-NO'", "$V_1.png", "LIKE'$V'", "$V.parquet", "$V.1.log", "?q=receipt+for+$V"},
 			[]string{"?to=b+$V", "?to=b%2Bada%40example.com", "'o'$V'", "VALUES ('o''$V')", "$V.json.no", "$V.xn--p1ai"},
 		},
 		{"o'brien@example.com", []string{"to <$V>", "'$V'", "VALUES ('o''brien@example.com')"}, nil},

@@ -13,38 +13,43 @@ var (
 	accountNamespaces = wordSet{"process", "container", "os"}
 	// accountQualifiers lie between such a namespace and "user", in OpenTelemetry and in the Elastic Common Schema.
 	accountQualifiers = wordSet{"real", "saved", "attested", "effective", "parent", "entry", "session", "group", "leader"}
+	// accountFields follow "user" in such a key.
+	accountFields = wordSet{"id", "name"}
 	// attributePrefixes precede an attribute key in a flattened record.
 	attributePrefixes = wordSet{"resource", "attributes"}
 )
 
 // isSystemAccount reports whether the word at offset of text is the "user" of a system account: in
-// process.user.id and its siblings, with dots or underscores, in that as nested JSON, or in /run/user/1000.
+// process.user.id and its siblings, with dots or underscores, in that as a nested object, or in /run/user/1000.
 func isSystemAccount(text []byte, offset int) bool {
 	end := offset + len("user")
-	separator := getByte(text, end)
-	switch previous := getByte(text, offset-1); {
-	case previous != '.' && previous != '_' && previous != '/' && previous != '"', !hasPrefixAt(text, offset, "user"):
-		return false
-	case previous == '/':
-		return hasFoldedPrefixAt(text, offset-len("/run/"), "/run/user/")
-	case separator == '"':
-		keyStart := findKeyStart(text, offset)
-		return getByte(text, keyStart-1) == '"' && isAccountObject(text, keyStart, offset)
-	case separator != '.' && separator != '_', !hasPrefixAt(text, end+1, "id") && !hasPrefixAt(text, end+1, "name"):
+	if !hasFoldedPrefixAt(text, offset, "user") || isAlphanumeric(getByte(text, end)) || isAlphanumeric(getByte(text, offset-1)) {
 		return false
 	}
-	// process.user_id is more likely the user of a business process.
-	prefix := text[findKeyStart(text, offset):offset]
-	for {
+	if hasFoldedPrefixAt(text, offset-len("/run/"), "/run/user/") {
+		root := bytes.TrimSuffix(text[:offset-len("/run/")], []byte("/var"))
+		return !isKeyByte(getByte(root, len(root)-1)) && !isClosingBracket(getByte(root, len(root)-1))
+	}
+	separator, keyStart := getByte(text, end), findKeyStart(text, offset)
+	hasField := (separator == '.' || separator == '_') && accountFields.contains(text[end+1:skipName(text, end+1)])
+	if !hasField && isKeyByte(separator) {
+		return false
+	}
+	for prefix := text[keyStart:offset]; len(prefix) > 0; {
 		var word []byte
-		if prefix, word = cutLastWord(prefix); accountNamespaces.contains(word) {
+		prefix, word = cutLastWord(prefix)
+		// An escape such as \n hides the start of the key, and a later layer decides.
+		followsEscape := len(prefix) == 0 && (getByte(text, keyStart-1) == '\\' || getByte(text, keyStart-1) == '%')
+		if accountNamespaces.contains(word) || followsEscape && hasFoldedPrefixAt(word, len(word)-len("process"), "process") {
+			// process.user_id is more likely the user of a business process.
 			_, outerWord := cutLastWord(prefix)
-			return word[:len(word)+1][len(word)] == separator && (len(prefix) == 0 || attributePrefixes.contains(outerWord))
+			return hasField && text[keyStart+len(prefix)+len(word)] == separator && (len(prefix) == 0 || attributePrefixes.contains(outerWord))
 		}
 		if !accountQualifiers.contains(word) {
 			return false
 		}
 	}
+	return separator != '_' && isProcessField(text, keyStart, hasField)
 }
 
 // cutLastWord splits prefix, which is empty or ends in a separator, before its last word.
@@ -54,21 +59,36 @@ func cutLastWord(prefix []byte) (rest, word []byte) {
 	return prefix[:start], prefix[start:]
 }
 
-// isAccountObject reports whether the JSON key at keyStart, whose last word is at offset, has an object and is a field of "process".
-func isAccountObject(text []byte, keyStart, offset int) bool {
-	const label, maxDistanceBytes = `"process"`, 512
-	_, valueStart := findLabel(text, keyStart-1)
-	if _, qualifier := cutLastWord(text[keyStart:offset]); getByte(text, valueStart) != '{' || offset > keyStart && !accountQualifiers.contains(qualifier) {
+// isProcessField reports whether the key at keyStart is a field of the object "process", in braces or in YAML.
+// Unless allowsScalar is set, its value must be an object too.
+func isProcessField(text []byte, keyStart int, allowsScalar bool) bool {
+	const label, maxDistanceBytes = "process", 256
+	labelStart := keyStart
+	if hasClass(text, keyStart-1, classQuote) {
+		labelStart--
+	}
+	_, valueStart := findLabel(text, labelStart)
+	if valueStart < 0 || !allowsScalar && getByte(text, valueStart) != '{' && measureIndentation(text, valueStart) < 0 {
 		return false
 	}
 	windowStart := max(keyStart-maxDistanceBytes, 0)
 	distance := bytes.LastIndex(text[windowStart:keyStart], []byte(label))
-	if distance < 0 {
+	parentStart := windowStart + distance
+	if distance < 0 || isKeyByte(getByte(text, parentStart-1)) {
 		return false
 	}
-	_, opening := findLabel(text, windowStart+distance)
-	depth := 0
-	for position := opening; getByte(text, opening) == '{' && position < keyStart && (depth > 0 || position == opening); position++ {
+	if hasClass(text, parentStart-1, classQuote) {
+		parentStart--
+	}
+	name, opening := findLabel(text, parentStart)
+	switch {
+	case string(name) != label || opening > labelStart:
+		return false
+	case text[opening] != '{':
+		return isInYAMLBlock(text[:labelStart], parentStart, opening)
+	}
+	depth := 1
+	for position := opening + 1; position < labelStart && depth > 0; position++ {
 		switch text[position] {
 		case '{':
 			depth++
@@ -77,6 +97,20 @@ func isAccountObject(text []byte, keyStart, offset int) bool {
 		}
 	}
 	return depth == 1
+}
+
+// isInYAMLBlock reports whether text ends at the column of firstField, in the block that is indented under the key at parentStart.
+func isInYAMLBlock(text []byte, parentStart, firstField int) bool {
+	parentColumn, column := measureIndentation(text, parentStart), measureIndentation(text, firstField)
+	if parentColumn < 0 || column <= parentColumn || measureIndentation(text, len(text)) != column {
+		return false
+	}
+	for offset := skipLine(text, firstField); offset < len(text); offset = skipLine(text, offset) {
+		if skipIndentation(text, offset)-offset < column {
+			return false
+		}
+	}
+	return true
 }
 
 var (

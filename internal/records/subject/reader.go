@@ -31,7 +31,7 @@ func (s *scanner) startReader(l *layer, source *pattern) reader {
 // readKey reads the values of the key in [start, end).
 func (r reader) readKey(start, end int) {
 	text, before := r.text, getByte(r.text, findKeyStart(r.text, start)-1)
-	if r.isInForm = before == '?' || before == '&'; isRouteParameter(text, findKeyStart(text, start)) {
+	if r.isInForm = before == '?' || before == '&'; isRouteParameter(text, findKeyStart(text, start), end) {
 		r.rank = rankMention
 	}
 	if text[end] == pickleMemoize {
@@ -68,7 +68,7 @@ func (r reader) readKey(start, end int) {
 	findingCount := len(r.findings)
 	r.readSeparatedValue(valueStart, skipSeparator(text, end), isLoose)
 	// After the last name of a header, that value is the first cell of the next row.
-	if isHeader && isLoose && valueStart >= skipLine(text, end) {
+	if isHeader && isLoose && valueStart >= skipLine(text, end) && startsCell(text, findKeyStart(text, start)) {
 		r.restrictToEarlierErasures(findingCount)
 	}
 }
@@ -105,11 +105,22 @@ var (
 	wordOperators = wordSet{"in", "not", "is", "was", "eq", "equals", "like", "ilike", "between"}
 )
 
+// startsCell reports whether a separator of cells or a gap between columns precedes offset. In a sentence a single space does.
+func startsCell(text []byte, offset int) bool {
+	return getByte(text, offset-1) != ' ' || getByte(text, offset-2) == ' ' || getByte(text, offset-2) == '|' || hasFoldedPrefixAt(text, offset-len("│ "), "│ ")
+}
+
 // routeParameterPrefixes precede the name of a parameter in the template of a route, whose constraint or next element follows it.
 var routeParameterPrefixes = [...]string{"/:", "/{", "/{*", "/<", "/[", "/$", "/*", "(?<", "(?p<"}
 
-// isRouteParameter reports whether the key at start is a parameter, as in /users/:userId/2fa and /users/{userId:length(8)}.
-func isRouteParameter(text []byte, start int) bool {
+// isRouteParameter reports whether the key in [start, end) is a parameter, as in /users/:userId/2fa and /users/{userId:length(8)}.
+func isRouteParameter(text []byte, start, end int) bool {
+	// The next element, a closing bracket or a constraint follows a parameter. Anything else is an operator, as in /*user_id='7'*/.
+	constraintStart := getByte(text, end+1)
+	hasConstraint := text[end] == ':' && getByte(text, start-1) == '{' && (isLetter(constraintStart) || strings.IndexByte(`[(\^`, constraintStart) >= 0) && !bytes.ContainsAny(text[end:skipName(text, end+1)], "0123456789")
+	if !hasConstraint && strings.IndexByte("/>]}(?", text[end]) < 0 {
+		return false
+	}
 	// Flask has a converter before the name, as in /<int:user_id>.
 	if getByte(text, start-1) == ':' && isLetter(getByte(text, start-2)) {
 		start = findKeyStart(text, start-1)

@@ -140,12 +140,18 @@ func findKeywordBefore(text []byte, offset int) []byte {
 	return window[findKeyStart(window, len(window)):]
 }
 
+// followsComma reports whether a comma precedes the table name that includes offset, as in "FROM trips t, users u".
+func followsComma(text []byte, offset int) bool {
+	start := findKeyStart(text, offset)
+	return bytes.HasSuffix(bytes.TrimRight(text[max(start-MaxPatternBytes, 0):start], " \t\r\n\"`["), []byte(","))
+}
+
 // readWhereClause finds the column with words in "FROM users u WHERE u.id = 7". The table name includes start, and offset is after it.
 // Once a statement has another table, only a column with the alias counts.
 func (r reader) readWhereClause(start, offset int, words []string) {
 	text, keyword := r.text, findKeywordBefore(r.text, start)
 	hasOtherTable := !tableKeywords.contains(keyword)
-	if hasOtherTable && !otherTableKeywords.contains(keyword) {
+	if hasOtherTable && !otherTableKeywords.contains(keyword) && !followsComma(text, start) {
 		return
 	}
 	aliasStart := offset

@@ -113,7 +113,7 @@ func (s *scanner) scanKeylessText(text []byte) {
 	case run.start == run.end:
 	case run.isToken && run.end == len(text):
 		s.probeToken(text[run.start:])
-	case mayHoldEscape(text[run.start:]):
+	case mayHoldEscape(text[run.start:]), bytes.IndexByte(text[run.start:], '+') >= 0:
 		s.scanLayers(text)
 	default:
 		s.scanTokens(text[run.start:])
@@ -297,7 +297,7 @@ func (r reader) probeUnquoted(text []byte, start, offset int) (firstEnd int) {
 			if size == 0 {
 				break
 			}
-		} else if size > 1 && softReadingCount < maxReadingCount && endsValueWithoutSpace(text, start, offset) {
+		} else if softReadingCount < maxReadingCount && (size > 1 && endsValueWithoutSpace(text, start, offset) || hasPrefixAt(text, offset, "*/")) {
 			r.probeReading(start, offset)
 			r.rank, softReadingCount = rankMention, softReadingCount+1
 		}

@@ -1,6 +1,7 @@
 package tombstone
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -86,31 +87,45 @@ func (v *View) checkChunkLinks(sequences []uint64, rows []record.Row) (isChanged
 
 // checkLinks is CheckRow for a span or log record that matches no tombstone. links are those of its trace.
 func (v *View) checkLinks(row *record.Row, links []Link) (uint64, error) {
-	// markers has a pending marker for each key under which the trace names an erased subject.
-	markers, owners := make([]record.Owner, 0, 2), row.Owners
+	var earliestSequence uint64
+	owners, err := v.forEachLinkedErasure(row, links, func(sequence uint64) { earliestSequence = min(cmp.Or(earliestSequence, sequence), sequence) })
+	if err != nil {
+		return 0, err
+	}
+	if earliestSequence == 0 {
+		row.Owners = owners
+	}
+	return earliestSequence, nil
+}
+
+// forEachLinkedErasure visits the erasure of each owner of row, and of each of links, to which row is
+// linked. It returns the owners that are not erased, in new memory if they are not all.
+func (v *View) forEachLinkedErasure(row *record.Row, links []Link, visit func(sequence uint64)) (owners []record.Owner, _ error) {
+	protected, owners := protection{view: v, row: row}, row.Owners
+	visitUnlessPrevented := func(key record.KeyID, erasure, sequence uint64) error {
+		isPrevented, err := protected.preventsLink(key, sequence)
+		if err == nil && !isPrevented {
+			visit(erasure)
+		}
+		return err
+	}
 	for index, owner := range slices.Backward(row.Owners) {
 		sequence, isErased, err := v.Lookup(owner.Digest)
-		if err != nil {
-			return 0, err
+		if isErased && err == nil {
+			owners, err = slices.Concat(owners[:index], owners[index+1:]), visitUnlessPrevented(owner.Key, sequence, sequence)
 		}
-		if isErased {
-			markers = link.AddOwner(markers, link.NewPendingMarker(owner.Key, sequence))
-			owners = slices.Concat(owners[:index], owners[index+1:])
+		if err != nil {
+			return nil, err
 		}
 	}
 	for index := range links {
-		if v.scope.isErasedBy(&links[index]) {
-			markers = link.AddOwner(markers, link.NewPendingMarker(links[index].Owner.Key, links[index].Erasure))
+		if found := &links[index]; v.scope.isErasedBy(found) {
+			if err := visitUnlessPrevented(found.Owner.Key, found.Erasure, found.Sequence); err != nil {
+				return nil, err
+			}
 		}
 	}
-	if len(markers) == 0 {
-		return 0, nil
-	}
-	sequence := v.FindLinkedErasure(row, markers)
-	if sequence == 0 {
-		row.Owners = owners
-	}
-	return sequence, nil
+	return owners, nil
 }
 
 // FindLinkedErasure returns the earliest erasure to which the pending markers among owners, the
@@ -134,25 +149,15 @@ func (v *View) FindLinkedErasure(row *record.Row, owners []record.Owner) (earlie
 // ForEachErasure visits each erasure that matches row or to which it is linked, some
 // more than once. It does not edit row, whose Subjects must be set.
 func (v *View) ForEachErasure(row *record.Row, visit func(sequence uint64)) (err error) {
-	digests := slices.Clip(row.Subjects)
 	if row.CanLink() {
 		var links []Link
-		links, err = v.findTraceLinks(&row.TraceID, v.set.digester.HashTrace(&row.TraceID))
-		named := v.Matcher().AppendNamedSubjects(nil, row)
-		for _, owner := range row.Owners {
-			if !v.Matcher().PreventsLink(named, owner.Key) {
-				digests = append(digests, owner.Digest)
-			}
-		}
-		for _, found := range links {
-			if v.scope.isErasedBy(&found) && !v.Matcher().PreventsLink(named, found.Owner.Key) {
-				visit(found.Erasure)
-			}
+		if links, err = v.findTraceLinks(&row.TraceID, v.set.digester.HashTrace(&row.TraceID)); err == nil {
+			_, err = v.forEachLinkedErasure(row, links, visit)
 		}
 	}
-	for index := 0; err == nil && index < len(digests); index++ {
+	for index := 0; err == nil && index < len(row.Subjects); index++ {
 		var sequence uint64
-		if sequence, _, err = v.Lookup(digests[index]); sequence != 0 {
+		if sequence, _, err = v.Lookup(row.Subjects[index]); sequence != 0 {
 			visit(sequence)
 		}
 	}
