@@ -51,6 +51,8 @@ func TestLinksFollowPeopleAcrossKeys(t *testing.T) {
 	waitUntilErased(t, entry, fileErasure(t, entry, "r-0"))
 	sendTraceLogs(t, entry, "former-key", "customer.id=r-1", "Storgata 1")
 	sendTraceLogs(t, entry, "former-key-job", formatBodies("customer.id=c-%d")...)
+	sendTraceLogs(t, entry, "mixed-job", append(formatBodies("customer.id=c-%d"), "user.id=r-1")...)
+	sendTraceLogs(t, entry, "sessions", append(formatBodies("session.id=s-%d"), "user.id=r-1")...)
 	sendTraceLogs(t, entry, "job", append(formatBodies("user.id=j-%d"), "user.id=r-1 email=ada@example.com")...)
 	sendTraceLogs(t, entry, "pooled", "user.id=r-1 email=ada@example.com", "user.id=r-2", "Storgata 1")
 	sendAndWaitForRound(t, entry, func() {
@@ -62,7 +64,7 @@ func TestLinksFollowPeopleAcrossKeys(t *testing.T) {
 	waitUntilErased(t, entry, harness.Retry(t, func(ctx context.Context) (*client.Erasure, error) {
 		return entry.Client.FileErasure(ctx, client.ErasureRequest{Subjects: []client.Subject{{Key: "user.id", Value: "r-1"}, {Key: "user.email", Value: "ada@example.com"}}})
 	}).ID)
-	for trace, expectedCount := range map[string]int{"former-key": 0, "former-key-job": riderCount + 2, "job": riderCount + 1, "pooled": 1, "joins": 0} {
+	for trace, expectedCount := range map[string]int{"former-key": 0, "former-key-job": riderCount + 2, "mixed-job": riderCount + 1, "sessions": 0, "job": riderCount + 1, "pooled": 1, "joins": 0} {
 		if count := countRecords(t, entry, client.SignalLogs, "label", trace); count != expectedCount {
 			t.Errorf("trace %q has %d records, expected %d", trace, count, expectedCount)
 		}

@@ -45,6 +45,11 @@ func (g KeyGroups) IsShared(owners []record.Owner, key record.KeyID) bool {
 	return slices.ContainsFunc(owners, func(owner record.Owner) bool { return GetKind(owner) == Shared && g.SharesKey(owner.Key, key) })
 }
 
+// MayBecomeShared reports whether a later merge of keys can make the trace with the owner list owners shared under any key.
+func (g KeyGroups) MayBecomeShared(owners []record.Owner) bool {
+	return slices.ContainsFunc(owners, func(owner record.Owner) bool { return GetKind(owner) == Shared && !g.GetGroup(owner.Key).IsUncertain })
+}
+
 // AppendSubjects appends the Owners of the spans and log records of a trace: the subjects
 // of the owner list owners under whose key it is not shared. dst must not alias owners.
 func (g KeyGroups) AppendSubjects(dst, owners []record.Owner) []record.Owner {

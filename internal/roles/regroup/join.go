@@ -126,11 +126,9 @@ func (a *attempt) runJoin(linkShard uint32, j *join) error {
 	if err := a.addHistory(j.table, digests); err != nil {
 		return err
 	}
-	if a.OmitsOwners {
-		pacer = a.startPacer()
-		j.table.addLateMarkers(a.Round, pacer.yieldIfDue)
-		pacer.stop()
-	}
+	pacer = a.startPacer()
+	j.table.addLateMarkers(a.Round, a.omitsOwnersOf, pacer.yieldIfDue)
+	pacer.stop()
 	close(j.isJoined)
 	rows := make([]record.Row, probeBatchSize)
 	return a.buildRun(layout.LinkShard, linkShard, func(builder *segment.Builder) (isComplete bool, err error) {
@@ -153,6 +151,12 @@ func (a *attempt) runJoin(linkShard uint32, j *join) error {
 	})
 }
 
+// omitsOwnersOf reports whether the rows of the trace with the owner list owners get no owners. A stored owner erases
+// its row at once, so discovery decides for a trace that is shared under one key, with the rules of the erasure.
+func (a *attempt) omitsOwnersOf(owners []record.Owner) bool {
+	return a.OmitsOwners || len(owners) > 1 && a.view.Matcher().KeyGroups().MayBecomeShared(owners)
+}
+
 // sendOwners writes one message with the subjects of each trace that source to has sent.
 func (a *attempt) sendOwners(to cluster.NodeID, linkShard uint32, w io.Writer) error {
 	j := a.joins[linkShard]
@@ -160,12 +164,12 @@ func (a *attempt) sendOwners(to cluster.NodeID, linkShard uint32, w io.Writer) e
 		return err
 	}
 	pacer := a.startPacer()
-	message := j.encodeOwners(&j.inputs[slices.Index(a.Sources, to)], a.view.Matcher().KeyGroups(), a.OmitsOwners, pacer.yieldIfDue)
+	message := j.encodeOwners(&j.inputs[slices.Index(a.Sources, to)], a.view.Matcher().KeyGroups(), a.omitsOwnersOf, pacer.yieldIfDue)
 	pacer.stop()
 	return codec.WriteMessage(w, message)
 }
 
-func (j *join) encodeOwners(input *joinInput, groups link.KeyGroups, omitsOwners bool, pace func()) []byte {
+func (j *join) encodeOwners(input *joinInput, groups link.KeyGroups, omitsOwners func([]record.Owner) bool, pace func()) []byte {
 	var encoder record.OwnerCodec
 	var subjects []record.Owner
 	var lists [1 << 10][]record.Owner
@@ -176,8 +180,8 @@ func (j *join) encodeOwners(input *joinInput, groups link.KeyGroups, omitsOwners
 			lists[position] = j.table.getOwners(&j.table.traces[index])
 		}
 		for _, owners := range lists[:len(indexes)] {
-			if !omitsOwners {
-				subjects = groups.AppendSubjects(subjects[:0], owners)
+			if subjects = subjects[:0]; !omitsOwners(owners) {
+				subjects = groups.AppendSubjects(subjects, owners)
 			}
 			message = encoder.AppendOwners(message, subjects)
 		}

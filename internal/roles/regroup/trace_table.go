@@ -178,11 +178,17 @@ func (t *traceTable) addHistory(trace *traceState, previous *historyRow, round l
 	t.setOwners(trace, merged, nil)
 }
 
-// addLateMarkers marks every subject as late, after addHistory, because the rows of round get no owners.
-func (t *traceTable) addLateMarkers(round layout.Round, pace func()) {
+// addLateMarkers marks as late, after addHistory, the subjects of each trace whose rows get no owners in round.
+func (t *traceTable) addLateMarkers(round layout.Round, omitsOwners func([]record.Owner) bool, pace func()) {
 	const paceTraceCount = 1 << 12
 	for index := range t.traces {
+		if index%paceTraceCount == 0 {
+			pace()
+		}
 		trace := &t.traces[index]
+		if !omitsOwners(t.getOwners(trace)) {
+			continue
+		}
 		marked := append(t.scratch[:0], t.getOwners(trace)...)
 		for _, owner := range t.getOwners(trace) {
 			if link.GetKind(owner) == link.Subject {
@@ -190,9 +196,6 @@ func (t *traceTable) addLateMarkers(round layout.Round, pace func()) {
 			}
 		}
 		t.setOwners(trace, marked, nil)
-		if index%paceTraceCount == 0 {
-			pace()
-		}
 	}
 }
 
