@@ -72,6 +72,9 @@ type Export struct {
 	Parts []ExportPart `json:"parts"`
 	// WithdrawnDownloads only grows, and remains after the export has ended.
 	WithdrawnDownloads []WithdrawnDownload `json:"withdrawn_downloads,omitempty"`
+	// UncheckedDownloads has the other downloaded parts, without WithdrawnAt, once the export has ended.
+	// No erasure withdraws them any more, so each may hold a person whose receipt names the export.
+	UncheckedDownloads []WithdrawnDownload `json:"unchecked_downloads,omitempty"`
 }
 
 // WithdrawnDownload is a part that an erasure withdrew after a download of it had started.

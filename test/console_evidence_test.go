@@ -53,8 +53,9 @@ func eraseWithRelatedIdentifiers(t *testing.T, browser *harness.Browser, node *h
 	browser.Click("Select those that occur with nobody else")
 	checkWidths(t, browser, "review")
 	retryUntilText(t, browser, "Erase permanently", "Later arrivals dropped")
-	sendBatch(t, node, newServiceBatch(t, "replay", "legacy-billing", "device.id="+subjectPrefix+"ada-phone"))
 	browser.WaitForText("gone from every copy", "Records removed\n5\n")
+	// Before the completion, a partition could still store the record, and the erasure would remove it.
+	sendBatch(t, node, newServiceBatch(t, "replay", "legacy-billing", "device.id="+subjectPrefix+"ada-phone"))
 }
 
 func keepDraftAndResults(t *testing.T, browser *harness.Browser) {

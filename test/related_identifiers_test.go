@@ -21,7 +21,7 @@ import (
 // body, severityText and service.name set those fields instead. An integer stays one.
 func newJSONLogBatch(t *testing.T, ingestID string, records ...string) client.Batch {
 	t.Helper()
-	logs := plog.NewLogs()
+	logs, now := plog.NewLogs(), time.Now()
 	for _, text := range records {
 		var attributes map[string]any
 		decoder := json.NewDecoder(strings.NewReader(text))
@@ -30,7 +30,7 @@ func newJSONLogBatch(t *testing.T, ingestID string, records ...string) client.Ba
 		resourceLogs := logs.ResourceLogs().AppendEmpty()
 		resourceLogs.Resource().Attributes().PutStr("service.name", "trips")
 		logRecord := resourceLogs.ScopeLogs().AppendEmpty().LogRecords().AppendEmpty()
-		logRecord.SetTimestamp(pcommon.NewTimestampFromTime(time.Now()))
+		logRecord.SetTimestamp(pcommon.NewTimestampFromTime(now))
 		for key, value := range attributes {
 			if number, isNumber := value.(json.Number); isNumber {
 				value, _ = number.Int64()

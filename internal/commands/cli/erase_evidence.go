@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -85,6 +86,10 @@ func newEraseLookupCommand(options *clientOptions) *cobra.Command {
 			}
 			for index := 0; err == nil && index < len(results); index++ {
 				verdict := map[bool]string{false: "not erased", true: "erased"}[results[index].IsErased]
+				isCompleted := func(erasure client.Erasure) bool { return erasure.State == client.ErasureCompleted }
+				if len(results[index].Erasures) > 0 && !slices.ContainsFunc(results[index].Erasures, isCompleted) {
+					verdict = "filed for erasure, which is not completed"
+				}
 				if _, err = fmt.Fprintf(output, "Argument %d (%s) is %s.\n", index+1, subjects[index].Key, verdict); len(results[index].Erasures) > 0 {
 					err = printErasureTable(output, results[index].Erasures)
 				}

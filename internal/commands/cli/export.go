@@ -174,6 +174,10 @@ func printExport(output io.Writer, options *clientOptions, export *client.Export
 		fmt.Fprintf(output, "An erasure withdrew %s, which %s had downloaded: delete every copy. This command names it %s.\n",
 			download.FileName, strings.Join(download.Callers, ", "), client.GetWithdrawnFileName(export, download))
 	}
+	for _, download := range export.UncheckedDownloads {
+		fmt.Fprintf(output, "Erasures no longer check %s, which %s had downloaded: delete every copy if a receipt names this export.\n",
+			download.FileName, strings.Join(download.Callers, ", "))
+	}
 	if len(export.Parts) == 0 {
 		return nil
 	}

@@ -27,8 +27,9 @@ type tableLayout struct {
 	delimiter string
 	// otherHeaderLine is the line of the header of another table, whose rows are being read, or 0.
 	otherHeaderLine int
-	// previous is the last row that has a subject, and previousEndLine the last line of any row that is not blank.
+	// previous and previousFields are the last row that has a subject, and previousEndLine is the last line of any row that is not blank.
 	previous        client.ErasureRequest
+	previousFields  []string
 	previousEndLine int
 	// rowCount counts the rows with a subject, and sum adds their numeric values, as the footer of a spreadsheet does.
 	rowCount int
@@ -61,23 +62,29 @@ func (l *tableLayout) repeatsHeader(fields []string) bool {
 
 // isOtherHeader reports whether fields, which start on line, are the titles of columns.
 func (l *tableLayout) isOtherHeader(fields []string, line int) bool {
-	// After an empty line, words among identifiers with digits are titles, whether or not they are known.
-	followsGap := !l.Literal && line > l.previousEndLine+1 && hasSubjectWithForm(&l.previous)
-	hasTitle := false
-	for index, field := range fields {
-		field = strings.TrimSpace(field)
-		isTitle := l.findMeaning(field) != "" || !l.Literal && isColumnTitle(field)
-		switch {
-		case field == "":
-		case hasIdentifierForm(field) && !isTitle && l.holdsSubject(index):
+	// A case number or a key beside a word makes it a value, unless it names a column exactly.
+	mayGuess := !l.Literal
+	for index, field := range fields[:min(len(fields), len(l.header))] {
+		meaning, hasForm := l.findMeaning(l.header[index]), hasIdentifierForm(field) && !l.isTitle(field)
+		if hasForm && l.holdsSubject(index) {
 			return false
-		case l.holdsSubject(index):
-			hasTitle = hasTitle || isTitle || followsGap && erasure.CheckValue(field) == nil
-		case index < len(l.header) && l.findMeaning(l.header[index]) == columnReference:
-			hasTitle = hasTitle || l.findMeaning(field) != ""
+		}
+		mayGuess = mayGuess && !(meaning == columnReference && hasForm) && !(meaning == columnKey && l.isSubjectColumn(field))
+	}
+	for index, field := range fields[:min(len(fields), len(l.header))] {
+		field = strings.TrimSpace(field)
+		// After an empty line, a word below an identifier with digits is a title, whether or not it is known.
+		followsGap := line > l.previousEndLine+1 && index < len(l.previousFields) && hasIdentifierForm(l.previousFields[index]) && field != "" && erasure.CheckValue(field) == nil
+		if l.findMeaning(field) != "" && (l.holdsSubject(index) || l.findMeaning(l.header[index]) == columnReference) ||
+			mayGuess && l.holdsSubject(index) && (isColumnTitle(field) || followsGap) {
+			return true
 		}
 	}
-	return hasTitle
+	return false
+}
+
+func (l *tableLayout) isTitle(field string) bool {
+	return l.findMeaning(field) != "" || !l.Literal && isColumnTitle(strings.TrimSpace(field))
 }
 
 // checkFields refuses the fields of a row that starts on line if they may not be in the columns of l.header.
@@ -167,7 +174,7 @@ func (l *tableLayout) checkFooter(row *client.ErasureRequest, fields []string) e
 			l.sum += number
 		}
 	}
-	l.previous = *row
+	l.previous, l.previousFields = *row, fields
 	l.rowCount++
 	return nil
 }

@@ -30,6 +30,9 @@ func TestRowsOutsideTheTableAreRefused(t *testing.T) {
 		"user.id\n481\ndevice.id,reference\n771\n":                                           "2 user.id=481; 3 refused; 4 refused",
 		"key,value\nuser.id,481\nuser.name,Ada\n\ndevice.id,d-1\n":                           "2 user.id=481; 3 user.name=Ada; 5 device.id=d-1",
 		"user.id\n481\n\nN/A\n482\n":                                                         "2 user.id=481; 4 refused; 5 user.id=482",
+		"key,value\nuser.id,481\n\nuser.name,Ada\n":                                          "2 user.id=481; 4 user.name=Ada",
+		"user.id,user.name\n481,\n\n,Ada\n":                                                  "2 user.id=481; 4 user.name=Ada",
+		"ref,user.id\nC-1,481\n\nC-2,ada\nC-3,member\nC-4,482\n":                             "2 user.id=481 [C-1]; 4 user.id=ada [C-2]; 5 refused; 6 user.id=482 [C-4]",
 		// A footer.
 		"Case,User ID\nA,48213008\nB,48213009\nTotal,2\n":                "2 user.id=48213008 [A]; 3 user.id=48213009 [B]; 4 refused",
 		"Case,User ID\nA,48213008\nGrand Total:,48213008\n":              "2 user.id=48213008 [A]; 3 refused",

@@ -81,6 +81,7 @@ func NewClient(env platform.Env, controlClient *control.Client, agent *membershi
 	listRemovalsMethod.Handle(t, c.handleListRemovals)
 	readPeerDeltaMethod.Handle(t, c.handleReadPeerDelta)
 	readPeerHeadMethod.Handle(t, c.handleReadPeerHead)
+	findServiceNamesMethod.Handle(t, c.handleFindServiceNames)
 	c.goroutines.Go(func() { c.runSync(ctx) })
 	c.goroutines.Go(func() { c.runHeadReads(ctx) })
 	return c

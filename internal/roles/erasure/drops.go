@@ -47,7 +47,8 @@ func (c *Client) GetDrops(ctx context.Context, id string, listServices ServiceLi
 	if err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(slices.Collect(maps.Values(services)), func(service *partitionrpc.ServiceDrops) bool { return service.Name == "" && service.ID != 0 }) {
+	c.fetchServiceNames(ctx, services, view.Stamp().Sequence)
+	if len(listUnnamedServices(services)) > 0 {
 		for _, name := range listServices(ctx, view) {
 			if service := services[view.DigestService([]byte(name))]; service != nil {
 				service.Name = name

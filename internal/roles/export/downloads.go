@@ -39,6 +39,7 @@ type withdrawnDownloadsRequest struct {
 }
 
 type withdrawnDownloadsResponse struct {
+	// ByExportID also has the downloaded parts that are not withdrawn.
 	ByExportID map[string][]client.WithdrawnDownload `json:"by_export_id"`
 }
 
@@ -102,7 +103,7 @@ func listWithdrawnDownloads(reader control.Reader, exportIDs []string) (*withdra
 		var decodeErr error
 		err := reader.Scan(prefix, control.PrefixEnd(prefix), false, func(_, value []byte) bool {
 			var stored downloadedPart
-			if stored, decodeErr = decodeDownloadedPart(value); !stored.WithdrawnAt.IsZero() {
+			if stored, decodeErr = decodeDownloadedPart(value); decodeErr == nil {
 				response.ByExportID[id] = append(response.ByExportID[id], stored.WithdrawnDownload)
 			}
 			return decodeErr == nil
@@ -114,7 +115,7 @@ func listWithdrawnDownloads(reader control.Reader, exportIDs []string) (*withdra
 	return response, nil
 }
 
-// fillWithdrawnDownloads sets WithdrawnDownloads of each of exports. A holder marks a part
+// fillWithdrawnDownloads sets WithdrawnDownloads and UncheckedDownloads of each of exports. A holder marks a part
 // before it replaces it, so after describe the list covers the described revision.
 func (c *Client) fillWithdrawnDownloads(ctx context.Context, exports ...*client.Export) error {
 	request := new(withdrawnDownloadsRequest)
@@ -126,7 +127,13 @@ func (c *Client) fillWithdrawnDownloads(ctx context.Context, exports ...*client.
 		return err
 	}
 	for _, described := range exports {
-		described.WithdrawnDownloads = response.ByExportID[described.ID]
+		for _, download := range response.ByExportID[described.ID] {
+			if !download.WithdrawnAt.IsZero() {
+				described.WithdrawnDownloads = append(described.WithdrawnDownloads, download)
+			} else if described.State == client.ExportExpired || described.State == client.ExportFailed {
+				described.UncheckedDownloads = append(described.UncheckedDownloads, download)
+			}
+		}
 	}
 	return nil
 }

@@ -19,9 +19,25 @@ class APIError extends Error {
   }
 }
 
-// A double would round a 64-bit ID to that of another person, so it keeps its digits as a string.
+// A double would round a 64-bit ID to that of another person. A string would equal the same ID sent as a string.
+export class LongInteger {
+  #digits;
+
+  constructor(digits) {
+    this.#digits = digits;
+  }
+
+  toString() {
+    return this.#digits;
+  }
+
+  toJSON() {
+    return JSON.rawJSON(this.#digits);
+  }
+}
+
 function preserveLongInteger(key, value, context) {
-  return typeof value === "number" && !Number.isSafeInteger(value) && /^-?\d+$/.test(context?.source) ? context.source : value;
+  return typeof value === "number" && !Number.isSafeInteger(value) && /^-?\d+$/.test(context?.source) ? new LongInteger(context.source) : value;
 }
 
 // Page holds the lifetime of one view. When it closes, its requests and polls end.
@@ -89,7 +105,7 @@ export class Page {
     }
   }
 
-  // Calls refresh now and then repeatedly, until it returns true or a 4xx answer arrives.
+  // Calls refresh now and then repeatedly, until it returns true or the token is refused.
   // Calls onStale when a refresh fails or is overdue.
   async pollUntilDone(intervalMilliseconds, refresh, container = this.errors, onStale = () => {}) {
     for (let isDone = false; !isDone && !this.#controller.signal.aborted; ) {
@@ -100,7 +116,7 @@ export class Page {
       const error = await this.#showOutcome(async () => { isDone = await refresh(); }, container);
       clearTimeout(staleTimer);
       if (error) onStale();
-      if (error?.status >= 400 && error.status < 500) return;
+      if (error?.status === 401 || error?.status === 403) return;
       do await new Promise((resolve) => setTimeout(resolve, intervalMilliseconds));
       while (document.hidden && !this.#controller.signal.aborted);
     }

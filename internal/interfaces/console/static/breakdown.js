@@ -5,6 +5,7 @@ import { startSearch } from "./search_history.js";
 
 const firstRowCount = 8;
 const maxRowCount = 500;
+const maxElementFilterCount = 16;
 
 // A column has a header, a function that returns its number for a group, and the format of that.
 const countColumn = ["Records", (group) => group.count, formatCount];
@@ -15,26 +16,36 @@ const errorColumns = [
 const latencyColumns = ["p50", "p95", "p99", "max"].map((name) => [name, (group) => group.statistics?.[name] ?? 0, formatDuration]);
 
 // Grouping by severity too would read every log record, where these counts read an index and the errors.
-async function fetchGroups(request, key, errorFilter, hasPercentiles) {
-  const [all, errors] = await Promise.all([
+async function fetchGroups(request, key, errorSelections, hasPercentiles) {
+  const [all, ...errors] = await Promise.all([
     request("/count", { group_by: [key], measure: hasPercentiles ? "duration_ms" : undefined }),
-    errorFilter && request("/count", { group_by: [key] }, errorFilter),
+    ...errorSelections.map((filters) => request("/count", { group_by: [key] }, ...filters)),
   ]);
   const getID = (group) => JSON.stringify(group.keys[key]);
-  const errorCountsByID = new Map(errors?.groups.map((group) => [getID(group), group.count]));
-  return all.groups.map((group) => ({ ...group, value: group.keys[key], errorCount: errorCountsByID.get(getID(group)) ?? 0 }));
+  const errorGroupsByID = Map.groupBy(errors.flatMap((answer) => answer.groups), getID);
+  const countErrors = (group) => (errorGroupsByID.get(getID(group)) ?? []).reduce((sum, { count }) => sum + count, 0);
+  return all.groups.map((group) => ({ ...group, value: group.keys[key], errorCount: countErrors(group) }));
 }
 
-// request posts the selection of form with further members and filters. errorFilter, if any, selects the errors.
-export async function renderBreakdown(request, form, key, errorFilter) {
-  const hasPercentiles = form.hasPercentiles && form.signal === "traces";
-  const groups = await fetchGroups(request, key, errorFilter, hasPercentiles);
-  const columns = [countColumn, ...errorFilter ? errorColumns : [], ...hasPercentiles ? latencyColumns : []];
+// Returns the filters for the records with value. eq compares the elements of an array, and never the whole.
+function listValueFilters(key, value) {
+  if (value === null) return [{ key, op: "not_exists", value: "" }];
+  const texts = new Set([value].flat(Infinity).filter((element) => element !== null).map(formatValue));
+  return [...texts].slice(0, maxElementFilterCount).map((text) => ({ key, op: "eq", value: text }));
+}
+
+// request posts the selection of form with further members and filters. errorSelections has the filters of each part of the errors.
+export async function renderBreakdown(request, form, key, errorSelections) {
+  const [hasPercentiles, hasErrors] = [form.hasPercentiles && form.signal === "traces", errorSelections.length > 0];
+  const groups = await fetchGroups(request, key, errorSelections, hasPercentiles);
+  const columns = [countColumn, ...hasErrors ? errorColumns : [], ...hasPercentiles ? latencyColumns : []];
   const container = h("div.rows.breakdown");
+  const groupsByText = Map.groupBy(groups, ({ value }) => formatValue(value));
 
   function createFilterButton({ value }) {
-    const filter = value === null ? { key, op: "not_exists", value: "" } : { key, op: "eq", value: formatValue(value) };
-    return createButton("button.link", value === null ? "(absent)" : filter.value || "(empty)", () => startSearch({ ...form, groupKey: "", filters: [...form.filters, filter] }));
+    const [filters, text] = [listValueFilters(key, value), formatValue(value)];
+    const label = value === null ? "(absent)" : typeof value === "string" && groupsByText.get(text).length > 1 ? JSON.stringify(value) : text || "(empty)";
+    return filters.length === 0 ? label : createButton("button.link", label, () => startSearch({ ...form, groupKey: "", filters: [...form.filters, ...filters] }));
   }
 
   function showTable(sortColumn, rowCount) {
@@ -51,6 +62,6 @@ export async function renderBreakdown(request, form, key, errorFilter) {
       rowCount < maxRowCount && createButton("button.link", "List more values", () => showTable(sortColumn, maxRowCount))));
   }
 
-  if (groups.length > 0) showTable(hasPercentiles ? latencyColumns[2] : errorFilter ? errorColumns[0] : countColumn, firstRowCount);
+  if (groups.length > 0) showTable(hasPercentiles ? latencyColumns[2] : hasErrors ? errorColumns[0] : countColumn, firstRowCount);
   return container;
 }

@@ -1,7 +1,6 @@
 // Record counts and metric values over time.
 import { createButton, createElement as h } from "./dom.js";
 import { formatCount, formatDuration, formatNumber, formatPreciseTime, formatQuantity, formatTime } from "./format.js";
-import { isError } from "./record.js";
 
 const maxBucketCount = 90;
 const unboundedRangeMilliseconds = 30 * 86_400_000;
@@ -46,10 +45,12 @@ function renderBars({ first, step, count }, bars, caption, scale, selectRange) {
     h("div.axis", [0, 0.25, 0.5, 0.75, 1].map((fraction) => h("span", formatTick(fraction)))));
 }
 
-export function renderHistogram(buckets, groups, selectRange) {
+// errorGroups counts the errors among the records of groups.
+export function renderHistogram(buckets, groups, errorGroups, selectRange) {
   const sumCounts = (members) => members.reduce((sum, group) => sum + group.count, 0);
   const [groupsByBucket, outside] = assignGroups(buckets, groups);
-  const counts = groupsByBucket.map((members) => [sumCounts(members), sumCounts(members.filter((group) => isError(group.keys)))]);
+  const [errorGroupsByBucket] = assignGroups(buckets, errorGroups);
+  const counts = groupsByBucket.map((members, index) => [sumCounts(members), sumCounts(errorGroupsByBucket[index])]);
   const maxTotal = Math.max(...counts.map(([total]) => total));
   const bars = counts.map(([total, errorCount]) => total > 0 && {
     content: h("span.bar", { style: { height: `${100 * total / maxTotal}%` } }, h("span", { style: { height: `${100 * errorCount / total}%` } })),

@@ -15,6 +15,7 @@ const consumerKinds = {
 };
 
 const causeDescriptions = {
+  ledger_missing: "The cluster lacks its ledger of erasures",
   unreachable: "The node is down or cut off",
   replaced: "The old disk of the node is unaccounted for",
   quarantined: "The disk of the node was rolled back",
@@ -22,6 +23,9 @@ const causeDescriptions = {
   io_error: "The disk has I/O errors",
   corrupt: "Stored data is corrupt",
   no_leader: "The partition has no leader",
+  diverged: "The log of the node holds batches that the others lost",
+  links_unreadable: "The traces of the person cannot be searched",
+  discovery: "Searching for the traces of the person",
   recovering: "The node is starting",
   rule_backfill: "Older data is being scanned under new rules",
   lagging: "Catching up",

@@ -7,7 +7,12 @@ const dayMilliseconds = 86_400_000;
 
 // The view outlasts the page, so that Back returns to it. firstDay and lastDay are values of
 // date inputs, and cursors holds the cursor of each page up to the visible one.
-let view = { state: "", search: "", firstDay: "", lastDay: "", cursors: [""] };
+const defaultView = { state: "", search: "", firstDay: "", lastDay: "", cursors: [""] };
+let view = defaultView;
+
+export function resetErasureList() {
+  view = defaultView;
+}
 
 export function createErasureBadge(erasure) {
   if (erasure.state === "completed") return createBadge("good", "Completed");
@@ -88,7 +93,11 @@ export function renderErasureList(page) {
     const erasures = [];
     let cursor = view.cursors.at(-1);
     do { // An answer can be empty although more erasures follow.
-      const answer = await page.requestJSON("GET", `/erasures?${encodeFilter({ cursor, limit: pageSize })}`);
+      const answer = await page.requestJSON("GET", `/erasures?${encodeFilter({ cursor, limit: pageSize })}`).catch((error) => {
+        if (view !== requestedView) return;
+        if (error.status === 400) replaceContent(list); // The rows are those of another filter.
+        throw error;
+      });
       if (view !== requestedView) return;
       erasures.push(...answer.erasures);
       cursor = answer.next_cursor;

@@ -25,6 +25,11 @@ function renderWithdrawals(downloads) {
     h("p", h("span.code", download.file_name), h("span.muted", ` downloaded by ${download.callers.join(", ")}; withdrawn ${formatTime(download.withdrawn_at)}`))));
 }
 
+function renderUncheckedDownloads(downloads) {
+  return createNotice("warning", "Erasures no longer check these downloaded files. If a receipt names this export, delete every copy of them too:", downloads.map((download) =>
+    h("p", h("span.code", download.file_name), h("span.muted", ` downloaded by ${download.callers.join(", ")}`))));
+}
+
 function createProgress(status) {
   const max = status.estimated_row_count;
   return status.state === "running" && h("progress", { max, value: max && status.row_count, "aria-label": "Rows written" });
@@ -101,7 +106,8 @@ export function renderExport(page, id) {
   function showStatus() {
     const isLive = status.state === "running" || status.state === "ready";
     const listUnsavedParts = () => status.parts.filter((part) => !savedParts.has(part.url));
-    replaceContent(withdrawals, status.withdrawn_downloads && renderWithdrawals(status.withdrawn_downloads));
+    replaceContent(withdrawals, status.withdrawn_downloads && renderWithdrawals(status.withdrawn_downloads),
+      status.unchecked_downloads && renderUncheckedDownloads(status.unchecked_downloads));
     replaceContent(actions, isLive && createButton("button", "Delete", deleteExport, { id: "delete" }),
       status.parts.length > 1 && createButton("button.primary", "Download all", (click) => downloadParts(listUnsavedParts(), click), { id: "download-all", disabled: isDownloading || listUnsavedParts().length === 0 }));
     replaceContent(content,

@@ -1,6 +1,6 @@
 // The review and the result of a filing. The server reads the entered text, and answers by line number.
 import { createBadge, createButton, createCard, createElement as h, createNotice, createTable, replaceContent } from "./dom.js";
-import { createErasureLink } from "./erasure_list.js";
+import { createErasureLink, resetErasureList } from "./erasure_list.js";
 import { RelatedIdentifiers } from "./filing_related.js";
 import { formatCount, formatQuantity } from "./format.js";
 import { clearSearch } from "./search_history.js";
@@ -101,5 +101,5 @@ export function renderResults(rows) {
     h("div.compact", createTable(["Line", "Erasure", "Reference"], rows.filter((row) => !row.duplicate_of_line).map((row) => [
       row.line, isRefused(row) ? describeRefusal(row) : describeErasure(row), row.reference || "–",
     ]))),
-    h("div.actions", h("a.button.primary", { href: "#/erasures" }, "Follow the erasures")));
+    h("div.actions", h("a.button.primary", { href: "#/erasures", onclick: resetErasureList }, "Follow the erasures")));
 }

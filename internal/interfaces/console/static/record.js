@@ -1,4 +1,5 @@
 // The details of one flat record.
+import { LongInteger } from "./api.js";
 import { createButton, createElement as h, createFacts } from "./dom.js";
 import { formatValue } from "./format.js";
 import { searchLogs } from "./search_history.js";
@@ -6,9 +7,15 @@ import { searchLogs } from "./search_history.js";
 const maxPathDepth = 8;
 
 export const getServiceName = (record) => formatValue(record.resource["service.name"]);
-export const isError = ({ status, severity }) => status === "error" || /^(ERROR|FATAL)/.test(severity);
 
-const isObject = (value) => typeof value === "object" && value !== null;
+// The severity texts that mean an error in a log record without a severity number, for JavaScript and RE2.
+export const errorTextPattern = "^(err|error|fatal|crit|critical|severe|panic|alert|emerg|emergency)[0-9]?$";
+const errorText = new RegExp(errorTextPattern, "i");
+
+export const getSeverity = ({ severity, severity_text: text }) => (severity === "UNSPECIFIED" && text) || severity;
+export const isError = (record) => record.status === "error" || errorText.test(getSeverity(record));
+
+const isObject = (value) => typeof value === "object" && value !== null && !(value instanceof LongInteger);
 const isMultiline = (value) => typeof value === "string" && value.trim().includes("\n");
 
 // Returns [path, value] for each member of object and of its nested objects. An array of short values stays whole.

@@ -4,7 +4,7 @@ import { planBuckets, renderHistogram, renderValueChart } from "./chart.js";
 import { renderPartialNotice } from "./coverage.js";
 import { createBadge, createButton, createCard, createElement as h, createEmptyState, createField, createForm, createHeading, createInput, createSelect, replaceContent } from "./dom.js";
 import { formatDuration, formatPreciseTime, formatQuantity, formatValue } from "./format.js";
-import { createRecordRow, getServiceName, isError } from "./record.js";
+import { createRecordRow, errorTextPattern, getServiceName, getSeverity, isError } from "./record.js";
 import { getCurrentSearch, startSearch } from "./search_history.js";
 import { createSelectionFields } from "./selection.js";
 import { attachSuggestions } from "./suggestions.js";
@@ -13,18 +13,20 @@ const pageSize = 50;
 const maxPageSize = 10_000;
 const orders = [["newest", "Newest first"], ["oldest", "Oldest first"], ["slowest", "Slowest first"]];
 
-// levelKey is the field that tells errors from other records, and errorFilter selects them.
+const textErrorFilters = [{ key: "severity", op: "eq", value: "UNSPECIFIED" }, { key: ".severity_text", op: "regex", value: `(?i)${errorTextPattern}` }];
+
+// levelKey is the field that tells errors from other records. Each of errorSelections is a list of filters for a disjoint part of the errors.
 const layouts = {
   traces: {
-    noun: "span", levelKey: "status", errorFilter: { key: "status", op: "eq", value: "error" }, headers: ["Name", "Status", "Duration"],
+    noun: "span", levelKey: "status", errorSelections: [[{ key: "status", op: "eq", value: "error" }]], headers: ["Name", "Status", "Duration"],
     listCells: (span) => [span.name, span.status === "unset" ? "" : createBadge(isError(span) ? "bad" : "good", span.status), formatDuration(span.duration_ms)],
   },
   logs: {
-    noun: "log record", levelKey: "severity", errorFilter: { key: "severity", op: "ge", value: "ERROR" }, headers: ["Severity", "Body"],
-    listCells: (log) => [createBadge(isError(log) ? "bad" : log.severity.startsWith("WARN") ? "warning" : "neutral", log.severity), formatValue(log.body)],
+    noun: "log record", levelKey: "severity", errorSelections: [[{ key: "severity", op: "ge", value: "ERROR" }], textErrorFilters], headers: ["Severity", "Body"],
+    listCells: (log) => [createBadge(isError(log) ? "bad" : /^WARN/i.test(getSeverity(log)) ? "warning" : "neutral", getSeverity(log)), formatValue(log.body)],
   },
   metrics: {
-    noun: "data point", headers: ["Name", "Type", "Value"],
+    noun: "data point", errorSelections: [], headers: ["Name", "Type", "Value"],
     listCells: (point) => [point.name, point.type, "count" in point ? `count ${point.count}` : formatValue(point.value)],
   },
 };
@@ -34,7 +36,7 @@ const selectsOneMetric = ({ signal, filters }) => signal === "metrics" && filter
 // request, here and below, posts the selection of the search with further members and filters to a path.
 async function renderChart(request, { form, selection }) {
   const [{ noun, levelKey }, buckets] = [layouts[form.signal], planBuckets(selection)];
-  const countByStep = (members) => request("/count", { step: `${buckets.step}ms`, ...members });
+  const countByStep = (members, ...filters) => request("/count", { step: `${buckets.step}ms`, ...members }, ...filters);
   const selectRange = (...times) => {
     const [start, end] = times.map((time) => new Date(time).toISOString().slice(0, 19));
     startSearch({ ...form, range: "custom", start, end });
@@ -43,7 +45,9 @@ async function renderChart(request, { form, selection }) {
   const heading = h("h2", { role: "status" }, response.partial && "At least ", formatQuantity(response.count, noun));
   if (response.count === 0) return heading;
   if (!selectsOneMetric(form)) {
-    return [heading, renderHistogram(buckets, response.groups, selectRange), form.signal === "metrics" && h("p", "Select the name of a metric to draw its value.")];
+    const textErrors = response.groups.some(({ keys }) => keys.severity === "UNSPECIFIED") ? (await countByStep({}, ...textErrorFilters)).groups : [];
+    const errorGroups = [...response.groups.filter((group) => isError(group.keys)), ...textErrors];
+    return [heading, renderHistogram(buckets, response.groups, errorGroups, selectRange), form.signal === "metrics" && h("p", "Select the name of a metric to draw its value.")];
   }
   if (response.groups.some((group) => group.statistics)) return [heading, renderValueChart(buckets, response.groups, "the mean, the least and the greatest value", selectRange)];
   // A histogram or a summary has no value, but the sum and the count of its observations.
@@ -122,7 +126,7 @@ export function renderSearch(page) {
   const groupKey = form.groupKey || (form.signal === "metrics" && !selectsOneMetric(form) ? "name" : "service.name");
   const sections = [
     () => renderChart(request, search),
-    () => renderBreakdown(request, form, groupKey, layouts[form.signal].errorFilter),
+    () => renderBreakdown(request, form, groupKey, layouts[form.signal].errorSelections),
     () => renderRecords(page, request, search),
   ].map((render) => {
     const [content, errors] = [h("div.rows", h("p.muted", "Searching…")), h("div", { role: "alert" })];

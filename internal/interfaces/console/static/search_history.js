@@ -41,7 +41,13 @@ function navigateToSearch(search) {
 
 // Shows a new search in a new history entry. form overrides members of the default form.
 export const startSearch = (form) => navigateToSearch(createSearch({ ...createDefaultForm(), ...form }));
-export const returnToLastSearch = () => navigateToSearch(lastSearch);
+
+// Returns a function that shows the search from which the current history entry was first opened.
+export function bindReturnToSearch() {
+  const search = searchesByID.get(history.state?.originSearchID) ?? lastSearch;
+  history.replaceState({ originSearchID: search?.id }, "");
+  return () => navigateToSearch(search);
+}
 
 // ids maps trace_id and optionally span_id to its value.
 export function searchLogs(ids) {

@@ -3,7 +3,7 @@ import { renderPartialNotice } from "./coverage.js";
 import { createButton, createCard, createElement as h, createEmptyState, createHeading, createNotice, createTiles, replaceContent } from "./dom.js";
 import { formatCount, formatDuration, formatTime } from "./format.js";
 import { createRecordRow, getServiceName } from "./record.js";
-import { returnToLastSearch, searchLogs } from "./search_history.js";
+import { bindReturnToSearch, searchLogs } from "./search_history.js";
 
 const maxSpanCount = 5000;
 const maxIndentDepth = 12;
@@ -71,6 +71,6 @@ export function renderTrace(page, routeID) {
       answer.records.length > 0 ? renderWaterfall(answer.records.reverse()) : createCard(null, createEmptyState(`No ${answer.partial ? "readable " : ""}span has this trace ID.`)));
     return true;
   });
-  const actions = [createButton("button", "Logs of this trace", () => searchLogs({ trace_id: traceID })), createButton("button", "Back to the search", returnToLastSearch)];
+  const actions = [createButton("button", "Logs of this trace", () => searchLogs({ trace_id: traceID })), createButton("button", "Back to the search", bindReturnToSearch())];
   return [createHeading("Trace", h("span.code", traceID), actions), page.errors, content];
 }
