@@ -69,7 +69,7 @@ func (l *tableLayout) isOtherHeader(fields []string, line int) bool {
 		if hasForm && l.holdsSubject(index) {
 			return false
 		}
-		mayGuess = mayGuess && !(meaning == columnReference && hasForm) && !(meaning == columnKey && l.isSubjectColumn(field))
+		mayGuess = mayGuess && (meaning != columnReference || !hasForm) && (meaning != columnKey || !l.isSubjectColumn(field))
 	}
 	for index, field := range fields[:min(len(fields), len(l.header))] {
 		field = strings.TrimSpace(field)
