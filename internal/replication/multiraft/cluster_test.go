@@ -42,6 +42,8 @@ type testCluster struct {
 
 	// reducibleIndex is the last entry that a standby may get.
 	reducibleIndex atomic.Uint64
+	// bytesPerSecond, unless 0, limits what the dialing side of each connection writes.
+	bytesPerSecond atomic.Int64
 
 	// mutex guards the history, against which every replica is checked.
 	mutex        sync.Mutex
@@ -108,6 +110,7 @@ func (c *testCluster) startNode(id uint64, memory *vfs.MemFS, config GroupConfig
 		}
 		return nil
 	})))
+	env.Network = throttledNetwork{env.Network, &c.bytesPerSecond}
 	node.syncDelay.Store(int64(500 * time.Microsecond))
 	var err error
 	node.transport, err = transport.New(env, transport.Config{

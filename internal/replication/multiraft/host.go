@@ -32,7 +32,9 @@ import (
 )
 
 const (
-	messageChannel        = "raft"
+	messageChannel = "raft"
+	// heartbeatChannel has its own connection, because a large entry can take longer than an election timeout.
+	heartbeatChannel      = "raft.heartbeat"
 	defaultTickInterval   = 100 * time.Millisecond
 	defaultMaxCommitDelay = 25 * time.Millisecond
 )
@@ -80,6 +82,7 @@ func NewHost(env platform.Env, t *transport.Transport, config Config) *Host {
 	ctx, cancel := context.WithCancel(context.Background())
 	h := &Host{env: env, transport: t, config: config, metrics: newMetrics(env.Metrics), stopTicker: cancel, groups: map[uint64]*Group{}}
 	t.HandleMessages(messageChannel, h.handleMessage)
+	t.HandleMessages(heartbeatChannel, h.handleMessage)
 	snapshotMethod.Handle(t, h.handleSnapshot)
 	commits := &witness{indexes: map[groupHistory]map[uint64]uint64{}}
 	t.HandleMessages(witnessChannel, commits.recordIndexes)
@@ -108,6 +111,15 @@ func (h *Host) getGroup(groupID uint64) *Group {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	return h.groups[groupID]
+}
+
+// selectChannel returns the channel of m. A heartbeat may overtake appends: its
+// commit index is at most what the follower has acknowledged.
+func selectChannel(m *raftpb.Message) string {
+	if m.GetType() == raftpb.MsgHeartbeat || m.GetType() == raftpb.MsgHeartbeatResp {
+		return heartbeatChannel
+	}
+	return messageChannel
 }
 
 func (h *Host) handleMessage(from cluster.NodeID, payload []byte) {

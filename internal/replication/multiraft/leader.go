@@ -19,6 +19,8 @@ const (
 	// A leader whose disk finishes nothing for maxDiskStallTicks hands over to a
 	// follower that is ahead of it: it could commit, but not apply.
 	maxDiskStallTicks = 20
+	// A handover waits at most maxHandoverTicks for the leader to apply its log.
+	maxHandoverTicks = 20
 )
 
 // leadership is the state of one term as the leader.
@@ -37,6 +39,8 @@ type leadership struct {
 	configurationIndex uint64
 	lastFlush          time.Time
 	standby            standby
+	// successor, unless 0, is the target of a handover that has waited since handoverTick.
+	successor, handoverTick uint64
 	// read is the round in flight, and readNumber identifies it.
 	read       *readRound
 	readNumber uint64
@@ -167,12 +171,26 @@ func (r *replica) measureProgress(caughtUp []uint64) []uint64 {
 }
 
 func (r *replica) transferLeadership(replicaID uint64) {
-	if r.leadership == nil || replicaID == r.config.ReplicaID || r.node.BasicStatus().LeadTransferee != raft.None ||
+	if r.leadership == nil || replicaID == r.config.ReplicaID || r.leadership.successor != 0 || r.node.BasicStatus().LeadTransferee != raft.None ||
 		!slices.Contains(r.getConfiguration().GetVoters(), replicaID) || !slices.Contains(r.measureProgress(nil), replicaID) {
 		return
 	}
 	r.flushProposals(true)
-	r.node.TransferLeader(replicaID)
+	r.leadership.successor, r.leadership.handoverTick = replicaID, r.tickCount
+	r.continueHandover()
+}
+
+// continueHandover starts the transfer to the successor once the whole log is on its way to the state machine.
+// The followers can commit entries that a slow leader has not synced, and it would not learn their outcome.
+func (r *replica) continueHandover() {
+	l := r.leadership
+	if l.successor == 0 || r.node.HasReady() {
+		return // lastIndex may lack the newest proposals.
+	}
+	if r.dispatchedIndex >= r.lastIndex || r.tickCount-l.handoverTick >= maxHandoverTicks || r.diskStallTicks >= maxDiskStallTicks {
+		r.node.TransferLeader(l.successor)
+		l.successor = 0
+	}
 }
 
 // transferToBestVoter hands the leadership to the voter among candidates with the longest log.

@@ -89,8 +89,9 @@ func (g *Group) CountDiscardedProposals(term uint64) int {
 // isForced is set. Otherwise it returns how long they must still wait.
 func (r *replica) flushProposals(isForced bool) time.Duration {
 	l := r.leadership
+	r.continueHandover()
 	// Raft drops proposals during a transfer, so they wait for its end.
-	if basic := r.node.BasicStatus(); basic.RaftState != raft.StateLeader || basic.LeadTransferee != raft.None {
+	if basic := r.node.BasicStatus(); l.successor != 0 || basic.RaftState != raft.StateLeader || basic.LeadTransferee != raft.None {
 		return 0
 	}
 	r.mutex.Lock()

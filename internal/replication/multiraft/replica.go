@@ -193,7 +193,7 @@ func (r *replica) resolveNode(replicaID uint64) (cluster.NodeID, bool) {
 func (r *replica) send(m *raftpb.Message) {
 	node, ok := r.resolveNode(m.GetTo())
 	sent := envelope{groupID: r.config.GroupID, recoveryCount: r.state.RecoveryCount, message: m}
-	if parts := sent.encodeParts(); ok && r.host.transport.Send(transport.To(node), messageChannel, parts[0], parts[1:]...) {
+	if parts := sent.encodeParts(); ok && r.host.transport.Send(transport.To(node), selectChannel(m), parts[0], parts[1:]...) {
 		r.host.metrics.messages.Inc()
 	} else {
 		r.node.ReportUnreachable(m.GetTo())
