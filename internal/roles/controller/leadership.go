@@ -70,6 +70,7 @@ func (s *Service) runLeadership(ctx context.Context) {
 	defer s.leadership.CompareAndSwap(l, nil)
 	var workers sync.WaitGroup
 	workers.Go(func() { l.commitJoins(ctx) })
+	workers.Go(func() { l.handOverForReach(ctx) })
 	l.runPlanner(ctx, term)
 	workers.Wait()
 	l.salvage.worker.Wait()

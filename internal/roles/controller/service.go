@@ -108,6 +108,7 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	handle(s, RecoverMethod, (*leadership).recoverPartition)
 	handle(s, SetPartitionCountMethod, (*leadership).setPartitionCount)
 	handle(s, catalog.ReadDeltaMethod, (*leadership).readLayoutDelta)
+	reachMethod.Handle(t, s.handleReach)
 	env.Metrics.MustRegister(newCollector(s))
 	return s
 }
