@@ -140,6 +140,8 @@ type Node struct {
 	CPUSeconds             float64  `json:"cpu_seconds"`
 	// IngestRefusal, unless empty, is why the partitions that the node leads refuse batches.
 	IngestRefusal string `json:"ingest_refusal,omitempty"`
+	// WriteError, unless empty, is the error of a write to the disk that has been failing for seconds.
+	WriteError string `json:"write_error,omitempty"`
 	// ControlVoter is set for a voter of the control group.
 	ControlVoter bool `json:"control_voter,omitempty"`
 	// Replaced is set when another data directory has joined under Name.
@@ -161,6 +163,8 @@ type Partition struct {
 	UnderReplicated bool `json:"under_replicated"`
 	// Unreadable is set if no active storage replica is on a node that is up, or such a shard is unreadable.
 	Unreadable bool `json:"unreadable,omitempty"`
+	// IngestRefusal, unless empty, names a follower whose lack of space makes the leader refuse batches.
+	IngestRefusal string `json:"ingest_refusal,omitempty"`
 	// Recoveries lists the recoveries of the partition, oldest first.
 	Recoveries []Recovery `json:"recoveries,omitempty"`
 }

@@ -981,6 +981,7 @@ components:
         disk_available_bytes: {type: integer, format: int64}
         cpu_seconds: {type: number}
         ingest_refusal: {type: string, description: "Why the partitions that the node leads refuse batches."}
+        write_error: {type: string, description: "The error of a write to the disk that has been failing for over 3 s."}
         control_voter: {type: boolean}
         replaced: {type: boolean}
         quarantined: {type: boolean}
@@ -995,6 +996,7 @@ components:
         regrouped_through_offset: {type: integer, format: int64}
         under_replicated: {type: boolean, description: "Covers the shards too, once the partition has records in them."}
         unreadable: {type: boolean, description: "Set if no active storage replica is on a node that is up, or such a shard is unreadable."}
+        ingest_refusal: {type: string, description: "Names a follower whose lack of space makes the leader refuse batches."}
         recoveries: {type: array, items: {$ref: "#/components/schemas/Recovery"}}
     Replica:
       type: object

@@ -47,6 +47,8 @@ type machineFaults struct {
 	stalledSuffix string
 	// isLow puts the free space below the reserve; isFull also fails each allocation.
 	isLow, isFull bool
+	// fullPathPart, unless it is empty, fails each allocation for a path that contains it.
+	fullPathPart string
 	// At the call that counts one of these down to 0, the fsync fails or the process stops.
 	syncErrorCountdown, stopCountdown int
 	// stopCountdown counts only the calls under stopDirectory.
@@ -251,7 +253,7 @@ func (p *process) Intercept(kind simdisk.OperationKind, path string) (err error)
 		case kind == simdisk.Sync && countDown(&m.faults.syncErrorCountdown):
 			m.logf("fault: fsync of %s fails on %s", path, m.name)
 			err = syscall.EIO
-		case kind == simdisk.Allocate && m.faults.isFull:
+		case kind == simdisk.Allocate && (m.faults.isFull || m.faults.fullPathPart != "" && strings.Contains(path, m.faults.fullPathPart)):
 			err = syscall.ENOSPC
 		default:
 			return

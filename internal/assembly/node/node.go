@@ -10,6 +10,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -50,6 +51,8 @@ type Options struct {
 	// SecretMarkerPath, unless it is empty, names a file outside DataDirectory that
 	// records that Secret has formed a cluster.
 	SecretMarkerPath string
+	// StopTimeout, unless it is 0, is how long a stop or restart may take until the node calls Env.Fail.
+	StopTimeout time.Duration
 	// TombstoneFlushCount is tombstone.Options.FlushCount.
 	TombstoneFlushCount int
 	// MinRunRowCount is that of catalog.Config, and MinLocatorSegmentCount and MaxRedoFileCount are those of store.Config.
@@ -81,6 +84,8 @@ type node struct {
 	// closers run in reverse order, after the transport has ended every handler.
 	closers []func() error
 	workers sync.WaitGroup
+	// closed is closed when the closers have returned.
+	closed chan struct{}
 	// stopRun ends the run as a shutdown does, but with an error.
 	stopRun context.CancelCauseFunc
 }
@@ -94,6 +99,7 @@ func Run(ctx context.Context, env platform.Env, options Options) error {
 		err := n.runUntilStopped(ctx)
 		n.isSuperseded = errors.Is(err, multiraft.ErrSuperseded)
 		closeError := n.close()
+		close(n.closed)
 		switch {
 		case ctx.Err() != nil:
 			return closeError
@@ -108,7 +114,7 @@ func Run(ctx context.Context, env platform.Env, options Options) error {
 func newNode(env platform.Env, options Options) *node {
 	registry := newRegistry()
 	env.Metrics = registry
-	return &node{Options: options, env: env, registry: registry}
+	return &node{Options: options, env: env, registry: registry, closed: make(chan struct{})}
 }
 
 func (n *node) onClose(closer func() error) { n.closers = append(n.closers, closer) }
@@ -132,6 +138,7 @@ func (n *node) getPath(name string) string { return n.env.FS.PathJoin(n.DataDire
 func (n *node) runUntilStopped(ctx context.Context) error {
 	ctx, n.stopRun = context.WithCancelCause(ctx)
 	defer n.stopRun(nil)
+	n.limitStop(ctx)
 	err := n.run(ctx)
 	return errors.Join(err, context.Cause(ctx))
 }
@@ -164,6 +171,7 @@ func (n *node) run(ctx context.Context) error {
 	runCtx, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer n.workers.Wait()
 	defer cancel(nil)
+	n.limitStop(runCtx)
 	if n.controlGroup != nil {
 		n.workers.Go(func() { n.watchControl(runCtx, cancel) })
 	}

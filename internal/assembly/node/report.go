@@ -32,10 +32,13 @@ func (watermarkConsumer) AddToReport(*cluster.Report) {}
 // running acknowledges nothing, which blocks erasures.
 func (n *node) collectReport() cluster.Report {
 	report := cluster.Report{CPUSeconds: readCPUSeconds()}
+	if n.controlGroup != nil {
+		n.controlGroup.AddWriteErrors(&report)
+	}
 	if !n.isStarted.Load() {
 		return report
 	}
-	report.DiskAvailableBytes = n.disk.AvailableBytes()
+	report.DiskAvailableBytes, report.IsDiskLow = n.disk.AvailableBytes(), n.disk.IsLow()
 	report.Serving = n.tombstones.View().Stamp().Covers(n.agent.Completed())
 	for _, consumer := range n.consumers {
 		report.Acknowledgements = append(report.Acknowledgements, consumer.Acknowledge()...)

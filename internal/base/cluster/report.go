@@ -3,6 +3,7 @@ package cluster
 import (
 	"time"
 
+	"github.com/torvik/tombline/internal/base/diskspace"
 	"github.com/torvik/tombline/internal/base/watermark"
 )
 
@@ -129,6 +130,23 @@ type LeaderReport struct {
 	Synced []Epoch `json:"synced"`
 	// OpenSlots lists the slots for which the partition accepts batches.
 	OpenSlots []SlotRange `json:"open_slots"`
+	// IngestRefusal, unless empty, is why a follower makes the leader refuse batches.
+	IngestRefusal string `json:"ingest_refusal,omitempty"`
+}
+
+// WriteError is a write to the disk that has been failing for Age and is retried.
+type WriteError struct {
+	// Epoch is that of the replica, or 0 for other files of the node.
+	Epoch   Epoch         `json:"epoch,omitempty"`
+	Message string        `json:"message"`
+	Age     time.Duration `json:"age"`
+}
+
+// AddWriteError adds the lasting error of tracker, if it has one, for the replica with epoch.
+func (r *Report) AddWriteError(epoch Epoch, tracker *diskspace.ErrorTracker) {
+	if age, err := tracker.GetLastingError(); err != nil {
+		r.WriteErrors = append(r.WriteErrors, WriteError{Epoch: epoch, Message: err.Error(), Age: age})
+	}
 }
 
 // Report is the content of one heartbeat.
@@ -140,6 +158,9 @@ type Report struct {
 	StoredBytes            int64             `json:"stored_bytes"`
 	PendingCompactionBytes int64             `json:"pending_compaction_bytes"`
 	DiskAvailableBytes     int64             `json:"disk_available_bytes"`
+	// IsDiskLow is set below the disk reserve.
+	IsDiskLow   bool         `json:"is_disk_low,omitempty"`
+	WriteErrors []WriteError `json:"write_errors,omitempty"`
 	// IngestRefusal, unless empty, is why the node has no room for a batch.
 	IngestRefusal string `json:"ingest_refusal,omitempty"`
 	// CPUSeconds is the CPU time that the process has used.

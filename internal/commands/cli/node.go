@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,6 +27,9 @@ import (
 // memoryLimitRatio is the share of the memory of the cgroup, or else of the
 // machine, at which the garbage collector runs early.
 const memoryLimitRatio = 0.6
+
+// stopTimeout is node.Options.StopTimeout. It is below the 30 s after which Kubernetes kills a process.
+const stopTimeout = 25 * time.Second
 
 // nodeFlags holds the flags of "tombline node" that are not fields of node.Options.
 type nodeFlags struct {
@@ -185,6 +189,7 @@ func runNode(command *cobra.Command, options node.Options, logPath string) error
 	}
 
 	env.Logger.Info("the node starts", "name", options.Name, "version", buildinfo.GetVersion(), "join", options.Config.Join)
+	options.StopTimeout = stopTimeout
 	err := node.Run(command.Context(), env, options)
 	if errors.Is(err, membership.ErrDecommissioned) {
 		env.Logger.Info("the node is decommissioned and its data directory is wiped")

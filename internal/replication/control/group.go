@@ -107,6 +107,7 @@ func Open(env platform.Env, host *multiraft.Host, t *transport.Transport, direct
 		return nil, errors.Join(fmt.Errorf("open control state %s: %w", directory, err), database.Close())
 	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
+	g.RunWhileLeader(g.handOverOnWriteError)
 	stateMethod.Handle(t, g.sendState)
 	verifyMethod.Handle(t, g.verifyState)
 	return g, nil

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/torvik/tombline/internal/base/diskspace"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -29,9 +30,10 @@ var errStopped = status.Errorf(status.Unavailable, "replica is stopped")
 
 // Group is the local replica of a Raft group. Its methods are safe for concurrent use.
 type Group struct {
-	host   *Host
-	config GroupConfig
-	logger *slog.Logger
+	host        *Host
+	config      GroupConfig
+	logger      *slog.Logger
+	writeErrors *diskspace.ErrorTracker
 
 	// ctx ends when the replica stops or fails.
 	ctx        context.Context
@@ -131,6 +133,9 @@ func (g *Group) Status() Status {
 	defer g.mutex.Unlock()
 	return g.status
 }
+
+// WriteErrors returns the tracker of the failures that the log retries. The state machine may add its own.
+func (g *Group) WriteErrors() *diskspace.ErrorTracker { return g.writeErrors }
 
 // Changed returns a channel that is closed when Term, Leader, Voters,
 // Learners, CaughtUp, Compacted or Failure of Status changes.

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/diskspace"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/stores/wal"
 )
@@ -32,7 +33,7 @@ const (
 )
 
 func startGroup(h *Host, config GroupConfig) (*Group, error) {
-	options := wal.Options{IsBoundary: config.IsBoundary, OnSync: h.metrics.syncs.Inc}
+	options := wal.Options{IsBoundary: config.IsBoundary, OnSync: h.metrics.syncs.Inc, WriteErrors: new(diskspace.ErrorTracker)}
 	if positions := h.config.LogPositions; positions != nil {
 		options.MinPosition = positions.GetLogPosition(config.ReplicaID)
 		options.OnDurable = func(position uint64) { positions.SetLogPosition(config.ReplicaID, position) }
@@ -43,7 +44,7 @@ func startGroup(h *Host, config GroupConfig) (*Group, error) {
 	}
 	g := &Group{
 		host: h, config: config, logger: h.env.Logger.With("group", config.GroupID, "replica", config.ReplicaID),
-		wake: make(chan struct{}, 1), snapshotSlot: platform.NewSemaphore(1),
+		wake: make(chan struct{}, 1), snapshotSlot: platform.NewSemaphore(1), writeErrors: options.WriteErrors,
 	}
 	g.diskTasks.wake, g.applyTasks.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	var r *replica

@@ -1,9 +1,10 @@
 // Package replicaset runs the replicas of one kind that the cluster map assigns
 // to this node. A directory is created only for a registered epoch and is
-// reported as destroyed only after it is durably gone (I6).
+// reported as destroyed only after its files are durably gone (I6).
 package replicaset
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/diskspace"
 	"github.com/torvik/tombline/internal/base/platform"
 )
 
@@ -86,6 +88,8 @@ type Set[T Instance] struct {
 	instances map[key]T
 	// inactive describes the assigned replicas that are destroyed, await their removal or failed to open.
 	inactive []cluster.ReplicaReport
+	// writeErrors has a tracker for each replica whose open or removal is retried.
+	writeErrors map[cluster.Epoch]*diskspace.ErrorTracker
 }
 
 // Start opens the replicas of the current map and then follows view.
@@ -163,6 +167,9 @@ func (s *Set[T]) AddToReport(report *cluster.Report) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	report.Replicas = append(report.Replicas, s.inactive...)
+	for epoch, tracker := range s.writeErrors {
+		report.AddWriteError(epoch, tracker)
+	}
 	for _, instance := range s.instances {
 		instance.AddToReport(report)
 	}
@@ -227,13 +234,20 @@ func (s *Set[T]) reconcile() error {
 		}
 	}
 
-	if err := s.destroyUnassigned(retained, len(destroying) > 0); err != nil {
-		errs = append(errs, err)
-	} else {
-		for _, replicaKey := range destroying {
-			inactive = append(inactive, cluster.ReplicaReport{Partition: replicaKey.partition, Epoch: replicaKey.epoch, Destroyed: true})
-		}
+	writeErrors := map[cluster.Epoch]*diskspace.ErrorTracker{}
+	recordWriteError := func(replicaKey key, err error) {
+		tracker := cmp.Or(s.writeErrors[replicaKey.epoch], new(diskspace.ErrorTracker))
+		tracker.RecordResult("reconcile", err)
+		writeErrors[replicaKey.epoch] = tracker
 	}
+	for _, replicaKey := range destroying {
+		err := s.emptyDirectory(replicaKey)
+		if errs = append(errs, err); err != nil {
+			recordWriteError(replicaKey, err)
+		}
+		inactive = append(inactive, cluster.ReplicaReport{Partition: replicaKey.partition, Epoch: replicaKey.epoch, Destroyed: err == nil})
+	}
+	errs = append(errs, s.destroyUnassigned(retained))
 
 	for replicaKey, replica := range assigned {
 		if _, running := s.instances[replicaKey]; running {
@@ -244,7 +258,9 @@ func (s *Set[T]) reconcile() error {
 			errs = append(errs, fmt.Errorf("open %s: %w", s.getDirectory(replicaKey), err))
 			// A full disk passes and the files are intact. A failure would have the replica
 			// destroyed, which can leave a log with two voters.
-			if ClassifyError(err) != CauseDiskFull {
+			if ClassifyError(err) == CauseDiskFull {
+				recordWriteError(replicaKey, err)
+			} else {
 				inactive = append(inactive, cluster.ReplicaReport{Partition: replicaKey.partition, Epoch: replicaKey.epoch, Failure: err.Error()})
 			}
 			continue
@@ -255,40 +271,52 @@ func (s *Set[T]) reconcile() error {
 	}
 
 	s.mutex.Lock()
-	s.inactive = inactive
+	s.inactive, s.writeErrors = inactive, writeErrors
 	s.mutex.Unlock()
 	s.config.ReportSoon()
 	return errors.Join(errs...)
 }
 
-// destroyUnassigned removes the directory of each replica that is not in
-// assigned. mustSync also makes the removals of an earlier process durable.
-func (s *Set[T]) destroyUnassigned(assigned map[key]cluster.Replica, mustSync bool) error {
+// emptyDirectory durably deletes the files of a replica, which needs no free space.
+func (s *Set[T]) emptyDirectory(replicaKey key) error {
+	directory := s.getDirectory(replicaKey)
+	names, err := s.env.FS.List(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return platform.SyncDirectory(s.env.FS, s.config.Directory) // An earlier process may have removed it.
+	}
+	for _, name := range names {
+		err = errors.Join(err, s.env.FS.RemoveAll(s.env.FS.PathJoin(directory, name)))
+	}
+	if err != nil {
+		return fmt.Errorf("remove the files of %s: %w", directory, err)
+	}
+	return platform.SyncDirectory(s.env.FS, directory)
+}
+
+// destroyUnassigned removes the directory of each replica that is not in assigned.
+// It stays, empty, until Config.Destroy has succeeded, so that the call is repeated after a restart.
+func (s *Set[T]) destroyUnassigned(assigned map[key]cluster.Replica) error {
 	names, err := s.env.FS.List(s.config.Directory)
 	if err != nil {
 		return fmt.Errorf("list %s: %w", s.config.Directory, err)
 	}
+	var errs []error
 	for _, name := range names {
 		replicaKey, isReplica := parseDirectoryName(name)
-		if !isReplica {
+		if _, found := assigned[replicaKey]; found || !isReplica {
 			continue
-		}
-		if _, found := assigned[replicaKey]; found {
-			continue
-		}
-		if s.config.Destroy != nil {
-			if err := s.config.Destroy(replicaKey.epoch); err != nil {
-				return err
-			}
 		}
 		directory := s.env.FS.PathJoin(s.config.Directory, name)
-		if err := platform.RemoveDirectory(s.env.FS, directory); err != nil {
-			return err
+		err := s.emptyDirectory(replicaKey)
+		if err == nil && s.config.Destroy != nil {
+			err = s.config.Destroy(replicaKey.epoch)
 		}
-		s.env.Logger.Info("destroyed replica", slog.String("directory", directory))
+		if err == nil {
+			err = platform.RemoveDirectory(s.env.FS, directory)
+		}
+		if errs = append(errs, err); err == nil {
+			s.env.Logger.Info("destroyed replica", slog.String("directory", directory))
+		}
 	}
-	if mustSync {
-		return platform.SyncDirectory(s.env.FS, s.config.Directory)
-	}
-	return nil
+	return errors.Join(errs...)
 }

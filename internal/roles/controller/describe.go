@@ -72,7 +72,7 @@ func (l *leadership) describeCluster(ctx context.Context, _ cluster.NodeID, _ *s
 			RegroupedThrough: frontier,
 		}
 		if leader, found := input.Leaders[partition.ID]; found {
-			described.Leader = current.nodes[leader.Node].Name
+			described.Leader, described.IngestRefusal = current.nodes[leader.Node].Name, leader.Report.IngestRefusal
 		}
 		for _, recovery := range recoveries {
 			if recovery.Partition == described.ID {
@@ -121,6 +121,9 @@ func describeNode(node *cluster.Node, nodeStatus NodeStatus) client.Node {
 		described.CPUSeconds = report.CPUSeconds
 		if nodeStatus.State != StateDown && nodeStatus.State != StateDecommissioned {
 			described.IngestRefusal = report.IngestRefusal
+			if len(report.WriteErrors) > 0 {
+				described.WriteError = slices.MaxFunc(report.WriteErrors, func(first, second cluster.WriteError) int { return cmp.Compare(first.Age, second.Age) }).Message
+			}
 		}
 	}
 	return described

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -32,7 +33,7 @@ func assessHealth(description *client.Cluster) client.Health {
 		hasQuorum := partition.Leader != "" && len(slices.DeleteFunc(slices.Clone(partition.Log), isRunning)) < len(partition.Log)-1
 		if !hasQuorum {
 			refusals = append(refusals, "no leader with a quorum of log replicas")
-		} else if refusal := refusalsByName[partition.Leader]; refusal != "" {
+		} else if refusal := cmp.Or(refusalsByName[partition.Leader], partition.IngestRefusal); refusal != "" {
 			refusals = append(refusals, refusal)
 		}
 		if !hasQuorum || partition.Unreadable || !slices.ContainsFunc(partition.Storage, isIntact) {
@@ -56,20 +57,35 @@ func assessData(description *client.Cluster, unavailableCount, degradedCount int
 	if shards.LostCount > 0 {
 		loss = fmt.Sprintf(" A recovery has declared %d of %d shards lost.", shards.LostCount, shards.ShardCount)
 	}
+	writeErrors := describeWriteErrors(description.Nodes)
 	switch {
 	case unavailableCount+shards.UnreadableCount > 0:
 		return client.Condition{State: client.DataUnavailable, Description: "Records of " + formatShare(unavailableCount, shards.UnreadableCount) +
-			" cannot be read. Queries fail or are partial until a copy returns. Keep the disks of the nodes that are down." + loss}
+			" cannot be read. Queries fail or are partial until a copy returns. Keep the disks of the nodes that are down." + writeErrors + loss}
 	case degradedCount+shards.UnderReplicatedCount > 0:
 		return client.Condition{State: client.DataDegraded, Description: "The records are readable, but " + formatShare(degradedCount, shards.UnderReplicatedCount) +
-			" lack a copy, or one in another zone. Do not stop another node until they have it again." + loss}
+			" lack a copy, or one in another zone. Do not stop another node until they have it again." + writeErrors + loss}
 	case lacksSpareVoter(description.Nodes):
 		return client.Condition{State: client.DataDegraded, Description: "The records are readable, but the loss of one more controller would stop reads and erasures. " +
-			"Do not stop another node until those that are down are back or replaced." + loss}
+			"Do not stop another node until those that are down are back or replaced." + writeErrors + loss}
+	case writeErrors != "":
+		return client.Condition{State: client.DataDegraded, Description: "The records are readable, but erasures may be blocked." + writeErrors + loss}
 	case loss != "":
 		return client.Condition{State: client.DataLost, Description: "The remaining records have all of their copies." + loss}
 	}
 	return client.Condition{State: client.DataSafe, Description: "Every stored record has all of its copies on running nodes."}
+}
+
+// describeWriteErrors returns a sentence about the nodes that cannot write, after a space, or "".
+func describeWriteErrors(nodes []client.Node) string {
+	switch failing := slices.DeleteFunc(slices.Clone(nodes), func(node client.Node) bool { return node.WriteError == "" }); len(failing) {
+	case 0:
+		return ""
+	case 1:
+		return fmt.Sprintf(" Node %s cannot write: %s.", failing[0].Name, failing[0].WriteError)
+	default:
+		return fmt.Sprintf(" %d nodes cannot write, such as %s: %s.", len(failing), failing[0].Name, failing[0].WriteError)
+	}
 }
 
 // lacksSpareVoter reports whether voters of the control group are down, and all the others are needed for its quorum.

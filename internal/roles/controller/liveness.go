@@ -59,8 +59,8 @@ type contact struct {
 	shardReport                *catalog.NodeReport
 	syncLatency                time.Duration
 	// lastHeard is zero until the first call; upSince is the end of the last outage.
-	lastHeard, upSince, lastSlow, lastDelayed time.Time
-	isDown, isQuarantined                     bool
+	lastHeard, upSince, lastSlow, lastDelayed, lastDiskDefect time.Time
+	isDown, isQuarantined                                     bool
 	// downCounter is the value of liveness.version.Counter when either last changed.
 	downCounter uint64
 }
@@ -165,6 +165,9 @@ func (l *liveness) recordHeartbeat(clusterMap *cluster.Map, id cluster.NodeID, r
 	c.generation, c.shardReport = max(c.generation, request.Generation), request.ShardReport
 	if request.Report == nil {
 		return
+	}
+	if request.Report.IsDiskLow || len(request.Report.WriteErrors) > 0 {
+		c.lastDiskDefect = time.Now()
 	}
 	for _, report := range request.Report.Leaders {
 		partition := clusterMap.FindPartition(report.Partition)
@@ -322,11 +325,13 @@ func (l *liveness) buildInput(current *state, repairDelay time.Duration) placeme
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	input := placement.Input{
-		Map:       current.clusterMap,
-		NextEpoch: current.NextEpoch,
-		Nodes:     make(map[cluster.NodeID]placement.NodeCondition, len(current.nodes)),
-		Replicas:  make(map[cluster.Epoch]cluster.ReplicaReport, len(current.clusterMap.Partitions)*(placement.LogReplicaCount+placement.StorageReplicaCount)),
-		Leaders:   make(map[cluster.PartitionID]placement.Leader, len(current.clusterMap.Partitions)),
+		Map:            current.clusterMap,
+		NextEpoch:      current.NextEpoch,
+		RepairDelay:    repairDelay,
+		WriteErrorAges: map[cluster.Epoch]time.Duration{},
+		Nodes:          make(map[cluster.NodeID]placement.NodeCondition, len(current.nodes)),
+		Replicas:       make(map[cluster.Epoch]cluster.ReplicaReport, len(current.clusterMap.Partitions)*(placement.LogReplicaCount+placement.StorageReplicaCount)),
+		Leaders:        make(map[cluster.PartitionID]placement.Leader, len(current.clusterMap.Partitions)),
 	}
 	_, interval := GetHeartbeatTiming(len(current.nodes))
 	isDedicated := findDedicatedCollectors(current.clusterMap)
@@ -344,7 +349,11 @@ func (l *liveness) buildInput(current *state, repairDelay time.Duration) placeme
 		}
 		if report := c.getReport(record); condition.Up && report != nil {
 			condition.Stable = report.Serving && !condition.Slow && time.Since(c.upSince) > stableDelay
-			condition.AvailableBytes = report.DiskAvailableBytes
+			condition.AvailableBytes, condition.DiskLow = report.DiskAvailableBytes, report.IsDiskLow
+			condition.HadDiskDefect = !c.lastDiskDefect.IsZero() && time.Since(c.lastDiskDefect) < slowHoldTime
+			for _, writeError := range report.WriteErrors {
+				input.WriteErrorAges[writeError.Epoch] = writeError.Age
+			}
 			if isDedicated[id] {
 				condition.Load = report.Load
 			}

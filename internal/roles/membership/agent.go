@@ -279,7 +279,7 @@ func (a *Agent) applyVerdict(verdict controller.Verdict) error {
 		return fmt.Errorf("the control group was recovered: %w", ErrRestart)
 	}
 	a.env.Logger.Warn("the node must stop serving from its data directory", "id", a.LocalID(), "verdict", verdict)
-	err := a.identity.update(func(content *identityContent) {
+	err := a.identity.updateWithoutSpace(func(content *identityContent) {
 		content.Quarantined = true
 		content.Decommissioned = verdict == controller.VerdictDecommission
 		content.KeepsStorage = verdict == controller.VerdictKeepStorage

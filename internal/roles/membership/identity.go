@@ -58,8 +58,13 @@ type identityContent struct {
 func (c *identityContent) isFresh() bool { return c.ClusterID == 0 && len(c.InitialVoters) == 0 }
 
 func encodeIdentity(content *identityContent) ([]byte, error) {
+	return encodePaddedIdentity(content, 0)
+}
+
+// encodePaddedIdentity appends paddingBytes of spaces to the JSON text.
+func encodePaddedIdentity(content *identityContent, paddingBytes int) ([]byte, error) {
 	body, err := json.MarshalIndent(content, "", "  ")
-	body = append(body, '\n')
+	body = append(append(body, bytes.Repeat([]byte{' '}, paddingBytes)...), '\n')
 	return append(fmt.Appendf(nil, identityHeaderFormat+"\n", codec.ComputeChecksum(body)), body...), err
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -35,6 +36,55 @@ func readIdentity(filesystem vfs.FS, directory string) (*identityContent, error)
 // writeIdentityFiles replaces the identity file, which commits data, and then its mirror.
 func (i *Identity) writeIdentityFiles(data []byte) error {
 	if err := platform.WriteFileAtomically(i.env.FS, i.getPath(identityFileName), data); err != nil {
+		return err
+	}
+	return i.writeMirror(data)
+}
+
+// updateWithoutSpace is update. On a full disk it writes the new content over the blocks of the
+// mirror, which then becomes the identity file. The wipe that it may record frees the disk.
+func (i *Identity) updateWithoutSpace(modify func(*identityContent)) error {
+	updateError := i.update(modify)
+	if !errors.Is(updateError, syscall.ENOSPC) {
+		return updateError
+	}
+	content := *i.content.Load()
+	modify(&content)
+	if err := i.storeInMirrorBlocks(&content); err != nil {
+		return errors.Join(updateError, err)
+	}
+	i.content.Store(&content)
+	return nil
+}
+
+func (i *Identity) storeInMirrorBlocks(content *identityContent) error {
+	filesystem, mirrorPath := i.env.FS, i.getPath(mirrorFileName)
+	information, err := filesystem.Stat(mirrorPath)
+	if err != nil {
+		return err
+	}
+	data, err := encodeIdentity(content)
+	if paddingBytes := int(information.Size()) - len(data); err == nil && paddingBytes > 0 {
+		data, err = encodePaddedIdentity(content, paddingBytes)
+	}
+	if err != nil {
+		return err
+	}
+	// Until the rename, the identity file is intact and takes precedence.
+	file, err := filesystem.OpenReadWrite(mirrorPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt(data, 0); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = filesystem.Rename(mirrorPath, i.getPath(identityFileName))
+	}
+	if err == nil {
+		err = platform.SyncDirectory(filesystem, i.directory)
+	}
+	if err != nil {
 		return err
 	}
 	return i.writeMirror(data)

@@ -27,7 +27,13 @@ func (r *replica) waitForAdmission(ctx context.Context, l *leadership, arrivedAt
 	if err := r.host.checkSpace(); err != nil {
 		return err
 	}
-	if !r.isOverloaded(l) {
+	r.mutex.Lock()
+	refusal, isOverloaded := r.describeFullFollowerLocked(l), r.isOverloadedLocked(l)
+	r.mutex.Unlock()
+	if refusal != "" {
+		return status.Errorf(status.Unavailable, "partition %d: %s", r.partition, refusal)
+	}
+	if !isOverloaded {
 		return nil
 	}
 	if !r.admissionWaiters.tryAcquire() {

@@ -117,7 +117,8 @@ func (r *replica) runFinalComparison() {
 // compareWithLeader is checkHistory for the leader. It writes nothing, since the disk may be full.
 func (r *replica) compareWithLeader() error {
 	raftStatus := r.group.Status()
-	if raftStatus.Applied < raftStatus.Committed {
+	// A log that cannot write applies only what it has stored, and has acknowledged nothing else.
+	if _, writeError := r.group.WriteErrors().GetLastingError(); raftStatus.Applied < raftStatus.Committed && writeError == nil {
 		return fmt.Errorf("the log is applied through index %d, expected %d", raftStatus.Applied, raftStatus.Committed)
 	}
 	r.mutex.Lock()

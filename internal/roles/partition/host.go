@@ -172,6 +172,7 @@ func (h *Host) registerMethods() {
 	handleOnReplica(h, handoverMethod, func(request *handoverRequest) cluster.PartitionID { return request.Partition }, (*replica).handleHandover)
 	appendGroupMethod.Handle(h.Transport, h.appendGroup)
 	repairMethod.Handle(h.Transport, h.handleRepair)
+	fullSpillMethod.Handle(h.Transport, h.handleFullSpill)
 	tableMethod.Handle(h.Transport, func(_ context.Context, _ cluster.NodeID, request *tableRequest, destination io.Writer) error {
 		r, err := h.findReplica(request.Partition)
 		if err != nil {
@@ -209,6 +210,7 @@ func (h *Host) Acknowledge() []cluster.Acknowledgement {
 func (h *Host) AddToReport(report *cluster.Report) {
 	h.replicas.AddToReport(report)
 	report.Load = h.load.getLoad()
+	report.AddWriteError(0, h.database.WriteErrors())
 }
 
 func (h *Host) countSpillBytes() (byteCount int64) {

@@ -63,6 +63,8 @@ type leadership struct {
 	storageThrough map[cluster.Epoch]uint64
 	// confirmedAt is a time after which a quorum still followed this leader.
 	confirmedAt time.Time
+	// fullSpills holds the recent reports of the followers that have no space.
+	fullSpills map[cluster.Epoch]fullSpillReport
 }
 
 func (r *replica) newLeadership(term uint64) *leadership {
@@ -76,6 +78,7 @@ func (r *replica) newLeadership(term uint64) *leadership {
 		claims:          map[Digest]chan struct{}{},
 		inheritedOffset: r.getLastBatchOffset(),
 		storageThrough:  map[cluster.Epoch]uint64{},
+		fullSpills:      map[cluster.Epoch]fullSpillReport{},
 	}
 	l.unwrittenByID = make(map[Digest]int, len(r.unwrittenRecords))
 	for index := range r.unwrittenRecords {
@@ -219,7 +222,7 @@ func (r *replica) describeLeadershipLocked(raftStatus multiraft.Status) cluster.
 	l := r.leadership
 	report := cluster.LeaderReport{
 		Partition: r.partition, Term: l.term, MapVersion: r.state.MapVersion, OpenSlots: r.state.OpenSlots,
-		Members: convertIDs[cluster.Epoch](slices.Concat(raftStatus.Voters, raftStatus.Learners)),
+		Members: convertIDs[cluster.Epoch](slices.Concat(raftStatus.Voters, raftStatus.Learners)), IngestRefusal: r.describeFullFollowerLocked(l),
 	}
 	for _, voter := range raftStatus.Voters {
 		if slices.Contains(raftStatus.CaughtUp, voter) {

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -16,7 +17,7 @@ const (
 	// Followers drop log entries only followerHeadroomBytes above that, because
 	// the leader takes a heartbeat to send them again.
 	followerHeadroomBytes = 32 << 20
-	// Without an erasure, the log is truncated when a cut is this old or the log this large.
+	// Without an erasure, the log is truncated when a cut is this old or the log this large, or the disk is low.
 	checkpointInterval = 10 * time.Second
 	checkpointLogBytes = 32 << 20
 	// maxRetainedLogBytes is how much log the leader keeps for a follower that lags.
@@ -36,9 +37,9 @@ func (r *replica) runMaintenance() {
 	for r.ctx.Err() == nil {
 		changed := r.changed.Changed()
 		hasBuilt, err := r.advanceSpill(copier)
-		if err == nil {
-			err = r.truncateLog()
-		}
+		// The log shrinks even if the spill cannot grow.
+		err = cmp.Or(err, r.truncateLog())
+		r.group.WriteErrors().RecordResult("maintenance", err)
 		r.mutex.Lock()
 		r.diskError = err
 		hasPendingWork := len(r.boundaries) > 0 || r.mayBecomeSeed()
@@ -110,6 +111,8 @@ func (r *replica) advanceSpill(copier *segmentCopier) (hasBuilt bool, err error)
 	}
 	defer r.spillSemaphore.Release()
 	spillStatus := r.spill.Status()
+	var unspilledThrough uint64
+	defer func() { r.unspilledThrough.Store(unspilledThrough) }()
 
 	r.mutex.Lock()
 	r.discardBuilt(spillStatus.Through)
@@ -133,6 +136,12 @@ func (r *replica) advanceSpill(copier *segmentCopier) (hasBuilt bool, err error)
 	}
 	if urgency == spillNotDue {
 		return false, nil
+	}
+	if !isLeader {
+		if err := r.checkSpillSpace(next); err != nil {
+			unspilledThrough = next.offsets.Through
+			return false, err
+		}
 	}
 	if !copier.copySegment(next) {
 		if urgency != spillRequired {
@@ -174,7 +183,7 @@ func (r *replica) truncateLog() error {
 	hasErasure := target.state.Erased != r.checkpoint.Erased
 	isDue := hasErasure || raftStatus.LogBytes > checkpointLogBytes || time.Since(r.boundaries[0].appliedAt) > checkpointInterval
 	r.mutex.Unlock()
-	if !isDue {
+	if !isDue && !r.host.Disk.IsLow() {
 		return nil
 	}
 

@@ -53,6 +53,7 @@ func (h *Host) probeOnce(ctx context.Context, dueAt time.Time) {
 		}
 		nodes = append(nodes, r.listStorageNodes()...)
 		calls.Go(func() { r.requestHandover(ctx) })
+		calls.Go(func() { r.reportFullSpill(ctx) })
 	}
 	nodes = slices.Compact(slices.Sorted(slices.Values(nodes)))
 	errs := make([]error, len(nodes))

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,6 +61,10 @@ type replica struct {
 	isRedundant atomic.Bool
 	// appliedDurable follows state.Durable, for the Raft loop.
 	appliedDurable atomic.Uint64
+	// unspilledThrough, unless 0, is the end of the range that a follower has no space to spill.
+	unspilledThrough atomic.Uint64
+	// leaderDurable, unless 0, is a durable offset for runSpillRelease.
+	leaderDurable atomic.Uint64
 
 	mutex sync.Mutex
 	state state
@@ -159,6 +164,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 		r.group.Campaign()
 	}
 	r.workers.Go(r.runMaintenance)
+	r.workers.Go(r.runSpillRelease)
 	r.workers.Go(r.runLeadership)
 	r.workers.Go(r.runExpiry)
 	r.workers.Go(func() { table.RunIndexer(r.ctx) })
@@ -239,6 +245,8 @@ func (r *replica) Acknowledge() []cluster.Acknowledgement {
 	r.mutex.Lock()
 	logWatermark, failure, diskError := r.checkpoint.Erased, errors.Join(r.failure, raftStatus.Failure), r.diskError
 	r.mutex.Unlock()
+	_, writeError := r.group.WriteErrors().GetLastingError()
+	diskError = cmp.Or(diskError, writeError)
 	logCause := replicaset.CauseLagging
 	switch {
 	case r.mustBeKept(failure):
@@ -286,6 +294,7 @@ func (r *replica) AddToReport(report *cluster.Report) {
 	if failure != nil {
 		replicaReport.Failure, replicaReport.HoldsOnlyCopy = failure.Error(), r.mustBeKept(failure)
 	}
+	report.AddWriteError(r.epoch, r.group.WriteErrors())
 	r.repairer.AddToReport(&replicaReport)
 	report.Replicas = append(report.Replicas, replicaReport)
 	report.SpillBytes += spillStatus.StoredBytes

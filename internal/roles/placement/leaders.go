@@ -114,11 +114,17 @@ func (p *planner) isBestLeader(partition *cluster.Partition, replica cluster.Rep
 }
 
 // countDefects counts the storage nodes that reach the controller but not the log replica.
-// An unusable idempotency table outweighs them all, because it stops ingest.
+// A disk below its reserve outweighs them all, because it stops ingest. A failing write, which
+// stops reads too, outweighs that, and an unusable idempotency table outweighs everything.
 func (p *planner) countDefects(replica cluster.Replica) int {
 	report := p.Replicas[replica.Epoch]
-	if report.NeedsPeer {
+	switch {
+	case report.NeedsPeer:
 		return math.MaxInt
+	case p.WriteErrorAges[replica.Epoch] > 0:
+		return math.MaxInt - 1
+	case p.Nodes[replica.Node].DiskLow:
+		return math.MaxInt - 2
 	}
 	return countIf(report.UnreachableStorage, func(node cluster.NodeID) bool { return p.Nodes[node].Stable && !p.Nodes[node].Overdue })
 }
@@ -146,7 +152,8 @@ func (b *leaderBalancer) shiftLeadership(start cluster.NodeID, steps map[cluster
 		for _, partition := range b.led[queue[0]] {
 			for _, replica := range partition.Log {
 				_, isReached := steps[replica.Node]
-				if isReached || !b.isBestLeader(partition, replica) || (!b.Nodes[replica.Node].Stable && int(partition.ID) < b.firstNewPartition) {
+				isAttractive := b.Nodes[replica.Node].Stable && !b.Nodes[replica.Node].HadDiskDefect
+				if isReached || !b.isBestLeader(partition, replica) || (!isAttractive && int(partition.ID) < b.firstNewPartition) {
 					continue
 				}
 				steps[replica.Node] = leaderStep{source: queue[0], partition: partition, replica: replica}

@@ -13,7 +13,9 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
@@ -45,6 +47,9 @@ type NodeCondition struct {
 	Unusable bool
 	// AvailableBytes is the free disk space, or 0 if it is unknown.
 	AvailableBytes int64
+	// DiskLow nodes are below their disk reserve. HadDiskDefect is set with that or a
+	// lasting write error, and for a while after. Such a node attracts no load.
+	DiskLow, HadDiskDefect bool
 	// Load has no Utilization if the node shares its machine with another collector.
 	Load cluster.Load
 }
@@ -64,6 +69,9 @@ type Input struct {
 	// Replicas and Leaders hold the current reports of the nodes that are Up.
 	Replicas map[cluster.Epoch]cluster.ReplicaReport
 	Leaders  map[cluster.PartitionID]Leader
+	// WriteErrorAges tells for how long the writes of a replica have failed. After RepairDelay it is replaced.
+	WriteErrorAges map[cluster.Epoch]time.Duration
+	RepairDelay    time.Duration
 	// Layout supplies the frontier, at or below which no replica holds a needed record.
 	Layout layout.Layout
 	// StorageCopyCount of 0 means StorageReplicaCount.
@@ -71,7 +79,7 @@ type Input struct {
 	// IsRegrouping is set if rounds keep the storage replicas short.
 	IsRegrouping bool
 
-	// isReplacedEarly holds the result of findReplacedEarly while a plan is computed.
+	// isReplacedEarly holds the results of findReplacedEarly and findUnwritable while a plan is computed.
 	isReplacedEarly map[cluster.Epoch]bool
 }
 
@@ -89,6 +97,7 @@ type Plan struct {
 // plan has no Partitions if there is nothing to do.
 func PlanStep(input Input) Plan {
 	input.isReplacedEarly = input.findReplacedEarly()
+	maps.Copy(input.isReplacedEarly, input.findUnwritable())
 	p := newPlanner(input)
 	for _, k := range p.listKinds() {
 		for index := range p.partitions {
@@ -144,7 +153,9 @@ func IsUnderReplicated(input Input, partition *cluster.Partition) bool {
 			}
 		}
 	}
-	isIntact := func(replica cluster.Replica) bool { return input.isComplete(replica) && !input.isCorrupt(replica) }
+	isIntact := func(replica cluster.Replica) bool {
+		return input.isComplete(replica) && !input.isCorrupt(replica) && input.WriteErrorAges[replica.Epoch] == 0
+	}
 	return slices.ContainsFunc(input.listKinds(), func(k kind) bool {
 		return countIf(*k.selectReplicas(partition), isIntact) < k.replicaCount
 	})

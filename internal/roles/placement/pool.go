@@ -9,7 +9,7 @@ import (
 // pool is the nodes that can take replicas of one kind, with their load.
 type pool struct {
 	kind
-	// candidates are up, have the role and are sorted by ID.
+	// candidates is the result of listCandidates.
 	candidates []*cluster.Node
 	// zones groups the candidates by zone.
 	zones [][]*cluster.Node
@@ -28,16 +28,13 @@ func (p *planner) newPool(k kind) *pool {
 		joiningCount: map[cluster.NodeID]int{},
 		surplus:      map[cluster.PartitionID]cluster.Replica{},
 	}
-	for index := range p.Map.Nodes {
-		node := &p.Map.Nodes[index]
-		if condition := p.Nodes[node.ID]; node.HasRole(k.role) && !node.Decommissioned && condition.Up && !condition.Draining && !condition.Unusable {
-			pool.candidates = append(pool.candidates, node)
-			zoneIndex := slices.IndexFunc(pool.zones, func(zone []*cluster.Node) bool { return zone[0].Zone == node.Zone })
-			if zoneIndex < 0 {
-				zoneIndex, pool.zones = len(pool.zones), append(pool.zones, nil)
-			}
-			pool.zones[zoneIndex] = append(pool.zones[zoneIndex], node)
+	pool.candidates, _ = p.listCandidates(k)
+	for _, node := range pool.candidates {
+		zoneIndex := slices.IndexFunc(pool.zones, func(zone []*cluster.Node) bool { return zone[0].Zone == node.Zone })
+		if zoneIndex < 0 {
+			zoneIndex, pool.zones = len(pool.zones), append(pool.zones, nil)
 		}
+		pool.zones[zoneIndex] = append(pool.zones[zoneIndex], node)
 	}
 	for index := range p.partitions {
 		for _, replica := range *k.selectReplicas(&p.partitions[index]) {
@@ -63,7 +60,7 @@ func (p *planner) newPool(k kind) *pool {
 }
 
 // selectSurplus returns the replica of retained that is needed least: one that is
-// down, else one that shares a zone, else the oldest on the most loaded node.
+// down or cannot write, else one that shares a zone, else the oldest on the most loaded node.
 // A replica that is catching up is never surplus.
 func (p *planner) selectSurplus(pool *pool, retained []cluster.Replica) (surplus cluster.Replica, found bool) {
 	var highestScore []int
@@ -73,7 +70,7 @@ func (p *planner) selectSurplus(pool *pool, retained []cluster.Replica) (surplus
 			continue
 		}
 		score := []int{1, p.countZoneConflicts(replica, retained), pool.load[replica.Node]}
-		if isUp {
+		if isUp && p.WriteErrorAges[replica.Epoch] == 0 {
 			score[0] = 0
 		}
 		if slices.Compare(score, highestScore) > 0 {

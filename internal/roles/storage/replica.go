@@ -5,14 +5,17 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/diskspace"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
@@ -51,7 +54,8 @@ type replica struct {
 	// advanced is notified after each step of the pull loop.
 	advanced platform.Notifier
 	// spillStart is the start of the spill of the leader at the last poll.
-	spillStart atomic.Uint64
+	spillStart  atomic.Uint64
+	writeErrors diskspace.ErrorTracker
 
 	mutex sync.Mutex
 	// passed is the stamp of the last erasure entry that the replica has consumed.
@@ -135,6 +139,7 @@ func (r *replica) AddToReport(report *cluster.Report) {
 		Partition: r.partition, Epoch: r.epoch, Through: storeStatus.Through, StoredBytes: storeStatus.StoredBytes, CaughtUp: r.isCurrent(),
 		NeedsPeer: storeStatus.Through < spillStart, DroppedThrough: storeStatus.Start,
 	}
+	report.AddWriteError(r.epoch, &r.writeErrors)
 	r.repairer.AddToReport(&replicaReport)
 	report.Replicas = append(report.Replicas, replicaReport)
 	report.StoredBytes += storeStatus.StoredBytes
@@ -199,6 +204,11 @@ func (r *replica) runPull(ctx context.Context) {
 	backoff := platform.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
 	for ctx.Err() == nil {
 		cause, err := r.pull(ctx)
+		if cause == replicaset.CauseDiskFull || cause == replicaset.CauseIOError {
+			r.writeErrors.RecordResult("pull", err)
+		} else {
+			r.writeErrors.RecordResult("pull", nil)
+		}
 		r.advanced.Notify()
 		r.mutex.Lock()
 		r.inputCause = cause
@@ -268,6 +278,10 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 	} else if err == nil && spill.Through <= through {
 		// The leader is building its first segment, and a poll would return at once.
 		_ = platform.Sleep(ctx, minRetryDelay)
+	}
+	// The errors of a peer arrive as a status.Error.
+	if _, isLocal := errors.AsType[*fs.PathError](err); isLocal || errors.Is(err, syscall.ENOSPC) {
+		return replicaset.ClassifyError(err), err
 	}
 	return replicaset.CauseLagging, err
 }

@@ -45,7 +45,7 @@ func (t *Table) Destroy() error {
 	defer batch.Close()
 	_ = batch.DeleteRange(t.appendKey(nil, 0), t.appendKey(nil, math.MaxUint8), nil)
 	_ = batch.DeleteRange(t.appendChunkKey(nil, chunkID{}), t.appendChunkKey(nil, endChunkID), nil)
-	return t.database.Commit(batch, pebble.Sync)
+	return t.database.CommitIfSpace(batch)
 }
 
 func (t *Table) getPath(fileName string) string {

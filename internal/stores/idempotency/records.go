@@ -239,5 +239,5 @@ func (t *Table) expireChunks(arrivalSeconds uint64) (isDone bool, err error) {
 	if batch.Empty() {
 		return true, nil
 	}
-	return expiredCount < expiryChunkCount, t.database.Commit(batch, pebble.Sync)
+	return expiredCount < expiryChunkCount, t.database.CommitIfSpace(batch)
 }

@@ -69,7 +69,7 @@ func (t *Table) MarkBootstrapped() error {
 	batch := t.database.NewBatch()
 	defer batch.Close()
 	_ = batch.Set(t.appendKey(nil, keyBootstrapped), []byte{1}, nil)
-	return t.database.Commit(batch, pebble.Sync)
+	return t.database.CommitIfSpace(batch)
 }
 
 // ReadThrough returns the highest log offset given to Write or RaiseThrough. It outlasts expiry.
@@ -97,7 +97,7 @@ func (t *Table) commitThroughLocked(batch *pebble.Batch, logOffset uint64) error
 		return err
 	}
 	_ = batch.Set(t.appendKey(nil, keyThrough), binary.BigEndian.AppendUint64(nil, max(stored, logOffset)), nil)
-	return t.database.Commit(batch, pebble.Sync)
+	return t.database.CommitIfSpace(batch)
 }
 
 // appendDropKey appends the key of the total of drop. That of Service 0 is the key of the first release.

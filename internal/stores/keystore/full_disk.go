@@ -2,30 +2,59 @@ package keystore
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"strings"
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/base/diskspace"
 )
 
-const fullDiskRetryDelay = 250 * time.Millisecond
+const (
+	fullDiskRetryDelay = 250 * time.Millisecond
+	// commitMarginBytes covers the framing of a batch, and a new log file with its manifest entry.
+	commitMarginBytes = 64 << 10
+)
+
+// WriteErrors returns the tracker of the writes that wait for disk space.
+func (d *Database) WriteErrors() *diskspace.ErrorTracker { return &d.writeErrors }
+
+// CommitIfSpace is a synced Commit, except that it fails with ENOSPC and without an
+// effect if the disk is full. Commit would wait for space, and cannot be interrupted.
+func (d *Database) CommitIfSpace(batch *pebble.Batch) error {
+	if d.waitsForSpace {
+		requiredBytes := uint64(batch.Len() + commitMarginBytes)
+		if usage, err := d.env.FS.GetDiskUsage(d.directory); err == nil && usage.AvailBytes < requiredBytes {
+			return fmt.Errorf("write %d bytes to database %s: %w", batch.Len(), d.directory, syscall.ENOSPC)
+		}
+	}
+	return d.Commit(batch, pebble.Sync)
+}
 
 // retryingFS makes a write wait while the disk is full, because Pebble treats any
 // failed write to its log or manifest as fatal. A failed fsync stays fatal.
 type retryingFS struct {
 	vfs.FS
-	logger *slog.Logger
+	logger      *slog.Logger
+	writeErrors *diskspace.ErrorTracker
 }
 
 // retry repeats attempt until its error is not ENOSPC.
 func (f retryingFS) retry(path string, attempt func() error) error {
 	for isFirst := true; ; isFirst = false {
 		// Pebble retries a failed table itself, and deletes the partial file meanwhile.
-		if err := attempt(); !errors.Is(err, syscall.ENOSPC) || strings.HasSuffix(path, ".sst") {
+		err := attempt()
+		if !errors.Is(err, syscall.ENOSPC) || strings.HasSuffix(path, ".sst") {
+			if !isFirst {
+				f.writeErrors.RecordResult(path, nil)
+			}
 			return err
 		}
+		f.writeErrors.RecordResult(path, err)
 		if isFirst {
 			f.logger.Error("the disk is full; the database waits for space", "path", path)
 		}

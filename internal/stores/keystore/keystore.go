@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/diskspace"
 	"github.com/torvik/tombline/internal/base/platform"
 )
 
@@ -40,6 +41,10 @@ type Database struct {
 	// damaged is closed when corruptionCount reaches 1.
 	damaged         chan struct{}
 	corruptionCount atomic.Uint64
+
+	// waitsForSpace is set if the files are opened through retryingFS.
+	waitsForSpace bool
+	writeErrors   diskspace.ErrorTracker
 
 	// writeLock orders the writes and guards linkNumber.
 	writeLock  platform.Semaphore
@@ -87,8 +92,8 @@ func openDatabase(env platform.Env, directory string, memTableBytes uint64, load
 	}
 	// A simulated node stops on a full disk instead: its virtual clock would not
 	// advance while a goroutine waits for a mutex that the sleeping writer holds.
-	if env.FS.Unwrap() == vfs.Default {
-		options.FS = retryingFS{options.FS, env.Logger}
+	if d.waitsForSpace = env.FS.Unwrap() == vfs.Default; d.waitsForSpace {
+		options.FS = retryingFS{options.FS, env.Logger, &d.writeErrors}
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	if d.DB, err = pebble.Open(directory, options); err != nil {

@@ -3,7 +3,11 @@ package store
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"math"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -32,6 +36,23 @@ func decodeState(data []byte) (state, error) {
 	return decoded, err
 }
 
+// writeStateFile replaces the state file with data. A drop must free a full disk, so the
+// file is then overwritten in place: its length is fixed and within one sector.
+func (s *Set) writeStateFile(data []byte) error {
+	replaceError := s.writeFile(stateFileName, data)
+	if !s.isStateStored || !errors.Is(replaceError, syscall.ENOSPC) && !errors.Is(replaceError, syscall.EDQUOT) {
+		return replaceError
+	}
+	file, err := s.env.FS.OpenReadWrite(s.joinPath(stateFileName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return errors.Join(replaceError, err)
+	}
+	if _, err = file.WriteAt(data, 0); err == nil {
+		err = s.syncFile(file)
+	}
+	return errors.Join(err, file.Close())
+}
+
 // writeState durably records start, at least through, and the current stamp. The caller holds commitSlot.
 func (s *Set) writeState(start, through uint64) error {
 	s.mutex.Lock()
@@ -51,7 +72,7 @@ func (s *Set) writeState(start, through uint64) error {
 	s.mutex.Unlock()
 	payload, err := binary.Append(nil, binary.LittleEndian, &next)
 	if err == nil {
-		err = s.writeFile(stateFileName, sealPayload(stateMagic, payload))
+		err = s.writeStateFile(sealPayload(stateMagic, payload))
 	}
 	if err != nil {
 		return err

@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/torvik/tombline/internal/base/diskspace"
 	"github.com/torvik/tombline/internal/base/platform"
 )
 
@@ -44,6 +45,8 @@ type Options struct {
 	// MinPosition is 0 or a position that OnDurable has received. It lets Open tell
 	// the loss of the newest files or batches from a torn tail.
 	MinPosition uint64
+	// WriteErrors, if set, receives the failures of the writes and removals that are retried.
+	WriteErrors *diskspace.ErrorTracker
 }
 
 // fileSummary tells which entries were written to a file. Both indexes are 0 if none was.
@@ -206,7 +209,7 @@ func (l *Log) Close() error { return l.closeFiles() }
 // synced is damaged or missing.
 func Open(env platform.Env, directory string, options Options) (*Log, Content, error) {
 	log := &Log{
-		writer:       writer{env: env, directory: directory, onSync: options.OnSync, onDurable: options.OnDurable},
+		writer:       writer{env: env, directory: directory, onSync: options.OnSync, onDurable: options.OnDurable, writeErrors: options.WriteErrors},
 		isBoundary:   options.IsBoundary,
 		needsNewFile: true,
 	}

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/diskspace"
 	"github.com/torvik/tombline/internal/base/platform"
 )
 
@@ -26,10 +28,11 @@ const (
 
 // writer appends frames to the newest file and creates and deletes files.
 type writer struct {
-	env       platform.Env
-	directory string
-	onSync    func()
-	onDurable func(position uint64)
+	env         platform.Env
+	directory   string
+	onSync      func()
+	onDurable   func(position uint64)
+	writeErrors *diskspace.ErrorTracker
 
 	// sequence is the number of the newest file with content. file is nil if
 	// that file was written before Open.
@@ -49,10 +52,13 @@ func (w *writer) getPath(sequence uint64) string {
 	return w.env.FS.PathJoin(w.directory, fmt.Sprintf("%016x%s", sequence, FileSuffix))
 }
 
-// retryOperation repeats operation until it succeeds or ctx ends.
-func (w *writer) retryOperation(ctx context.Context, operation func() error) error {
+// retryOperation repeats operation until it succeeds or ctx ends. Concurrent operations have different names.
+func (w *writer) retryOperation(ctx context.Context, name string, operation func() error) error {
 	for attempt := 0; ; attempt++ {
 		err := operation()
+		if err != nil || attempt > 0 {
+			w.writeErrors.RecordResult(name, err)
+		}
 		if err == nil {
 			return nil
 		}
@@ -91,7 +97,7 @@ func (w *writer) flushBuffer(ctx context.Context) error {
 	blocks := w.buffer[:(len(w.buffer)+blockBytes-1)/blockBytes*blockBytes]
 	clear(blocks[len(w.buffer):])
 	offset := int64(w.length) - int64(len(w.buffer))
-	err := w.retryOperation(ctx, func() error { return platform.WriteBlocks(w.file, blocks, offset) })
+	err := w.retryOperation(ctx, "log write", func() error { return platform.WriteBlocks(w.file, blocks, offset) })
 	w.buffer = append(w.buffer[:0], w.buffer[len(w.buffer)/blockBytes*blockBytes:]...)
 	return err
 }
@@ -156,7 +162,7 @@ func (w *writer) startNextFile(ctx context.Context) error {
 		}
 	}
 	if w.spare == nil || w.durableSpareSequence.Load() != w.sequence+1 {
-		if err := w.retryOperation(ctx, w.createSpareFile); err != nil {
+		if err := w.retryOperation(ctx, "log write", w.createSpareFile); err != nil {
 			return err
 		}
 		if err := w.syncDirectory(); err != nil {
@@ -173,8 +179,14 @@ func (w *writer) startNextFile(ctx context.Context) error {
 	return nil
 }
 
+// removeFile removes the file with sequence if it exists.
 func (w *writer) removeFile(ctx context.Context, sequence uint64) error {
-	return w.retryOperation(ctx, func() error { return w.env.FS.Remove(w.getPath(sequence)) })
+	return w.retryOperation(ctx, "log removal", func() error {
+		if err := w.env.FS.Remove(w.getPath(sequence)); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	})
 }
 
 func (w *writer) closeFiles() error {

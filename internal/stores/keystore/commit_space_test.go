@@ -1,0 +1,36 @@
+package keystore
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+// noSpaceFS is the real filesystem, except that it reports no free space.
+type noSpaceFS struct{ vfs.FS }
+
+func (noSpaceFS) GetDiskUsage(string) (vfs.DiskUsage, error) { return vfs.DiskUsage{}, nil }
+func (noSpaceFS) Unwrap() vfs.FS                             { return vfs.Default }
+
+func TestCommitIfSpaceFailsWithoutAnEffect(t *testing.T) {
+	env := platform.NewSystemEnv()
+	env.FS = noSpaceFS{env.FS}
+	database, err := Open(env, t.TempDir(), 1<<20, func(*Database) error { return nil })
+	require.NoError(t, err)
+	defer database.Close()
+	batch := database.NewBatch()
+	defer batch.Close()
+	require.NoError(t, batch.Set([]byte("key"), nil, nil))
+	if err := database.CommitIfSpace(batch); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("CommitIfSpace() = %v, expected ENOSPC", err)
+	}
+	if _, _, err := database.Get([]byte("key")); !errors.Is(err, pebble.ErrNotFound) {
+		t.Errorf("Get() = %v, expected %v", err, pebble.ErrNotFound)
+	}
+}
