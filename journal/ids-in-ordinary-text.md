@@ -22,6 +22,17 @@
 - Unwrapping every attribute with a bracket made `a"{b` match `a`.
 - With a CSV cell of several lines, the layers before its quote was decoded took the second line for a row. A row with an unclosed escaped quote now ends the table in that layer.
 
+The independent check of these changes found more (`sql_comment_links_nothing`, `more_forms_match_wrongly`). Four were matches or links that my exceptions had taken away.
+
+| Input | Fix |
+|---|---|
+| `/*user_id='r-1'*/` was taken for the wildcard of a route. | A parameter must be followed by an element, a bracket or a constraint. `*/` also ends a value. |
+| `missing user_id` above a line with one comma was taken for a header. | The key must start its cell. |
+| `/jobs/run/user/7` and `process_user_ids` were taken for accounts. | The path must start there, and the key must end in `id` or `name`. |
+| `.parquet` and `.docx` were not in my list of extensions. | Any further label that the Public Suffix List, in `golang.org/x/net`, does not know. |
+| A form value with a literal `@` was skipped. | Only if each `+` can be the tag of an address. |
+| `FROM trips t, users u`; the account of a process in capitals, Python and YAML. | Read like their siblings. |
+
 ## Checks
 
 The near-miss property passed 1,000,000 seeds, and `FuzzText` 699,000 inputs. On 1.5 million mutated pairs of formats, outside the cases of Hibernate and PostgreSQL, the old matcher found 61 values that the new one does not. Those that I sampled were cells of several lines and misread literals.

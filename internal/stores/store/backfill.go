@@ -154,7 +154,7 @@ func (s *Set) patchEntries(ctx context.Context, entries []*entry, changes []rule
 				return err
 			}
 			scrubs[index] = &fileScrub{
-				entry: e, erased: s.trackRemovals(s.limitView(view, e.offsets), extendErasurePredicate(view, erased, changes[index]), e.chain.findAttempt(e.offsets)),
+				entry: e, erased: s.trackRemovals(s.limitView(view.LimitToStoredRecords(stamp.Sequence), e.offsets), extendErasurePredicate(view, erased, changes[index]), e.chain.findAttempt(e.offsets)),
 				stamp: watermark.Stamp{Sequence: view.Stamp().Sequence, Rules: changes[index].rules}, storesStamp: true,
 			}
 		}
@@ -186,6 +186,8 @@ func (c *Chain) rewriteRows(ctx context.Context, inputs []*entry, operation stri
 	s.update(func() {
 		view = s.manager.tombstones.View()
 		d = s.addDraftLocked(view.Stamp())
+		newest := slices.MaxFunc(inputs, func(first, second *entry) int { return cmp.Compare(first.stamp.Sequence, second.stamp.Sequence) })
+		view = view.LimitToStoredRecords(newest.stamp.Sequence)
 	})
 	defer s.finishDraft(d)
 	metadata.Stamp = view.Stamp()

@@ -63,6 +63,7 @@ func (c *Chain) buildDraft(ctx context.Context, builder *segment.Builder, offset
 // addBuilder writes the rows of builder, which have stamp, at the stamp of view.
 func (c *Chain) addBuilder(ctx context.Context, writer *segment.Writer, builder *segment.Builder, offsets Range, stamp watermark.Stamp, view *tombstone.View) error {
 	if stamp.Rules < view.Stamp().Rules {
+		view = view.LimitToStoredRecords(stamp.Sequence)
 		return c.addReindexedRows(ctx, writer, view, offsets, builder.ForEachRow, builder.Pace)
 	}
 	erased, err := c.set.newRemovalPredicate(c.set.limitView(view, offsets), stamp.Sequence, c.findAttempt(offsets))

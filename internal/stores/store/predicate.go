@@ -54,7 +54,7 @@ func (m *Manager) newErasureScope(view *tombstone.View, sequence uint64) (*erasu
 	if err != nil {
 		return nil, err
 	}
-	return &erasureScope{view: view, list: list, predicates: map[*hashList]*segment.Predicate{}}, nil
+	return &erasureScope{view: view.LimitToStoredRecords(sequence), list: list, predicates: map[*hashList]*segment.Predicate{}}, nil
 }
 
 // getEntryPredicate returns the predicate for the file of e, or nil if s is nil. Link

@@ -186,7 +186,7 @@ func (s *Snapshot) Plan(selection Selection, view *tombstone.View) (*Plan, error
 		}
 		subject, mask := indexedSubject, scope.getEntryPredicate(e)
 		if change := changes[index]; change.RuleChange != nil {
-			mask = extendErasurePredicate(s.chain.set.limitView(view, e.offsets), mask, change)
+			mask = extendErasurePredicate(s.chain.set.limitView(view.LimitToStoredRecords(sequences[index]), e.offsets), mask, change)
 			if subject != nil && (selection.SubjectKey == "" || change.added.ProbesKey(selection.SubjectKey)) {
 				subject = extendPredicate(subject, change, subject.MatchSubjects)
 			}

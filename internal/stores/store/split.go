@@ -114,6 +114,7 @@ func (s *Snapshot) SplitRows(splitter *segment.Splitter, attempt uint64, partiti
 		if stamp.Rules > view.Stamp().Rules {
 			return status.Errorf(status.Unavailable, "a segment has rules version %d, expected at most %d", stamp.Rules, view.Stamp().Rules)
 		}
+		view := view.LimitToStoredRecords(stamp.Sequence)
 		input := &segment.SplitInput{
 			File: e.file, Offsets: offsets, Partition: partition, ChecksAllRows: stamp.Rules < view.Stamp().Rules || e.file.Header().HasOutdatedNamings,
 			Check: func(row *record.Row) (bool, error) { return s.chain.set.checkRemoval(view, row, attempt) },

@@ -193,7 +193,7 @@ func (s *Set) listScrubs(entries []*entry, view *tombstone.View) (scrubs, unaffe
 			return nil, nil, err
 		}
 		for _, e := range bySequence[sequence] {
-			erased := s.trackRemovals(s.limitView(view, e.offsets), filter.narrowPredicate(e, scope.getEntryPredicate(e)), e.chain.findAttempt(e.offsets))
+			erased := s.trackRemovals(s.limitView(view.LimitToStoredRecords(sequence), e.offsets), filter.narrowPredicate(e, scope.getEntryPredicate(e)), e.chain.findAttempt(e.offsets))
 			f := &fileScrub{entry: e, erased: erased, stamp: watermark.Stamp{Sequence: view.Stamp().Sequence}}
 			if f.erased == nil {
 				unaffected = append(unaffected, f)

@@ -57,7 +57,8 @@ func (c *Chain) sendReindexed(ctx context.Context, w io.Writer, e *entry, offset
 	}
 	metadata := e.file.Header().Metadata
 	metadata.Offsets = offsets
-	return c.set.checkReadError(e, c.sendRows(ctx, w, view, metadata, e.file.ForEachRow))
+	stamp, _ := c.set.getEntryState(e)
+	return c.set.checkReadError(e, c.sendRows(ctx, w, view.LimitToStoredRecords(stamp.Sequence), metadata, e.file.ForEachRow))
 }
 
 // sendRows writes to w a segment with the stamp of view, and the rows of forEachRow that are in metadata.Offsets.

@@ -9,6 +9,9 @@ type linkScope struct {
 	afterRound, throughRound layout.Round
 	// checkedSequence is the sequence through which the records have met their link tombstones.
 	checkedSequence uint64
+	// If isStored is set, the records were stored before the entries above storedSequence.
+	storedSequence uint64
+	isStored       bool
 }
 
 // isErasedBy reports whether erased applies to the linked records of its trace in s.
@@ -20,6 +23,14 @@ func (s *linkScope) isErasedBy(erased *Link) bool {
 func (v *View) LimitToRounds(after, through layout.Round) *View {
 	limited := *v
 	limited.scope.afterRound, limited.scope.throughRound = after, through
+	return &limited
+}
+
+// LimitToStoredRecords returns v for the records of a copy whose stamp has sequence. Each later entry links them
+// under the rules of its own sequence: another copy may have applied it before a rule change that protects them.
+func (v *View) LimitToStoredRecords(sequence uint64) *View {
+	limited := *v
+	limited.scope.storedSequence, limited.scope.isStored = sequence, true
 	return &limited
 }
 

@@ -16,7 +16,8 @@ type protection struct {
 }
 
 // preventsLink reports whether the row stays despite the tombstone or link tombstone with sequence for a subject of key.
-// Some copies may have applied that before an upgrade or a merge of keys, so a value of another key counts only if it did then.
+// Some copies may have applied that before a rule change, so a stored row stays only if it did then. For a later
+// arrival, a value of key or of another party counts under the current rules.
 func (p *protection) preventsLink(key record.KeyID, sequence uint64) (bool, error) {
 	current, changes := p.view.Matcher(), p.view.rules.changes
 	if !p.isScanned && len(p.row.Subjects) > 0 {
@@ -26,15 +27,20 @@ func (p *protection) preventsLink(key record.KeyID, sequence uint64) (bool, erro
 		return false, nil
 	}
 	changeCount := max(sort.Search(len(changes), func(index int) bool { return changes[index].Sequence > sequence }), 1)
-	if changeCount == len(changes) || current.NamesKeyOrOtherParty(p.named, key) {
+	precedesEntry := p.view.scope.isStored && p.view.scope.storedSequence < sequence
+	if changeCount == len(changes) || !precedesEntry && current.NamesKeyOrOtherParty(p.named, key) {
 		return true, nil
 	}
 	earlier := changes[changeCount-1]
-	if hasCurrentUpgrade(changes[len(changes)-1].Rules) && !hasCurrentUpgrade(earlier.Rules) {
-		return false, nil
-	}
 	matcher, err := p.view.MatcherAt(earlier.Sequence)
-	return err == nil && matcher.PreventsLink(matcher.AppendNamedSubjects(nil, p.row), key), err
+	if err != nil {
+		return false, err
+	}
+	named := matcher.AppendNamedSubjects(nil, p.row)
+	if hasCurrentUpgrade(changes[len(changes)-1].Rules) && !hasCurrentUpgrade(earlier.Rules) {
+		return matcher.NamesKeyOrOtherParty(named, key), nil
+	}
+	return matcher.PreventsLink(named, key), nil
 }
 
 func hasCurrentUpgrade(rules subject.Rules) bool {
