@@ -100,15 +100,23 @@ func Run(ctx context.Context, env platform.Env, options Options) error {
 		n.isSuperseded = errors.Is(err, multiraft.ErrSuperseded)
 		closeError := n.close()
 		close(n.closed)
-		switch {
-		case ctx.Err() != nil:
-			return closeError
-		case n.isSuperseded && closeError == nil:
-		case !errors.Is(err, membership.ErrRestart):
-			return errors.Join(err, closeError)
+		if mustExit, exitError := decideExit(ctx.Err() != nil, err, closeError); mustExit {
+			return exitError
 		}
 		env.Logger.Info("the node restarts", "cause", err, "close_error", closeError)
 	}
+}
+
+// decideExit reports whether Run returns after a run that has ended with runError, and with which error.
+func decideExit(isShuttingDown bool, runError, closeError error) (bool, error) {
+	switch {
+	// A shutdown must not hide the decommission, because the next start would join as a new node.
+	case isShuttingDown && !errors.Is(runError, membership.ErrDecommissioned):
+		return true, closeError
+	case errors.Is(runError, membership.ErrRestart), errors.Is(runError, multiraft.ErrSuperseded) && closeError == nil:
+		return false, nil
+	}
+	return true, errors.Join(runError, closeError)
 }
 
 func newNode(env platform.Env, options Options) *node {
