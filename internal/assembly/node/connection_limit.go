@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	// sendTimeout frees the slot of a client that stops reading, which never becomes idle.
+	sendTimeout = 90 * time.Second
 	// clientDescriptorDivisor gives clients half of the descriptors. The rest is for files and peers.
 	clientDescriptorDivisor = 2
 	// minEvictionAge gives a new connection time for its TLS handshake and its request.
@@ -117,6 +119,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		_ = socket.Close()
 		return nil, net.ErrClosed
 	}
+	_ = platform.SetSendTimeout(socket, sendTimeout) // It fails only for a closed socket, which the server then finds.
 	return &limitedSocket{TCPConn: socket, releaseSlot: sync.OnceFunc(func() { <-l.limiter.slots })}, nil
 }
 

@@ -112,11 +112,31 @@ func (a *admission) isFull(caller *callerQueue) bool {
 	if oldest := caller.waiters.Front(); oldest != nil && time.Since(oldest.Value.(*ticket).queuedAt) > maxQueueDelay {
 		return true
 	}
+	return a.fillsShare(caller)
+}
+
+func (a *admission) fillsShare(caller *callerQueue) bool {
 	limitBytes := a.maxQueuedBytes
 	if a.turns.Len() == 0 {
 		limitBytes *= queueBudgetDivisor - 1 // Slow uploads may use the memory that the window does not need.
 	}
 	return a.queuedBytes >= limitBytes && caller.queuedBytes >= limitBytes/len(a.callers)
+}
+
+// growBuffer charges t for a buffer of bufferBytes, unless it grows while its caller fills its share.
+func (a *admission) growBuffer(t *ticket, bufferBytes int, isFirst bool) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if !isFirst && a.fillsShare(t.caller) && t.caller.queuedBytes > t.queuedBytes {
+		return errQueueFull
+	}
+	a.setBodyBytes(t, bufferBytes)
+	return nil
+}
+
+func (a *admission) setBodyBytes(t *ticket, bodyBytes int) {
+	addedBytes := requestOverheadBytes + bodyBytes - t.queuedBytes
+	t.queuedBytes, t.caller.queuedBytes, a.queuedBytes = t.queuedBytes+addedBytes, t.caller.queuedBytes+addedBytes, a.queuedBytes+addedBytes
 }
 
 // waitForWindow returns nil when the request of t, whose body has receivedBytes
@@ -129,8 +149,8 @@ func (a *admission) waitForWindow(ctx context.Context, t *ticket, receivedBytes,
 		a.mutex.Unlock()
 		return nil
 	}
-	caller, addedBytes := t.caller, requestOverheadBytes+receivedBytes-t.queuedBytes
-	t.queuedBytes, caller.queuedBytes, a.queuedBytes = t.queuedBytes+addedBytes, caller.queuedBytes+addedBytes, a.queuedBytes+addedBytes
+	caller := t.caller
+	a.setBodyBytes(t, receivedBytes)
 	t.waiter, t.admitted, t.queuedAt = caller.waiters.PushBack(t), make(chan struct{}), time.Now()
 	if caller.turn == nil {
 		caller.turn = a.turns.PushBack(caller)

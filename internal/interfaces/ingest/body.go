@@ -39,6 +39,8 @@ type bodyBuffer struct {
 	pooled *bufferpool.Buffer
 	// reservedBytes is the charge for pooled.
 	reservedBytes int
+	// admitGrowth, unless nil, can refuse each buffer of the upload.
+	admitGrowth func(bufferBytes int, isFirst bool) error
 }
 
 func (b *bodyBuffer) getBytes() []byte {
@@ -75,6 +77,11 @@ func (b *bodyBuffer) release() {
 func (b *bodyBuffer) readAll(source io.Reader, initialBytes, limitBytes int) error {
 	// One spare byte lets the last read see the end of the input, or its excess.
 	for capacity := min(initialBytes, limitBytes) + 1; ; capacity = min(4*cap(b.pooled.Bytes), limitBytes+1) {
+		if b.admitGrowth != nil {
+			if err := b.admitGrowth(bufferpool.RoundUp(capacity), b.pooled == nil); err != nil {
+				return err
+			}
+		}
 		if err := b.resize(capacity); err != nil {
 			return err
 		}
@@ -151,6 +158,8 @@ func (s *Service) readBody(body *bodyBuffer, source io.Reader, declaredBytes int
 		return s.newTooLargeError("the body")
 	case errors.Is(err, errLimitExceeded) || (err == nil && int64(len(body.getBytes())) < declaredBytes):
 		return status.Errorf(status.InvalidArgument, "the body does not have its declared length of %d bytes", declaredBytes)
+	case errors.Is(err, errQueueFull):
+		return err
 	case err != nil:
 		return status.Errorf(status.Unavailable, "read the body: %v", err)
 	}

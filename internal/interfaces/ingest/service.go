@@ -142,7 +142,9 @@ func (s *Service) receiveBatch(source *requestBody, declaredBytes int64, encodin
 	if err := memory.grow(requestOverheadBytes); err != nil {
 		return nil, err
 	}
-	body := &bodyBuffer{memory: memory}
+	body := &bodyBuffer{memory: memory, admitGrowth: func(bufferBytes int, isFirst bool) error {
+		return s.admission.growBuffer(passage, bufferBytes, isFirst)
+	}}
 	defer body.release()
 	// A waiting request has read its body: unread, it would hold the flow-control window of its HTTP/2 connection.
 	if err := s.readBody(body, source, declaredBytes); err != nil {
