@@ -44,11 +44,25 @@ type Request struct {
 	Engine *query.Engine
 	// View masks everything that the response holds.
 	View *tombstone.View
+	// Memory holds its charges until the answer is sent.
+	Memory *query.ResponseMemory
 	// Now is when the request arrived.
 	Now time.Time
 }
 
-// Handler returns the value to send as JSON.
+// Encoder is an answer that is sent in pieces, because its JSON can be much larger than its memory.
+type Encoder func(*api.JSONStream)
+
+// AddData adds data, which is an Encoder or a value to encode.
+func AddData(s *api.JSONStream, data any) {
+	if encode, isEncoder := data.(Encoder); isEncoder {
+		encode(s)
+	} else {
+		s.AddValue(data)
+	}
+}
+
+// Handler returns an Encoder, or another value to send as JSON.
 type Handler = func(context.Context, *Request) (any, error)
 
 // Handle registers handler for pattern with the query scope. formatError returns
@@ -72,13 +86,15 @@ func (b Backend) Handle(mux *api.Mux, pattern string, formatError func(*status.E
 		errTimeout := status.Errorf(status.Unavailable, "the request exceeded its timeout of %s: narrow the time range or add filters", query.Timeout)
 		ctx, cancel := context.WithTimeoutCause(r.Context(), query.Timeout, errTimeout)
 		defer cancel()
-		body, err := handler(ctx, &Request{HTTP: r, Form: r.Form, Engine: b.Engine, View: response.View(), Now: b.Now()})
+		memory := b.Engine.NewResponseMemory(ctx)
+		defer memory.Release()
+		body, err := handler(ctx, &Request{HTTP: r, Form: r.Form, Engine: b.Engine, View: response.View(), Memory: memory, Now: b.Now()})
 		if err != nil && ctx.Err() != nil {
 			return context.Cause(ctx)
 		} else if err != nil {
 			return err
 		}
-		return api.WriteJSON(w, http.StatusOK, body)
+		return api.WriteJSONStream(w, func(s *api.JSONStream) { AddData(s, body) })
 	})
 }
 
@@ -116,13 +132,22 @@ func FormatValue(value record.Value) string {
 	return string(query.AppendText(nil, value))
 }
 
-// Success is the envelope of a successful answer of Prometheus and Loki.
-type Success struct {
-	Status   string   `json:"status"`
-	Data     any      `json:"data"`
-	Warnings []string `json:"warnings,omitempty"`
-	Infos    []string `json:"infos,omitempty"`
-}
+// NewSuccess returns the envelope of a successful answer of Prometheus and Loki. data may be an Encoder.
+func NewSuccess(data any) Encoder { return NewAnnotatedSuccess(data, nil, nil) }
 
-// NewSuccess returns the envelope of data.
-func NewSuccess(data any) *Success { return &Success{Status: "success", Data: data} }
+// NewAnnotatedSuccess is NewSuccess with the annotations of Prometheus.
+func NewAnnotatedSuccess(data any, warnings, infos []string) Encoder {
+	return func(s *api.JSONStream) {
+		s.AddText(`{"status":"success","data":`)
+		AddData(s, data)
+		if len(warnings) > 0 {
+			s.AddText(`,"warnings":`)
+			s.AddValue(warnings)
+		}
+		if len(infos) > 0 {
+			s.AddText(`,"infos":`)
+			s.AddValue(infos)
+		}
+		s.AddText("}")
+	}
+}

@@ -5,7 +5,6 @@ package jaeger
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/api"
@@ -26,7 +25,11 @@ func Register(mux *api.Mux, backend compat.Backend) {
 	handleClassic := func(path string, handler compat.Handler) {
 		backend.Handle(mux, "GET /jaeger/api"+path, formatClassicError, func(ctx context.Context, r *compat.Request) (any, error) {
 			data, err := handler(ctx, r)
-			return object{"data": data, "total": 0, "limit": 0, "offset": 0, "errors": nil}, err
+			return compat.Encoder(func(s *api.JSONStream) {
+				s.AddText(`{"data":`)
+				compat.AddData(s, data)
+				s.AddText(`,"errors":null,"limit":0,"offset":0,"total":0}`)
+			}), err
 		})
 	}
 	handleClassic("/services", func(ctx context.Context, r *compat.Request) (any, error) { return listServices(ctx, r) })
@@ -49,8 +52,14 @@ func Register(mux *api.Mux, backend compat.Backend) {
 		operations, err := listOperations(ctx, r, r.Form.Get("service"), cmp.Or(r.Form.Get("span_kind"), r.Form.Get("spanKind")))
 		return object{"operations": operations}, err
 	})
-	handleV3("/traces", func(ctx context.Context, r *compat.Request) (any, error) { return formatV3Traces(searchV3(ctx, r)) })
-	handleV3("/traces/{trace_id}", func(ctx context.Context, r *compat.Request) (any, error) { return formatV3Traces(getTrace(ctx, r)) })
+	handleV3("/traces", func(ctx context.Context, r *compat.Request) (any, error) {
+		traces, err := searchV3(ctx, r)
+		return formatV3Traces(r, traces, err)
+	})
+	handleV3("/traces/{trace_id}", func(ctx context.Context, r *compat.Request) (any, error) {
+		traces, err := getTrace(ctx, r)
+		return formatV3Traces(r, traces, err)
+	})
 }
 
 func formatClassicError(err *status.Error) (int, any) {
@@ -63,15 +72,22 @@ func formatV3Error(err *status.Error) (int, any) {
 	return httpStatus, object{"error": object{"httpCode": httpStatus, "message": err.Message}}
 }
 
-func formatV3Traces(traces [][]record.Row, err error) (any, error) {
+func formatV3Traces(r *compat.Request, traces [][]record.Row, err error) (any, error) {
 	if err != nil {
 		return nil, err
 	}
 	if len(traces) == 0 {
 		return nil, status.Errorf(status.NotFound, "No traces found")
 	}
-	encoded := otlp.AppendRequestJSON(nil, record.Traces, slices.Concat(traces...))
-	return object{"result": json.RawMessage(encoded)}, nil
+	rows := slices.Concat(traces...)
+	capacity, err := r.Memory.ChargeJSON(rows)
+	return compat.Encoder(func(s *api.JSONStream) {
+		s.AddText(`{"result":`)
+		s.AddEncoded(func(dst []byte) []byte {
+			return otlp.AppendRequestJSON(slices.Grow(dst, capacity), record.Traces, rows)
+		})
+		s.AddText("}")
+	}), err
 }
 
 func getServiceKey() query.Key { return query.Key{Name: "service.name", ResourceOnly: true} }

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/torvik/tombline/internal/base/api"
 	"github.com/torvik/tombline/internal/interfaces/compat"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
@@ -41,11 +42,6 @@ const (
 
 // The JSON model of the classic API. Times and durations are in microseconds.
 type (
-	trace struct {
-		TraceID   string             `json:"traceID"`
-		Spans     []span             `json:"spans"`
-		Processes map[string]process `json:"processes"`
-	}
 	process struct {
 		ServiceName string `json:"serviceName"`
 		Tags        []tag  `json:"tags"`
@@ -77,28 +73,35 @@ type (
 	}
 )
 
+// convertTraces returns an encoder that converts one span at a time.
 func convertTraces(traces [][]record.Row, err error) (any, error) {
-	converted := make([]trace, len(traces))
-	for index, rows := range traces {
-		converted[index] = convertTrace(rows)
-	}
-	return converted, err
+	return compat.Encoder(func(s *api.JSONStream) {
+		api.AddJSONArray(s, traces, func(rows *[]record.Row) { addTrace(s, *rows) })
+	}), err
 }
 
-// convertTrace converts the spans of one trace, of which there is at least one.
-func convertTrace(rows []record.Row) trace {
-	converted := trace{TraceID: hex.EncodeToString(rows[0].TraceID[:]), Spans: make([]span, len(rows)), Processes: map[string]process{}}
-	processIDs := map[string]string{}
-	for index := range rows {
-		row := &rows[index]
+// addTrace adds the spans of one trace, of which there is at least one.
+func addTrace(s *api.JSONStream, rows []record.Row) {
+	traceID, processIDs := hex.EncodeToString(rows[0].TraceID[:]), map[string]string{}
+	var resources [][]byte
+	s.AddText(`{"traceID":"` + traceID + `","spans":`)
+	api.AddJSONArray(s, rows, func(row *record.Row) {
 		processID, isKnown := processIDs[string(row.Resource)]
 		if !isKnown {
 			processID = "p" + strconv.Itoa(len(processIDs)+1)
-			processIDs[string(row.Resource)], converted.Processes[processID] = processID, convertResource(row.Resource)
+			processIDs[string(row.Resource)], resources = processID, append(resources, row.Resource)
 		}
-		converted.Spans[index] = convertSpan(row, converted.TraceID, processID)
+		s.AddValue(convertSpan(row, traceID, processID))
+	})
+	s.AddText(`,"processes":{`)
+	for index, resource := range resources {
+		if index > 0 {
+			s.AddText(",")
+		}
+		s.AddText(`"` + processIDs[string(resource)] + `":`)
+		s.AddValue(convertResource(resource))
 	}
-	return converted
+	s.AddText("}}")
 }
 
 func convertResource(resource []byte) process {

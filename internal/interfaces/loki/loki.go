@@ -6,15 +6,12 @@ package loki
 import (
 	"cmp"
 	"context"
-	"maps"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/api"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/interfaces/compat"
-	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/query"
 )
 
@@ -27,13 +24,26 @@ const (
 
 type object = map[string]any
 
-// queryResult keeps the order of its members, because a streaming decoder needs
-// resultType and encodingFlags before result.
-type queryResult struct {
-	ResultType    string   `json:"resultType"`
-	EncodingFlags []string `json:"encodingFlags,omitempty"`
-	Result        any      `json:"result"`
-	Stats         struct{} `json:"stats"`
+// newResultEncoder returns the member "data" of a query whose result has one element for each of
+// items. A streaming decoder needs resultType and encodingFlags before result.
+func newResultEncoder[Item any](resultType string, isCategorized bool, items []*Item, addItem func(*api.JSONStream, *Item)) compat.Encoder {
+	return func(s *api.JSONStream) {
+		if s.AddText(`{"resultType":"` + resultType + `",`); isCategorized {
+			s.AddText(`"encodingFlags":["` + categorizeLabels + `"],`)
+		}
+		s.AddText(`"result":`)
+		api.AddJSONArray(s, items, func(item **Item) { addItem(s, *item) })
+		s.AddText(`,"stats":{}}`)
+	}
+}
+
+// addSeries adds a series with labels, whose member name is points.
+func addSeries(s *api.JSONStream, labels labelSet, name string, points any) {
+	s.AddText(`{"metric":`)
+	s.AddStringMap(labels)
+	s.AddText(`,"` + name + `":`)
+	s.AddValue(points)
+	s.AddText("}")
 }
 
 // Register adds the routes to mux.
@@ -85,11 +95,7 @@ func handleInstantQuery(ctx context.Context, r *compat.Request) (any, error) {
 		return nil, status.Errorf(status.InvalidArgument, "a log query is not supported as an instant query: use query_range")
 	}
 	matrix, err := evaluateMetric(ctx, r, parsed, steps{start: instant, count: 1})
-	vector := make([]object, len(matrix))
-	for index, series := range matrix {
-		vector[index] = object{"metric": series.Metric, "value": series.Values[0]}
-	}
-	return queryResult{ResultType: "vector", Result: vector}, err
+	return newResultEncoder("vector", false, matrix, func(s *api.JSONStream, item *series) { addSeries(s, item.Metric, "value", item.Values[0]) }), err
 }
 
 func handleRangeQuery(ctx context.Context, r *compat.Request) (any, error) {
@@ -106,18 +112,7 @@ func handleRangeQuery(ctx context.Context, r *compat.Request) (any, error) {
 		return nil, err
 	}
 	matrix, err := evaluateMetric(ctx, r, parsed, steps{start: start, interval: int64(step), count: (end-start)/int64(step) + 1})
-	return queryResult{ResultType: "matrix", Result: matrix}, err
-}
-
-type stream struct {
-	Stream labelSet `json:"stream"`
-	// Each value is a time in Unix nanoseconds, a line and optionally the categorized labels.
-	Values [][]any `json:"values"`
-}
-
-type categorizedLabels struct {
-	StructuredMetadata labelSet `json:"structuredMetadata"`
-	Parsed             labelSet `json:"parsed,omitempty"`
+	return newResultEncoder("matrix", false, matrix, func(s *api.JSONStream, item *series) { addSeries(s, item.Metric, "values", item.Values) }), err
 }
 
 func searchLogs(ctx context.Context, r *compat.Request, selection query.Query, stages pipeline) (any, error) {
@@ -134,44 +129,7 @@ func searchLogs(ctx context.Context, r *compat.Request, selection query.Query, s
 		return nil, err
 	}
 	isCategorized := strings.Contains(r.HTTP.Header.Get("X-Loki-Response-Encoding-Flags"), categorizeLabels)
-	streams, streamsByResource := map[string]*stream{}, map[string]*stream{}
-	labelsByResource := map[string]labelSet{}
-	for index := range rows {
-		row := &rows[index]
-		resourceLabels := labelsByResource[string(row.Resource)]
-		if resourceLabels == nil {
-			resourceLabels = convertAttributes(record.ResourceAttributes(row.Resource))
-			labelsByResource[string(row.Resource)] = resourceLabels
-		}
-		line, metadata := compat.FormatValue(record.ParseValue(row.Body)), getRecordLabels(row, resourceLabels)
-		var parsed labelSet
-		target := streamsByResource[string(row.Resource)]
-		if target == nil {
-			labels := getStreamLabels(row.Resource)
-			if len(stages) > 0 {
-				parsed = stages.categorize(line, labels, metadata)
-			}
-			if !isCategorized {
-				maps.Copy(labels, metadata)
-				maps.Copy(labels, parsed)
-			}
-			key := labels.format()
-			if target = streams[key]; target == nil {
-				target = &stream{Stream: labels}
-				streams[key] = target
-			}
-		}
-		entry := []any{strconv.FormatUint(row.Time, 10), line}
-		if isCategorized {
-			entry = append(entry, categorizedLabels{metadata, parsed})
-		}
-		if target.Values = append(target.Values, entry); isCategorized && len(stages) == 0 {
-			streamsByResource[string(row.Resource)] = target
-		}
-	}
-	data := queryResult{ResultType: "streams", Result: listByKey(streams)}
-	if isCategorized {
-		data.EncodingFlags = []string{categorizeLabels}
-	}
-	return data, nil
+	labeler := &lineLabeler{stages: stages, isCategorized: isCategorized, labelsByResource: map[string]labelSet{}}
+	streams, err := labeler.groupStreams(ctx, rows, r.Memory.Charge)
+	return newResultEncoder("streams", isCategorized, streams, labeler.addStream), err
 }

@@ -15,6 +15,9 @@ import (
 // maxPointCount bounds the number of series times the number of steps.
 const maxPointCount = 1_000_000
 
+// pointBytes is the memory of a point.
+const pointBytes = 16
+
 // steps is count evaluation times, in Unix nanoseconds. interval is unused if count is 1.
 type steps struct{ start, interval, count int64 }
 
@@ -33,8 +36,8 @@ func (p point) MarshalJSON() ([]byte, error) {
 }
 
 type series struct {
-	Metric labelSet `json:"metric"`
-	Values []point  `json:"values"`
+	Metric labelSet
+	Values []point
 	// buckets is in time order.
 	buckets []query.Group
 }
@@ -78,10 +81,15 @@ func evaluateMetric(ctx context.Context, r *compat.Request, parsed expression, t
 		return nil, status.Errorf(status.LimitExceeded, "%d series of %d steps exceed %d points: raise step, add filters or sum by fewer labels",
 			len(seriesByLabels), times.count, maxPointCount)
 	}
+	var points []point
 	for key, s := range seriesByLabels {
-		if s.Values = sumWindows(s.buckets, parsed, times); len(s.Values) == 0 {
+		if points = appendWindowSums(points[:0], s.buckets, parsed, times); len(points) == 0 {
 			delete(seriesByLabels, key)
 		}
+		if err := r.Memory.Charge(len(points) * pointBytes); err != nil {
+			return nil, err
+		}
+		s.Values = slices.Clone(points)
 	}
 	return listByKey(seriesByLabels), nil
 }
@@ -99,8 +107,8 @@ func getGroupLabels(parsed expression, group query.Group) labelSet {
 	return labels.removeEmpty()
 }
 
-// sumWindows returns a point for each of times whose window holds one of buckets.
-func sumWindows(buckets []query.Group, parsed expression, times steps) (points []point) {
+// appendWindowSums appends a point for each of times whose window holds one of buckets.
+func appendWindowSums(points []point, buckets []query.Group, parsed expression, times steps) []point {
 	var sum uint64
 	first, end := 0, 0
 	for index := range times.count {

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/roles/query"
 )
 
@@ -13,7 +14,14 @@ const (
 	labelError = "__error__"
 	// jsonError is the value of labelError for a line that the stage json cannot parse.
 	jsonError = "JSONParserErr"
+
+	// maxLineLabelBytes bounds the names of the fields of one line, with labelOverheadBytes
+	// for each. A name repeats the keys of all objects around its field.
+	maxLineLabelBytes, labelOverheadBytes = 16 << 20, 64
 )
+
+var errTooManyFields = status.Errorf(status.LimitExceeded,
+	"the field names of a line exceed %d bytes, with %d for each field: add a line filter or remove the parser", maxLineLabelBytes, labelOverheadBytes)
 
 type stageKind uint8
 
@@ -73,20 +81,24 @@ func (p pipeline) overwrites(label string) bool {
 }
 
 // apply returns the labels of line after p. original holds those before it.
-func (p pipeline) apply(line string, original labelSet) labelSet {
+func (p pipeline) apply(line string, original labelSet) (labelSet, error) {
 	labels := maps.Clone(original)
 	for _, s := range p {
 		switch s.kind {
 		case stageJSON, stageLogfmt:
-			forEachField, fields := query.ForEachJSONField, labelSet{}
+			forEachField, fields, sizeBytes := query.ForEachJSONField, labelSet{}, 0
 			if s.kind == stageLogfmt {
 				forEachField = query.ForEachLogfmtField
 			}
 			if !forEachField(line, func(name []byte, value string) bool {
 				fields.addIfAbsent(string(name), value)
-				return true
+				sizeBytes += len(name) + labelOverheadBytes
+				return sizeBytes <= maxLineLabelBytes
 			}) {
 				labels.addIfAbsent(labelError, jsonError)
+			}
+			if sizeBytes > maxLineLabelBytes {
+				return nil, errTooManyFields
 			}
 			delete(fields, labelError)
 			for name, value := range fields {
@@ -108,7 +120,7 @@ func (p pipeline) apply(line string, original labelSet) labelSet {
 			labels[s.label] = strconv.FormatBool(strings.Contains(line, s.argument))
 		}
 	}
-	return labels
+	return labels, nil
 }
 
 func (s labelSet) addIfAbsent(name, value string) {
@@ -119,13 +131,16 @@ func (s labelSet) addIfAbsent(name, value string) {
 
 // categorize applies p to the stream labels and the metadata of line. It removes from
 // both what p has changed, and returns the labels that p has set.
-func (p pipeline) categorize(line string, streamLabels, metadata labelSet) (parsed labelSet) {
+func (p pipeline) categorize(line string, streamLabels, metadata labelSet) (labelSet, error) {
 	original := maps.Clone(streamLabels)
 	maps.Copy(original, metadata)
-	parsed = p.apply(line, original)
+	parsed, err := p.apply(line, original)
+	if err != nil {
+		return nil, err
+	}
 	for _, category := range []labelSet{streamLabels, metadata} {
 		maps.DeleteFunc(category, func(name, value string) bool { return parsed[name] != value })
 	}
 	maps.DeleteFunc(parsed, func(name, value string) bool { return original[name] == value })
-	return parsed
+	return parsed, nil
 }

@@ -145,11 +145,11 @@ func (l listing) addSelector(ctx context.Context, s selector) error {
 // serveListing returns as many of the sorted items as the parameter limit allows.
 func serveListing[Item any](r *compat.Request, items []Item, err error) (any, error) {
 	limit, limitErr := r.GetCount("limit", len(items), math.MaxInt32)
-	response := compat.NewSuccess(items[:min(limit, len(items))])
+	var warnings []string
 	if limit < len(items) {
-		response.Warnings = []string{"results truncated due to limit"}
+		warnings = []string{"results truncated due to limit"}
 	}
-	return response, cmp.Or(err, limitErr)
+	return compat.NewAnnotatedSuccess(items[:min(limit, len(items))], warnings, nil), cmp.Or(err, limitErr)
 }
 
 // handleLabels lists the values of the label in the path, or without one the label names.

@@ -7,9 +7,7 @@ package prometheus
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"strings"
@@ -176,32 +174,27 @@ func executeQuery(ctx context.Context, source *queryable, text string, newQuery 
 	if err != nil {
 		return nil, convertParseError(err)
 	}
-	// Close recycles the samples, so they are encoded first.
+	// Close recycles the samples, so newResultEncoder copies them.
 	defer prepared.Close()
+	statement := prepared.Statement().(*parser.EvalStmt)
 	source.slotCount = 0
-	if source.slotsPerSeries, err = countSlotsPerSeries(prepared.Statement().(*parser.EvalStmt)); err != nil {
+	if source.slotsPerSeries, err = countSlotsPerSeries(statement); err != nil {
 		return nil, err
 	}
+	if err := source.beginEvaluation(statement.Expr); err != nil {
+		return nil, err
+	}
+	defer monitorRangeFunctions(ctx, statement.Expr)()
 	result := prepared.Exec(ctx)
 	if statusErr, ok := errors.AsType[*status.Error](result.Err); ok {
 		return nil, statusErr
 	} else if result.Err != nil {
 		return nil, status.Errorf(status.LimitExceeded, "%s", redactMessage(result.Err.Error()))
 	}
-	encoded, err := encodeResult(result.Value)
+	encode, err := newResultEncoder(result.Value, source.request.Memory.Charge)
 	if err != nil {
-		return nil, fmt.Errorf("encode the PromQL result: %w", err)
+		return nil, err
 	}
-	response := compat.NewSuccess(encoded)
-	response.Warnings, response.Infos = result.Warnings.AsStrings("", maxAnnotationCount, maxAnnotationCount)
-	return response, nil
-}
-
-func encodeResult(value parser.Value) (json.RawMessage, error) {
-	encoded, err := json.Marshal(value)
-	if string(encoded) == "null" {
-		encoded = []byte("[]")
-	}
-	// A streaming decoder needs resultType before result.
-	return fmt.Appendf(nil, `{"resultType":%q,"result":%s}`, value.Type(), encoded), err
+	warnings, infos := result.Warnings.AsStrings("", maxAnnotationCount, maxAnnotationCount)
+	return compat.NewAnnotatedSuccess(encode, warnings, infos), nil
 }

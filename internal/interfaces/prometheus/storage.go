@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
 
@@ -51,6 +52,12 @@ type queryable struct {
 	loaded map[string][]*series
 	// slotCount is slotsPerSeries for each series that the current evaluation has selected.
 	slotCount, slotsPerSeries int64
+	// selections holds the series of each call of Select in the current evaluation of
+	// expression, which has selectorCount selectors. labelErr is the result of checkLabelCost.
+	expression    parser.Expr
+	selectorCount int
+	selections    [][]*series
+	labelErr      error
 }
 
 func newQueryable(r *compat.Request) *queryable {
@@ -60,8 +67,28 @@ func newQueryable(r *compat.Request) *queryable {
 // Querier returns q, whose Select takes its time range from the hints.
 func (q *queryable) Querier(_, _ int64) (storage.Querier, error) { return q, nil }
 
-// Select returns the matching series in the order of their labels.
+// beginEvaluation checks the parts of expression that have no selector, because
+// the engine can evaluate them before it reads a series.
+func (q *queryable) beginEvaluation(expression parser.Expr) error {
+	q.expression, q.selectorCount, q.selections = expression, len(parser.ExtractSelectors(expression)), nil
+	q.labelErr = checkLabelCost(expression, nil, q.slotsPerSeries)
+	return q.labelErr
+}
+
+// Select returns the matching series in the order of their labels. The engine
+// calls it for all selectors, in their order, before it reads any series.
 func (q *queryable) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	selected, err := q.selectSeries(ctx, hints, matchers)
+	if q.selections = append(q.selections, selected); len(q.selections) == q.selectorCount {
+		q.labelErr = checkLabelCost(q.expression, q.selections, q.slotsPerSeries)
+	}
+	if err != nil {
+		return storage.ErrSeriesSet(err)
+	}
+	return &seriesSet{source: q, remaining: selected}
+}
+
+func (q *queryable) selectSeries(ctx context.Context, hints *storage.SelectHints, matchers []*labels.Matcher) (selected []*series, _ error) {
 	temporality := ""
 	matchers = slices.DeleteFunc(slices.Clone(matchers), func(matcher *labels.Matcher) bool {
 		if matcher.Name == temporalityLabel {
@@ -76,25 +103,24 @@ func (q *queryable) Select(ctx context.Context, _ bool, hints *storage.SelectHin
 	if !isLoaded {
 		var err error
 		if loaded, err = q.load(ctx, &selector{request: q.request, matchers: matchers, selection: newSelection(hints.Start, hints.End)}); err != nil {
-			return storage.ErrSeriesSet(status.FromError(err))
+			return nil, status.FromError(err)
 		}
 		q.loaded[key] = loaded
 	}
-	set := new(seriesSet)
 	for _, s := range loaded {
 		switch {
 		case s.isDelta && temporality == "":
-			return storage.ErrSeriesSet(errDelta)
+			return nil, errDelta
 		case !s.isDelta && temporality == requireDelta:
-			return storage.ErrSeriesSet(errMixed)
+			return nil, errMixed
 		case s.isDelta && temporality != selectCumulative, !s.isDelta && temporality != selectDelta:
-			set.remaining = append(set.remaining, s)
+			selected = append(selected, s)
 		}
 	}
-	if q.slotCount += int64(len(set.remaining)) * q.slotsPerSeries; q.slotCount > maxSlotCount {
-		return storage.ErrSeriesSet(errTooManySlots)
+	if q.slotCount += int64(len(selected)) * q.slotsPerSeries; q.slotCount > maxSlotCount {
+		return nil, errTooManySlots
 	}
-	return set
+	return selected, nil
 }
 
 func (q *queryable) load(ctx context.Context, selector *selector) ([]*series, error) {
@@ -190,12 +216,13 @@ func (s *series) normalize() error {
 }
 
 type seriesSet struct {
+	source    *queryable
 	current   *series
 	remaining []*series
 }
 
 func (s *seriesSet) Next() bool {
-	if len(s.remaining) == 0 {
+	if s.source.labelErr != nil || len(s.remaining) == 0 {
 		return false
 	}
 	s.current, s.remaining = s.remaining[0], s.remaining[1:]
@@ -203,5 +230,5 @@ func (s *seriesSet) Next() bool {
 }
 
 func (s *seriesSet) At() storage.Series              { return promql.NewStorageSeries(s.current.Series) }
-func (*seriesSet) Err() error                        { return nil }
+func (s *seriesSet) Err() error                      { return s.source.labelErr }
 func (*seriesSet) Warnings() annotations.Annotations { return nil }

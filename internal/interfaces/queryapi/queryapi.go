@@ -157,15 +157,28 @@ func (h *handlers) handleQuery(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	// The records are already JSON; encoding/json would parse each of them again.
-	output := []byte(`{"records":[`)
+	// The buffer holds one large record at a time.
+	memory := h.engine.NewResponseMemory(r.Context())
+	defer memory.Release()
+	capacities := make([]int, len(result.Rows))
 	for index := range result.Rows {
-		if index > 0 {
-			output = append(output, ',')
+		if capacities[index], err = memory.ChargeJSON(result.Rows[index : index+1]); err != nil {
+			return err
 		}
-		output = otlp.AppendFlatJSON(output, &result.Rows[index])
 	}
-	return api.WriteEncodedJSON(w, http.StatusOK, append(append(output, "],"...), encodedTrailer[1:]...))
+	return api.WriteJSONStream(w, func(s *api.JSONStream) {
+		s.AddText(`{"records":[`)
+		for index := range result.Rows {
+			if index > 0 {
+				s.AddText(",")
+			}
+			// The records are already JSON; encoding/json would parse each of them again.
+			s.AddEncoded(func(dst []byte) []byte {
+				return otlp.AppendFlatJSON(slices.Grow(dst, capacities[index]), &result.Rows[index])
+			})
+		}
+		s.AddText("]," + string(encodedTrailer[1:]))
+	})
 }
 
 func (h *handlers) handleCount(w http.ResponseWriter, r *http.Request) error {
@@ -303,7 +316,13 @@ func (h *handlers) handleTrace(w http.ResponseWriter, r *http.Request) error {
 	if len(result.Rows) == 0 && !coverage.Partial {
 		return status.Errorf(status.NotFound, "no span has this trace ID")
 	}
-	output := otlp.AppendRequestJSON(nil, record.Traces, result.Rows)
+	memory := h.engine.NewResponseMemory(r.Context())
+	defer memory.Release()
+	capacity, err := memory.ChargeJSON(result.Rows)
+	if err != nil {
+		return err
+	}
+	output := otlp.AppendRequestJSON(make([]byte, 0, capacity), record.Traces, result.Rows)
 	if len(result.Rows) == 0 {
 		output = []byte(`{"resourceSpans":[]}`)
 	}

@@ -118,7 +118,7 @@ func (e *Engine) handleDelegate(ctx context.Context, _ cluster.NodeID, request *
 	return respond(ctx, output, func(writer *frameWriter) error {
 		// The delegate hedges by itself, so a stall below it is no reason to replace it.
 		writer.isAlwaysProgressing.Store(true)
-		memory := &reservation{budget: &e.memory}
+		memory := &reservation{budget: &e.memory, isLookup: request.Task.isLookup()}
 		defer memory.release()
 		read := &fanOut{engine: e, task: request.Task, memory: memory, deadline: computeDeadline(request.PartialTimeout)}
 		if request.Task.Operation == operationStream {
@@ -276,7 +276,7 @@ func (e *Engine) ListKeys(ctx context.Context, view *tombstone.View, query Query
 
 // run executes task under the AllowPartial and PartialTimeout of query.
 func (e *Engine) run(ctx context.Context, task *task, query Query) (result *partialResult, coverage Coverage, err error) {
-	memory := &reservation{budget: &e.memory, done: ctx.Done()}
+	memory := &reservation{budget: &e.memory, done: ctx.Done(), isLookup: task.isLookup()}
 	defer memory.releaseAfter(ctx)
 	coverage, err = e.coordinate(ctx, task, query.AllowPartial, func(ctx context.Context, pinned *layout.Layout, partitions []target) (outcomes []outcome, err error) {
 		for index := range partitions {
@@ -298,7 +298,7 @@ func (e *Engine) run(ctx context.Context, task *task, query Query) (result *part
 			memory.discardUsage()
 			return nil, err
 		}
-		return result.outcomes, memory.add((responseExpansionFactor - 1) * (result.measure() - result.groups.statisticsBytes))
+		return result.outcomes, memory.chargeExpansion(result)
 	})
 	return result, coverage, err
 }

@@ -80,7 +80,9 @@ type condition struct {
 	// that text names.
 	number    number
 	hasNumber bool
-	regex     *regexp.Regexp
+	regex     compiledRegex
+	// monitor is nil unless monitorRegexes has set it, before the first test.
+	monitor *regexMonitor
 	// instant, unless nil, is the operand of a comparison of times.
 	instant *time.Time
 	// alternatives, unless empty, replaces the other fields.
@@ -151,19 +153,21 @@ func compileAlternatives(signal record.Signal, alternatives [][]Filter) (*condit
 	return c, nil
 }
 
-func compileRegex(expression string) (*regexp.Regexp, error) {
+func compileRegex(expression string) (compiledRegex, error) {
 	parsed, err := syntax.Parse(expression, syntax.Perl)
 	if err != nil {
 		// The text of err quotes the expression.
 		if syntaxError, ok := errors.AsType[*syntax.Error](err); ok {
-			return nil, errors.New("invalid regular expression: " + syntaxError.Code.String())
+			return compiledRegex{}, errors.New("invalid regular expression: " + syntaxError.Code.String())
 		}
-		return nil, errors.New("invalid regular expression")
+		return compiledRegex{}, errors.New("invalid regular expression")
 	}
-	if program, err := syntax.Compile(parsed.Simplify()); err != nil || len(program.Inst) > MaxRegexInstructions {
-		return nil, errors.New("the regular expression compiles to more than " + strconv.Itoa(MaxRegexInstructions) + " instructions")
+	program, err := syntax.Compile(parsed.Simplify())
+	if err != nil || len(program.Inst) > MaxRegexInstructions {
+		return compiledRegex{}, errors.New("the regular expression compiles to more than " + strconv.Itoa(MaxRegexInstructions) + " instructions")
 	}
-	return regexp.Compile(expression)
+	regex, err := regexp.Compile(expression)
+	return compiledRegex{regex, len(program.Inst)}, err
 }
 
 func (c *condition) acceptsOrder(order int) bool {
@@ -202,7 +206,7 @@ func (c *condition) testText(text []byte) bool {
 	case Contains:
 		return bytes.Contains(text, c.text)
 	case Regex:
-		return c.regex.Match(text)
+		return c.monitor.matchText(c.regex, text)
 	case Equal:
 		if isEqual := bytes.Equal(text, c.text); isEqual || !c.operandIsNumber {
 			return isEqual

@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/otlp"
+	"github.com/torvik/tombline/internal/records/record"
 )
 
 const (
@@ -14,6 +16,8 @@ const (
 	responseBudgetBytes = 64 << 20
 	// unchargedBytes of each request are outside the budget, so lookups pass an overload.
 	unchargedBytes = 256 << 10
+	// lookupReserveBytes extends each budget for the larger lookups.
+	lookupReserveBytes = 24 << 20
 	// maxWorkerGroupBytes is the size at which a worker moves its groups into the result of its scan.
 	maxWorkerGroupBytes = 2 << 20
 
@@ -29,7 +33,8 @@ var errMemoryExhausted = status.Errorf(status.Unavailable, "the node is overload
 // request at a time may exceed it, within MaxResultBytes and MaxGroupCount, so
 // the largest valid query succeeds on a quiet node and one makes progress in a flood.
 type memoryBudget struct {
-	mutex          sync.Mutex
+	mutex sync.Mutex
+	// availableBytes is negative while lookups use their reserve.
 	availableBytes int
 	// exceededBy is the reservation that may exceed the budget, or nil.
 	exceededBy *reservation
@@ -40,7 +45,8 @@ type reservation struct {
 	budget *memoryBudget
 	// done, if not nil, identifies the context of the request. The reservations of
 	// a request with several queries may exceed the budget together.
-	done <-chan struct{}
+	done     <-chan struct{}
+	isLookup bool
 	// The fields below are guarded by budget.mutex.
 	usedBytes, chargedBytes int
 	isReleased              bool
@@ -58,7 +64,7 @@ func (r *reservation) add(byteCount int) error {
 	r.usedBytes += byteCount
 	switch charge := r.usedBytes - unchargedBytes - r.chargedBytes; {
 	case byteCount < 0 || charge <= 0 || b.exceededBy == r || r.isReleased:
-	case charge <= b.availableBytes:
+	case charge <= b.availableBytes || r.isLookup && charge <= b.availableBytes+lookupReserveBytes:
 		b.availableBytes, r.chargedBytes = b.availableBytes-charge, r.chargedBytes+charge
 	case b.exceededBy == nil:
 		b.exceededBy = r
@@ -97,6 +103,34 @@ func (r *reservation) releaseAfter(ctx context.Context) {
 		r.release()
 	}
 }
+
+// chargeExpansion charges the decoded and the JSON form of result.
+func (r *reservation) chargeExpansion(result *partialResult) error {
+	return r.add((responseExpansionFactor - 1) * max(0, result.measure()-result.groups.statisticsBytes-unchargedBytes))
+}
+
+// ResponseMemory is the share that an answer has of the memory budget of an Engine,
+// for what the charge of its queries does not cover. It is safe for concurrent use.
+type ResponseMemory struct{ reservation reservation }
+
+// NewResponseMemory returns the share of the request whose queries take ctx. The caller releases it.
+func (e *Engine) NewResponseMemory(ctx context.Context) *ResponseMemory {
+	return &ResponseMemory{reservation{budget: &e.memory, done: ctx.Done()}}
+}
+
+// Charge precedes an allocation of byteCount bytes. It returns status.Unavailable if the node
+// has no memory for it. One request at a time always succeeds, so the caller bounds its sum.
+func (m *ResponseMemory) Charge(byteCount int) error { return m.reservation.add(byteCount) }
+
+// ChargeJSON charges what escapes can add to the JSON of rows, beyond the charge of the query that
+// has returned them. It returns a capacity for that JSON, so that no growing buffer copies it.
+func (m *ResponseMemory) ChargeJSON(rows []record.Row) (capacity int, _ error) {
+	contentBytes, escapeBytes := otlp.EstimateJSONBytes(rows)
+	return contentBytes + contentBytes/8 + escapeBytes, m.Charge(max(0, escapeBytes-contentBytes))
+}
+
+// Release returns every charge.
+func (m *ResponseMemory) Release() { m.reservation.release() }
 
 // measure approximates the memory of g and of its frame, in bytes.
 func (g *groupCounts) measure() int {

@@ -19,6 +19,8 @@ type program struct {
 	task       *task
 	view       *tombstone.View
 	conditions []*condition
+	// monitor is that of conditions, or nil.
+	monitor *regexMonitor
 	// subjects holds the subject filters that selection does not apply.
 	subjects []subjectFilter
 	// selection states the columns, the index lookups and the pruning hints.

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"iter"
@@ -97,7 +98,9 @@ func (s *Server) handleScan(ctx context.Context, caller cluster.NodeID, request 
 		if err != nil {
 			return err
 		}
-		scan := &scan{server: s, program: program, writer: writer, memory: reservation{budget: &s.memory}, result: newPartialResult(request.Task)}
+		program.monitor = &regexMonitor{ctx: ctx, workers: s.workers, writer: writer}
+		monitorRegexes(program.conditions, program.monitor)
+		scan := &scan{server: s, program: program, writer: writer, memory: reservation{budget: &s.memory, isLookup: program.isLookup()}, result: newPartialResult(request.Task)}
 		defer scan.release()
 		if err := scan.openSources(ctx, request); err != nil {
 			return err
@@ -105,7 +108,7 @@ func (s *Server) handleScan(ctx context.Context, caller cluster.NodeID, request 
 		if err := scan.confirmSources(ctx, caller); err != nil {
 			return err
 		}
-		if err := scan.run(ctx); err != nil {
+		if err := cmp.Or(scan.run(ctx), program.monitor.checkResults()); err != nil {
 			return err
 		}
 		return writer.writeResult(ctx, scan.result)

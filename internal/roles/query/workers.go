@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"sync"
@@ -34,6 +35,8 @@ type workerPool struct {
 	// lookup waits for at most one turn of the others.
 	scanTurns             chan struct{}
 	shortScans, longScans chan struct{}
+	// yieldSlots bounds the workers that wait in yieldWithinTurn, each with a decoded page.
+	yieldSlots chan struct{}
 	// turnCount rises whenever a worker returns an element of buffers.
 	turnCount atomic.Uint64
 	// chargeScan is the argument of NewServer.
@@ -51,11 +54,41 @@ func newWorkerPool(workerCount int) *workerPool {
 	pool := &workerPool{
 		buffers: make(chan *store.PageBuffer, workerCount), scanTurns: newTokens(workerCount),
 		shortScans: newTokens(maxShortScanCount), longScans: newTokens(maxLongScanCount),
+		yieldSlots: newTokens(maxLongScanCount * workerCount),
 	}
 	for range workerCount {
 		pool.buffers <- new(store.PageBuffer)
 	}
 	return pool
+}
+
+// yieldWithinTurn lets the waiting workers run before the caller continues its page. The
+// caller keeps its buffer, so it lends another one and then discards one.
+func (p *workerPool) yieldWithinTurn() {
+	select {
+	case <-p.yieldSlots:
+		defer func() { p.yieldSlots <- struct{}{} }()
+	default:
+		return
+	}
+	// A caller that is in no turn can find a channel full.
+	isTurnLent, isBufferLent := trySend(p.scanTurns, struct{}{}), trySend(p.buffers, new(store.PageBuffer))
+	runtime.Gosched()
+	if isTurnLent {
+		<-p.scanTurns
+	}
+	if isBufferLent {
+		<-p.buffers
+	}
+}
+
+func trySend[Element any](destination chan<- Element, element Element) bool {
+	select {
+	case destination <- element:
+		return true
+	default:
+		return false
+	}
 }
 
 // receiveQueued takes an element of source. Meanwhile the progress of other scans counts as that of s.
@@ -203,7 +236,7 @@ func (s *scan) runTurn(ctx context.Context, items *itemQueue, worker worker) err
 			items.nextIndex.Store(items.count)
 			break
 		}
-		if err = worker.process(int(index), buffer); worker.isFull != nil && worker.isFull() {
+		if err = cmp.Or(worker.process(int(index), buffer), s.program.monitor.checkResults()); worker.isFull != nil && worker.isFull() {
 			break
 		}
 	}
