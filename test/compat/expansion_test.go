@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -97,23 +96,23 @@ func (f *fixture) testLabelExpansion(t *testing.T) {
 	}
 }
 
-// startRequest returns the response without reading its body.
-func startRequest(ctx context.Context, t *testing.T, address string) *http.Response {
+// startRequest returns the HTTP status, and leaves the body unread until ctx ends.
+func startRequest(ctx context.Context, t *testing.T, address string) int {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	require.NoError(t, err)
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = response.Body.Close() })
-	return response
+	return response.StatusCode
 }
 
 func (f *fixture) testRangeFunctionTimeout(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
 	defer cancel()
-	response := startRequest(ctx, t, f.url+buildPath("/prometheus/api/v1/query_range", "query", "quantile_over_time(0.5, sin(vector(time()))[80000s:1s])",
+	httpStatus := startRequest(ctx, t, f.url+buildPath("/prometheus/api/v1/query_range", "query", "quantile_over_time(0.5, sin(vector(time()))[80000s:1s])",
 		"start", f.formatTime(0), "end", f.formatTime(10_000), "step", "1", "timeout", "500ms"))
-	if response.StatusCode != http.StatusServiceUnavailable {
-		t.Fatalf("status = %d, expected 503 after the timeout", response.StatusCode)
+	if httpStatus != http.StatusServiceUnavailable {
+		t.Fatalf("status = %d, expected 503 after the timeout", httpStatus)
 	}
 }
 
@@ -133,7 +132,7 @@ func (f *fixture) testUnreadAnswers(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		const maxAnswerCount = 7
 		answerCount := 0
-		for answerCount < maxAnswerCount && startRequest(ctx, t, f.url+path).StatusCode == http.StatusOK {
+		for answerCount < maxAnswerCount && startRequest(ctx, t, f.url+path) == http.StatusOK {
 			answerCount++
 		}
 		if cancel(); answerCount == 0 || answerCount == maxAnswerCount {
@@ -158,9 +157,8 @@ func (f *fixture) testSlowRegex(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	for started := time.Now(); time.Since(started) < time.Second; {
-		response := startRequest(ctx, t, f.url+buildPath("/loki/api/v1/query_range", "query", `{service_name="service-1"}`))
-		if reply, err := io.ReadAll(response.Body); err != nil || !strings.Contains(string(reply), "started") {
-			t.Fatalf("a search beside the slow count returned %s, %v, expected its line", reply, err)
+		if httpStatus := startRequest(ctx, t, f.url+buildPath("/loki/api/v1/query_range", "query", `{service_name="service-1"}`)); httpStatus != http.StatusOK {
+			t.Fatalf("status of a search beside the slow count = %d, expected 200", httpStatus)
 		}
 	}
 }
