@@ -13,6 +13,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -261,6 +262,12 @@ func (d Donor) Follow(ctx context.Context, destination *store.Store, minimum wat
 		err = destination.SkipThrough(ctx, min(corrupt.Through, maxSkippedOffset))
 	} else if description.Through > through {
 		err = d.CopyNext(ctx, destination, description.Through, minimum)
+	}
+	// d may have dropped the segment after the description.
+	if status.Is(err, status.OutOfRange) {
+		if newer, describeError := d.Describe(ctx); describeError == nil && newer.Start > through {
+			return newer, d.adoptStart(destination, newer, newer.Start)
+		}
 	}
 	return description, err
 }

@@ -46,10 +46,10 @@ type fullSpillReport struct {
 	expiresAt time.Time
 }
 
-// checkSpillSpace fails if the segment of cutRange would take the space that the log of a follower needs.
-func (r *replica) checkSpillSpace(cutRange *segmentRange) error {
+// checkSpillSpace fails if a segment of sizeBytes would take the space that the log of a follower needs.
+func (r *replica) checkSpillSpace(sizeBytes int) error {
 	disk := r.host.Disk
-	if disk.AvailableBytes()-int64(cutRange.payloadBytes) < min(disk.ReserveBytes()/2, maxLogHeadroomBytes) {
+	if disk.AvailableBytes()-int64(sizeBytes) < min(disk.ReserveBytes()/2, maxLogHeadroomBytes) {
 		return errNoSpillSpace
 	}
 	return nil

@@ -138,7 +138,7 @@ func (r *replica) advanceSpill(copier *segmentCopier) (hasBuilt bool, err error)
 		return false, nil
 	}
 	if !isLeader {
-		if err := r.checkSpillSpace(next); err != nil {
+		if err := r.checkSpillSpace(next.payloadBytes); err != nil {
 			unspilledThrough = next.offsets.Through
 			return false, err
 		}

@@ -68,6 +68,9 @@ func (r *replica) PrepareSnapshot(ctx context.Context, from cluster.NodeID, _ ui
 	}
 	donor := transfer.Donor{Transport: r.host.Transport, Kind: transfer.Spill, Node: from, Partition: r.partition}
 	for r.spill.Status().Through < snapshot.CutOffset {
+		if err := r.checkSpillSpace(0); err != nil {
+			return err
+		}
 		description, err := donor.Follow(ctx, r.spill, r.spill.Floor(), snapshot.CutOffset)
 		if err != nil {
 			return err

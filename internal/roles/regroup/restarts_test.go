@@ -1,0 +1,44 @@
+package regroup
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+func TestRoundsCommitWhileOneNodeAfterAnotherRestarts(t *testing.T) {
+	var violation error
+	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
+		c.logRandomBatches(20)
+		_, err := c.term.RequestCompaction(t.Context(), 0, nil)
+		require.NoError(t, err)
+		// One participant of each attempt restarts while it executes, and is back for the next.
+		restarts := make(chan struct{}, 1)
+		for _, node := range c.nodes {
+			executeMethod.Handle(node.host.Transport, func(ctx context.Context, from cluster.NodeID, request *executeRequest) (*result, error) {
+				select {
+				case <-restarts:
+					return nil, status.Errorf(status.Unavailable, "the node restarts")
+				default:
+					return node.host.executeAttempt(ctx, from, request)
+				}
+			})
+		}
+		for attempt := 1; attempt <= 3; attempt++ {
+			restarts <- struct{}{}
+			if _, err := c.term.runStep(t.Context()); err == nil {
+				violation = nil
+				return
+			} else if violation = fmt.Errorf("no round has committed in %d attempts: %w", attempt, err); len(restarts) > 0 {
+				t.Fatalf("runStep() = %v before a node has restarted", err)
+			}
+			c.advanceTime(time.Second)
+		}
+	})
+	require.ExpectFailure(t, "frequent restarts of storage nodes starve the rounds", violation)
+}
