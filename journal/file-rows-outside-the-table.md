@@ -12,4 +12,6 @@
 
 **Test.** `TestRowsOutsideTheTableAreRefused`, `TestTitlesOfPastedListsAreRefused`. `TestReadFile` expected a refusal for a repeated header in another spelling, which is now skipped like an exact one.
 
-**Cost.** A file whose rows end in a delimiter needs it in the header too.
+**Cost.** A file whose rows end in a delimiter needs it in the header too. Each page reads the whole file, and the first version of these checks made that five times slower. With cached column meanings and no regular expression for an ordinary cell, 250,000 rows take 1.2 to 1.4 s, against 1.1 to 1.3 s before (one run each).
+
+`FuzzPagesAgreeWithTheWholeFile` then found that the redaction of a reference depended on whether a refused row was in the same page. It no longer looks at refusals.

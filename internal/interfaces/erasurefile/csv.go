@@ -118,6 +118,9 @@ func (r *fileReader) readHeaderless(text string) ([]fileRow, error) {
 
 // readRecords reads the rest of input. A row needs the first minFieldCount columns of l.header.
 func (l *tableLayout) readRecords(input *csv.Reader, minFieldCount int) ([]fileRow, error) {
+	for _, name := range l.header {
+		l.headerMeanings[name] = l.findMeaning(name)
+	}
 	var rows []fileRow
 	for len(rows) <= client.MaxErasureFileRowCount {
 		fields, err := input.Read()

@@ -40,7 +40,11 @@ func (l *tableLayout) holdsSubject(columnIndex int) bool {
 	return columnIndex < len(l.header) && l.isSubjectColumn(l.header[columnIndex])
 }
 
-func hasIdentifierForm(text string) bool { return erasure.GetIdentifierForm(text) != "" }
+// hasIdentifierForm reports whether text has a digit or is an email address. Unlike
+// erasure.GetIdentifierForm, it is fast enough for every cell of a file, which each page reads again.
+func hasIdentifierForm(text string) bool { return strings.ContainsAny(text, "0123456789@") }
+
+func isNumber(text string) bool { return text != "" && strings.Trim(text, "0123456789") == "" }
 
 func hasSubjectWithForm(request *client.ErasureRequest) bool {
 	return slices.ContainsFunc(request.Subjects, func(item client.Subject) bool { return hasIdentifierForm(item.Value) })
@@ -62,14 +66,16 @@ func (l *tableLayout) repeatsHeader(fields []string) bool {
 
 // isOtherHeader reports whether fields, which start on line, are the titles of columns.
 func (l *tableLayout) isOtherHeader(fields []string, line int) bool {
+	for index, field := range fields[:min(len(fields), len(l.header))] {
+		if l.holdsSubject(index) && hasIdentifierForm(field) && !l.isTitle(field) {
+			return false
+		}
+	}
 	// A case number or a key beside a word makes it a value, unless it names a column exactly.
 	mayGuess := !l.Literal
 	for index, field := range fields[:min(len(fields), len(l.header))] {
-		meaning, hasForm := l.findMeaning(l.header[index]), hasIdentifierForm(field) && !l.isTitle(field)
-		if hasForm && l.holdsSubject(index) {
-			return false
-		}
-		mayGuess = mayGuess && (meaning != columnReference || !hasForm) && (meaning != columnKey || !l.isSubjectColumn(field))
+		meaning := l.findMeaning(l.header[index])
+		mayGuess = mayGuess && (meaning != columnReference || !hasIdentifierForm(field) || l.isTitle(field)) && (meaning != columnKey || !l.isSubjectColumn(field))
 	}
 	for index, field := range fields[:min(len(fields), len(l.header))] {
 		field = strings.TrimSpace(field)
@@ -84,6 +90,9 @@ func (l *tableLayout) isOtherHeader(fields []string, line int) bool {
 }
 
 func (l *tableLayout) isTitle(field string) bool {
+	if isNumber(field) || strings.Contains(field, "@") {
+		return false
+	}
 	return l.findMeaning(field) != "" || !l.Literal && isColumnTitle(strings.TrimSpace(field))
 }
 
@@ -141,13 +150,9 @@ func resemblesSubject(subjects []client.Subject, text string) bool {
 		strings.HasPrefix(text, "sep=") || strings.HasSuffix(text, ":") || erasure.CheckValue(text) != nil {
 		return false
 	}
-	isShortNumber := func(value string) bool {
-		return len(value) < minLongNumberDigitCount && erasure.GetIdentifierForm(value) == erasure.NumberForm
-	}
-	form := erasure.GetIdentifierForm(text)
+	isAddress, hasForm, isShortNumber := strings.Contains(text, "@"), hasIdentifierForm(text), len(text) < minLongNumberDigitCount && isNumber(text)
 	return slices.ContainsFunc(subjects, func(item client.Subject) bool {
-		otherForm := erasure.GetIdentifierForm(item.Value)
-		return (form == "@") == (otherForm == "@") && (form != "" || otherForm == "") && (!isShortNumber(text) || len(item.Value) <= len(text)+1)
+		return isAddress == strings.Contains(item.Value, "@") && (hasForm || !hasIdentifierForm(item.Value)) && (!isShortNumber || len(item.Value) <= len(text)+1)
 	})
 }
 
@@ -156,12 +161,12 @@ func (l *tableLayout) checkFooter(row *client.ErasureRequest, fields []string) e
 	var hasLabel, isShort, isFooter bool
 	for index, field := range fields[:min(len(fields), len(l.header))] {
 		field = strings.TrimSpace(field)
-		if !l.holdsSubject(index) && totalLabel.MatchString(field) {
+		if !l.holdsSubject(index) && !hasIdentifierForm(field) && totalLabel.MatchString(field) {
 			// Another column can have such a word in every row.
 			hasLabel, isFooter = true, isFooter || l.findMeaning(l.header[index]) == columnReference
 		} else if number, err := strconv.ParseUint(field, 10, 64); err == nil && l.holdsSubject(index) && l.rowCount > 0 {
 			isShort = !slices.ContainsFunc(l.previous.Subjects, func(item client.Subject) bool {
-				return erasure.GetIdentifierForm(item.Value) == erasure.NumberForm && len(item.Value) <= len(field)+1
+				return isNumber(item.Value) && len(item.Value) <= len(field)+1
 			})
 			isFooter = isFooter || isShort && number == uint64(l.rowCount) || l.rowCount > 1 && number == l.sum && len(field) >= minLongNumberDigitCount
 		}
@@ -181,6 +186,9 @@ func (l *tableLayout) checkFooter(row *client.ErasureRequest, fields []string) e
 
 // listMisplacedRows returns a refused row for each of titleRows that may be a row of the table with rows.
 func (l *tableLayout) listMisplacedRows(titleRows []titleRow, rows []fileRow) (misplaced []fileRow) {
+	if len(titleRows) == 0 {
+		return nil
+	}
 	var subjects []client.Subject
 	for _, row := range rows {
 		subjects = append(subjects, row.request.Subjects...)

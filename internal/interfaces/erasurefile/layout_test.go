@@ -1,6 +1,7 @@
 package erasurefile
 
 import (
+	"reflect"
 	"strings"
 	"testing"
 
@@ -112,4 +113,24 @@ func TestSplitRowsRespectsBothLimits(t *testing.T) {
 			t.Errorf("%d subjects a row: %d batches with %d rows, expected %d with %d", subjectCount, batchCount, rowCount, expectedBatchCount, len(rows))
 		}
 	}
+}
+
+// The command files a page at a time, so a row must not depend on the page that selects it.
+func FuzzPagesAgreeWithTheWholeFile(f *testing.F) {
+	f.Add([]byte("key,value,ref\nemail,a@x.org,C-1\nuser.id,48213007,C-48213007\nuser.email,A@x.org,C-1\ndevice.id,d-1,C-48213007\n"))
+	f.Add([]byte("r-1\nuser.id;ref\nr-2;\"\nr-3;\"\n\nuser.name;ref\nTotal;2\n"))
+	matcher := newDefaultMatcher(f)
+	f.Fuzz(func(t *testing.T, content []byte) {
+		whole, err := readFile(&client.ErasureFileRequest{Content: content}, matcher)
+		for offset := 0; err == nil && offset < min(len(whole.rows), 10); offset++ {
+			page, err := readFile(&client.ErasureFileRequest{Content: content, Offset: offset, Limit: 1}, matcher)
+			if err != nil {
+				t.Fatal(err)
+			}
+			actual, expected := page.rows[0], whole.rows[offset]
+			if (actual.err == nil) != (expected.err == nil) || actual.err == nil && !reflect.DeepEqual(actual, expected) {
+				t.Errorf("row %d is %+v, expected %+v", offset, actual, expected)
+			}
+		}
+	})
 }

@@ -17,6 +17,8 @@ import (
 	"strings"
 	"unicode"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/records/subject"
@@ -72,6 +74,8 @@ type fileReader struct {
 	spellings []string
 	// meanings maps a folded column name to a subject key or a column constant.
 	meanings map[string]string
+	// headerMeanings has the result of findMeaning for each name of the header.
+	headerMeanings map[string]string
 	// isHeaderless is set if the columns are those that DefaultKey implies.
 	isHeaderless bool
 	notes        []string
@@ -95,13 +99,19 @@ func readFile(request *client.ErasureFileRequest, matcher *subject.Matcher) (*pa
 	if end-start > client.MaxErasureBatchSize {
 		return nil, fmt.Errorf("offset and limit select %d rows, expected at most %d", end-start, client.MaxErasureBatchSize)
 	}
-	firstRows := map[string]*fileRow{}
+	// Of the earlier rows, only one that shares a value with a selected row can be its first occurrence.
+	firstRows, isSelectedValue := map[string]*fileRow{}, map[string]bool{}
+	for _, row := range rows[start:end] {
+		for _, item := range row.request.Subjects {
+			isSelectedValue[foldValue(item.Value)] = true
+		}
+	}
 	for index := range rows {
 		row := &rows[index]
 		if row.request.Literal = row.request.Literal || request.Literal; index >= start && index < end && row.err == nil {
 			row.err = reader.checkRow(&row.request)
 		}
-		if row.request.Reference = cmp.Or(row.request.Reference, request.Reference); index >= end || row.err != nil {
+		if row.request.Reference = cmp.Or(row.request.Reference, request.Reference); index >= end || row.err != nil || !isSelectedValue[foldValue(row.request.Subjects[0].Value)] {
 			continue
 		}
 		contentKey := reader.computeContentKey(&row.request)
@@ -118,7 +128,7 @@ func readFile(request *client.ErasureFileRequest, matcher *subject.Matcher) (*pa
 }
 
 func newFileReader(request *client.ErasureFileRequest, matcher *subject.Matcher) *fileReader {
-	reader := &fileReader{ErasureFileRequest: request, matcher: matcher, meanings: map[string]string{}, notes: []string{}}
+	reader := &fileReader{ErasureFileRequest: request, matcher: matcher, meanings: map[string]string{}, headerMeanings: map[string]string{}, notes: []string{}}
 	for _, rule := range matcher.Rules().Keys {
 		reader.spellings = append(append(reader.spellings, rule.Key), rule.Aliases...)
 	}
@@ -200,8 +210,16 @@ func foldName(name string) string {
 	}, name)
 }
 
+// foldValue has one result for all values that have one digest, and for some others.
+func foldValue(value string) string {
+	return strings.ToLower(norm.NFC.String(strings.TrimSpace(value)))
+}
+
 // findMeaning returns what the column with name holds, or "" if that is unknown.
 func (r *fileReader) findMeaning(name string) string {
+	if meaning, isCached := r.headerMeanings[name]; isCached {
+		return meaning
+	}
 	folded := foldName(name)
 	// Two keys can fold to one name. The exact spelling then decides, unless --column does.
 	meaning := r.meanings[folded]

@@ -17,13 +17,22 @@ type referenceValue struct{ reference, value string }
 // redactReferences removes the values of other rows from the references of selected, which is a part of rows.
 // A person can have several rows, and a request redacts only its own values.
 func redactReferences(rows, selected []fileRow) {
-	isValue := map[referenceValue]bool{}
+	// A value counts only in a reference that has its first word, so most need no entry.
+	isValue, isSelectedWord := map[referenceValue]bool{}, map[string]bool{"": true}
+	for _, row := range selected {
+		for word := range strings.FieldsFuncSeq(strings.ToLower(row.request.Reference), isWordSeparator) {
+			isSelectedWord[word] = true
+		}
+	}
 	for _, row := range rows {
 		for _, item := range row.request.Subjects {
 			entry := referenceValue{row.request.Reference, strings.ToLower(strings.TrimSpace(item.Value))}
-			if len(entry.value) >= minUniqueValueBytes && hasIdentifierForm(entry.value) && !caseReference.MatchString(entry.value) {
+			if end := strings.IndexFunc(entry.value+" ", isWordSeparator); !isSelectedWord[entry.value[:end]] || caseReference.MatchString(entry.value) {
+				continue
+			}
+			if len(entry.value) >= minUniqueValueBytes && hasIdentifierForm(entry.value) {
 				isValue[referenceValue{value: entry.value}] = true
-			} else if entry.reference != "" && row.err == nil {
+			} else if entry.reference != "" {
 				isValue[entry] = true
 			}
 		}
@@ -48,10 +57,15 @@ func redactReferences(rows, selected []fileRow) {
 	}
 }
 
+// isWordSeparator reports whether character is neither a digit nor an ASCII letter in lower case.
+func isWordSeparator(character rune) bool {
+	return (character < 'a' || character > 'z') && (character < '0' || character > '9')
+}
+
 // forEachWordRun visits each substring of text that has no ASCII letter or digit beside it. text is in lower case.
 func forEachWordRun(text string, visit func(string)) {
 	isInWord := func(offset int) bool {
-		return offset >= 0 && offset < len(text) && (text[offset]-'a' < 26 || text[offset]-'0' < 10)
+		return offset >= 0 && offset < len(text) && !isWordSeparator(rune(text[offset]))
 	}
 	for start := range len(text) {
 		for end := start + 1; end <= len(text) && !isInWord(start-1); end++ {
