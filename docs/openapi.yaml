@@ -529,6 +529,7 @@ components:
         dry_run: {type: boolean, description: "Files nothing."}
         count_matches: {type: boolean, description: "Sets match_count. It needs dry_run and the scope query."}
         find_related: {type: boolean, description: "Sets related. It needs count_matches."}
+        additional_subjects: {type: object, additionalProperties: {type: array, items: {$ref: "#/components/schemas/Subject"}}, description: "Maps a line number to further subjects of its erasure. A row that was filed with them is not filed again without them."}
         offset: {type: integer, format: int64, description: "The index of the first row to process."}
         limit: {type: integer, format: int64, description: "The number of rows to process, by default all that remain; at most 10,000."}
     ErasureFileResponse:
@@ -561,8 +562,9 @@ components:
       properties:
         key: {type: string}
         value: {type: string}
+        attribute: {type: string, description: "The key of an attribute that has the identifier without saying that it is the person's, such as driver.email."}
         other_record_count: {type: integer, format: int64, description: "Its records that name no subject of the row."}
-        sharing: {type: string, enum: [none, others, unknown], description: "Whether it also occurs with someone else."}
+        sharing: {type: string, enum: [none, others, unknown], description: "none if a record ties it to the person and none to someone else, others if it occurs with someone else, and otherwise unknown."}
     LookupRequest:
       type: object
       required: [subjects]
@@ -872,9 +874,10 @@ components:
         size_bytes: {type: integer, format: int64}
         parts: {type: array, items: {$ref: "#/components/schemas/ExportPart"}, description: "Empty unless state is ready."}
         withdrawn_downloads: {type: array, items: {$ref: "#/components/schemas/WithdrawnDownload"}, description: "The downloaded parts that erasures withdrew. It remains after the export has ended."}
+        unchecked_downloads: {type: array, items: {$ref: "#/components/schemas/WithdrawnDownload"}, description: "Once the export has ended, the other downloaded parts, without withdrawn_at. Each may hold a person whose receipt names the export."}
     WithdrawnDownload:
       type: object
-      required: [file_name, callers, withdrawn_at]
+      required: [file_name, callers]
       properties:
         file_name: {type: string}
         callers: {type: array, items: {type: string}, description: "The names of the tokens that downloaded it."}
