@@ -8,6 +8,8 @@
 
 **Fix.** `tableLayout` checks a row against the header and the rows above it. Another header refuses every row until the first is repeated. A label, the count or the sum marks a footer. A field beyond the header is refused even if it is empty. A quoted cell must not hold lines that look like rows. Text above the header is compared with all values by kind, because random IDs never share a pattern of digits.
 
+**Second attempt.** The independent check of the fix (`file_footer_count_erases_rider`) found footers that equal neither the count nor the sum of all accepted rows. Exact counts were the wrong idea: a spreadsheet counts cells, rows or distinct values. Any number up to the row count is now refused if it is shorter than those above it, follows an empty line or lacks their reference. Sums are kept by column and section. `trip.id`, a capitalized word below digits and a title alone in its row also start another table.
+
 **Rejected.** Switching to the second header: its columns may be unknown, and a guess is permanent. Accepting an extra empty field if every row has one: so does a file with `Doe, John` in every row.
 
 **Test.** `TestRowsOutsideTheTableAreRefused`, `TestTitlesOfPastedListsAreRefused`. `TestReadFile` expected a refusal for a repeated header in another spelling, which is now skipped like an exact one.

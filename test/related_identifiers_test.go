@@ -18,7 +18,7 @@ import (
 )
 
 // newJSONLogBatch returns a log record for each of records, a JSON object of attributes. The members
-// body, severityText and service.name set those fields instead. An integer stays one.
+// body, severityText, resource, scope and service.name set those fields instead. An integer stays one.
 func newJSONLogBatch(t *testing.T, ingestID string, records ...string) client.Batch {
 	t.Helper()
 	logs, now := plog.NewLogs(), time.Now()
@@ -40,6 +40,10 @@ func newJSONLogBatch(t *testing.T, ingestID string, records ...string) client.Ba
 				require.NoError(t, logRecord.Body().FromRaw(value))
 			case "severityText":
 				logRecord.SetSeverityText(value.(string))
+			case "resource":
+				require.NoError(t, resourceLogs.Resource().Attributes().FromRaw(value.(map[string]any)))
+			case "scope":
+				require.NoError(t, resourceLogs.ScopeLogs().At(0).Scope().Attributes().FromRaw(value.(map[string]any)))
 			case "service.name":
 				resourceLogs.Resource().Attributes().PutStr(key, value.(string))
 			default:
@@ -64,6 +68,17 @@ var relatedCases = []struct{ name, records, row, expected string }{
 	{"phone of another party", `{"user.id": "a#", "courier.id": "c#", "device.id": "p#"} {"courier.id": "c#", "device.id": "p#"}`, `{"user.id": "a#"}`, "c# others, p# others"},
 	{"phone of a driver without a rule", `{"user.id": "a#", "device.id": "p#"} {"driver.id": "d#", "device.id": "p#"}`, `{"user.id": "a#"}`, "p# unknown"},
 	{"only beside a driver", `{"user.id": "a#", "driver.id": "d#", "device.id": "p#"}`, `{"user.id": "a#"}`, "p# unknown"},
+	{"driver in a scope", `{"user.id": "a#", "device.id": "p#"} {"scope": {"driver.id": "d#"}, "device.id": "p#"}`, `{"user.id": "a#"}`, "p# unknown"},
+	{"driver in a text", `{"user.id": "a#", "device.id": "p#", "url.path": "/drivers/d#/pickup"} {"user.id": "a#", "device.id": "q#"} {"body": "driverId=d#", "device.id": "q#"}`,
+		`{"user.id": "a#"}`, "p# unknown, q# unknown"},
+	{"name of a driver", `{"user.id": "a#", "device.id": "p#", "db.driver.name": "pgx"} {"user.id": "a#", "device.id": "q#", "driver.name": "Dag"}`, `{"user.id": "a#"}`, "p# none, q# unknown"},
+	{"service of a driver", `{"service.name": "driverapp", "user.id": "a#", "device.id": "p#"}`, `{"user.id": "a#"}`, "p# unknown"},
+	{"second address on a device", `{"user.id": "a#", "user.email": "a#@x.org", "device.id": "p#"} {"user.email": "b#@x.org", "device.id": "p#"} ` +
+		`{"user.id": "a#", "device.id": "q#"} {"email": "a#@x.org", "device.id": "q#"}`, `{"user.id": "a#"}`, "a#@x.org none, p# unknown, q# none"},
+	{"two addresses", `{"user.id": "a#", "user.email": ["a#@x.org", "b#@x.org"]}`, `{"user.id": "a#"}`, "a#@x.org unknown, b#@x.org unknown"},
+	{"device with two names", `{"device.id": "p#", "user.name": "ada#", "session.id": "s#"} {"device.id": "p#", "user.name": "bo#"}`, `{"device.id": "p#"}`, "ada# unknown, bo# unknown, s# unknown"},
+	{"address in the resource", `{"resource": {"user.email": "b#@x.org", "device.id": "p#"}, "user.id": "a#"}`, `{"user.id": "a#"}`, "b#@x.org unknown, p# unknown"},
+	{"account in the resource", `{"resource": {"user.id": "b#"}, "user.email": "a#@x.org"}`, `{"user.email": "a#@x.org"}`, "b# unknown"},
 	{"session of an agent", `{"service.name": "support-console", "user.id": "a#", "session.id": "s#"}`, `{"user.id": "a#"}`, "s# unknown"},
 	{"qualified keys", `{"user.id": "a#", "driver.email": "d#@x.org", "driver.device.id": "p#", "support.email": "s#@x.org"}`, `{"user.id": "a#"}`,
 		"d#@x.org unknown as driver.email, p# unknown as driver.device.id, s#@x.org unknown as support.email"},

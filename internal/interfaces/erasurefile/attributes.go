@@ -1,6 +1,7 @@
 package erasurefile
 
 import (
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -27,6 +28,13 @@ var (
 	// otherPartyWords name a second person.
 	otherPartyWords = strings.Fields("driver drivers courier chauffeur partner support agent operator admin staff employee dispatcher " +
 		"referrer referral referred inviter invitee invited recipient friend contact peer other target impersonator")
+	// roleWords are those of otherPartyWords that mean a person in any key, unless it has one of softwareWords.
+	roleWords     = strings.Fields("driver drivers courier chauffeur")
+	softwareWords = strings.Fields("db database jdbc odbc sql csi storage")
+	// otherPartyService matches the name of a service that a second person uses.
+	otherPartyService = regexp.MustCompile(`(?i)driver|courier|chauffeur|partner|support|helpdesk|back.?office|admin|dispatcher`)
+	// otherPartyInText matches an identifier of one of roleWords in a text or a path.
+	otherPartyInText = regexp.MustCompile(`(?i)(?:driver|courier|chauffeur)(?:s?[ ._-]?(?:id|uuid)\\?["']? ?[=:] ?\\?["']?|s?/|=)([\w-]*\d[\w-]*)`)
 	// identifierWords end the key of an attribute that identifies someone.
 	identifierWords = strings.Fields("id ids uid uuid email phone")
 )
@@ -47,14 +55,17 @@ type pathMeaning struct {
 	isOtherParty bool
 	// hasPersonWord is set if the path has one of personWords.
 	hasPersonWord bool
+	// isAccountKey is set if key is one of which a person usually has one value, such as user.email and unlike device.id.
+	isAccountKey bool
 }
 
 // attributeIdentifier is the value of a subject key in an attribute.
 type attributeIdentifier struct {
 	pathMeaning
-	path, value string
-	digest      record.SubjectDigest
-	isCertain   bool
+	path, value  string
+	digest       record.SubjectDigest
+	isCertain    bool
+	isInResource bool
 }
 
 func (i *attributeIdentifier) getSubject() client.Subject {
@@ -68,7 +79,7 @@ type recordIdentifiers struct {
 	attributes []attributeIdentifier
 	// otherPartyValues has the values of the paths with isOtherParty.
 	otherPartyValues []string
-	// isOtherPartyService is set if service.name has one of otherPartyWords, as driver-app does.
+	// isOtherPartyService is set if service.name names a second person, as driver-app does.
 	isOtherPartyService bool
 }
 
@@ -76,7 +87,9 @@ type recordIdentifiers struct {
 type attributeReader struct {
 	matcher        *subject.Matcher
 	otherPartyKeys []string
-	meanings       map[attributePath]pathMeaning
+	// accountKeyIDs has the IDs of the keys with isAccountKey.
+	accountKeyIDs []record.KeyID
+	meanings      map[attributePath]pathMeaning
 }
 
 func newAttributeReader(matcher *subject.Matcher) *attributeReader {
@@ -85,7 +98,18 @@ func newAttributeReader(matcher *subject.Matcher) *attributeReader {
 		resolvedKey, _ := matcher.ResolveKey(key)
 		reader.otherPartyKeys = append(reader.otherPartyKeys, resolvedKey)
 	}
+	for _, rule := range matcher.Rules().Keys {
+		if key, _ := matcher.ResolveKey(rule.Key); isAccountKey(key) {
+			reader.accountKeyIDs = append(reader.accountKeyIDs, subject.ComputeKeyID(key))
+		}
+	}
 	return reader
+}
+
+func isAccountKey(key string) bool {
+	words := subject.SplitKeyWords(key)
+	// A pseudonymous ID belongs to a browser or an installation.
+	return containsAnyWord(words, personWords) && !containsAnyWord(words, []string{"pseudo", "device", "session"})
 }
 
 func containsAnyWord(words, list []string) bool {
@@ -98,8 +122,9 @@ func (r *attributeReader) getMeaning(attribute attributePath) pathMeaning {
 	}
 	key, prefix, _ := r.matcher.ResolveAttributeKey(attribute.path, attribute.isElement)
 	words := subject.SplitKeyWords(attribute.path)
-	meaning := pathMeaning{key: key, hasPersonWord: containsAnyWord(words, personWords)}
+	meaning := pathMeaning{key: key, hasPersonWord: containsAnyWord(words, personWords), isAccountKey: isAccountKey(key)}
 	meaning.isOtherParty = key != "" && slices.Contains(r.otherPartyKeys, key) ||
+		containsAnyWord(words, roleWords) && !containsAnyWord(words, softwareWords) ||
 		containsAnyWord(words, otherPartyWords) && (key != "" || slices.Contains(identifierWords, words[len(words)-1]))
 	isKnownWord := func(word string) bool {
 		return word == "" || slices.Contains(personWords, word) || slices.Contains(neutralWords, word)
@@ -113,36 +138,63 @@ func (r *attributeReader) getMeaning(attribute attributePath) pathMeaning {
 	return meaning
 }
 
-// readIdentifiers reads the attributes of row, those of its resource, and its body if that is a map.
+// readIdentifiers takes the attributes from row, its resource, and its body if that is a map. Another party counts anywhere in row.
 func (r *attributeReader) readIdentifiers(row *record.Row) *recordIdentifiers {
 	result := &recordIdentifiers{named: r.matcher.AppendNamedSubjects(nil, row)}
-	result.isOtherPartyService = containsAnyWord(subject.SplitKeyWords(string(record.ServiceName(row.Resource))), otherPartyWords)
+	service := record.ServiceName(row.Resource)
+	result.isOtherPartyService = containsAnyWord(subject.SplitKeyWords(string(service)), otherPartyWords) || otherPartyService.Match(service)
 	isCertainByDigest := make(map[record.SubjectDigest]bool, len(result.named))
 	for _, owner := range result.named {
 		isCertainByDigest[owner.Digest] = !r.matcher.KeyGroups().GetGroup(owner.Key).IsUncertain
 	}
+	addOtherParty := func(attribute attributePath, value record.Value) {
+		if r.getMeaning(attribute).isOtherParty {
+			if text := formatScalar(value); text != "" && subject.ClassifyValue([]byte(text), subject.SyntaxWhole) != subject.ClassNone {
+				result.otherPartyValues = append(result.otherPartyValues, text)
+			}
+		} else if value.Kind == record.StringValue {
+			result.addOtherPartiesOfText(value.Bytes())
+		}
+	}
+	isInResource := false
 	addScalar := func(attribute attributePath, value record.Value) {
+		addOtherParty(attribute, value)
 		meaning := r.getMeaning(attribute)
-		if meaning.key == "" && !meaning.isOtherParty {
+		if meaning.key == "" {
 			return
 		}
-		text := formatScalar(value)
-		if meaning.isOtherParty && text != "" && subject.ClassifyValue([]byte(text), subject.SyntaxWhole) != subject.ClassNone {
-			result.otherPartyValues = append(result.otherPartyValues, text)
-		}
 		// The matcher has decided whether the value identifies a person.
+		text := formatScalar(value)
 		digest, err := r.matcher.DigestSubject(meaning.key, text)
 		if isCertain, isNamed := isCertainByDigest[digest]; err == nil && isNamed {
-			result.attributes = append(result.attributes, attributeIdentifier{meaning, attribute.path, text, digest, isCertain})
+			result.attributes = append(result.attributes, attributeIdentifier{meaning, attribute.path, text, digest, isCertain, isInResource})
 		}
 	}
-	for _, attributes := range [][]byte{row.Attributes, record.ResourceAttributes(row.Resource)} {
-		forEachScalarOfMap("", attributes, addScalar)
-	}
+	forEachScalarOfMap("", row.Attributes, addScalar)
 	if body := record.ParseValue(row.Body); body.Kind == record.MapValue {
 		forEachScalarOfMap("", body.Bytes(), addScalar)
+	} else {
+		forEachScalar(attributePath{}, body, addOtherParty)
 	}
+	isInResource = true
+	forEachScalarOfMap("", record.ResourceAttributes(row.Resource), addScalar)
+	addNestedAttribute := func(keyValue []byte) {
+		key, anyValue := record.SplitKeyValue(keyValue)
+		forEachScalar(attributePath{path: string(key[max(len(key)-maxPathBytes, 0):])}, record.ParseValue(anyValue), addOtherParty)
+	}
+	record.ForEachKeyValue(row.RestMessage(), row.Rest, addNestedAttribute)
+	record.ForEachKeyValue(row.Signal.Envelope().ScopeGroup, row.Scope, addNestedAttribute)
+	result.addOtherPartiesOfText(row.Name)
 	return result
+}
+
+func (i *recordIdentifiers) addOtherPartiesOfText(text []byte) {
+	// The regular expression is too slow for every string of a rider with many records.
+	if lower := strings.ToLower(string(text)); slices.ContainsFunc(roleWords, func(word string) bool { return strings.Contains(lower, word) }) {
+		for _, match := range otherPartyInText.FindAllSubmatch(text, -1) {
+			i.otherPartyValues = append(i.otherPartyValues, string(match[1]))
+		}
+	}
 }
 
 func forEachScalarOfMap(prefix string, keyValueList []byte, visit func(attributePath, record.Value)) {

@@ -137,14 +137,15 @@ func (l *tableLayout) readRecords(input *csv.Reader, minFieldCount int) ([]fileR
 		// With Literal, only the exact header is certainly no identifier.
 		if slices.Equal(fields, l.header) || !l.Literal && len(fields) >= minFieldCount && l.repeatsHeader(fields) {
 			l.otherHeaderLine = 0
+			l.restartSums(sinceHeader)
 		} else {
-			if row.err = l.checkFields(fields, row.line, minFieldCount); row.err == nil {
+			if row.err = cmp.Or(l.checkFields(fields, row.line, minFieldCount), l.checkFooter(fields, row.line)); row.err == nil {
 				cells := make([]cell, min(len(fields), len(l.header)))
 				for index := range cells {
 					cells[index] = cell{name: l.header[index], text: l.unquoteText(fields[index])}
 				}
-				if row.err = l.addCells(&row.request, cells); row.err == nil {
-					row.err = l.checkFooter(&row.request, fields)
+				if row.err = l.addCells(&row.request, cells); row.err == nil && (!l.isHeaderless || !l.isTitle(fields[0])) {
+					l.previousFields = fields
 				}
 			}
 			rows = append(rows, row)

@@ -1,6 +1,7 @@
 package erasurefile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -10,15 +11,21 @@ import (
 	"unicode"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/roles/erasure"
 )
 
 // minLongNumberDigitCount is the length from which a number is not taken for a year or a count.
 const minLongNumberDigitCount = 5
 
+// minSumDigitCount is the length from which an identifier is unlikely to equal the sum of those above it, as 3 does after 1 and 2.
+const minSumDigitCount = 3
+
 // totalLabel matches the label of a footer, in English and in the languages of northern and western Europe.
 var totalLabel = regexp.MustCompile(`(?i)^(grand |sub-? ?|row |record )?(totals?|totalt|totaal|totale|sum|summa|summe|gesamt(ergebnis)?|i ?alt|yhteensä|` +
 	`count|antall?|anzahl|rows|records|average|number of \pL+)( \pL+)? ?:?$`)
+
+var capitalizedWords = regexp.MustCompile(`^\p{Lu}\p{Ll}+( \pL+)*:?$`)
 
 // tableLayout checks that the rows of a CSV file have the meaning that its header gives them.
 type tableLayout struct {
@@ -27,13 +34,35 @@ type tableLayout struct {
 	delimiter string
 	// otherHeaderLine is the line of the header of another table, whose rows are being read, or 0.
 	otherHeaderLine int
-	// previous and previousFields are the last row that has a subject, and previousEndLine is the last line of any row that is not blank.
-	previous        client.ErasureRequest
+	// previousFields is the last row that has a subject, and previousEndLine the last line of any row that is not blank.
 	previousFields  []string
 	previousEndLine int
-	// rowCount counts the rows with a subject, and sum adds their numeric values, as the footer of a spreadsheet does.
+	// rowCount counts the rows below the header, refused ones too.
 	rowCount int
-	sum      uint64
+	// totals has an element for each column, once a row is read.
+	totals []columnTotals
+}
+
+// columnTotals describes the numbers that a column has had so far.
+type columnTotals struct {
+	// minLength is that of the shortest, or 0 if there is none.
+	minLength int
+	// sums holds their sum since each kind of start: the file, a header, and a header, an empty line or a footer.
+	sums [3]struct{ value, count uint64 }
+}
+
+// The indexes of columnTotals.sums.
+const (
+	sinceFile = iota
+	sinceHeader
+	sinceBreak
+)
+
+// restartSums clears the sums from index first on.
+func (l *tableLayout) restartSums(first int) {
+	for index := range l.totals {
+		clear(l.totals[index].sums[first:])
+	}
 }
 
 func (l *tableLayout) holdsSubject(columnIndex int) bool {
@@ -79,14 +108,28 @@ func (l *tableLayout) isOtherHeader(fields []string, line int) bool {
 	}
 	for index, field := range fields[:min(len(fields), len(l.header))] {
 		field = strings.TrimSpace(field)
-		// After an empty line, a word below an identifier with digits is a title, whether or not it is known.
-		followsGap := line > l.previousEndLine+1 && index < len(l.previousFields) && hasIdentifierForm(l.previousFields[index]) && field != "" && erasure.CheckValue(field) == nil
-		if l.findMeaning(field) != "" && (l.holdsSubject(index) || l.findMeaning(l.header[index]) == columnReference) ||
-			mayGuess && l.holdsSubject(index) && (isColumnTitle(field) || followsGap) {
+		meaning := l.findMeaning(l.header[index])
+		if l.findMeaning(field) != "" && (l.holdsSubject(index) || meaning == columnReference) {
+			return true
+		}
+		// The title of a section is alone in its row, in any column.
+		isAlone := isBlank(fields[:index]) && isBlank(fields[index+1:])
+		if !mayGuess || field == "" || !l.holdsSubject(index) && !isAlone || erasure.CheckValue(field) != nil || totalLabel.MatchString(field) {
+			continue
+		}
+		// Below a cell with digits, a word is a title even if it is not known: after an empty line, or with a capital outside a column of names.
+		isBelowDigits := index < len(l.previousFields) && hasIdentifierForm(l.previousFields[index]) && !hasIdentifierForm(field)
+		if isColumnTitle(field) || isKeyExpression(field) ||
+			isBelowDigits && (line > l.previousEndLine+1 || capitalizedWords.MatchString(field) && !strings.HasSuffix(foldName(meaning), "name")) {
 			return true
 		}
 	}
 	return false
+}
+
+// isKeyExpression reports whether text names an identifier in several words, as trip.id and "Vehicle ID" do.
+func isKeyExpression(text string) bool {
+	return len(subject.SplitKeyWords(text)) > 1 && subject.ClassifyValue([]byte(strings.ReplaceAll(text, " ", "_")), subject.SyntaxUnquoted) == subject.ClassNone
 }
 
 func (l *tableLayout) isTitle(field string) bool {
@@ -99,7 +142,7 @@ func (l *tableLayout) isTitle(field string) bool {
 // checkFields refuses the fields of a row that starts on line if they may not be in the columns of l.header.
 func (l *tableLayout) checkFields(fields []string, line, minFieldCount int) error {
 	// A title on the first line of a list without a header is that of the list, unless it names another key.
-	isListTitle := l.isHeaderless && l.rowCount == 0 && !slices.ContainsFunc(fields, func(field string) bool { return l.isSubjectColumn(field) })
+	isListTitle := l.isHeaderless && l.previousFields == nil && !slices.ContainsFunc(fields, func(field string) bool { return l.isSubjectColumn(field) })
 	if l.otherHeaderLine == 0 && !isListTitle && l.isOtherHeader(fields, line) {
 		l.otherHeaderLine = line
 		return errors.New("it is the title of a column, as in the header of another table: remove it, or file that table separately")
@@ -156,32 +199,59 @@ func resemblesSubject(subjects []client.Subject, text string) bool {
 	})
 }
 
-// checkFooter refuses row, which has fields, if it is the total or the count of the rows above it.
-func (l *tableLayout) checkFooter(row *client.ErasureRequest, fields []string) error {
-	var hasLabel, isShort, isFooter bool
-	for index, field := range fields[:min(len(fields), len(l.header))] {
+// checkFooter refuses fields if they are the total or a count of the rows above them, and otherwise adds them to the totals.
+// A spreadsheet counts cells, rows or distinct values, of a section or of all, so any number up to l.rowCount can be a count.
+func (l *tableLayout) checkFooter(fields []string, line int) error {
+	fields = fields[:min(len(fields), len(l.header))]
+	if l.totals == nil {
+		l.totals = make([]columnTotals, len(l.header))
+	}
+	// A footer lacks the text of the other rows, such as their reference.
+	hasLabel, isFooter, hasText, lacksText := false, false, false, false
+	for index, field := range fields {
 		field = strings.TrimSpace(field)
 		if !l.holdsSubject(index) && !hasIdentifierForm(field) && totalLabel.MatchString(field) {
 			// Another column can have such a word in every row.
 			hasLabel, isFooter = true, isFooter || l.findMeaning(l.header[index]) == columnReference
-		} else if number, err := strconv.ParseUint(field, 10, 64); err == nil && l.holdsSubject(index) && l.rowCount > 0 {
-			isShort = !slices.ContainsFunc(l.previous.Subjects, func(item client.Subject) bool {
-				return isNumber(item.Value) && len(item.Value) <= len(field)+1
-			})
-			isFooter = isFooter || isShort && number == uint64(l.rowCount) || l.rowCount > 1 && number == l.sum && len(field) >= minLongNumberDigitCount
 		}
+		hasText = hasText || field != "" && !isNumber(field)
+		lacksText = lacksText || field == "" && !l.holdsSubject(index) && index < len(l.previousFields) && strings.TrimSpace(l.previousFields[index]) != ""
 	}
-	if (isFooter || hasLabel && isShort) && !l.Literal {
+	followsGap := line > l.previousEndLine+1
+	l.forEachNumber(fields, func(totals *columnTotals, number uint64, length int) {
+		isShort := totals.minLength == 0 || length < totals.minLength
+		isApart := l.rowCount > 0 && (isShort || followsGap || lacksText && !hasText)
+		isFooter = isFooter || isApart && number <= uint64(l.rowCount) || hasLabel && isShort && l.rowCount > 0
+		for _, sum := range totals.sums {
+			isFooter = isFooter || sum.count > 1 && number == sum.value && (length >= minSumDigitCount || isApart)
+		}
+	})
+	l.rowCount++
+	if isFooter || followsGap {
+		l.restartSums(sinceBreak)
+	}
+	if isFooter && !l.Literal {
 		return errors.New("it looks like the total or the count of the rows above it: remove it, or set literal")
 	}
-	for _, item := range row.Subjects {
-		if number, err := strconv.ParseUint(item.Value, 10, 64); err == nil {
-			l.sum += number
+	l.forEachNumber(fields, func(totals *columnTotals, number uint64, length int) {
+		totals.minLength = min(cmp.Or(totals.minLength, length), length)
+		for index := range totals.sums {
+			totals.sums[index].value += number
+			totals.sums[index].count++
+		}
+	})
+	return nil
+}
+
+// forEachNumber visits the numbers in the columns of subjects, with their length in digits.
+func (l *tableLayout) forEachNumber(fields []string, visit func(totals *columnTotals, number uint64, length int)) {
+	for index, field := range fields {
+		if field = strings.TrimSpace(field); l.holdsSubject(index) && isNumber(field) {
+			if number, err := strconv.ParseUint(field, 10, 64); err == nil {
+				visit(&l.totals[index], number, len(field))
+			}
 		}
 	}
-	l.previous, l.previousFields = *row, fields
-	l.rowCount++
-	return nil
 }
 
 // listMisplacedRows returns a refused row for each of titleRows that may be a row of the table with rows.

@@ -50,6 +50,8 @@ type candidate struct {
 	digest      record.SubjectDigest
 	recordCount uint64
 	verdict     verdict
+	// isDirectAccount is set if a record about the person has it as its own, under a key with isAccountKey.
+	isDirectAccount bool
 }
 
 // relatedFinder finds the identifiers that occur beside the subjects of one row. A tombstone is permanent,
@@ -61,6 +63,8 @@ type relatedFinder struct {
 	subjects []client.Subject
 	// isOwn holds the digests of the identifiers of the person.
 	isOwn map[record.SubjectDigest]bool
+	// isTied holds those of the candidates that the person's own records give verdictOwn.
+	isTied map[record.SubjectDigest]bool
 	// personKey is the constant of that name under the merges of the rules.
 	personKey string
 	// keyIDs has that key and those of subjects. Another value of one of them is someone else.
@@ -77,7 +81,7 @@ func newSubjectFilter(item client.Subject, operator query.Operator) query.Filter
 func newRelatedFinder(engine *query.Engine, view *tombstone.View, subjects []client.Subject) *relatedFinder {
 	f := &relatedFinder{
 		engine: engine, view: view, reader: newAttributeReader(view.Matcher()), keyIDs: []record.KeyID{link.PersonKey},
-		isOwn: map[record.SubjectDigest]bool{}, candidates: map[record.SubjectDigest]*candidate{},
+		isOwn: map[record.SubjectDigest]bool{}, isTied: map[record.SubjectDigest]bool{}, candidates: map[record.SubjectDigest]*candidate{},
 	}
 	f.personKey, _ = view.Matcher().ResolveKey(personKey)
 	for _, item := range subjects {
@@ -116,8 +120,17 @@ func (h *handler) findRelated(ctx context.Context, view *tombstone.View, row acc
 			return err
 		}
 	}
+	f.doubtSecondAccounts()
 	candidates := f.listCandidates(inferred)
 	listed := candidates[:min(len(candidates), maxRelatedCount)]
+	for _, item := range candidates {
+		if item.verdict == verdictOwn {
+			digests, _ := view.Matcher().ListCoveringDigests(item.Key, item.Value) // The subject is valid.
+			for _, digest := range digests {
+				f.isTied[digest] = true
+			}
+		}
+	}
 	for _, item := range listed {
 		if err := f.examineOtherRecords(ctx, item); err != nil {
 			return err
@@ -180,6 +193,43 @@ func (f *relatedFinder) isAboutPerson(found *recordIdentifiers, key string) bool
 	})
 }
 
+// hasDetachedAccount reports whether found has an account of the person only in its resource and another only outside
+// of it, or the reverse. The resource can describe whoever runs the program, and the record whom they look at.
+func (f *relatedFinder) hasDetachedAccount(found *recordIdentifiers) bool {
+	hasAccount := func(isInResource, isOwn bool) bool {
+		return slices.ContainsFunc(found.attributes, func(item attributeIdentifier) bool {
+			return item.isAccountKey && item.isDirect && item.isInResource == isInResource && f.isOwn[item.digest] == isOwn
+		})
+	}
+	return hasAccount(true, true) != hasAccount(false, true) && hasAccount(!hasAccount(true, true), false)
+}
+
+// doubtSecondAccounts doubts the values of each key with isAccountKey of which the person would have several.
+func (f *relatedFinder) doubtSecondAccounts() {
+	valueCounts := map[string]int{}
+	for _, item := range f.subjects {
+		valueCounts[item.Key]++
+	}
+	for _, item := range f.candidates {
+		if item.isDirectAccount {
+			valueCounts[item.Key]++
+		}
+	}
+	for _, item := range f.candidates {
+		// The verdicts of the records have settled personKey.
+		if item.isDirectAccount && item.Key != f.personKey && valueCounts[item.Key] > 1 {
+			item.verdict = max(item.verdict, verdictDoubt)
+		}
+	}
+}
+
+// namesUnknownAccount reports whether found is not about the person, and has an address or a name that no record ties to them.
+func (f *relatedFinder) namesUnknownAccount(found *recordIdentifiers) bool {
+	return !f.isAboutPerson(found, "") && slices.ContainsFunc(found.named, func(owner record.Owner) bool {
+		return !f.isOwn[owner.Digest] && !f.isTied[owner.Digest] && slices.Contains(f.reader.accountKeyIDs, f.view.Matcher().KeyGroups().GetGroup(owner.Key).ID)
+	})
+}
+
 // listPeople returns up to two values of personKey in the records that are about the person, if the row leaves that value open.
 func (f *relatedFinder) listPeople(ctx context.Context) (map[record.SubjectDigest]client.Subject, error) {
 	people := map[record.SubjectDigest]client.Subject{}
@@ -188,7 +238,7 @@ func (f *relatedFinder) listPeople(ctx context.Context) (map[record.SubjectDiges
 			break
 		}
 		if err := f.scanSubjectRecords(ctx, item, func(found *recordIdentifiers) bool {
-			isAboutPerson := f.isAboutPerson(found, "")
+			isAboutPerson := f.isAboutPerson(found, "") && !f.hasDetachedAccount(found)
 			for _, other := range found.attributes {
 				if isAboutPerson && other.key == f.personKey && other.isDirect && other.isCertain && len(people) < 2 {
 					people[other.digest] = other.getSubject()
@@ -227,7 +277,7 @@ func (f *relatedFinder) judgeRecord(found *recordIdentifiers, ignored []record.S
 		return verdictOthers
 	case !isAboutPerson && mayNameOther:
 		return verdictDoubt
-	case !isAboutPerson, namesOther, mayNameOther, found.isOtherPartyService && !f.isOtherParty:
+	case !isAboutPerson, namesOther, mayNameOther, f.hasDetachedAccount(found), found.isOtherPartyService && !f.isOtherParty:
 		// The apps of both the rider and the driver write a record that names the two.
 		return verdictNeutral
 	}
@@ -236,10 +286,11 @@ func (f *relatedFinder) judgeRecord(found *recordIdentifiers, ignored []record.S
 
 // collectCandidates adds the identifiers in the attributes of the records of item to f.candidates.
 func (f *relatedFinder) collectCandidates(ctx context.Context, item client.Subject) error {
-	tied, isSubjectShared := map[*candidate]bool{}, false
+	tied, accountsByKey, isSubjectShared := map[*candidate]bool{}, map[string]record.SubjectDigest{}, false
 	err := f.scanSubjectRecords(ctx, item, func(found *recordIdentifiers) bool {
 		recordVerdict := f.judgeRecord(found, nil)
-		isSubjectShared = isSubjectShared || recordVerdict == verdictOthers && item.Key != f.personKey && f.isAboutPerson(found, "")
+		isAboutPerson := f.isAboutPerson(found, "")
+		isSubjectShared = isSubjectShared || recordVerdict == verdictOthers && item.Key != f.personKey && isAboutPerson
 		for _, identifier := range found.attributes {
 			current := f.candidates[identifier.digest]
 			if current == nil && f.isOwn[identifier.digest] {
@@ -249,6 +300,11 @@ func (f *relatedFinder) collectCandidates(ctx context.Context, item client.Subje
 				f.candidates[identifier.digest] = current
 			}
 			current.recordCount++
+			if isAboutPerson && identifier.isAccountKey && identifier.isDirect && identifier.isCertain {
+				first, isSeen := accountsByKey[identifier.key]
+				isSubjectShared = isSubjectShared || isSeen && first != identifier.digest && item.Key != f.personKey
+				accountsByKey[identifier.key], current.isDirectAccount = identifier.digest, true
+			}
 			if !identifier.isDirect && (current.Attribute == "" || identifier.path < current.Attribute) {
 				current.Attribute = identifier.path
 			}
@@ -314,7 +370,7 @@ func (f *relatedFinder) examineOtherRecords(ctx context.Context, item *candidate
 		checkedCount := 0
 		if err := f.scanRecords(ctx, selection, func(found *recordIdentifiers) bool {
 			recordVerdict := f.judgeRecord(found, itemDigests)
-			if checkedCount++; checkedCount > maxCheckedRecordCount {
+			if checkedCount++; checkedCount > maxCheckedRecordCount || f.namesUnknownAccount(found) {
 				recordVerdict = max(recordVerdict, verdictDoubt)
 			}
 			if recordVerdict != verdictOwn {
