@@ -189,8 +189,8 @@ func (p *pass) hasDroppedRegroupedRows(current *target) bool {
 
 // applyOutcome reports whether current is completely read.
 func (p *pass) applyOutcome(current *target) bool {
-	// The spill drops a segment only after storage has it. Before a log recovery, storage may have rows that the spill never had.
-	storageThrough := max(current.result.Start, partitionrpc.ComputeOffset(partitionrpc.GetRecoveryCount(current.Through), 0))
+	// The spill drops a segment only after storage has it.
+	storageThrough := max(current.result.Start, partitionrpc.GetRecoveryOffset(current.Through))
 	switch {
 	case current.result.Error != nil:
 		current.recordFailure(current.result.Error)

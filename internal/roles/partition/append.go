@@ -381,6 +381,7 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 	}
 	l.startRangeIfEmpty(r.host.CutInterval)
 	if inspected.hasContent() {
+		proposed.hasUnlistedTraces.Store(true)
 		// Link rows follow the rules of the log, as loggedBatch.decode derives them.
 		if inspected.view.Stamp().Rules == l.erased.Rules {
 			proposed.rows = l.uncutRows

@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/multiraft"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 )
 
 // proposal is an entry that the leader has proposed.
@@ -24,6 +26,8 @@ type proposal struct {
 	isDiscarded bool
 	// rows receives the rows of the entry, if it has any.
 	rows *proposedRows
+	// hasUnlistedTraces is set while the entry has link rows that rows.namedTraces lacks.
+	hasUnlistedTraces atomic.Bool
 }
 
 // leadership is the state of a leader for one term, guarded by replica.mutex.
@@ -57,7 +61,8 @@ type leadership struct {
 	claims map[Digest]chan struct{}
 	// unwrittenByID has the number of the newest of replica.unwrittenRecords with each ID.
 	unwrittenByID map[Digest]int
-	// inheritedOffset is the offset of the last batch of an earlier term.
+	// inheritedOffset is the offset of the last batch of an earlier term. After a recovery it also exceeds
+	// the offsets of the batches that the log has lost, which storage may have.
 	inheritedOffset uint64
 	// storageThrough is the durable offset that each storage replica has reported.
 	storageThrough map[cluster.Epoch]uint64
@@ -76,7 +81,7 @@ func (r *replica) newLeadership(term uint64) *leadership {
 		term:            term,
 		wake:            make(chan struct{}, 1),
 		claims:          map[Digest]chan struct{}{},
-		inheritedOffset: r.getLastBatchOffset(),
+		inheritedOffset: max(r.getLastBatchOffset(), partitionrpc.ComputeOffset(r.recoveryCount, 0)),
 		storageThrough:  map[cluster.Epoch]uint64{},
 		fullSpills:      map[cluster.Epoch]fullSpillReport{},
 	}
@@ -119,6 +124,9 @@ func (l *leadership) completeProposal(offset uint64, target *segmentRange) {
 	oldest.offset = offset
 	if oldest.rows != nil && target != nil {
 		target.proposed = oldest.rows
+	}
+	if oldest.hasUnlistedTraces.Load() && target != nil {
+		target.unlistedOffset = offset
 	}
 	if oldest.claim != nil {
 		l.releaseClaim(*oldest.claim)

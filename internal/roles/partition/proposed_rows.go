@@ -43,6 +43,7 @@ func (p *proposedRows) addBatch(pool *segment.Pool, proposed *proposal, batch *l
 			p.namedTraces = append(p.namedTraces, record.TraceDigest(row.TraceID).Hash())
 		}
 	}
+	proposed.hasUnlistedTraces.Store(false)
 }
 
 // namesOnlyErasedPerson reports whether the owner list has a pending marker, and at most one owner of each key.

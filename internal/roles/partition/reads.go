@@ -127,9 +127,9 @@ func (r *replica) flush(ctx context.Context, request *partitionrpc.FlushRequest)
 		return nil, err
 	}
 	r.mutex.Lock()
-	lastBatchOffset := r.getLastBatchOffset()
+	lastBatchOffset := max(r.getLastBatchOffset(), l.inheritedOffset)
 	if len(request.TraceHashes) > 0 && r.uncut != nil && r.uncut.proposed != nil {
-		proposed, cutOffset := r.uncut.proposed, max(r.state.CutOffset, l.inheritedOffset)
+		proposed, cutOffset := r.uncut.proposed, max(r.state.CutOffset, l.inheritedOffset, r.uncut.unlistedOffset)
 		r.mutex.Unlock()
 		if !proposed.namesSubjectInTraces(request.TraceHashes) {
 			lastBatchOffset = cutOffset

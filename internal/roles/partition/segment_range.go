@@ -35,6 +35,8 @@ type segmentRange struct {
 	startedAt, cutAt time.Time
 	// proposed, unless nil, has the rows of batches that this replica proposed.
 	proposed *proposedRows
+	// unlistedOffset is that of the last batch that was applied with proposal.hasUnlistedTraces, or 0.
+	unlistedOffset uint64
 }
 
 // getMemoryBytesLocked requires replica.mutex.

@@ -41,6 +41,10 @@ func ComputeOffset(recoveryCount, index uint64) uint64 { return recoveryCount<<r
 // GetRecoveryCount returns how many log recoveries precede offset.
 func GetRecoveryCount(offset uint64) uint64 { return offset >> recoveryShift }
 
+// GetRecoveryOffset returns the offset of the last log recovery before offset, or 0. Below it,
+// storage may have rows that the spill of the recovered log never had.
+func GetRecoveryOffset(offset uint64) uint64 { return ComputeOffset(GetRecoveryCount(offset), 0) }
+
 // FlushRequest asks the leader of Partition to make every acknowledged record readable.
 type FlushRequest struct {
 	// The leader waits for its next cut if that is due within MaxCutDelay. Forced cuts

@@ -8,6 +8,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
@@ -52,7 +53,7 @@ func (s *scan) openSources(ctx context.Context, request *scanRequest) error {
 	return nil
 }
 
-// openPartition returns the start of the copy, and the last offset that the scan reads.
+// openPartition returns the offset above which the copy has every row, and the last offset that the scan reads.
 func (s *scan) openPartition(ctx context.Context, target target, fromSpill bool) (start, through uint64, err error) {
 	if target.MinThrough <= target.After {
 		target.MinThrough = 0 // The shards have those rows.
@@ -77,9 +78,12 @@ func (s *scan) openPartition(ctx context.Context, target target, fromSpill bool)
 		snapshot.Release()
 		return 0, 0, err
 	}
-	offsets := store.Range{After: max(snapshot.Start(), target.After), Through: cmp.Or(target.Through, snapshot.Through())}
+	if start = snapshot.Start(); fromSpill {
+		start = max(start, partitionrpc.GetRecoveryOffset(snapshot.Through()))
+	}
+	offsets := store.Range{After: max(start, target.After), Through: cmp.Or(target.Through, snapshot.Through())}
 	s.sources = append(s.sources, source{snapshot: snapshot, offsets: offsets, partition: target.Partition, peerCount: s.program.task.PartitionCount})
-	return snapshot.Start(), offsets.Through, nil
+	return start, offsets.Through, nil
 }
 
 // openShards returns those of shards that it cannot open, and the error of the first.
