@@ -28,7 +28,7 @@ After such a recovery, rows get no owners for one link horizon, so their erasure
 
 ## What remains
 
-A link page of a storage replica that is given up before its round, while its records stay, is not recorded this way. It takes damage in both copies of the last minute. I did not reproduce it.
+A link page of a storage replica that is given up before its round, while its records stay, is not recorded this way. The salvage [derives those rows again](link-rows-of-a-salvage.md).
 
 ## Tests
 

@@ -29,7 +29,6 @@ A first version counted the records of files with a flipped bit. The audit finds
 
 One exemption is new: after accepted damage in a partition, earlier links may be lost, as `links_lost_at` says.
 
-## What the check has found and is still open
+## What the check has found
 
-- Seed 1269, once: a count that overlapped a log recovery lacked a batch above `may_be_lost_after_offset`, which a surviving disk held and the next count returned. The cause is not known. A query may read the recovered spill alone while storage still has the tail of the old log.
-- A salvage that loses a page of link rows does not derive them again from the readable naming records, so an erasure left linked records in 1 of 108 runs of `several-damaged-files-and-a-lost-disk`. That is the new exemption above.
+Seed 1269 showed [a count without the tail of a recovered log](spill-after-a-log-recovery.md). One of 108 runs of `several-damaged-files-and-a-lost-disk` showed [a salvage that lost links](link-rows-of-a-salvage.md), which led to the new exemption above.

@@ -259,7 +259,11 @@ func (l *ledger) auditDirectory(fs vfs.FS, view *tombstone.View, allRows []recor
 			Row: func(row *record.Row) {
 				// The detail frame of a torn page has no positions.
 				isErased, _ := hasErasedSubject(view, view.Matcher().AppendSubjects(nil, row))
-				if isErased || row.Position.Offset != 0 && !positions[row.Position] {
+				position := row.Position
+				if row.Signal == record.Links && position.Ordinal >= firstDerivedOrdinal {
+					position.Ordinal -= firstDerivedOrdinal // That of the record from which a salvage has derived it.
+				}
+				if isErased || position.Offset != 0 && !positions[position] {
 					t.Fatalf("%s holds the erased row %v at stamp %v", name, row.Position, view.Stamp())
 				}
 			},

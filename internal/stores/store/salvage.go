@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
@@ -133,6 +134,7 @@ func (c *Chain) Salvage(ctx context.Context, corrupt Range, sources []OpenStream
 		copies = append(copies, segment.SalvagedCopy{Rows: d.file, Report: report})
 		minimum, metadata.Arrival = minimum.Max(header.Stamp), max(metadata.Arrival, header.Arrival)
 	}
+	linkArrival := time.Duration(metadata.Arrival)
 	if metadata.Arrival == 0 {
 		metadata.Arrival = c.set.env.Now().UnixNano()
 	}
@@ -153,6 +155,9 @@ func (c *Chain) Salvage(ctx context.Context, corrupt Range, sources []OpenStream
 	err = c.set.encodeMaskedDraft(ctx, d, operationSalvage, metadata, func(writer *segment.Writer) error {
 		return c.addReindexedRows(ctx, writer, view, corrupt, func(visit func(*record.Row) error) (err error) {
 			result.LostRowCount, err = segment.CombineCopies(damaged, copies, isErased, visit)
+			if err == nil && result.LostRowCount > 0 && c.set.partition != nil {
+				_, err = segment.CombineCopies(damaged, copies, isErased, newLinkVisitor(view, linkArrival, visit))
+			}
 			return err
 		}, nil)
 	})
