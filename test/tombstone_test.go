@@ -25,8 +25,14 @@ var periodicMethods = []string{"controller.heartbeat", "membership.probe", "toke
 // One call for each batch exceeds it, as long as a batch takes less than 40 ms.
 const maxPeriodicCallRate = 20
 
+// scanMethods are called by the search for pending markers that starts at most once in scanInterval, whatever
+// the batches are. One search makes up to maxScanCallCount calls of each: one for each partition, or for each node.
+var scanMethods = []string{"partition.wait_for_erasure", "discovery.read_links"}
+
+const scanInterval, maxScanCallCount = 10 * time.Second, 3
+
 func TestTombstoneCheckMakesNoRPC(t *testing.T) {
-	const tombstoneCount, batchCount = 30_000, 100
+	const tombstoneCount, batchCount, sequentialBatchCount = 30_000, 100, 25
 	cluster := harness.StartCluster(t, harness.Options{})
 	entry, load := cluster.Nodes[0], workload.New(workload.Config{Seed: 4})
 	var erasureID string
@@ -41,23 +47,32 @@ func TestTombstoneCheckMakesNoRPC(t *testing.T) {
 	generator, batches := load.NewGenerator(0), make([]client.Batch, batchCount)
 	isErased := func(rider workload.Rider) bool { return rider < tombstoneCount }
 	total := workload.NewTally(isErased)
+	// A first arrival loses at least the records that its own batch links, and at most those that all batches so far link.
+	var minRejectedCount, maxRejectedCount int64
 	for index := range batches {
 		var batch workload.Batch
 		generator.Next(&batch, time.Now())
-		total.AddBatch(&batch)
+		if total.AddBatch(&batch); index < sequentialBatchCount {
+			single := workload.NewTally(isErased)
+			single.AddBatch(&batch)
+			minRejectedCount, maxRejectedCount = minRejectedCount+single.CountErased(batch.Signal, isErased), 0
+			for _, signal := range record.Signals {
+				maxRejectedCount += total.CountErased(signal, isErased)
+			}
+		}
 		batches[index] = client.Batch{ID: fmt.Sprint("first-", index), Signal: client.Signal(batch.Signal.String()), Body: batch.Body}
 	}
 
 	// A batch with new traces of erased riders costs one search for all of them.
-	const sequentialBatchCount, maxSearchCallCount = 25, 8
+	const maxSearchCallCount = 8
 	checkCallCounts(t, cluster.Nodes, maxSearchCallCount, func() (attemptCount int64) {
 		var rejectedCount int64
 		for _, batch := range batches[:sequentialBatchCount] {
 			ack := sendBatch(t, entry, batch)
 			rejectedCount, attemptCount = rejectedCount+ack.RejectedCount, attemptCount+int64(ack.AttemptCount)
 		}
-		if rejectedCount < 1000 {
-			t.Fatalf("%d records were rejected, expected at least 1,000", rejectedCount)
+		if rejectedCount < minRejectedCount || rejectedCount > maxRejectedCount || minRejectedCount < 1000 {
+			t.Fatalf("%d records were rejected, expected the %d to %d of erased riders, and at least 1,000", rejectedCount, minRejectedCount, maxRejectedCount)
 		}
 		return attemptCount
 	})
@@ -116,6 +131,8 @@ func checkCallCounts(t *testing.T, nodes []*harness.Node, maxAttemptCallCount in
 			maxCount = 3 * attemptCount
 		} else if slices.Contains(periodicMethods, method) {
 			maxCount += int64(maxPeriodicCallRate * (duration + time.Second).Seconds())
+		} else if slices.Contains(scanMethods, method) {
+			maxCount += maxScanCallCount * int64(2+duration/scanInterval)
 		}
 		if count -= before[method]; count > maxCount {
 			t.Errorf("%s was called %d times while %d batches were checked in %v, expected at most %d", method, count, attemptCount, duration, maxCount)

@@ -1,0 +1,44 @@
+# Review of the changed checks
+
+A changed fault test must be as strict as before. This independent check read every change to an existing test or checker since 59664dd. It compared each with the promise that it checks, and ran no mutations. Changes that only add cases or follow a signature are not listed.
+
+## Changed tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestTombstoneCheckMakesNoRPC` | A batch with a new trace of an erased rider may make 8 calls of each method; replays, retries and other riders make none. | **Weaker in one point, restored.** The first arrivals had lost their bounds on the rejected count. The allowance follows I14, and still excludes a call for each span. The test also failed when the 10 s search for markers fell into its window. The two methods of that search may now be called 6 times in a window of 120 batches, and 3 more for each 10 s. |
+| `losses_test.go`: a batch may be lost | Only if no surviving disk could read it. A damaged range counts as a reported loss. | Stricter. Damaged ranges come with new faults. The narrower rule found [a wrong count](spill-after-a-log-recovery.md). |
+| `losses_test.go`: links after accepted damage | All earlier links may be lost. | **Weaker, and it hid a bug**, now [fixed for intact records](link-rows-of-a-salvage.md). It stays for links without a record, and is wider than those: the checker has one instant for all traces. |
+| `verify`: late links | No wait of 2 minutes; the records are hidden from the 200. | Stricter |
+| `verify`: counts and drops | Bounds allow a second copy, or lost drops, only for batches that the simulation marks. | As strict on real clusters, which mark none |
+| `verify`: other keys | A record with a rider, and a trace with 9 riders, must stay when a session is erased. | As strict: it follows the changed rule of matching.md, and requires the new outcome. |
+| `missing-spill-directory` | Requires every lost segment back while storage stalls, not a replaced directory. | Stricter |
+| `expiring-links-and-records` | Keeps the exports, and lets link shards outlive the retention until those are deleted. | Stricter for records. Link rows may now expire after the faults instead of among them, if an export is ready. |
+| `foreign-controllers` | New, and also drawn by random seeds. | Nothing relaxed |
+| `lost-commit*` | Against c46b1aa, it repeats its setup until the runs hold every batch, and removes an unopenable replica after `recover` has refused. | As strict: the runs must be the last copies, the checks afterwards are the same, and the 409 is a further one. |
+| `rollback_test.go` | Also checks the answers of retries, and a replaced log. | Stricter |
+| `stale_survivor_test.go` | Two more clients erase, change rules and export. They send their first batches before the outage. | Stricter: those clients are new. A full spill refused their batches in seed 190, which is documented. The workload still sends during the outage. |
+| Spill tests, `tombline-load services` | No extra erasure, no minute of waiting. | Stricter |
+| `TestRecoverPartition` | Expects a 409 while storage may be repaired, then the same loss. | Stricter |
+| State-file tests | A lost `state` must not hide a lost segment or skipped offsets, at any restart. | Stricter |
+| Postponed removal | The files stay for an hour and are reported, where a timeout removed them. | Stricter |
+| Membership harness, placement model | Replicas report `IsRedundant`, and the log of a down node stays `leaving`. | As strict. `unwitnessed-rollback-and-replacement` checks the real comparison. |
+| `TestHolderRestart` | A running export is 503 while its holder is silent, and `failed` after the restart. | As strict, for the changed behavior |
+| `TestPassFailsIfTheFrontierPassesARead` | A pass must follow the rounds and find every trace. A read of owners must still fail. | Stricter |
+| `TestLookaheadCoversAPartitionThatFailedDuringAControllerOutage` | Removed with the estimate that it tested. | Stricter: `TestOwnersAreSafeWithAnyLookahead` checks the outcome. |
+| `FuzzText` | The reference skips a value on the line after its key, for new clusters only. | As strict for earlier erasures. For new ones, a table of cases covers that layout instead. |
+| Console and evidence tests | A replay follows the completion. `user_id=someone` became a certain ID. | As strict. Only a completed erasure promises the drop, and an uncertain value makes `sharing` unknown. |
+| The value `nobody` | Two tests failed when filing refused it. | Unchanged tests: the product accepts it again. |
+| The audit of store files | Accepts a derived link row at the position of a surviving record. | As strict. Changed with the salvage, by this review. |
+
+## Checks that were relaxed before 7554404
+
+| The check did not see | As strict as the promise again? |
+|---|---|
+| Drop counts and time buckets after any log recovery | Yes. Only earlier drops of the slots of that log may be missing. |
+| A duplicate in any added partition | Yes: only with a slot from a recovered log. Without an ingest ID, any slot of its partition counts. That duplicate is itself a known issue. |
+| A receipt that overcounts for each recovery of any partition | Yes: only for recoveries of its slot. |
+| Other clients while a future survivor of the controllers is down | **Partly.** Three clients erase, change rules and export, and check their own results. The clients of the recorded history still wait. |
+| Link expiry beside ready exports | Yes, and `exports-beside-retention` compares it with a model. |
+| A changed retry answer after a diverged log resends a batch | **Partly.** Retries after the resend must get the first answer. The workload is still cut off: until the old leader returns, its batches are missing and their retries are new. |
+| Records of a late link | Yes |
