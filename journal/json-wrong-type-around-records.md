@@ -11,3 +11,5 @@
 **Test.** `TestWrongJSONTypeAroundRecordsKeepsTheOthers`; `FuzzConvertJSON` ran for 25 s.
 
 **Cost.** None.
+
+**Missed at first.** The independent check of this change found that `"scope": []` and `"attributes": {}` still rejected their records. An empty collection of the other kind is now empty in every field (`TestEmptyJSONCollectionOfTheOtherKindIsEmpty`).

@@ -13,3 +13,5 @@
 **Tests.** `TestEmptyJSONMemberOfAOneofOverridesNothing`, `TestTwoJSONValuesOfAOneofRejectTheirRecord`, `TestPointsOfAnOverriddenMetricTypeAreCounted`; `FuzzParse` ran for 20 s.
 
 **Cost.** None.
+
+**Missed at first.** The independent check of this change found `{"asInt": 1e20, "asDouble": 0}` stored as 0: a member that is converted to another was not taken for a value.

@@ -130,7 +130,8 @@ func (c *converter) convertObject(message *wire.Message, depth int) {
 		}
 		// Some encoders write every member of a oneof. In protobuf, a zero member would override the value before it.
 		switch tag, scalar, payload, _ := wire.ReadField(c.output[start:]); {
-		case tag.Number() != descriptor.Number:
+		// A member can be converted to another, such as an integer to a double.
+		case start == len(c.output) || tag.Number() == defectNumber:
 		case scalar == 0 && len(payload) == 0:
 			if hasOneofValue {
 				c.output = c.output[:start]
@@ -153,8 +154,7 @@ func (c *converter) convertMember(descriptor *wire.Descriptor, depth int) {
 		c.convertField(descriptor, depth)
 	case first == '[':
 		c.convertArray(descriptor, depth)
-	default:
-		c.skipValue()
+	case !isEmptyCollection(c.readValue()):
 		c.appendTypeDefect(descriptor)
 	}
 }
@@ -193,6 +193,10 @@ func (c *converter) convertField(descriptor *wire.Descriptor, depth int) {
 		field := c.beginMessage(descriptor)
 		c.convertObject(descriptor.Message, depth)
 		c.output = wire.EndField(c.output, field)
+	case kind == wire.KindMessage:
+		if isValid = isEmptyCollection(c.readValue()); isValid {
+			c.output = wire.AppendBytes(c.output, descriptor.Number, "")
+		}
 	case kind == wire.KindString && first == '"':
 		c.output = wire.AppendBytes(c.output, descriptor.Number, c.readText())
 	case kind == wire.KindBytes:

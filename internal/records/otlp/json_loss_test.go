@@ -61,6 +61,7 @@ func TestEmptyJSONMemberOfAOneofOverridesNothing(t *testing.T) {
 		{record.Metrics, wrapMetric(`{"name":"intact","summary":{},` + intactGauge + `,"sum":{},"histogram":{"dataPoints":[],"aggregationTemporality":0}}`), wrapMetric(intactMetric)},
 		{record.Metrics, wrapMetric(`{"gauge":{"dataPoints":[{"asDouble":1.5,"asInt":"0"}]}}`), wrapMetric(`{"gauge":{"dataPoints":[{"asDouble":1.5}]}}`)},
 		{record.Logs, wrapLog(`{"body":{"stringValue":"text","boolValue":false,"intValue":0,"doubleValue":0.0,"arrayValue":{"values":[]},"bytesValue":""}}`), wrapLog(`{"body":{"stringValue":"text"}}`)},
+		{record.Metrics, wrapMetric(`{"gauge":{"dataPoints":[{"asInt":1e20,"asDouble":0}]}}`), wrapMetric(`{"gauge":{"dataPoints":[{"asDouble":1e20}]}}`)},
 		{record.Logs, wrapLog(`{"body":{"stringValue":"","intValue":7,"kvlistValue":{}}}`), wrapLog(`{"body":{"intValue":7}}`)},
 	} {
 		rows, result := parseJSON(t, c.signal, c.body)
@@ -83,5 +84,14 @@ func TestPointsOfAnOverriddenMetricTypeAreCounted(t *testing.T) {
 	metric := append(encodeMessage(5, encodeMessage(1), encodeMessage(1)), encodeMessage(7)...)
 	if rows, result := parseRows(t, record.Metrics, encodeRequest(nil, nil, metric)); len(rows) != 0 || result.RejectedCount != 2 {
 		t.Errorf("protobuf: %d rows and %+v, expected no row and 2 rejected", len(rows), result)
+	}
+}
+
+func TestEmptyJSONCollectionOfTheOtherKindIsEmpty(t *testing.T) {
+	const expectedBody = `{"resourceLogs":[{"resource":{},"scopeLogs":[{"scope":{},"logRecords":[{"body":{},"attributes":[]},{"body":{"kvlistValue":{}}}]}]}]}`
+	const body = `{"resourceLogs":[{"resource":{"attributes":{}},"scopeLogs":[{"scope":[],"logRecords":[{"body":[],"attributes":{}},{"body":{"kvlistValue":[ ]}}]}]}]}`
+	rows, result := parseJSON(t, record.Logs, body)
+	if expected, _ := parseJSON(t, record.Logs, expectedBody); result.RejectedCount != 0 || !reflect.DeepEqual(rows, expected) {
+		t.Errorf("%d rows and %+v, expected the %d of %s", len(rows), result, len(expected), expectedBody)
 	}
 }
