@@ -24,9 +24,12 @@ func (s *Service) RecoverRegistry(ctx context.Context) error {
 }
 
 // skipLostNumbers returns a value that the counter of lost controllers has not reached from last.
-// The time separates two recoveries that start from the same registry.
+// The time separates two recoveries that start from the same registry, so a counter on the clock stays on it.
 func (s *Service) skipLostNumbers(last uint64) uint64 {
-	return max(last+recoveryGap, uint64(max(s.env.Now().UnixMilli(), 0)))
+	if now := uint64(max(s.env.Now().UnixMilli(), 0)); now > max(last, recoveryGap) {
+		return now
+	}
+	return last + recoveryGap
 }
 
 // prepareRecovery opens an adoption in d. seenMapVersion is a version that a node holds, or 0.

@@ -52,6 +52,8 @@ type ledgerWriter struct {
 	tx    *control.Tx
 	state ledgerState
 	rules ruleState
+	// followsClock is false in a command of an earlier release, whose skips must replay as they applied.
+	followsClock bool
 	// chunk and tombstones hold the erasures that flushChunk has not written yet.
 	chunk      chunk
 	tombstones []tombstone.Tombstone

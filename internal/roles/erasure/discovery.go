@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/platform"
@@ -110,6 +111,8 @@ func (d *discoverer) runStep(ctx context.Context) (delay time.Duration, err erro
 	if len(d.controller.Map().Partitions) == 0 {
 		return maxSnapshotDelay, nil
 	}
+	ctx, stop := d.cancelWhenLinksAreQueued(ctx)
+	defer stop()
 	if err := d.waitUntilCurrent(ctx); err != nil {
 		return 0, err
 	}
@@ -146,6 +149,29 @@ func (d *discoverer) runStep(ctx context.Context) (delay time.Duration, err erro
 		discovered.LinkDelay = d.links.Horizon + maxKeyTimeError
 	}
 	return 0, propose(ctx, d.discoveredCommand, discovered)
+}
+
+// cancelWhenLinksAreQueued returns a context that ends once the queue has links. A pass waits
+// for partitions, which do not start before the queue is empty. The caller must call stop.
+func (d *discoverer) cancelWhenLinksAreQueued(ctx context.Context) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for ctx.Err() == nil {
+			ledgerChanged := d.stateChanged.Changed()
+			if queueID, _ := findQueueID(d.group); queueID != nil { // The next step reports an error.
+				cancel()
+			}
+			select {
+			case <-ledgerChanged:
+			case <-ctx.Done():
+			}
+		}
+	})
+	return ctx, func() {
+		cancel()
+		watcher.Wait()
+	}
 }
 
 func propose[Request any](ctx context.Context, command control.Command[Request, struct{}], request *Request) error {

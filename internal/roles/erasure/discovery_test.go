@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,6 +29,8 @@ const linkHorizon, retention = 2 * time.Minute, 4 * time.Minute
 
 // fakeFinder reports each of links once, in the first pass that reaches its erasure.
 type fakeFinder struct {
+	// isBlocked makes a pass wait for its context, as it does for partitions that do not start.
+	isBlocked                    atomic.Bool
 	mutex                        sync.Mutex
 	links                        []tombstone.Link
 	oldestPending, unreadThrough time.Duration
@@ -60,6 +63,10 @@ func (f *fakeFinder) addLinks(sequence uint64, first, count int) {
 }
 
 func (f *fakeFinder) FindLinks(ctx context.Context, request discovery.Request) (_ discovery.Cursor, err error) {
+	if f.isBlocked.Load() {
+		<-ctx.Done()
+		return discovery.Cursor{}, ctx.Err()
+	}
 	var found discovery.Findings
 	isReached := func(link tombstone.Link) bool { return link.Erasure <= request.Through }
 	f.update(func() {
@@ -136,6 +143,22 @@ func TestErasureWaitsForItsLinkEntries(t *testing.T) {
 		if receipt := c.nodes[1].verifyReceipt(filed); len(receipt.DownloadedExports) != 1 {
 			t.Errorf("the receipt lists the downloads %v, expected the one that a link entry matched", receipt.DownloadedExports)
 		}
+	})
+}
+
+// The nodes of a restored cluster start their partitions only once the queue is empty.
+func TestQueuedLinksAreAppendedWhileAPassIsBlocked(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		leader := c.nodes[c.findLeaderIndex()]
+		leader.waitForCompletion(leader.erase("user.id", "r-1"))
+		c.finder.isBlocked.Store(true)
+		head := leader.erase("user.id", "r-2").Sequence
+		time.Sleep(5 * time.Second)
+		queued := tombstone.Link{Sequence: head + 1, Erasure: head, Trace: makeTrace(1), SettledThrough: time.Hour}
+		if err := leader.service.AdoptDelta(t.Context(), &tombstone.Delta{After: head, Through: head + 1, Links: []tombstone.Link{queued}}); err != nil {
+			t.Fatal(err)
+		}
+		waitUntil(t, "the queued link has a sequence", func() bool { return leader.countLinks() == 1 })
 	})
 }
 

@@ -19,6 +19,17 @@ func ComputeUnusedSequence(head uint64, now time.Time) uint64 {
 	return max(head+minSequenceGap, uint64(max(now.UnixMicro(), 0)))
 }
 
+// computeSkip is ComputeUnusedSequence at the time of the command. A head on the clock stays on it:
+// a ledger that ran ahead would leave later skips nothing to tell them from its own.
+func (w *ledgerWriter) computeSkip(head uint64) uint64 {
+	// maxClockLead covers the entries of one instant, and the clocks of two leaders.
+	const maxClockLead = uint64(time.Second / time.Microsecond)
+	if now := uint64(max(w.tx.Time().UnixMicro(), 0)); w.followsClock && now > minSequenceGap && head < now+maxClockLead {
+		return max(now, head+1)
+	}
+	return ComputeUnusedSequence(head, w.tx.Time())
+}
+
 // skipSequences raises the head to through, without an entry.
 func (w *ledgerWriter) skipSequences(through uint64) error {
 	if err := w.flushChunk(); err != nil || through <= w.state.Head.Sequence {

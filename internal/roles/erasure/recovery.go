@@ -36,7 +36,7 @@ func (s *Service) RecoverLedger(ctx context.Context, tombstones *tombstone.Set) 
 		}
 		if delta.Through <= s.Head() {
 			// A restore that the survivor has not finished cannot continue without a quorum, so it does not defer the skip.
-			return keptSequence, propose(ctx, s.skipCommand, &skipRequest{})
+			return keptSequence, propose(ctx, s.skipCommand, &skipRequest{FollowsClock: true})
 		}
 		if _, err := s.adoptCommand.Propose(ctx, &delta); err != nil {
 			return 0, err
@@ -51,13 +51,15 @@ type skipRequest struct {
 	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
 	// RespectsRestore is false in a command that applies during a restore too.
 	RespectsRestore bool `json:"respects_restore,omitempty"`
+	// FollowsClock is ledgerWriter.followsClock.
+	FollowsClock bool `json:"follows_clock,omitempty"`
 }
 
 // SkipLostSequences moves the head beyond seenSequence and every other sequence that lost
 // controllers may have issued. Nodes may know those as scrubbed, so a new erasure under one
 // would complete early. During a restore the error is status.Unavailable.
 func (s *Service) SkipLostSequences(ctx context.Context, seenSequence uint64) error {
-	return propose(ctx, s.skipCommand, &skipRequest{Sequence: seenSequence, RespectsRestore: true})
+	return propose(ctx, s.skipCommand, &skipRequest{Sequence: seenSequence, RespectsRestore: true, FollowsClock: true})
 }
 
 // prepareSequences returns once no node can hold another entry under a sequence above the head.
@@ -71,7 +73,7 @@ func (s *Service) prepareSequences(ctx context.Context) error {
 		return nil
 	}
 	return s.controller.EndRollbackCheck(ctx, func() error {
-		return propose(ctx, s.skipCommand, &skipRequest{IsUnconfirmed: true, RespectsRestore: true})
+		return propose(ctx, s.skipCommand, &skipRequest{IsUnconfirmed: true, RespectsRestore: true, FollowsClock: true})
 	})
 }
 
@@ -84,7 +86,7 @@ func (s *Service) applySkip(tx *control.Tx, request *skipRequest) (*struct{}, er
 	if w.state.IsRestoring && request.RespectsRestore {
 		return nil, errRestoring
 	}
-	if request.IsUnconfirmed {
+	if w.followsClock = request.FollowsClock; request.IsUnconfirmed {
 		return &struct{}{}, errors.Join(w.skipGap(0, true), s.commit(w))
 	}
 	return &struct{}{}, errors.Join(w.appendGap(request.Sequence), s.commit(w))
@@ -105,7 +107,7 @@ func (w *ledgerWriter) skipGap(seenSequence uint64, isUnconfirmed bool) error {
 	for index := range *gaps {
 		(*gaps)[index].IsUnconfirmed = (*gaps)[index].IsUnconfirmed && isUnconfirmed
 	}
-	gap := sequenceGap{After: w.state.Head.Sequence, Through: ComputeUnusedSequence(max(w.state.Head.Sequence, seenSequence), w.tx.Time()), IsUnconfirmed: isUnconfirmed}
+	gap := sequenceGap{After: w.state.Head.Sequence, Through: w.computeSkip(max(w.state.Head.Sequence, seenSequence)), IsUnconfirmed: isUnconfirmed}
 	return errors.Join(writeValue(w.tx, []byte(gapsKey), append(*gaps, gap)), w.skipSequences(gap.Through))
 }
 

@@ -74,6 +74,7 @@ func (s *Service) updateRestore(tx *control.Tx, update func(*restorer) error) er
 	if _, err := readValue(tx, []byte(restoreKey), &r.restoreState); err != nil {
 		return err
 	}
+	r.followsClock = r.TracksRenumbering
 	if err := update(r); err != nil {
 		return err
 	}
@@ -150,7 +151,7 @@ func (r *restorer) skipUsedSequences(isNewCluster bool) error {
 	case r.Fork != nil:
 		return nil // beginFork has skipped them.
 	case isNewCluster:
-		return r.skipSequences(ComputeUnusedSequence(r.state.Head.Sequence, r.tx.Time()))
+		return r.skipSequences(r.computeSkip(r.state.Head.Sequence))
 	}
 	// A disk that is newer than the backup can supply tombstones of the gap.
 	return r.appendGap(0)
