@@ -54,6 +54,15 @@ func TestDistinctiveValuesOfAResourceCountOnceAndStillErase(t *testing.T) {
 	})
 }
 
+// The index of one such batch took 600 MiB, and a node replayed several at once.
+func TestBatchThatListsTooManyInheritedTokensIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if code, _ := startTestCluster(t).postLogs("member", "batch", "application/json", formatLogs(formatList("lib%05d ", 0, 4000), `{}`, 8000)); code != http.StatusRequestEntityTooLarge {
+			t.Errorf("the batch got %d, expected 413", code)
+		}
+	})
+}
+
 func (c *testCluster) expectDropCount(expected int) {
 	c.t.Helper()
 	if _, reply := c.sendRequest("a", http.MethodGet, "/api/v1/erasures/drops", "", http.StatusOK); !strings.Contains(string(reply), fmt.Sprintf(`"dropped_record_count":%d`, expected)) {
