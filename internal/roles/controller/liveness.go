@@ -28,6 +28,9 @@ const (
 	slowProbeDelay  = 40 * time.Millisecond
 	slowProbeFactor = 8
 	delayedHoldTime = time.Minute
+	// Once a surplus leadership has delayed its node, the load would follow every further move. For overloadHoldTime,
+	// no collector on a shared host, whose utilization is unknown, counts as delayed. So the counts even out.
+	overloadHoldTime = 3 * time.Minute
 )
 
 // The values of NodeStatus.State.
@@ -90,6 +93,8 @@ type liveness struct {
 	contacts map[cluster.NodeID]*contact
 	leaders  map[cluster.PartitionID]leaderHint
 	version  HintVersion
+	// lastOverload is when a collector with more than its share of leaderships was last delayed.
+	lastOverload time.Time
 }
 
 func newLiveness() *liveness {
@@ -259,12 +264,16 @@ func (l *liveness) detectFailures(current *state) bool {
 		isComplete = isComplete && (c.isDown || c.isUp())
 	}
 	maxLatency, maxDelay := max(slowSyncLatency, slowSyncFactor*findMedian(latencies)), max(slowProbeDelay, slowProbeFactor*findMedian(delays))
+	maxLeaderCount := (len(current.clusterMap.Partitions) + len(delays) - 1) / max(len(delays), 1)
 	for _, c := range l.contacts {
 		if c.isUp() && c.syncLatency > maxLatency {
 			c.lastSlow = time.Now()
 		}
 		if c.getProbeDelay() > maxDelay {
 			c.lastDelayed = time.Now()
+			if len(c.report.Leaders) > maxLeaderCount {
+				l.lastOverload = time.Now()
+			}
 		}
 	}
 	return isComplete
@@ -356,6 +365,8 @@ func (l *liveness) buildInput(current *state, repairDelay time.Duration) placeme
 			}
 			if isDedicated[id] {
 				condition.Load = report.Load
+			} else if !l.lastOverload.IsZero() && time.Since(l.lastOverload) < overloadHoldTime {
+				condition.Delayed = false
 			}
 			for _, replica := range report.Replicas {
 				input.Replicas[replica.Epoch] = replica

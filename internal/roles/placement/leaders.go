@@ -62,7 +62,9 @@ func (p *planner) planLeaders(firstNewPartition int) {
 		return node.HasRole(cluster.RoleCollector) && p.Nodes[node.ID].Up
 	}), 1))
 	b.shiftWhile(func(_, target cluster.NodeID) bool {
-		return b.predictUtilization(target) < highUtilization
+		// A target whose utilization is unknown takes at most one leadership above its share.
+		isWithinShare := p.Nodes[target].Load.Utilization > 0 || float64(len(b.led[target])) <= math.Ceil(b.meanLeaderCount)
+		return isWithinShare && b.predictUtilization(target) < highUtilization
 	}, func(source cluster.NodeID) bool { return p.Nodes[source].Delayed })
 	b.shiftWhile(func(source, target cluster.NodeID) bool {
 		// The prediction is too high for a node that is catching up, so it must not keep a busy source overloaded.
