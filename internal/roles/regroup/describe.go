@@ -108,7 +108,7 @@ func (h *Host) describeReplica(ctx context.Context, request replicaRequest, maxW
 			}
 		}
 		for _, piece := range pieces {
-			added := part{Part: piece, Order: whole.Order, HasRemainder: piece.Offsets.Through < whole.Offsets.Through}
+			added := part{Part: piece, Order: whole.Order, HasRemainder: piece.Offsets.Through < whole.Offsets.Through, SegmentWeight: whole.getWeight()}
 			described.Parts, weight = append(described.Parts, added), weight+added.getWeight()
 		}
 	}

@@ -33,6 +33,8 @@ const (
 	// last catchUpRoundDuration, which spreads their fixed costs over more rows.
 	maxLag               = 20 * time.Second
 	catchUpRoundDuration = 20 * time.Second
+	// Decoding a merged segment can take that long by itself, however few of its rows the round takes.
+	dividingRoundDuration = executionTimeout * 3 / 4
 	// A node is avoided after minSuspectCount failures without a commit that it has held,
 	// for minSuspectPeriod. Each further failure doubles that, at most maxDoublingCount times.
 	minSuspectCount  = 2
@@ -250,7 +252,9 @@ func (d *Driver) isBehind(next *plan) bool { return next.lag > d.Interval+maxLag
 // adjustLimit follows the round committed, which took duration.
 func (t *term) adjustLimit(committed *plan, duration time.Duration, isNearLimit bool) {
 	excess := duration.Seconds() / targetRoundDuration.Seconds()
-	if t.isBehind(committed) {
+	if t.isBehind(committed) && committed.dividesLargeSegment {
+		excess = duration.Seconds() / dividingRoundDuration.Seconds()
+	} else if t.isBehind(committed) {
 		excess = duration.Seconds() / catchUpRoundDuration.Seconds()
 	}
 	if excess > 1 {

@@ -46,6 +46,8 @@ type plan struct {
 	omitsOwners bool
 	// limitUsage is the highest weight of a source over its limit.
 	limitUsage float64
+	// dividesLargeSegment is set if a source decodes a segment of over twice its limit for a piece of it.
+	dividesLargeSegment bool
 	// hasBacklog is set if due parts are left.
 	hasBacklog bool
 	// lag is the time since the first part became due.
@@ -130,6 +132,7 @@ func planRound(input *planInput) (*plan, error) {
 		}
 		weights[node], totalWeight = weights[node]+weight, totalWeight+weight
 		p.limitUsage = max(p.limitUsage, float64(weights[node])/float64(input.descriptions[node].MaxWeight))
+		p.dividesLargeSegment = p.dividesLargeSegment || next.SegmentWeight > 2*input.descriptions[node].MaxWeight
 		p.addPart(next.partition, next.part)
 	}
 	return p, nil

@@ -84,6 +84,8 @@ type part struct {
 	Order time.Duration `json:"order"`
 	// HasRemainder is set for each piece of a divided segment but the last. All pieces have the newest arrival of the segment.
 	HasRemainder bool `json:"has_remainder,omitempty"`
+	// SegmentWeight is that of the whole segment, which a source decodes for each piece.
+	SegmentWeight int64 `json:"segment_weight"`
 }
 
 // minRowWeight is the weight of a row that compresses to less.
