@@ -76,6 +76,9 @@ func (e *Engine) execute(ctx context.Context, call call) (*partialResult, error)
 		call.receiver.beginCall()
 	}
 	result, err := e.readResponse(callContext, call, cancel)
+	if isSilent := err != nil && errors.Is(context.Cause(callContext), errSilent); err == nil || isSilent {
+		e.recordSilence(call.node, isSilent)
+	}
 	if err == nil || isFatal(err) || ctx.Err() != nil {
 		return result, err
 	}

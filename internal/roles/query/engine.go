@@ -65,6 +65,7 @@ type Engine struct {
 
 	mutex       sync.Mutex
 	suspectedAt map[cluster.NodeID]time.Time
+	silences    map[cluster.NodeID]silence
 	// readOffsets keeps reads through this node from going back.
 	readOffsets map[cluster.PartitionID]readOffset
 }
@@ -98,6 +99,7 @@ func NewEngine(env platform.Env, t *transport.Transport, view cluster.View, layo
 		memory:          memoryBudget{availableBytes: responseBudgetBytes},
 		maxDirectFanOut: maxDirectFanOut,
 		suspectedAt:     map[cluster.NodeID]time.Time{},
+		silences:        map[cluster.NodeID]silence{},
 		readOffsets:     map[cluster.PartitionID]readOffset{},
 		hedgeCount: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "tombline_query_hedged_requests_total", Help: "Requests that were sent to another replica because the first failed or stalled.",

@@ -333,10 +333,13 @@ func TestUnreadablePartition(t *testing.T) {
 		c.nodes[firstStorageID+1].host.Kill()
 		c.nodes[firstStorageID+2].host.Pause()
 		request := CountRequest{Query: Query{Signal: record.Traces}}
-		started := time.Now()
-		_, err := c.engine.Count(context.Background(), c.getView(), request)
-		if !status.Is(err, status.Unavailable) || !strings.Contains(err.Error(), "partition 1 ") || time.Since(started) > 2*sourceTimeout {
-			t.Fatalf("Count failed with %v after %s, expected partition 1 to be unavailable", err, time.Since(started))
+		// Only the first read waits for the paused node, in case it has merely stalled.
+		for _, maxDuration := range []time.Duration{maxSilenceWait + 2*sourceTimeout, 2 * sourceTimeout} {
+			started := time.Now()
+			_, err := c.engine.Count(context.Background(), c.getView(), request)
+			if !status.Is(err, status.Unavailable) || !strings.Contains(err.Error(), "partition 1 ") || time.Since(started) > maxDuration {
+				t.Fatalf("Count failed with %v after %s, expected partition 1 to be unavailable within %s", err, time.Since(started), maxDuration)
+			}
 		}
 		request.AllowPartial = true
 		result, err := c.engine.Count(context.Background(), c.getView(), request)

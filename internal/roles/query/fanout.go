@@ -133,20 +133,25 @@ func (f *fanOut) reportFailure(_ context.Context, failed target, cause error) (*
 	return newFailedResult(f.task, []target{failed}, cause), nil
 }
 
-// retryTarget reads a target that no storage node could serve. Until sourceTimeout it
+// retryTarget reads a target that no storage node could serve. Until sourceTimeout, or longer for a silent node, it
 // asks them again, and for a partition it alternates between them and the spill.
 func (f *fanOut) retryTarget(ctx context.Context, failed target, cause error) (*partialResult, error) {
 	retry := *f
 	retry.firstFrameTimeout = 0
 	// A list of shards can succeed in parts, which completed collects.
 	completed, remaining := newPartialResult(f.task), []target{failed}
-	for started := time.Now(); ; {
+	end := f.extendRetryEnd(time.Now().Add(sourceTimeout), failed)
+	hasTimedOut := func() bool {
+		end = f.extendRetryEnd(end, failed)
+		return time.Now().After(end)
+	}
+	for {
 		if f.skipsRetry(failed) {
 			return completed, f.merge(completed, newFailedResult(f.task, remaining, cause))
 		}
 		if failed.isPartition() {
 			result, err := f.readSpillAndStorage(ctx, failed, cause)
-			if err != nil || result.findFailure() == nil || time.Since(started) > sourceTimeout {
+			if err != nil || result.findFailure() == nil || hasTimedOut() {
 				return result, err
 			}
 		}
@@ -158,7 +163,7 @@ func (f *fanOut) retryTarget(ctx context.Context, failed target, cause error) (*
 		if err == nil {
 			err = f.merge(completed, result)
 		}
-		if cause = completed.findFailure(); err != nil || cause == nil || time.Since(started) > sourceTimeout {
+		if cause = completed.findFailure(); err != nil || cause == nil || hasTimedOut() {
 			return completed, err
 		}
 		remaining = completed.takeFailedTargets(remaining)
