@@ -8,7 +8,7 @@ A changed fault test must be as strict as before. This independent check read ev
 |---|---|---|
 | `TestTombstoneCheckMakesNoRPC` | A batch with a new trace of an erased rider may make 8 calls of each method; replays, retries and other riders make none. | **Weaker in one point, restored.** The first arrivals had lost their bounds on the rejected count. The allowance follows I14, and still excludes a call for each span. The test also failed when the 10 s search for markers fell into its window. The two methods of that search may now be called 6 times in a window of 120 batches, and 3 more for each 10 s. |
 | `losses_test.go`: a batch may be lost | Only if no surviving disk could read it. A damaged range counts as a reported loss. | Stricter. Damaged ranges come with new faults. The narrower rule found [a wrong count](spill-after-a-log-recovery.md). |
-| `losses_test.go`: links after accepted damage | All earlier links may be lost. | **Weaker, and it hid a bug**, now [fixed for intact records](link-rows-of-a-salvage.md). It stays for links without a record, and is wider than those: the checker has one instant for all traces. |
+| `losses_test.go`: links after accepted damage | All earlier links may be lost. | **Weaker, and it hid a bug**, now [fixed for intact records](link-rows-of-a-salvage.md). It stays for the links of dropped, lost and already erased records, a known issue, and is wider than those: the checker has one instant for all traces. |
 | `verify`: late links | No wait of 2 minutes; the records are hidden from the 200. | Stricter |
 | `verify`: counts and drops | Bounds allow a second copy, or lost drops, only for batches that the simulation marks. | As strict on real clusters, which mark none |
 | `verify`: other keys | A record with a rider, and a trace with 9 riders, must stay when a session is erased. | As strict: it follows the changed rule of matching.md, and requires the new outcome. |
