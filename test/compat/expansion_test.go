@@ -32,6 +32,7 @@ func TestExpansionOfRequestsIsBounded(t *testing.T) {
 	t.Run("RangeFunction", f.testRangeFunctionTimeout)
 	t.Run("LineFields", f.testLineFieldExpansion)
 	t.Run("UnreadAnswers", f.testUnreadAnswers)
+	t.Run("UnreadLines", f.testUnreadLines)
 	t.Run("Regex", f.testSlowRegex)
 }
 
@@ -53,6 +54,7 @@ func (f *fixture) sendExpandingRecords(t *testing.T) {
 		point.Attributes().PutStr("pod", fmt.Sprintf("trips-%04d", index))
 	}
 	addLine("nested", `{"`+strings.Repeat("k", 50_000)+`":{`+strings.Repeat(`"a":1,`, 1000)+`"b":2}}`)
+	addLine("dumps", strings.Repeat("\x00", 9<<20))
 	addLine("uploads", strings.Repeat("x", 4<<20))
 	body, err := (&pmetric.ProtoMarshaler{}).MarshalMetrics(metrics)
 	f.send(t, client.SignalMetrics, body, err)
@@ -98,7 +100,11 @@ func (f *fixture) testLabelExpansion(t *testing.T) {
 
 // startRequest returns the HTTP status, and leaves the body unread until ctx ends.
 func startRequest(ctx context.Context, t *testing.T, address string) int {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	return startRequestWithBody(ctx, t, http.MethodGet, address, "")
+}
+
+func startRequestWithBody(ctx context.Context, t *testing.T, method, address, body string) int {
+	request, err := http.NewRequestWithContext(ctx, method, address, strings.NewReader(body))
 	require.NoError(t, err)
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(t, err)
@@ -135,11 +141,33 @@ func (f *fixture) testUnreadAnswers(t *testing.T) {
 		for answerCount < maxAnswerCount && startRequest(ctx, t, f.url+path) == http.StatusOK {
 			answerCount++
 		}
-		if cancel(); answerCount == 0 || answerCount == maxAnswerCount {
-			t.Errorf("GET %s: %d unread answers, expected a 503 after 1 to %d", path, answerCount, maxAnswerCount-1)
+		if cancel(); answerCount == maxAnswerCount {
+			t.Errorf("GET %s: %d unread answers, expected a 503 before that", path, answerCount)
 		}
 		if reply := getBody(t, f.url+path); strings.Count(reply, `"]`) != expansionSeriesCount*10_001 || !json.Valid([]byte(reply)) {
 			t.Errorf("GET %s: %d points, expected valid JSON with %d", path, strings.Count(reply, `"]`), expansionSeriesCount*10_001)
+		}
+	}
+}
+
+// The charge of a search lasts until its answer is sent, and includes the escapes of its JSON.
+func (f *fixture) testUnreadLines(t *testing.T) {
+	const searchBody = `{"signal":"logs","filters":[{"key":"service.name","op":"eq","value":"dumps"}]}`
+	for _, test := range []struct{ method, path, body string }{
+		{http.MethodGet, buildPath("/loki/api/v1/query_range", "query", `{service_name="dumps"}`), ""},
+		{http.MethodPost, "/api/v1/query", searchBody},
+	} {
+		if httpStatus, reply := sendRequest(t, test.method, f.url+test.path, test.body, http.Header{}); httpStatus != http.StatusOK || strings.Count(reply, `\u0000`) != 9<<20 {
+			t.Fatalf("%s: status %d with %d bytes, expected the whole line", test.path, httpStatus, len(reply))
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		const maxAnswerCount = 3
+		answerCount := 0
+		for answerCount < maxAnswerCount && startRequestWithBody(ctx, t, test.method, f.url+test.path, test.body) == http.StatusOK {
+			answerCount++
+		}
+		if cancel(); answerCount == maxAnswerCount {
+			t.Errorf("%s: %d unread answers, expected a 503 before that", test.path, answerCount)
 		}
 	}
 }

@@ -84,7 +84,7 @@ func (b Backend) Handle(mux *api.Mux, pattern string, formatError func(*status.E
 		}
 		// One timeout covers all the engine calls of a request.
 		errTimeout := status.Errorf(status.Unavailable, "the request exceeded its timeout of %s: narrow the time range or add filters", query.Timeout)
-		ctx, cancel := context.WithTimeoutCause(r.Context(), query.Timeout, errTimeout)
+		ctx, cancel := context.WithTimeoutCause(query.WithMemoryOwner(r.Context()), query.Timeout, errTimeout)
 		defer cancel()
 		memory := b.Engine.NewResponseMemory(ctx)
 		defer memory.Release()

@@ -60,8 +60,10 @@ func searchTraces(ctx context.Context, r *compat.Request, names searchParameters
 	isFound := map[[16]byte]bool{{}: true}
 	request := query.SearchRequest{Query: selection, Limit: min(4*limit, query.MaxLimit)}
 	for spanCount := 0; spanCount < maxSearchedSpanCount; request.Limit = min(4*request.Limit, query.MaxLimit) {
-		result, err := r.Engine.Search(ctx, r.View, request)
-		if err != nil {
+		// Only the trace IDs of a page are kept.
+		pageContext, cancel := context.WithCancel(ctx)
+		result, err := r.Engine.Search(query.WithMemoryOwner(pageContext), r.View, request)
+		if cancel(); err != nil {
 			return nil, err
 		}
 		for index := range result.Rows {

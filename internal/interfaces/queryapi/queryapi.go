@@ -142,7 +142,7 @@ func (h *handlers) handleQuery(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	result, err := h.engine.Search(r.Context(), response.View(), request)
+	result, err := h.engine.Search(query.WithMemoryOwner(r.Context()), response.View(), request)
 	if err != nil {
 		return err
 	}

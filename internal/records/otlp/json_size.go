@@ -9,9 +9,10 @@ import (
 // minEstimatedBytes is the size of rows from which the growth of their JSON matters.
 const minEstimatedBytes = 1 << 20
 
-// EstimateJSONBytes returns the size of the content of rows, and about the most that JSON
-// escapes add to it. Both are 0 if the rows are small.
-func EstimateJSONBytes(rows []record.Row) (contentBytes, escapeBytes int) {
+// EstimateJSONBytes returns a capacity for the JSON of rows, so that no growing buffer copies it, and
+// the part of that for escapes beyond twice the size of the rows. Both are 0 if the rows are small.
+func EstimateJSONBytes(rows []record.Row) (capacity, excessBytes int) {
+	var contentBytes, escapeBytes int
 	visitContent := func(visit func([]byte)) {
 		for index := range rows {
 			row := &rows[index]
@@ -35,5 +36,5 @@ func EstimateJSONBytes(rows []record.Row) (contentBytes, escapeBytes int) {
 			}
 		}
 	})
-	return contentBytes, escapeBytes
+	return contentBytes + contentBytes/8 + escapeBytes, max(0, escapeBytes-contentBytes)
 }

@@ -65,6 +65,17 @@ func MeasureBatch(data []byte) int {
 	return measureBlocks(sections)
 }
 
+// MeasureBatchContent returns the size of the buffer that decoding the batch data allocates. It does not validate data.
+func MeasureBatchContent(data []byte) int {
+	if len(data) < 2+codec.ChecksumBytes {
+		return 0
+	}
+	sections := codec.Decoder{Data: data[2 : len(data)-codec.ChecksumBytes]}
+	sections.ReadUvarint()
+	sections.ReadSized()
+	return measureBlocks(sections)
+}
+
 // measureBlocks returns the size that the valid headers at the start of blocks declare, at most maxContentBytes.
 func measureBlocks(blocks codec.Decoder) (contentBytes int) {
 	for len(blocks.Data) > 0 {

@@ -75,6 +75,11 @@ type Manager struct {
 	// renderSlots bounds the parts that all running exports render at once. A
 	// replacement takes no slot, so it never waits for them.
 	renderSlots platform.Semaphore
+	// largeRenderSlot admits one part with a large record at a time, also for a replacement.
+	largeRenderSlot platform.Semaphore
+	// startSlots and isMemoryLow serve heldExport.waitForStart.
+	startSlots  platform.Semaphore
+	isMemoryLow func() bool
 
 	ctx             context.Context
 	cancel          context.CancelFunc
@@ -97,9 +102,9 @@ type Manager struct {
 func Open(env platform.Env, config Config) (*Manager, error) {
 	m := &Manager{
 		env: env, config: config, workerCount: min(runtime.GOMAXPROCS(0), maxWorkerCount),
-		exports: map[string]*heldExport{},
+		exports: map[string]*heldExport{}, startSlots: platform.NewSemaphore(countStartSlots()), isMemoryLow: platform.IsMemoryLow,
 	}
-	m.renderSlots = platform.NewSemaphore(m.workerCount)
+	m.renderSlots, m.largeRenderSlot = platform.NewSemaphore(m.workerCount), platform.NewSemaphore(1)
 	var err error
 	if m.downloads, err = openDownloadLog(m); err != nil {
 		return nil, fmt.Errorf("open the downloads in %s: %w", config.DownloadDirectory, err)

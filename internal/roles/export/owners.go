@@ -113,15 +113,21 @@ func (s *ownerStage) needsLookup(chunk []record.Row) bool {
 	return false
 }
 
-func (s *ownerStage) resolveBatch(ctx context.Context, chunks [][]record.Row, output chan<- []record.Row) error {
+func (s *ownerStage) lookUpOwners(ctx context.Context, chunks [][]record.Row) error {
 	for startedAt := time.Now(); ; {
 		err := s.resolver.ResolveOwners(ctx, s.getView(), chunks)
 		if err == nil {
-			break
+			return nil
 		}
 		if errors.Is(err, discovery.ErrLinksLost) || time.Since(startedAt) > linkOutageTimeout || platform.Sleep(ctx, retryDelay) != nil {
 			return fmt.Errorf("read the owners of the exported rows: %w", err)
 		}
+	}
+}
+
+func (s *ownerStage) resolveBatch(ctx context.Context, chunks [][]record.Row, output chan<- []record.Row) error {
+	if err := s.lookUpOwners(ctx, chunks); err != nil {
+		return err
 	}
 	for index, chunk := range chunks {
 		chunks[index] = nil

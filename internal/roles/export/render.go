@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/query"
 )
 
 // renderer writes rows in the format of an export.
@@ -42,7 +44,22 @@ func (e *heldExport) render(ctx context.Context, v *version) error {
 	hasher := newOutputHasher()
 	output := bufio.NewWriterSize(io.MultiWriter(hasher, &offsetWriter{file: file}), 256<<10)
 	renderer := newRenderer(output, e.signal, e.format)
-	err = readSource(ctx, fs, e.getSourcePath(v), v.RowCount, func(batch *record.Batch, _ []byte) error { return renderer.writeRows(batch.Rows) })
+	// A renderer keeps several copies of its largest record until its file is complete.
+	hasLargeSlot := false
+	defer func() {
+		if hasLargeSlot {
+			e.manager.largeRenderSlot.Release()
+		}
+	}()
+	err = readSource(ctx, fs, e.getSourcePath(v), v.RowCount, func(batch *record.Batch, _ []byte) error {
+		if !hasLargeSlot && len(batch.Buffer) > query.LargeFrameBytes {
+			if err := e.manager.largeRenderSlot.Acquire(ctx); err != nil {
+				return err
+			}
+			hasLargeSlot = true
+		}
+		return renderer.writeRows(batch.Rows)
+	})
 	if err == nil {
 		err = errors.Join(renderer.close(), output.Flush(), file.SyncData())
 	}
@@ -69,7 +86,8 @@ type jsonRenderer struct {
 }
 
 func (r *jsonRenderer) writeRows(rows []record.Row) error {
-	r.line = append(otlp.AppendRequestJSON(r.line[:0], r.signal, rows), '\n')
+	capacity, _ := otlp.EstimateJSONBytes(rows)
+	r.line = append(otlp.AppendRequestJSON(slices.Grow(r.line[:0], capacity), r.signal, rows), '\n')
 	_, err := r.output.Write(r.line)
 	return err
 }

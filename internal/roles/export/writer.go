@@ -31,6 +31,9 @@ const (
 	// A block ends at blockRowCount rows or blockBytes of rows.
 	blockRowCount = 512
 	blockBytes    = 256 << 10
+	// maxInheritedBytes bounds the resources and scopes of the rows that are matched at once,
+	// counted for each row, because each gets a copy of their subjects.
+	maxInheritedBytes = 4 << 20
 	// maxPartBytes is the size of the rows at which a part ends.
 	maxPartBytes = 256 << 20
 )
@@ -81,6 +84,13 @@ func (e *heldExport) write(request *Request, view *tombstone.View, input scanInp
 		e.mutex.Lock()
 		e.estimatedRowCount = int64(counted.Count)
 		e.mutex.Unlock()
+	}
+	if bucketCount > maxSmallBucketCount || int64(bucketCount)*w.filterRowCount > maxSmallRowCount {
+		release, err := e.waitForStart(e.ctx)
+		if err != nil {
+			return err
+		}
+		defer release()
 	}
 	w.buckets = make([]bucket, bucketCount)
 	for index := range w.buckets {
@@ -136,14 +146,24 @@ func (w *writer) copyRows(input scanInput) error {
 	group.Go(func() error {
 		defer close(scanned)
 		return manager.config.Engine.ScanOffsets(ctx, input.plan, w.export.noteOutage, func(rows []record.Row) error {
+			addChunk := func(chunk []record.Row) error { return sendChunk(ctx, scanned, chunk) }
+			if measureChunk(rows) > query.LargeFrameBytes {
+				// The queues are bounded in chunks, not in bytes. The engine decodes no other large record meanwhile.
+				addChunk = func(chunk []record.Row) error {
+					if stage.needsLookup(chunk) {
+						if err := stage.lookUpOwners(ctx, [][]record.Row{chunk}); err != nil {
+							return err
+						}
+					}
+					return w.addRows(ctx, chunk, make([][]int, len(w.buckets)))
+				}
+			}
 			for chunk := range slices.Chunk(rows, chunkRowCount) {
 				if err := limiter.WaitN(ctx, len(chunk)); err != nil {
 					return err
 				}
-				select {
-				case scanned <- chunk:
-				case <-ctx.Done():
-					return ctx.Err()
+				if err := addChunk(chunk); err != nil {
+					return err
 				}
 			}
 			return nil
@@ -154,6 +174,23 @@ func (w *writer) copyRows(input scanInput) error {
 
 // addRows adds rows to their buckets. indexesByBucket is a reusable buffer.
 func (w *writer) addRows(ctx context.Context, rows []record.Row, indexesByBucket [][]int) error {
+	for len(rows) > 0 {
+		rowCount := 0
+		for inheritedBytes := 0; rowCount < len(rows) && inheritedBytes < maxInheritedBytes; rowCount++ {
+			inheritedBytes += len(rows[rowCount].Resource) + len(rows[rowCount].Scope)
+		}
+		if err := w.matchAndAddRows(ctx, rows[:rowCount], indexesByBucket); err != nil {
+			return err
+		}
+		for index := range rowCount {
+			rows[index].Subjects = nil // The buckets have copies.
+		}
+		rows = rows[rowCount:]
+	}
+	return nil
+}
+
+func (w *writer) matchAndAddRows(ctx context.Context, rows []record.Row, indexesByBucket [][]int) error {
 	view := w.export.manager.config.Tombstones.View()
 	var namings []record.Naming
 	if err := view.Matcher().FillNamings(&record.Batch{Rows: rows, Digests: make([]record.SubjectDigest, 0, len(rows))}, &namings, math.MaxInt); err != nil {

@@ -133,7 +133,12 @@ func (e *Engine) readResponse(ctx context.Context, call call, cancel context.Can
 				return nil, errNoProgress
 			}
 		case frameRows:
-			pendingRows, err = call.receiveRows(payload, result, pendingRows, hasBufferedRowFrame(input))
+			if contentBytes := record.MeasureBatchContent(payload); contentBytes > LargeFrameBytes {
+				chargedBytes += contentBytes
+				err, pendingRows, payload = call.receiveLargeFrame(ctx, payload, contentBytes, result, pendingRows), nil, nil
+			} else {
+				pendingRows, err = call.receiveRows(payload, result, pendingRows, hasBufferedRowFrame(input))
+			}
 		case frameGroups:
 			err = result.groups.addBinary(payload)
 		case frameOverload:
@@ -163,6 +168,26 @@ func (e *Engine) readResponse(ctx context.Context, call call, cancel context.Can
 func hasBufferedRowFrame(input *bufio.Reader) bool {
 	header, _ := input.Peek(min(frameHeaderBytes, input.Buffered())) // It reads nothing.
 	return len(header) == frameHeaderBytes && header[0] == frameRows && frameHeaderBytes+int(binary.LittleEndian.Uint32(header[1:])) <= input.Buffered()
+}
+
+// receiveLargeFrame is receiveRows for a payload that decodes to contentBytes, which
+// it charges first. A stream has no budget, and waits for its turn instead.
+func (c *call) receiveLargeFrame(ctx context.Context, payload []byte, contentBytes int, result *partialResult, pendingRows []record.Row) error {
+	if err := c.memory.add(contentBytes); err != nil {
+		return fatalError{err}
+	}
+	if c.receiver != nil && c.receiver.admitLargeFrame != nil {
+		if c.onRows != nil {
+			c.onRows()
+		}
+		release, err := c.receiver.admitLargeFrame(ctx)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+	_, err := c.receiveRows(payload, result, pendingRows, false)
+	return err
 }
 
 // receiveRows adds the rows of payload to result, or delivers them after pendingRows. If hasNextFrame,

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"context"
 	"slices"
 	"sync"
 
@@ -72,6 +73,8 @@ func (s *positionSet) contains(position record.Position) (isFound bool) {
 type rowReceiver struct {
 	// visit also gets the number of rows so far, rows included.
 	visit func(rows []record.Row, deliveredCount int) error
+	// admitLargeFrame, unless nil, precedes the decoding of rows above LargeFrameBytes. release follows their visit.
+	admitLargeFrame func(context.Context) (release func(), err error)
 
 	mutex     sync.Mutex
 	delivered positionSet

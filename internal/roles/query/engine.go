@@ -43,7 +43,7 @@ var errTimeout = status.Errorf(status.Unavailable, "the query exceeded its timeo
 // Engine coordinates the queries of one node. Each method takes the tombstone
 // view of the response that it serves. It is safe for concurrent use, and
 // starts no goroutine that outlives a call. A large result counts against the
-// memory budget until the context of its call ends.
+// memory budget as WithMemoryOwner describes.
 type Engine struct {
 	// FindRelay may be set before the first query. It returns 0, or the node through
 	// which to read because this one is cut off from storage.
@@ -62,6 +62,9 @@ type Engine struct {
 	maxDirectFanOut int
 	hedgeCount      prometheus.Counter
 	duration        *prometheus.HistogramVec
+
+	// These serve targetStream.admitLargeFrame. A query does not wait for an export.
+	largeQueryFrameSlot, largeExportFrameSlot platform.Semaphore
 
 	mutex       sync.Mutex
 	suspectedAt map[cluster.NodeID]time.Time
@@ -109,6 +112,7 @@ func NewEngine(env platform.Env, t *transport.Transport, view cluster.View, layo
 			Buckets: prometheus.ExponentialBuckets(0.001, 3, 11),
 		}, []string{"operation", "code"}),
 	}
+	engine.largeQueryFrameSlot, engine.largeExportFrameSlot = platform.NewSemaphore(1), platform.NewSemaphore(1)
 	delegateMethod.Handle(t, engine.handleDelegate)
 	return engine
 }
@@ -278,8 +282,9 @@ func (e *Engine) ListKeys(ctx context.Context, view *tombstone.View, query Query
 
 // run executes task under the AllowPartial and PartialTimeout of query.
 func (e *Engine) run(ctx context.Context, task *task, query Query) (result *partialResult, coverage Coverage, err error) {
-	memory := &reservation{budget: &e.memory, done: ctx.Done(), isLookup: task.isLookup()}
-	defer memory.releaseAfter(ctx)
+	owner := getMemoryOwner(ctx)
+	memory := &reservation{budget: &e.memory, done: owner.Done(), isLookup: task.isLookup()}
+	defer memory.releaseAfter(owner)
 	coverage, err = e.coordinate(ctx, task, query.AllowPartial, func(ctx context.Context, pinned *layout.Layout, partitions []target) (outcomes []outcome, err error) {
 		for index := range partitions {
 			partitions[index].After = pinned.GetFrontier(partitions[index].Partition)

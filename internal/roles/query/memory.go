@@ -66,12 +66,37 @@ func (r *reservation) add(byteCount int) error {
 	case byteCount < 0 || charge <= 0 || b.exceededBy == r || r.isReleased:
 	case charge <= b.availableBytes || r.isLookup && charge <= b.availableBytes+lookupReserveBytes:
 		b.availableBytes, r.chargedBytes = b.availableBytes-charge, r.chargedBytes+charge
-	case b.exceededBy == nil:
+	case b.exceededBy == nil || b.exceededBy.hasEnded():
 		b.exceededBy = r
 	case r.done == nil || r.done != b.exceededBy.done:
 		return errMemoryExhausted
 	}
 	return nil
+}
+
+// hasEnded reports whether the context of r has ended. The release follows on another goroutine.
+func (r *reservation) hasEnded() bool {
+	select {
+	case <-r.done:
+		return true
+	default:
+		return false
+	}
+}
+
+type memoryOwnerKey struct{}
+
+// WithMemoryOwner returns a context under which large results count against the memory budget until
+// ctx ends, whichever timeouts derive from it. Without an owner, a result may count only during its call.
+func WithMemoryOwner(ctx context.Context) context.Context {
+	return context.WithValue(ctx, memoryOwnerKey{}, ctx)
+}
+
+func getMemoryOwner(ctx context.Context) context.Context {
+	if owner, isSet := ctx.Value(memoryOwnerKey{}).(context.Context); isSet {
+		return owner
+	}
+	return ctx
 }
 
 // discardUsage records that the request has dropped all of its results.
@@ -115,7 +140,7 @@ type ResponseMemory struct{ reservation reservation }
 
 // NewResponseMemory returns the share of the request whose queries take ctx. The caller releases it.
 func (e *Engine) NewResponseMemory(ctx context.Context) *ResponseMemory {
-	return &ResponseMemory{reservation{budget: &e.memory, done: ctx.Done()}}
+	return &ResponseMemory{reservation{budget: &e.memory, done: getMemoryOwner(ctx).Done()}}
 }
 
 // Charge precedes an allocation of byteCount bytes. It returns status.Unavailable if the node
@@ -125,8 +150,8 @@ func (m *ResponseMemory) Charge(byteCount int) error { return m.reservation.add(
 // ChargeJSON charges what escapes can add to the JSON of rows, beyond the charge of the query that
 // has returned them. It returns a capacity for that JSON, so that no growing buffer copies it.
 func (m *ResponseMemory) ChargeJSON(rows []record.Row) (capacity int, _ error) {
-	contentBytes, escapeBytes := otlp.EstimateJSONBytes(rows)
-	return contentBytes + contentBytes/8 + escapeBytes, m.Charge(max(0, escapeBytes-contentBytes))
+	capacity, excessBytes := otlp.EstimateJSONBytes(rows)
+	return capacity, m.Charge(excessBytes)
 }
 
 // Release returns every charge.

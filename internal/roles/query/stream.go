@@ -23,6 +23,9 @@ const (
 	// outageTimeout is how long ScanOffsets waits for a partition or a shard that delivers nothing.
 	outageTimeout = 10 * time.Minute
 	maxRetryDelay = 2 * time.Second
+	// LargeFrameBytes is the size above which the rows of a visit hold a large record. An
+	// Engine decodes and visits such rows for one Scan, and for one ScanOffsets, at a time.
+	LargeFrameBytes = 8 << 20
 )
 
 // ScanRequest asks for all rows of Query, in no particular order.

@@ -164,11 +164,10 @@ func (t *targetStream) visitRows(ctx context.Context, rows []record.Row, deliver
 	t.lock.AcquireUninterruptibly()
 	defer t.lock.Release()
 	t.setOutage(nil)
-	if t.reportOutage != nil && deliveredCount > largeTargetRowCount && !t.hasLargeSlot {
-		if err := t.largeSlots.Acquire(ctx); err != nil {
+	if deliveredCount > largeTargetRowCount {
+		if err := t.acquireLargeSlotLocked(ctx); err != nil {
 			return err
 		}
-		t.hasLargeSlot = true
 	}
 	if t.delivered.count > 0 {
 		rows = slices.DeleteFunc(rows, func(row record.Row) bool { return t.delivered.contains(row.Position) })
@@ -178,6 +177,32 @@ func (t *targetStream) visitRows(ctx context.Context, rows []record.Row, deliver
 	}
 	t.lastDelivery = time.Now()
 	return err
+}
+
+// acquireLargeSlotLocked does nothing in a query. The caller holds t.lock.
+func (t *targetStream) acquireLargeSlotLocked(ctx context.Context) (err error) {
+	if t.reportOutage != nil && !t.hasLargeSlot {
+		err = t.largeSlots.Acquire(ctx)
+		t.hasLargeSlot = err == nil
+	}
+	return err
+}
+
+// admitLargeFrame serves rowReceiver. It takes the slot that visitRows may need
+// first, because the targets with such a slot can wait for the slot of the frame.
+func (t *targetStream) admitLargeFrame(ctx context.Context) (release func(), err error) {
+	if err := t.lock.Acquire(ctx); err != nil {
+		return nil, err
+	}
+	err = t.acquireLargeSlotLocked(ctx)
+	if t.lock.Release(); err != nil {
+		return nil, err
+	}
+	slot := t.engine.largeQueryFrameSlot
+	if t.reportOutage != nil {
+		slot = t.engine.largeExportFrameSlot
+	}
+	return slot.Release, slot.Acquire(ctx)
 }
 
 func (t *targetStream) setOutage(cause error) {
@@ -198,7 +223,10 @@ func (s *rowStream) streamTarget(ctx context.Context, first task, whole target) 
 			s.largeSlots.Release()
 		}
 	}()
-	receiver := &rowReceiver{visit: func(rows []record.Row, deliveredCount int) error { return stream.visitRows(ctx, rows, deliveredCount) }}
+	receiver := &rowReceiver{
+		visit:           func(rows []record.Row, deliveredCount int) error { return stream.visitRows(ctx, rows, deliveredCount) },
+		admitLargeFrame: stream.admitLargeFrame,
+	}
 	read := &fanOut{engine: s.engine, task: &first, receiver: receiver}
 	// Only a query is urgent enough to leave a node that is merely slow.
 	if s.reportOutage == nil {

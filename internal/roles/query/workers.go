@@ -242,6 +242,7 @@ func (s *scan) runTurn(ctx context.Context, items *itemQueue, worker worker) err
 	}
 	work := time.Since(started)
 	s.busyNanoseconds.Add(int64(work))
+	buffer.DropIfOversized()
 	pool.buffers <- buffer
 	pool.turnCount.Add(1)
 	s.writer.noteProgress()

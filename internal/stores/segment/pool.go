@@ -14,6 +14,9 @@ const (
 	maxFreeBuilderBytes = 96 << 20
 	// maxFreeChunkCount covers a run of a million rows, or the largest ranges of two partitions.
 	maxFreeChunkCount = 192 << 20 / chunkBytes
+	// maxRetainedPageBytes is the capacity from which the buffers of a page are not kept.
+	// Only a large record makes them grow that far, to several times its size in all.
+	maxRetainedPageBytes = 8 * maxPageDecodedBytes
 	// writerLifetime bounds how long a Writer is reused. It holds the symbols of earlier segments, which no erasure reaches.
 	writerLifetime = 5 * time.Minute
 )
@@ -103,7 +106,7 @@ func (p *Pool) acquireWriter() *Writer {
 
 // releaseWriter takes ownership of w. p may be nil.
 func (p *Pool) releaseWriter(w *Writer) {
-	if p == nil {
+	if p == nil || w.encoder.isOversized() {
 		return
 	}
 	p.mutex.Lock()
@@ -114,6 +117,29 @@ func (p *Pool) releaseWriter(w *Writer) {
 	if p.writers = append(p.writers, w); !w.hasExpiryTimer {
 		w.hasExpiryTimer = true
 		time.AfterFunc(time.Until(w.expiresAt), p.dropExpiredWriters)
+	}
+}
+
+func (e *pageEncoder) isOversized() bool {
+	capacityBytes := cap(e.attributes.values.text) + cap(e.bodies.values.text) + cap(e.rests.values.text)
+	for column := range e.symbols {
+		capacityBytes += cap(e.symbols[column].inline.values.text)
+	}
+	return capacityBytes > maxRetainedPageBytes
+}
+
+func (t *table) isOversized() bool {
+	capacityBytes := cap(t.text)
+	for column := range t.inlineSymbols {
+		capacityBytes += cap(t.inlineSymbols[column].text)
+	}
+	return capacityBytes > maxRetainedPageBytes
+}
+
+// DropIfOversized frees the memory of b, and with it the rows that it holds, if a large record has made it grow.
+func (b *PageBuffer) DropIfOversized() {
+	if b.page.isOversized() || cap(b.page.frames)+cap(b.arena) > maxRetainedPageBytes {
+		*b = PageBuffer{}
 	}
 }
 
