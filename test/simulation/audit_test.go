@@ -97,7 +97,8 @@ func (s *simulation) cloneIntactDisks() (clones []auditedDisk) {
 		for _, audited := range disks {
 			if !audited.isDestroyed {
 				audited.disk = audited.disk.Clone()
-				s.undoSourceFlips(audited.disk)
+				// inspect refuses to judge a part whose two files are damaged, and the audit must still know which rows it holds.
+				s.undoExportFlips(audited.disk, exportSourceSuffix)
 				clones = append(clones, audited)
 			}
 		}
@@ -144,6 +145,9 @@ func (s *simulation) auditErasedSubjects() {
 			}
 		}
 		live, durable := audited.disk.CrashClone(100, 0), audited.disk.CrashClone(0, 0)
+		// A damaged JSON file can decode to a record ID or a subject value that was never written to it.
+		s.undoExportFlips(live, exportJSONSuffix)
+		s.undoExportFlips(durable, exportJSONSuffix)
 		auditClone("live", live)
 		s.removeAuditedFiles(durable, live)
 		auditClone("durable", durable)

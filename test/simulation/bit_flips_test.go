@@ -22,8 +22,11 @@ import (
 // variablePathPart matches the numbers and IDs in a path.
 var variablePathPart = regexp.MustCompile(`[0-9a-f]{8,}|[0-9]+`)
 
-// exportSourceSuffix ends the name of the file from which a part of an export is rendered.
-const exportSourceSuffix = ".rows"
+const (
+	// exportSourceSuffix ends the name of the file from which a part of an export is rendered.
+	exportSourceSuffix = ".rows"
+	exportJSONSuffix   = ".jsonl"
+)
 
 // bitFlip is one flip, and the durable content of the file after it.
 type bitFlip struct {
@@ -33,14 +36,23 @@ type bitFlip struct {
 	data   []byte
 }
 
-// undoSourceFlips restores the flipped source files of exports on the clone disk. inspect refuses
-// to judge a part whose two files are damaged, and the audit must still know which rows it holds.
-func (s *simulation) undoSourceFlips(disk *simdisk.Disk) {
+// flipFileBits inverts mask in the byte at offset of file on disk, and records the flip for undoExportFlips.
+func (s *simulation) flipFileBits(disk *simdisk.Disk, file simdisk.DurableFile, offset int, mask byte) {
+	if disk.FlipBits(file.Path, offset, mask) && slices.Contains([]string{exportSourceSuffix, exportJSONSuffix}, filepath.Ext(file.Path)) {
+		data, _ := platform.ReadFile(disk, file.Path) // A deleted file needs no restoring.
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.exportFlips = append(s.exportFlips, bitFlip{file.Path, offset, mask, data[:min(len(data), len(file.Data))]})
+	}
+}
+
+// undoExportFlips restores the flipped files of exports with suffix on the clone disk.
+func (s *simulation) undoExportFlips(disk *simdisk.Disk, suffix string) {
 	s.mutex.Lock()
-	flips := slices.Clone(s.sourceFlips)
+	flips := slices.Clone(s.exportFlips)
 	s.mutex.Unlock()
 	for _, flip := range slices.Backward(flips) {
-		if data, err := platform.ReadFile(disk, flip.path); err == nil && bytes.HasPrefix(data, flip.data) {
+		if data, err := platform.ReadFile(disk, flip.path); err == nil && strings.HasSuffix(flip.path, suffix) && bytes.HasPrefix(data, flip.data) {
 			disk.FlipBits(flip.path, flip.offset, flip.mask)
 		}
 	}
@@ -121,12 +133,7 @@ func (i injector) corruptFiles(target *machine, isSelected func(path string) boo
 			i.logf("operation: flip bit %d of byte %d of %d in %s on %s", bit, offset, len(file.Data), file.Path, target.name)
 			i.addToTotal("bit flips in "+getFileKind(file.Path), 1)
 			i.flippedPaths.Store(file.Path, true)
-			if target.disk.FlipBits(file.Path, offset, 1<<bit) && strings.HasSuffix(file.Path, exportSourceSuffix) {
-				data, _ := platform.ReadFile(target.disk, file.Path) // A deleted file needs no restoring.
-				i.mutex.Lock()
-				i.sourceFlips = append(i.sourceFlips, bitFlip{file.Path, offset, 1 << bit, data[:min(len(data), len(file.Data))]})
-				i.mutex.Unlock()
-			}
+			i.flipFileBits(target.disk, file, offset, 1<<bit)
 		}
 	})
 }
@@ -175,12 +182,12 @@ func (i injector) damageExportParts() {
 		var files []simdisk.DurableFile
 		target.update(func() { files = i.disks.ListDurableFiles(target.disk)[0] })
 		for _, file := range files {
-			if slices.Contains([]string{exportSourceSuffix, ".jsonl", ".parquet"}, filepath.Ext(file.Path)) {
+			if slices.Contains([]string{exportSourceSuffix, exportJSONSuffix, ".parquet"}, filepath.Ext(file.Path)) {
 				i.corruptFiles(target, func(path string) bool { return path == file.Path }, 1)
 			}
 		}
 	}
-	if len(i.sourceFlips) == 0 {
+	if !slices.ContainsFunc(i.exportFlips, func(flip bitFlip) bool { return strings.HasSuffix(flip.path, exportSourceSuffix) }) {
 		i.failf("no source file of an export was damaged")
 	}
 	i.auditMutex.Lock()

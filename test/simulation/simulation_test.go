@@ -76,8 +76,8 @@ type simulation struct {
 	// eventLog receives the faults and the diagnostic logs of all nodes.
 	eventLog io.Writer
 	totals   map[string]int
-	// sourceFlips lists the bit flips in source files of exports, oldest first.
-	sourceFlips []bitFlip
+	// exportFlips lists the bit flips in the source and JSON files of exports, oldest first.
+	exportFlips []bitFlip
 }
 
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
