@@ -12,7 +12,6 @@ import (
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/idempotency"
-	"github.com/torvik/tombline/internal/stores/segment"
 )
 
 const (
@@ -24,7 +23,7 @@ const (
 	// unsharedBytesPerBodyByte of segment.MeasureUnsharedBytes count as one byte of a range: they take time, but little memory.
 	unsharedBytesPerBodyByte = 8
 	// The index of a segment lists the tokens of such bytes for each page, which may be each row.
-	bodyBytesPerListedToken = 2
+	bodyBytesPerListedToken = 8
 	// A commit is slow if it takes commitAllowance longer than the commit delay.
 	commitAllowance = 20 * time.Millisecond
 )
@@ -358,7 +357,8 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 	if err := restoreAnswer(outcome, request); err != nil {
 		return nil, err
 	}
-	data, unsharedBytes := inspected.encodeEntry(request, outcome), segment.MeasureUnsharedBytes(inspected.batch.Rows)
+	data := inspected.encodeEntry(request, outcome)
+	unsharedBytes, indexBytes := inspected.measureExpansion()
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -388,9 +388,7 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 		}
 		l.uncutRowCount += max(len(inspected.batch.Rows), 1)
 	}
-	if l.uncutBodyBytes += request.getBodyBytes(); unsharedBytes > 0 {
-		l.uncutBodyBytes += unsharedBytes/unsharedBytesPerBodyByte + bodyBytesPerListedToken*inspected.tokenCount
-	}
+	l.uncutBodyBytes += request.getBodyBytes() + unsharedBytes + indexBytes
 	if l.uncutRowCount >= maxRangeRowCount || l.uncutBodyBytes >= maxRangeBodyBytes {
 		l.mustCut = true
 		l.wakeUp()

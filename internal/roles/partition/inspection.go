@@ -26,8 +26,6 @@ type inspection struct {
 	view        *tombstone.View
 	drops       []dropCount
 	erasedCount int
-	// tokenCount is the number of inherited tokens, counted once for each row.
-	tokenCount int
 	// isRepetition is set for a batch whose payload is also that of another batch.
 	isRepetition bool
 	// isModified is true if filter has removed a row or an exemplar.

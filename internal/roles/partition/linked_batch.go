@@ -28,10 +28,21 @@ type linkedBatch struct {
 	namings []record.Naming
 	// probeLimit, unless 0, replaces the default limit on the subject occurrences of batch.
 	probeLimit int
+	// tokenCount is the number of inherited tokens, counted once for each row.
+	tokenCount int
 	deriver    link.Deriver
 	// linkRows aliases deriver and logged.
 	linkRows []record.Row
 	logged   record.Batch
+}
+
+// measureExpansion returns what the large resources, scopes and names of b add to its size in a range:
+// their repetition in the pages, and the most that the index takes for their tokens.
+func (b *linkedBatch) measureExpansion() (unsharedBytes, indexBytes int) {
+	if unsharedBytes = segment.MeasureUnsharedBytes(b.batch.Rows); unsharedBytes == 0 {
+		return 0, 0
+	}
+	return unsharedBytes / unsharedBytesPerBodyByte, bodyBytesPerListedToken * b.tokenCount
 }
 
 // deriveLinkRows returns the link rows of namings, in the memory of b.linkRows.

@@ -13,14 +13,16 @@ import (
 // proposedRows collects the rows that one leader proposes between two cuts, while
 // they are in the CPU cache. That spares the build their decoding and matching.
 type proposedRows struct {
-	// sizeBytes is the size of builder, which is read without mutex.
-	sizeBytes atomic.Int64
+	// sizeBytes is the size of builder plus expansionBytes, the sum of linkedBatch.measureExpansion.
+	// indexBytes is a part of that sum. Both are read without mutex.
+	sizeBytes, indexBytes atomic.Int64
 
 	mutex sync.Mutex
 	// Until takeBuilder, the offset of a row of builder is the index of its proposal.
-	builder   *segment.Builder
-	proposals []*proposal
-	isSealed  bool
+	builder        *segment.Builder
+	proposals      []*proposal
+	isSealed       bool
+	expansionBytes int
 	// namedTraces has the trace hash of each link row that can make its trace shared. It only grows.
 	namedTraces []uint64
 }
@@ -37,7 +39,10 @@ func (p *proposedRows) addBatch(pool *segment.Pool, proposed *proposal, batch *l
 	}
 	batch.addToBuilder(p.builder, uint64(len(p.proposals)))
 	p.proposals = append(p.proposals, proposed)
-	p.sizeBytes.Store(int64(p.builder.SizeBytes()))
+	unsharedBytes, indexBytes := batch.measureExpansion()
+	p.expansionBytes += unsharedBytes + indexBytes
+	p.indexBytes.Add(int64(indexBytes))
+	p.sizeBytes.Store(int64(p.builder.SizeBytes() + p.expansionBytes))
 	for index := range batch.linkRows {
 		if row := &batch.linkRows[index]; !namesOnlyErasedPerson(row.Owners) {
 			p.namedTraces = append(p.namedTraces, record.TraceDigest(row.TraceID).Hash())

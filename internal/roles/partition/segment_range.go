@@ -81,7 +81,7 @@ func (l *loggedBatch) decode(dst *linkedBatch, view *tombstone.View, filtered wa
 		return err
 	}
 	// The store checks the inherited tokens, once for each resource and scope.
-	if _, err := matcher.FillLoggedNamings(&dst.batch, &dst.namings, cmp.Or(dst.probeLimit, unlimitedProbes), func(record.SubjectDigest) uint64 { return 0 }); err != nil {
+	if dst.tokenCount, err = matcher.FillLoggedNamings(&dst.batch, &dst.namings, cmp.Or(dst.probeLimit, unlimitedProbes), func(record.SubjectDigest) uint64 { return 0 }); err != nil {
 		return err
 	}
 	// The matcher of an earlier release has missed subjects whose discovery is over.
@@ -128,6 +128,10 @@ func (r *replica) buildSegment(ctx context.Context, cutRange *segmentRange) erro
 	offsets := cutRange.offsets
 	offsets.After = max(offsets.After, r.spill.Status().Through)
 	var batch linkedBatch
+	indexBytes := 0
+	if cutRange.proposed != nil {
+		indexBytes = int(cutRange.proposed.indexBytes.Load())
+	}
 	for _, logged := range cutRange.batches {
 		if _, added := addedOffsets[logged.offset]; added || logged.offset <= offsets.After {
 			continue
@@ -145,6 +149,13 @@ func (r *replica) buildSegment(ctx context.Context, cutRange *segmentRange) erro
 			return fmt.Errorf("decode the batch at offset %d: %w", logged.offset, err)
 		}
 		batch.addToBuilder(builder, logged.offset)
+		_, addedBytes := batch.measureExpansion()
+		indexBytes += addedBytes
+	}
+	if !hasLargeSlot && indexBytes > largeBatchBytes {
+		if err := acquireLargeSlot(); err != nil {
+			return err
+		}
 	}
 	return r.spill.Build(ctx, builder, offsets, cutRange.filtered, time.Unix(int64(cutRange.arrivalSeconds), 0))
 }
