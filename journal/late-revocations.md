@@ -8,6 +8,6 @@
 
 **What remains, and why.** A group of nodes that reaches neither a controller nor any node that does cannot tell a revocation from an outage of the controllers, during which ingest must continue. It accepts the token for the partitions whose quorum it holds, until the cut ends.
 
-**Tests.** `TestStartingNodeAcceptsNoTokenOnItsCachedRevocations`, `TestRevocationReachesANodeThatIsCutOffFromTheControllers`.
+**Tests.** `TestStartingNodeAcceptsNoTokenOnItsCachedRevocations`, `TestRevocationReachesANodeThatIsCutOffFromTheControllers`. `TestIsolatedNodeRefusesARevokedToken` is the expected failure for what remains.
 
 **Cost.** One round trip at a start. Without controllers, each node makes 4 calls about every 10 s.

@@ -14,6 +14,11 @@ import (
 	"github.com/torvik/tombline/test/harness"
 )
 
+const (
+	gatewayConfigURI    = "file:../../deploy/collector/gateway.yaml"
+	gatewayOverridesURI = "yaml:{service: {telemetry: {metrics: {level: none}, logs: {level: fatal}}}, exporters: {otlp_http: {retry_on_failure: {initial_interval: 200ms, max_interval: 200ms}}}}"
+)
+
 // configureGateway restarts upstream with TLS and tokens. It returns the configuration of
 // deploy/collector/gateway.yaml for that node, and the address of its OTLP/HTTP receiver.
 func configureGateway(t *testing.T, upstream *harness.Node) (address string, configURIs []string) {
@@ -31,10 +36,7 @@ func configureGateway(t *testing.T, upstream *harness.Node) (address string, con
 	} {
 		t.Setenv(name, value)
 	}
-	return address, []string{
-		"file:../../deploy/collector/gateway.yaml",
-		"yaml:{service: {telemetry: {metrics: {level: none}, logs: {level: fatal}}}, exporters: {otlp_http: {retry_on_failure: {initial_interval: 200ms, max_interval: 200ms}}}}",
-	}
+	return address, []string{gatewayConfigURI, gatewayOverridesURI}
 }
 
 // The gateway of deploy/collector queues records while its node is down, restarts,
