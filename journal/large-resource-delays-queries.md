@@ -6,10 +6,10 @@
 
 **Cause.** A segment stores a value above 4 KiB in each page, and a page of such rows has one row. So each batch was 1 GB of work for the build, while the cuts and the admission counted 1.1 MB.
 
-**Fix.** An eighth of those bytes, and 2 bytes for each inherited token, count towards the size of the range. A batch with such values checks the admission again when it is proposed, because no memory budget limits how many pass it together. In the script, 318 batches now get 200 and are queryable 3 s later; the others get 503.
+**Fix.** An eighth of those bytes, and 8 bytes for each inherited token, count towards the size of the range, and towards the unbuilt bytes of the node. The first version counted 2 bytes, and only for the range, so several partitions together still admitted too much. A batch with such values checks the admission again when it is proposed, because no memory budget limits how many pass it together. With that first version, 318 batches of the script got 200 and were queryable 3 s later; the others got 503.
 
 **Not built.** Dictionary entries of any size. That would end the cost, but changes the segment format and the bound on a decoded page that every reader relies on.
 
-**Test.** `TestBatchesWithALargeResourceAreCutByTheirWork`.
+**Tests.** `TestBatchesWithALargeResourceAreCutByTheirWork`, `TestLargeResourcesCountAsUnbuiltBytes`.
 
 **Cost.** Earlier cuts and 503s for such senders. The work, and the disk space of an incompressible resource, still grow with the rows, up to the limit of 1 GiB a request.
