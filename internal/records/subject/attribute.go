@@ -22,14 +22,14 @@ const (
 	matchPrefix
 )
 
-// forEachKeyMatch visits each spelling that starts before offset limit of key and reaches its end.
-func (m *Matcher) forEachKeyMatch(key []byte, limit int, visit func(*pattern, keyMatch)) {
+// forEachKeyMatch visits each spelling that starts before offset limit of key and reaches its end, with its offset.
+func (m *Matcher) forEachKeyMatch(key []byte, limit int, visit func(*pattern, keyMatch, int)) {
 	for offset := m.prefilter.findCandidate(key, 0); offset < limit; offset = m.prefilter.findCandidate(key, offset+1) {
 		for _, candidate := range m.patternsByFirstByte[key[offset]] {
 			wordCount, end, isComplete := candidate.matchKeyAt(key, offset)
 			if candidate.words == nil {
 				if isComplete && candidate.markerKind == "" && end == len(key) && (offset == 0 || limit < len(key) && key[offset-1] == '.') {
-					visit(candidate, matchWhole)
+					visit(candidate, matchWhole, offset)
 				}
 				continue
 			}
@@ -40,13 +40,13 @@ func (m *Matcher) forEachKeyMatch(key []byte, limit int, visit func(*pattern, ke
 			switch indexEnd := skipIndex(key, end); {
 			case wordCount == 0 || skipKeyClosing(key, indexEnd) != len(key):
 			case isComplete && (!isPlural || indexEnd > end):
-				visit(candidate, matchWhole)
+				visit(candidate, matchWhole, offset)
 			case isComplete:
-				visit(candidate, matchPlural)
+				visit(candidate, matchPlural, offset)
 			case offset == 0 && !isPlural && candidate.identifiesOwner(wordCount):
-				visit(candidate, matchOwner)
+				visit(candidate, matchOwner, offset)
 			default:
-				visit(candidate, matchPrefix)
+				visit(candidate, matchPrefix, offset)
 			}
 		}
 	}
@@ -87,7 +87,7 @@ func (s *scanner) scanAssignment(value []byte) {
 		s.assignment = append(append(s.assignment, key[max(len(key)-2*MaxPatternBytes, 0):]...), '.')
 	}
 	key := s.assignment[:len(s.assignment)-1]
-	s.matcher.forEachKeyMatch(key, len(key), func(spelling *pattern, _ keyMatch) {
+	s.matcher.forEachKeyMatch(key, len(key), func(spelling *pattern, _ keyMatch, _ int) {
 		s.assignment, s.selected = append(append(s.assignment[:len(key)], '='), value...), spelling
 		s.scanLayers(s.assignment)
 	})
@@ -137,10 +137,10 @@ func (s *scanner) probeAttribute(key []byte, value record.Value) (hasProbedToken
 	if len(s.path) == 0 && s.inertKeys.containsKey(key) {
 		return false, false
 	}
-	s.matcher.forEachKeyMatch(key, len(key), func(spelling *pattern, match keyMatch) {
+	s.matcher.forEachKeyMatch(key, len(key), func(spelling *pattern, match keyMatch, offset int) {
 		switch isMatched = true; {
 		case match == matchWhole, match == matchPlural && value.Kind == record.ArrayValue:
-			s.probeValue(spelling, value, rankAttribute)
+			s.probePrefixedValue(key[:offset], spelling, value, rankAttribute)
 		case match == matchPlural && value.Kind == record.StringValue:
 			s.probeList(spelling, value.Bytes())
 		case match == matchOwner && value.Kind != record.MapValue && value.Kind != record.ArrayValue:
@@ -177,9 +177,9 @@ func (s *scanner) scanValue(value record.Value) {
 // probePair records value if key is a string that ends in a spelling.
 func (s *scanner) probePair(key, value record.Value, valueRank rank) {
 	if text := key.Bytes(); key.Kind == record.StringValue && skipName(text, 0) == len(text) {
-		s.matcher.forEachKeyMatch(text, len(text), func(spelling *pattern, match keyMatch) {
+		s.matcher.forEachKeyMatch(text, len(text), func(spelling *pattern, match keyMatch, offset int) {
 			if match == matchWhole {
-				s.probeValue(spelling, value, valueRank)
+				s.probePrefixedValue(text[:offset], spelling, value, valueRank)
 			}
 		})
 	}
@@ -220,7 +220,7 @@ func (s *scanner) forEachPathSpelling(path [][]byte, key []byte, visit func(*pat
 		start -= len(outerKey) + 1
 		copy(s.dottedPath[start:], outerKey)
 	}
-	s.matcher.forEachKeyMatch(s.dottedPath[start:], capacity-start-len(key), func(spelling *pattern, match keyMatch) {
+	s.matcher.forEachKeyMatch(s.dottedPath[start:], capacity-start-len(key), func(spelling *pattern, match keyMatch, _ int) {
 		if match == matchWhole {
 			visit(spelling)
 		}
@@ -236,6 +236,13 @@ func (s *scanner) probeList(spelling *pattern, list []byte) {
 		element = bytes.TrimSpace(element)
 		s.probe(spelling, element, limitRank(rankAttribute, element, SyntaxUnquoted))
 	}
+}
+
+// probePrefixedValue is probeValue for a key in which keyPrefix precedes spelling.
+func (s *scanner) probePrefixedValue(keyPrefix []byte, spelling *pattern, value record.Value, valueRank rank) {
+	s.keyPrefix = keyPrefix
+	s.probeValue(spelling, value, valueRank)
+	s.keyPrefix = nil
 }
 
 // probeValue records value, each element of it, or what it wraps, as a value of spelling.

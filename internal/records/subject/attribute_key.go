@@ -9,7 +9,7 @@ func SplitKeyWords(key string) []string { return splitWords(key) }
 func (m *Matcher) ResolveAttributeKey(path string, isElement bool) (key, prefix string, isKnown bool) {
 	text := []byte(path)
 	for limit := max(len(text)-2*MaxPatternBytes, 0) + 1; limit <= len(text) && !isKnown; limit++ {
-		m.forEachKeyMatch(text, limit, func(spelling *pattern, match keyMatch) {
+		m.forEachKeyMatch(text, limit, func(spelling *pattern, match keyMatch, _ int) {
 			if !isKnown && (match == matchWhole || match == matchPlural && isElement) {
 				key, prefix, isKnown = spelling.probedKeys[0], path[:limit-1], true
 			}

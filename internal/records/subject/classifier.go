@@ -129,7 +129,7 @@ func isPlaceholder(value []byte) bool {
 }
 
 // mayStandForAnyone reports whether value may be an ID, but more often is a service account, a visitor, a partly masked ID, a
-// negative code or a formatting error of Go.
+// negative code, a status or a formatting error of Go.
 func mayStandForAnyone(value []byte) bool {
 	wordEnd := 0
 	for isLetter(getByte(value, wordEnd)) {
@@ -141,7 +141,7 @@ func mayStandForAnyone(value []byte) bool {
 	case value[0] == '-':
 		return isIndex(value[1:])
 	}
-	return hasPrefixAt(value, 0, "%!") || bytes.Contains(value, []byte("xxxx"))
+	return hasPrefixAt(value, 0, "%!") || bytes.Contains(value, []byte("xxxx")) || startsWithStatus(value)
 }
 
 func isPunctuation(character rune) bool {

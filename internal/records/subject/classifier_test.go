@@ -39,8 +39,7 @@ func TestPlaceholderMatchesButNamesNobody(t *testing.T) {
 }
 
 func TestClassOfANamedValue(t *testing.T) {
-	matcher := newMatcher(t)
-	for expected, bodies := range map[subject.ValueClass][]any{
+	expectClasses(t, newMatcher(t), map[subject.ValueClass][]any{
 		subject.ClassNone: {
 			[]entry{{"user.id", int64(0)}}, []entry{{"has_user_id", true}}, []any{"user_id", "trip_id"},
 			"ON trips.user_id = users.id", "ON t.user_id = t0.user_id", "ON t1_0.user_id=u1_0.id", "query Trips($userId: ID!) { trips(userId: $userId) }",
@@ -60,7 +59,12 @@ func TestClassOfANamedValue(t *testing.T) {
 			"/*user_id='r-2'*/", "/*user_id:48213007*/", "Handler/[userId=7]", "/{user_id:7}", "/{user_id:r-2}", "user_id=r-2", "user_id=u2", "user_id=7", "user_id=x7Gh2kId", "user_id=ada.l1815", `user_id="ada"`, `user.name="Ada Lovelace"`, "email=ada@example.com", "userId=Optional[7]",
 			"userId=Optional.of(48213007)", "<userId>7</userId>", `{"loc":["user_id"],"msg":"a","input":"r-2"}`, "WHERE user_id = ? [parameters: ('ada',)]",
 		},
-	} {
+	})
+}
+
+func expectClasses(t *testing.T, matcher *subject.Matcher, bodiesByClass map[subject.ValueClass][]any) {
+	t.Helper()
+	for expected, bodies := range bodiesByClass {
 		for _, body := range bodies {
 			if actual := classifyBody(matcher, body); actual != expected {
 				t.Errorf("%q names a value of class %d, expected %d", body, actual, expected)
@@ -171,5 +175,42 @@ func TestAddedKeysTakeNoLookaheadFromOthers(t *testing.T) {
 				t.Fatalf("the added keys take the match after %d times %q", count, texts[0])
 			}
 		}
+	}
+}
+
+func TestStatusOrFlagNamesNoOtherRider(t *testing.T) {
+	matcher := newMatcher(t)
+	expectClasses(t, matcher, map[subject.ValueClass][]any{
+		subject.ClassNone: {
+			"has_user_id=1", `{"ctx":{"hasUserId":1.0}}`, `x-has-user-id: "yes"`, "REQUEST_HAS_VALID_USER_ID=1", "has_user_email=1", "fare,has_user_id\n3,1", "isUserId=1",
+			[]entry{{"auth.has_user_id", int64(1)}}, []entry{{"hasUserId", "Y"}}, []any{"has_user_id", int64(1)}, []entry{{"key", "has_user_id"}, {"value", "1"}},
+		},
+		subject.ClassUncertain: {
+			"user_id: 404 Not Found", "GET user_id: 503 SERVICE_UNAVAILABLE", "user_id=404 (NotFound)", "user_id: 401 - unauthorized.", "user_id: 404: Not Found", "userId: 200 OK",
+			"user_id: 404 Client Error: Not Found for url", "user_id: 14 UNAVAILABLE: no connection", `{"user_id":"404 Not Found"}`, []entry{{"user.id", "404 Not Found"}},
+			"missing_user_id=1", "?include_user_id=1", "distinct_user_id=12", "max_user_id=48213007", []entry{{"batch.count_user_id", int64(12)}},
+		},
+		subject.ClassCertain: {
+			"user_id: 404 logged in", "user_id: 405 Not Found", "user_id=404", "user_id=200 ok=true", "user_id=200 okay", "user_id=201 created_at=7", "user_id=201 created a trip", "user_id=5 not found",
+			"user_id=404\nNot Found", "current_user_id=1", "hash_user_id=1", "this_user_id=1", "trip has user_id=1", "has_user_id=48213007", "is_owned_by_user_id=1", "max_user_id=r-2",
+			"has_user_id=1 user_id=1", []entry{{"has_user_id", int64(1)}, {"app.user.id", int64(1)}}, []entry{{"count.request.user.id", int64(12)}},
+		},
+	})
+	for body, value := range map[string]string{"user_id: 404 Not Found": "404", "has_user_id=1": "1", "max_user_id=48213007": "48213007"} {
+		if !matchesBody(t, matcher, "user.id", value, body) {
+			t.Errorf("%q does not match user.id=%s", body, value)
+		}
+	}
+}
+
+// The first release accepted these keys, and had no links.
+func TestRefusedKeyMatchesButLinksNothing(t *testing.T) {
+	matcher := newMatcher(t, newKeyAddition("service.name"), newKeyAddition("host.name"), newKeyAddition("user.id", "log.user"), newMarkerAddition("host.name", subject.MarkerAfter, "/hosts/"))
+	expectClasses(t, matcher, map[subject.ValueClass][]any{
+		subject.ClassNone:    {[]entry{{"service.name", "payments"}}, `service.name="payments"`, "host.name=web-12", "/hosts/web-12"},
+		subject.ClassCertain: {"log.user=r-2"},
+	})
+	if !matchesBody(t, matcher, "host.name", "adas-iphone", []entry{{"host.name", "adas-iphone"}, {"user.id", "r-1"}}) {
+		t.Error("host.name=adas-iphone does not match its tombstone")
 	}
 }

@@ -139,7 +139,7 @@ func (s *scanner) probeNormalized(source *pattern, value []byte, valueRank rank)
 	if len(value) == 0 {
 		return
 	}
-	valueRank = limitRank(max(valueRank, s.minRank), value, SyntaxWhole)
+	valueRank = limitRank(max(valueRank, s.minRank, source.minRank, rankPrefixedValue(s.keyPrefix, value)), value, SyntaxWhole)
 	for index := range source.digesters {
 		digester := &source.digesters[index]
 		found := finding{digester.digestValue(value), digester.keyIndex, valueRank}

@@ -48,6 +48,8 @@ type pattern struct {
 	impliesToken bool
 	// isUnambiguous is true for a spelling that, as an attribute key, matches no other subject key and holds no subject.
 	isUnambiguous bool
+	// minRank is rankMention if CheckKey refuses each of probedKeys: their values identify no person, and link nothing.
+	minRank rank
 	// budgetIndex selects the lookahead of the pattern.
 	budgetIndex int
 }
@@ -112,6 +114,9 @@ func NewMatcher(digestKey [32]byte, rules Rules) (*Matcher, error) {
 				added.digesters = append(added.digesters, digesterByKey[probedKey])
 			}
 			added.impliesToken = rules.matchesWithoutKey(key) && !slices.Contains(added.probedKeys, tokenKey)
+			if !slices.ContainsFunc(added.probedKeys, func(probedKey string) bool { return CheckKey(probedKey) == nil }) {
+				added.minRank = rankMention
+			}
 			patternByKey[key] = added
 		}
 		added.text, added.spelling, added.markerKind = text, spelling, markerKind
@@ -161,7 +166,7 @@ func (m *Matcher) finishPatterns() {
 	m.scanners = new(sync.Pool)
 	for text, spelling := range m.spellings {
 		isUnambiguous := len(m.AppendSubjects(nil, &record.Row{Name: []byte(text)})) == 0
-		m.forEachKeyMatch([]byte(text), len(text), func(other *pattern, _ keyMatch) {
+		m.forEachKeyMatch([]byte(text), len(text), func(other *pattern, _ keyMatch, _ int) {
 			isUnambiguous = isUnambiguous && other.probedKeys[0] == spelling.probedKeys[0]
 		})
 		spelling.isUnambiguous = isUnambiguous

@@ -43,6 +43,8 @@ type scanner struct {
 	path [][]byte
 	// minRank and tokenRank are the best rank of a finding and the rank of a keyless one in the current field.
 	minRank, tokenRank rank
+	// keyPrefix precedes the spelling in the key whose values are being read, as "has_" does in has_user_id.
+	keyPrefix []byte
 	// exemptSince, unless 0, is the rule version from which the current attribute is exempt.
 	exemptSince uint64
 	// exemptKey is the key that exemptSince belongs to.

@@ -180,7 +180,9 @@ func (s *scanner) scanPatterns(l *layer) (mayHavePath bool) {
 			case candidate.markerKind == MarkerPrefix:
 				r.probeUnquoted(text, offset, end)
 			default:
+				s.keyPrefix = text[findKeyStart(text, offset):offset]
 				r.readKey(offset, end)
+				s.keyPrefix = nil
 			}
 		}
 	}
@@ -359,9 +361,9 @@ func (r reader) rankValue(start, end int) rank {
 	if isTemplate || isNextField || isProse || isCharacterClass || hasEscape(r.text, start, end, r.character[:]) {
 		return rankMention
 	}
-	// The value may be the table in "users"."id" and [u].[Id], or be cut off.
+	// The value may be the table in "users"."id" and [u].[Id], be cut off, or be the code of a status.
 	isQualifier := strings.IndexByte("\"`]", getByte(r.text, end)) >= 0 && getByte(r.text, end+1) == '.' && hasClass(r.text, end+2, classQuote|classOpeningBracket|classWord)
-	if isQualifier || hasPrefixAt(r.text, end, "...") || hasPrefixAt(r.text, end, "…") {
+	if isQualifier || hasPrefixAt(r.text, end, "...") || hasPrefixAt(r.text, end, "…") || startsWithStatus(r.text[start:]) {
 		r.rank = max(r.rank, rankUncertain)
 	}
 	syntax := SyntaxUnquoted
