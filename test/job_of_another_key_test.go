@@ -2,27 +2,54 @@ package test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/test/harness"
 )
 
-// journal/job-that-names-riders-by-email.md has the cause.
 func TestErasureKeepsRidersThatAJobNamesOnlyByEmail(t *testing.T) {
 	t.Parallel()
+	for name, config := range map[string]string{"segments": "regroup_interval: 0s\n", "shards": "regroup_interval: 200ms\nregroup_delay: 0s\n"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testJobOfAnotherKey(t, harness.StartCluster(t, harness.Options{Config: "cut_interval: 100ms\n" + config}).Nodes[0], name == "shards")
+		})
+	}
+}
+
+func testJobOfAnotherKey(t *testing.T, entry *harness.Node, isRegrouped bool) {
 	const otherRiderCount = 12
-	entry := harness.StartCluster(t, harness.Options{}).Nodes[0]
-	bodies := []string{"user.id=r-1"}
+	var addresses, names []string
 	for index := range otherRiderCount {
-		bodies = append(bodies, fmt.Sprintf("email=rider%d@example.com", index))
+		addresses, names = append(addresses, fmt.Sprintf("email=rider%d@example.com", index)), append(names, fmt.Sprintf(`user.name="rider%d"`, index))
 	}
-	sendTraceLogs(t, entry, "job", bodies...)
+	ownRecords := []string{"user.id=r-1", "Storgata 1", "session.id=s-1"}
+	job := slices.Concat(addresses, ownRecords, []string{`user.name="ada"`, "from_email=ada@example.com to_email=rider0@example.com"})
+	sendTraceLogs(t, entry, "names", slices.Concat(names, ownRecords, []string{"email=ada@example.com"})...)
+	sendTraceLogs(t, entry, "invitations", slices.Concat(addresses[:8], ownRecords)...)
+	if sendTraceLogs(t, entry, "job", job...); isRegrouped {
+		regroupRecords(t, entry)
+	}
+	exportID := createExport(t, entry, client.ExportRequest{Selection: client.Selection{Signal: "logs"}})
+	waitUntilExportIsReady(t, entry, exportID)
+
 	waitUntilErased(t, entry, fileErasure(t, entry, "r-1"))
-	var violation error
-	if count := countRecords(t, entry, client.SignalLogs, "label", "job"); count != otherRiderCount {
-		violation = fmt.Errorf("the job has %d records, expected those of %d other riders", count, otherRiderCount)
+	if rejectedCount := sendTraceLogs(t, entry, "later-job", job...); rejectedCount != len(job)-otherRiderCount {
+		t.Errorf("%d records of a later job are dropped, expected %d", rejectedCount, len(job)-otherRiderCount)
 	}
-	require.ExpectFailure(t, "an erasure removes the riders that a job names only by email", violation)
+	if rejectedCount := sendTraceLogs(t, entry, "job", "email=later@example.com", "Storgata 1"); rejectedCount != 1 {
+		t.Errorf("%d later records of the job are dropped, expected 1", rejectedCount)
+	}
+	// The completion proves that every copy has applied the link tombstone of the later job.
+	waitUntilErased(t, entry, fileErasure(t, entry, "r-2"))
+	for trace, expectedCount := range map[string]int{"job": otherRiderCount + 1, "names": otherRiderCount, "later-job": otherRiderCount, "invitations": 0} {
+		if count := countRecords(t, entry, client.SignalLogs, "label", trace); count != expectedCount {
+			t.Errorf("trace %q has %d records, expected %d", trace, count, expectedCount)
+		}
+	}
+	if export := waitUntilExportIsReady(t, entry, exportID); export.RowCount != 2*otherRiderCount {
+		t.Errorf("the export has %d rows, expected %d", export.RowCount, 2*otherRiderCount)
+	}
 }

@@ -15,6 +15,8 @@ type KeyGroup struct {
 	ID record.KeyID
 	// IsUncertain is set for the ID under which a key has the values that may be no identifier.
 	IsUncertain bool
+	// AccountKeys has those among the merged keys. It is empty if IsUncertain is set.
+	AccountKeys AccountKeySet
 }
 
 // KeyGroups holds the KeyGroup of each key ID under one version of the rules. An ID that it lacks is a group of its own.

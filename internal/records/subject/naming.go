@@ -27,11 +27,15 @@ func computeUncertainKeyID(key string) record.KeyID { return ComputeKeyID(key + 
 
 // ComputeKeyGroups returns the groups of the key IDs of r.
 func (r Rules) ComputeKeyGroups() link.KeyGroups {
-	groups := link.KeyGroups{}
+	groups, accountKeys := link.KeyGroups{}, map[string]link.AccountKeySet{}
+	for index, key := range link.AccountKeyNames {
+		resolvedKey, _ := r.resolveKey(key)
+		accountKeys[resolvedKey] |= 1 << index
+	}
 	for _, rule := range r.Keys {
 		resolvedKey, _ := r.resolveKey(rule.Key)
 		groups[computeUncertainKeyID(rule.Key)] = link.KeyGroup{ID: ComputeKeyID(resolvedKey), IsUncertain: true}
-		groups[ComputeKeyID(rule.Key)] = link.KeyGroup{ID: ComputeKeyID(resolvedKey)}
+		groups[ComputeKeyID(rule.Key)] = link.KeyGroup{ID: ComputeKeyID(resolvedKey), AccountKeys: accountKeys[resolvedKey]}
 	}
 	return groups
 }
@@ -82,10 +86,16 @@ func (m *Matcher) PreventsLink(named []record.Owner, key record.KeyID) bool {
 	})
 }
 
+// PreventsLinkInTrace is PreventsLink for a record whose trace is shared under sharedKeys. One value of those prevents the link too.
+func (m *Matcher) PreventsLinkInTrace(named []record.Owner, key record.KeyID, sharedKeys link.AccountKeySet) bool {
+	return m.PreventsLink(named, key) || m.keyGroups.NamesOneAccount(named, sharedKeys)
+}
+
 // NamesKeyOrOtherParty is PreventsLink without the values of user.id, unless key is that or is merged with it.
 func (m *Matcher) NamesKeyOrOtherParty(named []record.Owner, key record.KeyID) bool {
 	return slices.ContainsFunc(named, func(owner record.Owner) bool {
-		return m.keyGroups.GetGroup(owner.Key) == link.KeyGroup{ID: m.keyGroups.GetGroup(key).ID} || slices.Contains(m.otherPartyKeyIDs, owner.Key)
+		group := m.keyGroups.GetGroup(owner.Key)
+		return !group.IsUncertain && group.ID == m.keyGroups.GetGroup(key).ID || slices.Contains(m.otherPartyKeyIDs, owner.Key)
 	})
 }
 

@@ -92,7 +92,7 @@ func (e *evidence) appendLinks(dst []tombstone.Link, trace record.TraceDigest, u
 		rounds.extend(unknownRounds)
 		dst = append(dst, tombstone.Link{
 			Erasure: erased.erasure, Owner: erased.Owner, Trace: trace, FirstRound: rounds.first, LastRound: rounds.last,
-			IsShared: groups.IsShared(e.owners, erased.Key),
+			IsShared: groups.IsShared(e.owners, erased.Key), SharedAccountKeys: groups.FindSharedAccountKeys(e.owners),
 		})
 	}
 	return dst

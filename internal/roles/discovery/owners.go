@@ -24,7 +24,7 @@ var ErrLinksLost = errors.New("link rows have expired, or a recovery has declare
 type OwnerResolver interface {
 	// NeedsOwners reports whether ResolveOwners looks row up.
 	NeedsOwners(row *record.Row) bool
-	// ResolveOwners sets the Owners of the rows of chunks that need them. It reads from every
+	// ResolveOwners sets the Owners of the rows of chunks that need them, as link.KeyGroups.SelectRecordOwners selects them. It reads from every
 	// storage node and waits for the slowest, however few those rows are.
 	ResolveOwners(ctx context.Context, view *tombstone.View, chunks [][]record.Row) error
 }
@@ -115,7 +115,7 @@ func (f *Finder) readOwners(ctx context.Context, offsets []uint64, start Cursor,
 		}
 	}
 	for trace, owners := range ownersByTrace {
-		ownersByTrace[trace] = view.Matcher().KeyGroups().AppendSubjects(nil, owners)
+		ownersByTrace[trace] = view.Matcher().KeyGroups().SelectRecordOwners(owners)
 	}
 	return p.expiredOffsets, nil
 }

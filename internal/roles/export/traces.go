@@ -52,14 +52,17 @@ func (p *part) mayHaveErasedTraceLocked(view *tombstone.View) (mayMatch bool, er
 // erasure of another neither withdraws its part nor lists its download. namings refer to rows.
 func removeUnlinkedOwners(matcher *subject.Matcher, rows []record.Row, namings []record.Naming) {
 	var named, kept []record.Owner
-	for len(namings) > 0 {
-		rowIndex := namings[0].RowIndex
-		for named = named[:0]; len(namings) > 0 && namings[0].RowIndex == rowIndex; namings = namings[1:] {
+	for rowIndex := range rows {
+		for named = named[:0]; len(namings) > 0 && int(namings[0].RowIndex) == rowIndex; namings = namings[1:] {
 			named = append(named, namings[0].Owner)
 		}
 		row, start := &rows[rowIndex], len(kept)
+		sharedKeys := matcher.KeyGroups().FindSharedAccountKeys(row.Owners)
+		if len(named) == 0 && sharedKeys == 0 {
+			continue
+		}
 		for _, owner := range row.Owners {
-			if !matcher.PreventsLink(named, owner.Key) {
+			if link.GetKind(owner) != link.Shared && !matcher.PreventsLinkInTrace(named, owner.Key, sharedKeys) {
 				kept = append(kept, owner)
 			}
 		}

@@ -102,8 +102,8 @@ func (v *View) checkLinks(row *record.Row, links []Link) (uint64, error) {
 // linked. It returns the owners that are not erased, in new memory if they are not all.
 func (v *View) forEachLinkedErasure(row *record.Row, links []Link, visit func(sequence uint64)) (owners []record.Owner, _ error) {
 	protected, owners := protection{view: v, row: row}, row.Owners
-	visitUnlessPrevented := func(key record.KeyID, erasure, sequence uint64) error {
-		isPrevented, err := protected.preventsLink(key, sequence)
+	visitUnlessPrevented := func(key record.KeyID, sharedKeys link.AccountKeySet, erasure, sequence uint64) error {
+		isPrevented, err := protected.preventsLink(key, sharedKeys, sequence)
 		if err == nil && !isPrevented {
 			visit(erasure)
 		}
@@ -112,7 +112,8 @@ func (v *View) forEachLinkedErasure(row *record.Row, links []Link, visit func(se
 	for index, owner := range slices.Backward(row.Owners) {
 		sequence, isErased, err := v.Lookup(owner.Digest)
 		if isErased && err == nil {
-			owners, err = slices.Concat(owners[:index], owners[index+1:]), visitUnlessPrevented(owner.Key, sequence, sequence)
+			sharedKeys := v.Matcher().KeyGroups().FindSharedAccountKeys(row.Owners)
+			owners, err = slices.Concat(owners[:index], owners[index+1:]), visitUnlessPrevented(owner.Key, sharedKeys, sequence, sequence)
 		}
 		if err != nil {
 			return nil, err
@@ -120,7 +121,7 @@ func (v *View) forEachLinkedErasure(row *record.Row, links []Link, visit func(se
 	}
 	for index := range links {
 		if found := &links[index]; v.scope.isErasedBy(found) {
-			if err := visitUnlessPrevented(found.Owner.Key, found.Erasure, found.Sequence); err != nil {
+			if err := visitUnlessPrevented(found.Owner.Key, found.SharedAccountKeys, found.Erasure, found.Sequence); err != nil {
 				return nil, err
 			}
 		}
@@ -139,7 +140,8 @@ func (v *View) FindLinkedErasure(row *record.Row, owners []record.Owner) (earlie
 		if !isScanned {
 			named, isScanned = v.Matcher().AppendNamedSubjects(named, row), true
 		}
-		if sequence := link.GetMarkerNumber(owner); (earliestSequence == 0 || sequence < earliestSequence) && !v.Matcher().PreventsLink(named, owner.Key) {
+		sequence, sharedKeys := link.GetMarkerNumber(owner), v.Matcher().KeyGroups().FindSharedAccountKeys(owners)
+		if (earliestSequence == 0 || sequence < earliestSequence) && !v.Matcher().PreventsLinkInTrace(named, owner.Key, sharedKeys) {
 			earliestSequence = sequence
 		}
 	}

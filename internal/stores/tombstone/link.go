@@ -38,6 +38,8 @@ type Link struct {
 	FirstRound, LastRound layout.Round
 	// IsShared is true for a shared trace. Its records stay and lose Owner.
 	IsShared bool
+	// SharedAccountKeys has those under which the trace is shared. A record with one value of such a key stays.
+	SharedAccountKeys link.AccountKeySet
 }
 
 // NewSubjectLink returns the link tombstone that removes the digest of erased, under any key, from the link rows of all
@@ -72,6 +74,8 @@ const (
 	linkHasHeader = 1 << iota
 	linkHasRounds
 	linkIsShared
+	// linkFirstAccountKey is the lowest bit of SharedAccountKeys.
+	linkFirstAccountKey
 )
 
 // headerNumberCount is the number of varints in the header of an encoded Link.
@@ -83,7 +87,8 @@ func appendLinks(dst []byte, links []Link) []byte {
 	for _, current := range links {
 		header := Link{Sequence: current.Sequence, Erasure: current.Erasure, Owner: current.Owner, SettledThrough: current.SettledThrough, CommittedRound: current.CommittedRound}
 		hasRounds := current.FirstRound != 0 || current.LastRound != 0
-		dst = append(dst, codec.EncodeBool(header != previousHeader)*linkHasHeader|codec.EncodeBool(hasRounds)*linkHasRounds|codec.EncodeBool(current.IsShared)*linkIsShared)
+		flags := codec.EncodeBool(header != previousHeader)*linkHasHeader | codec.EncodeBool(hasRounds)*linkHasRounds | codec.EncodeBool(current.IsShared)*linkIsShared
+		dst = append(dst, flags|byte(current.SharedAccountKeys)*linkFirstAccountKey)
 		if header != previousHeader {
 			for _, number := range [headerNumberCount]uint64{header.Sequence, header.Erasure, uint64(header.SettledThrough), uint64(header.CommittedRound), uint64(header.Owner.Key)} {
 				dst = binary.AppendUvarint(dst, number)
@@ -120,7 +125,7 @@ func (l *Link) decode(input *codec.Decoder) {
 		copy(l.Owner.Digest[:], input.ReadBytes(uint64(digestBytes)))
 	}
 	copy(l.Trace[:], input.ReadBytes(uint64(len(l.Trace))))
-	l.FirstRound, l.LastRound, l.IsShared = 0, 0, flags&linkIsShared != 0
+	l.FirstRound, l.LastRound, l.IsShared, l.SharedAccountKeys = 0, 0, flags&linkIsShared != 0, link.AccountKeySet(flags/linkFirstAccountKey)
 	if flags&linkHasRounds != 0 {
 		l.LastRound = l.CommittedRound - layout.Round(input.ReadZigzag())
 		l.FirstRound = l.LastRound - layout.Round(input.ReadZigzag())

@@ -3,6 +3,7 @@ package tombstone
 import (
 	"sort"
 
+	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
 )
@@ -18,12 +19,12 @@ type protection struct {
 // preventsLink reports whether the row stays despite the tombstone or link tombstone with sequence for a subject of key.
 // Some copies may have applied that before a rule change, so a stored row stays only if it did then. For a later
 // arrival, a value of key or of another party counts under the current rules.
-func (p *protection) preventsLink(key record.KeyID, sequence uint64) (bool, error) {
+func (p *protection) preventsLink(key record.KeyID, sharedKeys link.AccountKeySet, sequence uint64) (bool, error) {
 	current, changes := p.view.Matcher(), p.view.rules.changes
 	if !p.isScanned && len(p.row.Subjects) > 0 {
 		p.named, p.isScanned = current.AppendNamedSubjects(nil, p.row), true
 	}
-	if !current.PreventsLink(p.named, key) {
+	if !current.PreventsLinkInTrace(p.named, key, sharedKeys) {
 		return false, nil
 	}
 	changeCount := max(sort.Search(len(changes), func(index int) bool { return changes[index].Sequence > sequence }), 1)
@@ -40,7 +41,7 @@ func (p *protection) preventsLink(key record.KeyID, sequence uint64) (bool, erro
 	if hasCurrentUpgrade(changes[len(changes)-1].Rules) && !hasCurrentUpgrade(earlier.Rules) {
 		return matcher.NamesKeyOrOtherParty(named, key), nil
 	}
-	return matcher.PreventsLink(named, key), nil
+	return matcher.PreventsLinkInTrace(named, key, sharedKeys), nil
 }
 
 func hasCurrentUpgrade(rules subject.Rules) bool {
