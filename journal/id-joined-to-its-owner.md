@@ -6,8 +6,8 @@
 
 **Why no default can fix it.** `user_48213007` is itself a distinctive value, and services generate user names of that form with unrelated digits. Take two clusters with this record and the same rules. In one it is the channel of rider 48213007, and in the other that of the person named `user_48213007`. The matcher sees the same bytes, so it either keeps the first rider's record or removes that of someone else, permanently.
 
-Excluding the value of a subject key, as in `user.name=user_48213007`, does not help: the same name occurs without its key, which is why distinctive values match there.
+**The attempt.** The narrowest rule took two lines in `readOwner`: `user_` or `user-` and at least 5 digits, as a whole word that is not the value of another key. It matched the record, and every other test of the matcher passed, with 10,000 near-miss seeds. That showed only that no near miss was a second rider with the ID `user_48213007`. Erasing that rider must remove `joined channel user_48213007`, because a distinctive value needs no key. So the record is theirs, and the rule removes it for rider 48213007. The rule was undone.
 
 **What works.** Only the operator knows the convention: `tombline rules add --after user.id=user_` describes it, and applies to earlier erasures.
 
-**Test.** `TestNumberThatAnUnderscoreJoinsToItsOwner`, an expected failure.
+**Test.** `TestNumberThatAnUnderscoreJoinsToItsOwner`, an expected failure. It first asserts that the same bytes match the other rider.

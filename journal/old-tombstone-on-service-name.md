@@ -1,17 +1,22 @@
 # A tombstone of e9dc277 on `service.name` keeps dropping records
 
-**Found by** the changelog, which states it as a limit, and reproduced by the independent check of the operator's tools (`kb17_old_tombstone_on_service_name`). **It is open.**
+**Found by** the changelog, which states it as a limit, and reproduced by the independent check of the operator's tools (`kb17_old_tombstone_on_service_name`). **The drop of matching records is open**, and that script still fails.
 
 **Symptom.** e9dc277 accepted any key with `allow_new_key`. After an erasure of `service.name=payments`, all records of that service are dropped for ever. The drops are counted and reported to the sender.
 
-**Why it stays.** The script requires that records which match a completed erasure exactly are stored again. The ledger holds a digest, and no sign of whether the value named a service or a person. Phones do put people there: `drops_show_erased_id` has the service `rider77113355`, and `host.name=adas-iphone` is common. Both histories have a signed receipt.
+**A worse sibling, fixed.** e9dc277 had no links. After the upgrade the value also linked, so each dropped span would erase the acknowledged records of the other services in its trace. A key that filing refuses now matches but links nothing, like a placeholder that is erased with `literal`. No receipt of e9dc277 promised linked records. `TestRefusedKeyMatchesButLinksNothing` shows it. Records of other parties that were dropped just after the upgrade [are fixed too](configured-rules-at-start.md).
 
-| Option | Why not |
+**Why the rest has no fix.** The script completes an erasure, sends records with exactly its key and value, and requires that they are stored. The brief requires the opposite of that history: later matching arrivals are dropped, and no query returns one. So a fix must tell a mistaken erasure from a meant one. The ledger has a digest, and both have a signed receipt. Phones do put people there: `drops_show_erased_id` has the service `rider77113355`, and `host.name=adas-iphone` is common.
+
+| Stop matching | The erased person who returns |
 |---|---|
-| Ignore tombstones under keys that filing now refuses | Erased people return, which is the worse failure. |
-| Ignore them for values without a digit or `@` | The same for `adas-iphone`. |
-| A command that withdraws a tombstone | A receipt would no longer mean that nothing can come back. |
+| Under every key that filing now refuses | `host.name=adas-iphone` |
+| Only under `service.name` | `service.name=rider77113355` |
+| Only for values without a digit or `@` | `service.name=adas-iphone` |
+| Only in records that name a `user.id` | The same phone, once Ada signs in |
 
-None was built. The service can send under another name. The other half of this limit, records of other parties that were dropped just after the upgrade, [is fixed](configured-rules-at-start.md).
+None was built. The service can send under another name.
 
 **Test.** `TestOldTombstoneOnAServiceNameKeepsOtherRecords`, an expected failure.
+
+**Cost.** A later record of such a phone is dropped without the rest of its trace, as in e9dc277.

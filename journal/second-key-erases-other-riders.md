@@ -12,4 +12,4 @@
 
 **Tests.** `TestCertainValuePreventsLinks`, `TestSharedMarkerAppliesToItsGroup`, `TestLinksFollowPeopleAcrossKeys`. The model of `verify` had the old rule, and two of its cases changed with it.
 
-**Cost.** Erasing only an address or a session keeps the records of its traces that have a `user.id`. A job that names its riders only under another key, and one of them under `user.id`, is not shared under `user.id`.
+**Cost.** Erasing only an address or a session keeps the records of its traces that have a `user.id`. A job that names its riders only by email needed [a rule of its own](job-that-names-riders-by-email.md).

@@ -1,11 +1,19 @@
-# A status or a flag counts as another rider (open)
+# A status or a flag counted as another rider
 
 **Found by** the work on [values that identify nobody](values-that-identify-nobody.md), which left these two forms.
 
-**Symptom.** A record with `user_id: 404 Not Found` or `has_user_id=1` stays in the trace of an erased rider, with whatever else it holds.
+**Symptom.** A record with `user_id: 404 Not Found` or `has_user_id=1` stayed in the trace of an erased rider, with whatever else it held. So did their siblings: `hasUserId="Y"`, `distinct_user_id=12` and `user_id: 14 UNAVAILABLE`.
 
-**Cause.** The matcher takes both numbers for certain values of `user.id`, and a certain value keeps its record from every link. It does not look at the words after a number, and it accepts any prefix before a key, as `current_user_id=1` needs.
+**Cause.** The class of a value depended on the value alone. The matcher read neither the words after a number nor those before the key.
 
-**Why it is open.** No fix was attempted. `user_id: 404 logged in` names a rider, so a fix needs lists of status phrases and of flag prefixes that make the value uncertain. A wrong entry removes other riders' records, and a change of the classes needs an independent check and, once released, a matcher version.
+**Fix.** A number is uncertain before the name of that same HTTP or gRPC code, and under an aggregate such as `count_user_id`. `1`, `yes` and their like name nobody under a predicate such as `has_user_id`. All of them still match.
 
-**Test.** `TestStatusOrFlagNamesNoOtherRider`, an expected failure for each form.
+| Option | Verdict |
+|---|---|
+| Every number of up to 3 digits is uncertain | The first 999 riders would lose their records in pooled rides. |
+| A list of status phrases after any number | `user_id=7 not found` is about rider 7. The code must fit its phrase. |
+| A flag is uncertain | An uncertain value links, so erasing rider 1 would remove every trace with the flag. Only prefixes that can also precede an ID, such as `missing_`, got that class. |
+
+**Test.** `TestStatusOrFlagNamesNoOtherRider`; 26 of its forms failed before.
+
+**Cost.** `user_id=404 not found` no longer keeps a record of rider 404 in the trace of an erased rider. The lists are English and cannot be complete.

@@ -13,6 +13,9 @@ func TestNumberThatAnUnderscoreJoinsToItsOwner(t *testing.T) {
 	if !isErasedFromText(t, newMatcher(t, newMarkerAddition("user.id", subject.MarkerAfter, "user_")), "user.id", "48213007", "joined channel user_48213007") {
 		t.Fatal("the marker user_ does not match")
 	}
+	if !isErasedFromText(t, newMatcher(t), "user.id", "user_48213007", "joined channel user_48213007") {
+		t.Fatal("the record does not match user.id=user_48213007, which is another rider")
+	}
 	var violation error
 	if !isErasedFromText(t, newMatcher(t), "user.id", "48213007", "joined channel user_48213007") {
 		violation = errors.New("erasing user.id=48213007 keeps a record with user_48213007")
