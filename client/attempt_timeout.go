@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// maxTimePerByte is the time of a byte at the lowest upload rate that a node accepts, 8 KiB/s.
+// maxTimePerByte is the time of a byte at the lowest upload rate that a sender waits for, 8 KiB/s.
 const maxTimePerByte = time.Second / (8 << 10)
 
 // attemptTimeout adds time for the size of a batch to base, but only while attempts are slow:

@@ -5,6 +5,7 @@
 #   TOMBLINE_TOKEN    a token with the scope ingest. On a 401 the Collector discards
 #                     its queue batch by batch, so replace a token before it ends.
 #
+# Run reserve-queue-space before each start: a Collector that starts on a full disk loses batches.
 # At a shutdown the Collector logs "Dropping data" for batches in flight, but keeps them queued.
 # No erasure reaches the queue. Tombline drops an erased person's records on arrival.
 receivers:
@@ -34,7 +35,9 @@ exporters:
     tls:
       ca_file: ${env:TOMBLINE_CA_FILE:-/etc/otelcol/tombline-ca.pem}
     compression: zstd
-    timeout: 60s
+    # With a backlog, 10 uploads for each signal share the uplink, and one that times out starts
+    # again from its first byte. 30 batches of 650 KB take 10 minutes at 260 kbit/s.
+    timeout: 10m
     retry_on_failure:
       max_elapsed_time: 0 # The default discards a batch after five minutes.
       max_interval: 30s

@@ -13,8 +13,9 @@ import (
 const (
 	// A body must arrive within readTimeout plus one second for each
 	// minBytesPerSecond received, and never pause for longer than readTimeout.
+	// A Collector divides its uplink among 30 concurrent uploads, and each must reach this rate.
 	readTimeout       = 30 * time.Second
-	minBytesPerSecond = 8 << 10
+	minBytesPerSecond = 1 << 10
 	// maxInitialBytes bounds what a declared length reserves before any byte has arrived.
 	maxInitialBytes = 256 << 10
 	// defaultInitialBytes is the first buffer for a body of unknown length.
