@@ -1,4 +1,4 @@
-# A gateway that restarts with a full disk loses acknowledged batches (open)
+# A gateway that restarts with a full disk loses acknowledged batches
 
 **Found by** the independent check of the clients (`gateway_full_disk_loses_batches`).
 
@@ -13,8 +13,12 @@
 | `max_size` of `file_storage` | By its documentation it fails the write, as a full disk does. Not tried. |
 | `num_consumers: 1` | Bounds the loss at one batch for each signal, but does not end it. |
 
-The fix belongs in the Collector: one transaction for the move, or a failed start. Until then the manual gives the size of disk at which the queue fills first, which loses nothing.
+**Fix.** No setting avoids the defect, so a start must never meet a full disk. `reserve-queue-space` runs before each start. It keeps a file of up to 3 GiB that the queue cannot use, and shrinks it until 1 GiB is free. That covers 30 batches at the receiver's limit of 20 MiB. If the reserve is used up, by three starts on a disk that filled again each time, the script fails and the queue stays untouched.
+
+**What remains.** The Collector needs one transaction for the move. Its source also shows a loss if it is killed between the two, or if the write that dispatches a batch fails. Neither was reproduced.
 
 **Wrong guess.** The first test counted requests, and saw no loss because of the empty ones.
 
-**Test.** `TestGatewayKeepsItsQueueAcrossARestartWithAFullDisk` in `test/otel`, an expected failure that showed in 60 of 60 runs. It skips without the right to mount a tmpfs.
+**Tests.** In `test/otel`: `TestGatewayKeepsItsQueueAcrossARestartWithAFullDisk` and `TestGatewayDoesNotStartWithoutFreeSpace`. `TestCollectorWithoutAReserveKeepsItsQueueOnAFullDisk` is the same workload without the script, and an expected failure. Those with a full disk skip without the right to mount a tmpfs.
+
+**Cost.** 3 GiB of the gateway's disk, and no start with less than 1 GiB free.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -17,8 +18,37 @@ import (
 	"github.com/torvik/tombline/test/harness"
 )
 
-// journal/gateway-restart-with-full-disk.md has the cause, which is in the Collector.
+func reserveQueueSpace(t *testing.T) error {
+	if output, err := exec.CommandContext(t.Context(), "../../deploy/collector/reserve-queue-space").CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, output)
+	}
+	return nil
+}
+
 func TestGatewayKeepsItsQueueAcrossARestartWithAFullDisk(t *testing.T) {
+	t.Setenv("GATEWAY_START_BYTES", fmt.Sprint(400<<10))
+	require.NoError(t, checkRestartWithFullDisk(t, func(configURIs ...string) func() {
+		require.NoError(t, reserveQueueSpace(t))
+		return runCollector(t, configURIs...)
+	}))
+}
+
+// journal/gateway-restart-with-full-disk.md has the cause, which is in the Collector.
+func TestCollectorWithoutAReserveKeepsItsQueueOnAFullDisk(t *testing.T) {
+	violation := checkRestartWithFullDisk(t, func(configURIs ...string) func() { return runCollector(t, configURIs...) })
+	require.ExpectFailure(t, "a Collector that starts on a full disk without reserve-queue-space loses acknowledged batches", violation)
+}
+
+func TestGatewayDoesNotStartWithoutFreeSpace(t *testing.T) {
+	t.Setenv("GATEWAY_QUEUE_DIRECTORY", t.TempDir())
+	t.Setenv("GATEWAY_START_BYTES", fmt.Sprint(int64(1)<<60))
+	if err := reserveQueueSpace(t); err == nil || !strings.Contains(err.Error(), "a start could lose batches") {
+		t.Errorf("the script returned %v, expected a refusal", err)
+	}
+}
+
+// checkRestartWithFullDisk fills the disk of an offline gateway and restarts it. It fails if an acknowledged batch is lost.
+func checkRestartWithFullDisk(t *testing.T, startGateway func(configURIs ...string) (stop func())) error {
 	queueDirectory := t.TempDir()
 	if err := syscall.Mount("tmpfs", queueDirectory, "tmpfs", 0, "size=8m"); errors.Is(err, os.ErrPermission) {
 		t.Skipf("mount a tmpfs: %v", err)
@@ -61,17 +91,17 @@ func TestGatewayKeepsItsQueueAcrossARestartWithAFullDisk(t *testing.T) {
 		return response.StatusCode == http.StatusOK
 	}
 
-	stop := runCollector(t, configURIs...)
+	stop := startGateway(configURIs...)
 	var acknowledgedCount int64
 	for sendLog(backlogBody) {
 		acknowledgedCount++
 	}
 	stop()
-	runCollector(t, configURIs...)()
+	startGateway(configURIs...)()
 
 	require.NoError(t, os.Remove(reservePath))
 	isOnline.Store(true)
-	stop = runCollector(t, configURIs...)
+	stop = startGateway(configURIs...)
 	if !sendLog("final batch") {
 		t.Fatal("the gateway refuses a batch although its disk has space")
 	}
@@ -82,9 +112,8 @@ func TestGatewayKeepsItsQueueAcrossARestartWithAFullDisk(t *testing.T) {
 		return nil
 	})
 	stop() // It waits for the uploads in flight.
-	var violation error
 	if count := deliveredCount.Load(); count < acknowledgedCount {
-		violation = fmt.Errorf("%d batches are delivered, expected the %d that the gateway acknowledged", count, acknowledgedCount)
+		return fmt.Errorf("%d batches are delivered, expected the %d that the gateway acknowledged", count, acknowledgedCount)
 	}
-	require.ExpectFailure(t, "a gateway that restarts with a full disk loses acknowledged batches", violation)
+	return nil
 }
