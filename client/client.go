@@ -8,6 +8,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -43,13 +44,16 @@ type Config struct {
 	CAFile string
 	// HTTPClient replaces the default client. CAFile is then ignored. Neither follows redirects.
 	HTTPClient *http.Client
+	// IdleTimeout fails a call whose node neither accepts nor sends data for so long. The default is 2 minutes.
+	IdleTimeout time.Duration
 }
 
 // Client calls the HTTP API of one node. It is safe for concurrent use.
 type Client struct {
-	baseURL    string
-	token      string
-	httpClient *http.Client
+	baseURL     string
+	token       string
+	httpClient  *http.Client
+	idleTimeout time.Duration
 }
 
 // New returns a Client for config. It opens no connection.
@@ -69,7 +73,7 @@ func New(config Config) (*Client, error) {
 	// net/http follows a redirected POST or DELETE with a GET, whose 200 would pass for a success.
 	httpClient := *config.HTTPClient
 	httpClient.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return &Client{baseURL: baseURL, token: config.Token, httpClient: &httpClient}, nil
+	return &Client{baseURL: baseURL, token: config.Token, httpClient: &httpClient, idleTimeout: cmp.Or(config.IdleTimeout, defaultIdleTimeout)}, nil
 }
 
 // NewHTTPClient returns an http.Client without a timeout that trusts the
@@ -127,7 +131,7 @@ func normalizeURL(rawURL string) (string, error) {
 
 // withBaseURL returns a Client for another node that shares the connections of c.
 func (c *Client) withBaseURL(baseURL string) *Client {
-	return &Client{baseURL: baseURL, token: c.token, httpClient: c.httpClient}
+	return &Client{baseURL: baseURL, token: c.token, httpClient: c.httpClient, idleTimeout: c.idleTimeout}
 }
 
 func (c *Client) usesTLS() bool { return strings.HasPrefix(c.baseURL, "https://") }
@@ -148,7 +152,7 @@ func (c *Client) NewRequest(ctx context.Context, method, path string, body io.Re
 // Do sends request. If the status is 2xx, the caller closes the response body.
 // Any other status is returned as an *APIError.
 func (c *Client) Do(request *http.Request) (*http.Response, error) {
-	response, err := c.httpClient.Do(request)
+	response, err := sendWithIdleTimeout(c.httpClient, request, c.idleTimeout)
 	if err != nil {
 		return nil, err
 	}

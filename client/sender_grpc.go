@@ -2,13 +2,16 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
@@ -46,6 +49,7 @@ var httpStatusByGRPCCode = map[codes.Code]int{
 // grpcExporter keeps one connection to each address.
 type grpcExporter struct {
 	dialOptions []grpc.DialOption
+	credentials credentials.TransportCredentials
 	metadata    metadata.MD
 	mutex       sync.Mutex
 	connections map[string]*grpcConnection
@@ -54,7 +58,21 @@ type grpcExporter struct {
 // grpcConnection is closed by its last call once it has left grpcExporter.connections.
 type grpcConnection struct {
 	*grpc.ClientConn
-	callCount int
+	callCount  int
+	handshakes *handshakeRecorder
+}
+
+// handshakeRecorder keeps the certificate error of the last handshake, which gRPC reports only as UNAVAILABLE.
+type handshakeRecorder struct {
+	credentials.TransportCredentials
+	certificateError atomic.Pointer[tls.CertificateVerificationError]
+}
+
+func (r *handshakeRecorder) ClientHandshake(ctx context.Context, authority string, socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	secured, authInfo, err := r.TransportCredentials.ClientHandshake(ctx, authority, socket)
+	certificateError, _ := errors.AsType[*tls.CertificateVerificationError](err)
+	r.certificateError.Store(certificateError)
+	return secured, authInfo, err
 }
 
 func newGRPCExporter(config SenderConfig, usesTLS bool) (*grpcExporter, error) {
@@ -69,10 +87,10 @@ func newGRPCExporter(config SenderConfig, usesTLS bool) (*grpcExporter, error) {
 	reconnectBackoff := backoff.DefaultConfig
 	reconnectBackoff.MaxDelay = endpointCooldown
 	exporter := &grpcExporter{
+		credentials: transportCredentials,
 		metadata:    metadata.New(config.Headers),
 		connections: map[string]*grpcConnection{},
 		dialOptions: []grpc.DialOption{
-			grpc.WithTransportCredentials(transportCredentials),
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnectBackoff, MinConnectTimeout: config.AttemptTimeout}),
 			grpc.WithDefaultCallOptions(grpc.ForceCodec(rawCodec{})),
 		},
@@ -96,11 +114,12 @@ func (e *grpcExporter) acquireConnection(address string) (*grpcConnection, error
 		connection.callCount++
 		return connection, nil
 	}
-	connection, err := grpc.NewClient("passthrough:///"+address, e.dialOptions...)
+	handshakes := &handshakeRecorder{TransportCredentials: e.credentials}
+	connection, err := grpc.NewClient("passthrough:///"+address, append(slices.Clip(e.dialOptions), grpc.WithTransportCredentials(handshakes))...)
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", address, err)
 	}
-	e.connections[address] = &grpcConnection{ClientConn: connection, callCount: 1}
+	e.connections[address] = &grpcConnection{ClientConn: connection, callCount: 1, handshakes: handshakes}
 	return e.connections[address], nil
 }
 
@@ -138,6 +157,9 @@ func (e *grpcExporter) export(ctx context.Context, address string, batch Batch, 
 	var header, trailer metadata.MD
 	err = connection.Invoke(ctx, grpcMethods[batch.Signal], &batch.Body, &body, grpc.Header(&header), grpc.Trailer(&trailer))
 	if e.releaseConnection(address, connection, status.Code(err) == codes.DeadlineExceeded); err != nil {
+		if certificateError := connection.handshakes.certificateError.Load(); certificateError != nil {
+			return Ack{}, fmt.Errorf("connect to %s: %w", address, certificateError)
+		}
 		return Ack{}, attributeRejection(convertGRPCError(err), strings.Join(trailer.Get(rejectedHeader), ""))
 	}
 	return newAck(strings.Join(header.Get(positionHeader), ""), strings.Join(header.Get(replayedHeader), ""), body), nil
