@@ -48,6 +48,7 @@ func TestCompatibleAPIsFindWhatTheyDisplay(t *testing.T) {
 	f := &fixture{cluster: harness.StartCluster(t, harness.Options{PartitionCount: 1, Config: "cut_interval: 200ms\n"}), start: time.Now().Add(-30 * time.Minute).Truncate(time.Minute)}
 	f.url = f.cluster.Nodes[0].HTTPURL
 	t.Run("JaegerTags", f.testDisplayedTags)
+	t.Run("JaegerIndexedKeys", f.testIndexedKeysAsTags)
 	t.Run("LokiLabels", f.testDisplayedLabels)
 	t.Run("LokiNumbers", f.testLongNumbersAndInvalidJSON)
 	t.Run("StartZero", f.testListingsFromTimeZero)
@@ -82,6 +83,31 @@ func (f *fixture) testDisplayedTags(t *testing.T) {
 		}
 	}
 	f.expectJSON(t, buildPath("/jaeger/api/traces", "service", "tags", "tag", "attempt:2"), `[]`, "data", "*", "traceID")
+}
+
+func (f *fixture) testIndexedKeysAsTags(t *testing.T) {
+	events := `[{"attributes":` + formatAttributes("service.name", `"stringValue":"callee"`) + `}]`
+	f.sendJSON(t, client.SignalTraces, "caller", fmt.Sprintf(`{"traceId":%s,"spanId":"0000000000000003","startTimeUnixNano":%d,"attributes":%s,"events":%s},
+		{"traceId":%s,"spanId":"0000000000000004","startTimeUnixNano":%d}`, formatTraceID(3), f.start.UnixNano(),
+		formatAttributes("user.id", `"stringValue":""`, "city", `"stringValue":"oslo"`), events, formatTraceID(4), f.start.Add(-time.Second).UnixNano()), 2)
+	for tag, expected := range map[string]string{
+		"service.name:callee": formatTraceID(3), "service.name:caller": formatTraceID(3) + "," + formatTraceID(4), "user.id:": formatTraceID(3), "user.id: ": "",
+	} {
+		t.Run(tag, func(t *testing.T) {
+			f.expectJSON(t, buildPath("/jaeger/api/traces", "tag", tag), "["+expected+"]", "data", "*", "traceID")
+			f.expectJSON(t, buildPath("/jaeger/api/traces", "service", "caller", "tag", tag), "["+expected+"]", "data", "*", "traceID")
+		})
+	}
+	for parameter, expectedCode := range map[[2]string]int{
+		{"query.attributes", `{"city":"oslo"}`}: http.StatusOK, {"query.attributes", `{"city":"rome"}`}: http.StatusNotFound,
+		{"query.attributes[city]", "oslo"}: http.StatusOK, {"query.attributes[city]", "rome"}: http.StatusNotFound,
+		{"query.attributes.city", "rome"}: http.StatusBadRequest, {"query.attributes[city", "rome"}: http.StatusBadRequest,
+	} {
+		code, reply := sendRequest(t, http.MethodGet, f.url+buildPath("/jaeger/api/v3/traces", "query.service_name", "caller", parameter[0], parameter[1]), "", http.Header{})
+		if code != expectedCode || strings.Contains(reply, formatTraceID(4)) {
+			t.Errorf("%s gives %d %.80s, expected %d without trace 4", parameter, code, reply, expectedCode)
+		}
+	}
 }
 
 func (f *fixture) testDisplayedLabels(t *testing.T) {

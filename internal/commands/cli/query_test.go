@@ -19,17 +19,32 @@ func TestParseFilter(t *testing.T) {
 		"k!=v": {Key: "k", Op: "ne", Value: "v"}, "k<=1": {Key: "k", Op: "le", Value: "1"}, "k>1": {Key: "k", Op: "gt", Value: "1"},
 		"k~a=b": {Key: "k", Op: "contains", Value: "a=b"}, "k!~a": {Key: "k", Op: "not_contains", Value: "a"},
 		"k=~^a": {Key: "k", Op: "regex", Value: "^a"}, "k!=~a": {Key: "k", Op: "not_regex", Value: "a"},
+		"user.id==r-1": {Key: "user.id", Op: "eq", Value: "r-1"}, "k!==v": {Key: "k", Op: "ne", Value: "v"}, "k<>v": {Key: "k", Op: "ne", Value: "v"},
+		"k == v": {Key: "k", Op: "eq", Value: "v"}, "k~ v": {Key: "k", Op: "contains", Value: " v"}, "! k": {Key: "k", Op: "not_exists"},
+		"k==>5": {Key: "k", Op: "eq", Value: ">5"}, "k=<none>": {Key: "k", Op: "eq", Value: "<none>"}, "k = =v": {Key: "k", Op: "eq", Value: "=v"},
 		"k": {Key: "k", Op: "exists"}, "!k": {Key: "k", Op: "not_exists"},
 	} {
 		if actual, ok := parseFilter(text); !ok || actual != expected {
 			t.Errorf("parseFilter(%q) = %+v, %v, expected %+v", text, actual, ok, expected)
 		}
 	}
-	for _, text := range []string{"", "!", "=v", "k!v", "!k=v"} {
+	for _, text := range []string{"", "!", "=v", "k!v", "!k=v", " =v", "k=>5", "k =< 0.5", "k===v"} {
 		if actual, ok := parseFilter(text); ok {
 			t.Errorf("parseFilter(%q) = %+v, expected a refusal", text, actual)
 		}
 	}
+}
+
+func FuzzParseFilter(f *testing.F) {
+	f.Add("=v")
+	f.Fuzz(func(t *testing.T, text string) {
+		if filter, ok := parseFilter(text); ok && filter.Key == "" {
+			t.Errorf("parseFilter(%q) = %+v, expected a key", text, filter)
+		}
+		if filter, ok := parseFilter("k = " + text); !ok || filter != (client.Filter{Key: "k", Op: "eq", Value: strings.TrimLeft(text, " ")}) {
+			t.Errorf("the filter with the value %q is %+v, expected an equality", text, filter)
+		}
+	})
 }
 
 func TestQueryCommand(t *testing.T) {

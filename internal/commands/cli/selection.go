@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"regexp"
 	"strings"
 	"time"
 
@@ -12,11 +13,14 @@ import (
 // filterSyntax is the part of the help of a command that takes filters.
 const filterSyntax = `Filters are ANDed. Quote those with characters that the shell interprets.
 
-  KEY=VALUE   KEY!=VALUE    equal, not equal
+  KEY=VALUE   KEY!=VALUE    equal, not equal; also == and <>
   KEY<VALUE   KEY>=VALUE    also <= and >; numbers are compared as numbers
   KEY~TEXT    KEY!~TEXT     contains, does not contain
   KEY=~REGEX  KEY!=~REGEX   matches, does not match (RE2, not anchored)
   KEY         !KEY          exists, does not exist
+
+With a space before the operator, the spaces after it are ignored too. Use
+'KEY = VALUE' for a value that starts with one of = ~ < >.
 
 KEY is a field (trace_id, span_id, name, kind, status, duration_ms, severity,
 body), an attribute or a path such as events.name. Equality on a subject
@@ -24,9 +28,13 @@ key, such as user.id, selects the records that name that subject anywhere.`
 
 // filterOperators lists each operator before any that is a prefix of it.
 var filterOperators = [...]struct{ symbol, op string }{
+	{"==", "eq"}, {"!==", "ne"}, {"<>", "ne"},
 	{"!=~", "not_regex"}, {"=~", "regex"}, {"!=", "ne"}, {"!~", "not_contains"}, {"<=", "le"}, {">=", "ge"},
 	{"=", "eq"}, {"<", "lt"}, {">", "gt"}, {"~", "contains"},
 }
+
+// ambiguousOperator matches what is more likely a mistyped operator than the start of a value.
+var ambiguousOperator = regexp.MustCompile(`^(===|=[<>] *[-+.]?\d)`)
 
 // parseFilter parses one filter of filterSyntax. The value stays a string, so
 // leading zeros and long numbers stay as typed.
@@ -37,11 +45,16 @@ func parseFilter(text string) (client.Filter, bool) {
 		return client.Filter{Key: text, Op: "exists"}, text != ""
 	}
 	if key, isNegated := strings.CutPrefix(text, "!"); isNegated {
+		key = strings.TrimSpace(key)
 		return client.Filter{Key: key, Op: "not_exists"}, key != "" && !strings.ContainsAny(key, operatorCharacters)
 	}
 	for _, operator := range filterOperators {
 		if value, found := strings.CutPrefix(text[index:], operator.symbol); found {
-			return client.Filter{Key: strings.TrimSpace(text[:index]), Op: operator.op, Value: value}, index > 0
+			if strings.HasSuffix(text[:index], " ") {
+				value = strings.TrimLeft(value, " ")
+			}
+			key := strings.TrimSpace(text[:index])
+			return client.Filter{Key: key, Op: operator.op, Value: value}, key != "" && !ambiguousOperator.MatchString(text[index:])
 		}
 	}
 	return client.Filter{}, false

@@ -34,16 +34,33 @@ func searchClassic(ctx context.Context, r *compat.Request) ([][]record.Row, erro
 }
 
 func searchV3(ctx context.Context, r *compat.Request) ([][]record.Row, error) {
+	// raw_traces has no effect, because no trace is adjusted.
+	knownNames := []string{"raw_traces", "rawTraces"}
 	// Releases of Jaeger differ in their spelling.
 	pickName := func(names ...string) string {
+		knownNames = append(knownNames, names...)
 		return "query." + names[max(0, slices.IndexFunc(names, func(name string) bool { return r.Form.Has("query." + name) }))]
 	}
-	return searchTraces(ctx, r, searchParameters{
+	names := searchParameters{
 		pickName("service_name", "serviceName"), pickName("operation_name", "operationName"), pickName("attributes"),
 		pickName("start_time_min", "startTimeMin"), pickName("start_time_max", "startTimeMax"),
 		pickName("duration_min", "durationMin"), pickName("duration_max", "durationMax"),
 		pickName("search_depth", "searchDepth", "num_traces", "numTraces"),
-	})
+	}
+	for parameter := range r.Form {
+		name, isCondition := strings.CutPrefix(parameter, "query.")
+		if _, isTag := parseMapKey(parameter, names.tags); isCondition && !isTag && !slices.Contains(knownNames, name) {
+			return nil, status.Errorf(status.InvalidArgument, "a parameter is unknown, expected query. and attributes[KEY] or one of %s", strings.Join(knownNames, ", "))
+		}
+	}
+	return searchTraces(ctx, r, names)
+}
+
+// parseMapKey returns KEY if parameter is mapName[KEY], the form of a map entry in grpc-gateway.
+func parseMapKey(parameter, mapName string) (key string, isEntry bool) {
+	key, hasPrefix := strings.CutPrefix(parameter, mapName+"[")
+	key, hasSuffix := strings.CutSuffix(key, "]")
+	return key, hasPrefix && hasSuffix
 }
 
 // searchTraces returns the traces with the newest matching spans, newest first.
@@ -107,15 +124,14 @@ func parseSearch(r *compat.Request, names searchParameters) (query.Query, error)
 		addFieldFilter("duration_ms", query.LessOrEqual, formatMilliseconds(maxDuration))
 	}
 	for _, tag := range tags {
-		selection.Filters = append(selection.Filters, newTagFilter(tag[0], tag[1]))
+		selection.Filters = append(selection.Filters, newTagFilter(r, tag[0], tag[1]))
 	}
 	return selection, nil
 }
 
 // newTagFilter returns the filter for the spans that display key with value, as a tag, a process tag or a log field.
-func newTagFilter(key, value string) query.Filter {
-	// On a subject key, the engine uses the subject index. That of services knows only the first source.
-	tagKey := query.Key{Name: key, AttributesOnly: true, IncludesNested: true, FallbackPath: pathsByTag[key], MatchesAnySource: key != "service.name"}
+func newTagFilter(r *compat.Request, key, value string) query.Filter {
+	tagKey := query.Key{Name: key, AttributesOnly: true, IncludesNested: true, FallbackPath: pathsByTag[key], MatchesAnySource: true}
 	attribute := query.Filter{Key: tagKey, Operator: query.Equal, Value: value}
 	field := query.Filter{Key: query.Key{Name: "status"}, Operator: query.Equal, Value: strings.ToLower(value), CompareText: true}
 	switch {
@@ -126,13 +142,18 @@ func newTagFilter(key, value string) query.Filter {
 	case key == tagSpanKind:
 		field.Key.Name = "kind"
 	case key != tagStatusCode:
+		// The engine uses the subject index, except in alternatives. It lacks the values that name no subject, such as "".
+		_, isSubjectKey := r.View.Matcher().ResolveKey(key)
+		if _, err := r.View.Matcher().DigestLookup(key, value); isSubjectKey && err != nil {
+			return query.Filter{Alternatives: [][]query.Filter{{attribute}}}
+		}
 		return attribute
 	}
 	return query.Filter{Alternatives: [][]query.Filter{{field}, {attribute}}}
 }
 
 // parseTags returns the keys and values of the JSON objects in the parameter
-// name, and of the parameters tag=KEY:VALUE.
+// name, and of the parameters name[KEY]=VALUE and tag=KEY:VALUE.
 func parseTags(r *compat.Request, name string) (tags [][2]string, err error) {
 	for _, text := range r.Form[name] {
 		var values map[string]string
@@ -141,6 +162,13 @@ func parseTags(r *compat.Request, name string) (tags [][2]string, err error) {
 		}
 		for key, value := range values {
 			tags = append(tags, [2]string{key, value})
+		}
+	}
+	for parameter, values := range r.Form {
+		if key, isEntry := parseMapKey(parameter, name); isEntry {
+			for _, value := range values {
+				tags = append(tags, [2]string{key, value})
+			}
 		}
 	}
 	for _, text := range r.Form["tag"] {

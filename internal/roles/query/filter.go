@@ -303,7 +303,7 @@ func (c *condition) testResource(resource []byte, scratch *[]byte) resourceResul
 // selectsService reports whether the store's service index can serve c. That
 // index knows only the service names that are strings.
 func (c *condition) selectsService() bool {
-	return c.operator == Equal && c.key.Name == serviceNameKey && !c.key.IsLabel && !c.operandIsNumber && len(c.text) > 0
+	return c.operator == Equal && c.key.Name == serviceNameKey && !c.key.IsLabel && !c.key.MatchesAnySource && !c.operandIsNumber && len(c.text) > 0
 }
 
 // evaluator applies the filters of a task to rows. One goroutine uses it.

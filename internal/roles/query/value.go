@@ -190,7 +190,7 @@ type accessor struct {
 
 func newAccessor(signal record.Signal, key Key) accessor {
 	// The indexes by service know only the attributes of the record and of the resource.
-	canBeNested := key.Name != serviceNameKey
+	canBeNested := key.Name != serviceNameKey || key.MatchesAnySource
 	switch {
 	case key.Computation != nil:
 		return newComputedAccessor(signal, key)
