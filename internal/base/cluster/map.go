@@ -140,9 +140,20 @@ type Partition struct {
 	// lost. The storage replicas copy what any of them has, and then append an empty segment through GapThrough.
 	GapAfter   uint64 `json:"gap_after,omitempty"`
 	GapThrough uint64 `json:"gap_through,omitempty"`
+	// LostBatches holds the offsets of which recoveries have left no record. The retry of such a batch is stored again.
+	LostBatches []OffsetRange `json:"lost_batches,omitempty"`
 	// AcceptedDamage holds the Damage.ID of each loss that the last recovery has accepted.
 	AcceptedDamage []uint64 `json:"accepted_damage,omitempty"`
 }
+
+// OffsetRange is the offsets (After, Through] of a partition.
+type OffsetRange struct {
+	After   uint64 `json:"after"`
+	Through uint64 `json:"through"`
+}
+
+// Contains reports whether offset is in r.
+func (r OffsetRange) Contains(offset uint64) bool { return r.After < offset && offset <= r.Through }
 
 // GetLastLostOffset returns the end of the last range that a recovery of the storage replicas has given up, or 0.
 func (p *Partition) GetLastLostOffset() uint64 { return max(p.LostThrough, p.GapThrough) }

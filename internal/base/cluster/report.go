@@ -109,6 +109,8 @@ type ReplicaReport struct {
 	UnreachableStorage []NodeID `json:"unreachable_storage,omitempty"`
 	// Failure is set by a replica that cannot continue and must be replaced.
 	Failure string `json:"failure,omitempty"`
+	// IntactSpill is set with Failure. It lists the offsets that storage can still copy from the spill.
+	IntactSpill []OffsetRange `json:"intact_spill,omitempty"`
 	// HoldsOnlyCopy is set with Failure by a diverged log replica that must not be destroyed yet.
 	HoldsOnlyCopy bool `json:"holds_only_copy,omitempty"`
 	// IsRedundant is set by a log replica in state ReplicaLeaving once it has found that the leader has its batches.

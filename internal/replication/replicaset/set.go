@@ -40,6 +40,8 @@ type Config[T Instance] struct {
 	// List returns the replicas of this kind in partition.
 	List func(partition *cluster.Partition) []cluster.Replica
 	Open func(partition *cluster.Partition, replica cluster.Replica, directory string) (T, error)
+	// ReleaseFailed, if set, closes what the failed calls of Open have kept for the epochs that are released.
+	ReleaseFailed func(isReleased func(cluster.Epoch) bool) error
 	// Destroy, if set, deletes what a replica keeps outside its directory.
 	Destroy func(epoch cluster.Epoch) error
 	// MustPostponeRemoval, if set, reports whether a stopped replica of partition must keep its files.
@@ -130,7 +132,17 @@ func (s *Set[T]) Close() error {
 	for replicaKey := range maps.Clone(s.instances) {
 		errs = append(errs, s.stop(replicaKey))
 	}
-	return errors.Join(errs...)
+	return errors.Join(append(errs, s.releaseFailed(nil))...)
+}
+
+// releaseFailed calls Config.ReleaseFailed for the replicas that are not in assigned.
+func (s *Set[T]) releaseFailed(assigned map[key]cluster.Replica) error {
+	if s.config.ReleaseFailed == nil {
+		return nil
+	}
+	return s.config.ReleaseFailed(func(epoch cluster.Epoch) bool {
+		return !slices.ContainsFunc(slices.Collect(maps.Keys(assigned)), func(replicaKey key) bool { return replicaKey.epoch == epoch })
+	})
 }
 
 // Find returns the running replica of partition.
@@ -227,7 +239,7 @@ func (s *Set[T]) reconcile() error {
 		}
 	}
 
-	var errs []error
+	errs := []error{s.releaseFailed(assigned)}
 	for replicaKey, instance := range maps.Clone(s.instances) {
 		if _, found := assigned[replicaKey]; !found || instance.IsOutdated(clusterMap.FindPartition(replicaKey.partition)) {
 			errs = append(errs, s.stop(replicaKey))

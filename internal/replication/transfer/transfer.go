@@ -61,6 +61,16 @@ func (d *Description) listIntact(offsets store.Range) (parts []store.Range) {
 	return parts
 }
 
+// ListIntactOffsets returns the offsets that source holds and has not found corrupt.
+func ListIntactOffsets(source *store.Store) (intact []cluster.OffsetRange) {
+	sourceStatus := source.Status()
+	description := Description{Start: sourceStatus.Start, Through: sourceStatus.Through, Corrupt: sourceStatus.Corrupt}
+	for _, offsets := range description.listIntact(store.Range{Through: sourceStatus.Through}) {
+		intact = append(intact, cluster.OffsetRange(offsets))
+	}
+	return intact
+}
+
 type fetchRequest struct {
 	Partition cluster.PartitionID `json:"partition"`
 	Range     store.Range         `json:"range"`
@@ -96,6 +106,8 @@ func newKind(name string) Kind {
 var (
 	Spill   = newKind("spill")
 	Storage = newKind("storage")
+	// FailedSpill is the spill of a log replica that cannot continue.
+	FailedSpill = newKind("failed_spill")
 )
 
 // getFrontier returns the frontier of partition in layouts, which is nil for a spill.

@@ -57,6 +57,21 @@ func RecoverShards(input Input) (*Delta, []ShardLoss) {
 	return d.buildDelta(), losses
 }
 
+// LosesLastRows reports whether losses include a row shard of before, and leave none.
+func LosesLastRows(before *layout.Layout, losses []ShardLoss) (losesRows bool) {
+	for _, window := range before.Windows {
+		for id, shard := range window.AllShards() {
+			if id.Kind == layout.LinkShard || shard.IsLost || window.RowCount == 0 {
+				continue
+			}
+			if losesRows = slices.ContainsFunc(losses, func(loss ShardLoss) bool { return loss.ID == id && len(loss.Damage) == 0 }); !losesRows {
+				return false
+			}
+		}
+	}
+	return losesRows
+}
+
 // FindSilentNode returns a storage node that is down and not attested, or nil. It keeps
 // the shards that were replaced in its absence, although the layout no longer names it.
 func FindSilentNode(input Input) *cluster.Node {

@@ -58,6 +58,7 @@ type NodeStatus struct {
 // contact is what one leadership has heard from one node.
 type contact struct {
 	boot, sequence, generation uint64
+	mapVersion                 uint64
 	report                     *cluster.Report
 	shardReport                *catalog.NodeReport
 	syncLatency                time.Duration
@@ -167,7 +168,7 @@ func (l *liveness) recordHeartbeat(clusterMap *cluster.Map, id cluster.NodeID, r
 	}
 	l.recordContactLocked(c, request.Report != nil && request.Report.Serving)
 	c.boot, c.sequence, c.report, c.syncLatency = request.Boot, request.Sequence, request.Report, request.SyncLatency
-	c.generation, c.shardReport = max(c.generation, request.Generation), request.ShardReport
+	c.generation, c.shardReport, c.mapVersion = max(c.generation, request.Generation), request.ShardReport, request.MapVersion
 	if request.Report == nil {
 		return
 	}

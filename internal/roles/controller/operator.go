@@ -167,7 +167,8 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 		return nil, err
 	}
 	recovery := &client.Recovery{Partition: uint32(request.Partition)}
-	var salvageErr error
+	// refusal is the answer after a change that only prepares the recovery.
+	var refusal error
 	err := l.update(ctx, func(d *draft) error {
 		previous, err := listRecoveries(l.group)
 		if err != nil {
@@ -186,19 +187,28 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 		d.Layout, shardLosses = catalog.RecoverShards(layoutInput)
 		// Shards hold records of every partition, so the request for any partition covers them.
 		plan, loss, err := placement.RecoverPartition(input, request.Partition)
+		if quarantined, isQuarantined := errors.AsType[*placement.QuarantinedStorageError](err); isQuarantined {
+			for _, id := range quarantined.Nodes {
+				d.editNode(id).BlocksRecovery = true
+			}
+			d.Layout, refusal = nil, err
+			return nil
+		}
 		if silent := catalog.FindSilentNode(layoutInput); silent != nil && errors.Is(err, placement.ErrNothingToRecover) {
 			err = fmt.Errorf("%w; no shard is given up while node %s (%s), which may have a copy, is down and not attested", err, silent.Name, silent.ID)
 		}
 		if err != nil && (d.Layout == nil || !errors.Is(err, placement.ErrNothingToRecover)) {
 			return err
 		}
-		if salvageErr = nil; d.Header.Adoption.MustSkipLayoutNumbers {
-			if d.Layout, salvageErr = nil, l.newSalvageError(); loss.IsLogReformed() {
+		if refusal = nil; d.Header.Adoption.MustSkipLayoutNumbers {
+			if d.Layout, refusal = nil, l.newSalvageError(); loss.IsLogReformed() {
 				d.setPlan(placement.AbandonFailedLogs(input, request.Partition))
 			}
 			return nil
 		}
-		if err == nil {
+		if catalog.LosesLastRows(&input.Layout, shardLosses) {
+			d.setPlan(placement.AddShardLoss(input, plan))
+		} else if err == nil {
 			d.setPlan(plan)
 		}
 		var descriptions []string
@@ -215,6 +225,9 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 			recovery.LostAfter, recovery.LostThrough = loss.LostAfter, &loss.LostThrough
 			descriptions = append(descriptions, fmt.Sprintf("no complete storage replica survives; the records above offset %d and through offset %d are lost", recovery.LostAfter, loss.LostThrough))
 		}
+		if loss.NeedsLogRecovery {
+			descriptions = append(descriptions, "storage now copies the later records from the spills of the failed log replicas: recover the partition again to re-form its log")
+		}
 		if len(loss.Damage) > 0 {
 			ranges, description := describeDamage(loss.Damage)
 			recovery.DamagedRanges, descriptions = ranges, append(descriptions, description)
@@ -228,11 +241,29 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 		d.AuditEvent = &audit.Event{Action: audit.ActionRecover, Caller: request.Caller, Target: fmt.Sprint(request.Partition), Details: map[string]string{"loss": recovery.Description}}
 		return nil
 	})
-	if err = cmp.Or(err, salvageErr); err != nil {
+	if err = cmp.Or(err, refusal); err != nil {
 		return nil, err
 	}
 	l.env.Logger.Warn("recovered a partition", "partition", request.Partition, "loss", recovery.Description)
+	if recovery.LostThrough != nil || len(recovery.WindowLosses) > 0 {
+		// A leader with an older map answers the retry of a lost batch as a replay.
+		return recovery, l.waitForCollectorMaps(ctx)
+	}
 	return recovery, nil
+}
+
+// waitForCollectorMaps waits until each running collector has the current map.
+func (l *leadership) waitForCollectorMaps(ctx context.Context) error {
+	clusterMap := l.Map()
+	for slices.ContainsFunc(clusterMap.Nodes, func(node cluster.Node) bool {
+		c := l.liveness.getContactCopy(node.ID)
+		return node.HasRole(cluster.RoleCollector) && c.isUp() && !c.isQuarantined && c.mapVersion < clusterMap.Version
+	}) {
+		if err := cmp.Or(l.ctx.Err(), platform.Sleep(ctx, verdictPollInterval)); err != nil {
+			return status.Errorf(status.Unavailable, "the recovery is committed, but a collector has not confirmed map version %d: %v", clusterMap.Version, err)
+		}
+	}
+	return nil
 }
 
 func (l *leadership) setPartitionCount(ctx context.Context, _ cluster.NodeID, request *client.PartitionCount) (*client.PartitionCount, error) {

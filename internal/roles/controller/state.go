@@ -71,6 +71,8 @@ type nodeRecord struct {
 	MayWipe bool `json:"may_wipe,omitempty"`
 	// KeepsStorage exempts from MayWipe the storage replicas and the shards, which no other node can take.
 	KeepsStorage bool `json:"keeps_storage,omitempty"`
+	// BlocksRecovery is set once the recovery of a partition has needed a storage replica of the quarantined node.
+	BlocksRecovery bool `json:"blocks_recovery,omitempty"`
 	// Successor is the node that has inherited the storage replicas and the shards.
 	Successor cluster.NodeID `json:"successor,omitempty"`
 	// AwaitsAdoption is set from a recovery of the controllers until the node has offered its map.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
@@ -314,12 +315,15 @@ func (r *replica) claimID(ctx context.Context, id Digest) (l *leadership, first 
 	return l, first, found, err
 }
 
-// mayBeLost reports whether answer is from the end of a recovered log. Storage may
-// have consumed those offsets from another log, so a retry must store the batch again.
+// mayBeLost reports whether a retry must store the batch of outcome again: a recovery has given it
+// up, or it is from the end of a recovered log, whose offsets storage may have consumed from another log.
 func (r *replica) mayBeLost(outcome *idempotency.Record) bool {
 	origin := r.host.View.Map().FindPartition(outcome.Partition)
 	if origin == nil {
 		return false
+	}
+	if slices.ContainsFunc(origin.LostBatches, func(lost cluster.OffsetRange) bool { return lost.Contains(outcome.Offset) }) {
+		return true
 	}
 	laterRecoveries := origin.MayBeLostAfter[min(partitionrpc.GetRecoveryCount(outcome.Offset), uint64(len(origin.MayBeLostAfter))):]
 	return slices.ContainsFunc(laterRecoveries, func(kept uint64) bool { return outcome.Offset > kept })

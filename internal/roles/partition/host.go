@@ -71,6 +71,8 @@ type Host struct {
 	database *keystore.Database
 	replicas *replicaset.Set[*replica]
 	metrics  metrics
+	// failedSpills belongs to the replicas that are not in replicas.
+	failedSpills failedSpills
 	// forwardedBudget counts the bytes of the bodies from other nodes that are in flight.
 	forwardedBudget *semaphore.Weighted
 	memoryWaiters   waiterLimiter
@@ -106,7 +108,7 @@ func Start(env platform.Env, config Config) (*Host, error) {
 		List:       func(partition *cluster.Partition) []cluster.Replica { return partition.Log },
 		Open:       h.openReplica,
 		Destroy:    func(epoch cluster.Epoch) error { return idempotency.NewTable(database, epoch).Destroy() },
-		ReportSoon: config.ReportSoon, MustPostponeRemoval: (*cluster.Partition).HasOneRecoveredLog,
+		ReportSoon: config.ReportSoon, MustPostponeRemoval: (*cluster.Partition).HasOneRecoveredLog, ReleaseFailed: h.failedSpills.closeSpills,
 	})
 	if err != nil {
 		return nil, errors.Join(err, database.Close())
@@ -180,6 +182,7 @@ func (h *Host) registerMethods() {
 		}
 		return r.sendTable(request.Selection, destination)
 	})
+	transfer.FailedSpill.Serve(h.Transport, nil, h.findFailedSpill)
 	transfer.Spill.Serve(h.Transport, nil, func(partition cluster.PartitionID) (*store.Store, error) {
 		r, err := h.findReplica(partition)
 		if err != nil {
@@ -209,6 +212,7 @@ func (h *Host) Acknowledge() []cluster.Acknowledgement {
 // AddToReport implements replicaset.Consumer.
 func (h *Host) AddToReport(report *cluster.Report) {
 	h.replicas.AddToReport(report)
+	h.failedSpills.addToReports(report.Replicas)
 	report.Load = h.load.getLoad()
 	report.AddWriteError(0, h.database.WriteErrors())
 }

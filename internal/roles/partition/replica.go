@@ -117,8 +117,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 	if !isBootstrapped && slices.Contains(partition.InitialVoters, registration.Epoch) {
 		initialVoters = convertIDs[uint64](partition.InitialVoters)
 	}
-	spill, err := h.Stores.Open(fs.PathJoin(directory, spillDirectoryName),
-		store.Options{Partition: uint32(partition.ID), Floor: registration.Floor.Max(h.View.Completed()), IsDiskLow: h.Disk.IsLow, Spill: true})
+	spill, err := h.openSpillStore(partition.ID, registration, directory)
 	if err != nil {
 		return nil, err
 	}
@@ -152,8 +151,13 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 	})
 	if err != nil {
 		r.cancel()
+		if leavesUsableSpill(err) && len(transfer.ListIntactOffsets(spill)) > 0 {
+			h.failedSpills.addSpill(registration.Epoch, spill)
+			return nil, err
+		}
 		return nil, errors.Join(err, spill.Close())
 	}
+	h.failedSpills.removeSpills(func(epoch cluster.Epoch) bool { return epoch == r.epoch })
 	if err = r.markLostSpill(); err == nil && initialVoters != nil {
 		err = table.MarkBootstrapped()
 	}
@@ -177,6 +181,15 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 	}
 	r.workers.Go(func() { r.repairer.Run(r.ctx) })
 	return r, nil
+}
+
+// openSpillStore opens the spill of the replica in directory, unless a failed openReplica has left it open.
+func (h *Host) openSpillStore(partition cluster.PartitionID, registration cluster.Replica, directory string) (*store.Store, error) {
+	if spill := h.failedSpills.findSpill(registration.Epoch); spill != nil {
+		return spill, nil
+	}
+	return h.Stores.Open(h.env.FS.PathJoin(directory, spillDirectoryName),
+		store.Options{Partition: uint32(partition), Floor: registration.Floor.Max(h.View.Completed()), IsDiskLow: h.Disk.IsLow, Spill: true})
 }
 
 // markLostSpill marks the offsets as corrupt that the log has dropped for the sake of the spill, and
@@ -293,6 +306,9 @@ func (r *replica) AddToReport(report *cluster.Report) {
 	}
 	if failure != nil {
 		replicaReport.Failure, replicaReport.HoldsOnlyCopy = failure.Error(), r.mustBeKept(failure)
+	}
+	if leavesUsableSpill(failure) {
+		replicaReport.IntactSpill = transfer.ListIntactOffsets(r.spill)
 	}
 	report.AddWriteError(r.epoch, r.group.WriteErrors())
 	r.repairer.AddToReport(&replicaReport)

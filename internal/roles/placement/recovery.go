@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 )
@@ -25,6 +26,8 @@ type Loss struct {
 	TailAfter uint64
 	// The records in (LostAfter, LostThrough] are gone. LostThrough is 0 if the survivors hold every offset.
 	LostAfter, LostThrough uint64
+	// NeedsLogRecovery is set if only that range is given up, so that storage can copy the spills of failed logs after it.
+	NeedsLogRecovery bool
 	// Damage lists the ranges with rows that are damaged in every copy.
 	Damage []cluster.Damage
 }
@@ -63,6 +66,16 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 	if err != nil {
 		return Plan{}, Loss{}, err
 	}
+	if loss.IsLogReformed() {
+		gapThrough, err := p.findSpillGap(input.Map.FindPartition(id), storageThrough, cluster.OffsetRange{After: logStart, Through: loss.TailAfter})
+		if err != nil {
+			return Plan{}, Loss{}, cmp.Or(input.checkQuarantinedStorage(partition), err)
+		}
+		if gapThrough > 0 {
+			p = newPlanner(input)
+			partition, loss, logStart = &p.partitions[id], Loss{NeedsLogRecovery: true}, gapThrough
+		}
+	}
 	loss.TailAfter = max(loss.TailAfter, storageThrough)
 	// The shards hold the salvaged records, so no replica may supply them again.
 	for _, salvage := range p.Layout.Salvages {
@@ -71,13 +84,17 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 	isGapKnown := partition.GapThrough >= logStart && partition.GapAfter <= storageThrough
 	if max(storageThrough, p.getStorageStart(partition)) < logStart && !isGapKnown && !slices.ContainsFunc(storageSurvivors, p.isCaughtUp) {
 		// The next leader may commit a durable offset that no report shows yet.
-		if _, hasLeader := p.Leaders[id]; !hasLeader && !loss.IsLogReformed() {
+		if _, hasLeader := p.Leaders[id]; !hasLeader && !loss.IsLogReformed() && !loss.NeedsLogRecovery {
 			return Plan{}, Loss{}, newElectingError(id)
 		}
 		if err := p.checkStorageExhausted(partition, storageSurvivors); err != nil {
 			return Plan{}, Loss{}, err
 		}
 		loss.LostAfter, loss.LostThrough = p.reformStorage(partition, storageThrough, logStart), logStart
+		// A salvaged batch would be stored twice.
+		if !slices.ContainsFunc(p.Layout.Salvages, func(salvage layout.Salvage) bool { return salvage.Lost[id].GapThrough > loss.LostAfter }) {
+			p.addLostBatches(partition, cluster.OffsetRange{After: loss.LostAfter, Through: loss.LostThrough})
+		}
 	}
 	survivors := filter(slices.Concat(partition.Log, partition.Storage), func(replica cluster.Replica) bool { return isMember(replica) && isSurvivor(replica) })
 	loss.Damage = p.acceptDamage(partition, survivors)
@@ -87,7 +104,33 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 	if !p.isChanged[id] {
 		return Plan{}, Loss{}, fmt.Errorf("partition %d needs no recovery: %w", id, ErrNothingToRecover)
 	}
+	if err := input.checkQuarantinedStorage(input.Map.FindPartition(id)); err != nil {
+		return Plan{}, Loss{}, err
+	}
 	return p.buildPlan(), loss, nil
+}
+
+// AddShardLoss returns plan, which may be empty, with the loss of every regrouped batch.
+func AddShardLoss(input Input, plan Plan) Plan {
+	p := newPlanner(input)
+	p.NextEpoch, p.slots = max(p.NextEpoch, plan.NextEpoch), plan.Slots
+	for _, changed := range plan.Partitions {
+		p.partitions[changed.ID], p.isChanged[changed.ID] = changed, true
+	}
+	for index := range p.partitions {
+		if partition := &p.partitions[index]; p.Layout.GetFrontier(partition.ID) > 0 {
+			p.addLostBatches(partition, cluster.OffsetRange{Through: p.Layout.GetFrontier(partition.ID)})
+		}
+	}
+	return p.buildPlan()
+}
+
+func (p *planner) addLostBatches(partition *cluster.Partition, lost cluster.OffsetRange) {
+	p.edit(partition)
+	isOutside := func(earlier cluster.OffsetRange) bool {
+		return earlier.After < lost.After || earlier.Through > lost.Through
+	}
+	partition.LostBatches = append(filter(partition.LostBatches, isOutside), lost)
 }
 
 // recoverLog re-forms the log of partition if it has no quorum. It returns the offset after
@@ -246,12 +289,6 @@ func (p *planner) reformLog(partition *cluster.Partition, seed cluster.Epoch, ma
 		replica.State = cluster.ReplicaDestroying
 		if replica.Epoch == seed {
 			replica.State = cluster.ReplicaActive
-		}
-	}
-	// Its peer continues without a quarantined storage replica, so the two could differ afterwards.
-	for index, replica := range partition.Storage {
-		if p.Nodes[replica.Node].Unusable {
-			partition.Storage[index].State = cluster.ReplicaDestroying
 		}
 	}
 }

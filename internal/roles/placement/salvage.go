@@ -33,7 +33,7 @@ func ListLostOffsets(input Input) (map[cluster.PartitionID]layout.LostOffsets, e
 				return nil, err
 			}
 			offsets.TailAfter = loss.TailAfter
-		case !hasLeader:
+		case !hasLeader && !loss.NeedsLogRecovery:
 			return nil, newElectingError(partition.ID)
 		case loss.LostThrough == 0:
 			continue

@@ -245,7 +245,7 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 	through, polledAt := r.store.Status().Through, time.Now()
 	leader, spill, err := r.pollLeader(ctx, through)
 	if err != nil {
-		return replicaset.CauseNoLeader, err
+		return replicaset.CauseNoLeader, errors.Join(err, r.copyFailedSpills(ctx))
 	}
 	r.raisePassed(spill.Passed)
 	r.spillStart.Store(spill.Start)
@@ -253,7 +253,7 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 	if spill.Through > through {
 		if !r.canTakeSegment(start) {
 			// Space may be freed only by expiry. Erasures need not wait: each later segment is scrubbed to the floor (I7).
-			if description, err := r.describeSpill(ctx, leader); err == nil {
+			if description, err := describeDonor(ctx, r.getSpill(leader)); err == nil {
 				r.raisePassed(description.Floor)
 			}
 			return replicaset.CauseDiskFull, errDiskLow
@@ -317,10 +317,10 @@ func (r *replica) getSpill(leader cluster.NodeID) transfer.Donor {
 	return transfer.Donor{Transport: r.host.Transport, Kind: transfer.Spill, Node: leader, Partition: r.partition}
 }
 
-func (r *replica) describeSpill(ctx context.Context, leader cluster.NodeID) (*transfer.Description, error) {
+func describeDonor(ctx context.Context, donor transfer.Donor) (*transfer.Description, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxRetryDelay)
 	defer cancel()
-	return r.getSpill(leader).Describe(ctx)
+	return donor.Describe(ctx)
 }
 
 func (r *replica) pollLeader(ctx context.Context, through uint64) (leader cluster.NodeID, response *partitionrpc.PollResponse, err error) {
@@ -343,7 +343,7 @@ func (r *replica) copyFromSpill(ctx context.Context, leader cluster.NodeID, thro
 	}
 	// A corrupt segment may wait for an operator. The spill has passed the erasure entries
 	// through its floor, so those erasures need not wait too.
-	if description, err := r.describeSpill(ctx, leader); err == nil {
+	if description, err := describeDonor(ctx, r.getSpill(leader)); err == nil {
 		if _, isCorrupt := description.FindCorrupt(r.store.Status().Through + 1); isCorrupt {
 			r.raisePassed(description.Floor)
 		}
