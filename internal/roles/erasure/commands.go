@@ -310,6 +310,7 @@ func (s *Service) applyComplete(tx *control.Tx, request *completeRequest) (*bool
 	}
 	if request.Removals != nil {
 		added.Stamp, added.Removals = request.Removals.limitCompletion(writer.state, added.Stamp), &request.Removals.removalSummary
+		writer.state.CountsOverlapThrough = max(writer.state.CountsOverlapThrough, request.Removals.OverlapsThrough)
 	}
 	if added.Stamp == writer.state.Completed {
 		return new(true), s.commit(writer)

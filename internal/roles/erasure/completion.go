@@ -25,7 +25,7 @@ const (
 func (s *Service) runCompletion(ctx context.Context) {
 	s.tracker.reset()
 	defer s.metrics.clearOpen()
-	counter := &removalCounter{Service: s, incompleteThrough: s.Head()}
+	counter := &removalCounter{Service: s, incompleteThrough: s.Head(), uncomparedThrough: s.state.Load().CountsOverlapThrough}
 	counter.acceptDepartures()
 	for ctx.Err() == nil {
 		ledgerChanged, reportsChanged := s.stateChanged.Changed(), s.controller.Changed()

@@ -60,6 +60,8 @@ type ledgerState struct {
 	// advance to less, which would precede a restored completion and change its receipts.
 	RestoredSequence uint64         `json:"restored_sequence,omitempty"`
 	Relocated        relocatedRange `json:"relocated,omitzero"`
+	// CountsOverlapThrough is the highest countedRemovals.OverlapsThrough.
+	CountsOverlapThrough uint64 `json:"counts_overlap_through,omitempty"`
 }
 
 // ruleState is the value of rulesKey.

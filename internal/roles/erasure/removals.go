@@ -86,6 +86,8 @@ type countedRemovals struct {
 	removalSummary
 	Stamp  watermark.Stamp `json:"stamp"`
 	Counts []removalCount  `json:"counts,omitempty"`
+	// OverlapsThrough, unless 0, is the last erasure to which another copy may credit a row of Counts.
+	OverlapsThrough uint64 `json:"overlaps_through,omitempty"`
 }
 
 func (c *Client) handleListRemovals(_ context.Context, _ cluster.NodeID, request *removalsRequest) (*removalsResponse, error) {
@@ -109,6 +111,8 @@ type removalCounter struct {
 	// counted lists the rows of recent completions, oldest first. Copies of one row can
 	// credit different erasures, if those were open together.
 	counted []countedRows
+	// The erasures through uncomparedThrough may share rows with a completion that counted lacks. They get no count.
+	uncomparedThrough uint64
 }
 
 // countedRows holds the sorted IDs that were counted for the erasures through a sequence, when the ledger ended at head.
@@ -154,6 +158,9 @@ func (c *removalCounter) countDistinctRows(removed map[uint64]*tombstone.Removed
 				count.Count++
 			}
 		}
+		if sequence <= c.uncomparedThrough {
+			count.Count = 0
+		}
 		// An exact 0 would state that nothing was stored.
 		count.IsTruncated = count.Count == 0 || rows.IsTruncated || slices.ContainsFunc(rows.UnconfirmedIDs, isUnknown)
 		counts = append(counts, count)
@@ -161,6 +168,7 @@ func (c *removalCounter) countDistinctRows(removed map[uint64]*tombstone.Removed
 	c.counted = append(c.counted, current)
 	for index, idCount := len(c.counted)-1, 0; index >= 0; index-- {
 		if idCount += len(c.counted[index].ids); idCount > maxCountedIDCount {
+			c.uncomparedThrough = max(c.uncomparedThrough, c.counted[index].head)
 			c.counted = slices.Delete(c.counted, 0, index+1)
 			break
 		}
@@ -216,6 +224,9 @@ func (c *removalCounter) countRemovals(ctx context.Context, before ledgerState, 
 	})
 	result.IncompleteThrough = max(result.IncompleteThrough, incompleteThrough)
 	result.Counts = c.countDistinctRows(removed, sequences, after)
+	if slices.ContainsFunc(result.Counts, func(count removalCount) bool { return count.Count > 0 }) {
+		result.OverlapsThrough = c.Head()
+	}
 	return result, nil
 }
 

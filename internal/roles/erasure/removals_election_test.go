@@ -1,14 +1,12 @@
 package erasure_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
 func TestRowCountsOnceAcrossAnElection(t *testing.T) {
@@ -32,9 +30,7 @@ func TestRowCountsOnceAcrossAnElection(t *testing.T) {
 			}
 		}
 	})
-	var violation error
 	if totalCount != 1 {
-		violation = fmt.Errorf("the erasures count %d records, expected 1", totalCount)
+		t.Errorf("the erasures count %d records, expected 1", totalCount)
 	}
-	require.ExpectFailure(t, "a record can count for two concurrent erasures if the controller leader changes between their completions", violation)
 }
