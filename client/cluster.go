@@ -150,6 +150,12 @@ type Node struct {
 	Quarantined bool `json:"quarantined,omitempty"`
 }
 
+// OffsetRange is the offsets (After, Through] of a partition.
+type OffsetRange struct {
+	After   uint64 `json:"after"`
+	Through uint64 `json:"through"`
+}
+
 // Partition is the placement and the progress of one partition.
 type Partition struct {
 	ID uint32 `json:"id"`
@@ -157,6 +163,8 @@ type Partition struct {
 	Leader  string    `json:"leader"`
 	Log     []Replica `json:"log_replicas"`
 	Storage []Replica `json:"storage_replicas"`
+	// LostBatches holds the offsets of which recoveries have left no record. The retry of such a batch is stored again.
+	LostBatches []OffsetRange `json:"lost_batches,omitempty"`
 	// RegroupedThrough is the last offset whose records are in shards.
 	RegroupedThrough uint64 `json:"regrouped_through_offset"`
 	// UnderReplicated covers the replicas and, once the partition has records in them, the shards.

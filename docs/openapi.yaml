@@ -996,6 +996,10 @@ components:
         leader: {type: string, description: "The name of a node, or empty."}
         log_replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
         storage_replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+        lost_batches:
+          type: array
+          description: The offsets of which recoveries have left no record. The retry of such a batch is stored again.
+          items: {type: object, required: [after, through], properties: {after: {type: integer, format: int64}, through: {type: integer, format: int64}}}
         regrouped_through_offset: {type: integer, format: int64}
         under_replicated: {type: boolean, description: "Covers the shards too, once the partition has records in them."}
         unreadable: {type: boolean, description: "Set if no active storage replica is on a node that is up, or such a shard is unreadable."}

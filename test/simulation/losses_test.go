@@ -19,6 +19,8 @@ import (
 // lossList is what the recoveries of a cluster have declared.
 type lossList struct {
 	recoveries []client.Recovery
+	// lostBatches holds client.Partition.LostBatches by partition.
+	lostBatches [][]client.OffsetRange
 	// shardPositions holds the positions of the batches that had a record in a lost shard.
 	shardPositions map[string]bool
 	recoveryAudit
@@ -28,6 +30,7 @@ func (s *simulation) listLosses(description *client.Cluster) (losses lossList) {
 	losses.recoveryAudit = s.getRecoveryAudit()
 	for _, described := range description.Partitions {
 		losses.recoveries = append(losses.recoveries, described.Recoveries...)
+		losses.lostBatches = append(losses.lostBatches, described.LostBatches)
 	}
 	if slices.ContainsFunc(losses.recoveries, func(recovery client.Recovery) bool { return len(recovery.WindowLosses) > 0 }) {
 		losses.shardPositions = s.listDestroyedShardPositions()
@@ -44,6 +47,15 @@ func (l lossList) containsPosition(position string, matches func(recovery client
 	return slices.ContainsFunc(l.recoveries, func(recovery client.Recovery) bool {
 		return recovery.Partition == partitionID && matches(recovery, offset)
 	})
+}
+
+// isGivenUp reports whether the retry of the batch at position gets a new answer. It must still duplicate no record.
+func (l lossList) isGivenUp(position string) bool {
+	var partitionID int
+	var offset uint64
+	_, err := fmt.Sscanf(position, "%d:%d", &partitionID, &offset)
+	return err == nil && partitionID < len(l.lostBatches) &&
+		slices.ContainsFunc(l.lostBatches[partitionID], func(lost client.OffsetRange) bool { return cluster.OffsetRange(lost).Contains(offset) })
 }
 
 // isInLostLog reports whether offset is in the part of a log that recovery discarded.
@@ -174,7 +186,7 @@ func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time) 
 		operation := &history.Operations[index]
 		if operation.Kind == verify.KindIngest {
 			id := getID(operation.Batch)
-			if isFirst := operation.Position != "" && !isAnswered[id]; isExempt[id] || mayRepeat[id] && !isFirst {
+			if isFirst := operation.Position != "" && !isAnswered[id]; isExempt[id] || (mayRepeat[id] || l.isGivenUp(positions[id])) && !isFirst {
 				operation.Status = 0
 			}
 			isAnswered[id] = isAnswered[id] || operation.Position != ""

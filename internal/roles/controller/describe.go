@@ -71,6 +71,9 @@ func (l *leadership) describeCluster(ctx context.Context, _ cluster.NodeID, _ *s
 			Unreadable:       placement.IsUnreadable(input, &partition) || frontier > 0 && description.Layout.UnreadableCount > 0,
 			RegroupedThrough: frontier,
 		}
+		for _, lost := range partition.LostBatches {
+			described.LostBatches = append(described.LostBatches, client.OffsetRange(lost))
+		}
 		if leader, found := input.Leaders[partition.ID]; found {
 			described.Leader, described.IngestRefusal = current.nodes[leader.Node].Name, leader.Report.IngestRefusal
 		}
