@@ -59,4 +59,3 @@ The map gains `gap_after` and `gap_through`, the layout `salvages`, and reports 
 - A log with a leader deletes what both storage replicas had confirmed within about 10 s, also if both are lost in those seconds.
 - A salvaged run that is corrupt on every holder before its merge is given up whole, with its readable pages.
 - The runs of an attempt that fails under surviving controllers are dropped, also if both its sources are lost.
-- A log replica whose log files are damaged is destroyed with its spill, also if no other log survives. So is the storage replica of a quarantined node.

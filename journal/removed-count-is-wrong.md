@@ -20,4 +20,4 @@ The [count](removal-count.md) is the number of distinct positions that the nodes
 
 **Cost.** A removed span or log record is matched a second time. The leader keeps up to 32 MiB of positions. The peer message has a further field.
 
-**What is left.** A new controller leader does not know the positions of earlier completions. If two copies also disagree then, a record counts for both erasures. Each count is still a true lower bound, and is labelled as one, but their sum is not.
+A new controller leader does not know the positions of earlier completions, which was [a further bug](record-counts-twice-after-an-election.md).
