@@ -5,17 +5,20 @@
 package security
 
 import (
+	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -36,6 +39,22 @@ func GenerateSecret() Secret {
 	var secret Secret
 	_, _ = rand.Read(secret.key[:]) // rand.Read never returns an error.
 	return secret
+}
+
+// datedSecretPrefix starts a key whose next 4 bytes are its creation time in Unix minutes. 176 bits stay random.
+const datedSecretPrefix = "TLSEC\x01"
+
+// GenerateDatedSecret returns a new random secret that every copy shows to be created at now.
+func GenerateDatedSecret(now time.Time) Secret {
+	secret := GenerateSecret()
+	copy(secret.key[:], binary.BigEndian.AppendUint32([]byte(datedSecretPrefix), uint32(now.Unix()/60)))
+	return secret
+}
+
+// IsCreatedBefore reports whether s is from a call of GenerateDatedSecret before threshold.
+func (s Secret) IsCreatedBefore(threshold time.Time) bool {
+	rest, isDated := bytes.CutPrefix(s.key[:], []byte(datedSecretPrefix))
+	return isDated && int64(binary.BigEndian.Uint32(rest)) < threshold.Unix()/60
 }
 
 // LoadSecret reads a file with 64 hexadecimal digits on each line: the current

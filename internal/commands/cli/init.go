@@ -49,7 +49,7 @@ func initializeDirectory(directory string, report func(outcome, path string)) er
 	secret, err := security.LoadSecret(secretPath)
 	outcome := "kept"
 	if errors.Is(err, fs.ErrNotExist) {
-		secret, outcome = security.GenerateSecret(), "created"
+		secret, outcome = security.GenerateDatedSecret(time.Now()), "created"
 		err = secret.WriteFile(secretPath)
 	}
 	if err != nil {

@@ -17,7 +17,7 @@ var errRestoring = status.Errorf(status.Unavailable, "the restore of the ledger 
 // once a restore has formed the cluster, or the leader may form it with a new key.
 func (s *Service) PrepareFormation(ctx context.Context) error {
 	if !s.config.AwaitsRestore && checkNotRestoring(s.group) == nil {
-		origin := &token.Origin{ID: platform.RandomUint64() | 1<<63, FormedAt: s.env.Now().Unix(), IsLedgerMissing: s.config.HasSecretFormedCluster()}
+		origin := &token.Origin{ID: platform.RandomUint64() | 1<<63, FormedAt: s.env.Now().Unix(), IsLedgerMissing: s.config.HasSecretFormedCluster() || token.IsEarlierSecret(s.config.Secret, s.env.Now())}
 		if err := origin.CheckLedger(); err != nil {
 			s.env.Logger.Error("the cluster accepts no batch", "cause", err)
 		}

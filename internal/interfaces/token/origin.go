@@ -8,6 +8,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/api"
+	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -69,6 +70,11 @@ func (o Origin) CheckLedger() error {
 		return errLedgerMissing
 	}
 	return nil
+}
+
+// IsEarlierSecret reports whether secret is too old to be part of the installation of a cluster that forms at formedAt.
+func IsEarlierSecret(secret security.Secret, formedAt time.Time) bool {
+	return secret.IsCreatedBefore(formedAt.Add(-maxInstallationTime))
 }
 
 // isEarlierToken reports whether a request for scope must wait for the ledger that claims were issued under.
