@@ -65,6 +65,9 @@ type Node struct {
 	Epoch Epoch `json:"epoch"`
 	// ControlMember is set for a controller that is in the control group or is being added.
 	ControlMember bool `json:"control_member,omitempty"`
+	// IsProvisional is set until every controller has stored a map with the node. A recovery from one
+	// that has not would complete erasures without the node, so it gets only the records that no other can take (I6).
+	IsProvisional bool `json:"is_provisional,omitempty"`
 	// Quarantined nodes have a rolled-back directory. Their replicas never run again.
 	Quarantined bool `json:"quarantined,omitempty"`
 	// Decommissioned nodes hold no copy and are no consumers.
@@ -133,6 +136,8 @@ type Partition struct {
 	// MayBeLostAfter holds, for each of those recoveries, the offset that its seed
 	// had applied. The later entries of that log may differ from what storage has.
 	MayBeLostAfter []uint64 `json:"may_be_lost_after,omitempty"`
+	// KeptTails lists the indexes in MayBeLostAfter at which storage had no later offset, and so takes those entries from the seed.
+	KeptTails []int `json:"kept_tails,omitempty"`
 	// LostThrough is the offset through which a recovery declared the records lost,
 	// because no storage replica was left. New storage replicas start after it.
 	LostThrough uint64 `json:"lost_through,omitempty"`

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -90,6 +91,11 @@ func (i *Input) countAcceptingNodes() (count int) {
 		}
 	}
 	return count
+}
+
+// AvoidProvisionalNodes keeps new shards off the nodes that a controller may not know, while enough others accept them.
+func (i *Input) AvoidProvisionalNodes() {
+	i.avoidNodes(slices.DeleteFunc(slices.Sorted(maps.Keys(i.Nodes)), func(id cluster.NodeID) bool { return !i.Nodes[id].IsProvisional }))
 }
 
 // avoidNodes replaces i.Nodes with a map in which the first of ids accept no shards, while CopyCount others do.

@@ -153,7 +153,7 @@ func (l *leadership) prepareJoin(d *draft, request *JoinRequest, sameName []clus
 	node.Decommissioned, node.Quarantined, node.ControlMember = false, false, false
 	switch previous := d.findNode(node.ID); {
 	case previous == nil:
-		node.Epoch = d.Header.NextEpoch
+		node.Epoch, node.IsProvisional = d.Header.NextEpoch, len(d.base.clusterMap.Partitions) > 0
 		d.Header.NextEpoch++
 		node.ControlMember = node.HasRole(cluster.RoleController) && slices.Contains(l.group.Raft().Status().Voters, uint64(node.ID))
 	case previous.getVerdict() != VerdictRun || previous.Boot == request.Boot:
@@ -164,7 +164,7 @@ func (l *leadership) prepareJoin(d *draft, request *JoinRequest, sameName []clus
 		// The files of a role would stay on the disk without a consumer to scrub them.
 		return status.Errorf(status.InvalidArgument, "node %s has the roles %v and cannot change to %v: decommission it to remove a role", node.Name, previous.Roles, node.Roles)
 	default:
-		node.Epoch, node.ControlMember = previous.Epoch, previous.ControlMember
+		node.Epoch, node.ControlMember, node.IsProvisional = previous.Epoch, previous.ControlMember, previous.IsProvisional
 	}
 	record := d.editNode(node.ID)
 	record.Node, record.Boot, record.Replaced = node, request.Boot, false
@@ -181,6 +181,21 @@ func (l *leadership) prepareJoin(d *draft, request *JoinRequest, sameName []clus
 		}
 	}
 	return nil
+}
+
+// confirmRegistrations clears IsProvisional for each node that every controller has stored in its map.
+func (l *leadership) confirmRegistrations(d *draft, conditions map[cluster.NodeID]placement.NodeCondition) {
+	storedVersion := d.base.MapVersion
+	for id, record := range d.base.nodes {
+		if record.HasRole(cluster.RoleController) && !conditions[id].Unusable {
+			storedVersion = min(storedVersion, l.liveness.getContactCopy(id).storedMapVersion)
+		}
+	}
+	for id, record := range d.base.nodes {
+		if record.IsProvisional && record.Version <= storedVersion {
+			d.editNode(id).IsProvisional = false
+		}
+	}
 }
 
 func (l *leadership) quarantineNode(ctx context.Context, from cluster.NodeID, credential *Credential) (*Verdict, error) {

@@ -101,6 +101,7 @@ func (l *leadership) buildLayoutInput(current *state, conditions placement.Input
 		}
 		input.Nodes[id] = node
 	}
+	input.AvoidProvisionalNodes()
 	return input
 }
 

@@ -127,6 +127,7 @@ func (l *leadership) runPlanner(ctx context.Context, term uint64) {
 			}
 			layoutInput := l.buildLayoutInput(d.base, input)
 			permitWipes(d, layoutInput)
+			l.confirmRegistrations(d, input.Nodes)
 			l.advanceDroppedRound(input.Map, &layoutInput.Layout.Layout, input.Replicas)
 			l.planLayout(d, input, layoutInput)
 			if len(input.Map.Partitions) > 0 {

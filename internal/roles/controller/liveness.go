@@ -57,11 +57,11 @@ type NodeStatus struct {
 
 // contact is what one leadership has heard from one node.
 type contact struct {
-	boot, sequence, generation uint64
-	mapVersion                 uint64
-	report                     *cluster.Report
-	shardReport                *catalog.NodeReport
-	syncLatency                time.Duration
+	boot, sequence, generation   uint64
+	mapVersion, storedMapVersion uint64
+	report                       *cluster.Report
+	shardReport                  *catalog.NodeReport
+	syncLatency                  time.Duration
 	// lastHeard is zero until the first call; upSince is the end of the last outage.
 	lastHeard, upSince, lastSlow, lastDelayed, lastDiskDefect time.Time
 	isDown, isQuarantined                                     bool
@@ -168,7 +168,8 @@ func (l *liveness) recordHeartbeat(clusterMap *cluster.Map, id cluster.NodeID, r
 	}
 	l.recordContactLocked(c, request.Report != nil && request.Report.Serving)
 	c.boot, c.sequence, c.report, c.syncLatency = request.Boot, request.Sequence, request.Report, request.SyncLatency
-	c.generation, c.shardReport, c.mapVersion = max(c.generation, request.Generation), request.ShardReport, request.MapVersion
+	c.generation, c.shardReport = max(c.generation, request.Generation), request.ShardReport
+	c.mapVersion, c.storedMapVersion = request.MapVersion, request.StoredMapVersion
 	if request.Report == nil {
 		return
 	}

@@ -50,9 +50,11 @@ func callHolder[Request, Response any](ctx context.Context, c *Client, holder cl
 }
 
 // listCandidates returns query nodes that are up: the local one, then random ones.
+// It returns provisional nodes only if there is no other.
 func (c *Client) listCandidates() []cluster.NodeID {
 	var candidates []cluster.NodeID
-	nodes := c.cluster.Map().Nodes
+	clusterMap := c.cluster.Map()
+	nodes := clusterMap.Nodes
 	first := int(platform.RandomUint64() % uint64(max(len(nodes), 1)))
 	for index := range nodes {
 		switch node := &nodes[(first+index)%len(nodes)]; {
@@ -62,6 +64,9 @@ func (c *Client) listCandidates() []cluster.NodeID {
 		case !c.cluster.IsDown(node.ID):
 			candidates = append(candidates, node.ID)
 		}
+	}
+	if confirmed := slices.DeleteFunc(slices.Clone(candidates), func(id cluster.NodeID) bool { return clusterMap.FindNode(id).IsProvisional }); len(confirmed) > 0 {
+		candidates = confirmed
 	}
 	return candidates[:min(len(candidates), maxCandidateCount)]
 }

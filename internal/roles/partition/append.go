@@ -325,8 +325,14 @@ func (r *replica) mayBeLost(outcome *idempotency.Record) bool {
 	if slices.ContainsFunc(origin.LostBatches, func(lost cluster.OffsetRange) bool { return lost.Contains(outcome.Offset) }) {
 		return true
 	}
-	laterRecoveries := origin.MayBeLostAfter[min(partitionrpc.GetRecoveryCount(outcome.Offset), uint64(len(origin.MayBeLostAfter))):]
-	return slices.ContainsFunc(laterRecoveries, func(kept uint64) bool { return outcome.Offset > kept })
+	for index, kept := range origin.MayBeLostAfter {
+		// An imported record may be from a lost log instead of the seed.
+		isFromSeed := outcome.Partition == r.partition && slices.Contains(origin.KeptTails, index)
+		if uint64(index) >= partitionrpc.GetRecoveryCount(outcome.Offset) && outcome.Offset > kept && !isFromSeed {
+			return true
+		}
+	}
+	return false
 }
 
 // filterAtLogStamp filters inspected against at least the tombstones that the log holds.

@@ -14,9 +14,12 @@ func (i Input) listCandidates(k kind) (candidates []*cluster.Node, isSelective b
 		}
 	}
 	if writable := filter(candidates, func(node *cluster.Node) bool { return !i.Nodes[node.ID].HadDiskDefect }); len(writable) >= k.replicaCount {
-		return writable, true
+		candidates, isSelective = writable, true
 	}
-	return candidates, false
+	if confirmed := filter(candidates, func(node *cluster.Node) bool { return !node.IsProvisional }); len(confirmed) >= k.replicaCount {
+		candidates = confirmed
+	}
+	return candidates, isSelective
 }
 
 // findUnwritable returns the replicas whose writes have failed for the repair delay, if

@@ -76,6 +76,9 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 			partition, loss, logStart = &p.partitions[id], Loss{NeedsLogRecovery: true}, gapThrough
 		}
 	}
+	if loss.Seed != 0 && max(storageThrough, p.getStorageStart(partition)) <= loss.MayBeLostAfter {
+		partition.KeptTails = append(slices.Clone(partition.KeptTails), len(partition.MayBeLostAfter)-1)
+	}
 	loss.TailAfter = max(loss.TailAfter, storageThrough)
 	// The shards hold the salvaged records, so no replica may supply them again.
 	for _, salvage := range p.Layout.Salvages {
