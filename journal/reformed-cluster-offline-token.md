@@ -2,10 +2,14 @@
 
 **Found by** the manual, which states it as a limit, and reproduced by the independent check of the operator's tools (`kb7_reformed_cluster_stores_replays`). **A part of it is open.**
 
-**Fixed.** The systemd unit now has a writable marker, and one request with a token that the lost cluster created [stops all ingest](completion-without-ledger.md). The script passes through the second: it sends such a token before the replay.
+**Symptom.** The machines are new, so they have no marker, and every sender has a token that was signed offline in the last 24 hours. The cluster stores their replays.
 
-**Open.** The machines are new, so they have no marker, and every sender has a token that was signed offline in the last 24 hours. The cluster stores their replays.
+**Fix.** The systemd unit has a writable marker, and one request with a token that the lost cluster created [stops all ingest](completion-without-ledger.md). The script passes through the second.
 
-**Why.** Its inputs are then empty disks, a secret and a recent token. Those are exactly the inputs of a first installation, which must accept batches. Only a command at every first installation could separate the two, and that would stop each installation that follows the released manual.
+An earlier argument said that nothing more was possible, since empty disks, a secret and a recent token are also the inputs of a first installation. It overlooked that the secret can have an age. `tombline init` now writes the time into the key, and a cluster that forms over 24 hours later lacks its ledger. A second line or the time of the file would not survive a secret manager or a rotation.
 
-**Test.** `TestClusterOnNewMachinesRefusesARecentOfflineToken`, an expected failure.
+**Test.** `TestClusterOnNewMachinesRecognizesAnOldSecret`.
+
+**Cost.** A secret has 176 random bits instead of 256. A first installation more than a day after `init` needs `fresh-start` for every token, as it did for `admin.token`.
+
+**Open.** A secret of an earlier release has no time, and within the first day the inputs do equal those of a first installation. `TestClusterOnNewMachinesRefusesARecentOfflineToken` remains an expected failure.

@@ -1,0 +1,9 @@
+# Three states that need an operator (open)
+
+**Found by** the journal itself: [caveats](caveats.md), [damaged files](damaged-files.md) and [the simulation](simulation.md). None loses a record or gives a wrong answer.
+
+| State | Why it cannot end by itself | Test |
+|---|---|---|
+| Most controllers have lost fsynced entries, and stay without a quorum | That majority may have committed an erasure alone. The intact controller is the same whether it did or not, so continuing from it could forget an accepted erasure without a report | `TestControllersRecoverAfterMostLoseTheirLogs`, an expected failure |
+| After a log recovery, one down storage replica stops the other | The down one may have the last copy of batches that the log has lost. A replica that passed those offsets would answer without them | None |
+| Separately merged copies whose damaged pages have both met an erasure need `recover` | The readable rows are combined, but no count shows whether a missing row was erased or lost | None |
