@@ -30,6 +30,7 @@ type fixture struct {
 var (
 	version1Fixture = fixture{"testdata/cluster.tar.gz", 19900}
 	version2Fixture = fixture{"testdata/cluster_v2.tar.gz", 15800}
+	version3Fixture = fixture{"testdata/cluster_v3.tar.gz", 15900}
 )
 
 const (
@@ -67,6 +68,8 @@ type fixtureManifest struct {
 	RevokedToken string
 	// Version2 is zero in version1Fixture.
 	Version2 version2Manifest
+	// Version3 is zero before version3Fixture.
+	Version3 version3Manifest
 }
 
 type fixtureBatch struct {

@@ -59,11 +59,17 @@ type version2Manifest struct {
 var repairPattern = regexp.MustCompile(`(?i).*(damaged|corrupt|unreadable|checksum|unknown version).*`)
 
 func TestVersion2FixtureOpensWithItsData(t *testing.T) {
-	if *writesFixture {
-		writeFixture(t)
-	}
 	t.Parallel()
 	directory, manifest := version2Fixture.extractFiles(t)
+	// An older matcher has read the rows of the second export.
+	cluster := openVersion2Data(t, directory, manifest, manifest.Version2.LateExportID, manifest.Export.ID)
+	rulesVersion := harness.Retry(t, cluster.Nodes[0].Client.GetRules).Version
+	manifest.Rules = manifest.Rules.ApplyUpgrade(subject.Upgrade{Version: rulesVersion, MatcherVersion: subject.MatcherVersion, ErasedKeys: []string{}})
+	expectRemainingVersion2Data(t, cluster, manifest)
+}
+
+// openVersion2Data starts the cluster in directory, checks its records, and erases linkedRider, whose receipt must list uncheckedExportIDs.
+func openVersion2Data(t *testing.T, directory string, manifest *fixtureManifest, uncheckedExportIDs ...string) *harness.Cluster {
 	expectVersion2Files(t, directory)
 	tombstoneRuns := readFiles(t, directory, "n*/tombstones/*.run")
 	cluster := startFixtureCluster(t, directory, 0)
@@ -85,16 +91,19 @@ func TestVersion2FixtureOpensWithItsData(t *testing.T) {
 	erasureID := fileErasure(t, entry, linkedRider)
 	waitUntilErased(t, entry, erasureID)
 	// The span names a session too, so its download counts as unchecked.
-	// So does the other one, whose rows an older matcher has read.
-	if listed := getVerifiedReceipt(t, entry, erasureID, manifest.ReceiptKey).UncheckedExports; len(listed) != 2 || listed[0].ExportID != manifest.Version2.LateExportID || listed[1].ExportID != manifest.Export.ID {
-		t.Errorf("the receipt lists the unchecked downloads %+v, expected those of the exports %s and %s", listed, manifest.Version2.LateExportID, manifest.Export.ID)
+	listed := getVerifiedReceipt(t, entry, erasureID, manifest.ReceiptKey).UncheckedExports
+	if !slices.EqualFunc(listed, uncheckedExportIDs, func(download client.DownloadedExport, id string) bool { return download.ExportID == id }) {
+		t.Errorf("the receipt lists the unchecked downloads %+v, expected those of the exports %q", listed, uncheckedExportIDs)
 	}
 	for _, trace := range []string{ownedTrace, lateTrace, erasedTrace} {
 		waitForCount(t, entry, client.SignalTraces, "session.id", trace, 0)
 	}
+	return cluster
+}
 
-	rulesVersion := harness.Retry(t, entry.Client.GetRules).Version
-	manifest.Rules = manifest.Rules.ApplyUpgrade(subject.Upgrade{Version: rulesVersion, MatcherVersion: subject.MatcherVersion, ErasedKeys: []string{}})
+// expectRemainingVersion2Data ends the test of a result of openVersion2Data, and kills cluster.
+func expectRemainingVersion2Data(t *testing.T, cluster *harness.Cluster, manifest *fixtureManifest) {
+	entry, directory := cluster.Nodes[0], cluster.Directory
 	expectFixtureData(t, cluster, manifest)
 	expectVersion2Tombstones(t, entry)
 	for _, log := range readFiles(t, directory, "n*.log") {

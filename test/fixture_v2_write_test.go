@@ -19,12 +19,21 @@ import (
 // restartWithConfig calls editDirectory, unless it is nil, for each node while all are stopped.
 func restartWithConfig(t *testing.T, cluster *harness.Cluster, config string, editDirectory func(t *testing.T, dataDirectory string)) {
 	t.Helper()
-	for _, node := range cluster.Nodes {
-		node.Stop()
+	restartAfter(cluster, func(node *harness.Node) {
 		node.SetConfig("retention: 876000h\n" + config)
 		if editDirectory != nil {
 			editDirectory(t, node.DataDirectory)
 		}
+	})
+}
+
+// restartAfter calls prepare for each node while all are stopped.
+func restartAfter(cluster *harness.Cluster, prepare func(*harness.Node)) {
+	for _, node := range cluster.Nodes {
+		node.Stop()
+	}
+	for _, node := range cluster.Nodes {
+		prepare(node)
 	}
 	cluster.RestartAll()
 }
@@ -91,11 +100,16 @@ func downloadLateChild(t *testing.T, node *harness.Node) (exportID string) {
 	return exportID
 }
 
-func writeFixtureBackupAndBuffer(t *testing.T, cluster *harness.Cluster) {
+func exportLedger(t *testing.T, node *harness.Node, path string) {
 	t.Helper()
-	if output, err := runTombline(t, "ledger", "export", "--output", filepath.Join(cluster.Directory, fixtureBackupName), "--url", cluster.Nodes[0].HTTPURL); err != nil {
+	if output, err := runTombline(t, "ledger", "export", "--output", path, "--url", node.HTTPURL); err != nil {
 		t.Fatalf("tombline ledger export: %v\n%s", err, output)
 	}
+}
+
+func writeFixtureBackupAndBuffer(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
+	exportLedger(t, cluster.Nodes[0], filepath.Join(cluster.Directory, fixtureBackupName))
 	buffer, err := client.OpenBuffer(filepath.Join(cluster.Directory, fixtureBufferName), client.BufferConfig{})
 	require.NoError(t, err)
 	_, err = buffer.Append(newBatch(t, "buffered", client.SignalLogs, bufferedRider))

@@ -23,14 +23,16 @@ import (
 	"github.com/torvik/tombline/test/harness"
 )
 
-var writesFixture = flag.Bool("fixture.write", false, "replace "+version2Fixture.path+" with a cluster that the current code writes")
+const frequentRounds = "cut_interval: 100ms\nregroup_interval: 100ms\nregroup_delay: 0s\n"
 
-// writeFixture replaces the archive at version2Fixture.path.
+var writesFixture = flag.Bool("fixture.write", false, "replace "+version3Fixture.path+" with a cluster that the current code writes")
+
+// writeFixture replaces the archive at version3Fixture.path.
 func writeFixture(t *testing.T) {
 	directory := t.TempDir()
 	// The subtest ends, and so releases its ports, before the fixture is opened.
 	if !t.Run("write", func(t *testing.T) {
-		encoded, err := json.MarshalIndent(fillFixtureCluster(t, startFixtureCluster(t, directory, version2Fixture.basePort)), "", "  ")
+		encoded, err := json.MarshalIndent(fillFixtureCluster(t, startFixtureCluster(t, directory, version3Fixture.basePort)), "", "  ")
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(filepath.Join(directory, fixtureManifestName), encoded, 0o600))
 	}) {
@@ -40,7 +42,7 @@ func writeFixture(t *testing.T) {
 	for index := range fixtureNodeCount {
 		names = append(names, fmt.Sprint("n", index+1))
 	}
-	writeArchive(t, version2Fixture.path, directory, names)
+	writeArchive(t, version3Fixture.path, directory, names)
 }
 
 // fillFixtureCluster leaves records in shards, in storage replicas, in the spill and in the log, and kills cluster.
@@ -72,6 +74,10 @@ func fillFixtureCluster(t *testing.T, cluster *harness.Cluster) *fixtureManifest
 	})
 	cluster.Nodes[fixtureNodeCount-1].Command = devCommand
 
+	expireFirstWindow(t, cluster)
+	manifest.Version3.addForkedHistory(t, cluster, manifest.ReceiptKey)
+	skipSequences(t, cluster)
+
 	manifest.Rules = harness.Retry(t, func(ctx context.Context) (*client.RuleSet, error) {
 		return entry.Client.AddRules(ctx, client.Rules{
 			Keys:    []client.KeyRule{{Key: "user.id", Aliases: []string{fixtureAlias}}},
@@ -83,7 +89,6 @@ func fillFixtureCluster(t *testing.T, cluster *harness.Cluster) *fixtureManifest
 	generator, richRecordCount := workload.New(workload.Config{Seed: 1, BatchSize: 60, Profile: workload.Rich, Mix: workload.Mix{Spans: 1, Logs: 1, Points: 1}}).NewGenerator(0), 0
 	sendRichBatches := func() { richRecordCount += sendEverySignal(t, entry, generator) }
 
-	const frequentRounds = "cut_interval: 100ms\nregroup_interval: 100ms\nregroup_delay: 0s\n"
 	restartWithConfig(t, cluster, frequentRounds+"window: 1ms\nlink_horizon: 2s\n", nil)
 	sendStage("merged")
 	sendRichBatches()
@@ -92,6 +97,9 @@ func fillFixtureCluster(t *testing.T, cluster *harness.Cluster) *fixtureManifest
 	restartWithConfig(t, cluster, frequentRounds, nil)
 	sendStage("regrouped")
 	sendRichBatches()
+	eraseFromJob(t, entry)
+	sendTraceLogs(t, entry, uncertainTrace, "user_id="+uncertainRider, "Storgata 1")
+	sendTraceLogs(t, entry, barrierTrace, "Storgata 1")
 	sendTraceBatch(t, entry, "first", erasedTrace, "", completedRider)
 	sendAndWaitForRound(t, entry, func() { sendTraceBatch(t, entry, "child", lateTrace, "") })
 	sendAndWaitForRound(t, entry, func() { sendTraceBatch(t, entry, "root", lateTrace, linkedRider) })
@@ -127,6 +135,7 @@ func fillFixtureCluster(t *testing.T, cluster *harness.Cluster) *fixtureManifest
 	manifest.DropCount = harness.Retry(t, func(ctx context.Context) (uint64, error) {
 		return entry.Client.GetDroppedRecordCount(ctx, manifest.CompletedErasureID)
 	})
+	sendTraceLogs(t, entry, barrierTrace, "user.id="+forkedRider)
 	cluster.KillAll()
 	return manifest
 }
