@@ -338,7 +338,7 @@ func (c *connection) receiveHeaders(frame *http2.MetaHeadersFrame) error {
 	case id%2 == 0:
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	case open != nil && frame.StreamEnded() && open.readErr == nil:
-		open.endBody(io.EOF) // Trailers are ignored.
+		open.completeBody() // Trailers are ignored.
 	case open != nil && open.readErr != nil:
 		c.resetStream(id, http2.ErrCodeStreamClosed)
 	case open != nil:
@@ -376,7 +376,7 @@ func (c *connection) receiveData(frame *http2.DataFrame) error {
 	// The window of the connection is as large, so it bounds the data of a stream that exceeds its own.
 	open.receiveWindow.availableBytes -= length
 	if open.appendBody(frame.Data()); frame.StreamEnded() {
-		open.endBody(io.EOF)
+		open.completeBody()
 	}
 	open.refund(length - len(frame.Data()))
 	return nil

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -132,9 +133,14 @@ func (f *fixture) dial() rawClient {
 }
 
 func openStream(framer *http2.Framer, id uint32, path string) {
+	writeHeaders(framer, id, ":method", "POST", ":scheme", "http", ":path", path)
+}
+
+// writeHeaders opens a stream. fields alternates between a name and its value.
+func writeHeaders(framer *http2.Framer, id uint32, fields ...string) {
 	var block bytes.Buffer
-	for _, field := range []hpack.HeaderField{{Name: ":method", Value: "POST"}, {Name: ":path", Value: path, Sensitive: true}} {
-		_ = hpack.NewEncoder(&block).WriteField(field)
+	for field := range slices.Chunk(fields, 2) {
+		_ = hpack.NewEncoder(&block).WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: true})
 	}
 	_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block.Bytes(), EndHeaders: true})
 }
@@ -193,6 +199,35 @@ func TestAnswersToFaultyClients(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestMalformedRequestsAreReset(t *testing.T) {
+	for _, fields := range [][]string{
+		{}, {":scheme", "http", "connection", "keep-alive"}, {":scheme", "http", "te", "deflate"},
+		{":scheme", "http", "content-length", "1"}, {":scheme", "http", "content-length", "5"},
+	} {
+		runWithServer(t, func(f *fixture) {
+			client := f.dial()
+			writeHeaders(client.Framer, 1, append([]string{":method", "POST", ":path", "/hash"}, fields...)...)
+			require.NoError(f, client.WriteData(1, true, []byte("body")))
+			if frames := client.describeFrames(); frames != "reset:PROTOCOL_ERROR goaway:NO_ERROR" {
+				f.Errorf("the fields %q get %q, expected a reset", fields, frames)
+			}
+		})
+	}
+}
+
+func TestDecreasingStreamIDEndsTheConnection(t *testing.T) {
+	var violation error
+	runWithServer(t, func(f *fixture) {
+		client := f.dial()
+		openStream(client.Framer, 3, "/refuse")
+		openStream(client.Framer, 1, "/refuse")
+		if frames := client.describeFrames(); !strings.HasSuffix(frames, "goaway:PROTOCOL_ERROR") {
+			violation = fmt.Errorf("the frames are %q, expected a connection error", frames)
+		}
+	})
+	require.ExpectFailure(t, "the gRPC server ignores frames on closed streams", violation)
 }
 
 func TestGRPCClientMayRetryAfterPanic(t *testing.T) {

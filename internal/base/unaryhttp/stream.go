@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"runtime/debug"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -39,8 +40,10 @@ type stream struct {
 	chunks      []*bufferpool.Buffer
 	chunkOffset int
 	// readErr follows chunks. It is io.EOF unless the stream has failed.
-	readErr       error
-	receiveWindow receiveWindow
+	readErr error
+	// declaredBytes is the content-length, or -1.
+	declaredBytes, receivedBytes int64
+	receiveWindow                receiveWindow
 	// sendCredit is the send window less connection.peerWindowSize.
 	sendCredit int64
 }
@@ -48,7 +51,8 @@ type stream struct {
 // newStream returns nil if frame is no valid request.
 func newStream(c *connection, frame *http2.MetaHeadersFrame) *stream {
 	target, err := url.ParseRequestURI(frame.PseudoValue("path"))
-	if err != nil || frame.Truncated || frame.PseudoValue("method") == "" {
+	if err != nil || frame.Truncated || frame.PseudoValue("method") == "" || frame.PseudoValue("scheme") == "" ||
+		slices.ContainsFunc(frame.RegularFields(), isConnectionSpecific) {
 		return nil
 	}
 	s := &stream{connection: c, id: frame.StreamID, header: http.Header{}, receiveWindow: receiveWindow{availableBytes: windowBytes}}
@@ -63,14 +67,39 @@ func newStream(c *connection, frame *http2.MetaHeadersFrame) *stream {
 	for _, field := range frame.RegularFields() {
 		request.Header.Add(field.Name, field.Value)
 	}
+	if s.declaredBytes = -1; request.Header["Content-Length"] != nil {
+		s.declaredBytes, err = strconv.ParseInt(request.Header.Get("Content-Length"), 10, 64)
+		if err != nil || s.declaredBytes < 0 || frame.StreamEnded() && s.declaredBytes > 0 {
+			return nil
+		}
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s.request, s.cancel = request.WithContext(ctx), cancel
 	return s
 }
 
+// isConnectionSpecific reports whether RFC 9113, section 8.2.2, forbids field.
+func isConnectionSpecific(field hpack.HeaderField) bool {
+	switch field.Name {
+	case "connection", "proxy-connection", "keep-alive", "transfer-encoding", "upgrade":
+		return true
+	}
+	return field.Name == "te" && !strings.EqualFold(field.Value, "trailers")
+}
+
+// completeBody handles the END_STREAM flag.
+func (s *stream) completeBody() {
+	if s.declaredBytes >= 0 && s.receivedBytes != s.declaredBytes {
+		s.connection.resetStream(s.id, http2.ErrCodeProtocol)
+		return
+	}
+	s.endBody(io.EOF)
+}
+
 func (s *stream) hasFailed() bool { return s.readErr != nil && !errors.Is(s.readErr, io.EOF) }
 
 func (s *stream) appendBody(data []byte) {
+	s.receivedBytes += int64(len(data))
 	if len(s.chunks) > 0 {
 		last := s.chunks[len(s.chunks)-1]
 		count := min(len(data), cap(last.Bytes)-len(last.Bytes))
