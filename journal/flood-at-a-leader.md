@@ -6,6 +6,10 @@
 
 **Cause.** Only the queue of the receiving node knows tokens. The forwarder's limit, the leader's admission and the memory budget refuse whoever comes next.
 
-**Open.** No fix has been tried. A limit for each token at the forwarder is not enough, because the leader's 32 waiters are shared too: the token has to travel with the batch.
+**Fix.** A hash of the token's name travels with the batch. The forwarder also keeps a limit for each token, within which 32 batches may exceed that of the partition, and a refused token shares no group call with others. The leader's node counts the bytes of each token over 5 to 10 s. One below half of an equal share has its own 32 waiters, and waits 4 s instead of 0.5 s.
 
-**Test.** `TestFloodAtALeaderSparesAnotherCaller` is an expected failure.
+**Failed attempt.** With only the forwarder's part, the script had 5 of 150 refused, against 17 just before and a limit of 4.
+
+**Tests.** `TestFloodAtALeaderSparesAnotherCaller`, `TestLightCallerOutlastsAFloodAtItsLeader`.
+
+**Cost.** 4 bytes in each append request, and a mutex and two map updates at the leader. Throughput was not measured.

@@ -108,6 +108,39 @@ func TestEqualLogLinesOfOneMillisecondAreAllStored(t *testing.T) {
 	})
 }
 
+func TestEarliestRetryOfALogLineIsStoredOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t)
+		body := formatLogs("", fmt.Sprintf(`{"timeUnixNano":"%d"}`, time.Now().Truncate(time.Millisecond).UnixNano()), 1)
+		single := strings.Replace(body, "note", "single", 1)
+		c.expectIngest("", single, false)
+		time.Sleep(800 * time.Millisecond)
+		c.expectIngest("", single, true)
+		// A queue spreads out equal lines. Only the last response is lost.
+		for range 6 {
+			time.Sleep(500 * time.Millisecond)
+			c.expectIngest("", body, false)
+		}
+		time.Sleep(800 * time.Millisecond)
+		c.expectIngest("", body, true)
+		c.expectLogCount(7)
+	})
+}
+
+// journal/equal-log-lines.md shows why the node cannot recognize this retry.
+func TestRetryOfARecordWithoutATimeIsStoredOnce(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		c, body := startTestCluster(t), formatLogs("", `{}`, 1)
+		c.expectIngest("", body, false)
+		time.Sleep(5 * time.Second)
+		if _, header := c.postLogs("member", "", "application/json", body); header.Get("Idempotent-Replayed") != "true" {
+			violation = errors.New("the retry was taken for a second line")
+		}
+	})
+	require.ExpectFailure(t, "a retry without an ingest ID, a time or a span ID is stored again", violation)
+}
+
 // Without an ingest ID, nothing tells a delayed second emission from a retry.
 func TestEqualLogLinesThatArriveLateAreAllStored(t *testing.T) {
 	var violation error

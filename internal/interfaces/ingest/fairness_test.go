@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -50,10 +49,9 @@ func TestStalledUploadsOfOneCallerLeaveMemoryForOthers(t *testing.T) {
 	}
 }
 
-// The leader has room for the quiet caller, but the limit of the forwarder knows no caller.
+// The leader has room for the quiet caller, so the forwarder must not refuse it.
 func TestFloodAtALeaderSparesAnotherCaller(t *testing.T) {
-	var violation error
-	runSimulated(t, Config{}, func(_ *testing.T, f *fixture) {
+	runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
 		flood, quiet := generateBody(record.Logs, 500), generateBody(record.Logs, 1)
 		f.reply = func(_ context.Context, request *partition.AppendRequest) (*partition.AppendResponse, error) {
 			if slices.Equal(request.Body, flood) {
@@ -63,8 +61,7 @@ func TestFloodAtALeaderSparesAnotherCaller(t *testing.T) {
 		}
 		_ = f.receiveFrom("flood", strings.NewReader(string(flood)), -1) // The leader refuses it.
 		if err := f.receiveFrom("quiet", strings.NewReader(string(quiet)), -1); err != nil {
-			violation = fmt.Errorf("the quiet caller got %w", err)
+			t.Errorf("the quiet caller got %v", err)
 		}
 	})
-	require.ExpectFailure(t, "a flood of one token at a leader refuses other tokens", violation)
 }

@@ -11,7 +11,7 @@ import (
 // It forwards input as it came. After partition.ErrNeedsBody nothing was stored.
 func (s *Service) submitGzip(ctx context.Context, memory *reservation, request submission, input []byte, bodyBytes int) (*partition.AppendResponse, error) {
 	if request.ingestID != "" {
-		forwarded := &partition.AppendRequest{Signal: request.signal, ID: s.digester.digestIngestID(request.ingestID), Gzip: input}
+		forwarded := &partition.AppendRequest{Signal: request.signal, ID: s.digester.digestIngestID(request.ingestID), Gzip: input, CallerHash: request.hashCaller()}
 		return s.appendRequest(ctx, forwarded, bodyBytes)
 	}
 	// Without an ingest ID, only the digest of the body tells its partition.

@@ -17,6 +17,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"time"
 
@@ -109,6 +110,8 @@ type submission struct {
 	gzip []byte
 }
 
+func (s submission) hashCaller() uint32 { return crc32.ChecksumIEEE([]byte(s.caller)) }
+
 // receive reads the body of request from source and submits it. A batch that has left pending markers
 // then waits until they are settled (I14), outside the admission window and without its buffers.
 func (s *Service) receive(source *requestBody, declaredBytes int64, encoding compression, request submission) (*partition.AppendResponse, error) {
@@ -180,6 +183,7 @@ func (s *Service) submit(ctx context.Context, memory *reservation, request submi
 	}
 	forwarded := &partition.AppendRequest{
 		Signal:        request.signal,
+		CallerHash:    request.hashCaller(),
 		IDIsDerived:   request.ingestID == "",
 		PayloadDigest: s.digester.digestPayload(request.signal, request.body),
 		Body:          request.body,
@@ -194,7 +198,7 @@ func (s *Service) submit(ctx context.Context, memory *reservation, request submi
 		return response, err
 	}
 	// The ID decides first, whichever node has found the defect (I1).
-	lookup := &partition.AppendRequest{Signal: forwarded.Signal, ID: forwarded.ID, PayloadDigest: forwarded.PayloadDigest, IsLookup: true}
+	lookup := &partition.AppendRequest{Signal: forwarded.Signal, ID: forwarded.ID, PayloadDigest: forwarded.PayloadDigest, IsLookup: true, CallerHash: forwarded.CallerHash}
 	response, lookupErr := s.forward(ctx, lookup, 0)
 	if status.Is(lookupErr, status.NotFound) {
 		return nil, err

@@ -23,7 +23,7 @@ const (
 )
 
 // waitForAdmission refuses a new batch if the partition cannot keep its promises for it.
-func (r *replica) waitForAdmission(ctx context.Context, l *leadership, arrivedAt time.Time) (err error) {
+func (r *replica) waitForAdmission(ctx context.Context, l *leadership, request *AppendRequest, arrivedAt time.Time) (err error) {
 	if err := r.host.checkSpace(); err != nil {
 		return err
 	}
@@ -36,15 +36,16 @@ func (r *replica) waitForAdmission(ctx context.Context, l *leadership, arrivedAt
 	if !isOverloaded {
 		return nil
 	}
-	if !r.admissionWaiters.tryAcquire() {
+	waiters, timeout := r.host.selectWaitLimits(request, &r.admissionWaiters, admissionTimeout)
+	if !waiters.tryAcquire() {
 		return newOverloadedError(r.partition)
 	}
-	defer func() { r.admissionWaiters.release(status.Is(err, status.Overloaded)) }()
+	defer func() { waiters.release(status.Is(err, status.Overloaded)) }()
 	for r.isOverloaded(l) {
 		if l.ctx.Err() != nil {
 			return r.newNotLeaderError()
 		}
-		if time.Since(arrivedAt) > admissionTimeout || platform.Sleep(ctx, admissionPollInterval+time.Since(arrivedAt)/4) != nil {
+		if time.Since(arrivedAt) > timeout || platform.Sleep(ctx, admissionPollInterval+min(time.Since(arrivedAt), admissionTimeout)/4) != nil {
 			return cmp.Or(checkCaller(ctx), newOverloadedError(r.partition))
 		}
 	}
@@ -75,7 +76,8 @@ func (r *replica) reserveAsLeader(ctx context.Context, request *AppendRequest) (
 	if err := r.checkProposable(ctx); err != nil {
 		return 0, err
 	}
-	reservedBytes, err := request.reserveMemory(ctx, r.host.forwardedBudget, &r.host.memoryWaiters)
+	waiters, timeout := r.host.selectWaitLimits(request, &r.host.memoryWaiters, forwardedWaitTimeout)
+	reservedBytes, err := request.reserveMemory(ctx, r.host.forwardedBudget, waiters, timeout)
 	if err = cmp.Or(r.checkProposable(ctx), err); err != nil {
 		r.host.forwardedBudget.Release(reservedBytes)
 		return 0, err

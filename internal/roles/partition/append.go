@@ -104,7 +104,7 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 	if request.Gzip != nil && request.Body == nil {
 		// A batch that waits for its partition must not hold memory that other partitions need.
 		if !isDuplicate {
-			if err := r.waitForAdmission(ctx, l, arrivedAt); err != nil {
+			if err := r.waitForAdmission(ctx, l, request, arrivedAt); err != nil {
 				return err
 			}
 		}
@@ -116,7 +116,7 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 		request = &inflated.AppendRequest
 	}
 	if !isDuplicate {
-		if err := r.waitForAdmission(ctx, l, arrivedAt); err != nil {
+		if err := r.waitForAdmission(ctx, l, request, arrivedAt); err != nil {
 			return err
 		}
 	}
@@ -152,8 +152,8 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 		return err
 	}
 	inspected.probeLimit = getUsualProbeLimit(request.getBodyBytes())
-	if inspected.isRepetition = isDuplicate && request.IDIsDerived && r.isRepeatedEmission(inspected.batch.Rows, &first, arrivedAt); inspected.isRepetition {
-		if err := r.waitForAdmission(ctx, l, arrivedAt); err != nil {
+	if inspected.isRepetition = request.IDIsDerived && r.canBeEmittedTwice(inspected.batch.Rows) && l.emissions.recordArrival(request.ID, arrivedAt, isDuplicate); inspected.isRepetition {
+		if err := r.waitForAdmission(ctx, l, request, arrivedAt); err != nil {
 			return err
 		}
 	} else if isDuplicate {
@@ -179,7 +179,7 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 			return err
 		}
 		if proposed, err = r.proposeBatch(l, request, inspected, &pending.outcome); errors.Is(err, errStaleAdmission) {
-			err = r.waitForAdmission(ctx, l, arrivedAt)
+			err = r.waitForAdmission(ctx, l, request, arrivedAt)
 		}
 		if err != nil && !errors.Is(err, errStaleFilter) {
 			return err

@@ -2,27 +2,54 @@ package partition
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/stores/idempotency"
 )
 
 const (
-	// An exporter waits about a second or more before a retry, and arrivals are kept in whole seconds.
-	maxRepetitionSeconds = 1
+	// The Node.js exporter retries after 0.8 to 1.2 s.
+	maxRepetitionInterval = 700 * time.Millisecond
+	// emissionRetention exceeds the time for which a duplicate waits for the commit of the first batch.
+	emissionRetention = 10 * time.Second
 	// maxLiveRecordAge covers the delay and the clock error of a sender without a buffer.
 	maxLiveRecordAge = time.Minute
 )
 
-// isRepeatedEmission reports whether rows, which arrived at arrivedAt without an ingest ID, are
-// other records than those of first, although the payload is the same. A logger with a clock of
-// milliseconds emits equal lines, and sends them sooner than any exporter would retry.
-func (r *replica) isRepeatedEmission(rows []record.Row, first *idempotency.Record, arrivedAt time.Time) bool {
-	arrivalSeconds := r.host.Clock.Now().Add(-time.Since(arrivedAt)).Unix()
-	if len(rows) == 0 || arrivalSeconds > int64(first.ArrivalSeconds)+maxRepetitionSeconds {
+// recentEmissions holds when each payload that can be emitted twice last arrived as new records.
+type recentEmissions struct {
+	mutex             sync.Mutex
+	rotatedAt         time.Time
+	current, previous map[Digest]time.Time
+}
+
+// recordArrival reports whether a duplicate of id is other records with the same payload:
+// a logger repeats a line sooner than any exporter would retry.
+func (e *recentEmissions) recordArrival(id Digest, arrivedAt time.Time, isDuplicate bool) (isRepetition bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if time.Since(e.rotatedAt) >= emissionRetention {
+		e.rotatedAt, e.current, e.previous = time.Now(), map[Digest]time.Time{}, e.current
+	}
+	lastArrival, isFound := e.current[id]
+	if !isFound {
+		lastArrival = e.previous[id]
+	}
+	if isDuplicate && arrivedAt.Sub(lastArrival) > maxRepetitionInterval {
+		return false
+	}
+	if arrivedAt.After(lastArrival) {
+		e.current[id] = arrivedAt
+	}
+	return isDuplicate
+}
+
+// canBeEmittedTwice reports whether rows are current log lines of a logger with a clock of milliseconds.
+func (r *replica) canBeEmittedTwice(rows []record.Row) bool {
+	if len(rows) == 0 {
 		return false
 	}
 	const resolution = uint64(time.Millisecond)

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	appendRequestHeaderBytes = 4 + 1 + 1 + 1 + 16 + 16
+	appendRequestHeaderBytes = 4 + 1 + 1 + 1 + 16 + 16 + 4
 	// maxForwardedBytes bounds the batches from other nodes that are in flight,
 	// with their rows. It is the size of the largest body that ingest accepts.
 	maxForwardedBytes = 64 << 20
@@ -56,6 +56,7 @@ func (r *AppendRequest) AppendBinary(dst []byte) ([]byte, error) {
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(r.Partition))
 	dst = append(dst, byte(r.Signal), codec.EncodeBool(r.IDIsDerived), codec.EncodeBool(r.IsLookup))
 	dst = append(append(dst, r.ID[:]...), r.PayloadDigest[:]...)
+	dst = binary.LittleEndian.AppendUint32(dst, r.CallerHash)
 	if r.Gzip != nil {
 		return append(append(r.appendSummary(dst, otlp.ParseResult{}), gzipPayloadMarker, byte(r.Signal)), r.Gzip...), nil
 	}
@@ -86,7 +87,7 @@ func (r *AppendRequest) UnmarshalBinary(data []byte) error {
 	}
 	r.Partition = cluster.PartitionID(binary.LittleEndian.Uint32(data))
 	r.Signal, r.IDIsDerived, r.IsLookup = record.Signal(data[4]), data[5] != 0, data[6] != 0
-	r.ID, r.PayloadDigest = Digest(data[7:]), Digest(data[23:])
+	r.ID, r.PayloadDigest, r.CallerHash = Digest(data[7:]), Digest(data[23:]), binary.LittleEndian.Uint32(data[39:])
 	decoder := codec.Decoder{Data: data[appendRequestHeaderBytes:]}
 	r.RecordCount = uint32(decoder.ReadUvarint())
 	r.forwarded = &forwardedBatch{
@@ -118,7 +119,7 @@ func (r *AppendRequest) getBodyBytes() int {
 }
 
 // reserveMemory takes the memory of the rows of r from budget, and returns the amount.
-func (r *AppendRequest) reserveMemory(ctx context.Context, budget *semaphore.Weighted, waiters *waiterLimiter) (int64, error) {
+func (r *AppendRequest) reserveMemory(ctx context.Context, budget *semaphore.Weighted, waiters *waiterLimiter, timeout time.Duration) (int64, error) {
 	byteCount := min(forwardedCopyCount*int64(r.getBodyBytes())+int64(r.RecordCount)*int64(record.RowBytes), maxForwardedBytes)
 	if budget.TryAcquire(byteCount) {
 		return byteCount, nil
@@ -126,7 +127,7 @@ func (r *AppendRequest) reserveMemory(ctx context.Context, budget *semaphore.Wei
 	if !waiters.tryAcquire() {
 		return 0, newOverloadedError(r.Partition)
 	}
-	waitContext, cancel := context.WithTimeout(ctx, forwardedWaitTimeout)
+	waitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err := budget.Acquire(waitContext, byteCount)
 	waiters.release(err != nil && ctx.Err() == nil)

@@ -102,8 +102,9 @@ func (h *Host) appendGroup(ctx context.Context, _ cluster.NodeID, request *group
 	if err != nil {
 		return nil, err
 	}
-	total := AppendRequest{Partition: r.partition, forwarded: new(forwardedBatch)}
+	total := AppendRequest{Partition: r.partition, CallerHash: members[0].CallerHash, forwarded: new(forwardedBatch)}
 	for index := range members {
+		h.callerShares.addRequest(&members[index])
 		if member := &members[index]; member.forwarded != nil {
 			total.RecordCount += member.RecordCount
 			total.forwarded.bodyBytes += member.getBodyBytes()
@@ -140,7 +141,7 @@ type Forwarder struct {
 	limiter   forwardLimiter
 
 	mutex  sync.Mutex
-	queues map[cluster.PartitionID]*forwardQueue
+	queues map[callerKey]*forwardQueue
 }
 
 // forwardQueue describes the small batches in flight to one partition.
@@ -162,25 +163,32 @@ type forwardGroup struct {
 // NewForwarder returns a Forwarder that calls the leaders that router finds.
 func NewForwarder(router *routing.Router, t *transport.Transport) *Forwarder {
 	return &Forwarder{
-		router: router, transport: t, queues: map[cluster.PartitionID]*forwardQueue{},
-		limiter: forwardLimiter{limits: map[cluster.PartitionID]*forwardLimit{}},
+		router: router, transport: t, queues: map[callerKey]*forwardQueue{},
+		limiter: forwardLimiter{limits: map[cluster.PartitionID]forwardLimit{}, callerLimits: map[callerKey]forwardLimit{}},
 	}
 }
 
 // Append is the function Append until deadline. A group can outlast that and ctx by groupTimeout.
 // It fails without sending request if the leader has recently refused batches with status.Overloaded.
 func (f *Forwarder) Append(ctx context.Context, request *AppendRequest, deadline time.Time) (*AppendResponse, error) {
-	if !f.limiter.tryAcquire(request.Partition) {
+	key := callerKey{request.Partition, request.CallerHash}
+	isAcquired, isCallerLimited := f.limiter.tryAcquire(key)
+	if !isAcquired {
 		return nil, newOverloadedError(request.Partition)
 	}
-	response, err := f.sendRequest(ctx, request, deadline)
-	f.limiter.release(request.Partition, err)
+	// A leader can refuse a whole group, so a caller that it has refused shares none with others.
+	queueKey := callerKey{partition: request.Partition}
+	if isCallerLimited {
+		queueKey = key
+	}
+	response, err := f.sendRequest(ctx, queueKey, request, deadline)
+	f.limiter.release(key, err)
 	return response, err
 }
 
-func (f *Forwarder) sendRequest(ctx context.Context, request *AppendRequest, deadline time.Time) (*AppendResponse, error) {
+func (f *Forwarder) sendRequest(ctx context.Context, queueKey callerKey, request *AppendRequest, deadline time.Time) (*AppendResponse, error) {
 	if leader := f.router.GuessLeader(request.Partition); leader != 0 && request.getBodyBytes() <= maxGroupedBodyBytes {
-		queue, isBusy := f.enter(request.Partition)
+		queue, isBusy := f.enter(queueKey)
 		defer f.leave(queue)
 		if isBusy {
 			response, err := f.appendInGroup(ctx, queue, leader, request)
@@ -195,12 +203,12 @@ func (f *Forwarder) sendRequest(ctx context.Context, request *AppendRequest, dea
 	return Append(ctx, f.router, f.transport, request)
 }
 
-func (f *Forwarder) enter(partition cluster.PartitionID) (queue *forwardQueue, isBusy bool) {
+func (f *Forwarder) enter(key callerKey) (queue *forwardQueue, isBusy bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if queue = f.queues[partition]; queue == nil {
+	if queue = f.queues[key]; queue == nil {
 		queue = new(forwardQueue)
-		f.queues[partition] = queue
+		f.queues[key] = queue
 	}
 	queue.inFlightCount++
 	return queue, queue.open != nil || queue.inFlightCount >= minGroupConcurrency

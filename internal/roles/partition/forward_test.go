@@ -73,10 +73,10 @@ func TestForwardedRequestReservesItsBodyAndRows(t *testing.T) {
 	remote, expectedBytes := forwardRequest(t, local), int64(forwardedCopyCount*len(local.Body)+20*record.RowBytes)
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := remote.reserveMemory(canceled, semaphore.NewWeighted(expectedBytes-1), new(waiterLimiter)); !status.Is(err, status.Unavailable) {
+	if _, err := remote.reserveMemory(canceled, semaphore.NewWeighted(expectedBytes-1), new(waiterLimiter), forwardedWaitTimeout); !status.Is(err, status.Unavailable) {
 		t.Fatalf("reserveMemory() over budget = %v, expected Unavailable", err)
 	}
-	if byteCount, err := remote.reserveMemory(t.Context(), semaphore.NewWeighted(expectedBytes), new(waiterLimiter)); err != nil || byteCount != expectedBytes {
+	if byteCount, err := remote.reserveMemory(t.Context(), semaphore.NewWeighted(expectedBytes), new(waiterLimiter), forwardedWaitTimeout); err != nil || byteCount != expectedBytes {
 		t.Fatalf("reserveMemory() = %d, %v, expected %d", byteCount, err, expectedBytes)
 	}
 }

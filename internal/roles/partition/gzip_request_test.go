@@ -36,7 +36,7 @@ func receiveGzip(t *testing.T, signal record.Signal, input []byte) (*AppendReque
 		}
 	})
 	var err error
-	if request.reservedBytes, err = request.reserveMemory(t.Context(), h.forwardedBudget, &h.memoryWaiters); err == nil {
+	if request.reservedBytes, err = request.reserveMemory(t.Context(), h.forwardedBudget, &h.memoryWaiters, forwardedWaitTimeout); err == nil {
 		err = h.inflateRequest(request)
 	}
 	return &request.AppendRequest, err

@@ -76,6 +76,8 @@ type Host struct {
 	// forwardedBudget counts the bytes of the bodies from other nodes that are in flight.
 	forwardedBudget *semaphore.Weighted
 	memoryWaiters   waiterLimiter
+	lightWaiters    waiterLimiter
+	callerShares    callerShares
 	// decoderSlots has one slot for each core.
 	decoderSlots *semaphore.Weighted
 	// largeAppendSlot and largeBuildSlot each admit one batch above largeBatchBytes.
@@ -152,6 +154,7 @@ func handleOnReplica[Request, Response any](h *Host, method transport.Method[Req
 func (h *Host) registerMethods() {
 	handleOnReplica(h, AppendMethod, func(request *AppendRequest) cluster.PartitionID { return request.Partition },
 		func(r *replica, ctx context.Context, request *AppendRequest) (*AppendResponse, error) {
+			h.callerShares.addRequest(request)
 			if request.forwarded != nil {
 				reservedBytes, err := r.reserveAsLeader(ctx, request)
 				if err != nil {

@@ -17,6 +17,8 @@ const (
 	maxOverloadedWaiterCount = 32
 	// A forwarder's limit grows by one in each limitGrowthInterval, so that a limit of 0 ends.
 	limitGrowthInterval = 250 * time.Millisecond
+	// forwardReserveCount batches may exceed the limit of a partition within those of their callers.
+	forwardReserveCount = 32
 )
 
 func newOverloadedError(partition cluster.PartitionID) error {
@@ -42,6 +44,12 @@ func (w *waiterLimiter) tryAcquire() bool {
 	return true
 }
 
+func (w *waiterLimiter) getWaiterCount() int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.waiterCount
+}
+
 func (w *waiterLimiter) release(isTimedOut bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -52,8 +60,14 @@ func (w *waiterLimiter) release(isTimedOut bool) {
 
 // forwardLimiter bounds the batches in flight to each partition whose leader answers status.Overloaded.
 type forwardLimiter struct {
-	mutex  sync.Mutex
-	limits map[cluster.PartitionID]*forwardLimit
+	mutex        sync.Mutex
+	limits       map[cluster.PartitionID]forwardLimit
+	callerLimits map[callerKey]forwardLimit
+}
+
+type callerKey struct {
+	partition  cluster.PartitionID
+	callerHash uint32
 }
 
 type forwardLimit struct {
@@ -61,30 +75,44 @@ type forwardLimit struct {
 	refusedAt                       time.Time
 }
 
-// tryAcquire reports whether a batch may be sent to partition. If so, the caller must call release.
-func (f *forwardLimiter) tryAcquire(partition cluster.PartitionID) bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	limit := f.limits[partition]
-	if limit == nil {
-		limit = new(forwardLimit)
-		f.limits[partition] = limit
-	}
-	if elapsed := time.Since(limit.refusedAt); elapsed < overloadDuration && limit.inFlightCount >= limit.maxInFlightCount+int(elapsed/limitGrowthInterval) {
-		return false
-	}
-	limit.inFlightCount++
-	return true
+func (l forwardLimit) isActive() bool { return time.Since(l.refusedAt) < overloadDuration }
+
+func (l forwardLimit) hasSpace(reserveCount int) bool {
+	return !l.isActive() || l.inFlightCount < l.maxInFlightCount+int(time.Since(l.refusedAt)/limitGrowthInterval)+reserveCount
 }
 
-// release records the result err of a batch. No batch replaces a refused one, and two replace a stored one.
-func (f *forwardLimiter) release(partition cluster.PartitionID, err error) {
+// applyResult returns l after a batch has ended with err. No batch replaces a refused one, and two replace a stored one.
+func (l forwardLimit) applyResult(err error) forwardLimit {
+	if l.inFlightCount--; err == nil {
+		l.maxInFlightCount++
+	} else if status.Is(err, status.Overloaded) {
+		l.maxInFlightCount, l.refusedAt = l.inFlightCount, time.Now()
+	}
+	return l
+}
+
+// tryAcquire reports whether a batch of key may be sent, in which case release must follow,
+// and whether the leader has recently refused its caller.
+func (f *forwardLimiter) tryAcquire(key callerKey) (isAcquired, isCallerLimited bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	limit := f.limits[partition]
-	if limit.inFlightCount--; err == nil {
-		limit.maxInFlightCount++
-	} else if status.Is(err, status.Overloaded) {
-		limit.maxInFlightCount, limit.refusedAt = limit.inFlightCount, time.Now()
+	limit, callerLimit := f.limits[key.partition], f.callerLimits[key]
+	if isAcquired = limit.hasSpace(0) || callerLimit.hasSpace(0) && limit.hasSpace(forwardReserveCount); isAcquired {
+		limit.inFlightCount++
+		callerLimit.inFlightCount++
+		f.limits[key.partition], f.callerLimits[key] = limit, callerLimit
+	}
+	return isAcquired, callerLimit.isActive()
+}
+
+// release records the result err of a batch.
+func (f *forwardLimiter) release(key callerKey, err error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.limits[key.partition] = f.limits[key.partition].applyResult(err)
+	if callerLimit := f.callerLimits[key].applyResult(err); callerLimit.inFlightCount > 0 || callerLimit.isActive() {
+		f.callerLimits[key] = callerLimit
+	} else {
+		delete(f.callerLimits, key)
 	}
 }

@@ -23,7 +23,7 @@ func TestLeaderBoundsItsWaitersOnlyAfterATimeout(t *testing.T) {
 			var refusedCount atomic.Int32
 			for range requestCount {
 				go func() {
-					if _, err := request.reserveMemory(ctx, budget, waiters); status.Is(err, status.Overloaded) {
+					if _, err := request.reserveMemory(ctx, budget, waiters, forwardedWaitTimeout); status.Is(err, status.Overloaded) {
 						refusedCount.Add(1)
 					}
 				}()

@@ -23,6 +23,8 @@ type AppendRequest struct {
 	PayloadDigest Digest
 	// IsLookup asks only for the first answer of ID, or its conflict. If ID is unused, the error is status.NotFound.
 	IsLookup bool
+	// CallerHash identifies the name of the sender's token, for its share of an overloaded leader.
+	CallerHash uint32
 	// Body is an OTLP export request in protobuf. The callee does not keep it.
 	Body []byte
 
