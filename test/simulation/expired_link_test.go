@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -35,11 +34,10 @@ func (i injector) eraseAfterNamingRecordExpires() (storedCount int, isDownloadLi
 	return storedCount, slices.ContainsFunc(receipt.DownloadedExports, func(download client.DownloadedExport) bool { return download.ExportID == exportID })
 }
 
-// newExpiredLinkScenario passes a violation to report.
-func newExpiredLinkScenario(regroupInterval time.Duration, report func(i injector, violation string)) scenario {
+func newExpiredLinkScenario(regroupInterval time.Duration) scenario {
 	expiredLink := newRetentionScenario(time.Hour, func(i injector) {
 		if storedCount, isDownloadListed := i.eraseAfterNamingRecordExpires(); storedCount != 0 || !isDownloadListed {
-			report(i, fmt.Sprintf("%d linked records are stored and the receipt lists their download: %t, expected 0 and true", storedCount, isDownloadListed))
+			i.failf("%d linked records are stored and the receipt lists their download: %t, expected 0 and true", storedCount, isDownloadListed)
 		}
 	})
 	configureRetention := expiredLink.configure
@@ -51,6 +49,6 @@ func newExpiredLinkScenario(regroupInterval time.Duration, report func(i injecto
 }
 
 func init() {
-	scenarios["linked-record-outlives-naming-record"] = newExpiredLinkScenario(time.Second, func(i injector, violation string) { i.failf("%s", violation) })
-	scenarios["known-issue-link-expires-without-rounds"] = newExpiredLinkScenario(0, func(i injector, violation string) { i.addToTotal(knownIssuePrefix+violation, 1) })
+	scenarios["linked-record-outlives-naming-record"] = newExpiredLinkScenario(time.Second)
+	scenarios["linked-record-outlives-naming-record-without-rounds"] = newExpiredLinkScenario(0)
 }

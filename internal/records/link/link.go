@@ -34,6 +34,12 @@ func ComputeSettledThrough(now, horizon time.Duration) time.Duration {
 	return now + max(horizon/12, minSettlingMargin)
 }
 
+// ComputeRetention returns the age until which a link row can have a linked record that no round has taken.
+// Such a record expires with the newest one of its merged segment, which is up to an hour or a tenth of retention later.
+func ComputeRetention(retention, horizon time.Duration) time.Duration {
+	return retention + min(horizon, retention) + min(time.Hour, retention/10)
+}
+
 // Digester computes trace digests.
 type Digester struct {
 	indexKey, key0, key1 uint64

@@ -92,6 +92,7 @@ func (m *model) runRound(round Registration) *layout.Window {
 
 // runHour commits the merged size of an hour of largeRound at once.
 func (m *model) runHour() *layout.Window {
+	m.RegroupedThrough = m.Uptime
 	commit := m.registerRound(largeRound)
 	for index := range commit.Runs[layout.RowShard] {
 		commit.Runs[layout.RowShard][index].SizeBytes *= 105

@@ -1,6 +1,9 @@
 package catalog
 
-import "github.com/torvik/tombline/internal/base/layout"
+import (
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/records/link"
+)
 
 // LinkPin holds two fields of the layout at the start of an export. That export needs every link
 // row after CommittedRound, and the late links of the windows after RowsExpiredThrough (I13).
@@ -19,7 +22,14 @@ func (p LinkPin) Min(other LinkPin) LinkPin {
 	return LinkPin{min(p.CommittedRound, other.CommittedRound), min(p.RowsExpiredThrough, other.RowsExpiredThrough)}
 }
 
-// expireWindows removes the row shards of the windows that have left retention, and those windows unless an export pins them.
+// mayLinkStoredRecords reports whether a link row of window may have a linked record in a storage replica (I13).
+func (i *Input) mayLinkStoredRecords(window *layout.Window) bool {
+	return !window.HasExpiredLinks && i.RegroupedThrough < window.NewestArrival+min(i.LinkHorizon, i.Retention) &&
+		i.Uptime-window.NewestArrival < link.ComputeRetention(i.Retention, i.LinkHorizon)
+}
+
+// expireWindows removes the row shards of the windows that have left retention, and those
+// windows unless an export or a record that no round has taken needs their links.
 func (d *draft) expireWindows(input *Input) {
 	isPinned := false
 	for index, window := range d.Windows {
@@ -28,7 +38,7 @@ func (d *draft) expireWindows(input *Input) {
 			return
 		}
 		d.RowsExpiredThrough = max(d.RowsExpiredThrough, window.ID)
-		isPinned = isPinned || !window.IsEmpty() && input.GetLastUnpinnedWindow != nil && window.ID > input.GetLastUnpinnedWindow()
+		isPinned = isPinned || !window.IsEmpty() && (input.mayLinkStoredRecords(window) || input.GetLastUnpinnedWindow != nil && window.ID > input.GetLastUnpinnedWindow())
 		if !isPinned {
 			d.ExpiredThrough, d.isChanged = window.ID, true
 		} else if hasRows {

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"testing"
+	"time"
 
 	"github.com/torvik/tombline/internal/base/layout"
 )
@@ -11,6 +12,7 @@ func TestPinnedWindowLosesItsRowsAndKeepsItsLinks(t *testing.T) {
 	id, pin := m.runRound(smallRound).ID, NewLinkPin(&m.Layout.Layout)
 	m.GetLastUnpinnedWindow = func() layout.WindowID { return pin.RowsExpiredThrough }
 	m.Uptime += m.Retention
+	m.RegroupedThrough = m.Uptime
 	m.settle()
 	window := m.Layout.FindWindow(id)
 	if window == nil {
@@ -27,5 +29,24 @@ func TestPinnedWindowLosesItsRowsAndKeepsItsLinks(t *testing.T) {
 	pin = NewLinkPin(&m.Layout.Layout)
 	if m.settle(); len(m.Layout.Windows) != 0 || m.Layout.ExpiredThrough != id {
 		t.Fatalf("the layout is %+v, expected a later export not to pin window %d", m.Layout.Layout, id)
+	}
+}
+
+func TestExpiredWindowKeepsItsLinksWhileRoundsFail(t *testing.T) {
+	for _, resumesRounds := range []bool{false, true} {
+		m := newModel(t, 3, 1)
+		window := m.runRound(smallRound)
+		m.Uptime, m.RegroupedThrough = window.NewestArrival+m.Retention+m.LinkHorizon, window.NewestArrival
+		if m.settle(); m.Layout.RowsExpiredThrough != window.ID || m.Layout.FindWindow(window.ID) == nil {
+			t.Fatalf("the layout is %+v, expected window %d to have only its link shards", m.Layout.Layout, window.ID)
+		}
+		if resumesRounds {
+			m.RegroupedThrough = m.Uptime
+		} else {
+			m.Uptime += time.Hour
+		}
+		if m.settle(); m.Layout.ExpiredThrough != window.ID {
+			t.Errorf("resumesRounds %t: the layout is %+v, expected window %d to have expired", resumesRounds, m.Layout.Layout, window.ID)
+		}
 	}
 }

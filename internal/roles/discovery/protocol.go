@@ -65,9 +65,10 @@ func (s *source) isRowShard() bool { return s.Shard != nil && s.Shard.Kind == la
 // outcome follows the last row of readRequest.Sources[Index].
 type outcome struct {
 	Index int `json:"index"`
-	// Start is the offset after which the copy starts.
-	Start uint64        `json:"start,omitempty"`
-	Error *status.Error `json:"error,omitempty"`
+	// Start is the offset after which the copy starts. Through ExpiredThrough, it may have only the link rows.
+	Start          uint64        `json:"start,omitempty"`
+	ExpiredThrough uint64        `json:"expired_through,omitempty"`
+	Error          *status.Error `json:"error,omitempty"`
 }
 
 // row is a link row.

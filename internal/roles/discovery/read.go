@@ -206,8 +206,8 @@ func (p *pass) applyOutcome(current *target) bool {
 		// Retention has shortened this copy. An unread one may still hold those rows, and their linked records.
 		current.Through = min(current.Through, current.result.Start)
 		return false
-	case current.Shard == nil && current.result.Start > current.After && p.expiredOffsets != nil:
-		p.expiredOffsets[current.Partition] = max(p.expiredOffsets[current.Partition], min(current.Through, current.result.Start))
+	case current.Shard == nil && current.result.ExpiredThrough > current.After && p.expiredOffsets != nil:
+		p.expiredOffsets[current.Partition] = max(p.expiredOffsets[current.Partition], min(current.Through, current.result.ExpiredThrough))
 	}
 	return true
 }

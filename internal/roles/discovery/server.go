@@ -204,7 +204,7 @@ func (w *worker) run(ctx context.Context) error {
 		opened, result := &w.sources[index], outcome{Index: index}
 		err := opened.err
 		if err == nil {
-			result.Start = opened.snapshot.Start()
+			result.Start, result.ExpiredThrough = opened.snapshot.Start(), opened.snapshot.FindLastExpiredOffset()
 			scanSource, addRows := opened.snapshot.ScanLinks, w.addRows
 			if w.request.Sources[index].isRowShard() {
 				scanSource, addRows = opened.snapshot.ScanTraceRecords, w.addRecords

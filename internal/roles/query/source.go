@@ -72,7 +72,7 @@ func (s *scan) openPartition(ctx context.Context, target target, fromSpill bool)
 		err = fmt.Errorf("the replica lags at offset %d", snapshot.Through())
 	}
 	if !fromSpill {
-		err = cmp.Or(replicas.CheckFrontier(snapshot, target.Partition, target.After), s.program.task.checkStart(snapshot.Start(), target), err)
+		err = cmp.Or(replicas.CheckFrontier(snapshot, target.Partition, target.After), s.program.task.checkStart(snapshot.FindLastExpiredOffset(), target), err)
 	}
 	if err != nil {
 		snapshot.Release()

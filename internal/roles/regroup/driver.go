@@ -197,7 +197,7 @@ func (t *term) runIdleStep(ctx context.Context, current *layout.Layout, idle *pl
 		}
 	}
 	if !slices.ContainsFunc(current.Windows, func(w *layout.Window) bool {
-		return w.IsClosed && !w.IsEmpty() && !w.HasExpiredLinks && w.NewestArrival+t.LinkHorizon < now
+		return w.IsClosed && !w.IsEmpty() && !w.HasExpiredLinks && (w.NewestArrival+t.LinkHorizon < now || w.ID <= current.RowsExpiredThrough)
 	}) {
 		return nil
 	}

@@ -51,6 +51,8 @@ type Config struct {
 	// MergeWindow is the span of arrival times that one segment may cover, if it is
 	// less than a tenth of the retention. Default 1 hour.
 	MergeWindow time.Duration
+	// LinkHorizon is the time within which two records of a trace link. With 0, link rows expire with their records.
+	LinkHorizon time.Duration
 	// IdleMergeDelay is the time without a new segment after which the newest
 	// segments are merged although they are fewer than FanIn. Default 10 s.
 	IdleMergeDelay time.Duration

@@ -85,7 +85,7 @@ func (p *mergePolicy) scaleLimits(first *entry) mergePolicy {
 }
 
 func (p *mergePolicy) isMergeable(e *entry) bool {
-	if e.isCorrupt || e.offsets.After < p.start {
+	if e.isCorrupt || e.offsets.After < p.start || e.isFiltered() {
 		return false
 	}
 	header := e.file.Header()
