@@ -21,6 +21,11 @@ const (
 	filingPageRowCount   = client.MaxErasureBatchSize
 	countingPageRowCount = 200
 	blockedPageSize      = 1000
+	// The cost of counting a row is unknown, so pages grow until one takes targetPageDuration.
+	// A page of several rows is given up after pageTimeout, because it delays the completion of erasures.
+	targetPageDuration = 5 * time.Second
+	pageTimeout        = 20 * time.Second
+	maxPageGrowth      = 4
 	// eraseRetryTimeout bounds the retries of one call while the cluster is unavailable.
 	eraseRetryTimeout = time.Minute
 )
@@ -126,31 +131,48 @@ func checkOutputPath(flag, path, inputPath string) error {
 	return nil
 }
 
+// retryWhileUnavailable starts no attempt after eraseRetryTimeout. The idle timeout of the client bounds each.
 func retryWhileUnavailable(ctx context.Context, attempt func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, eraseRetryTimeout)
+	retryContext, cancel := context.WithTimeout(ctx, eraseRetryTimeout)
 	defer cancel()
-	return client.Backoff{}.Retry(ctx, func() error { return attempt(ctx) })
+	return client.Backoff{}.Retry(retryContext, func() error { return attempt(ctx) })
 }
 
 // sendRows files or counts the rowCount rows of request, one page at a time.
 func (j *fileJob) sendRows(ctx context.Context, request client.ErasureFileRequest, rowCount int) error {
 	label := "Filing"
 	if request.Limit = filingPageRowCount; request.DryRun {
-		label, request.Limit = "Counting", countingPageRowCount
+		label, request.Limit = "Counting", 1
 	}
 	progress := newProgressBar(j.messages, label)
 	defer progress.finish()
-	for ; request.Offset < rowCount; request.Offset += request.Limit {
-		var response *client.ErasureFileResponse
-		err := retryWhileUnavailable(ctx, func(ctx context.Context) (err error) {
-			response, err = j.client.EraseFile(ctx, request)
-			return err
-		})
-		if err != nil {
+	for request.Offset < rowCount {
+		if err := retryWhileUnavailable(ctx, func(ctx context.Context) error { return j.sendPage(ctx, &request) }); err != nil {
 			return fmt.Errorf("the last %d rows have no result (it is safe to run the command again): %w", rowCount-request.Offset, err)
 		}
-		j.results = append(j.results, response.Rows...)
 		progress.update(int64(len(j.results)), int64(rowCount))
+	}
+	return nil
+}
+
+// sendPage appends the answer to request to j.results, and sets the Offset and the Limit of request for the next call.
+func (j *fileJob) sendPage(ctx context.Context, request *client.ErasureFileRequest) error {
+	page := *request
+	if page.DryRun && page.Limit > 1 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, pageTimeout)
+		defer cancel()
+		request.Limit = 1
+	}
+	startedAt := time.Now()
+	response, err := j.client.EraseFile(ctx, page)
+	if err != nil {
+		return err
+	}
+	j.results = append(j.results, response.Rows...)
+	if request.Offset += page.Limit; page.DryRun {
+		growth := float64(targetPageDuration) / float64(max(time.Since(startedAt), targetPageDuration/maxPageGrowth))
+		request.Limit = min(max(int(growth*float64(page.Limit)), 1), countingPageRowCount)
 	}
 	return nil
 }
