@@ -200,7 +200,7 @@ func resemblesSubject(subjects []client.Subject, text string) bool {
 }
 
 // checkFooter refuses fields if they are the total or a count of the rows above them, and otherwise adds them to the totals.
-// A spreadsheet counts cells, rows or distinct values, of a section or of all, so any number up to l.rowCount can be a count.
+// A spreadsheet counts cells, rows or distinct values, of a section or of all, with or without titles and headers.
 func (l *tableLayout) checkFooter(fields []string, line int) error {
 	fields = fields[:min(len(fields), len(l.header))]
 	if l.totals == nil {
@@ -217,11 +217,14 @@ func (l *tableLayout) checkFooter(fields []string, line int) error {
 		hasText = hasText || field != "" && !isNumber(field)
 		lacksText = lacksText || field == "" && !l.holdsSubject(index) && index < len(l.previousFields) && strings.TrimSpace(l.previousFields[index]) != ""
 	}
-	followsGap := line > l.previousEndLine+1
+	followsGap, maxCount := line > l.previousEndLine+1, uint64(line)
+	if !hasText {
+		maxCount *= uint64(len(fields))
+	}
 	l.forEachNumber(fields, func(totals *columnTotals, number uint64, length int) {
 		isShort := totals.minLength == 0 || length < totals.minLength
 		isApart := l.rowCount > 0 && (isShort || followsGap || lacksText && !hasText)
-		isFooter = isFooter || isApart && number <= uint64(l.rowCount) || hasLabel && isShort && l.rowCount > 0
+		isFooter = isFooter || isApart && number <= maxCount || hasLabel && isShort && l.rowCount > 0
 		for _, sum := range totals.sums {
 			isFooter = isFooter || sum.count > 1 && number == sum.value && (length >= minSumDigitCount || isApart)
 		}
