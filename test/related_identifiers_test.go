@@ -71,6 +71,13 @@ var relatedCases = []struct{ name, records, row, expected string }{
 	{"driver in a scope", `{"user.id": "a#", "device.id": "p#"} {"scope": {"driver.id": "d#"}, "device.id": "p#"}`, `{"user.id": "a#"}`, "p# unknown"},
 	{"driver in a text", `{"user.id": "a#", "device.id": "p#", "url.path": "/drivers/d#/pickup"} {"user.id": "a#", "device.id": "q#"} {"body": "driverId=d#", "device.id": "q#"}`,
 		`{"user.id": "a#"}`, "p# unknown, q# unknown"},
+	{"driver in JSON", `{"user.id": "a#", "device.id": "p#", "body": "{\"driver\":{\"id\":\"d#\"}}"} {"user.id": "a#", "device.id": "q#"} {"payload": "{\"driver\":{\"name\":\"Dag\"}}", "device.id": "q#"}`,
+		`{"user.id": "a#"}`, "p# unknown, q# unknown"},
+	{"driver outside of attributes", `{"user.id": "a#", "device.id": "p#", "severityText": "driver_id=d#"}`, `{"user.id": "a#"}`, "p# unknown"},
+	{"driver in a sentence", `{"user.id": "a#", "device.id": "p#", "body": "Driver Dag accepted"} {"user.id": "a#", "device.id": "q#"} {"body": "waiting for a driver", "device.id": "q#"}`,
+		`{"user.id": "a#"}`, "p# unknown, q# none"},
+	{"role as a value", `{"user.id": "a#", "device.id": "p#", "app.mode": "driver"} {"user.id": "a#", "device.id": "q#", "process.command_line": "java -cp mongodb-driver-4.1.jar:app.jar"}`,
+		`{"user.id": "a#"}`, "p# unknown, q# none"},
 	{"name of a driver", `{"user.id": "a#", "device.id": "p#", "db.driver.name": "pgx"} {"user.id": "a#", "device.id": "q#", "driver.name": "Dag"}`, `{"user.id": "a#"}`, "p# none, q# unknown"},
 	{"service of a driver", `{"service.name": "driverapp", "user.id": "a#", "device.id": "p#"}`, `{"user.id": "a#"}`, "p# unknown"},
 	{"second address on a device", `{"user.id": "a#", "user.email": "a#@x.org", "device.id": "p#"} {"user.email": "b#@x.org", "device.id": "p#"} ` +

@@ -31,10 +31,10 @@ var (
 	// roleWords are those of otherPartyWords that mean a person in any key, unless it has one of softwareWords.
 	roleWords     = strings.Fields("driver drivers courier chauffeur")
 	softwareWords = strings.Fields("db database jdbc odbc sql csi storage")
+	// programWords are in the keys of texts that describe a program, such as a class path or a stack trace.
+	programWords = strings.Fields("process stacktrace telemetry")
 	// otherPartyService matches the name of a service that a second person uses.
 	otherPartyService = regexp.MustCompile(`(?i)driver|courier|chauffeur|partner|support|helpdesk|back.?office|admin|dispatcher`)
-	// otherPartyInText matches an identifier of one of roleWords in a text or a path.
-	otherPartyInText = regexp.MustCompile(`(?i)(?:driver|courier|chauffeur)(?:s?[ ._-]?(?:id|uuid)\\?["']? ?[=:] ?\\?["']?|s?/|=)([\w-]*\d[\w-]*)`)
 	// identifierWords end the key of an attribute that identifies someone.
 	identifierWords = strings.Fields("id ids uid uuid email phone")
 )
@@ -57,6 +57,8 @@ type pathMeaning struct {
 	hasPersonWord bool
 	// isAccountKey is set if key is one of which a person usually has one value, such as user.email and unlike device.id.
 	isAccountKey bool
+	// describesProgram is set if the path has one of programWords.
+	describesProgram bool
 }
 
 // attributeIdentifier is the value of a subject key in an attribute.
@@ -81,6 +83,8 @@ type recordIdentifiers struct {
 	otherPartyValues []string
 	// isOtherPartyService is set if service.name names a second person, as driver-app does.
 	isOtherPartyService bool
+	// hasRoleWord is set if a text has a word such as "driver", with or without an identifier.
+	hasRoleWord bool
 }
 
 // attributeReader reads the recordIdentifiers of rows. It is not safe for concurrent use.
@@ -123,6 +127,7 @@ func (r *attributeReader) getMeaning(attribute attributePath) pathMeaning {
 	key, prefix, _ := r.matcher.ResolveAttributeKey(attribute.path, attribute.isElement)
 	words := subject.SplitKeyWords(attribute.path)
 	meaning := pathMeaning{key: key, hasPersonWord: containsAnyWord(words, personWords), isAccountKey: isAccountKey(key)}
+	meaning.describesProgram = containsAnyWord(words, programWords)
 	meaning.isOtherParty = key != "" && slices.Contains(r.otherPartyKeys, key) ||
 		containsAnyWord(words, roleWords) && !containsAnyWord(words, softwareWords) ||
 		containsAnyWord(words, otherPartyWords) && (key != "" || slices.Contains(identifierWords, words[len(words)-1]))
@@ -148,11 +153,11 @@ func (r *attributeReader) readIdentifiers(row *record.Row) *recordIdentifiers {
 		isCertainByDigest[owner.Digest] = !r.matcher.KeyGroups().GetGroup(owner.Key).IsUncertain
 	}
 	addOtherParty := func(attribute attributePath, value record.Value) {
-		if r.getMeaning(attribute).isOtherParty {
+		if meaning := r.getMeaning(attribute); meaning.isOtherParty {
 			if text := formatScalar(value); text != "" && subject.ClassifyValue([]byte(text), subject.SyntaxWhole) != subject.ClassNone {
 				result.otherPartyValues = append(result.otherPartyValues, text)
 			}
-		} else if value.Kind == record.StringValue {
+		} else if (value.Kind == record.StringValue || value.Kind == record.BytesValue) && !meaning.describesProgram {
 			result.addOtherPartiesOfText(value.Bytes())
 		}
 	}
@@ -182,19 +187,15 @@ func (r *attributeReader) readIdentifiers(row *record.Row) *recordIdentifiers {
 		key, anyValue := record.SplitKeyValue(keyValue)
 		forEachScalar(attributePath{path: string(key[max(len(key)-maxPathBytes, 0):])}, record.ParseValue(anyValue), addOtherParty)
 	}
-	record.ForEachKeyValue(row.RestMessage(), row.Rest, addNestedAttribute)
-	record.ForEachKeyValue(row.Signal.Envelope().ScopeGroup, row.Scope, addNestedAttribute)
+	record.ForEachKeyValueAndString(row.RestMessage(), row.Rest, addNestedAttribute, result.addOtherPartiesOfText)
+	record.ForEachKeyValueAndString(row.Signal.Envelope().ScopeGroup, row.Scope, addNestedAttribute, result.addOtherPartiesOfText)
 	result.addOtherPartiesOfText(row.Name)
 	return result
 }
 
 func (i *recordIdentifiers) addOtherPartiesOfText(text []byte) {
-	// The regular expression is too slow for every string of a rider with many records.
-	if lower := strings.ToLower(string(text)); slices.ContainsFunc(roleWords, func(word string) bool { return strings.Contains(lower, word) }) {
-		for _, match := range otherPartyInText.FindAllSubmatch(text, -1) {
-			i.otherPartyValues = append(i.otherPartyValues, string(match[1]))
-		}
-	}
+	values, hasRoleWord := findOtherParties(text)
+	i.otherPartyValues, i.hasRoleWord = append(i.otherPartyValues, values...), i.hasRoleWord || hasRoleWord
 }
 
 func forEachScalarOfMap(prefix string, keyValueList []byte, visit func(attributePath, record.Value)) {

@@ -277,7 +277,7 @@ func (f *relatedFinder) judgeRecord(found *recordIdentifiers, ignored []record.S
 		return verdictOthers
 	case !isAboutPerson && mayNameOther:
 		return verdictDoubt
-	case !isAboutPerson, namesOther, mayNameOther, f.hasDetachedAccount(found), found.isOtherPartyService && !f.isOtherParty:
+	case !isAboutPerson, namesOther, mayNameOther, f.hasDetachedAccount(found), (found.isOtherPartyService || found.hasRoleWord) && !f.isOtherParty:
 		// The apps of both the rider and the driver write a record that names the two.
 		return verdictNeutral
 	}
