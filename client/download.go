@@ -91,8 +91,9 @@ func (c *Client) DownloadExport(ctx context.Context, id, directory string, optio
 	lastSuccess, hasResponded := time.Now(), false
 	for {
 		export, err := c.GetExport(ctx, id)
+		// A 503 also shows that the URL is right, as while the holder is paused.
+		hasResponded = hasResponded || err == nil || HasStatus(err, http.StatusServiceUnavailable)
 		if err == nil {
-			hasResponded = true
 			if options.OnStatus != nil {
 				options.OnStatus(export)
 			}
@@ -213,9 +214,9 @@ func (d *downloader) storePart(ctx context.Context, part ExportPart, filePath st
 	defer file.Close()
 	hash := sha256.New()
 	verified := io.MultiWriter(hash, progressWriter(addProgress))
+	var fetchedBytes int64
 	size, err := io.Copy(verified, file)
 	if err == nil && size < part.SizeBytes {
-		var fetchedBytes int64
 		fetchedBytes, err = d.fetchPart(ctx, part, size, io.MultiWriter(file, verified))
 		size += fetchedBytes
 	}
@@ -224,6 +225,10 @@ func (d *downloader) storePart(ctx context.Context, part ExportPart, filePath st
 	}
 	if errors.Is(err, errChecksum) || HasStatus(err, http.StatusGone) {
 		return errors.Join(err, os.Remove(incompletePath))
+	}
+	// The next attempt resumes after these bytes, so their time was no outage.
+	if fetchedBytes > 0 {
+		d.hasProgress.Store(true)
 	}
 	if err == nil {
 		err = file.Sync()
