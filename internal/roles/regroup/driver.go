@@ -88,6 +88,8 @@ type term struct {
 	limitDivisor float64
 	suspects     map[cluster.NodeID]suspicion
 	speeds       speeds
+	// Rounds do not grow for targetRoundDuration after lastNodeFailure, so that they fit between frequent failures.
+	lastNodeFailure time.Time
 	// regroupedThrough holds for each partition an uptime before which all its rows are committed.
 	regroupedThrough []time.Duration
 	// notedUptime is the last argument of Registry.NoteRegrouped.
@@ -166,7 +168,7 @@ func (t *term) runStep(ctx context.Context) (hasBacklog bool, err error) {
 	request, current := t.getCompaction(), t.Registry.Layout()
 	input := &planInput{
 		limitDivisor: t.limitDivisor, suspects: t.listSuspects(), excesses: t.speeds.listExcesses(),
-		dueOrder: t.Clock.GetUptime() - t.Delay, maxSpan: t.Window,
+		dueOrder: t.Clock.GetUptime() - t.Delay, maxSpan: t.Window, failedNodes: slices.Sorted(maps.Keys(t.suspects)),
 	}
 	if request != nil {
 		input.targets = request.targets
@@ -243,7 +245,8 @@ func (t *term) noteFailure(err error) {
 	case cause.Suspect != 0:
 		// A large round can also starve a node until it counts as stalled or unreachable.
 		t.limitDivisor = max(t.limitDivisor, min(2*t.limitDivisor, maxSlowDivisor))
-		t.suspects[cause.Suspect] = suspicion{t.suspects[cause.Suspect].failureCount + 1, time.Now()}
+		t.lastNodeFailure = time.Now()
+		t.suspects[cause.Suspect] = suspicion{t.suspects[cause.Suspect].failureCount + 1, t.lastNodeFailure}
 	}
 }
 
@@ -259,7 +262,7 @@ func (t *term) adjustLimit(committed *plan, duration time.Duration, isNearLimit 
 	}
 	if excess > 1 {
 		t.limitDivisor = max(t.limitDivisor, min(t.limitDivisor*excess/min(committed.limitUsage, 1), maxSlowDivisor))
-	} else if !isNearLimit && (committed.hasBacklog || excess < 0.5) {
+	} else if !isNearLimit && (committed.hasBacklog || excess < 0.5) && time.Since(t.lastNodeFailure) >= targetRoundDuration {
 		t.limitDivisor = max(t.limitDivisor*max(excess, 0.5), 1)
 	}
 }

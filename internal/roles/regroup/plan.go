@@ -22,6 +22,8 @@ type planInput struct {
 	frontier     []uint64
 	descriptions map[cluster.NodeID]*description
 	suspects     []cluster.NodeID
+	// failedNodes have failed an attempt since the last commit that they held.
+	failedNodes []cluster.NodeID
 	// excesses is the result of speeds.listExcesses.
 	excesses     map[cluster.NodeID]float64
 	limitDivisor float64

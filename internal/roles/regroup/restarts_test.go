@@ -40,5 +40,36 @@ func TestRoundsCommitWhileOneNodeAfterAnotherRestarts(t *testing.T) {
 			c.advanceTime(time.Second)
 		}
 	})
-	require.ExpectFailure(t, "frequent restarts of storage nodes starve the rounds", violation)
+	require.ExpectFailure(t, "no round commits while a storage node restarts during each attempt", violation)
+}
+
+func TestRestartFailsOneAttemptAndLeavesNoSuspect(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
+		for _, node := range c.nodes {
+			c.logRandomBatches(20)
+			_, err := c.term.RequestCompaction(t.Context(), 0, nil)
+			require.NoError(t, err)
+			endpoint, errRestart := node.host.Transport, status.Errorf(status.Unavailable, "the node restarts")
+			describeMethod.Handle(endpoint, func(context.Context, cluster.NodeID, *describeRequest) (*description, error) { return nil, errRestart })
+			executeMethod.Handle(endpoint, func(context.Context, cluster.NodeID, *executeRequest) (*result, error) { return nil, errRestart })
+			if failureCount, suspects := c.compact(), c.term.listSuspects(); failureCount != 1 || len(suspects) > 0 {
+				t.Fatalf("the restart of node %v failed %d attempts and left the suspects %v, expected 1 and none", node.id, failureCount, suspects)
+			}
+			describeMethod.Handle(endpoint, node.host.describeReplicas)
+			executeMethod.Handle(endpoint, node.host.executeAttempt)
+		}
+		c.requireAllRegrouped()
+	})
+}
+
+func TestRoundsDoNotGrowDirectlyAfterANodeFailure(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
+		c.term.noteFailure(&failure{Suspect: 1})
+		for _, expected := range []float64{2, 1} {
+			if c.term.adjustLimit(&plan{hasBacklog: true}, time.Second, false); c.term.limitDivisor != expected {
+				t.Fatalf("limitDivisor = %v, expected %v", c.term.limitDivisor, expected)
+			}
+			time.Sleep(targetRoundDuration)
+		}
+	})
 }

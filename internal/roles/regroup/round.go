@@ -37,6 +37,7 @@ func callConcurrently[Result any](ctx context.Context, count int, call func(ctx 
 }
 
 // describePartitions sets the frontier of input, and the descriptions of the nodes that respond.
+// It prepends to input.suspects those of input.failedNodes that do not respond.
 func (d *Driver) describePartitions(ctx context.Context, current *layout.Layout, input *planInput) {
 	requests := map[cluster.NodeID][]replicaRequest{}
 	for index, placement := range d.Registry.Map().Partitions {
@@ -62,6 +63,12 @@ func (d *Driver) describePartitions(ctx context.Context, current *layout.Layout,
 		})
 	}
 	group.Wait()
+	// A node that restarts is so avoided only while it is away, and does not fail a second attempt.
+	for _, node := range input.failedNodes {
+		if requests[node] != nil && input.descriptions[node] == nil && !slices.Contains(input.suspects, node) {
+			input.suspects = slices.Insert(input.suspects, 0, node)
+		}
+	}
 }
 
 // setLookaheads completes the ranges of next. Their rows were logged before the flush that
