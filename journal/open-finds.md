@@ -7,8 +7,7 @@ Independent checks showed these on real processes at c677de3, each at least twic
 | Operator tools | e9dc277 stores a batch with a trace of 12 riders, and one is erased. After the upgrade, a retry leaves 11 of 31 records. A new alias may do the same; that was not run. | `roles/partition/append.go` logs only the pending marker of a retry. e9dc277 wrote no link rows, so the trace looks unshared. |
 | Operator tools | An erasure is open at the upgrade from 7554404. Its 5 linked records with placeholders stay, also after a second erasure. | `roles/erasure/upgrade.go` queues only existing link tombstones again. |
 | Clients | 8,192 spans with 550 JARs get 413, and a Collector drops them. | 6224eb3 lowered `MaxInheritedTokenCount` to end a crash loop. |
-| Clients | Batches of 8,192 spans with 300 JARs at 0.4 MB/s, and an erased phone that replays every 2 s, stop reads for 33 to 66 s on loaded one-core nodes, with health `safe`. 22 MB take 12 GiB of disk. | A resource above 4 KiB is stored for each row, so builds lag. `roles/erasure/late_links.go` then commits read barriers. |
-| Core | With all storage down, root spans of an erased rider fail 47 of 50 counts of metrics with `allow_partial`. | `ReadHead` waits for a read barrier whatever the signal. |
+| Clients | Batches of 8,192 spans with 300 JARs at 0.4 MB/s overload one-core nodes. 22 MB take 12 GiB of disk. | A resource above 4 KiB is stored for each row, so builds lag. |
 | Clients | One client reads a page of 30 MB at 128 KiB/s. All 275 other queries on its node get 503 for 120 s. | Since c0c8bb5 the charge lasts until the answer is sent. `reservation.add` takes the `exceededBy` slot and keeps its charge too. |
 
 Older, and also without a test: a dry run omits linked records; keyed digests of downloads stay for ever; discovery reads one copy.

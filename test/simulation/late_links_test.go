@@ -150,4 +150,7 @@ func init() {
 		},
 		hasDedicatedCollectors: true, hasDedicatedControllers: true, run: func(i injector) { i.sleep(time.Second) }, finish: injector.replayTracesOfErasedSubject,
 	}
+	laggingBuilds := scenarios["late-links"]
+	laggingBuilds.finish = injector.replayWhileBuildsLag
+	scenarios["late-links-while-builds-lag"] = laggingBuilds
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/interfaces/reader"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/erasure"
 	"github.com/torvik/tombline/internal/roles/query"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -34,6 +35,8 @@ type Backend struct {
 	Engine  *query.Engine
 	Readers *reader.Registry
 	Now     func() time.Time
+	// ReadsOnlyMetrics lets requests ignore read barriers.
+	ReadsOnlyMetrics bool
 }
 
 // Request is one request whose response is registered with the reader consumer.
@@ -77,6 +80,9 @@ func (b Backend) Handle(mux *api.Mux, pattern string, formatError func(*status.E
 	mux.HandleWithErrorWriter(pattern, api.ScopeQuery, writeError, func(w http.ResponseWriter, r *http.Request) error {
 		if err := api.ParseForm(w, r, maxFormBytes); err != nil {
 			return err
+		}
+		if b.ReadsOnlyMetrics {
+			r = r.WithContext(erasure.WithBarrierWait(r.Context(), new(erasure.BarrierWait)))
 		}
 		response, err := b.Readers.Begin(r)
 		if err != nil {

@@ -46,6 +46,7 @@ type handlers struct {
 
 // Register adds the routes to mux.
 func Register(mux *api.Mux, backend compat.Backend) {
+	backend.ReadsOnlyMetrics = true
 	h := &handlers{parser: parser.NewParser(parser.Options{}), inFlight: platform.NewSemaphore(maxInFlightCount)}
 	h.engine = promql.NewEngine(promql.EngineOpts{
 		// The engine would log queries, which can name a subject.

@@ -138,11 +138,11 @@ func (h *handlers) handleQuery(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	response, err := h.readers.Begin(r)
+	ctx, view, err := h.beginQuery(r, selected)
 	if err != nil {
 		return err
 	}
-	result, err := h.engine.Search(query.WithMemoryOwner(r.Context()), response.View(), request)
+	result, err := h.engine.Search(query.WithMemoryOwner(ctx), view, request)
 	if err != nil {
 		return err
 	}
@@ -197,11 +197,11 @@ func (h *handlers) handleCount(w http.ResponseWriter, r *http.Request) error {
 	if body.Measure != "" {
 		request.Measure = &query.Key{Name: body.Measure}
 	}
-	response, err := h.readers.Begin(r)
+	ctx, view, err := h.beginQuery(r, selected)
 	if err != nil {
 		return err
 	}
-	result, err := h.engine.Count(r.Context(), response.View(), request)
+	result, err := h.engine.Count(ctx, view, request)
 	if err != nil {
 		return err
 	}
@@ -282,11 +282,11 @@ func (h *handlers) handleKeys(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	response, err := h.readers.Begin(r)
+	ctx, view, err := h.beginQuery(r, selected)
 	if err != nil {
 		return err
 	}
-	result, err := h.engine.ListKeys(r.Context(), response.View(), selected)
+	result, err := h.engine.ListKeys(ctx, view, selected)
 	if err != nil {
 		return err
 	}
@@ -304,11 +304,11 @@ func (h *handlers) handleTrace(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return status.Errorf(status.InvalidArgument, "allow_partial must be true or false")
 	}
-	response, err := h.readers.Begin(r)
+	ctx, view, err := h.beginQuery(r, query.Query{Signal: record.Traces, AllowPartial: allowPartial})
 	if err != nil {
 		return err
 	}
-	result, err := h.engine.SearchTraces(r.Context(), response.View(), [][16]byte{traceID}, allowPartial)
+	result, err := h.engine.SearchTraces(ctx, view, [][16]byte{traceID}, allowPartial)
 	if err != nil {
 		return err
 	}

@@ -85,7 +85,7 @@ func (n testNode) openCopy(id copyID) (*store.Snapshot, error) {
 }
 
 func (n testNode) OpenStorage(ctx context.Context, id cluster.PartitionID, _ uint64) (*store.Snapshot, bool, error) {
-	snapshot, err := n.OpenSpill(ctx, id)
+	snapshot, err := n.OpenSpillThrough(ctx, id, 0)
 	return snapshot, true, err
 }
 
@@ -93,7 +93,7 @@ func (n testNode) CheckFrontier(snapshot *store.Snapshot, id cluster.PartitionID
 	return (&storage.Host{Config: storage.Config{Layouts: &n.layouts}}).CheckFrontier(snapshot, id, frontier)
 }
 
-func (n testNode) OpenSpill(_ context.Context, id cluster.PartitionID) (*store.Snapshot, error) {
+func (n testNode) OpenSpillThrough(_ context.Context, id cluster.PartitionID, _ uint64) (*store.Snapshot, error) {
 	return n.openCopy(copyID{node: n.id, partition: id})
 }
 

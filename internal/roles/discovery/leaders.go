@@ -3,6 +3,7 @@ package discovery
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,9 @@ const (
 	minRetryDelay       = 100 * time.Millisecond
 	maxRetryDelay       = time.Second
 )
+
+// ErrBuildsLag is the cause of a SourceError if the partition has a leader that has not built its segments in time.
+var ErrBuildsLag = errors.New("the leader has not built the segments of its log yet")
 
 // offsetCall asks leader for the offset through which a pass reads partition id.
 type offsetCall func(ctx context.Context, id cluster.PartitionID, leader transport.Target) (uint64, error)
@@ -75,12 +79,20 @@ func (p *pass) callLeaders(ctx context.Context, timeout time.Duration, action st
 }
 
 func (p *pass) callLeader(ctx context.Context, id cluster.PartitionID, call offsetCall) error {
+	deadline, _ := ctx.Deadline()
 	for backoff := (platform.Backoff{Min: minRetryDelay, Max: maxRetryDelay}); ; {
+		var isLagging bool
 		err := p.router.CallLeader(ctx, id, func(ctx context.Context, leader cluster.NodeID) (err error) {
 			p.leaders[id] = leader
+			startedAt := time.Now()
 			p.offsets[id], err = call(ctx, id, transport.To(leader))
+			// A call ends sooner if its node is silent or loses the leadership.
+			isLagging = err != nil && time.Until(deadline) < minRetryDelay && time.Since(startedAt) > leaderDelay/2
 			return err
 		})
+		if isLagging {
+			return ErrBuildsLag
+		}
 		if !status.Is(err, status.Unavailable) || backoff.Wait(ctx) != nil {
 			return err
 		}

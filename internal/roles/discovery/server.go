@@ -36,7 +36,7 @@ type Copies interface {
 	OpenStorage(ctx context.Context, partition cluster.PartitionID, minThrough uint64) (snapshot *store.Snapshot, isCurrent bool, err error)
 	// CheckFrontier returns status.StaleLayout if a round has taken rows after frontier from snapshot.
 	CheckFrontier(snapshot *store.Snapshot, partition cluster.PartitionID, frontier uint64) error
-	OpenSpill(ctx context.Context, partition cluster.PartitionID) (*store.Snapshot, error)
+	OpenSpillThrough(ctx context.Context, partition cluster.PartitionID, through uint64) (*store.Snapshot, error)
 	OpenShard(ctx context.Context, id layout.ShardID, through layout.Round) (*store.Snapshot, error)
 }
 
@@ -120,7 +120,7 @@ func (s *server) openSource(ctx context.Context, requested source) (snapshot *st
 	case requested.Shard != nil:
 		snapshot, err = s.copies.OpenShard(ctx, *requested.Shard, layout.Round(requested.Through))
 	case requested.IsSpill:
-		snapshot, err = s.copies.OpenSpill(ctx, requested.Partition)
+		snapshot, err = s.copies.OpenSpillThrough(ctx, requested.Partition, requested.Through)
 	default:
 		snapshot, _, err = s.copies.OpenStorage(ctx, requested.Partition, requested.Through)
 	}

@@ -61,7 +61,31 @@ func (c *Client) ReadHead(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	if wait, isOptional := ctx.Value(barrierWaitKey{}).(*BarrierWait); isOptional {
+		var sequence uint64
+		sequence, wait.Err = c.waitForBarrier(ctx, head, wait.Timeout)
+		return max(sequence, head.Sequence), nil
+	}
+	return c.waitForBarrier(ctx, head, readTimeout)
+}
+
+// BarrierWait limits the wait of one ReadHead for a read barrier to Timeout. If that ends first, the
+// call sets Err and succeeds. Its caller must then return no span or log record.
+type BarrierWait struct {
+	Timeout time.Duration
+	Err     error
+}
+
+type barrierWaitKey struct{}
+
+// WithBarrierWait returns a context that applies wait to ReadHead.
+func WithBarrierWait(ctx context.Context, wait *BarrierWait) context.Context {
+	return context.WithValue(ctx, barrierWaitKey{}, wait)
+}
+
+// waitForBarrier returns the head sequence once discovery has passed the read barrier of head.
+func (c *Client) waitForBarrier(ctx context.Context, head *headResponse, timeout time.Duration) (_ uint64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for barrier := head.BarrierSequence; head.Discovered < barrier; {
 		if err = platform.Sleep(ctx, barrierPollInterval); err == nil {

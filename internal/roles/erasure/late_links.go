@@ -2,6 +2,7 @@ package erasure
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -110,9 +111,10 @@ func (s *Service) handleSettleMarkers(ctx context.Context, _ cluster.NodeID, req
 // runSettlement settles the markers of one group after another while this controller leads.
 func (s *Service) runSettlement(ctx context.Context) {
 	limiter := rate.NewLimiter(rate.Every(settleInterval), settleBurstCount)
+	var failedAt time.Time
 	for s.markers.changed.WaitUntil(ctx, s.markers.hasGroup) == nil && limiter.Wait(ctx) == nil {
 		group := s.markers.takeGroup()
-		if err := s.settleRows(ctx, group.rows); err != nil {
+		if err := s.settleRows(ctx, group.rows, &failedAt); err != nil {
 			group.err = status.Errorf(status.Unavailable, "append link tombstones: %v", err)
 		}
 		close(group.done)
@@ -121,7 +123,8 @@ func (s *Service) runSettlement(ctx context.Context) {
 
 // settleRows commits the link tombstones of rows. If link rows are unreadable, it commits a read barrier
 // instead, so that ingest continues. The partition logs have the markers, where discovery finds them.
-func (s *Service) settleRows(ctx context.Context, rows []record.Row) error {
+// Builds that lag are an overload, which must slow the sender and not stop the readers.
+func (s *Service) settleRows(ctx context.Context, rows []record.Row, failedAt *time.Time) error {
 	if err := s.waitUntilCurrent(ctx); err != nil {
 		return err
 	}
@@ -129,10 +132,12 @@ func (s *Service) settleRows(ctx context.Context, rows []record.Row) error {
 	if err != nil {
 		return err
 	}
-	for startedAt := time.Now(); !s.isBarrierStalled() && time.Since(startedAt) < settleRetryPeriod; {
-		if s.links.Finder.SettleMarkers(ctx, discovery.MarkerRequest{Map: s.controller.Map(), Rows: rows, KeyGroups: groups, Commit: s.commitLateLinks}) == nil {
-			return nil
+	for startedAt := time.Now(); !s.isBarrierStalled(*failedAt) && time.Since(startedAt) < settleRetryPeriod; {
+		err := s.links.Finder.SettleMarkers(ctx, discovery.MarkerRequest{Map: s.controller.Map(), Rows: rows, KeyGroups: groups, Commit: s.commitLateLinks})
+		if err == nil || errors.Is(err, discovery.ErrBuildsLag) {
+			return err
 		}
+		*failedAt = time.Now()
 		if err := platform.Sleep(ctx, settleRetryDelay); err != nil {
 			return err
 		}
@@ -151,10 +156,11 @@ func (s *Service) commitLateLinks(ctx context.Context, found discovery.Findings)
 	return 0, nil // A pass for written markers does not mask.
 }
 
-// isBarrierStalled reports whether reads wait for a discovery that has last failed to read link rows.
-func (s *Service) isBarrierStalled() bool {
+// isBarrierStalled reports whether reads wait for a discovery that has last failed to read link rows,
+// and has made no progress since a search for markers did so at failedAt.
+func (s *Service) isBarrierStalled(failedAt time.Time) bool {
 	current := s.discoveryStatus.Load()
-	return s.state.Load().getOpenBarrier() != 0 && current != nil && current.failure != nil
+	return s.state.Load().getOpenBarrier() != 0 && current != nil && current.failure != nil && !failedAt.Before(current.progressedAt)
 }
 
 // appendBarrier appends an empty entry. Each partition logs it after the markers that it has

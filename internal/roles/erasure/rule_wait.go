@@ -22,7 +22,7 @@ func (c *Client) WaitForRules(ctx context.Context, version uint64) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
-	_, err := c.ReadHead(ctx) // The map then has every partition.
+	_, err := c.readLedgerHead(ctx) // The map then has every partition.
 	if err == nil {
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(maxConcurrentRuleWaits)

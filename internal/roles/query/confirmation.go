@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/records/record"
 )
 
 // confirmedRows describes the rows that this node had before a read of the ledger head whose
@@ -46,11 +47,11 @@ func (c *confirmedRows) addSources(sources []source) {
 	}
 }
 
-// confirmSources makes s mask with every ledger entry that precedes a row of its sources.
+// confirmSources makes s mask with every ledger entry that precedes a span or log record of its sources.
 // caller reads the head, so a node that is cut off from the controllers can still answer.
 func (s *scan) confirmSources(ctx context.Context, caller cluster.NodeID) (err error) {
 	server := s.server
-	if !server.confirmed.coversSources(s.sources) {
+	if s.program.task.Signal != record.Metrics && !server.confirmed.coversSources(s.sources) {
 		head, err := server.replicas.ReadHeadOnNode(ctx, caller)
 		if err != nil {
 			return err

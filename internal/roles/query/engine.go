@@ -289,6 +289,11 @@ func (e *Engine) run(ctx context.Context, task *task, query Query) (result *part
 		for index := range partitions {
 			partitions[index].After = pinned.GetFrontier(partitions[index].Partition)
 		}
+		targets := append(partitions, e.listShardTargets(pinned)...)
+		if outcomes = listBarrierOutcomes(ctx, targets); outcomes != nil {
+			result = newPartialResult(task)
+			return outcomes, nil
+		}
 		read := &fanOut{engine: e, task: task.withLayout(pinned), memory: memory}
 		if query.AllowPartial {
 			read.deadline = computeDeadline(cmp.Or(query.PartialTimeout, DefaultPartialTimeout))
@@ -298,7 +303,7 @@ func (e *Engine) run(ctx context.Context, task *task, query Query) (result *part
 			read.task = task.withLayout(pinned)
 			read.task.Until = until
 		}
-		if result, err = read.readAll(ctx, append(partitions, e.listShardTargets(pinned)...)); err == nil && query.AllowPartial {
+		if result, err = read.readAll(ctx, targets); err == nil && query.AllowPartial {
 			err = read.addSpill(ctx, result, partitions)
 		}
 		if err != nil {
