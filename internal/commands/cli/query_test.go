@@ -20,6 +20,7 @@ func TestParseFilter(t *testing.T) {
 		"k~a=b": {Key: "k", Op: "contains", Value: "a=b"}, "k!~a": {Key: "k", Op: "not_contains", Value: "a"},
 		"k=~^a": {Key: "k", Op: "regex", Value: "^a"}, "k!=~a": {Key: "k", Op: "not_regex", Value: "a"},
 		"user.id==r-1": {Key: "user.id", Op: "eq", Value: "r-1"}, "k!==v": {Key: "k", Op: "ne", Value: "v"}, "k<>v": {Key: "k", Op: "ne", Value: "v"},
+		"k>= 500": {Key: "k", Op: "ge", Value: "500"}, "k!= 200": {Key: "k", Op: "ne", Value: "200"}, "k= v": {Key: "k", Op: "eq", Value: "v"},
 		"k == v": {Key: "k", Op: "eq", Value: "v"}, "k~ v": {Key: "k", Op: "contains", Value: " v"}, "! k": {Key: "k", Op: "not_exists"},
 		"k==>5": {Key: "k", Op: "eq", Value: ">5"}, "k=<none>": {Key: "k", Op: "eq", Value: "<none>"}, "k = =v": {Key: "k", Op: "eq", Value: "=v"},
 		"k": {Key: "k", Op: "exists"}, "!k": {Key: "k", Op: "not_exists"},

@@ -19,7 +19,7 @@ const filterSyntax = `Filters are ANDed. Quote those with characters that the sh
   KEY=~REGEX  KEY!=~REGEX   matches, does not match (RE2, not anchored)
   KEY         !KEY          exists, does not exist
 
-With a space before the operator, the spaces after it are ignored too. Use
+Spaces around an operator are ignored, except after the ~ of KEY~ and KEY=~. Use
 'KEY = VALUE' for a value that starts with one of = ~ < >.
 
 KEY is a field (trace_id, span_id, name, kind, status, duration_ms, severity,
@@ -50,7 +50,7 @@ func parseFilter(text string) (client.Filter, bool) {
 	}
 	for _, operator := range filterOperators {
 		if value, found := strings.CutPrefix(text[index:], operator.symbol); found {
-			if strings.HasSuffix(text[:index], " ") {
+			if strings.HasSuffix(text[:index], " ") || !strings.Contains(operator.symbol, "~") {
 				value = strings.TrimLeft(value, " ")
 			}
 			key := strings.TrimSpace(text[:index])
