@@ -220,8 +220,9 @@ func (s *scanner) forEachPathSpelling(path [][]byte, key []byte, visit func(*pat
 		start -= len(outerKey) + 1
 		copy(s.dottedPath[start:], outerKey)
 	}
-	s.matcher.forEachKeyMatch(s.dottedPath[start:], capacity-start-len(key), func(spelling *pattern, match keyMatch, _ int) {
-		if match == matchWhole {
+	s.matcher.forEachKeyMatch(s.dottedPath[start:], capacity-start-len(key), func(spelling *pattern, match keyMatch, offset int) {
+		// The id in tripsByUser is that of a trip. In getTripsByUser it may be the argument.
+		if prefix := s.dottedPath[start : start+offset]; match == matchWhole && (classifyLookup(prefix) != lookupOfMany || isFunctionName(prefix)) {
 			visit(spelling)
 		}
 	})
@@ -257,17 +258,28 @@ func (s *scanner) probeValue(spelling *pattern, value record.Value, valueRank ra
 		}
 		s.probe(spelling, value.Bytes(), valueRank)
 	case record.BoolValue, record.IntValue, record.DoubleValue:
-		s.converted = appendScalarText(s.converted[:0], value)
+		if s.converted = appendScalarText(s.converted[:0], value); len(s.path) > 0 && string(s.converted) == "1" {
+			valueRank = limitRank(valueRank, s.converted, SyntaxArgument) // In MongoDB it is also a sort order or a projection.
+		}
 		if s.probe(spelling, s.converted, valueRank); value.Kind == record.DoubleValue {
 			s.converted = appendDisplayedDouble(s.converted[:0], value.Double())
 			s.probe(spelling, s.converted, valueRank)
 		}
 	case record.ArrayValue:
+		kind := classifyLookup(s.keyPrefix)
+		if kind == lookupOfMany {
+			valueRank = rankMention
+		}
 		value.ForEachElement(func(element record.Value) bool {
-			s.probeValue(spelling, element, valueRank)
+			if kind == noLookup || element.Kind != record.MapValue {
+				s.probeValue(spelling, element, valueRank)
+			}
 			return true
 		})
 	case record.MapValue:
+		if classifyLookup(s.keyPrefix) != noLookup {
+			valueRank = rankMention
+		}
 		var long splitInteger
 		record.ForEachAttribute(value.Bytes(), func(label []byte, field record.Value) bool {
 			if isValueLabel(label) {

@@ -76,7 +76,7 @@ func ClassifyValue(value []byte, syntax ValueSyntax) ValueClass {
 	switch {
 	case isPlaceholder(value):
 		return ClassNone
-	case mayStandForAnyone(value):
+	case mayStandForAnyone(value), describesField(value):
 		return ClassUncertain
 	case syntax == SyntaxWhole:
 		return ClassCertain
@@ -88,13 +88,14 @@ func ClassifyValue(value []byte, syntax ValueSyntax) ValueClass {
 	hasDigit, isName := bytes.ContainsAny(name, "0123456789"), isQualifiedName(value)
 	isExpression := isName && !hasDigit && (identifierSuffixes.containsLastWord(name) || len(name) > 1 && isScalarType(name))
 	switch {
-	case syntax == SyntaxQuoted && (isExpression || isName && isNumberedName(name) || fieldDescriptions.contains(value) || isSentence(value)):
+	case syntax == SyntaxQuoted && (isExpression || isName && isNumberedName(name) || isCompoundName(value) || countLowerCaseWords(value) > 0):
 		return ClassUncertain
 	case syntax == SyntaxQuoted:
 		return ClassCertain
 	case isExpression:
 		return ClassNone
-	case !hasDigit && !isDigit(value[0]), isName && isNumberedName(name), isAddressOrQuantity(value), syntax == SyntaxArgument && isIndex(value):
+	case !hasDigit && !isDigit(value[0]), isName && isNumberedName(name), isCompoundName(value), isAddressOrQuantity(value),
+		syntax == SyntaxArgument && (isIndex(value) || isLetter(value[0]) && len(value) <= len("c10") && isIndex(value[1:])):
 		return ClassUncertain
 	}
 	return ClassCertain
@@ -141,7 +142,7 @@ func mayStandForAnyone(value []byte) bool {
 	case value[0] == '-':
 		return isIndex(value[1:])
 	}
-	return hasPrefixAt(value, 0, "%!") || bytes.Contains(value, []byte("xxxx")) || startsWithStatus(value)
+	return hasPrefixAt(value, 0, "%!") || bytes.Contains(value, []byte("xxxx")) || startsWithStatus(value) || isServicePrincipal(value)
 }
 
 func isPunctuation(character rune) bool {
@@ -175,17 +176,37 @@ func isAddressOrQuantity(value []byte) bool {
 		return isUpper(getByte(class, bytes.LastIndexByte(class, '.')+1)) && decodeHex(hash, len(hash)) != -1
 	}
 	end := skipDigits(value, 0)
+	if unit := bytes.TrimLeft(value, "0123456789."); end > 0 && len(unit) > 1 && durationUnits.contains(unit) {
+		return true
+	}
 	return hasPrefixAt(value, 0, "0x") && len(value) <= maxPointerBytes || isIndex(value[:end]) && end < len(value) && len(value) < minTokenLength && !bytes.ContainsAny(value[end:], "0123456789")
 }
 
-// isSentence reports whether a word after a space of value is in lower case, unlike those of a person's name.
-func isSentence(value []byte) bool {
+// isCompoundName reports whether value is a name with a short number before its last word, such as h3_cell and x-b3-traceid.
+func isCompoundName(value []byte) bool {
+	const letters, minWordLength = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ", 3
+	if !isLetter(value[0]) || !isLetter(value[len(value)-1]) {
+		return false
+	}
+	stem := bytes.TrimRight(value, letters)
+	separator := getByte(stem, len(stem)-1)
+	return len(value)-len(stem) >= minWordLength && (separator == '_' || separator == '-') && isIndex(bytes.Trim(stem, letters+"_-"))
+}
+
+// describesField reports whether value is one of fieldDescriptions, ends in one, or is a sentence.
+func describesField(value []byte) bool {
+	lastWordStart := bytes.LastIndexByte(value, ' ') + 1
+	return fieldDescriptions.contains(value[lastWordStart:]) || lastWordStart > 0 && isLower(getByte(value, lastWordStart)) && countLowerCaseWords(value) > 1
+}
+
+// countLowerCaseWords returns how many words after a space of value are in lower case, unlike most of a person's name.
+func countLowerCaseWords(value []byte) (count int) {
 	for offset, character := range value {
 		if character == ' ' && isLower(getByte(value, offset+1)) {
-			return true
+			count++
 		}
 	}
-	return false
+	return count
 }
 
 // limitRank returns valueRank, or the best rank that the class of value allows if that is worse.

@@ -13,7 +13,7 @@ import (
 var (
 	// predicateWords make a key a flag, as in has_user_id. optionWords also precede an ID, as in missing_user_id.
 	predicateWords = []string{"has", "have", "had", "is"}
-	optionWords    = []string{"missing", "no", "without", "valid", "invalid", "use", "uses", "include", "includes", "contains", "require", "requires", "needs", "show", "hide"}
+	optionWords    = []string{"missing", "no", "without", "valid", "invalid", "use", "uses", "include", "includes", "contains", "require", "requires", "needs", "show", "hide", "sort", "projection"}
 	// prepositions relate a predicate to a person, as in is_owned_by_user_id.
 	prepositions = []string{"by", "for", "from", "of", "to", "with", "as"}
 	// aggregateWords directly precede the key of a count or a bound, as in distinct_user_id.
@@ -31,13 +31,13 @@ func rankPrefixedValue(keyPrefix, value []byte) rank {
 		return rankAttribute
 	}
 	isFlag, isNumber := flagValues.contains(value), skipDigits(value, 0) == len(value)
-	if isNumber && aggregateWords.containsLastWord(bytes.TrimRight(keyPrefix, "._-")) {
+	if isNumber && aggregateWords.containsLastWord(bytes.TrimRight(keyPrefix, "._-")) || isIndex(value) && isFunctionName(keyPrefix) {
 		return rankUncertain
 	}
 	if !isFlag {
 		return rankAttribute
 	}
-	words := splitWords(string(bytes.TrimRight(keyPrefix[max(len(keyPrefix)-MaxPatternBytes, 0):], "._- ")))
+	words := splitKeyPrefix(keyPrefix)
 	hasAnyOf := func(candidates []string) bool {
 		return slices.ContainsFunc(words, func(word string) bool { return slices.Contains(candidates, word) })
 	}

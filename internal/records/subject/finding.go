@@ -140,6 +140,16 @@ func (s *scanner) probeNormalized(source *pattern, value []byte, valueRank rank)
 		return
 	}
 	valueRank = limitRank(max(valueRank, s.minRank, source.minRank, rankPrefixedValue(s.keyPrefix, value)), value, SyntaxWhole)
+	if valueRank < rankUncertain && s.mayBeOperatorAccount(source, valueRank) {
+		valueRank = rankUncertain
+	}
+	// Both forms of a value link, and only one counts as a person.
+	if uuid := restoreUUID(value); uuid != nil && s.chargeProbe(source, nil) {
+		s.probeNormalized(source, uuid, max(valueRank, rankUncertain))
+	} else if end, _ := skipGroupedNumber(value, 0, false); end == len(value) && valueRank < rankMention && s.chargeProbe(source, nil) {
+		s.probeNormalized(source, removeGroupSeparators(value), valueRank)
+		valueRank = rankUncertain
+	}
 	for index := range source.digesters {
 		digester := &source.digesters[index]
 		found := finding{digester.digestValue(value), digester.keyIndex, valueRank}
@@ -173,6 +183,9 @@ func (s *scanner) probeToken(token []byte) {
 
 func (s *scanner) probeNormalizedToken(token []byte) {
 	m := s.matcher
+	if uuid := restoreUUID(token); uuid != nil {
+		s.probeToken(uuid)
+	}
 	if digest := m.tokenDigester.digestValue(token); s.exemptSince == 0 || s.precedesExemption(digest) {
 		s.findings = append(s.findings, finding{digest: digest, rank: s.tokenRank})
 	}

@@ -37,7 +37,7 @@ func (r reader) readOwner(start, end, wordCount int) {
 			direct.readOwnerValue(start, suffixEnd, isPlural)
 		}
 	}
-	if !isJoined {
+	if valueStart, _ := r.skipOperator(suffixEnd); !isJoined && r.enterLookup(start, valueStart) {
 		r.readOwnerObject(start, suffixEnd, r.source.words[wordCount:])
 	}
 }
@@ -86,7 +86,9 @@ func (r reader) readOwnerValue(start, end int, isPlural bool) {
 		if hasClass(text, valueStart, classQuote) || getByte(text, valueStart) == '[' {
 			valueStart++
 		}
-		if text[end] == ' ' && valueStart <= end+2 && skipDigits(text, valueStart) >= valueStart+minProseDigitCount && !isUnquotedValue(text, start) {
+		numberEnd, mayBeList := skipGroupedNumber(text, valueStart, false)
+		isLongNumber := skipDigits(text, valueStart) >= valueStart+minProseDigitCount || !mayBeList && numberEnd >= valueStart+len("1,000,000")
+		if text[end] == ' ' && valueStart <= end+2 && isLongNumber && !isUnquotedValue(text, start) {
 			r.readPathElement(valueStart)
 		}
 	case hasClass(text, valueStart, classQuote):
@@ -106,6 +108,9 @@ func (r reader) readPathElement(start int) {
 	text, end := r.text, start
 	for end < len(text) && end-start <= MaxTextValueBytes && (!hasClass(text, end, classDelimiter) || text[end] == ':' || text[end] == '|') {
 		end++
+	}
+	if numberEnd, mayBeList := skipGroupedNumber(text, start, getByte(text, start-1) == '/'); !mayBeList {
+		end = max(end, numberEnd)
 	}
 	if end == start || text[start] == ':' || r.isRouteElement(start, end) {
 		return
@@ -128,7 +133,7 @@ func (r reader) rankPathElement(start, end int) rank {
 	value = bytes.TrimRight(value, ".!")
 	previous, isNumber := r.text[start-1], skipDigits(value, 0) == len(value)
 	switch {
-	case r.source.words[len(r.source.words)-1] != "id", bytes.ContainsAny(value, "@.|"):
+	case r.source.words[len(r.source.words)-1] != "id", bytes.ContainsAny(value, "@.|"), isActorPath(r.text, start):
 	case previous != '/' && previous != ':' && previous != '{', hasClass(r.text, start-2, classQuote):
 	case isNumber && (len(value) > maxPortDigitCount || hasFoldedPrefixAt(r.text, start-2, "s/")), isDistinctive(value, &r.valueTokens):
 		return rankInText

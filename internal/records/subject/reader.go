@@ -16,6 +16,8 @@ type reader struct {
 	isInForm bool
 	// isLoose is set if no operator precedes the value, which may then be any word of a sentence.
 	isLoose bool
+	// isInList is set if a comma ends the value whatever follows it.
+	isInList bool
 	// syntax, unless it is SyntaxWhole, applies to quoted and unquoted values alike.
 	syntax ValueSyntax
 	// depth counts the wrappers and objects around the value.
@@ -47,6 +49,9 @@ func (r reader) readKey(start, end int) {
 		return
 	}
 	valueStart, isLoose := r.skipOperator(skipKeyWrapper(text, start, skipIndex(text, end), before))
+	if valueStart >= 0 && (!r.enterLookup(start, valueStart) || isMeasurementOfFunction(text, start, end, valueStart)) {
+		return
+	}
 	if (valueStart < 0 || isLoose) && (r.readLabeledPair(start, end) || r.readTuple(start, end) || r.readLeftOperand(start, end)) {
 		valueStart = -1
 	}

@@ -221,6 +221,7 @@ func (r reader) probeTextValue(start int) {
 	if class&classOpeningBracket == 0 {
 		return
 	}
+	r.isInList = true
 	for offset := start + size; r.remainingProbes >= 0; {
 		offset = skipClass(l.text, offset, classSpace)
 		if class, _ := classify(l.text, offset); class&(classDelimiter|classQuote) == classDelimiter {
@@ -270,6 +271,22 @@ func findClosingQuote(l *layer, start, maxBytes int) int {
 // probeUnquoted reads the value at start up to each of the first delimiters
 // from offset on. text is a prefix of r.text. It returns the offset of the first delimiter, or -1.
 func (r reader) probeUnquoted(text []byte, start, offset int) (firstEnd int) {
+	numberEnd, mayBeList := skipGroupedNumber(text, start, r.isInForm)
+	if numberEnd <= offset || r.isInList {
+		return r.probeReadings(text, start, offset)
+	}
+	r.probe(r.source, removeGroupSeparators(text[start:numberEnd]), rankMention)
+	firstEnd = r.probeReadings(text, start, numberEnd)
+	findingCount := len(r.findings)
+	r.rank = rankMention
+	if r.probeReadings(text[:numberEnd], start, offset); !mayBeList {
+		r.restrictToEarlierErasures(findingCount)
+	}
+	return firstEnd
+}
+
+// probeReadings is probeUnquoted for a text in which a group separator is a delimiter.
+func (r reader) probeReadings(text []byte, start, offset int) (firstEnd int) {
 	firstEnd = -1
 	limit, softReadingCount := start+MaxTextValueBytes, 0
 	for readingCount := 0; readingCount < maxReadingCount; {

@@ -1,0 +1,46 @@
+package subject
+
+import "bytes"
+
+// This file recognizes the accounts and addresses of software and teams.
+
+var (
+	// principalPrefixes and principalSuffixes are the first and the last word of such a value.
+	principalPrefixes = wordSet{"service", "serviceaccount", "svc", "system", "spiffe", "arn", "noreply", "no-reply", "no_reply", "donotreply", "do-not-reply"}
+	principalSuffixes = wordSet{"service", "svc", "worker", "clients", "gserviceaccount.com"}
+	// operatorWords directly precede the subject key of such a value, as in team.email.
+	operatorWords = wordSet{"team", "oncall", "maintainer", "service", "db", "database", "datasource", "smtp"}
+)
+
+// isServicePrincipal reports whether value is the name of a service in Keycloak, Kubernetes, SPIFFE, Auth0 or a cloud, or a sender of automatic mail.
+func isServicePrincipal(value []byte) bool {
+	if isLetter(getByte(value, 1)) {
+		for _, prefix := range principalPrefixes {
+			if hasFoldedPrefixAt(value, 0, prefix) && !isAlphanumeric(getByte(value, len(prefix))) {
+				return true
+			}
+		}
+	}
+	return isLetter(value[len(value)-1]) && principalSuffixes.containsLastWord(value)
+}
+
+// mayBeOperatorAccount reports whether a value of source with valueRank is an address or a name that may belong to
+// those who run the service. In a resource or a scope, any does whose attribute does not say that it is a person's.
+func (s *scanner) mayBeOperatorAccount(source *pattern, valueRank rank) bool {
+	prefix, isInherited := bytes.TrimRight(s.keyPrefix, "._-"), s.tokenRank == rankInheritedToken
+	switch {
+	case source.digesters[0].isClusteringKey, personNouns.containsLastWord(prefix):
+		return false
+	case operatorWords.containsLastWord(prefix), isInherited && (valueRank == rankInText || len(prefix) > 0 && string(prefix) != "app"):
+		return s.matcher.keyGroups.GetGroup(s.matcher.keyIDs[source.digesters[0].keyIndex]).AccountKeys != 0
+	}
+	return false
+}
+
+// isActorPath reports whether the path element at offset follows the root of the actors of Akka or Pekko, as in akka://torvik/user/.
+func isActorPath(text []byte, offset int) bool {
+	before, isRoot := bytes.CutSuffix(text[max(offset-MaxPatternBytes, 0):offset], []byte("/user/"))
+	scheme, hasAuthority := bytes.CutSuffix(before[:bytes.LastIndexByte(before, '/')+1], []byte("://"))
+	scheme, _, _ = bytes.Cut(scheme[findKeyStart(scheme, len(scheme)):], []byte("."))
+	return isRoot && hasAuthority && wordSet{"akka", "pekko"}.contains(scheme)
+}

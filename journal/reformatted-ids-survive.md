@@ -1,0 +1,13 @@
+# A UUID without dashes and a number with separators were other riders
+
+**Found by** the independent check of the clients (`reformatted_id_survives`), with Django and `java.util.logging`.
+
+**Symptom.** `userId=48,213,007` survived the erasure of 48213007, also in that rider's trace, and went with rider 48. So did the 32 digits of a UUID in SQL.
+
+**Cause.** Values are compared as text, and a comma ended the first reading.
+
+**Fix.** Such a value is also digested in its usual form. The digest of an erasure is unchanged, so earlier ones match too. The first group alone matches only where a list is as likely: two groups, or a query string, and no group with a leading zero. Without a key, only digits with the version and variant of a UUID get dashes, which spares seven of eight trace IDs a second digest.
+
+**Limit.** An erasure that is filed without the dashes matches only that form. The other direction would double the digests of every UUID.
+
+**Test.** `TestReformattedIDMatches`.
