@@ -19,6 +19,8 @@ const (
 	downIntervalCount = 4
 	// stableDelay is how long a node is up before load moves to it.
 	stableDelay = 5 * time.Second
+	// The nodes of one outage return within returnSpread of each other.
+	returnSpread = 30 * time.Second
 	// A node is slow while an fsync takes longer than both slowSyncLatency and
 	// slowSyncFactor times the median of the cluster, and for slowHoldTime after.
 	slowSyncLatency = 200 * time.Millisecond
@@ -65,6 +67,8 @@ type contact struct {
 	// lastHeard is zero until the first call; upSince is the end of the last outage.
 	lastHeard, upSince, lastSlow, lastDelayed, lastDiskDefect time.Time
 	isDown, isQuarantined                                     bool
+	// returnedAt is zero unless this leader has counted the node as down.
+	returnedAt time.Time
 	// downCounter is the value of liveness.version.Counter when either last changed.
 	downCounter uint64
 }
@@ -120,6 +124,9 @@ func (l *liveness) setDownLocked(c *contact, isDown bool) {
 	if c.isDown != isDown {
 		l.version.Counter++
 		c.isDown, c.downCounter = isDown, l.version.Counter
+		if !isDown {
+			c.returnedAt = time.Now()
+		}
 	}
 }
 
@@ -360,6 +367,7 @@ func (l *liveness) buildInput(current *state, repairDelay time.Duration) placeme
 		}
 		if report := c.getReport(record); condition.Up && report != nil {
 			condition.Stable = report.Serving && !condition.Slow && time.Since(c.upSince) > stableDelay
+			condition.HasJustReturned = time.Since(c.returnedAt) < returnSpread
 			condition.AvailableBytes, condition.DiskLow = report.DiskAvailableBytes, report.IsDiskLow
 			condition.HadDiskDefect = !c.lastDiskDefect.IsZero() && time.Since(c.lastDiskDefect) < slowHoldTime
 			for _, writeError := range report.WriteErrors {

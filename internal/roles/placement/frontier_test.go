@@ -48,3 +48,22 @@ func TestRecoveryLosesNothingBelowTheFrontier(t *testing.T) {
 		t.Errorf("loss = %+v, %v without any replica, expected one above the frontier", loss, err)
 	}
 }
+
+func TestNoReplicaIsReplacedEarlyDuringASharedOutage(t *testing.T) {
+	for source, expectedCount := range map[NodeCondition]int{
+		{Up: true}:                        StorageReplicaCount + 1,
+		{Up: true, Overdue: true}:         StorageReplicaCount,
+		{Up: true, HasJustReturned: true}: StorageReplicaCount,
+	} {
+		m := newModel(t, 1, 6, 0)
+		m.addPartitions(1)
+		storage := m.Map.Partitions[0].Storage
+		m.IsRegrouping, m.Nodes[storage[0].Node], m.Nodes[storage[1].Node] = true, NodeCondition{Down: true}, source
+		m.collectReports(1)
+		m.Replicas[storage[1].Epoch] = cluster.ReplicaReport{StoredBytes: 1}
+		m.commit(PlanStep(m.Input))
+		if count := len(m.Map.Partitions[0].Storage); count != expectedCount {
+			t.Errorf("source = %+v: the partition has %d storage replicas, expected %d", source, count, expectedCount)
+		}
+	}
+}

@@ -36,6 +36,8 @@ type NodeCondition struct {
 	Overdue bool
 	// Stable nodes have been Up and not Slow for long enough to attract load.
 	Stable bool
+	// HasJustReturned is set shortly after the node was Down.
+	HasJustReturned bool
 	// Slow nodes transfer leadership.
 	Slow bool
 	// Delayed nodes transfer leadership to a node that has the CPU time for it.
