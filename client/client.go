@@ -243,8 +243,7 @@ func HasStatus(err error, statusCode int) bool {
 func IsTransient(err error) bool {
 	apiError, ok := errors.AsType[*APIError](err)
 	if !ok {
-		_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err)
-		return err != nil && !isCertificateError && !errors.Is(err, context.Canceled)
+		return err != nil && !isCertificateError(err) && !errors.Is(err, context.Canceled)
 	}
 	switch apiError.StatusCode {
 	case http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusBadGateway,
@@ -252,6 +251,11 @@ func IsTransient(err error) bool {
 		return true
 	}
 	return false
+}
+
+func isCertificateError(err error) bool {
+	_, isFound := errors.AsType[*tls.CertificateVerificationError](err)
+	return isFound
 }
 
 // parseRetryAfter reads a number of seconds or a date. It measures a date from

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sort"
 	"strings"
 	"sync"
@@ -197,9 +198,14 @@ func (r *router) reportResult(target *endpoint, err error) {
 	defer r.mutex.Unlock()
 	target.avoidUntil = time.Time{}
 	// A node that sends Retry-After is alive, and may be overloaded for one partition only.
-	if IsTransient(err) && getRetryAfter(err) == 0 {
+	if IsTransient(err) && getRetryAfter(err) == 0 || isCertificateError(err) {
 		target.avoidUntil = time.Now().Add(endpointCooldown)
 	}
+}
+
+// hasOtherEndpoint reports whether a configured endpoint is not among excluded.
+func (r *router) hasOtherEndpoint(excluded []*endpoint) bool {
+	return slices.ContainsFunc(r.configured, func(candidate *endpoint) bool { return !slices.Contains(excluded, candidate) })
 }
 
 // startRefreshLocked requires r.mutex.

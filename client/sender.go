@@ -190,6 +190,7 @@ func (s *Sender) Send(ctx context.Context, batch Batch) (Ack, error) {
 	}
 	var ack Ack
 	var target *endpoint
+	var untrusted []*endpoint
 	attemptCount, hasTimedOut := 0, false
 	var ticket gateTicket
 	if partition := s.router.findPartition(batch.ID); partition != nil {
@@ -218,6 +219,11 @@ func (s *Sender) Send(ctx context.Context, batch Batch) (Ack, error) {
 		if ctx.Err() == nil {
 			s.router.reportResult(target, err)
 			ticket.reportResult(err)
+		}
+		if isCertificateError(err) {
+			if untrusted = append(untrusted, target); s.router.hasOtherEndpoint(untrusted) {
+				return errors.New(err.Error()) // Without its type the error is transient, so another node gets the batch.
+			}
 		}
 		return err
 	})

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"io"
 	"log"
@@ -34,6 +35,27 @@ func TestSenderReturnsOnAnUntrustedCertificate(t *testing.T) {
 				t.Errorf("Send returned %v, expected a certificate error", err)
 			}
 		})
+	}
+}
+
+func TestSenderAvoidsANodeWithAnUntrustedCertificate(t *testing.T) {
+	untrusted := httptest.NewUnstartedServer(http.NotFoundHandler())
+	untrusted.Config.ErrorLog = log.New(io.Discard, "", 0)
+	untrusted.StartTLS()
+	defer untrusted.Close()
+	healthy := startIngestServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		if writer.Header().Set(positionHeader, "healthy"); request.URL.Path == "/api/v1/routing" {
+			_ = json.NewEncoder(writer).Encode(Routing{Ranges: []RoutingRange{{LastSlot: 65535, HTTPURL: untrusted.URL}}})
+		}
+	})
+	for name, config := range map[string]SenderConfig{"leader": {URLs: []string{healthy.URL}, DirectRouting: true}, "configured": {URLs: []string{untrusted.URL, healthy.URL}}} {
+		sender := newTestSender(t, config)
+		if config.DirectRouting {
+			require.NoError(t, sender.RefreshRouting(t.Context()))
+		}
+		if ack, err := sender.Send(t.Context(), Batch{Signal: SignalLogs}); err != nil || ack.Position != "healthy" || ack.AttemptCount != 2 {
+			t.Errorf("%s: Send = %+v, %v, expected the healthy node at the second attempt", name, ack, err)
+		}
 	}
 }
 
