@@ -5,7 +5,7 @@
 #   TOMBLINE_TOKEN    a token with the scope ingest. On a 401 the Collector discards
 #                     its queue batch by batch, so replace a token before it ends.
 #
-# Run reserve-queue-space before each start: a Collector that starts on a full disk loses batches.
+# Run reserve-queue-space before each start: it sizes the queue, because a full disk loses batches.
 # At a shutdown the Collector logs "Dropping data" for batches in flight, but keeps them queued.
 # No erasure reaches the queue. Tombline drops an erased person's records on arrival.
 receivers:
@@ -46,9 +46,10 @@ exporters:
     sending_queue:
       storage: file_storage
       sizer: bytes
-      # For each signal. 32 GiB is six hours of 10,000 records a second at 150 bytes.
+      # For each signal, at most GATEWAY_QUEUE_BYTES. Its default of 32 GiB is six hours
+      # of 10,000 records a second at 150 bytes.
       # A full queue refuses new requests with a retryable error.
-      queue_size: ${env:GATEWAY_QUEUE_BYTES:-34359738368}
+      queue_size: ${file:${env:GATEWAY_QUEUE_DIRECTORY:-/var/lib/otelcol/queue}/reserve-queue-space.bytes}
 
 service:
   extensions: [file_storage]

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -18,15 +17,7 @@ import (
 	"github.com/torvik/tombline/test/harness"
 )
 
-func reserveQueueSpace(t *testing.T) error {
-	if output, err := exec.CommandContext(t.Context(), "../../deploy/collector/reserve-queue-space").CombinedOutput(); err != nil {
-		return fmt.Errorf("%w: %s", err, output)
-	}
-	return nil
-}
-
 func TestGatewayKeepsItsQueueAcrossARestartWithAFullDisk(t *testing.T) {
-	t.Setenv("GATEWAY_START_BYTES", fmt.Sprint(400<<10))
 	require.NoError(t, checkRestartWithFullDisk(t, func(configURIs ...string) func() {
 		require.NoError(t, reserveQueueSpace(t))
 		return runCollector(t, configURIs...)
@@ -36,7 +27,7 @@ func TestGatewayKeepsItsQueueAcrossARestartWithAFullDisk(t *testing.T) {
 // journal/gateway-restart-with-full-disk.md has the cause, which is in the Collector.
 func TestCollectorWithoutAReserveKeepsItsQueueOnAFullDisk(t *testing.T) {
 	violation := checkRestartWithFullDisk(t, func(configURIs ...string) func() { return runCollector(t, configURIs...) })
-	require.ExpectFailure(t, "a Collector that starts on a full disk without reserve-queue-space loses acknowledged batches", violation)
+	require.ExpectFailure(t, "a gateway loses acknowledged batches if other files fill its disk after reserve-queue-space", violation)
 }
 
 func TestGatewayDoesNotStartWithoutFreeSpace(t *testing.T) {
@@ -47,23 +38,77 @@ func TestGatewayDoesNotStartWithoutFreeSpace(t *testing.T) {
 	}
 }
 
-// checkRestartWithFullDisk fills the disk of an offline gateway and restarts it. It fails if an acknowledged batch is lost.
-func checkRestartWithFullDisk(t *testing.T, startGateway func(configURIs ...string) (stop func())) error {
+func TestGatewayQueuesLeaveSpaceOnTheirDisk(t *testing.T) {
+	const startBytes = 1 << 20
+	t.Setenv("GATEWAY_START_BYTES", fmt.Sprint(startBytes))
+	queueDirectory := mountQueueDisk(t, 16<<20)
+	address, configURIs := configureOfflineGateway(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })
+	defer runCollector(t, configURIs...)()
+	for path, format := range map[string]string{
+		"logs":    logRequestFormat,
+		"traces":  `{"resourceSpans": [{"scopeSpans": [{"spans": [{"name": %q}]}]}]}`,
+		"metrics": `{"resourceMetrics": [{"scopeMetrics": [{"metrics": [{"name": %q, "gauge": {"dataPoints": [{}]}}]}]}]}`,
+	} {
+		batchCount := 0
+		for postJSON(t, "http://"+address+"/v1/"+path, fmt.Sprintf(format, strings.Repeat("x", 1+batchCount*7919%20_000))) {
+			batchCount++
+		}
+		var disk syscall.Statfs_t
+		require.NoError(t, syscall.Statfs(queueDirectory, &disk))
+		if freeBytes := int64(disk.Bavail) * disk.Bsize; batchCount < 100 || freeBytes < startBytes {
+			t.Errorf("the gateway refuses %s after %d batches with %d free bytes, expected at least 100 and %d", path, batchCount, freeBytes, startBytes)
+		}
+	}
+}
+
+const logRequestFormat = `{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"body": {"stringValue": %q}}]}]}]}`
+
+func postJSON(t *testing.T, url, body string) (isAcknowledged bool) {
+	response, err := http.Post(url, "application/json", strings.NewReader(body))
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	return response.StatusCode == http.StatusOK
+}
+
+// mountQueueDisk returns the queue directory of the gateway, on a new disk for which reserve-queue-space has run.
+func mountQueueDisk(t *testing.T, sizeBytes int) string {
 	queueDirectory := t.TempDir()
-	if err := syscall.Mount("tmpfs", queueDirectory, "tmpfs", 0, "size=8m"); errors.Is(err, os.ErrPermission) {
+	if err := syscall.Mount("tmpfs", queueDirectory, "tmpfs", 0, fmt.Sprint("size=", sizeBytes)); errors.Is(err, os.ErrPermission) {
 		t.Skipf("mount a tmpfs: %v", err)
 	} else {
 		require.NoError(t, err)
 	}
 	t.Cleanup(func() { require.NoError(t, syscall.Unmount(queueDirectory, 0)) })
-	// The file reserves the space that becomes free after the restart.
-	reservePath := filepath.Join(queueDirectory, "reserve")
-	require.NoError(t, os.WriteFile(reservePath, make([]byte, 6<<20), 0o600))
+	t.Setenv("GATEWAY_QUEUE_DIRECTORY", queueDirectory)
+	require.NoError(t, reserveQueueSpace(t))
+	return queueDirectory
+}
+
+// configureOfflineGateway is configureGateway for a server with handler in place of a node.
+func configureOfflineGateway(t *testing.T, handler http.HandlerFunc) (address string, configURIs []string) {
+	upstream := httptest.NewServer(handler)
+	t.Cleanup(upstream.Close)
+	port := harness.ReservePorts(t, 2)
+	address = fmt.Sprint("127.0.0.1:", port)
+	for name, value := range map[string]string{
+		"TOMBLINE_URL": upstream.URL, "TOMBLINE_TOKEN": "token", "GATEWAY_HTTP_ADDRESS": address, "GATEWAY_GRPC_ADDRESS": fmt.Sprint("127.0.0.1:", port+1),
+	} {
+		t.Setenv(name, value)
+	}
+	return address, []string{gatewayConfigURI, gatewayOverridesURI, `yaml:{exporters: {otlp_http: {compression: none, tls: {ca_file: ""}}}}`}
+}
+
+// checkRestartWithFullDisk fills the disk of an offline gateway and restarts it. It fails if an acknowledged batch is lost.
+func checkRestartWithFullDisk(t *testing.T, startGateway func(configURIs ...string) (stop func())) error {
+	t.Setenv("GATEWAY_START_BYTES", fmt.Sprint(400<<10))
+	// The file takes the space that the queue was sized for, and is deleted after the restart.
+	reservePath := filepath.Join(mountQueueDisk(t, 32<<20), "reserve")
+	require.NoError(t, os.WriteFile(reservePath, make([]byte, 30<<20), 0o600))
 
 	backlogBody := strings.Repeat("x", 16<<10)
 	var isOnline, hasFinalBatch atomic.Bool
 	var deliveredCount atomic.Int64
-	upstream := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	address, configURIs := configureOfflineGateway(t, func(w http.ResponseWriter, r *http.Request) {
 		switch body, err := io.ReadAll(r.Body); {
 		case err != nil || !isOnline.Load():
 			w.WriteHeader(http.StatusServiceUnavailable)
@@ -72,26 +117,12 @@ func checkRestartWithFullDisk(t *testing.T, startGateway func(configURIs ...stri
 		case strings.Contains(string(body), backlogBody): // The Collector sends an empty request for each lost batch.
 			deliveredCount.Add(1)
 		}
-	}))
-	t.Cleanup(upstream.Close)
-	port := harness.ReservePorts(t, 2)
-	address := fmt.Sprint("127.0.0.1:", port)
-	for name, value := range map[string]string{
-		"TOMBLINE_URL": upstream.URL, "TOMBLINE_TOKEN": "token",
-		"GATEWAY_HTTP_ADDRESS": address, "GATEWAY_GRPC_ADDRESS": fmt.Sprint("127.0.0.1:", port+1), "GATEWAY_QUEUE_DIRECTORY": queueDirectory,
-	} {
-		t.Setenv(name, value)
-	}
-	configURIs := []string{gatewayConfigURI, gatewayOverridesURI, `yaml:{exporters: {otlp_http: {compression: none, tls: {ca_file: ""}}}}`}
-	sendLog := func(body string) (isAcknowledged bool) {
-		request := fmt.Sprintf(`{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"body": {"stringValue": %q}}]}]}]}`, body)
-		response, err := http.Post("http://"+address+"/v1/logs", "application/json", strings.NewReader(request))
-		require.NoError(t, err)
-		require.NoError(t, response.Body.Close())
-		return response.StatusCode == http.StatusOK
+	})
+	sendLog := func(body string) bool {
+		return postJSON(t, "http://"+address+"/v1/logs", fmt.Sprintf(logRequestFormat, body))
 	}
 
-	stop := startGateway(configURIs...)
+	stop := runCollector(t, configURIs...)
 	var acknowledgedCount int64
 	for sendLog(backlogBody) {
 		acknowledgedCount++

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/test/harness"
 )
 
@@ -18,6 +20,13 @@ const (
 	gatewayConfigURI    = "file:../../deploy/collector/gateway.yaml"
 	gatewayOverridesURI = "yaml:{service: {telemetry: {metrics: {level: none}, logs: {level: fatal}}}, exporters: {otlp_http: {retry_on_failure: {initial_interval: 200ms, max_interval: 200ms}}}}"
 )
+
+func reserveQueueSpace(t *testing.T) error {
+	if output, err := exec.CommandContext(t.Context(), "../../deploy/collector/reserve-queue-space").CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, output)
+	}
+	return nil
+}
 
 // configureGateway restarts upstream with TLS and tokens. It returns the configuration of
 // deploy/collector/gateway.yaml for that node, and the address of its OTLP/HTTP receiver.
@@ -36,6 +45,8 @@ func configureGateway(t *testing.T, upstream *harness.Node) (address string, con
 	} {
 		t.Setenv(name, value)
 	}
+	t.Setenv("GATEWAY_START_BYTES", fmt.Sprint(1<<20))
+	require.NoError(t, reserveQueueSpace(t))
 	return address, []string{gatewayConfigURI, gatewayOverridesURI}
 }
 

@@ -1,0 +1,17 @@
+# A gateway that had filled its disk discarded batches as it drained
+
+**Found by** the independent check of the clients (`gateway_full_disk_loses_queue`).
+
+**Symptom.** With batches of mixed sizes, 8 to 24 of about 500 acknowledged ones never arrived, without a restart. Three runs now lose none.
+
+**Cause.** The Collector's `getNextItem` writes its metadata before it sends a batch, and deletes the batch if that write fails. [The first fix](gateway-restart-with-full-disk.md) let the queue fill the disk and protected only the start. Its test had batches of one size, whose pages always fit.
+
+**Fix.** `reserve-queue-space` writes the queue size that the disk can hold to a file, which `gateway.yaml` reads. So a gateway for which the script has never run does not start.
+
+**Rejected.** Refusing a `GATEWAY_QUEUE_BYTES` that does not fit: a gateway whose disk has filled could then not start to drain.
+
+**What remains.** Other files can still fill the disk. Only the Collector can fix that.
+
+**Test.** `TestGatewayQueuesLeaveSpaceOnTheirDisk`. The two tests of a restart now fill the disk after the script has sized the queue, since the queue alone no longer does.
+
+**Cost.** Each signal gets at most an eighth of the disk.
