@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/test/harness"
 )
 
@@ -40,15 +39,10 @@ func TestNewAliasLinksEarlierNamingRecords(t *testing.T) {
 	sendLabelledTrace(t, entry, "root", alias, rider, "")
 	waitForCount(t, entry, client.SignalTraces, alias, rider, 1)
 	addAlias(alias)
-	sentAt := time.Now()
 	sendLabelledTrace(t, entry, "child", "trip.label", rider, "")
 	waitForCount(t, entry, client.SignalTraces, "trip.label", rider, 1)
-	linkedSince := eraseRider(rider)
-	var violation error
-	if count := countRecords(t, entry, client.SignalTraces, "trip.label", rider); count > 0 {
-		if violation = fmt.Errorf("%d spans of the trace remain", count); !linkedSince.After(sentAt) {
-			t.Fatalf("%v, which were sent at %v, after linked_since %v", violation, sentAt, linkedSince)
-		}
+	eraseRider(rider)
+	if count := countRecords(t, entry, client.SignalTraces, "trip.label", rider); count != 0 {
+		t.Errorf("%d spans of the trace remain, expected 0", count)
 	}
-	require.ExpectFailure(t, "a rule change makes no links for earlier records", violation)
 }

@@ -1,6 +1,7 @@
 package discovery
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -40,8 +41,8 @@ type evidence struct {
 	// erasedSet holds the owners of erased, and is nil up to maxTrackedOwnerCount of them.
 	erasedSet map[record.Owner]bool
 	// rounds covers every regrouped record, and lateRounds those before a late link.
-	rounds, lateRounds           roundRange
-	oldestPending, newestArrival time.Duration
+	rounds, lateRounds                          roundRange
+	oldestPending, oldestArrival, newestArrival time.Duration
 }
 
 func (e *evidence) addRow(added *row) {
@@ -63,7 +64,9 @@ func (e *evidence) addRow(added *row) {
 		}
 	}
 	e.rounds.extend(added.rounds)
-	e.newestArrival = max(e.newestArrival, added.arrival)
+	if added.arrival != 0 {
+		e.oldestArrival, e.newestArrival = min(cmp.Or(e.oldestArrival, added.arrival), added.arrival), max(e.newestArrival, added.arrival)
+	}
 }
 
 func (e *evidence) addErasedOwner(added owner) {

@@ -86,6 +86,7 @@ type Request struct {
 	After, Through, Head uint64
 	// KeyGroups is that of the rules at Head.
 	KeyGroups link.KeyGroups
+	History   History
 	// Cursor is the result of an earlier pass. It is used if After equals Through.
 	Cursor Cursor
 	// Commit appends found to the ledger, and returns the new head. Calls do not overlap.
@@ -121,6 +122,10 @@ type pass struct {
 	// writtenMarkers, unless nil, has the only owners that get tombstones. Such a pass starts with
 	// the spill of each partition, so that it does not wait for storage.
 	writtenMarkers map[record.TraceDigest]*row
+	// isDerived is MarkerRequest.IsDerived.
+	isDerived bool
+	// recordArrivals, unless nil, makes a read take the records of the partitions and of the windows that overlap it.
+	recordArrivals *arrivalRange
 	// foundMarkers holds the pending markers that any other pass has yet to settle.
 	foundMarkers []record.Row
 	// maxArrival is SubjectRequest.MaxArrival.
@@ -202,6 +207,16 @@ func (p *pass) resolveBufferedTraces(ctx context.Context) error {
 	return nil
 }
 
+// readEvidence adds each row that request selects to the summary of its trace. It returns the result of readRows.
+func (p *pass) readEvidence(ctx context.Context, request readRequest, summariesByTrace map[record.TraceDigest]*evidence) (*layout.Layout, error) {
+	return p.readRows(ctx, request, Cursor{}, func(current *row) error {
+		if summary := summariesByTrace[current.trace]; summary != nil {
+			summary.addRow(current)
+		}
+		return nil
+	})
+}
+
 // resolveTraces reads all link rows of the sorted traces, and returns the tombstones that they lack.
 func (p *pass) resolveTraces(ctx context.Context, traces []record.TraceDigest) (found Findings, err error) {
 	request := readRequest{Traces: make([]byte, 0, len(traces)*traceBytes)}
@@ -212,12 +227,10 @@ func (p *pass) resolveTraces(ctx context.Context, traces []record.TraceDigest) (
 			summaries[index].addRow(written)
 		}
 	}
-	pinned, err := p.readRows(ctx, request, Cursor{}, func(current *row) error {
-		if summary := summariesByTrace[current.trace]; summary != nil {
-			summary.addRow(current)
-		}
-		return nil
-	})
+	pinned, err := p.readEvidence(ctx, request, summariesByTrace)
+	if err == nil {
+		err = p.addRecordEvidence(ctx, traces, summariesByTrace)
+	}
 	if err != nil {
 		return found, err
 	}

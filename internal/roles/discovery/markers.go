@@ -20,8 +20,12 @@ type MarkerRequest struct {
 	Map *cluster.Map
 	// Rows holds link rows whose owners are pending markers.
 	Rows []record.Row
-	// KeyGroups and Commit are as in Request.
+	// IsDerived is set for markers that a store has derived from erased records, whose subjects Rows then
+	// has too. The link rows of their traces may be lost or expired, so all records of those are read.
+	IsDerived bool
+	// KeyGroups, History and Commit are as in Request.
 	KeyGroups link.KeyGroups
+	History   History
 	Commit    func(ctx context.Context, found Findings) (head uint64, err error)
 }
 
@@ -29,14 +33,18 @@ type MarkerRequest struct {
 // acknowledged before the call counts towards a shared trace. A failure to read is a *SourceError.
 func (f *Finder) SettleMarkers(ctx context.Context, request MarkerRequest) error {
 	// With a Head of 0, no node waits for the link entries of the previous call.
-	p := &pass{Finder: f, Request: Request{Map: request.Map, KeyGroups: request.KeyGroups, Commit: request.Commit}, isOnLeader: true}
+	p := &pass{Finder: f, Request: Request{Map: request.Map, KeyGroups: request.KeyGroups, History: request.History, Commit: request.Commit}, isOnLeader: true, isDerived: request.IsDerived}
 	markersByTrace := map[record.TraceDigest]*row{}
 	for _, written := range request.Rows {
 		markers := cmp.Or(markersByTrace[written.TraceID], &row{trace: written.TraceID})
 		markersByTrace[written.TraceID], markers.arrival = markers, max(markers.arrival, time.Duration(written.Time))
 		for _, marker := range written.Owners {
 			if !slices.ContainsFunc(markers.owners, func(known owner) bool { return known.Owner == marker }) {
-				markers.owners = append(markers.owners, owner{marker, link.GetMarkerNumber(marker)})
+				added := owner{Owner: marker}
+				if link.GetKind(marker) == link.Pending {
+					added.erasure = link.GetMarkerNumber(marker)
+				}
+				markers.owners = append(markers.owners, added)
 			}
 		}
 	}
@@ -82,7 +90,7 @@ func (p *pass) settleFoundMarkers(ctx context.Context) error {
 	if p.foundMarkers = nil; len(rows) == 0 {
 		return nil
 	}
-	return p.SettleMarkers(ctx, MarkerRequest{Map: p.Map, Rows: rows, KeyGroups: p.KeyGroups, Commit: func(ctx context.Context, found Findings) (_ uint64, err error) {
+	return p.SettleMarkers(ctx, MarkerRequest{Map: p.Map, Rows: rows, KeyGroups: p.KeyGroups, History: p.History, Commit: func(ctx context.Context, found Findings) (_ uint64, err error) {
 		p.Head, err = p.Commit(ctx, found)
 		return 0, err
 	}})

@@ -48,6 +48,8 @@ type readRequest struct {
 	// Traces is the concatenation of sorted trace digests.
 	Traces  []byte   `json:"traces,omitempty"`
 	Sources []source `json:"sources"`
+	// ReadsRecords selects the link rows that the records of Traces would have, in place of the stored ones.
+	ReadsRecords bool `json:"reads_records,omitempty"`
 }
 
 // source is a shard if Shard is set, else the spill or a storage replica of Partition.

@@ -81,7 +81,11 @@ func (p *pass) appendShardTargets(targets []*target, pinned *layout.Layout, afte
 			continue
 		}
 		kinds := []layout.ShardKind{layout.LinkShard}
-		if isByTrace && pinned.HasLostLinks(window) {
+		if p.recordArrivals != nil {
+			if kinds[0] = layout.RowShard; !p.recordArrivals.overlaps(window) {
+				continue
+			}
+		} else if isByTrace && pinned.HasLostLinks(window) {
 			kinds = append(kinds, layout.RowShard)
 		}
 		for _, kind := range kinds {

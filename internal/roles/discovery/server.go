@@ -206,7 +206,7 @@ func (w *worker) run(ctx context.Context) error {
 		if err == nil {
 			result.Start, result.ExpiredThrough = opened.snapshot.Start(), opened.snapshot.FindLastExpiredOffset()
 			scanSource, addRows := opened.snapshot.ScanLinks, w.addRows
-			if w.request.Sources[index].isRowShard() {
+			if w.request.ReadsRecords || w.request.Sources[index].isRowShard() {
 				scanSource, addRows = opened.snapshot.ScanTraceRecords, w.addRecords
 			}
 			err = scanSource(ctx, opened.selection, &w.buffer, func(rows []record.Row, offsets store.Range) error {
@@ -252,8 +252,8 @@ func (w *worker) addRows(rows []record.Row, rounds roundRange) error {
 	return w.flushIfDue()
 }
 
-// addRecords sends the link rows that records would have, in place of lost ones. Their
-// owners have no erasure: the subjects of a window with lost links are not discovered.
+// addRecords sends the link rows that records would have, under the current rules. Their
+// owners have no erasure: the store that removes such a record derives its link.
 func (w *worker) addRecords(records []record.Row, rounds roundRange) error {
 	var namings []record.Naming
 	if err := w.view.Matcher().FillNamings(&record.Batch{Rows: records}, &namings, math.MaxInt); err != nil {

@@ -197,6 +197,36 @@ func readKeyGroups(reader control.Reader) (link.KeyGroups, error) {
 	return rules.Rules.ComputeKeyGroups(), err
 }
 
+// getOutdatedThrough returns discovery.History.OutdatedThrough.
+func (s *Service) getOutdatedThrough() time.Duration {
+	switch state := s.state.Load(); {
+	case state.Head.Rules > state.Links.Discovered:
+		return discovery.AnyArrival
+	case state.Links.OutdatedThrough == 0:
+		return 0
+	default:
+		// The uptime of a collector may be ahead.
+		return link.ComputeSettledThrough(state.Links.OutdatedThrough, s.links.Horizon)
+	}
+}
+
+func (s *Service) getHistory() discovery.History {
+	return discovery.History{OutdatedThrough: s.getOutdatedThrough(), ListDigests: s.listDigests}
+}
+
+// listDigests returns those of the tombstones with the sequence erasure.
+func (s *Service) listDigests(erasure uint64) (digests []record.SubjectDigest, err error) {
+	err = scanDeltas(s.group, erasure-1, func(part *tombstone.Delta) (bool, error) {
+		for _, erased := range part.Tombstones {
+			if erased.Sequence == erasure {
+				digests = append(digests, erased.Digest)
+			}
+		}
+		return part.Through < erasure, nil
+	})
+	return digests, err
+}
+
 // selectPassRange returns the end of the first deltas above the sequence after that reach maxTombstoneCount, or of all.
 // A rule change counts as a tombstone, so that a pass confirms that every partition has logged it.
 func selectPassRange(reader control.Reader, after uint64, maxTombstoneCount int) (through uint64, tombstoneCount int, err error) {
@@ -224,6 +254,7 @@ func (d *discoverer) runPass(ctx context.Context, request discovery.Request, tom
 	if request.KeyGroups, err = readKeyGroups(d.group); err != nil {
 		return err
 	}
+	request.History = d.getHistory()
 	request.ReportDelay = func(err error) { d.recordFailure(ctx, err) }
 	if d.cursor, err = d.links.Finder.FindLinks(ctx, request); err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/discovery"
@@ -128,13 +129,8 @@ func (s *Service) settleRows(ctx context.Context, rows []record.Row, failedAt *t
 	if err := s.waitUntilCurrent(ctx); err != nil {
 		return err
 	}
-	groups, err := readKeyGroups(s.group)
-	if err != nil {
-		return err
-	}
 	for startedAt := time.Now(); !s.isBarrierStalled(*failedAt) && time.Since(startedAt) < settleRetryPeriod; {
-		err := s.links.Finder.SettleMarkers(ctx, discovery.MarkerRequest{Map: s.controller.Map(), Rows: rows, KeyGroups: groups, Commit: s.commitLateLinks})
-		if err == nil || errors.Is(err, discovery.ErrBuildsLag) {
+		if err := s.searchMarkers(ctx, rows, nil); err == nil || errors.Is(err, discovery.ErrBuildsLag) {
 			return err
 		}
 		*failedAt = time.Now()
@@ -145,9 +141,23 @@ func (s *Service) settleRows(ctx context.Context, rows []record.Row, failedAt *t
 	return propose(ctx, s.barrierCommand, &struct{}{})
 }
 
-func (s *Service) commitLateLinks(ctx context.Context, found discovery.Findings) (head uint64, err error) {
+// searchMarkers commits the link tombstones of rows. limit is linkBatch.Limit.
+func (s *Service) searchMarkers(ctx context.Context, rows []record.Row, limit *watermark.Stamp) error {
+	groups, err := readKeyGroups(s.group)
+	if err != nil {
+		return err
+	}
+	return s.links.Finder.SettleMarkers(ctx, discovery.MarkerRequest{
+		Map: s.controller.Map(), Rows: rows, IsDerived: limit != nil, KeyGroups: groups, History: s.getHistory(),
+		Commit: func(ctx context.Context, found discovery.Findings) (uint64, error) {
+			return s.commitLateLinks(ctx, found, limit)
+		},
+	})
+}
+
+func (s *Service) commitLateLinks(ctx context.Context, found discovery.Findings, limit *watermark.Stamp) (head uint64, err error) {
 	// Erasures that are not discovered yet wait for these entries, which may mask rows from their discovery.
-	batch := linkBatch{After: s.state.Load().getDiscovered(hashLogs(s.controller.Map())), OldestPending: found.OldestPending}
+	batch := linkBatch{After: s.state.Load().getDiscovered(hashLogs(s.controller.Map())), OldestPending: found.OldestPending, Limit: limit}
 	for links := range slices.Chunk(found.Links, maxCommandLinkCount) {
 		if err := s.proposeLinks(ctx, links, &appendLinksRequest{Batch: batch}); err != nil {
 			return 0, err

@@ -43,6 +43,10 @@ type linkState struct {
 	ExpiredThrough uint64 `json:"expired_through,omitempty"`
 	// UnscannedSince, unless 0, is the uptime since which the search for late links has failed.
 	UnscannedSince time.Duration `json:"unscanned_since,omitempty"`
+	// DerivedThrough is the end of the last batch with a Limit.
+	DerivedThrough uint64 `json:"derived_through,omitempty"`
+	// OutdatedThrough is discovery.History.OutdatedThrough for the rule changes through Discovered, without a margin.
+	OutdatedThrough time.Duration `json:"outdated_through,omitempty"`
 	// BarrierSequence is the last read barrier: reads wait until discovery has passed it.
 	BarrierSequence uint64 `json:"barrier_sequence,omitempty"`
 }
@@ -55,6 +59,8 @@ type linkBatch struct {
 	// ExpiresAt and OldestPending are cluster uptimes. See discovery.Findings.
 	ExpiresAt     time.Duration `json:"expires_at"`
 	OldestPending time.Duration `json:"oldest_pending,omitempty"`
+	// Limit is set for derived links, which follow their discovery. Nothing beyond it completes before they are acknowledged.
+	Limit *watermark.Stamp `json:"limit,omitempty"`
 }
 
 type appendLinksRequest struct {
@@ -180,7 +186,8 @@ func computeCompleted(reader control.Reader, state ledgerState, acknowledged wat
 	if queueID != nil || acknowledged.Sequence < state.Links.BlockingSequence || completed.Sequence < state.RestoredSequence {
 		completed = state.Completed
 	}
-	return completed, cmp.Or(queueError, err)
+	completed, limitError := limitToDerivedLinks(reader, state, acknowledged.Sequence, completed)
+	return completed, cmp.Or(queueError, limitError, err)
 }
 
 // registerLinkCommand registers a command that calls update and commits the ledger. It is refused during a restore.
@@ -214,6 +221,9 @@ func (w *ledgerWriter) appendLinks(request *appendLinksRequest) error {
 	}
 	if batch.After < links.HighestAfter {
 		links.BlockingSequence = batch.Through
+	}
+	if batch.Limit != nil {
+		links.DerivedThrough = batch.Through
 	}
 	links.HighestAfter = max(links.HighestAfter, batch.After)
 	w.tx.Set(makeKey(linkPrefix, batch.Through), request.Links)
@@ -252,6 +262,9 @@ func (w *ledgerWriter) updateKeyTimes(request *discoveredRequest) error {
 		for key, version := range w.rules.KeyVersions {
 			if version > w.state.Links.Discovered {
 				w.rules.KeyTimes[key], w.rules.KeyUptimes[key] = 0, request.Uptime+request.LinkDelay
+				if request.LinkDelay > 0 {
+					w.state.Links.OutdatedThrough = max(w.state.Links.OutdatedThrough, request.Uptime)
+				}
 			}
 		}
 	}

@@ -95,6 +95,8 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 
 	control.HandleOnLeader(group, fileMethod, s.handleFile)
 	control.HandleOnLeader(group, settleMarkersMethod, s.handleSettleMarkers)
+	control.HandleOnLeader(group, waitForDiscoveryMethod, s.handleWaitForDiscovery)
+	control.HandleOnLeader(group, settleDerivedLinksMethod, s.handleSettleDerivedLinks)
 	control.HandleOnLeader(group, addRulesMethod, s.handleAddRules)
 	control.HandleCommand(group, recordDownloadMethod, applyRecordDownload)
 	s.serveTraceLookups()

@@ -40,6 +40,8 @@ type Predicate struct {
 	// OnUnconfirmedMatch, unless nil, receives each row that matches without Confirm, from any goroutine.
 	// subjects holds its owners, or the subjects that Change adds to it.
 	OnUnconfirmedMatch func(position record.Position, subjects []record.SubjectDigest) error
+	// NeedsCompleteRows makes Confirm receive the whole of each matching row that may name a subject.
+	NeedsCompleteRows bool
 	// Rules is the version of the rules of Confirm. In a file with older ones, any row may name a subject.
 	Rules uint64
 	// Change is set for a file that is indexed under older matching rules. A row then also
@@ -220,13 +222,13 @@ func (f *File) filterRows(e *predicateEvaluator, p *page, selected []uint16, pre
 		}
 		switch {
 		case isMatch || err != nil:
-			if needsConfirmation = p.signal == record.Metrics; !needsConfirmation && err == nil {
+			if needsConfirmation = p.signal == record.Metrics || predicate.NeedsCompleteRows; !needsConfirmation && err == nil {
 				err = reportMatch(predicate.Predicate, f, p, r, e.added.get(index))
 			}
 		case hasOwner && isOwnerDecisive && r.namedCount == 0 && !predicate.reportsSeveral(p.getSubjects(r), 1):
 			isMatch, err = true, e.reportOwnerMatch(predicate.Predicate, f, p, r)
 		case predicate.isCandidate(p.getSubjects(r)):
-			if predicate.Candidates == ListedSubjects && !predicate.reportsSeveral(p.getSubjects(r), 0) {
+			if predicate.Candidates == ListedSubjects && !predicate.NeedsCompleteRows && !predicate.reportsSeveral(p.getSubjects(r), 0) {
 				isMatch, err = e.confirmWithoutSymbols(predicate.Predicate, f, p, r)
 			}
 			needsConfirmation = !isMatch

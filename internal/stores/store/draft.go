@@ -167,6 +167,9 @@ var errSuperseded = status.Errorf(status.OutOfRange, "the segments of the store 
 // publishDrafts turns drafts, which are durable, into segments of c and passes them to
 // installLocked. It fails unless isCurrentLocked, which runs first, returns true.
 func (s *Set) publishDrafts(ctx context.Context, c *Chain, drafts []*draft, isCurrentLocked func() bool, installLocked func(...*entry)) error {
+	if err := s.storeDerivedLinks(); err != nil {
+		return err
+	}
 	if err := s.commitSlot.Acquire(ctx, 1); err != nil {
 		return err
 	}

@@ -8,13 +8,14 @@ import (
 
 // Acknowledge atomically raises the floor to the minimum of limit, SetStatus.Scrubbed and the
 // stamp of the tombstone set. It returns that stamp, or a lower one until the stored stamps
-// cover its link entries: those expire, so a restart could not apply them again.
+// cover its link entries: those expire, so a restart could not apply them again. Derived links hold it back too.
 func (s *Set) Acknowledge(limit watermark.Stamp) watermark.Stamp {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	view := s.manager.tombstones.View()
 	acknowledged := limit.Min(s.status.Scrubbed).Min(view.Stamp())
-	s.floor = s.floor.Max(acknowledged)
+	s.floor, s.derivedLinks.scrubbed = s.floor.Max(acknowledged), acknowledged
+	acknowledged = acknowledged.Min(computeLimit(s.derivedLinks.groups))
 	if s.hasUnstoredLinksLocked(view.Truncate(acknowledged.Sequence)) {
 		acknowledged.Sequence = min(acknowledged.Sequence, max(s.storedSequence, s.acknowledgedSequence))
 	}

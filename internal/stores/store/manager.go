@@ -53,6 +53,8 @@ type Config struct {
 	MergeWindow time.Duration
 	// LinkHorizon is the time within which two records of a trace link. With 0, link rows expire with their records.
 	LinkHorizon time.Duration
+	// Links, unless nil, gets the links of erased records that may have no link row.
+	Links LinkLedger
 	// IdleMergeDelay is the time without a new segment after which the newest
 	// segments are merged although they are fewer than FanIn. Default 10 s.
 	IdleMergeDelay time.Duration

@@ -49,6 +49,7 @@ func (m *Manager) loadSet(directory string, options SetOptions) (*Set, error) {
 		floor:    options.Floor.Max(m.tombstones.View().Stamp()),
 		segments: map[SegmentID]*entry{}, classes: map[stampClass]*classMembers{}, retired: map[*entry]struct{}{}, drafts: map[*draft]struct{}{},
 		chains: map[string]*Chain{}, corruptChains: map[*Chain]struct{}{}, damagedNames: map[string]struct{}{},
+		derivedLinks: derivedLinkQueue{fileMutex: platform.NewSemaphore(1)},
 		locator: locatorState{
 			maxRewrittenBytes: maxRewrittenRunBytes, uncovered: [...]map[*entry]struct{}{{}, {}, {}},
 			removedSequence: math.MaxUint64, passSequence: math.MaxUint64,
@@ -101,6 +102,10 @@ func (s *Set) listDirectory() (*directoryListing, error) {
 			files.corruptThrough, s.lastID = max(files.corruptThrough, SegmentID(number)), max(s.lastID, SegmentID(number))
 		} else if _, err := fmt.Sscanf(name, runNameFormat, &number); err == nil {
 			files.runNumbers = append(files.runNumbers, number)
+		} else if _, err := fmt.Sscanf(name, derivedLinksNameFormat, &number); err == nil {
+			s.mutex.Lock()
+			s.derivedLinks.addGroupLocked(number)
+			s.mutex.Unlock()
 		}
 	}
 	slices.SortFunc(files.entries, func(a, b *entry) int { return cmp.Compare(a.offsets.After, b.offsets.After) })

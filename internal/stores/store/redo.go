@@ -51,6 +51,9 @@ func (s *Set) flushRedo(ctx context.Context) error {
 	}
 	writtenBytes := s.manager.metrics.writtenBytes.WithLabelValues(operationScrub)
 	if !batch.isLogged {
+		if err := s.storeDerivedLinks(); err != nil {
+			return err
+		}
 		if err := s.removeRunsLackingMarkers(batch); err != nil {
 			return err
 		}

@@ -51,6 +51,9 @@ func (s *Set) checkRemoval(view *tombstone.View, row *record.Row, attempt uint64
 	if sequence == 0 || err != nil {
 		return false, err
 	}
+	if err := s.deriveLinks(view, row); err != nil {
+		return false, err
+	}
 	s.recordRemoval(sequence, attempt, row.Position)
 	return true, view.ForEachErasure(row, s.newMatchRecorder(sequence))
 }
@@ -61,6 +64,7 @@ func (s *Set) trackRemovals(view *tombstone.View, erased *segment.Predicate, att
 		return nil
 	}
 	tracked := *erased
+	tracked.NeedsCompleteRows = s.derivesLinks(view)
 	tracked.Confirm = func(row *record.Row) (bool, error) { return s.checkRemoval(view, row, attempt) }
 	tracked.OnUnconfirmedMatch = func(position record.Position, subjects []record.SubjectDigest) error {
 		sequence, err := view.FindErasure(subjects)

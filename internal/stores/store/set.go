@@ -78,6 +78,7 @@ type Set struct {
 	sweeps       sweepProgress
 	verification verificationProgress
 	locator      locatorState
+	derivedLinks derivedLinkQueue
 
 	mutex    sync.Mutex
 	isClosed bool

@@ -134,6 +134,9 @@ func (s *Snapshot) SplitRows(splitter *segment.Splitter, attempt uint64, partiti
 				return err
 			}
 		}
-		return splitter.AddFile(input)
+		if err := splitter.AddFile(input); err != nil {
+			return err
+		}
+		return s.chain.set.storeDerivedLinks()
 	})
 }

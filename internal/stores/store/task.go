@@ -22,6 +22,7 @@ const (
 	taskLocateSubjects
 	taskLocateTraces
 	taskLocateLinks
+	taskSettleLinks
 	taskCount
 )
 
@@ -58,6 +59,7 @@ func (s *Set) startTasks(extra map[task]taskStep) error {
 	steps[taskLocateSubjects] = func(ctx context.Context) (time.Duration, error) { return s.runLocator(ctx, locator.Subjects) }
 	steps[taskLocateTraces] = func(ctx context.Context) (time.Duration, error) { return s.runLocator(ctx, locator.Traces) }
 	steps[taskLocateLinks] = func(ctx context.Context) (time.Duration, error) { return s.runLocator(ctx, locator.Links) }
+	steps[taskSettleLinks] = s.runLinkSettlement
 	maps.Copy(steps, extra)
 	s.manager.mutex.Lock()
 	isOpen := s.manager.sets != nil

@@ -73,6 +73,9 @@ func (c *Chain) sendRows(ctx context.Context, w io.Writer, view *tombstone.View,
 	if err := c.addReindexedRows(ctx, writer, view, metadata.Offsets, forEachRow, nil); err != nil {
 		return err
 	}
+	if err := c.set.storeDerivedLinks(); err != nil {
+		return err
+	}
 	return writer.Finish(metadata)
 }
 

@@ -26,6 +26,11 @@ func (v *View) LimitToRounds(after, through layout.Round) *View {
 	return &limited
 }
 
+// GetRounds returns the arguments of LimitToRounds, or zeros.
+func (v *View) GetRounds() (after, through layout.Round) {
+	return v.scope.afterRound, v.scope.throughRound
+}
+
 // LimitToStoredRecords returns v for the records of a copy whose stamp has sequence. Each later entry links them
 // under the rules of its own sequence: another copy may have applied it before a rule change that protects them.
 func (v *View) LimitToStoredRecords(sequence uint64) *View {

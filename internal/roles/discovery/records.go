@@ -1,0 +1,89 @@
+package discovery
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+// A link row has what its records named under the rules of their arrival, and the first release wrote none.
+// So only the records from before a rule change show the values and the rounds of their trace. Those rounds
+// include the records with an erased owner, which an earlier matcher may have kept and stripped of it.
+
+// AnyArrival is later than every arrival.
+const AnyArrival time.Duration = math.MaxInt64
+
+// History is what a pass needs from the ledger for the records that precede a rule change.
+type History struct {
+	// OutdatedThrough is an uptime after which no record has arrived under earlier rules, or 0 if none ever has.
+	OutdatedThrough time.Duration
+	// ListDigests returns those of the tombstones with the sequence erasure.
+	ListDigests func(erasure uint64) ([]record.SubjectDigest, error)
+}
+
+// arrivalRange is the cluster uptimes in [first, last].
+type arrivalRange struct{ first, last time.Duration }
+
+func (r *arrivalRange) overlaps(window *layout.Window) bool {
+	return window.NewestArrival >= r.first && window.OldestArrival <= r.last
+}
+
+// addRecordEvidence adds the records that may lack link rows to the summaries of those of the sorted traces that would lose records.
+func (p *pass) addRecordEvidence(ctx context.Context, traces []record.TraceDigest, summariesByTrace map[record.TraceDigest]*evidence) error {
+	if p.History.OutdatedThrough == 0 && !p.isDerived {
+		return nil
+	}
+	request, oldestArrival := readRequest{ReadsRecords: true}, p.Clock.GetUptime()
+	for _, trace := range traces {
+		if summary := summariesByTrace[trace]; summary.erasesRecords(p.KeyGroups) {
+			request.Traces, oldestArrival = append(request.Traces, trace[:]...), min(oldestArrival, summary.oldestArrival)
+		}
+	}
+	if request.Traces == nil {
+		return nil
+	}
+	// A link reaches back one horizon, and the values that keep those records one more.
+	p.recordArrivals = &arrivalRange{oldestArrival - 2*p.Horizon, p.History.OutdatedThrough}
+	if p.isDerived {
+		p.recordArrivals = &arrivalRange{-AnyArrival, AnyArrival}
+	}
+	defer func() { p.recordArrivals = nil }()
+	if _, err := p.readEvidence(ctx, request, summariesByTrace); err != nil {
+		return err
+	}
+	for _, summary := range summariesByTrace {
+		if err := p.countDroppedValues(summary); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// erasesRecords reports whether the trace of e is not shared under the key of an erased owner.
+func (e *evidence) erasesRecords(groups link.KeyGroups) bool {
+	return slices.ContainsFunc(e.erased, func(erased erasedOwner) bool { return !groups.IsShared(e.owners, erased.Key) })
+}
+
+// countDroppedValues makes the trace of summary shared if a pending marker stands for its ninth
+// value. The stored record with that value is erased, and may have left no link row.
+func (p *pass) countDroppedValues(summary *evidence) error {
+	for _, marker := range summary.erased {
+		values := slices.DeleteFunc(slices.Clone(summary.owners), func(known record.Owner) bool { return known.Key != marker.Key || link.GetKind(known) != link.Subject })
+		if link.GetKind(marker.Owner) != link.Pending || len(values) != link.MaxValueCount {
+			continue
+		}
+		digests, err := p.History.ListDigests(marker.erasure)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(values, func(value record.Owner) bool { return slices.Contains(digests, value.Digest) }) {
+			summary.owners = link.AddOwner(summary.owners, link.NewSharedMarker(marker.Key))
+		}
+	}
+	return nil
+}

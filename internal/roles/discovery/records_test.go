@@ -1,0 +1,35 @@
+package discovery
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+func TestTombstoneCoversTheOwnedRoundsBeforeARuleChange(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		// An earlier matcher has kept the record, and removed the owner that its link row still has.
+		stripped, linkRow := record.Row{Signal: record.Traces, Time: 1, TraceID: [16]byte{1}}, makeLinkRow(0, makeRider(1))
+		linkRow.TraceID = c.tombstones.View().Digester().DigestTrace(&stripped.TraceID)
+		window := c.commitWindow([]record.Row{linkRow})
+		window.OldestArrival, window.NewestArrival, window.Shards[layout.RowShard] = time.Hour, time.Hour, []layout.Shard{{Holders: []cluster.NodeID{2}}}
+		c.appendSegment(copyID{node: 2, shard: layout.ShardID{Window: window.ID, Kind: layout.RowShard}}, uint64(window.Through), []record.Row{stripped})
+		erasure := c.eraseRider(1)
+		for outdatedThrough, isCovered := range map[time.Duration]bool{0: false, time.Minute: false, 2 * time.Hour: true, AnyArrival: true} {
+			var links []tombstone.Link
+			_, err := c.finder.FindLinks(t.Context(), Request{
+				Map: c.Map(), Through: erasure, Head: erasure, History: History{OutdatedThrough: outdatedThrough},
+				Commit: func(_ context.Context, found Findings) (uint64, error) { links = found.Links; return erasure, nil },
+			})
+			if require.NoError(t, err); len(links) != 1 || links[0].MayMatchRounds(0, 1) != isCovered {
+				t.Errorf("tombstones = %+v with OutdatedThrough %v, expected one whose cover of round 1 is %t", links, outdatedThrough, isCovered)
+			}
+		}
+	})
+}

@@ -1,0 +1,149 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+// An erased record can be the only evidence of its link: it names its subject under a later rule, or its link row
+// is lost. A set derives that link, stores it before the record is gone, and holds its watermark until the ledger has it (I13).
+
+// maxSettledLinkCount derived links share one search of the controller leader.
+const maxSettledLinkCount = 1 << 12
+
+// LinkLedger turns derived links into link tombstones.
+type LinkLedger interface {
+	// MayHaveLostLinks reports whether a link shard is lost or has no reachable copy.
+	MayHaveLostLinks() bool
+	// WaitForDiscovery returns the head of the ledger once discovery has passed sequence.
+	WaitForDiscovery(ctx context.Context, sequence uint64) (head uint64, err error)
+	// SettleDerivedLinks commits a link tombstone for each pending marker of rows.
+	// Nothing beyond limit completes before every consumer has applied those.
+	SettleDerivedLinks(ctx context.Context, rows []record.Row, limit watermark.Stamp) error
+}
+
+// derivedLink states that a removed record of trace has named an erased subject.
+type derivedLink struct {
+	trace record.TraceDigest
+	// marker is the pending marker of that subject, and named the owner list of the record.
+	marker record.Owner
+	named  []record.Owner
+	// The record was in the rounds (afterRound, throughRound], or not regrouped if throughRound is 0.
+	afterRound, throughRound layout.Round
+}
+
+func (d *derivedLink) equals(other derivedLink) bool {
+	return d.trace == other.trace && d.marker == other.marker && d.throughRound == other.throughRound && slices.Equal(d.named, other.named)
+}
+
+// isSettled reports whether view has a link tombstone for d, from a discovery or from another copy of the record.
+func (d *derivedLink) isSettled(view *tombstone.View) (bool, error) {
+	links, err := view.FindLinks(d.trace)
+	return slices.ContainsFunc(links, func(found tombstone.Link) bool {
+		coversRecord := found.Erasure == link.GetMarkerNumber(d.marker) && (d.throughRound == 0 || found.MayMatchRounds(d.afterRound, d.throughRound))
+		return found.Owner.Key == d.marker.Key && (found.IsShared || coversRecord)
+	}), err
+}
+
+// derivesLinks reports whether a record that view erases may lack its link row.
+func (s *Set) derivesLinks(view *tombstone.View) bool {
+	ledger := s.manager.config.Links
+	return ledger != nil && (view.Stamp().Rules > 0 || s.Status().CorruptRangeCount > 0 || ledger.MayHaveLostLinks())
+}
+
+// deriveLinks queues the links of row, which view erases, to the erased subjects for which it may have no link row.
+func (s *Set) deriveLinks(view *tombstone.View, row *record.Row) error {
+	if !row.CanLink() || len(row.NamedSubjects()) == 0 || !s.derivesLinks(view) {
+		return nil
+	}
+	derived, named := derivedLink{trace: view.Digester().DigestTrace(&row.TraceID)}, view.Matcher().AppendNamedSubjects(nil, row)
+	derived.afterRound, derived.throughRound = view.GetRounds()
+	for _, owner := range named {
+		// An owner is a copy of a link row.
+		if slices.Contains(row.Owners, owner) && !s.manager.config.Links.MayHaveLostLinks() {
+			continue
+		}
+		sequence, isErased, err := view.Lookup(owner.Digest)
+		if err != nil {
+			return err
+		}
+		if !isErased {
+			continue
+		}
+		if derived.marker = link.NewPendingMarker(owner.Key, sequence); derived.named == nil {
+			derived.named = link.MergeOwners(nil, named)
+		}
+		if isSettled, err := derived.isSettled(s.manager.tombstones.View()); err != nil {
+			return err
+		} else if !isSettled {
+			s.enqueueDerivedLink(derived)
+		}
+	}
+	return nil
+}
+
+// runLinkSettlement has the ledger take the oldest derived links, and then deletes them.
+func (s *Set) runLinkSettlement(ctx context.Context) (time.Duration, error) {
+	if s.manager.config.Links == nil {
+		return never, nil
+	}
+	links, groups, err := s.readOldestDerivedLinks()
+	if len(groups) == 0 || err != nil {
+		return never, err
+	}
+	for chunk := range slices.Chunk(links, maxSettledLinkCount) {
+		// A failure of the ledger is no error of this disk.
+		for backoff := (platform.Backoff{Min: retryDelay / 10, Max: retryDelay}); ; {
+			err := s.settleLinks(ctx, chunk, computeLimit(groups))
+			if err == nil {
+				break
+			}
+			if backoff.IsLastBelowMax() {
+				s.env.Logger.Info("derived links are waiting for the controllers", "directory", s.directory, "error", err)
+			}
+			if err := backoff.Wait(ctx); err != nil {
+				return never, err
+			}
+		}
+	}
+	return 0, s.deleteDerivedLinks(groups)
+}
+
+// settleLinks passes to the ledger those of links that are not settled after the discovery of their erasures.
+func (s *Set) settleLinks(ctx context.Context, links []derivedLink, limit watermark.Stamp) error {
+	// A discovery through the rule change also proves that each partition has cut the records before it.
+	ledger, sequence := s.manager.config.Links, s.manager.tombstones.View().Stamp().Rules
+	for index := range links {
+		sequence = max(sequence, link.GetMarkerNumber(links[index].marker))
+	}
+	head, err := ledger.WaitForDiscovery(ctx, sequence)
+	if err != nil {
+		return err
+	}
+	view, err := s.manager.tombstones.WaitFor(ctx, head)
+	if err != nil {
+		return err
+	}
+	var rows []record.Row
+	for _, derived := range links {
+		if isSettled, err := derived.isSettled(view); err != nil {
+			return err
+		} else if !isSettled {
+			// A shared marker would displace the pending one from a common row.
+			rows = append(rows, record.Row{Signal: record.Links, TraceID: derived.trace, Owners: []record.Owner{derived.marker}},
+				record.Row{Signal: record.Links, TraceID: derived.trace, Owners: derived.named})
+		}
+	}
+	if len(rows) == 0 {
+		return nil
+	}
+	return ledger.SettleDerivedLinks(ctx, rows, limit)
+}

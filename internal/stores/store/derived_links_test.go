@@ -1,0 +1,72 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+// recordingLinkLedger is a LinkLedger that lists the traces which it has settled.
+type recordingLinkLedger struct {
+	hasLostLinks, isUnavailable bool
+	mutex                       sync.Mutex
+	traces                      [][16]byte
+}
+
+func (l *recordingLinkLedger) MayHaveLostLinks() bool { return l.hasLostLinks }
+
+func (l *recordingLinkLedger) WaitForDiscovery(_ context.Context, sequence uint64) (uint64, error) {
+	if l.isUnavailable {
+		return 0, errors.New("the controllers have no quorum")
+	}
+	return sequence, nil
+}
+
+func (l *recordingLinkLedger) SettleDerivedLinks(_ context.Context, rows []record.Row, _ watermark.Stamp) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, row := range rows {
+		if link.GetKind(row.Owners[0]) == link.Pending {
+			l.traces = append(l.traces, row.TraceID)
+		}
+	}
+	return nil
+}
+
+func (l *recordingLinkLedger) listTraces() [][16]byte {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Clone(l.traces)
+}
+
+func TestDerivedLinksSurviveAPowerLossAndHoldTheWatermark(t *testing.T) {
+	runWithStore(t, Config{Links: &recordingLinkLedger{hasLostLinks: true, isUnavailable: true}}, Options{}, func(t *testing.T, f *fixture) {
+		spans, _ := f.ledger.listTraceRows(1)
+		require.NoError(t, buildRows(f.Store, spans, 1, watermark.Stamp{}))
+		f.ledger.erase(f.ledger.digestSubject("user.id", "rider-3"))
+		erased := f.ledger.set.View().Stamp()
+		settle()
+		if spanCount, _ := f.countStoredRows(storeDirectory); spanCount != len(spans)-2 || f.Acknowledge(watermark.Unbounded).Covers(erased) {
+			t.Fatalf("%d spans and the watermark %v, expected %d and one below %v", spanCount, f.Acknowledge(watermark.Unbounded), len(spans)-2, erased)
+		}
+
+		settled, disk := new(recordingLinkLedger), f.fs.CrashClone(vfs.CrashCloneCfg{})
+		restarted := openStore(t, disk, f.ledger, Config{Links: settled}, Options{})
+		settle()
+		if traces := settled.listTraces(); len(traces) != 2 || !restarted.Acknowledge(watermark.Unbounded).Covers(erased) {
+			t.Errorf("the settled traces %x and the watermark %v, expected 2 traces and %v", traces, restarted.Acknowledge(watermark.Unbounded), erased)
+		}
+		if _, err := disk.Stat(restarted.getGroupPath(&derivedLinkGroup{number: 1})); err == nil {
+			t.Error("the file of derived links exists after they are settled")
+		}
+	})
+}
