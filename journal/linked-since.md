@@ -12,15 +12,13 @@ Link rows are derived once, under the rules at the arrival of the naming record.
 
 `linked_since` is one `link_horizon` after every partition has logged the change, so it can lie after the completion. The horizon is uptime, so the ledger keeps it as that, and each discovery postpones the time by any outage of the controllers. Nothing is added if no partition has cut a record yet, so rules in the configuration of a new cluster cost nothing. Earlier receipts keep their bytes.
 
-## What remains
+## What remained
 
-The receipt is true, but those children stay. Removing them takes link rows for the last horizon of backfilled data. I worked that design out and did not build it:
+The receipt was true, but those children stayed until [derived links](derived-links.md). I worked out link rows for the last horizon of backfilled data, and did not build them:
 
 - A backfill cannot add rows to link shards, which only rounds write. It would have to send its links through the partition logs, and for a common key that is a link row for every trace of 12 hours.
 - I13 requires a link to be durable before its naming record is scrubbed. Scrubs, merges and rounds all apply new rules as soon as a node has them, so each would have to wait for the log, or the first erasure after the change destroys its own evidence.
 
-`TestNewAliasLinksEarlierNamingRecords` is the expected failure.
-
 ## Tests
 
-`TestLinkedSinceFollowsTheRulesOfTheErasedKey` now requires the horizon, also across an outage. `TestNewAliasLinksEarlierNamingRecords` checks the receipt on real processes before its expected failure.
+`TestLinkedSinceFollowsTheRulesOfTheErasedKey` now requires the horizon, also across an outage. `TestNewAliasLinksEarlierNamingRecords` checks the receipt on real processes.

@@ -4,8 +4,6 @@ Independent checks showed these on real processes at c677de3, each at least twic
 
 | Check | Trigger and result | Cause |
 |---|---|---|
-| Operator tools | e9dc277 stores a batch with a trace of 12 riders, and one is erased. After the upgrade, a retry leaves 11 of 31 records. A new alias may do the same; that was not run. | `roles/partition/append.go` logs only the pending marker of a retry. e9dc277 wrote no link rows, so the trace looks unshared. |
-| Operator tools | An erasure is open at the upgrade from 7554404. Its 5 linked records with placeholders stay, also after a second erasure. | `roles/erasure/upgrade.go` queues only existing link tombstones again. |
 | Clients | 8,192 spans with 550 JARs get 413, and a Collector drops them. | 6224eb3 lowered `MaxInheritedTokenCount` to end a crash loop. |
 | Clients | Batches of 8,192 spans with 300 JARs at 0.4 MB/s overload one-core nodes. 22 MB take 12 GiB of disk. | A resource above 4 KiB is stored for each row, so builds lag. |
 | Clients | One client reads a page of 30 MB at 128 KiB/s. All 275 other queries on its node get 503 for 120 s. | Since c0c8bb5 the charge lasts until the answer is sent. `reservation.add` takes the `exceededBy` slot and keeps its charge too. |
@@ -15,10 +13,8 @@ Older, and also without a test: a dry run omits linked records; keyed digests of
 ## Attempts at missing links that did not land
 
 - An expired segment was rewritten to hold only its link rows, for a further horizon. `known-issue-link-expires-without-rounds` then passed with a strict assertion, once. The full suites did not run.
-- A store derived and synced the link before it removed a naming record, and held its watermark until the ledger had the link tombstone. The salvage test still failed, and after a rule change `FillNamings` panicked on `MatcherAfter(0)` in 12 of 16 seeds.
 
 ## Untried leads
 
-- `appendQueuedLinks` clears round limits, so an upgrade or an added backup may remove records beyond the link horizon.
 - Slow uploads of two tokens can take 288 MiB of a budget of 256 MiB (`fillsShare`). Four slow uploads hold all `fileSlots`.
 - Power loss, `recover` under load, and erasures by session or email have no recorded history.
