@@ -14,6 +14,7 @@ import (
 	"github.com/torvik/tombline/internal/assembly/config"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/loadtools/verify"
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/internal/testsupport/simdisk"
 )
@@ -46,21 +47,25 @@ func newSeriesCount() (request client.CountRequest) {
 	return request
 }
 
-// retryAfterLogRecovery destroys the two logs with the idempotency record of a batch that storage has.
-func (i injector) retryAfterLogRecovery() {
-	description := i.waitUntilRepaired()
-	collectors, series := i.listMachinesWithRole(cluster.RoleCollector), &batchSeries{injector: i, entry: i.listMachines()[0]}
-	startSurvivor := collectors[0].holdDown(stopKill)
+// retryAfterLossOfAllLogs destroys every log with the idempotency record of a batch that storage has.
+func (i injector) retryAfterLossOfAllLogs() {
+	description, series := i.waitUntilRepaired(), i.newBatchSeries()
 	series.sendNewBatches(1)
 	i.sleep(6 * time.Second)
-	restorePower, removedDisks := i.removeDisks(collectors[1:])
-	startSurvivor()
-	restorePower()
-	i.attestDisks(description, collectors[1:], removedDisks)
-	i.recoverPartitions(2)
+	i.replaceDisks(description, i.listMachinesWithRole(cluster.RoleCollector))
+	i.recoverPartitions(3)
 	series.sendBatch(0)
 	i.sleep(6 * time.Second)
 	i.expectCount(newSeriesCount(), 1)
+}
+
+// countDuringRollback counts while the only replica with an acknowledged batch is down.
+func (i injector) countDuringRollback() {
+	series, startLeader := i.rollBackWithoutWitnesses(1, 300*time.Millisecond)
+	i.sleep(verify.QueryableDelay)
+	i.expectCount(newSeriesCount(), 1)
+	startLeader()
+	series.checkResent()
 }
 
 // loseBothLogsOfABatch destroys the two disks that have acknowledged a batch, while the third log is a standby.
@@ -109,26 +114,17 @@ func (i injector) eraseWithoutLinkShards() {
 	i.recoveredAt = time.Now()
 }
 
-// rollBackNewestBatch stops the leader before it has stored that its last batch is committed.
-func (i injector) rollBackNewestBatch() {
-	_, startLeader := i.rollBackWithoutWitnesses(1, 0)
-	i.sleep(5 * time.Second)
-	startLeader()
-	i.sleep(15 * time.Second)
-	i.expectCount(newSeriesCount(), 1)
-}
-
 func init() {
 	configure := func(c *config.Config) {
 		configureShortWindows(c)
 		c.Partitions, c.Window, c.StandbyRate = 1, time.Hour, 1
 	}
 	for name, run := range map[string]func(injector){
-		"known-issue-retry-after-log-recovery": injector.retryAfterLogRecovery,
-		"known-issue-both-logs-of-a-batch":     injector.loseBothLogsOfABatch,
-		"known-issue-lost-link-shards":         injector.eraseWithoutLinkShards,
+		"known-issue-retry-after-the-loss-of-all-logs": injector.retryAfterLossOfAllLogs,
+		"known-issue-both-logs-of-a-batch":             injector.loseBothLogsOfABatch,
+		"known-issue-lost-link-shards":                 injector.eraseWithoutLinkShards,
 	} {
 		scenarios[name] = scenario{configure: configure, hasDedicatedControllers: true, hasDedicatedCollectors: true, run: run}
 	}
-	scenarios["known-issue-rollback-of-the-newest-batch"] = scenario{configure: configureOnePartition, hasTwoStorageNodes: true, run: injector.rollBackNewestBatch}
+	scenarios["known-issue-reads-during-a-rollback"] = scenario{configure: configureOnePartition, hasTwoStorageNodes: true, run: injector.countDuringRollback}
 }

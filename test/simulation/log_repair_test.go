@@ -1,11 +1,9 @@
 package simulation
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
-	"net/http"
 	"strings"
 	"time"
 
@@ -42,18 +40,21 @@ type batchSeries struct {
 	injector
 	entry     *machine
 	positions []string
-	// httpClient replaces that of the simulation, unless it is nil.
-	httpClient *http.Client
 }
 
 const seriesEventName = "numbered-batch"
 
-func (b *batchSeries) sendBatch(number int) (ack client.Ack) {
-	sender, _ := client.NewSender(client.SenderConfig{URLs: []string{b.entry.getURL()}, HTTPClient: cmp.Or(b.httpClient, b.injector.httpClient)}) // The URL is valid.
+// sendUntilDone repeats the batch with number until it is answered or ctx ends.
+func (b *batchSeries) sendUntilDone(ctx context.Context, number int) (client.Ack, error) {
+	sender, _ := client.NewSender(client.SenderConfig{URLs: []string{b.entry.getURL()}, HTTPClient: b.httpClient}) // The URL is valid.
 	defer sender.Close()
 	body := otlp.AppendRequest(nil, record.Logs, []record.Row{{Signal: record.Logs, Time: uint64(1 + number), Name: []byte(seriesEventName)}})
+	return sender.Send(ctx, client.Batch{ID: fmt.Sprint(seriesEventName, number), Signal: client.SignalLogs, Body: body})
+}
+
+func (b *batchSeries) sendBatch(number int) (ack client.Ack) {
 	b.retryUntilSuccess("a numbered batch", func(ctx context.Context, _ *client.Client) (err error) {
-		ack, err = sender.Send(ctx, client.Batch{ID: fmt.Sprint(seriesEventName, number), Signal: client.SignalLogs, Body: body})
+		ack, err = b.sendUntilDone(ctx, number)
 		return err
 	})
 	return ack

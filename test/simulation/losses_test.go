@@ -142,6 +142,11 @@ func TestLostLogExemptsOnlyItsOwnPositions(t *testing.T) {
 	}
 }
 
+// getBatchID returns a string that the batches with one ingest ID share.
+func getBatchID(history *verify.History, batchIndex int) string {
+	return cmp.Or(history.Batches[batchIndex].IngestID, fmt.Sprint(batchIndex))
+}
+
 // exemptBatches turns each answer about a batch that may be lost into an unknown
 // outcome. A lost log takes idempotency records and drop counts with it, while
 // storage may keep the records: a retry of such a batch can store it again.
@@ -153,16 +158,10 @@ func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time) 
 			history.LinksLostBefore = recoveredAt.Sub(history.Epoch)
 		}
 	}
-	getID := func(batchIndex int) string {
-		if id := history.Batches[batchIndex].IngestID; id != "" {
-			return id
-		}
-		return fmt.Sprint(batchIndex)
-	}
 	isExempt, mayRepeat, hasUnknownOutcome, positions := map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]string{}
 	for _, operation := range history.Operations {
 		if operation.Kind == verify.KindIngest {
-			id, ingestID := getID(operation.Batch), history.Batches[operation.Batch].IngestID
+			id, ingestID := getBatchID(history, operation.Batch), history.Batches[operation.Batch].IngestID
 			precedesRecovery := !history.Epoch.Add(operation.Start).After(recoveredAt)
 			hasUnknownOutcome[id] = hasUnknownOutcome[id] || precedesRecovery && operation.Position == "" && operation.Status != http.StatusConflict
 			mayRepeat[id] = mayRepeat[id] || l.hasLostAnswer(operation.Position) || hasUnknownOutcome[id] && l.followsLostLog(ingestID, operation.Position)
@@ -171,7 +170,7 @@ func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time) 
 		}
 	}
 	for batchIndex := range history.Batches {
-		batch, id := &history.Batches[batchIndex], getID(batchIndex)
+		batch, id := &history.Batches[batchIndex], getBatchID(history, batchIndex)
 		recoveryCount := l.countLogRecoveriesOf(batch.IngestID, positions[id])
 		if recoveryCount > 0 {
 			batch.DropsLostBefore = recoveredAt.Sub(history.Epoch)
@@ -185,7 +184,7 @@ func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time) 
 	for index := range history.Operations {
 		operation := &history.Operations[index]
 		if operation.Kind == verify.KindIngest {
-			id := getID(operation.Batch)
+			id := getBatchID(history, operation.Batch)
 			if isFirst := operation.Position != "" && !isAnswered[id]; isExempt[id] || (mayRepeat[id] || l.isGivenUp(positions[id])) && !isFirst {
 				operation.Status = 0
 			}

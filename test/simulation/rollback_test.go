@@ -32,8 +32,12 @@ func init() {
 			configureOnePartition(c)
 			c.RepairDelay = 20 * time.Second
 		}, hasTwoStorageNodes: true, run: injector.repairReplacedLog},
-		// The batches have left its log, so it cannot resend them.
-		"long-unwitnessed-rollback": {configure: configureOnePartition, hasTwoStorageNodes: true, run: injector.keepDivergedSpill},
+		// Or it had not stored that the batch was committed, and let the new leader overwrite it.
+		"rollback-of-the-newest-batch": {configure: configureOnePartition, hasTwoStorageNodes: true, run: injector.rollBackNewestBatch},
+		// Only its spill had the batches, and the only remedy discarded them.
+		"long-unwitnessed-rollback": {configure: configureOnePartition, hasTwoStorageNodes: true, run: injector.repairDivergedSpill},
+		// The leader refuses the batches, so it must keep them.
+		"unwitnessed-rollback-and-full-disks": {configure: configureOnePartition, hasTwoStorageNodes: true, run: injector.keepDivergedLog},
 	})
 }
 
@@ -88,20 +92,12 @@ func (i injector) rollBackWithoutWitnesses(batchCount int, copyAge time.Duration
 	i.sleep(8 * time.Second)
 	leader := i.findMachine(i.waitUntilRepaired().Partitions[0].Leader)
 	series = &batchSeries{injector: i, entry: leader}
-	// Until the old leader returns, its batches are missing and their retries are new. The workload must have none among them.
-	var reconnects []func()
-	for _, m := range i.listMachines() {
-		reconnects = append(reconnects, i.blockLink(clientHostName, m.name))
-	}
-	series.httpClient = i.newHTTPClient("second-client")
-	i.sleep(3 * time.Second)
 	startControllers := cutPower(i.listMachinesWithRole(cluster.RoleController))
-	startLeader = i.rollBackOneWrite(i.listMachinesWithRole(cluster.RoleCollector), leader, func() {
+	startLeader = i.rollBackUnnoticed(leader, func() {
 		series.sendNewBatches(batchCount)
 		i.sleep(copyAge)
 	})
 	startControllers()
-	combineEnds(reconnects)()
 	return series, startLeader
 }
 
@@ -111,6 +107,18 @@ func (i injector) repairDivergedLog(leaderDelay time.Duration) {
 	i.sleep(leaderDelay)
 	startLeader()
 	series.checkResent()
+}
+
+// rollBackNewestBatch stops the leader before it has stored that its last batch is committed.
+func (i injector) rollBackNewestBatch() {
+	series, startLeader := i.rollBackWithoutWitnesses(1, 0)
+	i.sleep(pick(i.random, 5*time.Second, 19*time.Second))
+	startLeader()
+	i.sleep(15 * time.Second)
+	i.requireCount(newSeriesCount(), 1)
+	if ack := series.sendBatch(0); !ack.Replayed {
+		i.failf("the retry of the batch is answered with %+v, expected a replay", ack)
+	}
 }
 
 // repairReplacedLog starts the old leader after another collector has taken its place.
@@ -132,24 +140,33 @@ func (b *batchSeries) checkResent() {
 	b.checkRetries()
 }
 
-func (i injector) keepDivergedSpill() {
+func (i injector) repairDivergedSpill() {
 	series, startLeader := i.rollBackWithoutWitnesses(3, 24*time.Second)
 	i.sleep(5 * time.Second)
 	startLeader()
-	i.addSpareFor(series.entry)
+	series.checkResent()
+}
+
+// keepDivergedLog leaves the other collectors without space until an erasure names the diverged replica.
+func (i injector) keepDivergedLog() {
+	series, startLeader := i.rollBackWithoutWitnesses(3, 300*time.Millisecond)
+	var ends []func()
+	for _, m := range removeMachine(i.listMachinesWithRole(cluster.RoleCollector), series.entry) {
+		ends = append(ends, setFault(m, &m.faults.isLow, true))
+	}
+	i.sleep(8 * time.Second)
+	startLeader()
 	ruleChange{injector: i}.fileErasure(inspect.Subject{Key: "device.id", Value: "d-1"})
 	i.sleep(15 * time.Second)
 	i.retryUntilSuccess("the report of the divergence", func(ctx context.Context, c *client.Client) error {
 		var blocked json.RawMessage
-		description, err := c.GetCluster(ctx)
-		if err = errors.Join(err, c.DoJSON(ctx, http.MethodGet, "/api/v1/erasures?state=blocked", nil, &blocked)); err != nil {
-			return err
-		}
-		if !bytes.Contains(blocked, []byte(series.entry.name+" has diverged")) {
+		err := c.DoJSON(ctx, http.MethodGet, "/api/v1/erasures?state=blocked", nil, &blocked)
+		if err == nil && !bytes.Contains(blocked, []byte(series.entry.name+" has diverged")) {
 			return errors.New("no erasure names the diverged replica")
 		}
-		_, err = c.DecommissionNode(ctx, findNodeID(description, series.entry.name), client.DecommissionRequest{})
 		return err
 	})
-	i.waitForDecommission(series.entry)
+	combineEnds(ends)()
+	i.rollback.startedAt = time.Now()
+	series.checkResent()
 }

@@ -73,6 +73,7 @@ func (c ruleChange) run() {
 	}
 	c.logf("rule change %d: %+v", c.index, c.addition)
 	id := c.fileErasure(erasedAfter)
+	filedAt := time.Now()
 	c.checkInvisible(erased)
 	if c.endLoss != nil {
 		c.endLoss()
@@ -84,6 +85,11 @@ func (c ruleChange) run() {
 	// This erasure waits for the backfill, which also covers the one before the change.
 	c.retryUntilSuccess("the erasure after a rule change", func(ctx context.Context, node *client.Client) error {
 		erasure, err := node.GetErasure(ctx, id)
+		// Recovered controllers keep the tombstone of a request that they have missed, but not its ID.
+		if client.HasStatus(err, http.StatusNotFound) && slices.ContainsFunc(c.ledgerLosses, func(loss verify.LedgerLoss) bool { return c.endLoss == nil && filedAt.After(loss.KeptUntil) }) {
+			c.checkInvisible(erased)
+			id, filedAt = c.fileErasure(erasedAfter), time.Time{}
+		}
 		if err == nil && erasure.State != client.ErasureCompleted {
 			err = fmt.Errorf("it is blocked by %+v", erasure.Blockers)
 		}

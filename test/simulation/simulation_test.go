@@ -22,6 +22,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/security"
+	"github.com/torvik/tombline/internal/loadtools/verify"
 	"github.com/torvik/tombline/internal/roles/placement"
 	"github.com/torvik/tombline/internal/testsupport/simdisk"
 	"github.com/torvik/tombline/internal/testsupport/simnet"
@@ -60,7 +61,9 @@ type simulation struct {
 	processes  sync.WaitGroup
 	// recoveredAt is when the cluster was last repaired after the loss of two disks
 	// together. While it is zero, no recovery may lose a record.
-	recoveredAt time.Time
+	recoveredAt  time.Time
+	rollback     unnoticedRollback
+	ledgerLosses []verify.LedgerLoss
 	// join, unless nil, replaces config.Join for the nodes that start.
 	join atomic.Pointer[[]string]
 	// ledgerReservation, unless nil, matches the only requests that may write to the ledger.

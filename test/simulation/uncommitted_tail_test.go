@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"context"
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/assembly/config"
 	"github.com/torvik/tombline/internal/base/cluster"
 )
@@ -22,8 +24,15 @@ func (i injector) retryBatchInTailOfSeed() {
 	i.attestDisks(description, lost, removedDisks)
 	i.recoverPartitions(len(lost))
 	series.checkRetries()
+	series.checkRetriesAfterSlotMove()
 	i.sleep(6 * time.Second)
 	i.requireCount(newSeriesCount(), seriesBatchCount)
+}
+
+func (b *batchSeries) checkRetriesAfterSlotMove() {
+	b.retryUntilSuccess("adding partitions", func(ctx context.Context, c *client.Client) error { return c.SetPartitionCount(ctx, 4) })
+	b.waitUntilRepaired()
+	b.checkRetries()
 }
 
 func init() {

@@ -163,7 +163,8 @@ func (s *simulation) logBlockers() {
 
 func (s *simulation) checkHistory(history *verify.History, losses lossList) {
 	losses.exemptBatches(history, s.recoveredAt)
-	report := verify.Check(history)
+	s.rollback.exemptBatches(history)
+	report := verify.CheckAcrossLosses(s.ledgerLosses, history)
 	if report.ViolationCount > 0 {
 		for _, operation := range history.Operations[max(0, len(history.Operations)-10):] {
 			s.logf("late request: %s at %s: %d %q", operation.Kind, operation.Node, operation.Status, operation.Error)

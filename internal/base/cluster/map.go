@@ -110,6 +110,9 @@ type Replica struct {
 	State ReplicaState `json:"state"`
 	// Floor is the completed stamp at registration (I7).
 	Floor watermark.Stamp `json:"floor"`
+	// IsRolledBack is set for a log replica that its node has inherited from a quarantined one.
+	// It may have forgotten votes and entries, so it runs only as the seed of a recovery (I5).
+	IsRolledBack bool `json:"is_rolled_back,omitempty"`
 }
 
 // Partition is the placement of one partition.
@@ -136,8 +139,10 @@ type Partition struct {
 	// MayBeLostAfter holds, for each of those recoveries, the offset that its seed
 	// had applied. The later entries of that log may differ from what storage has.
 	MayBeLostAfter []uint64 `json:"may_be_lost_after,omitempty"`
-	// KeptTails lists the indexes in MayBeLostAfter at which storage had no later offset, and so takes those entries from the seed.
-	KeptTails []int `json:"kept_tails,omitempty"`
+	// KeptTails lists the recoveries whose seeds have valid idempotency records after MayBeLostAfter. An earlier release wrote none.
+	KeptTails []KeptTail `json:"kept_tails,omitempty"`
+	// StoredTails holds the offsets that storage had after an element of MayBeLostAfter. The recovered log imports their outcomes from storage.
+	StoredTails []OffsetRange `json:"stored_tails,omitempty"`
 	// LostThrough is the offset through which a recovery declared the records lost,
 	// because no storage replica was left. New storage replicas start after it.
 	LostThrough uint64 `json:"lost_through,omitempty"`
@@ -149,6 +154,13 @@ type Partition struct {
 	LostBatches []OffsetRange `json:"lost_batches,omitempty"`
 	// AcceptedDamage holds the Damage.ID of each loss that the last recovery has accepted.
 	AcceptedDamage []uint64 `json:"accepted_damage,omitempty"`
+}
+
+// KeptTail is the recovery at Index of Partition.MayBeLostAfter.
+type KeptTail struct {
+	Index int `json:"index"`
+	// Slots were assigned to the partition then. Another partition can have their records only from the seed.
+	Slots []SlotRange `json:"slots"`
 }
 
 // OffsetRange is the offsets (After, Through] of a partition.

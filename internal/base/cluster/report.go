@@ -111,6 +111,8 @@ type ReplicaReport struct {
 	Failure string `json:"failure,omitempty"`
 	// IntactSpill is set with Failure. It lists the offsets that storage can still copy from the spill.
 	IntactSpill []OffsetRange `json:"intact_spill,omitempty"`
+	// IsRolledBack is set with Failure by a log replica that is readable, but may lack entries which it has acknowledged.
+	IsRolledBack bool `json:"is_rolled_back,omitempty"`
 	// HoldsOnlyCopy is set with Failure by a diverged log replica that must not be destroyed yet.
 	HoldsOnlyCopy bool `json:"holds_only_copy,omitempty"`
 	// IsRedundant is set by a log replica in state ReplicaLeaving once it has found that the leader has its batches.

@@ -51,6 +51,13 @@ type GroupConfig struct {
 	// ListWitnesses, if set, returns nodes outside the group that remember which replicas
 	// hold each commit. A replica asks them before it votes. It must not block.
 	ListWitnesses func() []cluster.NodeID
+	// GetCommittedIndex, if set, returns an index that is known outside the group to be committed. The
+	// replica votes for no log that ends before it, even if a rollback has shortened its own. It must not block.
+	GetCommittedIndex func() uint64
+	// OnUncommitted, if set, receives the entries above the commit index before a later leader can overwrite them. It must not block.
+	OnUncommitted func(entries []Entry)
+	// IsRolledBack makes the replica fail with ErrLogLost before it takes any message. Its Status still describes its log.
+	IsRolledBack bool
 	// SurvivesCommonRollback lets a replica run although it lacks a witnessed entry, if
 	// every other voter lacks it too. The state machine must then recover by itself.
 	SurvivesCommonRollback bool
@@ -127,6 +134,8 @@ type Status struct {
 	Term uint64
 	// Leader is the replica ID of the leader, or 0 if it is unknown.
 	Leader uint64
+	// FirstLeaderTerm is the first term in which the replica has known a leader since its start, or 0.
+	FirstLeaderTerm uint64
 	// IsLeader is Raft's view; it precedes the calls of SetLeadership.
 	IsLeader bool
 	// Applied is the last index for which Apply or Restore has returned.
@@ -144,6 +153,8 @@ type Status struct {
 	// MinActiveMatch is, on the leader, the lowest index through which a recently
 	// active follower holds the log or is receiving a snapshot; else MaxUint64.
 	MinActiveMatch uint64
+	// MinMatch is, on the leader, the lowest index through which a member is known to hold the log; else 0.
+	MinMatch uint64
 	// LogBytes is the size of the entries after Compacted.
 	LogBytes int64
 	// RecoveryCount is the stored count of recoveries.

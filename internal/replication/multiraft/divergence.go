@@ -26,17 +26,11 @@ func (e *DivergenceError) Error() string {
 func (e *DivergenceError) Unwrap() error { return ErrDiverged }
 
 func (r *replica) newDivergenceError(conflictIndex uint64) error {
-	stored, err := r.getEntries(r.snapshotIndex, r.lastIndex)
+	entries, err := r.listDataEntries(0)
 	if err != nil {
 		return err
 	}
-	divergence := &DivergenceError{ConflictIndex: conflictIndex}
-	for _, entry := range stored {
-		if entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0 {
-			divergence.Entries = append(divergence.Entries, Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data})
-		}
-	}
-	return divergence
+	return &DivergenceError{ConflictIndex: conflictIndex, Entries: entries}
 }
 
 // MarkDiverged stops the replica with a DivergenceError. It is for one that no leader contacts any more.

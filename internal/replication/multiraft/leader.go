@@ -146,14 +146,16 @@ func (r *replica) isActive(replicaID uint64) bool {
 	return replicaID == r.config.ReplicaID || r.tickCount-r.leadership.getFollower(replicaID).lastContactTick <= activeTicks
 }
 
-// measureProgress sets minActiveMatch and appends the members that have caught up, in order.
+// measureProgress sets minActiveMatch and minMatch, and appends the members that have caught up, in order.
 func (r *replica) measureProgress(caughtUp []uint64) []uint64 {
-	r.minActiveMatch = math.MaxUint64
+	r.minActiveMatch, r.minMatch = math.MaxUint64, 0
 	l := r.leadership
 	if l == nil {
 		return caughtUp
 	}
+	r.minMatch = r.state.Commit
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		r.minMatch = min(r.minMatch, progress.Match)
 		if id == r.config.ReplicaID {
 			caughtUp = append(caughtUp, id)
 		} else if r.isActive(id) {

@@ -36,6 +36,8 @@ type replica struct {
 	// snapshotIndex starts storage; compactedIndex follows it once the disk has.
 	snapshotIndex, compactedIndex uint64
 	lastIndex, lastTerm           uint64
+	// reportedTerm is the last argument of noteLeaderMessage that had an effect.
+	reportedTerm uint64
 	// dispatchedIndex is the last index that was given to the apply goroutine.
 	dispatchedIndex uint64
 	// logBytes is the data in storage; backlogBytes is its part after dispatchedIndex.
@@ -46,8 +48,8 @@ type replica struct {
 	// peerNodes tells where each replica's last message came from.
 	peerNodes map[uint64]cluster.NodeID
 	// leadership is nil unless Raft is in the leader state.
-	leadership     *leadership
-	minActiveMatch uint64
+	leadership               *leadership
+	minActiveMatch, minMatch uint64
 
 	tickCount, leaderlessTicks uint64
 	// diskTaskCount counts unfinished tasks; diskStallTicks, the ticks since one finished.
@@ -147,9 +149,12 @@ func (r *replica) receive(received envelope) error {
 		return err
 	}
 	m := received.message
+	if kind := m.GetType(); kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat {
+		r.noteLeaderMessage(m.GetTerm()) // One of them precedes any snapshot.
+	}
 	switch m.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		if r.snapshotIndex == 0 {
+		if r.snapshotIndex == 0 || r.config.GetCommittedIndex != nil && m.GetIndex() < r.config.GetCommittedIndex() {
 			return nil
 		}
 	case raftpb.MsgHeartbeat:
@@ -281,6 +286,9 @@ func (r *replica) publishStatus() {
 	r.mutex.Lock()
 	s := &r.status
 	isLeaderChanged := s.Leader != basic.Lead
+	if s.FirstLeaderTerm == 0 && basic.Lead != raft.None {
+		s.FirstLeaderTerm = r.state.Term
+	}
 	isChanged := isLeaderChanged || s.Term != r.state.Term || s.Compacted != r.compactedIndex ||
 		!slices.Equal(s.Voters, members.Voters) || !slices.Equal(s.Learners, members.Learners)
 	if !slices.Equal(s.CaughtUp, caughtUp) {
@@ -288,7 +296,7 @@ func (r *replica) publishStatus() {
 	}
 	s.Term, s.Leader, s.IsLeader, s.RecoveryCount = r.state.Term, basic.Lead, r.leadership != nil, r.state.RecoveryCount
 	s.Committed, s.Compacted, s.LastIndex, s.LastTerm, s.LogBytes = r.state.Commit, r.compactedIndex, r.lastIndex, r.lastTerm, r.logBytes
-	s.Voters, s.Learners, s.MinActiveMatch = members.Voters, members.Learners, r.minActiveMatch
+	s.Voters, s.Learners, s.MinActiveMatch, s.MinMatch = members.Voters, members.Learners, r.minActiveMatch, r.minMatch
 	r.proposals.backlogBytes, r.proposals.backlogCount = r.backlogBytes, int(r.lastIndex-r.dispatchedIndex)
 	r.mutex.Unlock()
 

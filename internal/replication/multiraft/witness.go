@@ -93,6 +93,9 @@ func (r *replica) publishCommit() {
 
 // checkWitnesses returns ErrLogLost if the log ends before an index that a witness knows it to have held.
 func (r *replica) checkWitnesses() error {
+	if r.config.IsRolledBack {
+		return fmt.Errorf("%w: its data directory was quarantined", ErrLogLost)
+	}
 	if r.config.ListWitnesses == nil || r.lastIndex <= BootstrapIndex {
 		return nil
 	}

@@ -233,11 +233,13 @@ func (l *leadership) confirmWipe(ctx context.Context, from cluster.NodeID, reque
 	})
 }
 
-// inheritStorage retires predecessor and registers its storage replicas for
+// inheritStorage retires predecessor and registers its replicas for
 // successor in one step, so that their files always have a consumer (I6).
 func (d *draft) inheritStorage(predecessor *nodeRecord, successor cluster.NodeID) error {
-	if record := d.findNode(successor); record == nil || !record.HasRole(cluster.RoleStorage) {
-		return status.Errorf(status.InvalidArgument, "the data directory of %s holds storage replicas, so it must join with the storage role", predecessor.Name)
+	for _, role := range []cluster.Role{cluster.RoleStorage, cluster.RoleCollector} {
+		if record := d.findNode(successor); record == nil || predecessor.HasRole(role) && !record.HasRole(role) {
+			return status.Errorf(status.InvalidArgument, "the data directory of %s holds replicas, so it must join with the %s role", predecessor.Name, role)
+		}
 	}
 	retired := d.editNode(predecessor.ID)
 	retired.Decommissioned, retired.Successor = true, successor

@@ -233,7 +233,7 @@ func selectControlMembers(current *state, input placement.Input, members []uint6
 // permitWipes lets each draining or quarantined node wipe its directory once it has
 // left the control group and every replica and shard on it has been released (I4, I5). Without a spare
 // storage node or a second copy that never happens, so a quarantined node then keeps its segments.
-// So does one that blocks a recovery, without waiting for its logs, which may have no leader to release them.
+// One that blocks a recovery also keeps its logs, which may have no leader to release them.
 func permitWipes(d *draft, layoutInput catalog.Input) {
 	for id, record := range d.base.nodes {
 		if (!record.Dismissed && !record.Quarantined) || record.MayWipe || record.Decommissioned || d.findNode(id).ControlMember {
@@ -250,7 +250,7 @@ func permitWipes(d *draft, layoutInput catalog.Input) {
 		}
 		if record.BlocksRecovery || !needsLog && (!needsStorage || record.Quarantined && (holdsLastCopy || countUsableStorageNodes(d.base) < layoutInput.CopyCount)) {
 			edited := d.editNode(id)
-			edited.MayWipe, edited.KeepsStorage = true, needsStorage
+			edited.MayWipe, edited.KeepsStorage = true, needsStorage || needsLog
 		}
 	}
 }

@@ -69,9 +69,9 @@ type nodeRecord struct {
 	Dismissed bool `json:"dismissed,omitempty"`
 	// MayWipe is set once the cluster needs nothing that the directory holds.
 	MayWipe bool `json:"may_wipe,omitempty"`
-	// KeepsStorage exempts from MayWipe the storage replicas and the shards, which no other node can take.
+	// KeepsStorage exempts from MayWipe the replicas and the shards, which no other node can take.
 	KeepsStorage bool `json:"keeps_storage,omitempty"`
-	// BlocksRecovery is set once the recovery of a partition has needed a storage replica of the quarantined node.
+	// BlocksRecovery is set once the recovery of a partition has needed a replica of the quarantined node.
 	BlocksRecovery bool `json:"blocks_recovery,omitempty"`
 	// Successor is the node that has inherited the storage replicas and the shards.
 	Successor cluster.NodeID `json:"successor,omitempty"`

@@ -66,7 +66,7 @@ var causeTexts = map[string]causeText{
 	replicaset.CauseDiskFull:  {3, "has a full disk", "free or add disk space on the node"},
 	replicaset.CauseIOError:   {3, "has I/O errors", "repair the disk of the node, or decommission the node"},
 	replicaset.CauseCorrupt:   {3, "has corrupt data", "bring up another replica of the partition, from which it repairs itself"},
-	replicaset.CauseDiverged:  {3, "has diverged and holds batches that the other replicas lack", "decommission the node, which discards those batches"},
+	replicaset.CauseDiverged:  {3, "has diverged and holds batches that the other replicas lack", "see its log for why it cannot resend them, or decommission the node, which discards them"},
 	replicaset.CauseNoLeader:  {2, "has no partition leader", "bring up a majority of the log replicas of the partition"},
 	causeLinksUnreadable:      {1, "does not supply its links to the search for the traces of the subject", ""},
 	causeRecovering:           {1, "has not reported since it or the controller started", ""},

@@ -46,7 +46,7 @@ type identityContent struct {
 	Quarantined bool           `json:"quarantined,omitempty"`
 	// Wiping is set from the decision to wipe until the successor has its identity.
 	Wiping bool `json:"wiping,omitempty"`
-	// KeepsStorage exempts the storage replicas and the shards from the wipe. It lasts as long as Predecessor.
+	// KeepsStorage exempts the replicas and the shards from the wipe. It lasts as long as Predecessor.
 	KeepsStorage bool `json:"keeps_storage,omitempty"`
 	// Predecessor is the previous ID of the directory, until the controller knows
 	// that it was wiped.
@@ -208,7 +208,9 @@ func (i *Identity) wipe(previous *identityContent) error {
 	successor := &identityContent{ClusterID: previous.ClusterID, Peers: previous.Peers, Predecessor: previous.ID, Decommissioned: previous.Decommissioned}
 	var keptNames []string
 	if previous.KeepsStorage {
-		successor.KeepsStorage, successor.WrappedKey, keptNames = true, previous.WrappedKey, []string{datadir.Storage, datadir.Shards, datadir.Layout, datadir.Layout + ".delta"}
+		successor.KeepsStorage, successor.WrappedKey, keptNames = true, previous.WrappedKey, []string{
+			datadir.Storage, datadir.Shards, datadir.Layout, datadir.Layout + ".delta", datadir.Log, datadir.Idempotency,
+		}
 	}
 	if err := i.deleteData(keptNames...); err != nil {
 		return err

@@ -287,6 +287,10 @@ func (r *replica) claimID(ctx context.Context, id Digest) (l *leadership, first 
 		}
 		r.mutex.Lock()
 	}
+	if err := r.checkTailsImportedLocked(); err != nil {
+		r.mutex.Unlock()
+		return nil, first, false, err
+	}
 	// The applied set, too: until a range is open, its records may not all be imported.
 	if slot := idempotency.GetSlot(id); !l.openSlots.contains(slot) || !r.state.OpenSlots.contains(slot) {
 		r.mutex.Unlock()
@@ -322,13 +326,16 @@ func (r *replica) mayBeLost(outcome *idempotency.Record) bool {
 	if origin == nil {
 		return false
 	}
-	if slices.ContainsFunc(origin.LostBatches, func(lost cluster.OffsetRange) bool { return lost.Contains(outcome.Offset) }) {
+	if outcome.Offset == revokedOffset || slices.ContainsFunc(origin.LostBatches, func(lost cluster.OffsetRange) bool { return lost.Contains(outcome.Offset) }) {
 		return true
 	}
 	for index, kept := range origin.MayBeLostAfter {
 		// An imported record may be from a lost log instead of the seed.
-		isFromSeed := outcome.Partition == r.partition && slices.Contains(origin.KeptTails, index)
-		if uint64(index) >= partitionrpc.GetRecoveryCount(outcome.Offset) && outcome.Offset > kept && !isFromSeed {
+		isFromSeed := slices.ContainsFunc(origin.KeptTails, func(tail cluster.KeptTail) bool {
+			return tail.Index == index && (outcome.Partition == r.partition || slotSet(tail.Slots).contains(idempotency.GetSlot(outcome.ID)))
+		})
+		isStored := slices.ContainsFunc(origin.StoredTails, func(tail cluster.OffsetRange) bool { return tail.After == kept && tail.Contains(outcome.Offset) })
+		if uint64(index) >= partitionrpc.GetRecoveryCount(outcome.Offset) && outcome.Offset > kept && !isFromSeed && !isStored {
 			return true
 		}
 	}

@@ -32,6 +32,7 @@ func (r *replica) Apply(entries []multiraft.Entry) {
 			break
 		}
 		r.state.Offset = partitionrpc.ComputeOffset(r.state.RecoveryCount, logEntry.Index)
+		r.state.Terms = r.state.Terms.AddEntry(logEntry.Term, r.state.Offset, r.state.Durable)
 		if logEntry.Data == nil {
 			continue
 		}
@@ -160,6 +161,7 @@ func (r *replica) Restore(_ uint64, data []byte) error {
 	}
 	r.mutex.Lock()
 	r.state, r.checkpoint = restored, restored
+	r.lastDropOffsets, r.dropsListedAfter = nil, restored.TableOffset
 	r.boundaries, r.uncut, r.unbuilt = nil, nil, nil
 	r.measureUnbuiltLocked()
 	r.erasures = []erasurePosition{{cutOffset: restored.ErasedCutOffset, stamp: restored.Erased}}

@@ -2,7 +2,6 @@ package partition
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,7 +10,6 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
-	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -99,6 +97,9 @@ func (r *replica) runFinalComparison() {
 	for backoff := (platform.Backoff{Min: maintenancePollInterval, Max: resendRetryDelay}); r.group.Status().Failure == nil; {
 		switch err := r.compareWithLeader(); {
 		case err == nil:
+			if r.group.ReportUncommitted() != nil || r.uncommitted.changed.WaitUntil(r.ctx, func() bool { return len(r.uncommitted.listEntries()) == 0 }) != nil {
+				return
+			}
 			r.isRedundant.Store(true)
 			r.host.ReportSoon()
 			return
@@ -193,13 +194,26 @@ func (r *replica) getOffset(index uint64) uint64 {
 }
 
 // resendBatches appends to the log of the leader each batch after the last one that both
-// logs hold. It returns multiraft.ErrDiverged if such a batch has left the log of r already.
+// logs hold. It returns multiraft.ErrDiverged if such a batch has left the log of r, and the two share no term tag.
 func (r *replica) resendBatches(divergence *multiraft.DivergenceError) error {
 	ctx, cancel := context.WithTimeout(r.ctx, resendTimeout)
 	defer cancel()
 	leader, err := r.findLeader(ctx)
 	if err != nil {
 		return err
+	}
+	history, err := r.readLeaderHistory(ctx)
+	if err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	checkpoint, terms := r.checkpoint, r.state.Terms
+	r.mutex.Unlock()
+	commonOffset, isKnown := terms.FindCommonOffset(history.Terms)
+	if commonOffset = min(commonOffset, history.Through); isKnown {
+		if err := r.resendSpill(commonOffset, checkpoint); err != nil {
+			return err
+		}
 	}
 	// Each finished entry is removed, so a retry continues where this attempt has failed.
 	for ; len(divergence.Entries) > 0; divergence.Entries = divergence.Entries[:len(divergence.Entries)-1] {
@@ -212,57 +226,70 @@ func (r *replica) resendBatches(divergence *multiraft.DivergenceError) error {
 			continue
 		}
 		offset := r.getOffset(logEntry.Index)
+		if offset <= commonOffset {
+			return nil
+		}
 		r.setPosition(&decoded.outcome, offset)
 		if decoded.isDeduplicated && logEntry.Index < divergence.ConflictIndex {
 			if isMissing, err := r.isMissingOn(ctx, leader, idempotency.LoggedRecord{LogOffset: offset, Record: decoded.outcome}); !isMissing {
 				return err
 			}
 		}
-		if err := r.resendBatch(ctx, &decoded); err != nil {
+		if err := r.resendBatch(ctx, logEntry, &decoded); err != nil {
 			return err
 		}
 	}
-	r.mutex.Lock()
-	checkpoint := r.checkpoint
-	r.mutex.Unlock()
+	// The storage replicas resend the batches that have left the spill too.
+	if isKnown {
+		return nil
+	}
 	if checkpoint.TableOffset >= r.getOffset(divergence.ConflictIndex) {
 		return multiraft.ErrDiverged
 	}
 	return r.checkLastRecord(ctx, leader, checkpoint.Offset)
 }
 
-// resendBatch sends decoded as its client would retry it, so the leader filters it again (I2).
-func (r *replica) resendBatch(ctx context.Context, decoded *entry) error {
-	if decoded.isStored {
-		return multiraft.ErrDiverged // Like a truncated batch, it has left the log.
-	}
-	var batch record.Batch
-	signal := record.Traces
-	if decoded.rowCount > 0 {
-		if err := decodePayload(&batch, decoded.payload); err != nil {
-			return err
+// resendSpill resends the batches after commonOffset that the log has dropped at checkpoint.
+func (r *replica) resendSpill(commonOffset uint64, checkpoint state) error {
+	return r.spill.ForEachBatch(r.ctx, max(commonOffset, r.spillResentThrough), func(offset uint64, rows []record.Row) error {
+		if offset > checkpoint.Offset {
+			return nil
 		}
-		signal = batch.Rows[0].Signal
-	} else if len(decoded.droppedLinks) == 0 {
+		batch := &partitionrpc.DivergedBatch{Partition: r.partition, Offset: offset, TermNumber: checkpoint.Terms.FindTerm(offset).Number, Rows: rows}
+		err := r.table.ForEachRecord(offset-1, offset, func(logged *idempotency.LoggedRecord) bool {
+			batch.Outcome = new(logged.Record)
+			return false
+		})
+		if err == nil {
+			err = r.host.getResender().ResendBatch(r.ctx, batch)
+		}
+		if err == nil {
+			r.spillResentThrough = offset
+		}
+		return err
+	})
+}
+
+// resendBatch resends decoded, the batch of logEntry. Storage resends one that a standby got without its rows.
+func (r *replica) resendBatch(ctx context.Context, logEntry multiraft.Entry, decoded *entry) error {
+	if decoded.isStored {
 		return nil
 	}
-	request := &AppendRequest{
-		RecordCount: uint32(len(batch.Rows)), Signal: signal, ID: decoded.outcome.ID, PayloadDigest: decoded.outcome.PayloadDigest,
-		Body: otlp.AppendRequest(nil, signal, batch.Rows), resentLinks: decoded.droppedLinks,
+	batch, err := r.decodeDivergedBatch(logEntry, decoded)
+	if err != nil {
+		return err
 	}
-	request.Partition, _ = r.host.View.Map().RouteSlot(idempotency.GetSlot(request.ID)) // A map with a partition routes every slot.
+	return r.host.getResender().ResendBatch(ctx, batch)
+}
+
+func (r *replica) decodeDivergedBatch(logEntry multiraft.Entry, decoded *entry) (*partitionrpc.DivergedBatch, error) {
+	var rows record.Batch
+	err := DecodeEntryRows(&rows, logEntry.Data)
+	batch := &partitionrpc.DivergedBatch{Partition: r.partition, Offset: r.getOffset(logEntry.Index), TermNumber: logEntry.Term, Drops: appendDrops(nil, decoded.drops), Rows: rows.Rows}
 	if decoded.isDeduplicated {
-		withAnswer := *request
-		withAnswer.resentOutcome = idempotency.AppendRecord(nil, &decoded.outcome)
-		if _, err := Append(ctx, r.host.Router, r.host.Transport, &withAnswer); !status.Is(err, status.Conflict) {
-			return err
-		}
+		batch.Outcome = &decoded.outcome
 	}
-	// The batch has no ID, or another batch has taken it since. Its position gives it one in the same slot.
-	derivedID := sha256.Sum256(fmt.Appendf(nil, "%x %d:%d", request.ID, r.partition, decoded.outcome.Offset))
-	copy(request.ID[2:], derivedID[:])
-	_, err := Append(ctx, r.host.Router, r.host.Transport, request)
-	return err
+	return batch, err
 }
 
 // restoreAnswer gives outcome the first answer of request, if that comes from a diverged log.

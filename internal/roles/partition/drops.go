@@ -95,8 +95,12 @@ func (r *replica) applyDrops(drops []dropCount) {
 	if len(drops) == 0 {
 		return
 	}
+	if r.lastDropOffsets == nil {
+		r.lastDropOffsets = map[uint64]uint64{}
+	}
 	totals := slices.Clone(drops)
 	for index := range totals {
+		r.lastDropOffsets[totals[index].sequence] = r.state.Offset
 		totals[index].sequence = partitionrpc.AllErasures
 	}
 	r.state.TableOffset = r.state.Offset
@@ -131,6 +135,12 @@ func (r *replica) readDropTotals(sequence uint64) ([]idempotency.Drop, error) {
 
 func (r *replica) handleDropCount(ctx context.Context, request *partitionrpc.DropCountRequest) (*partitionrpc.DropCountResponse, error) {
 	if _, err := r.confirmLeadership(ctx, 0); err != nil {
+		return nil, err
+	}
+	r.mutex.Lock()
+	err := r.checkTailsImportedLocked()
+	r.mutex.Unlock()
+	if err != nil {
 		return nil, err
 	}
 	view, err := r.host.Tombstones.WaitFor(ctx, request.Head)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/status"
-	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
@@ -64,8 +63,7 @@ func (r *replica) canBeEmittedTwice(rows []record.Row) bool {
 // first arrival. It divides the rows until each part is within the limit, and sets only the drops and their links.
 func (i *inspection) filterInParts(filter func(*inspection) error) error {
 	rows := i.batch.Rows
-	var links []record.Row
-	indexByTrace := map[[16]byte]int{}
+	var links linkRowMerger
 	for _, half := range [...][]record.Row{rows[:len(rows)/2], rows[len(rows)/2:]} {
 		part := &inspection{linkedBatch: linkedBatch{batch: record.Batch{Rows: slices.Clone(half)}}}
 		if len(half) == 1 {
@@ -83,21 +81,10 @@ func (i *inspection) filterInParts(filter func(*inspection) error) error {
 			return err
 		}
 		i.drops, i.erasedCount = append(i.drops, part.drops...), i.erasedCount+part.erasedCount
-		// An entry has one dropped link row for each trace.
 		for _, row := range decoded.Rows {
-			index, isKnown := indexByTrace[row.TraceID]
-			if !isKnown {
-				row.Owners = slices.Clone(row.Owners)
-				indexByTrace[row.TraceID], links = len(links), append(links, row)
-				continue
-			}
-			for _, owner := range row.Owners {
-				links[index].Owners = link.AddOwner(links[index].Owners, owner)
-			}
+			links.addRow(row)
 		}
 	}
-	if i.drops = combineDrops(i.drops); len(links) > 0 {
-		i.droppedLinks = record.AppendBatch(nil, links)
-	}
+	i.drops, i.droppedLinks = combineDrops(i.drops), links.encodeRows()
 	return nil
 }

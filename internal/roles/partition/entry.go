@@ -41,11 +41,15 @@ var errMalformedEntry = errors.New("malformed log entry")
 // update is the content of kindCut and kindUpdate entries. Each number raises
 // the field of state with the same name.
 type update struct {
-	Durable       uint64             `json:"durable,omitempty"`
-	MapVersion    uint64             `json:"map_version,omitempty"`
-	RecoveryCount uint64             `json:"recovery_count,omitempty"`
-	Seal          *cluster.SlotRange `json:"seal,omitempty"`
-	Open          *cluster.SlotRange `json:"open,omitempty"`
+	Durable           uint64             `json:"durable,omitempty"`
+	MapVersion        uint64             `json:"map_version,omitempty"`
+	RecoveryCount     uint64             `json:"recovery_count,omitempty"`
+	Seal              *cluster.SlotRange `json:"seal,omitempty"`
+	Open              *cluster.SlotRange `json:"open,omitempty"`
+	Replicated        uint64             `json:"replicated,omitempty"`
+	ImportedTailCount int                `json:"imported_tail_count,omitempty"`
+	// TermTag is the partitionrpc.Term.Tag of the term of the entry.
+	TermTag uint64 `json:"term_tag,omitempty"`
 }
 
 // entry is a decoded log entry. Its slices alias the encoded entry.

@@ -21,6 +21,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/diskspace"
+	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
@@ -49,6 +50,7 @@ type Config struct {
 	SpillQuotaBytes int64
 
 	View       cluster.View
+	Layouts    layout.View
 	Transport  *transport.Transport
 	Router     *routing.Router
 	Raft       *multiraft.Host
@@ -60,6 +62,8 @@ type Config struct {
 	DigestPayload func(signal record.Signal, body []byte) Digest
 	// ReportSoon asks for an early heartbeat.
 	ReportSoon func()
+	// SettlePendingMarkers is that of Resender.
+	SettlePendingMarkers func(ctx context.Context, markers string) error
 	// RequestQuarantine has the whole data directory replaced.
 	RequestQuarantine func(cause error)
 }
@@ -175,6 +179,9 @@ func (h *Host) registerMethods() {
 	handleOnReplica(h, partitionrpc.PollMethod, func(request *partitionrpc.PollRequest) cluster.PartitionID { return request.Partition }, (*replica).handlePoll)
 	handleOnReplica(h, releaseMethod, func(request *releaseRequest) cluster.PartitionID { return request.Partition }, (*replica).releaseSlots)
 	handleOnReplica(h, handoverMethod, func(request *handoverRequest) cluster.PartitionID { return request.Partition }, (*replica).handleHandover)
+	getPartition := func(partition *cluster.PartitionID) cluster.PartitionID { return *partition }
+	handleOnReplica(h, historyMethod, getPartition, (*replica).handleHistory)
+	handleOnReplica(h, firstTermMethod, getPartition, (*replica).handleFirstTerm)
 	appendGroupMethod.Handle(h.Transport, h.appendGroup)
 	repairMethod.Handle(h.Transport, h.handleRepair)
 	fullSpillMethod.Handle(h.Transport, h.handleFullSpill)

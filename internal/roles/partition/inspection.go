@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
@@ -219,7 +220,11 @@ func (i *inspection) hasContent() bool { return len(i.batch.Rows)+len(i.droppedL
 
 // encodeEntry returns the log entry of the rows that are left. It aliases neither i nor request.
 func (i *inspection) encodeEntry(request *AppendRequest, outcome *idempotency.Record) []byte {
-	i.buffer = appendBatchHeader(i.buffer[:0], outcome, i.isDeduplicated(request), i.drops, i.droppedLinks, len(i.batch.Rows))
+	drops := i.drops
+	if len(request.resentDrops) > 0 {
+		drops = combineDrops(append(readDrops(&codec.Decoder{Data: request.resentDrops}, entryVersion), drops...))
+	}
+	i.buffer = appendBatchHeader(i.buffer[:0], outcome, i.isDeduplicated(request), drops, i.droppedLinks, len(i.batch.Rows))
 	switch {
 	case len(i.batch.Rows) == 0:
 	case request.Gzip != nil && i.parsed.IsLossless && !i.isModified:

@@ -23,6 +23,8 @@ const (
 	// minStorageCopyCount is the number of storage replicas that must hold a
 	// record before the log drops it (I4).
 	minStorageCopyCount = 2
+	// An entry on minReplicatedVoterCount replicas survives the loss of a quorum.
+	minReplicatedVoterCount = 3
 	// leaderLoopInterval is the longest time between two iterations of the loop of the leader.
 	leaderLoopInterval = time.Second
 	// handoverInterval is the least time between two attempts to hand over leadership.
@@ -41,7 +43,10 @@ func (r *replica) runLeadership() {
 		}) != nil {
 			return
 		}
-		r.workers.Go(func() { r.runSlotChanges(l) })
+		r.workers.Go(func() {
+			r.importStoredTails(l)
+			r.runSlotChanges(l)
+		})
 		r.lead(l)
 	}
 }
@@ -114,6 +119,13 @@ func (r *replica) cutIfDue(l *leadership) (delay time.Duration, err error) {
 	known := r.host.Tombstones.View().Stamp()
 	knownSequence := known.Sequence
 	r.mutex.Lock()
+	if !l.isTagged {
+		if _, err := r.proposeLocked(l, encodeUpdateEntry(kindUpdate, update{TermTag: platform.RandomUint64() | 1})); err != nil {
+			r.mutex.Unlock()
+			return minErasureInterval, err
+		}
+		l.isTagged = true
+	}
 	erased, needsRebase := l.erased, l.recoveryCount < r.recoveryCount
 	// A partition that was added during a backfill starts after the sequence of that rule change, but below its version.
 	hasErasure := known.Covers(erased) && known != erased && !needsRebase
@@ -185,12 +197,21 @@ func (r *replica) publishProgress(l *leadership, clusterMap *cluster.Map) (isMap
 		durable = l.durable
 	}
 	if durable > l.durable || min(placement.Version, mapVersion) > l.mapVersion {
-		if _, err := r.proposeLocked(l, encodeUpdateEntry(kindUpdate, update{Durable: durable, MapVersion: mapVersion})); err != nil {
+		if _, err := r.proposeLocked(l, encodeUpdateEntry(kindUpdate, update{Durable: durable, MapVersion: mapVersion, Replicated: r.getReplicatedOffsetLocked()})); err != nil {
 			return false
 		}
 		l.durable, l.mapVersion = durable, mapVersion
 	}
 	return true
+}
+
+// getReplicatedOffsetLocked returns a new state.Replicated, or 0. The caller holds r.mutex.
+func (r *replica) getReplicatedOffsetLocked() uint64 {
+	raftStatus := r.group.Status()
+	if len(raftStatus.Voters) < minReplicatedVoterCount || raftStatus.MinMatch == 0 || r.state.RecoveryCount < r.recoveryCount || r.checkTailsImportedLocked() != nil {
+		return 0
+	}
+	return r.getOffset(raftStatus.MinMatch)
 }
 
 // reconcileMembers makes one step from the Raft configuration towards placement.

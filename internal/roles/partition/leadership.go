@@ -49,6 +49,8 @@ type leadership struct {
 	cutInterval time.Duration
 	// mustCut asks for a cut without delay.
 	mustCut bool
+	// isTagged is set once the tag of the term is proposed.
+	isTagged bool
 
 	term   uint64
 	ctx    context.Context

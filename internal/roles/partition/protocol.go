@@ -38,6 +38,8 @@ type AppendRequest struct {
 	resentLinks []byte
 	// resentOutcome, unless empty, is the encoded idempotency record of such a batch, whose answer stays.
 	resentOutcome []byte
+	// resentDrops, unless empty, is the encoded drop counts of such a batch.
+	resentDrops []byte
 }
 
 // AppendResponse is the answer to an AppendRequest. A replayed one repeats the

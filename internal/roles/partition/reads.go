@@ -84,6 +84,10 @@ func (r *replica) handlePoll(ctx context.Context, request *partitionrpc.PollRequ
 	if err != nil {
 		return nil, err
 	}
+	// The offsets of another history are no copy of the records of this one (I4).
+	if commonOffset, hasDiverged, err := r.confirmDivergence(ctx, request.History); hasDiverged || err != nil {
+		return &partitionrpc.PollResponse{DivergedAfter: &commonOffset}, err
+	}
 	r.mutex.Lock()
 	// A replica that has lost its files reports less, and then no longer counts as a copy.
 	if previous, reported := l.storageThrough[request.Epoch]; !reported || request.Through != previous {
@@ -102,10 +106,13 @@ func (r *replica) handlePoll(ctx context.Context, request *partitionrpc.PollRequ
 		spillStatus := r.spill.Status()
 		response = partitionrpc.PollResponse{
 			Start: max(spillStatus.Start, r.state.Durable), Through: max(spillStatus.Through, r.state.Durable),
-			Passed: r.findPassedStampLocked(request.Through), Current: r.isSpillCurrentLocked(l, spillStatus.Through),
+			Passed: r.findPassedStampLocked(request.Through), Current: r.isSpillCurrentLocked(l, spillStatus.Through), Replicated: r.state.Replicated,
 		}
 		return !request.Wait || response.Through > request.Through || !request.Passed.Covers(response.Passed) || r.leadership != l
 	})
+	if response.Through > max(request.Through, request.History.Through) {
+		response.Outcomes = r.readOutcomes(request.History.Through, response.Through)
+	}
 	return &response, nil
 }
 

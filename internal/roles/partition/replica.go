@@ -41,10 +41,12 @@ type replica struct {
 	epoch     cluster.Epoch
 	// recoveryCount is the LogRecoveryCount of the partition at open.
 	recoveryCount uint64
-	group         *multiraft.Group
-	spill         *store.Store
-	repairer      *transfer.Repairer
-	table         *idempotency.Table
+	// storedTails is the StoredTails of the partition, which change only with that count.
+	storedTails []cluster.OffsetRange
+	group       *multiraft.Group
+	spill       *store.Store
+	repairer    *transfer.Repairer
+	table       *idempotency.Table
 	// openedTableThrough is the result of table.ReadThrough at open.
 	openedTableThrough uint64
 	// spillSemaphore admits one writer to the end of the spill.
@@ -57,8 +59,11 @@ type replica struct {
 	// isResent is set once the leader has every batch of a replica that has diverged,
 	// and isReplaceable once runDivergenceRepair has finished too.
 	isResent, isReplaceable atomic.Bool
+	// spillResentThrough belongs to runDivergenceRepair.
+	spillResentThrough uint64
 	// isRedundant is set once a released replica has found that the leader has its batches.
 	isRedundant atomic.Bool
+	uncommitted uncommittedEntries
 	// appliedDurable follows state.Durable, for the Raft loop.
 	appliedDurable atomic.Uint64
 	// unspilledThrough, unless 0, is the end of the range that a follower has no space to spill.
@@ -86,6 +91,9 @@ type replica struct {
 	// The idempotency records and drops that table may lack, in log order.
 	unwrittenRecords []idempotency.LoggedRecord
 	unwrittenDrops   []idempotency.Drop
+	// lastDropOffsets has, by erasure sequence, the offset of each last drop after dropsListedAfter and state.Replicated.
+	lastDropOffsets  map[uint64]uint64
+	dropsListedAfter uint64
 	// releasedRecordCount is the number of unwrittenRecords[0] among the records applied since open.
 	releasedRecordCount int
 	// copiedThrough is an offset through which table holds every record.
@@ -127,6 +135,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 		partition:          partition.ID,
 		epoch:              registration.Epoch,
 		recoveryCount:      partition.LogRecoveryCount,
+		storedTails:        partition.StoredTails,
 		spill:              spill,
 		table:              table,
 		openedTableThrough: tableThrough,
@@ -142,12 +151,16 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 		InitialData:    initial.encode(),
 		ResolveNode:    r.resolveNode,
 		ListWitnesses:  r.listWitnesses,
+		IsRolledBack:   registration.IsRolledBack,
 		IsBoundary:     isBoundary,
 		IsBacklogged:   func() bool { return r.isBacklogged(followerHeadroomBytes) },
 		Standby:        r.getStandbyConfig(),
 		RecoveryCount:  partition.LogRecoveryCount,
 		IsRecoverySeed: partition.LogRecoverySeed == registration.Epoch,
 		StateMachine:   r,
+
+		GetCommittedIndex: r.getRegroupedIndex,
+		OnUncommitted:     r.uncommitted.addEntries,
 	})
 	if err != nil {
 		r.cancel()
@@ -175,6 +188,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 	r.workers.Go(r.refillTable)
 	r.workers.Go(r.runDivergenceRepair)
 	r.workers.Go(r.runFinalComparison)
+	r.workers.Go(r.runOverwriteRepair)
 	r.repairer = &transfer.Repairer{
 		Logger: r.logger, Transport: h.Transport, View: h.View, Kind: transfer.Spill, Partition: r.partition, Epoch: r.epoch,
 		Store: spill, GetRecoveryCount: partitionrpc.GetRecoveryCount,
@@ -216,6 +230,12 @@ func convertIDs[To, From ~uint64](ids []From) []To {
 
 func (r *replica) getPlacement() *cluster.Partition {
 	return r.host.View.Map().FindPartition(r.partition)
+}
+
+// getRegroupedIndex returns the index through which the shards hold the log. A leader
+// with a shorter log would use offsets again that no query or round reads any more.
+func (r *replica) getRegroupedIndex() uint64 {
+	return partitionrpc.GetIndex(r.recoveryCount, r.host.Layouts.Layout().GetFrontier(r.partition))
 }
 
 func (r *replica) resolveNode(replicaID uint64) (cluster.NodeID, bool) {
@@ -306,6 +326,7 @@ func (r *replica) AddToReport(report *cluster.Report) {
 	}
 	if failure != nil {
 		replicaReport.Failure, replicaReport.HoldsOnlyCopy = failure.Error(), r.mustBeKept(failure)
+		replicaReport.IsRolledBack = errors.Is(failure, multiraft.ErrLogLost) && raftStatus.LastIndex > multiraft.BootstrapIndex
 	}
 	if leavesUsableSpill(failure) {
 		replicaReport.IntactSpill = transfer.ListIntactOffsets(r.spill)

@@ -10,6 +10,7 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -127,6 +128,10 @@ func (r *replica) buildSegment(ctx context.Context, cutRange *segmentRange) erro
 	// snapshot that it never installed. The spill has the committed records.
 	offsets := cutRange.offsets
 	offsets.After = max(offsets.After, r.spill.Status().Through)
+	// Only a seed that was rolled back can have missed link tombstones that have expired. No filter could find their records.
+	if isInherited := len(cutRange.batches) > 0 && partitionrpc.GetRecoveryCount(cutRange.batches[0].offset) < r.recoveryCount; isInherited && cutRange.filtered.Sequence < view.ExpiredLinkSequence() {
+		return r.spill.Build(ctx, nil, offsets, cutRange.filtered, time.Unix(int64(cutRange.arrivalSeconds), 0))
+	}
 	var batch linkedBatch
 	indexBytes := 0
 	if cutRange.proposed != nil {

@@ -56,7 +56,7 @@ func (r *replica) releaseSlots(ctx context.Context, request *releaseRequest) (*p
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return &partitionrpc.FlushResponse{Offset: r.state.Offset}, nil
+	return &partitionrpc.FlushResponse{Offset: r.state.Offset}, r.checkTailsImportedLocked()
 }
 
 func isMovingFrom(assignment cluster.SlotAssignment, source cluster.PartitionID) bool {

@@ -8,6 +8,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/multiraft"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 )
 
 const stateVersion = 1
@@ -34,6 +35,12 @@ type state struct {
 	RecoveryCount uint64 `json:"recovery_count"`
 	// OpenSlots is sorted. It is replaced, never modified.
 	OpenSlots slotSet `json:"open_slots"`
+	// Terms lets a storage replica tell whether its segments are of this log.
+	Terms partitionrpc.Terms `json:"terms,omitempty"`
+	// Replicated is an offset that three log replicas hold. Storage keeps the outcomes of the later entries.
+	Replicated uint64 `json:"replicated,omitempty"`
+	// ImportedTailCount counts the elements of cluster.Partition.StoredTails that the log has imported.
+	ImportedTailCount int `json:"imported_tail_count,omitempty"`
 }
 
 // newInitialState returns the state before the first entry of the log of partition.
@@ -41,6 +48,7 @@ func newInitialState(partition *cluster.Partition) state {
 	initial := state{
 		Version: stateVersion, Offset: multiraft.BootstrapIndex, Erased: partition.InitialStamp,
 		CutOffset: partition.InitialOffset, ErasedCutOffset: partition.InitialOffset, Durable: partition.InitialOffset,
+		ImportedTailCount: len(partition.StoredTails),
 	}
 	for _, slots := range partition.InitialSlots {
 		initial.OpenSlots = initial.OpenSlots.add(slots)
@@ -61,6 +69,10 @@ func decodeState(data []byte) (state, error) {
 	if decoded.Version != stateVersion {
 		return state{}, fmt.Errorf("partition state has version %d, expected %d", decoded.Version, stateVersion)
 	}
+	// Storage would otherwise copy the whole idempotency table of an earlier release.
+	if len(decoded.Terms) == 0 {
+		decoded.Replicated = decoded.Durable
+	}
 	return decoded, nil
 }
 
@@ -69,6 +81,11 @@ func (s *state) applyUpdate(content update) {
 	s.MapVersion = max(s.MapVersion, content.MapVersion)
 	s.RecoveryCount = max(s.RecoveryCount, content.RecoveryCount)
 	s.OpenSlots = s.OpenSlots.apply(content)
+	s.Replicated = max(s.Replicated, content.Replicated)
+	s.ImportedTailCount = max(s.ImportedTailCount, content.ImportedTailCount)
+	if content.TermTag != 0 {
+		s.Terms = s.Terms.SetLastTag(content.TermTag)
+	}
 }
 
 // slotSet is a sorted list of slot ranges that neither overlap nor touch.

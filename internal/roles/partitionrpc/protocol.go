@@ -38,6 +38,14 @@ const recoveryShift = 40
 // ComputeOffset returns the offset of the entry at the Raft index of a log that was recovered recoveryCount times.
 func ComputeOffset(recoveryCount, index uint64) uint64 { return recoveryCount<<recoveryShift + index }
 
+// GetIndex reverses ComputeOffset. It returns 0 for an offset with another recoveryCount.
+func GetIndex(recoveryCount, offset uint64) uint64 {
+	if GetRecoveryCount(offset) != recoveryCount {
+		return 0
+	}
+	return offset - GetRecoveryOffset(offset)
+}
+
 // GetRecoveryCount returns how many log recoveries precede offset.
 func GetRecoveryCount(offset uint64) uint64 { return offset >> recoveryShift }
 
@@ -71,6 +79,8 @@ type PollRequest struct {
 	Through uint64 `json:"through"`
 	// Passed is the stamp of the last erasure entry that the replica has passed.
 	Passed watermark.Stamp `json:"passed"`
+	// History is that of the last Outcomes which the replica has stored.
+	History History `json:"history"`
 	// Wait allows the leader to delay its response.
 	Wait bool `json:"wait"`
 }
@@ -85,6 +95,12 @@ type PollResponse struct {
 	// Current is set if no record above Through was acknowledged more than
 	// the maxUnbuiltAge of package partition ago.
 	Current bool `json:"current"`
+	// Outcomes, unless nil, continues PollRequest.History. The replica takes no segment until they reach Through.
+	Outcomes *Outcomes `json:"outcomes,omitempty"`
+	// Replicated is an offset through which three log replicas hold the outcomes.
+	Replicated uint64 `json:"replicated,omitempty"`
+	// DivergedAfter, unless nil, replaces the other fields. The log has other entries than PollRequest.History after it.
+	DivergedAfter *uint64 `json:"diverged_after,omitempty"`
 }
 
 // AllErasures is the sequence under which the drops of all erasures are counted together.

@@ -125,14 +125,30 @@ func RemoveNode(input Input, node cluster.NodeID) Plan {
 	return p.buildPlan()
 }
 
-// InheritStorage is RemoveNode, except that the storage replicas of node pass to
-// successor, which has the same directory. They count again once they have caught up.
+// InheritStorage passes the replicas of node to successor, which has the same directory. Its storage
+// replicas count again once they have caught up. Its logs are replaced, unless a recovery needs one.
 func InheritStorage(input Input, node, successor cluster.NodeID) Plan {
 	p := newPlanner(input)
 	isOnNode := func(replica cluster.Replica) bool { return replica.Node == node }
 	for index := range p.partitions {
 		partition := &p.partitions[index]
-		p.removeReplicas(partition, kind{role: cluster.RoleCollector}, isOnNode)
+		// successor has joined before this call, but has not opened what it was given meanwhile.
+		for _, k := range p.listKinds() {
+			replicas := *k.selectReplicas(partition)
+			for _, added := range filter(replicas, func(replica cluster.Replica) bool { return replica.Node == successor }) {
+				if slices.ContainsFunc(replicas, func(replica cluster.Replica) bool {
+					return isOnNode(replica) && replica.State != cluster.ReplicaDestroying
+				}) {
+					p.setState(partition, k, added.Epoch, cluster.ReplicaDestroying)
+				}
+			}
+		}
+		for replicaIndex := range partition.Log {
+			if isOnNode(partition.Log[replicaIndex]) {
+				p.edit(partition)
+				partition.Log[replicaIndex].Node, partition.Log[replicaIndex].IsRolledBack = successor, true
+			}
+		}
 		if replicaIndex := slices.IndexFunc(partition.Storage, isOnNode); replicaIndex >= 0 {
 			p.edit(partition)
 			replica := &partition.Storage[replicaIndex]

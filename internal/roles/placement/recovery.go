@@ -69,15 +69,22 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 	if loss.IsLogReformed() {
 		gapThrough, err := p.findSpillGap(input.Map.FindPartition(id), storageThrough, cluster.OffsetRange{After: logStart, Through: loss.TailAfter})
 		if err != nil {
-			return Plan{}, Loss{}, cmp.Or(input.checkQuarantinedStorage(partition), err)
+			return Plan{}, Loss{}, cmp.Or(input.checkQuarantinedStorage(input.Map.FindPartition(id), true), err)
 		}
 		if gapThrough > 0 {
 			p = newPlanner(input)
 			partition, loss, logStart = &p.partitions[id], Loss{NeedsLogRecovery: true}, gapThrough
 		}
 	}
-	if loss.Seed != 0 && max(storageThrough, p.getStorageStart(partition)) <= loss.MayBeLostAfter {
-		partition.KeptTails = append(slices.Clone(partition.KeptTails), len(partition.MayBeLostAfter)-1)
+	if loss.Seed != 0 {
+		kept := cluster.KeptTail{Index: len(partition.MayBeLostAfter) - 1}
+		for _, assignment := range filter(p.Map.Slots, func(assignment cluster.SlotAssignment) bool { return assignment.Partition == id }) {
+			kept.Slots = append(kept.Slots, assignment.SlotRange)
+		}
+		partition.KeptTails = append(slices.Clone(partition.KeptTails), kept)
+		if tail := (cluster.OffsetRange{After: loss.MayBeLostAfter, Through: max(storageThrough, p.getStorageStart(partition))}); tail.After < tail.Through {
+			partition.StoredTails = append(slices.Clone(partition.StoredTails), tail)
+		}
 	}
 	loss.TailAfter = max(loss.TailAfter, storageThrough)
 	// The shards hold the salvaged records, so no replica may supply them again.
@@ -107,7 +114,7 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 	if !p.isChanged[id] {
 		return Plan{}, Loss{}, fmt.Errorf("partition %d needs no recovery: %w", id, ErrNothingToRecover)
 	}
-	if err := input.checkQuarantinedStorage(input.Map.FindPartition(id)); err != nil {
+	if err := input.checkQuarantinedStorage(input.Map.FindPartition(id), loss.IsLogReformed() || loss.NeedsLogRecovery); err != nil {
 		return Plan{}, Loss{}, err
 	}
 	return p.buildPlan(), loss, nil
@@ -142,14 +149,23 @@ func (p *planner) recoverLog(partition *cluster.Partition, survivors, storageSur
 	for _, replica := range survivors {
 		logStart = max(logStart, p.Replicas[replica.Epoch].SpillStart)
 	}
-	if _, hasLeader := p.Leaders[partition.ID]; hasLeader || needsSeed(partition) || countIf(filter(survivors, p.canVote), p.isWorking) >= LogReplicaCount {
+	// No replica votes for a log that ends before the frontier.
+	isElectable := slices.ContainsFunc(survivors, func(replica cluster.Replica) bool {
+		report := p.Replicas[replica.Epoch]
+		return report.LastIndex >= partitionrpc.GetIndex(report.RecoveryCount, p.Layout.GetFrontier(partition.ID))
+	})
+	if _, hasLeader := p.Leaders[partition.ID]; hasLeader || needsSeed(partition) || isElectable && countIf(filter(survivors, p.canVote), p.isWorking) >= LogReplicaCount {
 		return loss, logStart, nil
 	}
 	// The survivors that the last recovery has replaced keep their files until its seed has a second replica.
 	replaced := filter(partition.Log, func(replica cluster.Replica) bool {
 		return partition.HasOneRecoveredLog() && replica.State == cluster.ReplicaDestroying && !p.isFailed(replica) && !p.Replicas[replica.Epoch].Destroyed
 	})
+	rolledBack := filter(partition.Log, p.isRolledBack)
 	seed, found := p.selectSeed(survivors)
+	if !found && countIf(survivors, p.isReported) == len(survivors) {
+		seed, found = p.selectSeed(rolledBack)
+	}
 	switch report := p.Replicas[seed.Epoch]; {
 	case !found && countIf(survivors, p.isReported) < len(survivors):
 		return loss, 0, status.Errorf(status.Conflict, "a new log replica of partition %d has not reported yet: try again", partition.ID)
@@ -168,11 +184,15 @@ func (p *planner) recoverLog(partition *cluster.Partition, survivors, storageSur
 		return loss, 0, nil
 	// A group that has a quorum is merely electing, and may commit more at any moment.
 	// A report from before the last recovery says nothing about the present group.
-	case report.RecoveryCount != partition.LogRecoveryCount || hasQuorum(report.Voters, filter(survivors, p.canVote)):
+	case report.RecoveryCount != partition.LogRecoveryCount || isElectable && hasQuorum(report.Voters, filter(survivors, p.canVote)):
 		return loss, logStart, nil
 	// The other survivors are about to stop, and may have the segment intact.
 	case report.IsCorrupt && len(survivors) > 1 && !slices.ContainsFunc(report.Damage, func(damage cluster.Damage) bool { return hasConsultedAll(damage, seed, survivors) }):
 		return loss, 0, newRepairingError(partition.ID)
+	}
+	// A snapshot can be more recent than a survivor that has lagged.
+	if newest, isFound := p.selectSeed(append([]cluster.Replica{seed}, rolledBack...)); isFound {
+		seed = newest
 	}
 	report := p.Replicas[seed.Epoch]
 	p.reformLog(partition, seed.Epoch, report.Through)
@@ -291,7 +311,7 @@ func (p *planner) reformLog(partition *cluster.Partition, seed cluster.Epoch, ma
 		replica := &partition.Log[index]
 		replica.State = cluster.ReplicaDestroying
 		if replica.Epoch == seed {
-			replica.State = cluster.ReplicaActive
+			replica.State, replica.IsRolledBack = cluster.ReplicaActive, false
 		}
 	}
 }

@@ -26,7 +26,7 @@ func ListLostOffsets(input Input) (map[cluster.PartitionID]layout.LostOffsets, e
 		case err != nil && !errors.Is(err, ErrNothingToRecover):
 			return nil, err
 		case loss.IsLogReformed():
-			if slices.ContainsFunc(filter(partition.Log, isMember), input.isFailed) {
+			if slices.ContainsFunc(partition.Log, input.isUnreadableLog) {
 				return nil, status.Errorf(status.Conflict, "a log replica of partition %d has failed: repair it, or recover that partition", partition.ID)
 			}
 			if err := input.checkStorageOpen(partition); err != nil {
@@ -48,7 +48,7 @@ func ListLostOffsets(input Input) (map[cluster.PartitionID]layout.LostOffsets, e
 func AbandonFailedLogs(input Input, id cluster.PartitionID) Plan {
 	p := newPlanner(input)
 	partition := &p.partitions[id]
-	for _, replica := range filter(filter(partition.Log, isMember), p.isFailed) {
+	for _, replica := range filter(partition.Log, p.isUnreadableLog) {
 		p.setState(partition, kind{role: cluster.RoleCollector}, replica.Epoch, cluster.ReplicaDestroying)
 	}
 	return p.buildPlan()

@@ -2,12 +2,13 @@ package placement
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/status"
 )
 
-// QuarantinedStorageError refuses a recovery until Nodes have passed their storage replicas to their successors.
+// QuarantinedStorageError refuses a recovery until Nodes have passed their replicas to their successors.
 type QuarantinedStorageError struct {
 	error
 	Nodes []cluster.NodeID
@@ -15,10 +16,15 @@ type QuarantinedStorageError struct {
 
 func (e *QuarantinedStorageError) Unwrap() error { return e.error }
 
-// checkQuarantinedStorage fails if a storage replica of partition is on a quarantined node, which cannot report what it holds.
-func (i Input) checkQuarantinedStorage(partition *cluster.Partition) error {
+// checkQuarantinedStorage fails if a replica of partition is on a quarantined node, which cannot
+// report what it holds. The log replicas count only if includesLogs.
+func (i Input) checkQuarantinedStorage(partition *cluster.Partition, includesLogs bool) error {
+	replicas := partition.Storage
+	if includesLogs {
+		replicas = slices.Concat(replicas, partition.Log)
+	}
 	var nodes []cluster.NodeID
-	for _, replica := range filter(partition.Storage, isMember) {
+	for _, replica := range filter(replicas, isMember) {
 		if i.Nodes[replica.Node].Unusable {
 			nodes = append(nodes, replica.Node)
 		}
@@ -27,7 +33,17 @@ func (i Input) checkQuarantinedStorage(partition *cluster.Partition) error {
 		return nil
 	}
 	return &QuarantinedStorageError{Nodes: nodes, error: status.Errorf(status.Conflict,
-		"the quarantined node %s may have the last copy of records of partition %d, and now rejoins with its segments: try again", i.Map.FindNode(nodes[0]).Name, partition.ID)}
+		"the quarantined node %s may have the last copy of records of partition %d, and now rejoins with its replicas: try again", i.Map.FindNode(nodes[0]).Name, partition.ID)}
+}
+
+// isRolledBack reports whether the failed log replica can still be the seed of a recovery.
+func (i Input) isRolledBack(replica cluster.Replica) bool {
+	return isMember(replica) && i.Replicas[replica.Epoch].IsRolledBack
+}
+
+// isUnreadableLog reports whether replica is a failed member that cannot be the seed of a recovery.
+func (i Input) isUnreadableLog(replica cluster.Replica) bool {
+	return isMember(replica) && i.isFailed(replica) && !i.isRolledBack(replica)
 }
 
 // findSpillGap compares the spills of the failed logs of partition with its storage replicas, which end at storageThrough,

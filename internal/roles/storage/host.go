@@ -52,6 +52,8 @@ type Config struct {
 	// HasDiverged and MayHaveDiverged, if set, describe the log replica of partition on this
 	// node. The storage replica beside a diverged one may hold segments of its history.
 	HasDiverged, MayHaveDiverged func(partition cluster.PartitionID) bool
+	// ResendBatch appends batch to the log once, however often it is called.
+	ResendBatch func(ctx context.Context, batch *partitionrpc.DivergedBatch) error
 }
 
 // Host runs the storage replicas that the cluster map assigns to this node.
@@ -75,6 +77,7 @@ func Start(env platform.Env, config Config) (*Host, error) {
 		return nil, err
 	}
 	partitionrpc.ServeProbes(config.Transport)
+	partitionrpc.ReadOutcomesMethod.Handle(config.Transport, h.readOutcomes)
 	transfer.Storage.Serve(config.Transport, config.Layouts, func(partition cluster.PartitionID) (*store.Store, error) {
 		r, err := h.findReplica(partition)
 		if err != nil {
@@ -125,7 +128,18 @@ func (h *Host) findReplica(partition cluster.PartitionID) (*replica, error) {
 	if !found {
 		return nil, status.Errorf(status.Unavailable, "partition %d has no storage replica on this node", partition)
 	}
+	if r.checkDivergence() {
+		return nil, status.Errorf(status.Unavailable, "the storage replica of partition %d holds segments of a diverged log", partition)
+	}
 	return r, nil
+}
+
+func (h *Host) readOutcomes(_ context.Context, _ cluster.NodeID, request *partitionrpc.ReadOutcomesRequest) (_ *[]partitionrpc.Outcomes, err error) {
+	var page []partitionrpc.Outcomes
+	if r, found := h.replicas.Find(request.Partition); found {
+		page, err = r.outcomes.readPage(request.After)
+	}
+	return &page, err
 }
 
 // OpenStorage returns a snapshot of the storage replica of partition, after a

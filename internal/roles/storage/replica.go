@@ -56,6 +56,13 @@ type replica struct {
 	// spillStart is the start of the spill of the leader at the last poll.
 	spillStart  atomic.Uint64
 	writeErrors diskspace.ErrorTracker
+	// outcomes describes the log entries that store has taken or is about to take.
+	outcomes *outcomeFiles
+	// hasDiverged is set until repairDivergence succeeds. It has resent the batches through resentThrough.
+	hasDiverged   atomic.Bool
+	resentThrough uint64
+	// uncomparedHistory is that of outcomes at open, until a leader has answered a poll.
+	uncomparedHistory atomic.Pointer[partitionrpc.History]
 
 	mutex sync.Mutex
 	// passed is the stamp of the last erasure entry that the replica has consumed.
@@ -79,10 +86,17 @@ func (h *Host) openReplica(placement *cluster.Partition, registration cluster.Re
 	if err != nil {
 		return nil, err
 	}
+	outcomes, err := openOutcomeFiles(h.env.FS, directory)
+	if err != nil {
+		return nil, errors.Join(err, segments.Close())
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	r := &replica{
 		host: h, logger: h.env.Logger.With("partition", placement.ID, "epoch", registration.Epoch),
-		partition: placement.ID, epoch: registration.Epoch, store: segments, cancel: cancel, inputCause: replicaset.CauseLagging,
+		partition: placement.ID, epoch: registration.Epoch, store: segments, outcomes: outcomes, cancel: cancel, inputCause: replicaset.CauseLagging,
+	}
+	if outcomes.history.Through > segments.Status().Start {
+		r.uncomparedHistory.Store(new(outcomes.history))
 	}
 	r.repairer = &transfer.Repairer{
 		Logger: r.logger, Transport: h.Transport, View: h.View, Kind: transfer.Storage, Partition: r.partition, Epoch: r.epoch,
@@ -121,6 +135,7 @@ func (r *replica) IsOutdated(*cluster.Partition) bool { return false }
 func (r *replica) Close() error {
 	r.cancel()
 	r.workers.Wait()
+	r.outcomes.closeFile()
 	return r.store.Close()
 }
 
@@ -243,10 +258,16 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 		return replicaset.ClassifyError(err), err
 	}
 	through, polledAt := r.store.Status().Through, time.Now()
-	leader, spill, err := r.pollLeader(ctx, through)
+	leader, spill, err := r.pollLeader(ctx, through, r.outcomes.history)
 	if err != nil {
 		return replicaset.CauseNoLeader, errors.Join(err, r.copyFailedSpills(ctx))
 	}
+	if spill.DivergedAfter != nil {
+		return replicaset.CauseLagging, r.repairDivergence(ctx, *spill.DivergedAfter)
+	}
+	// A recovery of the log can end a divergence too.
+	r.hasDiverged.Store(false)
+	r.uncomparedHistory.Store(nil)
 	r.raisePassed(spill.Passed)
 	r.spillStart.Store(spill.Start)
 
@@ -257,6 +278,14 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 				r.raisePassed(description.Floor)
 			}
 			return replicaset.CauseDiskFull, errDiskLow
+		}
+		if spill.Outcomes != nil {
+			if err := errors.Join(r.outcomes.dropThrough(spill.Replicated), r.outcomes.appendOutcomes(spill.Outcomes)); err != nil {
+				return replicaset.ClassifyError(err), err
+			}
+			if spill.Outcomes.Through < spill.Through {
+				return replicaset.CauseLagging, nil
+			}
 		}
 		// A peer holds what the spill has dropped, and may hold what a log recovery has lost.
 		// The offsets show a recovery even while the map of this node does not.
@@ -323,11 +352,11 @@ func describeDonor(ctx context.Context, donor transfer.Donor) (*transfer.Descrip
 	return donor.Describe(ctx)
 }
 
-func (r *replica) pollLeader(ctx context.Context, through uint64) (leader cluster.NodeID, response *partitionrpc.PollResponse, err error) {
+func (r *replica) pollLeader(ctx context.Context, through uint64, history partitionrpc.History) (leader cluster.NodeID, response *partitionrpc.PollResponse, err error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	err = r.host.Router.CallLeader(ctx, r.partition, func(ctx context.Context, candidate cluster.NodeID) (err error) {
-		request := partitionrpc.PollRequest{Partition: r.partition, Epoch: r.epoch, Through: through, Passed: r.getPassed(), Wait: r.isCurrent()}
+		request := partitionrpc.PollRequest{Partition: r.partition, Epoch: r.epoch, Through: through, Passed: r.getPassed(), History: history, Wait: r.isCurrent()}
 		leader = candidate
 		response, err = partitionrpc.PollMethod.Call(ctx, r.host.Transport, transport.To(candidate), &request)
 		return err

@@ -97,7 +97,7 @@ func TestLogRecoveryIsCrossedWithTheRecordsOfAJoiningPeer(t *testing.T) {
 	segments, err := local.Stores.Open("/storage", store.Options{})
 	require.NoError(t, err)
 
-	_, err = (&replica{host: local, epoch: 1, store: segments}).pull(t.Context())
+	_, err = (&replica{host: local, epoch: 1, store: segments, outcomes: new(outcomeFiles)}).pull(t.Context())
 	if through := segments.Status().Through; err != nil || through != lostOffset {
 		t.Fatalf("pull() = %v and ends at offset %d, expected the records of the joining replica through %d", err, through, lostOffset)
 	}

@@ -1,0 +1,38 @@
+package multiraft
+
+import "go.etcd.io/raft/v3/raftpb"
+
+// listDataEntries returns the stored entries after the index after that have data.
+func (r *replica) listDataEntries(after uint64) (entries []Entry, err error) {
+	stored, err := r.getEntries(max(after, r.snapshotIndex), r.lastIndex)
+	for _, entry := range stored {
+		if entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0 {
+			entries = append(entries, Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data})
+		}
+	}
+	return entries, err
+}
+
+// reportUncommitted calls GroupConfig.OnUncommitted if the log has such entries.
+func (r *replica) reportUncommitted() {
+	entries, _ := r.listDataEntries(r.state.Commit) // The storage holds exactly this range.
+	if len(entries) > 0 && r.config.OnUncommitted != nil {
+		r.config.OnUncommitted(entries)
+	}
+}
+
+// noteLeaderMessage precedes each message with which the leader of term may overwrite entries.
+func (r *replica) noteLeaderMessage(term uint64) {
+	if term >= r.state.Term && term > max(r.lastTerm, r.reportedTerm) {
+		r.reportedTerm = term
+		r.reportUncommitted()
+	}
+}
+
+// ReportUncommitted calls GroupConfig.OnUncommitted for a replica that no leader contacts any more.
+func (g *Group) ReportUncommitted() error {
+	return g.callLoop(func(r *replica, result chan<- error) {
+		r.reportUncommitted()
+		result <- nil
+	})
+}

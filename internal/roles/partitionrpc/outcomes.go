@@ -1,0 +1,69 @@
+package partitionrpc
+
+import (
+	"encoding/binary"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/stores/idempotency"
+)
+
+// History identifies the committed entries of a log through an offset.
+type History struct {
+	Terms   Terms  `json:"terms,omitempty"`
+	Through uint64 `json:"through"`
+}
+
+// Outcomes is what the entries in (After, Through] hold besides rows. A storage replica stores
+// it before their segments, and keeps it while some log replica lacks those entries.
+type Outcomes struct {
+	After uint64 `json:"after"`
+	History
+	// Records holds a varint of the log offset and the idempotency record of each batch.
+	Records []byte `json:"records,omitempty"`
+	// DropTotals holds the totals that changed after After.
+	DropTotals []idempotency.Drop `json:"drop_totals,omitempty"`
+}
+
+// AddRecord appends logged to o.Records.
+func (o *Outcomes) AddRecord(logged *idempotency.LoggedRecord) {
+	o.Records = idempotency.AppendRecord(binary.AppendUvarint(o.Records, logged.LogOffset), &logged.Record)
+}
+
+// DecodeRecords returns those of o.Records whose log offsets are in offsets.
+func (o *Outcomes) DecodeRecords(offsets cluster.OffsetRange) (records []idempotency.LoggedRecord, err error) {
+	for decoder := (codec.Decoder{Data: o.Records}); len(decoder.Data) > 0; {
+		logged := idempotency.LoggedRecord{LogOffset: decoder.ReadUvarint()}
+		if logged.Record, decoder.Data, err = idempotency.DecodeRecord(decoder.Data); err != nil {
+			return nil, err
+		}
+		if offsets.Contains(logged.LogOffset) {
+			records = append(records, logged)
+		}
+	}
+	return records, nil
+}
+
+// ReadOutcomesMethod returns, in order, the next Outcomes that a storage replica has after
+// an offset. It returns none at their end, or if the replica cannot be opened.
+var ReadOutcomesMethod = transport.NewMethod[ReadOutcomesRequest, []Outcomes]("storage.read_outcomes")
+
+// ReadOutcomesRequest is the request of ReadOutcomesMethod.
+type ReadOutcomesRequest struct {
+	Partition cluster.PartitionID `json:"partition"`
+	After     uint64              `json:"after"`
+}
+
+// DivergedBatch is a batch of a history that the log has lost.
+type DivergedBatch struct {
+	Partition          cluster.PartitionID
+	Offset, TermNumber uint64
+	// Outcome is nil if the batch has no idempotency record.
+	Outcome *idempotency.Record
+	// Drops, unless empty, is the encoded drop counts of the log entry.
+	Drops []byte
+	// Rows includes the link rows.
+	Rows []record.Row
+}

@@ -1,0 +1,88 @@
+package storage
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
+	"github.com/torvik/tombline/internal/stores/idempotency"
+)
+
+// checkDivergence reports whether r has segments of a history that the log has lost. A reader that precedes
+// the first poll would take them for the records of the leader, so it asks that too, if one answers soon.
+func (r *replica) checkDivergence() bool {
+	if history := r.uncomparedHistory.Load(); history != nil && !r.hasDiverged.Load() {
+		ctx, cancel := context.WithTimeout(context.Background(), catchUpTimeout)
+		defer cancel()
+		if _, response, err := r.pollLeader(ctx, r.store.Status().Through, *history); err == nil && response.DivergedAfter != nil {
+			return true
+		}
+	}
+	return r.hasDiverged.Load()
+}
+
+// repairDivergence gives the leader the batches that r has after commonOffset, and then removes
+// them. They are of a history that the log has lost in a rollback, and it uses their offsets again (I4).
+func (r *replica) repairDivergence(ctx context.Context, commonOffset uint64) error {
+	if !r.hasDiverged.Swap(true) {
+		r.logger.Error("the storage replica has segments that the leader lacks, and resends their batches", "after_offset", commonOffset)
+		r.resentThrough = commonOffset
+	}
+	r.mutex.Lock()
+	r.confirmedAt = time.Time{}
+	r.mutex.Unlock()
+	records := recordFinder{files: r.outcomes}
+	if err := r.store.ForEachBatch(ctx, r.resentThrough, func(offset uint64, rows []record.Row) (err error) {
+		batch := &partitionrpc.DivergedBatch{Partition: r.partition, Offset: offset, TermNumber: r.outcomes.history.Terms.FindTerm(offset).Number, Rows: rows}
+		if batch.Outcome, err = records.findRecord(offset); err == nil {
+			err = r.host.ResendBatch(ctx, batch)
+		}
+		if err == nil {
+			r.resentThrough = offset
+		}
+		return err
+	}); err != nil {
+		return fmt.Errorf("resend the batches after offset %d: %w", r.resentThrough, err)
+	}
+	if err := r.store.TruncateAfter(ctx, commonOffset); err != nil {
+		return err
+	}
+	// Until these files are gone, the next poll finds the divergence again.
+	if err := r.outcomes.removeAll(); err != nil {
+		return err
+	}
+	r.hasDiverged.Store(false)
+	r.logger.Info("the storage replica follows the leader again")
+	return nil
+}
+
+// recordFinder reads the idempotency records of files one page at a time.
+type recordFinder struct {
+	files *outcomeFiles
+	// byOffset holds the page that ends at through.
+	byOffset map[uint64]*idempotency.Record
+	through  uint64
+}
+
+// findRecord returns the record of the entry at offset, or nil. The offsets of its calls must rise.
+func (f *recordFinder) findRecord(offset uint64) (*idempotency.Record, error) {
+	if offset <= f.through {
+		return f.byOffset[offset], nil
+	}
+	page, err := f.files.readPage(offset - 1)
+	f.byOffset = map[uint64]*idempotency.Record{}
+	for _, outcomes := range page {
+		records, err := outcomes.DecodeRecords(cluster.OffsetRange{After: offset - 1, Through: outcomes.Through})
+		if err != nil {
+			return nil, err
+		}
+		for _, logged := range records {
+			f.byOffset[logged.LogOffset] = &logged.Record
+		}
+		f.through = outcomes.Through
+	}
+	return f.byOffset[offset], err
+}

@@ -1,0 +1,180 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
+)
+
+// docs/format/store.md has the layout.
+const (
+	outcomeFileNameFormat = "outcomes-%016x"
+	outcomeMagic          = "TOUT\x01"
+	maxOutcomeFileBytes   = 64 << 10
+)
+
+// outcomeFiles holds the partitionrpc.Outcomes of a storage replica in append-only files.
+// Only readPage may run concurrently with the other methods.
+type outcomeFiles struct {
+	filesystem vfs.FS
+	directory  string
+	// history is that of the last intact Outcomes.
+	history partitionrpc.History
+	// file, unless nil, is the last one. No write follows one that has failed or that a crash may have torn.
+	file      vfs.File
+	fileBytes int
+
+	mutex sync.Mutex
+	// starts holds, in order, the offset after which each file starts. It is replaced, never modified.
+	starts []uint64
+}
+
+func openOutcomeFiles(filesystem vfs.FS, directory string) (*outcomeFiles, error) {
+	names, err := filesystem.List(directory)
+	if err != nil {
+		return nil, err
+	}
+	o := &outcomeFiles{filesystem: filesystem, directory: directory}
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		var start uint64
+		if _, err := fmt.Sscanf(name, outcomeFileNameFormat, &start); err == nil {
+			o.starts = append(o.starts, start)
+		}
+	}
+	for _, start := range slices.Backward(o.starts) {
+		stored, err := o.readFile(start)
+		if len(stored) > 0 {
+			o.history = stored[len(stored)-1].History
+		}
+		if len(stored) > 0 || err != nil {
+			return o, err
+		}
+	}
+	return o, nil
+}
+
+func (o *outcomeFiles) getPath(start uint64) string {
+	return o.filesystem.PathJoin(o.directory, fmt.Sprintf(outcomeFileNameFormat, start))
+}
+
+func (o *outcomeFiles) readFile(start uint64) ([]partitionrpc.Outcomes, error) {
+	data, err := platform.ReadFile(o.filesystem, o.getPath(start))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return decodeOutcomeFile(data), err
+}
+
+// decodeOutcomeFile skips what is torn or damaged. The logs have the same content.
+func decodeOutcomeFile(data []byte) (stored []partitionrpc.Outcomes) {
+	for part := range bytes.SplitSeq(data, []byte(outcomeMagic)) {
+		var outcomes partitionrpc.Outcomes
+		decoder := codec.Decoder{Data: part}
+		if body, isIntact := codec.CutChecksum(decoder.ReadSized()); isIntact && json.Unmarshal(body, &outcomes) == nil {
+			stored = append(stored, outcomes)
+		}
+	}
+	return stored
+}
+
+// readPage returns the Outcomes that end after the offset after, from the first file that has any.
+func (o *outcomeFiles) readPage(after uint64) ([]partitionrpc.Outcomes, error) {
+	o.mutex.Lock()
+	starts := o.starts
+	o.mutex.Unlock()
+	index, _ := slices.BinarySearch(starts, after+1)
+	for _, start := range starts[max(index-1, 0):] {
+		stored, err := o.readFile(start)
+		if stored = slices.DeleteFunc(stored, func(outcomes partitionrpc.Outcomes) bool { return outcomes.Through <= after }); len(stored) > 0 || err != nil {
+			return stored, err
+		}
+	}
+	return nil, nil
+}
+
+func (o *outcomeFiles) setStarts(starts []uint64) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.starts = starts
+}
+
+// appendOutcomes durably stores outcomes, which end after o.history.
+func (o *outcomeFiles) appendOutcomes(outcomes *partitionrpc.Outcomes) (err error) {
+	isNewFile := o.file == nil
+	if isNewFile {
+		// A file with this name has no intact content.
+		start := o.history.Through
+		file, err := o.filesystem.Create(o.getPath(start), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		o.file, o.fileBytes = file, 0
+		o.setStarts(slices.Compact(slices.Sorted(slices.Values(append(slices.Clip(o.starts), start)))))
+	}
+	body, _ := json.Marshal(outcomes) // It holds only numbers and bytes.
+	data := codec.AppendSized([]byte(outcomeMagic), codec.AppendChecksum(body, 0))
+	o.fileBytes += len(data)
+	if _, err = o.file.Write(data); err == nil {
+		err = o.file.Sync()
+	}
+	if err == nil && isNewFile {
+		err = platform.SyncDirectory(o.filesystem, o.directory)
+	}
+	if err == nil {
+		o.history = outcomes.History
+	}
+	if err != nil || o.fileBytes >= maxOutcomeFileBytes {
+		o.closeFile()
+	}
+	return err
+}
+
+func (o *outcomeFiles) closeFile() {
+	if o.file != nil {
+		_ = o.file.Close() // Each write was synced, or has failed.
+		o.file = nil
+	}
+}
+
+// dropThrough removes the files that end at or before offset, except the one with o.history.
+func (o *outcomeFiles) dropThrough(offset uint64) error {
+	count := 0
+	for count+1 < len(o.starts) && o.starts[count+1] <= offset && o.starts[count+1] < o.history.Through {
+		count++
+	}
+	return o.removeFiles(count)
+}
+
+// removeAll durably removes every file.
+func (o *outcomeFiles) removeAll() error {
+	o.closeFile()
+	err := o.removeFiles(len(o.starts))
+	if err == nil {
+		err = platform.SyncDirectory(o.filesystem, o.directory)
+	}
+	if err == nil {
+		o.history = partitionrpc.History{}
+	}
+	return err
+}
+
+// removeFiles removes the oldest count files.
+func (o *outcomeFiles) removeFiles(count int) error {
+	for _, start := range o.starts[:count] {
+		if err := o.filesystem.Remove(o.getPath(start)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		o.setStarts(o.starts[1:])
+	}
+	return nil
+}

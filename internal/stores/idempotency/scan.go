@@ -1,0 +1,20 @@
+package idempotency
+
+import "math"
+
+// ForEachRecord visits the records with log offsets in (after, through], in log order, until visit returns false.
+func (t *Table) ForEachRecord(after, through uint64, visit func(*LoggedRecord) bool) error {
+	return t.scanRecords(after, through, func(record *LoggedRecord) (bool, error) { return visit(record), nil })
+}
+
+// ListChangedSequences returns the erasure sequence of each drop total that changed after the log offset after. It reads all totals.
+func (t *Table) ListChangedSequences(after uint64) (sequences []uint64, err error) {
+	err = t.scan(keyDropTotal, 0, math.MaxUint64, func(sequence uint64, value []byte) (bool, error) {
+		total, err := decodeDropTotal(sequence, value)
+		if total.LogOffset > after {
+			sequences = append(sequences, sequence)
+		}
+		return true, err
+	})
+	return sequences, err
+}

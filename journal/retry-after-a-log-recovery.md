@@ -1,0 +1,19 @@
+# After a log recovery, a retry was stored twice and drop counts were lost
+
+**Found by** the simulation, whose checker excused both. The independent check of the operator's tools found the variant with `add-partitions`.
+
+**Symptom.** One log replica lags and the other two disks are destroyed. Storage has the batches, and `recover` keeps them, but their retries were stored again and their drops were no longer counted. A standby always lags storage a little, so the default configuration had this window. Retries of the seed's own last batches were replays until their slot moved.
+
+**Cause.** Idempotency records and drop counts were only in the logs.
+
+**The earlier proof was wrong.** It showed that the surviving bytes cannot decide a retry, and took the only remedy to be IDs in segments and shards. But they are needed only while a log replica lacks them, and need not be in a segment.
+
+**Fix.** The answer to a poll carries the idempotency records and the changed drop totals of the next segments. The storage replica syncs them to a small file before it takes the segment, and deletes them once three logs hold those entries. `recover` records the offsets that storage has beyond the seed. The new leader imports them before it answers a batch, a drop count or a slot move.
+
+A record of the seed at those offsets may be from an entry that was overwritten, and would confirm a batch that nobody stored. It is revoked unless storage has it or [the term tags](storage-of-a-lost-history.md) show that the entry is common. The map also lists the slots that the partition had at the recovery, so a partition that takes them later trusts the seed's records.
+
+**Tests.** The scenarios `retry-after-log-recovery`, `retry-of-an-overwritten-batch-of-seed` and `retry-of-the-tail-of-a-seed`.
+
+**Cost.** One more fsync for each segment on each storage replica, and about 60 bytes a batch on the wire. The files grow by as much while a log replica is down and has no replacement. After `recover`, the partition answers 503 until a storage replica with those offsets answers, or each that is down is attested.
+
+**What is left.** If all three logs are lost, or two logs and the storage replicas while shards keep the rows, no disk has the idempotency records. Expected failure: `known-issue-retry-after-the-loss-of-all-logs`.

@@ -1,0 +1,30 @@
+# Storage kept the old history after a restore that no witness saw
+
+**Found by** the manual, which stated it as a limit.
+
+**Symptom.** A follower is restored while the third log lags and the leader and storage are down. The two elect a leader that uses offsets again which storage already has. Storage reported those offsets, the leader took that for a copy and deleted its new, acknowledged batches. If a round had passed the offsets, no query read them either. And if only the spill of the old leader had the old batches, the one remedy was a drain that discarded them.
+
+**Cause.** An offset was taken to identify its content.
+
+**Fix.**
+
+- Each leader commits a random tag for its term; a restored replica can use a term number twice. A storage replica stores the recent tags [with the outcomes](retry-after-a-log-recovery.md) and presents them in each poll. If the log differs, the replica stops answering, resends its later batches under their IDs, and truncates its segments.
+- A diverged log resends its spill in the same way. A resent batch from a log keeps its drop counts, and every resend settles its pending markers, which it used to omit.
+- No replica votes for a log that ends before the frontier. Shards cannot be truncated, so the partition waits for the old leader, or for its attestation and `recover`.
+
+| Rejected, by reasoning | Why |
+|---|---|
+| A restarted log accepts nothing until every storage replica has answered | Ingest must continue into the spill while storage is down, also after a restart |
+| Skip offsets after each doubtful election | Two storage replicas can still differ, so the resend is needed anyway |
+
+**A failed first version** compared only in the poll. In 1 of 8 seeds an erasure then completed while a link row kept its subject. From the log and the code, discovery had read the old segments in the 9 ms between the start of the replica and its first poll. A reader that precedes that poll now asks the leader itself.
+
+**Tests.** The scenarios `rollback-behind-*` and `long-unwitnessed-rollback`; `TestTruncationKeepsThePrefixAfterACrashAtAnyWrite`.
+
+**Cost.** One log entry for each term, and up to 1 KB in each poll, usually.
+
+**What is left.**
+
+- Until a holder of the old history returns, its batches are missing and their IDs are free. The running nodes have the same bytes as in a history without those batches, in which a quorum must serve. Expected failure: `known-issue-reads-during-a-rollback`.
+- A batch that comes back from a segment loses its drop counts, and a receipt can count a record that it removed from both histories twice.
+- A replica that cannot reach the leader within 300 ms serves that reader without the comparison.

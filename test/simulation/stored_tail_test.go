@@ -1,0 +1,82 @@
+package simulation
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/assembly/config"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/commands/inspect"
+	"github.com/torvik/tombline/internal/loadtools/verify"
+)
+
+// retryAfterLogRecovery destroys the two logs with the idempotency records and drop counts of batches that storage has.
+func (i injector) retryAfterLogRecovery() {
+	description, series := i.waitUntilRepaired(), i.newBatchSeries()
+	collectors := i.listMachinesWithRole(cluster.RoleCollector)
+	replays := ruleChange{injector: i, index: 50, attribute: verify.SubjectKey}
+	erased := inspect.Subject{Key: verify.SubjectKey, Value: "rider-dropped-1-x"}
+	erasureID := replays.fileErasure(erased)
+	i.sleep(10 * time.Second)
+	droppedCount := replays.sendBatch(0, []inspect.Subject{erased})
+	startSurvivor := collectors[0].holdDown(stopKill)
+	droppedCount += replays.sendBatch(1, []inspect.Subject{erased, erased})
+	series.sendSpacedBatches()
+	restorePower, removedDisks := i.removeDisks(collectors[1:])
+	cutPower(i.listMachinesWithRole(cluster.RoleStorage))()
+	startSurvivor()
+	restorePower()
+	i.attestDisks(description, collectors[1:], removedDisks)
+	i.recoverPartitions(2)
+	series.checkRetries()
+	series.checkRetriesAfterSlotMove()
+	i.sleep(6 * time.Second)
+	i.requireCount(newSeriesCount(), seriesBatchCount)
+	i.retryUntilSuccess("the drop count", func(ctx context.Context, c *client.Client) error {
+		var drops client.ErasureDrops
+		err := c.DoJSON(ctx, http.MethodGet, "/api/v1/erasures/"+erasureID+"/drops", nil, &drops)
+		if err == nil && (drops.DroppedRecordCount != 3 || droppedCount != 3) {
+			i.failf("%d records are counted as dropped and %d were rejected, expected 3", drops.DroppedRecordCount, droppedCount)
+		}
+		return err
+	})
+}
+
+// retryOverwrittenBatchOfSeed recovers a log from a deposed leader. Its last batch was
+// never committed, and storage has taken that offset from the other two logs.
+func (i injector) retryOverwrittenBatchOfSeed() {
+	i.sleep(8 * time.Second)
+	description := i.waitUntilRepaired()
+	seed := i.findMachine(description.Partitions[0].Leader)
+	lost := removeMachine(i.listMachinesWithRole(cluster.RoleCollector), seed)
+	endIsolation := i.isolate(seed)
+	ctx, cancel := context.WithTimeout(i.ctx, 500*time.Millisecond)
+	defer cancel()
+	if _, err := (&batchSeries{injector: i, entry: seed}).sendUntilDone(ctx, 0); err == nil {
+		i.failf("an isolated leader has acknowledged a batch")
+	}
+	startSeed := seed.holdDown(stopKill)
+	i.sleep(20 * time.Second)
+	restorePower, removedDisks := i.removeDisks(lost)
+	combineEnds([]func(){endIsolation, startSeed, restorePower})()
+	i.attestDisks(description, lost, removedDisks)
+	i.recoverPartitions(2)
+	i.newBatchSeries().sendNewBatches(1)
+	i.sleep(6 * time.Second)
+	i.requireCount(newSeriesCount(), 1)
+}
+
+func init() {
+	for name, run := range map[string]func(injector){
+		"retry-after-log-recovery":              injector.retryAfterLogRecovery,
+		"retry-of-an-overwritten-batch-of-seed": injector.retryOverwrittenBatchOfSeed,
+	} {
+		scenarios[name] = scenario{hasDedicatedControllers: true, hasDedicatedCollectors: true, run: run, configure: func(c *config.Config) {
+			configureShortWindows(c)
+			configureOnePartition(c)
+			c.Window, c.StandbyRate = time.Hour, 1
+		}}
+	}
+}
