@@ -16,6 +16,10 @@ const (
 	// A store that defers merges starts them only while it has deferredFanInFactor times Config.FanIn segments. All
 	// three log replicas would merge the same rows, with CPU time that ingest needs.
 	deferredFanInFactor = 8
+	// A round decodes a whole segment for any part of it. The limits of those merges are therefore divided
+	// by deferredSizeDivisor, until the chain is longChainFactor times as long as at their start.
+	deferredSizeDivisor = 8
+	longChainFactor     = 4
 	// segmentWeight is added to the row count in comparing sizes, so that empty
 	// segments have one.
 	segmentWeight = 1000
@@ -63,6 +67,10 @@ func (s *Store) newMergePolicyLocked(isIdle bool) *mergePolicy {
 		minSegmentCount: minSegmentCount,
 		fanIn:           config.FanIn, maxRowCount: s.getMergeRowLimitLocked(), maxBytes: config.MaxSegmentBytes, window: window,
 		start: s.start, rules: s.manager.tombstones.View().Stamp().Rules, isIdle: isIdle && !s.options.DefersMerges,
+	}
+	if len(s.entries) < longChainFactor*minSegmentCount {
+		policy.maxRowCount = min(policy.maxRowCount, config.MaxSegmentRowCount/deferredSizeDivisor)
+		policy.maxBytes /= deferredSizeDivisor
 	}
 	if policy.seed != 0 {
 		policy.windowShift = int64(xxh3.HashSeed(nil, policy.seed) % uint64(window))

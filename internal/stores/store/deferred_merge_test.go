@@ -1,0 +1,31 @@
+package store
+
+import (
+	"testing"
+)
+
+func TestDeferredMergesStaySmallUntilTheChainIsLong(t *testing.T) {
+	const fanIn, maxRowCount = 4, 4000
+	const longChainLength = longChainFactor * deferredFanInFactor * fanIn
+	runWithStore(t, Config{FanIn: fanIn, MaxSegmentRowCount: maxRowCount}, Options{Spill: true}, func(t *testing.T, f *fixture) {
+		appendAndMerge := func(segmentCount int) {
+			for range segmentCount {
+				f.append(1, 1)
+				settle()
+			}
+		}
+		appendAndMerge(2 * longChainLength)
+		snapshot := f.Snapshot()
+		parts := snapshot.ListParts(0)
+		snapshot.Release()
+		for _, part := range parts {
+			if part.RowCount > maxRowCount/deferredSizeDivisor {
+				t.Fatalf("one of %d segments has %d rows, expected at most %d", len(parts), part.RowCount, maxRowCount/deferredSizeDivisor)
+			}
+		}
+		appendAndMerge(4 * longChainLength)
+		if segmentCount := f.Status().SegmentCount; segmentCount > longChainLength {
+			t.Errorf("the chain has %d segments, expected at most %d", segmentCount, longChainLength)
+		}
+	})
+}
