@@ -31,9 +31,13 @@ const (
 // Append calls AppendMethod on the leader of request.Partition. It does not repeat
 // an attempt whose outcome is unknown: that would count as a second arrival, and
 // store twice a batch that is not deduplicated.
-func Append(ctx context.Context, router *routing.Router, t *transport.Transport, request *AppendRequest) (response *AppendResponse, err error) {
+func Append(ctx context.Context, router *routing.Router, t *transport.Transport, request *AppendRequest) (*AppendResponse, error) {
+	return callAppendMethod(ctx, router, t, AppendMethod, request)
+}
+
+func callAppendMethod(ctx context.Context, router *routing.Router, t *transport.Transport, method transport.Method[AppendRequest, AppendResponse], request *AppendRequest) (response *AppendResponse, err error) {
 	err = router.CallLeader(ctx, request.Partition, func(ctx context.Context, leader cluster.NodeID) (err error) {
-		response, err = AppendMethod.Call(ctx, t, transport.To(leader), request)
+		response, err = method.Call(ctx, t, transport.To(leader), request)
 		if transport.IsOutcomeUnknown(err) {
 			return newUnknownOutcomeError(err)
 		}

@@ -118,7 +118,7 @@ func TestBatchOfAMovingSlotIsNotResentAfterAReset(t *testing.T) {
 			return started
 		}
 		var arrivalCount atomic.Int32
-		AppendMethod.Handle(startTransport(2), func(context.Context, cluster.NodeID, *AppendRequest) (*AppendResponse, error) {
+		appendMovedMethod.Handle(startTransport(2), func(context.Context, cluster.NodeID, *AppendRequest) (*AppendResponse, error) {
 			if arrivalCount.Add(1) == 1 {
 				network.ResetConnections(cluster.NodeID(2).String())
 			}

@@ -155,23 +155,31 @@ func handleOnReplica[Request, Response any](h *Host, method transport.Method[Req
 	})
 }
 
+// handleAppend appends request. If mayForward, it passes the batch of a closed slot to another partition.
+func (r *replica) handleAppend(ctx context.Context, request *AppendRequest, mayForward bool) (*AppendResponse, error) {
+	r.host.callerShares.addRequest(request)
+	if request.forwarded != nil {
+		reservedBytes, err := r.reserveAsLeader(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		defer r.host.forwardedBudget.Release(reservedBytes)
+	}
+	response, err := r.appendBatch(ctx, request)
+	if err != nil && mayForward && status.Is(err, status.OutOfRange) {
+		return r.forwardMoving(ctx, request, err)
+	}
+	return response, err
+}
+
 func (h *Host) registerMethods() {
-	handleOnReplica(h, AppendMethod, func(request *AppendRequest) cluster.PartitionID { return request.Partition },
-		func(r *replica, ctx context.Context, request *AppendRequest) (*AppendResponse, error) {
-			h.callerShares.addRequest(request)
-			if request.forwarded != nil {
-				reservedBytes, err := r.reserveAsLeader(ctx, request)
-				if err != nil {
-					return nil, err
-				}
-				defer h.forwardedBudget.Release(reservedBytes)
-			}
-			response, err := r.appendBatch(ctx, request)
-			if err != nil && status.Is(err, status.OutOfRange) {
-				return r.forwardMoving(ctx, request, err)
-			}
-			return response, err
-		})
+	getAppendPartition := func(request *AppendRequest) cluster.PartitionID { return request.Partition }
+	handleOnReplica(h, AppendMethod, getAppendPartition, func(r *replica, ctx context.Context, request *AppendRequest) (*AppendResponse, error) {
+		return r.handleAppend(ctx, request, true)
+	})
+	handleOnReplica(h, appendMovedMethod, getAppendPartition, func(r *replica, ctx context.Context, request *AppendRequest) (*AppendResponse, error) {
+		return r.handleAppend(ctx, request, false)
+	})
 	handleOnReplica(h, partitionrpc.FlushMethod, func(request *partitionrpc.FlushRequest) cluster.PartitionID { return request.Partition },
 		(*replica).flush)
 	handleOnReplica(h, partitionrpc.WaitForErasureMethod, func(request *partitionrpc.WaitForErasureRequest) cluster.PartitionID { return request.Partition }, (*replica).waitForErasure)

@@ -171,16 +171,23 @@ func (r *replica) importRecords(l *leadership, request releaseRequest, after uin
 		})
 }
 
-// forwardMoving passes a batch whose slot is not open here yet to the partition
-// that the slot comes from. It returns closedError if the slot is not moving here.
+// appendMovedMethod is AppendMethod without forwardMoving, because a slot can be closed in both partitions.
+var appendMovedMethod = transport.NewMethod[AppendRequest, AppendResponse]("partition.append_moved")
+
+// forwardMoving passes a batch whose slot is closed here to the partition that the slot comes from or
+// has moved to, which a caller without the controllers cannot learn. It returns closedError if there is none.
 func (r *replica) forwardMoving(ctx context.Context, request *AppendRequest, closedError error) (*AppendResponse, error) {
 	slot := idempotency.GetSlot(request.ID)
 	assignments := r.host.View.Map().Slots
 	index := slices.IndexFunc(assignments, func(assignment cluster.SlotAssignment) bool { return assignment.Contains(slot) })
-	if index < 0 || assignments[index].Partition != r.partition || assignments[index].MovingFrom == nil {
+	forwarded := *request
+	switch {
+	case index >= 0 && assignments[index].Partition != r.partition:
+		forwarded.Partition = assignments[index].Partition
+	case index >= 0 && assignments[index].MovingFrom != nil:
+		forwarded.Partition = *assignments[index].MovingFrom
+	default:
 		return nil, closedError
 	}
-	forwarded := *request
-	forwarded.Partition = *assignments[index].MovingFrom
-	return Append(ctx, r.host.Router, r.host.Transport, &forwarded)
+	return callAppendMethod(ctx, r.host.Router, r.host.Transport, appendMovedMethod, &forwarded)
 }
