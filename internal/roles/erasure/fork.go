@@ -117,10 +117,11 @@ func (r *restorer) beginFork(after uint64) error {
 	_, _, conflict := r.rules.Rules.Extend(r.BackupRules.Rules)
 	r.Fork.HasOmittedRules = conflict != nil
 	rules := r.BackupRules.Rules
-	if r.TracksRenumbering {
-		rules.ExemptKeys = nil // moveDelta adds each after the erasures that precede it.
+	if !r.TracksRenumbering {
+		return r.mergeRules(addCompatibleRules(r.rules.Rules, rules))
 	}
-	return r.mergeRules(addCompatibleRules(r.rules.Rules, rules))
+	rules.ExemptKeys, rules.Upgrade = nil, nil // moveDelta adds each after the erasures that precede it.
+	return r.mergeCompatibleRules(rules)
 }
 
 // moveDelta appends the tombstones of delta under new sequences, unless an earlier restore has.

@@ -42,8 +42,23 @@ func (w *ledgerWriter) skipSequences(through uint64) error {
 
 // mergeRules appends a rule change with what is new in rules, if anything is.
 func (w *ledgerWriter) mergeRules(rules subject.Rules) error {
-	extended, changedKeys, err := w.rules.Rules.Extend(rules)
-	if err == nil && len(changedKeys) > 0 {
+	return w.appendExtendedRules(w.rules.Rules, nil, rules)
+}
+
+// mergeCompatibleRules is mergeRules for the rules of another copy of the ledger. It keeps
+// every key of that copy, and omits the rules that contradict the current ones.
+func (w *ledgerWriter) mergeCompatibleRules(rules subject.Rules) error {
+	base, changedKeys := w.rules.Rules.AdoptKeys(rules)
+	compatible := addCompatibleRules(base, rules)
+	// If another rule is omitted, addCompatibleRules omits these too.
+	compatible.ExemptKeys, compatible.Upgrade = rules.ExemptKeys, rules.Upgrade
+	return w.appendExtendedRules(base, changedKeys, compatible)
+}
+
+// appendExtendedRules appends base with rules, unless that changes no key. base differs from the current rules in baseKeys.
+func (w *ledgerWriter) appendExtendedRules(base subject.Rules, baseKeys []string, rules subject.Rules) error {
+	extended, changedKeys, err := base.Extend(rules)
+	if changedKeys = append(changedKeys, baseKeys...); err == nil && len(changedKeys) > 0 {
 		err = w.appendRuleChange(extended, changedKeys)
 	}
 	if err != nil {
@@ -113,10 +128,7 @@ func (w *ledgerWriter) mergeDeltaInOrder(delta tombstone.Delta, source *mergeSou
 			return err
 		}
 		delta.Tombstones, source.ExemptKeys = delta.Tombstones[earlierCount:], change.Rules.ExemptKeys
-		compatible := addCompatibleRules(w.rules.Rules, change.Rules)
-		// If another rule is omitted, addCompatibleRules omits these too.
-		compatible.ExemptKeys, compatible.Upgrade = change.Rules.ExemptKeys, change.Rules.Upgrade
-		if err := w.mergeRules(compatible); err != nil {
+		if err := w.mergeCompatibleRules(change.Rules); err != nil {
 			return err
 		}
 	}
