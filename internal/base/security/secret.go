@@ -30,7 +30,7 @@ const wrappedKeyVersion = 1
 // Secret is the shared secret of a cluster.
 type Secret struct {
 	key [32]byte
-	// retiredKeys are earlier secrets. Only UnwrapKey uses them.
+	// retiredKeys are earlier secrets. They only unwrap keys.
 	retiredKeys [][32]byte
 }
 
@@ -56,6 +56,9 @@ func (s Secret) IsCreatedBefore(threshold time.Time) bool {
 	rest, isDated := bytes.CutPrefix(s.key[:], []byte(datedSecretPrefix))
 	return isDated && int64(binary.BigEndian.Uint32(rest)) < threshold.Unix()/60
 }
+
+// HasRetiredKeys reports whether s has replaced an earlier secret.
+func (s Secret) HasRetiredKeys() bool { return len(s.retiredKeys) > 0 }
 
 // LoadSecret reads a file with 64 hexadecimal digits on each line: the current
 // secret, then any retired ones.
