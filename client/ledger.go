@@ -49,11 +49,13 @@ func (c *Client) GetLedger(ctx context.Context) (*Ledger, error) {
 }
 
 // OpenLedgerBackup starts the download of a new backup. The caller closes the result.
-// If replaced is not nil and the cluster lacks its newest entry, the error has status 409.
+// If replaced is not nil and the cluster lacks any of its entries, the error has status 409.
 func (c *Client) OpenLedgerBackup(ctx context.Context, replaced *LedgerBackup) (io.ReadCloser, error) {
 	path := ledgerPath + "/backup"
 	if replaced != nil {
-		path += "?" + url.Values{"ledger_id": {replaced.LedgerID}, "sequence": {strconv.FormatUint(replaced.Sequence, 10)}, "head_digest": {replaced.HeadDigest}}.Encode()
+		path += "?" + url.Values{
+			"id": {replaced.ID}, "ledger_id": {replaced.LedgerID}, "sequence": {strconv.FormatUint(replaced.Sequence, 10)}, "head_digest": {replaced.HeadDigest},
+		}.Encode()
 	}
 	request, err := c.NewRequest(ctx, http.MethodGet, path, nil)
 	if err != nil {

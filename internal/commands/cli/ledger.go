@@ -41,7 +41,7 @@ func newLedgerExportCommand(options *clientOptions) *cobra.Command {
 		Long: `Write a backup of the tombstones, rules, receipts, tokens and audit log, while the cluster runs.
 It needs the scope admin. The file is encrypted: --restore-ledger needs the cluster secret too.
 
-An existing FILE is replaced atomically, and only if it is a backup whose tombstones the cluster still has.`,
+An existing FILE is replaced atomically, and only if it is a backup whose entries the cluster still has.`,
 		Example: "  tombline ledger export --output /mnt/backup/ledger.backup",
 		Args:    cobra.NoArgs,
 		RunE: options.withClient(func(command *cobra.Command, apiClient *client.Client, _ []string) error {

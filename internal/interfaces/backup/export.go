@@ -95,7 +95,13 @@ func (s *Service) handleExport(ctx context.Context, _ cluster.NodeID, request *e
 		if err != nil {
 			return err
 		}
-		if replaced.LedgerID != "" && !containsReplaced {
+		// Revocations, downloads, attestations and audit events take no sequence.
+		if containsReplaced && replaced.ID != "" {
+			if containsReplaced, err = audit.ContainsBackup(ctx, reader, replaced.ID); err != nil {
+				return err
+			}
+		}
+		if (replaced.LedgerID != "" || replaced.ID != "") && !containsReplaced {
 			return status.Errorf(status.Conflict, "the cluster has lost entries of that backup, which ends at sequence %d: add it with --restore-ledger", replaced.Sequence)
 		}
 		description := client.LedgerBackup{

@@ -51,7 +51,7 @@ func (h *handlers) serveBackup(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return status.Errorf(status.InvalidArgument, "sequence must be a non-negative integer")
 	}
-	replaced := client.LedgerBackup{LedgerID: query.Get("ledger_id"), Sequence: sequence, HeadDigest: query.Get("head_digest")}
+	replaced := client.LedgerBackup{ID: query.Get("id"), LedgerID: query.Get("ledger_id"), Sequence: sequence, HeadDigest: query.Get("head_digest")}
 	source, err := callLeader(r.Context(), h.control, callTimeout, prepareExportMethod, &struct{}{})
 	if err != nil {
 		return err

@@ -2,6 +2,8 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 
@@ -19,6 +21,16 @@ const (
 // ScanBackup visits every event, oldest first.
 func ScanBackup(reader control.Reader, visit func(control.Pair) error) error {
 	return control.ScanPrefix(reader, eventKeyPrefix, visit)
+}
+
+// ContainsBackup reports whether the log has the export or the restore of the backup with backupID. Either event is
+// committed after everything in that backup, and a restore merges it last, so the state then has all of the backup.
+func ContainsBackup(ctx context.Context, reader control.Reader, backupID string) (isFound bool, err error) {
+	err = control.ScanJSON(reader, []byte(eventKeyPrefix), control.PrefixEnd([]byte(eventKeyPrefix)), true, func(event *Event) bool {
+		isFound = event.Target == backupID && (event.Action == ActionExportLedger || event.Action == ActionRestoreLedger)
+		return !isFound && ctx.Err() == nil
+	})
+	return isFound, cmp.Or(err, ctx.Err())
 }
 
 // MergeBackup appends the events of pairs that the log lacks, with their times.
