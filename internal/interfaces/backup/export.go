@@ -16,6 +16,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/interfaces/token"
+	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/audit"
@@ -75,6 +76,9 @@ func (s *Service) prepareExport(control.Reader, *struct{}) (*cluster.NodeID, err
 }
 
 func (s *Service) handleExport(ctx context.Context, _ cluster.NodeID, request *exportRequest, output io.Writer) error {
+	if err := s.ledger.WaitForUpgrade(ctx); err != nil {
+		return err
+	}
 	replaced := &request.Replaced
 	return s.group.View(func(reader control.Reader) error {
 		if err := checkExportable(reader); err != nil {
@@ -111,7 +115,7 @@ func (s *Service) handleExport(ctx context.Context, _ cluster.NodeID, request *e
 		if _, err := s.auditCommand.Propose(ctx, new(makeEvent(audit.ActionExportLedger, request.Caller, description))); err != nil {
 			return status.Errorf(status.Unavailable, "record the export in the audit log: %v", err)
 		}
-		w, err := newWriter(output, header{WrappedKey: s.config.Secret.WrapKey(clusterKey), LedgerBackup: description}, clusterKey)
+		w, err := newWriter(output, header{WrappedKey: s.config.Secret.WrapKey(clusterKey), LedgerBackup: description, LedgerMatcherVersion: subject.MatcherVersion}, clusterKey)
 		if err != nil {
 			return err
 		}

@@ -42,6 +42,8 @@ var (
 type header struct {
 	client.LedgerBackup
 	WrappedKey []byte `json:"wrapped_key"`
+	// LedgerMatcherVersion is the matcher to which the ledger was upgraded. It is absent for subject.UnstatedMatcherVersion.
+	LedgerMatcherVersion int `json:"ledger_matcher_version,omitempty"`
 }
 
 // computeLedgerID returns the public name of clusterKey.

@@ -97,6 +97,7 @@ func readPosition(reader control.Reader, backupID string) (*restorePosition, *re
 func (s *Service) handleBegin(ctx context.Context, _ cluster.NodeID, request *beginRequest) (*restorePosition, error) {
 	checked := *request
 	checked.TracksRenumbering, checked.MatcherVersion = true, subject.MatcherVersion
+	checked.LedgerMatcherVersion = max(request.LedgerMatcherVersion, subject.UnstatedMatcherVersion)
 	switch clusterKey, err := control.ReadLinearizably(ctx, s.group, s.readClusterKey); {
 	case errors.Is(err, errNotFormed):
 		checked.ClusterID = platform.RandomUint64() | 1
@@ -192,6 +193,10 @@ func (s *Service) finishRestore(tx *control.Tx, request *beginRequest) (*restore
 	if isNewCluster {
 		matcherVersion := max(request.MatcherVersion, subject.UnstatedMatcherVersion)
 		err = errors.Join(s.registry.FormCluster(tx, request.ClusterID, request.WrappedKey, matcherVersion), writeValue(tx, lastBackupKey, request.LedgerBackup))
+		// LedgerMatcherVersion is 0 in a logged command of an earlier release.
+		if err == nil && request.LedgerMatcherVersion != 0 && request.LedgerMatcherVersion < matcherVersion {
+			err = s.ledger.UpgradeRestoredLedger(tx, matcherVersion)
+		}
 	}
 	tx.Delete([]byte(progressKey))
 	position := &restorePosition{IsFinished: true, HasOmittedRules: hasOmittedRules}

@@ -110,6 +110,9 @@ func (r *restorer) beginFork(after uint64) error {
 		if r.Fork.Source, err = r.newMergeSource(after); err != nil {
 			return err
 		}
+		if err := r.raiseUnsharedKeyVersions(); err != nil {
+			return err
+		}
 	}
 	if r.BackupRules == nil {
 		return nil
@@ -122,6 +125,17 @@ func (r *restorer) beginFork(after uint64) error {
 	}
 	rules.ExemptKeys, rules.Upgrade = nil, nil // moveDelta adds each after the erasures that precede it.
 	return r.mergeCompatibleRules(rules)
+}
+
+// raiseUnsharedKeyVersions puts each key change that the backup lacks above the rule versions
+// of the backup. Otherwise its downloads would count as matched under that change.
+func (r *restorer) raiseUnsharedKeyVersions() error {
+	for key, version := range r.rules.KeyVersions {
+		if r.Fork.After < version && version <= r.Backup.Head.Rules {
+			r.rules.KeyVersions[key] = r.state.Head.Rules
+		}
+	}
+	return writeValue(r.tx, []byte(rulesKey), r.rules)
 }
 
 // moveDelta appends the tombstones of delta under new sequences, unless an earlier restore has.

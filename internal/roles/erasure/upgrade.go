@@ -85,12 +85,19 @@ func (s *Service) ensureUpgraded(ctx context.Context) error {
 	return err
 }
 
+// WaitForUpgrade returns, on the leader, once the ledger has subject.MatcherVersion.
+func (s *Service) WaitForUpgrade(ctx context.Context) error { return s.ensureUpgraded(ctx) }
+
 // prepareUpgrade reads the whole ledger, which would stall the group inside a command. It returns nil if no upgrade is needed.
 func prepareUpgrade(reader control.Reader) (*upgradeRequest, error) {
 	if isNeeded, err := needsUpgrade(reader, subject.MatcherVersion); err != nil || !isNeeded {
 		return nil, err
 	}
 	state, stateError := readState(reader)
+	// FinishRestore may replace the rules with those of the backup.
+	if state.IsRestoring {
+		return nil, errRestoring
+	}
 	erasedKeys, keysError := listKeysWithoutKeylessTombstones(reader, state.Head.Sequence)
 	rangeEnds, err := listLinkRangeEnds(reader)
 	return &upgradeRequest{Head: state.Head.Sequence, MatcherVersion: subject.MatcherVersion, ErasedKeys: erasedKeys, LinkRangeEnds: rangeEnds}, cmp.Or(stateError, keysError, err)
@@ -173,8 +180,23 @@ func (s *Service) applyUpgrade(tx *control.Tx, request *upgradeRequest) (*struct
 	if w.state.Head.Sequence != request.Head {
 		return nil, status.Errorf(status.Unavailable, "the ledger has advanced from sequence %d to %d during the upgrade", request.Head, w.state.Head.Sequence)
 	}
-	event := audit.Event{Action: audit.ActionChangeRules, Caller: upgradeCaller, Target: strconv.FormatUint(request.Head+1, 10)}
-	return &struct{}{}, errors.Join(w.appendUpgrade(request.MatcherVersion, request.ErasedKeys), enqueueLinkRanges(tx, request.LinkRangeEnds), s.commit(w), audit.Append(tx, event))
+	return &struct{}{}, errors.Join(w.appendUpgrade(request.MatcherVersion, request.ErasedKeys), enqueueLinkRanges(tx, request.LinkRangeEnds), s.commit(w), auditUpgrade(tx, request.Head+1))
+}
+
+// UpgradeRestoredLedger follows FinishRestore in a new cluster whose backup had a matcher before matcherVersion.
+// The cluster holds no record, but that matcher has read the downloads of the backup.
+func (s *Service) UpgradeRestoredLedger(tx *control.Tx, matcherVersion int) error {
+	w, err := newLedgerWriter(tx)
+	if err != nil {
+		return err
+	}
+	err = w.appendUpgrade(matcherVersion, nil)
+	w.state.RestoredSequence = w.state.Head.Sequence
+	return errors.Join(err, s.commit(w), auditUpgrade(tx, w.state.Head.Rules))
+}
+
+func auditUpgrade(tx *control.Tx, version uint64) error {
+	return audit.Append(tx, audit.Event{Action: audit.ActionChangeRules, Caller: upgradeCaller, Target: strconv.FormatUint(version, 10)})
 }
 
 // appendUpgrade appends a rule change of every key, after which the tombstones of erasedKeys also match without their key.
