@@ -1,9 +1,7 @@
 package node
 
 import (
-	"bytes"
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
@@ -12,24 +10,6 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
-
-func TestErasureThatABackupRenumberedIsListedOnce(t *testing.T) {
-	var violation error
-	runRestorableCluster(t, func(_ *testing.T, c *restorableCluster) {
-		c.eraseSubject("user.id", "r-1", "CASE-A")
-		olderDisks := c.copyDisks()
-		c.eraseSubject("user.id", "r-2", "CASE-B")
-		newerDisks, encoded := c.copyDisks(), c.exportLedger()
-		c.restart(olderDisks, nil)
-		c.eraseSubject("user.id", "r-3", "CASE-C")
-		c.restart(c.copyDisks(), encoded)
-		c.restart(newerDisks, c.exportLedger())
-		if count := bytes.Count(c.fetchBody("/api/v1/erasures"), []byte("CASE-B")); count != 1 {
-			violation = fmt.Errorf("%d erasures have the reference CASE-B, expected 1", count)
-		}
-	})
-	require.ExpectFailure(t, "backups that are added across two rollbacks list an erasure twice", violation)
-}
 
 func TestControllersRecoverAfterMostLoseTheirLogs(t *testing.T) {
 	var violation error

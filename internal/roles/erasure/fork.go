@@ -18,6 +18,8 @@ const (
 	forkCompletionPrefix = "e/fork/"
 	// A key with renumberedChunkPrefix ends in a fork ID and the last sequence that the chunk has in the backup.
 	renumberedChunkPrefix = "e/renumbered/"
+	// A key with originalChunkPrefix ends in the original last sequence and the request time of a renumbered chunk that is listed.
+	originalChunkPrefix = "e/original/"
 )
 
 // fork describes a backup that shares only the entries through After with the ledger, which has
@@ -56,6 +58,10 @@ type relocation struct {
 	ForkID uint64 `json:"fork_id,omitempty"`
 	// ListsLaterDownloads is false if an earlier release has added the chunk. Its receipts keep their bytes.
 	ListsLaterDownloads bool `json:"lists_later_downloads,omitempty"`
+	// OriginalThrough is the last sequence under which a renumbered chunk was filed, or 0.
+	OriginalThrough uint64 `json:"original_through,omitempty"`
+	// IsDuplicate is set if the ledger lists the same erasures under other IDs. Those of this chunk only resolve.
+	IsDuplicate bool `json:"is_duplicate,omitempty"`
 }
 
 // relocatedRange describes the erasures that restores have added from forks, until the completed stamp covers Stamp.
@@ -202,6 +208,11 @@ func (r *restorer) restoreForkedChunk(pair control.Pair) error {
 		return err
 	}
 	relocated := &relocation{Rules: r.state.Head.Rules, ListsLaterDownloads: r.TracksRenumbering}
+	if r.TracksRenumbering {
+		if err := recordOriginalChunk(r.tx, &restored, isTaken, relocated); err != nil {
+			return err
+		}
+	}
 	switch {
 	case isTaken:
 		if r.TracksRenumbering {

@@ -145,7 +145,7 @@ func (r *listRequest) containsTime(unixNanoseconds int64) bool {
 }
 
 func (r *listRequest) selects(state ledgerState, erasure erasureRecord, foldsCase bool) bool {
-	return r.containsTime(erasure.requestedAt) &&
+	return !erasure.relocation.isDuplicate() && r.containsTime(erasure.requestedAt) &&
 		(r.Reference == "" || erasure.Reference == r.Reference || foldsCase && strings.EqualFold(erasure.Reference, r.Reference)) &&
 		(r.Search == "" || strings.Contains(foldReference(erasure.Reference), r.Search)) &&
 		(r.State == "" || state.Completed.Covers(erasure.getRequiredStamp()) == (r.State == client.ErasureCompleted))

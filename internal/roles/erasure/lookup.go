@@ -151,10 +151,15 @@ func (s *Service) findTombstoneOwners(reader control.Reader, request *sequencesR
 	}
 	owners, finder, isMissing := &tombstoneOwners{}, recordFinder{reader: reader}, map[uint64]bool{}
 	var erasures []erasureRecord
+	addOwner := func(sequence uint64, erasure erasureRecord) {
+		if !erasure.relocation.isDuplicate() {
+			owners.Sequences, erasures = append(owners.Sequences, sequence), append(erasures, erasure)
+		}
+	}
 	for _, sequence := range request.Sequences {
 		switch erasure, err := finder.find(sequence); {
 		case err == nil && erasure.relocation.getShift() == 0:
-			owners.Sequences, erasures = append(owners.Sequences, sequence), append(erasures, erasure)
+			addOwner(sequence, erasure)
 		case err != nil && !status.Is(err, status.NotFound):
 			return nil, err
 		case sequence <= state.RestoredSequence:
@@ -165,7 +170,7 @@ func (s *Service) findTombstoneOwners(reader control.Reader, request *sequencesR
 	if len(isMissing) > 0 {
 		err = scanErasures(reader, 0, func(erasure erasureRecord) bool {
 			if sequence := erasure.getRequiredStamp().Sequence; isMissing[sequence] {
-				owners.Sequences, erasures = append(owners.Sequences, sequence), append(erasures, erasure)
+				addOwner(sequence, erasure)
 				delete(isMissing, sequence)
 			}
 			return len(isMissing) > 0
