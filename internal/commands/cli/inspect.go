@@ -56,6 +56,9 @@ The exit code is 0 without a match, 1 with one, and 2 if the audit could not be 
 			if err != nil {
 				return newUsageError("%w", err)
 			}
+			if report.FileCount == 0 && len(report.DataDirectories) == 0 {
+				return newUsageError("--data-dir %s has no file to audit; check that its volume is mounted", options.DataDirectory)
+			}
 			if err := printJSON(command.OutOrStdout(), report); err != nil || report.MatchCount == 0 {
 				return err
 			}

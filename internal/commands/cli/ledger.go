@@ -62,6 +62,14 @@ An existing FILE is replaced atomically, and only if it is a backup whose entrie
 
 // downloadLedgerBackup durably replaces the file at path with a complete backup, or leaves it unchanged.
 func downloadLedgerBackup(ctx context.Context, apiClient *client.Client, path string) (description client.LedgerBackup, err error) {
+	// A rename would replace the link itself. A dangling link may lead to a volume that is not mounted.
+	if info, err := os.Lstat(path); err == nil && info.Mode()&fs.ModeSymlink != 0 {
+		targetPath, err := filepath.EvalSymlinks(path)
+		if err != nil {
+			return description, fmt.Errorf("resolve the symbolic link %s: %w", path, err)
+		}
+		path = targetPath
+	}
 	replaced, err := readReplacedBackup(path)
 	if err != nil {
 		return description, fmt.Errorf("%s is not replaced: %w", path, err)
