@@ -56,6 +56,8 @@ type relocation struct {
 	Rules uint64 `json:"rules"`
 	// ForkID selects the completions of the fork. It is 0 if the erasures were renumbered.
 	ForkID uint64 `json:"fork_id,omitempty"`
+	// ForkRules is the Rules that the chunk had in that fork, if the fork had renumbered it.
+	ForkRules uint64 `json:"fork_rules,omitempty"`
 	// ListsLaterDownloads is false if an earlier release has added the chunk. Its receipts keep their bytes.
 	ListsLaterDownloads bool `json:"lists_later_downloads,omitempty"`
 	// OriginalThrough is the last sequence under which a renumbered chunk was filed, or 0.
@@ -98,7 +100,7 @@ func (r *relocation) getShift() uint64 {
 func findFirstCompletion(reader control.Reader, erasure erasureRecord) (completion, error) {
 	if erasure.relocation != nil {
 		prefix := string(makeKey(forkCompletionPrefix, erasure.relocation.ForkID))
-		first, err := findCompletion(reader, prefix, watermark.Stamp{Sequence: erasure.sequence, Rules: erasure.Rules})
+		first, err := findCompletion(reader, prefix, watermark.Stamp{Sequence: erasure.sequence, Rules: max(erasure.Rules, erasure.relocation.ForkRules)})
 		if !errors.Is(err, errNoCompletion) {
 			return first, err
 		}
@@ -224,6 +226,8 @@ func (r *restorer) restoreForkedChunk(pair control.Pair) error {
 		for _, renumbered := range restored.Entries {
 			r.tx.Set(makeKey(referencePrefix, hashReference(renumbered.Reference), moved.Through), nil)
 		}
+	case r.TracksRenumbering && restored.Relocation != nil && restored.Relocation.ForkID == 0 && restored.Relocation.Shift == 0:
+		relocated.Shift, relocated.ForkID, relocated.ForkRules = moved.Through-through, r.Fork.ID, restored.Relocation.Rules
 	case restored.Relocation != nil:
 		relocated.Shift, relocated.ForkID = moved.Through-through, restored.Relocation.ForkID
 	default:
