@@ -2,10 +2,12 @@ package node
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
 func TestNodesStartAfterABackupAddsLinkTombstones(t *testing.T) {
@@ -36,5 +38,27 @@ func TestRepeatedRestoresNeverRepeatASequence(t *testing.T) {
 			}
 			lost = next
 		}
+	})
+}
+
+func TestAddedCompletedErasureListsADownloadWhileItWasMissing(t *testing.T) {
+	runRestorableCluster(t, func(t *testing.T, c *restorableCluster) {
+		olderBackup := c.exportLedger()
+		downloaded, other := c.eraseSubject("user.id", "r-1", "CASE-A"), c.eraseSubject("user.id", "r-2", "CASE-B")
+		otherReceipt, encoded := c.waitForReceipt(other.ID), c.exportLedger()
+
+		c.restart(newEmptyDisks(), olderBackup)
+		c.requireIngest(c.adminToken, "user.id", "r-1", true)
+		c.eraseSubject("user.id", "r-3", "CASE-C")
+		export, err := c.admin.CreateExport(t.Context(), client.ExportRequest{Selection: client.Selection{Signal: "logs"}})
+		require.NoError(t, err)
+		_, err = c.admin.DownloadExport(t.Context(), export.ID, t.TempDir(), client.DownloadOptions{})
+		require.NoError(t, err)
+
+		c.restart(c.copyDisks(), encoded)
+		if receipt := c.waitForReceipt(downloaded.ID); !strings.Contains(receipt, export.ID) {
+			t.Errorf("receipt = %s, expected the download of %s", receipt, export.ID)
+		}
+		c.requireReceipt(other.ID, otherReceipt)
 	})
 }

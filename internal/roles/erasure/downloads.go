@@ -179,9 +179,13 @@ func (r *DownloadReport) removeDuplicates(reader control.Reader) (err error) {
 }
 
 // listDownloads returns the downloads that held a subject of the completed erasure, or one of its traces.
-// bound is the result of getDownloadBound.
-func listDownloads(reader control.Reader, erasure erasureRecord, bound uint64) (listed []listedDownload, err error) {
+func listDownloads(reader control.Reader, erasure erasureRecord) (listed []listedDownload, err error) {
 	tombstoneSequence := erasure.getRequiredStamp().Sequence
+	bound := erasure.sequence
+	// This ledger served the subjects until it had the moved tombstones, even if the fork had completed the erasure.
+	if erasure.relocation != nil && erasure.relocation.ListsLaterDownloads {
+		bound = tombstoneSequence
+	}
 	for _, sequence := range slices.Compact([]uint64{erasure.sequence, bound}) {
 		key := makeKey(downloadPrefix, sequence)
 		if err := scanValues(reader, key, key, func(download *listedDownload) bool {
@@ -241,7 +245,7 @@ func listReceiptDownloads(reader control.Reader, erasure erasureRecord) (matchin
 	if err != nil {
 		return nil, nil, err
 	}
-	listed, listError := listDownloads(reader, erasure, bound)
+	listed, listError := listDownloads(reader, erasure)
 	unchecked, err = listOlderRuleDownloads(reader, erasure, bound)
 	matching, isMatching := []client.DownloadedExport{}, map[string]bool{}
 	for _, download := range listed {

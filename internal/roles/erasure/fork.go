@@ -76,7 +76,7 @@ type relocatedRange struct {
 
 func (s ledgerState) hasOpenRelocation() bool { return !s.Completed.Covers(s.Relocated.Stamp) }
 
-// getDownloadBound returns the completed sequence from which a download is too late for the receipt of the completed erasure.
+// getDownloadBound returns the completed sequence from which a download under older rules is too late for the receipt of the completed erasure.
 func getDownloadBound(reader control.Reader, erasure erasureRecord) (uint64, error) {
 	if erasure.relocation == nil || !erasure.relocation.ListsLaterDownloads {
 		return erasure.sequence, nil
