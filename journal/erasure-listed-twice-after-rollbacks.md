@@ -1,4 +1,4 @@
-# An erasure is listed twice after two rollbacks (open)
+# An erasure is listed twice after two rollbacks
 
 **Found by** a lead of the work on [added backups](added-erasure-sequences.md).
 
@@ -6,6 +6,10 @@
 
 **Cause.** A renumbered chunk does not record its original, so a merge takes it for another erasure.
 
-**Why it is open.** Clients have seen both IDs, and may hold a receipt for each. Omitting the second chunk would answer 404 for one of them. A fix needs an ID that resolves but is not listed. It was not built.
+**Fix.** A chunk is identified by its original last sequence and its request time. One that the ledger already lists is added as a duplicate: its IDs and receipts resolve, but lists, summaries and lookups omit it. Omitting the chunk would answer 404 for an ID that clients have seen.
 
-**Test.** `TestErasureThatABackupRenumberedIsListedOnce`, an expected failure.
+The stricter test also showed that the receipt of a renumbered erasure changed when its backup was added to another ledger, because it cited a completion of that ledger. It now cites that of its fork.
+
+**Test.** `TestErasureThatABackupRenumberedIsListedOnce`.
+
+**Cost.** Three optional fields, and a key for each renumbered chunk. A chunk that 7554404 renumbered has no original sequence, and is not recognized.

@@ -13,3 +13,5 @@ An earlier argument said that nothing more was possible, since empty disks, a se
 **Cost.** A secret has 176 random bits instead of 256. A first installation more than a day after `init` needs `fresh-start` for every token, as it did for `admin.token`.
 
 **Open.** A secret of an earlier release has no time, and within the first day the inputs do equal those of a first installation. `TestClusterOnNewMachinesRefusesARecentOfflineToken` remains an expected failure.
+
+**Why no fix exists.** Take two runs with the same secret file, configuration, token and clock, on empty machines. In one, a cluster on other machines erased a rider earlier that day and was destroyed. In the other, nothing ran. The nodes read the same bytes and get the same request, since a stock sender repeats nothing from an earlier answer. They must accept it in the second run, which is the documented installation, so they accept it in the first. Only a further input separates them, such as a declaration at every first installation, and that would break each installation that follows the released manual. A shorter period only moves the limit. A [retired secret](changed-secret-hides-missing-ledger.md) is such an input, and is now used.
