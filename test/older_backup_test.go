@@ -24,7 +24,9 @@ func TestRestoreOfAVersion2BackupUpgradesTheMatcherOnce(t *testing.T) {
 		erasureID := fileErasure(t, node, rider)
 		waitUntilErased(t, node, erasureID)
 		listed := getVerifiedReceipt(t, node, erasureID, manifest.ReceiptKey).UncheckedExports
-		if !slices.ContainsFunc(listed, func(download client.DownloadedExport) bool { return download.ExportID == manifest.Version2.LateExportID }) {
+		if !slices.ContainsFunc(listed, func(download client.DownloadedExport) bool {
+			return download.ExportID == manifest.Version2.LateExportID
+		}) {
 			t.Errorf("the receipt lists the unchecked downloads %+v, expected that of export %s", listed, manifest.Version2.LateExportID)
 		}
 		ruleVersions = append(ruleVersions, harness.Retry(t, node.Client.GetRules).Version)
