@@ -165,7 +165,7 @@ func (s *Set) loadRuns(files *directoryListing) error {
 	if len(files.removedSubjects) == 0 {
 		return nil
 	}
-	if err := s.scrubRuns(files.removedSubjects, nil); err != nil {
+	if err := s.scrubRuns(files.removedSubjects); err != nil {
 		return err
 	}
 	return s.clearRedoLog()

@@ -53,13 +53,13 @@ func (s *Set) removeRunsLackingMarkers(batch *redoBatch) error {
 }
 
 // scrubRuns durably takes out of the subject runs each of removed,
-// and the entries of removed segments for those fingerprints and for erased. It removes a run
+// and the entries of removed segments for those fingerprints. It removes a run
 // that it cannot edit. The caller holds scrubSlot, and has applied the patches.
-func (s *Set) scrubRuns(removed []removedSubject, erased []uint64) error {
+func (s *Set) scrubRuns(removed []removedSubject) error {
 	s.mutex.Lock()
 	runs := s.listRunsLocked(locator.Subjects)
 	s.mutex.Unlock()
-	byID, all := map[SegmentID][]uint64{}, slices.Clone(erased)
+	byID, all := map[SegmentID][]uint64{}, make([]uint64, 0, len(removed))
 	for _, subject := range removed {
 		byID[subject.ID], all = append(byID[subject.ID], subject.Fingerprint), append(all, subject.Fingerprint)
 	}
@@ -138,44 +138,20 @@ func (s *Set) scrubRemovedMembers(ctx context.Context, view *tombstone.View) (de
 		state.passStart = time.Now()
 	}
 	err = s.withScrubSlot(ctx, func() error {
-		var small, large []*locatorRun
 		s.mutex.Lock()
-		for _, r := range s.listRunsLocked(locator.Subjects) {
-			if r.delaysErasuresLocked(state.maxRewrittenBytes) {
-				small = append(small, r)
-			} else if r.hasRemovedMembersLocked() {
-				large = append(large, r)
-			}
-		}
+		runs := slices.DeleteFunc(s.listRunsLocked(locator.Subjects), func(r *locatorRun) bool { return !r.hasRemovedMembersLocked() })
+		awaitsRewrite := slices.ContainsFunc(runs, func(r *locatorRun) bool { return r.delaysErasuresLocked(state.maxRewrittenBytes) })
 		s.mutex.Unlock()
 		delay = s.manager.config.MaxMergeDelay - time.Since(state.passStart)
-		if len(small) > 0 && delay > 0 {
+		if awaitsRewrite && delay > 0 {
 			return nil
 		}
-		if err := errors.Join(s.removeRuns(small...), s.removeErasedSubjects(large, view, sequence)); err != nil {
+		if err := s.removeRuns(runs...); err != nil {
 			return err
 		}
-		if len(large) == 0 {
-			target = math.MaxUint64
-		}
 		delay, state.passStart = never, time.Time{}
-		s.update(func() { state.passSequence = target })
+		s.update(func() { state.passSequence = math.MaxUint64 })
 		return nil
 	})
 	return delay, err
-}
-
-// removeErasedSubjects takes the tombstones of view after sequence out of runs. The caller holds scrubSlot.
-func (s *Set) removeErasedSubjects(runs []*locatorRun, view *tombstone.View, sequence uint64) error {
-	if len(runs) == 0 {
-		return nil
-	}
-	list, err := s.manager.fingerprints.getList(view, sequence)
-	switch {
-	case err != nil:
-		return err
-	case list.subjects.isOverflowed:
-		return s.removeRuns(runs...)
-	}
-	return s.scrubRuns(nil, list.subjects.hashes)
 }

@@ -177,6 +177,32 @@ func TestLargeRunLosesTheErasedSubjectsOfRemovedSegments(t *testing.T) {
 	}
 }
 
+func TestLargeRunLosesTheOtherSubjectsOfRemovedSegments(t *testing.T) {
+	runWithLocator(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.DropThrough(4))
+		f.update(func() { f.locator.maxRewrittenBytes = 0 })
+		isStored := map[uint64]bool{}
+		for _, row := range filterRows(f.rows, func(row *record.Row) bool { return row.Position.Offset > 4 }) {
+			for _, digest := range row.Subjects {
+				isStored[segment.FingerprintSubject(digest)] = true
+			}
+		}
+		f.ledger.erase(filterRows(f.rows, func(row *record.Row) bool { return len(row.NamedSubjects()) > 0 })[0].Subjects[0])
+		require.WaitUntil(t, time.Minute, time.Millisecond, "the erasure is scrubbed", func() bool { return f.Status().Scrubbed.Sequence == 1 })
+		crashed, obsoleteCount := f.fs.CrashClone(vfs.CrashCloneCfg{}), 0
+		for _, path := range listRunPaths(t, crashed) {
+			require.NoError(t, locator.AuditFile(crashed, path, func(fingerprint uint64) {
+				if !isStored[fingerprint] {
+					obsoleteCount++
+				}
+			}))
+		}
+		if obsoleteCount != 0 {
+			t.Errorf("the runs have %d fingerprints that only removed segments had, expected 0", obsoleteCount)
+		}
+	})
+}
+
 func TestLocatorIsScrubbedAfterACrashAtEveryWrite(t *testing.T) { crashAtEveryWrite(t, 0, 1) }
 
 func TestOverlappingRedoBatchesSurviveACrashAtEveryWrite(t *testing.T) { crashAtEveryWrite(t, 1, 2) }

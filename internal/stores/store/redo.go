@@ -91,7 +91,7 @@ func (s *Set) flushRedo(ctx context.Context) error {
 	if err := cmp.Or(errs...); err != nil {
 		return err
 	}
-	if err := s.scrubRuns(batch.removedSubjects, nil); err != nil {
+	if err := s.scrubRuns(batch.removedSubjects); err != nil {
 		return err
 	}
 	if err := s.clearRedoLog(); err != nil {
