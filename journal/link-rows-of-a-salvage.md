@@ -16,8 +16,8 @@ A salvage of a partition's segment that loses a row adds a link row for each rea
 
 Some links have no record to derive them from: those of dropped records and of lost ones. A record that is already erased gives none either. Its discovery may have ended, and then nothing would remove the digest of its subject. A pending marker in its place would not count among the 9 values of a shared trace. `links_lost_at` of the receipt states these losses, as it does for a lost link shard, and the simulation keeps its exemption for them.
 
-Without that exemption, 1 of 400 seeds of the scenario fails: a rider was erased after the damage and before `recover`, and two spans of a trace stayed. A fix has to keep the naming record, or its link, from the damage on: a scrub does not wait for a damaged page that it does not need. That is not built.
+Without that exemption, 1 of 400 seeds of the scenario fails: a rider was erased after the damage and before `recover`, and two spans of a trace stayed. A fix has to keep the naming record, or its link, from the damage on: a scrub does not wait for a damaged page that it does not need. [Derived links](erasure-before-link-recovery.md) do that now.
 
 ## Tests
 
-`TestSalvageDerivesLostLinkRows` fails without the fix. `TestSalvageKeepsTheLinksOfAnOpenErasure` is the expected failure of what remains.
+`TestSalvageDerivesLostLinkRows` fails without the fix. `TestSalvageKeepsTheLinksOfDroppedRecords` is the expected failure of what remains.

@@ -110,7 +110,7 @@ func (i injector) eraseWithoutLinkShards() {
 		}
 		return err
 	})
-	i.expectCount(client.CountRequest{QueryRequest: client.QueryRequest{Selection: linkedSelection}}, 0)
+	i.requireCount(client.CountRequest{QueryRequest: client.QueryRequest{Selection: linkedSelection}}, 0)
 	i.recoveredAt = time.Now()
 }
 
@@ -122,7 +122,7 @@ func init() {
 	for name, run := range map[string]func(injector){
 		"known-issue-retry-after-the-loss-of-all-logs": injector.retryAfterLossOfAllLogs,
 		"known-issue-both-logs-of-a-batch":             injector.loseBothLogsOfABatch,
-		"known-issue-lost-link-shards":                 injector.eraseWithoutLinkShards,
+		"lost-link-shards":                             injector.eraseWithoutLinkShards,
 	} {
 		scenarios[name] = scenario{configure: configure, hasDedicatedControllers: true, hasDedicatedCollectors: true, run: run}
 	}

@@ -89,7 +89,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	n.consumers = append(n.consumers, watermarkConsumer{n.agent, cluster.ConsumerReader, n.readers.Watermark})
 	n.stores = store.NewManager(n.env, n.tombstones, store.Config{
 		IndexKey: datadir.DeriveIndexKey(clusterKey), MinLocatorSegmentCount: n.MinLocatorSegmentCount, IsRegrouping: n.Config.RegroupInterval > 0,
-		MaxRedoFileCount: n.MaxRedoFileCount, LinkHorizon: n.Config.LinkHorizon, Links: &linkLedger{Client: n.erasures, view: n.agent, layouts: n.layouts},
+		MaxRedoFileCount: n.MaxRedoFileCount, LinkHorizon: n.Config.LinkHorizon, Links: &linkLedger{Client: n.erasures, layouts: n.layouts, horizon: n.Config.LinkHorizon},
 	})
 	n.onClose(n.stores.Close)
 	if err := n.startReplicas(); err != nil {

@@ -28,11 +28,13 @@ type derivedLinksRequest struct {
 
 // WaitForDiscovery implements store.LinkLedger.
 func (c *Client) WaitForDiscovery(ctx context.Context, sequence uint64) (uint64, error) {
-	head, err := callLeader(ctx, c, settleTimeout, waitForDiscoveryMethod, &sequenceRequest{Sequence: sequence})
+	if _, err := callLeader(ctx, c, settleTimeout, waitForDiscoveryMethod, &sequenceRequest{Sequence: sequence}); err != nil {
+		return 0, err
+	}
+	head, err := c.readLedgerHead(ctx) // The layout then has every commit.
 	if err != nil {
 		return 0, err
 	}
-	c.noteHead(head.Sequence)
 	return head.Sequence, nil
 }
 

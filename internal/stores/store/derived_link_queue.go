@@ -151,6 +151,7 @@ func encodeDerivedLinks(links []derivedLink) (payload []byte) {
 	var encoder record.OwnerCodec
 	for _, derived := range links {
 		payload = binary.AppendUvarint(binary.AppendUvarint(append(payload, derived.trace[:]...), uint64(derived.afterRound)), uint64(derived.throughRound))
+		payload = append(payload, codec.EncodeBool(derived.isInLinkShard))
 		payload = encoder.AppendOwners(encoder.AppendOwners(payload, []record.Owner{derived.marker}), derived.named)
 	}
 	return payload
@@ -162,6 +163,7 @@ func appendDecodedLinks(dst []derivedLink, payload []byte) ([]derivedLink, error
 		var derived derivedLink
 		copy(derived.trace[:], input.ReadBytes(uint64(len(derived.trace))))
 		derived.afterRound, derived.throughRound = layout.Round(input.ReadUvarint()), layout.Round(input.ReadUvarint())
+		derived.isInLinkShard = input.ReadUint8() != 0
 		markers := decoder.ReadOwners(nil, &input)
 		if derived.named = decoder.ReadOwners(nil, &input); input.Failed || len(markers) != 1 {
 			return dst, errDamaged

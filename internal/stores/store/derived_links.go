@@ -13,17 +13,18 @@ import (
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
-// An erased record can be the only evidence of its link: it names its subject under a later rule, or its link row
-// is lost. A set derives that link, stores it before the record is gone, and holds its watermark until the ledger has it (I13).
+// An erased record can be the only evidence of its link: it names its subject under a later rule, or its link row is
+// lost, damaged or only in a copy that discovery does not read. A set derives that link, stores it before the record is gone,
+// and holds its watermark until the ledger has it (I13).
 
 // maxSettledLinkCount derived links share one search of the controller leader.
 const maxSettledLinkCount = 1 << 12
 
 // LinkLedger turns derived links into link tombstones.
 type LinkLedger interface {
-	// MayHaveLostLinks reports whether a link shard is lost or has no reachable copy.
-	MayHaveLostLinks() bool
-	// WaitForDiscovery returns the head of the ledger once discovery has passed sequence.
+	// HasLostLinks reports whether a recovery has given up link rows that a record in the rounds (after, through] may need.
+	HasLostLinks(after, through layout.Round) bool
+	// WaitForDiscovery returns the head of the ledger once discovery has passed sequence. HasLostLinks then covers every earlier recovery.
 	WaitForDiscovery(ctx context.Context, sequence uint64) (head uint64, err error)
 	// SettleDerivedLinks commits a link tombstone for each pending marker of rows.
 	// Nothing beyond limit completes before every consumer has applied those.
@@ -38,10 +39,13 @@ type derivedLink struct {
 	named  []record.Owner
 	// The record was in the rounds (afterRound, throughRound], or not regrouped if throughRound is 0.
 	afterRound, throughRound layout.Round
+	// isInLinkShard is set if a round has stored the link, so that only a loss keeps it from discovery.
+	isInLinkShard bool
 }
 
 func (d *derivedLink) equals(other derivedLink) bool {
-	return d.trace == other.trace && d.marker == other.marker && d.throughRound == other.throughRound && slices.Equal(d.named, other.named)
+	return d.trace == other.trace && d.marker == other.marker && d.throughRound == other.throughRound &&
+		d.isInLinkShard == other.isInLinkShard && slices.Equal(d.named, other.named)
 }
 
 // isSettled reports whether view has a link tombstone for d, from a discovery or from another copy of the record.
@@ -53,10 +57,10 @@ func (d *derivedLink) isSettled(view *tombstone.View) (bool, error) {
 	}), err
 }
 
-// derivesLinks reports whether a record that view erases may lack its link row.
+// derivesLinks reports whether a record that view erases may lack its link row. Damage shows only when discovery reads it.
+// A spill must acknowledge erasures while storage is down, and its copies are built from one log.
 func (s *Set) derivesLinks(view *tombstone.View) bool {
-	ledger := s.manager.config.Links
-	return ledger != nil && (view.Stamp().Rules > 0 || s.Status().CorruptRangeCount > 0 || ledger.MayHaveLostLinks())
+	return s.manager.config.Links != nil && (!s.isSpill || view.Stamp().Rules > 0 || s.Status().CorruptRangeCount > 0)
 }
 
 // deriveLinks queues the links of row, which view erases, to the erased subjects for which it may have no link row.
@@ -67,10 +71,6 @@ func (s *Set) deriveLinks(view *tombstone.View, row *record.Row) error {
 	derived, named := derivedLink{trace: view.Digester().DigestTrace(&row.TraceID)}, view.Matcher().AppendNamedSubjects(nil, row)
 	derived.afterRound, derived.throughRound = view.GetRounds()
 	for _, owner := range named {
-		// An owner is a copy of a link row.
-		if slices.Contains(row.Owners, owner) && !s.manager.config.Links.MayHaveLostLinks() {
-			continue
-		}
 		sequence, isErased, err := view.Lookup(owner.Digest)
 		if err != nil {
 			return err
@@ -81,13 +81,40 @@ func (s *Set) deriveLinks(view *tombstone.View, row *record.Row) error {
 		if derived.marker = link.NewPendingMarker(owner.Key, sequence); derived.named == nil {
 			derived.named = link.MergeOwners(nil, named)
 		}
-		if isSettled, err := derived.isSettled(s.manager.tombstones.View()); err != nil {
+		// An owner is a copy of a link row.
+		derived.isInLinkShard = slices.Contains(row.Owners, owner) || derived.throughRound != 0 && view.Stamp().Rules == 0
+		if err := s.enqueueUnlessSettled(derived); err != nil {
 			return err
-		} else if !isSettled {
-			s.enqueueDerivedLink(derived)
 		}
 	}
 	return nil
+}
+
+// deriveUnreadLinks queues the pending markers that view has added to the link row, which had storedOwners.
+// Each replaces an erased subject that discovery has not found in the copy that it has read.
+func (s *Set) deriveUnreadLinks(view *tombstone.View, row *record.Row, storedOwners []record.Owner) error {
+	for _, owner := range row.Owners {
+		if link.GetKind(owner) != link.Pending || slices.Contains(storedOwners, owner) || s.manager.config.Links == nil {
+			continue
+		}
+		derived := derivedLink{trace: row.TraceID, marker: owner}
+		derived.named = slices.DeleteFunc(slices.Clone(storedOwners), func(stored record.Owner) bool {
+			return link.GetKind(stored) != link.Subject && link.GetKind(stored) != link.Shared
+		})
+		derived.afterRound, derived.throughRound = view.GetRounds()
+		if err := s.enqueueUnlessSettled(derived); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Set) enqueueUnlessSettled(derived derivedLink) error {
+	isSettled, err := derived.isSettled(s.manager.tombstones.View())
+	if err == nil && !isSettled {
+		s.enqueueDerivedLink(derived)
+	}
+	return err
 }
 
 // runLinkSettlement has the ledger take the oldest derived links, and then deletes them.
@@ -133,7 +160,16 @@ func (s *Set) settleLinks(ctx context.Context, links []derivedLink, limit waterm
 		return err
 	}
 	var rows []record.Row
+	isLostByRounds := map[[2]layout.Round]bool{}
 	for _, derived := range links {
+		if rounds := [...]layout.Round{derived.afterRound, derived.throughRound}; derived.isInLinkShard {
+			if _, isKnown := isLostByRounds[rounds]; !isKnown {
+				isLostByRounds[rounds] = ledger.HasLostLinks(rounds[0], rounds[1])
+			}
+			if !isLostByRounds[rounds] {
+				continue
+			}
+		}
 		if isSettled, err := derived.isSettled(view); err != nil {
 			return err
 		} else if !isSettled {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -22,7 +23,7 @@ type recordingLinkLedger struct {
 	traces                      [][16]byte
 }
 
-func (l *recordingLinkLedger) MayHaveLostLinks() bool { return l.hasLostLinks }
+func (l *recordingLinkLedger) HasLostLinks(_, _ layout.Round) bool { return l.hasLostLinks }
 
 func (l *recordingLinkLedger) WaitForDiscovery(_ context.Context, sequence uint64) (uint64, error) {
 	if l.isUnavailable {

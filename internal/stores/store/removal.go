@@ -47,7 +47,11 @@ func (s *Set) newMatchRecorder(sequence uint64) func(uint64) {
 
 // checkRemoval is checkErased for a caller that removes row if it is erased.
 func (s *Set) checkRemoval(view *tombstone.View, row *record.Row, attempt uint64) (bool, error) {
+	storedOwners := row.Owners
 	sequence, err := findErasure(view, row)
+	if err == nil && row.Signal == record.Links {
+		return false, s.deriveUnreadLinks(view, row, storedOwners)
+	}
 	if sequence == 0 || err != nil {
 		return false, err
 	}

@@ -12,16 +12,18 @@ import (
 )
 
 // salvageLinkPage damages the link page of a segment, erases erasedRiders, and salvages the segment.
-// It returns an error for the first trace that no longer names its rider in a link row.
-func salvageLinkPage(t *testing.T, erasedRiders ...string) (violation error) {
+// It returns an error for the first trace that neither names its rider in a link row nor has reached the ledger.
+func salvageLinkPage(t *testing.T, hasNamingRecords bool, erasedRiders ...string) (violation error) {
 	const pageSummaryKind = 2
 	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
 		spans, linkRows := f.ledger.listTraceRows(1)
+		spans = slices.DeleteFunc(spans, func(span record.Row) bool { return !hasNamingRecords && len(span.Subjects) > 0 })
 		require.NoError(t, buildRows(f.Store, slices.Concat(spans, linkRows), 1, watermark.Stamp{}))
 		require.NoError(t, f.Close())
 		path := listSegmentPaths(t, f.fs)[0]
 		flipBit(t, f.fs, path, findFrame(t, f.fs, path, pageSummaryKind, 1)+15)
-		f.Store = openStore(t, f.fs, f.ledger, Config{}, Options{})
+		settled := new(recordingLinkLedger)
+		f.Store = openStore(t, f.fs, f.ledger, Config{Links: settled}, Options{})
 		for _, rider := range erasedRiders {
 			f.ledger.erase(f.ledger.digestSubject("user.id", rider))
 		}
@@ -36,7 +38,8 @@ func salvageLinkPage(t *testing.T, erasedRiders ...string) (violation error) {
 			}
 		}}))
 		for _, expected := range linkRows {
-			if expected.Position.Ordinal == 0 && !slices.Contains(owners[expected.TraceID], expected.Owners[0].Digest) {
+			if expected.Position.Ordinal == 0 && !slices.Contains(settled.listTraces(), expected.TraceID) &&
+				!slices.Contains(owners[expected.TraceID], expected.Owners[0].Digest) {
 				violation = fmt.Errorf("the trace %x has the owners %x, expected %x among them", expected.TraceID, owners[expected.TraceID], expected.Owners[0].Digest)
 				return
 			}
@@ -46,9 +49,13 @@ func salvageLinkPage(t *testing.T, erasedRiders ...string) (violation error) {
 }
 
 func TestSalvageDerivesLostLinkRows(t *testing.T) {
-	require.NoError(t, salvageLinkPage(t))
+	require.NoError(t, salvageLinkPage(t, true))
 }
 
 func TestSalvageKeepsTheLinksOfAnOpenErasure(t *testing.T) {
-	require.ExpectFailure(t, "an erasure between the damage of a link page and its recovery misses linked records", salvageLinkPage(t, "rider-3"))
+	require.NoError(t, salvageLinkPage(t, true, "rider-3"))
+}
+
+func TestSalvageKeepsTheLinksOfDroppedRecords(t *testing.T) {
+	require.ExpectFailure(t, "an erasure misses linked records once every copy of their link and its naming record is gone", salvageLinkPage(t, false))
 }

@@ -54,6 +54,7 @@ type Set struct {
 	isDiskLow func() bool
 	// partition is nil unless the set is a Store, whose rows do not carry their partition.
 	partition *uint32
+	isSpill   bool
 
 	ctx    context.Context
 	cancel context.CancelFunc

@@ -62,7 +62,7 @@ func (m *Manager) Open(directory string, options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	set.partition = &options.Partition
+	set.partition, set.isSpill = &options.Partition, options.Spill
 	s := &Store{Set: set, options: options}
 	s.update(func() {
 		s.Chain = s.getChainLocked("")

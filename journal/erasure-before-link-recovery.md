@@ -1,0 +1,21 @@
+# An erasure destroyed the last evidence of a damaged link
+
+**Found by** the simulation, in 1 of 400 seeds of [a salvage](link-rows-of-a-salvage.md). The manual stated the case of a lost link shard as a limit.
+
+**Symptom.** Every copy of a link page is damaged, and a rider is erased before `recover`. The erasure completes after the recovery, and the rider's linked records stay. So do they after the loss of a whole link shard.
+
+**Cause.** Discovery does wait for the recovery, but the scrub does not. It removes the naming record, which was the only other evidence of the link.
+
+| Option | Result |
+|---|---|
+| Scrubs wait for discovery | Merges, transfers and rounds also remove erased rows, so all would stop with it. Not built. |
+| A store derives the link while it knows of damage or of unreachable link shards | The first attempt. Damage is latent: the erasure's own discovery is the first to read the page, possibly on another node, and races with the scrub. |
+| **A store always derives the link, and decides after the discovery** | Built, on the queue of [derived links](linked-since.md). |
+
+**Fix.** Storage replicas and shards make the link of each naming record durable before they remove it. Once discovery has passed the erasure, which takes the recovery, they discard the links that have a tombstone. A regrouped link is discarded too, unless its window or one of the next horizon has lost links: otherwise each old trace would get a needless tombstone. The controller leader settles the rest before the store acknowledges.
+
+**What remains.** A link whose naming record was dropped or is lost too has no evidence left. `links_lost_at` states that, and the simulation keeps its exemption, although 100 seeds of the salvage passed without it. A spill derives links only once it knows of damage, because it must acknowledge erasures while storage is down. So unnoticed damage of one link page in all three spills, before storage has it, still loses the link.
+
+**Cost.** A sweep decodes the whole rows that it removes, and syncs one more file before its redo log. Each store that held the rider makes two calls to the controllers, and acknowledges only after the discovery.
+
+**Tests.** `TestErasureBeforeRecoveryOfLinkPagesRemovesLinkedRecords` fails on real processes without the fix, for storage replicas and for link shards. `TestSalvageKeepsTheLinksOfAnOpenErasure` and `TestRegressions/lost-link-shards` were expected failures. `TestSalvageKeepsTheLinksOfDroppedRecords` is that of the remainder.
