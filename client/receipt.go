@@ -42,6 +42,8 @@ type Receipt struct {
 	// so they may hold the subject in a form that only that rule matches. Or they hold a row of
 	// one of its traces, which is linked to the subject unless it names another value of the key.
 	UncheckedExports []DownloadedExport `json:"unchecked_exports,omitempty"`
+	// DownloadsLostAt, unless zero, follows a loss of the records of downloads. Both lists may lack a download before it.
+	DownloadsLostAt time.Time `json:"downloads_lost_at,omitzero"`
 	// LinkedSince is the arrival after which the records that share a trace with a subject were
 	// erased too. It is nil if the erasure covered only the records that name a subject.
 	LinkedSince *time.Time `json:"linked_since,omitempty"`

@@ -14,4 +14,4 @@ Keeping the subjects on the holder would give exact lists. It was rejected, beca
 
 **Cost.** The first download of a part takes two more calls to the controllers and a file write. A node that has served a download makes one read of the controllers for each sweep. The files hold no record, subject or digest.
 
-**What is left.** A download is unknown if the disk of its holder is lost too, or if it preceded this release. The receipt lists that attested disk. The three disks that recorded the download are then gone, and the survivors equal those of a history without it. Only refusing downloads while any controller is down would prevent that.
+**What is left.** A download is unknown if the disk of its holder is lost too, or if it preceded this release. The receipt lists that attested disk, and [states the loss](receipt-cannot-know-downloads.md). The three disks that recorded the download are then gone, and the survivors equal those of a history without it. Only refusing downloads while any controller is down would prevent that.

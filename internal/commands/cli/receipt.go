@@ -168,6 +168,9 @@ func printReceipt(output io.Writer, receipt *client.Receipt) error {
 	if !receipt.LinksLostAt.IsZero() {
 		fields.addRow("Links lost:", "linked records that arrived before "+receipt.LinksLostAt.Format(time.RFC3339)+" may have stayed")
 	}
+	if !receipt.DownloadsLostAt.IsZero() {
+		fields.addRow("Downloads lost:", "exports that were downloaded before "+receipt.DownloadsLostAt.Format(time.RFC3339)+" may be missing from this receipt")
+	}
 	fields.addRow("Consumers:", strings.Join(consumers, ", "))
 	for _, disk := range receipt.AttestedDisks {
 		fields.addRow("Attested disk:", fmt.Sprintf("%s (%s), %s, by %s at %s", disk.Node, disk.NodeID, describeDisk(disk), disk.AttestedBy, disk.AttestedAt.Format(time.RFC3339)))

@@ -45,6 +45,8 @@ type completeRequest struct {
 	LogsHash uint64 `json:"logs_hash,omitempty"`
 	// Removals is nil in a logged command that did not count the removed records.
 	Removals *countedRemovals `json:"removals,omitempty"`
+	// HasLostDownloads is the result of checkDownloadsLost.
+	HasLostDownloads bool `json:"has_lost_downloads,omitempty"`
 }
 
 // ledgerWriter appends entries within one command.
@@ -298,7 +300,10 @@ func (s *Service) applyComplete(tx *control.Tx, request *completeRequest) (*bool
 		return new(false), err
 	}
 	writer.state.Acknowledged = request.Stamp
-	added := completion{Stamp: request.Stamp, CompletedAt: tx.Time().UnixNano(), Consumers: request.Consumers}
+	if request.HasLostDownloads {
+		writer.state.DownloadsLostAt = tx.Time().UnixNano()
+	}
+	added := completion{Stamp: request.Stamp, CompletedAt: tx.Time().UnixNano(), Consumers: request.Consumers, DownloadsLostAt: writer.state.DownloadsLostAt}
 	if request.LogsHash != 0 {
 		added.LinkedSince, added.KeyTimes = writer.state.Links.Since, writer.rules.KeyTimes
 		if added.Stamp, err = computeCompleted(tx, writer.state, request.Stamp, request.LogsHash); err != nil {

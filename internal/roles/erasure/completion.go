@@ -79,6 +79,9 @@ func (s *Service) advanceCompleted(ctx context.Context, before ledgerState, prog
 
 // proposeCompletion commits request with the counts of the erasures from before.Completed to completed.
 func (s *Service) proposeCompletion(ctx context.Context, request *completeRequest, counter *removalCounter, before ledgerState, completed watermark.Stamp) (err error) {
+	if request.HasLostDownloads, err = checkDownloadsLost(s.group, before, s.controller.Map()); err != nil {
+		return err
+	}
 	if request.Removals, err = counter.countRemovals(ctx, before, completed); err != nil {
 		return err
 	}

@@ -62,6 +62,8 @@ type ledgerState struct {
 	Relocated        relocatedRange `json:"relocated,omitzero"`
 	// CountsOverlapThrough is the highest countedRemovals.OverlapsThrough.
 	CountsOverlapThrough uint64 `json:"counts_overlap_through,omitempty"`
+	// DownloadsLostAt is the time, in Unix nanoseconds, of the last completeRequest with HasLostDownloads.
+	DownloadsLostAt int64 `json:"downloads_lost_at,omitempty"`
 }
 
 // ruleState is the value of rulesKey.
@@ -146,6 +148,8 @@ type completion struct {
 	KeyTimes map[string]int64 `json:"key_times,omitempty"`
 	// LinksLostAt is controller.FindLastLinkLoss.
 	LinksLostAt time.Time `json:"links_lost_at,omitzero"`
+	// DownloadsLostAt is that of the ledgerState.
+	DownloadsLostAt int64 `json:"downloads_lost_at,omitempty"`
 	// Removals is nil in a completion that did not count the removed records.
 	Removals *removalSummary `json:"removals,omitempty"`
 }

@@ -120,6 +120,9 @@ func readReceipt(reader control.Reader, state ledgerState, erasure erasureRecord
 	if receipt.RemovedRecords, err = readRemovedRecords(reader, erasure, first); err != nil {
 		return nil, err
 	}
+	if first.DownloadsLostAt != 0 {
+		receipt.DownloadsLostAt = convertTime(first.DownloadsLostAt)
+	}
 	if first.LinkedSince != 0 {
 		linkedSince := first.LinkedSince
 		for _, key := range erasure.Keys {

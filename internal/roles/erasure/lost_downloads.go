@@ -1,0 +1,31 @@
+package erasure
+
+import (
+	"slices"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/roles/controller"
+)
+
+// checkDownloadsLost reports whether the next completion is the first after a loss of the records of downloads: the ledger
+// is restored from a backup, or it has lost entries and a query node was attested instead of reporting its downloads again.
+func checkDownloadsLost(reader control.Reader, state ledgerState, clusterMap *cluster.Map) (bool, error) {
+	if state.RestoredSequence > 0 && state.Completed.Sequence <= state.RestoredSequence {
+		return true, nil
+	}
+	gaps, err := listGaps(reader, nil)
+	if !slices.ContainsFunc(*gaps, func(gap sequenceGap) bool { return !gap.IsUnconfirmed && gap.Through >= state.Completed.Sequence }) {
+		return false, err
+	}
+	attestations, err := controller.ListAttestations(reader)
+	for _, attestation := range attestations {
+		if node := clusterMap.FindNode(attestation.NodeID); node != nil && !node.HasRole(cluster.RoleQuery) {
+			continue
+		}
+		if _, isCited, err := reader.Get(makeKey(attestationPrefix, uint64(attestation.NodeID))); err != nil || !isCited {
+			return err == nil, err
+		}
+	}
+	return false, err
+}
