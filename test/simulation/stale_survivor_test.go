@@ -14,7 +14,12 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/assembly/node"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/loadtools/verify"
 )
+
+func init() {
+	scenarios["stale-survivor-beside-clients"] = scenario{run: func(i injector) { i.loseControllerMajority(true) }}
+}
 
 var (
 	dataRoles = []cluster.Role{cluster.RoleCollector, cluster.RoleStorage, cluster.RoleQuery}
@@ -180,7 +185,11 @@ func (i injector) recoverControllers(survivor *machine) {
 
 // recoverFromStaleSurvivor stops one controller, which then misses a new node, new partitions,
 // rule changes, erasures and an export. It destroys a majority of the controllers and recovers that one.
-func (i injector) recoverFromStaleSurvivor() {
+func (i injector) recoverFromStaleSurvivor() { i.loseControllerMajority(false) }
+
+// loseControllerMajority is recoverFromStaleSurvivor. With hasActiveRecorder, the survivor also misses
+// requests of the recorded history, which is then checked across that loss.
+func (i injector) loseControllerMajority(hasActiveRecorder bool) {
 	for len(i.listMachinesWithRole(cluster.RoleController)) < 3 {
 		i.addMachine([]cluster.Role{cluster.RoleController})
 	}
@@ -197,10 +206,14 @@ func (i injector) recoverFromStaleSurvivor() {
 
 	startSurvivor := func() {}
 	var added *machine
+	var keptUntil time.Time
 	change := i.drawLostRuleChange()
 	runLostClients, finishLostClients := i.startLostClients(change.index)
 	change.beginLoss = func() {
 		i.reserveLedger(change, func() { startSurvivor = survivor.holdDown(stopKill) })
+		if keptUntil = time.Now(); hasActiveRecorder {
+			i.ledgerReservation.Store(nil)
+		}
 		added = i.growCluster()
 		runLostClients()
 		i.sleep(drawDuration(i.random, 0, 15*time.Second))
@@ -217,6 +230,9 @@ func (i injector) recoverFromStaleSurvivor() {
 			return
 		}
 		i.recoverControllers(survivor)
+		if hasActiveRecorder {
+			i.ledgerLosses = append(i.ledgerLosses, verify.LedgerLoss{KeptUntil: keptUntil, LostAt: time.Now()})
+		}
 		i.faultSlots.Release(maxInjectorCount)
 		i.ledgerReservation.Store(nil)
 		startSurvivor()

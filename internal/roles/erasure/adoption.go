@@ -12,7 +12,11 @@ import (
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
-const gapsKey = "e/gaps"
+const (
+	gapsKey = "e/gaps"
+	// adoptedPrefix holds the tombstones of a gap as a delta with their first sequences, which pending markers carry.
+	adoptedPrefix = "e/adopted/"
+)
 
 // sequenceGap is the sequences in (After, Through], which a recovery has skipped. Each node holds
 // a prefix of what the lost controllers issued there, so After rises as the ledger adopts it.
@@ -110,8 +114,19 @@ func (s *Service) applyGapEntries(tx *control.Tx, delta *tombstone.Delta) (*[]se
 				return err
 			}
 		}
-		return errors.Join(w.mergeDeltaInOrder(selected, gap.Source), w.appendRematch(gap.Source))
+		encoded, err := tombstone.Delta{After: selected.After, Through: selected.Through, Tombstones: selected.Tombstones}.AppendBinary(nil)
+		tx.Set(makeKey(adoptedPrefix, selected.Through), encoded)
+		return errors.Join(err, w.mergeDeltaInOrder(selected, gap.Source), w.appendRematch(gap.Source))
 	})
+}
+
+// findAdoptedDelta returns the first delta with adoptedPrefix that ends at or after sequence, or an empty one.
+func findAdoptedDelta(reader control.Reader, sequence uint64) (adopted tombstone.Delta, err error) {
+	scanError := reader.Scan(makeKey(adoptedPrefix, sequence), control.PrefixEnd([]byte(adoptedPrefix)), false, func(_, value []byte) bool {
+		err = adopted.UnmarshalBinary(value)
+		return false
+	})
+	return adopted, errors.Join(err, scanError)
 }
 
 // applyFillGaps replays a command of an earlier release, which appended all rule changes first.

@@ -216,14 +216,22 @@ func (s *Service) getHistory() discovery.History {
 
 // listDigests returns those of the tombstones with the sequence erasure.
 func (s *Service) listDigests(erasure uint64) (digests []record.SubjectDigest, err error) {
-	err = scanDeltas(s.group, erasure-1, func(part *tombstone.Delta) (bool, error) {
+	appendDigests := func(part *tombstone.Delta) (bool, error) {
 		for _, erased := range part.Tombstones {
 			if erased.Sequence == erasure {
 				digests = append(digests, erased.Digest)
 			}
 		}
 		return part.Through < erasure, nil
-	})
+	}
+	if err := scanDeltas(s.group, erasure-1, appendDigests); err != nil || len(digests) > 0 {
+		return digests, err
+	}
+	// The nodes that had a tombstone from lost controllers keep its first sequence.
+	adopted, err := findAdoptedDelta(s.group, erasure)
+	if err == nil {
+		_, err = appendDigests(&adopted)
+	}
 	return digests, err
 }
 
