@@ -10,7 +10,9 @@
 
 The earlier objection was that every crash would then store unacknowledged batches. It does not: nothing is resent if every other log replica has been running since the term of the entry, because none of them can have been restored.
 
-**Test.** The scenario `rollback-of-the-newest-batch`.
+**A bug of the first version**, found by the simulation: the resent rows are already filtered, so the answer to a later retry reported no rejected record. The entry's counts now go with it.
+
+**Tests.** The scenario `rollback-of-the-newest-batch`; `TestResentBatchKeepsItsRejections`.
 
 **Cost.** One call to the new leader after an election. After a power loss of several collectors, a batch without an answer is stored more often than before; one that is never deduplicated then appears twice if its sender retries.
 

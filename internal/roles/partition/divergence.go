@@ -298,7 +298,11 @@ func restoreAnswer(outcome *idempotency.Record, request *AppendRequest) error {
 		return nil
 	}
 	first, _, err := idempotency.DecodeRecord(request.resentOutcome)
-	first.ArrivalSeconds = outcome.ArrivalSeconds
+	first.ID, first.PayloadDigest, first.ArrivalSeconds = outcome.ID, outcome.PayloadDigest, outcome.ArrivalSeconds
+	// An overwritten entry has no position. Its rows lack the records that it has counted.
+	if first.Offset == 0 {
+		first.ErasedCount += outcome.ErasedCount
+	}
 	*outcome = first
 	return err
 }

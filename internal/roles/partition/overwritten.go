@@ -13,6 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
+	"github.com/torvik/tombline/internal/stores/idempotency"
 )
 
 // voterTimeout is the time after which a silent log replica counts as possibly rolled back.
@@ -149,7 +150,9 @@ func (r *replica) retryBatch(ctx context.Context, logEntry multiraft.Entry) erro
 		return err
 	}
 	r.logger.Info("resending an overwritten batch that may have been acknowledged", "offset", batch.Offset)
-	if err := r.host.getResender().sendRequest(ctx, newResentRequest(batch)); !status.Is(err, status.Conflict) && !status.Is(err, status.TooLarge) {
+	request := newResentRequest(batch)
+	request.resentOutcome = idempotency.AppendRecord(nil, &decoded.outcome)
+	if err := r.host.getResender().sendRequest(ctx, request); !status.Is(err, status.Conflict) && !status.Is(err, status.TooLarge) {
 		return err
 	}
 	return nil
