@@ -8,6 +8,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/assembly/config"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/commands/inspect"
 	"github.com/torvik/tombline/internal/loadtools/verify"
 )
@@ -68,8 +69,27 @@ func (i injector) retryOverwrittenBatchOfSeed() {
 	i.requireCount(newSeriesCount(), 1)
 }
 
+// retryAfterLossOfAddedLog removes every log of an added partition. Partition 0 still has the idempotency records that it gave away.
+func (i injector) retryAfterLossOfAddedLog() {
+	series := i.newBatchSeries()
+	series.sendNewBatches(10)
+	i.retryUntilSuccess("adding a partition", func(ctx context.Context, c *client.Client) error { return c.SetPartitionCount(ctx, 2) })
+	i.sleep(10 * time.Second)
+	i.waitUntilRepaired()
+	collectors := i.listMachinesWithRole(cluster.RoleCollector)
+	restorePower := cutPower(collectors)
+	for _, m := range collectors {
+		i.removeFiles(m, datadir.Log+"/1-*")
+	}
+	restorePower()
+	i.sleep(5 * time.Second)
+	i.recoverPartitions(len(collectors))
+	series.checkRetries()
+}
+
 func init() {
 	for name, run := range map[string]func(injector){
+		"retry-after-the-loss-of-an-added-log":  injector.retryAfterLossOfAddedLog,
 		"retry-after-log-recovery":              injector.retryAfterLogRecovery,
 		"retry-of-an-overwritten-batch-of-seed": injector.retryOverwrittenBatchOfSeed,
 	} {

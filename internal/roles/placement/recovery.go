@@ -326,9 +326,14 @@ func (p *planner) addSeed(pool *pool, partition *cluster.Partition, node cluster
 	seed := p.NextEpoch
 	p.addReplica(pool, partition, node, cluster.ReplicaActive)
 	partition.LogRecoverySeed, partition.PreferredLeader, partition.InitialVoters = seed, seed, []cluster.Epoch{seed}
+	ownSlots := partition.InitialSlots
 	partition.InitialOffset, partition.InitialSlots = partition.MayBeLostAfter[len(partition.MayBeLostAfter)-1], nil
 	for _, assignment := range p.Map.Slots {
-		if assignment.Partition == partition.ID && assignment.MovingFrom == nil {
+		// The log opens the other slots once it has imported the idempotency records that their earlier partitions still have.
+		isOwn := slices.ContainsFunc(ownSlots, func(own cluster.SlotRange) bool {
+			return own.Contains(assignment.First) && own.Contains(assignment.Last)
+		})
+		if assignment.Partition == partition.ID && assignment.MovingFrom == nil && isOwn {
 			partition.InitialSlots = append(partition.InitialSlots, assignment.SlotRange)
 		}
 	}
