@@ -49,6 +49,8 @@ type restorableCluster struct {
 	journalDelay time.Duration
 	// matching is the configured rules of the nodes that startNode starts.
 	matching subject.Rules
+	// wrapDisk, unless it is nil, returns the filesystem of a node that startNode starts.
+	wrapDisk func(vfs.FS) vfs.FS
 }
 
 type slowJournalFS struct {

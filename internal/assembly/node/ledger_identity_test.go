@@ -70,6 +70,9 @@ func (c *restorableCluster) startNode(name string, roles []cluster.Role, disk *v
 	var ctx context.Context
 	ctx, n.cancel = context.WithCancel(c.t.Context())
 	env := c.network.AddHost(name).NewEnv(n.disk)
+	if c.wrapDisk != nil {
+		env.FS = c.wrapDisk(env.FS)
+	}
 	go func() { defer close(n.exited); n.err = Run(ctx, env, options) }()
 	c.t.Cleanup(func() { n.stop() })
 	return n

@@ -176,7 +176,9 @@ func (l *liveness) recordHeartbeat(clusterMap *cluster.Map, id cluster.NodeID, r
 	l.recordContactLocked(c, request.Report != nil && request.Report.Serving)
 	c.boot, c.sequence, c.report, c.syncLatency = request.Boot, request.Sequence, request.Report, request.SyncLatency
 	c.generation, c.shardReport = max(c.generation, request.Generation), request.ShardReport
-	c.mapVersion, c.storedMapVersion = request.MapVersion, request.StoredMapVersion
+	if c.mapVersion = request.MapVersion; !request.IsMapUnstored {
+		c.storedMapVersion = request.StoredMapVersion
+	}
 	if request.Report == nil {
 		return
 	}

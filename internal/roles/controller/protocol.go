@@ -138,6 +138,8 @@ type HeartbeatRequest struct {
 	Report      *cluster.Report `json:"report,omitempty"`
 	MapVersion  uint64          `json:"map_version"`
 	HintVersion HintVersion     `json:"hint_version"`
+	// IsMapUnstored is set while the write of the map with StoredMapVersion fails.
+	IsMapUnstored bool `json:"is_map_unstored,omitempty"`
 	// ShardReport is nil unless the node has opened its shards.
 	ShardReport *catalog.NodeReport `json:"shard_report,omitempty"`
 }

@@ -113,6 +113,7 @@ func (a *Agent) buildHeartbeat(report *cluster.Report) *controller.HeartbeatRequ
 		LedgerSequence: ledgerSequence,
 		MapVersion:     a.Map().Version,
 		HintVersion:    a.hintVersion,
+		IsMapUnstored:  a.isMapUnstored,
 	}
 }
 
