@@ -10,7 +10,7 @@
 
 **Rejected.**
 
-- No limit on inherited tokens. A page lists the tokens of a resource above 4 KiB, so 1 GiB of inherited bytes could put 120 million entries into the index of one segment. They have their own limit of 8,388,608, which is 1,024 tokens with 8,192 spans. A class path of 550 JARs exceeds it: an [open bug](open-finds.md).
+- No limit on inherited tokens. A page lists the tokens of a resource above 4 KiB, so 1 GiB of inherited bytes could put 120 million entries into the index of one segment. They have their own limit of 8,388,608, which is 1,024 tokens with 8,192 spans. A class path of 550 JARs exceeded it, until [dictionaries held such resources](large-resource-stored-per-row.md).
 - A shared list of tokens in `record.Row`. Every reader of `Subjects` would have had to learn of it, and one that did not would miss an erasure.
 
 **A regression.** That limit was first 33,554,432. The independent check of this change sent a batch just below it, which was acknowledged and then took each replica past 1 GiB at every build. With the lower limit, and large indexes built one at a time, the peak at the limit is 392 MiB.

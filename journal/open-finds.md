@@ -4,8 +4,6 @@ Independent checks showed these on real processes at c677de3, each at least twic
 
 | Check | Trigger and result | Cause |
 |---|---|---|
-| Clients | 8,192 spans with 550 JARs get 413, and a Collector drops them. | 6224eb3 lowered `MaxInheritedTokenCount` to end a crash loop. |
-| Clients | Batches of 8,192 spans with 300 JARs at 0.4 MB/s overload one-core nodes. 22 MB take 12 GiB of disk. | A resource above 4 KiB is stored for each row, so builds lag. |
 | Clients | One client reads a page of 30 MB at 128 KiB/s. All 275 other queries on its node get 503 for 120 s. | Since c0c8bb5 the charge lasts until the answer is sent. `reservation.add` takes the `exceededBy` slot and keeps its charge too. |
 
 Older, and also without a test: a dry run omits linked records; keyed digests of downloads stay for ever; discovery reads one copy.

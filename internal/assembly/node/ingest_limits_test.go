@@ -54,10 +54,19 @@ func TestDistinctiveValuesOfAResourceCountOnceAndStillErase(t *testing.T) {
 	})
 }
 
-// The index of one such batch took 600 MiB, and a node replayed several at once.
-func TestBatchThatListsTooManyInheritedTokensIsRefused(t *testing.T) {
+func TestBatchWithALongClassPathIsStored(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if code, _ := startTestCluster(t).postLogs("member", "batch", "application/json", formatLogs(formatList("lib%05d ", 0, 4000), `{}`, 8000)); code != http.StatusRequestEntityTooLarge {
+		const recordCount = 8192
+		c := startTestCluster(t)
+		classPath := formatList(strings.Repeat("/caches", 14)+"/f%039[1]d/netty-4.1.%[1]d.jar:", 0, 1000)
+		c.expectIngest("batch", formatLogs(classPath, `{}`, recordCount), false)
+		c.expectLogCount(recordCount)
+	})
+}
+
+func TestBatchWithTooManyInheritedTokensIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if code, _ := startTestCluster(t).postLogs("member", "batch", "application/json", formatLogs(formatList("lib%05d ", 0, 17_000), `{}`, 8000)); code != http.StatusRequestEntityTooLarge {
 			t.Errorf("the batch got %d, expected 413", code)
 		}
 	})
@@ -158,8 +167,9 @@ func TestEqualLogLinesThatArriveLateAreAllStored(t *testing.T) {
 
 func TestBatchesWithALargeResourceAreCutByTheirWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, body := startTestCluster(t), formatLogs(strings.Repeat(" ", 1<<20), `{}`, 520)
-		c.expectIngest("first", body, false)
+		c, body := startTestCluster(t), formatLogs(strings.Repeat(" ", 11<<20), `{}`, 260)
+		group := strings.TrimSuffix(strings.TrimPrefix(body, `{"resourceLogs":[`), "]}")
+		c.expectIngest("first", `{"resourceLogs":[`+group+","+strings.Replace(group, "note", "other", 1)+"]}", false)
 		// Builds take no virtual time, and no cut is due by its interval yet.
 		time.Sleep(300 * time.Millisecond)
 		c.postExpectingText("/count", `{"signal":"logs"}`, http.StatusOK, `"count":520`)

@@ -25,7 +25,7 @@ const (
 	// MaxInheritedBytes bounds the sum, over the records, of the sizes of their
 	// resource, scope and metric. Parse shares those bytes, but a reader of
 	// single records repeats them.
-	MaxInheritedBytes = 1 << 30
+	MaxInheritedBytes = 8 << 30
 	// MaxMetricScopeBytes bounds the sum, over the metrics, of the size of their
 	// scope, which Row.Scope repeats for each metric.
 	MaxMetricScopeBytes = 64 << 20

@@ -2,8 +2,9 @@ package subject
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
-	"slices"
+	"math/bits"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -42,15 +43,10 @@ func orderFindings(findings []finding) []finding {
 			break
 		}
 	}
-	// A search of kept takes quadratic time, so many findings use a map.
+	// A search of kept takes quadratic time, so many findings use a hash table.
 	const maxSearchCount = 32
 	if len(findings) > maxSearchCount {
-		isKept := map[record.SubjectDigest]bool{}
-		return slices.DeleteFunc(findings, func(found finding) bool {
-			isDuplicate := isKept[found.digest]
-			isKept[found.digest] = true
-			return isDuplicate
-		})
+		return removeDuplicatesByHash(findings)
 	}
 	keptCount := 1
 	for index := 1; index < len(findings); index++ {
@@ -64,6 +60,24 @@ func orderFindings(findings []finding) []finding {
 		}
 	}
 	return findings[:keptCount]
+}
+
+// removeDuplicatesByHash keeps the first finding of each digest. Digests are keyed, so they are their own hashes.
+func removeDuplicatesByHash(findings []finding) []finding {
+	// A slot holds an index of kept plus 1, or 0.
+	slots, kept := make([]uint32, 2<<bits.Len(uint(len(findings)))), findings[:0]
+	mask := uint32(len(slots) - 1)
+	for _, found := range findings {
+		position := binary.LittleEndian.Uint32(found.digest[:]) & mask
+		for slots[position] != 0 && kept[slots[position]-1].digest != found.digest {
+			position = (position + 1) & mask
+		}
+		if slots[position] == 0 {
+			kept = append(kept, found)
+			slots[position] = uint32(len(kept))
+		}
+	}
+	return kept
 }
 
 // sortByRank is a stable sort in linear time.

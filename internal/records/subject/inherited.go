@@ -7,8 +7,8 @@ import (
 )
 
 // MaxInheritedTokenCount is the most inherited tokens, counted once for each row, that ingest accepts
-// in a batch. The pages of a segment list those of a resource that is too large for a dictionary.
-const MaxInheritedTokenCount = 8 << 20
+// in a batch. After a rule change, one round looks each of them up.
+const MaxInheritedTokenCount = 128 << 20
 
 // ErasureFinder returns the sequence of the earliest erasure of digest, or 0.
 type ErasureFinder func(digest record.SubjectDigest) uint64

@@ -65,8 +65,9 @@ type scanner struct {
 	dottedPath, normalized, composed, converted, assignment []byte
 	tokens, valueTokens                                     []span
 
-	// inertKeys outlives the call.
-	inertKeys inertKeys
+	// inertKeys and largeFields outlive the call.
+	inertKeys   inertKeys
+	largeFields fieldCache
 	// hasLegacyPickle is set if a layer of the text may have a key in a pickle with a protocol below 4.
 	hasLegacyPickle bool
 }
@@ -147,10 +148,8 @@ func (s *scanner) scanShared(field *sharedField, message *wire.Message, content 
 		return
 	}
 	start := len(s.findings)
-	s.tokenRank = rankInheritedToken
-	s.scanMessage(message, content)
-	s.tokenRank = rankMention
-	ordered := orderFindings(s.findings[start:])
+	s.scanInherited(message, content)
+	ordered := s.findings[start:]
 	kept := s.omitTokens(ordered)
 	s.findings = s.findings[:start+len(kept)]
 	field.content, field.findings, field.omittedCount = content, append(field.findings[:0], kept...), len(ordered)-len(kept)

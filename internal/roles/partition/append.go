@@ -13,6 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/idempotency"
+	"github.com/torvik/tombline/internal/stores/segment"
 )
 
 const (
@@ -21,10 +22,6 @@ const (
 	largeBatchBytes = 16 << 20
 	// maxLargeBatchUnbuiltBytes is maxHostUnbuiltBytes less the room for those copies.
 	maxLargeBatchUnbuiltBytes = 192 << 20
-	// unsharedBytesPerBodyByte of segment.MeasureUnsharedBytes count as one byte of a range: they take time, but little memory.
-	unsharedBytesPerBodyByte = 8
-	// The index of a segment lists the tokens of such bytes for each page, which may be each row.
-	bodyBytesPerListedToken = 8
 	// A commit is slow if it takes commitAllowance longer than the commit delay.
 	commitAllowance = 20 * time.Millisecond
 )
@@ -375,7 +372,7 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 		return nil, err
 	}
 	data := inspected.encodeEntry(request, outcome)
-	unsharedBytes, indexBytes := inspected.measureExpansion()
+	largeValueBytes := segment.MeasureLargeValues(inspected.batch.Rows)
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -386,7 +383,7 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 		return nil, r.newClosedSlotError(request.ID)
 	}
 	// No memory budget limits how many such batches pass the admission together.
-	if unsharedBytes > 0 && r.isOverloadedLocked(l) {
+	if largeValueBytes > 0 && r.isOverloadedLocked(l) {
 		return nil, errStaleAdmission
 	}
 	proposed, err := r.proposeLocked(l, data)
@@ -405,7 +402,7 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 		}
 		l.uncutRowCount += max(len(inspected.batch.Rows), 1)
 	}
-	l.uncutBodyBytes += request.getBodyBytes() + unsharedBytes + indexBytes
+	l.uncutBodyBytes += request.getBodyBytes() + largeValueBytes
 	if l.uncutRowCount >= maxRangeRowCount || l.uncutBodyBytes >= maxRangeBodyBytes {
 		l.mustCut = true
 		l.wakeUp()

@@ -10,12 +10,12 @@ import (
 
 // The limit on the unbuilt bytes of a node is the only one that spans its partitions.
 func TestLargeResourcesCountAsUnbuiltBytes(t *testing.T) {
-	const rowCount, resourceBytes, tokenCount = 1000, 128 << 10, 1 << 20
-	batch := &linkedBatch{tokenCount: tokenCount}
+	const rowCount, resourceBytes = 1000, 1 << 20
+	batch := new(linkedBatch)
 	batch.batch.Rows = slices.Repeat([]record.Row{{Signal: record.Logs, Resource: make([]byte, resourceBytes)}}, rowCount)
 	cutRange := &segmentRange{proposed: &proposedRows{builder: segment.NewBuilder()}}
 	cutRange.proposed.addBatch(nil, new(proposal), batch)
-	if actual, expected := cutRange.getMemoryBytesLocked(), int64(rowCount*resourceBytes/8+8*tokenCount); actual < expected {
-		t.Errorf("the range counts %d bytes, expected at least %d", actual, expected)
+	if actual, expected := cutRange.getMemoryBytesLocked(), int64(3*resourceBytes); actual < expected || actual > 2*expected {
+		t.Errorf("the range counts %d bytes, expected %d to twice that", actual, expected)
 	}
 }

@@ -36,15 +36,6 @@ type linkedBatch struct {
 	logged   record.Batch
 }
 
-// measureExpansion returns what the large resources, scopes and names of b add to its size in a range:
-// their repetition in the pages, and the most that the index takes for their tokens.
-func (b *linkedBatch) measureExpansion() (unsharedBytes, indexBytes int) {
-	if unsharedBytes = segment.MeasureUnsharedBytes(b.batch.Rows); unsharedBytes == 0 {
-		return 0, 0
-	}
-	return unsharedBytes / unsharedBytesPerBodyByte, bodyBytesPerListedToken * b.tokenCount
-}
-
 // deriveLinkRows returns the link rows of namings, in the memory of b.linkRows.
 func (b *linkedBatch) deriveLinkRows(digester link.Digester, namings []record.Naming, arrival time.Duration) []record.Row {
 	b.deriver.Group(digester, b.batch.Rows, namings)

@@ -13,16 +13,15 @@ import (
 // proposedRows collects the rows that one leader proposes between two cuts, while
 // they are in the CPU cache. That spares the build their decoding and matching.
 type proposedRows struct {
-	// sizeBytes is the size of builder plus expansionBytes, the sum of linkedBatch.measureExpansion.
-	// indexBytes is a part of that sum. Both are read without mutex.
-	sizeBytes, indexBytes atomic.Int64
+	// sizeBytes is the size of builder plus largeValueBytes, the sum of segment.MeasureLargeValues.
+	// Both are read without mutex.
+	sizeBytes, largeValueBytes atomic.Int64
 
 	mutex sync.Mutex
 	// Until takeBuilder, the offset of a row of builder is the index of its proposal.
-	builder        *segment.Builder
-	proposals      []*proposal
-	isSealed       bool
-	expansionBytes int
+	builder   *segment.Builder
+	proposals []*proposal
+	isSealed  bool
 	// namedTraces has the trace hash of each link row that can make its trace shared. It only grows.
 	namedTraces []uint64
 }
@@ -39,10 +38,7 @@ func (p *proposedRows) addBatch(pool *segment.Pool, proposed *proposal, batch *l
 	}
 	batch.addToBuilder(p.builder, uint64(len(p.proposals)))
 	p.proposals = append(p.proposals, proposed)
-	unsharedBytes, indexBytes := batch.measureExpansion()
-	p.expansionBytes += unsharedBytes + indexBytes
-	p.indexBytes.Add(int64(indexBytes))
-	p.sizeBytes.Store(int64(p.builder.SizeBytes() + p.expansionBytes))
+	p.sizeBytes.Store(int64(p.builder.SizeBytes()) + p.largeValueBytes.Add(int64(segment.MeasureLargeValues(batch.batch.Rows))))
 	for index := range batch.linkRows {
 		if row := &batch.linkRows[index]; !namesOnlyErasedPerson(row.Owners) {
 			p.namedTraces = append(p.namedTraces, record.TraceDigest(row.TraceID).Hash())

@@ -11,6 +11,7 @@ import (
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
+	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -133,9 +134,9 @@ func (r *replica) buildSegment(ctx context.Context, cutRange *segmentRange) erro
 		return r.spill.Build(ctx, nil, offsets, cutRange.filtered, time.Unix(int64(cutRange.arrivalSeconds), 0))
 	}
 	var batch linkedBatch
-	indexBytes := 0
+	largeValueBytes := 0
 	if cutRange.proposed != nil {
-		indexBytes = int(cutRange.proposed.indexBytes.Load())
+		largeValueBytes = int(cutRange.proposed.largeValueBytes.Load())
 	}
 	for _, logged := range cutRange.batches {
 		if _, added := addedOffsets[logged.offset]; added || logged.offset <= offsets.After {
@@ -154,10 +155,9 @@ func (r *replica) buildSegment(ctx context.Context, cutRange *segmentRange) erro
 			return fmt.Errorf("decode the batch at offset %d: %w", logged.offset, err)
 		}
 		batch.addToBuilder(builder, logged.offset)
-		_, addedBytes := batch.measureExpansion()
-		indexBytes += addedBytes
+		largeValueBytes += segment.MeasureLargeValues(batch.batch.Rows)
 	}
-	if !hasLargeSlot && indexBytes > largeBatchBytes {
+	if !hasLargeSlot && largeValueBytes > largeBatchBytes {
 		if err := acquireLargeSlot(); err != nil {
 			return err
 		}

@@ -2,7 +2,10 @@ package regroup
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -39,8 +42,14 @@ func (a *attempt) buildRowShards() error {
 		defer stream.Close()
 		streams[index], readers[index] = stream, stream
 	}
-	reader, err := segment.NewSliceReader(readers)
-	if err != nil {
+	maxLargeBytes := min(segment.MaxLargeValueBytes, int(a.host.maxWeight))
+	if a.IsSmallest {
+		maxLargeBytes = math.MaxInt
+	}
+	reader, err := segment.NewSliceReader(readers, maxLargeBytes)
+	if errors.Is(err, segment.ErrTooManyLargeValues) {
+		return fmt.Errorf("%w: its resources, scopes and names above 4 KiB exceed %d bytes", errTooLarge, maxLargeBytes)
+	} else if err != nil {
 		return err
 	}
 	slots := platform.NewSemaphore(max(min(platform.GetCoreCount()/coresPerBuild, int(a.host.maxWeight)*builderWeightFactor/maxBuilderBytes), 1))
@@ -62,7 +71,10 @@ func (a *attempt) buildRowShards() error {
 			return err
 		}
 	}
-	a.updateResult(func(r *result) { r.Received.RowCount, r.Build.RowCount = reader.RowCount(), reader.RowCount() })
+	a.updateResult(func(r *result) {
+		r.Received.RowCount, r.Build.RowCount = reader.RowCount(), reader.RowCount()
+		r.IsNearLimit = r.IsNearLimit || !a.IsSmallest && reader.GetLargeBytes() > maxLargeBytes/2
+	})
 	return a.forEachIndex(len(streams), func(index int) error { return streams[index].readEnd() })
 }
 

@@ -251,12 +251,35 @@ func TestRoundShrinksUntilItsSlicesFit(t *testing.T) {
 		for _, n := range c.nodes {
 			n.host.maxWeight = 512 << 10
 		}
-		// A page stores this resource once for many rows, and a block of a slice for two.
-		for range 8 {
-			c.logBatch(make([]modelRecord, 100), wire.AppendBytes(nil, 1, encodeAttribute("padding", fmt.Sprint(c.random.Perm(8000)))))
+		// A page stores this body once for many rows, and a block of a slice for four.
+		for index := range 8 {
+			id, body := cluster.PartitionID(index%partitionCount), wire.AppendBytes(nil, 1, fmt.Sprint(c.random.Perm(8000)))
+			c.appendBatch(id, c.clock.Now(), make([]modelRecord, 100), nil)
+			for rowIndex := range c.partitions[id].rows {
+				c.partitions[id].rows[rowIndex].Body = body
+			}
 		}
 		if failureCount := c.compact(); failureCount == 0 {
 			t.Fatal("no attempt has exceeded the limit of its slices")
+		}
+		c.requireAllRegrouped()
+	})
+}
+
+func TestRoundShrinksUntilItsLargeResourcesFit(t *testing.T) {
+	runWithCluster(t, 2, func(t *testing.T, c *testCluster) {
+		for _, n := range c.nodes {
+			n.host.maxWeight = 512 << 10
+		}
+		records := make([]modelRecord, 30)
+		for index := range records {
+			records[index].rider = 1 + index
+		}
+		for range 40 {
+			c.logBatch(records, wire.AppendBytes(nil, 1, encodeAttribute("padding", fmt.Sprintf("%40000d", c.random.Uint64()))))
+		}
+		if failureCount := c.compact(); failureCount == 0 {
+			t.Fatal("no attempt has exceeded the limit of its large values")
 		}
 		c.requireAllRegrouped()
 	})

@@ -51,7 +51,7 @@ func findFitting(segments []store.SegmentInfo, maxBytes int64) []store.SegmentIn
 		count := 0
 		for remainingBytes, remainingMemory := maxBytes, int64(maxMergeMemoryBytes); count < min(len(segments), maxMergeInputCount); count++ {
 			remainingBytes, remainingMemory = remainingBytes-segments[count].SizeBytes, remainingMemory-segments[count].MergeMemoryBytes
-			if min(remainingBytes, remainingMemory) < 0 {
+			if min(remainingBytes, remainingMemory) < 0 || count > 0 && segments[count].IsMergeBoundary {
 				break
 			}
 		}

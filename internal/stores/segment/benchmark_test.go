@@ -162,7 +162,7 @@ func (p *pipeline) runRound(round int, runs *[pipelineShardCount][]*File) {
 	p.sizeBytes[stageSplit] += p.stream.Len()
 	var reader *SliceReader
 	p.measureStage(stageFill, func() (err error) {
-		reader, err = NewSliceReader([]io.Reader{&p.stream})
+		reader, err = NewSliceReader([]io.Reader{&p.stream}, MaxLargeValueBytes)
 		return err
 	})
 	for shard := range runs {

@@ -41,6 +41,8 @@ type Builder struct {
 	links  linkTable
 	// symbols holds a value for each change of Resource, Scope or Name, with duplicates.
 	symbols [symbolColumnCount]stringList
+	// largeSymbols holds the indexes of the large values of symbols that a dictionary may admit.
+	largeSymbols [symbolColumnCount][]uint32
 	// offsets holds a value for each change of Position.Offset. A packed row has its index, or
 	// the offset itself if the rows come from a SliceReader, which leaves this empty.
 	offsets []uint64
@@ -98,7 +100,7 @@ func (b *Builder) Reset() {
 	b.links.reset()
 	for column := range b.symbols {
 		list := &b.symbols[column]
-		list.text, list.spans = list.text[:0], list.spans[:0]
+		list.text, list.spans, b.largeSymbols[column] = list.text[:0], list.spans[:0], nil
 	}
 }
 
@@ -150,8 +152,8 @@ func (b *Builder) Add(rows []record.Row) {
 		}
 		for column, value := range [...]*[]byte{&source.Resource, &source.Scope, &source.Name} {
 			// Rows of one resource or scope share its bytes.
-			if !hasSymbols || len(*value) != len(values[column]) || unsafe.SliceData(*value) != unsafe.SliceData(values[column]) {
-				values[column], symbols[column] = *value, b.symbols[column].add(*value)
+			if !hasSymbols || !isSameSlice(*value, values[column]) {
+				values[column], symbols[column] = *value, b.addSharedSymbol(column, *value)
 			}
 		}
 		hasSymbols = true

@@ -12,32 +12,18 @@ import (
 )
 
 const (
-	// The limits of one dictionary. A value beyond them is stored in its pages.
+	// The limits of one dictionary, apart from its large values. A value beyond them is stored in its pages.
 	// Between minDictionaryBytes and maxDictionaryBytes, it may have dictionaryBytesPerRow.
 	minDictionaryBytes      = 4 << 20
 	maxDictionaryBytes      = 16 << 20
 	dictionaryBytesPerRow   = 32
 	maxDictionaryEntryCount = 1 << 17
-	maxDictionaryValueBytes = 4 << 10
 	// Beyond unreservedDictionaryBytes, a value that only one subject uses is not admitted.
 	unreservedDictionaryBytes = 1 << 20
 	// dictionaryBlockSize entries form the unit that is read and rewritten.
 	dictionaryBlockSize = 128
 	candidateSlotCount  = 1 << 14
 )
-
-// MeasureUnsharedBytes returns the size of the resources, scopes and names of rows that no dictionary
-// can hold. A Writer processes those for each row, and stores them in each page.
-func MeasureUnsharedBytes(rows []record.Row) (byteCount int) {
-	for index := range rows {
-		for _, size := range [...]int{len(rows[index].Resource), len(rows[index].Scope), len(rows[index].Name)} {
-			if size > maxDictionaryValueBytes {
-				byteCount += size
-			}
-		}
-	}
-	return byteCount
-}
 
 // dictionaryBlock holds the entries from a multiple of dictionaryBlockSize on.
 // ID 0, an erased entry and the IDs after the last entry are empty.
@@ -75,6 +61,7 @@ type dictionaryBuilder struct {
 	firstUses []uint32
 	maxBytes  int
 	useTracker
+	largeEntries
 	// candidates remembers values that only one subject has used, as the high
 	// half of their hash and the low half of the fingerprint of that subject.
 	candidates [candidateSlotCount]uint64
@@ -87,38 +74,58 @@ func (b *dictionaryBuilder) reset() {
 	b.values.reset()
 	b.firstUses = append(b.firstUses[:0], 0)
 	b.useTracker.reset()
-	b.maxBytes = minDictionaryBytes
+	b.maxBytes, b.largeEntries = minDictionaryBytes, largeEntries{}
 	clear(b.candidates[:])
 }
 
 // admit returns the ID of value, which a row with subjects uses in pageNumber, or
 // 0 if the page must store it. If isDistinct, value is known to have no ID yet.
-// Values that only one subject uses, such as the resources of phones, can fill
-// only a part of the dictionary.
 func (b *dictionaryBuilder) admit(value []byte, isDistinct bool, subjects []uint64, pageNumber int) uint32 {
-	if len(value) == 0 || len(value) > maxDictionaryValueBytes {
+	if len(value) == 0 || isLargeValue(value) && b.getLargeUseCount(value) < minLargeValueUseCount {
 		return 0
 	}
 	var id, hash uint32
 	if !isDistinct {
 		id, hash = b.values.find(value)
 	}
-	if id != 0 || len(b.values.text) >= b.maxBytes || len(b.values.spans) >= maxDictionaryEntryCount {
+	nextID := b.getNextID()
+	if id != 0 || nextID >= maxDictionaryEntryCount || !b.hasRoomFor(value, subjects) {
 		return id
 	}
-	if len(subjects) > 0 && len(b.values.text) >= unreservedDictionaryBytes {
-		valueHash := xxh3.Hash(value)
-		slot, candidate := &b.candidates[valueHash%candidateSlotCount], valueHash>>32<<32|uint64(uint32(subjects[0]))
-		if *slot>>32 != candidate>>32 || *slot == candidate {
-			*slot = candidate
-			return 0
-		}
+	// A skipped ID is like a blanked entry.
+	for len(b.values.spans) < nextID {
+		b.values.add(nil)
+		b.firstUses = append(b.firstUses, 0)
+	}
+	if isLargeValue(value) {
+		b.largeBytes += len(value)
 	}
 	b.firstUses = append(b.firstUses, uint32(pageNumber))
 	if isDistinct {
 		return b.values.add(value)
 	}
 	return b.values.insert(value, hash)
+}
+
+// hasRoomFor reports whether value, which a row with subjects uses, is within the limits. Small values
+// that only one subject uses, such as the resources of phones, can fill only a part of the dictionary.
+func (b *dictionaryBuilder) hasRoomFor(value []byte, subjects []uint64) bool {
+	if isLargeValue(value) {
+		return b.largeBytes < maxLargeDictionaryBytes
+	}
+	smallBytes := len(b.values.text) - b.largeBytes
+	if smallBytes >= b.maxBytes || len(b.largeUseCounts) > 0 && len(b.values.spans) >= maxDictionaryEntryCount-largeEntryCount {
+		return false
+	}
+	if len(subjects) > 0 && smallBytes >= unreservedDictionaryBytes {
+		valueHash := xxh3.Hash(value)
+		slot, candidate := &b.candidates[valueHash%candidateSlotCount], valueHash>>32<<32|uint64(uint32(subjects[0]))
+		if *slot>>32 != candidate>>32 || *slot == candidate {
+			*slot = candidate
+			return false
+		}
+	}
+	return true
 }
 
 // appendDictionaryBlock appends a frame with the entries of a block, whose spans

@@ -121,8 +121,13 @@ func (w *Writer) hasCandidateSymbol(erased *Predicate, symbols *[symbolColumnCou
 	return erased.isCandidate(w.getSymbolTokens(symbolResource, symbols[symbolResource])) || erased.isCandidate(w.getSymbolTokens(symbolScope, symbols[symbolScope]))
 }
 
-// addEntryTokens records the tokens of the new dictionary entry id, whose first row has subjects.
+// addEntryTokens records the tokens of the dictionary entry id, whose first row has subjects. Skipped IDs have none.
 func (t *columnTokens) addEntryTokens(id uint32, tokens []uint64, subjects subjectList) {
+	// A merge finds an entry again for each row whose page has stored the value.
+	if int(id) < len(t.byID.spans) {
+		return
+	}
+	t.byID.spans = append(t.byID.spans, make([]span, int(id)-len(t.byID.spans))...)
 	start := len(t.byID.fingerprints)
 	for _, token := range tokens {
 		if !slices.Contains(subjects.fingerprints, token) {

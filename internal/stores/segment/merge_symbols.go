@@ -3,6 +3,7 @@ package segment
 import (
 	"cmp"
 	"math"
+	"slices"
 	"unsafe"
 )
 
@@ -17,14 +18,24 @@ const (
 )
 
 // internDictionaries loads the union of the dictionaries of inputs. A concurrent scrub
-// only blanks dictionary entries, so these copies stay valid for every page.
+// only blanks dictionary entries, so these copies stay valid for every page. The first input whose large values
+// do not fit beside those of the earlier ones gets ErrTooManyLargeValues.
 func (w *Writer) internDictionaries(inputs []*mergeInput) error {
 	maxBytes := cmp.Or(w.options.unionBytes, maxUnionBytes)
 	blocks := &NewCache(int64(maxBytes)).dictionaries
+	remainingLargeBytes := MaxLargeValueBytes
 	return w.loadSymbols(func(column int, values *interner) error {
 		for _, in := range inputs {
 			in.blocks = blocks
-			if err := in.file.withSharedLock(func() error { return in.internDictionary(column, values, maxBytes) }); err != nil {
+			internLarge := func(value []byte) (uint32, error) {
+				if w.dictionaries[column].expectLargeValue(value, minLargeValueUseCount) {
+					if remainingLargeBytes -= len(value); remainingLargeBytes < 0 && in.index > 0 {
+						return 0, ErrTooManyLargeValues
+					}
+				}
+				return values.intern(value), nil
+			}
+			if err := in.file.withSharedLock(func() error { return in.internDictionary(column, values, maxBytes, internLarge) }); err != nil {
 				return in.wrapError(err)
 			}
 		}
@@ -34,7 +45,8 @@ func (w *Writer) internDictionaries(inputs []*mergeInput) error {
 
 // The methods below require the read lock.
 
-func (in *mergeInput) internDictionary(column int, values *interner, maxBytes int) error {
+// internDictionary sets in.symbols for column. internLarge returns the symbol of each large value.
+func (in *mergeInput) internDictionary(column int, values *interner, maxBytes int, internLarge func(value []byte) (uint32, error)) (err error) {
 	reader := acquireBlockReader()
 	defer releaseBlockReader(reader)
 	d := in.file.newDictionary(column)
@@ -44,13 +56,21 @@ func (in *mergeInput) internDictionary(column int, values *interner, maxBytes in
 		if err := in.file.readDictionaryBlock(reader, &decoded, column, block); err != nil {
 			return err
 		}
-		if values.getDictionaryBytes() < maxBytes {
+		hasRoom := values.getDictionaryBytes() < maxBytes
+		if hasRoom && !slices.ContainsFunc(decoded.spans[:], func(s span) bool { return s.length() > maxSmallValueBytes }) {
 			symbols = values.internAll(symbols, decoded.text, decoded.spans[:])
 			continue
 		}
 		for id := range uint32(dictionaryBlockSize) {
 			var symbol uint32
-			if value := decoded.get(id); len(value) > 0 {
+			switch value := decoded.get(id); {
+			case isLargeValue(value):
+				if symbol, err = internLarge(value); err != nil {
+					return err
+				}
+			case hasRoom:
+				symbol = values.intern(value)
+			case len(value) > 0:
 				known, _ := values.find(value)
 				symbol = cmp.Or(known, unloadedSymbol)
 			}

@@ -6,7 +6,10 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 )
 
-const prefilterBits = 20
+const (
+	prefilterBits         = 20
+	maxRetestedTokenCount = 32
+)
 
 // pageIndexEntries holds the entries of one page in the indexBuilders of a Writer.
 type pageIndexEntries struct{ subjects, traces []uint64 }
@@ -20,10 +23,12 @@ type PageContent []uint32
 type candidatePrefilter struct {
 	predicate *Predicate
 	bitmap    *[1 << prefilterBits / 64]uint64
+	// isUnlisted holds the elements of a PageContent with over maxRetestedTokenCount tokens, none of which is a candidate.
+	isUnlisted map[uint32]bool
 }
 
 func newCandidatePrefilter(predicate *Predicate) candidatePrefilter {
-	filter := candidatePrefilter{predicate, new([1 << prefilterBits / 64]uint64)}
+	filter := candidatePrefilter{predicate, new([1 << prefilterBits / 64]uint64), map[uint32]bool{}}
 	set := func(bit uint64) { filter.bitmap[bit/64] |= 1 << (bit % 64) }
 	for _, fingerprint := range predicate.Fingerprints {
 		set(fingerprint << pageNumberBits >> (64 - prefilterBits))
@@ -93,10 +98,18 @@ func (w *Writer) HasCandidate(content PageContent, erased *Predicate) bool {
 		return w.prefilter.canContain(entry) && erased.isCandidate([]uint64{entry >> pageNumberBits})
 	}
 	for _, element := range content[1:] {
-		for _, token := range w.tokens[element%tokenColumnCount].byID.get(element / tokenColumnCount) {
+		tokens := w.tokens[element%tokenColumnCount].byID.get(element / tokenColumnCount)
+		isTestedOnce := len(tokens) > maxRetestedTokenCount
+		if isTestedOnce && w.prefilter.isUnlisted[element] {
+			continue
+		}
+		for _, token := range tokens {
 			if isListedSubject(token << pageNumberBits) {
 				return true
 			}
+		}
+		if isTestedOnce {
+			w.prefilter.isUnlisted[element] = true
 		}
 	}
 	return slices.ContainsFunc(entries.subjects, isListedSubject) || len(erased.TraceHashes) > 0 && slices.ContainsFunc(entries.traces, func(entry uint64) bool {

@@ -99,6 +99,8 @@ type pageEncoder struct {
 	// flushedBytes, and they had textBytes without.
 	decodedBytes, flushedBytes, textBytes int
 	attributeCount                        int
+	// largeBytes counts the large dictionary entries once for each row.
+	largeBytes int
 
 	heads, deltas   []uint64
 	literals, frame []byte
@@ -127,7 +129,7 @@ func (e *pageEncoder) reset(signal record.Signal) {
 	e.owners.reset()
 	e.primaryDeltas, e.subjects = e.primaryDeltas[:0], e.subjects[:0]
 	e.traceIDs, e.secondarySubjects, e.lastSubjects = slices.Grow(e.traceIDs[:0], 16*maxPageRowCount), e.secondarySubjects[:0], nil
-	e.rowCount, e.runCount, e.attributeCount, e.decodedBytes, e.flushedBytes, e.textBytes = 0, 0, 0, 0, 0, 0
+	e.rowCount, e.runCount, e.attributeCount, e.decodedBytes, e.flushedBytes, e.textBytes, e.largeBytes = 0, 0, 0, 0, 0, 0, 0
 }
 
 func (e *pageEncoder) getRowCount() int { return e.rowCount }
@@ -141,7 +143,7 @@ func (e *pageEncoder) estimateBytes() int {
 }
 
 func (e *pageEncoder) isAtLimit() bool {
-	return e.rowCount == maxPageRowCount || e.decodedBytes >= maxPageDecodedBytes
+	return e.rowCount == maxPageRowCount || e.decodedBytes >= maxPageDecodedBytes || e.largeBytes >= maxPageLargeBytes
 }
 
 func (e *pageEncoder) addString(column *stringEncoder, value []byte) {

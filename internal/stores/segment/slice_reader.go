@@ -20,6 +20,8 @@ type SliceReader struct {
 	// nextStream is the first stream whose slice of the current shard is not read to its end.
 	nextStream int
 	rowCount   int64
+	// largeBytes is the size of the large values of symbols.
+	largeBytes, maxLargeBytes int
 
 	builder *Builder
 	// builderSymbols holds for each of symbols its index in builder plus 1, or 0.
@@ -54,9 +56,9 @@ func (s *streamSymbols) translate(id uint64) (symbol uint32, isSent bool) {
 	return s.byRank[word.rank+bits.OnesCount64(word.bits&(1<<(id%64)-1))], true
 }
 
-// NewSliceReader reads the symbols of streams.
-func NewSliceReader(streams []io.Reader) (*SliceReader, error) {
-	r := &SliceReader{streams: make([]sliceStream, len(streams))}
+// NewSliceReader reads the symbols of streams. It returns ErrTooManyLargeValues beyond maxLargeBytes of those.
+func NewSliceReader(streams []io.Reader, maxLargeBytes int) (*SliceReader, error) {
+	r := &SliceReader{streams: make([]sliceStream, len(streams)), maxLargeBytes: maxLargeBytes}
 	for column := range r.symbols {
 		r.symbols[column].reset()
 	}
@@ -87,14 +89,23 @@ func (r *SliceReader) readSymbols(stream io.Reader, symbols *streamSymbols, valu
 		d := codec.Decoder{Data: r.message}
 		r.decoder.text = r.decoder.codec.readText(&d, r.decoder.text[:0], d.ReadCount(maxTextBytes))
 		for d.Data = r.decoder.text; len(d.Data) > 0; {
-			symbols.byRank = append(symbols.byRank, values.intern(d.ReadSized()))
+			value, previousBytes := d.ReadSized(), len(values.text)
+			if symbols.byRank = append(symbols.byRank, values.intern(value)); isLargeValue(value) {
+				r.largeBytes += len(values.text) - previousBytes
+			}
 		}
 		if d.Failed {
 			return errInvalidSlice
 		}
+		if r.largeBytes > r.maxLargeBytes {
+			return ErrTooManyLargeValues
+		}
 	}
 	return nil
 }
+
+// GetLargeBytes returns the size of the distinct large values that the streams share among their rows.
+func (r *SliceReader) GetLargeBytes() int { return r.largeBytes }
 
 // RowCount returns the number of rows that r has read.
 func (r *SliceReader) RowCount() int64 { return r.rowCount }
@@ -160,7 +171,7 @@ func (r *SliceReader) translateSymbols(column int, symbols []uint64, sent *strea
 		prefetchValue(values.text[s.start:s.end])
 	}
 	for _, s := range r.newSymbols {
-		list.add(values.text[s.start:s.end])
+		r.builder.addSharedSymbol(column, values.text[s.start:s.end])
 	}
 	return true
 }

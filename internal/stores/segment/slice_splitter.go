@@ -25,7 +25,7 @@ type SplitterOptions struct {
 	ExpectedRowCount int64
 	// Pace is called after each page, without a lock. Its error ends the input.
 	Pace func() error
-	// MaxSharedBytes bounds the repeated values above maxDictionaryValueBytes that the slices hold once, and not for each row.
+	// MaxSharedBytes bounds the repeated large values of pages that the slices hold once, like those of dictionaries.
 	MaxSharedBytes int
 }
 
@@ -52,10 +52,10 @@ type Splitter struct {
 	shards              []splitShard
 	symbols             [symbolColumnCount]interner
 	rowCount, sizeBytes int64
-	// largeValueHashes identifies the values above maxDictionaryValueBytes that rows have had.
-	// sharedBytes of them are in symbols.
-	largeValueHashes map[uint64]bool
-	sharedBytes      int
+	// largeValueHashes identifies the large values that pages have had. sharedBytes of them
+	// are in symbols, and largeEntryBytes of those of dictionaries.
+	largeValueHashes             map[uint64]bool
+	sharedBytes, largeEntryBytes int
 
 	buffer  PageBuffer
 	encoder *blockEncoder
@@ -94,13 +94,15 @@ func (s *Splitter) Release() {
 func (s *Splitter) RowCount() int64 { return s.rowCount }
 
 // SizeBytes returns the size of the finished blocks and of the large values that they share.
-func (s *Splitter) SizeBytes() int64 { return s.sizeBytes + int64(s.sharedBytes) }
+func (s *Splitter) SizeBytes() int64 { return s.sizeBytes + int64(s.sharedBytes+s.largeEntryBytes) }
 
 // AddFile adds the rows of input, except its link rows.
 func (s *Splitter) AddFile(input *SplitInput) error {
 	f, translation := input.File, mergeInput{file: input.File}
+	// The rows of input may use few of the large values, so those are loaded with their first page.
+	skipLarge := func([]byte) (uint32, error) { return unloadedSymbol, nil }
 	for column := range s.symbols {
-		if err := input.File.withSharedLock(func() error { return translation.internDictionary(column, &s.symbols[column], math.MaxInt) }); err != nil {
+		if err := input.File.withSharedLock(func() error { return translation.internDictionary(column, &s.symbols[column], math.MaxInt, skipLarge) }); err != nil {
 			return err
 		}
 		s.growUsedSymbols(column)
@@ -111,8 +113,8 @@ func (s *Splitter) AddFile(input *SplitInput) error {
 		err := scan.ForEachPage(func(summary PageSummary) { numbers = append(numbers, summary.Number) })
 		for index := 0; err == nil && index < len(numbers); index++ {
 			var selected []uint16
-			if selected, err = s.readPage(scan, numbers[index]); err == nil {
-				err = s.addRows(input, selected, &translation.symbols)
+			if selected, err = s.readPage(scan, numbers[index], &translation.symbols); err == nil {
+				err = s.addRows(input, selected)
 			}
 			if err == nil {
 				err = s.options.Pace()
@@ -133,7 +135,7 @@ func (s *Splitter) growUsedSymbols(column int) {
 	}
 }
 
-// shareLargeValue returns the ID of value, which no dictionary can hold, from its second row on.
+// shareLargeValue returns the ID of value, which a page stores, from its second row on.
 // It returns 0 if the block of the row must have a copy.
 func (s *Splitter) shareLargeValue(column int, value []byte) uint32 {
 	id, hash := s.symbols[column].find(value)
@@ -149,8 +151,9 @@ func (s *Splitter) shareLargeValue(column int, value []byte) uint32 {
 	return id
 }
 
-// readPage decodes a page into s.buffer and returns the indexes of the rows of scan.
-func (s *Splitter) readPage(scan *Scan, number uint32) (selected []uint16, err error) {
+// readPage decodes a page into s.buffer and returns the indexes of the rows of scan, which
+// get the symbols of s. symbols maps the dictionary IDs of the file to those.
+func (s *Splitter) readPage(scan *Scan, number uint32, symbols *[symbolColumnCount][]uint32) (selected []uint16, err error) {
 	f, p := scan.file, &s.buffer.page
 	if err := f.lockShared(); err != nil {
 		return nil, err
@@ -163,25 +166,48 @@ func (s *Splitter) readPage(scan *Scan, number uint32) (selected []uint16, err e
 	if selected, err = scan.selectRows(&s.buffer, &scan.resource); err != nil || len(selected) == 0 {
 		return nil, err
 	}
-	return selected, f.decodePage(p, everyColumn)
-}
-
-// addRows adds the selected rows of s.buffer. symbols maps the dictionary IDs of their file to those of s.
-func (s *Splitter) addRows(input *SplitInput, selected []uint16, symbols *[symbolColumnCount][]uint32) (err error) {
-	p := &s.buffer.page
-	p.text = slices.Grow(p.text, vectorBytes)
+	if err := f.decodePage(p, everyColumn); err != nil {
+		return nil, err
+	}
 	// The cache misses of this loop overlap.
 	for column, translated := range symbols {
 		for _, index := range selected {
 			if symbol := &p.rows[index].symbols[column]; *symbol < inlineSymbol {
+				if translated[*symbol] == unloadedSymbol {
+					if translated[*symbol], err = s.loadLargeEntry(f, column, *symbol); err != nil {
+						return nil, err
+					}
+				}
 				*symbol = translated[*symbol]
 			} else if value := p.getSymbol(column, *symbol); len(value) == 0 {
 				*symbol = 0
-			} else if len(value) > maxDictionaryValueBytes {
+			} else if isLargeValue(value) {
 				*symbol = cmp.Or(s.shareLargeValue(column, value), *symbol)
 			}
 		}
 	}
+	return selected, nil
+}
+
+// loadLargeEntry returns the symbol of the dictionary entry id of f. It requires the read lock under which
+// its row was selected, because a scrub blanks the entries of the rows that it removes.
+func (s *Splitter) loadLargeEntry(f *File, column int, id uint32) (uint32, error) {
+	block, err := f.loadDictionaryBlock(f.getDictionary(column), column, id/dictionaryBlockSize)
+	if err != nil {
+		return 0, err
+	}
+	values := &s.symbols[column]
+	previousBytes := len(values.text)
+	symbol := values.intern(block.get(id))
+	s.largeEntryBytes += len(values.text) - previousBytes
+	s.growUsedSymbols(column)
+	return symbol, nil
+}
+
+// addRows adds the selected rows of s.buffer.
+func (s *Splitter) addRows(input *SplitInput, selected []uint16) (err error) {
+	p := &s.buffer.page
+	p.text = slices.Grow(p.text, vectorBytes)
 	findsOwners := input.FindOwners != nil && p.signal != record.Metrics
 	var traceID [2]uint64
 	var traceOwners []record.Owner

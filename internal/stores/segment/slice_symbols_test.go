@@ -23,7 +23,11 @@ func TestSlicesHoldALargeSharedValueOnce(t *testing.T) {
 			Name: values[index%valueCount], Subjects: []record.SubjectDigest{digestRider(index)},
 		}
 	}
-	file := mustOpenBytes(t, encodeRows(t, rows, 0))
+	// The pages store the values, as in a segment of release 7554404.
+	builder := NewBuilder()
+	builder.Add(rows)
+	clear(builder.largeSymbols[:])
+	file := mustOpenBytes(t, encodeSegment(t, 0, func(w *Writer) error { return w.AddBuilder(builder, nil) }))
 	// With a lower limit, the other values stay in the blocks.
 	for maxSharedBytes, maxSizeBytes := range map[int]int64{valueCount * valueBytes: 3 * valueCount * valueBytes, valueBytes: 2 * rowCount * valueBytes} {
 		splitter := newTestSplitter(3, rowCount)

@@ -34,7 +34,7 @@ func buildRuns(t *testing.T, splitters []*Splitter, shardIndexes []uint32, maxBy
 		require.NoError(t, splitter.WriteSlices(stream, shardIndexes))
 		streams = append(streams, stream)
 	}
-	reader, err := NewSliceReader(streams)
+	reader, err := NewSliceReader(streams, MaxLargeValueBytes)
 	require.NoError(t, err)
 	for range shardIndexes {
 		runs = append(runs, mustOpenBytes(t, encodeSegment(t, 2000, func(w *Writer) (err error) {
@@ -120,7 +120,7 @@ func encodeTestSlices(t testing.TB) []byte {
 }
 
 func readSlices(stream []byte) (*Builder, error) {
-	reader, err := NewSliceReader([]io.Reader{bytes.NewReader(stream)})
+	reader, err := NewSliceReader([]io.Reader{bytes.NewReader(stream)}, MaxLargeValueBytes)
 	builder := NewBuilder()
 	if err == nil {
 		_, err = reader.Fill(builder, 1<<20)

@@ -143,6 +143,9 @@ func (w *Writer) Release() {
 		if w.symbols[column].values.getDictionaryBytes() > maxRetainedSymbolBytes {
 			w.symbols[column], w.tokens[column] = symbolTable{}, columnTokens{}
 		}
+		if w.dictionaries[column].largeBytes > minDictionaryBytes {
+			w.dictionaries[column].values = interner{}
+		}
 	}
 	w.counts.reset()
 	w.options.Pool.releaseWriter(w)
@@ -183,6 +186,7 @@ func (w *Writer) AddBuilder(b *Builder, erased *Predicate) error {
 		return w.addBuilderLinks(b, erased)
 	}
 	if err == nil {
+		w.expectLargeValues(b)
 		err = w.loadSymbols(func(column int, values *interner) error {
 			list := &b.symbols[column]
 			w.builderSymbols[column] = values.internAll(w.builderSymbols[column][:0], list.text, list.spans)
@@ -328,6 +332,9 @@ func (w *Writer) addSymbols(symbols *[symbolColumnCount]uint32, inline *[symbolC
 		} else if tokens := &w.tokens[column]; tokens.listedIDs[id/64]>>(id%64)&1 != 0 {
 			subjects = w.addMentions(subjects, tokens.listedByID[id])
 		}
+		if dictionary := &w.dictionaries[column]; dictionary.largeBytes > 0 && isLargeValue(dictionary.values.get(id)) {
+			w.encoder.largeBytes += len(dictionary.values.get(id))
+		}
 		encoder.ids = append(encoder.ids, uint64(id))
 	}
 	return subjects
@@ -348,7 +355,12 @@ func (w *Writer) admitSymbol(column int, symbol uint32, inline *[symbolColumnCou
 		w.encoder.addString(&w.encoder.symbols[column].inline, value)
 		return 0, w.addMentions(subjects, tokens)
 	}
-	if w.tokens[column].addEntryTokens(id, tokens, subjects); symbol < inlineSymbol {
+	listed := subjects
+	if isLargeValue(value) {
+		// After a log line with the class path, every row would list all its tokens.
+		listed = subjectList{}
+	}
+	if w.tokens[column].addEntryTokens(id, tokens, listed); symbol < inlineSymbol {
 		w.symbols[column].ids[symbol] = id
 	}
 	return id, subjects

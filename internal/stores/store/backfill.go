@@ -112,7 +112,7 @@ func (s *Set) backfillBatch(ctx context.Context) error {
 }
 
 // examineEntry finds the pages of the pinned entry e that the current rules affect,
-// unless they are too many to patch.
+// unless they are too many to patch, or its index has to be built again.
 func (s *Set) examineEntry(ctx context.Context, e *entry) (change ruleChange, canPatch bool, err error) {
 	defer s.manager.metrics.addBusyTime(operationBackfill, time.Now())
 	s.mutex.Lock()
@@ -123,10 +123,13 @@ func (s *Set) examineEntry(ctx context.Context, e *entry) (change ruleChange, ca
 		maxGrowthBytes = 0
 	}
 	var scheduler yielder
-	canPatch, err = e.file.CanPatch(change.RuleChange, maxGrowthBytes, func() error {
+	pace := func() error {
 		scheduler.yieldIfDue()
 		return ctx.Err()
-	})
+	}
+	if canPatch, err = e.file.HasCompleteTokenIndex(pace); canPatch && err == nil {
+		canPatch, err = e.file.CanPatch(change.RuleChange, maxGrowthBytes, pace)
+	}
 	return change, canPatch, s.checkReadError(e, err)
 }
 

@@ -46,6 +46,8 @@ type entry struct {
 
 	// isMissing is set once the file could not be opened again.
 	isMissing bool
+	// isMergeBoundary is set once its large values have not fitted one merge with those of the segments before it.
+	isMergeBoundary bool
 
 	pinCount              int
 	verifiedAt, retiredAt time.Time

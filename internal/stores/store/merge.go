@@ -36,7 +36,8 @@ func combineMetadata(inputs []*entry) segment.Metadata {
 	return metadata
 }
 
-// merge replaces the pinned inputs with one segment, which inherits their stamp.
+// merge replaces the pinned inputs with one segment, which inherits their stamp. If their large
+// values do not fit one, it only sets an isMergeBoundary, and the caller chooses other inputs.
 func (c *Chain) merge(ctx context.Context, inputs []*entry) error {
 	s := c.set
 	if err := s.checkLinksApplied(inputs...); err != nil {
@@ -71,6 +72,10 @@ func (c *Chain) merge(ctx context.Context, inputs []*entry) error {
 		s.manager.metrics.restartedMerges.Inc()
 	}
 	if inputErr, isInputErr := errors.AsType[*segment.InputError](err); isInputErr {
+		if errors.Is(err, segment.ErrTooManyLargeValues) {
+			s.update(func() { inputs[inputErr.Index].isMergeBoundary = true })
+			return nil
+		}
 		return s.checkReadError(inputs[inputErr.Index], err)
 	}
 	return err

@@ -114,7 +114,7 @@ func (p *mergePolicy) forEachMerge(chain []*entry, visit func(inputs []*entry) b
 		count := 1
 		if p.isMergeable(chain[0]) {
 			for count < len(chain) && p.isMergeable(chain[count]) && chain[count].offsets.After == chain[count-1].offsets.Through &&
-				p.getWindow(chain[count]) == p.getWindow(chain[0]) {
+				p.getWindow(chain[count]) == p.getWindow(chain[0]) && !chain[count].isMergeBoundary {
 				count++
 			}
 		}

@@ -202,10 +202,12 @@ type SegmentInfo struct {
 	IsCorrupt bool            `json:"is_corrupt,omitempty"`
 	// MergeMemoryBytes is segment.Header.EstimateMergeBytes.
 	MergeMemoryBytes int64 `json:"-"`
+	// IsMergeBoundary is set if the segment can only be the first input of a merge.
+	IsMergeBoundary bool `json:"-"`
 }
 
 func (e *entry) describeLocked() SegmentInfo {
-	info := SegmentInfo{Offsets: e.offsets, SizeBytes: e.sizeBytes, Stamp: e.stamp, IsCorrupt: e.isCorrupt}
+	info := SegmentInfo{Offsets: e.offsets, SizeBytes: e.sizeBytes, Stamp: e.stamp, IsCorrupt: e.isCorrupt, IsMergeBoundary: e.isMergeBoundary}
 	if e.file != nil {
 		info.Level, info.RowCount = e.file.Header().Level, e.file.Header().RowCount()
 		info.MergeMemoryBytes = e.file.Header().EstimateMergeBytes()

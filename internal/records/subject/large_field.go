@@ -1,0 +1,56 @@
+package subject
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"github.com/torvik/tombline/internal/records/wire"
+)
+
+const (
+	// A scanner keeps the findings of each resource and scope above minCachedFieldBytes, up to
+	// maxCachedFindingCount in all. Scrubs and rounds match one row at a time, and would scan it for each.
+	minCachedFieldBytes   = 4 << 10
+	maxCachedFindingCount = 1 << 18
+)
+
+// fieldSeeds are random, so that a sender cannot choose fields whose keys collide.
+var fieldSeeds = [...]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+
+// fieldKey identifies a field without a copy of its text.
+type fieldKey struct {
+	message *wire.Message
+	hashes  [len(fieldSeeds)]uint64
+}
+
+type fieldCache struct {
+	findingsByKey map[fieldKey][]finding
+	findingCount  int
+}
+
+// scanInherited appends the distinct findings of content, a resource or a scope, in order of rank.
+func (s *scanner) scanInherited(message *wire.Message, content []byte) {
+	// Whether a call exceeds its limit on probes must not depend on earlier calls.
+	usesCache := len(content) > minCachedFieldBytes && s.remainingProbes > MaxProbeCount
+	var key fieldKey
+	cache := &s.largeFields
+	if usesCache {
+		key = fieldKey{message, [...]uint64{maphash.Bytes(fieldSeeds[0], content), maphash.Bytes(fieldSeeds[1], content)}}
+		if cached, isCached := cache.findingsByKey[key]; isCached {
+			s.findings = append(s.findings, cached...)
+			return
+		}
+	}
+	start := len(s.findings)
+	s.tokenRank = rankInheritedToken
+	s.scanMessage(message, content)
+	s.tokenRank = rankMention
+	ordered := orderFindings(s.findings[start:])
+	if s.findings = s.findings[:start+len(ordered)]; !usesCache || s.remainingProbes < 0 {
+		return
+	}
+	if cache.findingsByKey == nil || cache.findingCount > maxCachedFindingCount {
+		*cache = fieldCache{findingsByKey: map[fieldKey][]finding{}}
+	}
+	cache.findingsByKey[key], cache.findingCount = slices.Clone(ordered), cache.findingCount+1+len(ordered)
+}

@@ -1,0 +1,115 @@
+package segment
+
+import (
+	"errors"
+	"hash/maphash"
+	"slices"
+	"unsafe"
+
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+// A large value is a resource, scope or name above maxSmallValueBytes, such as one with a class path. Outside a
+// dictionary it costs its size and an index entry for each of its tokens in every row. So a Writer does not
+// limit those that rows share: the cuts, the rounds and the merges limit its input instead.
+
+const (
+	maxSmallValueBytes = 4 << 10
+	// A large value with fewer than minLargeValueUseCount rows is stored in their pages, and takes no memory.
+	minLargeValueUseCount = 3
+	// MaxLargeValueBytes bounds the distinct large values that a round or a merge combines. It is half of the default Cache.
+	MaxLargeValueBytes = 32 << 20
+	// maxLargeDictionaryBytes exceeds the large values of any range of a log. Only a salvage can reach it.
+	maxLargeDictionaryBytes = 128 << 20
+	// A dictionary block ends beyond maxDictionaryBlockBytes, so large values take at most largeEntryCount IDs with the skipped ones.
+	maxDictionaryBlockBytes = dictionaryBlockSize * maxSmallValueBytes
+	largeEntryCount         = (maxLargeDictionaryBytes + maxDictionaryBytes) / maxSmallValueBytes
+	// maxPageLargeBytes ends a page by the large entries of its rows, which a reader may copy for each row.
+	maxPageLargeBytes = 4 << 20
+)
+
+// ErrTooManyLargeValues means that the inputs of a round or a merge exceed its limit on large values.
+var ErrTooManyLargeValues = errors.New("the inputs have too many distinct resources, scopes and names above 4 KiB")
+
+func isLargeValue(value []byte) bool { return len(value) > maxSmallValueBytes }
+
+// MeasureLargeValues returns the most that the large values of rows take in a segment.
+func MeasureLargeValues(rows []record.Row) (byteCount int) {
+	var previous [symbolColumnCount][]byte
+	for index := range rows {
+		for column, value := range [...][]byte{rows[index].Resource, rows[index].Scope, rows[index].Name} {
+			if isLargeValue(value) && !isSameSlice(value, previous[column]) {
+				byteCount, previous[column] = byteCount+len(value), value
+			}
+		}
+	}
+	return (minLargeValueUseCount - 1) * byteCount
+}
+
+func isSameSlice(first, second []byte) bool {
+	return len(first) == len(second) && unsafe.SliceData(first) == unsafe.SliceData(second)
+}
+
+// largeEntries is the state of a dictionaryBuilder for large values.
+type largeEntries struct {
+	// largeUseCounts holds the number of rows by the hash of their value.
+	largeUseCounts map[uint64]int
+	// largeBytes is the size of those that are admitted.
+	largeBytes int
+}
+
+func (b *dictionaryBuilder) getLargeUseCount(value []byte) int {
+	return b.largeUseCounts[maphash.Bytes(b.values.seed, value)]
+}
+
+// expectLargeValue announces rowCount further rows with value, and reports whether they make it an entry.
+func (b *dictionaryBuilder) expectLargeValue(value []byte, rowCount int) (isNewEntry bool) {
+	if b.largeUseCounts == nil {
+		b.largeUseCounts = map[uint64]int{}
+	}
+	hash := maphash.Bytes(b.values.seed, value)
+	previousCount := b.largeUseCounts[hash]
+	b.largeUseCounts[hash] += rowCount
+	return previousCount < minLargeValueUseCount && previousCount+rowCount >= minLargeValueUseCount
+}
+
+// getNextID returns the ID for a new entry. It skips the rest of a block beyond maxDictionaryBlockBytes.
+func (b *dictionaryBuilder) getNextID() int {
+	firstID := (len(b.values.spans) - 1) / dictionaryBlockSize * dictionaryBlockSize
+	if len(b.values.text)-int(b.values.spans[firstID].start) > maxDictionaryBlockBytes {
+		return firstID + dictionaryBlockSize
+	}
+	return len(b.values.spans)
+}
+
+// addSharedSymbol appends a value that rows of the input share, and returns its index.
+func (b *Builder) addSharedSymbol(column int, value []byte) uint32 {
+	index := b.symbols[column].add(value)
+	if isLargeValue(value) {
+		b.largeSymbols[column] = append(b.largeSymbols[column], index)
+	}
+	return index
+}
+
+// expectLargeValues announces the shared large values of b to the dictionaries.
+func (w *Writer) expectLargeValues(b *Builder) {
+	for column, largeSymbols := range b.largeSymbols {
+		if len(largeSymbols) == 0 {
+			continue
+		}
+		rowCounts := make([]uint32, len(b.symbols[column].spans))
+		for tableIndex := range b.tables {
+			t := &b.tables[tableIndex]
+			for _, r := range t.rows {
+				rowCounts[t.getPackedRow(r.start).symbols[column]]++
+			}
+		}
+		dictionary, addedBytes := &w.dictionaries[column], 0
+		for _, symbol := range largeSymbols {
+			if value := b.symbols[column].get(symbol); dictionary.expectLargeValue(value, int(rowCounts[symbol])) {
+				addedBytes += len(value)
+			}
+		}
+		dictionary.values.text = slices.Grow(dictionary.values.text, addedBytes)
+	}
+}

@@ -1,0 +1,51 @@
+package store
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+func (f *fixture) requireSegmentCount(expected int) {
+	f.t.Helper()
+	if current := f.Status(); current.SegmentCount != expected || current.Err != nil {
+		f.t.Fatalf("Status() = %+v, expected %d segments", current, expected)
+	}
+}
+
+func TestErasureFindsAResourceAfterOnesThatOnlyTheMergeAdmits(t *testing.T) {
+	// By the time of the merge, no pooled Writer remembers the values.
+	runWithStore(t, Config{IdleMergeDelay: 10 * time.Minute}, Options{}, func(t *testing.T, f *fixture) {
+		view := f.ledger.set.View()
+		for offset := uint64(1); offset <= 4; offset++ {
+			rows := []record.Row{{Signal: record.Logs, Resource: encodeResource("owner", formatKeylessID(1))}}
+			// Beyond 1 MiB, a dictionary refuses a device that has only one rider in its segment.
+			for pod := range 300 {
+				rows = append(rows, record.Row{Signal: record.Traces, Resource: encodeResource("pod", fmt.Sprint(pod, strings.Repeat(" ", 3600)))})
+				rows = append(rows, record.Row{Signal: record.Logs, Resource: encodeResource("job", fmt.Sprint(pod))})
+			}
+			for device := range uint64(60) {
+				rows = append(rows, record.Row{Signal: record.Traces, Resource: encodeResource("model", fmt.Sprint(device)), Attributes: encodeAttributes("user.id", fmt.Sprint("r-", 4*device+offset))})
+			}
+			for index := range rows {
+				rows[index].Position = record.Position{Offset: offset, Ordinal: uint32(index)}
+				view.Matcher().SetSubjects(&rows[index])
+			}
+			require.NoError(t, buildRows(f.Store, rows, offset, view.Stamp()))
+			f.rows = append(f.rows, rows...)
+		}
+		time.Sleep(10 * time.Minute)
+		settle()
+		f.requireSegmentCount(1)
+		f.ledger.erase(f.ledger.digestSubject("user.id", formatKeylessID(1)))
+		settle()
+		if count, expected := countStore(t, f.Store), len(f.rows)-4; count != expected {
+			t.Fatalf("%d rows are left after the erasure, expected %d", count, expected)
+		}
+		f.requireScrubbed()
+	})
+}

@@ -1,0 +1,15 @@
+# A merge indexed the tokens of a resource under the wrong block
+
+**Found by** the change for [large resources](large-resource-stored-per-row.md). It assumed one token list for each dictionary ID, and an older test of merges panicked.
+
+**Symptom.** After a merge, a scrub left the records that had the erased ID in their resource without a key. If the index named a block beyond the dictionary, the scrub marked the intact segment corrupt instead. Both were shown in a store, not on real processes. Release 7554404 has the same code.
+
+**Cause.** A merge can admit a value that the pages of its inputs stored, such as a phone model with one rider in each input. For every later row with it, the writer appended another token list. The lists of all later entries were then too far back, so the subject index named a later dictionary block, in which a scrub found nothing.
+
+**Fix.** A list is added only for a new ID. A backfill compares the index of each merged segment with its dictionaries, and rewrites one that differs, under all tombstones. The upgrade from 7554404 is such a backfill.
+
+**Wrong guesses.** The first tests passed without the fix. A pooled writer remembers values for five minutes, so the merge has to come later. And the repeated values are unharmed, because their rows list their tokens: only later entries are lost.
+
+**Tests.** `TestErasureFindsAResourceAfterOnesThatOnlyTheMergeAdmits`, `TestTokensUnderALaterBlockAreDetected`.
+
+**Cost.** A backfill matches the dictionaries of merged segments once more. Until it has reached an affected segment, reads can return such records.
