@@ -359,8 +359,9 @@ paths:
       operationId: exportLedger
       tags: [Cluster]
       summary: Download a new backup of the ledger
-      description: The parameters describe a backup that this one is to replace. The answer is 409 if the cluster lacks its newest entry.
+      description: The parameters describe a backup that this one is to replace. The answer is 409 if the cluster lacks any of its entries. Without `id`, only tombstones and rules are compared.
       parameters:
+        - {name: id, in: query, schema: {type: string}}
         - {name: ledger_id, in: query, schema: {type: string}}
         - {name: sequence, in: query, schema: {type: integer, format: int64}}
         - {name: head_digest, in: query, schema: {type: string}}
