@@ -37,6 +37,7 @@ func testRecordsBeforeARuleChange(t *testing.T, entry *harness.Node, isRegrouped
 		}
 	}
 	retried := map[string][]string{"retry-of-12": listJobBodies(11, alias+"=r-1"), "retry-of-9": listJobBodies(8, alias+"=r-1")}
+	retried["retry-of-erased"] = listJobBodies(7, alias+"=r-1 "+alias+"=r-3")
 	for trace, bodies := range retried {
 		sendTraceLogs(t, entry, trace, bodies...)
 	}
@@ -50,12 +51,13 @@ func testRecordsBeforeARuleChange(t *testing.T, entry *harness.Node, isRegrouped
 	if sendTraceLogs(t, entry, "unrelated", "summary"); isRegrouped {
 		regroupRecords(t, entry)
 	}
+	fileErasure(t, entry, "r-3")
 	waitUntilErased(t, entry, fileErasure(t, entry, "r-1"))
 	harness.Retry(t, func(ctx context.Context) (*client.RuleSet, error) {
 		return entry.Client.AddRules(ctx, client.Rules{Keys: []client.KeyRule{{Key: "user.id", Aliases: []string{alias}}}})
 	})
 	waitForBackfill(t, entry)
-	expectCounts(map[string]int{"erased-before": 0, "retry-of-12": 12, "retry-of-9": 9})
+	expectCounts(map[string]int{"erased-before": 0, "retry-of-12": 12, "retry-of-9": 9, "retry-of-erased": 8})
 
 	for trace, bodies := range retried {
 		sendTraceLogs(t, entry, trace, bodies...)
@@ -67,7 +69,8 @@ func testRecordsBeforeARuleChange(t *testing.T, entry *harness.Node, isRegrouped
 	}
 	waitUntilErased(t, entry, fileErasure(t, entry, "r-2"))
 	expectCounts(map[string]int{
-		"retry-of-12": 12, "retry-of-9": 9, "erased-after": 0, "job-of-8": 7, "job-of-9": 9, "late-eighth": 7, "late-ninth": 9, "unrelated": 1,
+		"retry-of-12": 12, "retry-of-9": 9, "retry-of-erased": 8, "erased-after": 0,
+		"job-of-8": 7, "job-of-9": 9, "late-eighth": 7, "late-ninth": 9, "unrelated": 1,
 	})
 	count := countRecords(t, entry, client.SignalLogs, "label", "later-rider")
 	if count < 10 {

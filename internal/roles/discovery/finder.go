@@ -231,6 +231,11 @@ func (p *pass) resolveTraces(ctx context.Context, traces []record.TraceDigest) (
 	if err == nil {
 		err = p.addRecordEvidence(ctx, traces, summariesByTrace)
 	}
+	if err == nil && p.mayLackLinkRows(pinned) {
+		for index := 0; err == nil && index < len(summaries); index++ {
+			err = p.countDroppedValues(&summaries[index])
+		}
+	}
 	if err != nil {
 		return found, err
 	}

@@ -1,6 +1,7 @@
 package discovery
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
@@ -9,6 +10,8 @@ import (
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
 func TestRecordsReplaceLostLinkRows(t *testing.T) {
@@ -33,6 +36,19 @@ func TestRecordsReplaceLostLinkRows(t *testing.T) {
 				loseLinks(&next, window)
 				next.Version++
 				c.layouts.Publish(&next)
+
+				// A retry names the ninth rider of trace 1, whose record is erased.
+				marker := makeLinkRow(0, link.NewPendingMarker(link.PersonKey, 1))
+				marker.TraceID = c.tombstones.View().Digester().DigestTrace(&[16]byte{1})
+				var settled []tombstone.Link
+				require.NoError(t, c.finder.SettleMarkers(t.Context(), MarkerRequest{
+					Map: c.Map(), Rows: []record.Row{marker},
+					History: History{ListDigests: func(uint64) ([]record.SubjectDigest, error) { return []record.SubjectDigest{makeRider(2).Digest}, nil }},
+					Commit:  func(_ context.Context, found Findings) (uint64, error) { settled = found.Links; return 0, nil },
+				}))
+				if len(settled) != 1 || !settled[0].IsShared {
+					t.Errorf("the marker gets the tombstones %+v, expected one that is shared", settled)
+				}
 
 				digester, later := c.tombstones.View().Digester(), []record.Row{makeLinkRow(0), makeLinkRow(0)}
 				for index := range later {

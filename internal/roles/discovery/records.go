@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -53,15 +54,14 @@ func (p *pass) addRecordEvidence(ctx context.Context, traces []record.TraceDiges
 		p.recordArrivals = &arrivalRange{-AnyArrival, AnyArrival}
 	}
 	defer func() { p.recordArrivals = nil }()
-	if _, err := p.readEvidence(ctx, request, summariesByTrace); err != nil {
-		return err
-	}
-	for _, summary := range summariesByTrace {
-		if err := p.countDroppedValues(summary); err != nil {
-			return err
-		}
-	}
-	return nil
+	_, err := p.readEvidence(ctx, request, summariesByTrace)
+	return err
+}
+
+// mayLackLinkRows reports whether an erased value of a trace may be in no link row under the layout pinned.
+func (p *pass) mayLackLinkRows(pinned *layout.Layout) bool {
+	return p.History.OutdatedThrough != 0 || p.isDerived || slices.ContainsFunc(pinned.Windows, pinned.HasLostLinks) ||
+		slices.ContainsFunc(p.Map.Partitions, func(placement cluster.Partition) bool { return len(placement.AcceptedDamage) > 0 })
 }
 
 // erasesRecords reports whether the trace of e is not shared under the key of an erased owner.

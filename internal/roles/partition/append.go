@@ -420,6 +420,7 @@ func (l *leadership) startRangeIfEmpty(meanCutInterval time.Duration) {
 // countDuplicate commits the drops of a repeated arrival, and returns their pending markers. It logs
 // those too, because the first arrival may precede the erasure by more than the link horizon.
 func (r *replica) countDuplicate(ctx context.Context, l *leadership, inspected *inspection, pending *pendingAppend) (markers string, err error) {
+	inspected.isDuplicate = true
 	if err = r.filterWithinMemory(ctx, l, inspected, pending); status.Is(err, status.TooLarge) {
 		err = inspected.filterInParts(func(part *inspection) error { return r.filterAtLogStamp(ctx, l, part) })
 	}

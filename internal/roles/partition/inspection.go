@@ -29,6 +29,8 @@ type inspection struct {
 	erasedCount int
 	// isRepetition is set for a batch whose payload is also that of another batch.
 	isRepetition bool
+	// isDuplicate is set for a retry, whose rows are counted and not stored.
+	isDuplicate bool
 	// isModified is true if filter has removed a row or an exemplar.
 	isModified bool
 	// droppedLinks is the encoded link rows of the removed rows, or nil. It includes resentLinks, those of the request.
@@ -47,7 +49,7 @@ func (i *inspection) reset() {
 func (i *inspection) release() {
 	if cap(i.batch.Rows) <= maxPooledRowCount && cap(i.namings) <= link.MaxValueCount*maxPooledRowCount && cap(i.batch.Buffer) <= largeBatchBytes {
 		i.reset()
-		i.probeLimit, i.isRepetition = 0, false
+		i.probeLimit, i.isRepetition, i.isDuplicate = 0, false, false
 		inspectionPool.Put(i)
 	}
 }
@@ -89,6 +91,9 @@ func (i *inspection) filter(view *tombstone.View, arrival time.Duration) (err er
 // sequence of the rows that are linked to one within the batch.
 func (i *inspection) markLinkedRows() error {
 	rows, hasMarker := i.batch.Rows, false
+	if i.isDuplicate {
+		i.deriver.Group(i.view.Digester(), rows, i.namings)
+	}
 	for index := range i.namings {
 		naming := &i.namings[index]
 		if i.sequences[naming.RowIndex] == 0 {
@@ -141,6 +146,10 @@ func markMergedKeys(namings []record.Naming, groups link.KeyGroups) {
 
 // chooseMarker returns the pending marker of key and sequence, unless the trace is known to be shared.
 func (i *inspection) chooseMarker(traceID *[16]byte, key record.KeyID, sequence uint64) (record.Owner, error) {
+	// The stored rows of a retry may be from when none of its values was erased, and their link rows may be lost.
+	if i.isDuplicate && link.IsShared(i.deriver.FindOwners(traceID), key) {
+		return link.NewSharedMarker(key), nil
+	}
 	links, err := i.view.FindLinks(i.view.Digester().DigestTrace(traceID))
 	groups := i.view.Matcher().KeyGroups()
 	if slices.ContainsFunc(links, func(found tombstone.Link) bool { return found.IsShared && groups.SharesKey(found.Owner.Key, key) }) {
