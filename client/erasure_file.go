@@ -71,6 +71,9 @@ type ErasureFileRow struct {
 	DuplicateOfLine int     `json:"duplicate_of_line,omitempty"`
 	MatchCount      *uint64 `json:"match_count,omitempty"`
 	Error           string  `json:"error,omitempty"`
+	// LinkedCount is set with MatchCount. It counts the other records that the erasure would remove with their traces.
+	LinkedCount             *uint64 `json:"linked_count,omitempty"`
+	LinkedCountIsLowerBound bool    `json:"linked_count_is_lower_bound,omitempty"`
 	// ErasedBy is set in a dry run if all subjects of the row are erased already. It is the ID of that erasure.
 	ErasedBy string `json:"erased_by,omitempty"`
 	// Related holds the most frequent identifiers beside the subjects, and OmittedRelatedCount counts the others.

@@ -184,8 +184,20 @@ func listUnshared(row *client.ErasureFileRow) (subjects []client.Subject) {
 	return subjects
 }
 
-// linkedRecordsNotice follows a match count above 0, which can be a small part of what the erasure removes.
-const linkedRecordsNotice = "An erasure also removes the other spans and logs of the person's traces, which are not counted here."
+// describeLinkedRecords follows a match count above 0, which can be a small part of what the erasure removes.
+func describeLinkedRecords(rows ...client.ErasureFileRow) string {
+	var linkedCount uint64
+	var qualifier string
+	for _, row := range rows {
+		if row.LinkedCount != nil {
+			linkedCount += *row.LinkedCount
+		}
+		if row.LinkedCountIsLowerBound || row.MatchCount != nil && row.LinkedCount == nil {
+			qualifier = "at least "
+		}
+	}
+	return fmt.Sprintf("An erasure also removes the other spans and logs of the person's traces: %s%s.", qualifier, formatCount(linkedCount))
+}
 
 // printDryRun prints the dry run of KEY=VALUE arguments.
 func printDryRun(command *cobra.Command, options *clientOptions, row *client.ErasureFileRow) error {
@@ -194,7 +206,7 @@ func printDryRun(command *cobra.Command, options *clientOptions, row *client.Era
 		summary = fmt.Sprintf("Already erased by %s. %s", row.ErasedBy, summary)
 	}
 	if *row.MatchCount > 0 {
-		summary += "\n" + linkedRecordsNotice
+		summary += "\n" + describeLinkedRecords(*row)
 	}
 	if err := printResult(command, options, row, summary); err != nil || options.json || len(row.Related) == 0 {
 		return err

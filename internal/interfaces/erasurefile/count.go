@@ -14,7 +14,7 @@ import (
 
 const maxConcurrentCountCalls = 4
 
-// countRows sets the MatchCount of each of rows, and with findsRelated its Related.
+// countRows sets the MatchCount and the LinkedCount of each of rows, and with findsRelated its Related.
 func (h *handler) countRows(r *http.Request, rows []acceptedRow, findsRelated bool) error {
 	response, err := h.readers.Begin(r)
 	if err != nil {
@@ -29,7 +29,10 @@ func (h *handler) countRows(r *http.Request, rows []acceptedRow, findsRelated bo
 	for _, row := range rows {
 		group.Go(func() error {
 			matchCount, err := h.countMatches(ctx, response.View(), row.request.Subjects)
-			if row.result.MatchCount = &matchCount; err == nil && findsRelated && matchCount > 0 {
+			if row.result.MatchCount, row.result.LinkedCount = &matchCount, new(uint64); err == nil && matchCount > 0 {
+				err = h.countLinkedRecords(ctx, response.View(), row)
+			}
+			if err == nil && findsRelated && matchCount > 0 {
 				err = h.findRelated(ctx, response.View(), row)
 			}
 			return err

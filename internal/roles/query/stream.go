@@ -31,6 +31,8 @@ const (
 // ScanRequest asks for all rows of Query, in no particular order.
 type ScanRequest struct {
 	Query
+	// TraceIDs, unless empty, has up to MaxTraceCount distinct IDs, and selects the rows of those traces.
+	TraceIDs [][16]byte
 	// Columns is the set of fields that the caller reads; 0 means all. Time and
 	// Position are always set. Other fields may be set, Attributes only in part.
 	Columns segment.Columns
@@ -50,7 +52,7 @@ func (e *Engine) Scan(ctx context.Context, view *tombstone.View, request ScanReq
 	if err != nil {
 		return Coverage{}, err
 	}
-	task.Columns, task.Distinct = request.Columns, request.Distinct
+	task.Columns, task.Distinct, task.TraceIDs = request.Columns, request.Distinct, request.TraceIDs
 	var (
 		visitLock = platform.NewSemaphore(1)
 		rowCount  int

@@ -31,6 +31,8 @@ function describeRow(row, lines) {
 
 const describeErasedRow = (row) => [createBadge("neutral", "Already erased"), h("div", createErasureLink({ id: row.erased_by }))];
 const describeCount = (count) => (count > 0 ? h("strong", formatCount(count)) : createBadge("warning", "None: check the spelling"));
+const describeLinkedCount = ({ linked_count: count, linked_count_is_lower_bound: isLowerBound }) =>
+  (count > 0 || isLowerBound ? h("div", h("small.muted", `and ${isLowerBound ? "at least " : ""}${formatCount(count)} in their traces`)) : "");
 
 // Fills countCells, which has an element for each row of entry.reviewFile, and related, while isActive returns true.
 async function examineRows(page, entry, countCells, related, isActive) {
@@ -38,7 +40,7 @@ async function examineRows(page, entry, countCells, related, isActive) {
   for (let offset = 0; offset < countCells.length && isActive(); offset += countPageRowCount) {
     const request = { ...entry.reviewFile, ...dryRun, offset, limit: countPageRowCount };
     const { rows } = await sendFile(page, request);
-    for (const [index, row] of rows.entries()) countCells[offset + index].replaceWith(describeCount(row.match_count));
+    for (const [index, row] of rows.entries()) countCells[offset + index].replaceWith(describeCount(row.match_count), describeLinkedCount(row));
     if (!entry.subjects && rows.some((row) => row.match_count > 0)) related.addRows((await sendFile(page, { ...request, find_related: true })).rows.filter(isPerson));
   }
   // The identifiers of one person are examined together, so that none is taken for someone else.
@@ -85,7 +87,7 @@ export function renderReview(page, entry, rows, showResults) {
     ]))),
     related.element, progress,
     refusedCount > 0 ? createNotice("bad", `${formatQuantity(refusedCount, "line is", "lines are")} refused.`, h("p", "Nothing was filed. Go back, and correct or remove each refused line."))
-      : createNotice("warning", "This cannot be undone.", h("p", "Every record with one of these identifiers is removed, and so are the other spans and logs of the person's traces, which are not counted above. All future records with one of the identifiers are dropped.")),
+      : createNotice("warning", "This cannot be undone.", h("p", "Every record with one of these identifiers is removed, and so are the other spans and logs of the person's traces. All future records with one of the identifiers are dropped.")),
     filingErrors,
     h("div.actions", backButton, refusedCount === 0 && eraseButton));
 }
