@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/test/harness"
 )
 
@@ -52,4 +53,24 @@ func testJobOfAnotherKey(t *testing.T, entry *harness.Node, isRegrouped bool) {
 	if export := waitUntilExportIsReady(t, entry, exportID); export.RowCount != 2*otherRiderCount {
 		t.Errorf("the export has %d rows, expected %d", export.RowCount, 2*otherRiderCount)
 	}
+}
+
+func TestErasureRemovesTheOwnAddressInAJobOfAddresses(t *testing.T) {
+	t.Parallel()
+	const otherRiderCount = 9
+	entry, bodies := harness.StartCluster(t, harness.Options{Config: "cut_interval: 100ms\n"}).Nodes[0], []string{"user.id=r-1 user.email=ada@example.com", "user.email=ada@example.com"}
+	for index := range otherRiderCount {
+		bodies = append(bodies, fmt.Sprintf("user.email=rider%d@example.com", index))
+	}
+	sendTraceLogs(t, entry, "job", bodies...)
+	waitUntilErased(t, entry, fileErasure(t, entry, "r-1"))
+	ownCount := countRecords(t, entry, client.SignalLogs, "user.email", "ada@example.com")
+	if count := countRecords(t, entry, client.SignalLogs, "label", "job") - ownCount; count != otherRiderCount {
+		t.Fatalf("%d records of other riders stay, expected %d", count, otherRiderCount)
+	}
+	var violation error
+	if ownCount > 0 {
+		violation = fmt.Errorf("%d records with the address of the erased rider stay", ownCount)
+	}
+	require.ExpectFailure(t, "a record with only the rider's own address stays in a job of addresses", violation)
 }
