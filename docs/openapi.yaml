@@ -528,7 +528,7 @@ components:
         literal: {type: boolean}
         allow_new_key: {type: boolean}
         dry_run: {type: boolean, description: "Files nothing."}
-        count_matches: {type: boolean, description: "Sets match_count. It needs dry_run and the scope query."}
+        count_matches: {type: boolean, description: "Sets match_count and linked_count. It needs dry_run and the scope query."}
         find_related: {type: boolean, description: "Sets related. It needs count_matches."}
         additional_subjects: {type: object, additionalProperties: {type: array, items: {$ref: "#/components/schemas/Subject"}}, description: "Maps a line number to further subjects of its erasure. A row that was filed with them is not filed again without them."}
         offset: {type: integer, format: int64, description: "The index of the first row to process."}
@@ -553,6 +553,8 @@ components:
         keys: {type: array, items: {type: string}}
         duplicate_of_line: {type: integer, format: int64, description: "An earlier line with the same content. Both share one erasure."}
         match_count: {type: integer, format: int64}
+        linked_count: {type: integer, format: int64, description: "The other records that the erasure would remove with their traces."}
+        linked_count_is_lower_bound: {type: boolean}
         erased_by: {type: string, description: "In a dry run, the erasure since which all subjects of the row are erased."}
         related: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/RelatedIdentifier"}, description: "The other identifiers in the attributes of the matching records, most frequent first."}
         omitted_related_count: {type: integer, format: int64}

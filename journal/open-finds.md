@@ -6,7 +6,7 @@ Independent checks showed these on real processes at c677de3, each at least twic
 |---|---|---|
 | Clients | One client reads a page of 30 MB at 128 KiB/s. All 275 other queries on its node get 503 for 120 s. | Since c0c8bb5 the charge lasts until the answer is sent. `reservation.add` takes the `exceededBy` slot and keeps its charge too. |
 
-Older, and also without a test: a dry run omits linked records; keyed digests of downloads stay for ever; discovery reads one copy.
+Older, and also without a test: keyed digests of downloads stay for ever; discovery reads one copy.
 
 ## Attempts at missing links that did not land
 
