@@ -46,6 +46,7 @@ func newServicesCommand() *cobra.Command {
 	flags.DurationVar(&traits.MaxLateRootDelay, "late-root-delay", realistic.MaxLateRootDelay, "longest delay of a late root span")
 	flags.Float64Var(&traits.TwoRiderFraction, "two-rider-fraction", realistic.TwoRiderFraction, "share of the riders' traces that name a second rider")
 	flags.Float64Var(&traits.SharedFraction, "shared-fraction", realistic.SharedFraction, "share of the traces that name 12 riders or more")
+	flags.Float64Var(&traits.MergedKeyFraction, "merged-key-fraction", 0, "share of the spans with a rider that use a second subject key, which the first erasure merges into user.id")
 	flags.Float64Var(&traits.NonPersonFraction, "non-person-fraction", realistic.NonPersonFraction, "share of the spans without a rider that have a placeholder or an expression as user.id, and of the resources with process.user.id")
 	flags.Float64Var(&traits.WrongClockFraction, "wrong-clock-fraction", realistic.WrongClockFraction, "share of the riders whose clock is wrong by up to two years")
 	flags.BoolVar(&common.workload.Phones, "phone-batches", false, "each batch comes from one phone; use it with --batch-size 10")

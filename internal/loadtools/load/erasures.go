@@ -94,6 +94,17 @@ func preloadTombstones(ctx context.Context, c *connection, w *workload.Workload,
 	return c.waitUntilErased(ctx, newest.ID)
 }
 
+// addMergedKeyRule adds rule to the matching rules if the workload uses MergedRiderKey.
+func (r *servicesRun) addMergedKeyRule(ctx context.Context, rule client.KeyRule) error {
+	if r.workload.Config().MergedKeyFraction == 0 {
+		return nil
+	}
+	_, err := call(ctx, r.connection, func(ctx context.Context, node *client.Client) (*client.RuleSet, error) {
+		return node.AddRules(ctx, client.Rules{Keys: []client.KeyRule{rule}})
+	})
+	return err
+}
+
 // startErasures erases riders of the run at ErasureRate.
 func (r *servicesRun) startErasures(ctx, sending context.Context, group *errgroup.Group) {
 	type openErasure struct {
@@ -103,7 +114,13 @@ func (r *servicesRun) startErasures(ctx, sending context.Context, group *errgrou
 	}
 	open := make(chan openErasure, maxOpenErasureCount)
 	filing, filingContext := errgroup.WithContext(ctx)
+	mergeKeys := sync.OnceValue(func() error {
+		return r.addMergedKeyRule(filingContext, client.KeyRule{Key: workload.RiderKey, Aliases: []string{workload.MergedRiderKey}})
+	})
 	startAtRate(sending, filing, r.config.ErasureRate, func(_ int, scheduled time.Time) error {
+		if err := mergeKeys(); err != nil {
+			return err
+		}
 		rider, found := r.riders.startErasure()
 		if !found {
 			return nil

@@ -150,6 +150,9 @@ func (r *servicesRun) prepare(ctx context.Context) error {
 	if err := preloadTombstones(ctx, r.connection, r.workload, r.config.TombstoneCount, r.config.Progress); err != nil {
 		return err
 	}
+	if err := r.addMergedKeyRule(ctx, client.KeyRule{Key: workload.MergedRiderKey}); err != nil {
+		return err
+	}
 	if r.config.Target.DirectRouting {
 		if err := r.connection.sender.RefreshRouting(ctx); err != nil {
 			return fmt.Errorf("read the routing table: %w", err)

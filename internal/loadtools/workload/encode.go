@@ -64,6 +64,9 @@ func (e *event) namesRider() bool { return e.rider != NoRider && e.service != ph
 
 func (g *Generator) appendRiderAttribute(dst []byte, field byte, rider Rider) []byte {
 	g.text = g.workload.appendRiderID(g.text[:0], rider)
+	if field == spanAttributesField && g.drawTrait(g.workload.config.MergedKeyFraction) {
+		return appendStringAttribute(dst, field, MergedRiderKey, g.text)
+	}
 	return appendStringAttribute(dst, field, RiderKey, g.text)
 }
 

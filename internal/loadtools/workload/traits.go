@@ -40,6 +40,8 @@ type Traits struct {
 	// NonPersonFraction of the spans without a rider, and of the resources of services, have the words of a subject
 	// key with a value that identifies nobody: a placeholder, an expression or the account of a process.
 	NonPersonFraction float64
+	// MergedKeyFraction of the spans that name a rider do so under MergedRiderKey.
+	MergedKeyFraction float64
 	// WrongClockFraction of the riders have a clock error in their root spans and phone batches.
 	WrongClockFraction float64
 	// The clock of FastClockRider, unless that is 0, is a year ahead.

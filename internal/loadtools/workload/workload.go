@@ -43,6 +43,8 @@ const (
 const (
 	// RiderKey is the attribute that names a rider.
 	RiderKey = "user.id"
+	// MergedRiderKey is a subject key of its own until it is merged into RiderKey, before the first erasure of a rider.
+	MergedRiderKey = "passenger.number"
 	// RunKey is the resource attribute that holds Workload.RunID.
 	RunKey = "service.namespace"
 	// ServiceCount is the number of backend services.
