@@ -10,6 +10,6 @@
 
 **Wrong guesses.** The first tests passed without the fix. A pooled writer remembers values for five minutes, so the merge has to come later. And the repeated values are unharmed, because their rows list their tokens: only later entries are lost.
 
-**Tests.** `TestErasureFindsAResourceAfterOnesThatOnlyTheMergeAdmits`, `TestTokensUnderALaterBlockAreDetected`.
+**Tests.** `TestErasureFindsAResourceAfterOnesThatOnlyTheMergeAdmits`, `TestTokensUnderALaterBlockAreDetected`, `TestBackfillRewritesASegmentWithShiftedTokens`.
 
 **Cost.** A backfill matches the dictionaries of merged segments once more. Until it has reached an affected segment, reads can return such records.

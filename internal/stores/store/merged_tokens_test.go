@@ -1,12 +1,17 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -18,6 +23,26 @@ func (f *fixture) requireSegmentCount(expected int) {
 }
 
 func TestErasureFindsAResourceAfterOnesThatOnlyTheMergeAdmits(t *testing.T) {
+	testErasureInMergedResource(t, func(*testing.T, *fixture) {})
+}
+
+// shifted_tokens.seg is the merged segment from a writer with the defect of release 7554404.
+func TestBackfillRewritesASegmentWithShiftedTokens(t *testing.T) {
+	testErasureInMergedResource(t, func(t *testing.T, f *fixture) {
+		content, err := os.ReadFile("testdata/shifted_tokens.seg")
+		require.NoError(t, err)
+		f.fs = f.fs.CrashClone(vfs.CrashCloneCfg{})
+		file, err := f.fs.OpenReadWrite(listSegmentPaths(t, f.fs)[0], vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.WriteAt(content, 0)
+		require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
+		f.Store = openStore(t, f.fs, f.ledger, Config{}, Options{})
+		f.ledger.extendRules(subject.KeyRule{Key: "trip.id"})
+		settle()
+	})
+}
+
+func testErasureInMergedResource(t *testing.T, afterMerge func(*testing.T, *fixture)) {
 	// By the time of the merge, no pooled Writer remembers the values.
 	runWithStore(t, Config{IdleMergeDelay: 10 * time.Minute}, Options{}, func(t *testing.T, f *fixture) {
 		view := f.ledger.set.View()
@@ -41,6 +66,7 @@ func TestErasureFindsAResourceAfterOnesThatOnlyTheMergeAdmits(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 		settle()
 		f.requireSegmentCount(1)
+		afterMerge(t, f)
 		f.ledger.erase(f.ledger.digestSubject("user.id", formatKeylessID(1)))
 		settle()
 		if count, expected := countStore(t, f.Store), len(f.rows)-4; count != expected {
