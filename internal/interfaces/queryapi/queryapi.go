@@ -128,6 +128,7 @@ func (h *handlers) handleQuery(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	selected.IsEncodedByRow = true
 	request := query.SearchRequest{Query: selected, Limit: cmp.Or(body.Limit, api.DefaultLimit)}
 	request.OldestFirst, request.SlowestFirst = body.Order == client.OrderOldest, body.Order == client.OrderSlowest
 	if !request.OldestFirst && !request.SlowestFirst && cmp.Or(body.Order, client.OrderNewest) != client.OrderNewest {

@@ -310,6 +310,9 @@ func (e *Engine) run(ctx context.Context, task *task, query Query) (result *part
 			memory.discardUsage()
 			return nil, err
 		}
+		if query.IsEncodedByRow {
+			return result.outcomes, memory.chargeRowByRow(result)
+		}
 		return result.outcomes, memory.chargeExpansion(result)
 	})
 	return result, coverage, err

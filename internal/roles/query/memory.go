@@ -53,7 +53,7 @@ type reservation struct {
 }
 
 // add records that the request holds byteCount more bytes, which may be negative.
-// The charge only grows.
+// The charge does not shrink with them.
 func (r *reservation) add(byteCount int) error {
 	if r == nil || byteCount == 0 {
 		return nil
@@ -67,7 +67,8 @@ func (r *reservation) add(byteCount int) error {
 	case charge <= b.availableBytes || r.isLookup && charge <= b.availableBytes+lookupReserveBytes:
 		b.availableBytes, r.chargedBytes = b.availableBytes-charge, r.chargedBytes+charge
 	case b.exceededBy == nil || b.exceededBy.hasEnded():
-		b.exceededBy = r
+		// The excess is bounded by itself, so the budget is left to the other requests.
+		b.exceededBy, b.availableBytes, r.chargedBytes = r, b.availableBytes+r.chargedBytes, 0
 	case r.done == nil || r.done != b.exceededBy.done:
 		return errMemoryExhausted
 	}
@@ -132,6 +133,25 @@ func (r *reservation) releaseAfter(ctx context.Context) {
 // chargeExpansion charges the decoded and the JSON form of result.
 func (r *reservation) chargeExpansion(result *partialResult) error {
 	return r.add((responseExpansionFactor - 1) * max(0, result.measure()-result.groups.statisticsBytes-unchargedBytes))
+}
+
+// chargeRowByRow is chargeExpansion for an answer that is encoded one row at a time. A slow client keeps
+// it for minutes, so r gives up the right to exceed the budget if that leaves a quarter of it free.
+func (r *reservation) chargeRowByRow(result *partialResult) error {
+	largestBytes := 0
+	for _, entry := range result.top.entries {
+		largestBytes = max(largestBytes, measureRow(entry.row))
+	}
+	if err := r.add((responseExpansionFactor - 1) * max(0, largestBytes-unchargedBytes)); err != nil {
+		return err
+	}
+	b := r.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if charge := max(0, r.usedBytes-unchargedBytes); b.exceededBy == r && charge <= b.availableBytes-responseBudgetBytes/4 {
+		b.exceededBy, b.availableBytes, r.chargedBytes = nil, b.availableBytes-charge, charge
+	}
+	return nil
 }
 
 // ResponseMemory is the share that an answer has of the memory budget of an Engine,

@@ -127,6 +127,8 @@ type Query struct {
 	// PartialTimeout is how long Search and Count wait for storage if AllowPartial is set.
 	// It is at most MaxPartialTimeout, and 0 means DefaultPartialTimeout.
 	PartialTimeout time.Duration
+	// IsEncodedByRow states that the caller of Search holds the encoded form of only one row at a time.
+	IsEncodedByRow bool `json:"-"`
 }
 
 // SearchRequest asks for the first Limit rows of Query, by default the newest.
