@@ -24,16 +24,19 @@ const (
 )
 
 type handler struct {
-	mux       *api.Mux
-	ledger    *erasure.Client
-	engine    *query.Engine
-	readers   *reader.Registry
-	fileSlots platform.Semaphore
+	mux     *api.Mux
+	ledger  *erasure.Client
+	engine  *query.Engine
+	readers *reader.Registry
+	// A large request holds one of largeFileSlots from before its upload. A small one
+	// takes one of smallFileSlots after it, so that no slow client delays it.
+	largeFileSlots, smallFileSlots platform.Semaphore
 }
 
 // Register adds the route to mux.
 func Register(mux *api.Mux, ledger *erasure.Client, engine *query.Engine, readers *reader.Registry) {
-	h := &handler{mux: mux, ledger: ledger, engine: engine, readers: readers, fileSlots: platform.NewSemaphore(maxConcurrentFileCount)}
+	h := &handler{mux: mux, ledger: ledger, engine: engine, readers: readers}
+	h.largeFileSlots, h.smallFileSlots = platform.NewSemaphore(maxConcurrentFileCount), platform.NewSemaphore(maxConcurrentFileCount)
 	mux.Handle("POST /api/v1/erasures/file", api.ScopeErase, func(w http.ResponseWriter, r *http.Request) error {
 		response, err := h.processFile(w, r)
 		if err != nil {
@@ -45,15 +48,11 @@ func Register(mux *api.Mux, ledger *erasure.Client, engine *query.Engine, reader
 
 func (h *handler) processFile(w http.ResponseWriter, r *http.Request) (*client.ErasureFileResponse, error) {
 	ctx := r.Context()
-	if err := h.fileSlots.Acquire(ctx); err != nil {
-		return nil, err
-	}
-	releaseSlot := sync.OnceFunc(h.fileSlots.Release)
-	defer releaseSlot()
-	request, err := h.decodeRequest(w, r)
+	request, releaseSlot, err := h.receiveRequest(w, r)
 	if err != nil {
 		return nil, err
 	}
+	defer releaseSlot()
 	matcher, err := h.ledger.ReadMatcher(ctx)
 	if err != nil {
 		return nil, err
@@ -109,6 +108,24 @@ func (h *handler) markErasedRows(ctx context.Context, rows []acceptedRow) error 
 		rows[index].result.ErasedBy = id
 	}
 	return err
+}
+
+// receiveRequest is decodeRequest with a slot for the file. releaseSlot may be called twice.
+func (h *handler) receiveRequest(w http.ResponseWriter, r *http.Request) (request *client.ErasureFileRequest, releaseSlot func(), err error) {
+	const maxSmallRequestBytes = 1 << 20
+	if r.ContentLength >= 0 && r.ContentLength <= maxSmallRequestBytes {
+		if request, err = h.decodeRequest(w, r); err == nil {
+			err = h.smallFileSlots.Acquire(r.Context())
+		}
+		return request, sync.OnceFunc(h.smallFileSlots.Release), err
+	}
+	if err := h.largeFileSlots.Acquire(r.Context()); err != nil {
+		return nil, nil, err
+	}
+	if request, err = h.decodeRequest(w, r); err != nil {
+		h.largeFileSlots.Release()
+	}
+	return request, sync.OnceFunc(h.largeFileSlots.Release), err
 }
 
 func (h *handler) decodeRequest(w http.ResponseWriter, r *http.Request) (*client.ErasureFileRequest, error) {

@@ -120,7 +120,9 @@ func (a *admission) fillsShare(caller *callerQueue) bool {
 	if a.turns.Len() == 0 {
 		limitBytes *= queueBudgetDivisor - 1 // Slow uploads may use the memory that the window does not need.
 	}
-	return a.queuedBytes >= limitBytes && caller.queuedBytes >= limitBytes/len(a.callers)
+	// Earlier callers keep what they have, so a later one must also leave as much of the budget as it takes.
+	remainingBytes := queueBudgetDivisor*a.maxQueuedBytes - a.queuedBytes
+	return a.queuedBytes >= limitBytes && caller.queuedBytes >= min(limitBytes/len(a.callers), remainingBytes)
 }
 
 // growBuffer charges t for a buffer of bufferBytes, unless it grows while its caller fills its share.

@@ -49,6 +49,24 @@ func TestStalledUploadsOfOneCallerLeaveMemoryForOthers(t *testing.T) {
 	}
 }
 
+func TestStalledUploadsOfSeveralCallersLeaveMemoryForOthers(t *testing.T) {
+	const budgetBytes = 32 << 20
+	body := string(generateBody(record.Logs, 500))
+	runSimulated(t, Config{BudgetBytes: budgetBytes, MaxBodyBytes: budgetBytes}, func(t *testing.T, f *fixture) {
+		stalled, writer := io.Pipe()
+		var uploads sync.WaitGroup
+		defer uploads.Wait()
+		defer writer.Close()
+		for _, caller := range []string{"phones", "tablets", "cars"} {
+			for range 200 {
+				uploads.Go(func() { _ = f.receiveFrom(caller, stalled, 100<<10) }) // It ends early, so it fails.
+				synctest.Wait()
+			}
+			require.NoError(t, f.receiveFrom("gateway", strings.NewReader(body), int64(len(body))))
+		}
+	})
+}
+
 // The leader has room for the quiet caller, so the forwarder must not refuse it.
 func TestFloodAtALeaderSparesAnotherCaller(t *testing.T) {
 	runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
