@@ -1,4 +1,4 @@
-# The gRPC server served malformed HTTP/2 requests (partly open)
+# The gRPC server served malformed HTTP/2 requests
 
 **Found by** h2spec, which failed 11 of 145 cases: see [library obligations](library-obligations.md).
 
@@ -6,6 +6,8 @@
 
 **Fix.** It resets a request that lacks `:scheme`, has a connection header, or differs from its `content-length`. h2spec was not run again.
 
-**Open.** Frames on closed streams, a decreasing stream ID and a stream that depends on itself are still ignored. The server must ignore the frames that follow its own reset, and keeps no list of those streams. TLS handshakes are bounded only by the connection limit and their timeout, since the token arrives after them.
+**Closed streams** were left open at first: the server must ignore the frames that follow its own reset, and kept no list of those streams. It now keeps the last 256. On any other closed stream, data gets a reset and headers end the connection. A stream that depends on itself is refused.
 
-**Tests.** `TestMalformedRequestsAreReset`; `TestDecreasingStreamIDEndsTheConnection` is an expected failure. The requests of the older tests now have a `:scheme`.
+**Unchanged.** The token arrives after the TLS handshake, so no share can cover that. A rate limit would refuse the phones, which cause the same load. Stalled handshakes end by their timeout.
+
+**Tests.** `TestMalformedRequestsAreReset`, `TestDecreasingStreamIDEndsTheConnection`, `TestDataOnAClosedStreamIsIgnoredOnlyAfterAResetByTheServer`, `TestStalledHandshakesDelayNoSenderAndAreClosed`. The requests of the older tests now have a `:scheme`.

@@ -63,6 +63,7 @@ type connection struct {
 	isDraining     bool
 	streams        map[uint32]*stream
 	lastStreamID   uint32
+	resets         resetStreams
 	idleSince      time.Time
 	idleTimer      *time.Timer
 	receiveWindow  receiveWindow
@@ -271,6 +272,10 @@ func (c *connection) receiveFrame() error {
 		if !frame.IsAck() {
 			c.receivePing(frame.Data)
 		}
+	case *http2.PriorityFrame:
+		if frame.StreamDep == frame.StreamID {
+			return http2.ConnectionError(http2.ErrCodeProtocol)
+		}
 	case *http2.PushPromiseFrame:
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	}
@@ -327,6 +332,7 @@ func (c *connection) acknowledgePing(data [8]byte) {
 
 func (c *connection) resetStream(id uint32, code http2.ErrCode) {
 	_ = c.framer.WriteRSTStream(id, code)
+	c.resets.addID(id)
 	if reset := c.streams[id]; reset != nil {
 		reset.fail(http2.StreamError{StreamID: id, Code: code})
 	}
@@ -343,7 +349,9 @@ func (c *connection) receiveHeaders(frame *http2.MetaHeadersFrame) error {
 		c.resetStream(id, http2.ErrCodeStreamClosed)
 	case open != nil:
 		c.resetStream(id, http2.ErrCodeProtocol)
-	case id <= c.lastStreamID: // The trailers of a request that is answered.
+	case id <= c.lastStreamID && c.resets.mayContain(id): // The trailers of a request that is answered.
+	case id <= c.lastStreamID:
+		return http2.ConnectionError(http2.ErrCodeProtocol)
 	case c.isDraining || len(c.streams) == maxStreamCount || c.ctx.Err() != nil:
 		c.lastStreamID = id
 		c.resetStream(id, http2.ErrCodeRefusedStream)
@@ -366,10 +374,10 @@ func (c *connection) receiveData(frame *http2.DataFrame) error {
 	if c.receiveWindow.availableBytes -= length; c.receiveWindow.availableBytes < 0 {
 		return http2.ConnectionError(http2.ErrCodeFlowControl)
 	}
-	if open != nil && errors.Is(open.readErr, io.EOF) {
-		c.resetStream(open.id, http2.ErrCodeStreamClosed)
-	}
 	if open == nil || open.readErr != nil {
+		if open != nil && !open.hasFailed() || !c.resets.mayContain(frame.StreamID) {
+			c.resetStream(frame.StreamID, http2.ErrCodeStreamClosed)
+		}
 		c.receiveWindow.refund(c.framer, 0, length)
 		return nil
 	}

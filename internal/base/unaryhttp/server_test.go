@@ -218,16 +218,30 @@ func TestMalformedRequestsAreReset(t *testing.T) {
 }
 
 func TestDecreasingStreamIDEndsTheConnection(t *testing.T) {
-	var violation error
 	runWithServer(t, func(f *fixture) {
 		client := f.dial()
 		openStream(client.Framer, 3, "/refuse")
 		openStream(client.Framer, 1, "/refuse")
 		if frames := client.describeFrames(); !strings.HasSuffix(frames, "goaway:PROTOCOL_ERROR") {
-			violation = fmt.Errorf("the frames are %q, expected a connection error", frames)
+			f.Errorf("the frames are %q, expected a connection error", frames)
 		}
 	})
-	require.ExpectFailure(t, "the gRPC server ignores frames on closed streams", violation)
+}
+
+func TestDataOnAClosedStreamIsIgnoredOnlyAfterAResetByTheServer(t *testing.T) {
+	for path, expectsError := range map[string]bool{"/hash": true, "/refuse": false} {
+		runWithServer(t, func(f *fixture) {
+			client := f.dial()
+			openStream(client.Framer, 1, path)
+			for range 2 {
+				time.Sleep(time.Second)
+				require.NoError(f, client.WriteData(1, true, []byte("body")))
+			}
+			if frames := client.describeFrames(); strings.Contains(frames, "reset:STREAM_CLOSED") != expectsError {
+				f.Errorf("the frames for %s are %q, expected STREAM_CLOSED: %t", path, frames, expectsError)
+			}
+		})
+	}
 }
 
 func TestGRPCClientMayRetryAfterPanic(t *testing.T) {

@@ -52,7 +52,7 @@ type stream struct {
 func newStream(c *connection, frame *http2.MetaHeadersFrame) *stream {
 	target, err := url.ParseRequestURI(frame.PseudoValue("path"))
 	if err != nil || frame.Truncated || frame.PseudoValue("method") == "" || frame.PseudoValue("scheme") == "" ||
-		slices.ContainsFunc(frame.RegularFields(), isConnectionSpecific) {
+		frame.Priority.StreamDep == frame.StreamID || slices.ContainsFunc(frame.RegularFields(), isConnectionSpecific) {
 		return nil
 	}
 	s := &stream{connection: c, id: frame.StreamID, header: http.Header{}, receiveWindow: receiveWindow{availableBytes: windowBytes}}
