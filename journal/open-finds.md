@@ -4,7 +4,6 @@ Independent checks showed these on real processes at c677de3, each at least twic
 
 | Check | Trigger and result | Cause |
 |---|---|---|
-| Clients | One client reads a page of 30 MB at 128 KiB/s. All 275 other queries on its node get 503 for 120 s. | Since c0c8bb5 the charge lasts until the answer is sent. `reservation.add` takes the `exceededBy` slot and keeps its charge too. |
 
 Older, and also without a test: keyed digests of downloads stay for ever; discovery reads one copy.
 
@@ -14,5 +13,4 @@ Older, and also without a test: keyed digests of downloads stay for ever; discov
 
 ## Untried leads
 
-- Slow uploads of two tokens can take 288 MiB of a budget of 256 MiB (`fillsShare`). Four slow uploads hold all `fileSlots`.
 - Power loss, `recover` under load, and erasures by session or email have no recorded history.

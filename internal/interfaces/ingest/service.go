@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/leanhttp"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/otlp"
@@ -69,6 +70,7 @@ type Service struct {
 	digester      *digester
 	admission     *admission
 	forwarder     *partition.Forwarder
+	emissions     partition.RecentEmissions
 	budget        budget
 	decompressors *decompressors
 	metrics       *metrics
@@ -193,7 +195,16 @@ func (s *Service) submit(ctx context.Context, memory *reservation, request submi
 	if !forwarded.IDIsDerived {
 		forwarded.ID = s.digester.digestIngestID(request.ingestID)
 	}
+	canBeRepeated := forwarded.IDIsDerived && request.signal == record.Logs
+	if canBeRepeated && leanhttp.HasClientClosed(ctx) {
+		forwarded.Arrival = partition.ArrivalAbandoned
+	} else if canBeRepeated && s.emissions.WasJustStored(forwarded.ID) {
+		forwarded.Arrival = partition.ArrivalRepeated
+	}
 	response, err := s.convertAndAppend(ctx, memory, request, forwarded)
+	if canBeRepeated && err == nil && !response.Replayed && !leanhttp.HasClientClosed(ctx) {
+		s.emissions.RecordStored(forwarded.ID)
+	}
 	if forwarded.IDIsDerived || !status.Is(err, status.InvalidArgument) && !status.Is(err, status.TooLarge) {
 		return response, err
 	}

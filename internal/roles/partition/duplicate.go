@@ -2,49 +2,14 @@ package partition
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
-const (
-	// The Node.js exporter retries after 0.8 to 1.2 s.
-	maxRepetitionInterval = 700 * time.Millisecond
-	// emissionRetention exceeds the time for which a duplicate waits for the commit of the first batch.
-	emissionRetention = 10 * time.Second
-	// maxLiveRecordAge covers the delay and the clock error of a sender without a buffer.
-	maxLiveRecordAge = time.Minute
-)
-
-// recentEmissions holds when each payload that can be emitted twice last arrived as new records.
-type recentEmissions struct {
-	mutex             sync.Mutex
-	rotatedAt         time.Time
-	current, previous map[Digest]time.Time
-}
-
-// recordArrival reports whether a duplicate of id is other records with the same payload:
-// a logger repeats a line sooner than any exporter would retry.
-func (e *recentEmissions) recordArrival(id Digest, arrivedAt time.Time, isDuplicate bool) (isRepetition bool) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if time.Since(e.rotatedAt) >= emissionRetention {
-		e.rotatedAt, e.current, e.previous = time.Now(), map[Digest]time.Time{}, e.current
-	}
-	lastArrival, isFound := e.current[id]
-	if !isFound {
-		lastArrival = e.previous[id]
-	}
-	if isDuplicate && arrivedAt.Sub(lastArrival) > maxRepetitionInterval {
-		return false
-	}
-	if arrivedAt.After(lastArrival) {
-		e.current[id] = arrivedAt
-	}
-	return isDuplicate
-}
+// maxLiveRecordAge covers the delay and the clock error of a sender without a buffer.
+const maxLiveRecordAge = time.Minute
 
 // canBeEmittedTwice reports whether rows are current log lines of a logger with a clock of milliseconds.
 func (r *replica) canBeEmittedTwice(rows []record.Row) bool {

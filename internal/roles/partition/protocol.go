@@ -21,6 +21,7 @@ type AppendRequest struct {
 	// IDIsDerived is set when the client sent no ID, so that ID stands for the payload.
 	IDIsDerived   bool
 	PayloadDigest Digest
+	Arrival       ArrivalKind
 	// IsLookup asks only for the first answer of ID, or its conflict. If ID is unused, the error is status.NotFound.
 	IsLookup bool
 	// CallerHash identifies the name of the sender's token, for its share of an overloaded leader.

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package leanhttp
+
+func hasPeerClosed(uintptr) bool { return false }
