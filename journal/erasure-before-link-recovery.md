@@ -16,6 +16,12 @@
 
 **What remains.** A link whose naming record was dropped or is lost too has no evidence left. `links_lost_at` states that, and the simulation keeps its exemption, although 100 seeds of the salvage passed without it. A spill derives links only once it knows of damage, because it must acknowledge erasures while storage is down. So unnoticed damage of one link page in all three spills, before storage has it, still loses the link.
 
-**Cost.** A sweep decodes the whole rows that it removes, and syncs one more file before its redo log. Each store that held the rider makes two calls to the controllers, and acknowledges only after the discovery.
+**Cost.** A sweep decodes the whole rows that it removes, and syncs one more file before its redo log. Each store that held the rider makes two calls to the controllers, and acknowledges only after the discovery. Three nodes on a shared machine with 480,000 spans of 40,000 riders, three alternating runs:
+
+| | Before | After |
+|---|---|---|
+| One erasure, median | 0.6 s | 0.6 s |
+| 10,000 erasures at once | 3.0, 2.2, 2.4 s | 3.4, 3.4, 3.2 s |
+| Their CPU time | 3.4, 3.1, 3.0 s | 4.0, 4.1, 4.1 s |
 
 **Tests.** `TestErasureBeforeRecoveryOfLinkPagesRemovesLinkedRecords` fails on real processes without the fix, for storage replicas and for link shards. `TestSalvageKeepsTheLinksOfAnOpenErasure` and `TestRegressions/lost-link-shards` were expected failures. `TestSalvageKeepsTheLinksOfDroppedRecords` is that of the remainder.

@@ -10,4 +10,4 @@
 
 **Cost.** One optional field in the receipt, the ledger state and the completion command. It is set even if no export ever existed, since that is unknown too.
 
-**Tests.** `TestReceiptStatesThatDownloadsAreUnknown`.
+**Tests.** `TestReceiptStatesThatDownloadsAreUnknown`. On real processes, the receipt after the loss of two controllers and the holder had no sign of the download before the fix, and has the field with it.
