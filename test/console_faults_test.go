@@ -18,6 +18,7 @@ import (
 )
 
 func TestConsoleReportsMistakesAndFaults(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	browser := harness.StartBrowser(t)
 	cluster := harness.StartCluster(t, harness.Options{StorageNodeCount: 2, PartitionCount: 1})

@@ -94,6 +94,7 @@ func sendIncident(t *testing.T, node *harness.Node) {
 }
 
 func TestConsoleFollowsAnIncident(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	browser := harness.StartBrowser(t)
 	cluster := harness.StartCluster(t, harness.Options{PartitionCount: 1})

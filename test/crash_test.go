@@ -66,6 +66,7 @@ func runUnderLoad(t *testing.T, cluster *harness.Cluster, injectFaults func(wait
 }
 
 func TestKillingEachNodeUnderLoadLosesAndRepeatsNothing(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{})
 	runUnderLoad(t, cluster, func(waitForProgress func(*harness.Node)) {
@@ -79,6 +80,7 @@ func TestKillingEachNodeUnderLoadLosesAndRepeatsNothing(t *testing.T) {
 }
 
 func TestKillingAllNodesUnderLoadLosesAndRepeatsNothing(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{StorageNodeCount: 2})
 	runUnderLoad(t, cluster, func(waitForProgress func(*harness.Node)) {

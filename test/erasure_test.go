@@ -14,6 +14,7 @@ import (
 const blockedObservationTime = 5 * time.Second
 
 func TestErasureWaitsForAnAbsentNodeAndLeavesNoBytes(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{})
 	for index, fault := range []struct {

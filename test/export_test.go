@@ -60,6 +60,7 @@ func parseExportedSpan(spanID, userID string) exportedSpan {
 }
 
 func TestExportUnderErasures(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	harness.MarkCPUBound(t)
 	cluster := harness.StartCluster(t, harness.Options{})
 	holder, entry := cluster.Nodes[0], cluster.Nodes[1]

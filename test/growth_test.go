@@ -80,6 +80,7 @@ func (r *retryChecker) finishStep(step string, partitionCount int) {
 }
 
 func TestGrowthDrainAndRollingRestartUnderLoad(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	harness.MarkCPUBound(t)
 	const initialPartitionCount = 6
 	c := harness.StartCluster(t, harness.Options{PartitionCount: initialPartitionCount})

@@ -79,6 +79,7 @@ func newRandomBodies(byteCount int) func() []byte {
 }
 
 func TestIngestFloodsStayWithinTheMemoryCap(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	harness.MarkCPUBound(t)
 	getZeros := func() []byte { return make([]byte, 100_000) }
 	// The storage nodes lead no partition, so they forward everything.
@@ -114,6 +115,7 @@ func TestIngestFloodsStayWithinTheMemoryCap(t *testing.T) {
 }
 
 func TestQueryFloodsStayWithinTheMemoryCap(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	harness.MarkCPUBound(t)
 	cluster := harness.StartCluster(t, harness.Options{Environment: []string{memoryLimitVariable}})
 	sent := newSentRecords(workload.Config{Seed: 8, Profile: workload.Rich, Mix: workload.Mix{Spans: 1}})

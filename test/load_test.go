@@ -45,6 +45,7 @@ func TestPhonesReplayAcrossErasures(t *testing.T) {
 }
 
 func TestServicesVerifiesItsRunAndMerges(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{})
 	var report load.ServicesReport
@@ -65,6 +66,7 @@ func TestServicesVerifiesItsRunAndMerges(t *testing.T) {
 }
 
 func TestDay30BenchmarkProjectsEveryTarget(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("the benchmark reads /proc")
 	}

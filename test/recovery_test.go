@@ -19,6 +19,7 @@ func runControllerRecovery(node *harness.Node) (string, error) {
 }
 
 func TestControllersRecoverFromASurvivorThatMissedAnErasure(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{NodeCount: 5, StorageNodeCount: 2, PartitionCount: 3})
 	lost, survivor, entry := cluster.Nodes[:2], cluster.Nodes[2], cluster.Nodes[3]

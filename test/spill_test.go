@@ -27,6 +27,7 @@ func startClusterWithStorageNodes(t *testing.T, config string, environment ...st
 }
 
 func TestSpillSurvivesCrashesAndErasures(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	harness.MarkCPUBound(t)
 	cluster, collectors, storage := startClusterWithStorageNodes(t, "", memoryLimitVariable)
 	targetBytes := *spillMegabytes * 1e6
@@ -127,6 +128,7 @@ func expectOnlyLinkRows(t *testing.T, node *harness.Node, riderIDs []string) {
 }
 
 func TestSpillIsQueryableWhileStorageIsFullAndRefusesAtItsQuota(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	cluster, collectors, storage := startClusterWithStorageNodes(t, "spill_quota: 4MiB\ncut_interval: 500ms\n")
 	entry := collectors[0]

@@ -17,6 +17,7 @@ import (
 )
 
 func TestHistoryOfKillsAndPausesKeepsEveryPromise(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel() // Most of its time is the wait for verify.QueryableDelay.
 	cluster := harness.StartCluster(t, harness.Options{})
 	var connections []*grpc.ClientConn

@@ -18,6 +18,7 @@ import (
 	"github.com/torvik/tombline/internal/commands/inspect"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/test/harness"
 )
 
 // scenario replaces the random cluster and faults of a seed with those that once
@@ -342,6 +343,7 @@ func (i injector) addPartitionsDuringIsolation() {
 }
 
 func TestRegressions(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	for name, fixed := range scenarios {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
