@@ -25,3 +25,5 @@ Both were regrouped, and the erasures of a rider and of an ID in one resource le
 **Tests.** `TestLargeResourcesAreStoredOnceAndErased` (7.8 MB before, under 0.34 after), `TestBatchWithALongClassPathIsStored`, `TestMergeEndsWhereItsLargeValuesExceedTheLimit`, `TestRoundShrinksUntilItsLargeResourcesFit`. Four older tests reached a limit through the copies of a resource, and now reach it with other input.
 
 **Cost.** A shard with over 32 MiB of distinct large resources in a window stays in several blocks. After a rule change, a round looks up every token of a resource for each row.
+
+**Still open.** Readers copy the resource for each row. An export of 164,000 spans with 1,000 JARs was still running after 100 s; its blocks of 256 KiB then hold two rows. Sharing within a block would gain little, since each row also has a copy of the tokens; that was not built. `TestExportStoresALargeResourceForManyRows` is the expected failure. The 32 MiB of a page or a trace count the resource for each record too.
