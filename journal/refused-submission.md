@@ -21,7 +21,7 @@ Followers that passed `spill_quota` ([followers-without-space.md](followers-with
 - **Speed work:** the socket poller, huge pages, a longer commit delay, overlapping rounds, tiers of query nodes, sparse searches, the trie of downloaded subjects, the index of trace sets, and faster renderers and decoders.
 - **Features:** the health state `unknown`, probes of the Go sender, and the options of the load tools.
 - **A rewritten `cluster_v2.tar.gz`.** That fixture is released.
-- **Remedies for stalls on hundreds of machines,** which could not be tested here: credits before a body is sent, the pause of rebalancing, keeping a surplus replica until the round that reads it has ended, and partial answers during a storage outage. Its journal files `overload.md`, `stock-clients-on-the-fleet.md` and `reads-on-the-fleet.md` describe them. Without them, 297 machines collapsed at 6M records/s, and erasures stayed open for minutes after a long storage stall. [22 local nodes](recovery-under-load.md) recover without them.
+- **Remedies for stalls on hundreds of machines,** which could not be tested here: credits before a body is sent, the pause of rebalancing, keeping a surplus replica until the round that reads it has ended, and partial answers during a storage outage. Its journal files `overload.md`, `stock-clients-on-the-fleet.md` and `reads-on-the-fleet.md` describe them. Without them, 297 machines collapsed at 6M records/s, and erasures stayed open for minutes after a long storage stall. [22 and 58 local nodes](recovery-under-load.md) recover without them.
 - Its handling of a window that expires during the history lookup of a round. That attempt fails and the next one commits (`TestAttemptSurvivesTheRemovalOfItsInputAtAnyStep`).
 
 ## Its two failures in CI

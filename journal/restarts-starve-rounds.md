@@ -11,12 +11,12 @@
 
 **Fix.** A node that has failed an attempt is left out of the next ones for as long as it does not answer their first call. Rounds do not grow for 12 s after the failure of a node.
 
-| Change, one run each | Share of 21 million rows |
+| Change | Share of 21 million rows |
 |---|--:|
 | None, three runs of that check | 24 to 29% |
 | Rounds halve with each failure, down to 1/128 of their limit. Rejected. | 11%, twice |
 | A silent node is left out | 47% |
-| That, and no growth after a failure | 62% |
+| That, and no growth after a failure | 62 and 60% |
 
 The rejected change rested on a wrong guess. A round of 10,000 rows took 2 to 5 s, about as long as one of 600,000, probably for its lookahead. Its window also had one shard, so one node built every run.
 
