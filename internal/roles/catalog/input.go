@@ -95,7 +95,18 @@ func (i *Input) countAcceptingNodes() (count int) {
 
 // AvoidProvisionalNodes keeps new shards off the nodes that a controller may not know, while enough others accept them.
 func (i *Input) AvoidProvisionalNodes() {
-	i.avoidNodes(slices.DeleteFunc(slices.Sorted(maps.Keys(i.Nodes)), func(id cluster.NodeID) bool { return !i.Nodes[id].IsProvisional }))
+	var accepting []*cluster.Node
+	for _, id := range slices.Sorted(maps.Keys(i.Nodes)) {
+		if node := i.Nodes[id]; node.acceptsShards() {
+			accepting = append(accepting, node.Node)
+		}
+	}
+	_, spare := placement.SeparateProvisional(accepting, i.CopyCount)
+	var ids []cluster.NodeID
+	for _, node := range spare {
+		ids = append(ids, node.ID)
+	}
+	i.avoidNodes(ids)
 }
 
 // avoidNodes replaces i.Nodes with a map in which the first of ids accept no shards, while CopyCount others do.

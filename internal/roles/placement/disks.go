@@ -16,9 +16,6 @@ func (i Input) listCandidates(k kind) (candidates []*cluster.Node, isSelective b
 	if writable := filter(candidates, func(node *cluster.Node) bool { return !i.Nodes[node.ID].HadDiskDefect }); len(writable) >= k.replicaCount {
 		candidates, isSelective = writable, true
 	}
-	if confirmed := filter(candidates, func(node *cluster.Node) bool { return !node.IsProvisional }); len(confirmed) >= k.replicaCount {
-		candidates = confirmed
-	}
 	return candidates, isSelective
 }
 

@@ -9,8 +9,8 @@ import (
 // pool is the nodes that can take replicas of one kind, with their load.
 type pool struct {
 	kind
-	// candidates is the result of listCandidates.
-	candidates []*cluster.Node
+	// candidates and spare are the results of SeparateProvisional.
+	candidates, spare []*cluster.Node
 	// zones groups the candidates by zone.
 	zones [][]*cluster.Node
 	// load counts the retained replicas of each node, without the surplus ones.
@@ -28,14 +28,9 @@ func (p *planner) newPool(k kind) *pool {
 		joiningCount: map[cluster.NodeID]int{},
 		surplus:      map[cluster.PartitionID]cluster.Replica{},
 	}
-	pool.candidates, _ = p.listCandidates(k)
-	for _, node := range pool.candidates {
-		zoneIndex := slices.IndexFunc(pool.zones, func(zone []*cluster.Node) bool { return zone[0].Zone == node.Zone })
-		if zoneIndex < 0 {
-			zoneIndex, pool.zones = len(pool.zones), append(pool.zones, nil)
-		}
-		pool.zones[zoneIndex] = append(pool.zones[zoneIndex], node)
-	}
+	nodes, _ := p.listCandidates(k)
+	pool.candidates, pool.spare = SeparateProvisional(nodes, k.replicaCount)
+	pool.zones = groupByZone(pool.candidates)
 	for index := range p.partitions {
 		for _, replica := range *k.selectReplicas(&p.partitions[index]) {
 			if !p.isRetained(replica) {
@@ -57,6 +52,17 @@ func (p *planner) newPool(k kind) *pool {
 		}
 	}
 	return pool
+}
+
+func groupByZone(nodes []*cluster.Node) (zones [][]*cluster.Node) {
+	for _, node := range nodes {
+		index := slices.IndexFunc(zones, func(zone []*cluster.Node) bool { return zone[0].Zone == node.Zone })
+		if index < 0 {
+			index, zones = len(zones), append(zones, nil)
+		}
+		zones[index] = append(zones[index], node)
+	}
+	return zones
 }
 
 // selectSurplus returns the replica of retained that is needed least: one that is

@@ -91,7 +91,11 @@ func (p *planner) repairReplicas(pool *pool) {
 	slices.SortStableFunc(incomplete, func(first, second *cluster.Partition) int { return countRetained(first) - countRetained(second) })
 	for _, partition := range incomplete {
 		retained := filter(*pool.selectReplicas(partition), p.isRetained)
-		target := p.selectTarget(pool, partition, retained, func(node cluster.NodeID) bool { return pool.joiningCount[node] < maxRepairsPerNode })
+		hasCapacity := func(node cluster.NodeID) bool { return pool.joiningCount[node] < maxRepairsPerNode }
+		target := p.selectTarget(pool, partition, retained, hasCapacity)
+		if target == nil {
+			target = p.selectSpareTarget(pool, partition, retained, hasCapacity)
+		}
 		switch {
 		case target == nil:
 		case pool.isLog() && needsSeed(partition):
