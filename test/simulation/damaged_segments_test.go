@@ -43,15 +43,18 @@ func (i injector) sendLargeBatch() {
 		// Body is an AnyValue with a string of 256 bytes.
 		rows[index] = record.Row{Signal: record.Logs, Time: 1, Body: append([]byte{0x0a, 0x80, 0x02}, text...)}
 	}
-	i.deliverLogs(rows)
+	i.deliverLogsWithID(string(rows[0].Body[3:40]), rows)
 	i.sleep(10 * time.Second)
 }
 
-func (i injector) deliverLogs(rows []record.Row) {
+func (i injector) deliverLogs(rows []record.Row) { i.deliverLogsWithID("", rows) }
+
+// deliverLogsWithID lets the sender draw an ID if ingestID is empty.
+func (i injector) deliverLogsWithID(ingestID string, rows []record.Row) {
 	entry := i.listMachines()[0]
 	sender, _ := client.NewSender(client.SenderConfig{URLs: []string{entry.getURL()}, HTTPClient: entry.httpClient}) // The URL is valid.
 	defer sender.Close()
-	if err := sender.Deliver(i.ctx, client.Batch{Signal: client.SignalLogs, Body: otlp.AppendRequest(nil, record.Logs, rows)}); err != nil {
+	if err := sender.Deliver(i.ctx, client.Batch{ID: ingestID, Signal: client.SignalLogs, Body: otlp.AppendRequest(nil, record.Logs, rows)}); err != nil {
 		i.failf("send %d log records: %v", len(rows), err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/loadtools/verify"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 )
@@ -23,11 +24,33 @@ type lossList struct {
 	lostBatches [][]client.OffsetRange
 	// shardPositions holds the positions of the batches that had a record in a lost shard.
 	shardPositions map[string]bool
+	// hasLostStorage lists the partitions of which a storage replica was destroyed or damaged.
+	hasLostStorage map[uint32]bool
 	recoveryAudit
 }
 
+func (s *simulation) listPartitionsWithLostStorage() map[uint32]bool {
+	s.auditMutex.Lock()
+	defer s.auditMutex.Unlock()
+	partitions := map[uint32]bool{}
+	for _, removed := range s.removedDisks {
+		for _, file := range s.disks.ListDurableFiles(removed.disk)[0] {
+			var id uint32
+			if _, err := fmt.Sscanf(file.Path, dataDirectory+"/"+datadir.Storage+"/%d-", &id); err == nil {
+				partitions[id] = true
+			}
+		}
+	}
+	return partitions
+}
+
+// mayKeepRowsWithoutAnswers reports whether recovery can have lost the idempotency records of batches that survive.
+func (l lossList) mayKeepRowsWithoutAnswers(recovery client.Recovery) bool {
+	return recovery.IdempotencyRecordsLost || l.hasLostStorage[recovery.Partition]
+}
+
 func (s *simulation) listLosses(description *client.Cluster) (losses lossList) {
-	losses.recoveryAudit = s.getRecoveryAudit()
+	losses.recoveryAudit, losses.hasLostStorage = s.getRecoveryAudit(), s.listPartitionsWithLostStorage()
 	for _, described := range description.Partitions {
 		losses.recoveries = append(losses.recoveries, described.Recoveries...)
 		losses.lostBatches = append(losses.lostBatches, described.LostBatches)
@@ -148,8 +171,8 @@ func getBatchID(history *verify.History, batchIndex int) string {
 }
 
 // exemptBatches turns each answer about a batch that may be lost into an unknown
-// outcome. A lost log takes idempotency records and drop counts with it, while
-// storage may keep the records: a retry of such a batch can store it again.
+// outcome. A lost log takes idempotency records and drop counts with it, so a retry can get
+// a new answer. It can store a second copy only after mayKeepRowsWithoutAnswers.
 // An attempt that starts after recoveredAt cannot be in a lost log.
 func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time) {
 	for _, recovery := range l.recoveries {
@@ -169,14 +192,15 @@ func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time) 
 			positions[id] = cmp.Or(positions[id], operation.Position)
 		}
 	}
+	duplicating := l
+	duplicating.recoveries = slices.DeleteFunc(slices.Clone(l.recoveries), func(recovery client.Recovery) bool { return !l.mayKeepRowsWithoutAnswers(recovery) })
 	for batchIndex := range history.Batches {
 		batch, id := &history.Batches[batchIndex], getBatchID(history, batchIndex)
-		recoveryCount := l.countLogRecoveriesOf(batch.IngestID, positions[id])
-		if recoveryCount > 0 {
+		if l.countLogRecoveriesOf(batch.IngestID, positions[id]) > 0 {
 			batch.DropsLostBefore = recoveredAt.Sub(history.Epoch)
 		}
 		if mayRepeat[id] {
-			batch.LogRecoveryCount = recoveryCount
+			batch.LogRecoveryCount = duplicating.countLogRecoveriesOf(batch.IngestID, positions[id])
 		}
 	}
 	// The first answer about a batch that may repeat still promises its records, unless they may be lost.

@@ -27,7 +27,7 @@ func (i injector) retryDuringLostErasure() {
 		rows[index].TraceID = [16]byte{1, 2, 3}
 	}
 	linked, erased := client.CountRequest{QueryRequest: client.QueryRequest{Selection: linkedSelection}}, inspect.Subject{Key: verify.SubjectKey, Value: getRider(0)}
-	i.deliverLogs(rows)
+	i.deliverLogsWithID("eight-riders", rows)
 	i.sleep(10 * time.Second)
 	i.requireCount(linked, 1)
 
@@ -36,7 +36,7 @@ func (i injector) retryDuringLostErasure() {
 	startStorage := cutPower(i.listMachinesWithRole(cluster.RoleStorage))
 	change.fileErasure(erased)
 	i.sleep(3 * time.Second)
-	i.deliverLogs(rows)
+	i.deliverLogsWithID("eight-riders", rows)
 	restore()
 	startStorage()
 	i.waitUntilRepaired()

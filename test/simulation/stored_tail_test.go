@@ -87,9 +87,37 @@ func (i injector) retryAfterLossOfAddedLog() {
 	series.checkRetries()
 }
 
+// stopStorageAfterLogRecovery stops one storage node before either has a segment of the recovered log.
+func (i injector) stopStorageAfterLogRecovery() {
+	description, series := i.waitUntilRepaired(), i.newBatchSeries()
+	series.sendNewBatches(1)
+	i.sleep(6 * time.Second)
+	collectors, storage := i.listMachinesWithRole(cluster.RoleCollector), i.listMachinesWithRole(cluster.RoleStorage)
+	// Without batches, both storage replicas reach the same offset.
+	var reconnects []func()
+	for _, m := range i.listMachines() {
+		reconnects = append(reconnects, i.blockLink(clientHostName, m.name))
+	}
+	i.sleep(8 * time.Second)
+	restorePower, removedDisks := i.removeDisks(collectors[1:])
+	combineEnds(append(reconnects, restorePower))()
+	i.attestDisks(description, collectors[1:], removedDisks)
+	reconnectStorage := i.blockLink(storage[0].name, collectors[0].name)
+	i.retryUntilSuccess("the recovery", func(ctx context.Context, c *client.Client) error {
+		_, err := i.recoverPartition(ctx, c, 0)
+		return err
+	})
+	start := storage[1].holdDown(stopKill)
+	reconnectStorage()
+	i.requireCount(newSeriesCount(), 1)
+	start()
+	i.recoverPartitions(2)
+}
+
 func init() {
 	for name, run := range map[string]func(injector){
 		"retry-after-the-loss-of-an-added-log":  injector.retryAfterLossOfAddedLog,
+		"stopped-storage-after-log-recovery":    injector.stopStorageAfterLogRecovery,
 		"retry-after-log-recovery":              injector.retryAfterLogRecovery,
 		"retry-of-an-overwritten-batch-of-seed": injector.retryOverwrittenBatchOfSeed,
 	} {

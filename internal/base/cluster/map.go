@@ -161,6 +161,21 @@ type KeptTail struct {
 	Index int `json:"index"`
 	// Slots were assigned to the partition then. Another partition can have their records only from the seed.
 	Slots []SlotRange `json:"slots"`
+	// StorageThrough, unless nil, is an offset that no storage replica exceeded then.
+	StorageThrough *uint64 `json:"storage_through,omitempty"`
+}
+
+// MayHaveStorageBeyond reports whether a storage replica may have had more than
+// the offset through at one of the log recoveries with the indexes in [first, end).
+func (p *Partition) MayHaveStorageBeyond(through, first, end uint64) bool {
+	for index := first; index < end; index++ {
+		if !slices.ContainsFunc(p.KeptTails, func(tail KeptTail) bool {
+			return uint64(tail.Index) == index && tail.StorageThrough != nil && *tail.StorageThrough <= through
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 // OffsetRange is the offsets (After, Through] of a partition.

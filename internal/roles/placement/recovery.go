@@ -81,6 +81,9 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 		for _, assignment := range filter(p.Map.Slots, func(assignment cluster.SlotAssignment) bool { return assignment.Partition == id }) {
 			kept.Slots = append(kept.Slots, assignment.SlotRange)
 		}
+		if countIf(storageSurvivors, p.isReported) == countIf(partition.Storage, isMember) {
+			kept.StorageThrough = new(storageThrough)
+		}
 		partition.KeptTails = append(slices.Clone(partition.KeptTails), kept)
 		if tail := (cluster.OffsetRange{After: loss.MayBeLostAfter, Through: max(storageThrough, p.getStorageStart(partition))}); tail.After < tail.Through {
 			partition.StoredTails = append(slices.Clone(partition.StoredTails), tail)

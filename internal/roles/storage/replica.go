@@ -289,7 +289,7 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 		}
 		// A peer holds what the spill has dropped, and may hold what a log recovery has lost.
 		// The offsets show a recovery even while the map of this node does not.
-		crossesRecovery := partitionrpc.GetRecoveryCount(through) < partitionrpc.GetRecoveryCount(spill.Through)
+		crossesRecovery := placement.MayHaveStorageBeyond(through, partitionrpc.GetRecoveryCount(through), partitionrpc.GetRecoveryCount(spill.Through))
 		if through < placement.GapThrough {
 			return replicaset.CauseLagging, r.crossGap(ctx, placement)
 		}

@@ -123,6 +123,26 @@ func TestCopiesWithDifferentDamageRepairEachOther(t *testing.T) {
 	}
 }
 
+func TestSeparatelyMergedCopiesWithErasedRowsRepairEachOther(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		first, second, rows := newCopies(t, false)
+		first.damageFrame(kindPageDetail, 6)
+		second.damageFrame(kindPageDetail, 10)
+		for _, c := range []*damagedCopy{first, second} {
+			first.ledger.erase(findSubject(listUnreadableRows(t, c.fs, c.getSegmentPath(), listSurvivors(t, first.ledger.set.View(), rows))))
+			settle()
+		}
+		first.restart()
+		second.restart()
+		if first.salvageFrom(true, second) != 0 {
+			violation = errors.New("the salvage needs consent, although it loses no row")
+		}
+		first.requireRepaired(rows)
+	})
+	require.ExpectFailure(t, "separately merged copies whose damaged pages have met erasures need recover", violation)
+}
+
 // A bit flip anywhere in the only copy loses at most the rows of one frame, and none without consent.
 func TestSalvageOfTheOnlyCopyReportsItsExactLoss(t *testing.T) {
 	for seed := range uint64(40) {
