@@ -6,7 +6,7 @@ The manual states three consequences of losing both copies of something. For eac
 
 A 200 follows two fsyncs. If those two disks are destroyed at that instant, the survivors equal those of a history without the batch. Only a commit on all three logs closes that window, and then one slow or down collector stops the partition.
 
-The [standby](stock-traffic.md#the-standby) widens the window from the lag of the third log to about 3 s. `standby_rate: 0` narrows it again, for 4% of the ingest rate and a fifth more bytes between nodes, and does not close it. The default stays. Scenario: `known-issue-both-logs-of-a-batch`.
+The [standby](stock-traffic.md#the-standby) widens the window from the lag of the third log to about 3 s. `standby_rate: 0` narrows it again, for 4% of the ingest rate and a fifth more bytes between nodes, and does not close it. The default stays: the promise is two disks at the 200, which the standby keeps. Scenario: `known-issue-both-logs-of-a-batch`.
 
 ## A retry after a log recovery
 
@@ -18,7 +18,7 @@ Storage can have the rows of a batch whose idempotency record was only in the tw
 | Compare the rows of a new batch with storage | Drops a second batch that is equal but distinct, and fails once an erasure has changed the first |
 | Store the idempotency records in segments, and through rounds in shards | Would end the duplicates, but not the lost drop counts. It changes every stored format and the scrub. Not built |
 
-Scenario: `known-issue-retry-after-log-recovery`.
+This argument missed an option, and the bug is [fixed](retry-after-a-log-recovery.md).
 
 ## Linked records of a lost link shard
 

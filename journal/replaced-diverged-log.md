@@ -24,7 +24,9 @@ Tests: the scenarios `unwitnessed-rollback`, `unwitnessed-rollback-and-snapshot`
 
 Reports gain `is_redundant`, the append request one field, and a batch entry may hold a position. While the node of a replaced log is down, `recover` asks for its start or attestation. The position of a resent batch is that of the old history.
 
-## What remains
+## What remained
+
+Both were fixed later: [the last 100 ms](overwritten-acknowledged-batch.md) and [storage](storage-of-a-lost-history.md).
 
 | Case | Why |
 |---|---|

@@ -19,9 +19,11 @@
 
 **A failed first version** compared only in the poll. In 1 of 8 seeds an erasure then completed while a link row kept its subject. From the log and the code, discovery had read the old segments in the 9 ms between the start of the replica and its first poll. A reader that precedes that poll now asks the leader itself.
 
+The simulation found two more gaps in about 1 of 50 runs. An erasure completed while a linked record was on disk, because its naming record was resent after the discovery and so counted as a late link; a resend with markers now holds the open erasures until those links are applied. And a batch whose records were all dropped has no row in a segment, so its first answer was not resent; now it is.
+
 **Tests.** The scenarios `rollback-behind-*` and `long-unwitnessed-rollback`; `TestTruncationKeepsThePrefixAfterACrashAtAnyWrite`.
 
-**Cost.** One log entry for each term, and up to 1 KB in each poll, usually.
+**Cost.** One log entry for each term, and up to 1 KB in each poll, usually. The ledger gains the command `erasure.hold_completions` and `held_through`.
 
 **What is left.**
 

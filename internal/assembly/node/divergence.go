@@ -13,7 +13,7 @@ import (
 // recomputedCommands are those that the leader of the control group issues again by itself.
 var recomputedCommands = []string{
 	"controller.change", "erasure.complete", "erasure.apply_trace_lookup", "erasure.upgrade_matcher", "token.mark_ledger_missing",
-	"erasure.start_links", "erasure.append_links", "erasure.advance_discovered", "erasure.set_unscanned_since", "erasure.expire_links",
+	"erasure.start_links", "erasure.append_links", "erasure.advance_discovered", "erasure.set_unscanned_since", "erasure.expire_links", "erasure.hold_completions",
 }
 
 // handleControlDivergence stops the node if only its control log holds a request of a

@@ -131,7 +131,7 @@ func (n *node) startReplicas() (err error) {
 			CutInterval: n.Config.CutInterval, Retention: n.Config.Retention, SpillQuotaBytes: int64(n.Config.SpillQuota),
 			View: n.agent, Transport: n.transport, Router: n.router, Raft: n.raft, Stores: n.stores, RequestQuarantine: n.agent.RequestQuarantine,
 			Tombstones: n.tombstones, Disk: n.disk, Clock: n.identity.Clock(), ReportSoon: n.agent.ReportSoon,
-			DigestPayload: ingest.NewPayloadDigester(n.agent.ClusterKey()), Layouts: n.layouts, SettlePendingMarkers: n.erasures.SettlePendingMarkers,
+			DigestPayload: ingest.NewPayloadDigester(n.agent.ClusterKey()), Layouts: n.layouts, SettlePendingMarkers: n.erasures.SettleResentMarkers,
 		})
 		if err != nil {
 			return err
@@ -145,7 +145,7 @@ func (n *node) startReplicas() (err error) {
 		n.storage, err = storage.Start(n.env, storage.Config{
 			Directory: n.getPath(datadir.Storage), Retention: n.Config.Retention, RebuildLimiter: rebuildLimiter, Layouts: n.layouts, ReleaseLinks: n.releaseLinks,
 			IsRegrouping: n.Config.RegroupInterval > 0, HasDiverged: hasDiverged, MayHaveDiverged: mayHaveDiverged,
-			ResendBatch: partition.Resender{View: n.agent, Router: n.router, Transport: n.transport, SettlePendingMarkers: n.erasures.SettlePendingMarkers}.ResendBatch,
+			ResendBatch: partition.Resender{View: n.agent, Router: n.router, Transport: n.transport, SettlePendingMarkers: n.erasures.SettleResentMarkers}.ResendBatch,
 			View:        n.agent, Transport: n.transport, Router: n.router, Stores: n.stores, Disk: n.disk, Clock: n.identity.Clock(), ReportSoon: n.agent.ReportSoon,
 		})
 		if err != nil {

@@ -36,6 +36,8 @@ var settleMarkersMethod = transport.NewMethod[settleRequest, sequenceRequest]("e
 type settleRequest struct {
 	// Rows is encoded link rows whose owners are pending markers.
 	Rows []byte `json:"rows"`
+	// IsResent is set if the batch may have been acknowledged before the open erasures were filed.
+	IsResent bool `json:"is_resent,omitempty"`
 }
 
 // markerGroup is the pending markers of batches that share one search. err is set before done is closed.
@@ -83,7 +85,17 @@ func (q *markerQueue) takeGroup() *markerGroup {
 // SettlePendingMarkers returns nil once no read can return a record that the pending markers of encodedRows link (I14).
 // encodedRows is partition.AppendResponse.PendingMarkers. The error is status.Unavailable.
 func (c *Client) SettlePendingMarkers(ctx context.Context, encodedRows string) error {
-	head, err := callLeader(ctx, c, settleTimeout, settleMarkersMethod, &settleRequest{Rows: []byte(encodedRows)})
+	return c.settleMarkers(ctx, &settleRequest{Rows: []byte(encodedRows)})
+}
+
+// SettleResentMarkers is SettlePendingMarkers for a batch that returns from a lost history.
+// Discovery has missed its links, so no open erasure completes before their records are removed.
+func (c *Client) SettleResentMarkers(ctx context.Context, encodedRows string) error {
+	return c.settleMarkers(ctx, &settleRequest{Rows: []byte(encodedRows), IsResent: true})
+}
+
+func (c *Client) settleMarkers(ctx context.Context, request *settleRequest) error {
+	head, err := callLeader(ctx, c, settleTimeout, settleMarkersMethod, request)
 	if err != nil {
 		return status.Errorf(status.Unavailable, "the batch names an erased subject in a new trace, and the controllers have not erased that trace yet; send it again: %v", err)
 	}
@@ -103,7 +115,10 @@ func (s *Service) handleSettleMarkers(ctx context.Context, _ cluster.NodeID, req
 	}
 	select {
 	case <-group.done:
-		return &sequenceRequest{Sequence: s.Head()}, group.err
+		if err = group.err; err == nil && request.IsResent {
+			err = propose(ctx, s.holdCommand, &struct{}{})
+		}
+		return &sequenceRequest{Sequence: s.Head()}, err
 	case <-ctx.Done():
 		return nil, status.Errorf(status.Unavailable, "wait for the link tombstones: %v", ctx.Err())
 	}
@@ -178,6 +193,13 @@ func (s *Service) isBarrierStalled(failedAt time.Time) bool {
 func (w *ledgerWriter) appendBarrier(*struct{}) error {
 	w.state.Links.BarrierSequence = w.state.Head.Sequence + 1
 	return w.skipSequences(w.state.Links.BarrierSequence)
+}
+
+// holdCompletions makes the open erasures wait for every link entry so far, and for those of a discovery through the head.
+func (w *ledgerWriter) holdCompletions(*struct{}) error {
+	links, head := &w.state.Links, w.state.Head.Sequence
+	links.BlockingSequence, links.HighestAfter, links.HeldThrough = head, head, head
+	return nil
 }
 
 // getOpenBarrier returns the sequence of the last read barrier, or 0 once its discovery has ended.

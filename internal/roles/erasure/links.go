@@ -49,6 +49,8 @@ type linkState struct {
 	OutdatedThrough time.Duration `json:"outdated_through,omitempty"`
 	// BarrierSequence is the last read barrier: reads wait until discovery has passed it.
 	BarrierSequence uint64 `json:"barrier_sequence,omitempty"`
+	// HeldThrough is the head at the last holdCompletions: nothing completes until discovery has passed it.
+	HeldThrough uint64 `json:"held_through,omitempty"`
 }
 
 // linkBatch describes the link entries of one command.
@@ -183,7 +185,7 @@ func computeCompleted(reader control.Reader, state ledgerState, acknowledged wat
 	if batch != nil {
 		completed.Sequence = max(min(completed.Sequence, batch.After), state.Completed.Sequence)
 	}
-	if queueID != nil || acknowledged.Sequence < state.Links.BlockingSequence || completed.Sequence < state.RestoredSequence {
+	if queueID != nil || acknowledged.Sequence < state.Links.BlockingSequence || state.getLastDiscovered() < state.Links.HeldThrough || completed.Sequence < state.RestoredSequence {
 		completed = state.Completed
 	}
 	completed, limitError := limitToDerivedLinks(reader, state, acknowledged.Sequence, completed)

@@ -55,6 +55,7 @@ type Service struct {
 	expireLinksCommand control.Command[uptimeRequest, struct{}]
 	traceLookupCommand control.Command[traceLookupResult, struct{}]
 	barrierCommand     control.Command[struct{}, struct{}]
+	holdCommand        control.Command[struct{}, struct{}]
 	markers            markerQueue
 	// discoveryStatus is nil on a follower.
 	discoveryStatus atomic.Pointer[discoveryStatus]
@@ -91,6 +92,7 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	s.unscannedCommand = registerLinkCommand(s, "erasure.set_unscanned_since", (*ledgerWriter).setUnscannedSince)
 	s.expireLinksCommand = registerLinkCommand(s, "erasure.expire_links", (*ledgerWriter).expireLinks)
 	s.barrierCommand = registerLinkCommand(s, "erasure.append_barrier", (*ledgerWriter).appendBarrier)
+	s.holdCommand = registerLinkCommand(s, "erasure.hold_completions", (*ledgerWriter).holdCompletions)
 	s.traceLookupCommand = registerLinkCommand(s, "erasure.apply_trace_lookup", (*ledgerWriter).applyTraceLookup)
 
 	control.HandleOnLeader(group, fileMethod, s.handleFile)

@@ -251,7 +251,7 @@ func (r *replica) resendBatches(divergence *multiraft.DivergenceError) error {
 
 // resendSpill resends the batches after commonOffset that the log has dropped at checkpoint.
 func (r *replica) resendSpill(commonOffset uint64, checkpoint state) error {
-	return r.spill.ForEachBatch(r.ctx, max(commonOffset, r.spillResentThrough), func(offset uint64, rows []record.Row) error {
+	return r.spill.ForEachBatch(r.ctx, max(commonOffset, r.spillResentThrough, r.getOffset(0)), func(offset uint64, rows []record.Row) error {
 		if offset > checkpoint.Offset {
 			return nil
 		}

@@ -29,7 +29,7 @@ func (r *replica) findDivergence(stored partitionrpc.History) (commonOffset uint
 		}
 		commonOffset = r.state.Durable
 	}
-	commonOffset = min(commonOffset, r.state.Offset)
+	commonOffset = max(min(commonOffset, r.state.Offset), r.getOffset(0))
 	return commonOffset, commonOffset < stored.Through
 }
 

@@ -32,6 +32,10 @@ func (h *Host) getResender() Resender {
 
 // ResendBatch stores the acknowledged batch once, however many of its holders resend it. It keeps its first answer.
 func (r Resender) ResendBatch(ctx context.Context, batch *partitionrpc.DivergedBatch) error {
+	// A batch without rows still has its answer, unless another entry holds it.
+	if outcome := batch.Outcome; len(batch.Rows)+len(batch.Drops) == 0 && (outcome == nil || outcome.Offset != batch.Offset || outcome.Partition != batch.Partition) {
+		return nil
+	}
 	request := newResentRequest(batch)
 	if batch.Outcome != nil {
 		withAnswer := *request

@@ -29,7 +29,7 @@ func (r *replica) checkDivergence() bool {
 func (r *replica) repairDivergence(ctx context.Context, commonOffset uint64) error {
 	if !r.hasDiverged.Swap(true) {
 		r.logger.Error("the storage replica has segments that the leader lacks, and resends their batches", "after_offset", commonOffset)
-		r.resentThrough = commonOffset
+		r.resentThrough = max(commonOffset, partitionrpc.GetRecoveryOffset(r.store.Status().Through))
 	}
 	r.mutex.Lock()
 	r.confirmedAt = time.Time{}

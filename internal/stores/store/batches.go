@@ -13,7 +13,8 @@ import (
 // maxBatchPassBytes of rows, or one batch, are collected in each pass over a segment.
 const maxBatchPassBytes = 64 << 20
 
-// ForEachBatch visits the rows and link rows of each log entry after offset, in log order. It fails at a damaged segment.
+// ForEachBatch visits the rows and link rows of each log entry after offset, in log order. An entry
+// without any has nil. It fails at a damaged segment, and skips a missing one. No log recovery may follow offset.
 func (s *Store) ForEachBatch(ctx context.Context, offset uint64, visit func(offset uint64, rows []record.Row) error) error {
 	return s.forEachBatch(ctx, offset, maxBatchPassBytes, visit)
 }
@@ -21,14 +22,16 @@ func (s *Store) ForEachBatch(ctx context.Context, offset uint64, visit func(offs
 func (s *Store) forEachBatch(ctx context.Context, after uint64, maxPassBytes int, visit func(uint64, []record.Row) error) error {
 	for {
 		collected := rowCollector{maxBytes: maxPassBytes}
-		through, err := s.readSegmentAfter(max(after, s.Status().Start), func(row *record.Row) error {
+		after = max(after, s.Status().Start)
+		offsets, err := s.readSegmentAfter(after, func(row *record.Row) error {
 			collected.addRow(row)
 			return ctx.Err()
 		})
-		if err != nil || through == 0 {
+		if err != nil || offsets.Through == 0 {
 			return err
 		}
-		for _, offset := range slices.Sorted(maps.Keys(collected.batches)) {
+		through := cmp.Or(collected.through, offsets.Through)
+		for offset := max(after, offsets.After) + 1; offset <= through; offset++ {
 			rows, err := collected.decodeRows(offset)
 			if err == nil {
 				err = visit(offset, rows)
@@ -37,27 +40,27 @@ func (s *Store) forEachBatch(ctx context.Context, after uint64, maxPassBytes int
 				return err
 			}
 		}
-		after = cmp.Or(collected.through, through)
+		after = through
 	}
 }
 
 // readSegmentAfter visits the rows above offset of the first segment that ends after it, in no order,
-// and returns the end of that segment, or 0 without one. The memory of a row is reused.
-func (s *Store) readSegmentAfter(offset uint64, visit func(*record.Row) error) (through uint64, err error) {
+// and returns the offsets of that segment, or zeros without one. The memory of a row is reused.
+func (s *Store) readSegmentAfter(offset uint64, visit func(*record.Row) error) (Range, error) {
 	snapshot := s.Snapshot()
 	defer snapshot.Release()
 	index := slices.IndexFunc(snapshot.entries, func(e *entry) bool { return e.offsets.Through > offset })
 	if index < 0 {
-		return 0, nil
+		return Range{}, nil
 	}
 	e := snapshot.entries[index]
 	if slices.ContainsFunc(snapshot.corrupt, e.offsets.Overlaps) {
-		return 0, newCorruptRangeError(e.offsets)
+		return Range{}, newCorruptRangeError(e.offsets)
 	}
 	if err := s.checkLinksApplied(e); err != nil {
-		return 0, err
+		return Range{}, err
 	}
-	return e.offsets.Through, s.checkReadError(e, e.file.ForEachRow(func(row *record.Row) error {
+	return e.offsets, s.checkReadError(e, e.file.ForEachRow(func(row *record.Row) error {
 		if row.Position.Offset <= offset {
 			return nil
 		}
