@@ -12,10 +12,12 @@
 
 A record of the seed at those offsets may be from an entry that was overwritten, and would confirm a batch that nobody stored. It is revoked unless storage has it or [the term tags](storage-of-a-lost-history.md) show that the entry is common. The map also lists the slots that the partition had at the recovery, so a partition that takes them later trusts the seed's records.
 
+The narrowed checker then found that storage copied the spills of damaged logs without their outcomes. It now reads them from the idempotency table of that node.
+
 The independent check of the core saw a sibling: an added partition that lost all its logs stored 47 retries again whose records were still in the partitions that gave it its slots. A new log now imports those first, and answers 503 for them until the other partitions have leaders.
 
 **Tests.** The scenarios `retry-after-the-loss-of-an-added-log`, `retry-after-log-recovery`, `retry-of-an-overwritten-batch-of-seed` and `retry-of-the-tail-of-a-seed`.
 
 **Cost.** One more fsync for each segment on each storage replica, and about 60 bytes a batch on the wire. The files grow by as much while a log replica is down and has no replacement. After `recover`, the partition answers 503 until a storage replica with those offsets answers, or each that is down is attested.
 
-**What is left.** If all three logs are lost, or two logs and the storage replicas while shards keep the rows, no disk has the idempotency records. Expected failure: `known-issue-retry-after-the-loss-of-all-logs`.
+**What is left.** If all three logs are lost, or two logs and the storage replicas while shards keep the rows, no disk has the idempotency records. Nor does one for the last seconds of a spill whose log is unreadable. If every log is unreadable, their intact tables are not used. Expected failure: `known-issue-retry-after-the-loss-of-all-logs`.

@@ -25,7 +25,8 @@ type lossList struct {
 	// shardPositions holds the positions of the batches that had a record in a lost shard.
 	shardPositions map[string]bool
 	// hasLostStorage lists the partitions of which a storage replica was destroyed or damaged.
-	hasLostStorage map[uint32]bool
+	hasLostStorage       map[uint32]bool
+	hasSpillsWithoutLogs bool
 	recoveryAudit
 }
 
@@ -46,11 +47,12 @@ func (s *simulation) listPartitionsWithLostStorage() map[uint32]bool {
 
 // mayKeepRowsWithoutAnswers reports whether recovery can have lost the idempotency records of batches that survive.
 func (l lossList) mayKeepRowsWithoutAnswers(recovery client.Recovery) bool {
-	return recovery.IdempotencyRecordsLost || l.hasLostStorage[recovery.Partition]
+	return recovery.IdempotencyRecordsLost || l.hasLostStorage[recovery.Partition] || l.hasSpillsWithoutLogs
 }
 
 func (s *simulation) listLosses(description *client.Cluster) (losses lossList) {
 	losses.recoveryAudit, losses.hasLostStorage = s.getRecoveryAudit(), s.listPartitionsWithLostStorage()
+	losses.hasSpillsWithoutLogs = s.hasSpillsWithoutLogs
 	for _, described := range description.Partitions {
 		losses.recoveries = append(losses.recoveries, described.Recoveries...)
 		losses.lostBatches = append(losses.lostBatches, described.LostBatches)

@@ -64,6 +64,8 @@ type simulation struct {
 	recoveredAt  time.Time
 	rollback     unnoticedRollback
 	ledgerLosses []verify.LedgerLoss
+	// hasSpillsWithoutLogs is set once log files are removed. The newest batches of those spills have no idempotency record.
+	hasSpillsWithoutLogs bool
 	// join, unless nil, replaces config.Join for the nodes that start.
 	join atomic.Pointer[[]string]
 	// ledgerReservation, unless nil, matches the only requests that may write to the ledger.

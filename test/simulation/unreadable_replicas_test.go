@@ -31,6 +31,7 @@ func (i injector) newBatchSeries() *batchSeries {
 // removeLogFiles restarts targets without the log files of their replicas, and with their spills.
 func (i injector) removeLogFiles(targets []*machine) {
 	defer cutPower(targets)()
+	i.hasSpillsWithoutLogs = true
 	for _, target := range targets {
 		segments := i.listSegmentPaths(target, datadir.Log)
 		if len(segments) == 0 {
@@ -46,11 +47,15 @@ func (i injector) recoverFromSpills(survivorCount int) {
 	i.waitUntilRepaired()
 	collectors := i.listMachinesWithRole(cluster.RoleCollector)
 	restorePower := cutPower(append(i.listMachinesWithRole(cluster.RoleStorage), collectors[:survivorCount]...))
-	i.newBatchSeries().sendSpacedBatches()
+	series := i.newBatchSeries()
+	series.sendSpacedBatches()
 	i.removeLogFiles(collectors[survivorCount:])
 	restorePower()
 	i.recoverPartitions(len(collectors))
 	i.requireCount(newSeriesCount(), seriesBatchCount)
+	if survivorCount > 0 {
+		series.checkRetries()
+	}
 }
 
 // recoverFromSpillsAfterGap also destroys both storage disks, which hold the batches before those of the spills.

@@ -1,13 +1,17 @@
 package partition
 
 import (
+	"context"
 	"errors"
+	"math"
 	"sync"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/replication/transfer"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
+	"github.com/torvik/tombline/internal/stores/idempotency"
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
@@ -77,6 +81,20 @@ func (h *Host) findFailedSpill(partition cluster.PartitionID) (*store.Store, err
 		}
 	}
 	return nil, status.Errorf(status.NotFound, "partition %d has no failed log replica on this node", partition)
+}
+
+func (h *Host) readFailedOutcomes(_ context.Context, _ cluster.NodeID, request *partitionrpc.FailedOutcomesRequest) (*partitionrpc.Outcomes, error) {
+	r, isRunning := h.replicas.Find(request.Partition)
+	if !isRunning {
+		// Without its log, the replica has nothing but its table.
+		r = &replica{
+			logger: h.env.Logger, partition: request.Partition, table: idempotency.NewTable(h.database, request.Epoch),
+			copiedThrough: math.MaxUint64, releasedThrough: math.MaxUint64, dropsListedAfter: math.MaxUint64,
+		}
+	}
+	outcomes := r.readOutcomes(request.Offsets.After, request.Offsets.Through)
+	outcomes.Terms = nil // The spill can be ahead of what the replica has applied.
+	return outcomes, nil
 }
 
 // addToReports completes the reports of the replicas that cannot be opened.

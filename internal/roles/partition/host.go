@@ -200,6 +200,7 @@ func (h *Host) registerMethods() {
 		}
 		return r.sendTable(request.Selection, destination)
 	})
+	partitionrpc.FailedOutcomesMethod.Handle(h.Transport, h.readFailedOutcomes)
 	transfer.FailedSpill.Serve(h.Transport, nil, h.findFailedSpill)
 	transfer.Spill.Serve(h.Transport, nil, func(partition cluster.PartitionID) (*store.Store, error) {
 		r, err := h.findReplica(partition)

@@ -56,6 +56,16 @@ type ReadOutcomesRequest struct {
 	After     uint64              `json:"after"`
 }
 
+// FailedOutcomesMethod returns the next Outcomes of Offsets that a failed log replica can supply.
+var FailedOutcomesMethod = transport.NewMethod[FailedOutcomesRequest, Outcomes]("partition.read_failed_outcomes")
+
+// FailedOutcomesRequest is the request of FailedOutcomesMethod.
+type FailedOutcomesRequest struct {
+	Partition cluster.PartitionID `json:"partition"`
+	Epoch     cluster.Epoch       `json:"epoch"`
+	Offsets   cluster.OffsetRange `json:"offsets"`
+}
+
 // DivergedBatch is a batch of a history that the log has lost.
 type DivergedBatch struct {
 	Partition          cluster.PartitionID
