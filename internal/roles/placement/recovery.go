@@ -198,8 +198,15 @@ func (p *planner) recoverLog(partition *cluster.Partition, survivors, storageSur
 		seed = newest
 	}
 	report := p.Replicas[seed.Epoch]
-	p.reformLog(partition, seed.Epoch, report.Through)
-	return Loss{Seed: seed.Node, MayBeLostAfter: report.Through, TailAfter: partitionrpc.ComputeOffset(report.RecoveryCount, report.LastIndex)}, report.SeedStart, nil
+	loss = Loss{Seed: seed.Node, MayBeLostAfter: report.Through, TailAfter: partitionrpc.ComputeOffset(report.RecoveryCount, report.LastIndex)}
+	// A rolled-back log applies nothing. Its spill has only committed entries, which the most recent log has too.
+	for _, replica := range rolledBack {
+		for _, offsets := range p.Replicas[replica.Epoch].IntactSpill {
+			loss.MayBeLostAfter = max(loss.MayBeLostAfter, min(offsets.Through, loss.TailAfter))
+		}
+	}
+	p.reformLog(partition, seed.Epoch, loss.MayBeLostAfter)
+	return loss, report.SeedStart, nil
 }
 
 func newElectingError(id cluster.PartitionID) error {
