@@ -8,6 +8,8 @@
 
 **Fix.** Descriptions and sentences are uncertain in any syntax. So are service principals, names such as `h3_cell`, column aliases, durations, and short numbers after a function. The line and the duration of a function do not match at all.
 
+**Second attempt.** The independent check of the fix (`rider_taken_for_service`) lost the records of `arn.berg@example.com`, `night_worker` and `Jan van der berg` in an erased trace. Those are certain again. Its `svc-Xk29fLq0aB7TzR4mN` stays uncertain, because that is the usual form of a service account and doubt resolves towards erasure.
+
 **Limit.** The list of forms is finite. Any other value with a digit under `user.id` counts as a rider.
 
 **Test.** `TestDescriptionOrServiceNamesNoOtherRider`, `TestLineNumberOrDurationOfAFunctionIsNoUser`.

@@ -8,6 +8,8 @@
 
 **Fix.** The words before the key decide. After `by`, `for`, `of` or `per`, the key is a lookup, unless a participle or a word for a person precedes that: `createdByUser` and `userByUserId` do hold a person. Objects in a list or with a type are then results and do not match. A bare object may be the logged argument, so it matches but neither links nor keeps.
 
+**Second attempt.** The independent check of the fix (`lookup_argument_survives`) showed that `bookingForUser=Rider(id=48213007)` no longer matched. A type that names a person is no result.
+
 **Rejected.** No match after `by` at all: `findByUserId: 48213007` is the rider.
 
 **Test.** `TestResultOfALookupIsNoUser`.

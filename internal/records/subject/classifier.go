@@ -3,6 +3,7 @@ package subject
 import (
 	"bytes"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -66,6 +67,8 @@ var (
 	variableStems = wordSet{"arg", "param", "p", "v", "var", "val", "value", "id", "col", "column", "field", "tmp"}
 	// fieldDescriptions are string literals that describe a field in a sort order, a schema or an error.
 	fieldDescriptions = wordSet{"asc", "desc", "ascending", "descending", "required", "optional", "keyword"}
+	// messageWords are in the message about an invalid field, and in no name of a person.
+	messageWords = wordSet{"is", "must", "should", "cannot", "can't", "not", "be", "been", "does", "expected", "invalid", "missing", "field", "value", "already"}
 	// typeWidths follow one of scalarTypes, as in int64 and varchar2.
 	typeWidths = wordSet{"8", "16", "32", "64", "128"}
 )
@@ -88,7 +91,7 @@ func ClassifyValue(value []byte, syntax ValueSyntax) ValueClass {
 	hasDigit, isName := bytes.ContainsAny(name, "0123456789"), isQualifiedName(value)
 	isExpression := isName && !hasDigit && (identifierSuffixes.containsLastWord(name) || len(name) > 1 && isScalarType(name))
 	switch {
-	case syntax == SyntaxQuoted && (isExpression || isName && isNumberedName(name) || isCompoundName(value) || countLowerCaseWords(value) > 0):
+	case syntax == SyntaxQuoted && (isExpression || isName && isNumberedName(name) || isCompoundName(value) || isSentence(value)):
 		return ClassUncertain
 	case syntax == SyntaxQuoted:
 		return ClassCertain
@@ -193,20 +196,20 @@ func isCompoundName(value []byte) bool {
 	return len(value)-len(stem) >= minWordLength && (separator == '_' || separator == '-') && isIndex(bytes.Trim(stem, letters+"_-"))
 }
 
-// describesField reports whether value is one of fieldDescriptions, ends in one, or is a sentence.
+// describesField reports whether value is one of fieldDescriptions, ends in one, or is an error message.
 func describesField(value []byte) bool {
 	lastWordStart := bytes.LastIndexByte(value, ' ') + 1
-	return fieldDescriptions.contains(value[lastWordStart:]) || lastWordStart > 0 && isLower(getByte(value, lastWordStart)) && countLowerCaseWords(value) > 1
+	return fieldDescriptions.contains(value[lastWordStart:]) || lastWordStart > 0 && isSentence(value) && slices.ContainsFunc(bytes.Fields(value[:min(len(value), MaxPatternBytes)]), messageWords.contains)
 }
 
-// countLowerCaseWords returns how many words after a space of value are in lower case, unlike most of a person's name.
-func countLowerCaseWords(value []byte) (count int) {
+// isSentence reports whether a word after a space of value is in lower case, unlike those of a person's name.
+func isSentence(value []byte) bool {
 	for offset, character := range value {
 		if character == ' ' && isLower(getByte(value, offset+1)) {
-			count++
+			return true
 		}
 	}
-	return count
+	return false
 }
 
 // limitRank returns valueRank, or the best rank that the class of value allows if that is worse.

@@ -12,7 +12,7 @@ var (
 	lookupPrepositions = wordSet{"by", "for", "of", "per"}
 	functionVerbs      = strings.Fields("find get load list fetch query search select read count resolve lookup extract parse validate check")
 	// participles, and the words in "ed", make the person the value, as in sentByUser.
-	participles = strings.Fields("sent paid made set held seen taken written given driven chosen behalf")
+	participles = strings.Fields("sent paid made set held seen taken written given driven chosen bought sold brought won lost left run done known kept spent built behalf")
 	personNouns = wordSet{"user", "usr", "enduser", "rider", "passenger", "customer", "driver", "account", "profile", "person", "member"}
 	// argumentTypes end the name of a type that carries an ID into a function.
 	argumentTypes = wordSet{"id", "key", "value", "some", "request", "query", "params", "args", "input", "filter", "criteria", "command"}
@@ -77,8 +77,11 @@ func (r *reader) enterLookup(keyStart, valueStart int) bool {
 func (r reader) startsResultObject(offset int) bool {
 	text, isEnclosed := r.text, false
 	for range maxWrapperDepth {
-		if hasPrefixAt(text, offset, "#<") || getByte(text, offset) == '<' {
-			return true // The class is a word of its own, and is read if it is User.
+		if hasPrefixAt(text, offset, "#<") {
+			offset++
+		}
+		if getByte(text, offset) == '<' {
+			return !isPersonType(text[offset+1 : r.skipTypeName(offset+1)])
 		}
 		end := r.skipTypeName(offset)
 		name, opening := text[offset:end], skipSpace(text, end)
@@ -87,10 +90,19 @@ func (r reader) startsResultObject(offset int) bool {
 		}
 		isEnclosed = isEnclosed || len(name) > 0 || text[opening] == '['
 		if offset = skipSpace(text, opening+1); startsLabel(text, offset) {
-			return isEnclosed && !argumentTypes.containsLastWord(name) && !isScalarType(name)
+			return isEnclosed && !argumentTypes.containsLastWord(name) && !isScalarType(name) && !isPersonType(name)
 		}
 	}
 	return false
+}
+
+// isPersonType reports whether name ends in one of personNouns, with or without one of classSuffixes.
+func isPersonType(name []byte) bool {
+	words := splitWords(string(name))
+	if len(words) > 1 && slices.Contains(classSuffixes, words[len(words)-1]) {
+		words = words[:len(words)-1]
+	}
+	return personNouns.containsLastWord([]byte(words[len(words)-1]))
 }
 
 // isMeasurementOfFunction reports whether the number at valueStart is the line or the duration of the function whose name is the

@@ -22,3 +22,16 @@ func TestNumberThatAnUnderscoreJoinsToItsOwner(t *testing.T) {
 	}
 	require.ExpectFailure(t, "A numeric ID in user_48213007 matches only with a marker", violation)
 }
+
+// journal/reformatted-ids-survive.md shows why the other reading wins.
+func TestShortIDBeforeGroupsOfThreeDigits(t *testing.T) {
+	const text = "notify user_id=731,732,733"
+	if !isErasedFromText(t, newMatcher(t), "user.id", "731732733", text) {
+		t.Fatal("the record does not match user.id=731732733, which is another rider")
+	}
+	var violation error
+	if !isErasedFromText(t, newMatcher(t), "user.id", "731", text) {
+		violation = errors.New("erasing user.id=731 keeps " + text)
+	}
+	require.ExpectFailure(t, "user_id=731,732,733 is one number, not a list", violation)
+}

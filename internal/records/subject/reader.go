@@ -18,6 +18,8 @@ type reader struct {
 	isLoose bool
 	// isInList is set if a comma ends the value whatever follows it.
 	isInList bool
+	// followsComma is set if commas without spaces separate the fields of the text.
+	followsComma bool
 	// syntax, unless it is SyntaxWhole, applies to quoted and unquoted values alike.
 	syntax ValueSyntax
 	// depth counts the wrappers and objects around the value.
@@ -33,6 +35,7 @@ func (s *scanner) startReader(l *layer, source *pattern) reader {
 // readKey reads the values of the key in [start, end).
 func (r reader) readKey(start, end int) {
 	text, before := r.text, getByte(r.text, findKeyStart(r.text, start)-1)
+	r.followsComma = before == ','
 	if r.isInForm = before == '?' || before == '&'; isRouteParameter(text, findKeyStart(text, start), end) {
 		r.rank = rankMention
 	}

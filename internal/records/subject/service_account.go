@@ -6,8 +6,8 @@ import "bytes"
 
 var (
 	// principalPrefixes and principalSuffixes are the first and the last word of such a value.
-	principalPrefixes = wordSet{"service", "serviceaccount", "svc", "system", "spiffe", "arn", "noreply", "no-reply", "no_reply", "donotreply", "do-not-reply"}
-	principalSuffixes = wordSet{"service", "svc", "worker", "clients", "gserviceaccount.com"}
+	principalPrefixes = wordSet{"service", "serviceaccount", "svc", "system", "spiffe", "arn:aws", "noreply", "no-reply", "no_reply", "donotreply", "do-not-reply"}
+	principalSuffixes = wordSet{"service", "svc", "clients", "gserviceaccount.com"}
 	// operatorWords directly precede the subject key of such a value, as in team.email.
 	operatorWords = wordSet{"team", "oncall", "maintainer", "service", "db", "database", "datasource", "smtp"}
 )
@@ -16,7 +16,8 @@ var (
 func isServicePrincipal(value []byte) bool {
 	if isLetter(getByte(value, 1)) {
 		for _, prefix := range principalPrefixes {
-			if hasFoldedPrefixAt(value, 0, prefix) && !isAlphanumeric(getByte(value, len(prefix))) {
+			// Before a dot the word may be a person's initials.
+			if next := getByte(value, len(prefix)); hasFoldedPrefixAt(value, 0, prefix) && !isAlphanumeric(next) && next != '.' {
 				return true
 			}
 		}

@@ -271,7 +271,7 @@ func findClosingQuote(l *layer, start, maxBytes int) int {
 // probeUnquoted reads the value at start up to each of the first delimiters
 // from offset on. text is a prefix of r.text. It returns the offset of the first delimiter, or -1.
 func (r reader) probeUnquoted(text []byte, start, offset int) (firstEnd int) {
-	numberEnd, mayBeList := skipGroupedNumber(text, start, r.isInForm)
+	numberEnd, mayBeList := skipGroupedNumber(text, start, r.isInForm || r.followsComma)
 	if numberEnd <= offset || r.isInList {
 		return r.probeReadings(text, start, offset)
 	}

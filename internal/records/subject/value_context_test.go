@@ -35,6 +35,7 @@ func TestResultOfALookupIsNoUser(t *testing.T) {
 	}
 	users := []any{
 		"findByUserId: 4821300", "findByUserId(4821300)", "findByUserId(id=4821300)", "findByUserId: UserId(id=4821300)", "findByUserId: [4821300]", "findByUserId: Optional[User(id=4821300)]",
+		"bookingForUser=Rider(id=4821300, name=Ada)", "receipt_for_user=<Rider id=4821300>", "findByUser: [CustomerDto(id=4821300)]", `{"boughtByUser":[{"id":4821300}]}`,
 		"tripsByUserId=4821300", "created_by_user_id=4821300", `{"createdByUser":{"id":4821300}}`, `{"likedByUsers":[{"id":4821300}]}`, `{"usersByUserId":[{"id":4821300}]}`,
 		`{"tripsByUserId":[{"id":7,"userId":4821300}]}`, []entry{{"sent_by_user", trips[0]}}, []entry{{"userByUserId", trips[0]}},
 	}
@@ -62,6 +63,7 @@ func TestDescriptionOrServiceNamesNoOtherRider(t *testing.T) {
 		},
 		subject.ClassCertain: {
 			[]entry{{"request", []entry{{"userId", int64(2)}}}}, []entry{{"user.name", "Ludwig van Beethoven"}}, "user_id r-2", `["x-user-id","r-1000050"]`, "user_id=x7_Gh2",
+			[]entry{{"user.email", "arn.berg@example.com"}}, []entry{{"user.email", "svc.kumar@example.com"}}, []entry{{"user.name", "Jan van der berg"}}, []entry{{"user.name", "night_worker"}},
 			[]entry{{"user.id", "arne-4821"}}, []entry{{"user.id", "talbot"}}, "to_email=ada@example.com", []entry{{"db.user_id", "r-2"}},
 		},
 	})
@@ -98,7 +100,7 @@ func TestReformattedIDMatches(t *testing.T) {
 	expectMatches(t, "731213", map[bool][]any{true: {"userId=731,213"}, false: append(grouped, "userId=731,213,5")})
 	expectMatches(t, "731", map[bool][]any{
 		false: append(grouped, "userId=731,013"),
-		true:  {"userId=731,213", "?user_id=731,213,507", "user_ids=731,213,507", "user_id IN (731,213,507)", "userId=731,21,507", "userId=731, 213", "userId=731 213 507"},
+		true:  {"GET,/trips,user_id=731,200,512", "userId=731,213", "?user_id=731,213,507", "user_ids=731,213,507", "user_id IN (731,213,507)", "userId=731,21,507", "userId=731, 213", "userId=731 213 507"},
 	})
 }
 
