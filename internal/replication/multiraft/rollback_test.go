@@ -1,0 +1,75 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+func (c *testCluster) writeEntries(count int) {
+	c.t.Helper()
+	for range count {
+		require.NoError(c.t, c.waitForLeader().write(time.Second))
+	}
+	time.Sleep(time.Second)
+}
+
+// rollBackElections restores a voter to its state before electionCount elections, and lets it elect a leader with
+// the voter that has missed them. It returns the third voter, which is isolated and exempt from the history checks.
+func (c *testCluster) rollBackElections(electionCount, newEntryCount int) (intact *testNode) {
+	c.writeEntries(1)
+	lagging := c.waitForLeader()
+	laggingDisk := c.crashNode(lagging.id)
+	restored := c.getFollower(nil)
+	intact = c.getFollower(restored)
+	backup := restored.memory.CrashClone(vfs.CrashCloneCfg{})
+	c.writeEntries(10)
+	for range electionCount - 1 {
+		leader := c.waitForLeader()
+		leader.group.TransferLeadership(c.getFollower(leader).id)
+		time.Sleep(time.Second)
+		c.writeEntries(1)
+	}
+	c.network.Isolate(getHostName(intact.id))
+	intact.machine.isCrashed.Store(true)
+	c.crashNode(restored.id)
+	c.discardHistory()
+	require.NoError(c.t, c.startNode(restored.id, backup, GroupConfig{}))
+	require.NoError(c.t, c.startNode(lagging.id, laggingDisk, GroupConfig{}))
+	time.Sleep(5 * time.Second)
+	c.writeEntries(newEntryCount)
+	return intact
+}
+
+// checkDivergence reconnects intact, and returns an error unless only intact fails and the others commit.
+func (c *testCluster) checkDivergence(intact *testNode) error {
+	c.network.Heal()
+	// intact campaigns before the election timeout of any other voter.
+	for range 100 {
+		intact.group.Campaign()
+		time.Sleep(200 * time.Millisecond)
+	}
+	for _, node := range c.nodes {
+		if failure := node.group.Status().Failure; errors.Is(failure, ErrDiverged) != (node == intact) {
+			return fmt.Errorf("replica %d has the failure %q, expected only replica %d to diverge", node.id, fmt.Sprint(failure), intact.id)
+		}
+	}
+	return c.waitForLeader().write(time.Second)
+}
+
+func TestRollbackOfOneElectionIsDetected(t *testing.T) {
+	var violation error
+	runCluster(t, 1, 3, func(c *testCluster) { violation = c.checkDivergence(c.rollBackElections(1, 20)) })
+	require.ExpectIntermittentFailure(t, "a reused term hides a diverged log", violation)
+}
+
+func TestDivergedLogWithLaterTermLosesElection(t *testing.T) {
+	var violation error
+	runCluster(t, 1, 3, func(c *testCluster) { violation = c.checkDivergence(c.rollBackElections(5, 3)) })
+	require.ExpectIntermittentFailure(t, "a diverged log wins the election", violation)
+}
