@@ -13,3 +13,5 @@
 **Tests.** `TestErasureFindsAResourceAfterOnesThatOnlyTheMergeAdmits`, `TestTokensUnderALaterBlockAreDetected`, `TestBackfillRewritesASegmentWithShiftedTokens`.
 
 **Cost.** A backfill matches the dictionaries of merged segments once more. Until it has reached an affected segment, reads can return such records.
+
+**Unreleased builds.** The independent check of the fix (`shifted_tokens_survive_matcher_3`) showed the bug on real processes, and its repair by an upgrade from 7554404. Data of the unreleased builds from a74a7bf on already has matcher version 3, so no backfill starts for it. The version rises once for each release.

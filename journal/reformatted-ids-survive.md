@@ -12,4 +12,4 @@
 
 **Limit.** An erasure that is filed without the dashes matches only that form. The other direction would double the digests of every UUID.
 
-**Test.** `TestReformattedIDMatches`.
+**Test.** `TestReformattedIDMatches`. `FuzzText` then failed on `uid 1'000`, because its naive matcher expects the first group. It still does for erasures before an upgrade, and no longer for later ones.

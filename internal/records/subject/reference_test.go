@@ -20,6 +20,7 @@ type reference struct {
 	// found has the key or alias and the value, not normalized, of each subject.
 	found map[[2]string]bool
 	// skipsNextLine ignores a value that only white space with a line break separates from its key, which may end a header.
+	// It also ignores the first groups of a number with separators. Only an erasure before an upgrade matches those.
 	skipsNextLine bool
 }
 
@@ -30,14 +31,15 @@ const (
 )
 
 var (
-	separatorExpression  = regexp.MustCompile("^(?:/|[\"'`]?\\]?(?:" + spacePattern + "*(?:=>|==|:=|=|:|>)" + spacePattern + "*|" + spacePattern + "+))")
-	delimiterExpression  = regexp.MustCompile(`^(?:[.!]{16}|[.!]*(?:$|` + delimiterPattern + `))`)
-	listStartExpression  = regexp.MustCompile(`^` + openingPattern + spacePattern + `*`)
-	listCommaExpression  = regexp.MustCompile(`^(?:` + spacePattern + `*,` + spacePattern + `*|` + spacePattern + `+)`)
-	listEndExpression    = regexp.MustCompile(`^(?:$|` + delimiterPattern + `)`)
-	wordPairExpression   = regexp.MustCompile(`^\w\w`)
-	jsonNumberExpression = regexp.MustCompile(`^([-0-9]*)\.0+$`)
-	escapeExpressions    = []*regexp.Regexp{
+	separatorExpression     = regexp.MustCompile("^(?:/|[\"'`]?\\]?(?:" + spacePattern + "*(?:=>|==|:=|=|:|>)" + spacePattern + "*|" + spacePattern + "+))")
+	delimiterExpression     = regexp.MustCompile(`^(?:[.!]{16}|[.!]*(?:$|` + delimiterPattern + `))`)
+	listStartExpression     = regexp.MustCompile(`^` + openingPattern + spacePattern + `*`)
+	listCommaExpression     = regexp.MustCompile(`^(?:` + spacePattern + `*,` + spacePattern + `*|` + spacePattern + `+)`)
+	listEndExpression       = regexp.MustCompile(`^(?:$|` + delimiterPattern + `)`)
+	wordPairExpression      = regexp.MustCompile(`^\w\w`)
+	jsonNumberExpression    = regexp.MustCompile(`^([-0-9]*)\.0+$`)
+	groupedNumberExpression = regexp.MustCompile(`[1-9]\d{0,2}(?:[,'’\x{a0}\x{202f}]\d{3})+\b`)
+	escapeExpressions       = []*regexp.Regexp{
 		regexp.MustCompile(`\\u[dD][89abAB][[:xdigit:]]{2}\\u[dD][c-fC-F][[:xdigit:]]{2}|\\u[[:xdigit:]]{4}|\\["'\\/bfnrt]`),
 		regexp.MustCompile(`%[[:xdigit:]]{2}`),
 	}
@@ -119,6 +121,20 @@ func decodeEscape(escape string) string {
 	return decoded
 }
 
+// isPartOfNumber reports whether value consists of the first groups of a number with separators in text.
+func isPartOfNumber(text, value string) bool {
+	return slices.ContainsFunc(groupedNumberExpression.FindAllString(text, -1), func(number string) bool {
+		rest, isPrefix := strings.CutPrefix(number, value)
+		return isPrefix && rest != "" && !unicode.IsDigit(rune(rest[0]))
+	})
+}
+
+func (r *reference) addValue(t decodedText, key, value string) {
+	if !r.skipsNextLine || !isPartOfNumber(t.text, value) {
+		r.found[[2]string{key, value}] = true
+	}
+}
+
 func (r *reference) matchAt(t decodedText, offset int) {
 	for _, key := range r.listSpellings() {
 		rest, isKey := strings.CutPrefix(t.text[offset:], key)
@@ -130,12 +146,12 @@ func (r *reference) matchAt(t decodedText, offset int) {
 				continue
 			}
 			readValue(t, offset+len(key)+len(separator), func(value string, isQuoted bool) {
-				r.found[[2]string{key, value}] = true
+				r.addValue(t, key, value)
 				if match := jsonNumberExpression.FindStringSubmatch(value); !isQuoted && rest[0] == '"' && match != nil {
-					r.found[[2]string{key, match[1]}] = true
+					r.addValue(t, key, match[1])
 				}
 				if !isQuoted && rest[0] != '"' && offset > 0 && strings.Contains("?&", t.text[offset-1:offset]) {
-					r.found[[2]string{key, strings.ReplaceAll(value, "+", " ")}] = true
+					r.addValue(t, key, strings.ReplaceAll(value, "+", " "))
 				}
 			})
 		}
@@ -146,10 +162,10 @@ func (r *reference) matchAt(t decodedText, offset int) {
 		case !isMarker || rest == "":
 		case marker.Kind == subject.MarkerAfter:
 			start := len(t.text) - len(strings.TrimLeftFunc(rest, unicode.IsSpace))
-			readValue(t, start, func(value string, _ bool) { r.found[[2]string{marker.Key, value}] = true })
+			readValue(t, start, func(value string, _ bool) { r.addValue(t, marker.Key, value) })
 		default:
 			for _, end := range listUnquotedEnds(t.text, offset, offset+len(marker.Text)) {
-				r.found[[2]string{marker.Key, t.text[offset:end]}] = true
+				r.addValue(t, marker.Key, t.text[offset:end])
 			}
 		}
 	}
