@@ -16,6 +16,8 @@ The narrowed checker then found that storage copied the spills of damaged logs w
 
 The independent check of the core saw a sibling: an added partition that lost all its logs stored 47 retries again whose records were still in the partitions that gave it its slots. A new log now imports those first, and answers 503 for them until the other partitions have leaders.
 
+The independent check of the changes found that a seed from a snapshot lacks entries that three logs once held, whose outcomes storage had deleted: 3,005 records instead of 1,505. Storage now keeps its last 64 files, 4 MiB, and `recover` states that older retries are stored again. Scenario: `retry-after-the-snapshot-of-a-seed`. It also found that the new form of `kept_tails` stopped a controller with data of 3cf47e3; both forms decode now: `TestKeptTailsDecodeInBothForms`.
+
 **Tests.** The scenarios `retry-after-the-loss-of-an-added-log`, `retry-after-log-recovery`, `retry-of-an-overwritten-batch-of-seed` and `retry-of-the-tail-of-a-seed`.
 
 **Cost.** One more fsync for each segment on each storage replica, and about 60 bytes a batch on the wire. The files grow by as much while a log replica is down and has no replacement. After `recover`, the partition answers 503 until a storage replica with those offsets answers, or each that is down is attested.

@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"context"
 	"slices"
 	"time"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/assembly/config"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/testsupport/simdisk"
 )
 
 func removeMachine(machines []*machine, removed *machine) []*machine {
@@ -36,6 +38,50 @@ func (i injector) repairDivergedStorage(holderCount int) {
 	series.sendNewBatches(seriesBatchCount)
 	startStorage()
 	i.sleep(drawDuration(i.random, 0, 15*time.Second))
+	startLeader()
+	series.checkResent()
+}
+
+// repairBesideFullSpill starts the diverged storage replicas once the spill of the new leader refuses batches.
+func (i injector) repairBesideFullSpill() {
+	series, startStorage, startLeader := i.rollBackBehindStorage(2)
+	for err := error(nil); err == nil; {
+		ctx, cancel := context.WithTimeout(i.ctx, 12*time.Second)
+		var ack client.Ack
+		ack, err = series.sendUntilDone(ctx, len(series.positions))
+		if cancel(); err == nil {
+			series.positions = append(series.positions, ack.Position)
+			i.sleep(time.Second)
+		}
+	}
+	startStorage()
+	startLeader()
+	series.sendNewBatches(1)
+	series.checkResent()
+}
+
+// resendFromLastStorageCopy also restores one storage node, so the other has the last copy. That
+// returns after rounds have passed its offsets and it has been replaced.
+func (i injector) resendFromLastStorageCopy() {
+	i.sleep(8 * time.Second)
+	leader, storage := i.findMachine(i.waitUntilRepaired().Partitions[0].Leader), i.listMachinesWithRole(cluster.RoleStorage)
+	series := &batchSeries{injector: i, entry: leader}
+	startControllers := cutPower(i.listMachinesWithRole(cluster.RoleController))
+	var startHolder func()
+	startLeader := i.rollBackUnnoticed(leader, func() {
+		var snapshot *simdisk.Disk
+		storage[1].update(func() { snapshot = storage[1].disk.CrashClone(100, 0) })
+		series.sendSpacedBatches()
+		startHolder = cutPower(storage[:1])
+		time.AfterFunc(time.Second, cutPower(storage[1:]))
+		i.markDestroyed(i.swapDisk(storage[1], snapshot, true))
+	})
+	startControllers()
+	i.addMachine([]cluster.Role{cluster.RoleStorage})
+	series.entry = i.listMachines()[0]
+	series.sendNewBatches(100)
+	i.sleep(20 * time.Second)
+	startHolder()
 	startLeader()
 	series.checkResent()
 }
@@ -75,6 +121,14 @@ func init() {
 	}
 	addScenario("rollback-behind-one-storage-replica", 0, func(i injector) { i.repairDivergedStorage(1) })
 	addScenario("rollback-behind-storage", 0, func(i injector) { i.repairDivergedStorage(2) })
+	addScenario("rollback-behind-a-replaced-storage-copy", time.Second, injector.resendFromLastStorageCopy)
+	fullSpill := scenarios["rollback-behind-storage"]
+	configure := fullSpill.configure
+	fullSpill.run, fullSpill.configure = injector.repairBesideFullSpill, func(c *config.Config) {
+		configure(c)
+		c.SpillQuota = 16 << 10
+	}
+	scenarios["rollback-behind-storage-and-full-spill"] = fullSpill
 	addScenario("rollback-behind-shards", time.Second, injector.keepRegroupedOffsets)
 	addScenario("rollback-behind-shards-and-lost-leader", time.Second, injector.recoverRegroupedOffsets)
 }

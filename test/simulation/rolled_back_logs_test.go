@@ -36,7 +36,31 @@ func (i injector) recoverFromRolledBackLogs(restoredCount int) {
 	series.checkRetries()
 }
 
+// retryBatchesAfterSnapshot recovers a log from a snapshot that precedes batches which all three logs had.
+func (i injector) retryBatchesAfterSnapshot() {
+	description, series := i.waitUntilRepaired(), i.newBatchSeries()
+	collectors := i.listMachinesWithRole(cluster.RoleCollector)
+	i.sleep(5 * time.Second)
+	var snapshot *simdisk.Disk
+	collectors[0].update(func() { snapshot = collectors[0].disk.CrashClone(100, 0) })
+	// Each restart ends a file of outcomes.
+	for range 3 {
+		series.sendNewBatches(seriesBatchCount)
+		i.sleep(6 * time.Second)
+		cutPower(i.listMachinesWithRole(cluster.RoleStorage))()
+	}
+	i.sleep(6 * time.Second)
+	startRestored := cutPower(collectors[:1])
+	startLost, removedDisks := i.removeDisks(collectors[1:])
+	i.markDestroyed(i.swapDisk(collectors[0], snapshot, true))
+	combineEnds([]func(){startRestored, startLost})()
+	i.attestDisks(description, collectors[1:], removedDisks)
+	i.recoverPartitions(len(collectors))
+	series.checkRetries()
+}
+
 func init() {
+	scenarios["retry-after-the-snapshot-of-a-seed"] = scenario{configure: configureOnePartition, hasDedicatedControllers: true, hasDedicatedCollectors: true, run: injector.retryBatchesAfterSnapshot}
 	for name, restoredCount := range map[string]int{"quarantined-last-log": 1, "quarantined-logs": 3} {
 		scenarios[name] = scenario{
 			configure: configureOnePartition, hasDedicatedControllers: true, hasDedicatedCollectors: true,

@@ -56,14 +56,14 @@ func (u unnoticedRollback) exemptBatches(history *verify.History) {
 	for batchIndex, attempts := range attemptsByBatch {
 		isAffected := false
 		for _, attempt := range attempts {
-			if attempt.End < copiedAt || attempt.Start > stoppedAt || attempt.End > stoppedAt+commitStoreDelay {
+			if attempt.End < copiedAt || attempt.Start > stoppedAt || attempt.Position != "" && attempt.End > stoppedAt+commitStoreDelay {
 				continue
 			}
 			history.Batches[batchIndex].DropsLostBefore = max(history.Batches[batchIndex].DropsLostBefore, stoppedAt)
 			if isRetriedEarly[getBatchID(history, batchIndex)] || attempt.End > stoppedAt-commitStoreDelay {
 				attempt.Status = 0
 			}
-			attempt.End, isAffected = resentAt, true
+			attempt.End, isAffected = max(attempt.End, resentAt), true
 		}
 		history.Batches[batchIndex].IsInTwoHistories = isAffected
 		for _, attempt := range attempts {

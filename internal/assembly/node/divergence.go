@@ -18,7 +18,7 @@ var recomputedCommands = []string{
 
 // handleControlDivergence stops the node if only its control log holds a request of a
 // user. Its tombstones may then differ from the ledger, and a wipe would lose the request.
-// Otherwise the directory is replaced, once its partition logs hold no only copy.
+// Otherwise the directory is replaced, once its replicas hold no only copy.
 func (n *node) handleControlDivergence(ctx context.Context, divergence *multiraft.DivergenceError) {
 	names := slices.DeleteFunc(control.ListDivergedCommands(divergence), func(name string) bool { return slices.Contains(recomputedCommands, name) })
 	if len(names) > 0 {
@@ -31,7 +31,7 @@ func (n *node) handleControlDivergence(ctx context.Context, divergence *multiraf
 			return
 		}
 	}
-	if n.collector == nil || n.collector.WaitUntilRedundant(ctx) == nil {
+	if (n.collector == nil || n.collector.WaitUntilRedundant(ctx) == nil) && (n.storage == nil || n.storage.WaitUntilRedundant(ctx) == nil) {
 		n.agent.RequestQuarantine(divergence)
 	}
 }

@@ -5,6 +5,7 @@ package cluster
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"sort"
@@ -139,7 +140,7 @@ type Partition struct {
 	// MayBeLostAfter holds, for each of those recoveries, the offset that its seed
 	// had applied. The later entries of that log may differ from what storage has.
 	MayBeLostAfter []uint64 `json:"may_be_lost_after,omitempty"`
-	// KeptTails lists the recoveries whose seeds have valid idempotency records after MayBeLostAfter. An earlier release wrote none.
+	// KeptTails lists the recoveries whose seeds have valid idempotency records after MayBeLostAfter.
 	KeptTails []KeptTail `json:"kept_tails,omitempty"`
 	// StoredTails holds the offsets that storage had after an element of MayBeLostAfter. The recovered log imports their outcomes from storage.
 	StoredTails []OffsetRange `json:"stored_tails,omitempty"`
@@ -163,6 +164,15 @@ type KeptTail struct {
 	Slots []SlotRange `json:"slots"`
 	// StorageThrough, unless nil, is an offset that no storage replica exceeded then.
 	StorageThrough *uint64 `json:"storage_through,omitempty"`
+}
+
+// UnmarshalJSON also accepts a bare Index, as earlier builds wrote it.
+func (k *KeptTail) UnmarshalJSON(data []byte) error {
+	if json.Unmarshal(data, &k.Index) == nil {
+		return nil
+	}
+	type fields KeptTail
+	return json.Unmarshal(data, (*fields)(k))
 }
 
 // MayHaveStorageBeyond reports whether a storage replica may have had more than

@@ -46,6 +46,10 @@ type Config[T Instance] struct {
 	Destroy func(epoch cluster.Epoch) error
 	// MustPostponeRemoval, if set, reports whether a stopped replica of partition must keep its files.
 	MustPostponeRemoval func(partition *cluster.Partition) bool
+	// PrepareRemoval, if set, reports whether the stopped replica in directory may be deleted now. It
+	// must not wait for another node. It is asked again when RemovalPrepared delivers.
+	PrepareRemoval  func(partition cluster.PartitionID, replica cluster.Replica, directory string) bool
+	RemovalPrepared <-chan struct{}
 	// ReportSoon asks for an early heartbeat.
 	ReportSoon func()
 }
@@ -116,6 +120,7 @@ func Start[T Instance](env platform.Env, view cluster.View, config Config[T]) (*
 				return
 			case <-changed:
 			case <-retry:
+			case <-config.RemovalPrepared:
 			}
 			changed = view.MapChanged()
 			err = s.reconcile()
@@ -222,7 +227,7 @@ func (s *Set[T]) describeStopped(replicaKey key) cluster.ReplicaReport {
 func (s *Set[T]) reconcile() error {
 	clusterMap := s.view.Map()
 	assigned, retained := map[key]cluster.Replica{}, map[key]cluster.Replica{}
-	var destroying []key
+	destroying := map[key]cluster.Replica{}
 	var inactive []cluster.ReplicaReport
 	for index := range clusterMap.Partitions {
 		partition := &clusterMap.Partitions[index]
@@ -232,7 +237,7 @@ func (s *Set[T]) reconcile() error {
 			case replica.State != cluster.ReplicaDestroying:
 				assigned[replicaKey], retained[replicaKey] = replica, replica
 			case s.config.MustPostponeRemoval == nil || !s.config.MustPostponeRemoval(partition) || !s.hasDirectory(replicaKey):
-				destroying = append(destroying, replicaKey)
+				destroying[replicaKey] = replica
 			default:
 				retained[replicaKey], inactive = replica, append(inactive, s.describeStopped(replicaKey))
 			}
@@ -252,7 +257,11 @@ func (s *Set[T]) reconcile() error {
 		tracker.RecordResult("reconcile", err)
 		writeErrors[replicaKey.epoch] = tracker
 	}
-	for _, replicaKey := range destroying {
+	for replicaKey, replica := range destroying {
+		if s.config.PrepareRemoval != nil && !s.config.PrepareRemoval(replicaKey.partition, replica, s.getDirectory(replicaKey)) {
+			retained[replicaKey], inactive = replica, append(inactive, cluster.ReplicaReport{Partition: replicaKey.partition, Epoch: replicaKey.epoch})
+			continue
+		}
 		err := s.emptyDirectory(replicaKey)
 		if errs = append(errs, err); err != nil {
 			recordWriteError(replicaKey, err)

@@ -216,6 +216,9 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 			recovery.Seed, recovery.MayBeLostAfter = d.findNode(loss.Seed).Name, &loss.MayBeLostAfter
 			descriptions = append(descriptions, fmt.Sprintf("the log continues from %s; batches that were acknowledged above offset %d may be lost", recovery.Seed, loss.MayBeLostAfter))
 		}
+		if loss.IsSeedRolledBack {
+			descriptions = append(descriptions, "that log was rolled back, and storage has only the recent idempotency records above that offset, so the retry of an older batch there is stored again")
+		}
 		if loss.IsLogLost {
 			recovery.IdempotencyRecordsLost, recovery.MayBeLostAfter = true, &loss.MayBeLostAfter
 			descriptions = append(descriptions, fmt.Sprintf("no log replica survives; batches that were acknowledged above offset %d may be lost; "+

@@ -24,13 +24,17 @@ const (
 
 // waitForAdmission refuses a new batch if the partition cannot keep its promises for it.
 func (r *replica) waitForAdmission(ctx context.Context, l *leadership, request *AppendRequest, arrivedAt time.Time) (err error) {
-	if err := r.host.checkSpace(); err != nil {
-		return err
-	}
 	r.mutex.Lock()
 	refusal, isOverloaded := r.describeFullFollowerLocked(l), r.isOverloadedLocked(l)
 	r.mutex.Unlock()
-	if refusal != "" {
+	// A diverged storage replica drains no spill before it has resent its batches, so those may exceed the quota and use the reserve.
+	if request.isResent() {
+		if err := r.checkSpillSpace(2 * request.getBodyBytes()); err != nil {
+			return status.Errorf(status.Unavailable, "partition %d: %v", r.partition, err)
+		}
+	} else if err := r.host.checkSpace(); err != nil {
+		return err
+	} else if refusal != "" {
 		return status.Errorf(status.Unavailable, "partition %d: %s", r.partition, refusal)
 	}
 	if !isOverloaded {

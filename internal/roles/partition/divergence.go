@@ -161,7 +161,9 @@ func (r *replica) runDivergenceRepair() {
 		if err == nil {
 			r.isResent.Store(true)
 			r.logger.Info("the leader has every batch of the diverged log replica")
-			r.replaceDivergedStorage(divergence)
+			if !r.hasCommonTag.Load() {
+				r.replaceDivergedStorage(divergence)
+			}
 			r.isReplaceable.Store(true)
 			return
 		}
@@ -211,6 +213,7 @@ func (r *replica) resendBatches(divergence *multiraft.DivergenceError) error {
 	r.mutex.Unlock()
 	commonOffset, isKnown := terms.FindCommonOffset(history.Terms)
 	if commonOffset = min(commonOffset, history.Through); isKnown {
+		r.hasCommonTag.Store(true)
 		if err := r.resendSpill(commonOffset, checkpoint); err != nil {
 			return err
 		}
@@ -313,7 +316,7 @@ func (h *Host) HasDiverged(partition cluster.PartitionID) bool {
 	return found && errors.Is(r.group.Status().Failure, multiraft.ErrDiverged)
 }
 
-// MayHaveDiverged is HasDiverged, but also true from the start of the replica until it has met a leader.
+// MayHaveDiverged is HasDiverged until a storage replica can compare its own tags. It is also true from the start of the replica until it has met a leader.
 func (h *Host) MayHaveDiverged(partition cluster.PartitionID) bool {
 	r, found := h.replicas.Find(partition)
 	if !found {
@@ -324,7 +327,7 @@ func (h *Host) MayHaveDiverged(partition cluster.PartitionID) bool {
 		return !r.isRedundant.Load()
 	}
 	if raftStatus.Failure != nil || !r.hasState(cluster.ReplicaActive) {
-		return errors.Is(raftStatus.Failure, multiraft.ErrDiverged)
+		return errors.Is(raftStatus.Failure, multiraft.ErrDiverged) && !r.hasCommonTag.Load()
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -233,7 +233,7 @@ func (r *replica) writeTable() (through uint64, err error) {
 // releaseUnwritten releases the records and drops through offset from memory.
 func (r *replica) releaseUnwritten(offset uint64) {
 	r.releasedThrough = max(r.releasedThrough, offset)
-	maps.DeleteFunc(r.lastDropOffsets, func(_, dropOffset uint64) bool { return dropOffset <= r.state.Replicated })
+	maps.DeleteFunc(r.lastDropOffsets, func(_, dropOffset uint64) bool { return dropOffset <= min(r.state.Replicated, r.state.Durable) })
 	for len(r.unwrittenRecords) > 0 && r.unwrittenRecords[0].LogOffset <= offset {
 		// A batch that a recovery may have lost can have a second, newer record.
 		if l, id := r.leadership, r.unwrittenRecords[0].ID; l != nil && l.unwrittenByID[id] == r.releasedRecordCount {

@@ -45,11 +45,14 @@ func (r *replica) confirmDivergence(ctx context.Context, stored partitionrpc.His
 	return commonOffset, hasDiverged, nil
 }
 
-// readOutcomes returns the outcomes after the offset after that some log replica may lack, through
+// readOutcomes returns the outcomes after the offset after, through
 // at most through. It omits what a damaged table cannot supply, because storage must still advance.
 func (r *replica) readOutcomes(after, through uint64) *partitionrpc.Outcomes {
 	r.mutex.Lock()
-	after = max(after, min(r.state.Replicated, through-1))
+	// A replica that has followed the log gets no gap, because a seed that was rolled back can lack replicated entries too.
+	if after < r.state.Durable {
+		after = max(after, min(r.state.Replicated, through-1))
+	}
 	outcomes := &partitionrpc.Outcomes{After: after, History: partitionrpc.History{Terms: r.state.Terms, Through: through}}
 	unwritten, releasedThrough, isListed := r.unwrittenRecords, r.releasedThrough, after >= r.dropsListedAfter
 	var sequences []uint64

@@ -39,7 +39,7 @@ type AppendRequest struct {
 	resentLinks []byte
 	// resentOutcome, unless empty, is the encoded idempotency record of such a batch, whose answer stays.
 	resentOutcome []byte
-	// resentDrops, unless empty, is the encoded drop counts of such a batch.
+	// resentDrops is the encoded drop counts of such a batch, and empty for any other.
 	resentDrops []byte
 }
 

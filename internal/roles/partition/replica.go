@@ -59,6 +59,8 @@ type replica struct {
 	// isResent is set once the leader has every batch of a replica that has diverged,
 	// and isReplaceable once runDivergenceRepair has finished too.
 	isResent, isReplaceable atomic.Bool
+	// hasCommonTag is set if term tags show where the log has diverged. A storage replica then repairs itself.
+	hasCommonTag atomic.Bool
 	// spillResentThrough belongs to runDivergenceRepair.
 	spillResentThrough uint64
 	// isRedundant is set once a released replica has found that the leader has its batches.

@@ -66,8 +66,13 @@ func deriveResentID(batch *partitionrpc.DivergedBatch) Digest {
 	return Digest(sum[:])
 }
 
+func (r *AppendRequest) isResent() bool { return len(r.resentDrops) > 0 }
+
 func newResentRequest(batch *partitionrpc.DivergedBatch) *AppendRequest {
 	request := &AppendRequest{Signal: record.Traces, ID: deriveResentID(batch), resentDrops: batch.Drops}
+	if len(batch.Drops) == 0 {
+		request.resentDrops = appendDrops(nil, nil)
+	}
 	if batch.Outcome != nil {
 		request.ID, request.PayloadDigest = batch.Outcome.ID, batch.Outcome.PayloadDigest
 	}

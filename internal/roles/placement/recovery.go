@@ -18,6 +18,8 @@ var ErrNothingToRecover = status.Errorf(status.Conflict, "it repairs itself from
 type Loss struct {
 	// Seed is the node whose log is kept, or 0 if the log had a quorum or IsLogLost.
 	Seed cluster.NodeID
+	// IsSeedRolledBack is set if Seed may lack idempotency records that storage no longer keeps.
+	IsSeedRolledBack bool
 	// IsLogLost is set if no log replica survives, and so no idempotency record.
 	IsLogLost bool
 	// MayBeLostAfter is the offset that Seed has applied or, with IsLogLost, that storage holds.
@@ -198,7 +200,7 @@ func (p *planner) recoverLog(partition *cluster.Partition, survivors, storageSur
 		seed = newest
 	}
 	report := p.Replicas[seed.Epoch]
-	loss = Loss{Seed: seed.Node, MayBeLostAfter: report.Through, TailAfter: partitionrpc.ComputeOffset(report.RecoveryCount, report.LastIndex)}
+	loss = Loss{Seed: seed.Node, IsSeedRolledBack: report.IsRolledBack, MayBeLostAfter: report.Through, TailAfter: partitionrpc.ComputeOffset(report.RecoveryCount, report.LastIndex)}
 	// A rolled-back log applies nothing. Its spill has only committed entries, which the most recent log has too.
 	for _, replica := range rolledBack {
 		for _, offsets := range p.Replicas[replica.Epoch].IntactSpill {

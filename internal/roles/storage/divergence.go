@@ -24,6 +24,11 @@ func (r *replica) checkDivergence() bool {
 	return r.hasDiverged.Load()
 }
 
+// isCompared reports whether r may drop rows at the frontier. The shards lack those of a lost history.
+func (r *replica) isCompared() bool {
+	return r.uncomparedHistory.Load() == nil && !r.hasDiverged.Load()
+}
+
 // repairDivergence gives the leader the batches that r has after commonOffset, and then removes
 // them. They are of a history that the log has lost in a rollback, and it uses their offsets again (I4).
 func (r *replica) repairDivergence(ctx context.Context, commonOffset uint64) error {

@@ -59,19 +59,20 @@ type Config struct {
 // Host runs the storage replicas that the cluster map assigns to this node.
 type Host struct {
 	Config
-	env      platform.Env
-	replicas *replicaset.Set[*replica]
+	env         platform.Env
+	replicas    *replicaset.Set[*replica]
+	comparisons *finalComparisons
 }
 
 // Start opens the storage replicas of the node.
 func Start(env platform.Env, config Config) (*Host, error) {
-	h := &Host{Config: config, env: env}
+	h := &Host{Config: config, comparisons: newFinalComparisons(), env: env}
 	var err error
 	h.replicas, err = replicaset.Start(env, config.View, replicaset.Config[*replica]{
 		Directory:  config.Directory,
 		List:       func(partition *cluster.Partition) []cluster.Replica { return partition.Storage },
 		Open:       h.openReplica,
-		ReportSoon: config.ReportSoon,
+		ReportSoon: config.ReportSoon, PrepareRemoval: h.prepareRemoval, RemovalPrepared: h.comparisons.finished,
 	})
 	if err != nil {
 		return nil, err
@@ -112,7 +113,11 @@ func (h *Host) newExpiryCheck(partition cluster.PartitionID) func(context.Contex
 }
 
 // Close stops the replicas.
-func (h *Host) Close() error { return h.replicas.Close() }
+func (h *Host) Close() error {
+	h.comparisons.cancel()
+	defer h.comparisons.workers.Wait()
+	return h.replicas.Close()
+}
 
 // Acknowledge implements replicaset.Consumer.
 func (h *Host) Acknowledge() []cluster.Acknowledgement { return h.replicas.Acknowledge() }

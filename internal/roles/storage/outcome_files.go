@@ -21,6 +21,8 @@ const (
 	outcomeFileNameFormat = "outcomes-%016x"
 	outcomeMagic          = "TOUT\x01"
 	maxOutcomeFileBytes   = 64 << 10
+	// minOutcomeFileCount files stay although the logs have their content, for a recovery from a restored log.
+	minOutcomeFileCount = 64
 )
 
 // outcomeFiles holds the partitionrpc.Outcomes of a storage replica in append-only files.
@@ -146,10 +148,10 @@ func (o *outcomeFiles) closeFile() {
 	}
 }
 
-// dropThrough removes the files that end at or before offset, except the one with o.history.
-func (o *outcomeFiles) dropThrough(offset uint64) error {
+// dropThrough removes the files that end at or before offset, except the one with o.history and the newest minFileCount.
+func (o *outcomeFiles) dropThrough(offset uint64, minFileCount int) error {
 	count := 0
-	for count+1 < len(o.starts) && o.starts[count+1] <= offset && o.starts[count+1] < o.history.Through {
+	for count+minFileCount < len(o.starts) && o.starts[count+1] <= offset && o.starts[count+1] < o.history.Through {
 		count++
 	}
 	return o.removeFiles(count)

@@ -25,7 +25,7 @@ func TestOutcomesSurviveAPowerLossUntilTheyAreReplicated(t *testing.T) {
 	filesystem := vfs.NewCrashableMem()
 	files := writeOutcomes(t, filesystem, count, maxOutcomeFileBytes/4)
 	fileCount := len(files.starts)
-	if require.NoError(t, files.dropThrough(replicated)); len(files.starts) >= fileCount {
+	if require.NoError(t, files.dropThrough(replicated, 1)); len(files.starts) >= fileCount {
 		t.Errorf("all %d files stay after dropThrough(%d)", fileCount, replicated)
 	}
 	reopened, err := openOutcomeFiles(filesystem.CrashClone(vfs.CrashCloneCfg{}), "/")
@@ -37,7 +37,7 @@ func TestOutcomesSurviveAPowerLossUntilTheyAreReplicated(t *testing.T) {
 			}
 		}
 	}
-	require.NoError(t, files.dropThrough(count))
+	require.NoError(t, files.dropThrough(count, 1))
 	if reopened, err = openOutcomeFiles(filesystem, "/"); err != nil || reopened.history.Through != count {
 		t.Fatalf("the history is %+v and the error %v, expected one through offset %d", reopened.history, err, count)
 	}

@@ -69,6 +69,8 @@ type replica struct {
 	passed watermark.Stamp
 	// confirmedAt is a time at which the leader's spill was current and held nothing that the replica lacks.
 	confirmedAt time.Time
+	// comparedAt is the start of the last poll that has found no divergence.
+	comparedAt time.Time
 	// inputCause says why the replica does not advance.
 	inputCause string
 }
@@ -207,7 +209,7 @@ func (r *replica) listPeers(crossesRecovery bool) []transfer.Donor {
 // followFrontier drops the rows that the shards hold, until ctx ends.
 func (r *replica) followFrontier(ctx context.Context) {
 	layout.FollowAfterGrace(ctx, r.host.Layouts, func(settled *layout.Layout) {
-		for r.store.DropThrough(settled.GetFrontier(r.partition)) != nil {
+		for !r.isCompared() || r.store.DropThrough(settled.GetFrontier(r.partition)) != nil {
 			if platform.Sleep(ctx, maxRetryDelay) != nil {
 				return
 			}
@@ -251,7 +253,8 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 	// A replica copies neither lost rows nor those that the shards hold.
 	start := max(placement.LostThrough, r.host.Layouts.Layout().GetFrontier(r.partition))
 	dropped := placement.LostThrough
-	if r.store.Status().Through < start {
+	isCompared := r.isCompared()
+	if r.store.Status().Through < start && isCompared {
 		dropped = start
 	}
 	if err := r.store.DropThrough(dropped); err != nil {
@@ -268,6 +271,12 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 	// A recovery of the log can end a divergence too.
 	r.hasDiverged.Store(false)
 	r.uncomparedHistory.Store(nil)
+	r.mutex.Lock()
+	r.comparedAt = polledAt
+	r.mutex.Unlock()
+	if !isCompared && through < start {
+		return replicaset.CauseLagging, nil
+	}
 	r.raisePassed(spill.Passed)
 	r.spillStart.Store(spill.Start)
 
@@ -280,7 +289,7 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 			return replicaset.CauseDiskFull, errDiskLow
 		}
 		if spill.Outcomes != nil {
-			if err := errors.Join(r.outcomes.dropThrough(spill.Replicated), r.outcomes.appendOutcomes(spill.Outcomes)); err != nil {
+			if err := errors.Join(r.outcomes.dropThrough(spill.Replicated, minOutcomeFileCount), r.outcomes.appendOutcomes(spill.Outcomes)); err != nil {
 				return replicaset.ClassifyError(err), err
 			}
 			if spill.Outcomes.Through < spill.Through {
