@@ -164,6 +164,7 @@ func (s *simulation) logBlockers() {
 func (s *simulation) checkHistory(history *verify.History, losses lossList) {
 	losses.exemptBatches(history, s.recoveredAt)
 	s.rollback.exemptBatches(history)
+	s.extractPagingDuplicates(history)
 	report := verify.CheckAcrossLosses(s.ledgerLosses, history)
 	if report.ViolationCount > 0 {
 		for _, operation := range history.Operations[max(0, len(history.Operations)-10):] {
