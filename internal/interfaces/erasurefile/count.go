@@ -3,6 +3,7 @@ package erasurefile
 import (
 	"context"
 	"net/http"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,11 +27,12 @@ func (h *handler) countRows(r *http.Request, rows []acceptedRow, findsRelated bo
 	}
 	group, ctx := errgroup.WithContext(r.Context())
 	group.SetLimit(maxConcurrentCountCalls)
+	var sharedTraces sync.Map
 	for _, row := range rows {
 		group.Go(func() error {
 			matchCount, err := h.countMatches(ctx, response.View(), row.request.Subjects)
 			if row.result.MatchCount, row.result.LinkedCount = &matchCount, new(uint64); err == nil && matchCount > 0 {
-				err = h.countLinkedRecords(ctx, response.View(), row)
+				err = h.countLinkedRecords(ctx, response.View(), &sharedTraces, row)
 			}
 			if err == nil && findsRelated && matchCount > 0 {
 				err = h.findRelated(ctx, response.View(), row)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/torvik/tombline/client"
@@ -20,6 +21,8 @@ const (
 	linkedCountTimeout  = 15 * time.Second
 	// scannedTraceCount traces share one scan.
 	scannedTraceCount = 256
+	// After maxSharedRowCount rows of shared traces, a scan starts again without those traces.
+	maxSharedRowCount = 4096
 )
 
 var linkingSignals = [...]record.Signal{record.Traces, record.Logs}
@@ -30,11 +33,13 @@ type linkedCounter struct {
 	view   *tombstone.View
 	// isErased holds the digests of the tombstones of that erasure.
 	isErased map[record.SubjectDigest]bool
+	// sharedTraces has as keys the IDs of the traces that are shared under every key. All rows of a request use it.
+	sharedTraces *sync.Map
 }
 
 // countLinkedRecords sets the LinkedCount and the LinkedCountIsLowerBound of row.
-func (h *handler) countLinkedRecords(ctx context.Context, view *tombstone.View, row acceptedRow) error {
-	c, deadline := &linkedCounter{h.engine, view, map[record.SubjectDigest]bool{}}, time.Now().Add(linkedCountTimeout)
+func (h *handler) countLinkedRecords(ctx context.Context, view *tombstone.View, sharedTraces *sync.Map, row acceptedRow) error {
+	c := &linkedCounter{h.engine, view, map[record.SubjectDigest]bool{}, sharedTraces}
 	for _, item := range row.request.Subjects {
 		if _, isKnown := view.Matcher().ResolveKey(item.Key); !isKnown {
 			row.result.LinkedCountIsLowerBound = true // AllowNewKey has not added that key yet.
@@ -48,24 +53,22 @@ func (h *handler) countLinkedRecords(ctx context.Context, view *tombstone.View, 
 			c.isErased[digest] = true
 		}
 	}
-	traceIDs, err := c.listTraces(ctx, row.request.Subjects)
+	countContext, cancel := context.WithTimeout(ctx, linkedCountTimeout)
+	defer cancel()
+	traceIDs, err := c.listTraces(countContext, row.request.Subjects)
 	if errors.Is(err, errScanStopped) {
-		row.result.LinkedCountIsLowerBound = true
-	} else if err != nil {
-		return err
+		row.result.LinkedCountIsLowerBound, err = true, nil
 	}
-	for chunk := range slices.Chunk(traceIDs, scannedTraceCount) {
-		if time.Now().After(deadline) {
-			row.result.LinkedCountIsLowerBound = true
-			break
-		}
-		count, err := c.countTraceRecords(ctx, chunk)
-		if err != nil {
-			return err
-		}
+	for start := 0; err == nil && start < len(traceIDs); start += scannedTraceCount {
+		var count uint64
+		count, err = c.countTraceRecords(countContext, traceIDs[start:min(start+scannedTraceCount, len(traceIDs))])
 		*row.result.LinkedCount += count
 	}
-	return nil
+	if err != nil && countContext.Err() != nil {
+		row.result.LinkedCountIsLowerBound = true
+		return ctx.Err()
+	}
+	return err
 }
 
 func (c *linkedCounter) forEachRecord(ctx context.Context, request query.ScanRequest, visit func(*record.Row) error) (err error) {
@@ -104,22 +107,47 @@ func (c *linkedCounter) listTraces(ctx context.Context, subjects []client.Subjec
 	return slices.Collect(maps.Keys(isListed)), err
 }
 
-// countTraceRecords reads the traces twice: whether one is shared depends on all its records, which need not fit the memory.
-func (c *linkedCounter) countTraceRecords(ctx context.Context, traceIDs [][16]byte) (count uint64, err error) {
-	request, matcher, ownersByTrace := query.ScanRequest{TraceIDs: traceIDs}, c.view.Matcher(), map[[16]byte][]record.Owner{}
-	sequence := c.view.Stamp().Sequence + 1
-	if err := c.forEachRecord(ctx, request, func(row *record.Row) error {
-		for _, owner := range matcher.AppendNamedSubjects(nil, row) {
-			owners := link.AddOwner(ownersByTrace[row.TraceID], owner)
-			if c.isErased[owner.Digest] {
-				owners = link.AddOwner(owners, link.NewPendingMarker(owner.Key, sequence))
-			}
-			ownersByTrace[row.TraceID] = owners
+// findOwners returns the owner lists of traceIDs, and those of traceIDs that are not in c.sharedTraces. It modifies traceIDs.
+func (c *linkedCounter) findOwners(ctx context.Context, traceIDs [][16]byte) (map[[16]byte][]record.Owner, [][16]byte, error) {
+	matcher, sequence, ownersByTrace := c.view.Matcher(), c.view.Stamp().Sequence+1, map[[16]byte][]record.Owner{}
+	isShared := func(traceID [16]byte) bool {
+		_, isFound := c.sharedTraces.Load(traceID)
+		return isFound
+	}
+	for isComplete := false; ; {
+		if traceIDs = slices.DeleteFunc(traceIDs, isShared); isComplete || len(traceIDs) == 0 {
+			return ownersByTrace, traceIDs, nil
 		}
-		return nil
-	}); err != nil {
+		sharedRowCount := 0
+		err := c.forEachRecord(ctx, query.ScanRequest{TraceIDs: slices.Clone(traceIDs)}, func(row *record.Row) error {
+			owners := ownersByTrace[row.TraceID]
+			for _, owner := range matcher.AppendNamedSubjects(nil, row) {
+				if owners = link.AddOwner(owners, owner); c.isErased[owner.Digest] {
+					owners = link.AddOwner(owners, link.NewPendingMarker(owner.Key, sequence))
+				}
+			}
+			if ownersByTrace[row.TraceID] = owners; matcher.KeyGroups().IsShared(owners, link.PersonKey) {
+				c.sharedTraces.Store(row.TraceID, nil)
+				if sharedRowCount++; sharedRowCount >= maxSharedRowCount {
+					return errScanStopped
+				}
+			}
+			return nil
+		})
+		if isComplete = sharedRowCount < maxSharedRowCount; isComplete && err != nil {
+			return nil, nil, err
+		}
+	}
+}
+
+// countTraceRecords reads the traces twice: whether one is shared depends on all its records, which need not fit the memory.
+// With an error, count is a lower bound.
+func (c *linkedCounter) countTraceRecords(ctx context.Context, traceIDs [][16]byte) (count uint64, err error) {
+	ownersByTrace, traceIDs, err := c.findOwners(ctx, traceIDs)
+	if len(traceIDs) == 0 {
 		return 0, err
 	}
+	request, matcher := query.ScanRequest{TraceIDs: traceIDs}, c.view.Matcher()
 	var subjects []record.SubjectDigest
 	err = c.forEachRecord(ctx, request, func(row *record.Row) error {
 		row.Subjects = subjects
