@@ -58,14 +58,15 @@ func TestDamagedRedoLogIsRepairedWithoutASpareNode(t *testing.T) {
 	sent.expectCounts(t, entry)
 }
 
-func TestFullDiskAcknowledgesNothingAndHeals(t *testing.T) {
-	t.Parallel()
+// startClusterOnSmallDisks gives each node its own disk, and returns a path on each for fillDisk.
+func startClusterOnSmallDisks(t *testing.T, config string) (*harness.Cluster, []string) {
+	t.Helper()
 	// Cleanups run in reverse order, and a node that loses its disk exits. So the mounts precede the cluster.
 	root := t.TempDir()
 	for _, name := range []string{"n1", "n2", "n3"} {
 		mountSmallDisk(t, filepath.Join(root, name))
 	}
-	cluster := harness.StartCluster(t, harness.Options{Config: "cut_interval: 300ms\n"})
+	cluster := harness.StartCluster(t, harness.Options{Config: config})
 	cluster.KillAll()
 	var fillerPaths []string
 	for _, node := range cluster.Nodes {
@@ -78,6 +79,12 @@ func TestFullDiskAcknowledgesNothingAndHeals(t *testing.T) {
 		fillerPaths = append(fillerPaths, filepath.Join(mountPoint, "filler"))
 	}
 	cluster.RestartAll()
+	return cluster, fillerPaths
+}
+
+func TestFullDiskAcknowledgesNothingAndHeals(t *testing.T) {
+	t.Parallel()
+	cluster, fillerPaths := startClusterOnSmallDisks(t, "cut_interval: 300ms\n")
 	entry, sent := cluster.Nodes[0], newSentRecords(workload.Config{Seed: 7})
 	sent.startTraffic(t, cluster.Nodes, 32, 0).waitUntilSent()
 	sent.expectCounts(t, entry)

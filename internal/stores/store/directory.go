@@ -111,10 +111,14 @@ func (s *Set) failOnError(err error) error {
 
 func (s *Set) syncFile(file vfs.File) error { return s.failOnError(file.SyncData()) }
 
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
 // syncTemporaryFile tolerates a full disk, because the caller then discards the file.
 func (s *Set) syncTemporaryFile(file vfs.File) error {
 	err := file.SyncData()
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if isDiskFull(err) {
 		return err
 	}
 	return s.failOnError(err)

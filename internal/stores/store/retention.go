@@ -51,8 +51,20 @@ func (s *Store) commitBounds(ctx context.Context, start, through uint64) error {
 	return nil
 }
 
-// runRetention removes the expired records, and their link rows once the records that those link have expired too (I13).
+// runRetention expires rows, on a full disk in the space of the reserve.
 func (s *Store) runRetention(ctx context.Context) (time.Duration, error) {
+	delay, err := s.expireRows(ctx)
+	if isDiskFull(err) && s.releaseReserve() {
+		delay, err = s.expireRows(ctx)
+	}
+	if err != nil {
+		return delay, err
+	}
+	return min(delay, s.resizeReserve()), nil
+}
+
+// expireRows removes the expired records, and their link rows once the records that those link have expired too (I13).
+func (s *Store) expireRows(ctx context.Context) (time.Duration, error) {
 	s.mutex.Lock()
 	expiredThrough, delay := s.findExpiredLocked(s.options.Retention)
 	linksExpiredThrough, linkDelay := s.findExpiredLocked(s.getLinkRetention())
@@ -80,8 +92,10 @@ func (s *Store) getLinkRetention() time.Duration {
 // findRecordsLocked returns the index of the first intact segment through offset that still has its records, or -1.
 // A corrupt one waits for its repair or for the expiry of its link rows.
 func (s *Store) findRecordsLocked(offset uint64) int {
-	return slices.IndexFunc(s.entries[:s.findEntryLocked(offset)], func(e *entry) bool { return !e.isCorrupt && !e.isFiltered() })
+	return slices.IndexFunc(s.entries[:s.findEntryLocked(offset)], (*entry).hasIntactRecords)
 }
+
+func (e *entry) hasIntactRecords() bool { return !e.isCorrupt && !e.isFiltered() }
 
 // removeRecordsThrough replaces each intact segment through offset with one that has only its link rows.
 func (s *Store) removeRecordsThrough(ctx context.Context, offset uint64) error {

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -40,7 +39,7 @@ func decodeState(data []byte) (state, error) {
 // file is then overwritten in place: its length is fixed and within one sector.
 func (s *Set) writeStateFile(data []byte) error {
 	replaceError := s.writeFile(stateFileName, data)
-	if !s.isStateStored || !errors.Is(replaceError, syscall.ENOSPC) && !errors.Is(replaceError, syscall.EDQUOT) {
+	if !s.isStateStored || !isDiskFull(replaceError) {
 		return replaceError
 	}
 	file, err := s.env.FS.OpenReadWrite(s.joinPath(stateFileName), vfs.WriteCategoryUnspecified)

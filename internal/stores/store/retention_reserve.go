@@ -1,0 +1,80 @@
+package store
+
+import (
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+// The reserve is a file of zeros. On a full disk, retention deletes it to write the link rows of an expired segment.
+const (
+	reserveFileName = "retention-reserve"
+	// A segment needs a reserve from a tenth of the retention or maxReserveDelay on. A round normally takes it sooner.
+	maxReserveDelay = 10 * time.Minute
+	// The reserve has minReserveBytes, and reserveBytesPerLink for each link row up to the size of the segment.
+	minReserveBytes     = 64 << 10
+	reserveBytesPerLink = 128
+)
+
+// computeReserveLocked returns the size of the reserve that suffices for each segment, and the time until it can grow.
+func (s *Store) computeReserveLocked() (sizeBytes int64, delay time.Duration) {
+	if s.manager.config.LinkHorizon <= 0 {
+		return 0, never
+	}
+	through, delay := s.findExpiredLocked(min(s.options.Retention/10, maxReserveDelay))
+	for _, e := range s.entries[:s.findEntryLocked(through)] {
+		if e.hasIntactRecords() {
+			header := e.file.Header()
+			sizeBytes = max(sizeBytes, minReserveBytes+min(header.SizeBytes, reserveBytesPerLink*int64(header.Signals[record.Links-1].RowCount)))
+		}
+	}
+	return sizeBytes, delay
+}
+
+// resizeReserve grows the reserve, or deletes it if no segment needs one. It returns the time until the next call.
+func (s *Store) resizeReserve() time.Duration {
+	if s.options.Retention <= 0 || s.options.GetExpiryTime().IsZero() {
+		return never
+	}
+	s.mutex.Lock()
+	sizeBytes, delay := s.computeReserveLocked()
+	s.mutex.Unlock()
+	path := s.joinPath(reserveFileName)
+	var currentBytes int64
+	info, err := s.env.FS.Stat(path)
+	if err == nil {
+		currentBytes = info.Size()
+	}
+	// The reserve holds no data, so an error is no fault of the store. The next call tries again.
+	if sizeBytes > currentBytes {
+		_ = s.growReserve(currentBytes, sizeBytes)
+	} else if sizeBytes == 0 && err == nil {
+		_ = s.removeFile(path)
+	}
+	return delay
+}
+
+// growReserve extends the reserve from currentBytes to sizeBytes, unless that takes over a quarter of the free space.
+func (s *Store) growReserve(currentBytes, sizeBytes int64) error {
+	if usage, err := s.env.FS.GetDiskUsage(s.directory); err == nil && usage.AvailBytes/4 < uint64(sizeBytes-currentBytes) {
+		return nil
+	}
+	file, err := s.env.FS.OpenReadWrite(s.joinPath(reserveFileName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	zeros := make([]byte, minReserveBytes)
+	for offset := currentBytes; offset < sizeBytes && err == nil; offset += minReserveBytes {
+		_, err = file.WriteAt(zeros[:min(minReserveBytes, sizeBytes-offset)], offset)
+	}
+	return errors.Join(err, file.Close())
+}
+
+// releaseReserve deletes the reserve and reports whether there was one.
+func (s *Store) releaseReserve() bool {
+	// A journaling filesystem reuses the blocks only after the removal is durable.
+	return s.env.FS.Remove(s.joinPath(reserveFileName)) == nil && s.syncDirectory() == nil
+}
