@@ -392,7 +392,7 @@ func (e *heldExport) destroy(ctx context.Context) error {
 		// A part that cannot be read must still be destroyed.
 		_ = e.recordNewSubjectsLocked(ctx, p, view)
 		if len(p.Downloads) > 0 && e.examineLocked(ctx, p, view) == nil && p.isWithdrawn {
-			_ = e.filterSourceLocked(ctx, p, view, nil)
+			_ = e.filterSourceLocked(ctx, p, view, nil, nil)
 		}
 		p.filter.release()
 		p.lock.Release()

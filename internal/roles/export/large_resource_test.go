@@ -1,7 +1,9 @@
 package export_test
 
 import (
+	"encoding/binary"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/torvik/tombline/client"
@@ -10,26 +12,74 @@ import (
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
-// journal/large-resource-stored-per-row.md has the cause.
-func TestExportStoresALargeResourceForManyRows(t *testing.T) {
-	const rowCount, maxCopyCount = 1000, 20
-	attribute := wire.AppendBytes(wire.AppendBytes(nil, 1, "note"), 2, wire.AppendBytes(nil, 1, fmt.Sprint(newRandom().Perm(15_000))))
-	rows, resource := make([]record.Row, rowCount), wire.AppendBytes(nil, 1, wire.AppendBytes(nil, 1, attribute))
+// makeRowsWithLargeResources returns rows that alternate between resourceCount resources. Each resource
+// has numberCount numbers, and mentions the rider r-1000000 plus its index without a key.
+func makeRowsWithLargeResources(rowCount, resourceCount, numberCount int) []record.Row {
+	rows, random := make([]record.Row, rowCount), newRandom()
 	for index := range rows {
-		rows[index] = makeTraceLog(1, "address")
-		rows[index].Resource = resource
+		rows[index] = makeTraceLog(1, fmt.Sprint("user.id=r-", index%7))
+		if index >= resourceCount {
+			rows[index].Resource = rows[index%resourceCount].Resource
+			continue
+		}
+		note := fmt.Sprint(random.Perm(numberCount), " r-", 1_000_000+index)
+		attribute := wire.AppendBytes(wire.AppendBytes(nil, 1, "note"), 2, wire.AppendBytes(nil, 1, note))
+		rows[index].Resource = wire.AppendBytes(nil, 1, wire.AppendBytes(nil, 1, attribute))
 	}
+	return rows
+}
+
+// checkExportSize returns an error if the files of an export of rows exceed maxCopyCount times the size of a resource.
+func checkExportSize(t *testing.T, rows []record.Row, format string, maxCopyCount int) error {
 	c := newTestCluster(t, rows)
-	c.waitForState(c.createExport("logs", client.FormatParquet, 0), client.ExportReady)
+	c.waitForState(c.createExport("logs", format, 0), client.ExportReady)
 	fs, totalBytes := c.crashHolder(), 0
 	for _, path := range listFiles(t, fs) {
 		info, err := fs.Stat(path)
 		require.NoError(t, err)
 		totalBytes += int(info.Size())
 	}
-	var violation error
-	if totalBytes > maxCopyCount*len(resource) {
-		violation = fmt.Errorf("the export takes %d bytes, expected at most %d copies of its resource of %d", totalBytes, maxCopyCount, len(resource))
+	if totalBytes > maxCopyCount*len(rows[0].Resource) {
+		return fmt.Errorf("the export takes %d bytes, expected at most %d copies of a resource of %d", totalBytes, maxCopyCount, len(rows[0].Resource))
 	}
-	require.ExpectFailure(t, "an export copies a large resource for every few rows", violation)
+	return nil
+}
+
+func TestExportStoresALargeResourceForManyRows(t *testing.T) {
+	for _, format := range []string{client.FormatParquet, client.FormatOTLPJSON} {
+		for _, resourceCount := range []int{1, 3} {
+			require.NoError(t, checkExportSize(t, makeRowsWithLargeResources(1000, resourceCount, 15_000), format, 10))
+		}
+	}
+}
+
+// journal/export-repeats-large-resource.md has the cause.
+func TestExportStoresManyAlternatingLargeResourcesForManyRows(t *testing.T) {
+	const resourceCount = 100
+	violation := checkExportSize(t, makeRowsWithLargeResources(6*resourceCount, resourceCount, 15_000), client.FormatParquet, 3*resourceCount)
+	require.ExpectFailure(t, "an export copies large resources for each row if more alternate than a block holds", violation)
+}
+
+func TestErasuresReachRowsThatShareALargeValue(t *testing.T) {
+	rows := makeRowsWithLargeResources(300, 4, 5000)
+	for index := 3; index < len(rows); index += 4 {
+		attribute, _ := wire.FindField(record.ResourceAttributes(rows[index].Resource), 1)
+		rows[index].Resource, rows[index].Scope = nil, wire.AppendBytes(nil, 1, wire.AppendBytes(nil, 3, attribute.Payload))
+	}
+	c := newTestCluster(t, append(rows, makeTraceLog(2, "address")))
+	id := c.createExport("logs", client.FormatOTLPJSON, 0)
+	rowCount := c.checkDownload(id, t.TempDir()).RowCount
+	for _, rider := range []string{"r-1000002", "r-5", "r-1000003", "r-1000000"} {
+		digest := c.digestSubject("user.id", rider)
+		if !slices.Contains(c.downloadedFingerprints, binary.LittleEndian.Uint64(digest[:])) {
+			t.Errorf("the download has not recorded rider %s", rider)
+		}
+		sequence := c.fileErasure(digest)
+		c.waitForCompletion()
+		remainingCount := c.checkDownload(id, t.TempDir()).RowCount
+		if remainingCount >= rowCount || c.downloads[sequence] != id {
+			t.Fatalf("the erasure of %s left %d of %d rows and reported %v, expected fewer rows and export %s", rider, remainingCount, rowCount, c.downloads, id)
+		}
+		rowCount = remainingCount
+	}
 }

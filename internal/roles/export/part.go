@@ -112,14 +112,16 @@ func (e *heldExport) examineLocked(ctx context.Context, p *part, view *tombstone
 			if err := e.checkOwners(view.Matcher(), batch.Rows); err != nil {
 				return err
 			}
-			if view.Matcher().FillSubjects(batch); filter != nil {
-				filter.addRows(view, batch.Rows)
-			}
-			_, isChanged, err := e.removeErasedRows(batch.Rows, view)
-			if isChanged {
-				return errErasedRow
-			}
-			return err
+			return matchInChunks(view.Matcher(), batch, func(rows []record.Row) error {
+				if filter != nil {
+					filter.addRows(view, rows)
+				}
+				_, isChanged, err := e.removeErasedRows(rows, view)
+				if isChanged {
+					return errErasedRow
+				}
+				return err
+			})
 		})
 		if errors.Is(err, errErasedRow) {
 			e.withdraw(p)
@@ -159,10 +161,10 @@ func (e *heldExport) withdraw(p *part) {
 	e.replacingCount++
 }
 
-// filterSourceLocked calls write, unless that is nil, with each block of p without its
-// erased rows. If p was downloaded, it then reports that to each erasure that
-// matches a row. The caller holds the lock of p.
-func (e *heldExport) filterSourceLocked(ctx context.Context, p *part, view *tombstone.View, write func(rows []record.Row, block []byte) error) error {
+// filterSourceLocked calls write, unless that is nil, with each block of p without its erased rows, and
+// adds the others to filter, unless that is nil. If p was downloaded, it then reports that to each
+// erasure that matches a row. The caller holds the lock of p.
+func (e *heldExport) filterSourceLocked(ctx context.Context, p *part, view *tombstone.View, filter *subjectFilter, write func(rowCount int, block []byte) error) error {
 	if err := e.markWithdrawnLocked(ctx, p); err != nil {
 		return err
 	}
@@ -173,12 +175,19 @@ func (e *heldExport) filterSourceLocked(ctx context.Context, p *part, view *tomb
 		if err := e.checkOwners(view.Matcher(), batch.Rows); err != nil {
 			return err
 		}
-		view.Matcher().FillSubjects(batch)
-		unfiltered = append(unfiltered[:0], batch.Rows...)
-		kept, isChanged, err := e.removeErasedRows(batch.Rows, view)
-		for index := 0; isChanged && err == nil && len(p.Downloads) > 0 && index < len(unfiltered); index++ {
-			err = view.SkipCheckedLinks(e.readSequence).ForEachErasure(&unfiltered[index], func(sequence uint64) { sequences[sequence] = struct{}{} })
-		}
+		kept, isChanged := batch.Rows[:0], false
+		err := matchInChunks(view.Matcher(), batch, func(rows []record.Row) error {
+			unfiltered = append(unfiltered[:0], rows...)
+			rows, isChunkChanged, err := e.removeErasedRows(rows, view)
+			for index := 0; isChunkChanged && err == nil && len(p.Downloads) > 0 && index < len(unfiltered); index++ {
+				err = view.SkipCheckedLinks(e.readSequence).ForEachErasure(&unfiltered[index], func(sequence uint64) { sequences[sequence] = struct{}{} })
+			}
+			if filter != nil {
+				filter.addRows(view, rows)
+			}
+			kept, isChanged = append(kept, rows...), isChanged || isChunkChanged
+			return err
+		})
 		if err != nil || len(kept) == 0 || write == nil {
 			return err
 		}
@@ -186,7 +195,7 @@ func (e *heldExport) filterSourceLocked(ctx context.Context, p *part, view *tomb
 			encoded = encodeBlock(encoded, kept)
 			block = encoded
 		}
-		return write(kept, block)
+		return write(len(kept), block)
 	})
 	if err != nil || len(sequences) == 0 {
 		return err
@@ -205,9 +214,8 @@ func (e *heldExport) replaceLocked(ctx context.Context, p *part) error {
 	next := version{PartInfo: PartInfo{ID: newPartID(e.id)}, Downloads: p.Downloads, RecordedRules: p.RecordedRules}
 	filter, sourceBytes := e.makeEmptyFilter(p), int64(0)
 	defer func() { filter.release() }()
-	err := e.filterSourceLocked(ctx, p, view, func(rows []record.Row, block []byte) error {
-		filter.addRows(view, rows)
-		next.RowCount += int64(len(rows))
+	err := e.filterSourceLocked(ctx, p, view, filter, func(rowCount int, block []byte) error {
+		next.RowCount += int64(rowCount)
 		sourceBytes += int64(len(block))
 		return writeBlock(env.FS, e.getSourcePath(&next), sourceBytes-int64(len(block)), block)
 	})

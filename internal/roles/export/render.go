@@ -58,7 +58,12 @@ func (e *heldExport) render(ctx context.Context, v *version) error {
 			}
 			hasLargeSlot = true
 		}
-		return renderer.writeRows(batch.Rows)
+		for rows := range splitByInheritedBytes(batch.Rows, e.format == client.FormatOTLPJSON) {
+			if err := renderer.writeRows(rows); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	if err == nil {
 		err = errors.Join(renderer.close(), output.Flush(), file.SyncData())
@@ -83,10 +88,19 @@ type jsonRenderer struct {
 	output io.Writer
 	signal record.Signal
 	line   []byte
+	// measured is a reusable copy of the rows of a line, without the resources that the line does not repeat.
+	measured []record.Row
 }
 
 func (r *jsonRenderer) writeRows(rows []record.Row) error {
-	capacity, _ := otlp.EstimateJSONBytes(rows)
+	r.measured = append(r.measured[:0], rows...)
+	for index := 1; index < len(rows); index++ {
+		if record.EqualBytes(rows[index].Resource, rows[index-1].Resource) {
+			r.measured[index].Resource = nil
+		}
+	}
+	capacity, _ := otlp.EstimateJSONBytes(r.measured)
+	clear(r.measured)
 	r.line = append(otlp.AppendRequestJSON(slices.Grow(r.line[:0], capacity), r.signal, rows), '\n')
 	_, err := r.output.Write(r.line)
 	return err

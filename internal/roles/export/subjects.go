@@ -19,15 +19,17 @@ type fingerprintList struct {
 	sortedCount int
 }
 
-// forEachDigest visits the subjects and the owners of rows.
-func forEachDigest(rows []record.Row, visit func(record.SubjectDigest)) {
-	for index := range rows {
-		for _, digest := range rows[index].Subjects {
-			visit(digest)
-		}
-		for _, owner := range rows[index].Owners {
-			visit(owner.Digest)
-		}
+// forEachDigest visits the subjects and the owners of rows[index], without inherited tokens that repeat those of the previous row.
+func forEachDigest(rows []record.Row, index int, visit func(record.SubjectDigest)) {
+	subjects := rows[index].Subjects
+	if index > 0 {
+		subjects = tombstone.TrimRepeatedTokens(&rows[index], &rows[index-1])
+	}
+	for _, digest := range subjects {
+		visit(digest)
+	}
+	for _, owner := range rows[index].Owners {
+		visit(owner.Digest)
 	}
 }
 
@@ -38,7 +40,9 @@ func (l *fingerprintList) add(value uint64) {
 }
 
 func (l *fingerprintList) addRows(rows []record.Row) {
-	forEachDigest(rows, func(digest record.SubjectDigest) { l.add(binary.LittleEndian.Uint64(digest[:])) })
+	for index := range rows {
+		forEachDigest(rows, index, func(digest record.SubjectDigest) { l.add(binary.LittleEndian.Uint64(digest[:])) })
+	}
 	l.compactIfDoubled()
 }
 
@@ -100,9 +104,10 @@ func (e *heldExport) listFingerprintsLocked(ctx context.Context, p *part, view *
 	}
 	var list fingerprintList
 	err := readSource(ctx, e.manager.env.FS, e.getSourcePath(&p.version), p.RowCount, func(batch *record.Batch, _ []byte) error {
-		view.Matcher().FillSubjects(batch)
-		list.addRows(batch.Rows)
-		return nil
+		return matchInChunks(view.Matcher(), batch, func(rows []record.Row) error {
+			list.addRows(rows)
+			return nil
+		})
 	})
 	return list.compact(), err
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/roles/query"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -31,9 +32,6 @@ const (
 	// A block ends at blockRowCount rows or blockBytes of rows.
 	blockRowCount = 512
 	blockBytes    = 256 << 10
-	// maxInheritedBytes bounds the resources and scopes of the rows that are matched at once,
-	// counted for each row, because each gets a copy of their subjects.
-	maxInheritedBytes = 4 << 20
 	// maxPartBytes is the size of the rows at which a part ends.
 	maxPartBytes = 256 << 20
 )
@@ -48,7 +46,9 @@ type writer struct {
 	buckets []bucket
 	// filterRowCount is the number of rows that the filter of a new part is sized for.
 	filterRowCount int64
-	batchCount     atomic.Uint64
+	// largeBlockBytes is the size of the large values at which a block ends.
+	largeBlockBytes int
+	batchCount      atomic.Uint64
 }
 
 // bucket is one unfinished part and the rows of its next block.
@@ -58,6 +58,8 @@ type bucket struct {
 	partBytes int
 	// pending is not on disk yet, and is filtered when it is written.
 	pending record.Batch
+	// largeValues belongs to pending. The rows that use it have no Subjects.
+	largeValues largeValueTable
 	// pendingRules is the oldest rule version that the Subjects of pending come from.
 	pendingRules uint64
 	block        []byte
@@ -92,6 +94,7 @@ func (e *heldExport) write(request *Request, view *tombstone.View, input scanInp
 		}
 		defer release()
 	}
+	w.largeBlockBytes = min(max(e.manager.getLookupBatchBytes()/bucketCount, blockBytes), maxLargeBlockBytes)
 	w.buckets = make([]bucket, bucketCount)
 	for index := range w.buckets {
 		w.buckets[index] = bucket{lock: platform.NewSemaphore(1), pendingRules: math.MaxUint64}
@@ -174,18 +177,13 @@ func (w *writer) copyRows(input scanInput) error {
 
 // addRows adds rows to their buckets. indexesByBucket is a reusable buffer.
 func (w *writer) addRows(ctx context.Context, rows []record.Row, indexesByBucket [][]int) error {
-	for len(rows) > 0 {
-		rowCount := 0
-		for inheritedBytes := 0; rowCount < len(rows) && inheritedBytes < maxInheritedBytes; rowCount++ {
-			inheritedBytes += len(rows[rowCount].Resource) + len(rows[rowCount].Scope)
-		}
-		if err := w.matchAndAddRows(ctx, rows[:rowCount], indexesByBucket); err != nil {
+	for chunk := range splitByInheritedBytes(rows, false) {
+		if err := w.matchAndAddRows(ctx, chunk, indexesByBucket); err != nil {
 			return err
 		}
-		for index := range rowCount {
-			rows[index].Subjects = nil // The buckets have copies.
+		for index := range chunk {
+			chunk[index].Subjects = nil // The buckets have copies.
 		}
-		rows = rows[rowCount:]
 	}
 	return nil
 }
@@ -193,7 +191,14 @@ func (w *writer) addRows(ctx context.Context, rows []record.Row, indexesByBucket
 func (w *writer) matchAndAddRows(ctx context.Context, rows []record.Row, indexesByBucket [][]int) error {
 	view := w.export.manager.config.Tombstones.View()
 	var namings []record.Naming
-	if err := view.Matcher().FillNamings(&record.Batch{Rows: rows, Digests: make([]record.SubjectDigest, 0, len(rows))}, &namings, math.MaxInt); err != nil {
+	// A row with a large value is matched again with its block, so it needs no inherited tokens here.
+	omitTokens := subject.ErasureFinder(func(record.SubjectDigest) uint64 { return 0 })
+	for index := 0; index < len(rows) && omitTokens != nil; index++ {
+		if !hasLargeValue(&rows[index]) {
+			omitTokens = nil
+		}
+	}
+	if _, err := view.Matcher().FillLoggedNamings(&record.Batch{Rows: rows, Digests: make([]record.SubjectDigest, 0, len(rows))}, &namings, math.MaxInt, omitTokens); err != nil {
 		return err
 	}
 	// Rows without a clustering key stay together, which keeps their order for compression.
@@ -231,9 +236,17 @@ func (w *writer) matchAndAddRows(ctx context.Context, rows []record.Row, indexes
 
 func (w *writer) addToBucketLocked(ctx context.Context, b *bucket, rows []record.Row, indexes []int, rules uint64) error {
 	for _, index := range indexes {
-		b.pending.AppendCopy(&rows[index])
+		if row := &rows[index]; hasLargeValue(row) {
+			b.largeValues.appendCopy(&b.pending, *row)
+		} else {
+			b.pending.AppendCopy(row)
+		}
 		b.pendingRules = min(b.pendingRules, rules)
-		if len(b.pending.Rows) < min(blockRowCount, w.request.RowsPerPart) && len(b.pending.Buffer) < blockBytes {
+		maxRowCount := blockRowCount
+		if b.largeValues.sizeBytes > 0 {
+			maxRowCount = largeBlockRowCount
+		}
+		if len(b.pending.Rows) < min(maxRowCount, w.request.RowsPerPart) && len(b.pending.Buffer) < blockBytes && b.largeValues.sizeBytes < w.largeBlockBytes {
 			continue
 		}
 		if err := w.flushBlock(ctx, b); err != nil {
@@ -264,9 +277,9 @@ func (w *writer) flushBlock(ctx context.Context, b *bucket) error {
 	if err != nil {
 		return err
 	}
-	b.partBytes += len(b.pending.Buffer)
-	if b.pending.Reset(); cap(b.pending.Buffer) > 2*blockBytes {
-		b.pending, b.block = record.Batch{}, nil
+	b.partBytes += len(b.pending.Buffer) + b.largeValues.sizeBytes
+	if b.pending.Reset(); cap(b.pending.Buffer) > 2*blockBytes || b.largeValues.sizeBytes > 0 {
+		b.pending, b.largeValues, b.block = record.Batch{}, largeValueTable{}, nil
 	}
 	b.pendingRules = math.MaxUint64
 	if rowCount < 2*int64(w.request.RowsPerPart) && b.partBytes < maxPartBytes {
@@ -297,10 +310,22 @@ func (w *writer) appendBlock(ctx context.Context, b *bucket) (int64, error) {
 	defer p.lock.Release()
 	// A sweep with a newer view than this one comes after this lock is released.
 	view := e.manager.config.Tombstones.View()
-	if b.pendingRules != view.Stamp().Rules {
-		view.Matcher().FillSubjects(&b.pending)
+	rows := b.pending.Rows[:0]
+	filterRows := func(chunk []record.Row) error {
+		kept, _, err := e.removeErasedRows(chunk, view)
+		if err == nil {
+			p.filter.addRows(view, kept)
+			rows = append(rows, kept...)
+		}
+		return err
 	}
-	rows, _, err := e.removeErasedRows(b.pending.Rows, view)
+	var err error
+	if b.pendingRules != view.Stamp().Rules || b.largeValues.sizeBytes > 0 {
+		b.largeValues.groupRows(b.pending.Rows)
+		err = matchInChunks(view.Matcher(), &b.pending, filterRows)
+	} else {
+		err = filterRows(b.pending.Rows)
+	}
 	if err == nil && e.signal != record.Metrics && view.ExpiredLinkSequence() > e.readSequence {
 		err = errLinksExpired
 	}
@@ -312,7 +337,6 @@ func (w *writer) appendBlock(ctx context.Context, b *bucket) (int64, error) {
 		return 0, err
 	}
 	p.sourceBytes += int64(len(b.block))
-	p.filter.addRows(view, rows)
 	e.manager.heldRowCount.Add(int64(len(rows)))
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

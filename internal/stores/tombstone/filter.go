@@ -63,8 +63,8 @@ func (f *filter) mayContain(digest *record.SubjectDigest) bool {
 		(block[7].Load()>>(digest[15]&63))&1 != 0
 }
 
-// trimRepeatedTokens returns the subjects of row, without its inherited tokens if previous ends in them too.
-func trimRepeatedTokens(row, previous *record.Row) []record.SubjectDigest {
+// TrimRepeatedTokens returns the subjects of row, without its inherited tokens if previous ends in them too.
+func TrimRepeatedTokens(row, previous *record.Row) []record.SubjectDigest {
 	subjects, earlier := row.Subjects, previous.Subjects
 	for range row.InheritedTokenCount {
 		if len(earlier) == 0 || subjects[len(subjects)-1] != earlier[len(earlier)-1] {
@@ -83,7 +83,7 @@ func (f *filter) mayContainAny(rows []record.Row) bool {
 	for rowIndex := range rows {
 		subjects := rows[rowIndex].Subjects
 		if rowIndex > 0 {
-			subjects = trimRepeatedTokens(&rows[rowIndex], &rows[rowIndex-1])
+			subjects = TrimRepeatedTokens(&rows[rowIndex], &rows[rowIndex-1])
 		}
 		for index := 0; index < len(subjects) && count < len(digests); index++ {
 			digests[count] = &subjects[index]

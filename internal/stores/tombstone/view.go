@@ -94,7 +94,7 @@ func (v *View) FindErasures(buffer []uint64, rows []record.Row) (sequences []uin
 		for rowIndex := range chunk {
 			subjects := chunk[rowIndex].Subjects
 			if rowIndex > 0 && sequences[start+rowIndex-1] == 0 {
-				subjects = trimRepeatedTokens(&chunk[rowIndex], &chunk[rowIndex-1])
+				subjects = TrimRepeatedTokens(&chunk[rowIndex], &chunk[rowIndex-1])
 			}
 			sequence, err := v.findErasure(current, subjects)
 			if err != nil {
