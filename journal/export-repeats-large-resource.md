@@ -10,12 +10,12 @@
 
 **Rejected.** Keeping only the earliest erased token of a resource, as ingest does. Filters and receipts need all tokens.
 
-**Result.** 163,840 spans of 20 pods on three nodes, one run on an overloaded machine: Parquet took 23 and 27 s and 13 MiB on the holder, OTLP JSON 32 s and 137 MiB. The erasures of a rider and of an ID in one resource left the exact count.
+**Result.** 163,840 spans of 20 pods on three nodes, one run on an overloaded machine: Parquet took 23 and 27 s and 13 MiB on the holder, OTLP JSON 32 s and 137 MiB. Before, Parquet had 88,821 rows and 1,372 MiB after 40 s. The erasures of a rider and of an ID in one resource left the exact count.
 
 **Still open.**
 
 - If more large resources alternate than a block holds, each is stored for about every row. A dictionary for each part would need a new format. `TestExportStoresManyAlternatingLargeResourcesForManyRows` is the expected failure.
-- A scan sends the resource with each page, and the matcher copies its tokens for each row. `tombline inspect` on that data had not finished after 40 s.
+- A scan sends the resource with each page, and the matcher copies its tokens for each row. `tombline inspect` on that data had not finished after 100 s.
 
 **Cost.** Rows with a large value are matched twice. The unfinished blocks of an export hold up to the size of one of its lookup batches in such values.
 

@@ -26,4 +26,4 @@ Both were regrouped, and the erasures of a rider and of an ID in one resource le
 
 **Cost.** A shard with over 32 MiB of distinct large resources in a window stays in several blocks. After a rule change, a round looks up every token of a resource for each row.
 
-**Still open.** Readers copy the resource for each row. An export of 164,000 spans with 1,000 JARs was still running after 100 s; its blocks of 256 KiB then hold two rows. Sharing within a block would gain little, since each row also has a copy of the tokens; that was not built. `TestExportStoresALargeResourceForManyRows` is the expected failure. The 32 MiB of a page or a trace count the resource for each record too.
+**Still open.** Exports have [their own entry](export-repeats-large-resource.md). The 32 MiB of a page or a trace count the resource for each record too.

@@ -21,6 +21,6 @@ The first version of this fix had three faults, found by reading it. It dropped 
 
 **Wrong guess.** A simulation of rounds that stop passed without the fix, and so did the first test on real processes. The latter erased within the 5 s for which the check for exports keeps every expired window.
 
-**Cost.** Nothing while rounds run. Without them, each expired segment is read once more, and keyed digests stay up to 13 hours beyond the retention. A corrupt segment, or any on a disk without a free byte, keeps its records for that time too.
+**Cost.** Nothing while rounds run. Without them, each expired segment is read once more, and keyed digests stay up to 13 hours beyond the retention. A corrupt segment keeps its records for that time too, and so did [any on a full disk](expiry-on-a-full-disk.md).
 
 **Tests.** `TestErasureRemovesLinkedRecordAfterNamingRecordExpires` fails on real processes without the fix, in both cases. Also `TestRegressions/linked-record-outlives-naming-record-without-rounds`, `TestLinkRowsOutliveTheirExpiredRecords`, `TestCorruptExpiredSegmentKeepsEarlierLinkRows` and `TestExpiredWindowKeepsItsLinksWhileRoundsFail`.

@@ -16,6 +16,6 @@
 
 **Result.** Both scripts hold. The Node.js SDK 0.223 stored 20 lines of 20 when a proxy lost each first response, and 20 of 20 equal lines.
 
-**Tests.** `TestRetryOfALogLineAtAPausedNodeIsStoredOnce`, `TestLeaderStoresOneLineForEachSenderThatWaits`, `TestEqualLogRequestRightAfterAnAnswerIsRepeated`.
+**Tests.** `TestRetryOfALogLineAtAPausedNodeIsStoredOnce`, `TestLeaderStoresOneLineForEachSenderThatWaits`, `TestEqualLogRequestRightAfterAnAnswerIsRepeated`. `TestRetryOfALogLineBehindAStalledProxyIsStoredOnce` is the expected failure.
 
 **Cost.** Two `poll` calls for each log request without an ingest ID, and two bits in the peer protocol. Equal lines of a sender that closes its side before the answer count as retries.

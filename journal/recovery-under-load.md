@@ -55,6 +55,6 @@ The spill of 8.6 GB drained in about 70 s, and the stalled erasures had complete
 | After a rule change, lookups time out and erasures wait | On the 22 nodes under load, the scan for a new alias took 7 s, no read failed, and the slowest lookup took 4.5 s. That time [grows with the store](backfill.md#what-is-left): a right answer has to read what no index covers yet. |
 | Saturated controllers stopped reads and erasures at 752 nodes | Their load [is bounded](scaling.md#12-the-controllers-at-1000-nodes) since. On the 22 nodes, the controllers got 1% of a core for 60 s, and then 15%. Reads failed only during that minute, erasures had caught up 30 s after it, and the counts were exact. Hundreds of loaded nodes have not run again. |
 
-In the second run with small disks, two disks were completely full for 30 s, although they had a reserve of 20 MB. Probably their replicas pulled the backlog into tmpfs faster than the free space is measured. From reading: a storage replica rewrites the link rows of an expired segment, so without any free space it removes the records only when those rows expire too.
+In the second run with small disks, two disks were completely full for 30 s, although they had a reserve of 20 MB. Probably their replicas pulled the backlog into tmpfs faster than the free space is measured. From reading: a storage replica rewrites the link rows of an expired segment, which [needed free space](expiry-on-a-full-disk.md).
 
 An acknowledgement p99 of 7.2 s at 632,000 records/s was not examined again.
