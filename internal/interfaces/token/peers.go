@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
-	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/replication/transport"
 )
 
@@ -58,15 +57,10 @@ func (a *Authorizer) refreshFromPeers(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	// The hints about the nodes that are down are as old as the last contact with the controllers.
-	nodes := slices.DeleteFunc(slices.Clone(peers.view.Map().Nodes), func(node cluster.Node) bool { return node.Decommissioned || node.ID == peers.view.LocalID() })
 	var calls sync.WaitGroup
-	for range min(askedPeerCount, len(nodes)) {
-		index := int(platform.RandomUint64() % uint64(len(nodes)))
-		target := transport.To(nodes[index].ID)
-		nodes = slices.Delete(nodes, index, index+1)
+	for _, node := range cluster.SelectRandomNodes(peers.view, askedPeerCount) {
 		calls.Go(func() {
-			if missing, err := peerRevocationsMethod.Call(ctx, peers.transport, target, &known.IDs); err == nil && len(*missing) > 0 {
+			if missing, err := peerRevocationsMethod.Call(ctx, peers.transport, transport.To(node), &known.IDs); err == nil && len(*missing) > 0 {
 				a.merge(&revocationList{Version: known.Version, IDs: *missing})
 			}
 		})

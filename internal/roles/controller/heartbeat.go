@@ -34,7 +34,7 @@ func (l *leadership) receiveHeartbeat(ctx context.Context, from cluster.NodeID, 
 	}
 	l.liveness.recordHeartbeat(current.clusterMap, from, request)
 	l.changed.Notify()
-	response := &HeartbeatResponse{Uptime: l.config.Clock.AdvanceUptime(request.Uptime), LayoutVersion: current.layout.Version}
+	response := &HeartbeatResponse{Uptime: l.config.Clock.AdvanceUptime(request.Uptime), LayoutVersion: current.layout.Version, RecoveredMapVersion: current.RecoveredMapVersion}
 	if l.config.LedgerHead != nil {
 		response.LedgerHead = l.config.LedgerHead()
 	}

@@ -160,6 +160,8 @@ type HeartbeatResponse struct {
 	Uptime time.Duration `json:"uptime"`
 	// RevocationVersion changes with each revocation of a token.
 	RevocationVersion uint64 `json:"revocation_version,omitempty"`
+	// RecoveredMapVersion is the first map version after the last recovery of the controllers, or 0.
+	RecoveredMapVersion uint64 `json:"recovered_map_version,omitempty"`
 }
 
 // HintVersion identifies a state of the hints of one leadership of the control group.

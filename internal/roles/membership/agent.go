@@ -87,6 +87,9 @@ type Agent struct {
 	reportSoon            chan struct{}
 	isQuarantineRequested atomic.Bool
 
+	// recoveredMapVersion is that of the last heartbeat response. It is set before clusterMap.
+	recoveredMapVersion atomic.Uint64
+
 	clusterMap         atomic.Pointer[cluster.Map]
 	completed          atomic.Pointer[watermark.Stamp]
 	ledgerHead         atomic.Uint64

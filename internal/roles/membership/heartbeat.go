@@ -9,6 +9,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/catalog"
@@ -30,6 +31,7 @@ func (a *Agent) Run(ctx context.Context, collect func() cluster.Report) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer cancel()
+	readMapMethod.Handle(a.transport, a.handleReadMap)
 	workers.Go(func() { a.publishGenerations(ctx) })
 	workers.Go(func() { a.config.Layouts.Run(ctx, a, a.transport, a.client) })
 
@@ -38,10 +40,7 @@ func (a *Agent) Run(ctx context.Context, collect func() cluster.Report) error {
 			return a.applyVerdict(controller.VerdictQuarantine)
 		}
 		start := time.Now()
-		_, interval := controller.GetHeartbeatTiming(len(a.Map().Nodes))
-		callCtx, cancelCall := context.WithTimeout(ctx, max(heartbeatTimeout, 2*interval))
-		response, err := control.CallPaced(callCtx, a.client, controller.HeartbeatMethod, a.buildHeartbeat(new(collect())))
-		cancelCall()
+		response, peerDelta, err := a.sendHeartbeat(ctx, new(collect()))
 		switch {
 		case ctx.Err() != nil:
 			return nil
@@ -54,11 +53,33 @@ func (a *Agent) Run(ctx context.Context, collect func() cluster.Report) error {
 			if err := a.applyHeartbeatResponse(response); err != nil {
 				return err
 			}
+		} else if status.Is(err, status.Unavailable) && peerDelta.Version > a.Map().Version {
+			if err := a.applyMapDelta(peerDelta); err != nil {
+				return err
+			}
 		}
 		if a.waitForNextHeartbeat(ctx, start) != nil {
 			return nil
 		}
 	}
+}
+
+// sendHeartbeat calls the controllers. peerDelta is the result of fetchPeerMap if the call
+// comes close to its timeout. Both run at once, so that a silent peer delays no heartbeat.
+func (a *Agent) sendHeartbeat(ctx context.Context, report *cluster.Report) (response *controller.HeartbeatResponse, peerDelta cluster.Delta, err error) {
+	_, interval := controller.GetHeartbeatTiming(len(a.Map().Nodes))
+	timeout := max(heartbeatTimeout, 2*interval)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	var fetcher sync.WaitGroup
+	fetcher.Go(func() {
+		if platform.Sleep(ctx, timeout-peerMapTimeout) == nil {
+			peerDelta = a.fetchPeerMap(ctx)
+		}
+	})
+	response, err = control.CallPaced(ctx, a.client, controller.HeartbeatMethod, a.buildHeartbeat(report))
+	cancel()
+	fetcher.Wait()
+	return response, peerDelta, err
 }
 
 // ReportSoon asks for an early heartbeat. It never blocks.
@@ -122,6 +143,7 @@ func (a *Agent) applyHeartbeatResponse(response *controller.HeartbeatResponse) e
 		return err
 	}
 	a.identity.Clock().ConfirmUptime(response.Uptime)
+	a.recoveredMapVersion.Store(response.RecoveredMapVersion)
 	a.applyHints(response.Hints)
 	a.config.Layouts.Announce(response.LayoutVersion)
 	if response.RevocationVersion != a.revocationVersion {
@@ -144,6 +166,10 @@ func (a *Agent) applyHeartbeatResponse(response *controller.HeartbeatResponse) e
 	if err != nil {
 		return err
 	}
+	return a.applyMapDelta(delta)
+}
+
+func (a *Agent) applyMapDelta(delta cluster.Delta) error {
 	next, err := a.Map().Apply(delta)
 	if err != nil {
 		return err
