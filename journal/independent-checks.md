@@ -1,0 +1,21 @@
+# What the independent checks covered
+
+Models that wrote none of the code ran these on real processes, with checkers of their own.
+
+| Check | Code | Extent | Promises |
+|---|---|---|---|
+| Recorded histories | 3cf47e3 to 370a937 | 28 histories, 3.4 million records, 5,963 erasures, 650 faults and recoveries | Durability, retries and their answers, the delay until a record is queryable, queries and counts, erasure of matching and linked records, late links, drop counts, receipts, exports, and progress after a fault |
+| Upgrades under load | 3cf47e3 | Six, from e9dc277 and 7554404 | Records, retry answers, tombstones, tokens and receipts |
+| Clients | 3cf47e3 | 2,536 native queries and exports, 6,364 of the compatible APIs, 2,760 gateway batches | Filters, paging, Parquet, delivery through a Collector |
+
+The histories had kills, pauses, cuts, power loss, full and frozen disks, damaged files, `recover`, drains and added partitions, with protobuf and gRPC, and erasures by session and address. No erased rider returned, and no record was lost beyond what `recover` reported.
+
+The checker was changed after six histories. Two had errors in its model of drop counts, and one a documented loss of an export. One showed retries that were stored twice after a log recovery, which 93861d6 fixed. Two had linked records on disk after `recover` had reported losses; that their naming records were lost is presumed, not shown.
+
+## Untried leads
+
+- Peak load, clock jumps, and exact loss counts after `window_losses` have no recorded history.
+- Added backups and upgrades with expired link tombstones. `exempt_keys` of the configuration before erasures that are filed again after a restore.
+- 16 small requests, each with 1,000 metrics under a scope of 3,900 tokens, left 1.3 GB on each node.
+- Jaeger searches time out under a resource of 1 MB.
+- `User ID=` in connection strings, crashes of a `Buffer`, and the Java and .NET agents.
