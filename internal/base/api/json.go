@@ -82,7 +82,9 @@ func WriteError(w http.ResponseWriter, _ *http.Request, err error) {
 func DecodeJSON(w http.ResponseWriter, r *http.Request, maxBytes int64, value any) error {
 	controller := http.NewResponseController(w)
 	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout)) // A test recorder has no deadlines.
-	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBytes))
+	body := &budgetedBody{ReadCloser: http.MaxBytesReader(w, r.Body, maxBytes)}
+	defer body.setCharge(0)
+	decoder := json.NewDecoder(body)
 	decoder.DisallowUnknownFields()
 	decoder.UseNumber()
 	if err := decoder.Decode(value); err != nil {

@@ -28,8 +28,13 @@ func ParseLimit(parameters url.Values, maxLimit int) (int, error) {
 func ParseForm(w http.ResponseWriter, r *http.Request, maxBytes int64) error {
 	controller := http.NewResponseController(w)
 	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout)) // A test recorder has no deadlines.
-	r.Body = http.MaxBytesReader(w, r.Body, maxBytes)
+	body := &budgetedBody{ReadCloser: http.MaxBytesReader(w, r.Body, maxBytes)}
+	defer body.setCharge(0)
+	r.Body = body
 	err := r.ParseForm()
+	if r.Body = body.ReadCloser; status.Is(err, status.Unavailable) {
+		return err
+	}
 	switch _, isTooLarge := errors.AsType[*http.MaxBytesError](err); {
 	case isTooLarge:
 		return status.Errorf(status.TooLarge, "the request body exceeds %d bytes", maxBytes)

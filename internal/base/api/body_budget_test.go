@@ -1,0 +1,35 @@
+package api
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+func TestStalledBodiesTakeBoundedMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		decodeBody := func(start string, rest io.Reader) error {
+			request := httptest.NewRequest(http.MethodPost, "/", io.MultiReader(strings.NewReader(start), rest))
+			return DecodeJSON(httptest.NewRecorder(), request, 1<<20, new(string))
+		}
+		large := `"` + strings.Repeat("a", 1_000_000)
+		stalled, writer := io.Pipe()
+		for range 100 {
+			go func() { _ = decodeBody(large, stalled) }() // Each fails, at the budget or at its end.
+			synctest.Wait()
+		}
+		if err := decodeBody(large, strings.NewReader(`"`)); !status.Is(err, status.Unavailable) {
+			t.Errorf("a large body beside 100 stalled ones has the error %v, expected Unavailable", err)
+		}
+		require.NoError(t, decodeBody(`"small`, strings.NewReader(`"`)))
+		require.NoError(t, writer.Close())
+		synctest.Wait()
+		require.NoError(t, decodeBody(large, strings.NewReader(`"`)))
+	})
+}
