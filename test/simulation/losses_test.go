@@ -191,6 +191,8 @@ func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time) 
 			hasUnknownOutcome[id] = hasUnknownOutcome[id] || precedesRecovery && operation.Position == "" && operation.Status != http.StatusConflict
 			mayRepeat[id] = mayRepeat[id] || l.hasLostAnswer(operation.Position) || hasUnknownOutcome[id] && l.followsLostLog(ingestID, operation.Position)
 			isExempt[id] = isExempt[id] || l.mayBeLost(operation.Position)
+			// A replay has the position of another entry than that of its drops.
+			operation.KeepsDrops = !operation.IsReplayed && !l.hasLostAnswer(operation.Position)
 			positions[id] = cmp.Or(positions[id], operation.Position)
 		}
 	}

@@ -38,6 +38,7 @@ func init() {
 		"long-unwitnessed-rollback": {configure: configureOnePartition, hasTwoStorageNodes: true, run: injector.repairDivergedSpill},
 		// The leader refuses the batches, so it must keep them.
 		"unwitnessed-rollback-and-full-disks": {configure: configureOnePartition, hasTwoStorageNodes: true, run: injector.keepDivergedLog},
+		"drain-of-a-diverged-log":             {configure: configureOnePartition, hasTwoStorageNodes: true, run: func(i injector) { i.sleep(time.Second) }, finish: injector.drainDivergedLog},
 	})
 }
 
@@ -147,8 +148,8 @@ func (i injector) repairDivergedSpill() {
 	series.checkResent()
 }
 
-// keepDivergedLog leaves the other collectors without space until an erasure names the diverged replica.
-func (i injector) keepDivergedLog() {
+// blockResend leaves the other collectors without space until an erasure names the diverged replica.
+func (i injector) blockResend() (series *batchSeries, restoreSpace func()) {
 	series, startLeader := i.rollBackWithoutWitnesses(3, 300*time.Millisecond)
 	var ends []func()
 	for _, m := range removeMachine(i.listMachinesWithRole(cluster.RoleCollector), series.entry) {
@@ -166,7 +167,27 @@ func (i injector) keepDivergedLog() {
 		}
 		return err
 	})
-	combineEnds(ends)()
+	return series, combineEnds(ends)
+}
+
+// drainDivergedLog follows the workload, because it discards batches. No leader takes them meanwhile.
+func (i injector) drainDivergedLog() {
+	series, restoreSpace := i.blockResend()
+	defer restoreSpace()
+	i.addMachine([]cluster.Role{cluster.RoleStorage})
+	spare := i.addMachineWithDisk([]cluster.Role{cluster.RoleCollector}, i.disks.NewDisk(), false)
+	defer i.blockLink(series.entry.name, spare.name)()
+	id := findNodeID(i.waitUntilRegistered(i.listMachines()), series.entry.name)
+	i.retryUntilSuccess("the request to drain", func(ctx context.Context, c *client.Client) error {
+		_, err := c.DecommissionNode(ctx, id, client.DecommissionRequest{})
+		return err
+	})
+	i.waitForDecommission(series.entry)
+}
+
+func (i injector) keepDivergedLog() {
+	series, restoreSpace := i.blockResend()
+	restoreSpace()
 	i.rollback.startedAt = time.Now()
 	series.checkResent()
 }

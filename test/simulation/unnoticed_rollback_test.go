@@ -54,15 +54,16 @@ func (u unnoticedRollback) exemptBatches(history *verify.History) {
 		}
 	}
 	for batchIndex, attempts := range attemptsByBatch {
-		isAffected := false
+		isAffected, mayBeOverwritten := false, false
 		for _, attempt := range attempts {
 			if attempt.End < copiedAt || attempt.Start > stoppedAt || attempt.Position != "" && attempt.End > stoppedAt+commitStoreDelay {
 				continue
 			}
 			history.Batches[batchIndex].DropsLostBefore = max(history.Batches[batchIndex].DropsLostBefore, stoppedAt)
-			if isRetriedEarly[getBatchID(history, batchIndex)] || attempt.End > stoppedAt-commitStoreDelay {
+			if isRetriedEarly[getBatchID(history, batchIndex)] {
 				attempt.Status = 0
 			}
+			attempt.KeepsDrops, mayBeOverwritten = false, mayBeOverwritten || attempt.End > stoppedAt-commitStoreDelay
 			attempt.End, isAffected = max(attempt.End, resentAt), true
 		}
 		history.Batches[batchIndex].IsInTwoHistories = isAffected
@@ -71,6 +72,10 @@ func (u unnoticedRollback) exemptBatches(history *verify.History) {
 				attempt.Status = 0
 			}
 			if isAffected && attempt.Position != "" {
+				// An overwritten batch must be stored once, but is answered like a new one.
+				if mayBeOverwritten {
+					attempt.Position, attempt.Digest = "0:overwritten", ""
+				}
 				attempt.Position += fmt.Sprint(" of batch ", batchIndex)
 			}
 		}

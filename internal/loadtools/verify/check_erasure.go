@@ -238,7 +238,7 @@ func (c *checker) checkDropCounts() {
 			}
 			for _, attempt := range c.batches[id.batchIndex()].attempts {
 				// A drop counts for one erasure, and a match precedes a link.
-				if attempt.isSuccess() && own.findRule(0, attempt.Start, attempt.End) != "" && !others.mayBeDroppedBy(attempt.End) && attempt.End < read.Start && attempt.Start >= lostBefore {
+				if attempt.isSuccess() && own.findRule(0, attempt.Start, attempt.End) != "" && !others.mayBeDroppedBy(attempt.End) && attempt.End < read.Start && (attempt.Start >= lostBefore || attempt.KeepsDrops) {
 					minimum++
 				}
 				if attempt.Start < read.End && (attempt.isUnknown() || own.mayBeDroppedBy(attempt.End)) {

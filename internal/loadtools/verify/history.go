@@ -217,6 +217,8 @@ type Operation struct {
 	IsGRPC        bool   `json:"grpc,omitempty"`
 	IsReplayed    bool   `json:"replayed,omitempty"`
 	RejectedCount int    `json:"rejected_count,omitempty"`
+	// KeepsDrops exempts the attempt from Batch.DropsLostBefore. A Recorder leaves it false.
+	KeepsDrops bool `json:"keeps_drops,omitempty"`
 	// Digest identifies the body of an ingest answer, a receipt or a part.
 	Digest string `json:"digest,omitempty"`
 
