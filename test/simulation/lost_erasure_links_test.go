@@ -45,6 +45,29 @@ func (i injector) retryDuringLostErasure() {
 	i.requireCount(linked, 0)
 }
 
+// countAfterLostReadBarrier rolls the controllers back to before the read barrier of a late link. A query node stays down, which delays discovery.
+func (i injector) countAfterLostReadBarrier() {
+	queryNode := i.addMachineWithDisk([]cluster.Role{cluster.RoleQuery}, i.disks.NewDisk(), false)
+	i.sendLinkedRecord()
+	i.waitForReceipt(ruleChange{injector: i}.fileErasure(linkedSubject))
+	i.sleep(10 * time.Second)
+	restore := i.snapshotControllers()
+	startStorage := cutPower(i.listMachinesWithRole(cluster.RoleStorage))
+	i.sendNamingRecord()
+	defer queryNode.holdDown(stopKill)()
+	restore()
+	startStorage()
+	i.expectCount(client.CountRequest{QueryRequest: client.QueryRequest{Selection: linkedSelection}}, 0)
+}
+
 func init() {
-	scenarios["retry-during-a-lost-erasure"] = scenario{configure: configureOnePartition, hasDedicatedControllers: true, hasDedicatedCollectors: true, run: injector.retryDuringLostErasure}
+	// Both follow the workload, whose own late links would show the known issue.
+	for name, finish := range map[string]func(injector){
+		"retry-during-a-lost-erasure":   injector.retryDuringLostErasure,
+		"known-issue-lost-read-barrier": injector.countAfterLostReadBarrier,
+	} {
+		scenarios[name] = scenario{
+			configure: configureOnePartition, hasDedicatedControllers: true, hasDedicatedCollectors: true, run: func(i injector) { i.sleep(time.Second) }, finish: finish,
+		}
+	}
 }
