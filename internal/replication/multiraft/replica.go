@@ -50,6 +50,8 @@ type replica struct {
 	// leadership is nil unless Raft is in the leader state.
 	leadership               *leadership
 	minActiveMatch, minMatch uint64
+	// isTransferElection tells whether a leader has asked for the last campaign.
+	isTransferElection bool
 
 	tickCount, leaderlessTicks uint64
 	// diskTaskCount counts unfinished tasks; diskStallTicks, the ticks since one finished.
@@ -127,7 +129,13 @@ func (r *replica) runLoop() error {
 }
 
 // step ignores Raft's errors, which only say that it dropped m.
-func (r *replica) step(m *raftpb.Message) { _ = r.node.Step(m) }
+func (r *replica) step(m *raftpb.Message) {
+	if kind := m.GetType(); kind == raftpb.MsgPreVoteResp || kind == raftpb.MsgTimeoutNow {
+		r.stepElection(m)
+	} else {
+		_ = r.node.Step(m)
+	}
+}
 
 // admit reports whether a peer's message belongs to this replica's group.
 func (r *replica) admit(received envelope) (bool, error) {
@@ -154,7 +162,7 @@ func (r *replica) receive(received envelope) error {
 	}
 	switch m.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		if r.snapshotIndex == 0 || r.config.GetCommittedIndex != nil && m.GetIndex() < r.config.GetCommittedIndex() {
+		if r.snapshotIndex == 0 || !r.isEligibleCandidate(m) {
 			return nil
 		}
 	case raftpb.MsgHeartbeat:
@@ -264,6 +272,8 @@ func (r *replica) processReady() error {
 				r.sendSnapshot(m)
 			case raftpb.MsgApp:
 				r.sendAppend(m)
+			case raftpb.MsgVote, raftpb.MsgPreVote:
+				r.sendVoteRequest(m)
 			default:
 				r.send(m)
 			}

@@ -63,13 +63,53 @@ func (c *testCluster) checkDivergence(intact *testNode) error {
 }
 
 func TestRollbackOfOneElectionIsDetected(t *testing.T) {
-	var violation error
-	runCluster(t, 1, 3, func(c *testCluster) { violation = c.checkDivergence(c.rollBackElections(1, 20)) })
-	require.ExpectIntermittentFailure(t, "a reused term hides a diverged log", violation)
+	for seed := range uint64(8) {
+		runCluster(t, seed, 3, func(c *testCluster) { require.NoError(c.t, c.checkDivergence(c.rollBackElections(1, 20))) })
+	}
 }
 
 func TestDivergedLogWithLaterTermLosesElection(t *testing.T) {
+	for _, newEntryCount := range []int{0, 3, 40} {
+		runCluster(t, 1, 3, func(c *testCluster) { require.NoError(c.t, c.checkDivergence(c.rollBackElections(5, newEntryCount))) })
+	}
+}
+
+func TestCompactedDivergedLogLosesElection(t *testing.T) {
+	runCluster(t, 1, 3, func(c *testCluster) {
+		intact := c.rollBackElections(5, 3)
+		require.NoError(c.t, intact.compact(0))
+		require.NoError(c.t, c.checkDivergence(intact))
+	})
+}
+
+func TestLaggingVoterElectsCompactedLog(t *testing.T) {
+	runCluster(t, 1, 3, func(c *testCluster) {
+		c.writeEntries(1)
+		laggingID := c.waitForLeader().id
+		laggingDisk := c.crashNode(laggingID)
+		c.writeEntries(10)
+		c.crashNode(c.waitForLeader().id)
+		require.NoError(c.t, c.getFollower(nil).compact(0))
+		require.NoError(c.t, c.startNode(laggingID, laggingDisk, GroupConfig{}))
+		c.writeEntries(1)
+		c.waitForApplied(laggingID)
+	})
+}
+
+func TestDivergedLogWithoutTermHistoryLosesElection(t *testing.T) {
 	var violation error
-	runCluster(t, 1, 3, func(c *testCluster) { violation = c.checkDivergence(c.rollBackElections(5, 3)) })
-	require.ExpectIntermittentFailure(t, "a diverged log wins the election", violation)
+	runCluster(t, 1, 3, func(c *testCluster) {
+		intact := c.rollBackElections(5, 3)
+		require.NoError(c.t, intact.compact(0))
+		leader := c.waitForLeader()
+		c.crashNode(leader.id)
+		c.discardHistory()
+		c.network.Heal()
+		for deadline := time.Now().Add(20 * time.Second); violation == nil && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+			if intact.group.Status().IsLeader {
+				violation = fmt.Errorf("replica %d leads without the committed entries of replica %d", intact.id, leader.id)
+			}
+		}
+	})
+	require.ExpectFailure(t, "a diverged log without a term history wins the election", violation)
 }
