@@ -14,4 +14,4 @@
 
 **Test.** `TestUnsentLargePageLeavesMemoryForOtherQueries`.
 
-**Cost.** The budget can be full beside the request that exceeds it. Several slow readers of large pages can still exhaust both.
+**Cost.** The budget can be full beside the request that exceeds it. Large pages that fit the budget could still fill it: see [the second fix](unsent-pages-fill-query-memory.md).

@@ -158,14 +158,18 @@ func (e *Engine) Search(ctx context.Context, view *tombstone.View, request Searc
 	task.PartitionCount = len(e.cluster.Map().Partitions)
 	ctx, cancel := context.WithTimeoutCause(ctx, Timeout, errTimeout)
 	defer cancel()
-	result, coverage, err := e.run(ctx, task, request.Query)
+	memory := e.newReservation(ctx, task)
+	defer memory.releaseAfter(getMemoryOwner(ctx))
+	result, coverage, err := e.runWithReservation(ctx, task, request.Query, memory)
 	if err == nil && result.top.next != nil && len(result.top.entries) < task.Limit {
 		// One node has more than its share of the answer. A cancelled request can still read task.
 		unshared := *task
 		unshared.PartitionCount = 0
-		result, coverage, err = e.run(ctx, &unshared, request.Query)
+		memory.discardUsage()
+		result, coverage, err = e.runWithReservation(ctx, &unshared, request.Query, memory)
 	}
 	if err != nil {
+		memory.release()
 		return nil, err
 	}
 	return &SearchResult{Coverage: coverage, Next: result.top.next, Rows: result.top.takeRows()}, nil
@@ -281,10 +285,18 @@ func (e *Engine) ListKeys(ctx context.Context, view *tombstone.View, query Query
 }
 
 // run executes task under the AllowPartial and PartialTimeout of query.
-func (e *Engine) run(ctx context.Context, task *task, query Query) (result *partialResult, coverage Coverage, err error) {
-	owner := getMemoryOwner(ctx)
-	memory := &reservation{budget: &e.memory, done: owner.Done(), isLookup: task.isLookup()}
-	defer memory.releaseAfter(owner)
+func (e *Engine) run(ctx context.Context, task *task, query Query) (*partialResult, Coverage, error) {
+	memory := e.newReservation(ctx, task)
+	defer memory.releaseAfter(getMemoryOwner(ctx))
+	return e.runWithReservation(ctx, task, query, memory)
+}
+
+func (e *Engine) newReservation(ctx context.Context, task *task) *reservation {
+	return &reservation{budget: &e.memory, done: getMemoryOwner(ctx).Done(), isLookup: task.isLookup()}
+}
+
+// runWithReservation is run with the result charged to memory, which the caller releases.
+func (e *Engine) runWithReservation(ctx context.Context, task *task, query Query, memory *reservation) (result *partialResult, coverage Coverage, err error) {
 	coverage, err = e.coordinate(ctx, task, query.AllowPartial, func(ctx context.Context, pinned *layout.Layout, partitions []target) (outcomes []outcome, err error) {
 		for index := range partitions {
 			partitions[index].After = pinned.GetFrontier(partitions[index].Partition)

@@ -18,6 +18,8 @@ const (
 	unchargedBytes = 256 << 10
 	// lookupReserveBytes extends each budget for the larger lookups.
 	lookupReserveBytes = 24 << 20
+	// maxHeadroomBytes is the part of the budget that a large unsent page leaves to other requests.
+	maxHeadroomBytes = responseBudgetBytes / 4
 	// maxWorkerGroupBytes is the size at which a worker moves its groups into the result of its scan.
 	maxWorkerGroupBytes = 2 << 20
 
@@ -107,6 +109,16 @@ func (r *reservation) discardUsage() {
 	r.usedBytes = 0
 }
 
+// shrinkCharge subtracts droppedBytes from the usage of r, and returns any charge above that usage to the budget.
+func (r *reservation) shrinkCharge(droppedBytes int) {
+	b := r.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	r.usedBytes -= droppedBytes
+	charge := min(r.chargedBytes, max(0, r.usedBytes-unchargedBytes))
+	b.availableBytes, r.chargedBytes = b.availableBytes+r.chargedBytes-charge, charge
+}
+
 func (r *reservation) release() {
 	b := r.budget
 	b.mutex.Lock()
@@ -132,23 +144,33 @@ func (r *reservation) releaseAfter(ctx context.Context) {
 
 // chargeExpansion charges the decoded and the JSON form of result.
 func (r *reservation) chargeExpansion(result *partialResult) error {
-	return r.add((responseExpansionFactor - 1) * max(0, result.measure()-result.groups.statisticsBytes-unchargedBytes))
+	return r.add(computeExpansionBytes(result.measure() - result.groups.statisticsBytes))
+}
+
+func computeExpansionBytes(resultBytes int) int {
+	return (responseExpansionFactor - 1) * max(0, resultBytes-unchargedBytes)
 }
 
 // chargeRowByRow is chargeExpansion for an answer that is encoded one row at a time. A slow client keeps
-// it for minutes, so r gives up the right to exceed the budget if that leaves a quarter of it free.
+// it for minutes, so r keeps only the charge of the answer, and stays within the budget only if that leaves
+// headroom for other requests. It gives up the right to exceed the budget if that leaves maxHeadroomBytes.
 func (r *reservation) chargeRowByRow(result *partialResult) error {
 	largestBytes := 0
 	for _, entry := range result.top.entries {
 		largestBytes = max(largestBytes, measureRow(entry.row))
 	}
-	if err := r.add((responseExpansionFactor - 1) * max(0, largestBytes-unchargedBytes)); err != nil {
+	// The sum is at most the charge of chargeExpansion, so a small answer needs little headroom.
+	expansionBytes := computeExpansionBytes(largestBytes)
+	headroomBytes := min(maxHeadroomBytes, computeExpansionBytes(result.measure())-expansionBytes)
+	r.shrinkCharge(0)
+	if err := r.add(expansionBytes + headroomBytes); err != nil {
 		return err
 	}
+	r.shrinkCharge(headroomBytes)
 	b := r.budget
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if charge := max(0, r.usedBytes-unchargedBytes); b.exceededBy == r && charge <= b.availableBytes-responseBudgetBytes/4 {
+	if charge := max(0, r.usedBytes-unchargedBytes); b.exceededBy == r && charge <= b.availableBytes-maxHeadroomBytes {
 		b.exceededBy, b.availableBytes, r.chargedBytes = nil, b.availableBytes-charge, charge
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
 func TestUnsentLargePageLeavesMemoryForOtherQueries(t *testing.T) {
@@ -27,5 +28,47 @@ func TestUnsentLargePageLeavesMemoryForOtherQueries(t *testing.T) {
 			search(slowClient, Query{Signal: record.Traces, IsEncodedByRow: isEncodedByRow}, len(rows))
 			search(context.Background(), Query{Signal: record.Traces}, otherLimit)
 		})
+	}
+}
+
+func TestUnsentPagesThatFitTheBudgetLeaveMemoryForOtherQueries(t *testing.T) {
+	const otherQueryBytes = 12 << 20
+	for name, test := range map[string]struct{ rowCount, rowBytes, readerCount, minAcceptedCount int }{
+		"page truncated at MaxResultBytes": {5, 8_300_000, 1, 1},
+		"three readers":                    {28, 1_000_000, 3, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 1, func(c *testCluster) {
+				rows := c.generateRows(0, 100)[:test.rowCount]
+				for index := range rows {
+					rows[index].Signal, rows[index].Name = record.Traces, bytes.Repeat([]byte("x"), test.rowBytes)
+				}
+				c.storeRows(0, rows, 2)
+				request := SearchRequest{Query: Query{Signal: record.Traces, IsEncodedByRow: true}, Limit: MaxLimit}
+				for index := range test.readerCount {
+					slowClient, disconnect := context.WithCancel(context.Background())
+					defer disconnect()
+					if _, err := c.engine.Search(WithMemoryOwner(slowClient), c.getView(), request); err != nil && index < test.minAcceptedCount {
+						t.Errorf("the search of reader %d failed: %v", index, err)
+					}
+				}
+				memory := c.engine.NewResponseMemory(context.Background())
+				defer memory.Release()
+				if err := memory.Charge(otherQueryBytes); err != nil {
+					t.Errorf("a charge of %d bytes failed: %v", otherQueryBytes, err)
+				}
+			})
+		})
+	}
+}
+
+func TestUnsentPageReturnsThePeakChargeOfItsMerge(t *testing.T) {
+	const peakBytes, pageBytes = 60 << 20, 10 << 20
+	memory := &reservation{budget: &memoryBudget{availableBytes: responseBudgetBytes}}
+	require.NoError(t, memory.add(peakBytes))
+	require.NoError(t, memory.add(pageBytes-peakBytes))
+	require.NoError(t, memory.chargeRowByRow(&partialResult{top: topRows{sizeBytes: pageBytes}}))
+	if budget, expected := memory.budget, responseBudgetBytes-pageBytes+unchargedBytes; budget.availableBytes != expected || budget.exceededBy != nil {
+		t.Fatalf("availableBytes = %d and exceededBy = %v, expected %d and nil", budget.availableBytes, budget.exceededBy, expected)
 	}
 }
