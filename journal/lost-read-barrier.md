@@ -1,4 +1,4 @@
-# A recovery of the controllers loses a read barrier (open)
+# A recovery of the controllers loses a read barrier (open if no node notices the restore)
 
 **Found by** the simulation, in 1 of about 50 runs of a scenario that rolls the controllers back while storage is down.
 
@@ -9,7 +9,9 @@
 | Option | Result |
 |---|---|
 | Append a barrier if a node's tombstone set has an empty entry in the gap | Built. The scenario still failed in 12 of 12 runs, presumably because the 200 does not wait for any node to fetch the entry. Not kept |
-| Append a barrier after every recovery | Not built. All reads of spans and logs, partial ones too, would fail until every lost node is attested and every partition recovered |
+| Append a barrier after every recovery | Kept. It fixes `--recover-controllers` and a detected rollback. The cost: no span or log is read, in a partial answer either, until every node has joined or is attested and every partition is recovered |
 | Log the barrier in the partition before the 200, and offer it at the adoption | Not built. It should close the gap |
 
-**Test.** The scenario `known-issue-lost-read-barrier`, an expected failure.
+**Open.** If no running node has fetched the barrier, restored controllers start no recovery. Reads also do not wait for their rollback check.
+
+**Tests.** `TestReadsWaitForDiscoveryAfterLostSequences`, and the scenario `known-issue-lost-read-barrier`, an expected failure.

@@ -45,7 +45,7 @@ func (i injector) retryDuringLostErasure() {
 	i.requireCount(linked, 0)
 }
 
-// countAfterLostReadBarrier rolls the controllers back to before the read barrier of a late link. A query node stays down, which delays discovery.
+// countAfterLostReadBarrier rolls the controllers back to before the read barrier of a late link. A query node stays down for a minute, which delays discovery.
 func (i injector) countAfterLostReadBarrier() {
 	queryNode := i.addMachineWithDisk([]cluster.Role{cluster.RoleQuery}, i.disks.NewDisk(), false)
 	i.sendLinkedRecord()
@@ -54,7 +54,7 @@ func (i injector) countAfterLostReadBarrier() {
 	restore := i.snapshotControllers()
 	startStorage := cutPower(i.listMachinesWithRole(cluster.RoleStorage))
 	i.sendNamingRecord()
-	defer queryNode.holdDown(stopKill)()
+	time.AfterFunc(time.Minute, queryNode.holdDown(stopKill))
 	restore()
 	startStorage()
 	i.expectCount(client.CountRequest{QueryRequest: client.QueryRequest{Selection: linkedSelection}}, 0)

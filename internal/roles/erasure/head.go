@@ -92,7 +92,7 @@ func (c *Client) waitForBarrier(ctx context.Context, head *headResponse, timeout
 			head, err = c.readLedgerHead(ctx)
 		}
 		if err != nil {
-			return 0, status.Errorf(status.Unavailable, "a batch has named an erased subject in a new trace, and the search for the links of that trace "+
+			return 0, status.Errorf(status.Unavailable, "a batch has named an erased subject in a new trace, or the controllers were recovered, and the search for links "+
 				"has not reached ledger sequence %d: it needs a leader for every partition and a copy of every link shard", barrier)
 		}
 	}

@@ -84,3 +84,22 @@ func TestReadsWaitForUnreadableLinksAcrossFailover(t *testing.T) {
 		}
 	})
 }
+
+func TestReadsWaitForDiscoveryAfterLostSequences(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		node := c.nodes[3]
+		node.waitForCompletion(node.erase("user.id", "r-1"))
+		c.finder.update(func() { c.finder.failure = &discovery.SourceError{Cause: errors.New("connection refused")} })
+		lostBarrierSequence := must(node.ledger.ReadHead(t.Context())) + 1
+		require.NoError(t, c.nodes[c.findLeaderIndex()].service.SkipLostSequences(t.Context(), lostBarrierSequence))
+		if _, err := node.ledger.ReadHead(t.Context()); !status.Is(err, status.Unavailable) {
+			t.Errorf("ReadHead() = %v before the discovery, expected %v", err, status.Unavailable)
+		}
+		c.finder.addLinks(1, 1, 2)
+		c.finder.update(func() { c.finder.failure = nil })
+		head := must(node.ledger.ReadHead(t.Context()))
+		if actual := must(node.tombstones.WaitFor(t.Context(), head)).CountLinksAfter(0); actual != 2 {
+			t.Errorf("the head has %d link tombstones, expected 2", actual)
+		}
+	})
+}

@@ -89,7 +89,10 @@ func (s *Service) applySkip(tx *control.Tx, request *skipRequest) (*struct{}, er
 	if w.followsClock = request.FollowsClock; request.IsUnconfirmed {
 		return &struct{}{}, errors.Join(w.skipGap(0, true), s.commit(w))
 	}
-	return &struct{}{}, errors.Join(w.appendGap(request.Sequence), s.commit(w))
+	err = w.appendGap(request.Sequence)
+	// The gap may have had read barriers, which no node can offer, and link tombstones that are not adopted yet (I14).
+	w.state.Links.BarrierSequence = w.state.Head.Sequence
+	return &struct{}{}, errors.Join(err, s.commit(w))
 }
 
 // appendGap records a gap beyond seenSequence and repeats the rules after it. Segments and logs can carry
