@@ -37,4 +37,4 @@ By the code, A can still win if its list starts after the divergence, and it rea
 
 `internal/replication/multiraft/rollback_test.go`, and the scenario `rollback-of-one-election`, which failed in 4 of 4 seeds before the fix.
 
-With a `copyAge` of 24 s, in which the log is compacted, that scenario failed in 3 of 4 seeds before the fix. Now it has a leader and every batch, but 5 of 172 runs failed later: in 3 a receipt counted too few removals, which is a known issue, and in 2 link rows of a subject were on a disk after its erasure had completed.
+With a `copyAge` of 24 s, in which the log is compacted, that scenario failed in 3 of 4 seeds before the fix. Now it has a leader and every batch, but 5 of 172 runs failed later: in 3 a receipt counted too few removals, which is a known issue, and in 2 [link rows of a subject](discovery-in-a-lost-history.md) were on a disk after its erasure had completed. The miscount keeps that variant out of the registered scenarios.

@@ -95,7 +95,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	if err := n.startReplicas(); err != nil {
 		return err
 	}
-	discovery.Serve(n.transport, n.tombstones, n.layouts, n)
+	discovery.Serve(n.transport, n.tombstones, n.layouts, discoveryCopies{n})
 	query.NewServer(n.env, n.transport, n.tombstones, n, n.stores.ChargeScan)
 	n.engine = query.NewEngine(n.env, n.transport, n.agent, n.layouts, n.router)
 	if n.collector != nil {

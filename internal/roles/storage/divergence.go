@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/idempotency"
@@ -14,14 +15,30 @@ import (
 // checkDivergence reports whether r has segments of a history that the log has lost. A reader that precedes
 // the first poll would take them for the records of the leader, so it asks that too, if one answers soon.
 func (r *replica) checkDivergence() bool {
+	hasDiverged, _ := r.compareHistory(context.Background()) // Queries continue without a leader.
+	return hasDiverged
+}
+
+// compareHistory is checkDivergence with the error of a poll that no leader has answered.
+func (r *replica) compareHistory(ctx context.Context) (hasDiverged bool, err error) {
 	if history := r.uncomparedHistory.Load(); history != nil && !r.hasDiverged.Load() {
-		ctx, cancel := context.WithTimeout(context.Background(), catchUpTimeout)
+		ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 		defer cancel()
-		if _, response, err := r.pollLeader(ctx, r.store.Status().Through, *history); err == nil && response.DivergedAfter != nil {
-			return true
+		_, response, err := r.pollLeader(ctx, r.store.Status().Through, *history)
+		return err == nil && response.DivergedAfter != nil || r.hasDiverged.Load(), err
+	}
+	return r.hasDiverged.Load(), nil
+}
+
+// ConfirmHistory fails unless a leader has confirmed, since the storage replica of partition
+// was opened, that its segments are those of the log. It returns nil without such a replica.
+func (h *Host) ConfirmHistory(ctx context.Context, partition cluster.PartitionID) error {
+	if r, found := h.replicas.Find(partition); found {
+		if hasDiverged, err := r.compareHistory(ctx); hasDiverged || err != nil {
+			return status.Errorf(status.Unavailable, "no leader has confirmed the segments of the storage replica of partition %d", partition)
 		}
 	}
-	return r.hasDiverged.Load()
+	return nil
 }
 
 // isCompared reports whether r may drop rows at the frontier. The shards lack those of a lost history.
