@@ -41,3 +41,28 @@ func isLinkedByLostHistory(history *verify.History, linked *verify.Batch, ordina
 	}
 	return isLinked
 }
+
+// extractUncountedRemovals moves a known issue from report to the totals: a receipt counts too few
+// removed records, by at most the number of those that a batch of a lost history links to its subject.
+func (s *simulation) extractUncountedRemovals(history *verify.History, report *verify.Report) {
+	report.Violations = slices.DeleteFunc(report.Violations, func(violation verify.Violation) bool {
+		var subjectIndex, removedCount, minimum, linkedCount int
+		_, err := fmt.Sscanf(violation.Description, "the receipt of subject %d counts %d removed records, expected %d to", &subjectIndex, &removedCount, &minimum)
+		if err != nil || removedCount >= minimum {
+			return false
+		}
+		for batchIndex := range history.Batches {
+			for ordinal := range history.Batches[batchIndex].Subjects {
+				if isLinkedByLostHistory(history, &history.Batches[batchIndex], ordinal, subjectIndex) {
+					linkedCount++
+				}
+			}
+		}
+		if removedCount+linkedCount < minimum {
+			return false
+		}
+		s.addToTotal(knownIssuePrefix+"a receipt does not count records that a resent batch links", 1)
+		report.ViolationCount--
+		return true
+	})
+}
