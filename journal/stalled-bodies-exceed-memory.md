@@ -8,4 +8,6 @@
 
 **Fix.** JSON and form bodies charge what they have received beyond 4 KiB to one budget, and get 503 while it is used up.
 
+**Second attempt.** The independent check of the fix (`stalled_counts_refuse_erasures`) used up the budget with a query token, and erasure requests got 503. Those now have their own.
+
 **Test.** `TestStalledBodiesTakeBoundedMemory`.

@@ -2,6 +2,8 @@ package api
 
 import (
 	"io"
+	"net/http"
+	"strings"
 	"sync/atomic"
 
 	"github.com/torvik/tombline/internal/base/status"
@@ -16,16 +18,26 @@ const (
 	maxBodyChargeBytes = 8 << 20
 )
 
-var chargedBodyBytes atomic.Int64
+// Erasure requests have a budget of their own, so that no other scope can delay them.
+var erasureBodyBytes, otherBodyBytes atomic.Int64
 
-// budgetedBody charges what it reads to chargedBodyBytes.
+// budgetedBody charges what it reads to totalBytes.
 type budgetedBody struct {
 	io.ReadCloser
+	totalBytes             *atomic.Int64
 	readBytes, chargeBytes int64
 }
 
+func newBudgetedBody(w http.ResponseWriter, r *http.Request, maxBytes int64) *budgetedBody {
+	body := &budgetedBody{ReadCloser: http.MaxBytesReader(w, r.Body, maxBytes), totalBytes: &otherBodyBytes}
+	if strings.HasPrefix(r.URL.Path, "/api/v1/erasures") {
+		body.totalBytes = &erasureBodyBytes
+	}
+	return body
+}
+
 func (b *budgetedBody) Read(buffer []byte) (int, error) {
-	if b.readBytes >= unchargedBodyBytes && chargedBodyBytes.Load() > bodyBudgetBytes {
+	if b.readBytes >= unchargedBodyBytes && b.totalBytes.Load() > bodyBudgetBytes {
 		return 0, status.Errorf(status.Unavailable, "the node is receiving more than %d bytes of request bodies: retry", bodyBudgetBytes)
 	}
 	count, err := b.ReadCloser.Read(buffer)
@@ -35,6 +47,6 @@ func (b *budgetedBody) Read(buffer []byte) (int, error) {
 }
 
 func (b *budgetedBody) setCharge(chargeBytes int64) {
-	chargedBodyBytes.Add(chargeBytes - b.chargeBytes)
+	b.totalBytes.Add(chargeBytes - b.chargeBytes)
 	b.chargeBytes = chargeBytes
 }

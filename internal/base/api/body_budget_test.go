@@ -28,6 +28,8 @@ func TestStalledBodiesTakeBoundedMemory(t *testing.T) {
 			t.Errorf("a large body beside 100 stalled ones has the error %v, expected Unavailable", err)
 		}
 		require.NoError(t, decodeBody(`"small`, strings.NewReader(`"`)))
+		erasure := httptest.NewRequest(http.MethodPost, "/api/v1/erasures/batch", strings.NewReader(large+`"`))
+		require.NoError(t, DecodeJSON(httptest.NewRecorder(), erasure, 1<<20, new(string)))
 		require.NoError(t, writer.Close())
 		synctest.Wait()
 		require.NoError(t, decodeBody(large, strings.NewReader(`"`)))

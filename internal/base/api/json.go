@@ -82,7 +82,7 @@ func WriteError(w http.ResponseWriter, _ *http.Request, err error) {
 func DecodeJSON(w http.ResponseWriter, r *http.Request, maxBytes int64, value any) error {
 	controller := http.NewResponseController(w)
 	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout)) // A test recorder has no deadlines.
-	body := &budgetedBody{ReadCloser: http.MaxBytesReader(w, r.Body, maxBytes)}
+	body := newBudgetedBody(w, r, maxBytes)
 	defer body.setCharge(0)
 	decoder := json.NewDecoder(body)
 	decoder.DisallowUnknownFields()

@@ -28,7 +28,7 @@ func ParseLimit(parameters url.Values, maxLimit int) (int, error) {
 func ParseForm(w http.ResponseWriter, r *http.Request, maxBytes int64) error {
 	controller := http.NewResponseController(w)
 	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout)) // A test recorder has no deadlines.
-	body := &budgetedBody{ReadCloser: http.MaxBytesReader(w, r.Body, maxBytes)}
+	body := newBudgetedBody(w, r, maxBytes)
 	defer body.setCharge(0)
 	r.Body = body
 	err := r.ParseForm()
