@@ -34,6 +34,11 @@ func configureForLargeBatch(c *config.Config) {
 }
 
 func (i injector) sendLargeBatch() {
+	i.deliverLargeBatch()
+	i.sleep(10 * time.Second)
+}
+
+func (i injector) deliverLargeBatch() {
 	rows := make([]record.Row, largeBatchRowCount)
 	for index := range rows {
 		text := []byte(largeBatchText)
@@ -44,7 +49,6 @@ func (i injector) sendLargeBatch() {
 		rows[index] = record.Row{Signal: record.Logs, Time: 1, Body: append([]byte{0x0a, 0x80, 0x02}, text...)}
 	}
 	i.deliverLogsWithID(string(rows[0].Body[3:40]), rows)
-	i.sleep(10 * time.Second)
 }
 
 func (i injector) deliverLogs(rows []record.Row) { i.deliverLogsWithID("", rows) }

@@ -15,4 +15,7 @@ type Damage struct {
 	LostRowCount int64 `json:"lost_row_count"`
 	// Consulted lists the other replicas that have supplied what they hold of the range.
 	Consulted []Epoch `json:"consulted"`
+	// Unspilled lists the other log replicas that have a part of the range only in their Raft log.
+	// They can supply it once they have built its segment.
+	Unspilled []Epoch `json:"unspilled,omitempty"`
 }

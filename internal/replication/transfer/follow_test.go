@@ -48,7 +48,7 @@ func TestFollowSkipsWhatTheDonorDropsAfterItsDescription(t *testing.T) {
 			require.NoError(t, source.Build(t.Context(), nil, store.Range{After: offset, Through: offset + 1}, watermark.Stamp{}, time.Now()))
 		}
 		callCount := 0
-		Spill.Serve(leader, nil, func(cluster.PartitionID) (*store.Store, error) {
+		Spill.Serve(leader, nil, nil, func(cluster.PartitionID) (*store.Store, error) {
 			if callCount++; callCount == 2 {
 				return source, source.DropThrough(1)
 			}

@@ -140,7 +140,7 @@ func (r *Repairer) repairRange(ctx context.Context, offsets store.Range, state *
 	var adoptStart func() error
 	for index, p := range peers {
 		description := r.describePeer(ctx, p, placement, offsets)
-		copies[index] = Copy{Epoch: p.epoch, IsReachable: description != nil}
+		copies[index] = Copy{Epoch: p.epoch, IsReachable: description != nil, IsUnspilled: description != nil && offsets.Overlaps(description.Unspilled)}
 		// The start of a storage replica rises only by a round, a recovery or the retention.
 		if description != nil && r.Kind.name == Storage.name && p.Kind.name == Storage.name && description.Start > offsets.After && offsets.After == r.Store.Status().Start {
 			adoptStart = func() error { return p.adoptStart(r.Store, description, min(description.Start, offsets.Through)) }

@@ -21,6 +21,7 @@ func TestConsentCoversNoLargerLoss(t *testing.T) {
 		"same loss":           {reported, true},
 		"more rows":           {cluster.Damage{LostRowCount: 71, Consulted: reported.Consulted}, false},
 		"unreachable replica": {cluster.Damage{LostRowCount: 70, Consulted: []cluster.Epoch{1, 3}}, false},
+		"unspilled replica":   {cluster.Damage{LostRowCount: 70, Consulted: reported.Consulted, Unspilled: []cluster.Epoch{2}}, false},
 		"removed replica":     {cluster.Damage{LostRowCount: 60, Consulted: []cluster.Epoch{1, 2}}, true},
 	} {
 		if actual := state.recordDamage(test.damage, copies, accepted); actual != test.expected {

@@ -27,6 +27,8 @@ type Copy struct {
 	// Epoch is the registration that holds the copy.
 	Epoch       cluster.Epoch
 	IsReachable bool
+	// IsUnspilled is set if a part of the range is only in the Raft log of the replica.
+	IsUnspilled bool
 	// OpenReadable is nil unless the copy is reachable and holds a part of the range.
 	OpenReadable store.OpenStream
 }
@@ -57,8 +59,11 @@ func (s *Salvager) Salvage(ctx context.Context, logger *slog.Logger, chain *stor
 	}
 	defer func() { s.accepted, s.nextTime = accepted, time.Now().Add(salvagePauseFactor*time.Since(start)) }()
 	var sources []store.OpenStream
-	var sourceEpochs, consulted []cluster.Epoch
+	var sourceEpochs, consulted, unspilled []cluster.Epoch
 	for _, other := range copies {
+		if other.IsUnspilled {
+			unspilled = append(unspilled, other.Epoch)
+		}
 		if other.OpenReadable != nil {
 			sources, sourceEpochs = append(sources, other.OpenReadable), append(sourceEpochs, other.Epoch)
 		} else if other.IsReachable {
@@ -66,7 +71,7 @@ func (s *Salvager) Salvage(ctx context.Context, logger *slog.Logger, chain *stor
 		}
 	}
 	return chain.Salvage(ctx, offsets, sources, func(result store.SalvageResult) bool {
-		damage := cluster.Damage{After: offsets.After, Through: offsets.Through, LostRowCount: result.LostRowCount, Consulted: consulted}
+		damage := cluster.Damage{After: offsets.After, Through: offsets.Through, LostRowCount: result.LostRowCount, Consulted: consulted, Unspilled: unspilled}
 		for index, err := range result.SourceErrors {
 			if err == nil {
 				damage.Consulted = append(damage.Consulted, sourceEpochs[index])
@@ -82,17 +87,19 @@ func (s *Salvager) Salvage(ctx context.Context, logger *slog.Logger, chain *stor
 }
 
 // recordDamage adds damage to the history, and reports whether an operator has accepted an
-// outcome that is at least as bad: no fewer rows lost, and no other of copies consulted.
+// outcome that is at least as bad: no fewer rows lost, no other of copies consulted, and no fewer unspilled.
 func (s *Salvager) recordDamage(damage cluster.Damage, copies []Copy, accepted []uint64) (isAccepted bool) {
 	last := len(s.history) - 1
-	if last < 0 || s.history[last].LostRowCount != damage.LostRowCount || !slices.Equal(s.history[last].Consulted, damage.Consulted) {
+	if last < 0 || s.history[last].LostRowCount != damage.LostRowCount || !slices.Equal(s.history[last].Consulted, damage.Consulted) ||
+		!slices.Equal(s.history[last].Unspilled, damage.Unspilled) {
 		damage.ID = platform.RandomUint64()
 		s.history = append(s.history[max(len(s.history)+1-maxDamageHistory, 0):], damage)
 	}
 	return slices.ContainsFunc(s.history, func(reported cluster.Damage) bool {
 		return slices.Contains(accepted, reported.ID) && damage.LostRowCount <= reported.LostRowCount &&
 			!slices.ContainsFunc(copies, func(other Copy) bool {
-				return slices.Contains(reported.Consulted, other.Epoch) && !slices.Contains(damage.Consulted, other.Epoch)
+				return slices.Contains(reported.Consulted, other.Epoch) && !slices.Contains(damage.Consulted, other.Epoch) ||
+					slices.Contains(damage.Unspilled, other.Epoch) && !slices.Contains(reported.Unspilled, other.Epoch)
 			})
 	})
 }

@@ -33,6 +33,8 @@ type Description struct {
 	Regrouped uint64 `json:"regrouped,omitempty"`
 	// Corrupt is store.Status.Corrupt.
 	Corrupt []store.Range `json:"corrupt,omitempty"`
+	// Unspilled is the range that the Raft log of a log replica holds and its spill has yet to receive.
+	Unspilled store.Range `json:"unspilled,omitzero"`
 }
 
 // FindCorrupt returns the corrupt range that contains offset.
@@ -119,8 +121,14 @@ func getFrontier(layouts layout.View, partition cluster.PartitionID) uint64 {
 }
 
 // Serve donates the segments of the stores that find returns. layouts is nil for spills.
-func (k Kind) Serve(t *transport.Transport, layouts layout.View, find func(cluster.PartitionID) (*store.Store, error)) {
+// getUnspilled supplies Description.Unspilled, and is nil for stores that no Raft log fills.
+func (k Kind) Serve(t *transport.Transport, layouts layout.View, getUnspilled func(cluster.PartitionID) store.Range, find func(cluster.PartitionID) (*store.Store, error)) {
 	k.describe.Handle(t, func(_ context.Context, _ cluster.NodeID, request *describeRequest) (*Description, error) {
+		// This precedes Status, so that a range that is spilled in between appears in at least one of them.
+		var unspilled store.Range
+		if getUnspilled != nil {
+			unspilled = getUnspilled(request.Partition)
+		}
 		source, err := find(request.Partition)
 		if err != nil {
 			return nil, err
@@ -128,7 +136,7 @@ func (k Kind) Serve(t *transport.Transport, layouts layout.View, find func(clust
 		sourceStatus := source.Status()
 		return &Description{
 			Start: sourceStatus.Start, Through: sourceStatus.Through, Floor: source.Floor(), Corrupt: sourceStatus.Corrupt,
-			Regrouped: min(sourceStatus.Start, getFrontier(layouts, request.Partition)),
+			Regrouped: min(sourceStatus.Start, getFrontier(layouts, request.Partition)), Unspilled: unspilled,
 		}, nil
 	})
 	k.merge.Handle(t, func(ctx context.Context, _ cluster.NodeID, request *mergeRequest) (*store.Range, error) {

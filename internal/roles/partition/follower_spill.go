@@ -5,9 +5,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transfer"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
+	"github.com/torvik/tombline/internal/stores/store"
 )
 
 const (
@@ -43,6 +45,23 @@ func (r *replica) getSpillUrgencyLocked(spillThrough uint64) spillUrgency {
 		return spillIfCopied
 	}
 	return spillNotDue
+}
+
+// getUnspilledRange returns the offsets in the Raft log of partition, applied or not, that are
+// in neither its spill nor storage. It returns the zero Range if there are none.
+func (h *Host) getUnspilledRange(partition cluster.PartitionID) store.Range {
+	r, err := h.findReplica(partition)
+	if err != nil {
+		return store.Range{}
+	}
+	lastIndex, spillThrough := r.group.Status().LastIndex, r.spill.Status().Through
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	unspilled := store.Range{After: max(spillThrough, r.state.Durable), Through: r.getOffset(lastIndex)}
+	if lastIndex == 0 || unspilled.After >= unspilled.Through {
+		return store.Range{}
+	}
+	return unspilled
 }
 
 // segmentCopier fills the spill of a follower from that of its leader.

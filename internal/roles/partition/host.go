@@ -201,8 +201,8 @@ func (h *Host) registerMethods() {
 		return r.sendTable(request.Selection, destination)
 	})
 	partitionrpc.FailedOutcomesMethod.Handle(h.Transport, h.readFailedOutcomes)
-	transfer.FailedSpill.Serve(h.Transport, nil, h.findFailedSpill)
-	transfer.Spill.Serve(h.Transport, nil, func(partition cluster.PartitionID) (*store.Store, error) {
+	transfer.FailedSpill.Serve(h.Transport, nil, nil, h.findFailedSpill)
+	transfer.Spill.Serve(h.Transport, nil, h.getUnspilledRange, func(partition cluster.PartitionID) (*store.Store, error) {
 		r, err := h.findReplica(partition)
 		if err != nil {
 			return nil, err

@@ -13,7 +13,8 @@ func (p *planner) acceptDamage(partition *cluster.Partition, survivors []cluster
 	var reported []cluster.Damage
 	for _, replica := range survivors {
 		for _, damage := range p.Replicas[replica.Epoch].Damage {
-			if hasConsultedAll(damage, replica, survivors) {
+			isInRaftLog := slices.ContainsFunc(survivors, func(other cluster.Replica) bool { return slices.Contains(damage.Unspilled, other.Epoch) })
+			if !isInRaftLog && hasConsultedAll(damage, replica, survivors) {
 				reported = append(reported, damage)
 			}
 		}

@@ -24,6 +24,10 @@ func TestRecoveryAcceptsOnlyDamageForWhichEveryCopyWasConsulted(t *testing.T) {
 	if _, _, err := RecoverPartition(m.Input, 0); !status.Is(err, status.Conflict) {
 		t.Fatalf("error = %v before the other storage replica has answered, expected a conflict", err)
 	}
+	reportDamage(0, cluster.Damage{ID: 4, Through: 9, LostRowCount: 70, Consulted: epochs, Unspilled: epochs[:1]})
+	if _, _, err := RecoverPartition(m.Input, 0); !status.Is(err, status.Conflict) {
+		t.Fatalf("error = %v while a Raft log has the range, expected a conflict", err)
+	}
 	reportDamage(0, cluster.Damage{ID: 2, Through: 9, LostRowCount: cluster.UnknownRowCount, Consulted: epochs})
 	reportDamage(1, cluster.Damage{ID: 3, Through: 9, LostRowCount: 70, Consulted: epochs})
 	plan, loss, err := RecoverPartition(m.Input, 0)
