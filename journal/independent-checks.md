@@ -21,3 +21,11 @@ The checker was changed after six histories. Two had errors in its model of drop
 - `User ID=` in connection strings, crashes of a `Buffer`, and the Java and .NET agents.
 - `inspect` was unfinished after 155 s on 164,000 spans under class paths of 1,000 JARs, with three exports.
 - No independent check has run the triggers of 261b4f1, baf830c, 9251bf7, a433695, 00a0b6f, e72fa37, 7e72daa, cde35da, eaa0750, 30bc044, e01e2ad and c0ba636.
+- A restarted replica may report damage in a range that is already regrouped, so that `recover` states a loss that is none.
+
+## Checks of the simulation that are weaker than the manual
+
+- Drop counts are excused above `may_be_lost_after_offset`, even if storage has the batch, and for batches that a log resends.
+- `hasSpillsWithoutLogs` excuses duplicates for every recovery of a run.
+- Clients run beside a stale controller survivor only in `stale-survivor-beside-clients`.
+- The fault of `retry-during-a-lost-erasure` follows its workload, which showed the lost read barrier. It should run beside it again.

@@ -38,7 +38,7 @@ var (
 	listEndExpression       = regexp.MustCompile(`^(?:$|` + delimiterPattern + `)`)
 	wordPairExpression      = regexp.MustCompile(`^\w\w`)
 	jsonNumberExpression    = regexp.MustCompile(`^([-0-9]*)\.0+$`)
-	groupedNumberExpression = regexp.MustCompile(`[1-9]\d{0,2}(?:[,'’\x{a0}\x{202f}]\d{3})+\b`)
+	groupedNumberExpression = regexp.MustCompile(`[1-9]\d{0,2}(?:(?:,\d{3}){2,}|,0\d\d|(?:['’\x{a0}\x{202f}]\d{3})+)\b`)
 	escapeExpressions       = []*regexp.Regexp{
 		regexp.MustCompile(`\\u[dD][89abAB][[:xdigit:]]{2}\\u[dD][c-fC-F][[:xdigit:]]{2}|\\u[[:xdigit:]]{4}|\\["'\\/bfnrt]`),
 		regexp.MustCompile(`%[[:xdigit:]]{2}`),
