@@ -6,6 +6,8 @@ Models that wrote none of the code ran these on real processes, with checkers of
 |---|---|---|---|
 | Recorded histories | 3cf47e3 to 370a937 | 28 histories, 3.4 million records, 5,963 erasures, 650 faults and recoveries | Durability, retries and their answers, the delay until a record is queryable, queries and counts, erasure of matching and linked records, late links, drop counts, receipts, exports, and progress after a fault |
 | Upgrades under load | 3cf47e3 | Six, from e9dc277 and 7554404 | Records, retry answers, tombstones, tokens and receipts |
+| Recorded histories | cb8304e | 12 histories, 1.5 million records, 2,347 erasures, 242 faults; no violation | As in the first row |
+| Upgrades under load | cb8304e | One from 7554404 held. One from e9dc277 with shared traces **failed** | As in the second row. At 7bcf7d2 it removed 210 of 4,228 records of shared traces, which fits the known issue of rounds that do not count earlier riders |
 | Clients | 3cf47e3 | 2,536 native queries and exports, 6,364 of the compatible APIs, 2,760 gateway batches | Filters, paging, Parquet, delivery through a Collector |
 
 The histories had kills, pauses, cuts, power loss, full and frozen disks, damaged files, `recover`, drains and added partitions, with protobuf and gRPC, and erasures by session and address. No erased rider returned, and no record was lost beyond what `recover` reported.
@@ -20,7 +22,10 @@ The checker was changed after six histories. Two had errors in its model of drop
 - Jaeger searches time out under a resource of 1 MB.
 - `User ID=` in connection strings, crashes of a `Buffer`, and the Java and .NET agents.
 - `inspect` was unfinished after 155 s on 164,000 spans under class paths of 1,000 JARs, with three exports.
-- No independent check has run the triggers of 261b4f1, baf830c, 9251bf7, a433695, 00a0b6f, e72fa37, 7e72daa, cde35da, eaa0750, 30bc044, e01e2ad and c0ba636.
+- No independent check has run the triggers of 261b4f1, baf830c, 9251bf7, a433695, 00a0b6f, e72fa37, 7e72daa, cde35da, eaa0750, 30bc044, e01e2ad, c0ba636, ebd0fe5, 635b914, d22ea14 and c077ea2.
+- The controller ignores a leader with a lower term than its hint, and after an unwitnessed restore a random term can be lower.
+- A learner that has missed its promotion may keep `leaderlessTicks` at 0, and so never give the delayed vote.
+- While no leader answers, a peer can copy from a storage replica that no leader has compared.
 - A restarted replica may report damage in a range that is already regrouped, so that `recover` states a loss that is none.
 
 ## Checks of the simulation that are weaker than the manual
