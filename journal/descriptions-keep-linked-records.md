@@ -12,4 +12,6 @@
 
 **Limit.** The list of forms is finite. Any other value with a digit under `user.id` counts as a rider.
 
+**Cost.** A rider whose ID has one of these forms does not keep a record in an erased trace. The change is part of matcher version 3.
+
 **Test.** `TestDescriptionOrServiceNamesNoOtherRider`, `TestLineNumberOrDurationOfAFunctionIsNoUser`.

@@ -8,4 +8,6 @@
 
 **Fix.** A scan leaves a trace once it is shared, and the other rows of the request skip it. The limit cancels a running scan, and the count is then a lower bound.
 
+**Cost.** A dry run that takes over 15 s gives a lower bound.
+
 **Test.** `TestDryRunSkipsALargeSharedTrace`.

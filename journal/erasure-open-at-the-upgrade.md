@@ -12,4 +12,6 @@
 
 **A lead that was no bug.** `appendQueuedLinks` makes a repeated link tombstone cover all rounds. The upgrade needs that for the same stripped owners, and the rounds of a backup may be another cluster's. It reaches only records of an unshared trace of the erased person, which may link beyond the horizon.
 
+**Cost.** That search reads more records. Its time was not measured.
+
 **Test.** `TestTombstoneCoversTheOwnedRoundsBeforeARuleChange`.

@@ -24,6 +24,10 @@ A store checks the rows of a shard with a view that is limited to the rounds of 
 
 The rows of an export do not carry their rounds. An export that *precedes* the link tombstone therefore loses all unprotected rows of the trace, also those beyond the horizon, which the cluster keeps. The rules allow their removal, and they never return to that export.
 
+## Cost
+
+One field in the manifest of an export.
+
 ## Tests
 
 `TestLinkTombstoneLeavesOtherRoundsHoweverTheirRowsAreMet` and `TestExportKeepsWhatItsScanHasLeftOfAnErasedTrace`.

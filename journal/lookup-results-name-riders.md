@@ -12,4 +12,6 @@
 
 **Rejected.** No match after `by` at all: `findByUserId: 48213007` is the rider.
 
+**Cost.** The change is part of matcher version 3. Its time was not measured apart.
+
 **Test.** `TestResultOfALookupIsNoUser`.

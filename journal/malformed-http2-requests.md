@@ -10,4 +10,6 @@
 
 **Unchanged.** The token arrives after the TLS handshake, so no share can cover that. A rate limit would refuse the phones, which cause the same load. Stalled handshakes end by their timeout.
 
+**Cost.** 256 stream IDs for each connection.
+
 **Tests.** `TestMalformedRequestsAreReset`, `TestDecreasingStreamIDEndsTheConnection`, `TestDataOnAClosedStreamIsIgnoredOnlyAfterAResetByTheServer`, `TestStalledHandshakesDelayNoSenderAndAreClosed`. The requests of the older tests now have a `:scheme`.

@@ -12,4 +12,6 @@
 
 **Limit.** An erasure that is filed without the dashes matches only that form. The other direction would double the digests of every UUID.
 
+**Cost.** A second digest for each such value. The change is part of matcher version 3.
+
 **Test.** `TestReformattedIDMatches`. `FuzzText` then failed on `uid 1'000`, because its naive matcher expects the first group. It still does for erasures before an upgrade, and no longer for later ones.

@@ -18,6 +18,10 @@ A pass waits a minute for a partition, and reports it as a blocker after 8 s. A 
 
 The first guess, that markers or links expire during a stall longer than the horizon, was wrong.
 
+## Cost
+
+A lagging partition can hold a pass for a minute instead of 8 s.
+
 ## Tests
 
 `TestPassFollowsRoundsThatOvertakeEveryRead`, `TestTombstoneCoversTheRoundThatOvertookItsRead`, `TestPassWaitsForALaggingPartition` and `TestPassWaitsForAFailingNodeOnce`. They replace `TestPassFailsIfTheFrontierPassesARead`, which required the failure; `TestOwnersAreNotResolvedIfTheFrontierPassesARead` keeps it for exports.

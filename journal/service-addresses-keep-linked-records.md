@@ -10,4 +10,6 @@
 
 **Rejected.** Ignoring all inherited values: the resource of a phone has its rider's `user.email`.
 
+**Cost.** Such an address no longer keeps a record in an erased trace, even if it is a person's. The change is part of matcher version 3.
+
 **Test.** `TestAccountOfAServiceInAResourceIsUncertain`, `TestDescriptionOrServiceNamesNoOtherRider`.

@@ -8,4 +8,6 @@
 
 **Fix.** Bytes that stay in the file count too. Those of a wrong checksum do not, or such a part would be fetched for ever. The case then ended with only the replacement.
 
+**Cost.** The command keeps trying for as long as a part grows.
+
 **Test.** `TestReceivedBytesOfAPartAreNoOutage`.

@@ -8,4 +8,6 @@
 
 **Fix.** They are ignored after every comparison. A search with `~` keeps them, because there a leading space is useful.
 
+**Cost.** A leading space is no longer part of a compared value.
+
 **Test.** `TestParseFilter`.

@@ -14,6 +14,10 @@ With rounds, the link shards of an expired window stay until every spill has dro
 
 Letting spills apply the retention was rejected on paper: each copy would expire at its own time, so the race stays. No format changes.
 
+## Cost
+
+Link shards stay longer, and an erasure can wait for a collector.
+
 ## Tests
 
 The scenario, and `TestPassCoversSpillsThatOutliveRetention`.

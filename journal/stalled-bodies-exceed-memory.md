@@ -10,4 +10,6 @@
 
 **Second attempt.** The independent check of the fix (`stalled_counts_refuse_erasures`) used up the budget with a query token, and erasure requests got 503. Those now have their own.
 
+**Cost.** Bodies above 4 KiB get 503 while stalled ones use up their budget.
+
 **Test.** `TestStalledBodiesTakeBoundedMemory`.

@@ -8,4 +8,6 @@
 
 **Fix.** The node is avoided like any that fails. `Send` returns the error only once every configured node has had one.
 
+**Cost.** A certificate error takes one attempt for each node to show.
+
 **Test.** `TestSenderAvoidsANodeWithAnUntrustedCertificate`.
