@@ -10,7 +10,7 @@ All of them now stay. The map records the lost range. Each replica first copies 
 
 A replica that cannot be opened may have intact segments, so `recover` refuses until it is repaired or its directory is deleted. A replica that had not met a leader since its start counted as complete; the offsets decide now.
 
-The script's mode `storage` cannot pass. It waits 14 s, in which the idle merge joins its five segments into one, so "the newest segment" is the only one. With three batches, which are not merged, 20 of 30 records survive.
+The script's mode `storage` cannot pass. It waits 14 s, in which the idle merge joins its five segments into one, so "the newest segment" is the only one. With three batches, which are not merged, 20 of 30 records survive. The independent check of the operator's tools confirmed that the script itself deletes every record, and wrote a stricter one. A second check saw that one pass, and fail on 7554404.
 
 Tests: `TestRecoveryKeepsStorageReplicasWithRecords`, and the scenarios `lost-newest-storage-segment` and `lost-sources-of-joining-replica`.
 
