@@ -23,6 +23,7 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/replication/clusterclock"
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/partition"
@@ -85,7 +86,7 @@ func startFixture(t testing.TB, env platform.Env, config Config) *fixture {
 			{SlotRange: cluster.SlotRange{First: 32768, Last: 65535}, Partition: 1},
 		},
 	}}
-	config.Router, config.Transport = routing.NewRouter(config.View), node
+	config.Router, config.Transport, config.Clock = routing.NewRouter(config.View), node, clusterclock.New(0)
 	f.service, err = New(env, config)
 	require.NoError(t, err)
 	f.service.Register(f.mux)

@@ -27,6 +27,7 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/replication/clusterclock"
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/partition"
@@ -54,6 +55,7 @@ type Config struct {
 	View       cluster.View
 	Router     *routing.Router
 	Transport  *transport.Transport
+	Clock      *clusterclock.Clock
 	// SettlePendingMarkers returns nil once no read can return a record that
 	// partition.AppendResponse.PendingMarkers links, and otherwise status.Unavailable.
 	SettlePendingMarkers func(ctx context.Context, markers string) error
@@ -67,10 +69,11 @@ type Config struct {
 type Service struct {
 	config        Config
 	logger        *slog.Logger
+	getWallTime   func() time.Time
 	digester      *digester
 	admission     *admission
 	forwarder     *partition.Forwarder
-	emissions     partition.RecentEmissions
+	bursts        partition.BurstTracker
 	budget        budget
 	decompressors *decompressors
 	metrics       *metrics
@@ -90,7 +93,7 @@ func New(env platform.Env, config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Service{config: config, logger: env.Logger, digester: newDigester(config.ClusterKey), decompressors: decompressors}
+	s := &Service{config: config, logger: env.Logger, getWallTime: env.Now, digester: newDigester(config.ClusterKey), decompressors: decompressors}
 	s.budget.limitBytes = config.BudgetBytes
 	s.forwarder = partition.NewForwarder(config.Router, config.Transport)
 	s.admission = newAdmission(config.BudgetBytes, platform.GetCoreCount())
@@ -195,16 +198,7 @@ func (s *Service) submit(ctx context.Context, memory *reservation, request submi
 	if !forwarded.IDIsDerived {
 		forwarded.ID = s.digester.digestIngestID(request.ingestID)
 	}
-	canBeRepeated := forwarded.IDIsDerived && request.signal == record.Logs
-	if canBeRepeated && leanhttp.HasClientClosed(ctx) {
-		forwarded.Arrival = partition.ArrivalAbandoned
-	} else if canBeRepeated && s.emissions.WasJustStored(forwarded.ID) {
-		forwarded.Arrival = partition.ArrivalRepeated
-	}
 	response, err := s.convertAndAppend(ctx, memory, request, forwarded)
-	if canBeRepeated && err == nil && !response.Replayed && !leanhttp.HasClientClosed(ctx) {
-		s.emissions.RecordStored(forwarded.ID)
-	}
 	if forwarded.IDIsDerived || !status.Is(err, status.InvalidArgument) && !status.Is(err, status.TooLarge) {
 		return response, err
 	}
@@ -244,7 +238,26 @@ func (s *Service) convertAndAppend(ctx context.Context, memory *reservation, req
 	if err := memory.grow(parseExpansionFactor*(len(forwarded.Body)+forwarded.ScopeCopyBytes) + record.RowBytes*recordCount); err != nil {
 		return nil, err
 	}
+	if forwarded.IDIsDerived && request.signal == record.Logs {
+		return s.appendLogsWithoutID(ctx, forwarded, len(request.body))
+	}
 	return s.appendRequest(ctx, forwarded, len(request.body))
+}
+
+// appendLogsWithoutID is appendRequest for a payload that may be a retry or a repeated log line.
+func (s *Service) appendLogsWithoutID(ctx context.Context, forwarded *partition.AppendRequest, bodyBytes int) (*partition.AppendResponse, error) {
+	if forwarded.ReceivedAt = time.Duration(s.config.Clock.Now().UnixNano()); leanhttp.HasClientClosed(ctx) {
+		forwarded.Arrival = partition.ArrivalAbandoned
+		return s.appendRequest(ctx, forwarded, bodyBytes)
+	}
+	var delivered *partition.AppendResponse
+	endRequest := s.bursts.BeginRequest(forwarded, s.getWallTime())
+	defer func() { endRequest(delivered) }()
+	response, err := s.appendRequest(ctx, forwarded, bodyBytes)
+	if !leanhttp.HasClientClosed(ctx) {
+		delivered = response
+	}
+	return response, err
 }
 
 // appendRequest returns the answer of the leader to forwarded, whose sender's body has bodyBytes.

@@ -149,7 +149,7 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 		return err
 	}
 	inspected.probeLimit = getUsualProbeLimit(request.getBodyBytes())
-	if inspected.isRepetition = request.IDIsDerived && r.canBeEmittedTwice(inspected.batch.Rows) && l.emissions.recordArrival(request, arrivedAt, isDuplicate); inspected.isRepetition {
+	if inspected.isRepetition = request.IDIsDerived && canBeEmittedTwice(inspected.batch.Rows, r.host.env.Now()) && l.emissions.recordArrival(request, arrivedAt, isDuplicate); inspected.isRepetition {
 		if err := r.waitForAdmission(ctx, l, request, arrivedAt); err != nil {
 			return err
 		}

@@ -2,27 +2,10 @@ package partition
 
 import (
 	"slices"
-	"time"
 
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 )
-
-// maxLiveRecordAge covers the delay and the clock error of a sender without a buffer.
-const maxLiveRecordAge = time.Minute
-
-// canBeEmittedTwice reports whether rows are current log lines of a logger with a clock of milliseconds.
-func (r *replica) canBeEmittedTwice(rows []record.Row) bool {
-	if len(rows) == 0 {
-		return false
-	}
-	const resolution = uint64(time.Millisecond)
-	eventTime := rows[0].Time
-	return eventTime%resolution == 0 && r.host.env.Now().Sub(time.Unix(0, int64(eventTime))).Abs() <= maxLiveRecordAge &&
-		!slices.ContainsFunc(rows, func(row record.Row) bool {
-			return row.Signal != record.Logs || row.Time != eventTime || int64(row.Duration)%int64(resolution) != 0
-		})
-}
 
 // filterInParts is filter for a duplicate, which is answered whatever the rules have become since its
 // first arrival. It divides the rows until each part is within the limit, and sets only the drops and their links.

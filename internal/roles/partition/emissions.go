@@ -1,8 +1,12 @@
 package partition
 
 import (
+	"bytes"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/torvik/tombline/internal/records/record"
 )
 
 const (
@@ -10,6 +14,10 @@ const (
 	maxRepetitionInterval = 700 * time.Millisecond
 	// emissionRetention exceeds the time for which a duplicate waits for the commit of the first batch.
 	emissionRetention = 10 * time.Second
+	// maxLiveRecordAge covers the delay and the clock error of a sender without a buffer.
+	maxLiveRecordAge = time.Minute
+	// maxQueuedRecordAge covers a gateway that was offline for six hours and drains its queue.
+	maxQueuedRecordAge = 12 * time.Hour
 )
 
 // ArrivalKind is what the node that has received a log request without an ingest ID knows about it.
@@ -22,25 +30,59 @@ const (
 	ArrivalAbandoned
 	// ArrivalRepeated is a request that was received within maxRepetitionInterval after an equal one was stored and answered.
 	ArrivalRepeated
+	// ArrivalRetry is a request that has the ID of an equal one which got no success.
+	ArrivalRetry
 )
 
-// emission describes the last arrivals of one payload as new records.
+// canBeEmittedTwice reports whether rows are recent log lines of a logger with a clock of milliseconds.
+func canBeEmittedTwice(rows []record.Row, now time.Time) bool {
+	if len(rows) == 0 {
+		return false
+	}
+	const resolution = uint64(time.Millisecond)
+	eventTime := rows[0].Time
+	if eventTime%resolution != 0 || slices.ContainsFunc(rows, func(row record.Row) bool {
+		return row.Signal != record.Logs || row.Time != eventTime || int64(row.Duration)%int64(resolution) != 0
+	}) {
+		return false
+	}
+	// Other senders than an SDK use fixed times, and may retry at once.
+	age := now.Sub(time.Unix(0, int64(eventTime))).Abs()
+	return age <= maxLiveRecordAge || age <= maxQueuedRecordAge && bytes.Contains(rows[0].Resource, []byte("telemetry.sdk.language"))
+}
+
+// emission describes the last arrival of one ID as new records.
 type emission struct {
 	arrivedAt time.Time
+	// receivedAt is AppendRequest.ReceivedAt.
+	receivedAt time.Duration
 	// expectsRetry is set from a stored ArrivalAbandoned until the next request whose sender waits.
 	expectsRetry bool
 }
 
-// RecentEmissions tells a repeated log line from a retry: a logger repeats a line sooner than any exporter
-// would retry. A leader has one for all its senders, and a receiving node one that outlasts elections and queues.
-type RecentEmissions struct {
+// isNear reports whether request, which the leader got at arrivedAt, is too close to e for a retry.
+// A stalled peer link delivers an attempt and its retry together, but they were received apart.
+func (e emission) isNear(request *AppendRequest, arrivedAt time.Time) bool {
+	return arrivedAt.Sub(e.arrivedAt) <= maxRepetitionInterval && (request.ReceivedAt-e.receivedAt).Abs() <= maxRepetitionInterval
+}
+
+func (e emission) extendTo(request *AppendRequest, arrivedAt time.Time) emission {
+	if e.receivedAt = max(e.receivedAt, request.ReceivedAt); arrivedAt.After(e.arrivedAt) {
+		e.arrivedAt = arrivedAt
+	}
+	return e
+}
+
+// recentEmissions lets a leader tell a repeated log line from a retry if they have one ID, as the equal lines
+// that several nodes receive do: a logger repeats a line sooner than any exporter would retry.
+type recentEmissions struct {
 	mutex             sync.Mutex
 	rotatedAt         time.Time
 	current, previous map[Digest]emission
 }
 
-func (e *RecentEmissions) findLocked(id Digest, retention time.Duration) emission {
-	if time.Since(e.rotatedAt) >= retention {
+func (e *recentEmissions) findLocked(id Digest) emission {
+	if time.Since(e.rotatedAt) >= emissionRetention {
 		e.rotatedAt, e.current, e.previous = time.Now(), map[Digest]emission{}, e.current
 	}
 	if last, isFound := e.current[id]; isFound {
@@ -49,40 +91,27 @@ func (e *RecentEmissions) findLocked(id Digest, retention time.Duration) emissio
 	return e.previous[id]
 }
 
-// recordArrival reports to a leader whether request, if it is a duplicate, is other records with the same payload.
-func (e *RecentEmissions) recordArrival(request *AppendRequest, arrivedAt time.Time, isDuplicate bool) (isRepetition bool) {
+// recordArrival reports whether request, if it is a duplicate, is other records with the same payload.
+func (e *recentEmissions) recordArrival(request *AppendRequest, arrivedAt time.Time, isDuplicate bool) (isRepetition bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	last := e.findLocked(request.ID, emissionRetention)
+	last, lastOfPayload := e.findLocked(request.ID), e.findLocked(request.PayloadDigest)
+	continuesBurst := request.Arrival == ArrivalRepeated || lastOfPayload.isNear(request, arrivedAt)
 	switch {
 	case isDuplicate && last.expectsRetry && request.Arrival != ArrivalAbandoned:
 		// After a pause, a node reads an attempt and its retry together.
 		last.expectsRetry = false
 		e.current[request.ID] = last
 		return false
-	case !isDuplicate || request.Arrival == ArrivalRepeated:
-	case request.Arrival == ArrivalAbandoned || arrivedAt.Sub(last.arrivedAt) > maxRepetitionInterval:
+	case request.Arrival == ArrivalRetry:
+		return false
+	case isDuplicate && (request.Arrival == ArrivalAbandoned || !continuesBurst && !last.isNear(request, arrivedAt)):
 		return false
 	}
-	last.expectsRetry = request.Arrival == ArrivalAbandoned
-	if arrivedAt.After(last.arrivedAt) {
-		last.arrivedAt = arrivedAt
+	if continuesBurst {
+		e.current[request.PayloadDigest] = lastOfPayload.extendTo(request, arrivedAt)
 	}
-	e.current[request.ID] = last
+	last.expectsRetry = request.Arrival == ArrivalAbandoned
+	e.current[request.ID] = last.extendTo(request, arrivedAt)
 	return isDuplicate
-}
-
-// RecordStored tells a receiving node that a request with the payload id has just been stored, while its sender was waiting.
-func (e *RecentEmissions) RecordStored(id Digest) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.findLocked(id, maxRepetitionInterval)
-	e.current[id] = emission{arrivedAt: time.Now()}
-}
-
-// WasJustStored reports whether RecordStored was called for id within maxRepetitionInterval.
-func (e *RecentEmissions) WasJustStored(id Digest) bool {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return time.Since(e.findLocked(id, maxRepetitionInterval).arrivedAt) <= maxRepetitionInterval
 }

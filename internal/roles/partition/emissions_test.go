@@ -20,7 +20,7 @@ func TestLeaderStoresOneLineForEachSenderThatWaits(t *testing.T) {
 		"lines after an election":      {true, []ArrivalKind{ArrivalRepeated, ArrivalOrdinary}, 2},
 		"retries after an election":    {true, []ArrivalKind{ArrivalOrdinary, ArrivalOrdinary}, 0},
 	} {
-		var emissions RecentEmissions
+		var emissions recentEmissions
 		storedCount, now := 0, time.Now()
 		for _, arrival := range testCase.arrivals {
 			encoded, err := (&AppendRequest{Signal: record.Logs, IDIsDerived: true, Arrival: arrival}).AppendBinary(nil)

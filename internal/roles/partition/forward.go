@@ -82,7 +82,8 @@ func (r *AppendRequest) appendSummary(dst []byte, parsed otlp.ParseResult) []byt
 		dst = binary.AppendUvarint(dst, uint64(number))
 	}
 	dst = codec.AppendSized(append(dst, parsed.RejectedCause...), r.resentLinks)
-	return codec.AppendSized(codec.AppendSized(dst, r.resentOutcome), r.resentDrops)
+	dst = codec.AppendSized(codec.AppendSized(dst, r.resentOutcome), r.resentDrops)
+	return binary.AppendUvarint(dst, uint64(r.ReceivedAt))
 }
 
 // UnmarshalBinary decodes the output of AppendBinary, except for the rows. r aliases data.
@@ -100,7 +101,7 @@ func (r *AppendRequest) UnmarshalBinary(data []byte) error {
 		parsed:    otlp.ParseResult{HasAnonymousRecord: decoder.ReadUvarint() != 0, RejectedCount: int(uint32(decoder.ReadUvarint()))},
 	}
 	r.forwarded.parsed.RejectedCause, r.resentLinks, r.resentOutcome = string(decoder.ReadSized()), decoder.ReadSized(), decoder.ReadSized()
-	r.resentDrops = decoder.ReadSized()
+	r.resentDrops, r.ReceivedAt = decoder.ReadSized(), time.Duration(decoder.ReadUvarint())
 	if r.forwarded.payload = decoder.Data; decoder.Failed {
 		return errTruncatedMessage
 	}

@@ -1,12 +1,23 @@
 package partition
 
 import (
+	"crypto/sha256"
+	"fmt"
+	"time"
+
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
 // Digest is a keyed digest of an ingest ID or of a payload.
 type Digest = [16]byte
+
+// deriveIDInSlot returns the ID, in the slot of id, of the related batch that format and arguments name.
+func deriveIDInSlot(id Digest, format string, arguments ...any) Digest {
+	sum := sha256.Sum256(fmt.Appendf(id[:], format, arguments...))
+	copy(sum[:], id[:2])
+	return Digest(sum[:])
+}
 
 // AppendRequest asks the leader of Partition to store one OTLP request.
 type AppendRequest struct {
@@ -22,6 +33,8 @@ type AppendRequest struct {
 	IDIsDerived   bool
 	PayloadDigest Digest
 	Arrival       ArrivalKind
+	// ReceivedAt is the cluster uptime at which a node received a log request without an ingest ID, and else 0.
+	ReceivedAt time.Duration
 	// IsLookup asks only for the first answer of ID, or its conflict. If ID is unused, the error is status.NotFound.
 	IsLookup bool
 	// CallerHash identifies the name of the sender's token, for its share of an overloaded leader.
