@@ -59,21 +59,6 @@ func (i injector) retryAfterLossOfAllLogs() {
 	i.expectCount(newSeriesCount(), 1)
 }
 
-// retryPartlyLostBatch repeats the large batch after a recovery has given up one of its pages.
-func (i injector) retryPartlyLostBatch() {
-	const stream = 200
-	i.newInjector(stream).sendLargeBatch()
-	for _, replica := range i.waitUntilRepaired().Partitions[0].Storage {
-		i.damageLargeSegment(replica, datadir.Storage, 50)
-	}
-	ctx, cancel := context.WithTimeout(i.ctx, requestTimeout)
-	defer cancel()
-	_, _ = i.listMachines()[0].newClient().Count(ctx, newLargeBatchCount()) // It fails, and exposes the damage.
-	i.recoverDamagedPage()
-	i.newInjector(stream).sendLargeBatch()
-	i.expectCount(newLargeBatchCount(), largeBatchRowCount)
-}
-
 // countDuringRollback counts while the only replica with an acknowledged batch is down.
 func (i injector) countDuringRollback() {
 	series, startLeader := i.rollBackWithoutWitnesses(1, 300*time.Millisecond)
@@ -141,6 +126,5 @@ func init() {
 	} {
 		scenarios[name] = scenario{configure: configure, hasDedicatedControllers: true, hasDedicatedCollectors: true, run: run}
 	}
-	scenarios["known-issue-retry-of-a-partly-lost-batch"] = scenario{configure: configureForLargeBatch, run: injector.retryPartlyLostBatch}
 	scenarios["known-issue-reads-during-a-rollback"] = scenario{configure: configureOnePartition, hasTwoStorageNodes: true, run: injector.countDuringRollback}
 }

@@ -153,6 +153,8 @@ type Partition struct {
 	GapThrough uint64 `json:"gap_through,omitempty"`
 	// LostBatches holds the offsets of which recoveries have left no record. The retry of such a batch is stored again.
 	LostBatches []OffsetRange `json:"lost_batches,omitempty"`
+	// PartlyLostBatches holds, for each loss, the offsets that may have lost some of their records. It only grows.
+	PartlyLostBatches []OffsetRange `json:"partly_lost_batches,omitempty"`
 	// AcceptedDamage holds the Damage.ID of each loss that the last recovery has accepted.
 	AcceptedDamage []uint64 `json:"accepted_damage,omitempty"`
 }
@@ -196,6 +198,16 @@ type OffsetRange struct {
 
 // Contains reports whether offset is in r.
 func (r OffsetRange) Contains(offset uint64) bool { return r.After < offset && offset <= r.Through }
+
+// CountPartialLosses returns the number of elements of PartlyLostBatches that contain offset.
+func (p *Partition) CountPartialLosses(offset uint64) (lossCount uint32) {
+	for _, lost := range p.PartlyLostBatches {
+		if lost.Contains(offset) {
+			lossCount++
+		}
+	}
+	return lossCount
+}
 
 // GetLastLostOffset returns the end of the last range that a recovery of the storage replicas has given up, or 0.
 func (p *Partition) GetLastLostOffset() uint64 { return max(p.LostThrough, p.GapThrough) }

@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -56,6 +57,7 @@ type Config struct {
 	Router     *routing.Router
 	Transport  *transport.Transport
 	Clock      *clusterclock.Clock
+	Restorer   *partition.Restorer
 	// SettlePendingMarkers returns nil once no read can return a record that
 	// partition.AppendResponse.PendingMarkers links, and otherwise status.Unavailable.
 	SettlePendingMarkers func(ctx context.Context, markers string) error
@@ -77,6 +79,8 @@ type Service struct {
 	budget        budget
 	decompressors *decompressors
 	metrics       *metrics
+	// restorationCount is the number of retries whose batches are being read.
+	restorationCount atomic.Int32
 }
 
 // New returns a Service. A zero limit in config takes its default.
@@ -265,6 +269,11 @@ func (s *Service) appendRequest(ctx context.Context, forwarded *partition.Append
 	response, err := s.forward(ctx, forwarded, bodyBytes+forwarded.ScopeCopyBytes)
 	if err != nil {
 		return nil, convertAppendError(err, forwarded.IDIsDerived)
+	}
+	if response.PartialLossCount > 0 {
+		if err := s.restoreBatch(ctx, forwarded, response, bodyBytes); err != nil {
+			return nil, err
+		}
 	}
 	s.metrics.recordResponse(forwarded.Signal, bodyBytes, response)
 	return response, nil

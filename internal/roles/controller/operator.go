@@ -11,6 +11,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/roles/audit"
@@ -206,8 +207,8 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 			}
 			return nil
 		}
-		if catalog.LosesLastRows(&input.Layout, shardLosses) {
-			d.setPlan(placement.AddShardLoss(input, plan))
+		if slices.ContainsFunc(shardLosses, func(loss catalog.ShardLoss) bool { return loss.ID.Kind == layout.RowShard }) {
+			d.setPlan(placement.AddShardLoss(input, plan, catalog.LosesLastRows(&input.Layout, shardLosses)))
 		} else if err == nil {
 			d.setPlan(plan)
 		}
@@ -248,7 +249,7 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 		return nil, err
 	}
 	l.env.Logger.Warn("recovered a partition", "partition", request.Partition, "loss", recovery.Description)
-	if recovery.LostThrough != nil || len(recovery.WindowLosses) > 0 {
+	if recovery.LostThrough != nil || len(recovery.WindowLosses)+len(recovery.DamagedRanges) > 0 {
 		// A leader with an older map answers the retry of a lost batch as a replay.
 		return recovery, l.waitForCollectorMaps(ctx)
 	}

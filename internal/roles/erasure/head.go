@@ -69,6 +69,17 @@ func (c *Client) ReadHead(ctx context.Context) (uint64, error) {
 	return c.waitForBarrier(ctx, head, readTimeout)
 }
 
+// ReadDiscoveredHead is ReadHead that also covers the link tombstones of every erasure filed before the call.
+func (c *Client) ReadDiscoveredHead(ctx context.Context) (uint64, error) {
+	shared, err := c.readLedgerHead(ctx)
+	if err != nil {
+		return 0, err
+	}
+	head := *shared
+	head.BarrierSequence = head.Sequence
+	return c.waitForBarrier(ctx, &head, 2*readTimeout)
+}
+
 // BarrierWait limits the wait of one ReadHead for a read barrier to Timeout. If that ends first, the
 // call sets Err and succeeds. Its caller must then return no span or log record.
 type BarrierWait struct {

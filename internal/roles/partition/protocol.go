@@ -57,7 +57,7 @@ type AppendRequest struct {
 }
 
 // AppendResponse is the answer to an AppendRequest. A replayed one repeats the
-// first answer, apart from Replayed, StoredCount and PendingMarkers.
+// first answer, apart from Replayed, StoredCount, PendingMarkers and PartialLossCount.
 type AppendResponse struct {
 	Partition      cluster.PartitionID
 	Offset         uint64
@@ -70,4 +70,8 @@ type AppendResponse struct {
 	// PendingMarkers, unless empty, is the encoded link rows with the pending markers that this arrival
 	// has logged. The sender must not get a success before they are settled (I14).
 	PendingMarkers string
+	// PartialLossCount is the number of recoveries that may have given up a part of a replayed batch. The
+	// sender must not get a success before Restorer.RestoreBatch, which also needs ArrivalSeconds of the first answer.
+	PartialLossCount uint32
+	ArrivalSeconds   uint64
 }

@@ -25,6 +25,7 @@ func (r *AppendResponse) AppendBinary(dst []byte) ([]byte, error) {
 	dst = binary.LittleEndian.AppendUint32(dst, r.ErasedCount)
 	dst = binary.LittleEndian.AppendUint32(dst, r.MalformedCount)
 	dst = binary.LittleEndian.AppendUint32(dst, r.StoredCount)
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.PartialLossCount)), r.ArrivalSeconds)
 	return append(codec.AppendSized(dst, []byte(r.PendingMarkers)), r.MalformedCause...), nil
 }
 
@@ -34,19 +35,21 @@ func (r *AppendResponse) UnmarshalBinary(data []byte) error {
 		return errTruncatedMessage
 	}
 	trailer := codec.Decoder{Data: data[appendResponseHeaderBytes:]}
-	pendingMarkers := trailer.ReadSized()
+	partialLossCount, arrivalSeconds, pendingMarkers := trailer.ReadUvarint(), trailer.ReadUvarint(), trailer.ReadSized()
 	if trailer.Failed {
 		return errTruncatedMessage
 	}
 	*r = AppendResponse{
-		Partition:      cluster.PartitionID(binary.LittleEndian.Uint32(data)),
-		Offset:         binary.LittleEndian.Uint64(data[4:]),
-		Replayed:       data[12] != 0,
-		ErasedCount:    binary.LittleEndian.Uint32(data[13:]),
-		MalformedCount: binary.LittleEndian.Uint32(data[17:]),
-		StoredCount:    binary.LittleEndian.Uint32(data[21:]),
-		MalformedCause: string(trailer.Data),
-		PendingMarkers: string(pendingMarkers),
+		Partition:        cluster.PartitionID(binary.LittleEndian.Uint32(data)),
+		Offset:           binary.LittleEndian.Uint64(data[4:]),
+		Replayed:         data[12] != 0,
+		ErasedCount:      binary.LittleEndian.Uint32(data[13:]),
+		MalformedCount:   binary.LittleEndian.Uint32(data[17:]),
+		StoredCount:      binary.LittleEndian.Uint32(data[21:]),
+		MalformedCause:   string(trailer.Data),
+		PendingMarkers:   string(pendingMarkers),
+		PartialLossCount: uint32(partialLossCount),
+		ArrivalSeconds:   arrivalSeconds,
 	}
 	return nil
 }

@@ -109,10 +109,14 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 		// A salvaged batch would be stored twice.
 		if !slices.ContainsFunc(p.Layout.Salvages, func(salvage layout.Salvage) bool { return salvage.Lost[id].GapThrough > loss.LostAfter }) {
 			p.addLostBatches(partition, cluster.OffsetRange{After: loss.LostAfter, Through: loss.LostThrough})
+		} else {
+			p.addPartlyLostBatches(partition, cluster.OffsetRange{After: loss.LostAfter, Through: loss.LostThrough})
 		}
 	}
 	survivors := filter(slices.Concat(partition.Log, partition.Storage), func(replica cluster.Replica) bool { return isMember(replica) && isSurvivor(replica) })
-	loss.Damage = p.acceptDamage(partition, survivors)
+	if loss.Damage = p.acceptDamage(partition, survivors); len(loss.Damage) > 0 {
+		p.addPartlyLostBatches(partition, cluster.OffsetRange{After: loss.Damage[0].After, Through: loss.Damage[len(loss.Damage)-1].Through})
+	}
 	if !p.isChanged[id] && slices.ContainsFunc(survivors, p.isCorrupt) {
 		return Plan{}, Loss{}, newRepairingError(id)
 	}
@@ -125,19 +129,29 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 	return p.buildPlan(), loss, nil
 }
 
-// AddShardLoss returns plan, which may be empty, with the loss of every regrouped batch.
-func AddShardLoss(input Input, plan Plan) Plan {
+// AddShardLoss returns plan, which may be empty, with the loss of any part of the regrouped batches, or with isTotal of all.
+func AddShardLoss(input Input, plan Plan, isTotal bool) Plan {
 	p := newPlanner(input)
 	p.NextEpoch, p.slots = max(p.NextEpoch, plan.NextEpoch), plan.Slots
 	for _, changed := range plan.Partitions {
 		p.partitions[changed.ID], p.isChanged[changed.ID] = changed, true
 	}
 	for index := range p.partitions {
-		if partition := &p.partitions[index]; p.Layout.GetFrontier(partition.ID) > 0 {
-			p.addLostBatches(partition, cluster.OffsetRange{Through: p.Layout.GetFrontier(partition.ID)})
+		partition := &p.partitions[index]
+		switch regrouped := (cluster.OffsetRange{Through: p.Layout.GetFrontier(partition.ID)}); {
+		case regrouped.Through == 0:
+		case isTotal:
+			p.addLostBatches(partition, regrouped)
+		default:
+			p.addPartlyLostBatches(partition, regrouped)
 		}
 	}
 	return p.buildPlan()
+}
+
+func (p *planner) addPartlyLostBatches(partition *cluster.Partition, offsets cluster.OffsetRange) {
+	p.edit(partition)
+	partition.PartlyLostBatches = append(slices.Clone(partition.PartlyLostBatches), offsets)
 }
 
 func (p *planner) addLostBatches(partition *cluster.Partition, lost cluster.OffsetRange) {

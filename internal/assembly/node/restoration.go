@@ -1,0 +1,37 @@
+package node
+
+import (
+	"context"
+
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/catalog"
+	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+func (n *node) newRestorer() *partition.Restorer {
+	// The oldest link row of a record precedes it by one horizon.
+	horizon := n.Config.LinkHorizon
+	linkSlack := -catalog.ComputeLinkExpiry(horizon, horizon)
+	return &partition.Restorer{
+		View: n.agent, Layouts: n.layouts, Router: n.router, Transport: n.transport, Clock: n.identity.Clock(),
+		Retention: n.Config.Retention, MaxLinkedAge: min(linkSlack, horizon),
+		ReadTombstones: func(ctx context.Context, needsLinks bool) (*tombstone.View, error) {
+			readHead := n.erasures.ReadHead
+			if needsLinks {
+				readHead = n.erasures.ReadDiscoveredHead
+			}
+			head, err := readHead(ctx)
+			if err != nil {
+				return nil, err
+			}
+			return n.tombstones.WaitFor(ctx, head)
+		},
+		ScanRows: func(ctx context.Context, view *tombstone.View, selection partition.BatchSelection, visit func([]record.Row) error) error {
+			// After an overflow, EndTime is 0, which is unbounded.
+			period := query.Query{Signal: selection.Signal, StartTime: selection.FirstTime, EndTime: selection.LastTime + 1}
+			return n.engine.ScanBatch(ctx, view, period, selection.Partition, selection.Offset, visit)
+		},
+	}
+}

@@ -1,0 +1,24 @@
+package query
+
+import (
+	"context"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+// ScanBatch streams to visit, exactly once, the rows of query that are from the log entry at offset of
+// partition, or fails. That entry must be flushed. visit owns the rows and is called concurrently.
+func (e *Engine) ScanBatch(ctx context.Context, view *tombstone.View, query Query, partition cluster.PartitionID, offset uint64, visit func([]record.Row) error) error {
+	task, err := newTask(operationStream, view, query)
+	if err != nil {
+		return err
+	}
+	_, err = e.coordinate(ctx, task, false, func(ctx context.Context, pinned *layout.Layout, _ []target) ([]outcome, error) {
+		entry := target{Partition: partition, After: offset - 1, MinThrough: offset, Through: offset}
+		return (&rowStream{engine: e, visit: visit}).run(ctx, task, pinned, []target{entry})
+	})
+	return err
+}

@@ -1,0 +1,94 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/assembly/config"
+	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+// deliverMixedBatch sends the same large batch at each call. Its first record is in the trace of
+// sendNamingRecord, and every second of the others in a trace of its own.
+func (i injector) deliverMixedBatch() {
+	random, rows := i.newInjector(200).random, make([]record.Row, largeBatchRowCount)
+	for index := range rows {
+		text := []byte(largeBatchText)
+		for len(text) < 1024 {
+			text = append(text, byte('A'+random.IntN(26)))
+		}
+		rows[index] = record.Row{Signal: record.Logs, Time: 1, Body: protowire.AppendBytes([]byte{0x0a}, text)}
+		if index%2 == 0 {
+			rows[index].TraceID = [16]byte(text[len(text)-16:])
+		}
+	}
+	rows[0].TraceID, rows[0].Time = [16]byte{1, 2, 3}, uint64(linkedRecordTime.UnixNano())
+	i.deliverLogsWithID("mixed", rows)
+}
+
+// giveUpPages damages each copy of the largest segment under directory at percents, and recovers the partition.
+func (i injector) giveUpPages(directory string, percents ...int) {
+	for _, replica := range i.waitUntilRepaired().Partitions[0].Storage {
+		for _, percent := range percents {
+			i.damageLargeSegment(replica, directory, percent)
+		}
+	}
+	i.retryUntilSuccess("the recovery", func(ctx context.Context, c *client.Client) error {
+		response, err := c.Count(ctx, newLargeBatchCount())
+		if err != nil {
+			_, recoveryErr := i.recoverPartition(ctx, c, 0)
+			return errors.Join(err, recoveryErr)
+		}
+		if response.Count >= largeBatchRowCount-1 {
+			i.failf("%d records are left after the damage, expected a loss", response.Count)
+		}
+		return nil
+	})
+	i.isCorruptionExposed = true
+}
+
+// retryPartlyLostBatch repeats a batch that has lost one record to an erasure, and others to a recovery after delay.
+func (i injector) retryPartlyLostBatch(directory string, delay time.Duration) {
+	i.sendNamingRecord()
+	i.deliverMixedBatch()
+	i.sleep(10 * time.Second)
+	ruleChange{injector: i}.fileErasure(linkedSubject)
+	i.sleep(delay)
+	i.giveUpPages(directory, 20, 50, 70)
+	for range 2 {
+		i.deliverMixedBatch()
+		i.sleep(6 * time.Second)
+	}
+	i.requireCount(client.CountRequest{QueryRequest: client.QueryRequest{Selection: linkedSelection}}, 0)
+	withoutTrace := newLargeBatchCount()
+	withoutTrace.Filters = append(withoutTrace.Filters, client.Filter{Key: "trace_id", Op: "not_exists"})
+	i.requireCount(withoutTrace, largeBatchRowCount/2)
+}
+
+func init() {
+	addScenario := func(name string, regroupInterval, linkHorizon time.Duration, run func(injector)) {
+		scenarios[name] = scenario{hasTwoStorageNodes: true, run: run, configure: func(c *config.Config) {
+			configureShortWindows(c)
+			c.Partitions, c.Window, c.RegroupInterval, c.LinkHorizon = 1, 6*time.Second, regroupInterval, linkHorizon
+		}}
+	}
+	for name, directory := range map[string]string{"retry-of-a-partly-lost-batch": datadir.Storage, "retry-of-a-partly-lost-regrouped-batch": datadir.Shards} {
+		regroupInterval := time.Second
+		if directory == datadir.Storage {
+			regroupInterval = 0
+		}
+		addScenario(name, regroupInterval, config.Default().LinkHorizon, func(i injector) {
+			i.retryPartlyLostBatch(directory, 10*time.Second)
+			i.requireCount(newLargeBatchCount(), largeBatchRowCount-1)
+		})
+	}
+	addScenario("known-issue-retry-of-a-partly-lost-old-trace", time.Second, 15*time.Second, func(i injector) {
+		i.retryPartlyLostBatch(datadir.Shards, time.Minute)
+		i.expectCount(newLargeBatchCount(), largeBatchRowCount-1)
+	})
+}
