@@ -16,4 +16,4 @@
 
 **Tests.** `TestEarliestRetryOfALogLineIsStoredOnce`, `TestEqualLogLinesOfOneMillisecondAreAllStored`. `TestEqualLogLinesThatArriveLateAreAllStored` is the expected failure for what remains: equal requests that a queue delays or spreads out. `TestRetryOfARecordWithoutATimeIsStoredOnce` is that for the opposite error.
 
-**Cost.** A true retry of such a payload within 0.7 s is stored twice. An equal line after a longer pause, or a change of leader, counts as a retry.
+**Cost.** A true retry of such a payload within 0.7 s is stored twice. An equal line after a longer pause counts as a retry. So did one [after a 503 or a change of leader](equal-log-lines-across-faults.md).

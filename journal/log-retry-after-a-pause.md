@@ -12,7 +12,7 @@
 
 **Rejected.** Refusing every abandoned request. That would also spare some retries of records without a time, but a process that exits without reading the answer would lose its last lines.
 
-**What remains.** The proof in [equal log lines](equal-log-lines.md) holds: a proxy that loses a response leaves the node the same bytes, times and open connections as a second emission. A proxy that keeps an abandoned attempt open, or a stall between the receiving node and the leader, can still deliver an attempt and its retry together.
+**What remains.** The proof in [equal log lines](equal-log-lines.md) holds: a proxy that loses a response leaves the node the same bytes, times and open connections as a second emission. A proxy that keeps an abandoned attempt open can still deliver an attempt and its retry together. A stall between the receiving node and the leader is [fixed](equal-log-lines-across-faults.md).
 
 **Result.** Both scripts hold. The Node.js SDK 0.223 stored 20 lines of 20 when a proxy lost each first response, and 20 of 20 equal lines.
 

@@ -14,10 +14,4 @@
 
 **Cost.** `lost_batches` in the map, and about one heartbeat in `recover`.
 
-**What is left.** A batch of which a part may survive is still answered as a replay: beside a surviving shard, a damaged page or a salvaged round. Nothing tells which of its records are gone, and storing it again would duplicate the others. Expected failure: `known-issue-retry-of-a-partly-lost-batch`. No fix was built:
-
-| Option | Why not |
-|---|---|
-| Read the surviving rows at that position, and store the others | A row is also missing if an erasure removed it as a linked record. Once its link tombstone has expired, the retry would bring it back, which a replay never does |
-| Answer 503 | Every intact batch of the same segment or window would block its sender's buffer for ever |
-| Answer 4xx | The sender discards the batch just the same |
+A batch of which a part may survive has [another fix](retry-of-a-partly-lost-batch.md).

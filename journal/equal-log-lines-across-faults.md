@@ -1,0 +1,28 @@
+# Equal log lines were lost after a 503, a change of leader or a gateway's queue
+
+**Found by** a review of the known issues of [equal log lines](equal-log-lines.md). The loss after a 503 and that behind a gateway were not known.
+
+**Symptom.** The Node.js SDK 0.223 with `SimpleLogRecordProcessor` logged 600 lines five times each, while one collector was killed and another paused. All 3,000 were acknowledged, and three runs stored 2,948, 2,724 and 2,993. The opposite error: a peer link that stalled for 1.1 s stored a line and its retry.
+
+**Cause.** Only the first of the equal lines had an idempotency record, and the leader told the others from retries by when they reached it. The retry of a refused line came a second later, so it was a replay. A new leader had no arrival times. And lines older than a minute never counted as repeated, although a gateway drains them one right after the other.
+
+**The earlier proof was too wide.** It covers a response that is lost where the node cannot see it. But a node knows which requests it has not acknowledged, and when it received each.
+
+**Fix.**
+
+- The receiving node numbers the equal requests of a burst. Each number gives an ID in the same slot, so each line has an idempotency record.
+- The number of a request that got a 503, or whose sender left, goes to the next equal request. If that may have been a new line, a later one gets a new number instead. The lines are equal, so only their count matters.
+- The leader still decides between nodes. It now also requires the two times of receipt to be within 0.7 s. They are in cluster uptime, which no wall clock affects.
+- A line with `telemetry.sdk.language` in its resource may be 12 hours old. No SDK retries within 0.7 s.
+
+**Which senders are affected.** One that exports each line alone and has only milliseconds in both the time and the observed time. We have seen that only in the JavaScript SDK. Spans have IDs, and a batch of several milliseconds does not recur.
+
+**Wrong guess.** The first test of the peer link stalled it until the call had failed, and passed without the fix. Only a stall below the failover timeout of 1.25 s showed the bug.
+
+**What is left.** The proof still holds for equal requests that are received more than 0.7 s apart, as from a gateway on a slow link, and for a stalled proxy. A retry through another node than the one that refused it is such a late request. If several do that together, that node can also give one a new number, and store it twice.
+
+**Result.** Three runs stored 3,000 of 3,000.
+
+**Tests.** `TestEqualLogLinesThatGet503AreEachStoredOnce`, `TestEqualLogLinesAcrossAChangeOfLeaderAreEachStoredOnce`, `TestEqualLogLinesOfAnSDKThatAGatewayHasQueuedAreAllStored` and `TestRetryOfALogLineBehindAStalledPeerLinkIsStoredOnce`.
+
+**Cost.** A node keeps about 150 bytes for each refused payload for a minute, for about 100,000 at most, and parses a repeated line once more. A forwarded request grows by 1 to 8 bytes. A line that an SDK has sent twice to an offline gateway is stored twice.
