@@ -54,6 +54,8 @@ type replica struct {
 	isTransferElection bool
 
 	tickCount, leaderlessTicks uint64
+	// leaderMessageTick is the tickCount at the last message of a leader.
+	leaderMessageTick uint64
 	// diskTaskCount counts unfinished tasks; diskStallTicks, the ticks since one finished.
 	diskTaskCount, diskStallTicks int
 }
@@ -233,7 +235,9 @@ func (r *replica) tick() {
 		r.queueDiskTask(diskTask{writesState: true})
 	}
 	basic := r.node.BasicStatus()
-	if r.leaderlessTicks++; basic.Lead != raft.None {
+	// A learner never campaigns, so Raft keeps its leader. It may have missed its promotion.
+	isLeaderSilent := basic.RaftState != raft.StateLeader && r.tickCount-r.leaderMessageTick > 2*electionTicks
+	if r.leaderlessTicks++; basic.Lead != raft.None && !isLeaderSilent {
 		r.leaderlessTicks = 0
 	}
 	switch basic.RaftState {

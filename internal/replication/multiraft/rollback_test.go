@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -112,4 +113,33 @@ func TestDivergedLogWithoutTermHistoryLosesElection(t *testing.T) {
 		}
 	})
 	require.ExpectFailure(t, "a diverged log without a term history wins the election", violation)
+}
+
+func TestLearnerThatMissedItsPromotionElectsCompactedLog(t *testing.T) {
+	runCluster(t, 1, 2, func(c *testCluster) {
+		c.writeEntries(1)
+		leader := c.waitForLeader()
+		follower := c.getFollower(leader)
+		changeMembers := func(changeType raftpb.ConfChangeType) {
+			require.NoError(c.t, leader.group.callLoop(func(r *replica, result chan<- error) {
+				result <- r.node.ProposeConfChange(newConfChange(changeType, 3))
+			}))
+			time.Sleep(3 * time.Second)
+		}
+		require.NoError(c.t, c.startNode(3, vfs.NewCrashableMem(), GroupConfig{}))
+		changeMembers(raftpb.ConfChangeAddLearnerNode)
+		c.waitForApplied(3)
+		c.network.Isolate(getHostName(3))
+		changeMembers(raftpb.ConfChangeAddNode)
+		// The restarts end the term, and discard the messages that wait for the learner.
+		for _, id := range []uint64{leader.id, follower.id} {
+			require.NoError(c.t, c.startNode(id, c.crashNode(id), GroupConfig{}))
+		}
+		c.writeEntries(10)
+		require.NoError(c.t, c.nodes[follower.id].compact(0))
+		c.crashNode(leader.id)
+		require.NoError(c.t, c.startNode(follower.id, c.crashNode(follower.id), GroupConfig{}))
+		c.network.Heal()
+		c.writeEntries(1)
+	})
 }

@@ -23,7 +23,10 @@ func (r *replica) reportUncommitted() {
 
 // noteLeaderMessage precedes each message with which the leader of term may overwrite entries.
 func (r *replica) noteLeaderMessage(term uint64) {
-	if term >= r.state.Term && term > max(r.lastTerm, r.reportedTerm) {
+	if term < r.state.Term {
+		return
+	}
+	if r.leaderMessageTick = r.tickCount; term > max(r.lastTerm, r.reportedTerm) {
 		r.reportedTerm = term
 		r.reportUncommitted()
 	}
