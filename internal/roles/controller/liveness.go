@@ -87,6 +87,20 @@ func (c *contact) getReport(record *nodeRecord) *cluster.Report {
 type leaderHint struct {
 	node                         cluster.NodeID
 	recoveryCount, term, counter uint64
+	// lowerTerm has been reported from lowerSince to lowerUntil without a gap, and term has not.
+	lowerTerm              uint64
+	lowerSince, lowerUntil time.Time
+}
+
+// noteLowerTerm records a report of term, which is below h.term, and reports whether it has outlasted
+// any deposed leader. A voter with an undetected rollback has then elected it.
+func (h *leaderHint) noteLowerTerm(term uint64, maxGap time.Duration) (isLasting bool) {
+	const minDuration = 5 * time.Second
+	if term != h.lowerTerm || time.Since(h.lowerUntil) > maxGap {
+		h.lowerTerm, h.lowerSince = term, time.Now()
+	}
+	h.lowerUntil = time.Now()
+	return time.Since(h.lowerSince) > max(minDuration, maxGap)
 }
 
 // liveness holds the heartbeats that one leadership has received. A node that it
@@ -193,7 +207,10 @@ func (l *liveness) recordHeartbeat(clusterMap *cluster.Map, id cluster.NodeID, r
 		// A recovery can lower the term.
 		hint := l.leaders[partition.ID]
 		if report.Term < hint.term && hint.recoveryCount == partition.LogRecoveryCount {
-			continue
+			if _, interval := GetHeartbeatTiming(len(clusterMap.Nodes)); !hint.noteLowerTerm(report.Term, 3*interval) {
+				l.leaders[partition.ID] = hint
+				continue
+			}
 		}
 		// A new leadership would otherwise send every leader to every node.
 		if hint.node != id && (hint.node != 0 || id != partition.GetPreferredNode()) {
