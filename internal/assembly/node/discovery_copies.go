@@ -7,11 +7,11 @@ import (
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
-// discoveryCopies is the discovery.Copies of a node.
+// discoveryCopies is the discovery.Copies and the regroup.Replicas of a node.
 type discoveryCopies struct{ *node }
 
-// OpenStorage refuses a replica that no leader has compared. The link rows of a
-// lost history would hide those that the log has at the same offsets (I13).
+// OpenStorage refuses a replica that no leader has compared. The rows of a lost
+// history would hide those that the log has at the same offsets (I12, I13).
 func (c discoveryCopies) OpenStorage(ctx context.Context, id cluster.PartitionID, minThrough uint64) (*store.Snapshot, bool, error) {
 	if c.storage != nil {
 		if err := c.storage.ConfirmHistory(ctx, id); err != nil {

@@ -26,7 +26,7 @@ func (n *node) registerRegroupDriver(role *controllerRole) {
 
 func (n *node) startRegroupHost() {
 	n.onClose(regroup.StartHost(n.env, regroup.HostConfig{
-		Transport: n.transport, Layouts: n.layouts, Replicas: n.storage, Shards: n.shards, Stores: n.stores, Tombstones: n.tombstones,
+		Transport: n.transport, Layouts: n.layouts, Replicas: discoveryCopies{n}, Shards: n.shards, Stores: n.stores, Tombstones: n.tombstones,
 		Clock: n.identity.Clock(), GetSpareBytes: n.disk.SpareBytes, IsDown: n.agent.IsDown,
 	}).Close)
 }

@@ -40,6 +40,8 @@ type Repairer struct {
 	Layouts layout.View
 	// GetRecoveryCount returns the number of log recoveries that precede offset.
 	GetRecoveryCount func(offset uint64) uint64
+	// ConfirmStorage is the Confirm of each Donor that is a storage replica.
+	ConfirmStorage func(context.Context, Donor) error
 
 	unrepaired atomic.Pointer[[]cluster.Damage]
 }
@@ -95,15 +97,15 @@ type peer struct {
 
 // listPeers returns the other members of placement, first those of the same kind.
 func (r *Repairer) listPeers(placement *cluster.Partition) (peers []peer) {
-	add := func(kind Kind, replicas []cluster.Replica) {
+	add := func(kind Kind, replicas []cluster.Replica, confirm func(context.Context, Donor) error) {
 		for _, replica := range replicas {
 			if replica.Epoch != r.Epoch && (replica.State == cluster.ReplicaActive || replica.State == cluster.ReplicaJoining) {
-				peers = append(peers, peer{Donor{Transport: r.Transport, Kind: kind, Node: replica.Node, Partition: r.Partition, Limiter: r.Limiter, Layouts: r.Layouts}, replica.Epoch})
+				peers = append(peers, peer{Donor{Transport: r.Transport, Kind: kind, Node: replica.Node, Partition: r.Partition, Limiter: r.Limiter, Layouts: r.Layouts, Confirm: confirm}, replica.Epoch})
 			}
 		}
 	}
-	add(Storage, placement.Storage)
-	add(Spill, placement.Log)
+	add(Storage, placement.Storage, r.ConfirmStorage)
+	add(Spill, placement.Log, nil)
 	if r.Kind.name == Spill.name {
 		slices.Reverse(peers)
 	}

@@ -169,6 +169,8 @@ type Donor struct {
 	Limiter *rate.Limiter
 	// Layouts is that of the receiving node. A storage replica needs it to adopt the start of the donor.
 	Layouts layout.View
+	// Confirm, if set, must succeed before each copy.
+	Confirm func(context.Context, Donor) error
 }
 
 // LimiterBurstBytes is the largest read from a donor with a Limiter.
@@ -227,6 +229,11 @@ func (d Donor) openReadable(ctx context.Context, offsets store.Range, minimum wa
 }
 
 func (d Donor) openStream(ctx context.Context, request fetchRequest) (io.ReadCloser, error) {
+	if d.Confirm != nil {
+		if err := d.Confirm(ctx, d); err != nil {
+			return nil, err
+		}
+	}
 	stream, err := d.Kind.fetch.Open(ctx, d.Transport, transport.To(d.Node), &request)
 	if err != nil {
 		return nil, err

@@ -8,32 +8,54 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/replication/transfer"
+	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/idempotency"
 )
 
+const (
+	// A comparison lasts for maxComparisonAge, which is just above two idle polls. A replica that
+	// was cut off for longer may have missed a rollback.
+	maxComparisonAge  = 5 * time.Second
+	comparisonTimeout = 2 * time.Second
+)
+
+// confirmHistoryMethod is served by every storage node with ConfirmHistory.
+var confirmHistoryMethod = transport.NewMethod[cluster.PartitionID, struct{}]("storage.confirm_history")
+
 // checkDivergence reports whether r has segments of a history that the log has lost. A reader that precedes
 // the first poll would take them for the records of the leader, so it asks that too, if one answers soon.
 func (r *replica) checkDivergence() bool {
-	hasDiverged, _ := r.compareHistory(context.Background()) // Queries continue without a leader.
+	if !r.isUncompared.Load() || r.hasDiverged.Load() {
+		return r.hasDiverged.Load()
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), catchUpTimeout)
+	defer cancel()
+	hasDiverged, _ := r.compareHistory(ctx) // Queries continue without a leader.
 	return hasDiverged
 }
 
-// compareHistory is checkDivergence with the error of a poll that no leader has answered.
+// compareHistory asks a leader whether r has diverged.
 func (r *replica) compareHistory(ctx context.Context) (hasDiverged bool, err error) {
-	if history := r.uncomparedHistory.Load(); history != nil && !r.hasDiverged.Load() {
-		ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
-		defer cancel()
-		_, response, err := r.pollLeader(ctx, r.store.Status().Through, *history)
-		return err == nil && response.DivergedAfter != nil || r.hasDiverged.Load(), err
-	}
-	return r.hasDiverged.Load(), nil
+	ctx, cancel := context.WithTimeout(ctx, comparisonTimeout)
+	defer cancel()
+	// repairDivergence removes the segments before their history, so this order reports none of them without it.
+	history := r.outcomes.getHistory()
+	_, response, err := r.pollLeader(ctx, r.store.Status().Through, history, false)
+	return err == nil && response.DivergedAfter != nil || r.hasDiverged.Load(), err
 }
 
-// ConfirmHistory fails unless a leader has confirmed, since the storage replica of partition
-// was opened, that its segments are those of the log. It returns nil without such a replica.
+func (r *replica) isRecentlyCompared() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return time.Since(r.comparedAt) < maxComparisonAge && !r.hasDiverged.Load()
+}
+
+// ConfirmHistory fails unless a leader has confirmed, within maxComparisonAge, that the segments
+// of the storage replica of partition are those of the log. It returns nil without such a replica.
 func (h *Host) ConfirmHistory(ctx context.Context, partition cluster.PartitionID) error {
-	if r, found := h.replicas.Find(partition); found {
+	if r, found := h.replicas.Find(partition); found && !r.isRecentlyCompared() {
 		if hasDiverged, err := r.compareHistory(ctx); hasDiverged || err != nil {
 			return status.Errorf(status.Unavailable, "no leader has confirmed the segments of the storage replica of partition %d", partition)
 		}
@@ -41,9 +63,36 @@ func (h *Host) ConfirmHistory(ctx context.Context, partition cluster.PartitionID
 	return nil
 }
 
+func (h *Host) handleConfirmHistory(ctx context.Context, _ cluster.NodeID, partition *cluster.PartitionID) (*struct{}, error) {
+	return &struct{}{}, h.ConfirmHistory(ctx, *partition)
+}
+
+// confirmDonor is the transfer.Donor.Confirm of another storage replica. A copy
+// of its lost history would stand in for the records of the log at those offsets (I4).
+func confirmDonor(ctx context.Context, donor transfer.Donor) error {
+	_, err := confirmHistoryMethod.Call(transport.WithFailover(ctx), donor.Transport, transport.To(donor.Node), &donor.Partition)
+	return err
+}
+
+// confirmRepairDonor is confirmDonor while r has a leader. A recovery of the log waits for repairs.
+func (r *replica) confirmRepairDonor(ctx context.Context, donor transfer.Donor) error {
+	if !r.isRecentlyCompared() {
+		return nil
+	}
+	return confirmDonor(ctx, donor)
+}
+
+// GetHistory returns the history of the storage replica of partition, or the zero value without one.
+func (h *Host) GetHistory(partition cluster.PartitionID) partitionrpc.History {
+	if r, found := h.replicas.Find(partition); found {
+		return r.outcomes.getHistory()
+	}
+	return partitionrpc.History{}
+}
+
 // isCompared reports whether r may drop rows at the frontier. The shards lack those of a lost history.
 func (r *replica) isCompared() bool {
-	return r.uncomparedHistory.Load() == nil && !r.hasDiverged.Load()
+	return !r.isUncompared.Load() && !r.hasDiverged.Load()
 }
 
 // repairDivergence gives the leader the batches that r has after commonOffset, and then removes

@@ -72,7 +72,7 @@ func (h *Host) prepareRemoval(partition cluster.PartitionID, registration cluste
 
 // compareReleased returns nil once the leader has every batch of r, which is not running.
 func (r *replica) compareReleased(ctx context.Context, registration cluster.Replica, directory string) error {
-	_, response, err := r.pollLeader(ctx, 0, r.outcomes.history)
+	_, response, err := r.pollLeader(ctx, 0, r.outcomes.history, false)
 	if err != nil || response.DivergedAfter == nil {
 		return err
 	}

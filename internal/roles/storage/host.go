@@ -79,6 +79,7 @@ func Start(env platform.Env, config Config) (*Host, error) {
 	}
 	partitionrpc.ServeProbes(config.Transport)
 	partitionrpc.ReadOutcomesMethod.Handle(config.Transport, h.readOutcomes)
+	confirmHistoryMethod.Handle(config.Transport, h.handleConfirmHistory)
 	transfer.Storage.Serve(config.Transport, config.Layouts, nil, func(partition cluster.PartitionID) (*store.Store, error) {
 		r, err := h.findReplica(partition)
 		if err != nil {

@@ -26,11 +26,11 @@ const (
 )
 
 // outcomeFiles holds the partitionrpc.Outcomes of a storage replica in append-only files.
-// Only readPage may run concurrently with the other methods.
+// Only readPage and getHistory may run concurrently with the other methods.
 type outcomeFiles struct {
 	filesystem vfs.FS
 	directory  string
-	// history is that of the last intact Outcomes.
+	// history is that of the last intact Outcomes. It is written under mutex.
 	history partitionrpc.History
 	// file, unless nil, is the last one. No write follows one that has failed or that a crash may have torn.
 	file      vfs.File
@@ -110,6 +110,18 @@ func (o *outcomeFiles) setStarts(starts []uint64) {
 	o.starts = starts
 }
 
+func (o *outcomeFiles) setHistory(history partitionrpc.History) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.history = history
+}
+
+func (o *outcomeFiles) getHistory() partitionrpc.History {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.history
+}
+
 // appendOutcomes durably stores outcomes, which end after o.history.
 func (o *outcomeFiles) appendOutcomes(outcomes *partitionrpc.Outcomes) (err error) {
 	isNewFile := o.file == nil
@@ -133,7 +145,7 @@ func (o *outcomeFiles) appendOutcomes(outcomes *partitionrpc.Outcomes) (err erro
 		err = platform.SyncDirectory(o.filesystem, o.directory)
 	}
 	if err == nil {
-		o.history = outcomes.History
+		o.setHistory(outcomes.History)
 	}
 	if err != nil || o.fileBytes >= maxOutcomeFileBytes {
 		o.closeFile()
@@ -165,7 +177,7 @@ func (o *outcomeFiles) removeAll() error {
 		err = platform.SyncDirectory(o.filesystem, o.directory)
 	}
 	if err == nil {
-		o.history = partitionrpc.History{}
+		o.setHistory(partitionrpc.History{})
 	}
 	return err
 }

@@ -61,8 +61,8 @@ type replica struct {
 	// hasDiverged is set until repairDivergence succeeds. It has resent the batches through resentThrough.
 	hasDiverged   atomic.Bool
 	resentThrough uint64
-	// uncomparedHistory is that of outcomes at open, until a leader has answered a poll.
-	uncomparedHistory atomic.Pointer[partitionrpc.History]
+	// isUncompared is set if store had segments at open, until a leader has answered a poll.
+	isUncompared atomic.Bool
 
 	mutex sync.Mutex
 	// passed is the stamp of the last erasure entry that the replica has consumed.
@@ -97,12 +97,10 @@ func (h *Host) openReplica(placement *cluster.Partition, registration cluster.Re
 		host: h, logger: h.env.Logger.With("partition", placement.ID, "epoch", registration.Epoch),
 		partition: placement.ID, epoch: registration.Epoch, store: segments, outcomes: outcomes, cancel: cancel, inputCause: replicaset.CauseLagging,
 	}
-	if outcomes.history.Through > segments.Status().Start {
-		r.uncomparedHistory.Store(new(outcomes.history))
-	}
+	r.isUncompared.Store(outcomes.history.Through > segments.Status().Start)
 	r.repairer = &transfer.Repairer{
 		Logger: r.logger, Transport: h.Transport, View: h.View, Kind: transfer.Storage, Partition: r.partition, Epoch: r.epoch,
-		Store: segments, Limiter: h.RebuildLimiter, Layouts: h.Layouts, GetRecoveryCount: partitionrpc.GetRecoveryCount,
+		Store: segments, Limiter: h.RebuildLimiter, Layouts: h.Layouts, GetRecoveryCount: partitionrpc.GetRecoveryCount, ConfirmStorage: r.confirmRepairDonor,
 	}
 	r.workers.Go(func() { r.runPull(ctx) })
 	r.workers.Go(func() { r.followFrontier(ctx) })
@@ -127,7 +125,7 @@ func (h *Host) chooseMergePeer(id cluster.PartitionID, offsets store.Range) stor
 	if node == h.Transport.LocalID() || h.View.IsDown(node) {
 		return nil
 	}
-	return transfer.Donor{Transport: h.Transport, Kind: transfer.Storage, Node: node, Partition: id}
+	return transfer.Donor{Transport: h.Transport, Kind: transfer.Storage, Node: node, Partition: id, Confirm: confirmDonor}
 }
 
 // IsOutdated implements replicaset.Instance.
@@ -201,7 +199,7 @@ func (r *replica) listPeers(crossesRecovery bool) []transfer.Donor {
 		}
 	}
 	for index := range peers {
-		peers[index].Limiter, peers[index].Layouts = r.host.RebuildLimiter, r.host.Layouts
+		peers[index].Limiter, peers[index].Layouts, peers[index].Confirm = r.host.RebuildLimiter, r.host.Layouts, confirmDonor
 	}
 	return peers
 }
@@ -261,7 +259,7 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 		return replicaset.ClassifyError(err), err
 	}
 	through, polledAt := r.store.Status().Through, time.Now()
-	leader, spill, err := r.pollLeader(ctx, through, r.outcomes.history)
+	leader, spill, err := r.pollLeader(ctx, through, r.outcomes.history, r.isCurrent())
 	if err != nil {
 		return replicaset.CauseNoLeader, errors.Join(err, r.copyFailedSpills(ctx))
 	}
@@ -270,7 +268,7 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 	}
 	// A recovery of the log can end a divergence too.
 	r.hasDiverged.Store(false)
-	r.uncomparedHistory.Store(nil)
+	r.isUncompared.Store(false)
 	r.mutex.Lock()
 	r.comparedAt = polledAt
 	r.mutex.Unlock()
@@ -361,11 +359,11 @@ func describeDonor(ctx context.Context, donor transfer.Donor) (*transfer.Descrip
 	return donor.Describe(ctx)
 }
 
-func (r *replica) pollLeader(ctx context.Context, through uint64, history partitionrpc.History) (leader cluster.NodeID, response *partitionrpc.PollResponse, err error) {
+func (r *replica) pollLeader(ctx context.Context, through uint64, history partitionrpc.History, mayWait bool) (leader cluster.NodeID, response *partitionrpc.PollResponse, err error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	err = r.host.Router.CallLeader(ctx, r.partition, func(ctx context.Context, candidate cluster.NodeID) (err error) {
-		request := partitionrpc.PollRequest{Partition: r.partition, Epoch: r.epoch, Through: through, Passed: r.getPassed(), History: history, Wait: r.isCurrent()}
+		request := partitionrpc.PollRequest{Partition: r.partition, Epoch: r.epoch, Through: through, Passed: r.getPassed(), History: history, Wait: mayWait}
 		leader = candidate
 		response, err = partitionrpc.PollMethod.Call(ctx, r.host.Transport, transport.To(candidate), &request)
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -97,7 +98,20 @@ func TestLogRecoveryIsCrossedWithTheRecordsOfAJoiningPeer(t *testing.T) {
 	segments, err := local.Stores.Open("/storage", store.Options{})
 	require.NoError(t, err)
 
-	_, err = (&replica{host: local, epoch: 1, store: segments, outcomes: new(outcomeFiles)}).pull(t.Context())
+	var isConfirmed atomic.Bool
+	confirmHistoryMethod.Handle(peer.Transport, func(context.Context, cluster.NodeID, *cluster.PartitionID) (*struct{}, error) {
+		if !isConfirmed.Load() {
+			return nil, errors.New("no leader answers")
+		}
+		return &struct{}{}, nil
+	})
+	r := &replica{host: local, epoch: 1, store: segments, outcomes: new(outcomeFiles)}
+	if _, err = r.pull(t.Context()); err == nil || segments.Status().Through > 0 {
+		t.Fatalf("pull() = %v and ends at offset %d, expected no copy from a peer that no leader has confirmed", err, segments.Status().Through)
+	}
+
+	isConfirmed.Store(true)
+	_, err = r.pull(t.Context())
 	if through := segments.Status().Through; err != nil || through != lostOffset {
 		t.Fatalf("pull() = %v and ends at offset %d, expected the records of the joining replica through %d", err, through, lostOffset)
 	}

@@ -43,7 +43,7 @@ func TestHistoryComparisonFailsWithoutALeader(t *testing.T) {
 			return response.Load(), nil
 		})
 		r := &replica{store: segments, host: &Host{env: env, Config: Config{View: joiningPeerView{}, Transport: endpoint, Router: routing.NewRouter(joiningPeerView{})}}}
-		r.uncomparedHistory.Store(&partitionrpc.History{Through: 5})
+		r.outcomes = &outcomeFiles{history: partitionrpc.History{Through: 5}}
 
 		if _, err := r.compareHistory(t.Context()); err == nil {
 			t.Error("compareHistory() succeeds without a leader, expected an error")
