@@ -1,13 +1,19 @@
-# Paging across an unwitnessed rollback repeats or skips records
-
-**Open.** No fix has been tried, and it has not been shown on real processes.
+# Paging across an unwitnessed rollback repeated or skipped records
 
 **Found by** the simulation's history checker: `duplicate_record` in 1 of 150 runs of `rollback-behind-one-storage-replica`.
 
-**How it showed.** The first page of a search ended with a record at offset 124. A restored log that no node witnessed then elected a leader without that batch, and the client's retry stored it at offset 74. The second page began with the same record. Each page was right, and storage held the record once.
+**How it showed.** The first page of a search ended with a record at offset 124. A restored log that no node witnessed then elected a leader without that batch, and the client's retry stored it at offset 74. The second page began with the same record. The check was first given an exemption for this, with no attempt at a fix. That exemption is gone.
 
-**Cause.** A cursor orders records of equal time by their log position, and does not name the history of that position. A batch of the lost history gets another offset when it is retried or resent, so its records with exactly the cursor's time can move to the other side of the cursor.
+**Cause.** A cursor orders records of equal time by their log position, and did not name the history of that position. A record changes its side of a cursor only if both are of the lost history: any other cursor precedes both offsets of the record, or differs in time or partition.
 
-**Possible fix.** Put the term tag of the position into the cursor, and refuse a cursor whose tag the log does not have. Scan results carry no tags, and the log forgets the terms that storage has passed, so this changes the cursor, the scan protocol and what a partition keeps.
+**Fix.** A search gets the Raft terms of each partition above its frontier with the rows, and the cursor holds the term of its position. Two histories [have different terms](elections-after-a-rollback.md). A page answers 409 if its copy has another term there. If the copy ends before the cursor in a lower term, it may only lag, and the answer is 503.
 
-**Tests.** `TestRegressions/known-issue-paging-across-a-rollback` showed a skipped record in 8 of 8 runs. In the other scenarios with an unwitnessed rollback, `extractPagingDuplicates` reports one repetition as this known issue, if the search spans the rollback and the record is of the lost history. Any other duplicate fails them, also one within a page.
+| Rejected, by reasoning | Why |
+|---|---|
+| Ask the leader for the term | The rows can come from the old history and the answer from the new one. Paging would also need a leader |
+| Count the detected rollbacks | A client's retry moves a record before any node has detected one |
+| Look for the row of the cursor | It may be erased or expired, and such a cursor must work |
+
+**Cost.** A cursor grows by up to 16 bytes, and the answer of a scan by about 50 bytes for each partition and recent term. Just after an election, a page can get a 503 from a replica that lags behind its cursor. A cursor is not checked if it is of an earlier release, if the log has forgotten its term, which takes 16 later elections, or after `recover`.
+
+**Tests.** `TestCursorIsRefusedOnlyInAnotherHistory`, `TestCursorBeyondACopyWaitsOnlyForAnotherTerm`, and the scenario `paging-across-a-rollback`, whose earlier form showed a skipped record in 8 of 8 runs.

@@ -36,6 +36,7 @@ func (i injector) rollBackUnnoticed(leader *machine, write func()) (startLeader 
 
 // exemptBatches allows, for the attempts that only the old leader has, what no running node can prevent. Their answers
 // count from the resend. Their IDs are free before it, the new leader uses their positions again, and their drops may be lost.
+// A cursor at such a position is refused.
 func (u unnoticedRollback) exemptBatches(history *verify.History) {
 	if u.leader == nil {
 		return
@@ -45,6 +46,8 @@ func (u unnoticedRollback) exemptBatches(history *verify.History) {
 	isRetriedEarly := map[string]bool{}
 	for index := range history.Operations {
 		switch operation := &history.Operations[index]; {
+		case operation.Kind == verify.KindPage && operation.Status == http.StatusConflict && operation.End > stoppedAt && operation.Start < resentAt:
+			operation.Status = 0
 		case operation.Kind != verify.KindIngest:
 		case operation.Position != "" && operation.End > stoppedAt+commitStoreDelay && operation.Start < resentAt:
 			isRetriedEarly[getBatchID(history, operation.Batch)] = true

@@ -164,7 +164,6 @@ func (s *simulation) logBlockers() {
 func (s *simulation) checkHistory(history *verify.History, losses lossList) {
 	losses.exemptBatches(history, s.recoveredAt)
 	s.rollback.exemptBatches(history)
-	s.extractPagingDuplicates(history)
 	report := verify.CheckAcrossLosses(s.ledgerLosses, history)
 	s.extractUnlistedDownloads(history, report)
 	s.extractUncountedRemovals(history, report)

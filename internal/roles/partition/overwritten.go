@@ -67,9 +67,21 @@ func (u *uncommittedEntries) listEntries() []multiraft.Entry {
 
 func (r *replica) handleHistory(ctx context.Context, _ *cluster.PartitionID) (*partitionrpc.History, error) {
 	_, err := r.confirmLeadership(ctx, 0)
+	return new(r.getHistory()), err
+}
+
+func (r *replica) getHistory() partitionrpc.History {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return &partitionrpc.History{Terms: r.state.Terms, Through: r.state.Offset}, err
+	return partitionrpc.History{Terms: r.state.Terms, Through: r.state.Offset}
+}
+
+// GetHistory returns the applied history of the log replica of partition, or the zero value without one.
+func (h *Host) GetHistory(partition cluster.PartitionID) partitionrpc.History {
+	if r, found := h.replicas.Find(partition); found {
+		return r.getHistory()
+	}
+	return partitionrpc.History{}
 }
 
 func (r *replica) readLeaderHistory(ctx context.Context) (history *partitionrpc.History, err error) {

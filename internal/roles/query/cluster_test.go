@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -45,6 +46,8 @@ type testNode struct {
 	layouts    layout.Publisher
 	shards     *shard.Host
 	isLagging  atomic.Bool
+	// history, unless nil, is that of every copy.
+	history atomic.Pointer[partitionrpc.History]
 	// isSlow makes each file read take 4 seconds.
 	isSlow atomic.Bool
 	// openCount counts the storage snapshots that the node has opened.
@@ -63,6 +66,10 @@ func (n *testNode) OpenSpill(_ context.Context, id cluster.PartitionID) (*store.
 		return nil, status.Errorf(status.NotLeader, "not the leader")
 	}
 	return n.spills[id].Snapshot(), nil
+}
+
+func (n *testNode) GetHistory(cluster.PartitionID, bool) partitionrpc.History {
+	return *cmp.Or(n.history.Load(), &partitionrpc.History{})
 }
 
 func (n *testNode) LocalID() cluster.NodeID                        { return n.id }

@@ -153,7 +153,7 @@ func (e *Engine) Search(ctx context.Context, view *tombstone.View, request Searc
 	if err != nil {
 		return nil, err
 	}
-	task.Limit, task.From = request.Limit, request.From
+	task.Limit, task.From, task.ListsTerms = request.Limit, request.From, true
 	task.OldestFirst, task.SlowestFirst = request.OldestFirst, request.SlowestFirst
 	task.PartitionCount = len(e.cluster.Map().Partitions)
 	ctx, cancel := context.WithTimeoutCause(ctx, Timeout, errTimeout)
@@ -168,9 +168,15 @@ func (e *Engine) Search(ctx context.Context, view *tombstone.View, request Searc
 		memory.discardUsage()
 		result, coverage, err = e.runWithReservation(ctx, &unshared, request.Query, memory)
 	}
+	if err == nil {
+		err = checkCursorTerm(result.outcomes, request.From)
+	}
 	if err != nil {
 		memory.release()
 		return nil, err
+	}
+	if next := result.top.next; next != nil {
+		next.Term, _ = findTerm(result.outcomes, next)
 	}
 	return &SearchResult{Coverage: coverage, Next: result.top.next, Rows: result.top.takeRows()}, nil
 }

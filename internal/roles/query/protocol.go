@@ -17,6 +17,7 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/store"
 )
@@ -67,6 +68,8 @@ type task struct {
 	OldestFirst  bool    `json:"oldest_first,omitempty"`
 	SlowestFirst bool    `json:"slowest_first,omitempty"`
 	From         *Cursor `json:"from,omitempty"`
+	// ListsTerms asks for outcome.Terms.
+	ListsTerms bool `json:"lists_terms,omitempty"`
 	// Until, unless nil, is the first key to leave out.
 	Until *Cursor `json:"until,omitempty"`
 	// PartitionCount, unless 0, lets a node return only a little more than the share
@@ -148,6 +151,9 @@ type outcome struct {
 	Start     uint64              `json:"start,omitempty"`
 	Through   uint64              `json:"through,omitempty"`
 	Error     *status.Error       `json:"error,omitempty"`
+	// Terms covers task.From and the offsets above the frontier, without tags. No rollback reaches
+	// the other offsets. A Number of 0 is unknown.
+	Terms partitionrpc.Terms `json:"terms,omitempty"`
 }
 
 // summary is the last frame of a response.

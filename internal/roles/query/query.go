@@ -197,12 +197,15 @@ type Cursor struct {
 	Time      uint64
 	Partition cluster.PartitionID
 	Position  record.Position
+	// Term, unless 0, is the Raft term of Position. It is no part of the key: only SearchResult.Next has it.
+	Term uint64 `json:",omitempty"`
 }
 
-// A cursor of durationCursorVersion is one of cursorVersion and 8 bytes of Duration.
+// A cursor of durationCursorVersion is one of cursorVersion and 8 bytes of Duration. termCursorVersion adds 8 bytes of Term.
 const (
 	cursorVersion         = 1
 	durationCursorVersion = 2
+	termCursorVersion     = 3
 	cursorBytes           = 1 + 8 + 4 + 8 + 4
 )
 
@@ -230,9 +233,13 @@ func (c Cursor) String() string {
 	data = binary.BigEndian.AppendUint32(data, uint32(c.Partition))
 	data = binary.BigEndian.AppendUint64(data, c.Position.Offset)
 	data = binary.BigEndian.AppendUint32(data, c.Position.Ordinal)
-	if c.Duration > 0 {
+	if c.Duration > 0 || c.Term > 0 {
 		data[0] = durationCursorVersion
 		data = binary.BigEndian.AppendUint64(data, c.Duration)
+	}
+	if c.Term > 0 {
+		data[0] = termCursorVersion
+		data = binary.BigEndian.AppendUint64(data, c.Term)
 	}
 	return base64.RawURLEncoding.EncodeToString(data)
 }
@@ -240,15 +247,18 @@ func (c Cursor) String() string {
 // ParseCursor is the inverse of Cursor.String.
 func ParseCursor(text string) (*Cursor, error) {
 	data, err := base64.RawURLEncoding.DecodeString(text)
-	var duration uint64
+	var duration, term uint64
 	if len(data) == cursorBytes+8 && data[0] == durationCursorVersion {
 		duration = binary.BigEndian.Uint64(data[cursorBytes:])
+	} else if len(data) == cursorBytes+16 && data[0] == termCursorVersion {
+		duration, term = binary.BigEndian.Uint64(data[cursorBytes:]), binary.BigEndian.Uint64(data[cursorBytes+8:])
 	}
-	if err != nil || duration == 0 && (len(data) != cursorBytes || data[0] != cursorVersion) {
+	if err != nil || duration == 0 && term == 0 && (len(data) != cursorBytes || data[0] != cursorVersion) {
 		return nil, status.Errorf(status.InvalidArgument, "cursor is not the next_cursor of a query")
 	}
 	return &Cursor{
 		Duration:  duration,
+		Term:      term,
 		Time:      binary.BigEndian.Uint64(data[1:]),
 		Partition: cluster.PartitionID(binary.BigEndian.Uint32(data[9:])),
 		Position:  record.Position{Offset: binary.BigEndian.Uint64(data[13:]), Ordinal: binary.BigEndian.Uint32(data[21:])},

@@ -15,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -28,6 +29,8 @@ type Replicas interface {
 	// OpenSpill returns a snapshot of the spill of partition if this node leads
 	// it and the spill is current, else status.NotLeader or status.Unavailable.
 	OpenSpill(ctx context.Context, partition cluster.PartitionID) (*store.Snapshot, error)
+	// GetHistory returns the history of a copy for which OpenSpill, or else OpenStorage, has just succeeded.
+	GetHistory(partition cluster.PartitionID, ofSpill bool) partitionrpc.History
 	// CheckFrontier returns status.StaleLayout if a later round has taken rows after
 	// frontier from snapshot, which is a result of OpenStorage.
 	CheckFrontier(snapshot *store.Snapshot, partition cluster.PartitionID, frontier uint64) error

@@ -47,6 +47,8 @@ func (s *scan) openSources(ctx context.Context, request *scanRequest) error {
 		}
 		if err != nil {
 			result.Error = status.FromError(err)
+		} else if request.Task.ListsTerms {
+			result.Terms = s.listTerms(target, result, request.FromSpill)
 		}
 		s.result.outcomes = append(s.result.outcomes, result)
 	}
