@@ -190,6 +190,7 @@ paths:
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/QueryRequest"}}}}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/QueryResponse"}}}}
+        "409": {description: "The restore of a snapshot has moved the record of the cursor.", content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/count:
     post:

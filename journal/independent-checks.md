@@ -23,9 +23,6 @@ The checker was changed after six histories. Two had errors in its model of drop
 - `User ID=` in connection strings, crashes of a `Buffer`, and the Java and .NET agents.
 - `inspect` was unfinished after 155 s on 164,000 spans under class paths of 1,000 JARs, with three exports.
 - No independent check has run the triggers of 261b4f1, baf830c, 9251bf7, a433695, 00a0b6f, e72fa37, 7e72daa, cde35da, eaa0750, 30bc044, e01e2ad, c0ba636, ebd0fe5, 635b914, d22ea14 and c077ea2.
-- The controller ignores a leader with a lower term than its hint, and after an unwitnessed restore a random term can be lower.
-- A learner that has missed its promotion may keep `leaderlessTicks` at 0, and so never give the delayed vote.
-- While no leader answers, a peer can copy from a storage replica that no leader has compared.
 - A restarted replica may report damage in a range that is already regrouped, so that `recover` states a loss that is none.
 
 ## Checks of the simulation that are weaker than the manual

@@ -2,7 +2,7 @@
 
 **Found by** the simulation's history checker: `duplicate_record` in 1 of 150 runs of `rollback-behind-one-storage-replica`.
 
-**How it showed.** The first page of a search ended with a record at offset 124. A restored log that no node witnessed then elected a leader without that batch, and the client's retry stored it at offset 74. The second page began with the same record. The check was first given an exemption for this, with no attempt at a fix. That exemption is gone.
+**How it showed.** The first page of a search ended with a record at offset 124. A restored log that no node witnessed then elected a leader without that batch, and the client's retry stored it at offset 74. The second page began with the same record. The check was first given an exemption for this, with no attempt at a fix. That exemption is gone. On real processes, two pages had 307 of 310 records, 10 of them twice; now the second gets a 409.
 
 **Cause.** A cursor orders records of equal time by their log position, and did not name the history of that position. A record changes its side of a cursor only if both are of the lost history: any other cursor precedes both offsets of the record, or differs in time or partition.
 
