@@ -8,6 +8,8 @@
 
 **Fix.** A search gets the Raft terms of each partition above its frontier with the rows, and the cursor holds the term of its position. Two histories [have different terms](elections-after-a-rollback.md). A page answers 409 if its copy has another term there. If the copy ends before the cursor in a lower term, it may only lag, and the answer is 503.
 
+A first version refused a valid cursor in 1 of 8 seeds of `spills-of-damaged-logs-beside-a-seed`: storage had the terms of a seed that had missed an election, and no offset of the recovered log yet. Terms before a recovery are now left out.
+
 | Rejected, by reasoning | Why |
 |---|---|
 | Ask the leader for the term | The rows can come from the old history and the answer from the new one. Paging would also need a leader |

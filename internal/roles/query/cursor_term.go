@@ -18,7 +18,9 @@ func (s *scan) listTerms(target target, read outcome, fromSpill bool) (terms par
 	}
 	firstStart := history.Terms.FindTerm(firstOffset).Start
 	for _, term := range history.Terms {
-		if firstStart <= term.Start && term.Start <= history.Through {
+		// Storage keeps batches whose terms a recovered log lacks.
+		precedesRecovery := term.Start < partitionrpc.GetRecoveryOffset(history.Terms[len(history.Terms)-1].Start)
+		if firstStart <= term.Start && term.Start <= history.Through && !precedesRecovery {
 			terms = append(terms, partitionrpc.Term{Number: term.Number, Start: term.Start})
 		}
 	}
@@ -36,7 +38,7 @@ func findTerm(outcomes []outcome, c *Cursor) (term uint64, isReached bool) {
 		return 0, false
 	}
 	read, offset := outcomes[index], c.Position.Offset
-	// Storage keeps batches whose terms a recovered log lacks.
+	// The terms of a recovered log do not continue the earlier ones.
 	if partitionrpc.GetRecoveryCount(read.Terms[len(read.Terms)-1].Start) != partitionrpc.GetRecoveryCount(offset) {
 		return 0, false
 	}
