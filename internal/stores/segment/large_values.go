@@ -99,9 +99,13 @@ func (w *Writer) expectLargeValues(b *Builder) {
 		}
 		rowCounts := make([]uint32, len(b.symbols[column].spans))
 		for tableIndex := range b.tables {
-			t := &b.tables[tableIndex]
+			t, useCount := &b.tables[tableIndex], uint32(1)
+			// Each metric has its own copy of a scope. Only in a dictionary block do those share their text and their index entries.
+			if record.Signals[tableIndex] == record.Metrics && column == symbolScope {
+				useCount = minLargeValueUseCount
+			}
 			for _, r := range t.rows {
-				rowCounts[t.getPackedRow(r.start).symbols[column]]++
+				rowCounts[t.getPackedRow(r.start).symbols[column]] += useCount
 			}
 		}
 		dictionary, addedBytes := &w.dictionaries[column], 0

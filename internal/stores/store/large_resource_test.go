@@ -7,7 +7,9 @@ import (
 	"testing"
 
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/wire"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
 func TestLargeResourcesAreStoredOnceAndErased(t *testing.T) {
@@ -53,6 +55,39 @@ func TestMergeEndsWhereItsLargeValuesExceedTheLimit(t *testing.T) {
 		f.requireSegmentCount(2)
 		if count := countStore(t, f.Store); count != 15 {
 			t.Errorf("the store has %d rows, expected 15", count)
+		}
+	})
+}
+
+func TestMetricsShareTheTextAndTheTokensOfALargeScope(t *testing.T) {
+	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
+		const metricCount, tokenCount, scopeAttributesField, metricField, descriptionField = 200, 1000, 3, 2, 2
+		var tokens strings.Builder
+		for index := range tokenCount {
+			tokens.WriteString(formatKeylessID(index) + " ")
+		}
+		attribute := wire.FindPayload(encodeAttributes("note", tokens.String()), 1)
+		scope := slices.Clip(wire.AppendBytes(nil, 1, wire.AppendBytes(nil, scopeAttributesField, attribute)))
+		view, rows := f.ledger.set.View(), make([]record.Row, metricCount)
+		for index := range rows {
+			rows[index] = record.Row{
+				Signal: record.Metrics, Kind: record.MetricGauge, Position: record.Position{Offset: 1, Ordinal: uint32(index)},
+				Scope: wire.AppendBytes(scope, metricField, wire.AppendBytes(nil, descriptionField, "of "+formatKeylessID(tokenCount+index))),
+			}
+			view.Matcher().SetSubjects(&rows[index])
+		}
+		require.NoError(t, buildRows(f.Store, rows, 1, view.Stamp()))
+		f.rows = rows
+		if sizeBytes, maxBytes := f.entries[0].file.Header().SizeBytes, int64(metricCount*len(scope)/10); sizeBytes > maxBytes {
+			t.Fatalf("the segment has %d bytes, expected at most %d", sizeBytes, maxBytes)
+		}
+		for _, step := range []struct{ token, expectedCount int }{{tokenCount + 7, metricCount - 1}, {7, 0}} {
+			f.ledger.erase(f.ledger.digestSubject("user.id", formatKeylessID(step.token)))
+			if count := countStore(t, f.Store); count != step.expectedCount {
+				t.Fatalf("%d rows are left after the erasure of token %d, expected %d", count, step.token, step.expectedCount)
+			}
+			settle()
+			f.requireScrubbed()
 		}
 	})
 }
