@@ -80,6 +80,7 @@ func formatV3Traces(r *compat.Request, traces [][]record.Row, err error) (any, e
 		return nil, status.Errorf(status.NotFound, "No traces found")
 	}
 	rows := slices.Concat(traces...)
+	query.GroupSharedResources(rows)
 	capacity, err := r.Memory.ChargeJSON(rows)
 	return compat.Encoder(func(s *api.JSONStream) {
 		s.AddText(`{"result":`)

@@ -84,10 +84,14 @@ func convertTraces(traces [][]record.Row, err error) (any, error) {
 func addTrace(s *api.JSONStream, rows []record.Row) {
 	traceID, processIDs := hex.EncodeToString(rows[0].TraceID[:]), map[string]string{}
 	var resources [][]byte
+	var processID string
+	var previousResource []byte
 	s.AddText(`{"traceID":"` + traceID + `","spans":`)
 	api.AddJSONArray(s, rows, func(row *record.Row) {
-		processID, isKnown := processIDs[string(row.Resource)]
-		if !isKnown {
+		if !record.EqualBytes(row.Resource, previousResource) {
+			processID, previousResource = processIDs[string(row.Resource)], row.Resource
+		}
+		if processID == "" {
 			processID = "p" + strconv.Itoa(len(processIDs)+1)
 			processIDs[string(row.Resource)], resources = processID, append(resources, row.Resource)
 		}

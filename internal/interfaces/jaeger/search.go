@@ -75,7 +75,7 @@ func searchTraces(ctx context.Context, r *compat.Request, names searchParameters
 	}
 	var traceIDs [][16]byte
 	isFound := map[[16]byte]bool{{}: true}
-	request := query.SearchRequest{Query: selection, Limit: min(4*limit, query.MaxLimit)}
+	request := query.SearchRequest{Query: selection, Limit: min(4*limit, query.MaxLimit), OmitsContent: true}
 	for spanCount := 0; spanCount < maxSearchedSpanCount; request.Limit = min(4*request.Limit, query.MaxLimit) {
 		// Only the trace IDs of a page are kept.
 		pageContext, cancel := context.WithCancel(ctx)

@@ -15,8 +15,12 @@ func EstimateJSONBytes(rows []record.Row) (capacity, excessBytes int) {
 	var contentBytes, escapeBytes int
 	visitContent := func(visit func([]byte)) {
 		for index := range rows {
-			row := &rows[index]
-			for _, content := range [...][]byte{row.Resource, row.Scope, row.Name, row.Attributes, row.Body, row.Rest} {
+			row, resource := &rows[index], rows[index].Resource
+			// Adjacent rows with equal resources are in one group.
+			if index > 0 && record.EqualBytes(resource, rows[index-1].Resource) {
+				resource = nil
+			}
+			for _, content := range [...][]byte{resource, row.Scope, row.Name, row.Attributes, row.Body, row.Rest} {
 				visit(content)
 			}
 		}

@@ -2,7 +2,6 @@ package export
 
 import (
 	"bytes"
-	"cmp"
 	"iter"
 	"slices"
 
@@ -14,7 +13,7 @@ import (
 
 const (
 	// The rows of a block share each resource and scope above largeValueBytes.
-	largeValueBytes = 4 << 10
+	largeValueBytes = record.LargeValueBytes
 	// A block with such values ends at largeBlockRowCount rows, and at most at maxLargeBlockBytes of those values.
 	largeBlockRowCount = 4096
 	maxLargeBlockBytes = 6 << 20
@@ -30,9 +29,7 @@ func hasLargeValue(row *record.Row) bool {
 // largeValueTable holds the distinct large resources and scopes of one block. The zero value is empty.
 type largeValueTable struct {
 	valuesByHash map[uint64][]byte
-	// numbersByAddress numbers the values from 1.
-	numbersByAddress map[*byte]int
-	sizeBytes        int
+	sizeBytes    int
 }
 
 // intern returns the table's copy of value.
@@ -42,10 +39,10 @@ func (t *largeValueTable) intern(value []byte) []byte {
 		return stored
 	}
 	if t.valuesByHash == nil {
-		t.valuesByHash, t.numbersByAddress = map[uint64][]byte{}, map[*byte]int{}
+		t.valuesByHash = map[uint64][]byte{}
 	}
 	value = slices.Clone(value)
-	t.valuesByHash[hash], t.numbersByAddress[&value[0]] = value, len(t.numbersByAddress)+1
+	t.valuesByHash[hash] = value
 	t.sizeBytes += len(value)
 	return value
 }
@@ -68,22 +65,6 @@ func (t *largeValueTable) appendCopy(batch *record.Batch, row record.Row) {
 	if scope != nil {
 		copied.Scope = scope
 	}
-}
-
-// groupRows makes the rows with the same resource of t adjacent, because the matcher and OTLP JSON share only those.
-func (t *largeValueTable) groupRows(rows []record.Row) {
-	if len(t.numbersByAddress) == 0 {
-		return
-	}
-	getNumber := func(resource []byte) int {
-		if len(resource) <= largeValueBytes {
-			return 0
-		}
-		return t.numbersByAddress[&resource[0]]
-	}
-	slices.SortStableFunc(rows, func(first, second record.Row) int {
-		return cmp.Compare(getNumber(first.Resource), getNumber(second.Resource))
-	})
 }
 
 // splitByInheritedBytes yields rows in chunks of about maxInheritedBytes. With sharesResources,

@@ -88,19 +88,10 @@ type jsonRenderer struct {
 	output io.Writer
 	signal record.Signal
 	line   []byte
-	// measured is a reusable copy of the rows of a line, without the resources that the line does not repeat.
-	measured []record.Row
 }
 
 func (r *jsonRenderer) writeRows(rows []record.Row) error {
-	r.measured = append(r.measured[:0], rows...)
-	for index := 1; index < len(rows); index++ {
-		if record.EqualBytes(rows[index].Resource, rows[index-1].Resource) {
-			r.measured[index].Resource = nil
-		}
-	}
-	capacity, _ := otlp.EstimateJSONBytes(r.measured)
-	clear(r.measured)
+	capacity, _ := otlp.EstimateJSONBytes(rows)
 	r.line = append(otlp.AppendRequestJSON(slices.Grow(r.line[:0], capacity), r.signal, rows), '\n')
 	_, err := r.output.Write(r.line)
 	return err

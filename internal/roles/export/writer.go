@@ -321,7 +321,8 @@ func (w *writer) appendBlock(ctx context.Context, b *bucket) (int64, error) {
 	}
 	var err error
 	if b.pendingRules != view.Stamp().Rules || b.largeValues.sizeBytes > 0 {
-		b.largeValues.groupRows(b.pending.Rows)
+		// The matcher and OTLP JSON share a resource only among adjacent rows.
+		record.GroupByLargeResource(b.pending.Rows)
 		err = matchInChunks(view.Matcher(), &b.pending, filterRows)
 	} else {
 		err = filterRows(b.pending.Rows)

@@ -154,6 +154,7 @@ func (e *Engine) Search(ctx context.Context, view *tombstone.View, request Searc
 		return nil, err
 	}
 	task.Limit, task.From, task.ListsTerms = request.Limit, request.From, true
+	task.OmitsContent = request.OmitsContent
 	task.OldestFirst, task.SlowestFirst = request.OldestFirst, request.SlowestFirst
 	task.PartitionCount = len(e.cluster.Map().Partitions)
 	ctx, cancel := context.WithTimeoutCause(ctx, Timeout, errTimeout)
@@ -211,7 +212,7 @@ func collectPages(request SearchRequest, search func(SearchRequest) (*SearchResu
 	}
 }
 
-// GetTraces returns every span of the traces in traceIDs, oldest first, in one fan-out.
+// GetTraces returns every span of the traces in traceIDs, in one fan-out. They are oldest first, apart from GroupSharedResources.
 func (e *Engine) GetTraces(ctx context.Context, view *tombstone.View, traceIDs [][16]byte) ([]record.Row, error) {
 	result, err := e.SearchTraces(ctx, view, traceIDs, false)
 	if err != nil {
@@ -232,7 +233,7 @@ func (e *Engine) SearchTraces(ctx context.Context, view *tombstone.View, traceID
 	slices.SortFunc(traceIDs, func(first, second [16]byte) int { return bytes.Compare(first[:], second[:]) })
 	task := &task{
 		Operation: operationSearch, Sequence: view.Stamp().Sequence, Signal: record.Traces,
-		TraceIDs: slices.Compact(traceIDs), Limit: MaxTraceSpanCount, OldestFirst: true,
+		TraceIDs: slices.Compact(traceIDs), Limit: MaxTraceSpanCount, OldestFirst: true, SharesResources: true,
 	}
 	result, coverage, err := e.run(ctx, task, Query{AllowPartial: allowPartial})
 	if err != nil {
@@ -242,7 +243,9 @@ func (e *Engine) SearchTraces(ctx context.Context, view *tombstone.View, traceID
 		return nil, status.Errorf(status.LimitExceeded,
 			"the result exceeds %d spans or %d bytes: page through it with a query that filters on trace_id", MaxTraceSpanCount, MaxResultBytes)
 	}
-	return &SearchResult{Coverage: coverage, Rows: result.top.takeRows()}, nil
+	rows := result.top.takeRows()
+	GroupSharedResources(rows)
+	return &SearchResult{Coverage: coverage, Rows: rows}, nil
 }
 
 // Count returns the number of matching rows, in total and by group.

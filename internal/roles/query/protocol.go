@@ -75,6 +75,10 @@ type task struct {
 	// PartitionCount, unless 0, lets a node return only a little more than the share
 	// of Limit that its targets have among that many partitions, or among the shards of a window.
 	PartitionCount int `json:"partition_count,omitempty"`
+	// OmitsContent is that of a SearchRequest.
+	OmitsContent bool `json:"omits_content,omitempty"`
+	// SharesResources makes each large resource count once towards MaxResultBytes.
+	SharesResources bool `json:"shares_resources,omitempty"`
 
 	GroupBy    []Key         `json:"group_by,omitempty"`
 	Step       time.Duration `json:"step,omitempty"`
@@ -301,6 +305,9 @@ func (w *frameWriter) writeResult(ctx context.Context, result *partialResult) er
 	for index, entry := range result.top.entries {
 		rows[index] = *entry.row
 	}
+	if len(result.top.resources) > 0 {
+		record.GroupByLargeResource(rows)
+	}
 	// Each write wakes the receiver, so the frames of a small result share one.
 	var frame, pending []byte
 	addFrame := func() (err error) {
@@ -312,10 +319,15 @@ func (w *frameWriter) writeResult(ctx context.Context, result *partialResult) er
 		}
 		return err
 	}
+	var previousResource []byte
 	for len(rows) > 0 {
 		rowCount := 0
 		for sizeBytes := 0; rowCount < len(rows) && sizeBytes < rowFrameBytes; rowCount++ {
-			sizeBytes += measureRow(&rows[rowCount])
+			row := &rows[rowCount]
+			if sizeBytes += measureRow(row); result.top.sharesResourceOf(row) && record.EqualBytes(row.Resource, previousResource) {
+				sizeBytes -= len(row.Resource)
+			}
+			previousResource = row.Resource
 		}
 		frame = encodeRowFrame(frame, rows[:rowCount])
 		if err := addFrame(); err != nil {

@@ -141,6 +141,8 @@ type SearchRequest struct {
 	SlowestFirst bool
 	// From is the SearchResult.Next of the previous page, or nil. It is inclusive.
 	From *Cursor
+	// OmitsContent lets the rows lack every field but Signal, Position, Time, Duration and TraceID.
+	OmitsContent bool
 }
 
 // SearchResult is one page of rows. The caller owns them.

@@ -17,7 +17,11 @@ type partialResult struct {
 }
 
 func newPartialResult(task *task) *partialResult {
-	return &partialResult{top: topRows{limit: task.Limit, oldestFirst: task.OldestFirst, slowestFirst: task.SlowestFirst}}
+	result := &partialResult{top: topRows{limit: task.Limit, oldestFirst: task.OldestFirst, slowestFirst: task.SlowestFirst}}
+	if task.SharesResources {
+		result.top.resources = sharedResources{}
+	}
+	return result
 }
 
 // newFailedResult returns a result in which every target has failed with err.
@@ -95,6 +99,8 @@ type topEntry struct {
 	row *record.Row
 	// page holds the row, on the node that scans it.
 	page page
+	// resource, unless nil, holds row.Resource.
+	resource *sharedResource
 }
 
 // topRows keeps the first limit entries in result order, within MaxResultBytes.
@@ -107,6 +113,13 @@ type topRows struct {
 	sizeBytes int
 	// next is the first key that was left out, or nil.
 	next *Cursor
+	// resources, unless nil, holds the large resources of entries. Each counts once in sizeBytes.
+	resources sharedResources
+}
+
+// sharesResourceOf reports whether add makes its own copy of row, with a shared resource.
+func (t *topRows) sharesResourceOf(row *record.Row) bool {
+	return t.resources != nil && len(row.Resource) > record.LargeValueBytes
 }
 
 func (t *topRows) getKey(row *record.Row) Cursor {
@@ -130,7 +143,14 @@ func (t *topRows) add(entry topEntry) {
 	if !t.accepts(entry.key) {
 		return
 	}
-	if entry.row != nil {
+	if entry.row != nil && t.sharesResourceOf(entry.row) {
+		resource, addedBytes := t.resources.acquire(entry.row.Resource)
+		row := *entry.row
+		row.Resource = nil
+		t.sizeBytes += measureRow(&row) + addedBytes
+		entry.row, entry.resource = new(row.Clone()), resource
+		entry.row.Resource = resource.content
+	} else if entry.row != nil {
 		t.sizeBytes += measureRow(entry.row)
 	}
 	t.entries = append(t.entries, entry)
@@ -169,7 +189,9 @@ func (t *topRows) Push(entry any)     { t.entries = append(t.entries, entry.(top
 // Pop drops the last element of entries. It returns nil, which avoids an allocation.
 func (t *topRows) Pop() any {
 	last := &t.entries[len(t.entries)-1]
-	if last.row != nil {
+	if last.resource != nil {
+		t.sizeBytes -= measureRow(last.row) - len(last.row.Resource) + t.resources.release(last.resource)
+	} else if last.row != nil {
 		t.sizeBytes -= measureRow(last.row)
 	}
 	*last = topEntry{}

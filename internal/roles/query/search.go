@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
@@ -177,7 +178,7 @@ func (s *scan) findTopKeys(ctx context.Context, pages []page) error {
 						continue
 					}
 					if readsWholeRows {
-						entry.row = new(row.Clone())
+						entry.row = s.copyRow(row)
 					}
 					candidates = append(candidates, entry)
 				}
@@ -197,6 +198,17 @@ func (s *scan) findTopKeys(ctx context.Context, pages []page) error {
 			},
 		}
 	})
+}
+
+// copyRow returns the row for a topEntry, which the caller adds while row is valid.
+func (s *scan) copyRow(row *record.Row) *record.Row {
+	switch {
+	case s.program.task.OmitsContent:
+		return &record.Row{Signal: row.Signal, Position: row.Position, Time: row.Time, Duration: row.Duration, TraceID: row.TraceID}
+	case s.result.top.sharesResourceOf(row):
+		return row
+	}
+	return new(row.Clone())
 }
 
 // fetchTopRows replaces the keys in the result with whole rows. A row that was
@@ -224,7 +236,7 @@ func (s *scan) fetchTopRows(ctx context.Context) error {
 			rows, err := s.readPage(pages, index, buffer, page.plan.ReadFullPage)
 			for rowIndex := range rows {
 				if key := top.getKey(&rows[rowIndex]); keys[key] {
-					entry := topEntry{key: key, row: new(rows[rowIndex].Clone())}
+					entry := topEntry{key: key, row: s.copyRow(&rows[rowIndex])}
 					s.mutex.Lock()
 					top.add(entry)
 					s.mutex.Unlock()
