@@ -184,23 +184,14 @@ func wrapAuditError(path string, err error) error {
 
 func (a *auditor) auditFile(path string, elements []string) error {
 	matches := FileMatches{Path: strings.Join(elements, "/")}
-	var subjects []record.SubjectDigest
 	var batch record.Batch
 	decodedCount := 0
-	counter := occurrenceCounter{values: a.values, table: occurrenceTable{}}
+	rows := a.newRowAuditor()
 	// The index entries of a value that stays under an exempt key stay too.
-	indexCounts, isExempt := map[uint64]int{}, map[uint64]bool{}
+	indexCounts, isExempt := map[uint64]int{}, rows.isExempt
 	countMatch := func(row *record.Row) int {
-		counter.addRow(row)
-		for _, matcher := range a.matchers {
-			if subjects = matcher.selectAudited(matcher.AppendSubjects(subjects[:0], row)); len(subjects) > 0 {
-				return 1
-			}
-			if matcher.withoutExemptions != nil {
-				for _, digest := range matcher.selectAudited(matcher.withoutExemptions.AppendSubjects(subjects, row)) {
-					isExempt[segment.FingerprintSubject(digest)] = true
-				}
-			}
+		if rows.auditRow(*row) {
+			return 1
 		}
 		return 0
 	}
@@ -264,7 +255,7 @@ func (a *auditor) auditFile(path string, elements []string) error {
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	for _, occurrence := range counter.table {
+	for _, occurrence := range rows.counter.table {
 		a.occurrences.add(occurrence)
 		a.report.OccurrenceCount += occurrence.Count
 	}

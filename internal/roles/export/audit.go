@@ -25,7 +25,7 @@ import (
 
 // AuditFile calls visit for each row in the file at path, which may be any file
 // in the directory of a Manager. It trusts no manifest. The row is valid during
-// the call. A Parquet row arrives as a log record whose body lists its values.
+// the call. A Parquet row arrives as a log record whose body lists its values, apart from a large resource.
 //
 // A Parquet or JSON file may be unfinished or damaged. That is an error only
 // if its source file, which holds the same rows and is audited too, is missing or damaged.
@@ -165,6 +165,8 @@ func auditParquet(data []byte, visit func(*record.Row)) (err error) {
 	reader := parquet.NewGenericReader[any](file)
 	defer reader.Close()
 	rows := make([]parquet.Row, blockRowCount)
+	resourceColumn, _ := file.Schema().Lookup("resource")
+	var resources resourceConverter
 	for unreadCount := file.NumRows(); ; {
 		rowCount, err := reader.ReadRows(rows)
 		unreadCount -= int64(rowCount)
@@ -173,13 +175,19 @@ func auditParquet(data []byte, visit func(*record.Row)) (err error) {
 			if columnCount := len(file.Schema().Columns()); len(row) != columnCount {
 				return fmt.Errorf("a Parquet row has %d values, expected %d", len(row), columnCount)
 			}
-			var elements []byte
-			for _, value := range row {
-				if value.Kind() == parquet.ByteArray && !value.IsNull() {
-					elements = wire.AppendBytes(elements, 1, convertColumnText(value.ByteArray()))
+			var elements, resource []byte
+			for index, value := range row {
+				if value.Kind() != parquet.ByteArray || value.IsNull() {
+					continue
 				}
+				if index == resourceColumn.ColumnIndex {
+					if resource = resources.convertIfLarge(value.ByteArray()); resource != nil {
+						continue
+					}
+				}
+				elements = wire.AppendBytes(elements, 1, convertColumnText(value.ByteArray()))
 			}
-			visit(&record.Row{Signal: record.Logs, Body: wire.AppendBytes(nil, int(record.ArrayValue), elements)})
+			visit(&record.Row{Signal: record.Logs, Resource: resource, Body: wire.AppendBytes(nil, int(record.ArrayValue), elements)})
 		}
 		if errors.Is(err, io.EOF) && unreadCount == 0 {
 			return nil
@@ -188,6 +196,23 @@ func auditParquet(data []byte, visit func(*record.Row)) (err error) {
 			return err
 		}
 	}
+}
+
+// resourceConverter holds the last large text of the column "resource" and its conversion.
+type resourceConverter struct{ text, resource []byte }
+
+// convertIfLarge returns text as a Row.Resource, or nil unless it is a large JSON object.
+func (c *resourceConverter) convertIfLarge(text []byte) []byte {
+	if len(text) <= largeValueBytes {
+		return nil
+	}
+	if !bytes.Equal(text, c.text) {
+		c.text, c.resource = append(c.text[:0], text...), nil
+		if value := record.ParseValue(convertColumnText(text)); value.Kind == record.MapValue {
+			c.resource = wire.AppendBytes(nil, 1, value.Bytes())
+		}
+	}
+	return c.resource
 }
 
 // convertColumnText returns text as an AnyValue: its structure if it is JSON,
