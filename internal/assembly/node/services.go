@@ -98,6 +98,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	discovery.Serve(n.transport, n.tombstones, n.layouts, discoveryCopies{n})
 	query.NewServer(n.env, n.transport, n.tombstones, n, n.stores.ChargeScan)
 	n.engine = query.NewEngine(n.env, n.transport, n.agent, n.layouts, n.router)
+	n.engine.SetResponseReset(reader.ResetIfSlow)
 	if n.collector != nil {
 		n.engine.FindRelay = n.collector.FindRelay
 	}

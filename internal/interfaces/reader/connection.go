@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"context"
 	"errors"
 	"net"
 	"slices"
@@ -41,7 +42,7 @@ func (c *connection) Write(data []byte) (int, error) {
 	c.mutex.Lock()
 	for _, response := range c.responses {
 		if response.phase == phaseComputing {
-			response.phase = phaseSending
+			response.phase, response.sendingSince = phaseSending, time.Now()
 			response.wakeSupervisor()
 		}
 	}
@@ -192,6 +193,24 @@ func (c *connection) reset() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.resetLocked()
+}
+
+// ResetIfSlow resets the connection of the request with ctx if its handler has been sending
+// for sendGracePeriod, and reports whether it did.
+func ResetIfSlow(ctx context.Context) bool {
+	c, isTracked := ctx.Value(connectionKey{}).(*connection)
+	if !isTracked {
+		return false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isSlow := slices.ContainsFunc(c.responses, func(response *Response) bool {
+		return response.phase == phaseSending && time.Since(response.sendingSince) >= sendGracePeriod
+	})
+	if isSlow {
+		c.resetLocked()
+	}
+	return isSlow
 }
 
 func (c *connection) resetLocked() {

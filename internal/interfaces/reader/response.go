@@ -11,7 +11,7 @@ import (
 
 const (
 	// sendGracePeriod is how long a response that is being sent, and that no
-	// recheck has cleared, may hold an erasure back.
+	// recheck has cleared, may hold an erasure back, or memory that other queries need.
 	sendGracePeriod = 5 * time.Second
 	// computeGracePeriod is the same for a response that has sent nothing yet. It
 	// exceeds the timeout of any query, so it only ends a handler that is stuck.
@@ -45,10 +45,11 @@ type Response struct {
 	recheck    atomic.Pointer[Recheck]
 	wake       chan struct{}
 
-	// phase and endOffset are guarded by connection.mutex. endOffset is the
+	// The fields below are guarded by connection.mutex. endOffset is the
 	// number of bytes written to the connection when phaseDraining began.
-	phase     phase
-	endOffset int64
+	phase        phase
+	endOffset    int64
+	sendingSince time.Time
 }
 
 // View returns the tombstones that mask the response. They include every

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/torvik/tombline/internal/base/status"
@@ -40,6 +41,37 @@ type memoryBudget struct {
 	availableBytes int
 	// exceededBy is the reservation that may exceed the budget, or nil.
 	exceededBy *reservation
+	// unsent holds the reservations that last until an answer is sent, oldest first.
+	unsent []*reservation
+	// resetIfSlow is the argument of Engine.SetResponseReset, or nil.
+	resetIfSlow func(context.Context) bool
+}
+
+// SetResponseReset may be called before the first query. resetIfSlow ends the response to the
+// request with a context if its client is slow, and reports whether it did. It must not block.
+func (e *Engine) SetResponseReset(resetIfSlow func(context.Context) bool) {
+	e.memory.resetIfSlow = resetIfSlow
+}
+
+// reclaimLocked resets slow responses, newest first, until byteCount bytes are available for requester, and
+// reports whether they are. It spares the oldest that leave maxHeadroomBytes, so slow clients make progress.
+func (b *memoryBudget) reclaimLocked(requester *reservation, byteCount int) bool {
+	if b.resetIfSlow == nil {
+		return false
+	}
+	unsentBytes := 0
+	for _, r := range b.unsent {
+		unsentBytes += r.chargedBytes
+	}
+	for _, r := range slices.Backward(b.unsent) {
+		if byteCount <= b.availableBytes || unsentBytes <= responseBudgetBytes-maxHeadroomBytes {
+			break
+		}
+		if unsentBytes -= r.chargedBytes; r.chargedBytes > 0 && r.done != requester.done && b.resetIfSlow(r.owner) {
+			r.returnChargeLocked()
+		}
+	}
+	return byteCount <= b.availableBytes
 }
 
 // reservation is the share of one request. It is safe for concurrent use.
@@ -49,7 +81,8 @@ type reservation struct {
 	// a request with several queries may exceed the budget together.
 	done     <-chan struct{}
 	isLookup bool
-	// The fields below are guarded by budget.mutex.
+	// The fields below are guarded by budget.mutex. owner is the context of the request while r is in budget.unsent.
+	owner                   context.Context
 	usedBytes, chargedBytes int
 	isReleased              bool
 }
@@ -71,7 +104,10 @@ func (r *reservation) add(byteCount int) error {
 	case b.exceededBy == nil || b.exceededBy.hasEnded():
 		// The excess is bounded by itself, so the budget is left to the other requests.
 		b.exceededBy, b.availableBytes, r.chargedBytes = r, b.availableBytes+r.chargedBytes, 0
-	case r.done == nil || r.done != b.exceededBy.done:
+	case r.done != nil && r.done == b.exceededBy.done:
+	case b.reclaimLocked(r, charge):
+		b.availableBytes, r.chargedBytes = b.availableBytes-charge, r.chargedBytes+charge
+	default:
 		return errMemoryExhausted
 	}
 	return nil
@@ -123,6 +159,20 @@ func (r *reservation) release() {
 	b := r.budget
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if r.returnChargeLocked(); r.owner != nil {
+		b.unsent, r.owner = slices.DeleteFunc(b.unsent, func(other *reservation) bool { return other == r }), nil
+	}
+}
+
+// markUnsent records that r lasts until the answer to the request with the context owner is sent.
+func (r *reservation) markUnsent(owner context.Context) {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	r.owner, r.budget.unsent = owner, append(r.budget.unsent, r)
+}
+
+func (r *reservation) returnChargeLocked() {
+	b := r.budget
 	b.availableBytes, r.chargedBytes, r.isReleased = b.availableBytes+r.chargedBytes, 0, true
 	if b.exceededBy == r {
 		b.exceededBy = nil
@@ -136,6 +186,7 @@ func (r *reservation) releaseAfter(ctx context.Context) {
 	isCharged := r.chargedBytes > 0 || r.budget.exceededBy == r
 	r.budget.mutex.Unlock()
 	if isCharged && ctx.Done() != nil {
+		r.markUnsent(ctx)
 		context.AfterFunc(ctx, r.release)
 	} else {
 		r.release()
@@ -182,7 +233,9 @@ type ResponseMemory struct{ reservation reservation }
 
 // NewResponseMemory returns the share of the request whose queries take ctx. The caller releases it.
 func (e *Engine) NewResponseMemory(ctx context.Context) *ResponseMemory {
-	return &ResponseMemory{reservation{budget: &e.memory, done: getMemoryOwner(ctx).Done()}}
+	memory := &ResponseMemory{reservation{budget: &e.memory, done: getMemoryOwner(ctx).Done()}}
+	memory.reservation.markUnsent(ctx)
+	return memory
 }
 
 // Charge precedes an allocation of byteCount bytes. It returns status.Unavailable if the node

@@ -72,3 +72,33 @@ func TestUnsentPageReturnsThePeakChargeOfItsMerge(t *testing.T) {
 		t.Fatalf("availableBytes = %d and exceededBy = %v, expected %d and nil", budget.availableBytes, budget.exceededBy, expected)
 	}
 }
+
+func TestOnlyTheNewestSlowResponsesAreResetForMemory(t *testing.T) {
+	const pageBytes = 1 << 20
+	budget := &memoryBudget{availableBytes: responseBudgetBytes, exceededBy: new(reservation)}
+	isSlow := false
+	budget.resetIfSlow = func(context.Context) bool { return isSlow }
+	var pages []*reservation
+	for range responseBudgetBytes / pageBytes {
+		page := &reservation{budget: budget, done: t.Context().Done()}
+		require.NoError(t, page.add(unchargedBytes+pageBytes))
+		page.releaseAfter(t.Context())
+		pages = append(pages, page)
+	}
+	addPage := func() error { return (&reservation{budget: budget}).add(unchargedBytes + pageBytes) }
+	if addPage() == nil {
+		t.Fatal("a page was admitted to a full budget without a slow response")
+	}
+	admittedCount := 0
+	for isSlow = true; addPage() == nil; {
+		admittedCount++
+	}
+	if admittedCount != maxHeadroomBytes/pageBytes {
+		t.Errorf("%d pages were admitted, expected %d", admittedCount, maxHeadroomBytes/pageBytes)
+	}
+	for index, page := range pages {
+		if expected := index >= len(pages)-admittedCount; page.isReleased != expected {
+			t.Errorf("isReleased of page %d = %t, expected %t", index, page.isReleased, expected)
+		}
+	}
+}
