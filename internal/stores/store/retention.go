@@ -60,7 +60,8 @@ func (s *Store) runRetention(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return delay, err
 	}
-	return min(delay, s.resizeReserve()), nil
+	s.resizeReserve()
+	return delay, nil
 }
 
 // expireRows removes the expired records, and their link rows once the records that those link have expired too (I13).

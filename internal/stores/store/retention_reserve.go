@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -12,35 +11,31 @@ import (
 // The reserve is a file of zeros. On a full disk, retention deletes it to write the link rows of an expired segment.
 const (
 	reserveFileName = "retention-reserve"
-	// A segment needs a reserve from a tenth of the retention or maxReserveDelay on. A round normally takes it sooner.
-	maxReserveDelay = 10 * time.Minute
 	// The reserve has minReserveBytes, and reserveBytesPerLink for each link row up to the size of the segment.
 	minReserveBytes     = 64 << 10
 	reserveBytesPerLink = 128
+	// A reserve of maxReserveFactor times the required size is replaced.
+	maxReserveFactor = 16
 )
 
-// computeReserveLocked returns the size of the reserve that suffices for each segment, and the time until it can grow.
-func (s *Store) computeReserveLocked() (sizeBytes int64, delay time.Duration) {
-	if s.manager.config.LinkHorizon <= 0 {
-		return 0, never
-	}
-	through, delay := s.findExpiredLocked(min(s.options.Retention/10, maxReserveDelay))
-	for _, e := range s.entries[:s.findEntryLocked(through)] {
+// computeReserveLocked returns the size of the reserve that suffices for each segment.
+func (s *Store) computeReserveLocked() (sizeBytes int64) {
+	for _, e := range s.entries {
 		if e.hasIntactRecords() {
 			header := e.file.Header()
 			sizeBytes = max(sizeBytes, minReserveBytes+min(header.SizeBytes, reserveBytesPerLink*int64(header.Signals[record.Links-1].RowCount)))
 		}
 	}
-	return sizeBytes, delay
+	return sizeBytes
 }
 
-// resizeReserve grows the reserve, or deletes it if no segment needs one. It returns the time until the next call.
-func (s *Store) resizeReserve() time.Duration {
-	if s.options.Retention <= 0 || s.options.GetExpiryTime().IsZero() {
-		return never
+// resizeReserve grows or replaces the reserve, or deletes it if no segment needs one.
+func (s *Store) resizeReserve() {
+	if s.options.Retention <= 0 || s.manager.config.LinkHorizon <= 0 {
+		return
 	}
 	s.mutex.Lock()
-	sizeBytes, delay := s.computeReserveLocked()
+	sizeBytes := s.computeReserveLocked()
 	s.mutex.Unlock()
 	path := s.joinPath(reserveFileName)
 	var currentBytes int64
@@ -49,12 +44,12 @@ func (s *Store) resizeReserve() time.Duration {
 		currentBytes = info.Size()
 	}
 	// The reserve holds no data, so an error is no fault of the store. The next call tries again.
+	if err == nil && currentBytes >= maxReserveFactor*sizeBytes && s.removeFile(path) == nil {
+		currentBytes = 0
+	}
 	if sizeBytes > currentBytes {
 		_ = s.growReserve(currentBytes, sizeBytes)
-	} else if sizeBytes == 0 && err == nil {
-		_ = s.removeFile(path)
 	}
-	return delay
 }
 
 // growReserve extends the reserve from currentBytes to sizeBytes, unless that takes over a quarter of the free space.

@@ -62,8 +62,8 @@ func (f limitedFile) WriteAt(data []byte, offset int64) (int, error) {
 	return f.File.WriteAt(data, offset)
 }
 
-// expireOnFullDisk sets the capacity of a disk before its records expire, and returns an error if any outlives the retention.
-func expireOnFullDisk(t *testing.T, computeCapacity func(usedBytes int64) int64) (violation error) {
+// expireOnFullDisk sets the capacity of a disk when its records have the age fillAge, and returns an error if any outlives the retention.
+func expireOnFullDisk(t *testing.T, fillAge time.Duration, computeCapacity func(usedBytes int64) int64) (violation error) {
 	config, options := Config{LinkHorizon: 30 * time.Minute}, Options{Retention: time.Hour, GetExpiryTime: time.Now}
 	runWithStore(t, config, options, func(t *testing.T, f *fixture) {
 		fs, linkCount := &limitedFS{FS: f.fs}, 0
@@ -78,9 +78,9 @@ func expireOnFullDisk(t *testing.T, computeCapacity func(usedBytes int64) int64)
 			require.NoError(t, buildRows(f.Store, slices.Concat(spans, linkRows), offset, watermark.Stamp{}))
 			linkCount += len(linkRows)
 		}
-		time.Sleep(options.Retention / 4)
+		time.Sleep(fillAge)
 		reopen(computeCapacity(fs.sumUsedBytes()))
-		time.Sleep(options.Retention*3/4 + time.Minute)
+		time.Sleep(options.Retention - fillAge + time.Minute)
 		synctest.Wait()
 		spanCount, ownerCount := f.countStoredRows(storeDirectory)
 		if ownerCount != linkCount {
@@ -98,10 +98,12 @@ func expireOnFullDisk(t *testing.T, computeCapacity func(usedBytes int64) int64)
 }
 
 func TestRecordsExpireOnAFullDiskAndKeepTheirLinks(t *testing.T) {
-	require.NoError(t, expireOnFullDisk(t, func(usedBytes int64) int64 { return usedBytes }))
+	for _, fillAge := range []time.Duration{time.Millisecond, 15 * time.Minute} {
+		require.NoError(t, expireOnFullDisk(t, fillAge, func(usedBytes int64) int64 { return usedBytes }))
+	}
 }
 
 // journal/expiry-on-a-full-disk.md has the cause.
 func TestRecordsExpireWhileAnotherWriterTakesAllFreedSpace(t *testing.T) {
-	require.ExpectFailure(t, "expired records stay until their link rows expire", expireOnFullDisk(t, func(int64) int64 { return 0 }))
+	require.ExpectFailure(t, "expired records stay until their link rows expire", expireOnFullDisk(t, 15*time.Minute, func(int64) int64 { return 0 }))
 }
