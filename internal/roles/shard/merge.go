@@ -22,9 +22,6 @@ const (
 	linkFanIn = 12
 	// maxBlockBytes bounds the output of a merge, at four times the size that placement aims at.
 	maxBlockBytes = 8 << 30
-	// maxMergeMemoryBytes bounds the indexes that a merge holds until its end. A block of 64 million lean rows
-	// needs half of it. A shard whose rows have many more tokens stays in several blocks.
-	maxMergeMemoryBytes = 768 << 20
 	// After a merge that was too slow, merges have half its size, but at least minSlowMergeBytes,
 	// for a time that starts at minFullMergeDelay and doubles with each such merge.
 	minSlowMergeBytes = 64 << 20
@@ -47,9 +44,10 @@ func sumSizes(segments []store.SegmentInfo) (sizeBytes int64) {
 
 // findFitting returns the first adjacent segments, at least two, that fit one merge of maxBytes, or nil.
 func findFitting(segments []store.SegmentInfo, maxBytes int64) []store.SegmentInfo {
+	maxMemoryBytes := store.GetMergeMemoryLimit()
 	for ; len(segments) > 1; segments = segments[1:] {
 		count := 0
-		for remainingBytes, remainingMemory := maxBytes, int64(maxMergeMemoryBytes); count < min(len(segments), maxMergeInputCount); count++ {
+		for remainingBytes, remainingMemory := maxBytes, maxMemoryBytes; count < min(len(segments), maxMergeInputCount); count++ {
 			remainingBytes, remainingMemory = remainingBytes-segments[count].SizeBytes, remainingMemory-segments[count].MergeMemoryBytes
 			if min(remainingBytes, remainingMemory) < 0 || count > 0 && segments[count].IsMergeBoundary {
 				break

@@ -1,12 +1,19 @@
 package shard
 
 import (
+	"runtime/debug"
 	"testing"
 
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
 func TestMergeInputsFitTheMemoryLimit(t *testing.T) {
+	const processBytes = 1536 << 20
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(processBytes))
+	maxMergeMemoryBytes := store.GetMergeMemoryLimit()
+	if maxMergeMemoryBytes > processBytes/3 {
+		t.Errorf("GetMergeMemoryLimit() = %d, expected at most a third of %d", maxMergeMemoryBytes, processBytes)
+	}
 	for memoryBytes, expectedCount := range map[int64]int{maxMergeMemoryBytes / 200: 120, maxMergeMemoryBytes / 48: 48, maxMergeMemoryBytes/2 + 1: 0} {
 		runs := make([]store.SegmentInfo, 120)
 		for index := range runs {

@@ -64,6 +64,8 @@ type Config struct {
 	// PeerMergeTimeout is how long a store waits for the merge of a MergePeer, which
 	// may be queued behind those of other partitions, and then for its copy. Default 2 minutes.
 	PeerMergeTimeout time.Duration
+	// MaxMergeMemoryBytes caps the indexes of a merge of a Store, as MaxSegmentBytes does its size. Default GetMergeMemoryLimit.
+	MaxMergeMemoryBytes int64
 	// MergeConcurrency is the number of merges at a time, and that of backfills. Default
 	// a quarter of the cores, from 1 to 2.
 	MergeConcurrency int
@@ -99,9 +101,10 @@ func (c Config) withDefaults() Config {
 	c.MaxSegmentBytes = cmp.Or(c.MaxSegmentBytes, 512<<20)
 	c.MergeWindow = cmp.Or(c.MergeWindow, time.Hour)
 	c.IdleMergeDelay = cmp.Or(c.IdleMergeDelay, 10*time.Second)
+	c.MaxMergeMemoryBytes = cmp.Or(c.MaxMergeMemoryBytes, GetMergeMemoryLimit())
 	c.MaxMergeDelay = cmp.Or(c.MaxMergeDelay, 10*time.Second)
 	c.PeerMergeTimeout = cmp.Or(c.PeerMergeTimeout, 2*time.Minute)
-	c.MergeConcurrency = cmp.Or(c.MergeConcurrency, min(max(platform.GetCoreCount()/4, 1), 2))
+	c.MergeConcurrency = cmp.Or(c.MergeConcurrency, getDefaultMergeConcurrency())
 	c.MaxBackfillGrowthPercent = cmp.Or(c.MaxBackfillGrowthPercent, 12)
 	c.IsPaced = c.IsPaced || platform.GetCoreCount() == 1
 	c.ScrubBytesPerSecond = cmp.Or(c.ScrubBytesPerSecond, platform.GetCoreCount()*(64<<20))

@@ -34,6 +34,7 @@ const (
 type mergePolicy struct {
 	fanIn                 int
 	maxRowCount, maxBytes int64
+	maxMemoryBytes        int64
 	window                time.Duration
 	windowShift           int64
 	start, rules, seed    uint64
@@ -65,6 +66,7 @@ func (s *Store) newMergePolicyLocked(isIdle bool) *mergePolicy {
 	policy := &mergePolicy{
 		seed:            s.options.MergeSeed,
 		minSegmentCount: minSegmentCount,
+		maxMemoryBytes:  config.MaxMergeMemoryBytes,
 		fanIn:           config.FanIn, maxRowCount: s.getMergeRowLimitLocked(), maxBytes: config.MaxSegmentBytes, window: window,
 		start: s.start, rules: s.manager.tombstones.View().Stamp().Rules, isIdle: isIdle && !s.options.DefersMerges,
 	}
@@ -97,7 +99,7 @@ func (p *mergePolicy) isMergeable(e *entry) bool {
 		return false
 	}
 	header := e.file.Header()
-	return header.RowCount() <= p.maxRowCount/4 && header.SizeBytes <= p.maxBytes/4
+	return header.RowCount() <= p.maxRowCount/4 && header.SizeBytes <= p.maxBytes/4 && header.EstimateMergeBytes() <= p.maxMemoryBytes/4
 }
 
 func (p *mergePolicy) getWindow(e *entry) int64 {
@@ -135,11 +137,11 @@ func (p *mergePolicy) forEachMerge(chain []*entry, visit func(inputs []*entry) b
 
 // countFitting returns the length of the longest prefix of run that fits one merge.
 func (p *mergePolicy) countFitting(run []*entry) int {
-	var rowCount, sizeBytes int64
+	var rowCount, sizeBytes, memoryBytes int64
 	for count, e := range run {
 		header := e.file.Header()
-		rowCount, sizeBytes = rowCount+header.RowCount(), sizeBytes+header.SizeBytes
-		if count == min(4*p.fanIn, maxMergeInputCount) || rowCount > p.maxRowCount || sizeBytes > p.maxBytes {
+		rowCount, sizeBytes, memoryBytes = rowCount+header.RowCount(), sizeBytes+header.SizeBytes, memoryBytes+header.EstimateMergeBytes()
+		if count == min(4*p.fanIn, maxMergeInputCount) || rowCount > p.maxRowCount || sizeBytes > p.maxBytes || memoryBytes > p.maxMemoryBytes {
 			return count
 		}
 	}
