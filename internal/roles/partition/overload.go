@@ -15,8 +15,10 @@ const (
 	overloadDuration = 10 * time.Second
 	// maxOverloadedWaiterCount is enough to keep a leader busy.
 	maxOverloadedWaiterCount = 32
-	// A forwarder's limit grows by one in each limitGrowthInterval, so that a limit of 0 ends.
+	// A forwarder's limit grows by one in each limitGrowthInterval, so that a limit of 0 ends. The leader has to
+	// receive those batches of all forwarders, so each refused one doubles the interval, up to maxBackoffCount times.
 	limitGrowthInterval = 250 * time.Millisecond
+	maxBackoffCount     = 4
 	// forwardReserveCount batches may exceed the limit of a partition within those of their callers.
 	forwardReserveCount = 32
 )
@@ -73,19 +75,30 @@ type callerKey struct {
 type forwardLimit struct {
 	inFlightCount, maxInFlightCount int
 	refusedAt                       time.Time
+	backoffCount                    int
+}
+
+// countGrowth returns what time has added to maxInFlightCount since the last refusal.
+func (l forwardLimit) countGrowth() int {
+	return int(time.Since(l.refusedAt) / (limitGrowthInterval << l.backoffCount))
 }
 
 func (l forwardLimit) isActive() bool { return time.Since(l.refusedAt) < overloadDuration }
 
 func (l forwardLimit) hasSpace(reserveCount int) bool {
-	return !l.isActive() || l.inFlightCount < l.maxInFlightCount+int(time.Since(l.refusedAt)/limitGrowthInterval)+reserveCount
+	return !l.isActive() || l.inFlightCount < l.maxInFlightCount+l.countGrowth()+reserveCount
 }
 
 // applyResult returns l after a batch has ended with err. No batch replaces a refused one, and two replace a stored one.
 func (l forwardLimit) applyResult(err error) forwardLimit {
 	if l.inFlightCount--; err == nil {
-		l.maxInFlightCount++
+		l.maxInFlightCount, l.backoffCount = l.maxInFlightCount+1, max(l.backoffCount-1, 0)
 	} else if status.Is(err, status.Overloaded) {
+		if !l.isActive() {
+			l.backoffCount = 0
+		} else if l.countGrowth() > 0 {
+			l.backoffCount = min(l.backoffCount+1, maxBackoffCount)
+		}
 		l.maxInFlightCount, l.refusedAt = l.inFlightCount, time.Now()
 	}
 	return l

@@ -73,3 +73,32 @@ func TestForwarderLimitsOnlyAnOverloadedPartition(t *testing.T) {
 		time.Sleep(time.Second)
 	})
 }
+
+func TestForwarderBacksOffWhileItsLeaderStaysOverloaded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const offerInterval, maxInterval = 10 * time.Millisecond, 4 * time.Second
+		limiter := &NewForwarder(nil, nil).limiter
+		countSent := func(duration time.Duration, result error) (sentCount int) {
+			for range duration / offerInterval {
+				if isAcquired, _ := limiter.tryAcquire(callerKey{}); isAcquired {
+					limiter.release(callerKey{}, result)
+					sentCount++
+				}
+				time.Sleep(offerInterval)
+			}
+			return sentCount
+		}
+		// The second overload starts without the backoff of the first.
+		for range 2 {
+			time.Sleep(overloadDuration)
+			// The first batches go at 0, 0.25, 0.75, 1.75 and 3.75 s.
+			if first, later := countSent(maxInterval, newOverloadedError(0)), countSent(10*maxInterval, newOverloadedError(0)); first != 5 || later != 10 {
+				t.Errorf("an overloaded leader got %d batches and then %d, expected 5 and 10", first, later)
+			}
+		}
+		countSent(maxInterval, nil)
+		if sentCount := countSent(100*offerInterval, nil); sentCount != 100 {
+			t.Errorf("the leader got %d of 100 batches %s after its overload", sentCount, maxInterval)
+		}
+	})
+}
