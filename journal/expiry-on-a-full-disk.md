@@ -14,8 +14,8 @@
 | Delete first, with the link rows in memory, or overwrite in place | A crash loses links, and both replicas expire at the same time |
 | Scrub the records | It needs a redo log and frees nothing |
 
-**Still open.** The records stay if the disk was full before the reserve existed, or another writer takes the freed space first. `TestRecordsExpireWhileAnotherWriterTakesAllFreedSpace` is the expected failure. Writing into the reserve's own blocks would end that race, but the filesystem interface cannot truncate the rest; it was not built. The 128 bytes for a link row are an estimate, which rows with many owners can exceed.
+**Still open.** The records stay if another writer takes the freed space first. `TestRecordsExpireWhileAnotherWriterTakesAllFreedSpace` is the expected failure. Writing into the reserve's own blocks would end that race, but the filesystem interface cannot truncate the rest; it was not built. The 128 bytes for a link row are an estimate, which rows with many owners can exceed.
 
-**Cost.** Nothing while rounds keep up. Otherwise 64 KiB for each replica, plus at most the size of its largest segment.
+**Cost.** 64 KiB for each replica, plus at most the size of its largest segment, [now also while rounds keep up](disk-fills-before-its-reserve.md).
 
 **Tests.** `TestRecordsExpireOnAFullDiskAndKeepTheirLinks`, and `TestRecordsExpireOnFullDisks` on real processes.

@@ -15,7 +15,7 @@
 **Still open.**
 
 - If more large resources alternate than a block holds, each is stored for about every row. A dictionary for each part would need a new format. `TestExportStoresManyAlternatingLargeResourcesForManyRows` is the expected failure.
-- A scan sends the resource with each page, and the matcher copies its tokens for each row. `tombline inspect` on that data had not finished after 100 s.
+- A scan sends the resource with each page, and the matcher copies its tokens for each row.
 
 **Cost.** Rows with a large value are matched twice. The unfinished blocks of an export hold up to the size of one of its lookup batches in such values.
 

@@ -18,10 +18,7 @@ The checker was changed after six histories. Two had errors in its model of drop
 
 - Peak load, clock jumps, and exact loss counts after `window_losses` have no recorded history.
 - Added backups and upgrades with expired link tombstones. `exempt_keys` of the configuration before erasures that are filed again after a restore.
-- 16 small requests, each with 1,000 metrics under a scope of 3,900 tokens, left 1.3 GB on each node.
-- Jaeger searches time out under a resource of 1 MB.
 - `User ID=` in connection strings, crashes of a `Buffer`, and the Java and .NET agents.
-- `inspect` was unfinished after 155 s on 164,000 spans under class paths of 1,000 JARs, with three exports.
 - No independent check has run the triggers of 261b4f1, baf830c, 9251bf7, a433695, 00a0b6f, e72fa37, 7e72daa, cde35da, eaa0750, 30bc044, e01e2ad, c0ba636, ebd0fe5, 635b914, d22ea14 and c077ea2.
 - A restarted replica may report damage in a range that is already regrouped, so that `recover` states a loss that is none.
 

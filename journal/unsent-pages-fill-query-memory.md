@@ -12,4 +12,4 @@
 
 **Test.** `TestUnsentPagesThatFitTheBudgetLeaveMemoryForOtherQueries`, `TestUnsentPageReturnsThePeakChargeOfItsMerge`.
 
-**Cost.** A node sends two pages of 30 MB at once, and a third gets 503. Many slow readers of smaller pages can still use up most of the budget.
+**Cost.** A node sends two pages of 30 MB at once, and a third gets 503. Many slow readers of smaller pages needed [a third fix](many-slow-readers.md).
