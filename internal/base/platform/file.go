@@ -98,3 +98,17 @@ func RemoveDirectory(fs vfs.FS, directory string) error {
 	}
 	return SyncDirectory(fs, fs.PathDir(directory))
 }
+
+// EmptyDirectory durably removes the entries of directory, except the lost+found of a mount point. It needs no free space.
+func EmptyDirectory(fs vfs.FS, directory string) error {
+	names, err := fs.List(directory)
+	for _, name := range names {
+		if name != "lost+found" {
+			err = errors.Join(err, fs.RemoveAll(fs.PathJoin(directory, name)))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("remove the files of %s: %w", directory, err)
+	}
+	return SyncDirectory(fs, directory)
+}

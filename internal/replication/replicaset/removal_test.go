@@ -1,6 +1,7 @@
 package replicaset
 
 import (
+	"errors"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -44,14 +45,28 @@ func TestRemovalNeedsNoFreeSpace(t *testing.T) {
 
 func TestFailedRemovalIsReported(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		report := reportRemoval(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpRemoveAll {
-				return syscall.EPERM
-			}
-			return nil
-		})), nil)
+		report := reportRemoval(t, newFSWithoutRemovals(), nil)
 		if len(report.WriteErrors) != 1 || report.WriteErrors[0].Epoch != 1 || report.Replicas[0].Destroyed {
 			t.Errorf("report is %+v, expected a write error of a replica that is not destroyed", report)
 		}
 	})
+}
+
+func newFSWithoutRemovals() vfs.FS {
+	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpRemoveAll {
+			return syscall.EPERM
+		}
+		return nil
+	}))
+}
+
+func TestUndeletableUnregisteredReplicaPreventsTheStart(t *testing.T) {
+	env := platform.NewSystemEnv()
+	env.FS = newFSWithoutRemovals()
+	require.NoError(t, env.FS.MkdirAll("/storage/0-7/wal", 0o700))
+	_, err := Start(env, fixedView{}, Config[Instance]{Directory: "/storage", ReportSoon: func() {}, List: func(*cluster.Partition) []cluster.Replica { return nil }})
+	if !errors.Is(err, syscall.EPERM) {
+		t.Errorf("Start() = %v, expected %v", err, syscall.EPERM)
+	}
 }

@@ -25,6 +25,9 @@ import (
 // retryInterval is the delay before a failed open or removal is tried again.
 const retryInterval = 5 * time.Second
 
+// errUnregisteredFiles keeps a node from starting. No consumer covers those files, so only a node that is down blocks their erasure.
+var errUnregisteredFiles = errors.New("cannot delete a replica that the cluster map does not list")
+
 // Instance is a running replica.
 type Instance interface {
 	// IsOutdated reports whether the replica must be reopened to follow partition.
@@ -107,6 +110,10 @@ func Start[T Instance](env platform.Env, view cluster.View, config Config[T]) (*
 	s := &Set[T]{env: env, view: view, config: config, cancel: cancel, done: make(chan struct{}), instances: map[key]T{}}
 	changed := view.MapChanged()
 	err := s.reconcile()
+	if errors.Is(err, errUnregisteredFiles) {
+		close(s.done)
+		return nil, errors.Join(err, s.Close())
+	}
 	go func() {
 		defer close(s.done)
 		for {
@@ -268,7 +275,7 @@ func (s *Set[T]) reconcile() error {
 		}
 		inactive = append(inactive, cluster.ReplicaReport{Partition: replicaKey.partition, Epoch: replicaKey.epoch, Destroyed: err == nil})
 	}
-	errs = append(errs, s.destroyUnassigned(retained))
+	errs = append(errs, s.destroyUnassigned(retained, destroying))
 
 	for replicaKey, replica := range assigned {
 		if _, running := s.instances[replicaKey]; running {
@@ -300,26 +307,18 @@ func (s *Set[T]) reconcile() error {
 
 // emptyDirectory durably deletes the files of a replica, which needs no free space.
 func (s *Set[T]) emptyDirectory(replicaKey key) error {
-	directory := s.getDirectory(replicaKey)
-	names, err := s.env.FS.List(directory)
-	if errors.Is(err, fs.ErrNotExist) {
+	if !s.hasDirectory(replicaKey) {
 		return platform.SyncDirectory(s.env.FS, s.config.Directory) // An earlier process may have removed it.
 	}
-	for _, name := range names {
-		err = errors.Join(err, s.env.FS.RemoveAll(s.env.FS.PathJoin(directory, name)))
-	}
-	if err != nil {
-		return fmt.Errorf("remove the files of %s: %w", directory, err)
-	}
-	return platform.SyncDirectory(s.env.FS, directory)
+	return platform.EmptyDirectory(s.env.FS, s.getDirectory(replicaKey))
 }
 
 // destroyUnassigned removes the directory of each replica that is not in assigned.
 // It stays, empty, until Config.Destroy has succeeded, so that the call is repeated after a restart.
-func (s *Set[T]) destroyUnassigned(assigned map[key]cluster.Replica) error {
+func (s *Set[T]) destroyUnassigned(assigned, destroying map[key]cluster.Replica) error {
 	names, err := s.env.FS.List(s.config.Directory)
 	if err != nil {
-		return fmt.Errorf("list %s: %w", s.config.Directory, err)
+		return fmt.Errorf("%w: list %s: %w", errUnregisteredFiles, s.config.Directory, err)
 	}
 	var errs []error
 	for _, name := range names {
@@ -329,6 +328,9 @@ func (s *Set[T]) destroyUnassigned(assigned map[key]cluster.Replica) error {
 		}
 		directory := s.env.FS.PathJoin(s.config.Directory, name)
 		err := s.emptyDirectory(replicaKey)
+		if _, isRegistered := destroying[replicaKey]; err != nil && !isRegistered {
+			err = fmt.Errorf("%w: %w", errUnregisteredFiles, err)
+		}
 		if err == nil && s.config.Destroy != nil {
 			err = s.config.Destroy(replicaKey.epoch)
 		}

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -196,11 +197,22 @@ func (i *Identity) deleteData(keptNames ...string) error {
 		if slices.Contains(keptNames, name) {
 			continue
 		}
-		if err := i.env.FS.RemoveAll(i.getPath(name)); err != nil {
+		if err := i.deleteEntry(name); err != nil {
 			return fmt.Errorf("wipe: %w", err)
 		}
 	}
 	return platform.SyncDirectory(i.env.FS, i.directory)
+}
+
+// deleteEntry deletes the entry with name. A directory of records can be a symbolic link
+// to another disk, so it is emptied first, and its target must exist.
+func (i *Identity) deleteEntry(name string) error {
+	if slices.Contains([]string{datadir.Log, datadir.Storage, datadir.Shards, datadir.Exports}, name) {
+		if err := platform.EmptyDirectory(i.env.FS, i.getPath(name)); err != nil && !errors.Is(err, syscall.ENOTDIR) {
+			return err
+		}
+	}
+	return i.env.FS.RemoveAll(i.getPath(name))
 }
 
 // wipe deletes the data, then replaces the identity. A crash repeats it.
