@@ -27,4 +27,3 @@ The checker was changed after six histories. Two had errors in its model of drop
 - Drop counts are excused above `may_be_lost_after_offset`, even if storage has the batch, and for batches that a log resends.
 - `hasSpillsWithoutLogs` excuses duplicates for every recovery of a run.
 - Clients run beside a stale controller survivor only in `stale-survivor-beside-clients`.
-- The fault of `retry-during-a-lost-erasure` follows its workload, which showed the lost read barrier. It should run beside it again.

@@ -45,26 +45,55 @@ func (i injector) retryDuringLostErasure() {
 	i.requireCount(linked, 0)
 }
 
-// countAfterLostReadBarrier rolls the controllers back to before the read barrier of a late link. A query node stays down for a minute, which delays discovery.
-func (i injector) countAfterLostReadBarrier() {
-	queryNode := i.addMachineWithDisk([]cluster.Role{cluster.RoleQuery}, i.disks.NewDisk(), false)
+// countAfterLostLateLink rolls the controllers back right after the 200 of a late link. It has got a read barrier
+// if storage is in downBefore, and else a link tombstone. The nodes in downAfter miss the next minute.
+func (i injector) countAfterLostLateLink(downBefore, downAfter []*machine, checkCount func(client.CountRequest)) {
 	i.sendLinkedRecord()
 	i.waitForReceipt(ruleChange{injector: i}.fileErasure(linkedSubject))
 	i.sleep(10 * time.Second)
 	restore := i.snapshotControllers()
-	startStorage := cutPower(i.listMachinesWithRole(cluster.RoleStorage))
+	restorePower := cutPower(downBefore)
 	i.sendNamingRecord()
-	time.AfterFunc(time.Minute, queryNode.holdDown(stopKill))
+	for _, m := range downAfter {
+		time.AfterFunc(time.Minute, m.holdDown(stopKill))
+	}
 	restore()
-	startStorage()
-	i.expectCount(client.CountRequest{QueryRequest: client.QueryRequest{Selection: linkedSelection}}, 0)
+	restorePower()
+	for range 10 {
+		checkCount(client.CountRequest{QueryRequest: client.QueryRequest{Selection: linkedSelection}})
+		i.sleep(time.Second)
+	}
+}
+
+func (i injector) requireNoRecords(request client.CountRequest) { i.requireCount(request, 0) }
+
+// countAfterLostReadBarrier keeps a query node down, which delays discovery.
+func (i injector) countAfterLostReadBarrier() {
+	queryNode := i.addMachineWithDisk([]cluster.Role{cluster.RoleQuery}, i.disks.NewDisk(), false)
+	i.countAfterLostLateLink(i.listMachinesWithRole(cluster.RoleStorage), []*machine{queryNode}, i.requireNoRecords)
+}
+
+func (i injector) countAfterLostLinkTombstone() {
+	i.countAfterLostLateLink(nil, nil, i.requireNoRecords)
+}
+
+// countWithoutBarrierWitnesses waits for a round, because a partial count without collectors reads only shards.
+func (i injector) countWithoutBarrierWitnesses() {
+	i.sendLinkedRecord()
+	i.sleep(time.Minute)
+	i.countAfterLostLateLink(i.listMachinesWithRole(cluster.RoleStorage), i.listMachinesWithRole(cluster.RoleCollector), func(request client.CountRequest) {
+		request.AllowPartial = true
+		i.requireNoRecords(request)
+	})
 }
 
 func init() {
-	// Both follow the workload, whose own late links would show the known issue.
+	scenarios["retry-during-a-lost-erasure"] = scenario{configure: configureOnePartition, hasDedicatedControllers: true, hasDedicatedCollectors: true, run: injector.retryDuringLostErasure}
+	// These follow the workload, whose reads would make the nodes fetch the ledger entry.
 	for name, finish := range map[string]func(injector){
-		"retry-during-a-lost-erasure":   injector.retryDuringLostErasure,
-		"known-issue-lost-read-barrier": injector.countAfterLostReadBarrier,
+		"lost-read-barrier":              injector.countAfterLostReadBarrier,
+		"lost-link-tombstone":            injector.countAfterLostLinkTombstone,
+		"read-barrier-without-witnesses": injector.countWithoutBarrierWitnesses,
 	} {
 		scenarios[name] = scenario{
 			configure: configureOnePartition, hasDedicatedControllers: true, hasDedicatedCollectors: true, run: func(i injector) { i.sleep(time.Second) }, finish: finish,

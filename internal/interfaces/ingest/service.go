@@ -60,7 +60,7 @@ type Config struct {
 	Restorer   *partition.Restorer
 	// SettlePendingMarkers returns nil once no read can return a record that
 	// partition.AppendResponse.PendingMarkers links, and otherwise status.Unavailable.
-	SettlePendingMarkers func(ctx context.Context, markers string) error
+	SettlePendingMarkers func(ctx context.Context, id cluster.PartitionID, markers string) error
 	// MaxBodyBytes bounds a body, both before and after decompression.
 	MaxBodyBytes int
 	// BudgetBytes bounds the memory of the requests in flight.
@@ -133,7 +133,7 @@ func (s *Service) receive(source *requestBody, declaredBytes int64, encoding com
 	if err := memory.grow(requestOverheadBytes + parseExpansionFactor*len(response.PendingMarkers)); err != nil {
 		return nil, err
 	}
-	if err := s.config.SettlePendingMarkers(source.request.Context(), response.PendingMarkers); err != nil {
+	if err := s.config.SettlePendingMarkers(source.request.Context(), response.Partition, response.PendingMarkers); err != nil {
 		return nil, err
 	}
 	return response, nil

@@ -144,10 +144,34 @@ func (s *Service) EndRollbackCheck(ctx context.Context, skipSequences func() err
 
 func (l *leadership) hasEveryNodeReported(current *state) bool {
 	for id, record := range current.nodes {
-		// A node acknowledges nothing before it has opened its tombstone set.
-		if report := l.liveness.getContactCopy(id).report; record.getVerdict() == VerdictRun && (report == nil || len(report.Acknowledgements) == 0) {
+		if record.getVerdict() == VerdictRun && !l.hasReportedSequence(id) {
 			return false
 		}
 	}
 	return true
+}
+
+func (l *leadership) hasReportedSequence(id cluster.NodeID) bool {
+	// A node acknowledges nothing before it has opened its tombstone set.
+	report := l.liveness.getContactCopy(id).report
+	return report != nil && len(report.Acknowledgements) > 0
+}
+
+// CountSilentLogReplicas returns the highest number of active log replicas of one partition
+// whose nodes have not reported their ledger sequences to this leader.
+func (s *Service) CountSilentLogReplicas(ctx context.Context) (highestCount int, err error) {
+	l, err := s.waitForLeadership(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for _, partition := range s.Map().Partitions {
+		silentCount := 0
+		for _, replica := range partition.Log {
+			if replica.State == cluster.ReplicaActive && !l.hasReportedSequence(replica.Node) {
+				silentCount++
+			}
+		}
+		highestCount = max(highestCount, silentCount)
+	}
+	return highestCount, nil
 }

@@ -80,6 +80,7 @@ func NewClient(env platform.Env, controlClient *control.Client, agent *membershi
 	tombstones.Removals().MarkIncomplete(max(tombstones.View().Stamp().Sequence, agent.LedgerHead()))
 	listRemovalsMethod.Handle(t, c.handleListRemovals)
 	readPeerDeltaMethod.Handle(t, c.handleReadPeerDelta)
+	storeEntriesMethod.Handle(t, c.handleStoreEntries)
 	readPeerHeadMethod.Handle(t, c.handleReadPeerHead)
 	findServiceNamesMethod.Handle(t, c.handleFindServiceNames)
 	c.goroutines.Go(func() { c.runSync(ctx) })

@@ -98,13 +98,17 @@ func WithBarrierWait(ctx context.Context, wait *BarrierWait) context.Context {
 func (c *Client) waitForBarrier(ctx context.Context, head *headResponse, timeout time.Duration) (_ uint64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for barrier := head.BarrierSequence; head.Discovered < barrier; {
+	for barrier := head.BarrierSequence; head.Discovered < barrier || head.LacksWitnesses; {
+		mayLackBarrier := head.LacksWitnesses
 		if err = platform.Sleep(ctx, barrierPollInterval); err == nil {
 			head, err = c.readLedgerHead(ctx)
 		}
 		if err != nil {
-			return 0, status.Errorf(status.Unavailable, "a batch has named an erased subject in a new trace, or the controllers were recovered, and the search for links "+
-				"has not reached ledger sequence %d: it needs a leader for every partition and a copy of every link shard", barrier)
+			return 0, status.Errorf(status.Unavailable, "a batch has named an erased subject in a new trace, or the controllers were restarted or recovered, "+
+				"and the search for links has not ended: it needs a leader for every partition and a copy of every link shard")
+		}
+		if mayLackBarrier {
+			barrier = head.BarrierSequence
 		}
 	}
 	return head.Sequence, nil

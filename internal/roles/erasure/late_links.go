@@ -14,6 +14,7 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/discovery"
 )
@@ -83,23 +84,28 @@ func (q *markerQueue) takeGroup() *markerGroup {
 }
 
 // SettlePendingMarkers returns nil once no read can return a record that the pending markers of encodedRows link (I14).
-// encodedRows is partition.AppendResponse.PendingMarkers. The error is status.Unavailable.
-func (c *Client) SettlePendingMarkers(ctx context.Context, encodedRows string) error {
-	return c.settleMarkers(ctx, &settleRequest{Rows: []byte(encodedRows)})
+// partition and encodedRows are those of partition.AppendResponse. The error is status.Unavailable.
+func (c *Client) SettlePendingMarkers(ctx context.Context, partition cluster.PartitionID, encodedRows string) error {
+	return c.settleMarkers(ctx, partition, &settleRequest{Rows: []byte(encodedRows)})
 }
 
 // SettleResentMarkers is SettlePendingMarkers for a batch that returns from a lost history.
 // Discovery has missed its links, so no open erasure completes before their records are removed.
-func (c *Client) SettleResentMarkers(ctx context.Context, encodedRows string) error {
-	return c.settleMarkers(ctx, &settleRequest{Rows: []byte(encodedRows), IsResent: true})
+func (c *Client) SettleResentMarkers(ctx context.Context, partition cluster.PartitionID, encodedRows string) error {
+	return c.settleMarkers(ctx, partition, &settleRequest{Rows: []byte(encodedRows), IsResent: true})
 }
 
-func (c *Client) settleMarkers(ctx context.Context, request *settleRequest) error {
-	head, err := callLeader(ctx, c, settleTimeout, settleMarkersMethod, request)
+func (c *Client) settleMarkers(ctx context.Context, partition cluster.PartitionID, request *settleRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	head, err := control.Call(ctx, c.control, settleMarkersMethod, request)
+	if err == nil {
+		c.noteHead(head.Sequence)
+		err = c.waitForWitnesses(ctx, partition, head.Sequence)
+	}
 	if err != nil {
 		return status.Errorf(status.Unavailable, "the batch names an erased subject in a new trace, and the controllers have not erased that trace yet; send it again: %v", err)
 	}
-	c.noteHead(head.Sequence)
 	return nil
 }
 

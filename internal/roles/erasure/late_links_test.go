@@ -29,7 +29,7 @@ func (f *fakeFinder) SettleMarkers(ctx context.Context, request discovery.Marker
 
 func (n *testNode) settleTrace(trace int) error {
 	rows := []record.Row{{Signal: record.Links, TraceID: makeTrace(trace), Owners: []record.Owner{link.NewPendingMarker(0, 1)}}}
-	return n.ledger.SettlePendingMarkers(context.Background(), string(record.AppendBatch(nil, rows)))
+	return n.ledger.SettlePendingMarkers(context.Background(), 0, string(record.AppendBatch(nil, rows)))
 }
 
 func TestErasedSenderSharesLinkEntriesAndStallsNoErasure(t *testing.T) {

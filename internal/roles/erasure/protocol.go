@@ -96,6 +96,8 @@ type headResponse struct {
 	// A read waits until Discovered has reached BarrierSequence.
 	BarrierSequence uint64 `json:"barrier_sequence,omitempty"`
 	Discovered      uint64 `json:"discovered,omitempty"`
+	// LacksWitnesses is that of waitForRollbackCheck. It acts as an open read barrier.
+	LacksWitnesses bool `json:"lacks_witnesses,omitempty"`
 }
 
 type sequenceRequest struct {

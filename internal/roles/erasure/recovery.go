@@ -49,6 +49,8 @@ type skipRequest struct {
 	Sequence uint64 `json:"sequence"`
 	// IsUnconfirmed is set if no node has shown that sequences are lost.
 	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
+	// LacksWitnesses makes an unconfirmed gap a read barrier too.
+	LacksWitnesses bool `json:"lacks_witnesses,omitempty"`
 	// RespectsRestore is false in a command that applies during a restore too.
 	RespectsRestore bool `json:"respects_restore,omitempty"`
 	// FollowsClock is ledgerWriter.followsClock.
@@ -64,7 +66,8 @@ func (s *Service) SkipLostSequences(ctx context.Context, seenSequence uint64) er
 
 // prepareSequences returns once no node can hold another entry under a sequence above the head.
 func (s *Service) prepareSequences(ctx context.Context) error {
-	switch isConfirmed, err := s.controller.WaitForRollbackCheck(ctx); {
+	isConfirmed, lacksWitnesses, err := s.waitForRollbackCheck(ctx)
+	switch {
 	case err != nil:
 		return err
 	case s.isRecovering.Load():
@@ -73,7 +76,7 @@ func (s *Service) prepareSequences(ctx context.Context) error {
 		return nil
 	}
 	return s.controller.EndRollbackCheck(ctx, func() error {
-		return propose(ctx, s.skipCommand, &skipRequest{IsUnconfirmed: true, RespectsRestore: true, FollowsClock: true})
+		return propose(ctx, s.skipCommand, &skipRequest{IsUnconfirmed: true, LacksWitnesses: lacksWitnesses, RespectsRestore: true, FollowsClock: true})
 	})
 }
 
@@ -87,11 +90,14 @@ func (s *Service) applySkip(tx *control.Tx, request *skipRequest) (*struct{}, er
 		return nil, errRestoring
 	}
 	if w.followsClock = request.FollowsClock; request.IsUnconfirmed {
-		return &struct{}{}, errors.Join(w.skipGap(0, true), s.commit(w))
+		err = w.skipGap(0, true)
+	} else {
+		err = w.appendGap(request.Sequence)
 	}
-	err = w.appendGap(request.Sequence)
 	// The gap may have had read barriers, which no node can offer, and link tombstones that are not adopted yet (I14).
-	w.state.Links.BarrierSequence = w.state.Head.Sequence
+	if !request.IsUnconfirmed || request.LacksWitnesses {
+		w.state.Links.BarrierSequence = w.state.Head.Sequence
+	}
 	return &struct{}{}, errors.Join(err, s.commit(w))
 }
 

@@ -113,6 +113,11 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 		if err := s.ensureUpgraded(ctx); err != nil {
 			return nil, err
 		}
+		// Restored controllers can lack tombstones and read barriers that the nodes have.
+		_, lacksWitnesses, err := s.waitForRollbackCheck(ctx)
+		if err != nil {
+			return nil, err
+		}
 		if err := group.ReadIndex(ctx); err != nil {
 			return nil, err
 		}
@@ -127,7 +132,7 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 		state, err := readState(group)
 		return &headResponse{
 			Sequence: state.Head.Sequence, PartitionCount: partitionCount, LayoutVersion: layoutVersion,
-			BarrierSequence: state.Links.BarrierSequence, Discovered: state.getLastDiscovered(),
+			BarrierSequence: state.Links.BarrierSequence, Discovered: state.getLastDiscovered(), LacksWitnesses: lacksWitnesses,
 		}, err
 	})
 	control.HandleOnLeader(group, getRulesMethod, func(ctx context.Context, _ cluster.NodeID, _ *struct{}) (*client.RuleSet, error) {

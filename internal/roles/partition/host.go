@@ -63,7 +63,7 @@ type Config struct {
 	// ReportSoon asks for an early heartbeat.
 	ReportSoon func()
 	// SettlePendingMarkers is that of Resender.
-	SettlePendingMarkers func(ctx context.Context, markers string) error
+	SettlePendingMarkers func(ctx context.Context, id cluster.PartitionID, markers string) error
 	// RequestQuarantine has the whole data directory replaced.
 	RequestQuarantine func(cause error)
 }

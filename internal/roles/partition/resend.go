@@ -23,7 +23,7 @@ type Resender struct {
 	Router    *routing.Router
 	Transport *transport.Transport
 	// SettlePendingMarkers returns nil once no read can return a record that AppendResponse.PendingMarkers links (I14).
-	SettlePendingMarkers func(ctx context.Context, markers string) error
+	SettlePendingMarkers func(ctx context.Context, id cluster.PartitionID, markers string) error
 }
 
 func (h *Host) getResender() Resender {
@@ -57,7 +57,7 @@ func (r Resender) sendRequest(ctx context.Context, request *AppendRequest) error
 	if err != nil || response.PendingMarkers == "" {
 		return err
 	}
-	return r.SettlePendingMarkers(ctx, response.PendingMarkers)
+	return r.SettlePendingMarkers(ctx, response.Partition, response.PendingMarkers)
 }
 
 // deriveResentID returns an ID that each holder of batch computes alike.
