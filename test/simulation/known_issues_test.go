@@ -47,18 +47,6 @@ func newSeriesCount() (request client.CountRequest) {
 	return request
 }
 
-// retryAfterLossOfAllLogs destroys every log with the idempotency record of a batch that storage has.
-func (i injector) retryAfterLossOfAllLogs() {
-	description, series := i.waitUntilRepaired(), i.newBatchSeries()
-	series.sendNewBatches(1)
-	i.sleep(6 * time.Second)
-	i.replaceDisks(description, i.listMachinesWithRole(cluster.RoleCollector))
-	i.recoverPartitions(3)
-	series.sendBatch(0)
-	i.sleep(6 * time.Second)
-	i.expectCount(newSeriesCount(), 1)
-}
-
 // countDuringRollback counts while the only replica with an acknowledged batch is down.
 func (i injector) countDuringRollback() {
 	series, startLeader := i.rollBackWithoutWitnesses(1, 300*time.Millisecond)
@@ -120,9 +108,8 @@ func init() {
 		c.Partitions, c.Window, c.StandbyRate = 1, time.Hour, 1
 	}
 	for name, run := range map[string]func(injector){
-		"known-issue-retry-after-the-loss-of-all-logs": injector.retryAfterLossOfAllLogs,
-		"known-issue-both-logs-of-a-batch":             injector.loseBothLogsOfABatch,
-		"lost-link-shards":                             injector.eraseWithoutLinkShards,
+		"known-issue-both-logs-of-a-batch": injector.loseBothLogsOfABatch,
+		"lost-link-shards":                 injector.eraseWithoutLinkShards,
 	} {
 		scenarios[name] = scenario{configure: configure, hasDedicatedControllers: true, hasDedicatedCollectors: true, run: run}
 	}

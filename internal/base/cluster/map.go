@@ -133,6 +133,8 @@ type Partition struct {
 	InitialStamp  watermark.Stamp `json:"initial_stamp"`
 	InitialSlots  []SlotRange     `json:"initial_slots,omitempty"`
 	InitialOffset uint64          `json:"initial_offset,omitempty"`
+	// InitialTailCount is the number of the last elements of StoredTails that a new log imports.
+	InitialTailCount int `json:"initial_tail_count,omitempty"`
 	// LogRecoveryCount counts recoveries from a lost quorum. When it rises, the
 	// replica LogRecoverySeed makes itself the only voter.
 	LogRecoveryCount uint64 `json:"log_recovery_count,omitempty"`

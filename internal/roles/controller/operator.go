@@ -223,7 +223,7 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 		if loss.IsLogLost {
 			recovery.IdempotencyRecordsLost, recovery.MayBeLostAfter = true, &loss.MayBeLostAfter
 			descriptions = append(descriptions, fmt.Sprintf("no log replica survives; batches that were acknowledged above offset %d may be lost; "+
-				"all idempotency records and drop counts of the partition are lost, so a retry of an earlier batch is stored again", loss.MayBeLostAfter))
+				"the idempotency records and drop counts that storage does not keep are lost, so the retry of an old batch is stored again", loss.MayBeLostAfter))
 		}
 		if loss.LostThrough != 0 {
 			recovery.LostAfter, recovery.LostThrough = loss.LostAfter, &loss.LostThrough

@@ -48,7 +48,7 @@ func newInitialState(partition *cluster.Partition) state {
 	initial := state{
 		Version: stateVersion, Offset: multiraft.BootstrapIndex, Erased: partition.InitialStamp,
 		CutOffset: partition.InitialOffset, ErasedCutOffset: partition.InitialOffset, Durable: partition.InitialOffset,
-		ImportedTailCount: len(partition.StoredTails),
+		ImportedTailCount: len(partition.StoredTails) - partition.InitialTailCount,
 	}
 	for _, slots := range partition.InitialSlots {
 		initial.OpenSlots = initial.OpenSlots.add(slots)

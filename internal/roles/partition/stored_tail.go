@@ -18,6 +18,9 @@ import (
 // revokedOffset is the position of an idempotency record that hides the earlier ones of its ID.
 const revokedOffset = 0
 
+// A cut after maxUncutImportCount idempotency records keeps the log and its memory short.
+const maxUncutImportCount = 10_000
+
 // checkTailsImportedLocked fails while storage has idempotency records or drop counts
 // that a recovery has lost from the log (I1). The caller holds r.mutex.
 func (r *replica) checkTailsImportedLocked() error {
@@ -54,7 +57,8 @@ type tailImport struct {
 	offsets cluster.OffsetRange
 	terms   partitionrpc.Terms
 	// unconfirmed holds the records of the seed in offsets that storage has not confirmed. A lost leader may have overwritten them.
-	unconfirmed map[Digest]idempotency.LoggedRecord
+	unconfirmed      map[Digest]idempotency.LoggedRecord
+	uncutRecordCount int
 }
 
 // run can be repeated after any error.
@@ -90,61 +94,76 @@ func (t *tailImport) run() error {
 	return t.commitRecords(revoked)
 }
 
-// importFromAnyStorage succeeds once one storage replica has supplied all offsets, or each has supplied what it has.
+// importFromAnyStorage succeeds once one storage replica has reached the end of the offsets, or each has supplied
+// what it has. It still asks the others, because a replica has no outcomes from before it has joined.
 func (t *tailImport) importFromAnyStorage() error {
 	var errs []error
+	isComplete := false
 	for _, storage := range t.getPlacement().Storage {
 		if storage.State == cluster.ReplicaDestroying || t.host.View.Map().FindNode(storage.Node).Quarantined {
 			continue
 		}
-		through, err := t.importFromStorage(storage.Node)
-		if through >= t.offsets.Through {
+		through, hasGap, err := t.importFromStorage(storage.Node)
+		if through >= t.offsets.Through && !hasGap {
 			return nil
 		}
-		errs = append(errs, err)
+		isComplete, errs = isComplete || through >= t.offsets.Through, append(errs, err)
+	}
+	if isComplete {
+		return nil
 	}
 	return errors.Join(errs...)
 }
 
 // importFromStorage returns the offset through which it has imported the outcomes of the storage replica on node.
-func (t *tailImport) importFromStorage(node cluster.NodeID) (through uint64, err error) {
+func (t *tailImport) importFromStorage(node cluster.NodeID) (through uint64, hasGap bool, err error) {
 	for through = t.offsets.After; through < t.offsets.Through; {
 		ctx, cancel := context.WithTimeout(t.leader.ctx, releaseTimeout)
-		page, err := partitionrpc.ReadOutcomesMethod.Call(ctx, t.host.Transport, transport.To(node), &partitionrpc.ReadOutcomesRequest{Partition: t.partition, After: through})
-		if cancel(); err != nil || len(*page) == 0 {
-			return through, err
+		response, err := partitionrpc.ReadOutcomesMethod.Call(ctx, t.host.Transport, transport.To(node), &partitionrpc.ReadOutcomesRequest{Partition: t.partition, After: through})
+		if cancel(); err != nil {
+			return through, hasGap, err
 		}
-		for _, outcomes := range *page {
-			// The recovered log itself has supplied these.
-			if partitionrpc.GetRecoveryCount(outcomes.Through) > partitionrpc.GetRecoveryCount(t.offsets.Through) {
-				return through, nil
-			}
-			if err := errors.Join(t.importRecordsOf(&outcomes), t.importDropTotals(outcomes.DropTotals)); err != nil {
-				return through, err
-			}
-			through = outcomes.Through
+		// The recovered log itself has supplied these.
+		page := slices.DeleteFunc(*response, func(outcomes partitionrpc.Outcomes) bool {
+			return partitionrpc.GetRecoveryCount(outcomes.Through) > partitionrpc.GetRecoveryCount(t.offsets.Through)
+		})
+		if err := t.importPage(page); err != nil || len(page) == 0 {
+			return through, hasGap, err
+		}
+		for _, outcomes := range page {
+			through, hasGap = outcomes.Through, hasGap || outcomes.After > through
 		}
 	}
-	return through, nil
+	return through, hasGap, nil
 }
 
-func (t *tailImport) importRecordsOf(outcomes *partitionrpc.Outcomes) error {
-	records, err := outcomes.DecodeRecords(t.offsets)
-	if err != nil {
-		return err
-	}
+func (t *tailImport) importPage(page []partitionrpc.Outcomes) error {
 	// One entry must hold only the newest record of an ID.
 	newest := map[Digest]idempotency.LoggedRecord{}
-	for _, logged := range records {
-		newest[logged.ID] = logged
+	var confirmedThrough uint64
+	for _, outcomes := range page {
+		records, err := outcomes.DecodeRecords(t.offsets)
+		if err != nil {
+			return err
+		}
+		for _, logged := range records {
+			newest[logged.ID] = logged
+		}
+		commonOffset, _ := outcomes.Terms.FindCommonOffset(t.terms)
+		confirmedThrough = max(confirmedThrough, min(commonOffset, outcomes.Through))
+	}
+	// The newest total of an erasure spares the commits of its earlier ones.
+	for _, outcomes := range slices.Backward(page) {
+		if err := t.importDropTotals(outcomes.DropTotals); err != nil {
+			return err
+		}
 	}
 	if err := t.commitRecords(slices.Collect(maps.Values(newest))); err != nil {
 		return err
 	}
-	commonOffset, _ := outcomes.Terms.FindCommonOffset(t.terms)
 	maps.DeleteFunc(t.unconfirmed, func(id Digest, logged idempotency.LoggedRecord) bool {
 		_, isReplaced := newest[id]
-		return isReplaced || logged.LogOffset <= min(commonOffset, outcomes.Through)
+		return isReplaced || logged.LogOffset <= confirmedThrough
 	})
 	return nil
 }
@@ -153,7 +172,12 @@ func (t *tailImport) commitRecords(records []idempotency.LoggedRecord) error {
 	if len(records) == 0 {
 		return nil
 	}
-	return t.commit(t.leader.ctx, t.leader, encodeImportEntry(records), nil)
+	return t.commit(t.leader.ctx, t.leader, encodeImportEntry(records), func() {
+		if t.uncutRecordCount += len(records); t.uncutRecordCount >= maxUncutImportCount {
+			t.uncutRecordCount, t.leader.mustCut = 0, true
+			t.leader.wakeUp()
+		}
+	})
 }
 
 // importDropTotals raises the totals of the log to stored. No batch adds to them meanwhile.

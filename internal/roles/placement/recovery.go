@@ -91,6 +91,9 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 			partition.StoredTails = append(slices.Clone(partition.StoredTails), tail)
 		}
 	}
+	if loss.IsLogLost {
+		addInitialTails(partition, loss.MayBeLostAfter, storageThrough)
+	}
 	loss.TailAfter = max(loss.TailAfter, storageThrough)
 	// The shards hold the salvaged records, so no replica may supply them again.
 	for _, salvage := range p.Layout.Salvages {
@@ -127,6 +130,16 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 		return Plan{}, Loss{}, err
 	}
 	return p.buildPlan(), loss, nil
+}
+
+// addInitialTails lets the new log of partition, which starts after logStart, import the outcomes that storage has. Those
+// from before the last log recovery are left out, because storage can have them without their batches.
+func addInitialTails(partition *cluster.Partition, logStart, storageThrough uint64) {
+	tails := []cluster.OffsetRange{{After: partitionrpc.GetRecoveryOffset(logStart), Through: logStart}, {After: logStart, Through: storageThrough}}
+	tails = filter(tails, func(tail cluster.OffsetRange) bool {
+		return tail.After < tail.Through && partitionrpc.GetRecoveryCount(tail.After) == partitionrpc.GetRecoveryCount(tail.Through)
+	})
+	partition.StoredTails, partition.InitialTailCount = slices.Concat(partition.StoredTails, tails), len(tails)
 }
 
 // AddShardLoss returns plan, which may be empty, with the loss of any part of the regrouped batches, or with isTotal of all.
