@@ -47,7 +47,13 @@ func (i injector) retryAfterLossOfAllOutcomes() {
 	holders := i.listMachinesWithRole(cluster.RoleStorage)
 	restorePower := cutPower(holders)
 	for _, holder := range holders {
-		i.removeFiles(holder, datadir.Storage+"/*/outcomes-*")
+		names, err := holder.disk.List(dataDirectory + "/" + datadir.Storage)
+		if err != nil {
+			i.failf("list the storage replicas of %s: %v", holder.name, err)
+		}
+		for _, name := range names {
+			i.removeFiles(holder, datadir.Storage+"/"+name+"/outcomes-*")
+		}
 	}
 	restorePower()
 	i.sleep(10 * time.Second)

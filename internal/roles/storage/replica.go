@@ -57,7 +57,8 @@ type replica struct {
 	spillStart  atomic.Uint64
 	writeErrors diskspace.ErrorTracker
 	// outcomes describes the log entries that store has taken or is about to take.
-	outcomes *outcomeFiles
+	outcomes      *outcomeFiles
+	outcomeExpiry outcomeExpiry
 	// hasDiverged is set until repairDivergence succeeds. It has resent the batches through resentThrough.
 	hasDiverged   atomic.Bool
 	resentThrough uint64
@@ -287,7 +288,8 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 			return replicaset.CauseDiskFull, errDiskLow
 		}
 		if spill.Outcomes != nil {
-			if err := errors.Join(r.outcomes.dropThrough(spill.Replicated, minOutcomeFileCount), r.outcomes.appendOutcomes(spill.Outcomes)); err != nil {
+			expired := r.outcomeExpiry.findExpiredOffset(r.outcomes, r.host.Clock.GetExpiryTime().Add(-min(outcomeRetention, r.host.Retention)))
+			if err := errors.Join(r.outcomes.dropThrough(min(spill.Replicated, expired), minOutcomeFileCount), r.outcomes.appendOutcomes(spill.Outcomes)); err != nil {
 				return replicaset.ClassifyError(err), err
 			}
 			if spill.Outcomes.Through < spill.Through {
