@@ -22,4 +22,4 @@ The independent check of the changes found that a seed from a snapshot lacks ent
 
 **Cost.** One more fsync for each segment on each storage replica, and about 60 bytes a batch on the wire. The files grow by as much while a log replica is down and has no replacement. After `recover`, the partition answers 503 until a storage replica with those offsets answers, or each that is down is attested.
 
-**What is left.** If all three logs are lost, or two logs and the storage replicas while shards keep the rows, no disk has the idempotency records. Nor does one for the last seconds of a spill whose log is unreadable. If every log is unreadable, their intact tables are not used. Expected failure: `known-issue-retry-after-the-loss-of-all-logs`.
+**What is left** is in [the loss of all logs](retry-after-the-loss-of-all-logs.md).

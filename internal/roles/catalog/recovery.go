@@ -39,9 +39,10 @@ func RecoverShards(input Input) (*Delta, []ShardLoss) {
 			}
 			var newDamage []cluster.Damage
 			for _, damage := range v.listUnrepairable(id, shard) {
-				acceptedIDs = append(acceptedIDs, damage.ID)
-				if !slices.Contains(d.AcceptedDamage, damage.ID) {
-					newDamage = append(newDamage, damage)
+				if slices.Contains(d.AcceptedDamage, damage.ID) {
+					acceptedIDs = append(acceptedIDs, damage.ID)
+				} else if !hasSilentNode {
+					acceptedIDs, newDamage = append(acceptedIDs, damage.ID), append(newDamage, damage)
 				}
 			}
 			if len(newDamage) > 0 {
@@ -90,8 +91,14 @@ func (v inventory) mayHaveCopy(id layout.ShardID, shard *layout.Shard) bool {
 		slices.ContainsFunc(v.reports[id], func(report copyReport) bool { return report.IsCopied || report.IsUnlisted || report.IsPartial })
 }
 
-// listUnrepairable returns the damage of shard for which a holder has consulted all other nodes of it.
+// listUnrepairable returns the damage of shard for which a holder has consulted all other nodes with a copy.
 func (v inventory) listUnrepairable(id layout.ShardID, shard *layout.Shard) []cluster.Damage {
+	nodes := slices.Concat(shard.Holders, shard.Joining)
+	for _, report := range v.reports[id] {
+		if report.IsUnlisted || report.IsPartial {
+			nodes = append(nodes, report.node)
+		}
+	}
 	var reported []cluster.Damage
 	for _, report := range v.reports[id] {
 		for _, damage := range report.Damage {
@@ -99,7 +106,7 @@ func (v inventory) listUnrepairable(id layout.ShardID, shard *layout.Shard) []cl
 				other := v.findSuccessor(listed)
 				return other != 0 && other != report.node && !slices.Contains(damage.Consulted, v.getNode(other).Epoch)
 			}
-			if slices.Contains(shard.Holders, report.node) && !slices.ContainsFunc(slices.Concat(shard.Holders, shard.Joining), mayHoldRows) {
+			if slices.Contains(shard.Holders, report.node) && !slices.ContainsFunc(nodes, mayHoldRows) {
 				reported = append(reported, damage)
 			}
 		}

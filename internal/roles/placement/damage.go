@@ -14,7 +14,8 @@ func (p *planner) acceptDamage(partition *cluster.Partition, survivors []cluster
 	for _, replica := range survivors {
 		for _, damage := range p.Replicas[replica.Epoch].Damage {
 			isInRaftLog := slices.ContainsFunc(survivors, func(other cluster.Replica) bool { return slices.Contains(damage.Unspilled, other.Epoch) })
-			if !isInRaftLog && hasConsultedAll(damage, replica, survivors) {
+			// The shards have the regrouped rows, and the replica is about to drop them.
+			if !isInRaftLog && damage.Through > p.Layout.GetFrontier(partition.ID) && hasConsultedAll(damage, replica, survivors) {
 				reported = append(reported, damage)
 			}
 		}

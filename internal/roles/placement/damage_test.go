@@ -30,6 +30,11 @@ func TestRecoveryAcceptsOnlyDamageForWhichEveryCopyWasConsulted(t *testing.T) {
 	}
 	reportDamage(0, cluster.Damage{ID: 2, Through: 9, LostRowCount: cluster.UnknownRowCount, Consulted: epochs})
 	reportDamage(1, cluster.Damage{ID: 3, Through: 9, LostRowCount: 70, Consulted: epochs})
+	m.Layout.Frontier = []uint64{9}
+	if _, _, err := RecoverPartition(m.Input, 0); !status.Is(err, status.Conflict) {
+		t.Fatalf("error = %v while the shards have the range, expected a conflict", err)
+	}
+	m.Layout.Frontier = nil
 	plan, loss, err := RecoverPartition(m.Input, 0)
 	if err != nil || len(loss.Damage) != 1 || loss.Damage[0].LostRowCount != 70 || loss.LostThrough != 0 {
 		t.Fatalf("loss = %+v, %v, expected only one range with 70 rows", loss, err)

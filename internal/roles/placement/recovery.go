@@ -53,7 +53,7 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 	for _, replica := range slices.Concat(partition.Log, partition.Storage) {
 		// A joining replica may be so new that its node does not know it yet.
 		needsReport := isSurvivor(replica) && replica.State != cluster.ReplicaJoining
-		if replica.State != cluster.ReplicaDestroying && (!p.Nodes[replica.Node].Up || (needsReport && !p.isReported(replica))) {
+		if p.mustReinstate(partition, replica) || replica.State != cluster.ReplicaDestroying && (!p.Nodes[replica.Node].Up || (needsReport && !p.isReported(replica))) {
 			return Plan{}, Loss{}, status.Errorf(status.Conflict,
 				"node %s (%s) has not reported its replica of partition %d: start the node, or attest that its disk is destroyed", p.Map.FindNode(replica.Node).Name, replica.Node, id)
 		}

@@ -51,10 +51,24 @@ func (p *planner) advanceReplicas(partition *cluster.Partition, k kind) {
 			}
 		case replica.State == cluster.ReplicaLeaving && isCurrent && !slices.Contains(report.Members, replica.Epoch) && p.mayDestroyLog(partition, replica):
 			p.setState(partition, k, replica.Epoch, cluster.ReplicaDestroying)
+		case !k.isLog() && p.mustReinstate(partition, replica):
+			p.setState(partition, k, replica.Epoch, cluster.ReplicaJoining)
 		}
 	}
 	p.removeReplicas(partition, k, func(replica cluster.Replica) bool {
 		return replica.State == cluster.ReplicaDestroying && p.Replicas[replica.Epoch].Destroyed
+	})
+}
+
+// mustReinstate reports whether replica is a released storage replica that its node, which is down,
+// must not delete at its return, because no member has all records any more.
+func (i Input) mustReinstate(partition *cluster.Partition, replica cluster.Replica) bool {
+	if replica.State != cluster.ReplicaDestroying || !i.Nodes[replica.Node].Down || i.isFailed(replica) || !slices.Contains(partition.Storage, replica) {
+		return false
+	}
+	return !slices.ContainsFunc(filter(partition.Storage, isMember), func(member cluster.Replica) bool {
+		_, isReported := i.Replicas[member.Epoch]
+		return member.Node == replica.Node || i.isComplete(member) && !i.isCorrupt(member) || !isReported && member.State == cluster.ReplicaActive && !i.Nodes[member.Node].Down
 	})
 }
 

@@ -1,0 +1,64 @@
+package simulation
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/assembly/config"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/testsupport/simdisk"
+)
+
+// listLargeSegmentHolders returns the machines with the segment of the large batch under directory.
+func (i injector) listLargeSegmentHolders(directory string) []*machine {
+	return slices.DeleteFunc(i.listMachinesWithRole(cluster.RoleStorage), func(m *machine) bool {
+		return !slices.ContainsFunc(i.disks.ListDurableFiles(m.disk)[0], func(file simdisk.DurableFile) bool {
+			return isSegmentPath(file.Path) && strings.HasPrefix(file.Path, getDirectoryPath(directory)) && len(file.Data) > 50<<10
+		})
+	})
+}
+
+// damageBesideReplacedCopy damages both current copies of a segment while a node that is down has a third.
+func (i injector) damageBesideReplacedCopy(directory string) {
+	i.deliverLargeBatch()
+	i.sleep(20 * time.Second)
+	replaced := i.listLargeSegmentHolders(directory)[1]
+	start := replaced.holdDown(stopKill)
+	i.sleep(i.config.RepairDelay + 30*time.Second)
+	holders := slices.DeleteFunc(i.listLargeSegmentHolders(directory), func(m *machine) bool { return m == replaced })
+	if len(holders) != 2 {
+		i.failf("%d running nodes hold the segment, expected 2", len(holders))
+	}
+	for _, holder := range holders {
+		i.damageLargeSegment(client.Replica{Node: holder.name}, directory, 50)
+	}
+	for range 3 {
+		ctx, cancel := context.WithTimeout(i.ctx, time.Minute)
+		c := holders[0].newClient()
+		if _, err := c.Count(ctx, newLargeBatchCount()); err == nil {
+			i.failf("the count succeeds, expected damage in both copies")
+		}
+		if _, err := c.RecoverPartition(ctx, 0); !client.HasStatus(err, http.StatusConflict) {
+			i.failf("the recovery returns %v, expected a 409", err)
+		}
+		cancel()
+		i.sleep(5 * time.Second)
+	}
+	start()
+	i.requireCount(newLargeBatchCount(), largeBatchRowCount)
+	i.isCorruptionExposed = true
+}
+
+func init() {
+	for directory, regroupInterval := range map[string]time.Duration{datadir.Storage: 0, datadir.Shards: time.Second} {
+		scenarios["replaced-copy-repairs-"+directory] = scenario{run: func(i injector) { i.damageBesideReplacedCopy(directory) }, configure: func(c *config.Config) {
+			configureShortWindows(c)
+			c.Partitions, c.Window, c.RegroupInterval, c.RepairDelay = 1, 6*time.Second, regroupInterval, 8*time.Second
+		}}
+	}
+}
