@@ -3,6 +3,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -115,12 +116,27 @@ func Load(path string) (Config, error) {
 	decoder := yaml.NewDecoder(bytes.NewReader(convertJSONToYAML(data)))
 	decoder.KnownFields(true)
 	if err = decoder.Decode(&config); err == nil || errors.Is(err, io.EOF) {
-		err = config.validate()
+		err = cmp.Or(checkLastDocument(decoder), config.validate())
 	}
 	if err != nil {
 		return config, fmt.Errorf("configuration %s: %w", path, err)
 	}
 	return config, nil
+}
+
+// checkLastDocument fails if decoder has a further YAML document that is not empty.
+func checkLastDocument(decoder *yaml.Decoder) error {
+	for {
+		var document any
+		switch err := decoder.Decode(&document); {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case document != nil:
+			return errors.New(`the file has several YAML documents, expected one: remove the "---" between them`)
+		}
+	}
 }
 
 // jsonString matches a string of a valid JSON document and, after a member name, its colon.

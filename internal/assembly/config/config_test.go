@@ -17,7 +17,7 @@ func loadText(t *testing.T, text string) (Config, error) {
 }
 
 func TestLoadOverridesOnlyGivenFields(t *testing.T) {
-	for _, text := range []string{"retention: 1h\nspill_quota: 2 MiB\n", `{"retention": "1h", "spill_quota": 2097152}`} {
+	for _, text := range []string{"retention: 1h\nspill_quota: 2 MiB\n", "---\nretention: 1h\nspill_quota: 2 MiB\n---\n# end\n", `{"retention": "1h", "spill_quota": 2097152}`} {
 		config, err := loadText(t, text)
 		if err != nil || config.Retention != time.Hour || config.SpillQuota != 2<<20 || config.CutInterval != Default().CutInterval {
 			t.Errorf("Load(%q) = %+v, %v", text, config, err)
@@ -32,12 +32,15 @@ func TestLoadNamesCauseOfError(t *testing.T) {
 	for text, expectedCause := range map[string]string{
 		"matching: {keys: [{key: traceId}]}":                       "keys[0].key is the name of a record field",
 		"matching: {keys: [{key: user.id, aliases: [host.name]}]}": "keys[0].aliases[0] identifies no single person",
-		"retension: 1h":                 "retension",
-		"retention: 30":                 "time.Duration",
-		"retention: 0s":                 "retention is 0s",
-		"cut_interval: 1m":              "cut_interval is 1m0s",
-		"spill_quota: large":            `size "large"`,
-		"matching: {keys: [{key: ''}]}": "matching",
+		"---\nretention: 1h\n---\npartitions: 3":                   "several YAML documents",
+		"---\n---\n---\nretention: 1h":                             "several YAML documents",
+		`{"retention": "1h"} {"partitions": 3}`:                    "document start",
+		"retension: 1h":                                            "retension",
+		"retention: 30":                                            "time.Duration",
+		"retention: 0s":                                            "retention is 0s",
+		"cut_interval: 1m":                                         "cut_interval is 1m0s",
+		"spill_quota: large":                                       `size "large"`,
+		"matching: {keys: [{key: ''}]}":                            "matching",
 	} {
 		if _, err := loadText(t, text); err == nil || !strings.Contains(err.Error(), expectedCause) {
 			t.Errorf("Load(%q) = %v, expected an error with %q", text, err, expectedCause)
