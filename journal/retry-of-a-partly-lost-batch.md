@@ -25,6 +25,8 @@ With the first condition removed, the erased linked record of `known-issue-retry
 
 A record can be stored twice if a resent batch keeps a position that has no rows, or if a second recovery gives up the whole batch but not its restoration.
 
+**A regression of the first version.** `lost-commit` stored a batch twice in 2 of 26 runs, because [the scan missed salvaged rows](scan-misses-salvaged-rows.md).
+
 **Result.** On seven processes, three concurrent retries of each batch, with and without gzip and an ID, left exactly the 1,499 records.
 
 **Tests.** The scenarios `retry-of-a-partly-lost-batch` and `retry-of-a-partly-lost-regrouped-batch`. The one above is the expected failure.

@@ -48,7 +48,7 @@ func checkCoverage(outcomes []outcome, partitionCount int, allowPartial bool) (C
 	slices.SortFunc(shards, func(a, b layout.ShardID) int {
 		return cmp.Or(cmp.Compare(b.Window, a.Window), cmp.Compare(a.Index, b.Index))
 	})
-	if first.Error == nil || allowPartial {
+	if shards = slices.Compact(shards); first.Error == nil || allowPartial {
 		if len(shards) > 0 {
 			partitions = make([]cluster.PartitionID, partitionCount)
 			for index := range partitions {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
@@ -56,6 +57,9 @@ type rowStream struct {
 // run reads the partitions, whose After is 0, wherever their rows are. It returns an error
 // only if that is fatal, if ctx has ended or if an outage has outlasted outageTimeout.
 func (s *rowStream) run(ctx context.Context, template *task, pinned *layout.Layout, partitions []target) ([]outcome, error) {
+	if err := s.runSalvagePass(ctx, template, pinned, partitions); err != nil {
+		return nil, err
+	}
 	for afterRound := layout.Round(0); ; {
 		task := template.withLayout(pinned)
 		task.Rounds.After = uint64(afterRound)
@@ -66,8 +70,7 @@ func (s *rowStream) run(ctx context.Context, template *task, pinned *layout.Layo
 				through = math.MaxUint64
 			}
 			if frontier > partition.After {
-				task.PartitionOffsets = append(task.PartitionOffsets, make([]store.Range, max(0, int(partition.Partition)+1-len(task.PartitionOffsets)))...)
-				task.PartitionOffsets[partition.Partition] = store.Range{After: partition.After, Through: min(frontier, through)}
+				task.setPartitionOffsets(partition.Partition, store.Range{After: partition.After, Through: min(frontier, through)})
 				partition.After = frontier
 			}
 			if through > partition.After {
@@ -89,6 +92,11 @@ func (s *rowStream) run(ctx context.Context, template *task, pinned *layout.Layo
 		}
 		s.windows = slices.DeleteFunc(slices.Clone(pinned.Windows), func(window *layout.Window) bool { return window.Through <= afterRound })
 	}
+}
+
+func (t *task) setPartitionOffsets(partition cluster.PartitionID, offsets store.Range) {
+	t.PartitionOffsets = append(t.PartitionOffsets, make([]store.Range, max(0, int(partition)+1-len(t.PartitionOffsets)))...)
+	t.PartitionOffsets[partition] = offsets
 }
 
 func (s *rowStream) listShardTargets(task *task, pinned *layout.Layout) []target {
