@@ -10,7 +10,7 @@ import (
 const (
 	// outcomeRetention lets a log that has lost every replica recognize the retries of a sender that was offline for six hours.
 	outcomeRetention = 7 * time.Hour
-	// maxOutcomeFileCount files are about 1 GiB.
+	// maxOutcomeFileCount files are 1 GiB, or more if single frames exceed maxOutcomeFileBytes.
 	maxOutcomeFileCount = 16 << 10
 )
 
