@@ -229,8 +229,8 @@ type Recovery struct {
 	// MayBeLostAfter is set if the log was re-formed: batches that were
 	// acknowledged before Time at a higher offset may be lost.
 	MayBeLostAfter *uint64 `json:"may_be_lost_after_offset,omitempty"`
-	// IdempotencyRecordsLost is set if no log replica was left: a retry of any
-	// earlier batch of the partition is stored again, and its drop counts restart.
+	// IdempotencyRecordsLost is set if no log replica was left: a retry of a batch
+	// whose outcome storage no longer has is stored again, and its drop counts are lost.
 	IdempotencyRecordsLost bool `json:"idempotency_records_lost,omitempty"`
 	// LostThrough is set if no storage replica had all records: those above LostAfter
 	// and through this offset are lost.
