@@ -15,6 +15,6 @@
 **What remains.** A round sees only link rows. If it finds at most 8 riders, it stores them as owners, which erase at once. So the records that it regroups go with such a rider, although 9 others precede the rule.
 
 - For a round before the rule change, no fix is possible without rewriting its owners.
-- For later ones I let rounds store no owners for one horizon. The test passed, but 1 of 16 seeds failed: a receipt lacked a downloaded export. From reading, exports rely on the owners of regrouped rows. That would have affected every export of 12 hours, so I took it out.
+- For later ones I let rounds store no owners for one horizon. The test passed, but 1 of 16 seeds failed: a receipt lacked a downloaded export. From reading, exports rely on the owners of regrouped rows. That would have affected every export of 12 hours, so I took it out. [A later fix](outdated-shared-traces.md) covers them.
 
-**Test.** `TestRecordsBeforeARuleChangeLinkAndShareTheirTraces`, whose case `shards/later rider` is the expected failure. With the binary of e9dc277, 31 records stay, before and after a round.
+**Test.** `TestRecordsBeforeARuleChangeLinkAndShareTheirTraces`. With the binary of e9dc277, 31 records stay, before and after a round.

@@ -4,11 +4,17 @@ import (
 	"context"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
 // discoveryCopies is the discovery.Copies and the regroup.Replicas of a node.
 type discoveryCopies struct{ *node }
+
+// ScanDerivedLinks covers the spills, the storage replicas and the shards.
+func (c discoveryCopies) ScanDerivedLinks(traces []record.TraceDigest, visit func(rows []record.Row) error) error {
+	return c.stores.ScanDerivedLinks(traces, visit)
+}
 
 // OpenStorage refuses a replica that no leader has compared. The rows of a lost
 // history would hide those that the log has at the same offsets (I12, I13).

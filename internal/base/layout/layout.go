@@ -145,6 +145,11 @@ type Layout struct {
 	AttemptFloor watermark.Stamp `json:"attempt_floor"`
 	// Frontier holds the last regrouped offset of each partition. Later partitions have 0.
 	Frontier []uint64 `json:"frontier"`
+	// No round after OutdatedRound has a row that was logged under a rule version below Rules.
+	Rules         uint64 `json:"rules,omitempty"`
+	OutdatedRound Round  `json:"outdated_round,omitempty"`
+	// UnownedFrontier is the Frontier of the last round that has omitted the owners of an unshared trace.
+	UnownedFrontier []uint64 `json:"unowned_frontier,omitempty"`
 	// Windows is sorted by ID.
 	Windows []*Window `json:"-"`
 	// LastWindow is the highest ID that may have been used.
@@ -175,6 +180,11 @@ func (l *Layout) GetFrontier(partition cluster.PartitionID) uint64 {
 		return 0
 	}
 	return l.Frontier[partition]
+}
+
+// MayLackOwners reports whether the row at offset of partition is not regrouped, or its round may have omitted its owners.
+func (l *Layout) MayLackOwners(partition cluster.PartitionID, offset uint64) bool {
+	return offset > l.GetFrontier(partition) || int(partition) < len(l.UnownedFrontier) && offset <= l.UnownedFrontier[partition]
 }
 
 // GetLastExpiredRound returns the round through which retention has removed the row shards.

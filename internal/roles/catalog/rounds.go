@@ -41,6 +41,10 @@ type Commit struct {
 	OldestArrival, NewestArrival time.Duration
 	// Stamp is the minimum of the stamps with which the holders have stored the runs.
 	Stamp watermark.Stamp
+	// Rules, unless 0, replaces Layout.Rules: the round takes the last rows that precede that version.
+	Rules uint64
+	// HasOmittedOwners makes Frontier the Layout.UnownedFrontier.
+	HasOmittedOwners bool
 }
 
 // RegisterRound makes the next round the attempt, which no earlier one can commit after. It opens a
@@ -80,6 +84,12 @@ func CommitRound(input Input, commit *Commit) (*Delta, error) {
 		shard.SizeBytes += commit.Runs[id.Kind][id.Index].SizeBytes
 	}
 	d.Committed, d.Frontier = commit.Round, slices.Clone(commit.Frontier)
+	if commit.Rules != 0 {
+		d.Rules, d.OutdatedRound = commit.Rules, commit.Round
+	}
+	if commit.HasOmittedOwners {
+		d.UnownedFrontier = d.Frontier
+	}
 	return d.buildDelta(), nil
 }
 

@@ -61,6 +61,8 @@ type testCluster struct {
 	copies map[copyID]*store.Store
 	// onOpen, unless nil, runs before a copy is opened, and can fail that.
 	onOpen func(copyID) error
+	// listDerivedLinks, unless nil, returns the derived links of a node.
+	listDerivedLinks func(cluster.NodeID) ([]record.Row, error)
 }
 
 func (c *testCluster) Map() *cluster.Map                            { return new(c.clusterMap) }
@@ -99,6 +101,14 @@ func (n testNode) OpenSpillThrough(_ context.Context, id cluster.PartitionID, _ 
 
 func (n testNode) OpenShard(_ context.Context, id layout.ShardID, _ layout.Round) (*store.Snapshot, error) {
 	return n.openCopy(copyID{node: n.id, shard: id})
+}
+
+func (n testNode) ScanDerivedLinks(_ []record.TraceDigest, visit func([]record.Row) error) error {
+	if n.listDerivedLinks == nil {
+		return nil
+	}
+	rows, err := n.listDerivedLinks(n.id)
+	return errors.Join(err, visit(rows))
 }
 
 func startCluster(t testing.TB) *testCluster {

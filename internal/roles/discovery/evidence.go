@@ -38,6 +38,10 @@ type evidence struct {
 	// owners is the merged owner list.
 	owners []record.Owner
 	erased []erasedOwner
+	// storedMarkers holds the Shared markers that a stored link row has.
+	storedMarkers []record.Owner
+	// hasUnlinkedRecord is set if a row has isUnlinked.
+	hasUnlinkedRecord bool
 	// erasedSet holds the owners of erased, and is nil up to maxTrackedOwnerCount of them.
 	erasedSet map[record.Owner]bool
 	// rounds covers every regrouped record, and lateRounds those before a late link.
@@ -49,6 +53,8 @@ func (e *evidence) addRow(added *row) {
 	for _, current := range added.owners {
 		e.owners = link.AddOwner(e.owners, current.Owner)
 		switch kind := link.GetKind(current.Owner); {
+		case kind == link.Shared && added.arrival != 0:
+			e.storedMarkers = link.AddOwner(e.storedMarkers, current.Owner)
 		case kind == link.Late:
 			e.lateRounds.extend(roundRange{layout.Round(link.GetMarkerNumber(current.Owner)), added.rounds.last})
 		case kind == link.Pending && (e.oldestPending == 0 || added.arrival < e.oldestPending):
@@ -64,6 +70,7 @@ func (e *evidence) addRow(added *row) {
 		}
 	}
 	e.rounds.extend(added.rounds)
+	e.hasUnlinkedRecord = e.hasUnlinkedRecord || added.isUnlinked
 	if added.arrival != 0 {
 		e.oldestArrival, e.newestArrival = min(cmp.Or(e.oldestArrival, added.arrival), added.arrival), max(e.newestArrival, added.arrival)
 	}

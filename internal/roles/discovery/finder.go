@@ -209,12 +209,17 @@ func (p *pass) resolveBufferedTraces(ctx context.Context) error {
 
 // readEvidence adds each row that request selects to the summary of its trace. It returns the result of readRows.
 func (p *pass) readEvidence(ctx context.Context, request readRequest, summariesByTrace map[record.TraceDigest]*evidence) (*layout.Layout, error) {
-	return p.readRows(ctx, request, Cursor{}, func(current *row) error {
+	return p.readRows(ctx, request, Cursor{}, collectEvidence(summariesByTrace))
+}
+
+// collectEvidence returns a visitor that adds each row to the summary of its trace.
+func collectEvidence(summariesByTrace map[record.TraceDigest]*evidence) func(*row) error {
+	return func(current *row) error {
 		if summary := summariesByTrace[current.trace]; summary != nil {
 			summary.addRow(current)
 		}
 		return nil
-	})
+	}
 }
 
 // resolveTraces reads all link rows of the sorted traces, and returns the tombstones that they lack.
@@ -232,9 +237,7 @@ func (p *pass) resolveTraces(ctx context.Context, traces []record.TraceDigest) (
 		err = p.addRecordEvidence(ctx, traces, summariesByTrace)
 	}
 	if err == nil && p.mayLackLinkRows(pinned) {
-		for index := 0; err == nil && index < len(summaries); index++ {
-			err = p.countDroppedValues(&summaries[index])
-		}
+		err = p.addRemovedValues(ctx, pinned, traces, summariesByTrace)
 	}
 	if err != nil {
 		return found, err

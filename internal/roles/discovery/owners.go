@@ -20,7 +20,7 @@ import (
 // ErrLinksLost is the permanent error of an OwnerResolver whose rows may have outlived their link rows.
 var ErrLinksLost = errors.New("link rows have expired, or a recovery has declared them lost, since the read has started")
 
-// OwnerResolver finds the owners of rows that were read before they were regrouped. It is safe for concurrent use.
+// OwnerResolver finds the owners of rows that were read before they were regrouped, or whose round has omitted them. It is safe for concurrent use.
 type OwnerResolver interface {
 	// NeedsOwners reports whether ResolveOwners looks row up.
 	NeedsOwners(row *record.Row) bool
@@ -35,6 +35,8 @@ type ownerResolver struct {
 	initial    *layout.Layout
 	initialMap *cluster.Map
 	start      Cursor
+	// hasLostLinks is set if the link rows of initial may lack the ninth value of a regrouped trace.
+	hasLostLinks bool
 }
 
 // NewOwnerResolver returns the resolver for a read that has yet to start, of each partition through offsets.
@@ -44,12 +46,18 @@ func (f *Finder) NewOwnerResolver(offsets []uint64) OwnerResolver {
 		if window.HasExpiredLinks {
 			r.start.round = window.Through
 		}
+		r.hasLostLinks = r.hasLostLinks || r.initial.HasLostLinks(window)
 	}
 	return r
 }
 
+func (r *ownerResolver) isRegrouped(row *record.Row) bool {
+	return row.Position.Offset <= r.initial.GetFrontier(cluster.PartitionID(row.Position.Partition))
+}
+
 func (r *ownerResolver) NeedsOwners(row *record.Row) bool {
-	return row.CanLink() && len(row.Owners) == 0 && row.Position.Offset > r.initial.GetFrontier(cluster.PartitionID(row.Position.Partition))
+	return row.CanLink() && len(row.Owners) == 0 && r.initial.MayLackOwners(cluster.PartitionID(row.Position.Partition), row.Position.Offset) &&
+		(!r.hasLostLinks || !r.isRegrouped(row))
 }
 
 func (r *ownerResolver) ResolveOwners(ctx context.Context, view *tombstone.View, chunks [][]record.Row) error {
@@ -62,12 +70,16 @@ func (r *ownerResolver) ResolveOwners(ctx context.Context, view *tombstone.View,
 			}
 		}
 	}
-	expiredOffsets, err := r.finder.readOwners(ctx, r.offsets, r.start, view, ownersByTrace)
+	start := r.start
+	if slices.ContainsFunc(unresolved, r.isRegrouped) {
+		start = Cursor{} // Link rows with omitted owners have late markers, and so do not expire.
+	}
+	expiredOffsets, err := r.finder.readOwners(ctx, r.offsets, start, view, ownersByTrace)
 	if err != nil {
 		return err
 	}
 	hasExpired := func(row *record.Row) bool {
-		return row.Position.Offset <= expiredOffsets[cluster.PartitionID(row.Position.Partition)]
+		return !r.isRegrouped(row) && row.Position.Offset <= expiredOffsets[cluster.PartitionID(row.Position.Partition)]
 	}
 	if slices.ContainsFunc(unresolved, hasExpired) || len(unresolved) > 0 && r.finder.hasLostLinksSince(r.initial, r.initialMap) {
 		return ErrLinksLost

@@ -50,10 +50,13 @@ type readRequest struct {
 	Sources []source `json:"sources"`
 	// ReadsRecords selects the link rows that the records of Traces would have, in place of the stored ones.
 	ReadsRecords bool `json:"reads_records,omitempty"`
+	// UnlinkedBefore is that of History.
+	UnlinkedBefore uint64 `json:"unlinked_before,omitempty"`
 }
 
-// source is a shard if Shard is set, else the spill or a storage replica of Partition.
+// source is a shard if Shard is set, all derived links of the node if IsDerived is, else the spill or a storage replica of Partition.
 type source struct {
+	IsDerived bool                `json:"is_derived,omitempty"`
 	Shard     *layout.ShardID     `json:"shard,omitempty"`
 	Partition cluster.PartitionID `json:"partition,omitempty"`
 	IsSpill   bool                `json:"is_spill,omitempty"`
@@ -80,6 +83,8 @@ type row struct {
 	// rounds is that of the segment, and empty for a row that is not regrouped.
 	rounds roundRange
 	owners []owner
+	// isUnlinked is set for a record with a time before readRequest.UnlinkedBefore.
+	isUnlinked bool
 }
 
 // owner has the sequence of its erasure, or 0 unless it is an erased subject or a pending marker.
@@ -89,7 +94,7 @@ type owner struct {
 }
 
 func appendRow(dst []byte, r *row) []byte {
-	dst = append(append(dst, rowRecord), r.trace[:]...)
+	dst = append(append(dst, rowRecord, codec.EncodeBool(r.isUnlinked)), r.trace[:]...)
 	for _, number := range [...]uint64{uint64(r.arrival), uint64(r.rounds.first), uint64(r.rounds.last), uint64(len(r.owners))} {
 		dst = binary.AppendUvarint(dst, number)
 	}
@@ -101,6 +106,7 @@ func appendRow(dst []byte, r *row) []byte {
 
 // decode reuses the memory of r.owners.
 func (r *row) decode(input *codec.Decoder) {
+	r.isUnlinked = input.ReadUint8() != 0
 	copy(r.trace[:], input.ReadBytes(uint64(traceBytes)))
 	r.arrival, r.owners = time.Duration(input.ReadUvarint()), r.owners[:0]
 	r.rounds = roundRange{layout.Round(input.ReadUvarint()), layout.Round(input.ReadUvarint())}

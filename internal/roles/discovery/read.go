@@ -107,16 +107,21 @@ func (p *pass) listStorageNodes(id cluster.PartitionID) []cluster.NodeID {
 
 func (p *pass) isAvoided(node cluster.NodeID) bool { return p.hasFailed[node] || p.View.IsDown(node) }
 
-// readRows calls visit, never concurrently, for each row after start that request selects.
-// A row may repeat. It returns the layout under which the read is complete.
-func (p *pass) readRows(ctx context.Context, request readRequest, start Cursor, visit func(*row) error) (*layout.Layout, error) {
-	pinned, visitMutex := p.GetLayout(), platform.NewSemaphore(1)
-	request.Head, request.After, request.Through = p.Head, p.After, p.Through
-	decode := func(frame []byte) ([]outcome, error) {
+// newFrameDecoder returns decodeFrame for concurrent callers. It never calls visit concurrently.
+func newFrameDecoder(visit func(*row) error) func(frame []byte) ([]outcome, error) {
+	visitMutex := platform.NewSemaphore(1)
+	return func(frame []byte) ([]outcome, error) {
 		visitMutex.AcquireUninterruptibly()
 		defer visitMutex.Release()
 		return decodeFrame(frame, visit)
 	}
+}
+
+// readRows calls visit, never concurrently, for each row after start that request selects.
+// A row may repeat. It returns the layout under which the read is complete.
+func (p *pass) readRows(ctx context.Context, request readRequest, start Cursor, visit func(*row) error) (*layout.Layout, error) {
+	pinned, decode := p.GetLayout(), newFrameDecoder(visit)
+	request.Head, request.After, request.Through = p.Head, p.After, p.Through
 	for targets := p.listTargets(pinned, start, request.Traces != nil); len(targets) > 0; {
 		targetsByNode := map[cluster.NodeID][]*target{}
 		for _, current := range targets {

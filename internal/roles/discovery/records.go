@@ -25,6 +25,12 @@ type History struct {
 	OutdatedThrough time.Duration
 	// ListDigests returns those of the tombstones with the sequence erasure.
 	ListDigests func(erasure uint64) ([]record.SubjectDigest, error)
+	// The cluster has recorded no link before UnlinkedBefore, in Unix nanoseconds. CountUnlinkedErasures
+	// returns how many subjects the first release has erased until then, or at least link.MaxValueCount.
+	UnlinkedBefore        uint64
+	CountUnlinkedErasures func() (int, error)
+	// SharedTraces, unless nil, keeps the Shared markers that no link row has.
+	SharedTraces SharedTraceStore
 }
 
 // arrivalRange is the cluster uptimes in [first, last].
@@ -39,23 +45,44 @@ func (p *pass) addRecordEvidence(ctx context.Context, traces []record.TraceDiges
 	if p.History.OutdatedThrough == 0 && !p.isDerived {
 		return nil
 	}
-	request, oldestArrival := readRequest{ReadsRecords: true}, p.Clock.GetUptime()
-	for _, trace := range traces {
-		if summary := summariesByTrace[trace]; summary.erasesRecords(p.KeyGroups) {
-			request.Traces, oldestArrival = append(request.Traces, trace[:]...), min(oldestArrival, summary.oldestArrival)
-		}
-	}
-	if request.Traces == nil {
+	request := readRequest{ReadsRecords: true, UnlinkedBefore: p.History.UnlinkedBefore}
+	defer func() { p.recordArrivals = nil }()
+	if request.Traces, p.recordArrivals = p.selectErasedTraces(traces, summariesByTrace); request.Traces == nil {
 		return nil
 	}
-	// A link reaches back one horizon, and the values that keep those records one more.
-	p.recordArrivals = &arrivalRange{oldestArrival - 2*p.Horizon, p.History.OutdatedThrough}
-	if p.isDerived {
-		p.recordArrivals = &arrivalRange{-AnyArrival, AnyArrival}
+	linkedValueCounts := make([]int, len(traces))
+	for index, trace := range traces {
+		linkedValueCounts[index] = len(summariesByTrace[trace].listValues(link.PersonKey))
 	}
-	defer func() { p.recordArrivals = nil }()
 	_, err := p.readEvidence(ctx, request, summariesByTrace)
+	for index, trace := range traces {
+		// A phone can send old times to any release. Its values then have link rows.
+		if summary := summariesByTrace[trace]; !p.isDerived && len(summary.listValues(link.PersonKey)) == linkedValueCounts[index] {
+			summary.hasUnlinkedRecord = false
+		}
+	}
 	return err
+}
+
+// selectErasedTraces returns, as readRequest.Traces, those of the sorted traces that would lose
+// records, and the arrivals at which their values may lack link rows.
+func (p *pass) selectErasedTraces(traces []record.TraceDigest, summariesByTrace map[record.TraceDigest]*evidence) (selected []byte, _ *arrivalRange) {
+	oldestArrival := p.Clock.GetUptime()
+	for _, trace := range traces {
+		if summary := summariesByTrace[trace]; summary.erasesRecords(p.KeyGroups) {
+			selected, oldestArrival = append(selected, trace[:]...), min(oldestArrival, summary.oldestArrival)
+		}
+	}
+	if p.isDerived {
+		return selected, &arrivalRange{-AnyArrival, AnyArrival}
+	}
+	// A link reaches back one horizon, and the values that keep those records one more.
+	return selected, &arrivalRange{oldestArrival - 2*p.Horizon, p.History.OutdatedThrough}
+}
+
+// listValues returns the subjects of key among e.owners.
+func (e *evidence) listValues(key record.KeyID) []record.Owner {
+	return slices.DeleteFunc(slices.Clone(e.owners), func(known record.Owner) bool { return known.Key != key || link.GetKind(known) != link.Subject })
 }
 
 // mayLackLinkRows reports whether an erased value of a trace may be in no link row under the layout pinned.
@@ -73,7 +100,7 @@ func (e *evidence) erasesRecords(groups link.KeyGroups) bool {
 // value. The stored record with that value is erased, and may have left no link row.
 func (p *pass) countDroppedValues(summary *evidence) error {
 	for _, marker := range summary.erased {
-		values := slices.DeleteFunc(slices.Clone(summary.owners), func(known record.Owner) bool { return known.Key != marker.Key || link.GetKind(known) != link.Subject })
+		values := summary.listValues(marker.Key)
 		if link.GetKind(marker.Owner) != link.Pending || len(values) != link.MaxValueCount {
 			continue
 		}

@@ -38,6 +38,8 @@ type Copies interface {
 	CheckFrontier(snapshot *store.Snapshot, partition cluster.PartitionID, frontier uint64) error
 	OpenSpillThrough(ctx context.Context, partition cluster.PartitionID, through uint64) (*store.Snapshot, error)
 	OpenShard(ctx context.Context, id layout.ShardID, through layout.Round) (*store.Snapshot, error)
+	// ScanDerivedLinks is store.Manager.ScanDerivedLinks.
+	ScanDerivedLinks(traces []record.TraceDigest, visit func(rows []record.Row) error) error
 }
 
 type server struct {
@@ -67,6 +69,7 @@ type shardRoute struct {
 // scan runs one readRequest.
 type scan struct {
 	request *readRequest
+	copies  Copies
 	// view settles rows, and erased, which ends at request.Through, decides which owners are erased.
 	view, erased  *tombstone.View
 	selection     store.LinkSelection
@@ -87,7 +90,7 @@ func (s *server) handleRead(ctx context.Context, _ cluster.NodeID, request *read
 		return err
 	}
 	current := &scan{
-		request: request, view: view, erased: view.Truncate(request.Through), tracesByRoute: map[shardRoute][]record.TraceDigest{},
+		request: request, copies: s.copies, view: view, erased: view.Truncate(request.Through), tracesByRoute: map[shardRoute][]record.TraceDigest{},
 		sources: make([]openedSource, len(request.Sources)), outputMutex: platform.NewSemaphore(1), output: output,
 	}
 	if err := current.prepareSelection(); err != nil {
@@ -95,6 +98,9 @@ func (s *server) handleRead(ctx context.Context, _ cluster.NodeID, request *read
 	}
 	// Every snapshot is taken first, so that a long scan outlasts later commits of the layout.
 	for index, requested := range request.Sources {
+		if requested.IsDerived {
+			continue
+		}
 		opened := &current.sources[index]
 		if opened.snapshot, opened.err = s.openSource(openContext, requested); opened.err == nil {
 			defer opened.snapshot.Release()
@@ -103,7 +109,7 @@ func (s *server) handleRead(ctx context.Context, _ cluster.NodeID, request *read
 	}
 	var narrower store.LinkNarrower
 	for index, opened := range current.sources {
-		if opened.err == nil && ctx.Err() == nil && !request.Sources[index].isRowShard() {
+		if opened.snapshot != nil && opened.err == nil && ctx.Err() == nil && !request.Sources[index].isRowShard() {
 			current.sources[index].selection.Traces = narrower.NarrowTraces(opened.snapshot, opened.selection.Traces)
 			current.sources[index].selection.Owners = narrower.NarrowOwners(opened.snapshot, opened.selection.Owners)
 		}
@@ -203,7 +209,9 @@ func (w *worker) run(ctx context.Context) error {
 		}
 		opened, result := &w.sources[index], outcome{Index: index}
 		err := opened.err
-		if err == nil {
+		if w.request.Sources[index].IsDerived {
+			err = w.copies.ScanDerivedLinks(w.selection.Traces, w.addDerivedLinks)
+		} else if err == nil {
 			result.Start, result.ExpiredThrough = opened.snapshot.Start(), opened.snapshot.FindLastExpiredOffset()
 			scanSource, addRows := opened.snapshot.ScanLinks, w.addRows
 			if w.request.ReadsRecords || w.request.Sources[index].isRowShard() {
@@ -261,12 +269,25 @@ func (w *worker) addRecords(records []record.Row, rounds roundRange) error {
 	}
 	for index := range records {
 		w.row = row{trace: w.view.Digester().DigestTrace(&records[index].TraceID), rounds: rounds, owners: w.row.owners[:0]}
+		w.row.isUnlinked = records[index].Time < w.request.UnlinkedBefore
 		for ; len(namings) > 0 && int(namings[0].RowIndex) == index; namings = namings[1:] {
 			w.row.owners = append(w.row.owners, owner{Owner: namings[0].Owner})
 		}
 		if len(w.row.owners) > 0 || index == 0 || records[index].TraceID != records[index-1].TraceID {
 			w.frame = appendRow(w.frame, &w.row)
 		}
+	}
+	return w.flushIfDue()
+}
+
+// addDerivedLinks sends the values that removed records have named. As in addRecords, they have no erasure.
+func (w *worker) addDerivedLinks(rows []record.Row) error {
+	for index := range rows {
+		w.row = row{trace: rows[index].TraceID, owners: w.row.owners[:0]}
+		for _, named := range rows[index].Owners {
+			w.row.owners = append(w.row.owners, owner{Owner: named})
+		}
+		w.frame = appendRow(w.frame, &w.row)
 	}
 	return w.flushIfDue()
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/clusterclock"
 	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/roles/controller"
 	"github.com/torvik/tombline/internal/roles/discovery"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -210,8 +212,42 @@ func (s *Service) getOutdatedThrough() time.Duration {
 	}
 }
 
+// GetLinkRules returns the newest rule version, or 0 if no record precedes a rule change, and whether every partition has logged it.
+func (s *Service) GetLinkRules() (version uint64, isLogged bool) {
+	switch isUpgraded, state := s.isUpgraded.Load(), s.state.Load(); {
+	case !isUpgraded:
+		// The rule change of an upgrade may not be committed yet.
+		return math.MaxUint64, false
+	case state.Head.Rules > state.Links.Discovered:
+		return state.Head.Rules, false
+	case state.Links.OutdatedThrough == 0:
+		return 0, true
+	default:
+		return state.Head.Rules, true
+	}
+}
+
 func (s *Service) getHistory() discovery.History {
-	return discovery.History{OutdatedThrough: s.getOutdatedThrough(), ListDigests: s.listDigests}
+	since := cmp.Or(s.state.Load().Links.Since, math.MaxInt64)
+	return discovery.History{
+		OutdatedThrough: s.getOutdatedThrough(), ListDigests: s.listDigests, SharedTraces: sharedTraceStore{s},
+		UnlinkedBefore: uint64(since), CountUnlinkedErasures: func() (int, error) { return countUnlinkedErasures(s.group, since) },
+	}
+}
+
+// countUnlinkedErasures counts the subjects that the first release has erased before the time since. It stops at link.MaxValueCount.
+func countUnlinkedErasures(reader control.Reader, since int64) (subjectCount int, _ error) {
+	if isFirstRelease, err := controller.WasFormedWithOlderMatcher(reader, keylessMatcherVersion); err != nil || !isFirstRelease {
+		return 0, err
+	}
+	err := scanErasures(reader, 0, func(erasure erasureRecord) bool {
+		if erasure.requestedAt >= since {
+			return false
+		}
+		subjectCount += erasure.SubjectCount
+		return subjectCount < link.MaxValueCount
+	})
+	return subjectCount, err
 }
 
 // listDigests returns those of the tombstones with the sequence erasure.

@@ -66,6 +66,8 @@ type linkBatch struct {
 }
 
 type appendLinksRequest struct {
+	// SharedTraces, unless nil, is the only field. It takes no sequence.
+	SharedTraces *shareTracesRequest `json:"shared_traces,omitempty"`
 	// Batch has no Through.
 	Batch linkBatch `json:"batch"`
 	// Links is a result of encodeLinks, with EntryCount entries.
@@ -216,6 +218,9 @@ func (w *ledgerWriter) startLinks(*struct{}) error {
 
 // appendLinks stores the link tombstones apart from their delta, which then stays the same when they expire.
 func (w *ledgerWriter) appendLinks(request *appendLinksRequest) error {
+	if request.SharedTraces != nil {
+		return w.addSharedTraces(request.SharedTraces)
+	}
 	batch, links := request.Batch, &w.state.Links
 	batch.Through = w.state.Head.Sequence + request.EntryCount
 	if request.QueueID != nil {
@@ -313,5 +318,5 @@ func (w *ledgerWriter) expireLinks(request *uptimeRequest) error {
 		w.tx.Delete(makeKey(linkPrefix, through))
 		w.state.Links.ExpiredThrough = max(w.state.Links.ExpiredThrough, through)
 	}
-	return w.skipSequences(w.state.Head.Sequence + 1)
+	return errors.Join(expireSharedTraces(w.tx, request.Uptime), w.skipSequences(w.state.Head.Sequence+1))
 }

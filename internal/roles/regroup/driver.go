@@ -60,6 +60,8 @@ type DriverConfig struct {
 	// FlushPartition returns an offset that covers every acknowledged record of partition, and that segments reach.
 	// It may wait maxCutDelay for a cut.
 	FlushPartition func(ctx context.Context, partition cluster.PartitionID, maxCutDelay time.Duration) (uint64, error)
+	// GetLinkRules, unless nil, is erasure.Service.GetLinkRules.
+	GetLinkRules func() (version uint64, isLogged bool)
 	// A round starts each Interval, or never if that is 0, and takes the rows that are older than Delay.
 	Interval, Delay     time.Duration
 	Window, LinkHorizon time.Duration
@@ -97,6 +99,8 @@ type term struct {
 	// flushes holds those of the last rounds, oldest first. The newest may be in progress.
 	flushes  []*flush
 	flushers sync.WaitGroup
+	// ruleFlush, unless nil, is the first flush that a round has used with its loggedRules and its recoveryCount.
+	ruleFlush *flush
 }
 
 type suspicion struct {

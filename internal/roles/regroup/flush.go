@@ -24,6 +24,8 @@ type flush struct {
 	startedAt      time.Duration
 	// recoveryCount is the sum of cluster.Partition.LogRecoveryCount at that time.
 	recoveryCount uint64
+	// loggedRules is a rule version that every partition had logged at that time, or 0.
+	loggedRules uint64
 	// offsets and err are set before isDone is closed.
 	offsets []uint64
 	err     error
@@ -64,6 +66,9 @@ func (d *Driver) getMaxCutDelay() time.Duration {
 // logged. During a backlog, a round so neither waits for storage nor reads all later link rows.
 func (t *term) waitForFlush(ctx context.Context, next *plan) (*flush, error) {
 	started := &flush{startedAt: t.Clock.GetUptime(), isDone: make(chan struct{})}
+	if version, isLogged := t.getLinkRules(); isLogged {
+		started.loggedRules = version
+	}
 	for _, replica := range next.replicas {
 		started.earlierOffsets = append(started.earlierOffsets, replica.Offsets.Through)
 	}

@@ -127,7 +127,9 @@ func (a *attempt) runJoin(linkShard uint32, j *join) error {
 		return err
 	}
 	pacer = a.startPacer()
-	j.table.addLateMarkers(a.Round, a.omitsOwnersOf, pacer.yieldIfDue)
+	if j.table.addLateMarkers(a.Round, a.omitsOwnersOf, pacer.yieldIfDue) {
+		a.updateResult(func(r *result) { r.HasOmittedOwners = true })
+	}
 	pacer.stop()
 	close(j.isJoined)
 	rows := make([]record.Row, probeBatchSize)
@@ -151,10 +153,11 @@ func (a *attempt) runJoin(linkShard uint32, j *join) error {
 	})
 }
 
-// omitsOwnersOf reports whether the rows of the trace with the owner list owners get no owners. A stored owner erases
-// its row at once, so discovery decides for a trace that is shared under one key, with the rules of the erasure.
-func (a *attempt) omitsOwnersOf(owners []record.Owner) bool {
-	return a.OmitsOwners || len(owners) > 1 && a.view.Matcher().KeyGroups().MayBecomeShared(owners)
+// omitsOwnersOf reports whether the rows of trace, which has the owner list owners, get no owners. A stored owner erases its row at
+// once, so discovery decides, with the rules of the erasure, for a trace that is shared under one key or precedes a rule change.
+func (a *attempt) omitsOwnersOf(trace *traceState, owners []record.Owner) bool {
+	isOutdated := trace.roundSpan > 0 && a.Round-layout.Round(trace.roundSpan) <= a.layout.OutdatedRound
+	return a.OmitsOwners || isOutdated || len(owners) > 1 && a.view.Matcher().KeyGroups().MayBecomeShared(owners)
 }
 
 // sendOwners writes one message with the subjects of each trace that source to has sent.
@@ -169,7 +172,7 @@ func (a *attempt) sendOwners(to cluster.NodeID, linkShard uint32, w io.Writer) e
 	return codec.WriteMessage(w, message)
 }
 
-func (j *join) encodeOwners(input *joinInput, groups link.KeyGroups, omitsOwners func([]record.Owner) bool, pace func()) []byte {
+func (j *join) encodeOwners(input *joinInput, groups link.KeyGroups, omitsOwners func(*traceState, []record.Owner) bool, pace func()) []byte {
 	var encoder record.OwnerCodec
 	var subjects []record.Owner
 	var lists [1 << 10][]record.Owner
@@ -179,8 +182,8 @@ func (j *join) encodeOwners(input *joinInput, groups link.KeyGroups, omitsOwners
 		for position, index := range indexes {
 			lists[position] = j.table.getOwners(&j.table.traces[index])
 		}
-		for _, owners := range lists[:len(indexes)] {
-			if subjects = subjects[:0]; !omitsOwners(owners) {
+		for position, owners := range lists[:len(indexes)] {
+			if subjects = subjects[:0]; !omitsOwners(&j.table.traces[indexes[position]], owners) {
 				subjects = groups.AppendSubjects(subjects, owners)
 			}
 			message = encoder.AppendOwners(message, subjects)

@@ -44,7 +44,7 @@ type plan struct {
 	partCount                    int
 	rowCount, sizeBytes          int64
 	oldestArrival, newestArrival time.Duration
-	// omitsOwners is set if the round has no lookahead. Its rows then get no owners, and its link rows late markers.
+	// omitsOwners is set if the round has no lookahead, or rows before a rule change remain. Its rows then get no owners, and its link rows late markers.
 	omitsOwners bool
 	// limitUsage is the highest weight of a source over its limit.
 	limitUsage float64

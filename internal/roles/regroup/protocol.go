@@ -161,6 +161,8 @@ type result struct {
 	Runs     []builtRun `json:"runs"`
 	Split    work       `json:"split"`
 	Build    work       `json:"build"`
+	// HasOmittedOwners is the result of traceTable.addLateMarkers for any join of the node.
+	HasOmittedOwners bool `json:"has_omitted_owners,omitempty"`
 	// IsNearLimit is set if the slices of a round of twice the size would not fit.
 	IsNearLimit bool     `json:"is_near_limit,omitempty"`
 	Failure     *failure `json:"failure,omitempty"`

@@ -107,6 +107,8 @@ func (t *term) runRound(ctx context.Context, current *layout.Layout, next *plan,
 		t.flushes = nil
 		return err
 	}
+	isOutdated, reachedRules := t.checkOutdatedRows(current, next, flushed)
+	next.omitsOwners = next.omitsOwners || isOutdated
 	// The rows of a window expire with the newest.
 	if open := current.FindOpenWindow(); open != nil && !open.IsEmpty() && next.newestArrival-open.OldestArrival > t.Window {
 		if _, err := t.Registry.CloseWindow(ctx); err != nil {
@@ -128,6 +130,7 @@ func (t *term) runRound(ctx context.Context, current *layout.Layout, next *plan,
 		t.logger.Error("a round of regrouping is inconsistent and is repeated", "error", err)
 		return err
 	}
+	commit.Rules = reachedRules
 	if _, err := t.Registry.CommitRound(ctx, commit); err != nil {
 		return err
 	}
@@ -212,6 +215,7 @@ func buildCommit(registered *layout.Layout, next *plan, results []*result) (*cat
 	}
 	var sent, received counts
 	for _, outcome := range results {
+		commit.HasOmittedOwners = commit.HasOmittedOwners || outcome.HasOmittedOwners
 		sent.add(outcome.Sent)
 		received.add(outcome.Received)
 		for _, run := range outcome.Runs {

@@ -179,24 +179,27 @@ func (t *traceTable) addHistory(trace *traceState, previous *historyRow, round l
 }
 
 // addLateMarkers marks as late, after addHistory, the subjects of each trace whose rows get no owners in round.
-func (t *traceTable) addLateMarkers(round layout.Round, omitsOwners func([]record.Owner) bool, pace func()) {
+// It reports whether one of those is not shared under link.PersonKey.
+func (t *traceTable) addLateMarkers(round layout.Round, omitsOwners func(*traceState, []record.Owner) bool, pace func()) (hasOmittedOwners bool) {
 	const paceTraceCount = 1 << 12
 	for index := range t.traces {
 		if index%paceTraceCount == 0 {
 			pace()
 		}
 		trace := &t.traces[index]
-		if !omitsOwners(t.getOwners(trace)) {
+		if !omitsOwners(trace, t.getOwners(trace)) {
 			continue
 		}
 		marked := append(t.scratch[:0], t.getOwners(trace)...)
 		for _, owner := range t.getOwners(trace) {
 			if link.GetKind(owner) == link.Subject {
 				marked = link.AddOwner(marked, link.NewLateMarker(owner.Key, uint64(round)))
+				hasOmittedOwners = hasOmittedOwners || !link.IsShared(marked, link.PersonKey)
 			}
 		}
 		t.setOwners(trace, marked, nil)
 	}
+	return hasOmittedOwners
 }
 
 // fillLinkRow sets the fields that the link row of trace has in round. A link tombstone must not

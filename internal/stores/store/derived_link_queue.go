@@ -25,7 +25,7 @@ type derivedLinkGroup struct {
 	number uint64
 	// limit is the highest stamp that the set may acknowledge. It is zero after a restart.
 	limit watermark.Stamp
-	// links is nil once the file is durable.
+	// links is nil once the file is durable. It changes only under Set.mutex.
 	links []derivedLink
 }
 
@@ -95,7 +95,9 @@ func (s *Set) storeDerivedLinks() error {
 		if err := s.writeFile(fmt.Sprintf(derivedLinksNameFormat, group.number), sealPayload(derivedLinksMagic, encodeDerivedLinks(group.links))); err != nil {
 			return err
 		}
+		s.mutex.Lock()
 		group.links = nil
+		s.mutex.Unlock()
 	}
 	return nil
 }
@@ -112,20 +114,26 @@ func (s *Set) readOldestDerivedLinks() (links []derivedLink, _ []*derivedLinkGro
 		if links = append(links, group.links...); group.links != nil {
 			continue
 		}
-		data, err := platform.ReadFile(s.env.FS, s.getGroupPath(group))
-		if err == nil {
-			data, err = unsealPayload(derivedLinksMagic, data)
-		}
-		if err == nil {
-			links, err = appendDecodedLinks(links, data)
-		}
-		if errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist) {
+		var err error
+		if links, err = s.appendStoredLinks(links, group); errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist) {
 			s.env.Logger.Error("a file of derived links is damaged; only the other copies of their records can supply them", "path", s.getGroupPath(group))
 		} else if err != nil {
 			return nil, nil, err
 		}
 	}
 	return links, groups, nil
+}
+
+// appendStoredLinks appends the links in the file of group.
+func (s *Set) appendStoredLinks(dst []derivedLink, group *derivedLinkGroup) ([]derivedLink, error) {
+	data, err := platform.ReadFile(s.env.FS, s.getGroupPath(group))
+	if err == nil {
+		data, err = unsealPayload(derivedLinksMagic, data)
+	}
+	if err != nil {
+		return dst, err
+	}
+	return appendDecodedLinks(dst, data)
 }
 
 // deleteDerivedLinks removes groups, which are the oldest. Their files have the digests of erased subjects, so the watermark rises last.

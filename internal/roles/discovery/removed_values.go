@@ -1,0 +1,115 @@
+package discovery
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+// A value without a link row is in its record, then in the derived link of the store that removes that record,
+// and then, if its trace is shared, in a SharedTraceStore. A pass reads those in the same order, so it misses none.
+
+// SharedTrace lists the keys of which Trace has named more than link.MaxValueCount values.
+type SharedTrace struct {
+	Trace record.TraceDigest
+	Keys  []record.KeyID
+}
+
+// SharedTraceStore keeps shared traces for as long as their records.
+type SharedTraceStore interface {
+	// ReadSharedKeys returns the Keys of every AddSharedTraces that has returned for trace.
+	ReadSharedKeys(trace record.TraceDigest) ([]record.KeyID, error)
+	AddSharedTraces(ctx context.Context, traces []SharedTrace) error
+}
+
+// addRemovedValues completes the summaries of the sorted traces with the values whose records are removed and have no link row.
+func (p *pass) addRemovedValues(ctx context.Context, pinned *layout.Layout, traces []record.TraceDigest, summariesByTrace map[record.TraceDigest]*evidence) error {
+	selected, arrivals := p.selectErasedTraces(traces, summariesByTrace)
+	if selected != nil && (arrivals.first <= arrivals.last || slices.ContainsFunc(pinned.Windows, pinned.HasLostLinks)) {
+		if err := p.readDerivedLinks(ctx, selected, summariesByTrace); err != nil {
+			return err
+		}
+	}
+	countErasures := sync.OnceValues(p.History.CountUnlinkedErasures)
+	for _, summary := range summariesByTrace {
+		if err := cmp.Or(p.countDroppedValues(summary), summary.addUnlinkedErasures(countErasures)); err != nil {
+			return err
+		}
+	}
+	if p.History.SharedTraces == nil {
+		return nil
+	}
+	return synchronizeSharedTraces(ctx, p.History.SharedTraces, traces, summariesByTrace)
+}
+
+// readDerivedLinks adds the derived links of all nodes for selected, a readRequest.Traces. Reads and
+// ingest can wait for any pass but one of derived links, so only that fails if a node does not answer.
+func (p *pass) readDerivedLinks(ctx context.Context, selected []byte, summariesByTrace map[record.TraceDigest]*evidence) error {
+	decode := newFrameDecoder(collectEvidence(summariesByTrace))
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentCallCount)
+	for _, node := range p.Map.Nodes {
+		hasStores := (node.HasRole(cluster.RoleStorage) || node.HasRole(cluster.RoleCollector)) && !node.Decommissioned && !node.Quarantined && node.AttestedBy == ""
+		if !hasStores || !p.isDerived && p.isAvoided(node.ID) {
+			continue
+		}
+		group.Go(func() error {
+			current := &target{source: source{IsDerived: true}}
+			err := p.readNode(groupContext, node.ID, readRequest{Traces: selected}, []*target{current}, decode)
+			if err == nil && p.isDerived && current.result.Error != nil {
+				return &SourceError{Consumer: cluster.Consumer{Kind: cluster.ConsumerStorage, Node: node.ID}, Cause: fmt.Errorf("read the derived links of node %s: %w", node.Name, current.result.Error)}
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// addUnlinkedErasures makes a trace of the first release shared if it still names several people, and the
+// people whose records that release has removed would bring it above link.MaxValueCount.
+func (e *evidence) addUnlinkedErasures(countErasures func() (int, error)) error {
+	if !e.hasUnlinkedRecord {
+		return nil
+	}
+	erasureCount, err := countErasures()
+	if valueCount := len(e.listValues(link.PersonKey)); valueCount > 1 && valueCount+erasureCount > link.MaxValueCount {
+		e.owners = link.AddOwner(e.owners, link.NewSharedMarker(link.PersonKey))
+	}
+	return err
+}
+
+// synchronizeSharedTraces adds the Shared markers of store to the summaries of traces, and those that no link row has to store.
+func synchronizeSharedTraces(ctx context.Context, store SharedTraceStore, traces []record.TraceDigest, summariesByTrace map[record.TraceDigest]*evidence) error {
+	var added []SharedTrace
+	for _, trace := range traces {
+		storedKeys, err := store.ReadSharedKeys(trace)
+		if err != nil {
+			return err
+		}
+		summary, shared := summariesByTrace[trace], SharedTrace{Trace: trace}
+		for _, known := range summary.owners {
+			if link.GetKind(known) == link.Shared && !slices.Contains(summary.storedMarkers, known) && !slices.Contains(storedKeys, known.Key) {
+				shared.Keys = append(shared.Keys, known.Key)
+			}
+		}
+		if shared.Keys != nil {
+			added = append(added, shared)
+		}
+		for _, key := range storedKeys {
+			summary.owners = link.AddOwner(summary.owners, link.NewSharedMarker(key))
+		}
+	}
+	return store.AddSharedTraces(ctx, added)
+}

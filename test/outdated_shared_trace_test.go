@@ -1,0 +1,109 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/testsupport/require"
+	"github.com/torvik/tombline/test/harness"
+)
+
+const laterAlias = "passenger.number"
+
+func addLaterAlias(t *testing.T, entry *harness.Node) {
+	t.Helper()
+	harness.Retry(t, func(ctx context.Context) (*client.RuleSet, error) {
+		return entry.Client.AddRules(ctx, client.Rules{Keys: []client.KeyRule{{Key: "user.id", Aliases: []string{laterAlias}}}})
+	})
+	waitForBackfill(t, entry)
+}
+
+// sendAliasedJob sends otherBodies, a summary, and a record for each of riderCount riders under laterAlias. It returns those riders.
+func sendAliasedJob(t *testing.T, entry *harness.Node, trace string, riderCount int, otherBodies ...string) (riders []client.Subject) {
+	t.Helper()
+	for index := range riderCount {
+		riders = append(riders, client.Subject{Key: "user.id", Value: fmt.Sprint(trace, "-", index)})
+		otherBodies = append(otherBodies, laterAlias+"="+riders[index].Value)
+	}
+	sendTraceLogs(t, entry, trace, append(otherBodies, "summary")...)
+	return riders
+}
+
+func expectTraceLogCounts(t *testing.T, entry *harness.Node, expectedCounts map[string]int) {
+	t.Helper()
+	for trace, expectedCount := range expectedCounts {
+		if count := countRecords(t, entry, client.SignalLogs, "label", trace); count != expectedCount {
+			t.Errorf("trace %q has %d records, expected %d", trace, count, expectedCount)
+		}
+	}
+}
+
+func TestJobBeforeARuleChangeStaysSharedWhileItsRidersAreErased(t *testing.T) {
+	t.Parallel()
+	for name, config := range map[string]string{"segments": "regroup_interval: 0s\n", "shards": "regroup_interval: 200ms\nregroup_delay: 0s\n"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			entry := harness.StartCluster(t, harness.Options{Config: "cut_interval: 100ms\n" + config}).Nodes[0]
+			earlier, together, successive := sendAliasedJob(t, entry, "earlier", 10), sendAliasedJob(t, entry, "together", 10), sendAliasedJob(t, entry, "successive", 10)
+			unshared := sendAliasedJob(t, entry, "unshared", 8)
+			if name == "shards" {
+				regroupRecords(t, entry)
+			}
+			waitUntilErased(t, entry, fileSubjects(t, entry, earlier[:5]...))
+			addLaterAlias(t, entry)
+			waitUntilErased(t, entry, fileSubjects(t, entry, append(together[:5], unshared[:5]...)...))
+			for _, rider := range successive[:3] {
+				waitUntilErased(t, entry, fileSubjects(t, entry, rider))
+			}
+			expectTraceLogCounts(t, entry, map[string]int{"earlier": 6, "together": 6, "successive": 8, "unshared": 3})
+		})
+	}
+}
+
+// The archive has the traces "job", of the riders r-0 to r-11, and "own", of r-8, each with a summary. r-0 to r-7 are erased.
+func TestUpgradeKeepsAJobWhoseRidersTheFirstReleaseHasErased(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	extractArchive(t, "testdata/unlinked_job.tar.gz", directory)
+	entry := harness.StartCluster(t, harness.Options{PartitionCount: 1, Config: fixtureConfig, Directory: directory}).Nodes[0]
+	waitForBackfill(t, entry)
+	// These records have no time, which precedes the upgrade.
+	sendTraceLogs(t, entry, "pooled", "user.id=r-8", "user.id=r-9", "summary")
+	waitUntilErased(t, entry, fileErasure(t, entry, "r-8"))
+	expectTraceLogCounts(t, entry, map[string]int{"job": 4, "own": 0, "pooled": 1})
+}
+
+func TestReceiptListsTheDownloadOfARoundWithoutOwners(t *testing.T) {
+	t.Parallel()
+	entry := harness.StartCluster(t, harness.Options{Config: "cut_interval: 100ms\n"}).Nodes[0]
+	sendTraceLogs(t, entry, "trip", "user.id=r-1", "session.id=s-1")
+	addLaterAlias(t, entry)
+	regroupRecords(t, entry)
+	selection := client.Selection{Signal: "logs", Filters: []client.Filter{{Key: "session.id", Op: "eq", Value: "s-1"}}}
+	exportID := downloadAndDeleteExport(t, entry, client.ExportRequest{Selection: selection})
+	erasureID := fileErasure(t, entry, "r-1")
+	waitUntilErased(t, entry, erasureID)
+	receipt := getVerifiedReceipt(t, entry, erasureID, harness.Retry(t, entry.Client.GetReceiptKey))
+	if len(receipt.DownloadedExports) != 1 || receipt.DownloadedExports[0].ExportID != exportID {
+		t.Errorf("the receipt has the downloads %v and the unchecked %v, expected the download of %s", receipt.DownloadedExports, receipt.UncheckedExports, exportID)
+	}
+}
+
+func TestOwnerOfARoundBeforeARuleChangeKeepsItsSharedTrace(t *testing.T) {
+	t.Parallel()
+	const otherRiderCount = 9
+	entry := harness.StartCluster(t, harness.Options{Config: "cut_interval: 100ms\n"}).Nodes[0]
+	sendAliasedJob(t, entry, "job", otherRiderCount, "user.id=r-1")
+	regroupRecords(t, entry)
+	addLaterAlias(t, entry)
+	waitUntilErased(t, entry, fileErasure(t, entry, "r-1"))
+	var violation error
+	if count := countRecords(t, entry, client.SignalLogs, "label", "job"); count < otherRiderCount {
+		t.Fatalf("the job has %d records, expected at least those of %d other riders", count, otherRiderCount)
+	} else if count == otherRiderCount {
+		violation = fmt.Errorf("the job has %d records, expected its summary too", count)
+	}
+	require.ExpectFailure(t, "the owners that precede an alias ignore the riders under it", violation)
+}
