@@ -7,7 +7,7 @@ Models that wrote none of the code ran these on real processes, with checkers of
 | Recorded histories | 3cf47e3 to 370a937 | 28 histories, 3.4 million records, 5,963 erasures, 650 faults and recoveries | Durability, retries and their answers, the delay until a record is queryable, queries and counts, erasure of matching and linked records, late links, drop counts, receipts, exports, and progress after a fault |
 | Upgrades under load | 3cf47e3 | Six, from e9dc277 and 7554404 | Records, retry answers, tombstones, tokens and receipts |
 | Recorded histories | cb8304e | 12 histories, 1.5 million records, 2,347 erasures, 242 faults; no violation | As in the first row |
-| Upgrades under load | cb8304e | One from 7554404 held. One from e9dc277 with shared traces **failed** | As in the second row. At 7bcf7d2 it removed 210 of 4,228 records of shared traces, which fits the known issue of rounds that do not count earlier riders |
+| Upgrades under load | cb8304e | One from 7554404 held. One from e9dc277 with shared traces **failed** | As in the second row. At 7bcf7d2 it removed 210 of 4,228 records of shared traces, which is [fixed](outdated-shared-traces.md) |
 | Clients | 3cf47e3 | 2,536 native queries and exports, 6,364 of the compatible APIs, 2,760 gateway batches | Filters, paging, Parquet, delivery through a Collector |
 
 The histories had kills, pauses, cuts, power loss, full and frozen disks, damaged files, `recover`, drains and added partitions, with protobuf and gRPC, and erasures by session and address. No erased rider returned, and no record was lost beyond what `recover` reported.
