@@ -1,14 +1,9 @@
 package inspect
 
 import (
-	"hash/maphash"
-
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
 )
-
-// valueSeeds are random, so that a sender cannot choose values whose keys collide.
-var valueSeeds = [...]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
 
 // rowAuditor matches the rows of one file and counts their occurrences.
 type rowAuditor struct {
@@ -24,7 +19,7 @@ type rowAuditor struct {
 type largeValueKey struct {
 	signal  record.Signal
 	isScope bool
-	hashes  [len(valueSeeds)]uint64
+	hash    record.ValueHash
 }
 
 type largeValueResult struct {
@@ -53,7 +48,7 @@ func (r *rowAuditor) auditRow(row record.Row) (isMatch bool) {
 
 // auditLargeValue is auditRow for a row whose only field is value.
 func (r *rowAuditor) auditLargeValue(row *record.Row, value []byte) bool {
-	key := largeValueKey{row.Signal, row.Scope != nil, [...]uint64{maphash.Bytes(valueSeeds[0], value), maphash.Bytes(valueSeeds[1], value)}}
+	key := largeValueKey{row.Signal, row.Scope != nil, record.HashValue(value)}
 	result, isCached := r.largeValues[key]
 	if !isCached {
 		counter := occurrenceCounter{values: r.counter.values, table: occurrenceTable{}}

@@ -1,9 +1,9 @@
 package subject
 
 import (
-	"hash/maphash"
 	"slices"
 
+	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
 )
 
@@ -14,13 +14,10 @@ const (
 	maxCachedFindingCount = 1 << 18
 )
 
-// fieldSeeds are random, so that a sender cannot choose fields whose keys collide.
-var fieldSeeds = [...]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
-
 // fieldKey identifies a field without a copy of its text.
 type fieldKey struct {
 	message *wire.Message
-	hashes  [len(fieldSeeds)]uint64
+	hash    record.ValueHash
 }
 
 type fieldCache struct {
@@ -35,7 +32,7 @@ func (s *scanner) scanInherited(message *wire.Message, content []byte) {
 	var key fieldKey
 	cache := &s.largeFields
 	if usesCache {
-		key = fieldKey{message, [...]uint64{maphash.Bytes(fieldSeeds[0], content), maphash.Bytes(fieldSeeds[1], content)}}
+		key = fieldKey{message, record.HashValue(content)}
 		if cached, isCached := cache.findingsByKey[key]; isCached {
 			s.findings = append(s.findings, cached...)
 			return

@@ -3,8 +3,10 @@ package export_test
 import (
 	"encoding/binary"
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/records/record"
@@ -32,7 +34,9 @@ func makeRowsWithLargeResources(rowCount, resourceCount, numberCount int) []reco
 // checkExportSize returns an error if the files of an export of rows exceed maxCopyCount times the size of a resource.
 func checkExportSize(t *testing.T, rows []record.Row, format string, maxCopyCount int) error {
 	c := newTestCluster(t, rows)
-	c.waitForState(c.createExport("logs", format, 0), client.ExportReady)
+	if rowCount := c.waitForState(c.createExport("logs", format, 0), client.ExportReady).RowCount; int(rowCount) != len(rows) {
+		t.Errorf("the export has %d rows, expected %d", rowCount, len(rows))
+	}
 	fs, totalBytes := c.crashHolder(), 0
 	for _, path := range listFiles(t, fs) {
 		info, err := fs.Stat(path)
@@ -53,11 +57,17 @@ func TestExportStoresALargeResourceForManyRows(t *testing.T) {
 	}
 }
 
-// journal/export-repeats-large-resource.md has the cause.
 func TestExportStoresManyAlternatingLargeResourcesForManyRows(t *testing.T) {
 	const resourceCount = 100
+	require.NoError(t, checkExportSize(t, makeRowsWithLargeResources(6*resourceCount, resourceCount, 15_000), client.FormatParquet, 3*resourceCount))
+}
+
+// journal/export-repeats-large-resource.md has the cause.
+func TestExportSharesAlternatingResourcesThatExceedItsMemory(t *testing.T) {
+	const resourceCount = 100
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(96 << 20))
 	violation := checkExportSize(t, makeRowsWithLargeResources(6*resourceCount, resourceCount, 15_000), client.FormatParquet, 3*resourceCount)
-	require.ExpectFailure(t, "an export copies large resources for each row if more alternate than a block holds", violation)
+	require.ExpectFailure(t, "an export copies large resources for each row if more alternate than it can sort in memory", violation)
 }
 
 func TestErasuresReachRowsThatShareALargeValue(t *testing.T) {
@@ -82,4 +92,16 @@ func TestErasuresReachRowsThatShareALargeValue(t *testing.T) {
 		}
 		rowCount = remainingCount
 	}
+}
+
+func TestErasuresReachRowsThatWaitToBeSorted(t *testing.T) {
+	c := newTestCluster(t, append(makeRowsWithLargeResources(300, 4, 5000), makeTraceLog(2, "address")))
+	created, err := c.client.CreateExport(t.Context(), client.ExportRequest{Selection: client.Selection{Signal: "logs"}, Format: client.FormatOTLPJSON, RowsPerSecond: 300})
+	require.NoError(t, err)
+	for _, rider := range []string{"r-1000002", "r-5", "r-1000000"} {
+		time.Sleep(100 * time.Millisecond)
+		c.fileErasure(c.digestSubject("user.id", rider))
+		c.waitForCompletion()
+	}
+	c.checkDownload(created.ID, t.TempDir())
 }

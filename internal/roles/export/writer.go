@@ -49,6 +49,7 @@ type writer struct {
 	// largeBlockBytes is the size of the large values at which a block ends.
 	largeBlockBytes int
 	batchCount      atomic.Uint64
+	sorter          resourceSorter
 }
 
 // bucket is one unfinished part and the rows of its next block.
@@ -99,7 +100,13 @@ func (e *heldExport) write(request *Request, view *tombstone.View, input scanInp
 	for index := range w.buckets {
 		w.buckets[index] = bucket{lock: platform.NewSemaphore(1), pendingRules: math.MaxUint64}
 	}
+	w.sorter = resourceSorter{lock: platform.NewSemaphore(1), getMaxBytes: e.manager.getLookupBatchBytes, addRows: func(ctx context.Context, rows []record.Row) error {
+		return w.addRowsInChunks(ctx, rows, make([][]int, bucketCount))
+	}}
 	if err := w.copyRows(input); err != nil {
+		return err
+	}
+	if err := w.sorter.flushLocked(e.ctx); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(e.ctx)
@@ -175,8 +182,16 @@ func (w *writer) copyRows(input scanInput) error {
 	return group.Wait()
 }
 
-// addRows adds rows to their buckets. indexesByBucket is a reusable buffer.
+// addRows adds rows to their buckets or to w.sorter. indexesByBucket is a reusable buffer.
 func (w *writer) addRows(ctx context.Context, rows []record.Row, indexesByBucket [][]int) error {
+	rows, err := w.sorter.takeRows(ctx, rows)
+	if err != nil {
+		return err
+	}
+	return w.addRowsInChunks(ctx, rows, indexesByBucket)
+}
+
+func (w *writer) addRowsInChunks(ctx context.Context, rows []record.Row, indexesByBucket [][]int) error {
 	for chunk := range splitByInheritedBytes(rows, false) {
 		if err := w.matchAndAddRows(ctx, chunk, indexesByBucket); err != nil {
 			return err
