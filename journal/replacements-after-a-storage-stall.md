@@ -13,3 +13,9 @@ We first carried over only the second condition from that submission. The next r
 **Test.** `TestNoReplicaIsReplacedEarlyDuringASharedOutage`.
 
 **Cost.** If the second node stays down, its replacement starts up to 30 s later.
+
+## After an election
+
+A later run had four needless replicas, and three more to even them out. The controller leadership had moved while the nodes returned, because another controller seemed to reach more of them. The new leader had seen no node return.
+
+The source must now also be caught up with its partition, which needs no memory of the outage. `TestNoReplicaIsReplacedEarlyWhileItsSourceCatchesUp` shows it, and the sources of two older tests now report that they are. While the only other replica lags, a replacement therefore waits, at most for the repair delay. The needless handover remains.

@@ -17,7 +17,7 @@ func TestShortStorageReplicaIsReplacedBeforeTheRepairDelay(t *testing.T) {
 		storage := m.Map.Partitions[0].Storage
 		m.IsRegrouping, m.Nodes[storage[0].Node] = test.isRegrouping, NodeCondition{Down: true}
 		m.collectReports(1)
-		m.Replicas[storage[1].Epoch] = cluster.ReplicaReport{StoredBytes: test.storedBytes}
+		m.Replicas[storage[1].Epoch] = cluster.ReplicaReport{StoredBytes: test.storedBytes, CaughtUp: true}
 		m.commit(PlanStep(m.Input))
 		if partition := m.Map.Partitions[0]; len(partition.Storage) != test.expectedCount || len(partition.Log) != LogReplicaCount {
 			t.Errorf("%+v: the partition is %+v", test, partition)
@@ -60,10 +60,23 @@ func TestNoReplicaIsReplacedEarlyDuringASharedOutage(t *testing.T) {
 		storage := m.Map.Partitions[0].Storage
 		m.IsRegrouping, m.Nodes[storage[0].Node], m.Nodes[storage[1].Node] = true, NodeCondition{Down: true}, source
 		m.collectReports(1)
-		m.Replicas[storage[1].Epoch] = cluster.ReplicaReport{StoredBytes: 1}
+		m.Replicas[storage[1].Epoch] = cluster.ReplicaReport{StoredBytes: 1, CaughtUp: true}
 		m.commit(PlanStep(m.Input))
 		if count := len(m.Map.Partitions[0].Storage); count != expectedCount {
 			t.Errorf("source = %+v: the partition has %d storage replicas, expected %d", source, count, expectedCount)
 		}
+	}
+}
+
+func TestNoReplicaIsReplacedEarlyWhileItsSourceCatchesUp(t *testing.T) {
+	m := newModel(t, 1, 6, 0)
+	m.addPartitions(1)
+	storage := m.Map.Partitions[0].Storage
+	m.IsRegrouping, m.Nodes[storage[0].Node] = true, NodeCondition{Down: true}
+	m.collectReports(1)
+	m.Replicas[storage[1].Epoch] = cluster.ReplicaReport{StoredBytes: 1}
+	m.commit(PlanStep(m.Input))
+	if count := len(m.Map.Partitions[0].Storage); count != StorageReplicaCount {
+		t.Errorf("the partition has %d storage replicas, expected %d", count, StorageReplicaCount)
 	}
 }

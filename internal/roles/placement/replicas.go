@@ -22,12 +22,13 @@ const (
 // findReplacedEarly returns the storage replicas that are replaced as soon as their node is
 // down, because the spill grows until then and another replica has few bytes to copy.
 // If the node of that replica is Overdue or HasJustReturned, both probably share one outage, which is starting or ending.
+// A new controller leader has seen no return, so that replica must also have caught up.
 func (i Input) findReplacedEarly() map[cluster.Epoch]bool {
 	isReplaced := map[cluster.Epoch]bool{}
 	isSmallSource := func(replica cluster.Replica) bool {
 		report, isReported := i.Replicas[replica.Epoch]
 		condition := i.Nodes[replica.Node]
-		return isReported && i.isComplete(replica) && !condition.Overdue && !condition.HasJustReturned && report.StoredBytes <= maxEarlyReplacementBytes
+		return isReported && report.CaughtUp && i.isComplete(replica) && !condition.Overdue && !condition.HasJustReturned && report.StoredBytes <= maxEarlyReplacementBytes
 	}
 	for _, partition := range i.Map.Partitions {
 		for _, replica := range partition.Storage {
