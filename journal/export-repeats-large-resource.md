@@ -14,9 +14,23 @@
 
 **Still open.**
 
-- If more large resources alternate than a block holds, each is stored for about every row. A dictionary for each part would need a new format. `TestExportStoresManyAlternatingLargeResourcesForManyRows` is the expected failure.
+- Resources that alternate beyond the memory of the second fix, below.
 - A scan sends the resource with each page, and the matcher copies its tokens for each row.
 
 **Cost.** Rows with a large value are matched twice. The unfinished blocks of an export hold up to the size of one of its lookup batches in such values.
 
 **Tests.** `TestExportStoresALargeResourceForManyRows`, `TestErasuresReachRowsThatShareALargeValue`.
+
+## Alternating resources
+
+Regrouped rows are ordered by rider, so the resources of a fleet alternate. Beyond what a block holds, each row was matched and stored with its own copy.
+
+**Fix.** Such rows first wait in memory, by their resource, which is compressed. They pass on one resource at a time when they reach the size of a lookup batch, 19 MiB on a node of 1 GiB. For 80,000 spans of 400 pods with 550 JARs, one run each, a Parquet export took 5 s and 6 MiB on its holder, and before 36 s and 79 MiB.
+
+**Rejected.** Larger blocks, which every reader of a part would have to hold.
+
+**Still open.** The gain ends where the compressed resources exceed that memory. By arithmetic it also shrinks with the number of parts, because each takes its own copy from each pass. A complete fix needs a dictionary in the scan protocol and in each part, and a sort on disk that erasures reach. It was not built. `TestExportSharesAlternatingResourcesThatExceedItsMemory` is the expected failure.
+
+**Cost.** That memory, for an export with such rows. They appear later in its `row_count`, and one core matches them.
+
+**Tests.** `TestExportStoresManyAlternatingLargeResourcesForManyRows`, formerly the expected failure, and `TestErasuresReachRowsThatWaitToBeSorted`.

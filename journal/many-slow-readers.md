@@ -2,7 +2,7 @@
 
 **Found by** reading, after [the fix for large pages](unsent-pages-fill-query-memory.md) that the independent check of changes had caused.
 
-**Symptom.** Beside a few dozen clients that did not read their pages of 2 MB, a node answered 503 to every such page until they left. Without an erasure, that can take 5 minutes or more.
+**Symptom.** Beside fewer than 200 clients that did not read their pages of 2 MB, a node answered 503 to every such page until they left. Without an erasure, that can take 5 minutes or more.
 
 **Cause.** A page leaves headroom of four times its size, so small pages leave almost none. Nothing took memory back.
 
