@@ -203,7 +203,7 @@ func (g *Group) runCompactor() {
 		if g.syncDatabase() != nil {
 			return
 		}
-		if err := g.Raft().Compact(index, nil); err != nil && g.ctx.Err() == nil {
+		if err := g.compactLog(index); err != nil && g.ctx.Err() == nil {
 			g.env.Logger.Warn("compacting the control log failed", "index", index, "error", err)
 		}
 	}

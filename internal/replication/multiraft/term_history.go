@@ -8,7 +8,10 @@ import (
 )
 
 // TermStart says that the entries from Index until the next TermStart have Term.
-type TermStart struct{ Index, Term uint64 }
+type TermStart struct {
+	Index uint64 `json:"index"`
+	Term  uint64 `json:"term"`
+}
 
 // TermLister is a StateMachine whose snapshots record the terms of the compacted entries.
 type TermLister interface {
@@ -16,7 +19,18 @@ type TermLister interface {
 	ListTermStarts(snapshotData []byte) []TermStart
 }
 
-// listTermStarts returns the terms of the log, after those that its snapshot records.
+// ListTermStarts returns the terms of the log, after those that its snapshot records.
+func (g *Group) ListTermStarts() ([]TermStart, error) {
+	var starts []TermStart
+	if err := g.callLoop(func(r *replica, result chan<- error) {
+		starts = r.listTermStarts()
+		result <- nil
+	}); err != nil {
+		return nil, err
+	}
+	return starts, nil
+}
+
 func (r *replica) listTermStarts() (starts []TermStart) {
 	if lister, ok := r.config.StateMachine.(TermLister); ok {
 		snapshot, _ := r.storage.Snapshot() // A MemoryStorage returns no error.

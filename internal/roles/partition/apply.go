@@ -32,7 +32,7 @@ func (r *replica) Apply(entries []multiraft.Entry) {
 			break
 		}
 		r.state.Offset = partitionrpc.ComputeOffset(r.state.RecoveryCount, logEntry.Index)
-		r.state.Terms = r.state.Terms.AddEntry(logEntry.Term, r.state.Offset, r.state.Durable)
+		r.state.Terms = r.state.Terms.AddEntry(logEntry.Term, r.state.Offset, min(r.state.Durable, r.state.Replicated))
 		if logEntry.Data == nil {
 			continue
 		}

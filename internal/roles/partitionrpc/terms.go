@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// A Terms keeps minTermCount elements, and up to maxTermCount that storage has not passed.
+	// A Terms keeps minTermCount elements, and up to maxTermCount that storage or a log replica has not passed.
 	minTermCount = 16
 	maxTermCount = 256
 )
@@ -23,7 +23,7 @@ type Term struct {
 // Terms lists the recent terms of a log in order. It is replaced, never modified.
 type Terms []Term
 
-// AddEntry returns t after the entry at offset, which has the Raft term number. Storage holds the offsets through durable.
+// AddEntry returns t after the entry at offset, which has the Raft term number. Every replica holds the offsets through durable.
 func (t Terms) AddEntry(number, offset, durable uint64) Terms {
 	if len(t) > 0 && t[len(t)-1].Number == number {
 		return t

@@ -1,0 +1,38 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+func TestCompactedLogOfALostHistoryIsNotElected(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		c.addKeys("common/", 1)
+		c.expectCount(1)
+		lagging := c.waitForLeader()
+		restored, intact := lagging%3+1, (lagging+1)%3+1
+		laggingDisk, backup := c.crashNode(lagging), c.nodes[restored].memory.CrashClone(vfs.CrashCloneCfg{})
+		// These elections give the lost history the later term.
+		for range 20 {
+			leader := c.waitForLeader()
+			require.NoError(c.t, c.openNode(leader, c.crashNode(leader)).Start(nil))
+		}
+		c.addKeys("lost/", 60)
+		intactDisk := c.crashNode(intact)
+		c.crashNode(restored)
+		require.NoError(c.t, c.openNode(restored, backup).Start(nil))
+		require.NoError(c.t, c.openNode(lagging, laggingDisk).Start(nil))
+		c.addKeys("new/", 1)
+		c.expectCount(2)
+		c.crashNode(restored)
+		require.NoError(c.t, c.openNode(intact, intactDisk).Start(nil))
+		time.Sleep(time.Minute)
+		if failure := c.nodes[lagging].group.Raft().Status().Failure; failure != nil || c.nodes[lagging].cachedCount.Load() != 2 {
+			c.t.Fatalf("the replica of the new history has the failure %v and %d keys, expected none and 2", failure, c.nodes[lagging].cachedCount.Load())
+		}
+	})
+}
