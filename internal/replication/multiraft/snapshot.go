@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -136,7 +137,7 @@ func (r *replica) checkSnapshot(received envelope) error {
 		return fmt.Errorf("snapshot of term %d is obsolete or for another replica", term)
 	}
 	metadata := received.message.Snapshot.GetMetadata()
-	if err = r.checkLeaderEntry(metadata.GetIndex(), metadata.GetTerm()); err != nil {
+	if err = cmp.Or(r.checkLeaderEntry(metadata.GetIndex(), metadata.GetTerm()), r.checkSnapshotTerms(received.message.Snapshot)); err != nil {
 		r.fail(err)
 	}
 	return err

@@ -45,6 +45,18 @@ func (r *replica) listTermStarts() (starts []TermStart) {
 	return starts
 }
 
+// checkSnapshotTerms fails if snapshot, which a leader has sent, would replace a committed entry of another term.
+func (r *replica) checkSnapshotTerms(snapshot *raftpb.Snapshot) error {
+	lister, ok := r.config.StateMachine.(TermLister)
+	if !ok || snapshot.GetMetadata().GetIndex() <= r.state.Commit {
+		return nil
+	}
+	if term, isKnown := findTerm(encodeTermStarts(lister.ListTermStarts(snapshot.GetData())), r.state.Commit); isKnown {
+		return r.checkLeaderEntry(r.state.Commit, term)
+	}
+	return nil
+}
+
 // encodeTermStarts returns starts as the entries of a vote request, which Raft ignores.
 func encodeTermStarts(starts []TermStart) []*raftpb.Entry {
 	entries := make([]*raftpb.Entry, len(starts))
