@@ -8,7 +8,7 @@
 
 **Fix.** A search gets the Raft terms of each partition above its frontier with the rows, and the cursor holds the term of its position. Two histories [have different terms](elections-after-a-rollback.md). A page answers 409 if its copy has another term there. If the copy ends before the cursor in a lower term, it may only lag, and the answer is 503.
 
-A first version refused a valid cursor in 1 of 8 seeds of `spills-of-damaged-logs-beside-a-seed`: storage had the terms of a seed that had missed an election, and no offset of the recovered log yet. Terms before a recovery are now left out.
+A first version refused a valid cursor in 1 of 8 seeds of `spills-of-damaged-logs-beside-a-seed`, and a second in 2 of 17 runs. Both assumed that the term of a recovery starts at a recovered offset. It starts at the end of the seed, where storage has batches of the lost log. Offsets before a recovery now have no term.
 
 | Rejected, by reasoning | Why |
 |---|---|

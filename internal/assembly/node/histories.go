@@ -6,9 +6,15 @@ import (
 )
 
 // GetHistory implements query.Replicas.
-func (n *node) GetHistory(id cluster.PartitionID, ofSpill bool) partitionrpc.History {
+func (n *node) GetHistory(id cluster.PartitionID, ofSpill bool) (history partitionrpc.History) {
 	if ofSpill {
-		return n.collector.GetHistory(id)
+		history = n.collector.GetHistory(id)
+	} else {
+		history = n.storage.GetHistory(id)
 	}
-	return n.storage.GetHistory(id)
+	// Until a recovered log has its new offsets, its terms cover those that storage has from the lost one.
+	if placement := n.agent.Map().FindPartition(id); placement == nil || partitionrpc.GetRecoveryCount(history.Through) < placement.LogRecoveryCount {
+		return partitionrpc.History{}
+	}
+	return history
 }

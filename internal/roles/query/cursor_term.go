@@ -16,12 +16,12 @@ func (s *scan) listTerms(target target, read outcome, fromSpill bool) (terms par
 	if from := s.program.task.From; from != nil && from.Term != 0 && from.Partition == target.Partition {
 		firstOffset = min(firstOffset, from.Position.Offset)
 	}
+	// Storage keeps batches whose terms a recovered log lacks. The term of a recovery starts at one of their offsets.
+	firstOffset = max(firstOffset, partitionrpc.GetRecoveryOffset(history.Through))
 	firstStart := history.Terms.FindTerm(firstOffset).Start
 	for _, term := range history.Terms {
-		// Storage keeps batches whose terms a recovered log lacks.
-		precedesRecovery := term.Start < partitionrpc.GetRecoveryOffset(history.Terms[len(history.Terms)-1].Start)
-		if firstStart <= term.Start && term.Start <= history.Through && !precedesRecovery {
-			terms = append(terms, partitionrpc.Term{Number: term.Number, Start: term.Start})
+		if firstStart <= term.Start && term.Start <= history.Through {
+			terms = append(terms, partitionrpc.Term{Number: term.Number, Start: max(term.Start, firstOffset)})
 		}
 	}
 	if history.Through < read.Through {

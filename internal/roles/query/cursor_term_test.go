@@ -19,7 +19,7 @@ func (c *testCluster) setHistory(through uint64, terms ...partitionrpc.Term) {
 func TestCursorIsRefusedOnlyInAnotherHistory(t *testing.T) {
 	runCluster(t, 2, func(c *testCluster) {
 		c.addSegments(2, 2)
-		c.setHistory(math.MaxUint64, partitionrpc.Term{Number: 7, Start: 1})
+		c.setHistory(math.MaxUint32, partitionrpc.Term{Number: 7, Start: 1})
 		request := SearchRequest{Query: Query{Signal: record.Traces}, Limit: 5}
 		first, err := c.engine.Search(c.t.Context(), c.getView(), request)
 		require.NoError(c.t, err)
@@ -31,13 +31,12 @@ func TestCursorIsRefusedOnlyInAnotherHistory(t *testing.T) {
 			terms     partitionrpc.Terms
 			isRefused bool
 		}{
-			"a later election":   {math.MaxUint64, partitionrpc.Terms{{Number: 7, Start: 1}, {Number: 9, Start: offset + 1}}, false},
-			"a forgotten term":   {math.MaxUint64, partitionrpc.Terms{{Number: 9, Start: offset + 1}}, false},
-			"an unknown term":    {offset - 1, partitionrpc.Terms{{Number: 5}}, false},
-			"a recovered log":    {math.MaxUint64, partitionrpc.Terms{{Number: 5}, {Number: 6, Start: partitionrpc.ComputeOffset(1, 1)}}, false},
-			"a pending recovery": {partitionrpc.ComputeOffset(0, 1000), partitionrpc.Terms{{Number: 5}, {Number: 6, Start: partitionrpc.ComputeOffset(1, 1)}}, false},
-			"a lower new term":   {math.MaxUint64, partitionrpc.Terms{{Number: 5, Start: offset}}, true},
-			"a higher new term":  {math.MaxUint64, partitionrpc.Terms{{Number: 7}, {Number: 9, Start: offset}}, true},
+			"a later election":  {math.MaxUint32, partitionrpc.Terms{{Number: 7, Start: 1}, {Number: 9, Start: offset + 1}}, false},
+			"a forgotten term":  {math.MaxUint32, partitionrpc.Terms{{Number: 9, Start: offset + 1}}, false},
+			"an unknown term":   {offset - 1, partitionrpc.Terms{{Number: 5}}, false},
+			"a recovered log":   {partitionrpc.ComputeOffset(1, 1), partitionrpc.Terms{{Number: 5}, {Number: 6, Start: offset}}, false},
+			"a lower new term":  {math.MaxUint32, partitionrpc.Terms{{Number: 5, Start: offset}}, true},
+			"a higher new term": {math.MaxUint32, partitionrpc.Terms{{Number: 7}, {Number: 9, Start: offset}}, true},
 		} {
 			c.setHistory(test.through, test.terms...)
 			if _, err := c.engine.Search(c.t.Context(), c.getView(), request); (err != nil) != test.isRefused || err != nil && !status.Is(err, status.Conflict) {
