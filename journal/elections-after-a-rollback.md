@@ -31,10 +31,10 @@ Terms grow by about 500,000 an election, and take a few more bytes in each messa
 
 ## What remains
 
-By the code, A can still win if its list starts after the divergence, and it reaches B or C while those two cannot elect a leader for 5 s. For a partition that takes at least 16 terms in the lost history; for the control group, a compaction. That voter then stops as diverged. It cannot tell A from a correct log that is far ahead, and refusing for ever would block the election after an ordinary failure. Expected failure: `TestDivergedLogWithoutTermHistoryLosesElection`.
+By the code, A can still win if its list starts after the divergence, and it reaches B or C while those two cannot elect a leader for 5 s. That first took 16 terms in the lost history of a partition, or one compaction of the control log. A partition now keeps up to 256 terms that one of its logs has not passed, which can add 18 KB to a poll, and [the control group 4,096](snapshot-hides-a-lost-history.md). Any bounded list leaves the case, and a list without a bound grows with each election. The voter of a partition then stops as diverged. It cannot tell A from a correct log that is far ahead, and refusing for ever would block the election after an ordinary failure. Expected failure: `TestDivergedLogWithoutTermHistoryLosesElection`.
 
 ## Tests
 
 `internal/replication/multiraft/rollback_test.go`, and the scenario `rollback-of-one-election`, which failed in 4 of 4 seeds before the fix.
 
-With a `copyAge` of 24 s, in which the log is compacted, that scenario failed in 3 of 4 seeds before the fix. Now it has a leader and every batch, but 5 of 172 runs failed later: in 3 a receipt counted too few removals, which is a known issue, and in 2 [link rows of a subject](discovery-in-a-lost-history.md) were on a disk after its erasure had completed. The miscount keeps that variant out of the registered scenarios.
+With a `copyAge` of 24 s, in which the log is compacted, that scenario failed in 3 of 4 seeds before the fix. Now it has a leader and every batch, but 5 of 172 runs failed later: in 3 a receipt counted too few removals, and in 2 [link rows of a subject](discovery-in-a-lost-history.md) were on a disk after its erasure had completed. Both are fixed, and that variant is `rollback-of-a-compacted-election`.

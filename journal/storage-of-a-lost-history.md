@@ -28,5 +28,5 @@ The simulation found two more gaps in about 1 of 50 runs. An erasure completed w
 **What is left.**
 
 - Until a holder of the old history returns, its batches are missing and their IDs are free. The running nodes have the same bytes as in a history without those batches, in which a quorum must serve. Expected failure: `known-issue-reads-during-a-rollback`.
-- A batch that comes back from a segment loses its drop counts, and a receipt can count a record that it removed from both histories twice.
-- A replica that cannot reach the leader within 300 ms serves that reader without the comparison.
+- A batch that comes back from a segment loses its drop counts. A receipt also [counted a record twice](resent-link-lowers-removed-count.md).
+- A replica that cannot reach the leader within 300 ms serves that reader without the comparison. That [lost batches in a round](rounds-take-a-lost-history.md), and now holds only for queries.

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -102,6 +103,7 @@ func (i injector) recoverRegroupedOffsets() {
 	i.sleep(10 * time.Second)
 	startStorage()
 	lost := []*machine{i.rollback.leader}
+	i.rollback.cutOffset = math.MaxUint64
 	restorePower, removedDisks := i.removeDisks(lost)
 	combineEnds([]func(){startLeader, restorePower})()
 	i.attestDisks(description, lost, removedDisks)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -25,8 +26,8 @@ type lossList struct {
 	// shardPositions holds the positions of the batches that had a record in a lost shard.
 	shardPositions map[string]bool
 	// hasLostStorage lists the partitions of which a storage replica was destroyed or damaged.
-	hasLostStorage       map[uint32]bool
-	hasSpillsWithoutLogs bool
+	hasLostStorage   map[uint32]bool
+	removedLogStarts []uint64
 	recoveryAudit
 }
 
@@ -45,14 +46,42 @@ func (s *simulation) listPartitionsWithLostStorage() map[uint32]bool {
 	return partitions
 }
 
-// mayKeepRowsWithoutAnswers reports whether recovery can have lost the idempotency records of batches that survive.
-func (l lossList) mayKeepRowsWithoutAnswers(recovery client.Recovery) bool {
-	return recovery.IdempotencyRecordsLost || l.hasLostStorage[recovery.Partition] || l.hasSpillsWithoutLogs
+// mayKeepRowsWithoutAnswers reports whether recovery can have lost the idempotency record of the batch at position, although it survives.
+func (l lossList) mayKeepRowsWithoutAnswers(recovery client.Recovery, position string) bool {
+	isOnlyInSpill := recovery.Partition == 0 && l.containsPosition(position, func(_ client.Recovery, offset uint64) bool {
+		return slices.ContainsFunc(l.removedLogStarts, func(start uint64) bool {
+			return offset > start && recovery.MayBeLostAfter != nil && partitionrpc.GetRecoveryCount(*recovery.MayBeLostAfter) == 0
+		})
+	})
+	return recovery.IdempotencyRecordsLost || isOnlyInSpill || l.hasLostStorage[recovery.Partition] && !l.readable[getRecoveryKey(recovery)].inStorage[position]
+}
+
+// findKeptDropsEnd returns an instant before which every answered attempt keeps its drops: in each
+// recovered log, its entry precedes one that the seed or storage has kept.
+func (l lossList) findKeptDropsEnd(history *verify.History) verify.Instant {
+	end := verify.Instant(math.MaxInt64)
+	for _, recovery := range l.recoveries {
+		if recovery.MayBeLostAfter == nil {
+			continue
+		}
+		var lastKeptStart verify.Instant
+		readable := l.readable[getRecoveryKey(recovery)]
+		for _, attempt := range history.Operations {
+			isStored := readable.inStorage[attempt.Position] || readable.inShards[attempt.Position] && !l.hasLostStorage[recovery.Partition]
+			if !attempt.IsReplayed && !recovery.IdempotencyRecordsLost && (lossList{recoveries: []client.Recovery{recovery}}).containsPosition(attempt.Position, func(_ client.Recovery, offset uint64) bool {
+				return offset <= *recovery.MayBeLostAfter || isStored && isInLostLog(recovery, offset)
+			}) {
+				lastKeptStart = max(lastKeptStart, attempt.Start)
+			}
+		}
+		end = min(end, lastKeptStart)
+	}
+	return end
 }
 
 func (s *simulation) listLosses(description *client.Cluster) (losses lossList) {
 	losses.recoveryAudit, losses.hasLostStorage = s.getRecoveryAudit(), s.listPartitionsWithLostStorage()
-	losses.hasSpillsWithoutLogs = s.hasSpillsWithoutLogs
+	losses.removedLogStarts = s.removedLogStarts
 	for _, described := range description.Partitions {
 		losses.recoveries = append(losses.recoveries, described.Recoveries...)
 		losses.lostBatches = append(losses.lostBatches, described.LostBatches)
@@ -183,6 +212,7 @@ func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time) 
 			history.LinksLostBefore = recoveredAt.Sub(history.Epoch)
 		}
 	}
+	keptDropsEnd := l.findKeptDropsEnd(history)
 	isExempt, mayRepeat, hasUnknownOutcome, positions := map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]string{}
 	for _, operation := range history.Operations {
 		if operation.Kind == verify.KindIngest {
@@ -192,18 +222,18 @@ func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time) 
 			mayRepeat[id] = mayRepeat[id] || l.hasLostAnswer(operation.Position) || hasUnknownOutcome[id] && l.followsLostLog(ingestID, operation.Position)
 			isExempt[id] = isExempt[id] || l.mayBeLost(operation.Position)
 			// A replay has the position of another entry than that of its drops.
-			operation.KeepsDrops = !operation.IsReplayed && !l.hasLostAnswer(operation.Position)
+			operation.KeepsDrops = !operation.IsReplayed && !l.hasLostAnswer(operation.Position) || operation.End < keptDropsEnd
 			positions[id] = cmp.Or(positions[id], operation.Position)
 		}
 	}
-	duplicating := l
-	duplicating.recoveries = slices.DeleteFunc(slices.Clone(l.recoveries), func(recovery client.Recovery) bool { return !l.mayKeepRowsWithoutAnswers(recovery) })
 	for batchIndex := range history.Batches {
 		batch, id := &history.Batches[batchIndex], getBatchID(history, batchIndex)
 		if l.countLogRecoveriesOf(batch.IngestID, positions[id]) > 0 {
 			batch.DropsLostBefore = recoveredAt.Sub(history.Epoch)
 		}
 		if mayRepeat[id] {
+			duplicating := l
+			duplicating.recoveries = slices.DeleteFunc(slices.Clone(l.recoveries), func(recovery client.Recovery) bool { return !l.mayKeepRowsWithoutAnswers(recovery, positions[id]) })
 			batch.LogRecoveryCount = duplicating.countLogRecoveriesOf(batch.IngestID, positions[id])
 		}
 	}

@@ -20,7 +20,7 @@ func (i injector) rollBackElections(copyAge time.Duration) {
 		series.sendNewBatches(3)
 		i.sleep(copyAge)
 	})
-	i.rollback = unnoticedRollback{leader: intact, copiedAt: copiedAt, stoppedAt: time.Now()}
+	i.rollback = unnoticedRollback{leader: intact, copiedAt: copiedAt, stoppedAt: time.Now(), cutOffset: i.readCutOffset(intact)}
 	startControllers()
 	i.sleep(5 * time.Second)
 	i.rollback.startedAt = time.Now()
@@ -30,4 +30,5 @@ func (i injector) rollBackElections(copyAge time.Duration) {
 
 func init() {
 	scenarios["rollback-of-one-election"] = scenario{configure: configureOnePartition, hasTwoStorageNodes: true, run: func(i injector) { i.rollBackElections(time.Second) }}
+	scenarios["rollback-of-a-compacted-election"] = scenario{configure: configureOnePartition, hasTwoStorageNodes: true, run: func(i injector) { i.rollBackElections(24 * time.Second) }}
 }

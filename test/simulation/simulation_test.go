@@ -64,8 +64,9 @@ type simulation struct {
 	recoveredAt  time.Time
 	rollback     unnoticedRollback
 	ledgerLosses []verify.LedgerLoss
-	// hasSpillsWithoutLogs is set once log files are removed. The newest batches of those spills have no idempotency record.
-	hasSpillsWithoutLogs bool
+	// removedLogStarts has the offset at which each removed log of partition 0 started. Only its
+	// later batches can be in the spill without an idempotency record.
+	removedLogStarts []uint64
 	// join, unless nil, replaces config.Join for the nodes that start.
 	join atomic.Pointer[[]string]
 	// ledgerReservation, unless nil, matches the only requests that may write to the ledger.

@@ -2,11 +2,18 @@ package simulation
 
 import (
 	"fmt"
+	"log/slog"
 	"net/http"
+	"path"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/loadtools/verify"
+	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/stores/wal"
+	"github.com/torvik/tombline/internal/testsupport/simdisk"
 )
 
 const (
@@ -21,22 +28,62 @@ const (
 type unnoticedRollback struct {
 	leader                         *machine
 	copiedAt, stoppedAt, startedAt time.Time
+	// cutOffset is that of the last cut in the log of leader, which resends the later entries with their drops.
+	cutOffset uint64
 }
 
 // rollBackUnnoticed is rollBackOneWrite for a log whose witnesses are down.
 func (i injector) rollBackUnnoticed(leader *machine, write func()) (startLeader func()) {
 	copiedAt := time.Now()
 	start := i.rollBackOneWrite(i.listMachinesWithRole(cluster.RoleCollector), leader, write)
-	i.rollback = unnoticedRollback{leader: leader, copiedAt: copiedAt, stoppedAt: time.Now()}
+	i.rollback = unnoticedRollback{leader: leader, copiedAt: copiedAt, stoppedAt: time.Now(), cutOffset: i.readCutOffset(leader)}
 	return func() {
 		i.rollback.startedAt = time.Now()
 		start()
 	}
 }
 
+// readPartitionLog returns the only partition log of the stopped target.
+func (i injector) readPartitionLog(target *machine) (content wal.Content) {
+	var disk *simdisk.Disk
+	target.update(func() { disk = target.disk.CrashClone(100, 0) })
+	names, err := disk.List(path.Join(dataDirectory, datadir.Log))
+	if err != nil || len(names) != 1 {
+		i.failf("%s has the log replicas %v, expected one: %v", target.name, names, err)
+		return content
+	}
+	log, content, err := wal.Open(platform.Env{FS: disk, Logger: slog.New(slog.DiscardHandler)}, path.Join(dataDirectory, datadir.Log, names[0], partition.LogDirectoryName), wal.Options{})
+	if err != nil {
+		i.failf("open the log of %s: %v", target.name, err)
+		return content
+	}
+	defer log.Close()
+	return content
+}
+
+// readCutOffset returns the offset of the last cut in the result of readPartitionLog.
+func (i injector) readCutOffset(target *machine) (offset uint64) {
+	const cutKind, erasureKind = 3, 4 // See docs/format/partition-log.md.
+	content := i.readPartitionLog(target)
+	offset = content.Snapshot.GetMetadata().GetIndex()
+	for _, entry := range content.Entries {
+		if len(entry.Data) > 1 && (entry.Data[1] == cutKind || entry.Data[1] == erasureKind) {
+			offset = entry.GetIndex()
+		}
+	}
+	return offset
+}
+
+// isInResentLog reports whether attempt has stored its batch after u.cutOffset.
+func (u unnoticedRollback) isInResentLog(attempt *verify.Operation) bool {
+	var offset uint64
+	_, err := fmt.Sscanf(attempt.Position, "0:%d", &offset)
+	return err == nil && !attempt.IsReplayed && offset > u.cutOffset
+}
+
 // exemptBatches allows, for the attempts that only the old leader has, what no running node can prevent. Their answers
-// count from the resend. Their IDs are free before it, the new leader uses their positions again, and their drops may be lost.
-// A cursor at such a position is refused.
+// count from the resend. Their IDs are free before it, the new leader uses their positions again, and a cursor at
+// one is refused. Those that have left the log lose their drops.
 func (u unnoticedRollback) exemptBatches(history *verify.History) {
 	if u.leader == nil {
 		return
@@ -56,6 +103,12 @@ func (u unnoticedRollback) exemptBatches(history *verify.History) {
 			attemptsByBatch[operation.Batch] = append(attemptsByBatch[operation.Batch], operation)
 		}
 	}
+	cutAt := stoppedAt
+	for index := range history.Operations {
+		if attempt := &history.Operations[index]; u.isInResentLog(attempt) {
+			cutAt = min(cutAt, attempt.End)
+		}
+	}
 	for batchIndex, attempts := range attemptsByBatch {
 		isAffected, mayBeOverwritten := false, false
 		for _, attempt := range attempts {
@@ -66,10 +119,9 @@ func (u unnoticedRollback) exemptBatches(history *verify.History) {
 			if isRetriedEarly[getBatchID(history, batchIndex)] {
 				attempt.Status = 0
 			}
-			attempt.KeepsDrops, mayBeOverwritten = false, mayBeOverwritten || attempt.End > stoppedAt-commitStoreDelay
+			attempt.KeepsDrops, mayBeOverwritten = u.isInResentLog(attempt) || attempt.Start > cutAt, mayBeOverwritten || attempt.End > stoppedAt-commitStoreDelay
 			attempt.End, isAffected = max(attempt.End, resentAt), true
 		}
-		history.Batches[batchIndex].IsInTwoHistories = isAffected
 		for _, attempt := range attempts {
 			if attempt.Status == http.StatusConflict && isAffected && isRetriedEarly[getBatchID(history, batchIndex)] {
 				attempt.Status = 0

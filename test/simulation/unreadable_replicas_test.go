@@ -31,13 +31,13 @@ func (i injector) newBatchSeries() *batchSeries {
 // removeLogFiles restarts targets without the log files of their replicas, and with their spills.
 func (i injector) removeLogFiles(targets []*machine) {
 	defer cutPower(targets)()
-	i.hasSpillsWithoutLogs = true
 	for _, target := range targets {
 		segments := i.listSegmentPaths(target, datadir.Log)
 		if len(segments) == 0 {
 			i.failf("the spill of %s is empty", target.name)
 			return
 		}
+		i.removedLogStarts = append(i.removedLogStarts, i.readPartitionLog(target).Snapshot.GetMetadata().GetIndex())
 		i.removeFiles(target, strings.TrimPrefix(path.Dir(path.Dir(segments[0])), dataDirectory+"/")+"/"+partition.LogDirectoryName)
 	}
 }

@@ -165,8 +165,6 @@ func (s *simulation) checkHistory(history *verify.History, losses lossList) {
 	losses.exemptBatches(history, s.recoveredAt)
 	s.rollback.exemptBatches(history)
 	report := verify.CheckAcrossLosses(s.ledgerLosses, history)
-	s.extractUnlistedDownloads(history, report)
-	s.extractUncountedRemovals(history, report)
 	if report.ViolationCount > 0 {
 		for _, operation := range history.Operations[max(0, len(history.Operations)-10):] {
 			s.logf("late request: %s at %s: %d %q", operation.Kind, operation.Node, operation.Status, operation.Error)

@@ -133,6 +133,7 @@ func (n *node) startReplicas() (err error) {
 			View: n.agent, Transport: n.transport, Router: n.router, Raft: n.raft, Stores: n.stores, RequestQuarantine: n.agent.RequestQuarantine,
 			Tombstones: n.tombstones, Disk: n.disk, Clock: n.identity.Clock(), ReportSoon: n.agent.ReportSoon,
 			DigestPayload: ingest.NewPayloadDigester(n.agent.ClusterKey()), Layouts: n.layouts, SettlePendingMarkers: n.erasures.SettleResentMarkers,
+			ReportErasedLinks: n.erasures.ReportErasedLinks,
 		})
 		if err != nil {
 			return err
@@ -146,8 +147,10 @@ func (n *node) startReplicas() (err error) {
 		n.storage, err = storage.Start(n.env, storage.Config{
 			Directory: n.getPath(datadir.Storage), Retention: n.Config.Retention, RebuildLimiter: rebuildLimiter, Layouts: n.layouts, ReleaseLinks: n.releaseLinks,
 			IsRegrouping: n.Config.RegroupInterval > 0, HasDiverged: hasDiverged, MayHaveDiverged: mayHaveDiverged,
-			ResendBatch: partition.Resender{View: n.agent, Router: n.router, Transport: n.transport, SettlePendingMarkers: n.erasures.SettleResentMarkers}.ResendBatch,
-			View:        n.agent, Transport: n.transport, Router: n.router, Stores: n.stores, Disk: n.disk, Clock: n.identity.Clock(), ReportSoon: n.agent.ReportSoon,
+			ResendBatch: partition.Resender{
+				View: n.agent, Router: n.router, Transport: n.transport, SettlePendingMarkers: n.erasures.SettleResentMarkers, ReportErasedLinks: n.erasures.ReportErasedLinks,
+			}.ResendBatch,
+			View: n.agent, Transport: n.transport, Router: n.router, Stores: n.stores, Disk: n.disk, Clock: n.identity.Clock(), ReportSoon: n.agent.ReportSoon,
 		})
 		if err != nil {
 			return err

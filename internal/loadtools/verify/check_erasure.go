@@ -198,9 +198,6 @@ func (c *checker) checkRemovedCounts() {
 				continue
 			}
 			maximum += c.computeMaxStoreCount(id.batchIndex(), completedAt)
-			if c.history.Batches[id.batchIndex()].IsInTwoHistories {
-				maximum++
-			}
 			mustBeGone := slices.ContainsFunc(removals, func(r removal) bool { return r.subjectIndex == receipt.Subject && r.dropsFrom <= completedAt })
 			mayCountForOther := slices.ContainsFunc(removals, func(r removal) bool { return r.subjectIndex != receipt.Subject && r.allowedAt < completedAt })
 			if mustBeGone && !mayCountForOther && completedAt < batch.mayExpireAt && !removals.mayBeDroppedBy(batch.getAcknowledgedAt()) {

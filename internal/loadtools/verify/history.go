@@ -73,8 +73,6 @@ type Batch struct {
 	// LogRecoveryCount is the number of log recoveries that may have lost its idempotency record.
 	// After each, one retry can store it again, which counts and receipts include. A Recorder leaves it 0.
 	LogRecoveryCount int `json:"log_recovery_count,omitempty"`
-	// IsInTwoHistories is set if a diverged replica held it beside the log. A receipt may count the removal from each.
-	IsInTwoHistories bool `json:"in_two_histories,omitempty"`
 	// DropsLostBefore is the end of the last recovery of a log that may have held its drop counts.
 	DropsLostBefore Instant `json:"drops_lost_before,omitempty"`
 }

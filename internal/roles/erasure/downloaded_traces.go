@@ -183,7 +183,7 @@ func recordLinkedDownloads(tx *control.Tx, sets []*traceSet, through uint64) err
 	if err != nil {
 		return err
 	}
-	return recordMatches(tx, reports...)
+	return cmp.Or(recordMatches(tx, reports...), recordHeldDownloads(tx, reports))
 }
 
 // traceLookupResult is the result of one lookup of the traces of Set.

@@ -122,7 +122,7 @@ func (s *Service) handleSettleMarkers(ctx context.Context, _ cluster.NodeID, req
 	select {
 	case <-group.done:
 		if err = group.err; err == nil && request.IsResent {
-			err = propose(ctx, s.holdCommand, &struct{}{})
+			err = propose(ctx, s.holdCommand, &holdRequest{})
 		}
 		return &sequenceRequest{Sequence: s.Head()}, err
 	case <-ctx.Done():
@@ -202,10 +202,10 @@ func (w *ledgerWriter) appendBarrier(*struct{}) error {
 }
 
 // holdCompletions makes the open erasures wait for every link entry so far, and for those of a discovery through the head.
-func (w *ledgerWriter) holdCompletions(*struct{}) error {
+func (w *ledgerWriter) holdCompletions(request *holdRequest) error {
 	links, head := &w.state.Links, w.state.Head.Sequence
 	links.BlockingSequence, links.HighestAfter, links.HeldThrough = head, head, head
-	return nil
+	return recordMatches(w.tx, request.Downloads...)
 }
 
 // getOpenBarrier returns the sequence of the last read barrier, or 0 once its discovery has ended.

@@ -201,7 +201,8 @@ func (c *removalCounter) countRemovals(ctx context.Context, before ledgerState, 
 		c.incompleteThrough, c.departedCount = c.Head(), departedCount
 	}
 	result := &countedRemovals{Stamp: completed}
-	result.ID, result.IncompleteThrough = platform.RandomUint64(), max(c.incompleteThrough, before.RestoredSequence)
+	// A resend drops acknowledged records without a removal. Its hold precedes the acknowledgements, but may follow before.
+	result.ID, result.IncompleteThrough = platform.RandomUint64(), max(c.incompleteThrough, before.RestoredSequence, c.state.Load().Links.HeldThrough)
 	if completed == before.Completed {
 		return result, nil
 	}

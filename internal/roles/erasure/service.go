@@ -55,7 +55,7 @@ type Service struct {
 	expireLinksCommand control.Command[uptimeRequest, struct{}]
 	traceLookupCommand control.Command[traceLookupResult, struct{}]
 	barrierCommand     control.Command[struct{}, struct{}]
-	holdCommand        control.Command[struct{}, struct{}]
+	holdCommand        control.Command[holdRequest, struct{}]
 	markers            markerQueue
 	// discoveryStatus is nil on a follower.
 	discoveryStatus atomic.Pointer[discoveryStatus]
@@ -97,6 +97,7 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 
 	control.HandleOnLeader(group, fileMethod, s.handleFile)
 	control.HandleOnLeader(group, settleMarkersMethod, s.handleSettleMarkers)
+	control.HandleOnLeader(group, reportErasedLinksMethod, s.handleReportErasedLinks)
 	control.HandleOnLeader(group, waitForDiscoveryMethod, s.handleWaitForDiscovery)
 	control.HandleOnLeader(group, settleDerivedLinksMethod, s.handleSettleDerivedLinks)
 	control.HandleOnLeader(group, addRulesMethod, s.handleAddRules)

@@ -61,8 +61,8 @@ type pendingAppend struct {
 	outcome  idempotency.Record
 	signal   record.Signal
 	rowCount int
-	// markers is AppendResponse.PendingMarkers.
-	markers string
+	// markers is AppendResponse.PendingMarkers, and erasedLinks AppendResponse.ErasedLinks.
+	markers, erasedLinks string
 	// hasLargeSlot is set while the batch holds Host.largeAppendSlot.
 	hasLargeSlot bool
 	// reservedBytes of Host.forwardedBudget cover the rows that wait in the builder.
@@ -148,13 +148,14 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 	if err != nil {
 		return err
 	}
-	inspected.probeLimit = getUsualProbeLimit(request.getBodyBytes())
+	inspected.probeLimit, inspected.isResent = getUsualProbeLimit(request.getBodyBytes()), request.isResent()
 	if inspected.isRepetition = request.IDIsDerived && canBeEmittedTwice(inspected.batch.Rows, r.host.env.Now()) && l.emissions.recordArrival(request, arrivedAt, isDuplicate); inspected.isRepetition {
 		if err := r.waitForAdmission(ctx, l, request, arrivedAt); err != nil {
 			return err
 		}
 	} else if isDuplicate {
 		pending.markers, err = r.countDuplicate(ctx, l, inspected, pending)
+		pending.erasedLinks = inspected.encodeErasedLinks()
 		return err
 	}
 
@@ -183,7 +184,7 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 		}
 	}
 	isClaimed = false // The proposal releases the claim, even if this call ends first.
-	pending.proposed, pending.rowCount = proposed, len(inspected.batch.Rows)
+	pending.proposed, pending.rowCount, pending.erasedLinks = proposed, len(inspected.batch.Rows), inspected.encodeErasedLinks()
 	// The build decodes an entry that is not added here, and reports its error.
 	if proposed.rows != nil && inspected.fillLinkRows(inspected.view.Digester(), pending.outcome.ArrivalSeconds, inspected.droppedLinks) == nil {
 		proposed.rows.addBatch(r.host.Stores.GetPool(), proposed, &inspected.linkedBatch)
@@ -231,7 +232,7 @@ func (r *replica) finishAppend(ctx context.Context, pending *pendingAppend) (App
 	}
 	outcome := &pending.outcome
 	response := AppendResponse{
-		Partition: outcome.Partition, Offset: outcome.Offset, Replayed: pending.proposed == nil, PendingMarkers: pending.markers,
+		Partition: outcome.Partition, Offset: outcome.Offset, Replayed: pending.proposed == nil, PendingMarkers: pending.markers, ErasedLinks: pending.erasedLinks,
 		ErasedCount: outcome.ErasedCount, MalformedCount: outcome.MalformedCount, MalformedCause: outcome.MalformedCause,
 	}
 	if response.Replayed {
@@ -433,13 +434,17 @@ func (r *replica) countDuplicate(ctx context.Context, l *leadership, inspected *
 	if markers, err = inspected.encodePendingMarkers(); err != nil {
 		return "", err
 	}
+	drops := inspected.drops
+	if inspected.isResent {
+		drops = nil // Each holder resends the one arrival.
+	}
 	if markers != "" {
-		err = r.commit(ctx, l, encodeMarkersEntry(inspected.drops, markers, r.getArrivalSeconds()), func() {
+		err = r.commit(ctx, l, encodeMarkersEntry(drops, markers, r.getArrivalSeconds()), func() {
 			l.startRangeIfEmpty(r.host.CutInterval)
 			l.uncutRowCount++
 		})
-	} else if len(inspected.drops) > 0 {
-		err = r.commit(ctx, l, encodeDropsEntry(inspected.drops), nil)
+	} else if len(drops) > 0 {
+		err = r.commit(ctx, l, encodeDropsEntry(drops), nil)
 	}
 	if err != nil {
 		return "", newUnknownOutcomeError(err)

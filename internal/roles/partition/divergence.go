@@ -225,7 +225,8 @@ func (r *replica) resendBatches(divergence *multiraft.DivergenceError) error {
 		if err != nil {
 			return err
 		}
-		if decoded.kind != kindBatch {
+		// Without a common tag, nothing shows whether the leader has the drops of an earlier retry.
+		if decoded.kind != kindBatch && (decoded.kind != kindDrops || !isKnown && logEntry.Index < divergence.ConflictIndex) {
 			continue
 		}
 		offset := r.getOffset(logEntry.Index)
@@ -273,13 +274,13 @@ func (r *replica) resendSpill(commonOffset uint64, checkpoint state) error {
 	})
 }
 
-// resendBatch resends decoded, the batch of logEntry. Storage resends one that a standby got without its rows.
+// resendBatch resends decoded, the batch or the drops of logEntry. Storage resends one that a standby got without its rows.
 func (r *replica) resendBatch(ctx context.Context, logEntry multiraft.Entry, decoded *entry) error {
-	if decoded.isStored {
-		return nil
-	}
 	batch, err := r.decodeDivergedBatch(logEntry, decoded)
-	if err != nil {
+	if err == nil {
+		err = r.host.getResender().resendDrops(ctx, batch, decoded.drops)
+	}
+	if err != nil || decoded.kind != kindBatch || decoded.isStored {
 		return err
 	}
 	return r.host.getResender().ResendBatch(ctx, batch)
@@ -288,7 +289,7 @@ func (r *replica) resendBatch(ctx context.Context, logEntry multiraft.Entry, dec
 func (r *replica) decodeDivergedBatch(logEntry multiraft.Entry, decoded *entry) (*partitionrpc.DivergedBatch, error) {
 	var rows record.Batch
 	err := DecodeEntryRows(&rows, logEntry.Data)
-	batch := &partitionrpc.DivergedBatch{Partition: r.partition, Offset: r.getOffset(logEntry.Index), TermNumber: logEntry.Term, Drops: appendDrops(nil, decoded.drops), Rows: rows.Rows}
+	batch := &partitionrpc.DivergedBatch{Partition: r.partition, Offset: r.getOffset(logEntry.Index), TermNumber: logEntry.Term, IsFromLog: true, Rows: rows.Rows}
 	if decoded.isDeduplicated {
 		batch.Outcome = &decoded.outcome
 	}

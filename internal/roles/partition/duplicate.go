@@ -13,7 +13,7 @@ func (i *inspection) filterInParts(filter func(*inspection) error) error {
 	rows := i.batch.Rows
 	var links linkRowMerger
 	for _, half := range [...][]record.Row{rows[:len(rows)/2], rows[len(rows)/2:]} {
-		part := &inspection{linkedBatch: linkedBatch{batch: record.Batch{Rows: slices.Clone(half)}}}
+		part := &inspection{linkedBatch: linkedBatch{batch: record.Batch{Rows: slices.Clone(half)}}, isResent: i.isResent}
 		if len(half) == 1 {
 			part.probeLimit = unlimitedProbes
 		}
@@ -29,6 +29,7 @@ func (i *inspection) filterInParts(filter func(*inspection) error) error {
 			return err
 		}
 		i.drops, i.erasedCount = append(i.drops, part.drops...), i.erasedCount+part.erasedCount
+		i.erasedLinks = append(i.erasedLinks, part.erasedLinks...)
 		for _, row := range decoded.Rows {
 			links.addRow(row)
 		}

@@ -62,8 +62,9 @@ type Config struct {
 	DigestPayload func(signal record.Signal, body []byte) Digest
 	// ReportSoon asks for an early heartbeat.
 	ReportSoon func()
-	// SettlePendingMarkers is that of Resender.
+	// SettlePendingMarkers and ReportErasedLinks are those of Resender.
 	SettlePendingMarkers func(ctx context.Context, id cluster.PartitionID, markers string) error
+	ReportErasedLinks    func(ctx context.Context, links string) error
 	// RequestQuarantine has the whole data directory replaced.
 	RequestQuarantine func(cause error)
 }

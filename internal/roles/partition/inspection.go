@@ -31,6 +31,9 @@ type inspection struct {
 	isRepetition bool
 	// isDuplicate is set for a retry, whose rows are counted and not stored.
 	isDuplicate bool
+	// isResent is set for a batch of a lost history, which gets erasedLinks.
+	isResent    bool
+	erasedLinks []erasedLink
 	// isModified is true if filter has removed a row or an exemplar.
 	isModified bool
 	// droppedLinks is the encoded link rows of the removed rows, or nil. It includes resentLinks, those of the request.
@@ -43,13 +46,14 @@ var inspectionPool = sync.Pool{New: func() any { return new(inspection) }}
 
 func (i *inspection) reset() {
 	i.batch.Reset()
+	i.erasedLinks = nil
 	i.view, i.drops, i.erasedCount, i.isModified, i.droppedLinks, i.resentLinks = nil, i.drops[:0], 0, false, nil, nil
 }
 
 func (i *inspection) release() {
 	if cap(i.batch.Rows) <= maxPooledRowCount && cap(i.namings) <= link.MaxValueCount*maxPooledRowCount && cap(i.batch.Buffer) <= largeBatchBytes {
 		i.reset()
-		i.probeLimit, i.isRepetition, i.isDuplicate = 0, false, false
+		i.probeLimit, i.isRepetition, i.isDuplicate, i.isResent = 0, false, false, false
 		inspectionPool.Put(i)
 	}
 }
@@ -101,7 +105,9 @@ func (i *inspection) markLinkedRows() error {
 		}
 		sequence, isErased, err := i.view.Lookup(naming.Owner.Digest)
 		if isErased {
-			hasMarker = true
+			if hasMarker = true; i.isResent && rows[naming.RowIndex].CanLink() {
+				i.erasedLinks = append(i.erasedLinks, erasedLink{i.view.Digester().DigestTrace(&rows[naming.RowIndex].TraceID), sequence})
+			}
 			naming.Owner, err = i.chooseMarker(&rows[naming.RowIndex].TraceID, naming.Owner.Key, sequence)
 		}
 		if err != nil {
@@ -193,7 +199,7 @@ func (i *inspection) appendResentLinks(dst []record.Row) ([]record.Row, error) {
 			if sequence, isErased, err := i.view.Lookup(owner.Digest); err != nil {
 				return nil, err
 			} else if isErased {
-				owner = link.NewPendingMarker(owner.Key, sequence)
+				owner, i.erasedLinks = link.NewPendingMarker(owner.Key, sequence), append(i.erasedLinks, erasedLink{row.TraceID, sequence})
 			}
 			owners = link.AddOwner(owners, owner)
 		}

@@ -154,11 +154,14 @@ func (r *replica) findIntactTerm(ctx context.Context) (term uint64, isKnown bool
 // answered, so it gets a new position, and gives way to another payload that has taken its ID.
 func (r *replica) retryBatch(ctx context.Context, logEntry multiraft.Entry) error {
 	decoded, err := decodeEntry(logEntry.Data)
-	if err != nil || decoded.kind != kindBatch || decoded.isStored {
+	if err != nil {
 		return err
 	}
 	batch, err := r.decodeDivergedBatch(logEntry, &decoded)
-	if err != nil {
+	if err == nil {
+		err = r.host.getResender().resendDrops(ctx, batch, decoded.drops)
+	}
+	if err != nil || decoded.kind != kindBatch || decoded.isStored {
 		return err
 	}
 	r.logger.Info("resending an overwritten batch that may have been acknowledged", "offset", batch.Offset)

@@ -57,7 +57,7 @@ type AppendRequest struct {
 }
 
 // AppendResponse is the answer to an AppendRequest. A replayed one repeats the
-// first answer, apart from Replayed, StoredCount, PendingMarkers and PartialLossCount.
+// first answer, apart from Replayed, StoredCount, PendingMarkers, ErasedLinks and PartialLossCount.
 type AppendResponse struct {
 	Partition      cluster.PartitionID
 	Offset         uint64
@@ -70,6 +70,9 @@ type AppendResponse struct {
 	// PendingMarkers, unless empty, is the encoded link rows with the pending markers that this arrival
 	// has logged. The sender must not get a success before they are settled (I14).
 	PendingMarkers string
+	// ErasedLinks, unless empty, is an encoded link row with a pending marker for each trace of a resent
+	// batch and each erasure whose subject that trace names. Each erasure with a drop has one without a trace.
+	ErasedLinks string
 	// PartialLossCount is the number of recoveries that may have given up a part of a replayed batch. The
 	// sender must not get a success before Restorer.RestoreBatch, which also needs ArrivalSeconds of the first answer.
 	PartialLossCount uint32

@@ -26,7 +26,8 @@ func (r *AppendResponse) AppendBinary(dst []byte) ([]byte, error) {
 	dst = binary.LittleEndian.AppendUint32(dst, r.MalformedCount)
 	dst = binary.LittleEndian.AppendUint32(dst, r.StoredCount)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.PartialLossCount)), r.ArrivalSeconds)
-	return append(codec.AppendSized(dst, []byte(r.PendingMarkers)), r.MalformedCause...), nil
+	dst = codec.AppendSized(dst, []byte(r.PendingMarkers))
+	return append(codec.AppendSized(dst, []byte(r.ErasedLinks)), r.MalformedCause...), nil
 }
 
 // UnmarshalBinary decodes the output of AppendBinary.
@@ -36,6 +37,7 @@ func (r *AppendResponse) UnmarshalBinary(data []byte) error {
 	}
 	trailer := codec.Decoder{Data: data[appendResponseHeaderBytes:]}
 	partialLossCount, arrivalSeconds, pendingMarkers := trailer.ReadUvarint(), trailer.ReadUvarint(), trailer.ReadSized()
+	erasedLinks := trailer.ReadSized()
 	if trailer.Failed {
 		return errTruncatedMessage
 	}
@@ -48,6 +50,7 @@ func (r *AppendResponse) UnmarshalBinary(data []byte) error {
 		StoredCount:      binary.LittleEndian.Uint32(data[21:]),
 		MalformedCause:   string(trailer.Data),
 		PendingMarkers:   string(pendingMarkers),
+		ErasedLinks:      string(erasedLinks),
 		PartialLossCount: uint32(partialLossCount),
 		ArrivalSeconds:   arrivalSeconds,
 	}

@@ -103,6 +103,8 @@ type replica struct {
 	// releasedThrough is the offset through which the records have left memory. It
 	// exceeds copiedThrough only after table has lost writes; see isTableCompleteLocked.
 	releasedThrough uint64
+	// reportedStamp is checkpoint.Erased as of the last report at which uncommitted was empty.
+	reportedStamp watermark.Stamp
 	// leaderSeenAt is when MayHaveDiverged first saw a leader.
 	leaderSeenAt time.Time
 	// leadership is nil unless this replica leads and has applied all earlier terms.
@@ -182,6 +184,9 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 	if partition.PreferredLeader == r.epoch && r.group.Status().LastIndex == multiraft.BootstrapIndex {
 		r.group.Campaign()
 	}
+	r.mutex.Lock()
+	r.reportedStamp = r.checkpoint.Erased
+	r.mutex.Unlock()
 	r.workers.Go(r.runMaintenance)
 	r.workers.Go(r.runSpillRelease)
 	r.workers.Go(r.runLeadership)
@@ -263,6 +268,9 @@ func (r *replica) Close() error {
 	r.uncut, r.unbuilt = nil, nil
 	r.measureUnbuiltLocked()
 	r.mutex.Unlock()
+	if errors.Is(r.group.Status().Failure, multiraft.ErrDiverged) {
+		defer r.spill.DiscardRemovals()
+	}
 	if err := r.spill.Close(); err != nil {
 		return fmt.Errorf("close spill of partition %d: %w", r.partition, err)
 	}
@@ -278,7 +286,11 @@ func (r *replica) mustBeKept(failure error) bool {
 func (r *replica) Acknowledge() []cluster.Acknowledgement {
 	raftStatus := r.group.Status()
 	r.mutex.Lock()
-	logWatermark, failure, diskError := r.checkpoint.Erased, errors.Join(r.failure, raftStatus.Failure), r.diskError
+	// An overwritten batch may be acknowledged, and an erasure must find its links (I13).
+	if len(r.uncommitted.listEntries()) == 0 {
+		r.reportedStamp = r.checkpoint.Erased
+	}
+	logWatermark, failure, diskError := r.reportedStamp, errors.Join(r.failure, raftStatus.Failure), r.diskError
 	r.mutex.Unlock()
 	_, writeError := r.group.WriteErrors().GetLastingError()
 	diskError = cmp.Or(diskError, writeError)

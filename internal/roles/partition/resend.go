@@ -24,16 +24,18 @@ type Resender struct {
 	Transport *transport.Transport
 	// SettlePendingMarkers returns nil once no read can return a record that AppendResponse.PendingMarkers links (I14).
 	SettlePendingMarkers func(ctx context.Context, id cluster.PartitionID, markers string) error
+	// ReportErasedLinks gives AppendResponse.ErasedLinks to the ledger.
+	ReportErasedLinks func(ctx context.Context, links string) error
 }
 
 func (h *Host) getResender() Resender {
-	return Resender{View: h.View, Router: h.Router, Transport: h.Transport, SettlePendingMarkers: h.SettlePendingMarkers}
+	return Resender{View: h.View, Router: h.Router, Transport: h.Transport, SettlePendingMarkers: h.SettlePendingMarkers, ReportErasedLinks: h.ReportErasedLinks}
 }
 
 // ResendBatch stores the acknowledged batch once, however many of its holders resend it. It keeps its first answer.
 func (r Resender) ResendBatch(ctx context.Context, batch *partitionrpc.DivergedBatch) error {
 	// A batch without rows still has its answer, unless another entry holds it.
-	if outcome := batch.Outcome; len(batch.Rows)+len(batch.Drops) == 0 && (outcome == nil || outcome.Offset != batch.Offset || outcome.Partition != batch.Partition) {
+	if outcome := batch.Outcome; len(batch.Rows) == 0 && !batch.IsFromLog && (outcome == nil || outcome.Offset != batch.Offset || outcome.Partition != batch.Partition) {
 		return nil
 	}
 	request := newResentRequest(batch)
@@ -54,10 +56,22 @@ func (r Resender) sendRequest(ctx context.Context, request *AppendRequest) error
 	defer cancel()
 	request.Partition, _ = r.View.Map().RouteSlot(idempotency.GetSlot(request.ID)) // A map with a partition routes every slot.
 	response, err := Append(ctx, r.Router, r.Transport, request)
-	if err != nil || response.PendingMarkers == "" {
+	if err == nil && response.PendingMarkers != "" {
+		err = r.SettlePendingMarkers(ctx, response.Partition, response.PendingMarkers)
+	}
+	if err != nil || response.ErasedLinks == "" {
 		return err
 	}
-	return r.SettlePendingMarkers(ctx, response.Partition, response.PendingMarkers)
+	return r.ReportErasedLinks(ctx, response.ErasedLinks)
+}
+
+// resendDrops counts drops, those of the entry of batch, once. They have an ID of their own,
+// because a retry or the resend of a segment may store the rows first.
+func (r Resender) resendDrops(ctx context.Context, batch *partitionrpc.DivergedBatch, drops []dropCount) error {
+	if len(drops) == 0 {
+		return nil
+	}
+	return r.sendRequest(ctx, &AppendRequest{Signal: record.Traces, ID: deriveIDInSlot(deriveResentID(batch), "drops"), resentDrops: appendDrops(nil, drops)})
 }
 
 // deriveResentID returns an ID that each holder of batch computes alike.
@@ -69,10 +83,7 @@ func deriveResentID(batch *partitionrpc.DivergedBatch) Digest {
 func (r *AppendRequest) isResent() bool { return len(r.resentDrops) > 0 }
 
 func newResentRequest(batch *partitionrpc.DivergedBatch) *AppendRequest {
-	request := &AppendRequest{Signal: record.Traces, ID: deriveResentID(batch), resentDrops: batch.Drops}
-	if len(batch.Drops) == 0 {
-		request.resentDrops = appendDrops(nil, nil)
-	}
+	request := &AppendRequest{Signal: record.Traces, ID: deriveResentID(batch), resentDrops: appendDrops(nil, nil)}
 	if batch.Outcome != nil {
 		request.ID, request.PayloadDigest = batch.Outcome.ID, batch.Outcome.PayloadDigest
 	}

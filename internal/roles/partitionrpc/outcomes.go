@@ -72,8 +72,8 @@ type DivergedBatch struct {
 	Offset, TermNumber uint64
 	// Outcome is nil if the batch has no idempotency record.
 	Outcome *idempotency.Record
-	// Drops, unless empty, is the encoded drop counts of the log entry.
-	Drops []byte
+	// IsFromLog is set unless the batch is read from a segment.
+	IsFromLog bool
 	// Rows includes the link rows.
 	Rows []record.Row
 }

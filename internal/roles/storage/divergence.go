@@ -121,6 +121,7 @@ func (r *replica) repairDivergence(ctx context.Context, commonOffset uint64) err
 	if err := r.store.TruncateAfter(ctx, commonOffset); err != nil {
 		return err
 	}
+	r.store.DiscardRemovals()
 	// Until these files are gone, the next poll finds the divergence again.
 	if err := r.outcomes.removeAll(); err != nil {
 		return err

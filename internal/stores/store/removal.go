@@ -36,6 +36,12 @@ func (s *Set) recordRemoval(sequence, attempt uint64, position record.Position) 
 	}
 }
 
+// DiscardRemovals follows the last scrub of the segments of a lost history. The log can
+// have their rows at other positions, under which they would count again.
+func (s *Set) DiscardRemovals() {
+	s.manager.tombstones.Removals().Discard(s.manager.tombstones.View().Stamp().Sequence)
+}
+
 // newMatchRecorder returns a visitor for the erasures that cover a row which counts for sequence.
 func (s *Set) newMatchRecorder(sequence uint64) func(uint64) {
 	return func(covering uint64) {

@@ -134,6 +134,19 @@ func (r *Removals) MarkIncomplete(sequence uint64) {
 	r.incompleteThrough = max(r.incompleteThrough, sequence)
 }
 
+// Discard is MarkIncomplete, and also forgets the rows of those erasures.
+func (r *Removals) Discard(sequence uint64) {
+	r.MarkIncomplete(sequence)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for key, rows := range r.rowsByKey {
+		if key.sequence <= sequence {
+			r.idCount -= len(rows.IDs)
+			delete(r.rowsByKey, key)
+		}
+	}
+}
+
 // Collect forgets the erasures through after, which are completed, and returns the rows of those in (after, through].
 // Beyond maxIDCount in all, it truncates each to an equal share, and to no fewer than one.
 // The erasures through incompleteThrough may have removed other rows.
