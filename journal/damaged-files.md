@@ -21,7 +21,7 @@ The hard part is the proof that nothing is missing, since a silent loss is worse
 
 - The first idea was to count: the header states the rows, so the other copy must supply exactly the difference. That fails in the most likely case. An erasure is what finds the damage, and the other copy has by then removed that rider from its intact version of the page.
 - Page numbers never change under patches. So copies of one written file, recognized by a hash of the header fields that no patch touches, are complete together if no page is damaged in all. That fails for files that were merged separately.
-- Both bounds are computed and the lower one counts. Separately merged files whose damaged pages have both met an erasure still need `recover`, which then reports an upper bound although no row is lost.
+- Both bounds are computed and the lower one counts. Separately merged files whose damaged pages have both met an erasure need [a third bound](separately-merged-copies.md).
 
 A damaged dictionary block makes nearly every row of its copy unreadable, so at row level it collides with any damaged page of the other copy. Donors therefore also send their dictionary blocks, which stay in memory. A row whose dictionary entry is blank is dropped as erased: without its resource, a phone's row would match no tombstone.
 

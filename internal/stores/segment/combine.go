@@ -1,6 +1,10 @@
 package segment
 
-import "github.com/torvik/tombline/internal/records/record"
+import (
+	"slices"
+
+	"github.com/torvik/tombline/internal/records/record"
+)
 
 // SalvagedCopy is what another holder could read of a range of offsets.
 type SalvagedCopy struct {
@@ -40,7 +44,27 @@ func CombineCopies(damaged *File, copies []SalvagedCopy, isErased func(row *reco
 			return visit(row)
 		})
 	}
-	return report.boundLostRows(restoredCount, reports), err
+	return min(report.boundLostRows(restoredCount, reports), report.boundByPositions(reports)), err
+}
+
+// boundByPositions counts the rows of r that are also unreadable in each of peers that lists its own. Such a
+// peer has supplied the other rows, or removed them. That holds whatever its layout and its erasures are.
+func (r DamageReport) boundByPositions(peers []DamageReport) int64 {
+	if len(r.UnreadablePositions) == 0 {
+		return UnknownRowCount
+	}
+	lost := slices.Clone(r.UnreadablePositions)
+	for _, peer := range peers {
+		if len(peer.UnreadablePositions) == 0 || peer.Offsets.After > r.Offsets.After || peer.Offsets.Through < r.Offsets.Through {
+			continue
+		}
+		isUnreadable := map[record.Position]bool{}
+		for _, position := range peer.UnreadablePositions {
+			isUnreadable[position] = true
+		}
+		lost = slices.DeleteFunc(lost, func(position record.Position) bool { return !isUnreadable[position] })
+	}
+	return int64(len(lost))
 }
 
 // boundLostRows returns the lower of two bounds. The count of the restored rows works for any

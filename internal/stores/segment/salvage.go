@@ -20,6 +20,9 @@ const UnknownRowCount = math.MaxInt64
 // sectorBytes is the unit in which a disk fails reads.
 const sectorBytes = 4096
 
+// maxUnreadablePositionCount bounds the size of a DamageReport.
+const maxUnreadablePositionCount = 100_000
+
 // DamageReport states what Salvage could not read in one copy of a segment.
 type DamageReport struct {
 	// Layout is equal for the copies of one written file, whatever was scrubbed in them
@@ -29,6 +32,9 @@ type DamageReport struct {
 	UnreadableRowCount int64 `json:"unreadable_row_count"`
 	// UnreadableRowCounts holds such a bound for the number of each page with an unreadable row.
 	UnreadableRowCounts map[uint32]int64 `json:"unreadable_row_counts"`
+	// UnreadablePositions, unless empty, has the position of every unreadable row of Offsets, the range of the copy.
+	UnreadablePositions []record.Position `json:"unreadable_positions,omitempty"`
+	Offsets             Range             `json:"offsets"`
 	// DictionaryBlocks holds the payload of each intact dictionary block.
 	DictionaryBlocks [][]byte `json:"dictionary_blocks"`
 }
@@ -123,8 +129,29 @@ func (f *File) Salvage(peers []DamageReport, visit func(row *record.Row) error) 
 	}
 	if s.report.UnreadableRowCount == 0 {
 		clear(s.report.UnreadableRowCounts)
+	} else if err == nil && s.report.UnreadableRowCount <= maxUnreadablePositionCount && !s.hasDamagedTable {
+		s.report.Offsets, s.report.UnreadablePositions = header.Offsets, s.listUnreadablePositions()
 	}
 	return s.report, err
+}
+
+// listUnreadablePositions returns nil unless each page with an unreadable row has an intact summary.
+func (s *salvager) listUnreadablePositions() (positions []record.Position) {
+	p := &s.page
+	for number := range s.report.UnreadableRowCounts {
+		if s.file.withSharedLock(func() error { return s.file.loadPage(p, number, columnPosition) }) != nil || p.decode(columnPosition) != nil {
+			return nil
+		}
+		for index := range p.rows {
+			if p.fillRow(&s.row, &p.rows[index], columnPosition, nil, nil); p.signal == record.Links || s.readable.add(&s.row) {
+				positions = append(positions, s.row.Position)
+			}
+		}
+	}
+	if int64(len(positions)) != s.report.UnreadableRowCount {
+		return nil
+	}
+	return positions
 }
 
 func ignoreCorruption(err error) error {

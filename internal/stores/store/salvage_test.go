@@ -123,24 +123,61 @@ func TestCopiesWithDifferentDamageRepairEachOther(t *testing.T) {
 	}
 }
 
-func TestSeparatelyMergedCopiesWithErasedRowsRepairEachOther(t *testing.T) {
-	var violation error
+// salvageSeparatelyMergedCopies damages a frame of kind in a page with an erased row of each copy. It returns the loss that needs consent.
+func salvageSeparatelyMergedCopies(t *testing.T, kind byte) (lostRowCount int64) {
 	synctest.Test(t, func(t *testing.T) {
 		first, second, rows := newCopies(t, false)
-		first.damageFrame(kindPageDetail, 6)
-		second.damageFrame(kindPageDetail, 10)
+		first.damageFrame(kind, 6)
+		second.damageFrame(kind, 10)
 		for _, c := range []*damagedCopy{first, second} {
 			first.ledger.erase(findSubject(listUnreadableRows(t, c.fs, c.getSegmentPath(), listSurvivors(t, first.ledger.set.View(), rows))))
 			settle()
 		}
 		first.restart()
 		second.restart()
-		if first.salvageFrom(true, second) != 0 {
-			violation = errors.New("the salvage needs consent, although it loses no row")
-		}
+		lostRowCount = first.salvageFrom(true, second)
 		first.requireRepaired(rows)
 	})
-	require.ExpectFailure(t, "separately merged copies whose damaged pages have met erasures need recover", violation)
+	return lostRowCount
+}
+
+func TestSeparatelyMergedCopiesWithErasedRowsRepairEachOther(t *testing.T) {
+	if lostRowCount := salvageSeparatelyMergedCopies(t, kindPageDetail); lostRowCount != 0 {
+		t.Errorf("Salvage() loses %d rows, expected 0", lostRowCount)
+	}
+}
+
+func TestSeparatelyMergedCopiesWithDamagedSummariesRepairEachOther(t *testing.T) {
+	const kindPageSummary = 2
+	var violation error
+	if salvageSeparatelyMergedCopies(t, kindPageSummary) != 0 {
+		violation = errors.New("the salvage needs consent, although it loses no row")
+	}
+	require.ExpectFailure(t, "separately merged copies whose damaged page summaries have met erasures need recover", violation)
+}
+
+func TestSeparatelyMergedCopiesReportTheRowsThatBothHaveLost(t *testing.T) {
+	var totalCount int64
+	for index := range 24 {
+		synctest.Test(t, func(t *testing.T) {
+			first, second, rows := newCopies(t, false)
+			first.damageFrame(kindPageDetail, index/6)
+			second.damageFrame(kindPageDetail, index%6)
+			unreadable := listUnreadableRows(t, second.fs, second.getSegmentPath(), rows)
+			expectedCount := int64(len(filterRows(listUnreadableRows(t, first.fs, first.getSegmentPath(), rows), func(row *record.Row) bool {
+				return slices.ContainsFunc(unreadable, func(other record.Row) bool { return other.Position == row.Position })
+			})))
+			first.restart()
+			second.restart()
+			if lostRowCount := first.salvageFrom(false, second); lostRowCount != expectedCount {
+				t.Errorf("Salvage() of pages %d and %d loses %d rows, expected %d", index/6, index%6, lostRowCount, expectedCount)
+			}
+			totalCount += expectedCount
+		})
+	}
+	if totalCount == 0 {
+		t.Error("no two damaged pages share a row, expected some")
+	}
 }
 
 // A bit flip anywhere in the only copy loses at most the rows of one frame, and none without consent.
