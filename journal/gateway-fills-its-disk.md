@@ -10,7 +10,9 @@
 
 **Rejected.** Refusing a `GATEWAY_QUEUE_BYTES` that does not fit: a gateway whose disk has filled could then not start to drain.
 
-**What remains.** Other files can still fill the disk. Only the Collector can fix that.
+**What remains.** Other files can still fill the disk, unless the queue has its own.
+
+**Failed attempt.** We gave the queue file its blocks in advance, with `fallocate --keep-size`. Each compaction replaces the file, so 20 MiB were 20 KiB after the next start. Without compaction the blocks stayed, but so did 113 of 200 delivered batches, after the drain and a restart. An erased person's records would stay on the gateway without a limit, which is worse.
 
 **Test.** `TestGatewayQueuesLeaveSpaceOnTheirDisk`. The two tests of a restart now fill the disk after the script has sized the queue, since the queue alone no longer does.
 

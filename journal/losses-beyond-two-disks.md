@@ -1,12 +1,16 @@
 # What two destroyed disks take with them
 
-The manual states three consequences of losing both copies of something. For each, two histories leave the same bytes on the surviving disks and need different results, so no recovery can be right in both. Each has an expected-failure scenario.
+The manual states four consequences of losing both copies of something. For each, two histories leave the same bytes on the surviving disks and need different results, so no recovery can be right in both. Each has a scenario.
 
 ## The newest batches of a partition
 
 A 200 follows two fsyncs. If those two disks are destroyed at that instant, the survivors equal those of a history without the batch. Only a commit on all three logs closes that window, and then one slow or down collector stops the partition.
 
 The [standby](stock-traffic.md#the-standby) widens the window from the lag of the third log to about 3 s. `standby_rate: 0` narrows it again, for 4% of the ingest rate and a fifth more bytes between nodes, and does not close it. The default stays: the promise is two disks at the 200, which the standby keeps. Scenario: `known-issue-both-logs-of-a-batch`.
+
+## A page that is damaged in every copy
+
+Once the logs have dropped a range, its rows are only in the three spills, or later in storage. If the same page is damaged in each, no disk has them. `recover` reports the loss, and a retry [restores it](retry-of-a-partly-lost-batch.md). The scenario `damage-in-every-spill-copy` requires that exactly the reported records are missing.
 
 ## A retry after a log recovery
 

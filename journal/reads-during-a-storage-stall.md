@@ -10,4 +10,6 @@
 
 **Tests.** `TestReadWaitsForStalledReplicas`. `TestUnreadablePartition` required the first read beside a paused node to fail within 6 s. It now allows that read 21 s, and holds the next one to the 6 s.
 
+**What is left.** After a longer outage, a complete query fails although the spill has the new batches. A sender chooses event times, so storage may or may not hold a match for any query, and the running nodes have the same bytes in both cases. `allow_partial` returns the spill. Expected failure: `known-issue-count-during-a-storage-outage`.
+
 **Cost.** In the first 18 s of an outage of every copy, the 503 comes up to 15 s later.

@@ -56,6 +56,25 @@ func (i injector) countDuringRollback() {
 	series.checkResent()
 }
 
+// countDuringStorageOutage counts an acknowledged batch, which the spill has, while no storage node runs.
+func (i injector) countDuringStorageOutage() {
+	i.sleep(15 * time.Second) // Until storage has records, the spill gives a complete answer.
+	i.waitUntilRepaired()
+	restorePower := cutPower(i.listMachinesWithRole(cluster.RoleStorage))
+	i.newBatchSeries().sendNewBatches(1)
+	i.sleep(verify.QueryableDelay)
+	ctx, cancel := context.WithTimeout(i.ctx, time.Minute)
+	defer cancel()
+	if _, err := i.listMachines()[0].newClient().Count(ctx, newSeriesCount()); err != nil {
+		i.addToTotal(knownIssuePrefix+"the count fails after the queryable delay", 1)
+	}
+	partial := newSeriesCount()
+	partial.AllowPartial = true
+	i.requireCount(partial, 1)
+	restorePower()
+	i.requireCount(newSeriesCount(), 1)
+}
+
 // loseBothLogsOfABatch destroys the two disks that have acknowledged a batch, while the third log is a standby.
 func (i injector) loseBothLogsOfABatch() {
 	i.sleep(8 * time.Second)
@@ -108,8 +127,9 @@ func init() {
 		c.Partitions, c.Window, c.StandbyRate = 1, time.Hour, 1
 	}
 	for name, run := range map[string]func(injector){
-		"known-issue-both-logs-of-a-batch": injector.loseBothLogsOfABatch,
-		"lost-link-shards":                 injector.eraseWithoutLinkShards,
+		"known-issue-count-during-a-storage-outage": injector.countDuringStorageOutage,
+		"known-issue-both-logs-of-a-batch":          injector.loseBothLogsOfABatch,
+		"lost-link-shards":                          injector.eraseWithoutLinkShards,
 	} {
 		scenarios[name] = scenario{configure: configure, hasDedicatedControllers: true, hasDedicatedCollectors: true, run: run}
 	}
