@@ -58,7 +58,7 @@ func (i injector) countDuringRollback() {
 
 // countDuringStorageOutage counts an acknowledged batch, which the spill has, while no storage node runs.
 func (i injector) countDuringStorageOutage() {
-	i.sleep(15 * time.Second) // Until storage has records, the spill gives a complete answer.
+	i.sleep(30 * time.Second) // Until storage has records, the spill gives a complete answer.
 	i.waitUntilRepaired()
 	restorePower := cutPower(i.listMachinesWithRole(cluster.RoleStorage))
 	i.newBatchSeries().sendNewBatches(1)
@@ -66,7 +66,7 @@ func (i injector) countDuringStorageOutage() {
 	ctx, cancel := context.WithTimeout(i.ctx, time.Minute)
 	defer cancel()
 	if _, err := i.listMachines()[0].newClient().Count(ctx, newSeriesCount()); err != nil {
-		i.addToTotal(knownIssuePrefix+"the count fails after the queryable delay", 1)
+		i.addToTotal(knownIssuePrefix+err.Error(), 1)
 	}
 	partial := newSeriesCount()
 	partial.AllowPartial = true
@@ -127,11 +127,14 @@ func init() {
 		c.Partitions, c.Window, c.StandbyRate = 1, time.Hour, 1
 	}
 	for name, run := range map[string]func(injector){
-		"known-issue-count-during-a-storage-outage": injector.countDuringStorageOutage,
-		"known-issue-both-logs-of-a-batch":          injector.loseBothLogsOfABatch,
-		"lost-link-shards":                          injector.eraseWithoutLinkShards,
+		"known-issue-both-logs-of-a-batch": injector.loseBothLogsOfABatch,
+		"lost-link-shards":                 injector.eraseWithoutLinkShards,
 	} {
 		scenarios[name] = scenario{configure: configure, hasDedicatedControllers: true, hasDedicatedCollectors: true, run: run}
 	}
 	scenarios["known-issue-reads-during-a-rollback"] = scenario{configure: configureOnePartition, hasTwoStorageNodes: true, run: injector.countDuringRollback}
+	// A late link of the other clients would stop the reads with a barrier.
+	scenarios["known-issue-count-during-a-storage-outage"] = scenario{
+		configure: configure, clientDuration: 10 * time.Second, hasDedicatedControllers: true, hasDedicatedCollectors: true, run: injector.countDuringStorageOutage,
+	}
 }
