@@ -8,6 +8,6 @@
 
 **The attempt.** The narrowest rule took two lines in `readOwner`: `user_` or `user-` and at least 5 digits, as a whole word that is not the value of another key. It matched the record, and every other test of the matcher passed, with 10,000 near-miss seeds. That showed only that no near miss was a second rider with the ID `user_48213007`. Erasing that rider must remove `joined channel user_48213007`, because a distinctive value needs no key. So the record is theirs, and the rule removes it for rider 48213007. The rule was undone.
 
-**What works.** Only the operator knows the convention: `tombline rules add --after user.id=user_` describes it, and applies to earlier erasures.
+**What works.** In a trace that names the rider, [the record goes](variants-of-an-erased-id.md). Elsewhere only the operator knows the convention: `tombline rules add --after user.id=user_` describes it, and applies to earlier erasures.
 
 **Test.** `TestNumberThatAnUnderscoreJoinsToItsOwner`, an expected failure. It first asserts that the same bytes match the other rider.

@@ -18,7 +18,7 @@ The checker was changed after six histories. Two had errors in its model of drop
 
 - Peak load, clock jumps, and exact loss counts after `window_losses` have no recorded history.
 - Added backups and upgrades with expired link tombstones. `exempt_keys` of the configuration before erasures that are filed again after a restore.
-- `User ID=` in connection strings, crashes of a `Buffer`, and the Java and .NET agents.
+- Crashes of a `Buffer`, and the Java and .NET agents.
 - No independent check has run the triggers of 261b4f1, baf830c, 9251bf7, a433695, 00a0b6f, e72fa37, 7e72daa, cde35da, eaa0750, 30bc044, e01e2ad, c0ba636, ebd0fe5, 635b914, d22ea14 and c077ea2.
 
 ## Checks of the simulation that are weaker than the manual

@@ -38,6 +38,8 @@ func (m *Matcher) forEachKeyMatch(key []byte, limit int, visit func(*pattern, ke
 				end++
 			}
 			switch indexEnd := skipIndex(key, end); {
+			case isComplete && !isPlural && limit == len(key) && isFlattenedWrapper(key[end:]) && classifyLookup(key[:offset]) == noLookup:
+				visit(candidate, matchWhole, offset)
 			case wordCount == 0 || skipKeyClosing(key, indexEnd) != len(key):
 			case isComplete && (!isPlural || indexEnd > end):
 				visit(candidate, matchWhole, offset)
@@ -52,6 +54,16 @@ func (m *Matcher) forEachKeyMatch(key []byte, limit int, visit func(*pattern, ke
 	}
 }
 
+// flattenedWrappers are the fields of a filter or a wrapper that hold its value.
+var flattenedWrappers = wordSet{"value", "eq", "equals", "in", "oid", "numberlong"}
+
+// isFlattenedWrapper reports whether suffix, which follows a subject key, is one of flattenedWrappers, as in ".equals" and "._in.0".
+func isFlattenedWrapper(suffix []byte) bool {
+	field, hasDot := bytes.CutPrefix(suffix, []byte("."))
+	name, index, hasIndex := bytes.Cut(bytes.TrimLeft(field, "$_"), []byte("."))
+	return hasDot && flattenedWrappers.contains(name) && (!hasIndex || isIndex(index))
+}
+
 func (s *scanner) scanKeyValue(keyValue []byte) {
 	key, anyValue := record.SplitKeyValue(keyValue)
 	value, outerKey := record.ParseValue(anyValue), s.exemptKey
@@ -59,7 +71,7 @@ func (s *scanner) scanKeyValue(keyValue []byte) {
 	hasProbedToken, isMatched := s.probeAttribute(key, value)
 	switch text := value.Bytes(); value.Kind {
 	case record.StringValue, record.BytesValue:
-		if hasProbedToken && s.exemptSince == 0 && isPlainID(text) && s.matcher.prefilter.findCandidate(text, 0) == len(text) {
+		if hasProbedToken && s.exemptSince == 0 && (isPlainID(text) || isAmbiguousAddress(text)) && s.matcher.prefilter.findCandidate(text, 0) == len(text) {
 			break
 		}
 		if s.scanText(text); (isMatched || len(s.path) > 0) && mayBeWrapped(text) {
@@ -252,7 +264,9 @@ func (s *scanner) probeValue(spelling *pattern, value record.Value, valueRank ra
 	case record.StringValue, record.BytesValue:
 		if valueRank == rankInText {
 			// In an array the element after a key may be the next name of a list of columns.
-			valueRank = limitRank(valueRank, bytes.TrimSpace(value.Bytes()), SyntaxUnquoted)
+			if valueRank = limitRank(valueRank, bytes.TrimSpace(value.Bytes()), SyntaxUnquoted); mayBeFieldName(value.Bytes()) {
+				valueRank = max(valueRank, rankUncertain)
+			}
 		} else if endsInWrapper(value.Bytes()) && !bytes.Contains(value.Bytes(), []byte("%")) {
 			valueRank = max(valueRank, rankUncertain) // The ID is more likely within the wrapper.
 		}

@@ -172,6 +172,26 @@ func isNumberedName(name []byte) bool {
 	return len(number) == 1 && (variableStems.contains(stem) || bytes.IndexByte(stem, '_') > 0) || isScalarType(stem) && (len(stem) > 1 || typeWidths.contains(number))
 }
 
+// mayBeFieldName reports whether value is a word with a short number, such as addressLine1 and phone_e164, other than user7.
+func mayBeFieldName(value []byte) bool {
+	const minStemLength = 3
+	stem := bytes.TrimRight(value, "0123456789")
+	return isIndex(value[len(stem):]) && len(stem) >= minStemLength && isLetter(stem[len(stem)-1]) && isQualifiedName(stem) &&
+		!bytes.ContainsAny(stem, "0123456789") && !personNouns.containsLastWord(stem) && !isGeneratedID(value)
+}
+
+// isGeneratedID reports whether value has both letter cases, and changes between those and digits more often than words do.
+func isGeneratedID(value []byte) bool {
+	const minChangePercent = 45
+	changeCount := 0
+	for offset := 1; offset < len(value); offset++ {
+		if first, second := value[offset-1], value[offset]; isAlphanumeric(first) && isAlphanumeric(second) && (isUpper(first) != isUpper(second) || isDigit(first) != isDigit(second)) {
+			changeCount++
+		}
+	}
+	return 100*changeCount >= minChangePercent*len(value) && slices.ContainsFunc(value, isUpper) && slices.ContainsFunc(value, isLower)
+}
+
 // isAddressOrQuantity reports whether value is a pointer, the default text of a Java object, or a short number with a word, such as 30s or 2fa.
 func isAddressOrQuantity(value []byte) bool {
 	const maxPointerBytes = len("0x") + 16

@@ -2,6 +2,7 @@ package subject
 
 import (
 	"bytes"
+	"strings"
 	"unicode/utf8"
 
 	"golang.org/x/net/publicsuffix"
@@ -64,6 +65,20 @@ func findLocalPart(text []byte, offset int, isQuoteAhead bool) (start, unquotedS
 		start -= size
 	}
 	return start, unquotedStart
+}
+
+// isAmbiguousAddress reports whether value is one address in which free text would also find another
+// person's: after the apostrophe of n'diaye@example.com, or before the last label of ion@example.com.md.
+func isAmbiguousAddress(value []byte) bool {
+	localPart, domain, _ := bytes.Cut(value, []byte("@"))
+	hasOnly := func(part []byte, punctuation string) bool {
+		return !bytes.ContainsFunc(part, func(character rune) bool {
+			return isPunctuation(character) && !strings.ContainsRune(punctuation, character)
+		})
+	}
+	label := domain[bytes.LastIndexByte(domain, '.')+1:]
+	return len(label) > 0 && (extensionLikeDomains.contains(label) && len(label) == len("md") || bytes.ContainsAny(localPart, "'’") && !isFileExtension(label)) &&
+		isLetter(value[0]) && hasOnly(localPart, ".+-_'’") && hasOnly(domain, ".-")
 }
 
 // followsStringPrefix reports whether the word before the quote at offset is one of stringPrefixes.

@@ -157,6 +157,9 @@ func (s *scanner) probeNormalized(source *pattern, value []byte, valueRank rank)
 	if valueRank < rankUncertain && s.mayBeOperatorAccount(source, valueRank) {
 		valueRank = rankUncertain
 	}
+	if s.isErased != nil && valueRank < rankUncertain && s.isVariantOfErased(source, value) {
+		valueRank = rankUncertain
+	}
 	// Both forms of a value link, and only one counts as a person.
 	if uuid := restoreUUID(value); uuid != nil && s.chargeProbe(source, nil) {
 		s.probeNormalized(source, uuid, max(valueRank, rankUncertain))

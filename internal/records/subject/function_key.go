@@ -73,6 +73,51 @@ func (r *reader) enterLookup(keyStart, valueStart int) bool {
 	return !r.startsResultObject(valueStart)
 }
 
+// enterSentenceObject is enterLookup for the owner at ownerStart in a sentence such as "Created trip for user: ", after which
+// either may follow. It returns false if the object at valueStart has the type of that noun, or the whole subject key as a field.
+func (r reader) enterSentenceObject(ownerStart, valueStart int) bool {
+	text := r.text
+	if getByte(text, ownerStart-1) != ' ' || valueStart < 0 {
+		return true
+	}
+	nounEnd := findKeyStart(text, ownerStart-1) - 1
+	if getByte(text, nounEnd) != ' ' || !lookupPrepositions.contains(text[nounEnd+1:ownerStart-1]) {
+		return true
+	}
+	nounStart := findKeyStart(text, nounEnd)
+	if classifyLookup(text[nounStart:ownerStart-1]) == noLookup {
+		return true
+	}
+	if getByte(text, valueStart) == '[' {
+		valueStart++
+	}
+	opening := r.skipTypeName(valueStart)
+	if !isOpeningBracket(getByte(text, opening)) {
+		return true
+	}
+	typeWords := splitWords(string(text[valueStart:opening]))
+	if slices.ContainsFunc(typeWords, func(word string) bool { return personNouns.contains([]byte(word)) || word == r.source.words[0] }) {
+		return true
+	}
+	noun := strings.ToLower(string(text[nounStart:nounEnd]))
+	if slices.Contains(classSuffixes, noun) {
+		return true // The details of a user are that user.
+	}
+	return !slices.Contains(typeWords, noun) && !slices.Contains(typeWords, strings.TrimSuffix(noun, "s")) && !r.hasSubjectField(opening)
+}
+
+// hasSubjectField reports whether the object that opens at offset has all words of r.source as a field.
+func (r reader) hasSubjectField(offset int) bool {
+	for hasField := true; hasField; hasField = getByte(r.text, offset) == ',' {
+		name, _ := findLabel(r.text, skipSpace(r.text, offset+1))
+		if wordCount, end := matchWords(name, 0, r.source.words); wordCount == len(r.source.words) && end == len(name) {
+			return true
+		}
+		offset = r.skipElement(offset+1, false)
+	}
+	return false
+}
+
 // startsResultObject reports whether the first object with fields from offset on is in a list or has a type, other than that of an argument.
 func (r reader) startsResultObject(offset int) bool {
 	text, isEnclosed := r.text, false

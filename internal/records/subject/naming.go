@@ -68,8 +68,18 @@ func (r Rules) checkKeyIDs(firstIndex int) error {
 // two merged keys has an element for each. KeyGroups tells the key of a value with ClassUncertain.
 // It does not read row.Subjects.
 func (m *Matcher) AppendNamedSubjects(dst []record.Owner, row *record.Row) []record.Owner {
+	return m.AppendNamedSubjectsInTrace(dst, row, nil)
+}
+
+// AppendNamedSubjectsInTrace is AppendNamedSubjects for a row in a trace of the subjects that isErased,
+// unless nil, reports. A variant of one of those, such as 48213007_profile, then has ClassUncertain.
+func (m *Matcher) AppendNamedSubjectsInTrace(dst []record.Owner, row *record.Row, isErased func(record.SubjectDigest) bool) []record.Owner {
 	s := acquireScanner(m, math.MaxInt)
-	defer s.release()
+	s.isErased = isErased
+	defer func() {
+		s.isErased = nil
+		s.release()
+	}()
 	for _, found := range s.scanRow(row) {
 		if found.rank < rankMention {
 			dst = append(dst, m.getOwner(&found))

@@ -23,6 +23,18 @@ func TestNumberThatAnUnderscoreJoinsToItsOwner(t *testing.T) {
 	require.ExpectFailure(t, "A numeric ID in user_48213007 matches only with a marker", violation)
 }
 
+// journal/object-after-the-word-user.md shows why the name of a table does not decide this.
+func TestRowOfAJoinTableIsNoUser(t *testing.T) {
+	if !isErasedFromText(t, newMatcher(t), "user.id", "48213007", `WHERE "app_users"."id" = 48213007`) {
+		t.Fatal("the table app_users does not match")
+	}
+	var violation error
+	if isErasedFromText(t, newMatcher(t), "user.id", "48213007", `WHERE "promotion_users"."id" = 48213007`) {
+		violation = errors.New("erasing user.id=48213007 removes a statement about row 48213007 of promotion_users")
+	}
+	require.ExpectFailure(t, "the id of a join table that ends in _users counts as a user.id", violation)
+}
+
 // journal/reformatted-ids-survive.md shows why the other reading wins.
 func TestShortIDBeforeGroupsOfThreeDigits(t *testing.T) {
 	const text = "notify user_id=731,732,733"

@@ -37,7 +37,7 @@ func (r reader) readOwner(start, end, wordCount int) {
 			direct.readOwnerValue(start, suffixEnd, isPlural)
 		}
 	}
-	if valueStart, _ := r.skipOperator(suffixEnd); !isJoined && r.enterLookup(start, valueStart) {
+	if valueStart, _ := r.skipOperator(suffixEnd); !isJoined && r.enterLookup(start, valueStart) && r.enterSentenceObject(start, valueStart) {
 		r.readOwnerObject(start, suffixEnd, r.source.words[wordCount:])
 	}
 }
@@ -136,7 +136,24 @@ func (r reader) rankPathElement(start, end int) rank {
 	case r.source.words[len(r.source.words)-1] != "id", bytes.ContainsAny(value, "@.|"), isActorPath(r.text, start):
 	case previous != '/' && previous != ':' && previous != '{', hasClass(r.text, start-2, classQuote):
 	case isNumber && (len(value) > maxPortDigitCount || hasFoldedPrefixAt(r.text, start-2, "s/")), isDistinctive(value, &r.valueTokens):
+		if mayBeFixedElement(r.text, start, start+len(value)) {
+			return rankUncertain
+		}
 		return rankInText
 	}
 	return rankMention
+}
+
+// mayBeFixedElement reports whether the path element in [start, end) is more likely the tag of an
+// image, as in torvik/user:20270109, the year of /users/2027/01/09, or the size of /users/1024x1024.
+func mayBeFixedElement(text []byte, start, end int) bool {
+	if text[start-1] == ':' {
+		slash := findKeyStart(text, start-1) - 1
+		return getByte(text, slash) == '/' && isLetter(getByte(text, slash-1)) && getByte(text, end) != ':' && getByte(text, end) != '/'
+	}
+	digitsEnd := skipDigits(text, start)
+	if digitsEnd == end {
+		return end-start == len("2027") && hasPrefixAt(text, start, "20") && getByte(text, end) == '/' && skipDigits(text, end+1) == end+len("/01")
+	}
+	return digitsEnd > start && text[digitsEnd] == 'x' && skipDigits(text, digitsEnd+1) == end && end-start <= len("1024x1024")
 }

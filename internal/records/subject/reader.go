@@ -70,7 +70,7 @@ func (r reader) readKey(start, end int) {
 	// A key at the end of a line is more often the name of a column, or part of a sentence.
 	if isLoose && isLineEnd(text, end) {
 		r.rank = rankMention
-	} else if valueStart >= 0 && isRangeOperator(text[end:valueStart]) {
+	} else if valueStart >= 0 && (isRangeOperator(text[end:valueStart]) || isDatabaseLogin(text, start, end)) {
 		r.rank = max(r.rank, rankUncertain)
 	}
 	findingCount := len(r.findings)
@@ -90,7 +90,10 @@ func (r reader) readSeparatedValue(start, literalStart int, isLoose bool) {
 		}
 	}
 	if r.rank = rankMention; literalStart >= 0 {
-		r.probeTextValue(literalStart)
+		findingCount := len(r.findings)
+		if r.probeTextValue(literalStart); getByte(r.text, literalStart) == '(' && r.skipSubquery(literalStart) >= 0 {
+			r.restrictToEarlierErasures(findingCount)
+		}
 	}
 }
 

@@ -30,6 +30,9 @@ func (f *sharedField) isFor(content []byte) bool {
 
 // scanner holds the state of one call of a Matcher.
 type scanner struct {
+	// isErased is the argument of AppendNamedSubjectsInTrace.
+	isErased func(record.SubjectDigest) bool
+
 	matcher  *Matcher
 	findings []finding
 	// remainingProbes is negative once the caller's limit is exceeded; scanning then stops.
@@ -147,8 +150,11 @@ func (s *scanner) scanShared(field *sharedField, message *wire.Message, content 
 		}
 		return
 	}
-	start := len(s.findings)
+	// s.largeFields keeps these findings for other calls.
+	start, isErased := len(s.findings), s.isErased
+	s.isErased = nil
 	s.scanInherited(message, content)
+	s.isErased = isErased
 	ordered := s.findings[start:]
 	kept := s.omitTokens(ordered)
 	s.findings = s.findings[:start+len(kept)]

@@ -14,6 +14,12 @@ var (
 
 // isServicePrincipal reports whether value is the name of a service in Keycloak, Kubernetes, SPIFFE, Auth0 or a cloud, or a sender of automatic mail.
 func isServicePrincipal(value []byte) bool {
+	// A word of three letters also occurs in random IDs, by chance or as the prefix of a tenant.
+	const shortWord = "svc"
+	if restBytes := len(value) - len(shortWord) - 1; restBytes > 0 &&
+		(hasFoldedPrefixAt(value, 0, shortWord) && isGeneratedID(value[len(shortWord)+1:]) || hasFoldedPrefixAt(value, restBytes+1, shortWord) && isGeneratedID(value[:restBytes])) {
+		return false
+	}
 	if isLetter(getByte(value, 1)) {
 		for _, prefix := range principalPrefixes {
 			// Before a dot the word may be a person's initials.
@@ -34,6 +40,27 @@ func (s *scanner) mayBeOperatorAccount(source *pattern, valueRank rank) bool {
 		return false
 	case operatorWords.containsLastWord(prefix), isInherited && (valueRank == rankInText || len(prefix) > 0 && string(prefix) != "app"):
 		return s.matcher.keyGroups.GetGroup(s.matcher.keyIDs[source.digesters[0].keyIndex]).AccountKeys != 0
+	}
+	return false
+}
+
+// databaseFields are in the connection strings of ADO.NET and ODBC, and in no log line about a person.
+var databaseFields = wordSet{"database", "initial catalog", "data source"}
+
+// isDatabaseLogin reports whether the key in [start, end) is a field of a connection string, as in "Database=trips;User ID=trips01".
+func isDatabaseLogin(text []byte, start, end int) bool {
+	const maxDistanceBytes = 256
+	window := text[max(start-maxDistanceBytes, 0):min(end+maxDistanceBytes, len(text))]
+	if text[end] != '=' || bytes.IndexByte(window, ';') < 0 {
+		return false
+	}
+	if before := bytes.TrimSuffix(text[:start], []byte(" ")); getByte(before, len(before)-1) != ';' && getByte(text, skipName(text, end+1)) != ';' {
+		return false
+	}
+	for field := range bytes.SplitSeq(window, []byte("=")) {
+		if databaseFields.containsLastWord(field) && !bytes.HasSuffix(window, field) {
+			return true
+		}
 	}
 	return false
 }

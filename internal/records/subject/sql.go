@@ -1,6 +1,9 @@
 package subject
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+)
 
 // maxClauseBytes bounds the distance from a table name to a condition on it.
 const maxClauseBytes = 512
@@ -132,6 +135,25 @@ var (
 	// conditionKeywords precede a condition.
 	conditionKeywords = wordSet{"where", "and", "or"}
 )
+
+// skipSubquery returns the offset after "(SELECT user_id FROM trips WHERE id = 7)" at offset, whose condition
+// is on another column than its result, or -1. In "(SELECT id FROM riders WHERE id = 7)" the value is the result.
+func (r reader) skipSubquery(offset int) int {
+	start := skipSpace(r.text, offset+1)
+	if !hasFoldedPrefixAt(r.text, start, "select") || !hasClass(r.text, start+len("select"), classSpace) {
+		return -1
+	}
+	end := r.skipGroup(offset)
+	words := bytes.Fields(bytes.ToLower(r.text[start:min(end, start+maxClauseBytes)]))
+	fromIndex := slices.IndexFunc(words, wordSet{"from"}.contains)
+	if fromIndex < 0 || !slices.ContainsFunc(words, wordSet{"where"}.contains) {
+		return -1
+	}
+	if column := words[fromIndex-1]; string(bytes.Trim(column[bytes.LastIndexByte(column, '.')+1:], "\"`[]")) == "id" {
+		return -1
+	}
+	return end
+}
 
 // findKeywordBefore returns the word before the table name, with its schema and its quotes, that includes offset.
 func findKeywordBefore(text []byte, offset int) []byte {

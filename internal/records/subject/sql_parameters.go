@@ -96,7 +96,7 @@ const placeholderSigns = "?$:@%"
 var parameterLabels = wordSet{"parameters", "params", "args", "arguments", "bind", "binds", "bindings", "values", "vars", "replacements"}
 
 // resolveParameters binds each placeholder of the text to the first list of parameters after it.
-// Such a list follows one of parameterLabels, or is in brackets at the end of a line.
+// Such a list follows one of parameterLabels, or ends a line in brackets or after a semicolon.
 func (r reader) resolveParameters() {
 	text, p := r.text, &r.parameters
 	p.isResolved, p.bindings, p.positional, p.named = true, p.bindings[:0], p.positional[:0], nil
@@ -152,6 +152,8 @@ func (r reader) resolveParameters() {
 			if r.isUnlabeledList(offset) && r.isWithinNextLine(lastPlaceholder, offset) {
 				next = r.bindList(offset)
 			}
+		case character == ';' && p.named["1"] != nil && r.isBareList(offset+1) && r.isWithinNextLine(lastPlaceholder, offset):
+			next = r.bindList(offset + len("; "))
 		}
 		offset = next
 	}
@@ -231,6 +233,27 @@ func (r reader) isUnlabeledList(offset int) bool {
 	isQuantity := isDigit(getByte(text, offset+1)) && getByte(text, firstEnd) == ' ' && isLetter(getByte(text, firstEnd+1)) && skipName(text, firstEnd+1) == end-1
 	return (isLineEnd(text, end) || text[end] == '"') && !isQuantity && !parameterLabels.containsLastWord(text[offset+1:firstEnd]) &&
 		!bytes.ContainsAny(text[offset:end], "?$%") && (text[offset] != '(' || getByte(text, firstEnd) != ' ' && !followsKeyword(text, offset))
+}
+
+// isBareList reports whether a JSON value for each pending placeholder follows the space at offset, as in the log of Sequelize.
+func (r reader) isBareList(offset int) bool {
+	text := r.text
+	for remainingCount := len(r.parameters.named); getByte(text, offset) == ' '; offset++ {
+		switch offset++; {
+		case getByte(text, offset) == '"':
+			offset = r.skipString(offset)
+		case isOpeningBracket(getByte(text, offset)) && text[offset-2] == ',':
+			offset = r.skipGroup(offset)
+		case isDigit(getByte(text, offset)), getByte(text, offset) == '-', wordSet{"true", "false", "null"}.contains(text[offset:skipName(text, offset)]):
+			offset = r.skipScalar(offset)
+		default:
+			return false
+		}
+		if remainingCount--; remainingCount == 0 || getByte(text, offset) != ',' {
+			return remainingCount == 0 && (isLineEnd(text, offset) || text[offset] == '"')
+		}
+	}
+	return false
 }
 
 // groupKeywords precede parentheses that are part of a statement.

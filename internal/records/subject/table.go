@@ -48,6 +48,8 @@ func (r reader) readTableColumn(start, end int) (hasRows bool) {
 		}
 	}
 	if name := trimCell(text[lineStart:offset]); skipName(name, 0) == len(name) {
+		// Indented names are more likely the fields of a GraphQL selection.
+		r.isLoose = r.isLoose || hasPrefixAt(text, lineStart, "  ")
 		r.readSingleColumn(skipLine(text, offset))
 		return false // The first cell of the next line is that of the key.
 	}

@@ -316,6 +316,9 @@ func (r reader) probeReadings(text []byte, start, offset int) (firstEnd int) {
 			if size == 0 {
 				break
 			}
+			if readingCount == maxReadingCount && text[firstEnd] == ':' {
+				r.probeJoinedParts(text, start, offset)
+			}
 		} else if softReadingCount < maxReadingCount && (size > 1 && endsValueWithoutSpace(text, start, offset) || hasPrefixAt(text, offset, "*/")) {
 			r.probeReading(start, offset)
 			r.rank, softReadingCount = rankMention, softReadingCount+1
@@ -323,6 +326,18 @@ func (r reader) probeReadings(text []byte, start, offset int) (firstEnd int) {
 		offset += size
 	}
 	return firstEnd
+}
+
+// probeJoinedParts reads the whole of a MAC address, an ARN or a similar value at start, if it continues after lastEnd.
+func (r reader) probeJoinedParts(text []byte, start, lastEnd int) {
+	end := start
+	for end-start <= MaxTextValueBytes && (isKeyByte(getByte(text, end)) || getByte(text, end) == ':' || getByte(text, end) == '/') {
+		end++
+	}
+	r.remainingProbes -= (end - start) / bytesPerProbe
+	if value := bytes.TrimRight(text[start:end], ".:/"); start+len(value) > lastEnd && end-start <= MaxTextValueBytes && (end == len(text) || hasClass(text, end, classDelimiter)) {
+		r.probe(r.source, value, rankMention)
+	}
 }
 
 // endsValueWithoutSpace reports whether the non-ASCII character at offset may end the value at start: punctuation,
@@ -378,9 +393,9 @@ func (r reader) rankValue(start, end int) rank {
 	if isTemplate || isNextField || isProse || isCharacterClass || hasEscape(r.text, start, end, r.character[:]) {
 		return rankMention
 	}
-	// The value may be the table in "users"."id" and [u].[Id], be cut off, or be the code of a status.
+	// The value may be the table in "users"."id" and [u].[Id], be cut off, be the code of a status, or be the next name of a list.
 	isQualifier := strings.IndexByte("\"`]", getByte(r.text, end)) >= 0 && getByte(r.text, end+1) == '.' && hasClass(r.text, end+2, classQuote|classOpeningBracket|classWord)
-	if isQualifier || hasPrefixAt(r.text, end, "...") || hasPrefixAt(r.text, end, "…") || startsWithStatus(r.text[start:]) {
+	if isQualifier || hasPrefixAt(r.text, end, "...") || hasPrefixAt(r.text, end, "…") || startsWithStatus(r.text[start:]) || r.isLoose && mayBeFieldName(value) {
 		r.rank = max(r.rank, rankUncertain)
 	}
 	syntax := SyntaxUnquoted

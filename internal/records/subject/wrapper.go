@@ -107,6 +107,9 @@ func (r reader) readWrapped(start int) int {
 		if valueStart := r.skipCast(start); valueStart >= 0 {
 			return r.readValue(valueStart)
 		}
+		if end := r.skipSubquery(start); end >= 0 {
+			return end
+		}
 	}
 	if end := r.readPlaceholder(start); end >= 0 {
 		return end

@@ -104,7 +104,11 @@ func (v *View) forEachLinkedErasure(row *record.Row, links []Link, visit func(se
 	protected, owners := protection{view: v, row: row}, row.Owners
 	visitUnlessPrevented := func(key record.KeyID, sharedKeys link.AccountKeySet, erasure, sequence uint64) error {
 		isPrevented, err := protected.preventsLink(key, sharedKeys, sequence)
-		if err == nil && !isPrevented {
+		isLinked := !isPrevented
+		if err == nil && isPrevented {
+			isLinked, err = v.namesOnlyVariants(row, key, sharedKeys, erasure)
+		}
+		if err == nil && isLinked {
 			visit(erasure)
 		}
 		return err
@@ -141,7 +145,15 @@ func (v *View) FindLinkedErasure(row *record.Row, owners []record.Owner) (earlie
 			named, isScanned = v.Matcher().AppendNamedSubjects(named, row), true
 		}
 		sequence, sharedKeys := link.GetMarkerNumber(owner), v.Matcher().KeyGroups().FindSharedAccountKeys(owners)
-		if (earliestSequence == 0 || sequence < earliestSequence) && !v.Matcher().PreventsLinkInTrace(named, owner.Key, sharedKeys) {
+		if earliestSequence != 0 && sequence >= earliestSequence {
+			continue
+		}
+		isLinked := !v.Matcher().PreventsLinkInTrace(named, owner.Key, sharedKeys)
+		if !isLinked {
+			// After a failed lookup, the link tombstone of the marker removes the row.
+			isLinked, _ = v.namesOnlyVariants(row, owner.Key, sharedKeys, sequence)
+		}
+		if isLinked {
 			earliestSequence = sequence
 		}
 	}

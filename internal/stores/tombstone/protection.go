@@ -1,6 +1,7 @@
 package tombstone
 
 import (
+	"cmp"
 	"sort"
 
 	"github.com/torvik/tombline/internal/records/link"
@@ -42,6 +43,18 @@ func (p *protection) preventsLink(key record.KeyID, sharedKeys link.AccountKeySe
 		return matcher.NamesKeyOrOtherParty(named, key), nil
 	}
 	return matcher.PreventsLinkInTrace(named, key, sharedKeys), nil
+}
+
+// namesOnlyVariants reports whether row is kept from a link of key only by variants of the subjects of erasure.
+func (v *View) namesOnlyVariants(row *record.Row, key record.KeyID, sharedKeys link.AccountKeySet, erasure uint64) (_ bool, err error) {
+	hasVariant := false
+	named := v.Matcher().AppendNamedSubjectsInTrace(nil, row, func(digest record.SubjectDigest) bool {
+		sequence, isErased, lookupError := v.Lookup(digest)
+		isErased = isErased && sequence == erasure
+		hasVariant, err = hasVariant || isErased, cmp.Or(err, lookupError)
+		return isErased
+	})
+	return hasVariant && !v.Matcher().PreventsLinkInTrace(named, key, sharedKeys), err
 }
 
 func hasCurrentUpgrade(rules subject.Rules) bool {

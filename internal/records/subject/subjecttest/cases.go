@@ -256,7 +256,7 @@ func (b *builder) addTexts() {
 	}{
 		{erased, "user.id", "auth0|$N", "user_id=auth0|$N signed in"},
 		{erased, "user.id", "urn:torvik:rider:$N", "user_id=urn:torvik:rider:$N signed in"},
-		{survives, "user.id", "1:2:3:4:$N", "user_id=1:2:3:4:$N"},
+		{survives, "user.id", "1|2|3|4|$N", "user_id=1|2|3|4|$N"},
 		{erased, "user.id", "1:2:3:4:$N", `user_id="1:2:3:4:$N"`},
 		{erased, "user.id", `a"$N`, `"userId":"a\"$N"`},
 		{erased, "user.id", "$N", `{"userId":$N}`},

@@ -1,0 +1,15 @@
+# IDs survived in Sequelize logs, flattened filters and MAC addresses
+
+**Found by** the independent check of the clients (`orm_parameters_survive`, `mac_address_survives_in_text`).
+
+**Symptom.** `VALUES ($1,$2); 48213007, "Storgata 1"`, the attribute `where.userId.equals` and `device_id=3c:22:fb:41:9a:07` stayed after the completion.
+
+**Cause.** Parameters needed a label or brackets, an attribute key had to end in the subject key, and an unquoted value ended at its fourth delimiter.
+
+**Fix.** JSON values after the semicolon are the parameters if there is one for each numbered placeholder and they end the line. A few wrapper fields may follow a key. A value whose first delimiter is a colon is also read whole.
+
+**Rejected.** Reading every value up to its first space, which adds a digest to the index for most URLs.
+
+**Cost.** One more digest for a value with four or more delimiters that start with a colon. The shared case that asserted the limit of four delimiters now has bars in place of colons.
+
+**Tests.** `TestParametersOfAnORMMatch`, `TestUnquotedValueWithManyColonsMatches`.
