@@ -77,7 +77,7 @@ func TestVersion3FixtureOpensWithItsData(t *testing.T) {
 func fileSubjects(t *testing.T, node *harness.Node, subjects ...client.Subject) (erasureID string) {
 	t.Helper()
 	return harness.Retry(t, func(ctx context.Context) (*client.Erasure, error) {
-		return node.Client.FileErasure(ctx, client.ErasureRequest{Subjects: subjects, IdempotencyKey: "erase-subjects-" + subjects[0].Value})
+		return node.Client.FileErasure(ctx, client.ErasureRequest{Subjects: subjects, IdempotencyKey: "erase-subjects"})
 	}).ID
 }
 

@@ -31,6 +31,14 @@ func sendAliasedJob(t *testing.T, entry *harness.Node, trace string, riderCount 
 	return riders
 }
 
+// eraseTogether files one erasure of riders, and waits for its completion.
+func eraseTogether(t *testing.T, entry *harness.Node, riders ...client.Subject) {
+	t.Helper()
+	waitUntilErased(t, entry, harness.Retry(t, func(ctx context.Context) (*client.Erasure, error) {
+		return entry.Client.FileErasure(ctx, client.ErasureRequest{Subjects: riders, IdempotencyKey: "erase-" + riders[0].Value})
+	}).ID)
+}
+
 func expectTraceLogCounts(t *testing.T, entry *harness.Node, expectedCounts map[string]int) {
 	t.Helper()
 	for trace, expectedCount := range expectedCounts {
@@ -51,11 +59,11 @@ func TestJobBeforeARuleChangeStaysSharedWhileItsRidersAreErased(t *testing.T) {
 			if name == "shards" {
 				regroupRecords(t, entry)
 			}
-			waitUntilErased(t, entry, fileSubjects(t, entry, earlier[:5]...))
+			eraseTogether(t, entry, earlier[:5]...)
 			addLaterAlias(t, entry)
-			waitUntilErased(t, entry, fileSubjects(t, entry, append(together[:5], unshared[:5]...)...))
+			eraseTogether(t, entry, append(together[:5], unshared[:5]...)...)
 			for _, rider := range successive[:3] {
-				waitUntilErased(t, entry, fileSubjects(t, entry, rider))
+				eraseTogether(t, entry, rider)
 			}
 			expectTraceLogCounts(t, entry, map[string]int{"earlier": 6, "together": 6, "successive": 8, "unshared": 3})
 		})

@@ -232,6 +232,9 @@ func FuzzText(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string, matcherIndex uint8) {
 		text = text[:min(len(text), 2*subject.MaxTextValueBytes)] // The reference is slow.
 		checkAgainstReference(t, matchers[int(matcherIndex)%len(matchers)], text)
-		compareWithReference(t, newClusterMatchers[int(matcherIndex)%len(matchers)], text, true)
+		// The words of a subquery are a list only for the erasures before an upgrade.
+		if !strings.Contains(strings.ToLower(strings.Join(strings.Fields(text), "")), "(select") {
+			compareWithReference(t, newClusterMatchers[int(matcherIndex)%len(matchers)], text, true)
+		}
 	})
 }
