@@ -14,7 +14,7 @@
 
 **Fix.** Storage replicas and shards make the link of each naming record durable before they remove it. Once discovery has passed the erasure, which takes the recovery, they discard the links that have a tombstone. A regrouped link is discarded too, unless its window or one of the next horizon has lost links: otherwise each old trace would get a needless tombstone. The controller leader settles the rest before the store acknowledges.
 
-**What remains.** A link whose naming record was dropped or is lost too has no evidence left. `links_lost_at` states that, and the simulation keeps its exemption, although 100 seeds of the salvage passed without it. A spill derives links only once it knows of damage, because it must acknowledge erasures while storage is down. So unnoticed damage of one link page in all three spills, before storage has it, still loses the link.
+**What remains.** A link whose naming record was dropped or is lost too has no evidence left. `links_lost_at` states that, and the simulation keeps its exemption, although 100 seeds of the salvage passed without it. Spills [derive links too](single-copy-of-a-derived-link.md).
 
 **Cost.** A sweep decodes the whole rows that it removes, and syncs one more file before its redo log. Each store that held the rider makes two calls to the controllers, and acknowledges only after the discovery. Three nodes on a shared machine with 480,000 spans of 40,000 riders, three alternating runs:
 

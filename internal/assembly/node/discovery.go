@@ -11,5 +11,5 @@ func (n *node) newLinkConfig(registry *controller.Service) erasure.LinkConfig {
 	finder := discovery.NewFinder(discovery.Config{
 		Transport: n.transport, View: n.agent, GetLayout: registry.Layout, FindSpillBelow: registry.FindSpillBelow, Clock: clock, Horizon: horizon, Retention: n.Config.Retention,
 	})
-	return erasure.LinkConfig{Finder: finder, Clock: clock, Horizon: horizon, Retention: n.Config.Retention}
+	return erasure.LinkConfig{Finder: finder, Clock: clock, Horizon: horizon, Retention: n.Config.Retention, SettleDeposits: n.settleDeposits}
 }

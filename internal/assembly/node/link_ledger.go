@@ -1,10 +1,13 @@
 package node
 
 import (
+	"context"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/stores/store"
 )
 
 // linkLedger implements store.LinkLedger.
@@ -29,4 +32,12 @@ func (l *linkLedger) HasLostLinks(after, through layout.Round) bool {
 		}
 	}
 	return false
+}
+
+// settleDeposits implements erasure.LinkConfig.SettleDeposits.
+func (n *node) settleDeposits(ctx context.Context, deposits []store.LinkDeposit) error {
+	if !n.isStarted.Load() {
+		return status.Errorf(status.Unavailable, "node %s is starting", n.Name)
+	}
+	return n.stores.SettleDeposits(ctx, deposits)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/controller"
 	"github.com/torvik/tombline/internal/roles/discovery"
+	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -59,6 +60,8 @@ type LinkConfig struct {
 	Horizon time.Duration
 	// Retention is that of the records; 0 is unlimited.
 	Retention time.Duration
+	// SettleDeposits is store.Manager.SettleDeposits of this node.
+	SettleDeposits func(ctx context.Context, deposits []store.LinkDeposit) error
 }
 
 // discoverer is the state of the discovery loop in one term.

@@ -191,7 +191,8 @@ func computeCompleted(reader control.Reader, state ledgerState, acknowledged wat
 		completed = state.Completed
 	}
 	completed, limitError := limitToDerivedLinks(reader, state, acknowledged.Sequence, completed)
-	return completed, cmp.Or(queueError, limitError, err)
+	completed, depositError := limitToDeposits(reader, state, completed)
+	return completed, cmp.Or(queueError, limitError, depositError, err)
 }
 
 // registerLinkCommand registers a command that calls update and commits the ledger. It is refused during a restore.

@@ -103,6 +103,7 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	control.HandleOnLeader(group, addRulesMethod, s.handleAddRules)
 	control.HandleCommand(group, recordDownloadMethod, applyRecordDownload)
 	s.serveTraceLookups()
+	s.serveDeposits()
 	control.HandleOnLeader(group, fillGapsMethod, s.handleFillGaps)
 	control.HandleRead(group, readLinkedHeadMethod, readLinkedHead)
 	control.HandleRead(group, listGapsMethod, listGaps)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync/atomic"
 
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/layout"
@@ -27,12 +28,16 @@ type derivedLinkGroup struct {
 	limit watermark.Stamp
 	// links is nil once the file is durable. It changes only under Set.mutex.
 	links []derivedLink
+	// isDeposited is set once the ledger has a copy, and isDelegated if only the controller leader settles them. Set.mutex guards both.
+	isDeposited, isDelegated bool
 }
 
 // derivedLinkQueue holds the derived links that may lack their link tombstone.
 type derivedLinkQueue struct {
 	// fileMutex guards the files, and the links of each group but openGroup. No slot is acquired while it is held.
 	fileMutex platform.Semaphore
+	// hasDepositFailed leaves further deposits to runLinkSettlement.
+	hasDepositFailed atomic.Bool
 
 	// Set.mutex guards the fields below.
 	groups []*derivedLinkGroup
@@ -86,6 +91,9 @@ func (s *Set) closeDerivedLinkGroups() []*derivedLinkGroup {
 
 // storeDerivedLinks makes the queue durable. It must precede each write that makes the removal of a record durable.
 func (s *Set) storeDerivedLinks() error {
+	if !s.derivedLinks.hasDepositFailed.Load() {
+		_ = s.depositDerivedLinks(s.ctx, s.closeDerivedLinkGroups()) // Ingest must continue without the controllers.
+	}
 	s.derivedLinks.fileMutex.AcquireUninterruptibly()
 	defer s.derivedLinks.fileMutex.Release()
 	for _, group := range s.closeDerivedLinkGroups() {
@@ -102,14 +110,18 @@ func (s *Set) storeDerivedLinks() error {
 	return nil
 }
 
-// readOldestDerivedLinks returns the first groups that reach maxSettledLinkCount, or all, and their links.
-func (s *Set) readOldestDerivedLinks() (links []derivedLink, _ []*derivedLinkGroup, _ error) {
+// readOldestDerivedLinks returns the first of the closed groups that reach maxSettledLinkCount, or all, and their links.
+func (s *Set) readOldestDerivedLinks(groups []*derivedLinkGroup) (links []derivedLink, _ []*derivedLinkGroup, _ error) {
 	s.derivedLinks.fileMutex.AcquireUninterruptibly()
 	defer s.derivedLinks.fileMutex.Release()
-	groups := s.closeDerivedLinkGroups()
 	for index, group := range groups {
 		if len(links) >= maxSettledLinkCount {
 			return links, groups[:index], nil
+		}
+		s.mutex.Lock()
+		isDelegated := group.isDelegated
+		if s.mutex.Unlock(); isDelegated {
+			continue
 		}
 		if links = append(links, group.links...); group.links != nil {
 			continue

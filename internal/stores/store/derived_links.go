@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -29,6 +30,8 @@ type LinkLedger interface {
 	// SettleDerivedLinks commits a link tombstone for each pending marker of rows.
 	// Nothing beyond limit completes before every consumer has applied those.
 	SettleDerivedLinks(ctx context.Context, rows []record.Row, limit watermark.Stamp) error
+	// DepositDerivedLinks commits deposit. The controller leader passes it to Manager.SettleDeposits.
+	DepositDerivedLinks(ctx context.Context, deposit *LinkDeposit) error
 }
 
 // derivedLink states that a removed record of trace has named an erased subject.
@@ -57,15 +60,9 @@ func (d *derivedLink) isSettled(view *tombstone.View) (bool, error) {
 	}), err
 }
 
-// derivesLinks reports whether a record that view erases may lack its link row. Damage shows only when discovery reads it.
-// A spill must acknowledge erasures while storage is down, and its copies are built from one log.
-func (s *Set) derivesLinks(view *tombstone.View) bool {
-	return s.manager.config.Links != nil && (!s.isSpill || view.Stamp().Rules > 0 || s.Status().CorruptRangeCount > 0)
-}
-
 // deriveLinks queues the links of row, which view erases, to the erased subjects for which it may have no link row.
 func (s *Set) deriveLinks(view *tombstone.View, row *record.Row) error {
-	if !row.CanLink() || len(row.NamedSubjects()) == 0 || !s.derivesLinks(view) {
+	if !row.CanLink() || len(row.NamedSubjects()) == 0 || s.manager.config.Links == nil {
 		return nil
 	}
 	derived, named := derivedLink{trace: view.Digester().DigestTrace(&row.TraceID)}, view.Matcher().AppendNamedSubjects(nil, row)
@@ -122,14 +119,18 @@ func (s *Set) runLinkSettlement(ctx context.Context) (time.Duration, error) {
 	if s.manager.config.Links == nil {
 		return never, nil
 	}
-	links, groups, err := s.readOldestDerivedLinks()
+	groups := s.closeDerivedLinkGroups()
+	if err := s.depositDerivedLinks(ctx, groups); errors.Is(err, errNotDeposited) {
+		return retryDelay / 10, nil
+	}
+	links, groups, err := s.readOldestDerivedLinks(groups)
 	if len(groups) == 0 || err != nil {
 		return never, err
 	}
 	for chunk := range slices.Chunk(links, maxSettledLinkCount) {
 		// A failure of the ledger is no error of this disk.
 		for backoff := (platform.Backoff{Min: retryDelay / 10, Max: retryDelay}); ; {
-			err := s.settleLinks(ctx, chunk, computeLimit(groups))
+			err := s.manager.settleLinks(ctx, chunk, computeLimit(groups))
 			if err == nil {
 				break
 			}
@@ -139,15 +140,16 @@ func (s *Set) runLinkSettlement(ctx context.Context) (time.Duration, error) {
 			if err := backoff.Wait(ctx); err != nil {
 				return never, err
 			}
+			_ = s.depositDerivedLinks(ctx, s.closeDerivedLinkGroups()) // The next iteration repeats it.
 		}
 	}
 	return 0, s.deleteDerivedLinks(groups)
 }
 
 // settleLinks passes to the ledger those of links that are not settled after the discovery of their erasures.
-func (s *Set) settleLinks(ctx context.Context, links []derivedLink, limit watermark.Stamp) error {
+func (m *Manager) settleLinks(ctx context.Context, links []derivedLink, limit watermark.Stamp) error {
 	// A discovery through the rule change also proves that each partition has cut the records before it.
-	ledger, sequence := s.manager.config.Links, s.manager.tombstones.View().Stamp().Rules
+	ledger, sequence := m.config.Links, m.tombstones.View().Stamp().Rules
 	for index := range links {
 		sequence = max(sequence, link.GetMarkerNumber(links[index].marker))
 	}
@@ -155,7 +157,7 @@ func (s *Set) settleLinks(ctx context.Context, links []derivedLink, limit waterm
 	if err != nil {
 		return err
 	}
-	view, err := s.manager.tombstones.WaitFor(ctx, head)
+	view, err := m.tombstones.WaitFor(ctx, head)
 	if err != nil {
 		return err
 	}

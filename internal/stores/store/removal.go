@@ -74,7 +74,7 @@ func (s *Set) trackRemovals(view *tombstone.View, erased *segment.Predicate, att
 		return nil
 	}
 	tracked := *erased
-	tracked.NeedsCompleteRows = s.derivesLinks(view)
+	tracked.NeedsCompleteRows = s.manager.config.Links != nil
 	tracked.Confirm = func(row *record.Row) (bool, error) { return s.checkRemoval(view, row, attempt) }
 	tracked.OnUnconfirmedMatch = func(position record.Position, subjects []record.SubjectDigest) error {
 		sequence, err := view.FindErasure(subjects)
