@@ -20,6 +20,8 @@ import (
 type recoveryAudit struct {
 	// slots holds every assignment that a range of slots has had.
 	slots []client.SlotRange
+	// storageNodes holds every node that has had a storage replica of a partition.
+	storageNodes map[uint32][]string
 	// readable has the result of getRecoveryKey as its key. It lacks a recovery whose answer was lost.
 	readable map[string]readablePositions
 }
@@ -34,12 +36,22 @@ func getRecoveryKey(recovery client.Recovery) string {
 func (s *simulation) getRecoveryAudit() recoveryAudit {
 	s.auditMutex.Lock()
 	defer s.auditMutex.Unlock()
-	return recoveryAudit{slices.Clone(s.recoveryAudit.slots), maps.Clone(s.recoveryAudit.readable)}
+	return recoveryAudit{slices.Clone(s.recoveryAudit.slots), maps.Clone(s.recoveryAudit.storageNodes), maps.Clone(s.recoveryAudit.readable)}
 }
 
 func (s *simulation) noteSlots(description *client.Cluster) {
 	s.auditMutex.Lock()
 	defer s.auditMutex.Unlock()
+	if s.recoveryAudit.storageNodes == nil {
+		s.recoveryAudit.storageNodes = map[uint32][]string{}
+	}
+	for _, described := range description.Partitions {
+		for _, replica := range described.Storage {
+			if nodes := s.recoveryAudit.storageNodes[described.ID]; !slices.Contains(nodes, replica.NodeID) {
+				s.recoveryAudit.storageNodes[described.ID] = append(nodes, replica.NodeID)
+			}
+		}
+	}
 	for _, slots := range description.Slots {
 		if slots.MovingFrom = nil; !slices.Contains(s.recoveryAudit.slots, slots) {
 			s.recoveryAudit.slots = append(s.recoveryAudit.slots, slots)

@@ -16,6 +16,7 @@ import (
 	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/loadtools/verify"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
+	"github.com/torvik/tombline/internal/roles/placement"
 )
 
 // lossList is what the recoveries of a cluster have declared.
@@ -53,7 +54,18 @@ func (l lossList) mayKeepRowsWithoutAnswers(recovery client.Recovery, position s
 			return offset > start && recovery.MayBeLostAfter != nil && partitionrpc.GetRecoveryCount(*recovery.MayBeLostAfter) == 0
 		})
 	})
-	return recovery.IdempotencyRecordsLost || isOnlyInSpill || l.hasLostStorage[recovery.Partition] && !l.readable[getRecoveryKey(recovery)].inStorage[position]
+	mayLackOutcome := recovery.IdempotencyRecordsLost || l.hasLostStorage[recovery.Partition]
+	return isOnlyInSpill || mayLackOutcome && !l.hasStoredOutcome(recovery, position)
+}
+
+// hasStoredOutcome reports whether a storage replica had the outcome of the batch at position at recovery.
+// One that was rebuilt lacks those that all three logs had.
+func (l lossList) hasStoredOutcome(recovery client.Recovery, position string) bool {
+	readable, hasLostStorage := l.readable[getRecoveryKey(recovery)], l.hasLostStorage[recovery.Partition]
+	if recovery.IdempotencyRecordsLost && (hasLostStorage || len(l.storageNodes[recovery.Partition]) > placement.StorageReplicaCount) {
+		return false
+	}
+	return readable.inStorage[position] || readable.inShards[position] && !hasLostStorage
 }
 
 // findKeptDropsEnd returns an instant before which every answered attempt keeps its drops: in each
@@ -65,11 +77,10 @@ func (l lossList) findKeptDropsEnd(history *verify.History) verify.Instant {
 			continue
 		}
 		var lastKeptStart verify.Instant
-		readable := l.readable[getRecoveryKey(recovery)]
 		for _, attempt := range history.Operations {
-			isStored := readable.inStorage[attempt.Position] || readable.inShards[attempt.Position] && !l.hasLostStorage[recovery.Partition]
-			if !attempt.IsReplayed && !recovery.IdempotencyRecordsLost && (lossList{recoveries: []client.Recovery{recovery}}).containsPosition(attempt.Position, func(_ client.Recovery, offset uint64) bool {
-				return offset <= *recovery.MayBeLostAfter || isStored && isInLostLog(recovery, offset)
+			if !attempt.IsReplayed && (lossList{recoveries: []client.Recovery{recovery}}).containsPosition(attempt.Position, func(_ client.Recovery, offset uint64) bool {
+				isOfLog := partitionrpc.GetRecoveryCount(offset) == partitionrpc.GetRecoveryCount(*recovery.MayBeLostAfter)
+				return offset <= *recovery.MayBeLostAfter && !recovery.IdempotencyRecordsLost || isOfLog && l.hasStoredOutcome(recovery, attempt.Position)
 			}) {
 				lastKeptStart = max(lastKeptStart, attempt.Start)
 			}

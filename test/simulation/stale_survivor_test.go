@@ -185,7 +185,7 @@ func (i injector) recoverControllers(survivor *machine) {
 
 // recoverFromStaleSurvivor stops one controller, which then misses a new node, new partitions,
 // rule changes, erasures and an export. It destroys a majority of the controllers and recovers that one.
-func (i injector) recoverFromStaleSurvivor() { i.loseControllerMajority(false) }
+func (i injector) recoverFromStaleSurvivor() { i.loseControllerMajority(i.seed%2 == 1) }
 
 // loseControllerMajority is recoverFromStaleSurvivor. With hasActiveRecorder, the survivor also misses
 // requests of the recorded history, which is then checked across that loss.
