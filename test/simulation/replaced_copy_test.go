@@ -54,7 +54,32 @@ func (i injector) damageBesideReplacedCopy(directory string) {
 	i.isCorruptionExposed = true
 }
 
+// returnReplacedCopyWithoutLeader destroys both current storage disks in an outage of all nodes. The node of the
+// replaced replica starts with the controllers, which therefore never see it down without those disks.
+func (i injector) returnReplacedCopyWithoutLeader() {
+	i.newBatchSeries().sendSpacedBatches()
+	replaced := i.listMachinesWithRole(cluster.RoleStorage)[0]
+	startReplaced := replaced.holdDown(stopKill)
+	i.addMachine([]cluster.Role{cluster.RoleStorage})
+	description := i.waitForCluster("the replacement", func(current *client.Cluster) bool {
+		return slices.ContainsFunc(current.Partitions[0].Storage, func(replica client.Replica) bool { return replica.State == string(cluster.ReplicaDestroying) })
+	})
+	startControllers, startCollectors := cutPower(i.listMachinesWithRole(cluster.RoleController)), cutPower(i.listMachinesWithRole(cluster.RoleCollector))
+	lost := removeMachine(i.listMachinesWithRole(cluster.RoleStorage), replaced)
+	restorePower, removedDisks := i.removeDisks(lost)
+	combineEnds([]func(){startControllers, startReplaced, restorePower})()
+	i.sleep(20 * time.Second)
+	startCollectors()
+	i.attestDisks(description, lost, removedDisks)
+	i.recoverPartitions(len(lost))
+	i.requireCount(newSeriesCount(), seriesBatchCount)
+}
+
 func init() {
+	scenarios["replaced-copy-returns-without-a-leader"] = scenario{
+		hasDedicatedControllers: true, hasDedicatedCollectors: true, run: injector.returnReplacedCopyWithoutLeader,
+		configure: func(c *config.Config) { configureOnePartition(c); c.RegroupInterval, c.RepairDelay = 0, 8*time.Second },
+	}
 	for directory, regroupInterval := range map[string]time.Duration{datadir.Storage: 0, datadir.Shards: time.Second} {
 		scenarios["replaced-copy-repairs-"+directory] = scenario{run: func(i injector) { i.damageBesideReplacedCopy(directory) }, configure: func(c *config.Config) {
 			configureShortWindows(c)

@@ -61,10 +61,12 @@ func (p *planner) advanceReplicas(partition *cluster.Partition, k kind) {
 	})
 }
 
-// mustReinstate reports whether replica is a released storage replica that its node, which is down,
-// must not delete at its return, because no member has all records any more.
+// mustReinstate reports whether replica is a released storage replica that its node must not delete, because no
+// member has all records any more. It has its files while that node is down, or waits for a leader to compare them.
 func (i Input) mustReinstate(partition *cluster.Partition, replica cluster.Replica) bool {
-	if replica.State != cluster.ReplicaDestroying || !i.Nodes[replica.Node].Down || i.isFailed(replica) || !slices.Contains(partition.Storage, replica) {
+	_, hasLeader := i.Leaders[partition.ID]
+	awaitsLeader := !hasLeader && i.Replicas[replica.Epoch].Through > max(partition.LostThrough, i.Layout.GetFrontier(partition.ID))
+	if replica.State != cluster.ReplicaDestroying || !i.Nodes[replica.Node].Down && !awaitsLeader || i.isFailed(replica) || !slices.Contains(partition.Storage, replica) {
 		return false
 	}
 	return !slices.ContainsFunc(filter(partition.Storage, isMember), func(member cluster.Replica) bool {

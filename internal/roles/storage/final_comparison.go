@@ -22,12 +22,43 @@ type finalComparisons struct {
 	// finished wakes the replicaset.Set.
 	finished chan struct{}
 
-	mutex      sync.Mutex
-	isFinished map[cluster.Epoch]bool
+	mutex   sync.Mutex
+	byEpoch map[cluster.Epoch]*finalComparison
+}
+
+// finalComparison is that of a replica whose history ends at through.
+type finalComparison struct {
+	through    uint64
+	cancel     context.CancelFunc
+	stopped    chan struct{}
+	isFinished bool
+}
+
+// abortComparison returns once no comparison uses the directory of the replica with epoch.
+func (f *finalComparisons) abortComparison(epoch cluster.Epoch) {
+	f.mutex.Lock()
+	comparison := f.byEpoch[epoch]
+	delete(f.byEpoch, epoch)
+	f.mutex.Unlock()
+	if comparison != nil {
+		comparison.cancel()
+		<-comparison.stopped
+	}
+}
+
+// addToReport sets the offset of each replica that still waits for a leader, by which the controller can reinstate it.
+func (f *finalComparisons) addToReport(report *cluster.Report) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for index, replica := range report.Replicas {
+		if comparison := f.byEpoch[replica.Epoch]; comparison != nil && !comparison.isFinished {
+			report.Replicas[index].Through = comparison.through
+		}
+	}
 }
 
 func newFinalComparisons() *finalComparisons {
-	f := &finalComparisons{finished: make(chan struct{}, 1), isFinished: map[cluster.Epoch]bool{}}
+	f := &finalComparisons{finished: make(chan struct{}, 1), byEpoch: map[cluster.Epoch]*finalComparison{}}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	return f
 }
@@ -37,31 +68,35 @@ func (h *Host) prepareRemoval(partition cluster.PartitionID, registration cluste
 	f := h.comparisons
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if isFinished, isStarted := f.isFinished[registration.Epoch]; isStarted {
-		return isFinished
+	if comparison := f.byEpoch[registration.Epoch]; comparison != nil {
+		return comparison.isFinished
 	}
 	outcomes, err := openOutcomeFiles(h.env.FS, directory)
 	if err != nil || len(outcomes.history.Terms) == 0 {
 		return true
 	}
-	f.isFinished[registration.Epoch] = false
+	ctx, cancel := context.WithCancel(f.ctx)
+	comparison := &finalComparison{through: outcomes.history.Through, cancel: cancel, stopped: make(chan struct{})}
+	f.byEpoch[registration.Epoch] = comparison
 	r := &replica{host: h, logger: h.env.Logger.With("partition", partition, "epoch", registration.Epoch), partition: partition, epoch: registration.Epoch, outcomes: outcomes}
 	f.workers.Go(func() {
+		defer close(comparison.stopped)
+		defer cancel()
 		for backoff := (platform.Backoff{Min: minRetryDelay, Max: maxRetryDelay}); ; {
-			err := r.compareReleased(f.ctx, registration, directory)
+			err := r.compareReleased(ctx, registration, directory)
 			if err == nil {
 				break
 			}
-			if backoff.IsLastBelowMax() && f.ctx.Err() == nil {
+			if backoff.IsLastBelowMax() && ctx.Err() == nil {
 				r.logger.Warn("the released storage replica cannot compare itself with the leader", "error", err)
 			}
-			if platform.Sleep(f.ctx, backoff.Next()) != nil {
+			if platform.Sleep(ctx, backoff.Next()) != nil {
 				return
 			}
 		}
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		f.isFinished[registration.Epoch] = true
+		comparison.isFinished = true
 		select {
 		case f.finished <- struct{}{}:
 		default:
@@ -97,7 +132,7 @@ func (h *Host) WaitUntilRedundant(ctx context.Context) error {
 		}
 		isPending := slices.ContainsFunc(h.replicas.List(), isUnconfirmed)
 		h.comparisons.mutex.Lock()
-		isPending = isPending || slices.Contains(slices.Collect(maps.Values(h.comparisons.isFinished)), false)
+		isPending = isPending || slices.ContainsFunc(slices.Collect(maps.Values(h.comparisons.byEpoch)), func(comparison *finalComparison) bool { return !comparison.isFinished })
 		h.comparisons.mutex.Unlock()
 		if !isPending {
 			return nil

@@ -37,7 +37,7 @@ func TestStoreFloorCoversRegistrationAndCompletedStamp(t *testing.T) {
 	defer stores.Close()
 
 	view := leaderlessView{completed: watermark.Stamp{Sequence: 5, Rules: 3}}
-	host := &Host{env: env, Config: Config{View: view, Layouts: new(layout.Publisher), Router: routing.NewRouter(view), Stores: stores, Clock: clusterclock.New(0)}}
+	host := &Host{comparisons: newFinalComparisons(), env: env, Config: Config{View: view, Layouts: new(layout.Publisher), Router: routing.NewRouter(view), Stores: stores, Clock: clusterclock.New(0)}}
 	r, err := host.openReplica(&cluster.Partition{}, cluster.Replica{Epoch: 1, Floor: watermark.Stamp{Sequence: 7}}, "/replica")
 	require.NoError(t, err)
 	defer r.Close()

@@ -124,7 +124,10 @@ func (h *Host) Close() error {
 func (h *Host) Acknowledge() []cluster.Acknowledgement { return h.replicas.Acknowledge() }
 
 // AddToReport implements replicaset.Consumer.
-func (h *Host) AddToReport(report *cluster.Report) { h.replicas.AddToReport(report) }
+func (h *Host) AddToReport(report *cluster.Report) {
+	h.replicas.AddToReport(report)
+	h.comparisons.addToReport(report)
+}
 
 func (h *Host) findReplica(partition cluster.PartitionID) (*replica, error) {
 	if h.HasDiverged != nil && h.HasDiverged(partition) {
