@@ -16,6 +16,8 @@ The checker was changed after six histories. Two had errors in its model of drop
 
 ## Untried leads
 
+- An overwritten log entry waits for its resend in memory only, so a crash before it may lose a batch of the last 100 ms before an unwitnessed restore.
+- A storage replica without a leader can repair a damaged segment from a peer of a lost history.
 - Peak load, clock jumps, and exact loss counts after `window_losses` have no recorded history.
 - Added backups and upgrades with expired link tombstones. `exempt_keys` of the configuration before erasures that are filed again after a restore.
 - Crashes of a `Buffer`, and the Java and .NET agents.
@@ -25,4 +27,3 @@ The checker was changed after six histories. Two had errors in its model of drop
 
 - Drop counts are excused above `may_be_lost_after_offset`, even if storage has the batch, and for batches that a log resends.
 - `hasSpillsWithoutLogs` excuses duplicates for every recovery of a run.
-- Clients run beside a stale controller survivor only in `stale-survivor-beside-clients`.
