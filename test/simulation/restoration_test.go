@@ -70,7 +70,38 @@ func (i injector) retryPartlyLostBatch(directory string, delay time.Duration) {
 	i.requireCount(withoutTrace, largeBatchRowCount/2)
 }
 
+// retryResentBatch repeats an intact batch whose rows are not at the position of its answer, after a recovery has given up others.
+func (i injector) retryResentBatch(partitionCount int) {
+	series, startLeader := i.rollBackWithoutWitnesses(1, 300*time.Millisecond)
+	i.sleep(19 * time.Second)
+	startLeader()
+	series.checkResent()
+	if partitionCount > 1 {
+		i.retryUntilSuccess("the new partitions", func(ctx context.Context, c *client.Client) error { return c.SetPartitionCount(ctx, partitionCount) })
+	}
+	i.deliverMixedBatch()
+	i.sleep(30 * time.Second)
+	i.giveUpPages(datadir.Shards, 50)
+	series.sendBatch(0)
+	i.sleep(6 * time.Second)
+}
+
 func init() {
+	for name, run := range map[string]func(injector){
+		"retry-of-a-resent-batch-after-a-partial-loss": func(i injector) {
+			i.retryResentBatch(1)
+			i.requireCount(newSeriesCount(), 1)
+		},
+		"known-issue-retry-of-a-moved-resent-batch-after-a-partial-loss": func(i injector) {
+			i.retryResentBatch(8)
+			i.expectCount(newSeriesCount(), 1)
+		},
+	} {
+		scenarios[name] = scenario{hasTwoStorageNodes: true, run: run, configure: func(c *config.Config) {
+			configureOnePartition(c)
+			c.RegroupInterval, c.RegroupDelay, c.Window = 2*time.Second, 5*time.Second, 6*time.Second
+		}}
+	}
 	addScenario := func(name string, regroupInterval, linkHorizon time.Duration, run func(injector)) {
 		scenarios[name] = scenario{hasTwoStorageNodes: true, run: run, configure: func(c *config.Config) {
 			configureShortWindows(c)

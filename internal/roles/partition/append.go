@@ -236,10 +236,8 @@ func (r *replica) finishAppend(ctx context.Context, pending *pendingAppend) (App
 		ErasedCount: outcome.ErasedCount, MalformedCount: outcome.MalformedCount, MalformedCause: outcome.MalformedCause,
 	}
 	if response.Replayed {
-		if origin := r.host.View.Map().FindPartition(outcome.Partition); origin != nil {
-			response.PartialLossCount, response.ArrivalSeconds = origin.CountPartialLosses(outcome.Offset), outcome.ArrivalSeconds
-		}
-		return response, nil
+		err := r.describePartialLosses(ctx, outcome, &response)
+		return response, err
 	}
 	if err := r.waitForProposal(ctx, pending.proposed); err != nil {
 		return AppendResponse{}, newUnknownOutcomeError(err)

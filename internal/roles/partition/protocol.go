@@ -77,4 +77,7 @@ type AppendResponse struct {
 	// sender must not get a success before Restorer.RestoreBatch, which also needs ArrivalSeconds of the first answer.
 	PartialLossCount uint32
 	ArrivalSeconds   uint64
+	// LogPartition and LogOffset are then the entry with the idempotency record, which has the rows of a resent batch.
+	LogPartition cluster.PartitionID
+	LogOffset    uint64
 }

@@ -26,6 +26,7 @@ func (r *AppendResponse) AppendBinary(dst []byte) ([]byte, error) {
 	dst = binary.LittleEndian.AppendUint32(dst, r.MalformedCount)
 	dst = binary.LittleEndian.AppendUint32(dst, r.StoredCount)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.PartialLossCount)), r.ArrivalSeconds)
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.LogPartition)), r.LogOffset)
 	dst = codec.AppendSized(dst, []byte(r.PendingMarkers))
 	return append(codec.AppendSized(dst, []byte(r.ErasedLinks)), r.MalformedCause...), nil
 }
@@ -36,7 +37,8 @@ func (r *AppendResponse) UnmarshalBinary(data []byte) error {
 		return errTruncatedMessage
 	}
 	trailer := codec.Decoder{Data: data[appendResponseHeaderBytes:]}
-	partialLossCount, arrivalSeconds, pendingMarkers := trailer.ReadUvarint(), trailer.ReadUvarint(), trailer.ReadSized()
+	partialLossCount, arrivalSeconds, logPartition, logOffset := trailer.ReadUvarint(), trailer.ReadUvarint(), trailer.ReadUvarint(), trailer.ReadUvarint()
+	pendingMarkers := trailer.ReadSized()
 	erasedLinks := trailer.ReadSized()
 	if trailer.Failed {
 		return errTruncatedMessage
@@ -53,6 +55,8 @@ func (r *AppendResponse) UnmarshalBinary(data []byte) error {
 		ErasedLinks:      string(erasedLinks),
 		PartialLossCount: uint32(partialLossCount),
 		ArrivalSeconds:   arrivalSeconds,
+		LogPartition:     cluster.PartitionID(logPartition),
+		LogOffset:        logOffset,
 	}
 	return nil
 }

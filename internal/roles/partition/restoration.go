@@ -47,12 +47,40 @@ type BatchSelection struct {
 	FirstTime, LastTime uint64
 }
 
+// describePartialLosses sets the fields of response, the replay of first, that RestoreBatch needs.
+func (r *replica) describePartialLosses(ctx context.Context, first *idempotency.Record, response *AppendResponse) error {
+	if origin := r.host.View.Map().FindPartition(first.Partition); origin != nil {
+		response.PartialLossCount = origin.CountPartialLosses(first.Offset)
+	}
+	if response.PartialLossCount == 0 {
+		return nil
+	}
+	// Reading memory first misses nothing that moves to the table meanwhile.
+	r.mutex.Lock()
+	unwritten, isTableComplete := r.unwrittenRecords, r.isTableCompleteLocked()
+	r.mutex.Unlock()
+	if !isTableComplete {
+		return errTableIncomplete
+	}
+	logged, _, err := r.table.FindLogged(ctx, first.ID)
+	for _, newer := range unwritten {
+		if newer.ID == first.ID {
+			logged = newer
+		}
+	}
+	response.ArrivalSeconds, response.LogPartition, response.LogOffset = first.ArrivalSeconds, r.partition, logged.LogOffset
+	return err
+}
+
 // RestoreBatch restores the batch of request, whose answer is the replay first, after each of its partial losses.
 // It calls reserveMemory before it decodes request.
 func (r *Restorer) RestoreBatch(ctx context.Context, request *AppendRequest, first *AppendResponse, reserveMemory func() error) error {
 	ctx, cancel := context.WithTimeout(ctx, restorationTimeout)
 	defer cancel()
 	parts := []*AppendResponse{first}
+	if first.LogOffset > 0 && (first.LogPartition != first.Partition || first.LogOffset != first.Offset) {
+		parts = append(parts, &AppendResponse{Partition: first.LogPartition, Offset: first.LogOffset})
+	}
 	var unusedIDs []Digest
 	for number, lossCount := uint32(1), first.PartialLossCount; number <= lossCount; number++ {
 		id := deriveIDInSlot(request.ID, "restoration %d of %d:%d", number, first.Partition, first.Offset)

@@ -88,17 +88,23 @@ func (t *Table) setChunks(batch *pebble.Batch, records []LoggedRecord) error {
 
 // Find returns the newest record of id. It needs RunIndexer, and waits while that builds the index.
 func (t *Table) Find(ctx context.Context, id [16]byte) (Record, bool, error) {
+	logged, found, err := t.FindLogged(ctx, id)
+	return logged.Record, found, err
+}
+
+// FindLogged is Find with the offset of the entry.
+func (t *Table) FindLogged(ctx context.Context, id [16]byte) (LoggedRecord, bool, error) {
 	groups, err := t.index.appendGroups(ctx, nil, hashID(&id))
 	slices.Sort(groups)
 	for _, group := range slices.Backward(slices.Compact(groups)) {
 		if newest, err := t.findInGroup(group, id); newest != nil || err != nil {
 			if err != nil {
-				return Record{}, false, err
+				return LoggedRecord{}, false, err
 			}
-			return newest.Record, true, nil
+			return *newest, true, nil
 		}
 	}
-	return Record{}, false, err
+	return LoggedRecord{}, false, err
 }
 
 func (t *Table) findInGroup(group uint64, id [16]byte) (newest *LoggedRecord, err error) {
