@@ -18,10 +18,11 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"os"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/torvik/tombline/internal/base/codec"
 )
 
 // DefaultURL is the HTTP address of the first node of "tombline dev".
@@ -97,7 +98,7 @@ func LoadTLSConfig(caFile string) (*tls.Config, error) {
 	if caFile == "" {
 		return tlsConfig, nil
 	}
-	certificates, err := os.ReadFile(caFile)
+	certificates, err := codec.ReadTextFile(caFile)
 	if err != nil {
 		return nil, fmt.Errorf("read CA file: %w", err)
 	}
@@ -110,7 +111,7 @@ func LoadTLSConfig(caFile string) (*tls.Config, error) {
 
 // ReadTokenFile returns the token in the file at path, without surrounding white space.
 func ReadTokenFile(path string) (string, error) {
-	content, err := os.ReadFile(path)
+	content, err := codec.ReadTextFile(path)
 	if err != nil {
 		return "", fmt.Errorf("read token file: %w", err)
 	}

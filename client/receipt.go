@@ -98,8 +98,11 @@ func (s *SignedReceipt) Verify(trustedKey ed25519.PublicKey) (*Receipt, error) {
 	if !trustedKey.Equal(s.PublicKey) {
 		return nil, errors.New("the receipt names another public key than the trusted one")
 	}
-	var message bytes.Buffer
-	if json.Compact(&message, s.Receipt) != nil || !ed25519.Verify(trustedKey, message.Bytes(), s.Signature) {
+	var compact, message bytes.Buffer
+	err := json.Compact(&compact, s.Receipt)
+	// The signed text escapes &, <, >, U+2028 and U+2029. Formatters such as jq unescape them.
+	json.HTMLEscape(&message, compact.Bytes())
+	if err != nil || !ed25519.Verify(trustedKey, message.Bytes(), s.Signature) {
 		return nil, errors.New("the signature does not match the content of the receipt")
 	}
 	var receipt Receipt

@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"github.com/torvik/tombline/internal/base/codec"
 )
 
 // certificateReloadInterval is how often the operator's certificate files are read again.
@@ -25,7 +27,7 @@ func LoadServerTLSConfig(certificateFile, keyFile string, logger *slog.Logger) (
 	var loadTime time.Time
 	loadCertificate := func() error {
 		loadTime = time.Now()
-		certificate, err := tls.LoadX509KeyPair(certificateFile, keyFile)
+		certificate, err := loadKeyPair(certificateFile, keyFile)
 		if err != nil {
 			return fmt.Errorf("load the TLS certificate %s with key %s: %w", certificateFile, keyFile, err)
 		}
@@ -53,6 +55,18 @@ func LoadServerTLSConfig(certificateFile, keyFile string, logger *slog.Logger) (
 		return current, nil
 	}
 	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: getCertificate}, nil
+}
+
+func loadKeyPair(certificateFile, keyFile string) (tls.Certificate, error) {
+	certificate, err := codec.ReadTextFile(certificateFile)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	key, err := codec.ReadTextFile(keyFile)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
 }
 
 // getValidityPeriod returns the period in which every certificate of chain is valid.

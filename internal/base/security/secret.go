@@ -22,6 +22,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/platform"
 )
 
@@ -63,7 +64,7 @@ func (s Secret) HasRetiredKeys() bool { return len(s.retiredKeys) > 0 }
 // LoadSecret reads a file with 64 hexadecimal digits on each line: the current
 // secret, then any retired ones.
 func LoadSecret(path string) (Secret, error) {
-	content, err := os.ReadFile(path)
+	content, err := codec.ReadTextFile(path)
 	if err != nil {
 		return Secret{}, fmt.Errorf("read secret file: %w", err)
 	}
