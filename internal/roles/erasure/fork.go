@@ -118,7 +118,7 @@ func (r *restorer) beginFork(after uint64) error {
 		if r.Fork.Source, err = r.newMergeSource(after); err != nil {
 			return err
 		}
-		if err := r.raiseUnsharedKeyVersions(); err != nil {
+		if err := errors.Join(r.raiseUnsharedKeyVersions(), indexUnsharedChunks(r.tx, after)); err != nil {
 			return err
 		}
 	}
@@ -211,7 +211,7 @@ func (r *restorer) restoreForkedChunk(pair control.Pair) error {
 	}
 	relocated := &relocation{Rules: r.state.Head.Rules, ListsLaterDownloads: r.TracksRenumbering}
 	if r.TracksRenumbering {
-		if err := recordOriginalChunk(r.tx, &restored, isTaken, relocated); err != nil {
+		if err := recordOriginalChunk(r.tx, &restored, moved.Through, isTaken, relocated); err != nil {
 			return err
 		}
 	}
