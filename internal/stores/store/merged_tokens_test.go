@@ -23,26 +23,34 @@ func (f *fixture) requireSegmentCount(expected int) {
 }
 
 func TestErasureFindsAResourceAfterOnesThatOnlyTheMergeAdmits(t *testing.T) {
-	testErasureInMergedResource(t, func(*testing.T, *fixture) {})
+	require.NoError(t, testErasureInMergedResource(t, func(*testing.T, *fixture) {}))
 }
 
 // shifted_tokens.seg is the merged segment from a writer with the defect of release 7554404.
-func TestBackfillRewritesASegmentWithShiftedTokens(t *testing.T) {
-	testErasureInMergedResource(t, func(t *testing.T, f *fixture) {
-		content, err := os.ReadFile("testdata/shifted_tokens.seg")
-		require.NoError(t, err)
-		f.fs = f.fs.CrashClone(vfs.CrashCloneCfg{})
-		file, err := f.fs.OpenReadWrite(listSegmentPaths(t, f.fs)[0], vfs.WriteCategoryUnspecified)
-		require.NoError(t, err)
-		_, err = file.WriteAt(content, 0)
-		require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
-		f.Store = openStore(t, f.fs, f.ledger, Config{}, Options{})
-		f.ledger.extendRules(subject.KeyRule{Key: "trip.id"})
-		settle()
-	})
+func openShiftedTokens(t *testing.T, f *fixture) {
+	content, err := os.ReadFile("testdata/shifted_tokens.seg")
+	require.NoError(t, err)
+	f.fs = f.fs.CrashClone(vfs.CrashCloneCfg{})
+	file, err := f.fs.OpenReadWrite(listSegmentPaths(t, f.fs)[0], vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.WriteAt(content, 0)
+	require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
+	f.Store = openStore(t, f.fs, f.ledger, Config{}, Options{})
 }
 
-func testErasureInMergedResource(t *testing.T, afterMerge func(*testing.T, *fixture)) {
+func TestBackfillRewritesASegmentWithShiftedTokens(t *testing.T) {
+	require.NoError(t, testErasureInMergedResource(t, func(t *testing.T, f *fixture) {
+		openShiftedTokens(t, f)
+		f.ledger.extendRules(subject.KeyRule{Key: "trip.id"})
+		settle()
+	}))
+}
+
+func TestErasureFindsShiftedTokensWithoutABackfill(t *testing.T) {
+	require.ExpectFailure(t, "no backfill repairs the merged segments of the builds from a74a7bf until 2b6d4a4", testErasureInMergedResource(t, openShiftedTokens))
+}
+
+func testErasureInMergedResource(t *testing.T, afterMerge func(*testing.T, *fixture)) (violation error) {
 	// By the time of the merge, no pooled Writer remembers the values.
 	runWithStore(t, Config{IdleMergeDelay: 10 * time.Minute}, Options{}, func(t *testing.T, f *fixture) {
 		view := f.ledger.set.View()
@@ -70,8 +78,10 @@ func testErasureInMergedResource(t *testing.T, afterMerge func(*testing.T, *fixt
 		f.ledger.erase(f.ledger.digestSubject("user.id", formatKeylessID(1)))
 		settle()
 		if count, expected := countStore(t, f.Store), len(f.rows)-4; count != expected {
-			t.Fatalf("%d rows are left after the erasure, expected %d", count, expected)
+			violation = fmt.Errorf("%d rows are left after the erasure, expected %d", count, expected)
+			return
 		}
 		f.requireScrubbed()
 	})
+	return violation
 }
