@@ -312,6 +312,9 @@ func (s *Service) applyComplete(tx *control.Tx, request *completeRequest) (*bool
 		if added.LinksLostAt, err = controller.FindLastLinkLoss(tx); err != nil {
 			return nil, err
 		}
+		if lostAt := writer.state.Links.LostAt; lostAt != 0 && convertTime(lostAt).After(added.LinksLostAt) {
+			added.LinksLostAt = convertTime(lostAt)
+		}
 	}
 	if request.Removals != nil {
 		added.Stamp, added.Removals = request.Removals.limitCompletion(writer.state, added.Stamp), &request.Removals.removalSummary

@@ -32,6 +32,10 @@ func (c *Client) DepositDerivedLinks(ctx context.Context, deposit *store.LinkDep
 
 func (s *Service) serveDeposits() {
 	addCommand := registerLinkCommand(s, depositLinksMethod.Name(), func(w *ledgerWriter, deposit *store.LinkDeposit) error {
+		if deposit.IsLost {
+			w.state.Links.LostAt = w.tx.Time().UnixNano()
+			return nil
+		}
 		return writeValue(w.tx, makeKey(depositPrefix, deposit.Limit.Sequence, deposit.Limit.Rules, xxh3.Hash(deposit.Links)), deposit)
 	})
 	deleteCommand := registerLinkCommand(s, "erasure.delete_deposits", func(w *ledgerWriter, keys *[][]byte) error {

@@ -49,6 +49,8 @@ type linkState struct {
 	OutdatedThrough time.Duration `json:"outdated_through,omitempty"`
 	// BarrierSequence is the last read barrier: reads wait until discovery has passed it.
 	BarrierSequence uint64 `json:"barrier_sequence,omitempty"`
+	// LostAt is when a store last reported a damaged file of derived links, in Unix nanoseconds.
+	LostAt int64 `json:"lost_at,omitempty"`
 	// HeldThrough is the head at the last holdCompletions: nothing completes until discovery has passed it.
 	HeldThrough uint64 `json:"held_through,omitempty"`
 }

@@ -24,6 +24,8 @@ type LinkDeposit struct {
 	Rules uint64 `json:"rules"`
 	// Nothing beyond Limit completes until they are settled.
 	Limit watermark.Stamp `json:"limit"`
+	// IsLost replaces the other fields if their file is damaged. Later receipts state the loss.
+	IsLost bool `json:"is_lost,omitempty"`
 }
 
 // depositDerivedLinks deposits those of the closed groups that are not deposited yet.
@@ -46,17 +48,17 @@ func (s *Set) depositGroup(ctx context.Context, group *derivedLinkGroup) (err er
 		return nil
 	}
 	if links == nil {
-		// A missing file is settled, and readOldestDerivedLinks reports a damaged one.
-		if links, err = s.appendStoredLinks(nil, group); err != nil && !errors.Is(err, errDamaged) && !errors.Is(err, fs.ErrNotExist) {
+		if links, err = s.appendStoredLinks(nil, group); errors.Is(err, errDamaged) {
+			err = s.sendDeposit(ctx, &LinkDeposit{IsLost: true})
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) { // A missing file is settled.
 			return err
 		}
 	}
 	links = slices.DeleteFunc(slices.Clone(links), func(derived derivedLink) bool { return derived.isInLinkShard })
 	for chunk := range slices.Chunk(links, maxSettledLinkCount) {
-		ctx, cancel := context.WithTimeout(ctx, depositTimeout)
-		err := s.manager.config.Links.DepositDerivedLinks(ctx, &LinkDeposit{Links: encodeDerivedLinks(chunk), Rules: rules, Limit: group.limit})
-		if cancel(); err != nil {
-			return errors.Join(errNotDeposited, err)
+		if err := s.sendDeposit(ctx, &LinkDeposit{Links: encodeDerivedLinks(chunk), Rules: rules, Limit: group.limit}); err != nil {
+			return err
 		}
 	}
 	s.mutex.Lock()
@@ -67,6 +69,15 @@ func (s *Set) depositGroup(ctx context.Context, group *derivedLinkGroup) (err er
 }
 
 var errNotDeposited = errors.New("the ledger has not taken the derived links")
+
+func (s *Set) sendDeposit(ctx context.Context, deposit *LinkDeposit) error {
+	ctx, cancel := context.WithTimeout(ctx, depositTimeout)
+	defer cancel()
+	if err := s.manager.config.Links.DepositDerivedLinks(ctx, deposit); err != nil {
+		return errors.Join(errNotDeposited, err)
+	}
+	return nil
+}
 
 // SettleDeposits has the ledger append the link tombstones that deposits lack.
 func (m *Manager) SettleDeposits(ctx context.Context, deposits []LinkDeposit) (err error) {
