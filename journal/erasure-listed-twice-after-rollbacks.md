@@ -12,4 +12,6 @@ The stricter test also showed that the receipt of a renumbered erasure changed w
 
 **Test.** `TestErasureThatABackupRenumberedIsListedOnce`.
 
-**Cost.** Three optional fields, and a key for each renumbered chunk. A chunk that 7554404 renumbered has no original sequence, and is not recognized.
+**Cost.** Three optional fields, and a key for each renumbered chunk.
+
+**Chunks that 7554404 renumbered** have no original sequence. A fork therefore indexes the chunks above its start by request time, in one scan, and a chunk with the same time, references and tombstones is a duplicate too (`TestErasureThatAnEarlierReleaseRenumberedIsListedOnce`; not run on real processes). Two that 7554404 itself has both listed stay listed.

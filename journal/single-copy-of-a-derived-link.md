@@ -19,3 +19,5 @@
 **Tests.** The scenarios `disk-with-a-derived-link`, `damaged-derived-link` and `damaged-link-pages-of-spills` fail without the fix. The script passes with a lost disk and with a drain.
 
 **Open.** A node that reaches no controller keeps only its file until it does. Waiting instead would stop segment builds, and so ingest. `TestDerivedLinksSurviveDamageWithoutControllers` is an expected failure.
+
+A store that finds such a file damaged reports it before it acknowledges, and later receipts have `links_lost_at` (`TestReceiptStatesALossOfDerivedLinks`). After a restart it cannot know whether the file was deposited, so it reports that one too.
