@@ -107,7 +107,10 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 			Directory: n.getPath(datadir.Exports), Transport: n.transport, Control: n.controlClient, Tombstones: n.tombstones,
 			DownloadDirectory: n.getPath(datadir.Downloads), GetUptime: n.identity.Clock().GetUptime,
 			Engine: n.engine, RecordDownload: n.erasures.RecordDownload, DiskSpace: n.disk,
-			NewOwnerResolver: discovery.NewFinder(discovery.Config{Transport: n.transport, View: n.agent, GetLayout: n.layouts.Layout}).NewOwnerResolver,
+			NewOwnerResolver: discovery.NewFinder(discovery.Config{
+				Transport: n.transport, View: n.agent, GetLayout: n.layouts.Layout, ReadHistory: n.erasures.ReadLinkHistory,
+				Clock: n.identity.Clock(), Horizon: n.Config.LinkHorizon, Retention: n.Config.Retention,
+			}).NewOwnerResolver,
 		})
 		if err != nil {
 			return err

@@ -47,6 +47,8 @@ type Config struct {
 	Retention time.Duration
 	// FindSpillBelow, unless nil, returns a node whose spill may have rows at or below the offset of a partition, or 0.
 	FindSpillBelow func(offsets map[cluster.PartitionID]uint64) (cluster.NodeID, cluster.PartitionID)
+	// ReadHistory, which only an OwnerResolver needs, takes a concatenation of trace digests.
+	ReadHistory func(ctx context.Context, traces []byte) (*HistoryExcerpt, error)
 }
 
 // Finder runs passes. It is safe for concurrent use.
@@ -124,6 +126,8 @@ type pass struct {
 	writtenMarkers map[record.TraceDigest]*row
 	// isDerived is MarkerRequest.IsDerived.
 	isDerived bool
+	// needsAllNodes makes the pass fail unless it can read the derived links of every node.
+	needsAllNodes bool
 	// recordArrivals, unless nil, makes a read take the records of the partitions and of the windows that overlap it.
 	recordArrivals *arrivalRange
 	// foundMarkers holds the pending markers that any other pass has yet to settle.

@@ -23,6 +23,8 @@ type MarkerRequest struct {
 	// IsDerived is set for markers that a store has derived from erased records, whose subjects Rows then
 	// has too. The link rows of their traces may be lost or expired, so all records of those are read.
 	IsDerived bool
+	// SkipsDownNodes is set with IsDerived if reads can wait for the call.
+	SkipsDownNodes bool
 	// KeyGroups, History and Commit are as in Request.
 	KeyGroups link.KeyGroups
 	History   History
@@ -34,6 +36,7 @@ type MarkerRequest struct {
 func (f *Finder) SettleMarkers(ctx context.Context, request MarkerRequest) error {
 	// With a Head of 0, no node waits for the link entries of the previous call.
 	p := &pass{Finder: f, Request: Request{Map: request.Map, KeyGroups: request.KeyGroups, History: request.History, Commit: request.Commit}, isOnLeader: true, isDerived: request.IsDerived}
+	p.needsAllNodes = request.IsDerived && !request.SkipsDownNodes
 	markersByTrace := map[record.TraceDigest]*row{}
 	for _, written := range request.Rows {
 		markers := cmp.Or(markersByTrace[written.TraceID], &row{trace: written.TraceID})

@@ -20,8 +20,12 @@ import (
 // ErrLinksLost is the permanent error of an OwnerResolver whose rows may have outlived their link rows.
 var ErrLinksLost = errors.New("link rows have expired, or a recovery has declared them lost, since the read has started")
 
-// OwnerResolver finds the owners of rows that were read before they were regrouped, or whose round has omitted them. It is safe for concurrent use.
+// OwnerResolver finds the owners of rows that were read before they were regrouped, whose round has omitted them,
+// or whose trace may precede a rule change. It is safe for concurrent use after LoadHistory.
 type OwnerResolver interface {
+	// LoadHistory finds out whether stored records precede a rule change. It returns the uptime
+	// from which retention may remove a record that is stored now, or 0 if it never does.
+	LoadHistory(ctx context.Context) (expiryStart time.Duration, err error)
 	// NeedsOwners reports whether ResolveOwners looks row up.
 	NeedsOwners(row *record.Row) bool
 	// ResolveOwners sets the Owners of the rows of chunks that need them, as link.KeyGroups.SelectRecordOwners selects them. It reads from every
@@ -37,6 +41,8 @@ type ownerResolver struct {
 	start      Cursor
 	// hasLostLinks is set if the link rows of initial may lack the ninth value of a regrouped trace.
 	hasLostLinks bool
+	// history is zero unless stored records may precede a rule change.
+	history History
 }
 
 // NewOwnerResolver returns the resolver for a read that has yet to start, of each partition through offsets.
@@ -56,6 +62,9 @@ func (r *ownerResolver) isRegrouped(row *record.Row) bool {
 }
 
 func (r *ownerResolver) NeedsOwners(row *record.Row) bool {
+	if r.history.OutdatedThrough != 0 {
+		return row.CanLink()
+	}
 	return row.CanLink() && len(row.Owners) == 0 && r.initial.MayLackOwners(cluster.PartitionID(row.Position.Partition), row.Position.Offset) &&
 		(!r.hasLostLinks || !r.isRegrouped(row))
 }
@@ -66,7 +75,8 @@ func (r *ownerResolver) ResolveOwners(ctx context.Context, view *tombstone.View,
 	for _, rows := range chunks {
 		for index := range rows {
 			if row := &rows[index]; r.NeedsOwners(row) {
-				unresolved, ownersByTrace[view.Digester().DigestTrace(&row.TraceID)] = append(unresolved, row), nil
+				trace := view.Digester().DigestTrace(&row.TraceID)
+				unresolved, ownersByTrace[trace] = append(unresolved, row), link.MergeOwners(ownersByTrace[trace], row.Owners)
 			}
 		}
 	}
@@ -74,7 +84,7 @@ func (r *ownerResolver) ResolveOwners(ctx context.Context, view *tombstone.View,
 	if slices.ContainsFunc(unresolved, r.isRegrouped) {
 		start = Cursor{} // Link rows with omitted owners have late markers, and so do not expire.
 	}
-	expiredOffsets, err := r.finder.readOwners(ctx, r.offsets, start, view, ownersByTrace)
+	expiredOffsets, err := r.finder.readOwners(ctx, r.offsets, start, r.history, view, ownersByTrace)
 	if err != nil {
 		return err
 	}
@@ -107,10 +117,10 @@ func (f *Finder) hasLostLinksSince(initial *layout.Layout, initialMap *cluster.M
 	})
 }
 
-// readOwners sets each value of ownersByTrace to the subjects in the link rows after start and through offsets.
-// It returns pass.expiredOffsets.
-func (f *Finder) readOwners(ctx context.Context, offsets []uint64, start Cursor, view *tombstone.View, ownersByTrace map[record.TraceDigest][]record.Owner) (map[cluster.PartitionID]uint64, error) {
-	p := &pass{Finder: f, Request: Request{Map: f.View.Map(), Head: view.Stamp().Sequence}, expiredOffsets: map[cluster.PartitionID]uint64{}}
+// readOwners completes each value of ownersByTrace with the subjects in the link rows after start and through offsets,
+// and with those that history requires. It returns pass.expiredOffsets.
+func (f *Finder) readOwners(ctx context.Context, offsets []uint64, start Cursor, history History, view *tombstone.View, ownersByTrace map[record.TraceDigest][]record.Owner) (map[cluster.PartitionID]uint64, error) {
+	p := &pass{Finder: f, Request: Request{Map: f.View.Map(), Head: view.Stamp().Sequence, History: history}, expiredOffsets: map[cluster.PartitionID]uint64{}}
 	p.offsets = make([]uint64, len(p.Map.Partitions))
 	copy(p.offsets, offsets)
 	for _, placement := range p.Map.Partitions {
@@ -124,6 +134,11 @@ func (f *Finder) readOwners(ctx context.Context, offsets []uint64, start Cursor,
 		}
 		if _, err := p.readRows(ctx, request, start, collectOwners(ownersByTrace)); err != nil {
 			return nil, err
+		}
+		if history.OutdatedThrough != 0 {
+			if err := p.addOutdatedOwners(ctx, traces, request.Traces, ownersByTrace); err != nil {
+				return nil, err
+			}
 		}
 	}
 	for trace, owners := range ownersByTrace {

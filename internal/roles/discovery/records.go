@@ -31,6 +31,8 @@ type History struct {
 	CountUnlinkedErasures func() (int, error)
 	// SharedTraces, unless nil, keeps the Shared markers that no link row has.
 	SharedTraces SharedTraceStore
+	// ReadRetainedOwners, unless nil, returns the values of trace that have no link row and whose records another erasure has removed.
+	ReadRetainedOwners func(trace record.TraceDigest) ([]record.Owner, error)
 }
 
 // arrivalRange is the cluster uptimes in [first, last].
@@ -45,11 +47,18 @@ func (p *pass) addRecordEvidence(ctx context.Context, traces []record.TraceDiges
 	if p.History.OutdatedThrough == 0 && !p.isDerived {
 		return nil
 	}
-	request := readRequest{ReadsRecords: true, UnlinkedBefore: p.History.UnlinkedBefore}
-	defer func() { p.recordArrivals = nil }()
-	if request.Traces, p.recordArrivals = p.selectErasedTraces(traces, summariesByTrace); request.Traces == nil {
+	selected, arrivals := p.selectErasedTraces(traces, summariesByTrace)
+	if selected == nil {
 		return nil
 	}
+	return p.readRecords(ctx, traces, selected, arrivals, summariesByTrace)
+}
+
+// readRecords adds the records of selected, a readRequest.Traces among traces, that are not regrouped or in a window with arrivals.
+func (p *pass) readRecords(ctx context.Context, traces []record.TraceDigest, selected []byte, arrivals *arrivalRange, summariesByTrace map[record.TraceDigest]*evidence) error {
+	request := readRequest{Traces: selected, ReadsRecords: true, UnlinkedBefore: p.History.UnlinkedBefore}
+	p.recordArrivals = arrivals
+	defer func() { p.recordArrivals = nil }()
 	linkedValueCounts := make([]int, len(traces))
 	for index, trace := range traces {
 		linkedValueCounts[index] = len(summariesByTrace[trace].listValues(link.PersonKey))

@@ -16,7 +16,8 @@ import (
 )
 
 // A value without a link row is in its record, then in the derived link of the store that removes that record,
-// and then, if its trace is shared, in a SharedTraceStore. A pass reads those in the same order, so it misses none.
+// then in a retained link until it is erased, and then, if its trace is shared, in a SharedTraceStore.
+// A pass reads those in the same order, so it misses none.
 
 // SharedTrace lists the keys of which Trace has named more than link.MaxValueCount values.
 type SharedTrace struct {
@@ -40,7 +41,14 @@ func (p *pass) addRemovedValues(ctx context.Context, pinned *layout.Layout, trac
 		}
 	}
 	countErasures := sync.OnceValues(p.History.CountUnlinkedErasures)
-	for _, summary := range summariesByTrace {
+	for trace, summary := range summariesByTrace {
+		if p.History.ReadRetainedOwners != nil {
+			retained, err := p.History.ReadRetainedOwners(trace)
+			if err != nil {
+				return err
+			}
+			summary.owners = link.MergeOwners(summary.owners, retained)
+		}
 		if err := cmp.Or(p.countDroppedValues(summary), summary.addUnlinkedErasures(countErasures)); err != nil {
 			return err
 		}
@@ -59,13 +67,13 @@ func (p *pass) readDerivedLinks(ctx context.Context, selected []byte, summariesB
 	group.SetLimit(maxConcurrentCallCount)
 	for _, node := range p.Map.Nodes {
 		hasStores := (node.HasRole(cluster.RoleStorage) || node.HasRole(cluster.RoleCollector)) && !node.Decommissioned && !node.Quarantined && node.AttestedBy == ""
-		if !hasStores || !p.isDerived && p.isAvoided(node.ID) {
+		if !hasStores || !p.needsAllNodes && p.isAvoided(node.ID) {
 			continue
 		}
 		group.Go(func() error {
 			current := &target{source: source{IsDerived: true}}
 			err := p.readNode(groupContext, node.ID, readRequest{Traces: selected}, []*target{current}, decode)
-			if err == nil && p.isDerived && current.result.Error != nil {
+			if err == nil && p.needsAllNodes && current.result.Error != nil {
 				return &SourceError{Consumer: cluster.Consumer{Kind: cluster.ConsumerStorage, Node: node.ID}, Cause: fmt.Errorf("read the derived links of node %s: %w", node.Name, current.result.Error)}
 			}
 			return err

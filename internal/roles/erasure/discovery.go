@@ -235,6 +235,7 @@ func (s *Service) getHistory() discovery.History {
 	return discovery.History{
 		OutdatedThrough: s.getOutdatedThrough(), ListDigests: s.listDigests, SharedTraces: sharedTraceStore{s},
 		UnlinkedBefore: uint64(since), CountUnlinkedErasures: func() (int, error) { return countUnlinkedErasures(s.group, since) },
+		ReadRetainedOwners: func(trace record.TraceDigest) ([]record.Owner, error) { return readRetainedOwners(s.group, trace) },
 	}
 }
 
@@ -306,6 +307,9 @@ func (d *discoverer) runPass(ctx context.Context, request discovery.Request, tom
 	if d.cursor, err = d.links.Finder.FindLinks(ctx, request); err != nil {
 		return err
 	}
+	if err := d.settleRetainedLinks(ctx, request); err != nil {
+		return err
+	}
 	if err := d.settleUnreadRows(ctx, request); err != nil {
 		return err
 	}
@@ -334,13 +338,9 @@ func (d *discoverer) settleUnreadRows(ctx context.Context, request discovery.Req
 		return nil
 	}
 	var found discovery.Findings
-	err := scanDeltas(d.group, request.After, func(part *tombstone.Delta) (bool, error) {
-		for _, erased := range part.Tombstones {
-			if erased.Sequence > request.After {
-				found.Links = append(found.Links, tombstone.NewSubjectLink(erased, unreadThrough))
-			}
-		}
-		return part.Through < request.Through, nil
+	err := scanTombstones(d.group, request.After, request.Through, func(erased tombstone.Tombstone) error {
+		found.Links = append(found.Links, tombstone.NewSubjectLink(erased, unreadThrough))
+		return nil
 	})
 	if err == nil {
 		_, err = request.Commit(ctx, found)

@@ -26,6 +26,8 @@ type DownloadReport struct {
 	Fingerprints []uint64 `json:"fingerprints,omitempty"`
 	// Rules is the rule version under which the rows were matched.
 	Rules uint64 `json:"rules,omitempty"`
+	// OwnerRules, unless nil, is the earlier version under which the rows got their owners.
+	OwnerRules *uint64 `json:"owner_rules,omitempty"`
 	// AnonymousTraces lists the traces of the downloaded rows without a subject or an owner,
 	// which are linked to every subject of their trace. IdentifiedTraces lists those of the
 	// other rows, which may name a value that prevents the link.
@@ -89,7 +91,7 @@ func applyRecordDownload(tx *control.Tx, request *DownloadReport) (*struct{}, er
 		return nil, err
 	}
 	download := recordedDownload{Export: request.Export, After: state.Completed.Sequence}
-	_, err = writeIfAbsent(tx, append(makeKey(downloadRulesPrefix, request.Rules), formatDownloadID(request.Export)...), download)
+	_, err = writeIfAbsent(tx, append(makeKey(downloadRulesPrefix, *cmp.Or(request.OwnerRules, &request.Rules)), formatDownloadID(request.Export)...), download)
 	return &struct{}{}, cmp.Or(err, recordMatches(tx, *request), addTraceSets(tx, state.Head.Sequence, request))
 }
 

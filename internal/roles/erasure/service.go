@@ -53,6 +53,7 @@ type Service struct {
 	discoveredCommand  control.Command[discoveredRequest, struct{}]
 	unscannedCommand   control.Command[uptimeRequest, struct{}]
 	expireLinksCommand control.Command[uptimeRequest, struct{}]
+	retainLinksCommand control.Command[retainedLinksUpdate, struct{}]
 	traceLookupCommand control.Command[traceLookupResult, struct{}]
 	barrierCommand     control.Command[struct{}, struct{}]
 	holdCommand        control.Command[holdRequest, struct{}]
@@ -93,6 +94,7 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	s.expireLinksCommand = registerLinkCommand(s, "erasure.expire_links", (*ledgerWriter).expireLinks)
 	s.barrierCommand = registerLinkCommand(s, "erasure.append_barrier", (*ledgerWriter).appendBarrier)
 	s.holdCommand = registerLinkCommand(s, "erasure.hold_completions", (*ledgerWriter).holdCompletions)
+	s.retainLinksCommand = registerLinkCommand(s, "erasure.update_retained_links", (*ledgerWriter).updateRetainedLinks)
 	s.traceLookupCommand = registerLinkCommand(s, "erasure.apply_trace_lookup", (*ledgerWriter).applyTraceLookup)
 
 	control.HandleOnLeader(group, fileMethod, s.handleFile)
@@ -100,6 +102,8 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	control.HandleOnLeader(group, reportErasedLinksMethod, s.handleReportErasedLinks)
 	control.HandleOnLeader(group, waitForDiscoveryMethod, s.handleWaitForDiscovery)
 	control.HandleOnLeader(group, settleDerivedLinksMethod, s.handleSettleDerivedLinks)
+	control.HandleOnLeader(group, retainLinksMethod, s.handleRetainLinks)
+	control.HandleOnLeader(group, readLinkHistoryMethod, s.handleReadLinkHistory)
 	control.HandleOnLeader(group, addRulesMethod, s.handleAddRules)
 	control.HandleCommand(group, recordDownloadMethod, applyRecordDownload)
 	s.serveTraceLookups()

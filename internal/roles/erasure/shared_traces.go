@@ -39,13 +39,17 @@ func (s sharedTraceStore) ReadSharedKeys(trace record.TraceDigest) (keys []recor
 	return keys, err
 }
 
-func (s sharedTraceStore) AddSharedTraces(ctx context.Context, traces []discovery.SharedTrace) error {
-	config, expiresAt := s.service.links, time.Duration(math.MaxInt64)
-	if config.Retention > 0 {
-		expiresAt = config.Clock.GetUptime() + link.ComputeRetention(config.Retention, config.Horizon)
+// computeEvidenceExpiry returns the uptime after which no record is left that a record of now can link.
+func (c LinkConfig) computeEvidenceExpiry() time.Duration {
+	if c.Retention == 0 {
+		return math.MaxInt64
 	}
+	return c.Clock.GetUptime() + link.ComputeRetention(c.Retention, c.Horizon)
+}
+
+func (s sharedTraceStore) AddSharedTraces(ctx context.Context, traces []discovery.SharedTrace) error {
 	for part := range slices.Chunk(traces, maxCommandLinkCount) {
-		request := &shareTracesRequest{ExpiresAt: expiresAt}
+		request := &shareTracesRequest{ExpiresAt: s.service.links.computeEvidenceExpiry()}
 		for _, shared := range part {
 			for _, key := range shared.Keys {
 				request.Entries = binary.BigEndian.AppendUint64(append(request.Entries, shared.Trace[:]...), uint64(key))

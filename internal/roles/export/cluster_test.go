@@ -148,6 +148,8 @@ func (c *testCluster) ScanOffsets(ctx context.Context, selected *query.ScanPlan,
 	return nil
 }
 
+func (c *testCluster) LoadHistory(context.Context) (time.Duration, error) { return 0, nil }
+
 func (c *testCluster) NeedsOwners(*record.Row) bool { return false }
 
 func (c *testCluster) ResolveOwners(context.Context, *tombstone.View, [][]record.Row) error {

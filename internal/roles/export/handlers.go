@@ -74,7 +74,12 @@ func (e *heldExport) create(ctx context.Context, request *Request, view *tombsto
 	if err != nil {
 		return nil, input, status.Errorf(status.Unavailable, "the export cannot start, because the end of a partition is unknown: %v", err)
 	}
-	input.resolver = config.NewOwnerResolver(linkOffsets)
+	if input.resolver = config.NewOwnerResolver(linkOffsets); e.signal != record.Metrics {
+		e.ownerRules = view.Stamp().Rules
+		if e.expiryStart, err = input.resolver.LoadHistory(ctx); err != nil {
+			return nil, input, status.Errorf(status.Unavailable, "the export cannot start, because the ledger cannot be read: %v", err)
+		}
+	}
 	created, err = callCatalog(ctx, config.Control, createEntryMethod, &createCommand{
 		Entry: entry{
 			ID: e.id, Holder: config.Transport.LocalID(), Signal: e.signal.String(), Format: e.format, CreatedBy: request.Caller,

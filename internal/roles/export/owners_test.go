@@ -29,6 +29,8 @@ type stageFixture struct {
 	lookupErrors []error
 }
 
+func (*stageFixture) LoadHistory(context.Context) (time.Duration, error) { return 0, nil }
+
 func (*stageFixture) NeedsOwners(row *record.Row) bool { return row.TraceID != [16]byte{} }
 
 func (f *stageFixture) ResolveOwners(_ context.Context, _ *tombstone.View, chunks [][]record.Row) error {

@@ -116,11 +116,15 @@ func (e *heldExport) listFingerprintsLocked(ctx context.Context, p *part, view *
 // after the files are gone. It shares no memory with p. The caller holds the lock of p, which is examined.
 func (e *heldExport) buildReportLocked(ctx context.Context, p *part, view *tombstone.View, download client.DownloadedExport) (*erasure.DownloadReport, error) {
 	fingerprints, err := e.listFingerprintsLocked(ctx, p, view)
-	return &erasure.DownloadReport{
+	report := &erasure.DownloadReport{
 		Export: download, Fingerprints: slices.Clone(fingerprints), Rules: view.Stamp().Rules, CheckedSequence: p.stamp.Sequence,
 		AnonymousTraces:  erasure.EncodeTraceHashes(p.filter.anonymousTraces.compact()),
 		IdentifiedTraces: erasure.EncodeTraceHashes(p.filter.identifiedTraces.compact()),
-	}, err
+	}
+	if e.ownerRules < report.Rules && len(report.AnonymousTraces)+len(report.IdentifiedTraces) > 0 {
+		report.OwnerRules = &e.ownerRules
+	}
+	return report, err
 }
 
 // recordNewSubjectsLocked records the subjects of the downloads of p again if view has newer

@@ -30,6 +30,9 @@ type LinkLedger interface {
 	// SettleDerivedLinks commits a link tombstone for each pending marker of rows.
 	// Nothing beyond limit completes before every consumer has applied those.
 	SettleDerivedLinks(ctx context.Context, rows []record.Row, limit watermark.Stamp) error
+	// RetainLinks keeps the links of rows that have no link row, for the erasures of their subjects. None of
+	// those is erased through checkedSequence, and it skips the ones that have been erased since.
+	RetainLinks(ctx context.Context, rows []record.Row, checkedSequence uint64) error
 	// DepositDerivedLinks commits deposit. The controller leader passes it to Manager.SettleDeposits.
 	DepositDerivedLinks(ctx context.Context, deposit *LinkDeposit) error
 }
@@ -53,6 +56,9 @@ func (d *derivedLink) equals(other derivedLink) bool {
 
 // isSettled reports whether view has a link tombstone for d, from a discovery or from another copy of the record.
 func (d *derivedLink) isSettled(view *tombstone.View) (bool, error) {
+	if d.marker == retainedMarker {
+		return d.isObsolete(view)
+	}
 	links, err := view.FindLinks(d.trace)
 	return slices.ContainsFunc(links, func(found tombstone.Link) bool {
 		coversRecord := found.Erasure == link.GetMarkerNumber(d.marker) && (d.throughRound == 0 || found.MayMatchRounds(d.afterRound, d.throughRound))
@@ -84,7 +90,7 @@ func (s *Set) deriveLinks(view *tombstone.View, row *record.Row) error {
 			return err
 		}
 	}
-	return nil
+	return s.deriveRetainedLinks(view, row, derived, named)
 }
 
 // deriveUnreadLinks queues the pending markers that view has added to the link row, which had storedOwners.
@@ -148,16 +154,36 @@ func (s *Set) runLinkSettlement(ctx context.Context) (time.Duration, error) {
 
 // settleLinks passes to the ledger those of links that are not settled after the discovery of their erasures.
 func (m *Manager) settleLinks(ctx context.Context, links []derivedLink, limit watermark.Stamp) error {
-	// A discovery through the rule change also proves that each partition has cut the records before it.
-	ledger, sequence := m.config.Links, m.tombstones.View().Stamp().Rules
-	for index := range links {
-		sequence = max(sequence, link.GetMarkerNumber(links[index].marker))
+	if err := m.settleErasedLinks(ctx, slices.DeleteFunc(slices.Clone(links), func(derived derivedLink) bool { return derived.marker == retainedMarker }), limit); err != nil {
+		return err
 	}
-	head, err := ledger.WaitForDiscovery(ctx, sequence)
+	erased, err := m.retainLinks(ctx, links)
 	if err != nil {
 		return err
 	}
-	view, err := m.tombstones.WaitFor(ctx, head)
+	return m.settleErasedLinks(ctx, erased, limit)
+}
+
+// waitForDiscovery returns a view with the head of the ledger, once discovery has passed sequence.
+func (m *Manager) waitForDiscovery(ctx context.Context, sequence uint64) (*tombstone.View, error) {
+	// A discovery through the rule change also proves that each partition has cut the records before it.
+	head, err := m.config.Links.WaitForDiscovery(ctx, max(sequence, m.tombstones.View().Stamp().Rules))
+	if err != nil {
+		return nil, err
+	}
+	return m.tombstones.WaitFor(ctx, head)
+}
+
+// settleErasedLinks is settleLinks for links without retainedMarker.
+func (m *Manager) settleErasedLinks(ctx context.Context, links []derivedLink, limit watermark.Stamp) error {
+	if len(links) == 0 {
+		return nil
+	}
+	ledger, sequence := m.config.Links, uint64(0)
+	for index := range links {
+		sequence = max(sequence, link.GetMarkerNumber(links[index].marker))
+	}
+	view, err := m.waitForDiscovery(ctx, sequence)
 	if err != nil {
 		return err
 	}

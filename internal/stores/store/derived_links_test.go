@@ -43,6 +43,8 @@ func (l *recordingLinkLedger) SettleDerivedLinks(_ context.Context, rows []recor
 	return nil
 }
 
+func (*recordingLinkLedger) RetainLinks(context.Context, []record.Row, uint64) error { return nil }
+
 func (l *recordingLinkLedger) listTraces() [][16]byte {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -1,0 +1,110 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+// A removed record can also be the only evidence of the links of subjects that are not erased. The ledger retains those (I13).
+
+// retainedMarker is the marker of a derivedLink that stands for those of its named subjects that were not erased at the removal.
+var retainedMarker = link.NewPendingMarker(link.PersonKey, 0)
+
+// isPersonKey reports whether the records that are linked under key include those that are linked under any other.
+func isPersonKey(view *tombstone.View, key record.KeyID) bool {
+	groups := view.Matcher().KeyGroups()
+	return groups.GetGroup(key).ID == groups.GetGroup(link.PersonKey).ID
+}
+
+// deriveRetainedLinks queues derived for the subjects among named that are not erased, unless a round has stored their links.
+func (s *Set) deriveRetainedLinks(view *tombstone.View, row *record.Row, derived derivedLink, named []record.Owner) error {
+	if view.Stamp().Rules == 0 {
+		return nil
+	}
+	for _, owner := range row.Owners {
+		// Every linked record of the trace goes with that owner.
+		if _, isErased, err := view.Lookup(owner.Digest); err != nil || isErased && isPersonKey(view, owner.Key) {
+			return err
+		}
+	}
+	for _, owner := range named {
+		if _, isErased, err := view.Lookup(owner.Digest); err != nil {
+			return err
+		} else if !isErased && !slices.Contains(row.Owners, owner) {
+			derived.marker, derived.named, derived.isInLinkShard = retainedMarker, link.MergeOwners(nil, named), false
+			return s.enqueueUnlessSettled(derived)
+		}
+	}
+	return nil
+}
+
+// isObsolete reports whether a link tombstone of view leaves no record that a subject of d links:
+// it removes them all, or the trace is shared under every key.
+func (d *derivedLink) isObsolete(view *tombstone.View) (bool, error) {
+	links, err := view.FindLinks(d.trace)
+	return slices.ContainsFunc(links, func(found tombstone.Link) bool {
+		if found.IsShared {
+			return view.Matcher().KeyGroups().Covers(found.Owner.Key, link.PersonKey)
+		}
+		return isPersonKey(view, found.Owner.Key) && (d.throughRound == 0 || found.MayMatchRounds(d.afterRound, d.throughRound))
+	}), err
+}
+
+// retainLinks has the ledger retain the links with retainedMarker. It returns a derived link for each of
+// their subjects that is erased by then, whose discovery may have preceded the call.
+func (m *Manager) retainLinks(ctx context.Context, links []derivedLink) (erased []derivedLink, _ error) {
+	if !slices.ContainsFunc(links, func(derived derivedLink) bool { return derived.marker == retainedMarker }) {
+		return nil, nil
+	}
+	view, err := m.waitForDiscovery(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	rows, erased, err := splitRetainedLinks(view, links)
+	if err != nil || len(rows) == 0 {
+		return erased, err
+	}
+	if err := m.config.Links.RetainLinks(ctx, rows, view.Stamp().Sequence); err != nil {
+		return nil, err
+	}
+	if view, err = m.waitForDiscovery(ctx, 0); err != nil {
+		return nil, err
+	}
+	_, erased, err = splitRetainedLinks(view, links)
+	return erased, err
+}
+
+// splitRetainedLinks returns, for the links with retainedMarker that are not obsolete, link rows
+// with the subjects that view does not erase, and derived links for the others.
+func splitRetainedLinks(view *tombstone.View, links []derivedLink) (rows []record.Row, erased []derivedLink, _ error) {
+	for _, derived := range links {
+		if derived.marker != retainedMarker {
+			continue
+		}
+		if isObsolete, err := derived.isObsolete(view); err != nil {
+			return nil, nil, err
+		} else if isObsolete {
+			continue
+		}
+		row := record.Row{Signal: record.Links, TraceID: derived.trace}
+		for _, owner := range derived.named {
+			switch sequence, isErased, err := view.Lookup(owner.Digest); {
+			case err != nil:
+				return nil, nil, err
+			case isErased:
+				derived.marker = link.NewPendingMarker(owner.Key, sequence)
+				erased = append(erased, derived)
+			default:
+				row.Owners = append(row.Owners, owner)
+			}
+		}
+		if len(row.Owners) > 0 {
+			rows = append(rows, row)
+		}
+	}
+	return rows, erased, nil
+}

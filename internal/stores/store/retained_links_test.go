@@ -1,0 +1,61 @@
+package store
+
+import (
+	"context"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+// erasingLinkLedger is a LinkLedger that erases each subject while its link is being retained.
+type erasingLinkLedger struct {
+	recordingLinkLedger
+	ledger *ledger
+	// erasures has those of the settled pending markers.
+	erasures map[uint64]bool
+}
+
+func (l *erasingLinkLedger) SettleDerivedLinks(_ context.Context, rows []record.Row, _ watermark.Stamp) error {
+	for _, row := range rows {
+		if link.GetKind(row.Owners[0]) == link.Pending {
+			l.erasures[link.GetMarkerNumber(row.Owners[0])] = true
+		}
+	}
+	return nil
+}
+
+func (l *erasingLinkLedger) WaitForDiscovery(context.Context, uint64) (uint64, error) {
+	return l.ledger.set.View().Stamp().Sequence, nil
+}
+
+func (l *erasingLinkLedger) RetainLinks(_ context.Context, rows []record.Row, _ uint64) error {
+	l.ledger.erase(rows[0].Owners[0].Digest)
+	return nil
+}
+
+func TestLinkOfASubjectThatIsErasedDuringItsRetentionGetsATombstone(t *testing.T) {
+	runWithStore(t, Config{Links: &recordingLinkLedger{isUnavailable: true}}, Options{}, func(t *testing.T, f *fixture) {
+		span := record.Row{
+			Signal: record.Traces, TraceID: [16]byte{1}, Time: 1, Position: record.Position{Offset: 1},
+			Attributes: encodeAttributes("holder", "rider-1"), Resource: encodeResource("session.id", "s-1"),
+		}
+		f.ledger.set.View().Matcher().SetSubjects(&span)
+		require.NoError(t, buildRows(f.Store, []record.Row{span}, 1, watermark.Stamp{}))
+		f.ledger.extendRules(subject.KeyRule{Key: "user.id", Aliases: []string{"holder"}})
+		f.ledger.erase(f.ledger.digestSubject("session.id", "s-1"))
+		settle()
+
+		settled := &erasingLinkLedger{ledger: f.ledger, erasures: map[uint64]bool{}}
+		openStore(t, f.fs.CrashClone(vfs.CrashCloneCfg{}), f.ledger, Config{Links: settled}, Options{})
+		settle()
+		if len(settled.erasures) != 2 {
+			t.Errorf("the erasures %v have settled markers after a power loss, expected those of the session and the rider", settled.erasures)
+		}
+	})
+}
