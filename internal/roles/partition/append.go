@@ -295,7 +295,8 @@ func (r *replica) claimID(ctx context.Context, id Digest) (l *leadership, first 
 		r.mutex.Unlock()
 		return nil, first, false, r.newClosedSlotError(id)
 	}
-	if number, isUnwritten := l.unwrittenByID[id]; isUnwritten {
+	number, isUnwritten := l.unwrittenByID[id]
+	if isUnwritten {
 		if first = r.unwrittenRecords[number-r.releasedRecordCount].Record; !r.mayBeLost(&first) {
 			r.mutex.Unlock()
 			return l, first, true, nil
@@ -309,8 +310,14 @@ func (r *replica) claimID(ctx context.Context, id Digest) (l *leadership, first 
 	r.mutex.Unlock()
 
 	// A record leaves unwrittenByID only after the table has it, and the claim keeps new ones out.
-	first, found, err = r.table.Find(ctx, id)
-	if found = found && !r.mayBeLost(&first); found || err != nil {
+	stored, isStored, err := r.table.Find(ctx, id)
+	if found = isStored && !r.mayBeLost(&stored); found || !isUnwritten {
+		first = stored
+	}
+	if !found && err == nil && (isStored || isUnwritten) {
+		found, err = r.isKeptByOrigin(ctx, &first)
+	}
+	if found || err != nil {
 		r.mutex.Lock()
 		l.releaseClaim(id)
 		r.mutex.Unlock()

@@ -187,6 +187,7 @@ func (h *Host) registerMethods() {
 	handleOnReplica(h, partitionrpc.DropCountMethod, func(request *partitionrpc.DropCountRequest) cluster.PartitionID { return request.Partition }, (*replica).handleDropCount)
 	handleOnReplica(h, partitionrpc.PollMethod, func(request *partitionrpc.PollRequest) cluster.PartitionID { return request.Partition }, (*replica).handlePoll)
 	handleOnReplica(h, releaseMethod, func(request *releaseRequest) cluster.PartitionID { return request.Partition }, (*replica).releaseSlots)
+	handleOnReplica(h, isKeptMethod, func(request *keptRequest) cluster.PartitionID { return request.Partition }, (*replica).handleIsKept)
 	handleOnReplica(h, handoverMethod, func(request *handoverRequest) cluster.PartitionID { return request.Partition }, (*replica).handleHandover)
 	getPartition := func(partition *cluster.PartitionID) cluster.PartitionID { return *partition }
 	handleOnReplica(h, historyMethod, getPartition, (*replica).handleHistory)

@@ -1,0 +1,15 @@
+# A retry was stored twice if its slot moved during a recovery
+
+**Found by** the independent check of the core (`moving_slot_loses_kept_tail`).
+
+**How it showed.** Two of three logs were lost seconds after `add-partitions`. `recover` kept the batches in the tail of the seed, and the retries of 9 of them were stored again.
+
+**Cause.** Another partition trusts a record from [the tail of a seed](retry-of-the-tail-of-a-seed.md) only if its slot belonged to the recovered partition at the recovery. A moving slot already belongs to its destination.
+
+**Fix.** A partition that doubts an imported record asks the leader of the recovered one whether it has that record.
+
+Rejected: adding the moving slots to the trusted ones. Their destination may have imported records from a lost log, at offsets where the seed has other entries. A retry of those would get a 200 and store nothing.
+
+**Cost.** One call for each such retry, which gets a 503 while the recovered partition has no leader.
+
+**Test.** The scenario `retry-of-the-tail-of-moving-slots` counted 23 of 16 records in 4 of 4 seeds.
