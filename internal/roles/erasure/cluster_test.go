@@ -82,18 +82,20 @@ type testCluster struct {
 	secret  security.Secret
 	nodes   []*testNode
 	finder  fakeFinder
+	// controllerRoles, unless nil, replaces cluster.AllRoles.
+	controllerRoles []cluster.Role
 }
 
 // runCluster runs test in virtual time. The first controllerCount nodes are the controllers.
-func runCluster(t *testing.T, nodeCount int, test func(*testing.T, *testCluster)) {
+func runCluster(t *testing.T, nodeCount int, test func(*testing.T, *testCluster), controllerRoles ...cluster.Role) {
 	cryptotest.SetGlobalRandom(t, 1)
 	synctest.Test(t, func(t *testing.T) {
-		test(t, startCluster(t, nodeCount, func() (vfs.FS, string) { return vfs.NewCrashableMem(), "/data" }))
+		test(t, startCluster(t, nodeCount, func() (vfs.FS, string) { return vfs.NewCrashableMem(), "/data" }, controllerRoles...))
 	})
 }
 
-func startCluster(t testing.TB, nodeCount int, newDisk func() (vfs.FS, string)) *testCluster {
-	c := &testCluster{t: t, network: simnet.New(1), secret: security.GenerateSecret(), nodes: make([]*testNode, nodeCount)}
+func startCluster(t testing.TB, nodeCount int, newDisk func() (vfs.FS, string), controllerRoles ...cluster.Role) *testCluster {
+	c := &testCluster{t: t, network: simnet.New(1), secret: security.GenerateSecret(), nodes: make([]*testNode, nodeCount), controllerRoles: controllerRoles}
 	var starts sync.WaitGroup
 	for index := range c.nodes {
 		fs, directory := newDisk()
@@ -121,6 +123,8 @@ func (c *testCluster) startNode(index int, fs vfs.FS, directory string) *testNod
 	description := cluster.Node{ID: identity.ID(), Name: n.name, Roles: cluster.AllRoles, PeerAddress: n.name + ":7000"}
 	if index >= controllerCount {
 		description.Roles = cluster.AllRoles[1:]
+	} else if c.controllerRoles != nil {
+		description.Roles = c.controllerRoles
 	}
 	n.agent = must(membership.NewAgent(n.env, identity, membership.Config{Node: description, Join: []string{"n1:7000", "n2:7000", "n3:7000"}, Secret: c.secret}))
 	n.transport = must(transport.New(n.env, transport.Config{

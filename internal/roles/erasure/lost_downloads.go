@@ -9,7 +9,7 @@ import (
 )
 
 // checkDownloadsLost reports whether the next completion is the first after a loss of the records of downloads: the ledger
-// is restored from a backup, or it has lost entries and a query node was attested instead of reporting its downloads again.
+// is restored from a backup, or it has lost entries and a query node may not have reported all its downloads again.
 func checkDownloadsLost(reader control.Reader, state ledgerState, clusterMap *cluster.Map) (bool, error) {
 	if state.RestoredSequence > 0 && state.Completed.Sequence <= state.RestoredSequence {
 		return true, nil
@@ -17,6 +17,12 @@ func checkDownloadsLost(reader control.Reader, state ledgerState, clusterMap *cl
 	gaps, err := listGaps(reader, nil)
 	if !slices.ContainsFunc(*gaps, func(gap sequenceGap) bool { return !gap.IsUnconfirmed && gap.Through >= state.Completed.Sequence }) {
 		return false, err
+	}
+	// The directory of a controller is rolled back with its ledger, and no witness quarantines it.
+	if slices.ContainsFunc(clusterMap.Nodes, func(node cluster.Node) bool {
+		return node.HasRole(cluster.RoleQuery) && (node.Quarantined || node.HasRole(cluster.RoleController) && !node.Decommissioned)
+	}) {
+		return true, nil
 	}
 	attestations, err := controller.ListAttestations(reader)
 	for _, attestation := range attestations {

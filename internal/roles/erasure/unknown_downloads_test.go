@@ -4,12 +4,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/interfaces/clusterapi"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
 func TestReceiptStatesThatDownloadsAreUnknown(t *testing.T) {
-	for _, test := range []struct{ losesEntries, losesHolder bool }{{true, true}, {true, false}, {false, true}} {
+	for _, test := range []struct{ losesEntries, losesHolder, controllersExport bool }{
+		{true, true, false}, {true, false, false}, {false, true, true}, {true, false, true},
+	} {
+		controllerRoles := []cluster.Role{cluster.RoleController, cluster.RoleCollector, cluster.RoleStorage}
+		if test.controllersExport {
+			controllerRoles = cluster.AllRoles
+		}
 		runCluster(t, 5, func(t *testing.T, c *testCluster) {
 			node, holderID := c.nodes[3], c.nodes[4].transport.LocalID()
 			clusterapi.Register(node.mux, node.controlClient)
@@ -26,7 +33,7 @@ func TestReceiptStatesThatDownloadsAreUnknown(t *testing.T) {
 					t.Fatalf("attestation: %s", response.Body)
 				}
 			}
-			isLost := test.losesEntries && test.losesHolder
+			isLost := test.losesEntries && (test.losesHolder || test.controllersExport)
 			first, second := node.waitForCompletion(node.erase("user.id", "r-1")), node.waitForCompletion(node.erase("user.id", "r-2"))
 			for id, expected := range map[string]bool{earlier.ID: false, first.ID: isLost, second.ID: isLost} {
 				receipt := must(must(node.api.GetReceipt(t.Context(), id)).Verify(node.ledger.GetReceiptKey().PublicKey))
@@ -34,6 +41,6 @@ func TestReceiptStatesThatDownloadsAreUnknown(t *testing.T) {
 					t.Errorf("%+v: DownloadsLostAt of %s = %v, expected a loss: %t", test, id, receipt.DownloadsLostAt, expected)
 				}
 			}
-		})
+		}, controllerRoles...)
 	}
 }
