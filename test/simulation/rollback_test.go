@@ -33,7 +33,8 @@ func init() {
 			c.RepairDelay = 20 * time.Second
 		}, hasTwoStorageNodes: true, run: injector.repairReplacedLog},
 		// Or it had not stored that the batch was committed, and let the new leader overwrite it.
-		"rollback-of-the-newest-batch": {configure: configureOnePartition, hasTwoStorageNodes: true, run: injector.rollBackNewestBatch},
+		"rollback-of-the-newest-batch":        {configure: configureOnePartition, hasTwoStorageNodes: true, run: injector.rollBackNewestBatch},
+		"known-issue-restart-before-a-resend": {configure: configureOnePartition, hasTwoStorageNodes: true, clientDuration: 3 * time.Second, run: injector.restartBeforeResend},
 		// Only its spill had the batches, and the only remedy discarded them.
 		"long-unwitnessed-rollback": {configure: configureOnePartition, hasTwoStorageNodes: true, run: injector.repairDivergedSpill},
 		// The leader refuses the batches, so it must keep them.
@@ -120,6 +121,24 @@ func (i injector) rollBackNewestBatch() {
 	if ack := series.sendBatch(0); !ack.Replayed {
 		i.failf("the retry of the batch is answered with %+v, expected a replay", ack)
 	}
+}
+
+// restartBeforeResend is rollBackNewestBatch with a kill of the old leader while the new one refuses its overwritten batch.
+func (i injector) restartBeforeResend() {
+	series, startLeader := i.rollBackWithoutWitnesses(1, 0)
+	var ends []func()
+	for _, m := range removeMachine(i.listMachinesWithRole(cluster.RoleCollector), series.entry) {
+		ends = append(ends, setFault(m, &m.faults.isLow, true))
+	}
+	ends = append(ends, setFault(series.entry, &series.entry.faults.isLow, true))
+	i.sleep(8 * time.Second)
+	startLeader()
+	i.sleep(10 * time.Second)
+	start := series.entry.holdDown(stopKill)
+	combineEnds(append(ends, start))()
+	i.rollback.startedAt = time.Now()
+	i.sleep(15 * time.Second)
+	i.expectCount(newSeriesCount(), 1)
 }
 
 // repairReplacedLog starts the old leader after another collector has taken its place.
