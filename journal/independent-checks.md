@@ -16,7 +16,6 @@ The checker was changed after six histories. Two had errors in its model of drop
 
 ## Untried leads
 
-- An overwritten log entry waits for its resend in memory only, so a crash before it may lose a batch of the last 100 ms before an unwitnessed restore.
 - A storage replica without a leader can repair a damaged segment from a peer of a lost history.
 - Peak load, clock jumps, and exact loss counts after `window_losses` have no recorded history.
 - Added backups and upgrades with expired link tombstones. `exempt_keys` of the configuration before erasures that are filed again after a restore.
