@@ -19,7 +19,9 @@
 
 **Wrong guess.** The first test of the peer link stalled it until the call had failed, and passed without the fix. Only a stall below the failover timeout of 1.25 s showed the bug.
 
-**What is left.** The proof still holds for equal requests that are received more than 0.7 s apart, as from a gateway on a slow link, and for a stalled proxy. A retry through another node than the one that refused it is such a late request. If several do that together, that node can also give one a new number, and store it twice.
+**Two regressions of the first version**, which the independent check of the changes found (`equal_lines_refused_by_two_nodes`, `second_retry_of_equal_line_is_duplicated`). Numbers are per node, so three nodes gave their retries one ID, and the leader took each known retry for a replay: 1 of 3 lines was stored. It now stores a retry that follows the storing of its ID within 0.7 s. And the success of one retry made the next look like a new line, so a later replay got a new number. Only new lines have that effect now. Test: `TestRefusedEqualLogLinesAreEachStoredOnceThroughAnyNodes`.
+
+**What is left.** The proof still holds for equal requests that are received more than 0.7 s apart, as from a gateway on a slow link, and for a stalled proxy. A retry through another node than the one that refused it is such a late request, and so is one whose ID another node had stored before. If several do that together, that node can also give one a new number, and store it twice.
 
 **Result.** Three runs stored 3,000 of 3,000.
 

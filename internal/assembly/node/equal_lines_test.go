@@ -157,3 +157,35 @@ func TestEqualLogLinesOfAnSDKThatAGatewayHasQueuedAreAllStored(t *testing.T) {
 		c.expectLogCount(5)
 	})
 }
+
+func TestRefusedEqualLogLinesAreEachStoredOnceThroughAnyNodes(t *testing.T) {
+	for _, retryHosts := range []string{"member member member", "a b member", "member a b"} {
+		t.Run(retryHosts, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startTestCluster(t)
+				body := formatLineAt(time.Now())
+				c.stallMemberLinks(true, 8*time.Second)
+				c.network.ResetConnections("member")
+				var attempts sync.WaitGroup
+				for range 3 {
+					attempts.Go(func() {
+						if code, _ := c.postLogs("member", "", "application/json", body); code != http.StatusServiceUnavailable {
+							t.Errorf("the first attempt got %d, expected 503", code)
+						}
+					})
+				}
+				attempts.Wait()
+				time.Sleep(10 * time.Second)
+				hosts := strings.Fields(retryHosts)
+				for _, host := range hosts {
+					c.exportLine(body, host)
+					time.Sleep(100 * time.Millisecond)
+				}
+				// The answer to the second retry is lost.
+				time.Sleep(2 * time.Second)
+				c.exportLine(body, hosts[1])
+				c.expectLogCount(3)
+			})
+		})
+	}
+}

@@ -20,11 +20,16 @@ type burst struct {
 	receivedAt, storedAt, failedAt time.Time
 	inFlightCount                  int
 	nextOrdinal                    uint32
-	// unanswered holds the ordinals of the requests that got no success. Their senders will retry.
-	unanswered []uint32
+	// unanswered holds the requests that got no success. Their senders will retry.
+	unanswered []unansweredRequest
 	// displacedCount is the number of requests that took an unanswered ordinal but may have been new lines.
 	// As many later requests, which then are the retries, get new ordinals.
 	displacedCount int
+}
+
+type unansweredRequest struct {
+	ordinal    uint32
+	receivedAt time.Time
 }
 
 func (b *burst) isActive() bool {
@@ -43,19 +48,19 @@ type BurstTracker struct {
 // wall time. The caller must call endRequest with the response, or with nil if the sender gets no success.
 func (t *BurstTracker) BeginRequest(request *AppendRequest, now time.Time) (endRequest func(*AppendResponse)) {
 	b, ordinal := t.assignOrdinal(request)
-	if ordinal > 0 && request.Arrival != ArrivalRetry && !request.canBeEmittedTwice(now) {
+	receivedAt, isRetry := time.Now(), request.Arrival == ArrivalRetry || request.Arrival == ArrivalReassigned
+	if ordinal > 0 && !isRetry && !request.canBeEmittedTwice(now) {
 		ordinal = 0
 	}
 	if ordinal > 0 {
 		request.ID = deriveIDInSlot(request.PayloadDigest, "line %d", ordinal)
 	}
-	isRetry := request.Arrival == ArrivalRetry
 	return func(response *AppendResponse) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		switch b.inFlightCount--; {
 		case response == nil:
-			b.failedAt, b.unanswered = time.Now(), append(b.unanswered, ordinal)
+			b.failedAt, b.unanswered = time.Now(), append(b.unanswered, unansweredRequest{ordinal, receivedAt})
 		case !response.Replayed || isRetry:
 			b.storedAt = time.Now()
 		case b.inFlightCount == 0:
@@ -75,11 +80,15 @@ func (t *BurstTracker) assignOrdinal(request *AppendRequest) (b *burst, ordinal 
 	}
 	switch b.inFlightCount++; {
 	case len(b.unanswered) > 0:
-		if b.isActive() {
+		if time.Since(b.receivedAt) <= maxRepetitionInterval {
 			b.displacedCount++
+			b.receivedAt = time.Now()
 		}
-		ordinal, b.unanswered, request.Arrival = b.unanswered[0], b.unanswered[1:], ArrivalRetry
-		return b, ordinal
+		oldest := b.unanswered[0]
+		if b.unanswered, request.Arrival = b.unanswered[1:], ArrivalRetry; time.Since(oldest.receivedAt) <= maxRepetitionInterval {
+			request.Arrival = ArrivalReassigned
+		}
+		return b, oldest.ordinal
 	case b.isActive():
 	case b.displacedCount > 0:
 		b.displacedCount--

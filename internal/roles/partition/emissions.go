@@ -32,6 +32,8 @@ const (
 	ArrivalRepeated
 	// ArrivalRetry is a request that has the ID of an equal one which got no success.
 	ArrivalRetry
+	// ArrivalReassigned is ArrivalRetry within maxRepetitionInterval of that request, whose line it must not repeat.
+	ArrivalReassigned
 )
 
 // canBeEmittedTwice reports whether rows are recent log lines of a logger with a clock of milliseconds.
@@ -96,14 +98,14 @@ func (e *recentEmissions) recordArrival(request *AppendRequest, arrivedAt time.T
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	last, lastOfPayload := e.findLocked(request.ID), e.findLocked(request.PayloadDigest)
-	continuesBurst := request.Arrival == ArrivalRepeated || lastOfPayload.isNear(request, arrivedAt)
+	continuesBurst := request.Arrival == ArrivalRepeated || request.Arrival != ArrivalRetry && lastOfPayload.isNear(request, arrivedAt)
 	switch {
 	case isDuplicate && last.expectsRetry && request.Arrival != ArrivalAbandoned:
 		// After a pause, a node reads an attempt and its retry together.
 		last.expectsRetry = false
 		e.current[request.ID] = last
 		return false
-	case request.Arrival == ArrivalRetry:
+	case isDuplicate && request.Arrival == ArrivalReassigned:
 		return false
 	case isDuplicate && (request.Arrival == ArrivalAbandoned || !continuesBurst && !last.isNear(request, arrivedAt)):
 		return false

@@ -210,13 +210,9 @@ func (r *Restorer) countStoredRows(ctx context.Context, rows []record.Row, parts
 	}
 	selections := selectPeriods(rows)
 	for _, part := range parts {
-		var flushed *partitionrpc.FlushResponse
-		err := r.Router.CallLeader(ctx, part.Partition, func(ctx context.Context, leader cluster.NodeID) (err error) {
-			flushed, err = partitionrpc.FlushMethod.Call(ctx, r.Transport, transport.To(leader), &partitionrpc.FlushRequest{Partition: part.Partition})
-			return err
-		})
+		flushedOffset, err := r.flushThrough(ctx, part)
 		// Only an entry without rows can lie above the flushed offset.
-		for index := 0; err == nil && index < len(selections) && part.Offset <= flushed.Offset; index++ {
+		for index := 0; err == nil && index < len(selections) && part.Offset <= flushedOffset; index++ {
 			selections[index].Partition, selections[index].Offset = part.Partition, part.Offset
 			err = r.ScanRows(ctx, view, selections[index], addRows)
 		}
@@ -225,6 +221,21 @@ func (r *Restorer) countStoredRows(ctx context.Context, rows []record.Row, parts
 		}
 	}
 	return counts, nil
+}
+
+// flushThrough returns a readable offset of the partition of part that covers its rows.
+func (r *Restorer) flushThrough(ctx context.Context, part *AppendResponse) (offset uint64, err error) {
+	if offset = r.Layouts.Layout().GetFrontier(part.Partition); offset >= part.Offset {
+		return offset, nil
+	}
+	err = r.Router.CallLeader(ctx, part.Partition, func(ctx context.Context, leader cluster.NodeID) error {
+		flushed, err := partitionrpc.FlushMethod.Call(ctx, r.Transport, transport.To(leader), &partitionrpc.FlushRequest{Partition: part.Partition})
+		if err == nil {
+			offset = flushed.Offset
+		}
+		return err
+	})
+	return offset, err
 }
 
 // selectPeriods covers the times of rows with a few periods, so that an outlier does not cause a scan of the whole store.
