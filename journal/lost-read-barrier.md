@@ -17,3 +17,5 @@
 **Cost.** After a recovery, no span or log is read until every node has joined or is attested. A batch with a late link waits for one more call and fsync. After a start of the controllers, reads wait up to 4 heartbeat intervals for a silent node. If a partition has no quorum then, as after an ordinary power loss, partial reads return no span or log until it has one.
 
 **Tests.** `TestReadsWaitForDiscoveryAfterLostSequences`. The scenarios `lost-read-barrier` and `lost-link-tombstone` each failed in 4 of 4 seeds, and pass in 10 of 10. `read-barrier-without-witnesses` covers the last row. `retry-during-a-lost-erasure` runs beside its workload again.
+
+On real processes, with the controllers killed right after the 200, 82 of 202 counts had the linked record after a lost barrier, and 83 of 201 after a lost link tombstone. With the fix, none of 192 and 193 had it (one run each).

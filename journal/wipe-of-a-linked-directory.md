@@ -6,7 +6,7 @@
 
 **Cause.** The wipe removed the link, not its target.
 
-**Fix.** It first empties `log/`, `storage/`, `shards/` and `exports/`, and fails if a target is missing.
+**Fix.** It first empties `log/`, `storage/`, `shards/` and `exports/`, and fails if a target is missing. The same run then leaves no file on that disk.
 
 **A sibling**, shown only in a unit test. A restored directory can hold a replica that the map no longer lists. If its deletion failed, the node logged that and acknowledged erasures. It now refuses to start, as it does for an export.
 
