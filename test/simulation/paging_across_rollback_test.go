@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"time"
 
@@ -44,6 +43,11 @@ func (i injector) pageAcrossRollback() {
 	startLeader()
 	series.checkResent()
 	// Until the new log has the offsets of the cursors, a replica that lags looks the same.
+	for _, request := range requests {
+		if _, err := series.entry.newClient().Query(i.ctx, request); !client.HasStatus(err, http.StatusConflict) && !client.HasStatus(err, http.StatusServiceUnavailable) {
+			i.failf("the second page in order %s has the error %v, expected status 409 or 503", request.Order, err)
+		}
+	}
 	series.sendNewBatches(100)
 	for _, request := range requests {
 		i.retryUntilSuccess("the refusal of the cursor", func(ctx context.Context, c *client.Client) error {
@@ -51,7 +55,7 @@ func (i injector) pageAcrossRollback() {
 			if err == nil {
 				i.failf("the second page in order %s has %d records, expected status 409", request.Order, len(page.Records))
 			}
-			if refusal, isRefusal := errors.AsType[*client.APIError](err); isRefusal && refusal.StatusCode == http.StatusConflict {
+			if client.HasStatus(err, http.StatusConflict) {
 				return nil
 			}
 			return err
