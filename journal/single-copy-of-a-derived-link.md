@@ -14,7 +14,7 @@
 
 **Fix.** After a rule change, each set deposits the links that no link shard should have. Before one, only spills do, and leave them to the leader, so they still acknowledge without storage.
 
-**Cost.** Two control commands for each such group, and one more file and whole rows in a scrub of a spill. When the controllers fail, a store waits up to 3 s once. Not measured under load.
+**Cost.** Two control commands for each such group, and one more file and whole rows in a scrub of a spill. When the controllers fail, a store waits up to 3 s once. An independent check erased 40,000 traces under an alias in 7.4 s instead of 3.1 s, on a loaded machine and together with other changes.
 
 **Tests.** The scenarios `disk-with-a-derived-link`, `damaged-derived-link` and `damaged-link-pages-of-spills` fail without the fix. The script passes with a lost disk and with a drain.
 
