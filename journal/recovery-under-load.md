@@ -2,9 +2,9 @@
 
 ## Method
 
-3 controllers, a query node, 12 collectors and 6 storage nodes ran as one-core processes in three zones, with default settings. CPU cgroups gave a collector 10% of a core and a storage node 25%. The stall had 36 collectors at 8% and 18 storage nodes at 15%. Each node had its own peer address and `/proc/stat`. Other programs kept the load average of the 32 cores between 10 and 200, so the times are rough, and the capacity varied within a run.
+3 controllers, a query node, 12 collectors and 6 storage nodes ran as one-core processes in three zones, with default settings. CPU cgroups gave a collector 10% of a core and a storage node 25%. The stall had 36 collectors at 8% and 18 storage nodes at 22%. Each node had its own peer address and `/proc/stat`. Other programs kept the load average of the 32 cores between 10 and 300, so the times are rough, and the capacity varied within a run.
 
-A closed loop of 30 s measured the peak, before the first round. `tombline-load services` then offered 70% of it over gRPC with gzip, with 2,048 batches in flight, an erasure every 4 s and a lookup a second. It retried each request for 12 minutes, and verified the counts at the end. The fault began after 45 s. The load continued for 150 s after its end, or 330 s after the stall.
+The last 60 s of a closed loop of 95 s measured the peak, with the first rounds. `tombline-load services` then offered 70% of it over gRPC with gzip, with 2,048 batches in flight, an erasure every 4 s and a lookup a second. It retried each request for 12 minutes, and verified the counts at the end. The fault began after 45 s. The load continued for 150 s after its end, or 330 s after the stall.
 
 | Fault | How |
 |---|---|
@@ -15,29 +15,45 @@ A closed loop of 30 s measured the peak, before the first round. `tombline-load 
 
 ## Results
 
-Commit ae226a6, one run each. Times after the fault count from its end.
+One run each, at f2c26e1 and for the stall at cb6e8c6. Times after the fault count from its end.
 
 | | Zone cut | Controller leader | Full disk | Stall |
 |---|--:|--:|--:|--:|
 | Nodes | 22 | 22 | 22 | 58 |
-| Offered records/s | 125,639 | 148,094 | 155,065 | 237,895 |
-| Records, all counts exact | 31,932,040 | 37,886,795 | 39,731,742 | 156,179,121 |
-| Stored over offered, first minute after the fault | 115% | 101% | 109% | 94% |
-| The same, last minute of the load | 99% | 100% | 96% | 102% |
-| Last refused batch, s after the fault | 52 | none | 103 | 330 |
-| Last failed read, s after the fault | 32 | none | none | 228 |
-| Erasures, all completed | 64 | 64 | 63 | 164 |
-| Slowest erasure, s | 75 | 68 | 84 | 412 |
+| Peak records/s | 206,262 | 202,445 | 190,631 | 394,899 |
+| Offered records/s | 144,383 | 141,711 | 133,441 | 276,429 |
+| Records, all counts exact | 36,751,909 | 36,142,871 | 34,198,227 | 181,610,619 |
+| Stored over offered, first minute after the fault | 117% | 100% | 103% | 107% |
+| The same, last minute of the load | 105% | 100% | 101% | 99% |
+| Refusals end, s after the fault | 118 | none | 45 | under 170 |
+| Last failed read, s after the fault | none | none | none | 115 |
+| Erasures, all completed | 63 | 64 | 64 | 164 |
+| Slowest erasure, s | 82 | 71 | 69 | 416 |
+| GB that await a round: before, highest, at the end of the load | 0.8, 1.3, 1.0 | 0.8, 1.1, 1.1 | 0.7, 1.1, 0.9 | 1.6, 12.2, 1.8 |
+| Cores of the collectors after the fault, and their quota | 1.2 of 1.2 | 1.2 of 1.2 | 1.2 of 1.2 | 2.8 of 2.9 |
+| The same for storage | 0.9 of 1.5 | 0.8 of 1.5 | 0.7 of 1.5 | 3.0 of 4.0 |
 
-No node exceeded 633 MiB. An earlier run of each of the first three faults also had exact counts, and stored 98 to 100% in its last minute.
+No node exceeded 618 MiB. The collectors use their whole quota at 70% as they do at the peak, so that figure shows no spare capacity. After the zone cut, the oldest open erasure was still 35 to 63 s old in the last minute, against under 15 s before.
 
 ## The stall
 
-The spill of 8.6 GB drained in about 70 s, and the stalled erasures had completed 145 s after the fault. Recovery takes minutes, because it has only the spare capacity:
+The stalled erasures had completed 138 s after the fault. **The slowest still takes over 5 minutes,** because the fault lasts 280 s, and discovery then waits for storage to take the spill. After 160 s without a refusal, 32 attempts were refused in the last seconds of the load. That was not examined.
 
-- Rounds took 323,000 rows a second while 262,000 arrived. **The backlog shrank, but had not gone when the load ended.**
-- A lookup searches every segment of that backlog, and the generator retried all reads of the outage. 5 s of waiting for a query slot then failed most attempts.
-- From 160 s on, the median acknowledgement was normal and the cluster stored the offered rate, while about 500 attempts a second were refused. One collector had led two partitions for a minute, and a retry can go only to its own partition. That this is the cause is an inference.
+At ae226a6, refusals and the backlog of the rounds had lasted until the load ended. Single runs separate two causes:
+
+| Code | CPU of a storage node | Offered records/s | Refusals end, s | Failed reads end, s | Backlog at the end, GB | Counts |
+|---|--:|--:|--:|--:|--:|---|
+| ae226a6 | 15% | 237,895 | not under load | 228 | 8.3 | exact |
+| 79e4873 | 15% | 251,850 | not under load | about 290 | 10.9 | stopped before the check |
+| 79e4873 | 22% | 257,239 | not under load | 166 | 1.5 | exact |
+| With the backoff | 22% | 229,297 | 183 | 182 | 3.3, falling | exact |
+| cb6e8c6 | 22% | 276,429 | under 170 | 115 | 1.8 | exact |
+
+- **The refusals were the system's:** [refused batches kept one leader overloaded](refusals-keep-a-leader-overloaded.md).
+- **The backlog was the load's.** We had taken the peak of ingest for that of the cluster. At 15%, storage used about 90% of its quota to regroup what arrived. The host also took a third of the CPU time at the end of the second run, and at most 11% in the later ones.
+- The fourth run showed [needless replicas after an election](replacements-after-a-storage-stall.md#after-an-election). The fifth had the same handover, and none.
+
+Another run at cb6e8c6 does not count: storage resumed after about 170 s, probably on a `SIGCONT` when the harness lost its parent. Its counts were exact.
 
 | Earlier run on 58 nodes | Result |
 |---|---|

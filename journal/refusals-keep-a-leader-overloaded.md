@@ -17,6 +17,8 @@ One partition with 8% of a core for each replica, 36 forwarders and 2,048 batche
 | Stored records/s | 13,867; 12,539; 10,006 | 14,983; 16,822; 15,835 |
 | Bytes that the replicas received for a stored record; 160 to 195 without overload | 464, 489, 550 | 360, 311, 315 |
 
+On the 58 nodes, refusals outlasted the load in three runs without the fix, and ended after about 3 minutes in two with it.
+
 **Not built.** Credits from the leader, with which no body would be sent in vain. That needs a new call.
 
 **Test.** `TestForwarderBacksOffWhileItsLeaderStaysOverloaded`: 160 batches in 40 s before, and 10 after.
