@@ -10,8 +10,10 @@
 
 **Rejected.** Skipping every type that is no known word for a person, as for lookups: `Sent mail for user: Employee(id=7)` would survive.
 
+**Second attempt.** The independent check of that fix (`own_object_after_noun_survives`) found that `Resolved identity for user: Identity(id=N)` and `Fetched row for user: Row(id=N)` now survived. One object is the user again if the noun is a result of authentication, or if its type has only words for containers. A list, `TripResponse` and an object with its own `userId` are not. Both classes are word lists, so the user's object under another noun, repeated in its type, still survives. Matching every such type would remove another rider's line for each trip or order with the erased number.
+
 **What remains.** The `id` of the join table `promotion_users` still counts, and the first script fails in that case. `app_users` and `acme_users` have the same form and are tables of people, so any rule by the name keeps some erased person's records. `TestRowOfAJoinTableIsNoUser` is the expected failure.
 
 **Cost.** A user object with both an `id` and a `userId` matches only by the latter after such a sentence.
 
-**Tests.** `TestObjectOfASentenceOrASubqueryIsNoUser`, `TestWholeAddressHoldsNoOtherAddress`.
+**Tests.** `TestObjectOfASentenceOrASubqueryIsNoUser`, `TestRepresentationOfAUserMatchesAfterASentence`, `TestWholeAddressHoldsNoOtherAddress`.

@@ -10,6 +10,8 @@
 
 **Rejected.** Reading every value up to its first space, which adds a digest to the index for most URLs.
 
+**Second attempt.** The independent check of that fix (`own_object_after_noun_survives`) found that `12ms` or `--` after the semicolon counted as a number, so that `params: [N]` on the next line was not bound. Each scalar must now be valid JSON, and a label that starts the next line takes precedence.
+
 **Cost.** One more digest for a value with four or more delimiters that start with a colon. The shared case that asserted the limit of four delimiters now has bars in place of colons.
 
-**Tests.** `TestParametersOfAnORMMatch`, `TestUnquotedValueWithManyColonsMatches`.
+**Tests.** `TestParametersOfAnORMMatch`, `TestLabeledParametersMatchAfterTextBehindASemicolon`, `TestUnquotedValueWithManyColonsMatches`.

@@ -172,12 +172,15 @@ func isNumberedName(name []byte) bool {
 	return len(number) == 1 && (variableStems.contains(stem) || bytes.IndexByte(stem, '_') > 0) || isScalarType(stem) && (len(stem) > 1 || typeWidths.contains(number))
 }
 
-// mayBeFieldName reports whether value is a word with a short number, such as addressLine1 and phone_e164, other than user7.
+// mayBeFieldName reports whether value is a word with one digit or a bit width, or several words with
+// a short number, such as line1, base64 and phone_e164, other than user7.
 func mayBeFieldName(value []byte) bool {
 	const minStemLength = 3
 	stem := bytes.TrimRight(value, "0123456789")
-	return isIndex(value[len(stem):]) && len(stem) >= minStemLength && isLetter(stem[len(stem)-1]) && isQualifiedName(stem) &&
-		!bytes.ContainsAny(stem, "0123456789") && !personNouns.containsLastWord(stem) && !isGeneratedID(value)
+	number := value[len(stem):]
+	return isIndex(number) && len(stem) >= minStemLength && isLetter(stem[len(stem)-1]) && isQualifiedName(stem) &&
+		!bytes.ContainsAny(stem, "0123456789") && !personNouns.containsLastWord(stem) && !isGeneratedID(value) &&
+		(len(number) == 1 || typeWidths.contains(number) || wordSet{"256", "512"}.contains(number) || len(splitWords(string(stem))) > 1)
 }
 
 // isGeneratedID reports whether value has both letter cases, and changes between those and digits more often than words do.

@@ -14,6 +14,10 @@ var (
 	// participles, and the words in "ed", make the person the value, as in sentByUser.
 	participles = strings.Fields("sent paid made set held seen taken written given driven chosen bought sold brought won lost left run done known kept spent built behalf")
 	personNouns = wordSet{"user", "usr", "enduser", "rider", "passenger", "customer", "driver", "account", "profile", "person", "member"}
+	// identityNouns name the result of an authentication, and containerNouns a representation of any entity. Neither has an ID of its own.
+	identityNouns  = wordSet{"identity", "subject", "claim", "claims", "jwt", "login", "signin", "auth", "authentication", "credentials"}
+	containerNouns = wordSet{"row", "tuple", "document", "doc", "object", "struct", "map", "dict", "json", "payload", "body", "response", "reply",
+		"result", "view", "projection", "snapshot", "summary", "state", "attributes", "properties", "metadata"}
 	// argumentTypes end the name of a type that carries an ID into a function.
 	argumentTypes = wordSet{"id", "key", "value", "some", "request", "query", "params", "args", "input", "filter", "criteria", "command"}
 	durationUnits = wordSet{"ms", "us", "µs", "ns", "s", "sec", "secs", "seconds", "millis", "milliseconds"}
@@ -74,7 +78,7 @@ func (r *reader) enterLookup(keyStart, valueStart int) bool {
 }
 
 // enterSentenceObject is enterLookup for the owner at ownerStart in a sentence such as "Created trip for user: ", after which
-// either may follow. It returns false if the object at valueStart has the type of that noun, or the whole subject key as a field.
+// either may follow. It returns false if the object at valueStart is an entity of that noun, or has the whole subject key as a field.
 func (r reader) enterSentenceObject(ownerStart, valueStart int) bool {
 	text := r.text
 	if getByte(text, ownerStart-1) != ' ' || valueStart < 0 {
@@ -88,7 +92,8 @@ func (r reader) enterSentenceObject(ownerStart, valueStart int) bool {
 	if classifyLookup(text[nounStart:ownerStart-1]) == noLookup {
 		return true
 	}
-	if getByte(text, valueStart) == '[' {
+	isList := getByte(text, valueStart) == '['
+	if isList {
 		valueStart++
 	}
 	opening := r.skipTypeName(valueStart)
@@ -103,7 +108,14 @@ func (r reader) enterSentenceObject(ownerStart, valueStart int) bool {
 	if slices.Contains(classSuffixes, noun) {
 		return true // The details of a user are that user.
 	}
-	return !slices.Contains(typeWords, noun) && !slices.Contains(typeWords, strings.TrimSuffix(noun, "s")) && !r.hasSubjectField(opening)
+	hasNounType := slices.Contains(typeWords, noun) || slices.Contains(typeWords, strings.TrimSuffix(noun, "s"))
+	isOtherEntity := hasNounType && (isList || !slices.Contains(identityNouns, noun) && slices.ContainsFunc(typeWords, isEntityNoun))
+	return !isOtherEntity && !r.hasSubjectField(opening)
+}
+
+// isEntityNoun reports whether word, of the name of a type, may name an entity with its own ID.
+func isEntityNoun(word string) bool {
+	return !slices.Contains(identityNouns, word) && !slices.Contains(containerNouns, word) && !slices.Contains(classSuffixes, word)
 }
 
 // hasSubjectField reports whether the object that opens at offset has all words of r.source as a field.

@@ -33,6 +33,37 @@ func TestInfrastructureIsNoOtherRider(t *testing.T) {
 	})
 }
 
+func TestRiderThatResemblesInfrastructureIsCertain(t *testing.T) {
+	expectClasses(t, newMatcher(t), map[subject.ValueClass][]any{
+		subject.ClassCertain: {
+			"POST https://rest.ably.io/channels/user:48213001", "publish /topic/user:20270109", "http://broker:8080/topic/user:20270109", "Cache read: views/user:48213001",
+			"views/user:20279901", "views/user:r-1000050", "views/user:7c9e6679-7425-40de-944b-e07fc1f90aeb", "views/user:507f1f77bcf86cd799439011",
+			"op=charge;user_id=48213001;database=trips", "op=charge; userId=ada15; data_source=gps", "Database=trips;User ID=48213001",
+			"('user_id', 'bob42')", "charged user_id emp123", []any{"user_id", "bob42"},
+		},
+		subject.ClassUncertain: {"pulled registry:5000/torvik/user:main-3f9a71c", "image=torvik/user:20270109", `SELECT "userId", "sha256" FROM files`},
+	})
+}
+
+func TestRepresentationOfAUserMatchesAfterASentence(t *testing.T) {
+	users := []any{
+		`Fetched row for user: Row(id=4821300, name="Ada")`, "Resolved identity for user: OidcIdentity(id=4821300)", "Failed login for user: LoginDto(id=4821300)",
+		"Decoded claims for user: Claims{id=4821300}", "Created JWT for user: JwtPayload(id=4821300)", "Got response for user: Response(id=4821300)",
+	}
+	expectMatches(t, "4821300", map[bool][]any{true: users, false: {
+		"Fetched row for user: Row(id=4821300, user_id=7)", "Fetched rows for user: [Row(id=7), Row(id=4821300)]", "Got response for user: TripResponse(id=4821300)",
+	}})
+	expectClasses(t, newMatcher(t), map[subject.ValueClass][]any{subject.ClassCertain: users})
+}
+
+func TestLabeledParametersMatchAfterTextBehindASemicolon(t *testing.T) {
+	var bodies []any
+	for _, suffix := range []string{"12ms\n", "--\n", "12\n", "12ms\nwith "} {
+		bodies = append(bodies, "SELECT * FROM t WHERE user_id = $1; "+suffix+"params: [4821300]")
+	}
+	expectMatches(t, "4821300", map[bool][]any{true: bodies})
+}
+
 func TestGeneratedIDIsNoServiceAccount(t *testing.T) {
 	bodiesByClass := map[subject.ValueClass][]any{}
 	for class, values := range map[subject.ValueClass][]string{

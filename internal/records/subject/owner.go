@@ -148,8 +148,7 @@ func (r reader) rankPathElement(start, end int) rank {
 // image, as in torvik/user:20270109, the year of /users/2027/01/09, or the size of /users/1024x1024.
 func mayBeFixedElement(text []byte, start, end int) bool {
 	if text[start-1] == ':' {
-		slash := findKeyStart(text, start-1) - 1
-		return getByte(text, slash) == '/' && isLetter(getByte(text, slash-1)) && getByte(text, end) != ':' && getByte(text, end) != '/'
+		return isImageTag(text[start:end]) && endsInImageName(text[max(start-MaxPatternBytes, 0):start-1]) && getByte(text, end) != ':' && getByte(text, end) != '/'
 	}
 	digitsEnd := skipDigits(text, start)
 	if digitsEnd == end {

@@ -44,14 +44,20 @@ func (s *scanner) mayBeOperatorAccount(source *pattern, valueRank rank) bool {
 	return false
 }
 
-// databaseFields are in the connection strings of ADO.NET and ODBC, and in no log line about a person.
-var databaseFields = wordSet{"database", "initial catalog", "data source"}
+// databaseFields and loginFields are the spellings of the connection strings of ADO.NET and ODBC.
+var (
+	databaseFields = wordSet{"database", "initial catalog", "data source"}
+	loginFields    = wordSet{"user id", "user name", "username"}
+)
 
 // isDatabaseLogin reports whether the key in [start, end) is a field of a connection string, as in "Database=trips;User ID=trips01".
 func isDatabaseLogin(text []byte, start, end int) bool {
 	const maxDistanceBytes = 256
 	window := text[max(start-maxDistanceBytes, 0):min(end+maxDistanceBytes, len(text))]
-	if text[end] != '=' || bytes.IndexByte(window, ';') < 0 {
+	if text[end] != '=' || !loginFields.contains(text[start:end]) || bytes.IndexByte(window, ';') < 0 {
+		return false
+	}
+	if value := bytes.TrimLeft(text[end+1:min(end+maxDistanceBytes, len(text))], `"'`); !isLetter(getByte(value, 0)) {
 		return false
 	}
 	if before := bytes.TrimSuffix(text[:start], []byte(" ")); getByte(before, len(before)-1) != ';' && getByte(text, skipName(text, end+1)) != ';' {

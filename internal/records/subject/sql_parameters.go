@@ -2,6 +2,7 @@ package subject
 
 import (
 	"bytes"
+	"encoding/json"
 	"slices"
 	"strconv"
 	"strings"
@@ -236,6 +237,7 @@ func (r reader) isUnlabeledList(offset int) bool {
 }
 
 // isBareList reports whether a JSON value for each pending placeholder follows the space at offset, as in the log of Sequelize.
+// A labeled list on the next line takes precedence.
 func (r reader) isBareList(offset int) bool {
 	text := r.text
 	for remainingCount := len(r.parameters.named); getByte(text, offset) == ' '; offset++ {
@@ -245,12 +247,19 @@ func (r reader) isBareList(offset int) bool {
 		case isOpeningBracket(getByte(text, offset)) && text[offset-2] == ',':
 			offset = r.skipGroup(offset)
 		case isDigit(getByte(text, offset)), getByte(text, offset) == '-', wordSet{"true", "false", "null"}.contains(text[offset:skipName(text, offset)]):
-			offset = r.skipScalar(offset)
+			start := offset
+			if offset = r.skipScalar(start); !json.Valid(text[start:offset]) {
+				return false
+			}
 		default:
 			return false
 		}
 		if remainingCount--; remainingCount == 0 || getByte(text, offset) != ',' {
-			return remainingCount == 0 && (isLineEnd(text, offset) || text[offset] == '"')
+			if remainingCount != 0 || !isLineEnd(text, offset) && text[offset] != '"' {
+				return false
+			}
+			nextStart := skipSpace(text, offset)
+			return !parameterLabels.contains(text[nextStart:skipName(text, nextStart)])
 		}
 	}
 	return false
