@@ -181,8 +181,10 @@ func TestRefusedEqualLogLinesAreEachStoredOnceThroughAnyNodes(t *testing.T) {
 					c.exportLine(body, host)
 					time.Sleep(100 * time.Millisecond)
 				}
-				// The answer to the second retry is lost.
-				time.Sleep(2 * time.Second)
+				// The answer to the second retry is lost. For a minute, the node that has refused a line stores each equal request.
+				if time.Sleep(2 * time.Second); hosts[1] == "member" {
+					time.Sleep(time.Minute)
+				}
 				c.exportLine(body, hosts[1])
 				c.expectLogCount(3)
 			})

@@ -15,21 +15,30 @@ const (
 )
 
 // burst describes the recent log requests with one payload and no ingest ID. Each line among them has an ordinal.
+//
+// Invariant: while isActive or expectsRetry holds, a request gets the ordinal of an unanswered request or a new one, so
+// no two successes share an ordinal. The node cannot tell a retry from a new line, and hence cannot count the outstanding
+// retries: only unansweredRetention closes a burst with a failure.
 type burst struct {
-	// receivedAt is the time of the last new line, storedAt that of the last success for one, and failedAt that of the last other outcome.
+	// receivedAt is the time of the last request that was no replay, storedAt that of the last success for one,
+	// and failedAt that of the last other outcome.
 	receivedAt, storedAt, failedAt time.Time
 	inFlightCount                  int
-	nextOrdinal                    uint32
+	// ordinalCount is the maximum that nextOrdinal has had.
+	nextOrdinal, ordinalCount uint32
 	// unanswered holds the requests that got no success. Their senders will retry.
 	unanswered []unansweredRequest
-	// displacedCount is the number of requests that took an unanswered ordinal but may have been new lines.
-	// As many later requests, which then are the retries, get new ordinals.
-	displacedCount int
+	// wallTime is the time at which the age of the lines is measured. A failure fixes it until the burst ends.
+	wallTime time.Time
 }
 
 type unansweredRequest struct {
 	ordinal    uint32
 	receivedAt time.Time
+}
+
+func (b *burst) expectsRetry() bool {
+	return time.Since(b.failedAt) <= unansweredRetention
 }
 
 func (b *burst) isActive() bool {
@@ -47,9 +56,9 @@ type BurstTracker struct {
 // BeginRequest sets the ID and the Arrival of request, a log request without an ingest ID whose sender waits. now is the
 // wall time. The caller must call endRequest with the response, or with nil if the sender gets no success.
 func (t *BurstTracker) BeginRequest(request *AppendRequest, now time.Time) (endRequest func(*AppendResponse)) {
-	b, ordinal := t.assignOrdinal(request)
+	b, ordinal, wallTime := t.assignOrdinal(request, now)
 	receivedAt, isRetry := time.Now(), request.Arrival == ArrivalRetry || request.Arrival == ArrivalReassigned
-	if ordinal > 0 && !isRetry && !request.canBeEmittedTwice(now) {
+	if ordinal > 0 && !isRetry && !request.canBeEmittedTwice(wallTime) {
 		ordinal = 0
 	}
 	if ordinal > 0 {
@@ -61,6 +70,7 @@ func (t *BurstTracker) BeginRequest(request *AppendRequest, now time.Time) (endR
 		switch b.inFlightCount--; {
 		case response == nil:
 			b.failedAt, b.unanswered = time.Now(), append(b.unanswered, unansweredRequest{ordinal, receivedAt})
+			b.nextOrdinal = b.ordinalCount
 		case !response.Replayed || isRetry:
 			b.storedAt = time.Now()
 		case b.inFlightCount == 0:
@@ -70,7 +80,7 @@ func (t *BurstTracker) BeginRequest(request *AppendRequest, now time.Time) (endR
 	}
 }
 
-func (t *BurstTracker) assignOrdinal(request *AppendRequest) (b *burst, ordinal uint32) {
+func (t *BurstTracker) assignOrdinal(request *AppendRequest, now time.Time) (b *burst, ordinal uint32, wallTime time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.sweepLocked()
@@ -78,21 +88,18 @@ func (t *BurstTracker) assignOrdinal(request *AppendRequest) (b *burst, ordinal 
 		b = new(burst)
 		t.bursts[request.PayloadDigest] = b
 	}
+	if !b.expectsRetry() && (b.failedAt.IsZero() || !b.isActive()) {
+		b.wallTime = now
+	}
 	switch b.inFlightCount++; {
 	case len(b.unanswered) > 0:
-		if time.Since(b.receivedAt) <= maxRepetitionInterval {
-			b.displacedCount++
-			b.receivedAt = time.Now()
-		}
+		b.receivedAt = time.Now()
 		oldest := b.unanswered[0]
 		if b.unanswered, request.Arrival = b.unanswered[1:], ArrivalRetry; time.Since(oldest.receivedAt) <= maxRepetitionInterval {
 			request.Arrival = ArrivalReassigned
 		}
-		return b, oldest.ordinal
-	case b.isActive():
-	case b.displacedCount > 0:
-		b.displacedCount--
-	default:
+		return b, oldest.ordinal, b.wallTime
+	case !b.isActive() && !b.expectsRetry():
 		b.nextOrdinal = 0
 	}
 	if time.Since(b.storedAt) <= maxRepetitionInterval {
@@ -100,7 +107,8 @@ func (t *BurstTracker) assignOrdinal(request *AppendRequest) (b *burst, ordinal 
 	}
 	b.receivedAt = time.Now()
 	b.nextOrdinal++
-	return b, b.nextOrdinal - 1
+	b.ordinalCount = max(b.ordinalCount, b.nextOrdinal)
+	return b, b.nextOrdinal - 1, b.wallTime
 }
 
 func (t *BurstTracker) sweepLocked() {
@@ -112,8 +120,7 @@ func (t *BurstTracker) sweepLocked() {
 	}
 	isFull := len(t.bursts) > maxBurstCount
 	maps.DeleteFunc(t.bursts, func(_ Digest, b *burst) bool {
-		expectsRetry := len(b.unanswered)+b.displacedCount > 0 && !isFull && time.Since(b.failedAt) <= unansweredRetention
-		return b.inFlightCount == 0 && !expectsRetry && !b.isActive()
+		return b.inFlightCount == 0 && (isFull || !b.expectsRetry()) && !b.isActive()
 	})
 }
 
