@@ -290,7 +290,7 @@ type restartResult struct{ seconds, cpuSeconds float64 }
 
 func (s *storeRun) measureRestart(ctx context.Context) error {
 	node := &s.nodes[collectorCount]
-	if err := errors.Join(signalProcess(node.PID, syscall.SIGKILL), platform.Sleep(ctx, pollInterval), s.evictStoredFiles()); err != nil {
+	if err := errors.Join(signalProcess(node.PID, syscall.SIGKILL), waitUntilExited(ctx, node.PID), s.evictStoredFiles()); err != nil {
 		return err
 	}
 	start := time.Now()
@@ -300,7 +300,7 @@ func (s *storeRun) measureRestart(ctx context.Context) error {
 	}
 	s.processes, node.PID = append(s.processes, restarted), restarted.Pid
 	if err := s.eraseRiders(ctx, s.pickAbsentRider()); err != nil {
-		return err
+		return fmt.Errorf("%w; the restarted node has the output %q", err, restarted.readLogTail())
 	}
 	s.results.restart.seconds = time.Since(start).Seconds()
 	s.results.restart.cpuSeconds, err = readPreciseCPUSeconds(node.PID)

@@ -219,6 +219,9 @@ func (r *runner) failNode(ctx context.Context, c *cluster, nodeIndex int) error 
 			return err
 		}
 		r.addValue(metric{name: "Node killed at peak: its partitions take writes after", unit: "s", limit: 3}, outage.Seconds())
+		if err := waitUntilExited(ctx, c.nodes[nodeIndex].PID); err != nil {
+			return err
+		}
 		if restarted, err = r.startProcess(c.nodes[nodeIndex].Command); err != nil {
 			return err
 		}

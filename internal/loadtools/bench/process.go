@@ -71,6 +71,18 @@ func checkPortsFree(firstPort, portCount int) error {
 	return nil
 }
 
+// waitUntilExited waits for a process of any parent. A killed node holds its directory lock until its system calls have returned.
+func waitUntilExited(ctx context.Context, pid int) error {
+	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
+	defer cancel()
+	for signalProcess(pid, syscall.Signal(0)) == nil {
+		if err := platform.Sleep(ctx, shortPollInterval); err != nil {
+			return fmt.Errorf("wait for the exit of process %d: %w", pid, err)
+		}
+	}
+	return nil
+}
+
 func (p *process) stop() {
 	_ = p.Signal(syscall.SIGTERM) // It fails only if p has exited.
 	select {
@@ -81,14 +93,18 @@ func (p *process) stop() {
 	}
 }
 
+func (p *process) readLogTail() []byte {
+	output, _ := os.ReadFile(p.logPath) // The log only adds to an error.
+	return output[max(len(output)-logTailBytes, 0):]
+}
+
 // waitUntilReady polls check until it returns nil, and fails if p exits.
 func (p *process) waitUntilReady(ctx context.Context, check func() error) error {
 	for deadline := time.After(waitTimeout); ; {
 		var err error
 		select {
 		case <-p.exited:
-			output, _ := os.ReadFile(p.logPath)
-			return fmt.Errorf("process %d exited with the output %q", p.Pid, output[max(len(output)-logTailBytes, 0):])
+			return fmt.Errorf("process %d exited with the output %q", p.Pid, p.readLogTail())
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(pollInterval):
