@@ -11,9 +11,8 @@ import (
 const maxRestorationCount = 4
 
 // restoreBatch stores the records of forwarded that a recovery has given up. first is its replayed answer.
-func (s *Service) restoreBatch(ctx context.Context, forwarded *partition.AppendRequest, first *partition.AppendResponse, bodyBytes int) error {
-	memory, isCounted := &reservation{budget: &s.budget}, false
-	defer memory.release()
+func (s *Service) restoreBatch(ctx context.Context, memory *reservation, forwarded *partition.AppendRequest, first *partition.AppendResponse, bodyBytes int) error {
+	isCounted := false
 	defer func() {
 		if isCounted {
 			s.restorationCount.Add(-1)

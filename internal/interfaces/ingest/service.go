@@ -243,21 +243,21 @@ func (s *Service) convertAndAppend(ctx context.Context, memory *reservation, req
 		return nil, err
 	}
 	if forwarded.IDIsDerived && request.signal == record.Logs {
-		return s.appendLogsWithoutID(ctx, forwarded, len(request.body))
+		return s.appendLogsWithoutID(ctx, memory, forwarded, len(request.body))
 	}
-	return s.appendRequest(ctx, forwarded, len(request.body))
+	return s.appendRequest(ctx, memory, forwarded, len(request.body))
 }
 
 // appendLogsWithoutID is appendRequest for a payload that may be a retry or a repeated log line.
-func (s *Service) appendLogsWithoutID(ctx context.Context, forwarded *partition.AppendRequest, bodyBytes int) (*partition.AppendResponse, error) {
+func (s *Service) appendLogsWithoutID(ctx context.Context, memory *reservation, forwarded *partition.AppendRequest, bodyBytes int) (*partition.AppendResponse, error) {
 	if forwarded.ReceivedAt = time.Duration(s.config.Clock.Now().UnixNano()); leanhttp.HasClientClosed(ctx) {
 		forwarded.Arrival = partition.ArrivalAbandoned
-		return s.appendRequest(ctx, forwarded, bodyBytes)
+		return s.appendRequest(ctx, memory, forwarded, bodyBytes)
 	}
 	var delivered *partition.AppendResponse
 	endRequest := s.bursts.BeginRequest(forwarded, s.getWallTime())
 	defer func() { endRequest(delivered) }()
-	response, err := s.appendRequest(ctx, forwarded, bodyBytes)
+	response, err := s.appendRequest(ctx, memory, forwarded, bodyBytes)
 	if !leanhttp.HasClientClosed(ctx) {
 		delivered = response
 	}
@@ -265,13 +265,13 @@ func (s *Service) appendLogsWithoutID(ctx context.Context, forwarded *partition.
 }
 
 // appendRequest returns the answer of the leader to forwarded, whose sender's body has bodyBytes.
-func (s *Service) appendRequest(ctx context.Context, forwarded *partition.AppendRequest, bodyBytes int) (*partition.AppendResponse, error) {
+func (s *Service) appendRequest(ctx context.Context, memory *reservation, forwarded *partition.AppendRequest, bodyBytes int) (*partition.AppendResponse, error) {
 	response, err := s.forward(ctx, forwarded, bodyBytes+forwarded.ScopeCopyBytes)
 	if err != nil {
 		return nil, convertAppendError(err, forwarded.IDIsDerived)
 	}
 	if response.PartialLossCount > 0 {
-		if err := s.restoreBatch(ctx, forwarded, response, bodyBytes); err != nil {
+		if err := s.restoreBatch(ctx, memory, forwarded, response, bodyBytes); err != nil {
 			return nil, err
 		}
 	}
