@@ -15,6 +15,8 @@
 
 **The third has no exact fix.** A pooled trip of two riders and a job of twelve, of whom e9dc277 erased ten, leave the same records. The receipt promises linked records only after `linked_since`, and shared traces always, so both stay. A trace with one rider is still erased: otherwise no trace of e9dc277 would be. Its records are recognized by a time before the upgrade together with a value that has no link row, because rounds and merges keep no format version.
 
+**Its second attempt.** The independent check of that fix (`own_trace_of_first_release_stays`) kept the traces of one rider that also had `user:48213001_profile` or a login, because the rule counted values. Nodes now report the [variants](variants-of-an-erased-id.md) in old records, and values that are all in one request count as one person. That costs a second scan of each old naming record, and a read of the digests of the erasure. A job also loses its other records if one request names all its remaining riders. From reading, a variant still counts if it is only in a resource, or in a record that is already removed, because derived links have only digests.
+
 **The withdrawn attempt** omitted all owners for a horizon, and a receipt then lacked a download. An export took a regrouped row without owners for one whose trace names nobody, so a row with a session was listed only as unchecked. Exports now look up the owners of rows through the last round that has omitted any. That also covers [rounds without a lookahead](short-lookaheads.md).
 
 **Cost.** Not measured.
@@ -26,4 +28,4 @@
 
 **What remains.** An owner that a round stored *before* the change still erases at once, and so does one that an export has taken from link rows. Removing those needs a rewrite of every copy, after their link rows have expired. `TestOwnerOfARoundBeforeARuleChangeKeepsItsSharedTrace` is the expected failure.
 
-**Tests.** `TestJobBeforeARuleChangeStaysSharedWhileItsRidersAreErased`, `TestUpgradeKeepsAJobWhoseRidersTheFirstReleaseHasErased`, `TestOnlyTracesThatPrecedeARuleChangeGetNoOwners`, `TestReceiptListsTheDownloadOfARoundWithoutOwners`, `TestDerivedLinksOfOtherNodesCountTowardsASharedTrace`. `TestRecordsBeforeARuleChangeLinkAndShareTheirTraces` is now strict.
+**Tests.** `TestJobBeforeARuleChangeStaysSharedWhileItsRidersAreErased`, `TestUpgradeKeepsAJobWhoseRidersTheFirstReleaseHasErased`, `TestTraceOfTheFirstReleaseIsSharedOnlyWithASecondPerson`, `TestRequestWithAllIDsErasesATraceOfTheFirstRelease`, `TestOnlyTracesThatPrecedeARuleChangeGetNoOwners`, `TestReceiptListsTheDownloadOfARoundWithoutOwners`, `TestDerivedLinksOfOtherNodesCountTowardsASharedTrace`. `TestRecordsBeforeARuleChangeLinkAndShareTheirTraces` is now strict.

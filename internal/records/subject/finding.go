@@ -157,7 +157,7 @@ func (s *scanner) probeNormalized(source *pattern, value []byte, valueRank rank)
 	if valueRank < rankUncertain && s.mayBeOperatorAccount(source, valueRank) {
 		valueRank = rankUncertain
 	}
-	if s.isErased != nil && valueRank < rankUncertain && s.isVariantOfErased(source, value) {
+	if s.acceptVariant != nil && valueRank < rankUncertain && s.isAcceptedVariant(source, value) {
 		valueRank = rankUncertain
 	}
 	// Both forms of a value link, and only one counts as a person.

@@ -68,16 +68,21 @@ func (r Rules) checkKeyIDs(firstIndex int) error {
 // two merged keys has an element for each. KeyGroups tells the key of a value with ClassUncertain.
 // It does not read row.Subjects.
 func (m *Matcher) AppendNamedSubjects(dst []record.Owner, row *record.Row) []record.Owner {
-	return m.AppendNamedSubjectsInTrace(dst, row, nil)
+	return m.appendNamedSubjects(dst, row, nil)
 }
 
-// AppendNamedSubjectsInTrace is AppendNamedSubjects for a row in a trace of the subjects that isErased,
-// unless nil, reports. A variant of one of those, such as 48213007_profile, then has ClassUncertain.
+// AppendNamedSubjectsInTrace is AppendNamedSubjects for a row in a trace of the subjects that isErased
+// reports. A variant of one of those, such as 48213007_profile, then has ClassUncertain.
 func (m *Matcher) AppendNamedSubjectsInTrace(dst []record.Owner, row *record.Row, isErased func(record.SubjectDigest) bool) []record.Owner {
+	return m.appendNamedSubjects(dst, row, func(variant Variant) bool { return isErased(variant.Stem) })
+}
+
+// appendNamedSubjects gives ClassUncertain to each value for which acceptVariant, unless nil, returns true.
+func (m *Matcher) appendNamedSubjects(dst []record.Owner, row *record.Row, acceptVariant func(Variant) bool) []record.Owner {
 	s := acquireScanner(m, math.MaxInt)
-	s.isErased = isErased
+	s.acceptVariant = acceptVariant
 	defer func() {
-		s.isErased = nil
+		s.acceptVariant = nil
 		s.release()
 	}()
 	for _, found := range s.scanRow(row) {

@@ -30,8 +30,8 @@ func (f *sharedField) isFor(content []byte) bool {
 
 // scanner holds the state of one call of a Matcher.
 type scanner struct {
-	// isErased is the argument of AppendNamedSubjectsInTrace.
-	isErased func(record.SubjectDigest) bool
+	// acceptVariant is the argument of appendNamedSubjects.
+	acceptVariant func(Variant) bool
 
 	matcher  *Matcher
 	findings []finding
@@ -151,10 +151,10 @@ func (s *scanner) scanShared(field *sharedField, message *wire.Message, content 
 		return
 	}
 	// s.largeFields keeps these findings for other calls.
-	start, isErased := len(s.findings), s.isErased
-	s.isErased = nil
+	start, acceptVariant := len(s.findings), s.acceptVariant
+	s.acceptVariant = nil
 	s.scanInherited(message, content)
-	s.isErased = isErased
+	s.acceptVariant = acceptVariant
 	ordered := s.findings[start:]
 	kept := s.omitTokens(ordered)
 	s.findings = s.findings[:start+len(kept)]

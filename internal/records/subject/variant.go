@@ -4,10 +4,28 @@ import (
 	"bytes"
 	"slices"
 	"strings"
+
+	"github.com/torvik/tombline/internal/records/record"
 )
 
 // A variant is an ID with an affix, or a list with that ID. By itself it can be the ID of someone
 // else, so it does not match. In a trace that names that ID, it is no evidence of another person.
+
+// Variant holds the digests of a certain value and of an ID of which it may be a variant.
+type Variant struct {
+	Value, Stem record.SubjectDigest
+	isList      bool
+}
+
+// ForEachVariant visits the variants in row, except those in its resource and scope, and lists, which can name other people too.
+func (m *Matcher) ForEachVariant(row *record.Row, visit func(Variant)) {
+	m.appendNamedSubjects(nil, row, func(variant Variant) bool {
+		if !variant.isList {
+			visit(variant)
+		}
+		return false
+	})
+}
 
 // maxStemCount bounds the digests of one value.
 const maxStemCount = 16
@@ -42,12 +60,13 @@ func (s *scanner) listStems(value []byte) (stems [][]byte) {
 	})
 }
 
-// isVariantOfErased reports whether s.isErased reports a stem of value under a key of source.
-func (s *scanner) isVariantOfErased(source *pattern, value []byte) bool {
+// isAcceptedVariant reports whether s.acceptVariant returns true for a stem of value under a key of source.
+func (s *scanner) isAcceptedVariant(source *pattern, value []byte) bool {
 	var normalized []byte
 	for _, stem := range s.listStems(value) {
 		for index := range source.digesters {
-			if s.isErased(source.digesters[index].digestValue(normalizeValue(stem, &normalized))) {
+			digester := &source.digesters[index]
+			if s.acceptVariant(Variant{digester.digestValue(value), digester.digestValue(normalizeValue(stem, &normalized)), bytes.IndexByte(value, ',') >= 0}) {
 				return true
 			}
 		}

@@ -74,7 +74,7 @@ func (p *pass) addOutdatedOwners(ctx context.Context, traces []record.TraceDiges
 		}
 	}
 	for trace, summary := range summariesByTrace {
-		if err := summary.addUnlinkedErasures(func() (int, error) { return history.UnlinkedErasureCount, nil }); err != nil {
+		if err := summary.addUnlinkedErasures(func() (int, error) { return history.UnlinkedErasureCount, nil }, nil); err != nil {
 			return err
 		}
 		ownersByTrace[trace] = summary.owners

@@ -41,6 +41,7 @@ func (p *pass) addRemovedValues(ctx context.Context, pinned *layout.Layout, trac
 		}
 	}
 	countErasures := sync.OnceValues(p.History.CountUnlinkedErasures)
+	digests := newDigestCache(p.History.ListDigests)
 	for trace, summary := range summariesByTrace {
 		if p.History.ReadRetainedOwners != nil {
 			retained, err := p.History.ReadRetainedOwners(trace)
@@ -49,7 +50,7 @@ func (p *pass) addRemovedValues(ctx context.Context, pinned *layout.Layout, trac
 			}
 			summary.owners = link.MergeOwners(summary.owners, retained)
 		}
-		if err := cmp.Or(p.countDroppedValues(summary), summary.addUnlinkedErasures(countErasures)); err != nil {
+		if err := cmp.Or(p.countDroppedValues(summary), summary.addUnlinkedErasures(countErasures, digests)); err != nil {
 			return err
 		}
 	}
@@ -86,13 +87,17 @@ func (p *pass) readDerivedLinks(ctx context.Context, selected []byte, summariesB
 }
 
 // addUnlinkedErasures makes a trace of the first release shared if it still names several people, and the
-// people whose records that release has removed would bring it above link.MaxValueCount.
-func (e *evidence) addUnlinkedErasures(countErasures func() (int, error)) error {
+// people whose records that release has removed would bring it above link.MaxValueCount. digests may be nil if e.erased is empty.
+func (e *evidence) addUnlinkedErasures(countErasures func() (int, error), digests *digestCache) error {
 	if !e.hasUnlinkedRecord {
 		return nil
 	}
 	erasureCount, err := countErasures()
-	if valueCount := len(e.listValues(link.PersonKey)); valueCount > 1 && valueCount+erasureCount > link.MaxValueCount {
+	if err != nil || len(e.listValues(link.PersonKey))+erasureCount <= link.MaxValueCount {
+		return err
+	}
+	hasSeveralPeople, err := e.namesSeveralPeople(digests)
+	if hasSeveralPeople {
 		e.owners = link.AddOwner(e.owners, link.NewSharedMarker(link.PersonKey))
 	}
 	return err

@@ -18,6 +18,7 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -272,6 +273,9 @@ func (w *worker) addRecords(records []record.Row, rounds roundRange) error {
 		w.row.isUnlinked = records[index].Time < w.request.UnlinkedBefore
 		for ; len(namings) > 0 && int(namings[0].RowIndex) == index; namings = namings[1:] {
 			w.row.owners = append(w.row.owners, owner{Owner: namings[0].Owner})
+		}
+		if w.row.isUnlinked && len(w.row.owners) > 0 {
+			w.view.Matcher().ForEachVariant(&records[index], func(variant subject.Variant) { w.row.variants = addVariant(w.row.variants, variant) })
 		}
 		if len(w.row.owners) > 0 || index == 0 || records[index].TraceID != records[index-1].TraceID {
 			w.frame = appendRow(w.frame, &w.row)

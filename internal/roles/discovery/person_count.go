@@ -1,0 +1,65 @@
+package discovery
+
+import (
+	"slices"
+
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
+)
+
+// This file decides whether the values of a trace of the first release belong to one person.
+
+// maxVariantCount bounds the variants of a row and of a trace.
+const maxVariantCount = 256
+
+func addVariant(variants []subject.Variant, added subject.Variant) []subject.Variant {
+	if len(variants) == maxVariantCount || slices.Contains(variants, added) {
+		return variants
+	}
+	return append(variants, added)
+}
+
+// digestCache calls History.ListDigests once for each erasure.
+type digestCache struct {
+	listDigests   func(erasure uint64) ([]record.SubjectDigest, error)
+	setsByErasure map[uint64]map[record.SubjectDigest]bool
+}
+
+func newDigestCache(listDigests func(erasure uint64) ([]record.SubjectDigest, error)) *digestCache {
+	return &digestCache{listDigests, map[uint64]map[record.SubjectDigest]bool{}}
+}
+
+func (c *digestCache) getDigestSet(erasure uint64) (map[record.SubjectDigest]bool, error) {
+	if c.setsByErasure[erasure] == nil {
+		digests, err := c.listDigests(erasure)
+		if err != nil {
+			return nil, err
+		}
+		c.setsByErasure[erasure] = make(map[record.SubjectDigest]bool, len(digests))
+		for _, digest := range digests {
+			c.setsByErasure[erasure][digest] = true
+		}
+	}
+	return c.setsByErasure[erasure], nil
+}
+
+// namesSeveralPeople reports whether e has several values of link.PersonKey that are
+// no variant of another one, and no erasure of e.erased has all of those.
+func (e *evidence) namesSeveralPeople(digests *digestCache) (bool, error) {
+	values := slices.DeleteFunc(e.listValues(link.PersonKey), func(value record.Owner) bool {
+		return slices.ContainsFunc(e.variants, func(variant subject.Variant) bool {
+			return variant.Value == value.Digest && slices.Contains(e.owners, record.Owner{Key: value.Key, Digest: variant.Stem})
+		})
+	})
+	if len(values) <= 1 {
+		return false, nil
+	}
+	for _, erased := range e.erased {
+		isErased, err := digests.getDigestSet(erased.erasure)
+		if err != nil || !slices.ContainsFunc(values, func(value record.Owner) bool { return !isErased[value.Digest] }) {
+			return false, err
+		}
+	}
+	return true, nil
+}

@@ -1,0 +1,56 @@
+package discovery
+
+import (
+	"context"
+	"math"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+func TestTraceOfTheFirstReleaseIsSharedOnlyWithASecondPerson(t *testing.T) {
+	for secondBody, expected := range map[string]bool{
+		"set user:48213001_profile": false, "GET /users/48213001-ada-lovelace/trips": false, "user_id=ada1815": false,
+		"set user:48213002_profile": true, "user_id=48213002": true, `user_id="48213001,48213002"`: true, "user:48213001_profile user:48213002_profile": true,
+	} {
+		runWithCluster(t, func(t *testing.T, c *testCluster) {
+			view, traceID := c.tombstones.View(), [16]byte{1}
+			var rows []record.Row
+			for _, body := range []string{"user_id=48213001", secondBody} {
+				encoded := protowire.AppendString(protowire.AppendTag(nil, 1, protowire.BytesType), body)
+				rows = append(rows, record.Row{Signal: record.Logs, Time: 1, TraceID: traceID, Body: encoded})
+			}
+			var erasedDigests []record.SubjectDigest
+			for _, value := range []string{"48213001", "ada1815"} {
+				digest, err := view.Matcher().DigestLookup("user.id", value)
+				require.NoError(t, err)
+				erasedDigests = append(erasedDigests, digest)
+			}
+			window := c.commitWindow([]record.Row{makeLinkRow(2, makeRider(2))})
+			window.Shards[layout.RowShard] = []layout.Shard{{Holders: []cluster.NodeID{2}}}
+			c.appendSegment(copyID{node: 2, shard: layout.ShardID{Window: window.ID, Kind: layout.RowShard}}, uint64(window.Through), rows)
+			marker := makeLinkRow(1, link.NewPendingMarker(link.PersonKey, 1))
+			marker.TraceID = view.Digester().DigestTrace(&traceID)
+			var links []tombstone.Link
+			require.NoError(t, c.finder.SettleMarkers(t.Context(), MarkerRequest{
+				Map: c.Map(), Rows: []record.Row{marker}, IsDerived: true,
+				History: History{
+					OutdatedThrough: AnyArrival, UnlinkedBefore: math.MaxInt64,
+					CountUnlinkedErasures: func() (int, error) { return link.MaxValueCount, nil },
+					ListDigests:           func(uint64) ([]record.SubjectDigest, error) { return erasedDigests, nil },
+				},
+				Commit: func(_ context.Context, found Findings) (uint64, error) { links = found.Links; return 0, nil },
+			}))
+			if len(links) != 1 || links[0].IsShared != expected {
+				t.Errorf("tombstones = %+v with %q, expected one with IsShared %t", links, secondBody, expected)
+			}
+		})
+	}
+}
