@@ -225,8 +225,8 @@ func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time) 
 	}
 	keptDropsEnd := l.findKeptDropsEnd(history)
 	isExempt, mayRepeat, hasUnknownOutcome, positions := map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]string{}
-	for _, operation := range history.Operations {
-		if operation.Kind == verify.KindIngest {
+	for index := range history.Operations {
+		if operation := &history.Operations[index]; operation.Kind == verify.KindIngest {
 			id, ingestID := getBatchID(history, operation.Batch), history.Batches[operation.Batch].IngestID
 			precedesRecovery := !history.Epoch.Add(operation.Start).After(recoveredAt)
 			hasUnknownOutcome[id] = hasUnknownOutcome[id] || precedesRecovery && operation.Position == "" && operation.Status != http.StatusConflict
@@ -254,7 +254,7 @@ func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time) 
 		operation := &history.Operations[index]
 		if operation.Kind == verify.KindIngest {
 			id := getBatchID(history, operation.Batch)
-			if isFirst := operation.Position != "" && !isAnswered[id]; isExempt[id] || (mayRepeat[id] || l.isGivenUp(positions[id])) && !isFirst {
+			if isFirst := operation.Position != "" && !isAnswered[id]; isExempt[id] || (mayRepeat[id] && !l.keepsAnswer(positions[id]) || l.isGivenUp(positions[id])) && !isFirst {
 				operation.Status = 0
 			}
 			isAnswered[id] = isAnswered[id] || operation.Position != ""
@@ -270,3 +270,10 @@ func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time) 
 
 // recordIDsPerBatch is the factor of the batch index in a verify.RecordID.
 const recordIDsPerBatch = 32
+
+// keepsAnswer reports whether storage had the outcome of position at every recovery.
+func (l lossList) keepsAnswer(position string) bool {
+	return !slices.ContainsFunc(l.recoveries, func(recovery client.Recovery) bool {
+		return !l.hasStoredOutcome(recovery, position) || l.mayKeepRowsWithoutAnswers(recovery, position)
+	})
+}
