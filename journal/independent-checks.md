@@ -9,6 +9,9 @@ Models that wrote none of the code ran these on real processes, with checkers of
 | Recorded histories | cb8304e | 12 histories, 1.5 million records, 2,347 erasures, 242 faults; no violation | As in the first row |
 | Upgrades under load | cb8304e | One from 7554404 held. One from e9dc277 with shared traces **failed** | As in the second row. At 7bcf7d2 it removed 210 of 4,228 records of shared traces, which is [fixed](outdated-shared-traces.md) |
 | Clients | 3cf47e3 | 2,536 native queries and exports, 6,364 of the compatible APIs, 2,760 gateway batches | Filters, paging, Parquet, delivery through a Collector |
+| Recorded histories | 79e4873 to 3634fd1 | 20 histories, 2.1 million records, 4,527 erasures, 370 faults; 13 without a violation | As in the first row, with retention, a full spill, restored snapshots, aliases under load and loss counts. Four of the others led to fixes or known issues, and two were slow at a load average of 200. In one, 2 traces kept linked records after `recover` with later aliases, which is **unexplained** |
+| Clients | 79e4873 | 18,129 appends to a `Buffer` with 354 kills, 511 gateway batches, 85 identifier lists | Delivery, Parquet, filing, the console and receipts |
+| Operator's tools | 79e4873 | Both upgrades with crashes, 7 cases of damage, 4 histories of backups and restores | Records, tombstones and receipts. One history lost a tombstone when all nodes were killed just after its 202 and the only controller was restored. That no other node had it yet is presumed |
 
 The histories had kills, pauses, cuts, power loss, full and frozen disks, damaged files, `recover`, drains and added partitions, with protobuf and gRPC, and erasures by session and address. No erased rider returned, and no record was lost beyond what `recover` reported.
 
@@ -17,12 +20,13 @@ The checker was changed after six histories. Two had errors in its model of drop
 ## Untried leads
 
 - A storage replica without a leader can repair a damaged segment from a peer of a lost history.
-- Peak load, clock jumps, and exact loss counts after `window_losses` have no recorded history.
-- Added backups and upgrades with expired link tombstones. `exempt_keys` of the configuration before erasures that are filed again after a restore.
-- Crashes of a `Buffer`, and the Java and .NET agents.
-- No independent check has run the triggers of 261b4f1, baf830c, 9251bf7, a433695, 00a0b6f, e72fa37, 7e72daa, cde35da, eaa0750, 30bc044, e01e2ad, c0ba636, ebd0fe5, 635b914, d22ea14 and c077ea2.
+- A replaced storage copy is deleted if both members are attested.
+- `inspect` once called an export part of a running node damaged, without a fault.
+- `ResetIfSlow` resets a whole HTTP/2 connection. `fetchTopRows` may undercount shared resources.
+- For one retention after a rule change, an export probes every older row shard. No large store has measured that.
+- No history has had clock jumps, or more than 61,000 records/s.
+- `exempt_keys` of the configuration before erasures that are filed again after a restore.
+- The expiry of outcomes and of shared traces; link deposits with full disks; restoration under load; the Java, Go and .NET agents.
+- No independent check has run the triggers of 261b4f1, baf830c, 9251bf7, a433695, 00a0b6f, e72fa37, 7e72daa, cde35da, eaa0750, 30bc044, e01e2ad, c0ba636, ebd0fe5, 635b914, d22ea14, c077ea2, c08026c, 06d0083, f40f7e9, d452231, 72bffce, 8cba61b, 74240ae, 5dd21da, 381589c, 553a083, 994610a and 028e187.
 
-## Checks of the simulation that are weaker than the manual
-
-- Drop counts are excused above `may_be_lost_after_offset`, even if storage has the batch, and for batches that a log resends.
-- `hasSpillsWithoutLogs` excuses duplicates for every recovery of a run.
+[The review of changed checks](review-of-changed-checks.md#checks-that-were-relaxed-before-7554404) lists those of the simulation that are weaker than the manual.
