@@ -16,7 +16,7 @@ var (
 	personNouns = wordSet{"user", "usr", "enduser", "rider", "passenger", "customer", "driver", "account", "profile", "person", "member"}
 	// identityNouns name the result of an authentication, and containerNouns a representation of any entity. Neither has an ID of its own.
 	identityNouns  = wordSet{"identity", "subject", "claim", "claims", "jwt", "login", "signin", "auth", "authentication", "credentials"}
-	containerNouns = wordSet{"row", "tuple", "document", "doc", "object", "struct", "map", "dict", "json", "payload", "body", "response", "reply",
+	containerNouns = wordSet{"api", "http", "real", "row", "tuple", "document", "doc", "object", "struct", "map", "dict", "json", "payload", "body", "response", "reply",
 		"result", "view", "projection", "snapshot", "summary", "state", "attributes", "properties", "metadata"}
 	// argumentTypes end the name of a type that carries an ID into a function.
 	argumentTypes = wordSet{"id", "key", "value", "some", "request", "query", "params", "args", "input", "filter", "criteria", "command"}
@@ -109,7 +109,7 @@ func (r reader) enterSentenceObject(ownerStart, valueStart int) bool {
 		return true // The details of a user are that user.
 	}
 	hasNounType := slices.Contains(typeWords, noun) || slices.Contains(typeWords, strings.TrimSuffix(noun, "s"))
-	isOtherEntity := hasNounType && (isList || !slices.Contains(identityNouns, noun) && slices.ContainsFunc(typeWords, isEntityNoun))
+	isOtherEntity := hasNounType && (isList && strings.HasSuffix(noun, "s") || !slices.Contains(identityNouns, noun) && slices.ContainsFunc(typeWords, isEntityNoun))
 	return !isOtherEntity && !r.hasSubjectField(opening)
 }
 

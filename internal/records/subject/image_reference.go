@@ -19,8 +19,9 @@ func endsInImageName(text []byte) bool {
 
 // isImageTag reports whether value starts with a date as YYYYMMDD or YYYY-MM-DD, or ends in a short or a full Git hash.
 func isImageTag(value []byte) bool {
-	const shortHashLength, fullHashLength = 7, 40
-	if hash := value[bytes.LastIndexByte(value, '-')+1:]; (len(hash) == shortHashLength || len(hash) == fullHashLength) &&
+	// The last group of a UUID has 12 digits.
+	const minShortHashLength, maxShortHashLength, fullHashLength = 7, 11, 40
+	if hash := value[bytes.LastIndexByte(value, '-')+1:]; (len(hash) >= minShortHashLength && len(hash) <= maxShortHashLength || len(hash) == fullHashLength) &&
 		len(bytes.Trim(hash, "0123456789abcdef")) == 0 && slices.ContainsFunc(hash, isLetter) || hasPrefixAt(value, 0, "sha-") {
 		return true
 	}

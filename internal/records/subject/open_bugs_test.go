@@ -2,6 +2,7 @@ package subject_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/torvik/tombline/internal/records/subject"
@@ -46,4 +47,29 @@ func TestShortIDBeforeGroupsOfThreeDigits(t *testing.T) {
 		violation = errors.New("erasing user.id=731 keeps " + text)
 	}
 	require.ExpectFailure(t, "user_id=731,732,733 is one number, not a list", violation)
+}
+
+func TestObjectsAndParametersThatOnlyTheirMeaningAssigns(t *testing.T) {
+	for text, expected := range map[string]bool{
+		"Loaded subscriber for user: Subscriber(id=48213007)":                 true,
+		"Opened claim for user: InsuranceClaim(id=48213007)":                  false,
+		"SELECT * FROM t WHERE d = $1 AND user_id = $2; 2027-01-09, 48213007": true,
+		"SELECT * FROM t WHERE user_id = $1; 48213007\nparams: {}":            true,
+	} {
+		var violation error
+		if actual := isErasedFromText(t, newMatcher(t), "user.id", "48213007", text); actual != expected {
+			violation = fmt.Errorf("match of user.id=48213007 in %q = %t, expected %t", text, actual, expected)
+		}
+		require.ExpectFailure(t, "word lists decide whose object follows a sentence, and unlabeled parameters must be JSON", violation)
+	}
+}
+
+func TestBuildNumberOrDatabaseLoginIsNoOtherRider(t *testing.T) {
+	for _, text := range []string{"pulled torvik/user:1048213", "Database=trips;UserId=trips01"} {
+		var violation error
+		if classifyBody(newMatcher(t), text) == subject.ClassCertain {
+			violation = fmt.Errorf("%q names a rider", text)
+		}
+		require.ExpectFailure(t, "a build number or a database login with the form of an ID keeps a linked record", violation)
+	}
 }

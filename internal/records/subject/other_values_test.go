@@ -41,7 +41,7 @@ func TestRiderThatResemblesInfrastructureIsCertain(t *testing.T) {
 			"op=charge;user_id=48213001;database=trips", "op=charge; userId=ada15; data_source=gps", "Database=trips;User ID=48213001",
 			"('user_id', 'bob42')", "charged user_id emp123", []any{"user_id", "bob42"},
 		},
-		subject.ClassUncertain: {"pulled registry:5000/torvik/user:main-3f9a71c", "image=torvik/user:20270109", `SELECT "userId", "sha256" FROM files`},
+		subject.ClassUncertain: {"pulled registry:5000/torvik/user:main-3f9a71c", "image=torvik/user:20270109", "pulled torvik/user:3f9a71c2", `SELECT "userId", "sha256" FROM files`},
 	})
 }
 
@@ -49,9 +49,11 @@ func TestRepresentationOfAUserMatchesAfterASentence(t *testing.T) {
 	users := []any{
 		`Fetched row for user: Row(id=4821300, name="Ada")`, "Resolved identity for user: OidcIdentity(id=4821300)", "Failed login for user: LoginDto(id=4821300)",
 		"Decoded claims for user: Claims{id=4821300}", "Created JWT for user: JwtPayload(id=4821300)", "Got response for user: Response(id=4821300)",
+		"Got response for user: ApiResponse(id=4821300)", "Fetched row for user: [Row(id=4821300)]",
 	}
 	expectMatches(t, "4821300", map[bool][]any{true: users, false: {
 		"Fetched row for user: Row(id=4821300, user_id=7)", "Fetched rows for user: [Row(id=7), Row(id=4821300)]", "Got response for user: TripResponse(id=4821300)",
+		"Found trip for user: [Trip(id=4821300)]",
 	}})
 	expectClasses(t, newMatcher(t), map[subject.ValueClass][]any{subject.ClassCertain: users})
 }
