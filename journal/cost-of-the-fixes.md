@@ -1,17 +1,18 @@
 # What the fixes since 7554404 cost together
 
-7554404 and 2bea0de ran alternately, three times each, on an idle 32-vCPU AMD EPYC guest. Both got the generator of 7554404. Nothing was tuned.
+7554404 and 3201f53 ran alternately, three times each, on an idle 32-vCPU AMD EPYC guest. Both got the generator of 7554404. Nothing was tuned.
 
 ```sh
 taskset -c 8-15 tombline-load bench --tombline PROGRAM --cpus 0-3 --cpus 4-7 --only ingest,latency --repeats 1
 ```
 
-| Measure | 7554404 | 2bea0de |
+| Measure | 7554404 | 3201f53 |
 |---|---|---|
-| Records a CPU-second | 177k, 187k, 194k | 199k, 195k, 181k |
-| Load of the latency run, 70% of its own peak, records/s | 452k, 536k, 519k | 536k, 520k, 499k |
-| Acknowledgement p99, ms | 38.4, 55.9, 52.7 | 50.6, 62.9, 52.7 |
-| Acknowledgement p99.9, ms | 49.6, 114, 97.3 | 110, 147, 145 |
-| Erasure completed p99, s | 14.8, 15.4, 15.1 | 17.0, 15.8, 14.0 |
+| Records a CPU-second | 175k, 186k, 187k | 187k, 167k, 183k |
+| Load of the latency run, 70% of its own peak, records/s | 407k, 493k, 523k | 498k, 476k, 514k |
+| Acknowledgement p99, ms | 36.1, 48.7, 664 | 278, 578, 48.7 |
+| Acknowledgement p99.9, ms | 46.8, 83, 5,110 | 534, 5,110, 195 |
+| Erasure completed p99, s | 15.1, 13.0, 16.3 | 18.8, 21.5, 18.0 |
+| Time for which the vCPUs waited for the host, s | 1.4, 1.0, 59.4 | 8.2, 5.2, 0.4 |
 
-The ranges overlap. The median p99.9 rose by half; its cause was not sought. Later commits are not measured.
+Erasures took longer in every run; the cause was not sought. The three slow acknowledgements are those of the runs that waited longest for the host, so these runs neither show a cost there nor rule one out. Later commits are not measured.

@@ -40,3 +40,5 @@ The gateway's case now stores 30 of 30, `equal_lines_refused_by_two_nodes` 3 of 
 **Cost.** A node keeps about 150 bytes for each refused payload for a minute, for about 100,000 at most, and parses a repeated line once more. A forwarded request grows by 1 to 8 bytes. A line that an SDK has sent twice to an offline gateway is stored twice. So is a line, even a single one, whose 200 is lost within a minute after its refusal.
 
 **Still open.** The independent check of the last attempt (`equal_lines_lost_despite_refusal`) showed two gaps of the invariant. Ordinals restart 0.7 s after a burst, so the refused lines of a later burst get stored ordinals: 10 of 18 lines were stored. And a node that is starting refuses a request before it tracks it: 1 of 8. No fix has been tried. `TestEqualLogLinesThatArriveLateAreAllStored` is the expected failure of both.
+
+**A regression of the last attempt, open.** The same check (`single_line_duplicated_after_timeouts`) paused two collectors beside senders of distinct single lines. 39 of 252 retried lines were stored again, all with timeouts of 1 or 2 s, and none by 7554404. A second attempt keeps ordinal 0 after its sender has left, so the third gets a new one. An untried fix is to free the ordinal of such a request. The attempt stays, because the bug before it lost records. `TestSecondRetryOfARefusedLineIsAReplay` is the nearest expected failure. That check also judged the delay of a minute in `TestRefusedEqualLogLinesAreEachStoredOnceThroughAnyNodes` less strict than before.

@@ -12,6 +12,7 @@ Models that wrote none of the code ran these on real processes, with checkers of
 | Recorded histories | 79e4873 to 3634fd1 | 20 histories, 2.1 million records, 4,527 erasures, 370 faults; 13 without a violation | As in the first row, with retention, a full spill, restored snapshots, aliases under load and loss counts. Four of the others led to fixes or known issues, and two were slow at a load average of 200. In one, 2 traces kept linked records after `recover` with later aliases, which is **unexplained** |
 | Clients | 79e4873 | 18,129 appends to a `Buffer` with 354 kills, 511 gateway batches, 85 identifier lists | Delivery, Parquet, filing, the console and receipts |
 | Operator's tools | 79e4873 | Both upgrades with crashes, 7 cases of damage, 4 histories of backups and restores | Records, tombstones and receipts. One history lost a tombstone when all nodes were killed just after its 202 and the only controller was restored. That no other node had it yet is presumed |
+| Recorded histories, and both upgrades under load | 05aba98, and 3201f53 for two histories and the upgrades | 14 histories, 1.7 million records, 2,760 erasures, 305 faults | As in the first row, with aliases under load. Both with a partial loss **failed** to progress in time: retries got 503 until 57 and 96 s after the last fault |
 
 The histories had kills, pauses, cuts, power loss, full and frozen disks, damaged files, `recover`, drains and added partitions, with protobuf and gRPC, and erasures by session and address. No erased rider returned, and no record was lost beyond what `recover` reported.
 
@@ -20,6 +21,7 @@ The checker was changed after six histories. Two had errors in its model of drop
 ## Untried leads
 
 - A storage replica without a leader can repair a damaged segment from a peer of a lost history.
+- Retries get 503 for over a minute after a partial loss, while a node restores 4 batches at a time. Four histories showed it, and it has no test.
 - A replaced storage copy is deleted if both members are attested.
 - `inspect` once called an export part of a running node damaged, without a fault.
 - `ResetIfSlow` resets a whole HTTP/2 connection. `fetchTopRows` may undercount shared resources.

@@ -19,7 +19,10 @@ import (
 )
 
 // periodicMethods are called by time or for each segment, whatever the records name.
-var periodicMethods = []string{"controller.heartbeat", "membership.probe", "token.revocations", "partition.poll", "partition.probe_storage", "spill.fetch", "storage.wait_for_merge", "storage.fetch"}
+var periodicMethods = []string{
+	"controller.heartbeat", "membership.probe", "token.revocations", "partition.poll", "partition.probe_storage", "spill.fetch", "storage.wait_for_merge", "storage.fetch",
+	"storage.confirm_history", "regroup.describe", "partition.flush",
+}
 
 // maxPeriodicCallRate is the calls a second that the cluster may make of each of them.
 // One call for each batch exceeds it, as long as a batch takes less than 40 ms.
