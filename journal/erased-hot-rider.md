@@ -12,7 +12,7 @@ Each dropped trace becomes a link tombstone, and each check of its link row deco
 
 A lookup searches the entry for the bytes of its trace, skips the tombstones before them, and decodes only its own. Such a sender now also [waits for its link tombstones](late-links.md), which bounds its rate by its concurrency. I did not measure the two changes apart. With both, the other erasure took 8 s, and 4 to 7 s throughout a run of 200 s.
 
-No format changes.
+**Cost.** None beyond that wait. No format changes.
 
 ## Tests
 

@@ -14,7 +14,7 @@ The same note had a second fault, found by reading: the order of a replica that 
 
 A partition advances only to the order of the last piece that ends a segment, and only if its replica is current. Giving each piece a lower arrival was rejected: retention needs the upper bound.
 
-Link rows stay longer during a backlog. No format changes.
+**Cost.** Link rows stay longer during a backlog. No format changes.
 
 ## Test
 

@@ -14,7 +14,7 @@ The seed did not fail again in 32 runs, so the cause comes from its log and the 
 
 A read of the spill starts at the last recovery, so a storage replica that has passed it supplies the rest. The spill is not current, and a flush does not return, before the first cut after a recovery.
 
-After a log recovery, a query answers 503 until one storage replica has passed it. With `allow_partial` it lacks the earlier rows of that partition meanwhile, and names it.
+**Cost.** After a log recovery, a query answers 503 until one storage replica has passed it. With `allow_partial` it lacks the earlier rows of that partition meanwhile, and names it.
 
 ## Tests
 

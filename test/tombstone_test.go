@@ -18,10 +18,10 @@ import (
 	"github.com/torvik/tombline/test/harness"
 )
 
-// periodicMethods are called by time or for each segment, whatever the records name.
+// periodicMethods are called by time, for each segment or after an election, whatever the records name.
 var periodicMethods = []string{
 	"controller.heartbeat", "membership.probe", "token.revocations", "partition.poll", "partition.probe_storage", "spill.fetch", "storage.wait_for_merge", "storage.fetch",
-	"storage.confirm_history", "regroup.describe", "partition.flush",
+	"storage.confirm_history", "partition.history", "partition.first_term",
 }
 
 // maxPeriodicCallRate is the calls a second that the cluster may make of each of them.
@@ -36,7 +36,8 @@ const scanInterval, maxScanCallCount = 10 * time.Second, 3
 
 func TestTombstoneCheckMakesNoRPC(t *testing.T) {
 	const tombstoneCount, batchCount, sequentialBatchCount = 30_000, 100, 25
-	cluster := harness.StartCluster(t, harness.Options{})
+	// A round calls methods that a batch can call too, such as partition.flush. Without rounds, those need no allowance.
+	cluster := harness.StartCluster(t, harness.Options{Config: "regroup_interval: 0s"})
 	entry, load := cluster.Nodes[0], workload.New(workload.Config{Seed: 4})
 	var erasureID string
 	for first := workload.Rider(0); first < tombstoneCount; first += 1000 {
