@@ -22,6 +22,6 @@ An erasure can be discovered between the lookup of the store and that command. S
 - Such an erasure waits for one more read of link rows.
 - The discovery of a subject with retained links probes every row shard.
 
-**What remains.** Retention removes a record without reading it, and so without deriving its link. Its linked records of the next horizon then stay until they expire. Only the first option fixes that, and it was not attempted. `TestExpiredRecordKeepsItsLinkUnderALaterAlias` is the expected failure.
+Retention lost such links too, which has [its own fix](retention-loses-alias-link.md).
 
 **Tests.** `TestErasedRecordKeepsTheLinksOfItsRidersUnderALaterAlias`, `TestLedgerRetainsALinkUntilItsErasureOrExpiry`, `TestLinkOfASubjectThatIsErasedDuringItsRetentionGetsATombstone`.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/test/harness"
 )
 
@@ -134,9 +133,5 @@ func TestExpiredRecordKeepsItsLinkUnderALaterAlias(t *testing.T) {
 	regroupRecords(t, entry)
 	waitForLogExpiry(t, entry, "trip", sentAt, 1)
 	waitUntilErased(t, entry, fileErasure(t, entry, "r-1"))
-	var violation error
-	if count := countRecords(t, entry, client.SignalLogs, "label", "trip"); count != 0 {
-		violation = fmt.Errorf("the trace has %d records after the completion, expected 0", count)
-	}
-	require.ExpectFailure(t, "retention removes the only evidence of a link under a later alias", violation)
+	expectTraceLogCounts(t, entry, map[string]int{"trip": 0})
 }

@@ -26,6 +26,14 @@ func (i injector) sendTraceUnderKey(key string) {
 	})
 }
 
+// addAlias adds alias to the key of linkedSubject.
+func (i injector) addAlias(alias string) {
+	i.retryUntilSuccess("the rule change", func(ctx context.Context, c *client.Client) error {
+		_, err := c.AddRules(ctx, client.Rules{Keys: []client.KeyRule{{Key: linkedSubject.Key, Aliases: []string{alias}}}})
+		return err
+	})
+}
+
 // damageFiles flips a bit in each file of target for which findOffset is not negative.
 func (i injector) damageFiles(target *machine, findOffset func(simdisk.DurableFile) int) {
 	i.noteCorruption(target)
@@ -48,10 +56,7 @@ func (i injector) loseDerivedLink(injectFault func(description *client.Cluster, 
 	description := i.waitUntilRepaired()
 	startStorage := cutPower(i.listMachinesWithRole(cluster.RoleStorage))
 	i.sendTraceUnderKey(alias)
-	i.retryUntilSuccess("the rule change", func(ctx context.Context, c *client.Client) error {
-		_, err := c.AddRules(ctx, client.Rules{Keys: []client.KeyRule{{Key: linkedSubject.Key, Aliases: []string{alias}}}})
-		return err
-	})
+	i.addAlias(alias)
 	i.sleep(10 * time.Second)
 	injectFault(description, i.findMachine(description.Partitions[0].Leader))
 	startStorage()

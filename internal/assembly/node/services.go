@@ -87,9 +87,14 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	n.readers = reader.NewRegistry(n.env, n.tombstones, n.erasures.ReadHead)
 	n.onClose(n.readers.Close)
 	n.consumers = append(n.consumers, watermarkConsumer{n.agent, cluster.ConsumerReader, n.readers.Watermark})
+	finder := discovery.NewFinder(discovery.Config{
+		Transport: n.transport, View: n.agent, GetLayout: n.layouts.Layout, ReadHistory: n.erasures.ReadLinkHistory,
+		Clock: n.identity.Clock(), Horizon: n.Config.LinkHorizon, Retention: n.Config.Retention,
+	})
 	n.stores = store.NewManager(n.env, n.tombstones, store.Config{
 		IndexKey: datadir.DeriveIndexKey(clusterKey), MinLocatorSegmentCount: n.MinLocatorSegmentCount, IsRegrouping: n.Config.RegroupInterval > 0,
 		MaxRedoFileCount: n.MaxRedoFileCount, LinkHorizon: n.Config.LinkHorizon, Links: &linkLedger{Client: n.erasures, layouts: n.layouts, horizon: n.Config.LinkHorizon},
+		ExpiryLookup: finder, MaxExpiryDelay: min(n.Config.Retention/10, time.Hour),
 	})
 	n.onClose(n.stores.Close)
 	if err := n.startReplicas(); err != nil {
@@ -107,10 +112,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 			Directory: n.getPath(datadir.Exports), Transport: n.transport, Control: n.controlClient, Tombstones: n.tombstones,
 			DownloadDirectory: n.getPath(datadir.Downloads), GetUptime: n.identity.Clock().GetUptime,
 			Engine: n.engine, RecordDownload: n.erasures.RecordDownload, DiskSpace: n.disk,
-			NewOwnerResolver: discovery.NewFinder(discovery.Config{
-				Transport: n.transport, View: n.agent, GetLayout: n.layouts.Layout, ReadHistory: n.erasures.ReadLinkHistory,
-				Clock: n.identity.Clock(), Horizon: n.Config.LinkHorizon, Retention: n.Config.Retention,
-			}).NewOwnerResolver,
+			NewOwnerResolver: finder.NewOwnerResolver,
 		})
 		if err != nil {
 			return err

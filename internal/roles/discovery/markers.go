@@ -52,22 +52,26 @@ func (f *Finder) SettleMarkers(ctx context.Context, request MarkerRequest) error
 		}
 	}
 	p.traces, p.writtenMarkers = slices.Collect(maps.Keys(markersByTrace)), markersByTrace
+	if err := p.flushTraces(ctx); err != nil {
+		return err
+	}
+	return p.resolveBufferedTraces(ctx)
+}
+
+// flushTraces sets p.offsets so that they cover every acknowledged record of p.traces.
+func (p *pass) flushTraces(ctx context.Context) error {
 	hashes := make([]uint64, len(p.traces))
 	for index, trace := range p.traces {
 		hashes[index] = trace.Hash()
 	}
 	slices.Sort(hashes)
-	err := p.callLeaders(ctx, leaderDelay, "flush the log", func(ctx context.Context, id cluster.PartitionID, leader transport.Target) (uint64, error) {
+	return p.callLeaders(ctx, leaderDelay, "flush the log", func(ctx context.Context, id cluster.PartitionID, leader transport.Target) (uint64, error) {
 		response, err := partitionrpc.FlushMethod.Call(ctx, p.Transport, leader, &partitionrpc.FlushRequest{Partition: id, TraceHashes: hashes})
 		if err != nil {
 			return 0, err
 		}
 		return response.Offset, nil
 	})
-	if err != nil {
-		return err
-	}
-	return p.resolveBufferedTraces(ctx)
 }
 
 // takePendingMarkers removes the pending markers from e.erased, and appends their link row to dst.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -18,8 +19,10 @@ const (
 	maxTransferCount = 8
 	// maxMergeCount merges run or wait for a merge slot of the store.Manager.
 	maxMergeCount = 4
-	minRetryDelay = 100 * time.Millisecond
-	maxRetryDelay = 3 * time.Second
+	// maxExpiryCount expired row shards are read for their links at once.
+	maxExpiryCount = 2
+	minRetryDelay  = 100 * time.Millisecond
+	maxRetryDelay  = 3 * time.Second
 )
 
 // jobKind is the next step that brings a copy closer to the layout.
@@ -35,10 +38,11 @@ const (
 	jobMerge
 	jobFilter
 	jobSalvage
+	jobExpire
 )
 
 func (k jobKind) String() string {
-	return [...]string{"none", "remove", "release", "repair", "drop attempt", "copy merged", "merge", "filter", "salvage"}[k]
+	return [...]string{"none", "remove", "release", "repair", "drop attempt", "copy merged", "merge", "filter", "salvage", "expire"}[k]
 }
 
 type job struct {
@@ -52,7 +56,25 @@ type job struct {
 	earliestTime  time.Time
 }
 
-func (j job) isMerge() bool { return j.kind == jobMerge || j.kind == jobFilter }
+// jobPool is a class of jobs that share a concurrency limit.
+type jobPool uint8
+
+const (
+	poolTransfer jobPool = iota
+	poolMerge
+	poolExpiry
+)
+
+func (j job) getPool() jobPool {
+	switch j.kind {
+	case jobMerge, jobFilter:
+		return poolMerge
+	case jobExpire:
+		return poolExpiry
+	default:
+		return poolTransfer
+	}
+}
 
 // heldShard is the state of one local copy.
 type heldShard struct {
@@ -70,6 +92,8 @@ type heldShard struct {
 	// The window is idle from idleTime on, unless it gets a round after lastRound.
 	lastRound layout.Round
 	idleTime  time.Time
+	// expiryTime is when jobExpire was first planned. It does not change afterwards.
+	expiryTime time.Time
 
 	// The running job owns these fields. Host.mutex guards them while there is none.
 	// Merges have at most reducedMergeBytes until fullMergeTime, which is fullMergeDelay after one that was too slow.
@@ -102,6 +126,10 @@ func (h *Host) planLocked(held *heldShard) {
 	held.owedMergeBytes = 0
 	switch {
 	case next.role == roleUnknown:
+	case next.role == roleObsolete && held.id.Kind == layout.RowShard && held.id.Window <= current.RowsExpiredThrough:
+		if next.kind = jobExpire; held.expiryTime.IsZero() {
+			held.expiryTime = time.Now()
+		}
 	case next.role == roleObsolete:
 		next.kind = jobRemove
 	case next.salvage != nil:
@@ -159,13 +187,13 @@ func (h *Host) dispatchJobs(ctx context.Context) {
 func (h *Host) startDueJobs(ctx context.Context) (delay time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	freeCounts := map[bool]int{false: maxTransferCount, true: maxMergeCount}
+	freeCounts := [...]int{poolTransfer: maxTransferCount, poolMerge: maxMergeCount, poolExpiry: maxExpiryCount}
 	var due []*heldShard
 	now := time.Now()
 	for _, held := range h.scheduled {
 		switch remaining := max(held.nextTime.Sub(now), held.job.earliestTime.Sub(now)); {
 		case held.isRunning:
-			freeCounts[held.job.isMerge()]--
+			freeCounts[held.job.getPool()]--
 		case remaining > 0:
 			delay = min(cmp.Or(delay, remaining), remaining)
 		case held.job.inputs.Through <= uint64(h.mergeableThrough):
@@ -177,8 +205,8 @@ func (h *Host) startDueJobs(ctx context.Context) (delay time.Duration) {
 		return cmp.Or(a.nextTime.Compare(b.nextTime), cmp.Compare(b.id.Window, a.id.Window), cmp.Compare(b.id.Kind, a.id.Kind), cmp.Compare(a.id.Index, b.id.Index))
 	})
 	for _, held := range due {
-		if started := held.job; freeCounts[started.isMerge()] > 0 {
-			freeCounts[started.isMerge()]--
+		if started := held.job; freeCounts[started.getPool()] > 0 {
+			freeCounts[started.getPool()]--
 			held.isRunning = true
 			h.workers.Go(func() { h.finishJob(ctx, held, h.runJob(ctx, held, started)) })
 		}
@@ -191,6 +219,11 @@ var errNotReady = errors.New("another node is not ready")
 
 func (h *Host) runJob(ctx context.Context, held *heldShard, started job) error {
 	switch started.kind {
+	case jobExpire:
+		if err := held.chain.RetainExpiringLinks(ctx, math.MaxUint64, held.expiryTime); err != nil {
+			return err
+		}
+		return h.removeShard(ctx, held)
 	case jobRemove:
 		return h.removeShard(ctx, held)
 	case jobRelease:

@@ -55,6 +55,9 @@ type Config struct {
 	LinkHorizon time.Duration
 	// Links, unless nil, gets the links of erased records that may have no link row.
 	Links LinkLedger
+	// ExpiryLookup, unless nil, extends that to expiring records, which may stay for MaxExpiryDelay longer.
+	ExpiryLookup   ExpiryLookup
+	MaxExpiryDelay time.Duration
 	// IdleMergeDelay is the time without a new segment after which the newest
 	// segments are merged although they are fewer than FanIn. Default 10 s.
 	IdleMergeDelay time.Duration

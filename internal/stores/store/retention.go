@@ -76,6 +76,13 @@ func (s *Store) expireRows(ctx context.Context) (time.Duration, error) {
 		!s.options.MayExpire(ctx, expiredThrough, s.options.GetExpiryTime().Add(-s.options.Retention)) {
 		return retryDelay, nil
 	}
+	if hasExpiredRecords && expiredThrough > s.linksRetainedThrough {
+		if err := s.RetainExpiringLinks(ctx, expiredThrough, time.Now()); err != nil {
+			return retryDelay, err
+		}
+		s.linksRetainedThrough = expiredThrough
+		delay = 0 // Later segments may have expired meanwhile.
+	}
 	if err := s.DropThrough(min(linksExpiredThrough, expiredThrough)); err != nil || !hasExpiredRecords {
 		return min(delay, linkDelay), err
 	}

@@ -184,7 +184,7 @@ func (c Shard) changeBetweenCommits(ctx context.Context, changeLocked func()) er
 	return nil
 }
 
-func (c Shard) listWithAttemptLocked() []*entry {
+func (c *Chain) listWithAttemptLocked() []*entry {
 	if c.attempt == nil {
 		return c.entries
 	}

@@ -48,6 +48,8 @@ type Store struct {
 	*Set
 	*Chain
 	options Options
+	// linksRetainedThrough is the last offset that the retention task has passed to RetainExpiringLinks.
+	linksRetainedThrough uint64
 
 	// Set.mutex guards the fields below.
 	// slowMergeRowCount is the size of the last merge that was abandoned, at slowMergeTime.

@@ -1,0 +1,154 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+// A record that precedes a rule change can be the only evidence of its links, and its linked records can expire up to
+// a horizon later. Before retention deletes such a record, its set queues a retained link if the trace has other records (I13).
+
+const (
+	// maxExpiringTraceCount traces share one lookup.
+	maxExpiringTraceCount = 1 << 15
+	// expiryLookupTimeout bounds the attempts of one call of ExpiryLookup.
+	expiryLookupTimeout = 10 * time.Minute
+)
+
+// ExpiryLookup finds the expiring records whose links are still needed.
+type ExpiryLookup interface {
+	// MayExpireOutdatedRecords reports whether a record that expires now may precede a rule change.
+	MayExpireOutdatedRecords(ctx context.Context) (bool, error)
+	// SelectStoredTraces returns those of the sorted traces that have a record outside the expired
+	// windows. It ignores the partition of expiring through its offset.
+	SelectStoredTraces(ctx context.Context, traces []record.TraceDigest, expiring record.Position) ([]record.TraceDigest, error)
+}
+
+// RetainExpiringLinks must precede the expiry of the segments through an offset or round, which became due at dueTime. A failure
+// must not stop retention, so it gives up Config.MaxExpiryDelay after dueTime. It fails only if ctx ends or the set closes.
+func (c *Chain) RetainExpiringLinks(ctx context.Context, through uint64, dueTime time.Time) error {
+	s, config := c.set, &c.set.manager.config
+	if config.ExpiryLookup == nil || s.manager.tombstones.View().Stamp().Rules == 0 {
+		return nil
+	}
+	ctx, end, err := s.beginOperation(ctx)
+	if err != nil {
+		return err
+	}
+	defer end()
+	limited, cancel := context.WithDeadline(ctx, dueTime.Add(config.MaxExpiryDelay))
+	defer cancel()
+	if err := errors.Join(c.queueExpiringLinks(limited, through), s.storeDerivedLinks()); err != nil && ctx.Err() == nil {
+		s.env.Logger.Error("records from before a rule change expire without all of their links", "directory", s.directory, "shard", c.name, "error", err)
+	}
+	return ctx.Err()
+}
+
+func retryExpiryLookup[Result any](ctx context.Context, lookUp func(context.Context) (Result, error)) (Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, expiryLookupTimeout)
+	defer cancel()
+	for backoff := (platform.Backoff{Min: retryDelay / 10, Max: 10 * retryDelay}); ; {
+		if result, err := lookUp(ctx); err == nil || backoff.Wait(ctx) != nil {
+			return result, err
+		}
+	}
+}
+
+func (c *Chain) queueExpiringLinks(ctx context.Context, through uint64) error {
+	s := c.set
+	if isOutdated, err := retryExpiryLookup(ctx, s.manager.config.ExpiryLookup.MayExpireOutdatedRecords); !isOutdated || err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	// After a restart no layout commits the rounds of an expired shard, so its last run can be the attempt.
+	entries := slices.DeleteFunc(slices.Clone(c.listWithAttemptLocked()), func(e *entry) bool { return e.offsets.Through > through || !e.hasIntactRecords() })
+	pinLocked(entries)
+	s.mutex.Unlock()
+	defer s.unpin(entries)
+	expiring := expiringLinks{chain: c, through: through, namedByTrace: map[record.TraceDigest][]record.Owner{}}
+	var named []record.Owner
+	var readErrors, lookupError error
+	var scheduler yielder
+	for _, e := range entries {
+		view := s.manager.tombstones.View()
+		err := e.file.ForEachRow(func(row *record.Row) error {
+			if scheduler.yieldIfDue(); !row.CanLink() {
+				return ctx.Err()
+			}
+			named = view.Matcher().AppendNamedSubjects(named[:0], row)
+			// An owner is a copy of a link row.
+			if slices.ContainsFunc(named, func(owner record.Owner) bool { return !slices.Contains(row.Owners, owner) }) {
+				trace := view.Digester().DigestTrace(&row.TraceID)
+				expiring.namedByTrace[trace] = link.MergeOwners(expiring.namedByTrace[trace], named)
+			}
+			if len(expiring.namedByTrace) < maxExpiringTraceCount {
+				return ctx.Err()
+			}
+			lookupError = expiring.queueNeededLinks(ctx)
+			return lookupError
+		})
+		if lookupError != nil || ctx.Err() != nil {
+			return errors.Join(lookupError, ctx.Err())
+		}
+		readErrors = errors.Join(readErrors, s.checkReadError(e, err))
+	}
+	return errors.Join(readErrors, expiring.queueNeededLinks(ctx))
+}
+
+// expiringLinks buffers the subjects that the records of chain through an offset or round name.
+type expiringLinks struct {
+	chain        *Chain
+	through      uint64
+	namedByTrace map[record.TraceDigest][]record.Owner
+}
+
+func (l *expiringLinks) listTraces() []record.TraceDigest {
+	return slices.SortedFunc(maps.Keys(l.namedByTrace), func(first, second record.TraceDigest) int { return bytes.Compare(first[:], second[:]) })
+}
+
+// queueNeededLinks empties the buffer.
+func (l *expiringLinks) queueNeededLinks(ctx context.Context) error {
+	defer clear(l.namedByTrace)
+	s := l.chain.set
+	var expiring record.Position
+	if s.partition != nil && len(l.namedByTrace) > 0 {
+		expiring = record.Position{Partition: *s.partition, Offset: l.through}
+		l.dropTracesWithLinkRows(ctx)
+	}
+	traces := l.listTraces()
+	if len(traces) == 0 {
+		return nil
+	}
+	stored, err := retryExpiryLookup(ctx, func(ctx context.Context) ([]record.TraceDigest, error) {
+		return s.manager.config.ExpiryLookup.SelectStoredTraces(ctx, traces, expiring)
+	})
+	for index := 0; err == nil && index < len(stored); index++ {
+		err = s.enqueueUnlessSettled(derivedLink{trace: stored[index], marker: retainedMarker, named: l.namedByTrace[stored[index]]})
+	}
+	return err
+}
+
+// dropTracesWithLinkRows is for a Store, whose records have no owners. After a read error it drops fewer.
+func (l *expiringLinks) dropTracesWithLinkRows(ctx context.Context) {
+	snapshot, linkedByTrace := l.chain.Snapshot(), map[record.TraceDigest][]record.Owner{}
+	defer snapshot.Release()
+	_ = snapshot.ScanLinks(ctx, LinkSelection{Traces: l.listTraces()}, new(PageBuffer), func(rows []record.Row, _ Range) error {
+		for index := range rows {
+			linkedByTrace[rows[index].TraceID] = link.MergeOwners(linkedByTrace[rows[index].TraceID], rows[index].Owners)
+		}
+		return nil
+	})
+	for trace, linked := range linkedByTrace {
+		if !slices.ContainsFunc(l.namedByTrace[trace], func(owner record.Owner) bool { return !slices.Contains(linked, owner) }) {
+			delete(l.namedByTrace, trace)
+		}
+	}
+}

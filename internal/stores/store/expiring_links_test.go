@@ -1,0 +1,94 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+// countingExpiryLedger is a LinkLedger and an ExpiryLookup for which only the first trace of each call is stored.
+type countingExpiryLedger struct {
+	recordingLinkLedger
+	lookupError                  error
+	lookedUpCount, retainedCount atomic.Int64
+}
+
+func (*countingExpiryLedger) MayExpireOutdatedRecords(context.Context) (bool, error) {
+	return true, nil
+}
+
+func (l *countingExpiryLedger) SelectStoredTraces(_ context.Context, traces []record.TraceDigest, _ record.Position) ([]record.TraceDigest, error) {
+	l.lookedUpCount.Add(int64(len(traces)))
+	return traces[:1], l.lookupError
+}
+
+func (l *countingExpiryLedger) RetainLinks(_ context.Context, rows []record.Row, _ uint64) error {
+	l.retainedCount.Add(int64(len(rows)))
+	return nil
+}
+
+const testExpiryDelay = 5 * time.Minute
+
+// runAfterAliasedExpiry calls check a minute after the retention of traceCount traces that precede their alias, and of others with link rows.
+func runAfterAliasedExpiry(t *testing.T, counter *countingExpiryLedger, traceCount int, check func(*testing.T, *fixture)) {
+	config := Config{Links: counter, ExpiryLookup: counter, MaxExpiryDelay: testExpiryDelay, LinkHorizon: time.Hour}
+	runWithStore(t, config, Options{Retention: time.Hour, GetExpiryTime: time.Now}, func(t *testing.T, f *fixture) {
+		rows, linkRows := f.ledger.listTraceRows(1)
+		rows = slices.DeleteFunc(rows, func(row record.Row) bool { return len(row.Resource) > 0 }) // Their subject has no link row.
+		for number := range traceCount {
+			span := record.Row{
+				Signal: record.Traces, TraceID: [16]byte{0xff, 0xff}, Time: 1, Position: record.Position{Offset: 1},
+				Attributes: encodeAttributes("holder", fmt.Sprint("aliased-", number)),
+			}
+			binary.BigEndian.PutUint32(span.TraceID[2:], uint32(number))
+			rows = append(rows, span)
+		}
+		require.NoError(t, buildRows(f.Store, append(rows, linkRows...), 1, watermark.Stamp{}))
+		f.ledger.extendRules(subject.KeyRule{Key: "user.id", Aliases: []string{"holder"}})
+		time.Sleep(time.Hour + time.Minute)
+		check(t, f)
+	})
+}
+
+func TestExpiryRetainsOnlyMissingLinksOfStoredTraces(t *testing.T) {
+	const traceCount = maxExpiringTraceCount + 10
+	counter := &countingExpiryLedger{}
+	runAfterAliasedExpiry(t, counter, traceCount, func(t *testing.T, f *fixture) {
+		if spanCount, _ := f.countStoredRows(storeDirectory); spanCount != 0 || counter.lookedUpCount.Load() != traceCount || counter.retainedCount.Load() != 2 {
+			t.Errorf("%d spans are stored, %d traces looked up and %d retained, expected 0, %d and 2",
+				spanCount, counter.lookedUpCount.Load(), counter.retainedCount.Load(), traceCount)
+		}
+	})
+}
+
+func TestFailedLookupDelaysExpiryByAtMostMaxExpiryDelay(t *testing.T) {
+	runAfterAliasedExpiry(t, &countingExpiryLedger{lookupError: errors.New("a partition has no leader")}, 1, func(t *testing.T, f *fixture) {
+		earlierCount, _ := f.countStoredRows(storeDirectory)
+		time.Sleep(testExpiryDelay)
+		if spanCount, _ := f.countStoredRows(storeDirectory); earlierCount == 0 || spanCount != 0 {
+			t.Errorf("%d spans are stored during MaxExpiryDelay and %d after it, expected some and 0", earlierCount, spanCount)
+		}
+	})
+}
+
+func TestExpiryKeepsLinksDuringALongOutage(t *testing.T) {
+	counter := &countingExpiryLedger{lookupError: errors.New("a partition has no leader")}
+	var violation error
+	runAfterAliasedExpiry(t, counter, 1, func(_ *testing.T, f *fixture) {
+		time.Sleep(testExpiryDelay)
+		if spanCount, _ := f.countStoredRows(storeDirectory); spanCount == 0 && counter.retainedCount.Load() == 0 {
+			violation = errors.New("the naming record is deleted, and its link is not retained")
+		}
+	})
+	require.ExpectFailure(t, "a link under a later alias expires with its record if the lookup of its trace keeps failing", violation)
+}
