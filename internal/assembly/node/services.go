@@ -16,6 +16,7 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/interfaces/ingest"
 	"github.com/torvik/tombline/internal/interfaces/reader"
+	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/replication/replicaset"
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transfer"
@@ -94,7 +95,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	n.stores = store.NewManager(n.env, n.tombstones, store.Config{
 		IndexKey: datadir.DeriveIndexKey(clusterKey), MinLocatorSegmentCount: n.MinLocatorSegmentCount, IsRegrouping: n.Config.RegroupInterval > 0,
 		MaxRedoFileCount: n.MaxRedoFileCount, LinkHorizon: n.Config.LinkHorizon, Links: &linkLedger{Client: n.erasures, layouts: n.layouts, horizon: n.Config.LinkHorizon},
-		ExpiryLookup: finder, MaxExpiryDelay: min(n.Config.Retention/10, time.Hour),
+		ExpiryLookup: finder.NewExpiryLookup(), MaxExpiryDelay: link.ComputeMaxExpiryDelay(n.Config.Retention),
 	})
 	n.onClose(n.stores.Close)
 	if err := n.startReplicas(); err != nil {

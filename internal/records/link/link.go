@@ -40,6 +40,11 @@ func ComputeRetention(retention, horizon time.Duration) time.Duration {
 	return retention + min(horizon, retention) + min(time.Hour, retention/10)
 }
 
+// ComputeMaxExpiryDelay returns how long a node may keep expired records to retain their links. It outlasts a restart and a failover.
+func ComputeMaxExpiryDelay(retention time.Duration) time.Duration {
+	return min(max(retention/10, time.Minute), time.Hour)
+}
+
 // Digester computes trace digests.
 type Digester struct {
 	indexKey, key0, key1 uint64

@@ -28,8 +28,13 @@ func (i *Input) mayLinkStoredRecords(window *layout.Window) bool {
 		i.Uptime-window.NewestArrival < link.ComputeRetention(i.Retention, i.LinkHorizon)
 }
 
+// mayHaveExpiringRows reports whether a holder may still read the expired rows of window for their links under later rules (I13).
+func (d *draft) mayHaveExpiringRows(input *Input, window *layout.Window) bool {
+	return window.After < d.OutdatedRound && input.Uptime-window.NewestArrival < input.Retention+link.ComputeMaxExpiryDelay(input.Retention)
+}
+
 // expireWindows removes the row shards of the windows that have left retention, and those
-// windows unless an export or a record that no round has taken needs their links.
+// windows unless an export, an expiring row or a record that no round has taken needs their links.
 func (d *draft) expireWindows(input *Input) {
 	isPinned := false
 	for index, window := range d.Windows {
@@ -38,7 +43,8 @@ func (d *draft) expireWindows(input *Input) {
 			return
 		}
 		d.RowsExpiredThrough = max(d.RowsExpiredThrough, window.ID)
-		isPinned = isPinned || !window.IsEmpty() && (input.mayLinkStoredRecords(window) || input.GetLastUnpinnedWindow != nil && window.ID > input.GetLastUnpinnedWindow())
+		isPinned = isPinned || !window.IsEmpty() && (input.mayLinkStoredRecords(window) || d.mayHaveExpiringRows(input, window) ||
+			input.GetLastUnpinnedWindow != nil && window.ID > input.GetLastUnpinnedWindow())
 		if !isPinned {
 			d.ExpiredThrough, d.isChanged = window.ID, true
 		} else if hasRows {

@@ -50,3 +50,20 @@ func TestExpiredWindowKeepsItsLinksWhileRoundsFail(t *testing.T) {
 		}
 	}
 }
+
+func TestWindowBeforeARuleChangeKeepsItsLinksForTheExpiryDelay(t *testing.T) {
+	m := newModel(t, 3, 1)
+	commit := m.registerRound(smallRound)
+	commit.Rules = 1
+	m.applyDelta(CommitRound(m.Input, commit))
+	window := m.Layout.FindOpenWindow()
+	m.Uptime = window.NewestArrival + m.Retention
+	m.RegroupedThrough = m.Uptime
+	if m.settle(); m.Layout.RowsExpiredThrough != window.ID || m.Layout.FindWindow(window.ID) == nil {
+		t.Fatalf("the layout is %+v, expected window %d to have only its link shards", m.Layout.Layout, window.ID)
+	}
+	m.Uptime += time.Hour
+	if m.settle(); m.Layout.ExpiredThrough != window.ID {
+		t.Errorf("the layout is %+v, expected window %d to have expired", m.Layout.Layout, window.ID)
+	}
+}

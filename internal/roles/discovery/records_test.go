@@ -7,6 +7,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -32,4 +33,30 @@ func TestTombstoneCoversTheOwnedRoundsBeforeARuleChange(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The link rows and the naming records of the trace have expired, and only its rider under an alias has a retained link.
+func TestStoredOwnersCountTowardsASharedTrace(t *testing.T) {
+	for ownerCount, expected := range map[int]bool{link.MaxValueCount - 1: false, link.MaxValueCount: true} {
+		runWithCluster(t, func(t *testing.T, c *testCluster) {
+			summary := record.Row{Signal: record.Logs, Time: 1, TraceID: [16]byte{1}}
+			for number := range ownerCount {
+				summary.Owners = append(summary.Owners, makeRider(10+number))
+			}
+			window := c.commitWindow([]record.Row{makeLinkRow(2, makeRider(2))})
+			window.Shards[layout.RowShard] = []layout.Shard{{Holders: []cluster.NodeID{2}}}
+			c.appendSegment(copyID{node: 2, shard: layout.ShardID{Window: window.ID, Kind: layout.RowShard}}, uint64(window.Through), []record.Row{summary})
+			retained := makeLinkRow(1, makeRider(1), link.NewPendingMarker(userKey, 1))
+			retained.TraceID = c.tombstones.View().Digester().DigestTrace(&summary.TraceID)
+			var links []tombstone.Link
+			require.NoError(t, c.finder.SettleMarkers(t.Context(), MarkerRequest{
+				Map: c.Map(), Rows: []record.Row{retained}, IsDerived: true,
+				History: History{ListDigests: func(uint64) ([]record.SubjectDigest, error) { return []record.SubjectDigest{makeRider(1).Digest}, nil }},
+				Commit:  func(_ context.Context, found Findings) (uint64, error) { links = found.Links; return 0, nil },
+			}))
+			if len(links) != 1 || links[0].IsShared != expected {
+				t.Errorf("tombstones = %+v with %d owners, expected one with IsShared %t", links, ownerCount, expected)
+			}
+		})
+	}
 }

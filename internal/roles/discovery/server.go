@@ -277,7 +277,14 @@ func (w *worker) addRecords(records []record.Row, rounds roundRange) error {
 		if w.row.isUnlinked && len(w.row.owners) > 0 {
 			w.view.Matcher().ForEachVariant(&records[index], func(variant subject.Variant) { w.row.variants = addVariant(w.row.variants, variant) })
 		}
-		if len(w.row.owners) > 0 || index == 0 || records[index].TraceID != records[index-1].TraceID {
+		// An owner outlives its link row, and can outlive its naming record.
+		isFirst := index == 0 || records[index].TraceID != records[index-1].TraceID
+		if isFirst || !slices.Equal(records[index].Owners, records[index-1].Owners) {
+			for _, stored := range records[index].Owners {
+				w.row.owners = append(w.row.owners, owner{Owner: stored})
+			}
+		}
+		if len(w.row.owners) > 0 || isFirst {
 			w.frame = appendRow(w.frame, &w.row)
 		}
 	}

@@ -126,7 +126,7 @@ func (h *Host) planLocked(held *heldShard) {
 	held.owedMergeBytes = 0
 	switch {
 	case next.role == roleUnknown:
-	case next.role == roleObsolete && held.id.Kind == layout.RowShard && held.id.Window <= current.RowsExpiredThrough:
+	case next.role == roleObsolete && held.id.Kind == layout.RowShard && held.id.Window <= current.RowsExpiredThrough && h.mayPrecedeRules(current, segments):
 		if next.kind = jobExpire; held.expiryTime.IsZero() {
 			held.expiryTime = time.Now()
 		}
@@ -157,6 +157,11 @@ func (h *Host) planLocked(held *heldShard) {
 		h.jobsChanged.Notify()
 	}
 	h.updateReportLocked(held, sumSizes(segments), corrupt)
+}
+
+// mayPrecedeRules reports whether a row of segments may have been logged before the last rule change.
+func (h *Host) mayPrecedeRules(current *layout.Layout, segments []store.SegmentInfo) bool {
+	return len(segments) == 0 || segments[0].Offsets.After < uint64(current.OutdatedRound) || current.Rules < h.config.Tombstones.View().Stamp().Rules
 }
 
 // findLastFailedAttempt returns the round through which no uncommitted run of window can commit.

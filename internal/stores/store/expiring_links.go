@@ -23,6 +23,9 @@ const (
 	expiryLookupTimeout = 10 * time.Minute
 )
 
+// ErrExpiryBudgetExceeded is the error of an ExpiryLookup that is not retried.
+var ErrExpiryBudgetExceeded = errors.New("the lookups of expiring traces have exceeded their budget")
+
 // ExpiryLookup finds the expiring records whose links are still needed.
 type ExpiryLookup interface {
 	// MayExpireOutdatedRecords reports whether a record that expires now may precede a rule change.
@@ -56,7 +59,7 @@ func retryExpiryLookup[Result any](ctx context.Context, lookUp func(context.Cont
 	ctx, cancel := context.WithTimeout(ctx, expiryLookupTimeout)
 	defer cancel()
 	for backoff := (platform.Backoff{Min: retryDelay / 10, Max: 10 * retryDelay}); ; {
-		if result, err := lookUp(ctx); err == nil || backoff.Wait(ctx) != nil {
+		if result, err := lookUp(ctx); err == nil || errors.Is(err, ErrExpiryBudgetExceeded) || backoff.Wait(ctx) != nil {
 			return result, err
 		}
 	}
@@ -76,7 +79,7 @@ func (c *Chain) queueExpiringLinks(ctx context.Context, through uint64) error {
 	expiring := expiringLinks{chain: c, through: through, namedByTrace: map[record.TraceDigest][]record.Owner{}}
 	var named []record.Owner
 	var readErrors, lookupError error
-	var scheduler yielder
+	scheduler := yielder{manager: s.manager}
 	for _, e := range entries {
 		view := s.manager.tombstones.View()
 		err := e.file.ForEachRow(func(row *record.Row) error {

@@ -81,6 +81,14 @@ func TestFailedLookupDelaysExpiryByAtMostMaxExpiryDelay(t *testing.T) {
 	})
 }
 
+func TestExceededBudgetDoesNotDelayExpiry(t *testing.T) {
+	runAfterAliasedExpiry(t, &countingExpiryLedger{lookupError: ErrExpiryBudgetExceeded}, 1, func(t *testing.T, f *fixture) {
+		if spanCount, _ := f.countStoredRows(storeDirectory); spanCount != 0 {
+			t.Errorf("%d spans are stored, expected 0", spanCount)
+		}
+	})
+}
+
 func TestExpiryKeepsLinksDuringALongOutage(t *testing.T) {
 	counter := &countingExpiryLedger{lookupError: errors.New("a partition has no leader")}
 	var violation error

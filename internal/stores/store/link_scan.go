@@ -30,14 +30,14 @@ func (s *Snapshot) ScanLinks(ctx context.Context, links LinkSelection, buffer *P
 	return s.scanPages(ctx, selection, links.Owners, buffer, visit)
 }
 
-// ScanTraceRecords is ScanLinks for the complete spans and log records of links.Traces. It compares only the hashes of those.
+// ScanTraceRecords is ScanLinks for the complete spans and log records of links.Traces, with their owners. It compares only the hashes of the traces.
 func (s *Snapshot) ScanTraceRecords(ctx context.Context, links LinkSelection, buffer *PageBuffer, visit func(rows []record.Row, offsets Range) error) error {
 	traces := &segment.Predicate{Confirm: func(*record.Row) (bool, error) { return true, nil }}
 	for _, trace := range links.Traces {
 		traces.TraceHashes = append(traces.TraceHashes, trace.Hash())
 	}
 	for _, signal := range [...]record.Signal{record.Traces, record.Logs} {
-		if err := s.scanPages(ctx, Selection{Signal: signal, Offsets: Range{After: links.After}, Columns: segment.AllColumns}, traces, buffer, visit); err != nil {
+		if err := s.scanPages(ctx, Selection{Signal: signal, Offsets: Range{After: links.After}, Columns: segment.AllColumns | segment.ColumnOwners}, traces, buffer, visit); err != nil {
 			return err
 		}
 	}
