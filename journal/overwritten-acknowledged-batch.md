@@ -16,4 +16,4 @@ The earlier objection was that every crash would then store unacknowledged batch
 
 **Cost.** One call to the new leader after an election. After a power loss of several collectors, a batch without an answer is stored more often than before; one that is never deduplicated then appears twice if its sender retries.
 
-**What is left.** The entries are in memory between the overwrite and the resend, so a second crash in that time loses them.
+At first the entries were only in memory between the overwrite and the resend, so [a second crash lost them](restart-before-a-resend.md).

@@ -1,16 +1,24 @@
-# A restart loses an overwritten batch before its resend (open)
+# A restart lost an overwritten batch before its resend
 
-**Found by** reading the [resend of overwritten entries](overwritten-acknowledged-batch.md). The simulation shows it in 3 of 4 runs; it has not been shown on real processes.
+**Found by** reading the [resend of overwritten entries](overwritten-acknowledged-batch.md). It has not been shown on real processes.
 
-**How it shows.** A batch is acknowledged in the last 100 ms before a restore that no node witnesses. The old leader returns, and the new one overwrites that entry but refuses its resend, because the disks are low. The old leader is killed, and the batch is lost.
+**How it showed.** A batch is acknowledged in the last 100 ms before a restore that no node witnesses. The old leader returns, and the new one overwrites that entry but refuses its resend, because the disks are low. The old leader is killed, and the batch is lost.
 
-**Cause.** An overwritten entry waits for its resend in memory only. Without a refusal, that takes a few round trips.
+**Cause.** An overwritten entry waited for its resend in memory only.
 
-**No fix has been tried.** It was found too late to test either of these:
-
-| Design | Risk |
+| Design | Verdict |
 |---|---|
-| Refuse the conflicting entries until the resend has succeeded | The resend needs a commit, which needs this replica if the third fails. A timeout would bring the loss back |
-| Write the entries to a file first | An fsync in the Raft loop at most elections, which a full disk refuses, and one more kind of file with records for `inspect` |
+| Refuse the conflicting entries until the resend has succeeded | The resend needs a commit, which needs this replica if the third fails. A timeout would bring the loss back. Not built |
+| Write the entries to a file first | Chosen |
 
-**Test.** `known-issue-restart-before-a-resend`.
+**Fix.** Before a write that replaces entries or installs a snapshot, the replica stores those that await their resend in the file `overwritten`. It reads them at its start, and deletes the file after the last one.
+
+We had expected an fsync in the Raft loop at most elections. But the write belongs to the disk goroutine, and most elections replace no entry. The file has the frames of the log, so `inspect` needed no change.
+
+The file alone was not enough: a restarted replica acknowledged the erasures that its log had passed, although the file had a record of their subject. It now stays at the completed sequence until the file is gone.
+
+**Cost**, not measured. Two fsyncs before such a write, and one for the deletion. On a full disk that write waits until there is space, or until the entries need no resend.
+
+**What is left.** The file is the only copy, so its loss or damage loses the batch. A log recovery discards it, as it did the entries in memory.
+
+**Tests.** The scenario `restart-before-a-resend` failed in 5 of 6 seeds before the fix, and in none of 12 with it. `erasure-across-a-restart-before-a-resend` fails in 4 of 6 without the hold of the watermark, and in none of 9 with it. `overwritten_file_test.go` covers damage at every byte.

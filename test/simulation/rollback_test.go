@@ -33,8 +33,9 @@ func init() {
 			c.RepairDelay = 20 * time.Second
 		}, hasTwoStorageNodes: true, run: injector.repairReplacedLog},
 		// Or it had not stored that the batch was committed, and let the new leader overwrite it.
-		"rollback-of-the-newest-batch":        {configure: configureOnePartition, hasTwoStorageNodes: true, run: injector.rollBackNewestBatch},
-		"known-issue-restart-before-a-resend": {configure: configureOnePartition, hasTwoStorageNodes: true, clientDuration: 3 * time.Second, run: injector.restartBeforeResend},
+		"rollback-of-the-newest-batch": {configure: configureOnePartition, hasTwoStorageNodes: true, run: injector.rollBackNewestBatch},
+		// Or it had the overwritten entry only in memory, and restarted before the resend.
+		"restart-before-a-resend": {configure: configureOnePartition, hasTwoStorageNodes: true, clientDuration: 3 * time.Second, run: injector.restartBeforeResend},
 		// Only its spill had the batches, and the only remedy discarded them.
 		"long-unwitnessed-rollback": {configure: configureOnePartition, hasTwoStorageNodes: true, run: injector.repairDivergedSpill},
 		// The leader refuses the batches, so it must keep them.
@@ -138,7 +139,7 @@ func (i injector) restartBeforeResend() {
 	combineEnds(append(ends, start))()
 	i.rollback.startedAt = time.Now()
 	i.sleep(15 * time.Second)
-	i.expectCount(newSeriesCount(), 1)
+	i.requireCount(newSeriesCount(), 1)
 }
 
 // repairReplacedLog starts the old leader after another collector has taken its place.

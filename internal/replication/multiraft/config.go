@@ -56,6 +56,8 @@ type GroupConfig struct {
 	GetCommittedIndex func() uint64
 	// OnUncommitted, if set, receives the entries above the commit index before a later leader can overwrite them. It must not block.
 	OnUncommitted func(entries []Entry)
+	// StoreUncommitted, if set, makes those entries durable outside the log. A write that replaces stored entries waits until it has succeeded.
+	StoreUncommitted func() error
 	// IsRolledBack makes the replica fail with ErrLogLost before it takes any message. Its Status still describes its log.
 	IsRolledBack bool
 	// SurvivesCommonRollback lets a replica run although it lacks a witnessed entry, if

@@ -96,6 +96,7 @@ func (r *replica) queueDiskTask(task diskTask) {
 
 func (r *replica) dispatchAppend(m *raftpb.Message) error {
 	task := diskTask{entries: m.Entries, responses: m.Responses}
+	task.replacesEntries = !raft.IsEmptySnap(m.Snapshot) || len(m.Entries) > 0 && m.Entries[0].GetIndex() <= r.lastIndex
 	if !raft.IsEmptySnap(m.Snapshot) {
 		if err := r.resetLog(m.Snapshot); err != nil {
 			return err

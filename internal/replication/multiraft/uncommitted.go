@@ -1,6 +1,15 @@
 package multiraft
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/torvik/tombline/internal/base/platform"
+)
+
+const storeRetryDelay = 250 * time.Millisecond
 
 // listDataEntries returns the stored entries after the index after that have data.
 func (r *replica) listDataEntries(after uint64) (entries []Entry, err error) {
@@ -29,6 +38,25 @@ func (r *replica) noteLeaderMessage(term uint64) {
 	if r.leaderMessageTick = r.tickCount; term > max(r.lastTerm, r.reportedTerm) {
 		r.reportedTerm = term
 		r.reportUncommitted()
+	}
+}
+
+// storeUncommitted repeats GroupConfig.StoreUncommitted until it succeeds or the group stops.
+func (g *Group) storeUncommitted() error {
+	if g.config.StoreUncommitted == nil {
+		return nil
+	}
+	for attempt := 0; ; attempt++ {
+		err := g.config.StoreUncommitted()
+		if g.writeErrors.RecordResult("write of uncommitted entries", err); err == nil {
+			return nil
+		}
+		if attempt == 0 {
+			g.logger.Error("write of uncommitted entries failed; retrying", "error", err)
+		}
+		if platform.Sleep(g.ctx, storeRetryDelay) != nil {
+			return fmt.Errorf("store uncommitted entries: %w", err)
+		}
 	}
 }
 

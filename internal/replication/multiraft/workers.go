@@ -17,6 +17,8 @@ type diskTask struct {
 	// installed, if set, replaces the log before entries are appended.
 	installed *raftpb.Snapshot
 	entries   []*raftpb.Entry
+	// replacesEntries is set if installed or entries may remove stored entries.
+	replacesEntries bool
 	// compacted, if set, replaces the log's prefix. suffix is the rest of the log.
 	compacted *raftpb.Snapshot
 	suffix    []*raftpb.Entry
@@ -78,6 +80,7 @@ func mergeDiskTasks(tasks []diskTask) (diskTask, int) {
 			return merged, count
 		}
 		merged.state, merged.writesState = task.state, merged.writesState || task.writesState
+		merged.replacesEntries = merged.replacesEntries || task.replacesEntries
 		merged.entries = append(merged.entries, task.entries...)
 		merged.responses = append(merged.responses, task.responses...)
 	}
@@ -85,6 +88,11 @@ func mergeDiskTasks(tasks []diskTask) (diskTask, int) {
 }
 
 func (g *Group) writeTask(log *wal.Log, task diskTask) (wal.Removal, error) {
+	if task.replacesEntries {
+		if err := g.storeUncommitted(); err != nil {
+			return nil, err
+		}
+	}
 	if task.installed != nil {
 		return nil, log.Reset(g.ctx, task.state, task.installed, task.entries)
 	}

@@ -29,6 +29,11 @@ var (
 // uncommittedEntries holds the entries that a later leader may overwrite. A replica learns of a commit after the
 // answer, so any of them may be acknowledged, and lost by the other replica that had it in a rollback.
 type uncommittedEntries struct {
+	// fileMutex guards file, and is acquired before mutex.
+	fileMutex platform.Semaphore
+	// file exists only while entries is not empty.
+	file overwrittenFile
+
 	mutex sync.Mutex
 	// entries is replaced, never modified.
 	entries []multiraft.Entry
@@ -48,8 +53,35 @@ func (u *uncommittedEntries) addEntries(added []multiraft.Entry) {
 	u.changed.Notify()
 }
 
-// removeEntries removes finished, a part of a result of listEntries.
-func (u *uncommittedEntries) removeEntries(finished []multiraft.Entry) {
+// loadEntries initializes u with the entries of file.
+func (u *uncommittedEntries) loadEntries(file overwrittenFile) (err error) {
+	u.fileMutex, u.file = platform.NewSemaphore(1), file
+	if u.entries, err = u.file.readEntries(); err != nil || len(u.entries) > 0 {
+		return err
+	}
+	return u.file.removeFile()
+}
+
+// storeEntries implements multiraft.GroupConfig.StoreUncommitted.
+func (u *uncommittedEntries) storeEntries() error {
+	u.fileMutex.AcquireUninterruptibly()
+	defer u.fileMutex.Release()
+	if entries := u.listEntries(); len(entries) > 0 {
+		return u.file.writeEntries(entries)
+	}
+	return nil
+}
+
+// removeEntries removes finished, a part of the last result of listEntries. The file has records,
+// so it is deleted before the last entry, whose removal lets the watermark rise.
+func (u *uncommittedEntries) removeEntries(finished []multiraft.Entry) error {
+	u.fileMutex.AcquireUninterruptibly()
+	defer u.fileMutex.Release()
+	if len(finished) == len(u.listEntries()) {
+		if err := u.file.removeFile(); err != nil {
+			return err
+		}
+	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.entries = slices.DeleteFunc(slices.Clone(u.entries), func(entry multiraft.Entry) bool {
@@ -57,6 +89,7 @@ func (u *uncommittedEntries) removeEntries(finished []multiraft.Entry) {
 		return isFinished
 	})
 	u.changed.Notify()
+	return nil
 }
 
 func (u *uncommittedEntries) listEntries() []multiraft.Entry {
@@ -101,7 +134,9 @@ func (r *replica) runOverwriteRepair() {
 	for r.uncommitted.changed.WaitUntil(r.ctx, func() bool { return len(r.uncommitted.listEntries()) > 0 }) == nil {
 		entries := r.uncommitted.listEntries()
 		finishedCount, err := r.resendOverwritten(entries)
-		if r.uncommitted.removeEntries(entries[:finishedCount]); err != nil && platform.Sleep(r.ctx, resendRetryDelay) != nil {
+		removalError := r.uncommitted.removeEntries(entries[:finishedCount])
+		r.group.WriteErrors().RecordResult("removal of overwritten entries", removalError)
+		if cmp.Or(err, removalError) != nil && platform.Sleep(r.ctx, resendRetryDelay) != nil {
 			return
 		}
 	}

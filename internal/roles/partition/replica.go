@@ -147,7 +147,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	initial := newInitialState(partition)
-	r.group, err = h.Raft.StartGroup(multiraft.GroupConfig{
+	groupConfig := multiraft.GroupConfig{
 		GroupID:        uint64(partition.ID) + 1,
 		ReplicaID:      uint64(registration.Epoch),
 		Directory:      fs.PathJoin(directory, LogDirectoryName),
@@ -165,7 +165,13 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 
 		GetCommittedIndex: r.getRegroupedIndex,
 		OnUncommitted:     r.uncommitted.addEntries,
-	})
+		StoreUncommitted:  r.uncommitted.storeEntries,
+	}
+	err = r.uncommitted.loadEntries(overwrittenFile{fs: fs, logger: r.logger, directory: directory, recoveryCount: r.recoveryCount})
+	hasOverwrittenEntries := len(r.uncommitted.listEntries()) > 0
+	if err == nil {
+		r.group, err = h.Raft.StartGroup(groupConfig)
+	}
 	if err != nil {
 		r.cancel()
 		if leavesUsableSpill(err) && len(transfer.ListIntactOffsets(spill)) > 0 {
@@ -185,7 +191,10 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 		r.group.Campaign()
 	}
 	r.mutex.Lock()
-	r.reportedStamp = r.checkpoint.Erased
+	if r.reportedStamp = r.checkpoint.Erased; hasOverwrittenEntries {
+		// The checkpoint may have passed erasures that were waiting for those entries before the restart.
+		r.reportedStamp = r.reportedStamp.Min(registration.Floor.Max(h.View.Completed()))
+	}
 	r.mutex.Unlock()
 	r.workers.Go(r.runMaintenance)
 	r.workers.Go(r.runSpillRelease)
