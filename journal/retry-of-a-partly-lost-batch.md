@@ -23,7 +23,7 @@ With the first condition removed, the erased linked record of `known-issue-retry
 
 **What is left, and why.** Where a condition fails, the records with a trace ID stay lost. Take a record in a page that is later given up. In one history its trace named a rider, who was erased after the link row had expired or was lost. In the other the trace named nobody. The erasure must leave nothing that ties the trace to the rider, so both histories end with the same bytes, and the retry must restore the record only in the second. Keeping a digest of every removed trace for the retention would decide it, at 0.6 to 2.5 billion link tombstones on each node. We chose the loss, which `recover` has reported.
 
-A record can be stored twice if the idempotency record of a resent batch has since been imported by another log, or if a second recovery gives up the whole batch but not its restoration. The first is the expected failure `known-issue-retry-of-a-moved-resent-batch-after-a-partial-loss`, and needs the true position in the idempotency record. The second is inferred from the code. Restoring nothing for an imported record without rows would end the first, but lose whole batches after every `add-partitions`.
+A record can be stored twice if a second recovery gives up the whole batch but not its restoration. That is inferred from the code. The same happened [after the import of a resent batch](position-of-a-resent-batch.md).
 
 **A regression of the first version.** `lost-commit` stored a batch twice in 2 of 26 runs, because [the scan missed salvaged rows](scan-misses-salvaged-rows.md).
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/assembly/config"
+	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/records/record"
 )
@@ -71,13 +72,14 @@ func (i injector) retryPartlyLostBatch(directory string, delay time.Duration) {
 }
 
 // retryResentBatch repeats an intact batch whose rows are not at the position of its answer, after a recovery has given up others.
-func (i injector) retryResentBatch(partitionCount int) {
+// importRecords, unless nil, brings its idempotency record into another log first.
+func (i injector) retryResentBatch(importRecords func()) {
 	series, startLeader := i.rollBackWithoutWitnesses(1, 300*time.Millisecond)
 	i.sleep(19 * time.Second)
 	startLeader()
 	series.checkResent()
-	if partitionCount > 1 {
-		i.retryUntilSuccess("the new partitions", func(ctx context.Context, c *client.Client) error { return c.SetPartitionCount(ctx, partitionCount) })
+	if importRecords != nil {
+		importRecords()
 	}
 	i.deliverMixedBatch()
 	i.sleep(30 * time.Second)
@@ -89,12 +91,18 @@ func (i injector) retryResentBatch(partitionCount int) {
 func init() {
 	for name, run := range map[string]func(injector){
 		"retry-of-a-resent-batch-after-a-partial-loss": func(i injector) {
-			i.retryResentBatch(1)
+			i.retryResentBatch(nil)
 			i.requireCount(newSeriesCount(), 1)
 		},
-		"known-issue-retry-of-a-moved-resent-batch-after-a-partial-loss": func(i injector) {
-			i.retryResentBatch(8)
-			i.expectCount(newSeriesCount(), 1)
+		"retry-of-a-moved-resent-batch-after-a-partial-loss": func(i injector) {
+			i.retryResentBatch(func() {
+				i.retryUntilSuccess("the new partitions", func(ctx context.Context, c *client.Client) error { return c.SetPartitionCount(ctx, 8) })
+			})
+			i.requireCount(newSeriesCount(), 1)
+		},
+		"retry-of-a-resent-batch-after-the-loss-of-its-logs": func(i injector) {
+			i.retryResentBatch(func() { i.removeEverywhereAndRecover(cluster.RoleCollector, datadir.Log) })
+			i.requireCount(newSeriesCount(), 1)
 		},
 	} {
 		scenarios[name] = scenario{hasTwoStorageNodes: true, run: run, configure: func(c *config.Config) {

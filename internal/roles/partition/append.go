@@ -395,6 +395,11 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 	if largeValueBytes > 0 && r.isOverloadedLocked(l) {
 		return nil, errStaleAdmission
 	}
+	if outcome.Offset != 0 && len(inspected.batch.Rows) > 0 {
+		if _, err := r.proposeLocked(l, encodePositionEntry(outcome)); err != nil {
+			return nil, err
+		}
+	}
 	proposed, err := r.proposeLocked(l, data)
 	if err != nil {
 		return nil, err

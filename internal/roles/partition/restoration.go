@@ -77,9 +77,9 @@ func (r *replica) describePartialLosses(ctx context.Context, first *idempotency.
 func (r *Restorer) RestoreBatch(ctx context.Context, request *AppendRequest, first *AppendResponse, reserveMemory func() error) error {
 	ctx, cancel := context.WithTimeout(ctx, restorationTimeout)
 	defer cancel()
-	parts := []*AppendResponse{first}
-	if first.LogOffset > 0 && (first.LogPartition != first.Partition || first.LogOffset != first.Offset) {
-		parts = append(parts, &AppendResponse{Partition: first.LogPartition, Offset: first.LogOffset})
+	parts, err := r.listPositions(ctx, request, first)
+	if err != nil {
+		return err
 	}
 	var unusedIDs []Digest
 	for number, lossCount := uint32(1), first.PartialLossCount; number <= lossCount; number++ {
