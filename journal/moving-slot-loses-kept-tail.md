@@ -13,3 +13,5 @@ Rejected: adding the moving slots to the trusted ones. Their destination may hav
 **Cost.** One call for each such retry, which gets a 503 while the recovered partition has no leader.
 
 **Test.** The scenario `retry-of-the-tail-of-moving-slots` counted 23 of 16 records in 4 of 4 seeds. The script showed duplicates in 2 of 4 runs before the fix, and in none of 4 with it.
+
+**A wrong entry in the known issues.** Parallel work listed this bug as open after the fix. Its expected failure called only `mayBeLost`, which still doubts such a record, and never reached the call to the recovered partition that decides. Ten more runs of the script, with delays from 0.7 to 3.5 s, showed 7 to 17 duplicates in four before the fix, and none with it. We removed the entry and that test.
