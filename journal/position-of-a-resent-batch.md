@@ -13,7 +13,9 @@
 | The resender stores the position afterwards | It doubles the round trips of a resend, and is not atomic. Not built |
 | The leader logs an entry without rows directly before the batch | Chosen |
 
-**Fix.** That position entry has an ordinary idempotency record, whose ID follows from the ID and the first answer of the batch. It is in the same slot, so every import copies it. A restoration looks it up, and also reads the next offset. If the batch does not commit, its next resend writes a newer record.
+**Fix.** That position entry has an ordinary idempotency record, whose ID follows from the ID and the first answer of the batch. It is in the same slot, so every import copies it. A restoration looks it up, and reads the next offset. If the batch does not commit, its next resend writes a newer record.
+
+**A second bug, found in the review of this fix.** The restoration also read the position of the first answer. If the new history had put another batch there, it found foreign rows and restored nothing, so the retry got a 200 with 360 of 400 records stored. With a position entry, it now skips that position. `retry-of-a-partly-lost-resent-batch` failed in 5 of 8 seeds before, and in none of 4 after.
 
 **Cost**, not measured. One entry of about 45 bytes and one idempotency record for each resent batch, and one lookup for each retry after a partial loss. No format changes.
 

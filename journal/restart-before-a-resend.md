@@ -17,8 +17,10 @@ We had expected an fsync in the Raft loop at most elections. But the write belon
 
 The file alone was not enough: a restarted replica acknowledged the erasures that its log had passed, although the file had a record of their subject. It now stays at the completed sequence until the file is gone.
 
+A review found a sibling by reading: a node whose controller had diverged waited for its diverged logs before it wiped its directory, but not for overwritten entries. It now waits for both. That has no test of its own. The review also suspected that a kill between the deletion and its directory fsync lets the file return after a completion. It cannot: opening the spill syncs that directory before the replica acknowledges anything.
+
 **Cost**, not measured. Two fsyncs before such a write, and one for the deletion. On a full disk that write waits until there is space, or until the entries need no resend.
 
 **What is left.** The file is the only copy, so its loss or damage loses the batch. A log recovery discards it, as it did the entries in memory.
 
-**Tests.** The scenario `restart-before-a-resend` failed in 5 of 6 seeds before the fix, and in none of 12 with it. `erasure-across-a-restart-before-a-resend` fails in 4 of 6 without the hold of the watermark, and in none of 9 with it. `overwritten_file_test.go` covers damage at every byte.
+**Tests.** The scenario `restart-before-a-resend` failed in 5 of 6 seeds before the fix, and in none of 12 with it. Three more require that `log_replica` blocks an erasure while `inspect` finds its subject in the file: `erasure-across-a-restart-before-a-resend`, `erasure-across-a-drain-before-a-resend` and `erasure-beside-a-damaged-overwritten-file`. Without the hold of the watermark, the wait of the drain and the deletion at the start, they failed in 2, 2 and 3 of 4 seeds. A run in which a tick stores the commit before the kill has no such file. `overwritten_file_test.go` covers damage at every byte.

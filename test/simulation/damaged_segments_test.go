@@ -55,7 +55,10 @@ func (i injector) deliverLogs(rows []record.Row) { i.deliverLogsWithID("", rows)
 
 // deliverLogsWithID lets the sender draw an ID if ingestID is empty.
 func (i injector) deliverLogsWithID(ingestID string, rows []record.Row) {
-	entry := i.listMachines()[0]
+	i.deliverLogsTo(i.listMachines()[0], ingestID, rows)
+}
+
+func (i injector) deliverLogsTo(entry *machine, ingestID string, rows []record.Row) {
 	sender, _ := client.NewSender(client.SenderConfig{URLs: []string{entry.getURL()}, HTTPClient: entry.httpClient}) // The URL is valid.
 	defer sender.Close()
 	if err := sender.Deliver(i.ctx, client.Batch{ID: ingestID, Signal: client.SignalLogs, Body: otlp.AppendRequest(nil, record.Logs, rows)}); err != nil {

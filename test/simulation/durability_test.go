@@ -189,7 +189,7 @@ func (s *simulation) listRecordIDs(file simdisk.DurableFile) []int64 {
 	path := "/" + filepath.Base(file.Path)
 	scratch := new(simdisk.Group).NewDisk()
 	err := platform.WriteFileAtomically(scratch, path, file.Data)
-	if err == nil && strings.HasSuffix(file.Path, wal.FileSuffix) {
+	if err == nil && (strings.HasSuffix(file.Path, wal.FileSuffix) || filepath.Base(file.Path) == overwrittenFileName) {
 		var batch record.Batch
 		err = wal.AuditFile(scratch, path, func(entryData []byte) {
 			if partition.DecodeEntryRows(&batch, entryData) == nil {

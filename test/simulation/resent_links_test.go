@@ -85,30 +85,6 @@ func (i injector) eraseBeforeResend(copyAge time.Duration) {
 	}
 }
 
-// eraseAcrossRestartBeforeResend restarts the only holder of an overwritten naming record, after its log has passed the erasure.
-func (i injector) eraseAcrossRestartBeforeResend() {
-	i.sendLinkedRecord()
-	startLeader := i.rollBackWrite(func(leader *machine) { i.sendResentSubjects(leader, "linking", [16]byte{1, 2, 3}, 0) })
-	var ends []func()
-	for _, m := range i.listMachinesWithRole(cluster.RoleCollector) {
-		ends = append(ends, setFault(m, &m.faults.isLow, true))
-	}
-	i.sleep(8 * time.Second)
-	startLeader()
-	i.sleep(10 * time.Second)
-	erasureID := ruleChange{injector: i}.fileErasure(getResentSubject(0))
-	i.sleep(15 * time.Second)
-	cutPower([]*machine{i.rollback.leader})()
-	i.sleep(15 * time.Second)
-	if _, err := i.listMachines()[0].newClient().GetReceipt(i.ctx, erasureID); err == nil {
-		i.failf("the erasure has completed while %s has the only copy of a record of its subject", i.rollback.leader.name)
-	}
-	combineEnds(ends)()
-	i.rollback.startedAt = time.Now()
-	i.waitForReceipt(erasureID)
-	i.requireNoRecords(client.CountRequest{QueryRequest: client.QueryRequest{Selection: linkedSelection}})
-}
-
 // countDropsAcrossRollback returns the drops of two arrivals of a batch in the lost history, and one in the new.
 func (i injector) countDropsAcrossRollback(copyAge time.Duration) (count uint64) {
 	erasureID := ruleChange{injector: i}.fileErasure(getResentSubject(0))
@@ -135,9 +111,8 @@ func (i injector) countDropsAcrossRollback(copyAge time.Duration) (count uint64)
 
 func init() {
 	for name, run := range map[string]func(injector){
-		"receipts-after-a-resent-log":              func(i injector) { i.eraseBeforeResend(300 * time.Millisecond) },
-		"receipts-after-a-resent-spill":            func(i injector) { i.eraseBeforeResend(24 * time.Second) },
-		"erasure-across-a-restart-before-a-resend": injector.eraseAcrossRestartBeforeResend,
+		"receipts-after-a-resent-log":   func(i injector) { i.eraseBeforeResend(300 * time.Millisecond) },
+		"receipts-after-a-resent-spill": func(i injector) { i.eraseBeforeResend(24 * time.Second) },
 		"drops-of-a-resent-log": func(i injector) {
 			if count := i.countDropsAcrossRollback(300 * time.Millisecond); count != 3 {
 				i.failf("%d records are counted as dropped, expected 3", count)

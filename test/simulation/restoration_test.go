@@ -16,7 +16,9 @@ import (
 
 // deliverMixedBatch sends the same large batch at each call. Its first record is in the trace of
 // sendNamingRecord, and every second of the others in a trace of its own.
-func (i injector) deliverMixedBatch() {
+func (i injector) deliverMixedBatch() { i.deliverMixedBatchTo(i.listMachines()[0]) }
+
+func (i injector) deliverMixedBatchTo(entry *machine) {
 	random, rows := i.newInjector(200).random, make([]record.Row, largeBatchRowCount)
 	for index := range rows {
 		text := []byte(largeBatchText)
@@ -29,7 +31,7 @@ func (i injector) deliverMixedBatch() {
 		}
 	}
 	rows[0].TraceID, rows[0].Time = [16]byte{1, 2, 3}, uint64(linkedRecordTime.UnixNano())
-	i.deliverLogsWithID("mixed", rows)
+	i.deliverLogsTo(entry, "mixed", rows)
 }
 
 // giveUpPages damages each copy of the largest segment under directory at percents, and recovers the partition.
@@ -88,8 +90,27 @@ func (i injector) retryResentBatch(importRecords func()) {
 	i.sleep(6 * time.Second)
 }
 
+// retryPartlyLostResentBatch repeats a resent batch of which a recovery has given up a part. Another batch has taken the position of its answer.
+func (i injector) retryPartlyLostResentBatch() {
+	startLeader := i.rollBackWrite(func(leader *machine) {
+		(&batchSeries{injector: i, entry: leader}).sendNewBatches(16)
+		i.deliverMixedBatchTo(leader)
+		i.sleep(300 * time.Millisecond)
+	})
+	for range 40 {
+		i.deliverLogs([]record.Row{{Signal: record.Logs, Time: 1}})
+	}
+	startLeader()
+	i.sleep(45 * time.Second)
+	i.giveUpPages(datadir.Shards, 50)
+	i.deliverMixedBatch()
+	i.sleep(6 * time.Second)
+	i.requireCount(newLargeBatchCount(), largeBatchRowCount)
+}
+
 func init() {
 	for name, run := range map[string]func(injector){
+		"retry-of-a-partly-lost-resent-batch": injector.retryPartlyLostResentBatch,
 		"retry-of-a-resent-batch-after-a-partial-loss": func(i injector) {
 			i.retryResentBatch(nil)
 			i.requireCount(newSeriesCount(), 1)

@@ -346,7 +346,7 @@ func (h *Host) WaitUntilRedundant(ctx context.Context) error {
 		}
 		if slices.ContainsFunc(h.replicas.List(), func(r *replica) bool {
 			raftStatus := r.group.Status()
-			return r.holdsOnlyCopy(raftStatus) || raftStatus.Failure == nil && raftStatus.Leader == 0
+			return r.holdsOnlyCopy(raftStatus) || raftStatus.Failure == nil && raftStatus.Leader == 0 || len(r.uncommitted.listEntries()) > 0
 		}) {
 			since = time.Now()
 		}

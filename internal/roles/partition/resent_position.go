@@ -2,7 +2,6 @@ package partition
 
 import (
 	"context"
-	"slices"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/status"
@@ -22,20 +21,20 @@ func encodePositionEntry(resent *idempotency.Record) []byte {
 	return appendBatchHeader(nil, &outcome, true, nil, nil, 0)
 }
 
-// listPositions returns first, the answer to request, and each other position that may have its rows.
+// listPositions returns first, the answer to request, with each position that may have its rows.
 func (r *Restorer) listPositions(ctx context.Context, request *AppendRequest, first *AppendResponse) ([]*AppendResponse, error) {
-	positions := []*AppendResponse{first}
-	addPosition := func(partition cluster.PartitionID, offset uint64) {
-		if offset > 0 && !slices.ContainsFunc(positions, func(known *AppendResponse) bool { return known.Partition == partition && known.Offset == offset }) {
-			positions = append(positions, &AppendResponse{Partition: partition, Offset: offset})
-		}
-	}
-	addPosition(first.LogPartition, first.LogOffset) // An earlier release wrote no position entry.
+	stored := *first
 	found, err := r.sendRequest(ctx, &AppendRequest{Signal: request.Signal, ID: derivePositionID(request.ID, first.Partition, first.Offset), IsLookup: true})
 	if err == nil {
-		addPosition(found.Partition, found.Offset+1)
+		// The position of the answer is another batch's.
+		stored.Partition, stored.Offset = found.Partition, found.Offset+1
 	} else if !status.Is(err, status.NotFound) {
 		return nil, err
+	}
+	positions := []*AppendResponse{&stored}
+	// An earlier release wrote no position entry.
+	if first.LogOffset > 0 && (first.LogPartition != stored.Partition || first.LogOffset != stored.Offset) {
+		positions = append(positions, &AppendResponse{Partition: first.LogPartition, Offset: first.LogOffset})
 	}
 	return positions, nil
 }
