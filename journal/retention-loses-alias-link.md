@@ -23,6 +23,7 @@
 | The scan took two whole cores beside ingest | It shares the limit of merges |
 | A job with 8 riders under `user.id` and one under the alias retained only that one, whose erasure then removed the summary. Before the fix it stayed | A search counts the stored owners of the records that it reads |
 | The link shards of a window went before its row shards, so an erasure could complete with a late-linked record on disk | They stay for the expiry delay |
+| After `retention` was lowered, a node read weeks of records before it freed their space | It skips those whose linked records have expired too |
 | With a retention of 30 s, a node gave up after 3 s, less than a failover | The delay is at least a minute |
 
 **Cost.** Only after a rule change, which includes an upgrade of the matcher, and for one retention and horizon.

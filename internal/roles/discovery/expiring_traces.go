@@ -40,6 +40,12 @@ func (l *expiryLookup) MayExpireOutdatedRecords(ctx context.Context) (bool, erro
 	return true, l.checkBudget()
 }
 
+func (l *expiryLookup) MayLinkStoredRecords(arrival time.Duration) bool {
+	f := l.finder
+	// A window spans at most a tenth of the retention.
+	return f.Clock.GetUptime()-arrival <= link.ComputeRetention(f.Retention, f.Horizon)+f.Retention/10
+}
+
 func (l *expiryLookup) SelectStoredTraces(ctx context.Context, traces []record.TraceDigest, expiring record.Position) ([]record.TraceDigest, error) {
 	if err := l.checkBudget(); err != nil {
 		return nil, err

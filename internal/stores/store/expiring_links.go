@@ -30,6 +30,8 @@ var ErrExpiryBudgetExceeded = errors.New("the lookups of expiring traces have ex
 type ExpiryLookup interface {
 	// MayExpireOutdatedRecords reports whether a record that expires now may precede a rule change.
 	MayExpireOutdatedRecords(ctx context.Context) (bool, error)
+	// MayLinkStoredRecords reports whether a record with arrival, an uptime, may have a linked record that has not expired.
+	MayLinkStoredRecords(arrival time.Duration) bool
 	// SelectStoredTraces returns those of the sorted traces that have a record outside the expired
 	// windows. It ignores the partition of expiring through its offset.
 	SelectStoredTraces(ctx context.Context, traces []record.TraceDigest, expiring record.Position) ([]record.TraceDigest, error)
@@ -81,6 +83,9 @@ func (c *Chain) queueExpiringLinks(ctx context.Context, through uint64) error {
 	var readErrors, lookupError error
 	scheduler := yielder{manager: s.manager}
 	for _, e := range entries {
+		if !s.manager.config.ExpiryLookup.MayLinkStoredRecords(time.Duration(e.file.Header().Arrival)) {
+			continue // The retention was lowered, or the node was down.
+		}
 		view := s.manager.tombstones.View()
 		err := e.file.ForEachRow(func(row *record.Row) error {
 			if scheduler.yieldIfDue(); !row.CanLink() {

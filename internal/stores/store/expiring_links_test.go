@@ -20,12 +20,15 @@ import (
 type countingExpiryLedger struct {
 	recordingLinkLedger
 	lookupError                  error
+	isBeyondHorizon              bool
 	lookedUpCount, retainedCount atomic.Int64
 }
 
 func (*countingExpiryLedger) MayExpireOutdatedRecords(context.Context) (bool, error) {
 	return true, nil
 }
+
+func (l *countingExpiryLedger) MayLinkStoredRecords(time.Duration) bool { return !l.isBeyondHorizon }
 
 func (l *countingExpiryLedger) SelectStoredTraces(_ context.Context, traces []record.TraceDigest, _ record.Position) ([]record.TraceDigest, error) {
 	l.lookedUpCount.Add(int64(len(traces)))
@@ -77,6 +80,15 @@ func TestFailedLookupDelaysExpiryByAtMostMaxExpiryDelay(t *testing.T) {
 		time.Sleep(testExpiryDelay)
 		if spanCount, _ := f.countStoredRows(storeDirectory); earlierCount == 0 || spanCount != 0 {
 			t.Errorf("%d spans are stored during MaxExpiryDelay and %d after it, expected some and 0", earlierCount, spanCount)
+		}
+	})
+}
+
+func TestExpirySkipsRecordsWhoseLinkedRecordsHaveExpired(t *testing.T) {
+	counter := &countingExpiryLedger{isBeyondHorizon: true}
+	runAfterAliasedExpiry(t, counter, 1, func(t *testing.T, f *fixture) {
+		if spanCount, _ := f.countStoredRows(storeDirectory); spanCount != 0 || counter.lookedUpCount.Load() != 0 {
+			t.Errorf("%d spans are stored and %d traces looked up, expected 0 and 0", spanCount, counter.lookedUpCount.Load())
 		}
 	})
 }
