@@ -99,9 +99,24 @@ func FindRequestTimeAfter(reader control.Reader, sequence uint64) (requestedAt *
 	return requestedAt, err
 }
 
-// HasTombstonesAfter reports whether an entry above sequence has a tombstone. One that was adopted from the nodes has no erasure.
-func HasTombstonesAfter(reader control.Reader, sequence uint64) (isFound bool, err error) {
-	err = scanDeltas(reader, sequence, func(part *tombstone.Delta) (bool, error) {
+// HasTombstonesAfter reports whether an entry above sequence has a tombstone, or the link tombstones of
+// an earlier one whose completion has waited for them. A tombstone that was adopted from the nodes has no erasure.
+func HasTombstonesAfter(reader control.Reader, sequence uint64) (isFound bool, _ error) {
+	state, stateError := readState(reader)
+	linkedThrough := sequence
+	err := scanLinkBatches(reader, sequence, func(batch *linkBatch) bool {
+		after := batch.After
+		if batch.Limit != nil {
+			after = min(after, batch.Limit.Sequence)
+		}
+		// A restore appends the link tombstones of its backup again.
+		linkedThrough = min(linkedThrough, max(after, state.RestoredSequence))
+		return true
+	})
+	if err := cmp.Or(stateError, err); err != nil {
+		return false, err
+	}
+	err = scanDeltas(reader, linkedThrough, func(part *tombstone.Delta) (bool, error) {
 		isFound = len(part.Tombstones) > 0
 		return !isFound, nil
 	})

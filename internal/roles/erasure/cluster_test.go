@@ -84,6 +84,8 @@ type testCluster struct {
 	finder  fakeFinder
 	// controllerRoles, unless nil, replaces cluster.AllRoles.
 	controllerRoles []cluster.Role
+	// addedRetention applies to the nodes that start later.
+	addedRetention time.Duration
 }
 
 // runCluster runs test in virtual time. The first controllerCount nodes are the controllers.
@@ -143,7 +145,7 @@ func (c *testCluster) startNode(index int, fs vfs.FS, directory string) *testNod
 			n.service = erasure.NewService(n.env, n.group, n.transport, controller.NewService(n.env, n.group, n.transport, controller.Config{
 				PartitionCount: partitionCount, ExpectedNodeCount: len(c.nodes), Secret: c.secret, LedgerHead: func() uint64 { return n.service.Head() },
 				Clock: identity.Clock(),
-			}), erasure.LinkConfig{Finder: &c.finder, Clock: identity.Clock(), Horizon: linkHorizon, Retention: retention})
+			}), erasure.LinkConfig{Finder: &c.finder, Clock: identity.Clock(), Horizon: linkHorizon, Retention: retention + c.addedRetention})
 			return n.group.Start(initialVoters)
 		}
 	}

@@ -47,6 +47,8 @@ type completeRequest struct {
 	Removals *countedRemovals `json:"removals,omitempty"`
 	// HasLostDownloads is the result of checkDownloadsLost.
 	HasLostDownloads bool `json:"has_lost_downloads,omitempty"`
+	// HasLostLinks is the result of checkLinksLost.
+	HasLostLinks bool `json:"has_lost_links,omitempty"`
 }
 
 // ledgerWriter appends entries within one command.
@@ -302,6 +304,9 @@ func (s *Service) applyComplete(tx *control.Tx, request *completeRequest) (*bool
 	writer.state.Acknowledged = request.Stamp
 	if request.HasLostDownloads {
 		writer.state.DownloadsLostAt = tx.Time().UnixNano()
+	}
+	if request.HasLostLinks {
+		writer.state.Links.LostAt = tx.Time().UnixNano()
 	}
 	added := completion{Stamp: request.Stamp, CompletedAt: tx.Time().UnixNano(), Consumers: request.Consumers, DownloadsLostAt: writer.state.DownloadsLostAt}
 	if request.LogsHash != 0 {

@@ -82,6 +82,9 @@ func (s *Service) proposeCompletion(ctx context.Context, request *completeReques
 	if request.HasLostDownloads, err = checkDownloadsLost(s.group, before, s.controller.Map()); err != nil {
 		return err
 	}
+	if request.HasLostLinks, err = checkLinksLost(s.group, before); err != nil {
+		return err
+	}
 	if request.Removals, err = counter.countRemovals(ctx, before, completed); err != nil {
 		return err
 	}

@@ -409,5 +409,5 @@ func (d *discoverer) expireLinksIfDue(ctx context.Context, state ledgerState) er
 	if err := d.prepareSequences(ctx); err != nil {
 		return err
 	}
-	return propose(ctx, d.expireLinksCommand, &uptimeRequest{Uptime: uptime})
+	return propose(ctx, d.expireLinksCommand, &uptimeRequest{Uptime: uptime, EvidenceCutoff: d.links.computeEvidenceCutoff()})
 }

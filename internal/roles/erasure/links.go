@@ -49,7 +49,7 @@ type linkState struct {
 	OutdatedThrough time.Duration `json:"outdated_through,omitempty"`
 	// BarrierSequence is the last read barrier: reads wait until discovery has passed it.
 	BarrierSequence uint64 `json:"barrier_sequence,omitempty"`
-	// LostAt is when a store last reported a damaged file of derived links, in Unix nanoseconds.
+	// LostAt is the time of the last report of a damaged file of derived links or completeRequest with HasLostLinks, in Unix nanoseconds.
 	LostAt int64 `json:"lost_at,omitempty"`
 	// HeldThrough is the head at the last holdCompletions: nothing completes until discovery has passed it.
 	HeldThrough uint64 `json:"held_through,omitempty"`
@@ -95,6 +95,8 @@ type discoveredRequest struct {
 
 type uptimeRequest struct {
 	Uptime time.Duration `json:"uptime"`
+	// EvidenceCutoff is LinkConfig.computeEvidenceCutoff in a command that expires links.
+	EvidenceCutoff time.Duration `json:"evidence_cutoff,omitempty"`
 }
 
 // hashLogs changes when a partition is added or its log is recovered. Such a log can take
@@ -321,5 +323,5 @@ func (w *ledgerWriter) expireLinks(request *uptimeRequest) error {
 		w.tx.Delete(makeKey(linkPrefix, through))
 		w.state.Links.ExpiredThrough = max(w.state.Links.ExpiredThrough, through)
 	}
-	return errors.Join(expireSharedTraces(w.tx, request.Uptime), w.skipSequences(w.state.Head.Sequence+1))
+	return errors.Join(expireSharedTraces(w.tx, request.EvidenceCutoff), w.skipSequences(w.state.Head.Sequence+1))
 }

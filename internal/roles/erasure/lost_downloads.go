@@ -11,11 +11,11 @@ import (
 // checkDownloadsLost reports whether the next completion is the first after a loss of the records of downloads: the ledger
 // is restored from a backup, or it has lost entries and a query node may not have reported all its downloads again.
 func checkDownloadsLost(reader control.Reader, state ledgerState, clusterMap *cluster.Map) (bool, error) {
-	if state.RestoredSequence > 0 && state.Completed.Sequence <= state.RestoredSequence {
+	if state.isNewlyRestored() {
 		return true, nil
 	}
 	gaps, err := listGaps(reader, nil)
-	if !slices.ContainsFunc(*gaps, func(gap sequenceGap) bool { return !gap.IsUnconfirmed && gap.Through >= state.Completed.Sequence }) {
+	if !slices.ContainsFunc(*gaps, state.isNewLoss) {
 		return false, err
 	}
 	// The directory of a controller is rolled back with its ledger, and no witness quarantines it.
@@ -34,4 +34,14 @@ func checkDownloadsLost(reader control.Reader, state ledgerState, clusterMap *cl
 		}
 	}
 	return false, err
+}
+
+// isNewlyRestored reports whether nothing beyond the last restore is completed.
+func (s ledgerState) isNewlyRestored() bool {
+	return s.RestoredSequence > 0 && s.Completed.Sequence <= s.RestoredSequence
+}
+
+// isNewLoss reports whether gap is confirmed, and nothing beyond it is completed.
+func (s ledgerState) isNewLoss(gap sequenceGap) bool {
+	return !gap.IsUnconfirmed && gap.Through >= s.Completed.Sequence
 }

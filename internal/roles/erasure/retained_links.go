@@ -20,7 +20,7 @@ import (
 
 const (
 	// A key with retainedSubjectPrefix ends in an entry: a subject digest, a trace digest and a key ID. Its value is the
-	// uptime at which it expires. retainedExpiryPrefix has that uptime and the entry, and retainedTracePrefix has the trace first.
+	// uptime at which it was added. retainedExpiryPrefix has that uptime and the entry, and retainedTracePrefix has the trace first.
 	retainedSubjectPrefix = "e/retained/s/"
 	retainedTracePrefix   = "e/retained/t/"
 	retainedExpiryPrefix  = "e/retained/u/"
@@ -41,9 +41,9 @@ type retainLinksRequest struct {
 type retainedLinksUpdate struct {
 	Added   []byte `json:"added,omitempty"`
 	Deleted []byte `json:"deleted,omitempty"`
-	// CheckedSequence and ExpiresAt are those of Added.
+	// CheckedSequence and AddedAt, as in shareTracesRequest, are those of Added.
 	CheckedSequence uint64        `json:"checked_sequence,omitempty"`
-	ExpiresAt       time.Duration `json:"expires_at,omitempty"`
+	AddedAt         time.Duration `json:"expires_at,omitempty"`
 }
 
 type retainedLink struct {
@@ -91,7 +91,7 @@ func (s *Service) handleRetainLinks(ctx context.Context, _ cluster.NodeID, reque
 		return nil, status.Errorf(status.Unavailable, "read the link rows of retained links: %v", err)
 	}
 	for part := range slices.Chunk(entries, maxCommandRetainedCount*retainedEntryBytes) {
-		added := &retainedLinksUpdate{Added: part, CheckedSequence: request.CheckedSequence, ExpiresAt: s.links.computeEvidenceExpiry()}
+		added := &retainedLinksUpdate{Added: part, CheckedSequence: request.CheckedSequence, AddedAt: s.links.Clock.GetUptime()}
 		if err := propose(ctx, s.retainLinksCommand, added); err != nil {
 			return nil, err
 		}
@@ -146,15 +146,15 @@ func (w *ledgerWriter) updateRetainedLinks(request *retainedLinksUpdate) error {
 	}); err != nil {
 		return err
 	}
-	expiresAt := makeKey("", uint64(request.ExpiresAt))
+	addedAt := makeKey("", uint64(request.AddedAt))
 	for entry := range slices.Chunk(request.Added, retainedEntryBytes) {
 		added := decodeRetainedLink(entry)
 		if _, exists, err := w.tx.Get(added.makeSubjectKey()); err != nil {
 			return err
 		} else if !exists && !isErased[added.owner.Digest] {
-			w.tx.Set(added.makeSubjectKey(), expiresAt)
+			w.tx.Set(added.makeSubjectKey(), addedAt)
 			w.tx.Set(added.makeTraceKey(), nil)
-			w.tx.Set(added.makeExpiryKey(expiresAt), nil)
+			w.tx.Set(added.makeExpiryKey(addedAt), nil)
 		}
 	}
 	return nil
@@ -164,18 +164,18 @@ func (w *ledgerWriter) updateRetainedLinks(request *retainedLinksUpdate) error {
 func deleteRetainedLinks(tx *control.Tx, entries []byte) error {
 	for entry := range slices.Chunk(entries, retainedEntryBytes) {
 		deleted := decodeRetainedLink(entry)
-		expiresAt, _, err := tx.Get(deleted.makeSubjectKey())
+		addedAt, _, err := tx.Get(deleted.makeSubjectKey())
 		if err != nil {
 			return err
 		}
-		tx.Delete(deleted.makeExpiryKey(expiresAt))
+		tx.Delete(deleted.makeExpiryKey(addedAt))
 		tx.Delete(deleted.makeSubjectKey())
 		tx.Delete(deleted.makeTraceKey())
 	}
 	return nil
 }
 
-// listExpiredEntries returns those of the oldest retained links that have expired at uptime, up to maxCommandRetainedCount.
+// listExpiredEntries returns those of the oldest retained links that were added before uptime, up to maxCommandRetainedCount.
 func listExpiredEntries(reader control.Reader, uptime time.Duration) (entries []byte, err error) {
 	err = reader.Scan([]byte(retainedExpiryPrefix), makeKey(retainedExpiryPrefix, uint64(uptime)), false, func(key, _ []byte) bool {
 		entries = append(entries, key[len(key)-retainedEntryBytes:]...)
@@ -211,7 +211,7 @@ func (d *discoverer) settleRetainedLinks(ctx context.Context, request discovery.
 		return err
 	}
 	var rows []record.Row
-	entries, err := listExpiredEntries(d.group, d.links.Clock.GetUptime())
+	entries, err := listExpiredEntries(d.group, d.links.computeEvidenceCutoff())
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package erasure
 import (
 	"context"
 	"encoding/binary"
-	"math"
 	"slices"
 	"time"
 
@@ -15,7 +14,7 @@ import (
 
 const (
 	// A key with sharedTracePrefix ends in an entry: a trace digest and a key ID. A key with
-	// sharedExpiryPrefix has the uptime at which that expires, and then the entry. Both have no value.
+	// sharedExpiryPrefix has the uptime at which that was added, and then the entry. Both have no value.
 	sharedTracePrefix  = "e/x/"
 	sharedExpiryPrefix = "e/y/"
 	sharedEntryBytes   = len(record.TraceDigest{}) + 8
@@ -23,8 +22,9 @@ const (
 
 type shareTracesRequest struct {
 	// Entries is a concatenation of entries of sharedEntryBytes.
-	Entries   []byte        `json:"entries"`
-	ExpiresAt time.Duration `json:"expires_at"`
+	Entries []byte `json:"entries"`
+	// AddedAt is an uptime. It is no deadline, because the retention can change.
+	AddedAt time.Duration `json:"expires_at"`
 }
 
 // sharedTraceStore is the discovery.SharedTraceStore in the ledger.
@@ -39,17 +39,17 @@ func (s sharedTraceStore) ReadSharedKeys(trace record.TraceDigest) (keys []recor
 	return keys, err
 }
 
-// computeEvidenceExpiry returns the uptime after which no record is left that a record of now can link.
-func (c LinkConfig) computeEvidenceExpiry() time.Duration {
+// computeEvidenceCutoff returns the uptime before which no record arrived that can link a stored one.
+func (c LinkConfig) computeEvidenceCutoff() time.Duration {
 	if c.Retention == 0 {
-		return math.MaxInt64
+		return 0
 	}
-	return c.Clock.GetUptime() + link.ComputeRetention(c.Retention, c.Horizon)
+	return max(c.Clock.GetUptime()-link.ComputeRetention(c.Retention, c.Horizon), 0)
 }
 
 func (s sharedTraceStore) AddSharedTraces(ctx context.Context, traces []discovery.SharedTrace) error {
 	for part := range slices.Chunk(traces, maxCommandLinkCount) {
-		request := &shareTracesRequest{ExpiresAt: s.service.links.computeEvidenceExpiry()}
+		request := &shareTracesRequest{AddedAt: s.service.links.Clock.GetUptime()}
 		for _, shared := range part {
 			for _, key := range shared.Keys {
 				request.Entries = binary.BigEndian.AppendUint64(append(request.Entries, shared.Trace[:]...), uint64(key))
@@ -65,12 +65,12 @@ func (s sharedTraceStore) AddSharedTraces(ctx context.Context, traces []discover
 func (w *ledgerWriter) addSharedTraces(request *shareTracesRequest) error {
 	for entry := range slices.Chunk(request.Entries, sharedEntryBytes) {
 		w.tx.Set(append([]byte(sharedTracePrefix), entry...), nil)
-		w.tx.Set(append(makeKey(sharedExpiryPrefix, uint64(request.ExpiresAt)), entry...), nil)
+		w.tx.Set(append(makeKey(sharedExpiryPrefix, uint64(request.AddedAt)), entry...), nil)
 	}
 	return nil
 }
 
-// expireSharedTraces deletes the oldest entries that have expired at uptime, up to maxCommandLinkCount.
+// expireSharedTraces deletes the oldest entries that were added before uptime, up to maxCommandLinkCount.
 func expireSharedTraces(tx *control.Tx, uptime time.Duration) error {
 	var expiryKeys [][]byte
 	err := tx.Scan([]byte(sharedExpiryPrefix), makeKey(sharedExpiryPrefix, uint64(uptime)), false, func(key, _ []byte) bool {

@@ -1,0 +1,118 @@
+package erasure_test
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/roles/discovery"
+	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+func (n *testNode) addAlias(t *testing.T) {
+	must(n.ledger.AddRules(t.Context(), subject.Rules{Keys: []subject.KeyRule{{Key: "user.id", Aliases: []string{"holder"}}}}))
+}
+
+func (n *testNode) retainLink(t *testing.T, trace record.TraceDigest, rider string) {
+	require.NoError(t, n.ledger.RetainLinks(t.Context(), []record.Row{{Signal: record.Links, TraceID: trace, Owners: []record.Owner{n.makeOwner(rider)}}}, 0))
+}
+
+// eraseAndReadLinkLoss erases rider, and reports whether the receipt has links_lost_at.
+func (n *testNode) eraseAndReadLinkLoss(t *testing.T, rider string) bool {
+	completed := n.waitForCompletion(n.erase("user.id", rider))
+	return !must(must(n.api.GetReceipt(t.Context(), completed.ID)).Verify(n.ledger.GetReceiptKey().PublicKey)).LinksLostAt.IsZero()
+}
+
+// restartControllers starts them on copies of snapshots, or of their own disks if that is nil. It returns those.
+func (c *testCluster) restartControllers(snapshots []vfs.FS) []vfs.FS {
+	for index := range controllerCount {
+		if disk := c.crashNode(index); len(snapshots) == index {
+			snapshots = append(snapshots, disk)
+		}
+	}
+	var starts sync.WaitGroup
+	for index, disk := range snapshots {
+		starts.Go(func() { c.startNode(index, disk.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}), "/data") })
+	}
+	starts.Wait()
+	time.Sleep(30 * time.Second)
+	return snapshots
+}
+
+func TestLinkEvidenceExpiresByTheCurrentRetention(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		node, retained, shared := c.nodes[3], makeTrace(1), makeTrace(2)
+		node.addAlias(t)
+		node.retainLink(t, retained, "r-1")
+		sharedTraces := c.nodes[c.findLeaderIndex()].service.GetSharedTraces()
+		require.NoError(t, sharedTraces.AddSharedTraces(t.Context(), []discovery.SharedTrace{{Trace: shared, Keys: []record.KeyID{link.PersonKey}}}))
+		c.addedRetention = 2 * retention
+		c.restartControllers(nil)
+		for _, expectedCount := range []int{2, 0} {
+			time.Sleep(retention + linkHorizon)
+			// Shared traces expire with link entries.
+			c.finder.addLinks(1, 10, 1)
+			time.Sleep(2 * linkHorizon)
+			var stored record.Batch
+			require.NoError(t, record.DecodeBatch(&stored, must(node.ledger.ReadLinkHistory(t.Context(), slices.Concat(retained[:], shared[:]))).Rows))
+			if len(stored.Rows) != expectedCount {
+				t.Errorf("the ledger has the evidence of %d traces, expected %d", len(stored.Rows), expectedCount)
+			}
+		}
+	})
+}
+
+func TestReceiptStatesALinkLossOfControllersAfterARuleChange(t *testing.T) {
+	for _, hasAlias := range []bool{false, true} {
+		runCluster(t, 4, func(t *testing.T, c *testCluster) {
+			node := c.nodes[3]
+			if hasAlias {
+				node.addAlias(t)
+			}
+			if node.eraseAndReadLinkLoss(t, "r-1") {
+				t.Error("the receipt before the recovery has links_lost_at")
+			}
+			require.NoError(t, c.nodes[c.findLeaderIndex()].service.SkipLostSequences(t.Context(), 100))
+			if hasLinkLoss := node.eraseAndReadLinkLoss(t, "r-2"); hasLinkLoss != hasAlias {
+				t.Errorf("the receipt after the recovery has links_lost_at: %t, expected %t", hasLinkLoss, hasAlias)
+			}
+		})
+	}
+}
+
+func TestRetainedLinkSurvivesARollbackOfAllControllers(t *testing.T) {
+	var violation error
+	runCluster(t, controllerCount, func(t *testing.T, c *testCluster) {
+		c.nodes[0].addAlias(t)
+		snapshots, trace := c.restartControllers(nil), makeTrace(1)
+		c.nodes[0].retainLink(t, trace, "r-1")
+		c.restartControllers(snapshots)
+		node := c.nodes[0]
+		node.waitForCompletion(node.erase("user.id", "r-1"))
+		if len(must(node.tombstones.View().FindLinks(trace))) == 0 {
+			violation = errors.New("the trace has no link tombstone")
+		}
+	})
+	require.ExpectFailure(t, "only the controllers have a retained link", violation)
+}
+
+func TestCopyBeforeDiscoveryLacksItsErasure(t *testing.T) {
+	runCluster(t, controllerCount, func(t *testing.T, c *testCluster) {
+		leader := c.nodes[c.findLeaderIndex()]
+		c.finder.addLinks(1, 0, 1)
+		filed := leader.waitForCompletion(leader.erase("user.id", "r-1"))
+		for sequence, expected := range map[uint64]bool{filed.Sequence: true, leader.service.Head(): false} {
+			if isIncomplete := must(erasure.HasTombstonesAfter(leader.group, sequence)); isIncomplete != expected {
+				t.Errorf("HasTombstonesAfter(%d) = %t, expected %t", sequence, isIncomplete, expected)
+			}
+		}
+	})
+}
