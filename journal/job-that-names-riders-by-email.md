@@ -18,4 +18,4 @@
 
 **Cost.** A record does not say whose address it has, so no rule is right for both a job and an invitation. In a trace with nine addresses, a record with only the rider's own now stays, unless the request names that address too.
 
-**The rider's own address.** If no record has both the ID and the address, exchanging that address with another rider's gives the same input, so no fix exists. If one has both, the link tombstone could carry the digest of the address. That is not built: the same record can be an invitation, and `--include-related` already weighs that evidence and erases the address in every trace. A second design took the address from the derived link of that record. It was not built either: a spill derives no links, and a dropped record leaves only a marker, so recent and late jobs would still keep it. `TestErasureRemovesTheOwnAddressInAJobOfAddresses` is the expected failure.
+**The rider's own address.** [An attempt](own-address-in-a-job.md) to take it from a record with both the ID and the address removed other riders' records.

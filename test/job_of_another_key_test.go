@@ -74,3 +74,16 @@ func TestErasureRemovesTheOwnAddressInAJobOfAddresses(t *testing.T) {
 	}
 	require.ExpectFailure(t, "a record with only the rider's own address stays in a job of addresses", violation)
 }
+
+// journal/own-address-in-a-job.md shows that no rule passes both this test and the previous one.
+func TestErasureOfAnOperatorKeepsTheRiderBesideTheirID(t *testing.T) {
+	t.Parallel()
+	const riderCount = 10
+	entry, bodies := harness.StartCluster(t, harness.Options{Config: "cut_interval: 100ms\n"}).Nodes[0], []string{"user.id=op-1 user.email=rider0@example.com"}
+	for index := range riderCount {
+		bodies = append(bodies, fmt.Sprintf("user.email=rider%d@example.com", index))
+	}
+	sendTraceLogs(t, entry, "job", bodies...)
+	waitUntilErased(t, entry, fileErasure(t, entry, "op-1"))
+	expectTraceLogCounts(t, entry, map[string]int{"job": riderCount})
+}
