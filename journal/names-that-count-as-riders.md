@@ -10,7 +10,7 @@
 
 **Rejected.** A word with digits as uncertain everywhere: `user_id=ada15` is an ordinary ID.
 
-**Second attempt.** The independent check of that fix (`other_rider_after_slash_is_erased`) lost all 12 records of other riders in `/channels/user:48213001` and `user_id=48213001;database=trips`. Those rules had looked at the context and not at the value. A tag is now a date or a Git hash after a relative path. A login starts with a letter, under a key as connection strings spell it. A column has one digit, a bit width or several words, so `bob42` is a rider again. An image with a plain build number, and the login of `UserId=trips01`, keep their linked records, as before the first fix.
+**Second attempt.** The independent check of that fix (`other_rider_after_slash_is_erased`) lost all 12 records of other riders in `/channels/user:48213001` and `user_id=48213001;database=trips`. Those rules had looked at the context and not at the value. A tag is now a date or a Git hash after a relative path. A login starts with a letter, under a key as connection strings spell it. A column has one digit, a bit width or several words, so `bob42` is a rider again. An image with a plain build number, and the login of `UserId=trips01`, kept their linked records until [a third attempt](text-that-only-its-meaning-assigns.md).
 
 **Cost.** The bytes do not decide these cases, so each rule has a remainder. Rider `ada7` in `('user_id', 'ada7')` now loses that record in an erased rider's trace, as `ada` did. So does a rider `svc-pricing`, and a service `svc-Db01` keeps its records.
 

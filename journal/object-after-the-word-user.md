@@ -16,6 +16,6 @@
 
 **Cost.** A user object with both an `id` and a `userId` matches only by the latter after such a sentence.
 
-**Third attempt.** The next check (`matcher_regressions`) found that `ApiResponse(id=N)` and a list under a singular noun survived. Both match again. `InsuranceClaim(id=N)` has the form of `OidcIdentity(id=N)`, and stays open with the unlisted nouns: `TestObjectsAndParametersThatOnlyTheirMeaningAssigns`.
+**Third attempt.** The next check (`matcher_regressions`) found that `ApiResponse(id=N)` and a list under a singular noun survived. Both match again. `InsuranceClaim(id=N)` has the form of `OidcIdentity(id=N)`, and needed [another kind of rule](text-that-only-its-meaning-assigns.md), as did the unlisted nouns.
 
 **Tests.** `TestObjectOfASentenceOrASubqueryIsNoUser`, `TestRepresentationOfAUserMatchesAfterASentence`, `TestWholeAddressHoldsNoOtherAddress`.

@@ -12,6 +12,8 @@
 
 **Second attempt.** The independent check of that fix (`own_object_after_noun_survives`) found that `12ms` or `--` after the semicolon counted as a number, so that `params: [N]` on the next line was not bound. Each scalar must now be valid JSON, and a label that starts the next line takes precedence.
 
+**Third attempt.** The next check (`matcher_regressions`) found that `; 2027-01-09, N` and `; N` before `params: {}` now survived. The cause of both regressions was that the first list consumed the placeholders, so one had to be chosen. Any text after the semicolon with one element for each placeholder, `?` included, is now bound and leaves them pending for a labeled list. A first draft made `; failed, 1062 Duplicate entry` a certain rider, so only a list of several literals is certain. Other text after a semicolon can cost a digest and an uncertain owner.
+
 **Cost.** One more digest for a value with four or more delimiters that start with a colon. The shared case that asserted the limit of four delimiters now has bars in place of colons.
 
-**Tests.** `TestParametersOfAnORMMatch`, `TestLabeledParametersMatchAfterTextBehindASemicolon`, `TestUnquotedValueWithManyColonsMatches`.
+**Tests.** `TestParametersOfAnORMMatch`, `TestParametersAfterASemicolonNeedNotBeJSON`, `TestLabeledParametersMatchAfterTextBehindASemicolon`, `TestUnquotedValueWithManyColonsMatches`.

@@ -14,10 +14,6 @@ var (
 	// participles, and the words in "ed", make the person the value, as in sentByUser.
 	participles = strings.Fields("sent paid made set held seen taken written given driven chosen bought sold brought won lost left run done known kept spent built behalf")
 	personNouns = wordSet{"user", "usr", "enduser", "rider", "passenger", "customer", "driver", "account", "profile", "person", "member"}
-	// identityNouns name the result of an authentication, and containerNouns a representation of any entity. Neither has an ID of its own.
-	identityNouns  = wordSet{"identity", "subject", "claim", "claims", "jwt", "login", "signin", "auth", "authentication", "credentials"}
-	containerNouns = wordSet{"api", "http", "real", "row", "tuple", "document", "doc", "object", "struct", "map", "dict", "json", "payload", "body", "response", "reply",
-		"result", "view", "projection", "snapshot", "summary", "state", "attributes", "properties", "metadata"}
 	// argumentTypes end the name of a type that carries an ID into a function.
 	argumentTypes = wordSet{"id", "key", "value", "some", "request", "query", "params", "args", "input", "filter", "criteria", "command"}
 	durationUnits = wordSet{"ms", "us", "µs", "ns", "s", "sec", "secs", "seconds", "millis", "milliseconds"}
@@ -75,59 +71,6 @@ func (r *reader) enterLookup(keyStart, valueStart int) bool {
 		r.rank = rankMention
 	}
 	return !r.startsResultObject(valueStart)
-}
-
-// enterSentenceObject is enterLookup for the owner at ownerStart in a sentence such as "Created trip for user: ", after which
-// either may follow. It returns false if the object at valueStart is an entity of that noun, or has the whole subject key as a field.
-func (r reader) enterSentenceObject(ownerStart, valueStart int) bool {
-	text := r.text
-	if getByte(text, ownerStart-1) != ' ' || valueStart < 0 {
-		return true
-	}
-	nounEnd := findKeyStart(text, ownerStart-1) - 1
-	if getByte(text, nounEnd) != ' ' || !lookupPrepositions.contains(text[nounEnd+1:ownerStart-1]) {
-		return true
-	}
-	nounStart := findKeyStart(text, nounEnd)
-	if classifyLookup(text[nounStart:ownerStart-1]) == noLookup {
-		return true
-	}
-	isList := getByte(text, valueStart) == '['
-	if isList {
-		valueStart++
-	}
-	opening := r.skipTypeName(valueStart)
-	if !isOpeningBracket(getByte(text, opening)) {
-		return true
-	}
-	typeWords := splitWords(string(text[valueStart:opening]))
-	if slices.ContainsFunc(typeWords, func(word string) bool { return personNouns.contains([]byte(word)) || word == r.source.words[0] }) {
-		return true
-	}
-	noun := strings.ToLower(string(text[nounStart:nounEnd]))
-	if slices.Contains(classSuffixes, noun) {
-		return true // The details of a user are that user.
-	}
-	hasNounType := slices.Contains(typeWords, noun) || slices.Contains(typeWords, strings.TrimSuffix(noun, "s"))
-	isOtherEntity := hasNounType && (isList && strings.HasSuffix(noun, "s") || !slices.Contains(identityNouns, noun) && slices.ContainsFunc(typeWords, isEntityNoun))
-	return !isOtherEntity && !r.hasSubjectField(opening)
-}
-
-// isEntityNoun reports whether word, of the name of a type, may name an entity with its own ID.
-func isEntityNoun(word string) bool {
-	return !slices.Contains(identityNouns, word) && !slices.Contains(containerNouns, word) && !slices.Contains(classSuffixes, word)
-}
-
-// hasSubjectField reports whether the object that opens at offset has all words of r.source as a field.
-func (r reader) hasSubjectField(offset int) bool {
-	for hasField := true; hasField; hasField = getByte(r.text, offset) == ',' {
-		name, _ := findLabel(r.text, skipSpace(r.text, offset+1))
-		if wordCount, end := matchWords(name, 0, r.source.words); wordCount == len(r.source.words) && end == len(name) {
-			return true
-		}
-		offset = r.skipElement(offset+1, false)
-	}
-	return false
 }
 
 // startsResultObject reports whether the first object with fields from offset on is in a list or has a type, other than that of an argument.

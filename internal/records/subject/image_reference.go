@@ -3,33 +3,36 @@ package subject
 import (
 	"bytes"
 	"slices"
-	"time"
 )
 
 // This file recognizes references to container images, such as ghcr.io/torvik/user:sha-3f9a71c.
 
-// endsInImageName reports whether text ends in a relative path of several elements, unlike a URL or a route.
-func endsInImageName(text []byte) bool {
+var (
+	// imageSchemes precede a reference that has the form of a URL.
+	imageSchemes = wordSet{"docker", "pullable", "containerd", "oci"}
+	// keyNamespaces are an element of the key of a cache or a broker, or precede it. keyCommands only precede it.
+	keyNamespaces = wordSet{"cache", "redis", "key", "view", "fragment", "session", "lock", "channel", "topic", "queue", "stream", "feed", "room", "presence", "notification"}
+	keyCommands   = wordSet{"get", "set", "setex", "del", "hget", "hset", "hgetall", "incr", "expire", "hit", "miss", "read", "write", "subscribe"}
+)
+
+// mayBeImageReference reports whether text, a colon and tag may be the reference to an image. Any ID is a valid tag, so that
+// is true of each relative path of several elements, unless the tag is a UUID or an ObjectId or a word shows a key.
+func mayBeImageReference(text, tag []byte) bool {
+	const objectIDBytes = 24
 	start := len(text)
 	for start > 0 && (isKeyByte(text[start-1]) || text[start-1] == '/' || text[start-1] == ':') {
 		start--
 	}
-	return bytes.IndexByte(text[start:], '/') > 0 && !bytes.Contains(text[start:], []byte(":/"))
-}
-
-// isImageTag reports whether value starts with a date as YYYYMMDD or YYYY-MM-DD, or ends in a short or a full Git hash.
-func isImageTag(value []byte) bool {
-	// The last group of a UUID has 12 digits.
-	const minShortHashLength, maxShortHashLength, fullHashLength = 7, 11, 40
-	if hash := value[bytes.LastIndexByte(value, '-')+1:]; (len(hash) >= minShortHashLength && len(hash) <= maxShortHashLength || len(hash) == fullHashLength) &&
-		len(bytes.Trim(hash, "0123456789abcdef")) == 0 && slices.ContainsFunc(hash, isLetter) || hasPrefixAt(value, 0, "sha-") {
-		return true
+	path := text[start:]
+	if scheme, _, isURL := bytes.Cut(path, []byte(":/")); isURL {
+		return imageSchemes.containsLastWord(scheme)
 	}
-	return hasPrefixAt(value, 0, "20") && slices.ContainsFunc([]string{"20060102", "20060102150405", time.DateOnly}, func(layout string) bool {
-		if len(value) < len(layout) || isAlphanumeric(getByte(value, len(layout))) {
-			return false
-		}
-		_, err := time.Parse(layout, string(value[:len(layout)]))
-		return err == nil
-	})
+	if bytes.IndexByte(path, '/') <= 0 || isUUID(tag) || len(tag) == objectIDBytes && len(bytes.Trim(tag, "0123456789abcdef")) == 0 {
+		return false
+	}
+	before := bytes.TrimRight(text[:start], ` :="'`)
+	return !keyCommands.contains(before[findKeyStart(before, len(before)):]) && !keyNamespaces.containsLastWord(before) &&
+		!slices.ContainsFunc(bytes.Split(path, []byte("/")), func(element []byte) bool {
+			return keyNamespaces.contains(bytes.TrimSuffix(element[bytes.LastIndexByte(element, ':')+1:], []byte("s")))
+		})
 }

@@ -51,7 +51,9 @@ func (r reader) readOwnerObject(start, end int, words []string) {
 	case hasPrefixAt(text, valueStart, "Object\n"):
 		r.readTypedObject(valueStart, words)
 	case isOpeningBracket(getByte(text, valueStart)) && (closing == end || wordSet{"into"}.contains(findKeywordBefore(text, start))):
-		r.readObject(valueStart+1, text[valueStart], words, false)
+		if r.enterInsert(start, valueStart) {
+			r.readObject(valueStart+1, text[valueStart], words, false)
+		}
 	default:
 		r.readWhereClause(start, valueStart, words)
 	}

@@ -24,7 +24,7 @@ func TestNumberThatAnUnderscoreJoinsToItsOwner(t *testing.T) {
 	require.ExpectFailure(t, "A numeric ID in user_48213007 matches only with a marker", violation)
 }
 
-// journal/object-after-the-word-user.md shows why the name of a table does not decide this.
+// journal/text-that-only-its-meaning-assigns.md shows why the name of a table does not decide this.
 func TestRowOfAJoinTableIsNoUser(t *testing.T) {
 	if !isErasedFromText(t, newMatcher(t), "user.id", "48213007", `WHERE "app_users"."id" = 48213007`) {
 		t.Fatal("the table app_users does not match")
@@ -49,27 +49,24 @@ func TestShortIDBeforeGroupsOfThreeDigits(t *testing.T) {
 	require.ExpectFailure(t, "user_id=731,732,733 is one number, not a list", violation)
 }
 
-func TestObjectsAndParametersThatOnlyTheirMeaningAssigns(t *testing.T) {
-	for text, expected := range map[string]bool{
-		"Loaded subscriber for user: Subscriber(id=48213007)":                 true,
-		"Opened claim for user: InsuranceClaim(id=48213007)":                  false,
-		"SELECT * FROM t WHERE d = $1 AND user_id = $2; 2027-01-09, 48213007": true,
-		"SELECT * FROM t WHERE user_id = $1; 48213007\nparams: {}":            true,
-	} {
+// journal/text-that-only-its-meaning-assigns.md shows that the texts of each pair differ only in the meaning of a word.
+func TestObjectWithAnUnlistedNoun(t *testing.T) {
+	matcher := newMatcher(t)
+	for _, verb := range []string{"Loaded", "Created"} {
+		personMatches := isErasedFromText(t, matcher, "user.id", "48213007", verb+" patron for user: Patron(id=48213007)")
+		entityMatches := isErasedFromText(t, matcher, "user.id", "48213007", verb+" beacon for user: Beacon(id=48213007)")
 		var violation error
-		if actual := isErasedFromText(t, newMatcher(t), "user.id", "48213007", text); actual != expected {
-			violation = fmt.Errorf("match of user.id=48213007 in %q = %t, expected %t", text, actual, expected)
+		if !personMatches || entityMatches {
+			violation = fmt.Errorf("after %q, the match of the patron is %t and that of the beacon %t, expected true and false", verb, personMatches, entityMatches)
 		}
-		require.ExpectFailure(t, "word lists decide whose object follows a sentence, and unlabeled parameters must be JSON", violation)
+		require.ExpectFailure(t, "an unlisted noun does not tell whose object follows a sentence", violation)
 	}
 }
 
-func TestBuildNumberOrDatabaseLoginIsNoOtherRider(t *testing.T) {
-	for _, text := range []string{"pulled torvik/user:1048213", "Database=trips;UserId=trips01"} {
-		var violation error
-		if classifyBody(newMatcher(t), text) == subject.ClassCertain {
-			violation = fmt.Errorf("%q names a rider", text)
-		}
-		require.ExpectFailure(t, "a build number or a database login with the form of an ID keeps a linked record", violation)
+func TestRiderInAKeyWithTheFormOfAnImageIsCertain(t *testing.T) {
+	var violation error
+	if class := classifyBody(newMatcher(t), "refreshed torvik/user:48213007"); class != subject.ClassCertain {
+		violation = fmt.Errorf("the cache key torvik/user:48213007 names a value of class %d, expected %d", class, subject.ClassCertain)
 	}
+	require.ExpectFailure(t, "a rider in a key with the form of an image does not keep a linked record", violation)
 }

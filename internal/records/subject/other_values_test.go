@@ -55,7 +55,7 @@ func TestRepresentationOfAUserMatchesAfterASentence(t *testing.T) {
 		"Fetched row for user: Row(id=4821300, user_id=7)", "Fetched rows for user: [Row(id=7), Row(id=4821300)]", "Got response for user: TripResponse(id=4821300)",
 		"Found trip for user: [Trip(id=4821300)]",
 	}})
-	expectClasses(t, newMatcher(t), map[subject.ValueClass][]any{subject.ClassCertain: users})
+	expectClasses(t, newMatcher(t), map[subject.ValueClass][]any{subject.ClassUncertain: users})
 }
 
 func TestLabeledParametersMatchAfterTextBehindASemicolon(t *testing.T) {
@@ -80,16 +80,17 @@ func TestGeneratedIDIsNoServiceAccount(t *testing.T) {
 }
 
 func TestObjectOfASentenceOrASubqueryIsNoUser(t *testing.T) {
+	possibleUsers := []any{`Created trip for user: {"id":4821300,"name":"Ada"}`, "Sent mail for user: Employee(id=4821300)"}
 	users := []any{
-		`Created trip for user: {"id":4821300,"name":"Ada"}`, "Created trip for user: User(id=4821300, userId=ada)", "Sent mail for user: Employee(id=4821300)", "Created trip for user: TripUser(id=4821300)",
+		"Created trip for user: User(id=4821300, userId=ada)", "Created trip for user: TripUser(id=4821300)",
 		"Loaded details for user: UserDetailsImpl(id=4821300)", `Updated by user: {"id":4821300,"userId":"ada"}`, "Created trip for user: Trip(id=7, userId=4821300)", `Created trip for user: {"id":4821300,"trip":{"userId":7}}`,
 		"FROM users WHERE id = (SELECT user_id FROM trips WHERE user_id = 4821300)",
 	}
-	expectMatches(t, "4821300", map[bool][]any{true: append(users, "user_id = (SELECT id FROM riders WHERE id = 4821300)"), false: {
+	expectMatches(t, "4821300", map[bool][]any{true: append(slices.Concat(users, possibleUsers), "user_id = (SELECT id FROM riders WHERE id = 4821300)"), false: {
 		"Loaded payment method for user: PaymentMethod(id=4821300)", `Created trip for user: {"id":4821300,"userId":7}`, "Found trips for user: [Trip(id=7), Trip(id=4821300)]",
 		"Saved card of user: PaymentMethod(id=4821300, user_id=7)", "SELECT * FROM users WHERE id = (SELECT user_id FROM trips WHERE id = 4821300)",
 	}})
-	expectClasses(t, newMatcher(t), map[subject.ValueClass][]any{subject.ClassCertain: users})
+	expectClasses(t, newMatcher(t), map[subject.ValueClass][]any{subject.ClassCertain: users, subject.ClassUncertain: possibleUsers})
 }
 
 func TestParametersOfAnORMMatch(t *testing.T) {

@@ -148,7 +148,7 @@ func (r reader) rankPathElement(start, end int) rank {
 // image, as in torvik/user:20270109, the year of /users/2027/01/09, or the size of /users/1024x1024.
 func mayBeFixedElement(text []byte, start, end int) bool {
 	if text[start-1] == ':' {
-		return isImageTag(text[start:end]) && endsInImageName(text[max(start-MaxPatternBytes, 0):start-1]) && getByte(text, end) != ':' && getByte(text, end) != '/'
+		return mayBeImageReference(text[max(start-MaxPatternBytes, 0):start-1], text[start:end]) && getByte(text, end) != ':' && getByte(text, end) != '/'
 	}
 	digitsEnd := skipDigits(text, start)
 	if digitsEnd == end {

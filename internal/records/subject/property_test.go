@@ -228,6 +228,12 @@ func FuzzText(f *testing.F) {
 	for index, text := range slices.Concat(keyedFormats, unrelatedFormats, keylessFormats) {
 		f.Add(strings.ReplaceAll(text, "$V", []string{"48213007", "r-1000050"}[index%2]), uint8(0))
 	}
+	for _, text := range []string{
+		"Created trip for user: [Optional[#<a.Trip@1 id: 7, userId: 8>]]", "WHERE a = $1 AND user_id = $2; f(1, 2), '7' (3 ms)\nWHERE user_id = ?; 7",
+		"docker://torvik/user:1048213 Database=a;UserId=b1", `INSERT INTO a_users (id, a_id) VALUES (7, 8) WHERE "a_users"."id" = 7`,
+	} {
+		f.Add(text, uint8(0))
+	}
 	matchers, newClusterMatchers := newUpgradedMatchers(f), newMatchers(f)
 	f.Fuzz(func(t *testing.T, text string, matcherIndex uint8) {
 		text = text[:min(len(text), 2*subject.MaxTextValueBytes)] // The reference is slow.

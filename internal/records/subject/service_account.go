@@ -1,6 +1,9 @@
 package subject
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+)
 
 // This file recognizes the accounts and addresses of software and teams.
 
@@ -44,10 +47,12 @@ func (s *scanner) mayBeOperatorAccount(source *pattern, valueRank rank) bool {
 	return false
 }
 
-// databaseFields and loginFields are the spellings of the connection strings of ADO.NET and ODBC.
+// These are the spellings of the connection strings of ADO.NET, ODBC and JDBC.
 var (
-	databaseFields = wordSet{"database", "initial catalog", "data source"}
-	loginFields    = wordSet{"user id", "user name", "username"}
+	databaseFields = wordSet{"database", "databasename", "initial catalog", "data source", "dsn"}
+	serverFields   = wordSet{"server", "host"}
+	passwordFields = wordSet{"password", "pwd"}
+	loginFields    = wordSet{"user id", "user name", "username", "userid"}
 )
 
 // isDatabaseLogin reports whether the key in [start, end) is a field of a connection string, as in "Database=trips;User ID=trips01".
@@ -57,18 +62,17 @@ func isDatabaseLogin(text []byte, start, end int) bool {
 	if text[end] != '=' || !loginFields.contains(text[start:end]) || bytes.IndexByte(window, ';') < 0 {
 		return false
 	}
-	if value := bytes.TrimLeft(text[end+1:min(end+maxDistanceBytes, len(text))], `"'`); !isLetter(getByte(value, 0)) {
+	// Applications also log riders under userId, so a distinctive value of that spelling is no login.
+	if value := bytes.TrimLeft(text[end+1:min(end+maxDistanceBytes, len(text))], `"'`); !isLetter(getByte(value, 0)) ||
+		end-start == len("userid") && isDistinctive(value[:skipName(value, 0)], new([]span)) {
 		return false
 	}
 	if before := bytes.TrimSuffix(text[:start], []byte(" ")); getByte(before, len(before)-1) != ';' && getByte(text, skipName(text, end+1)) != ';' {
 		return false
 	}
-	for field := range bytes.SplitSeq(window, []byte("=")) {
-		if databaseFields.containsLastWord(field) && !bytes.HasSuffix(window, field) {
-			return true
-		}
-	}
-	return false
+	names := bytes.Split(window, []byte("="))
+	hasField := func(fields wordSet) bool { return slices.ContainsFunc(names[:len(names)-1], fields.containsLastWord) }
+	return hasField(databaseFields) || hasField(serverFields) && hasField(passwordFields)
 }
 
 // isActorPath reports whether the path element at offset follows the root of the actors of Akka or Pekko, as in akka://torvik/user/.

@@ -173,7 +173,7 @@ func followsComma(text []byte, offset int) bool {
 func (r reader) readWhereClause(start, offset int, words []string) {
 	text, keyword := r.text, findKeywordBefore(r.text, start)
 	hasOtherTable := !tableKeywords.contains(keyword)
-	if hasOtherTable && !otherTableKeywords.contains(keyword) && !followsComma(text, start) {
+	if hasOtherTable && !otherTableKeywords.contains(keyword) && !followsComma(text, start) || !r.enterTable(start, nil) {
 		return
 	}
 	aliasStart := offset

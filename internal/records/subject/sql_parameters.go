@@ -34,7 +34,11 @@ func skipPlaceholder(text []byte, offset int) (end int, name []byte) {
 }
 
 // binding gives the placeholder at an offset of a text the value at another.
-type binding struct{ placeholder, value int }
+type binding struct {
+	placeholder, value int
+	// minRank is the best rank of the value.
+	minRank rank
+}
 
 // parameters holds the bindings of one text, in the order of their placeholders.
 type parameters struct {
@@ -46,6 +50,8 @@ type parameters struct {
 	// listEnd is the offset at which the last bound list ends, or -1. statementStart is that of the statement being bound, or 0.
 	listEnd, statementStart int
 	skipped                 []skippedStatements
+	// commandStart is the offset of the last semicolon that certainly ends a command, or 0.
+	commandStart int
 }
 
 // skippedStatements holds the placeholders of several statements, of which only the last was bound to the list at listStart.
@@ -75,7 +81,9 @@ func (r reader) readPlaceholder(start int) int {
 	if !isBound {
 		return -1
 	}
+	keyRank := r.rank
 	for r.isLoose, r.syntax = false, SyntaxWhole; index < len(bindings) && bindings[index].placeholder == start && r.consumeLookahead(1); index++ {
+		r.rank = max(keyRank, bindings[index].minRank)
 		// MyBatis puts the type after the value: r-7(String).
 		value := bindings[index].value
 		if typeStart := r.skipScalar(value) + 1; getByte(r.text, typeStart-1) == '(' && isScalarType(r.text[typeStart:skipName(r.text, typeStart)]) {
@@ -101,16 +109,21 @@ var parameterLabels = wordSet{"parameters", "params", "args", "arguments", "bind
 func (r reader) resolveParameters() {
 	text, p := r.text, &r.parameters
 	p.isResolved, p.bindings, p.positional, p.named = true, p.bindings[:0], p.positional[:0], nil
-	p.listEnd = -1
+	p.listEnd, p.commandStart = -1, 0
 	// Entity Framework logs "[@name=value]" before the statement.
 	earlierList, firstPlaceholder, lastPlaceholder := -1, 0, 0
 	// Knex logs its bindings before the statement too. isNumbered is set after a line of Hibernate.
 	unusedList, isNumbered := -1, false
+	// hasTrailingList is set if bindTrailingValues has certainly found the parameters of the pending placeholders.
+	hasTrailingList := false
 	for offset := 0; offset < len(text) && r.consumeLookahead(1); {
 		character, isPending, next := text[offset], len(p.positional)+len(p.named) > 0, offset+1
 		switch {
 		case strings.IndexByte(placeholderSigns, character) >= 0:
 			if end, name := skipPlaceholder(text, offset); end >= 0 {
+				if hasTrailingList {
+					p.positional, p.named, isPending, hasTrailingList = p.positional[:0], nil, false, false
+				}
 				if !isPending {
 					firstPlaceholder = offset
 				}
@@ -155,6 +168,8 @@ func (r reader) resolveParameters() {
 			}
 		case character == ';' && p.named["1"] != nil && r.isBareList(offset+1) && r.isWithinNextLine(lastPlaceholder, offset):
 			next = r.bindList(offset + len("; "))
+		case character == ';' && isPending:
+			hasTrailingList = r.bindTrailingValues(lastPlaceholder, offset) || hasTrailingList
 		}
 		offset = next
 	}
@@ -184,7 +199,7 @@ func (r reader) bindNumberedParameter(offset int, isFirst bool) int {
 	}
 	value := end + distance + len("- ")
 	if number, _ := strconv.Atoi(string(text[start:end])); number >= 1 && number <= len(p.positional) {
-		p.bindings = append(p.bindings, binding{p.positional[number-1], value + 1})
+		p.bindings = append(p.bindings, binding{placeholder: p.positional[number-1], value: value + 1})
 	}
 	return r.skipGroup(value)
 }
@@ -237,7 +252,7 @@ func (r reader) isUnlabeledList(offset int) bool {
 }
 
 // isBareList reports whether a JSON value for each pending placeholder follows the space at offset, as in the log of Sequelize.
-// A labeled list on the next line takes precedence.
+// Before a labeled list on the next line, either may hold the parameters, which bindTrailingValues handles.
 func (r reader) isBareList(offset int) bool {
 	text := r.text
 	for remainingCount := len(r.parameters.named); getByte(text, offset) == ' '; offset++ {
@@ -372,7 +387,7 @@ func (r reader) bindElements(offset int) int {
 			}
 			// A parameter that the last statement does not use belongs to an earlier one.
 			if placeholder >= p.statementStart || placeholders[len(placeholders)-1] < p.statementStart {
-				p.bindings = append(p.bindings, binding{placeholder, value})
+				p.bindings = append(p.bindings, binding{placeholder: placeholder, value: value})
 			}
 		}
 		end, hasNext := r.findSeparator(offset, isBracketed)

@@ -179,7 +179,7 @@ func (s *scanner) scanPatterns(l *layer) (mayHavePath bool) {
 				r.readSeparatedValue(start, start, false)
 			case candidate.markerKind == MarkerPrefix:
 				r.probeUnquoted(text, offset, end)
-			default:
+			case r.enterQualifiedColumn(offset, end):
 				s.keyPrefix = text[findKeyStart(text, offset):offset]
 				r.readKey(offset, end)
 				s.keyPrefix = nil

@@ -1,0 +1,89 @@
+package subject_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/torvik/tombline/internal/records/subject"
+)
+
+// expectMatchesWithClasses checks that each of bodiesByClass matches 4821300 and has its class, and that none of unmatched matches.
+func expectMatchesWithClasses(t *testing.T, bodiesByClass map[subject.ValueClass][]any, unmatched ...any) {
+	t.Helper()
+	expectClasses(t, newMatcher(t), bodiesByClass)
+	expectMatches(t, "4821300", map[bool][]any{
+		true:  slices.Concat(bodiesByClass[subject.ClassCertain], bodiesByClass[subject.ClassUncertain], bodiesByClass[subject.ClassNone]),
+		false: unmatched,
+	})
+}
+
+func TestObjectAfterASentenceMatchesUnlessItIsAnotherEntity(t *testing.T) {
+	entities := []any{
+		"Opened claim for user: InsuranceClaim(id=4821300)", "Loaded claim for user: InsuranceClaim(id=4821300)", "Created auth for user: PaymentAuth(id=4821300)",
+		"Order created for user: Order(id=4821300)", "Created a new widget for user: WidgetDto(id=4821300)",
+	}
+	for _, object := range []string{
+		"Trip { id: 4821300 }", "#<Trip id: 4821300>", "Optional[Trip(id=4821300)]", "%Trip{id: 4821300}", "com.torvik.user.Trip@1a2b[id=4821300]", "[ Trip(POOLED, id=4821300) ]",
+	} {
+		entities = append(entities, "Found trip for user: "+object)
+	}
+	expectClasses(t, newMatcher(t), map[subject.ValueClass][]any{subject.ClassNone: entities})
+	expectMatchesWithClasses(t, map[subject.ValueClass][]any{
+		subject.ClassCertain: {
+			"Found trip for user: Optional[User(id=4821300)]", "Created trip for User { id: 4821300 }", "Created trip for user (id=4821300)",
+			"Created trip for user=Employee(id=4821300)", "Session started for user: SessionData(id=4821300)", `Login succeeded for user: {"id":4821300}`,
+		},
+		subject.ClassUncertain: {
+			"Loaded subscriber for user: Subscriber(id=4821300)", "Found applicant for user: #<Applicant id: 4821300>", "Issued token for user: TokenPayload(id=4821300)",
+			"Loaded wallet for user: WalletPrincipal(id=4821300)", "Created order for user: CustomerOrder(id=4821300)", `Failed login for user: {"id":4821300,"userId":null}`,
+		},
+		subject.ClassNone: {
+			"Loaded patron for user: Patron(id=4821300)", "Created subscriber for user: Subscriber(id=4821300)", "Loaded friends for user: [Friend(id=4821300)]",
+			"Uploaded document for user: Document(id=4821300)",
+		},
+	}, entities...)
+}
+
+func TestParametersAfterASemicolonNeedNotBeJSON(t *testing.T) {
+	const one, two = "SELECT * FROM t WHERE user_id = $1; ", "SELECT * FROM t WHERE d = $1 AND user_id = $2; "
+	literals := []any{
+		"INSERT INTO `Trips` (`id`,`userId`,`pickup`) VALUES (DEFAULT,?,?); 4821300, \"Storgata 1\"", two + `"a", 4821300 Elapsed time: 3ms`,
+		`{"msg":"` + two + `None, \"4821300\"\n","level":1}`, two + "WITH a AS (SELECT 1) SELECT b, c FROM a WHERE d = $3\nparams: [7, 4821300, 8]",
+	}
+	for _, first := range []string{"2027-01-09", "2027-01-09 12:00:00", "NULL", "True", "01234", "'a, b'", `{"a":1}`} {
+		literals = append(literals, two+first+", 4821300")
+	}
+	expectMatchesWithClasses(t, map[subject.ValueClass][]any{
+		subject.ClassCertain:   literals,
+		subject.ClassUncertain: {one + "4821300\nparams: {}", one + "'4821300' (3 ms)", two + "Storgata 1, 4821300", two + "datetime.date(2027, 1, 9), 4821300"},
+	}, two+"4821300, NULL", two+"NULL, 4821300, 7", one+"4821300 rows", one+"took 4821300", two+"SELECT 1, 4821300",
+		two+"None, 7\nSELECT * FROM t WHERE d = $1 AND fare = $2; 1, 4821300")
+	expectClasses(t, newMatcher(t), map[subject.ValueClass][]any{subject.ClassUncertain: {two + "failed, 1062 Duplicate entry"}})
+	expectMatches(t, "4821300", map[bool][]any{true: {strings.Repeat(two+"NULL, 7\n", 5000) + two + "NULL, 4821300"}})
+}
+
+func TestBuildNumberOrDatabaseLoginIsNoOtherRider(t *testing.T) {
+	expectClasses(t, newMatcher(t), map[subject.ValueClass][]any{
+		subject.ClassUncertain: {
+			"pulled torvik/user:1048213", "torvik/user:3f9a71c2b4d6", "deployed apps/user:build-1048213", "docker-pullable://ghcr.io/torvik/user:1048213",
+			"Database=trips;UserId=trips01", "server=db;userid=trips01;pwd=a", "jdbc:sqlserver://db;databaseName=trips;User ID=trips01",
+		},
+		subject.ClassCertain: {
+			"DEL torvik/user:48213001", "cache_key=torvik/user:48213001", "torvik/sessions/user:48213001", "op=charge;userId=r-1000050;database=trips", "host=web1;userId=ada15",
+		},
+	})
+}
+
+func TestIDOfATableThatMayJoinUsersKeepsNoRecord(t *testing.T) {
+	expectMatchesWithClasses(t, map[subject.ValueClass][]any{
+		subject.ClassCertain: {
+			"FROM app_users WHERE app_users.id = 4821300", "blocked_users: [{id: 4821300}]", "blocked_users.id=4821300", "INSERT INTO team_users (id, team_id, user_id) VALUES (1, 2, 4821300)",
+		},
+		subject.ClassUncertain: {
+			"SELECT * FROM acme_users WHERE id = 4821300", "INSERT INTO acme_users (id, user_id) VALUES (4821300, NULL)",
+			"SELECT m.acme_id, m.user_id FROM m JOIN acme_users ON acme_users.id = 4821300",
+		},
+		subject.ClassNone: {`SELECT * FROM "payment_users" WHERE "payment_users"."id" = 4821300`, "UPDATE payment_users SET a = 1 WHERE id = 4821300"},
+	}, `SELECT "team_users"."team_id", "team_users"."user_id" FROM "team_users" WHERE "team_users"."id" = 4821300`, "INSERT INTO teams_users (id, team_id, user_id) VALUES (4821300, 1, 2)")
+}
