@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -8,6 +9,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
 func formatLineAt(eventTime time.Time) string {
@@ -158,36 +162,74 @@ func TestEqualLogLinesOfAnSDKThatAGatewayHasQueuedAreAllStored(t *testing.T) {
 	})
 }
 
-func TestRefusedEqualLogLinesAreEachStoredOnceThroughAnyNodes(t *testing.T) {
-	for _, retryHosts := range []string{"member member member", "a b member", "member a b"} {
-		t.Run(retryHosts, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				c := startTestCluster(t)
-				body := formatLineAt(time.Now())
-				c.stallMemberLinks(true, 8*time.Second)
-				c.network.ResetConnections("member")
-				var attempts sync.WaitGroup
-				for range 3 {
-					attempts.Go(func() {
-						if code, _ := c.postLogs("member", "", "application/json", body); code != http.StatusServiceUnavailable {
-							t.Errorf("the first attempt got %d, expected 503", code)
-						}
-					})
+// checkRetriesOfRefusedLines has the member refuse three equal lines, and sends their retries to hosts. After
+// repetitionDelay, it repeats the second retry as if its answer was lost.
+func checkRetriesOfRefusedLines(t *testing.T, hosts []string, repetitionDelay time.Duration) (violation error) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t)
+		body := formatLineAt(time.Now())
+		c.stallMemberLinks(true, 8*time.Second)
+		c.network.ResetConnections("member")
+		var attempts sync.WaitGroup
+		for range 3 {
+			attempts.Go(func() {
+				if code, _ := c.postLogs("member", "", "application/json", body); code != http.StatusServiceUnavailable {
+					t.Errorf("the first attempt got %d, expected 503", code)
 				}
-				attempts.Wait()
-				time.Sleep(10 * time.Second)
-				hosts := strings.Fields(retryHosts)
-				for _, host := range hosts {
-					c.exportLine(body, host)
-					time.Sleep(100 * time.Millisecond)
-				}
-				// The answer to the second retry is lost. For a minute, the node that has refused a line stores each equal request.
-				if time.Sleep(2 * time.Second); hosts[1] == "member" {
-					time.Sleep(time.Minute)
-				}
-				c.exportLine(body, hosts[1])
-				c.expectLogCount(3)
 			})
+		}
+		attempts.Wait()
+		time.Sleep(10 * time.Second)
+		for _, host := range hosts {
+			c.exportLine(body, host)
+			time.Sleep(100 * time.Millisecond)
+		}
+		time.Sleep(repetitionDelay)
+		c.exportLine(body, hosts[1])
+		time.Sleep(5 * time.Second)
+		_, response := c.sendRequest("a", http.MethodPost, "/api/v1/count", `{"signal":"logs"}`, http.StatusOK)
+		switch lineCount := decodeJSON[client.CountResponse](t, response).Count; lineCount {
+		case 3:
+		case 4:
+			violation = errors.New("4 lines are stored, expected 3")
+		default:
+			t.Errorf("%d lines are stored after 4 successes, expected 3", lineCount)
+		}
+	})
+	return violation
+}
+
+func TestRefusedEqualLogLinesAreEachStoredOnceThroughAnyNodes(t *testing.T) {
+	for _, retryHosts := range []string{"a b member", "member a b"} {
+		t.Run(retryHosts, func(t *testing.T) {
+			require.NoError(t, checkRetriesOfRefusedLines(t, strings.Fields(retryHosts), 2*time.Second))
 		})
 	}
+	hosts := strings.Fields("member member member")
+	// journal/equal-log-lines-decidability.md shows why the member cannot tell this retry from a queued line.
+	t.Run("member member member", func(t *testing.T) {
+		require.ExpectFailure(t, "a retry of a log line without an ingest ID can be stored twice after a refusal", checkRetriesOfRefusedLines(t, hosts, 2*time.Second))
+	})
+	t.Run("member member member after a minute", func(t *testing.T) {
+		require.NoError(t, checkRetriesOfRefusedLines(t, hosts, 62*time.Second))
+	})
+}
+
+func TestLateRetriesOfEqualLogLinesThroughOtherNodesAreAllStored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, hosts := startTestCluster(t), strings.Fields("member member a b a c")
+		body := formatLineAt(time.Now())
+		c.stallMemberLinks(true, 8*time.Second)
+		c.network.ResetConnections("member")
+		var attempts sync.WaitGroup
+		for range hosts {
+			attempts.Go(func() { c.postLogs("member", "", "application/json", body) })
+		}
+		attempts.Wait()
+		for _, host := range hosts {
+			time.Sleep(8 * time.Second)
+			c.exportLine(body, host)
+		}
+		c.expectLogCount(len(hosts))
+	})
 }

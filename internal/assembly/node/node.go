@@ -26,6 +26,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/catalog"
 	"github.com/torvik/tombline/internal/roles/membership"
+	"github.com/torvik/tombline/internal/roles/partition"
 )
 
 // Options describes one node.
@@ -80,6 +81,8 @@ type node struct {
 	services
 	// mux holds the routes once the node serves clients.
 	mux *api.Mux
+	// bursts precedes the ingest service, because the node refuses requests while it joins.
+	bursts partition.BurstTracker
 
 	// closers run in reverse order, after the transport has ended every handler.
 	closers []func() error

@@ -31,7 +31,7 @@ import (
 func (n *node) newMux() (*api.Mux, *ingest.Service, error) {
 	ingestService, err := ingest.New(n.env, ingest.Config{
 		ClusterKey: n.agent.ClusterKey(), View: n.agent, Router: n.router, Transport: n.transport, SettlePendingMarkers: n.erasures.SettlePendingMarkers,
-		Clock: n.identity.Clock(), Restorer: n.newRestorer(),
+		Clock: n.identity.Clock(), Restorer: n.newRestorer(), Bursts: &n.bursts,
 	})
 	if err != nil {
 		return nil, nil, err

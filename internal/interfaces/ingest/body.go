@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"errors"
+	"hash/maphash"
 	"io"
 	"net/http"
 	"time"
@@ -110,6 +111,8 @@ type requestBody struct {
 	readBytes  int
 	// err is the first error of the body, io.EOF included.
 	err error
+	// hash, unless nil, has the bytes that were read since trackLines.
+	hash *maphash.Hash
 }
 
 func newRequestBody(w http.ResponseWriter, r *http.Request, start time.Time) *requestBody {
@@ -131,13 +134,22 @@ func (b *requestBody) Read(destination []byte) (count int, err error) {
 		_ = b.controller.SetReadDeadline(deadline) // A test recorder has no deadlines.
 	}
 	count, b.err = b.request.Body.Read(destination)
-	b.readBytes += count
+	if b.readBytes += count; b.readBytes > maxHashedBodyBytes {
+		b.hash = nil
+	} else if b.hash != nil {
+		_, _ = b.hash.Write(destination[:count]) // It never fails.
+	}
 	return count, b.err
+}
+
+// hasUnreadBytes is false for a sender that waits for 100 Continue.
+func (b *requestBody) hasUnreadBytes() bool {
+	return b.err == nil && b.request.Body != http.NoBody && (b.readBytes > 0 || b.request.Header.Get("Expect") == "")
 }
 
 // discard consumes what the sender is still writing.
 func (b *requestBody) discard() {
-	if b.err != nil || b.request.Body == http.NoBody || (b.readBytes == 0 && b.request.Header.Get("Expect") != "") {
+	if !b.hasUnreadBytes() {
 		return
 	}
 	for range maxDiscardBytes / discardChunkBytes {

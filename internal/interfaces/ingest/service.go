@@ -23,7 +23,6 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
-	"github.com/torvik/tombline/internal/base/leanhttp"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/otlp"
@@ -58,6 +57,8 @@ type Config struct {
 	Transport  *transport.Transport
 	Clock      *clusterclock.Clock
 	Restorer   *partition.Restorer
+	// Bursts, unless nil, has the refusals of RefuseHTTP.
+	Bursts *partition.BurstTracker
 	// SettlePendingMarkers returns nil once no read can return a record that
 	// partition.AppendResponse.PendingMarkers links, and otherwise status.Unavailable.
 	SettlePendingMarkers func(ctx context.Context, id cluster.PartitionID, markers string) error
@@ -75,7 +76,6 @@ type Service struct {
 	digester      *digester
 	admission     *admission
 	forwarder     *partition.Forwarder
-	bursts        partition.BurstTracker
 	budget        budget
 	decompressors *decompressors
 	metrics       *metrics
@@ -87,6 +87,7 @@ type Service struct {
 func New(env platform.Env, config Config) (*Service, error) {
 	config.MaxBodyBytes = cmp.Or(config.MaxBodyBytes, MaxBodyBytes)
 	config.BudgetBytes = cmp.Or(config.BudgetBytes, DefaultBudgetBytes)
+	config.Bursts = cmp.Or(config.Bursts, new(partition.BurstTracker))
 	if config.MaxBodyBytes < 0 || config.MaxBodyBytes > MaxBodyBytes {
 		return nil, fmt.Errorf("ingest body limit is %d bytes, expected 1 to %d", config.MaxBodyBytes, MaxBodyBytes)
 	}
@@ -117,14 +118,20 @@ type submission struct {
 	body []byte
 	// gzip, unless nil, is partition.AppendRequest.Gzip.
 	gzip []byte
+	// lines is nil unless the request has logs and no ingest ID.
+	lines *trackedLines
 }
 
 func (s submission) hashCaller() uint32 { return crc32.ChecksumIEEE([]byte(s.caller)) }
 
 // receive reads the body of request from source and submits it. A batch that has left pending markers
 // then waits until they are settled (I14), outside the admission window and without its buffers.
-func (s *Service) receive(source *requestBody, declaredBytes int64, encoding compression, request submission) (*partition.AppendResponse, error) {
-	response, err := s.receiveBatch(source, declaredBytes, encoding, request)
+func (s *Service) receive(source *requestBody, declaredBytes int64, encoding compression, request submission) (response *partition.AppendResponse, err error) {
+	if request.signal == record.Logs && request.ingestID == "" {
+		request.lines = trackLines(source, declaredBytes)
+		defer func() { s.recordLineOutcome(request.lines, response, err) }()
+	}
+	response, err = s.receiveBatch(source, declaredBytes, encoding, request)
 	if err != nil || response == nil || response.PendingMarkers == "" {
 		return response, err
 	}
@@ -242,26 +249,10 @@ func (s *Service) convertAndAppend(ctx context.Context, memory *reservation, req
 	if err := memory.grow(parseExpansionFactor*(len(forwarded.Body)+forwarded.ScopeCopyBytes) + record.RowBytes*recordCount); err != nil {
 		return nil, err
 	}
-	if forwarded.IDIsDerived && request.signal == record.Logs {
-		return s.appendLogsWithoutID(ctx, memory, forwarded, len(request.body))
+	if request.lines != nil {
+		s.identifyLines(request.lines, forwarded)
 	}
 	return s.appendRequest(ctx, memory, forwarded, len(request.body))
-}
-
-// appendLogsWithoutID is appendRequest for a payload that may be a retry or a repeated log line.
-func (s *Service) appendLogsWithoutID(ctx context.Context, memory *reservation, forwarded *partition.AppendRequest, bodyBytes int) (*partition.AppendResponse, error) {
-	if forwarded.ReceivedAt = time.Duration(s.config.Clock.Now().UnixNano()); leanhttp.HasClientClosed(ctx) {
-		forwarded.Arrival = partition.ArrivalAbandoned
-		return s.appendRequest(ctx, memory, forwarded, bodyBytes)
-	}
-	var delivered *partition.AppendResponse
-	endRequest := s.bursts.BeginRequest(forwarded, s.getWallTime())
-	defer func() { endRequest(delivered) }()
-	response, err := s.appendRequest(ctx, memory, forwarded, bodyBytes)
-	if !leanhttp.HasClientClosed(ctx) {
-		delivered = response
-	}
-	return response, err
 }
 
 // appendRequest returns the answer of the leader to forwarded, whose sender's body has bodyBytes.

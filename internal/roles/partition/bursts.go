@@ -1,7 +1,10 @@
 package partition
 
 import (
+	"cmp"
 	"maps"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 )
@@ -12,6 +15,8 @@ const (
 	// Above maxBurstCount, a burst is not kept for its unanswered requests.
 	maxBurstCount      = 100_000
 	burstSweepInterval = time.Second
+	// maxPolledRequestCount bounds the system calls of one request. The oldest requests time out first.
+	maxPolledRequestCount = 32
 )
 
 // burst describes the recent log requests with one payload and no ingest ID. Each line among them has an ordinal.
@@ -25,16 +30,22 @@ type burst struct {
 	receivedAt, storedAt, failedAt time.Time
 	inFlightCount                  int
 	// ordinalCount is the maximum that nextOrdinal has had.
-	nextOrdinal, ordinalCount uint32
-	// unanswered holds the requests that got no success. Their senders will retry.
-	unanswered []unansweredRequest
+	nextOrdinal, ordinalCount uint64
+	// waiting holds the requests in flight whose senders were not seen to leave, oldest first.
+	waiting []*lineRequest
+	// unanswered holds the requests that got no success, or can get none. Their senders will retry.
+	unanswered []*lineRequest
 	// wallTime is the time at which the age of the lines is measured. A failure fixes it until the burst ends.
 	wallTime time.Time
 }
 
-type unansweredRequest struct {
-	ordinal    uint32
-	receivedAt time.Time
+// lineRequest is one attempt to store a line.
+type lineRequest struct {
+	ordinal, nonce uint64
+	// repeatsBurst is set if ordinal is also that of a line in an earlier burst of several.
+	repeatsBurst  bool
+	receivedAt    time.Time
+	hasSenderLeft func() bool
 }
 
 func (b *burst) expectsRetry() bool {
@@ -45,32 +56,76 @@ func (b *burst) isActive() bool {
 	return min(time.Since(b.receivedAt), time.Since(b.storedAt)) <= maxRepetitionInterval
 }
 
+// isExpired holds early for a single line without a failure, so that its next request is a replay even if it is refused.
+func (b *burst) isExpired(isTrackerFull bool) bool {
+	isRetained := b.expectsRetry() || b.ordinalCount > 1 && time.Since(b.storedAt) <= unansweredRetention
+	return b.inFlightCount == 0 && !b.isActive() && (isTrackerFull || !isRetained)
+}
+
+func (b *burst) updateWallTime(now time.Time) {
+	if !b.expectsRetry() && (b.failedAt.IsZero() || !b.isActive()) {
+		b.wallTime = now
+	}
+}
+
+func (b *burst) recordFailure() { b.failedAt, b.nextOrdinal = time.Now(), b.ordinalCount }
+
+// removeWaiting reports whether line was in b.waiting.
+func (b *burst) removeWaiting(line *lineRequest) bool {
+	index := slices.Index(b.waiting, line)
+	if index >= 0 {
+		b.waiting = slices.Delete(b.waiting, index, index+1)
+	}
+	return index >= 0
+}
+
+// failRequest offers the ordinal of line to the next request, once, unless another line has it too.
+func (b *burst) failRequest(line *lineRequest) {
+	b.recordFailure()
+	if b.removeWaiting(line) && !line.repeatsBurst && !slices.ContainsFunc(b.unanswered, func(other *lineRequest) bool { return other.ordinal == line.ordinal }) {
+		line.hasSenderLeft, b.unanswered = nil, append(b.unanswered, line)
+	}
+}
+
 // BurstTracker lets a receiving node give equal log lines IDs of their own, and a retry the ID of a line that
 // it has not acknowledged. Each line then has an idempotency record, which outlasts queues and elections.
 type BurstTracker struct {
 	mutex   sync.Mutex
 	sweptAt time.Time
 	bursts  map[Digest]*burst
+	// burstsByBodyHash finds the burst of a request that is refused before it is decompressed.
+	burstsByBodyHash map[uint64]*burst
 }
 
-// BeginRequest sets the ID and the Arrival of request, a log request without an ingest ID whose sender waits. now is the
-// wall time. The caller must call endRequest with the response, or with nil if the sender gets no success.
-func (t *BurstTracker) BeginRequest(request *AppendRequest, now time.Time) (endRequest func(*AppendResponse)) {
-	b, ordinal, wallTime := t.assignOrdinal(request, now)
-	receivedAt, isRetry := time.Now(), request.Arrival == ArrivalRetry || request.Arrival == ArrivalReassigned
-	if ordinal > 0 && !isRetry && !request.canBeEmittedTwice(wallTime) {
-		ordinal = 0
+// BeginRequest sets the ID, the Arrival and the LineNonce of request, a log request without an ingest ID. bodyHash
+// identifies its body as received, or is 0, and now is the wall time. The caller must call endRequest with the
+// response, or with nil if the sender gets no success. Until then, any goroutine may call hasSenderLeft.
+func (t *BurstTracker) BeginRequest(request *AppendRequest, bodyHash uint64, now time.Time, hasSenderLeft func() bool) (endRequest func(*AppendResponse)) {
+	if hasSenderLeft() {
+		request.Arrival = ArrivalAbandoned
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.findBurstLocked(&request.PayloadDigest, bodyHash, now).recordFailure()
+		return func(*AppendResponse) {}
 	}
-	if ordinal > 0 {
-		request.ID = deriveIDInSlot(request.PayloadDigest, "line %d", ordinal)
+	b, line, wallTime := t.assignOrdinal(request, bodyHash, now)
+	isRetry := request.Arrival.isRetry()
+	if line.ordinal > 0 && !isRetry && !request.canBeEmittedTwice(wallTime) {
+		line.ordinal = 0
 	}
+	if request.LineNonce = line.nonce; line.ordinal > 0 {
+		request.ID = deriveIDInSlot(request.PayloadDigest, "line %d", line.ordinal)
+	}
+	t.mutex.Lock()
+	line.hasSenderLeft, b.waiting = hasSenderLeft, append(b.waiting, line)
+	t.mutex.Unlock()
 	return func(response *AppendResponse) {
+		isAcknowledged := response != nil && !hasSenderLeft()
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		switch b.inFlightCount--; {
-		case response == nil:
-			b.failedAt, b.unanswered = time.Now(), append(b.unanswered, unansweredRequest{ordinal, receivedAt})
-			b.nextOrdinal = b.ordinalCount
+		case !isAcknowledged || !b.removeWaiting(line):
+			b.failRequest(line)
 		case !response.Replayed || isRetry:
 			b.storedAt = time.Now()
 		case b.inFlightCount == 0:
@@ -80,35 +135,75 @@ func (t *BurstTracker) BeginRequest(request *AppendRequest, now time.Time) (endR
 	}
 }
 
-func (t *BurstTracker) assignOrdinal(request *AppendRequest, now time.Time) (b *burst, ordinal uint32, wallTime time.Time) {
+// RecordRefusal replaces BeginRequest for a request that is refused earlier, and that its sender will retry.
+func (t *BurstTracker) RecordRefusal(bodyHash uint64, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	// An overload must not evict the bursts that have ordinals.
+	if t.sweepLocked(); bodyHash != 0 && (len(t.burstsByBodyHash) < maxBurstCount/2 || t.burstsByBodyHash[bodyHash] != nil) {
+		t.findBurstLocked(nil, bodyHash, now).recordFailure()
+	}
+}
+
+// findBurstLocked returns the burst of payload, unless that is nil, or else that of bodyHash, or else a new one.
+func (t *BurstTracker) findBurstLocked(payload *Digest, bodyHash uint64, now time.Time) *burst {
 	t.sweepLocked()
-	if b = t.bursts[request.PayloadDigest]; b == nil {
+	discardExpired := func(b *burst) *burst {
+		if b == nil || b.isExpired(false) {
+			return nil
+		}
+		return b
+	}
+	b := discardExpired(t.burstsByBodyHash[bodyHash])
+	if payload != nil {
+		b = cmp.Or(discardExpired(t.bursts[*payload]), b)
+	}
+	if b == nil {
 		b = new(burst)
-		t.bursts[request.PayloadDigest] = b
 	}
-	if !b.expectsRetry() && (b.failedAt.IsZero() || !b.isActive()) {
-		b.wallTime = now
+	if payload != nil {
+		t.bursts[*payload] = b
 	}
-	switch b.inFlightCount++; {
-	case len(b.unanswered) > 0:
-		b.receivedAt = time.Now()
+	if bodyHash != 0 {
+		t.burstsByBodyHash[bodyHash] = b
+	}
+	b.updateWallTime(now)
+	return b
+}
+
+func (t *BurstTracker) assignOrdinal(request *AppendRequest, bodyHash uint64, now time.Time) (b *burst, line *lineRequest, wallTime time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	b = t.findBurstLocked(&request.PayloadDigest, bodyHash, now)
+	for index := 0; len(b.unanswered) == 0 && index < min(len(b.waiting), maxPolledRequestCount); index++ {
+		if b.waiting[index].hasSenderLeft() {
+			b.failRequest(b.waiting[index])
+		}
+	}
+	if !b.isActive() && !b.expectsRetry() {
+		b.nextOrdinal, b.unanswered = 0, nil
+	}
+	b.inFlightCount++
+	if b.receivedAt = time.Now(); len(b.unanswered) > 0 {
 		oldest := b.unanswered[0]
 		if b.unanswered, request.Arrival = b.unanswered[1:], ArrivalRetry; time.Since(oldest.receivedAt) <= maxRepetitionInterval {
 			request.Arrival = ArrivalReassigned
 		}
-		return b, oldest.ordinal, b.wallTime
-	case !b.isActive() && !b.expectsRetry():
-		b.nextOrdinal = 0
+		return b, &lineRequest{ordinal: oldest.ordinal, nonce: oldest.nonce, receivedAt: b.receivedAt}, b.wallTime
 	}
 	if time.Since(b.storedAt) <= maxRepetitionInterval {
 		request.Arrival = ArrivalRepeated
 	}
-	b.receivedAt = time.Now()
+	line = &lineRequest{ordinal: b.nextOrdinal, nonce: max(rand.Uint64(), 1), repeatsBurst: b.ordinalCount > max(b.nextOrdinal, 1), receivedAt: b.receivedAt}
+	if line.ordinal > 0 && b.expectsRetry() {
+		// Another node, or this one before a restart, may have stored the next ordinal for another line.
+		line.ordinal, request.Arrival = line.nonce, ArrivalAfterFailure
+	} else if b.expectsRetry() {
+		request.Arrival = ArrivalRetry
+	}
 	b.nextOrdinal++
 	b.ordinalCount = max(b.ordinalCount, b.nextOrdinal)
-	return b, b.nextOrdinal - 1, b.wallTime
+	return b, line, b.wallTime
 }
 
 func (t *BurstTracker) sweepLocked() {
@@ -116,12 +211,15 @@ func (t *BurstTracker) sweepLocked() {
 		return
 	}
 	if t.sweptAt = time.Now(); t.bursts == nil {
-		t.bursts = map[Digest]*burst{}
+		t.bursts, t.burstsByBodyHash = map[Digest]*burst{}, map[uint64]*burst{}
 	}
-	isFull := len(t.bursts) > maxBurstCount
-	maps.DeleteFunc(t.bursts, func(_ Digest, b *burst) bool {
-		return b.inFlightCount == 0 && (isFull || !b.expectsRetry()) && !b.isActive()
-	})
+	deleteExpiredBursts(t.bursts)
+	deleteExpiredBursts(t.burstsByBodyHash)
+}
+
+func deleteExpiredBursts[Key comparable](bursts map[Key]*burst) {
+	isFull := len(bursts) > maxBurstCount
+	maps.DeleteFunc(bursts, func(_ Key, b *burst) bool { return b.isExpired(isFull) })
 }
 
 func (r *AppendRequest) canBeEmittedTwice(now time.Time) bool {

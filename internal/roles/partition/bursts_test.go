@@ -29,8 +29,6 @@ type burstModel struct {
 	// remainingRefusalCount bounds the history. queuedLineCount is the number of lines without a first attempt.
 	remainingRefusalCount, queuedLineCount int
 	storedCount, acknowledgedCount         int
-	// ambiguousCount is the number of retries of ordinal 0 that the leader stored again, as it must for a line of another node.
-	ambiguousCount int
 }
 
 func newBurstModel(seed uint64) *burstModel {
@@ -54,21 +52,22 @@ func (m *burstModel) runEvents() {
 	}
 }
 
-func (m *burstModel) beginRequest() (*AppendRequest, func(*AppendResponse)) {
-	request := &AppendRequest{
+func (m *burstModel) newRequest() *AppendRequest {
+	return &AppendRequest{
 		ID: Digest{1}, PayloadDigest: Digest{1}, IDIsDerived: true, Signal: record.Logs, Body: m.body, RecordCount: 1,
 		ReceivedAt: time.Duration(time.Now().UnixNano()),
 	}
-	return request, m.tracker.BeginRequest(request, time.Now())
+}
+
+func (m *burstModel) beginRequest() (*AppendRequest, func(*AppendResponse)) {
+	request := m.newRequest()
+	return request, m.tracker.BeginRequest(request, 0, time.Now(), func() bool { return false })
 }
 
 func (m *burstModel) appendRequest(request *AppendRequest) *AppendResponse {
 	isDuplicate := m.storedIDs[request.ID]
 	if isRepetition := request.canBeEmittedTwice(time.Now()) && m.emissions.recordArrival(request, time.Now(), isDuplicate); isDuplicate && !isRepetition {
 		return &AppendResponse{Replayed: true}
-	}
-	if isDuplicate && request.ID == request.PayloadDigest && request.Arrival == ArrivalRetry {
-		m.ambiguousCount++
 	}
 	m.storedIDs[request.ID] = true
 	m.storedCount++
@@ -118,7 +117,7 @@ func TestEachAcknowledgedEqualLineIsStoredInAnyInterleaving(t *testing.T) {
 			m.remainingRefusalCount, m.queuedLineCount = m.random.IntN(20), m.random.IntN(30)
 			m.sendLine()
 			m.runEvents()
-			expectedCount := m.acknowledgedCount + m.ambiguousCount
+			expectedCount := m.acknowledgedCount
 			if m.storedCount != expectedCount {
 				t.Fatalf("seed %d: %d lines are stored, expected %d", seed, m.storedCount, expectedCount)
 			}
@@ -188,21 +187,71 @@ func TestSecondRetryOfARefusedLineIsAReplay(t *testing.T) {
 	require.ExpectFailure(t, duplicateAfterRefusalIssue, violation)
 }
 
-func TestFirstLineThatIsStoredButRefusedDuringABurstIsStoredOnce(t *testing.T) {
-	var violation error
+// refuseStoredFirstLine sends three lines. The retry of the first, which was stored, follows the third at once.
+func refuseStoredFirstLine(t *testing.T, isLeaderReplaced bool) (violation error) {
 	synctest.Test(t, func(*testing.T) {
 		m := newBurstModel(0)
 		request, endRequest := m.beginRequest()
-		m.appendRequest(request)
+		if m.appendRequest(request); isLeaderReplaced {
+			m.emissions = new(recentEmissions)
+		}
+		time.Sleep(500 * time.Millisecond)
+		m.sendWithoutFault()
 		time.Sleep(500 * time.Millisecond)
 		m.sendWithoutFault()
 		endRequest(nil)
-		// A third line, and the retry of the first.
-		for range 2 {
-			time.Sleep(500 * time.Millisecond)
-			m.sendWithoutFault()
-		}
+		time.Sleep(500 * time.Millisecond)
+		m.sendWithoutFault()
 		violation = m.checkStoredCount(3)
 	})
-	require.ExpectFailure(t, duplicateAfterRefusalIssue, violation)
+	return violation
+}
+
+func TestFirstLineThatIsStoredButRefusedDuringABurstIsStoredOnce(t *testing.T) {
+	require.NoError(t, refuseStoredFirstLine(t, false))
+	require.NoError(t, refuseStoredFirstLine(t, true))
+}
+
+func TestRefusedLinesThatFollowAStoredBurstAreStored(t *testing.T) {
+	// After a single line, the refused request may be its retry.
+	for _, testCase := range []struct{ firstCount, refusedCount, expectedCount int }{{10, 8, 18}, {2, 8, 10}, {1, 1, 1}} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newBurstModel(0)
+			for range testCase.firstCount {
+				m.sendWithoutFault()
+			}
+			time.Sleep(3 * time.Second)
+			endFunctions := make([]func(*AppendResponse), testCase.refusedCount)
+			for index := range endFunctions {
+				_, endFunctions[index] = m.beginRequest()
+			}
+			for _, endRequest := range endFunctions {
+				endRequest(nil)
+			}
+			for range testCase.refusedCount {
+				time.Sleep(time.Second)
+				m.sendWithoutFault()
+			}
+			require.NoError(t, m.checkStoredCount(testCase.expectedCount))
+		})
+	}
+}
+
+func TestRefusalsOfAnOverloadEvictNoBurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newBurstModel(0)
+		_, endRequest := m.beginRequest()
+		endRequest(nil)
+		for bodyHash := range uint64(2 * maxBurstCount) {
+			m.tracker.RecordRefusal(bodyHash, time.Now())
+		}
+		if burstCount := len(m.tracker.burstsByBodyHash); burstCount > maxBurstCount {
+			t.Errorf("the tracker has %d bursts, expected at most %d", burstCount, maxBurstCount)
+		}
+		for range 2 {
+			time.Sleep(2 * time.Second)
+			m.sendWithoutFault()
+		}
+		require.NoError(t, m.checkStoredCount(2))
+	})
 }

@@ -34,7 +34,11 @@ const (
 	ArrivalRetry
 	// ArrivalReassigned is ArrivalRetry within maxRepetitionInterval of that request, whose line it must not repeat.
 	ArrivalReassigned
+	// ArrivalAfterFailure is a request that has a new ID, because an equal one has failed within unansweredRetention.
+	ArrivalAfterFailure
 )
+
+func (k ArrivalKind) isRetry() bool { return k == ArrivalRetry || k == ArrivalReassigned }
 
 // canBeEmittedTwice reports whether rows are recent log lines of a logger with a clock of milliseconds.
 func canBeEmittedTwice(rows []record.Row, now time.Time) bool {
@@ -60,6 +64,25 @@ type emission struct {
 	receivedAt time.Duration
 	// expectsRetry is set from a stored ArrivalAbandoned until the next request whose sender waits.
 	expectsRetry bool
+	// lineNonce is AppendRequest.LineNonce.
+	lineNonce uint64
+	// retriedAt, under the ID of a payload, is when another line than its first last arrived after a failure.
+	retriedAt time.Time
+}
+
+// hasOutstandingLines reports whether the payload of e has several lines, whose retries can reach any node at any time.
+func (e emission) hasOutstandingLines() bool {
+	return time.Since(e.retriedAt) <= unansweredRetention
+}
+
+// isOwnLine reports whether another attempt of the node of request, a duplicate, counts as the one that has stored its ID.
+func (e emission) isOwnLine(request *AppendRequest) bool {
+	if request.Arrival == ArrivalReassigned || request.Arrival == ArrivalAfterFailure {
+		return true
+	} else if e.lineNonce == 0 {
+		return request.Arrival == ArrivalRetry
+	}
+	return e.lineNonce == request.LineNonce
 }
 
 // isNear reports whether request, which the leader got at arrivedAt, is too close to e for a retry.
@@ -86,6 +109,11 @@ type recentEmissions struct {
 func (e *recentEmissions) findLocked(id Digest) emission {
 	if time.Since(e.rotatedAt) >= emissionRetention {
 		e.rotatedAt, e.current, e.previous = time.Now(), map[Digest]emission{}, e.current
+		for payload, last := range e.previous {
+			if !last.retriedAt.IsZero() && last.hasOutstandingLines() {
+				e.current[payload] = last
+			}
+		}
 	}
 	if last, isFound := e.current[id]; isFound {
 		return last
@@ -99,21 +127,26 @@ func (e *recentEmissions) recordArrival(request *AppendRequest, arrivedAt time.T
 	defer e.mutex.Unlock()
 	last, lastOfPayload := e.findLocked(request.ID), e.findLocked(request.PayloadDigest)
 	continuesBurst := request.Arrival == ArrivalRepeated || request.Arrival != ArrivalRetry && lastOfPayload.isNear(request, arrivedAt)
+	if request.Arrival == ArrivalAfterFailure || request.Arrival.isRetry() && request.ID != request.PayloadDigest {
+		lastOfPayload.retriedAt = arrivedAt
+		e.current[request.PayloadDigest] = lastOfPayload
+	}
 	switch {
-	case isDuplicate && last.expectsRetry && request.Arrival != ArrivalAbandoned:
+	case !isDuplicate:
+	case request.Arrival == ArrivalAbandoned:
+		return false
+	case last.expectsRetry:
 		// After a pause, a node reads an attempt and its retry together.
-		last.expectsRetry = false
+		last.expectsRetry, last.lineNonce = false, request.LineNonce
 		e.current[request.ID] = last
 		return false
-	case isDuplicate && request.Arrival == ArrivalReassigned:
-		return false
-	case isDuplicate && (request.Arrival == ArrivalAbandoned || !continuesBurst && !last.isNear(request, arrivedAt)):
+	case last.isOwnLine(request), !continuesBurst && !last.isNear(request, arrivedAt) && !lastOfPayload.hasOutstandingLines():
 		return false
 	}
 	if continuesBurst {
 		e.current[request.PayloadDigest] = lastOfPayload.extendTo(request, arrivedAt)
 	}
-	last.expectsRetry = request.Arrival == ArrivalAbandoned
+	last.expectsRetry, last.lineNonce = request.Arrival == ArrivalAbandoned, request.LineNonce
 	e.current[request.ID] = last.extendTo(request, arrivedAt)
 	return isDuplicate
 }

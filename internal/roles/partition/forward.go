@@ -83,7 +83,7 @@ func (r *AppendRequest) appendSummary(dst []byte, parsed otlp.ParseResult) []byt
 	}
 	dst = codec.AppendSized(append(dst, parsed.RejectedCause...), r.resentLinks)
 	dst = codec.AppendSized(codec.AppendSized(dst, r.resentOutcome), r.resentDrops)
-	return binary.AppendUvarint(dst, uint64(r.ReceivedAt))
+	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.ReceivedAt)), r.LineNonce)
 }
 
 // UnmarshalBinary decodes the output of AppendBinary, except for the rows. r aliases data.
@@ -101,7 +101,7 @@ func (r *AppendRequest) UnmarshalBinary(data []byte) error {
 		parsed:    otlp.ParseResult{HasAnonymousRecord: decoder.ReadUvarint() != 0, RejectedCount: int(uint32(decoder.ReadUvarint()))},
 	}
 	r.forwarded.parsed.RejectedCause, r.resentLinks, r.resentOutcome = string(decoder.ReadSized()), decoder.ReadSized(), decoder.ReadSized()
-	r.resentDrops, r.ReceivedAt = decoder.ReadSized(), time.Duration(decoder.ReadUvarint())
+	r.resentDrops, r.ReceivedAt, r.LineNonce = decoder.ReadSized(), time.Duration(decoder.ReadUvarint()), decoder.ReadUvarint()
 	if r.forwarded.payload = decoder.Data; decoder.Failed {
 		return errTruncatedMessage
 	}

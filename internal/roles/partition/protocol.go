@@ -35,6 +35,8 @@ type AppendRequest struct {
 	Arrival       ArrivalKind
 	// ReceivedAt is the cluster uptime at which a node received a log request without an ingest ID, and else 0.
 	ReceivedAt time.Duration
+	// LineNonce, unless 0, is common to the attempts of one node to store one log line without an ingest ID.
+	LineNonce uint64
 	// IsLookup asks only for the first answer of ID, or its conflict. If ID is unused, the error is status.NotFound.
 	IsLookup bool
 	// CallerHash identifies the name of the sender's token, for its share of an overloaded leader.
