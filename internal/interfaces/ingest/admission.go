@@ -76,6 +76,7 @@ type ticket struct {
 	queuedAt time.Time
 	// admittedAt is zero until the request enters the window.
 	admittedAt time.Time
+	isFinished bool
 }
 
 func newAdmission(budgetBytes int64, coreCount int) *admission {
@@ -171,11 +172,14 @@ func (a *admission) waitForWindow(ctx context.Context, t *ticket, receivedBytes,
 	}
 }
 
-// finish ends the passage of t. bodyBytes is the decompressed size, and isStored is set after a commit.
+// finish ends the passage of t, once. bodyBytes is the decompressed size, and isStored is set after a commit.
 func (a *admission) finish(t *ticket, bodyBytes int, isStored bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if t.admittedAt.IsZero() {
+	if t.isFinished {
+		return
+	}
+	if t.isFinished = true; t.admittedAt.IsZero() {
 		a.dequeue(t)
 		return
 	}

@@ -12,7 +12,7 @@ import (
 func (s *Service) submitGzip(ctx context.Context, memory *reservation, request submission, input []byte, bodyBytes int) (*partition.AppendResponse, error) {
 	if request.ingestID != "" {
 		forwarded := &partition.AppendRequest{Signal: request.signal, ID: s.digester.digestIngestID(request.ingestID), Gzip: input, CallerHash: request.hashCaller()}
-		return s.appendRequest(ctx, memory, forwarded, bodyBytes)
+		return s.appendRequest(ctx, memory, request.passage, forwarded, bodyBytes)
 	}
 	// Without an ingest ID, only the digest of the body tells its partition.
 	body := &bodyBuffer{memory: memory}

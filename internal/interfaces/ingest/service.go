@@ -19,7 +19,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -79,8 +78,7 @@ type Service struct {
 	budget        budget
 	decompressors *decompressors
 	metrics       *metrics
-	// restorationCount is the number of retries whose batches are being read.
-	restorationCount atomic.Int32
+	restorations  *restorationLimiter
 }
 
 // New returns a Service. A zero limit in config takes its default.
@@ -102,6 +100,7 @@ func New(env platform.Env, config Config) (*Service, error) {
 	s.budget.limitBytes = config.BudgetBytes
 	s.forwarder = partition.NewForwarder(config.Router, config.Transport)
 	s.admission = newAdmission(config.BudgetBytes, platform.GetCoreCount())
+	s.restorations = newRestorationLimiter(config.BudgetBytes)
 	s.metrics = newMetrics(env, &s.budget, s.admission)
 	return s, nil
 }
@@ -119,7 +118,8 @@ type submission struct {
 	// gzip, unless nil, is partition.AppendRequest.Gzip.
 	gzip []byte
 	// lines is nil unless the request has logs and no ingest ID.
-	lines *trackedLines
+	lines   *trackedLines
+	passage *ticket
 }
 
 func (s submission) hashCaller() uint32 { return crc32.ChecksumIEEE([]byte(s.caller)) }
@@ -154,6 +154,7 @@ func (s *Service) receiveBatch(source *requestBody, declaredBytes int64, encodin
 	if err != nil {
 		return nil, err
 	}
+	request.passage = passage
 	bodyBytes := 0
 	defer func() { s.admission.finish(passage, bodyBytes, response != nil && !response.Replayed) }()
 	memory := &reservation{budget: &s.budget}
@@ -252,17 +253,17 @@ func (s *Service) convertAndAppend(ctx context.Context, memory *reservation, req
 	if request.lines != nil {
 		s.identifyLines(request.lines, forwarded)
 	}
-	return s.appendRequest(ctx, memory, forwarded, len(request.body))
+	return s.appendRequest(ctx, memory, request.passage, forwarded, len(request.body))
 }
 
 // appendRequest returns the answer of the leader to forwarded, whose sender's body has bodyBytes.
-func (s *Service) appendRequest(ctx context.Context, memory *reservation, forwarded *partition.AppendRequest, bodyBytes int) (*partition.AppendResponse, error) {
+func (s *Service) appendRequest(ctx context.Context, memory *reservation, passage *ticket, forwarded *partition.AppendRequest, bodyBytes int) (*partition.AppendResponse, error) {
 	response, err := s.forward(ctx, forwarded, bodyBytes+forwarded.ScopeCopyBytes)
 	if err != nil {
 		return nil, convertAppendError(err, forwarded.IDIsDerived)
 	}
 	if response.PartialLossCount > 0 {
-		if err := s.restoreBatch(ctx, memory, forwarded, response, bodyBytes); err != nil {
+		if err := s.restoreBatch(ctx, memory, passage, forwarded, response, bodyBytes); err != nil {
 			return nil, err
 		}
 	}
