@@ -21,7 +21,6 @@ The checker was changed after six histories. Two had errors in its model of drop
 ## Untried leads
 
 - A storage replica without a leader can repair a damaged segment from a peer of a lost history.
-- Retries get 503 for over a minute after a partial loss, while a node restores 4 batches at a time. Four histories showed it, and it has no test.
 - A replaced storage copy is deleted if both members are attested.
 - `inspect` once called an export part of a running node damaged, without a fault.
 - `ResetIfSlow` resets a whole HTTP/2 connection. `fetchTopRows` may undercount shared resources.

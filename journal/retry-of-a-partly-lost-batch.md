@@ -33,4 +33,4 @@ A record can be stored twice if a second recovery gives up the whole batch but n
 
 **Tests.** The scenarios `retry-of-a-partly-lost-batch`, `retry-of-a-partly-lost-regrouped-batch` and `retry-of-a-resent-batch-after-a-partial-loss`. The one above is the expected failure.
 
-**Cost.** After the loss of a row shard, the first retry of any batch that was regrouped by then scans its period of event time. It gets 503 while reads fail, or while its node restores 4 others. The independent check of the core saw that last for over a minute, when each scan still forced a cut. A regrouped batch now needs none. Restored records have a new position and arrival. The answer of the leader grows by 4 bytes.
+**Cost.** After the loss of a row shard, the first retry of any batch that was regrouped by then scans its period of event time. It gets 503 while reads fail, or beyond [the limits of its node](restorations-waited-in-turn.md). Restored records have a new position and arrival. The answer of the leader grows by 4 bytes.
