@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/test/harness"
 )
 
@@ -134,4 +135,20 @@ func TestExpiredRecordKeepsItsLinkUnderALaterAlias(t *testing.T) {
 	waitForLogExpiry(t, entry, "trip", sentAt, 1)
 	waitUntilErased(t, entry, fileErasure(t, entry, "r-1"))
 	expectTraceLogCounts(t, entry, map[string]int{"trip": 0})
+}
+
+func TestRecordRemovedBeforeItsAliasLinksAndSharesItsTrace(t *testing.T) {
+	t.Parallel()
+	entry := harness.StartCluster(t, harness.Options{Config: "cut_interval: 100ms\n"}).Nodes[0]
+	sendTraceLogs(t, entry, "trip", laterAlias+"="+inviter, "address")
+	jobRiders := sendAliasedJob(t, entry, "job", 8, laterAlias+"="+inviter)
+	waitUntilErased(t, entry, fileErasure(t, entry, inviter))
+	addLaterAlias(t, entry)
+	eraseTogether(t, entry, jobRiders[0])
+	var violation error
+	tripCount, jobCount := countRecords(t, entry, client.SignalLogs, "label", "trip"), countRecords(t, entry, client.SignalLogs, "label", "job")
+	if tripCount != 0 || jobCount != len(jobRiders) {
+		violation = fmt.Errorf("the trip has %d records and the job %d, expected 0 and %d", tripCount, jobCount, len(jobRiders))
+	}
+	require.ExpectFailure(t, "a record that a match without a key has removed leaves no evidence for a later alias", violation)
 }

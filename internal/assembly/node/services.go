@@ -113,7 +113,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 			Directory: n.getPath(datadir.Exports), Transport: n.transport, Control: n.controlClient, Tombstones: n.tombstones,
 			DownloadDirectory: n.getPath(datadir.Downloads), GetUptime: n.identity.Clock().GetUptime,
 			Engine: n.engine, RecordDownload: n.erasures.RecordDownload, DiskSpace: n.disk,
-			NewOwnerResolver: finder.NewOwnerResolver,
+			NewOwnerResolver: finder.NewOwnerResolver, Retention: n.Config.Retention,
 		})
 		if err != nil {
 			return err

@@ -18,6 +18,8 @@ const (
 type fieldKey struct {
 	message *wire.Message
 	hash    record.ValueHash
+	// hasNoVariant is set if the findings are the same for every scanner.acceptVariant.
+	hasNoVariant bool
 }
 
 type fieldCache struct {
@@ -32,18 +34,18 @@ func (s *scanner) scanInherited(message *wire.Message, content []byte) {
 	var key fieldKey
 	cache := &s.largeFields
 	if usesCache {
-		key = fieldKey{message, record.HashValue(content)}
+		key = fieldKey{message, record.HashValue(content), s.acceptVariant != nil}
 		if cached, isCached := cache.findingsByKey[key]; isCached {
 			s.findings = append(s.findings, cached...)
 			return
 		}
 	}
 	start := len(s.findings)
-	s.tokenRank = rankInheritedToken
+	s.tokenRank, s.hasVariant = rankInheritedToken, false
 	s.scanMessage(message, content)
 	s.tokenRank = rankMention
 	ordered := orderFindings(s.findings[start:])
-	if s.findings = s.findings[:start+len(ordered)]; !usesCache || s.remainingProbes < 0 {
+	if s.findings = s.findings[:start+len(ordered)]; !usesCache || s.remainingProbes < 0 || s.hasVariant {
 		return
 	}
 	if cache.findingsByKey == nil || cache.findingCount > maxCachedFindingCount {

@@ -30,8 +30,9 @@ func (f *sharedField) isFor(content []byte) bool {
 
 // scanner holds the state of one call of a Matcher.
 type scanner struct {
-	// acceptVariant is the argument of appendNamedSubjects.
+	// acceptVariant is the argument of appendNamedSubjects. Each call of it sets hasVariant.
 	acceptVariant func(Variant) bool
+	hasVariant    bool
 
 	matcher  *Matcher
 	findings []finding
@@ -150,11 +151,8 @@ func (s *scanner) scanShared(field *sharedField, message *wire.Message, content 
 		}
 		return
 	}
-	// s.largeFields keeps these findings for other calls.
-	start, acceptVariant := len(s.findings), s.acceptVariant
-	s.acceptVariant = nil
+	start := len(s.findings)
 	s.scanInherited(message, content)
-	s.acceptVariant = acceptVariant
 	ordered := s.findings[start:]
 	kept := s.omitTokens(ordered)
 	s.findings = s.findings[:start+len(kept)]

@@ -2,9 +2,11 @@ package subject
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"slices"
 	"strings"
 
+	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
@@ -17,14 +19,33 @@ type Variant struct {
 	isList      bool
 }
 
-// ForEachVariant visits the variants in row, except those in its resource and scope, and lists, which can name other people too.
-func (m *Matcher) ForEachVariant(row *record.Row, visit func(Variant)) {
+// The results of Variant.ComputeOwner have variantKeyCount key IDs, because an owner list holds few values of each.
+const variantKeyCount = 32
+
+var firstVariantKey = ComputeKeyID("\x00variant")
+
+// ComputeOwner returns an element for an owner list that states v. It is the subject of no erasure.
+func (v Variant) ComputeOwner() record.Owner {
+	hash := sha256.Sum256(slices.Concat(v.Value[:], v.Stem[:]))
+	return record.Owner{Key: firstVariantKey + record.KeyID(hash[0]%variantKeyCount), Digest: record.SubjectDigest(hash[1:])}
+}
+
+// IsVariantOwner reports whether owner has the key of a result of Variant.ComputeOwner.
+func IsVariantOwner(owner record.Owner) bool { return owner.Key-firstVariantKey < variantKeyCount }
+
+// AddVariantOwners adds the variants in row to the owner list owners, except lists, which can name other people too. Only
+// the count of the people in a trace of the first release needs them, so it adds none unless that has erased someone.
+func (m *Matcher) AddVariantOwners(owners []record.Owner, row *record.Row) []record.Owner {
+	if upgrade := m.rules.Upgrade; upgrade == nil || len(upgrade.ErasedKeys) == 0 {
+		return owners
+	}
 	m.appendNamedSubjects(nil, row, func(variant Variant) bool {
 		if !variant.isList {
-			visit(variant)
+			owners = link.AddOwner(owners, variant.ComputeOwner())
 		}
 		return false
 	})
+	return owners
 }
 
 // maxStemCount bounds the digests of one value.
@@ -64,6 +85,7 @@ func (s *scanner) listStems(value []byte) (stems [][]byte) {
 func (s *scanner) isAcceptedVariant(source *pattern, value []byte) bool {
 	var normalized []byte
 	for _, stem := range s.listStems(value) {
+		s.hasVariant = true
 		for index := range source.digesters {
 			digester := &source.digesters[index]
 			if s.acceptVariant(Variant{digester.digestValue(value), digester.digestValue(normalizeValue(stem, &normalized)), bytes.IndexByte(value, ',') >= 0}) {

@@ -9,7 +9,6 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -43,8 +42,6 @@ type evidence struct {
 	storedMarkers []record.Owner
 	// hasUnlinkedRecord is set if a row has isUnlinked.
 	hasUnlinkedRecord bool
-	// variants holds those of the rows.
-	variants []subject.Variant
 	// erasedSet holds the owners of erased, and is nil up to maxTrackedOwnerCount of them.
 	erasedSet map[record.Owner]bool
 	// rounds covers every regrouped record, and lateRounds those before a late link.
@@ -74,9 +71,6 @@ func (e *evidence) addRow(added *row) {
 	}
 	e.rounds.extend(added.rounds)
 	e.hasUnlinkedRecord = e.hasUnlinkedRecord || added.isUnlinked
-	for _, variant := range added.variants {
-		e.variants = addVariant(e.variants, variant)
-	}
 	if added.arrival != 0 {
 		e.oldestArrival, e.newestArrival = min(cmp.Or(e.oldestArrival, added.arrival), added.arrival), max(e.newestArrival, added.arrival)
 	}

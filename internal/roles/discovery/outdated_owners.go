@@ -8,6 +8,7 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
 )
 
 // While records from before a rule change are stored, neither link rows nor stored owners have every subject of a trace.
@@ -22,17 +23,13 @@ type HistoryExcerpt struct {
 	Rows []byte `json:"rows"`
 }
 
-// maxExpiryMargin allows for the lag of an uptime, and for the scrub that derives a link.
-const maxExpiryMargin = time.Hour
-
-func (r *ownerResolver) LoadHistory(ctx context.Context) (expiryStart time.Duration, _ error) {
+func (r *ownerResolver) LoadHistory(ctx context.Context) (oldestArrival time.Duration, _ error) {
 	f := r.finder
 	history, err := f.ReadHistory(ctx, nil)
 	if err != nil {
 		return 0, err
 	}
 	// Without a window, a segment can be as old as the cluster.
-	var oldestArrival time.Duration
 	index := slices.IndexFunc(r.initial.Windows, func(window *layout.Window) bool { return !window.IsEmpty() && window.ID > r.initial.RowsExpiredThrough })
 	if index >= 0 {
 		oldestArrival = r.initial.Windows[index].OldestArrival
@@ -41,10 +38,7 @@ func (r *ownerResolver) LoadHistory(ctx context.Context) (expiryStart time.Durat
 	if f.Retention == 0 || hasOutdatedWindow || f.Clock.GetUptime()-link.ComputeRetention(f.Retention, f.Horizon) <= history.OutdatedThrough {
 		r.history = History{OutdatedThrough: history.OutdatedThrough, UnlinkedBefore: history.UnlinkedBefore}
 	}
-	if f.Retention == 0 {
-		return 0, nil
-	}
-	return oldestArrival + f.Retention - min(f.Retention/10, maxExpiryMargin), nil
+	return oldestArrival, nil
 }
 
 // addOutdatedOwners adds to ownersByTrace, which has the link rows of the sorted traces, the values that those
@@ -77,7 +71,7 @@ func (p *pass) addOutdatedOwners(ctx context.Context, traces []record.TraceDiges
 		if err := summary.addUnlinkedErasures(func() (int, error) { return history.UnlinkedErasureCount, nil }, nil); err != nil {
 			return err
 		}
-		ownersByTrace[trace] = summary.owners
+		ownersByTrace[trace] = slices.DeleteFunc(summary.owners, subject.IsVariantOwner)
 	}
 	return nil
 }

@@ -23,9 +23,9 @@ var ErrLinksLost = errors.New("link rows have expired, or a recovery has declare
 // OwnerResolver finds the owners of rows that were read before they were regrouped, whose round has omitted them,
 // or whose trace may precede a rule change. It is safe for concurrent use after LoadHistory.
 type OwnerResolver interface {
-	// LoadHistory finds out whether stored records precede a rule change. It returns the uptime
-	// from which retention may remove a record that is stored now, or 0 if it never does.
-	LoadHistory(ctx context.Context) (expiryStart time.Duration, err error)
+	// LoadHistory finds out whether stored records precede a rule change. It returns an uptime
+	// from which the retention of every record that is stored now counts at the earliest.
+	LoadHistory(ctx context.Context) (oldestArrival time.Duration, err error)
 	// NeedsOwners reports whether ResolveOwners looks row up.
 	NeedsOwners(row *record.Row) bool
 	// ResolveOwners sets the Owners of the rows of chunks that need them, as link.KeyGroups.SelectRecordOwners selects them. It reads from every

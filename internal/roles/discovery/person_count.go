@@ -10,16 +10,6 @@ import (
 
 // This file decides whether the values of a trace of the first release belong to one person.
 
-// maxVariantCount bounds the variants of a row and of a trace.
-const maxVariantCount = 256
-
-func addVariant(variants []subject.Variant, added subject.Variant) []subject.Variant {
-	if len(variants) == maxVariantCount || slices.Contains(variants, added) {
-		return variants
-	}
-	return append(variants, added)
-}
-
 // digestCache calls History.ListDigests once for each erasure.
 type digestCache struct {
 	listDigests   func(erasure uint64) ([]record.SubjectDigest, error)
@@ -47,9 +37,10 @@ func (c *digestCache) getDigestSet(erasure uint64) (map[record.SubjectDigest]boo
 // namesSeveralPeople reports whether e has several values of link.PersonKey that are
 // no variant of another one, and no erasure of e.erased has all of those.
 func (e *evidence) namesSeveralPeople(digests *digestCache) (bool, error) {
-	values := slices.DeleteFunc(e.listValues(link.PersonKey), func(value record.Owner) bool {
-		return slices.ContainsFunc(e.variants, func(variant subject.Variant) bool {
-			return variant.Value == value.Digest && slices.Contains(e.owners, record.Owner{Key: value.Key, Digest: variant.Stem})
+	stems := e.listValues(link.PersonKey)
+	values := slices.DeleteFunc(slices.Clone(stems), func(value record.Owner) bool {
+		return slices.ContainsFunc(stems, func(stem record.Owner) bool {
+			return stem != value && slices.Contains(e.owners, subject.Variant{Value: value.Digest, Stem: stem.Digest}.ComputeOwner())
 		})
 	})
 	if len(values) <= 1 {

@@ -11,6 +11,7 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -21,6 +22,8 @@ func TestTraceOfTheFirstReleaseIsSharedOnlyWithASecondPerson(t *testing.T) {
 		"set user:48213002_profile": true, "user_id=48213002": true, `user_id="48213001,48213002"`: true, "user:48213001_profile user:48213002_profile": true,
 	} {
 		runWithCluster(t, func(t *testing.T, c *testCluster) {
+			rules := subject.DefaultRules().ApplyUpgrade(subject.Upgrade{Version: 1, MatcherVersion: subject.MatcherVersion, ErasedKeys: []string{"user.id"}})
+			require.NoError(t, c.tombstones.Apply(tombstone.Delta{Through: 1, RuleChanges: []tombstone.RuleChange{{Sequence: 1, Rules: rules}}}))
 			view, traceID := c.tombstones.View(), [16]byte{1}
 			var rows []record.Row
 			for _, body := range []string{"user_id=48213001", secondBody} {

@@ -15,7 +15,6 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/replication/transport"
 )
 
@@ -86,8 +85,6 @@ type row struct {
 	owners []owner
 	// isUnlinked is set for a record with a time before readRequest.UnlinkedBefore.
 	isUnlinked bool
-	// variants is empty unless isUnlinked is set.
-	variants []subject.Variant
 }
 
 // owner has the sequence of its erasure, or 0 unless it is an erased subject or a pending marker.
@@ -104,10 +101,6 @@ func appendRow(dst []byte, r *row) []byte {
 	for _, current := range r.owners {
 		dst = binary.AppendUvarint(binary.AppendUvarint(append(dst, current.Digest[:]...), uint64(current.Key)), current.erasure)
 	}
-	dst = binary.AppendUvarint(dst, uint64(len(r.variants)))
-	for _, variant := range r.variants {
-		dst = append(append(dst, variant.Value[:]...), variant.Stem[:]...)
-	}
 	return dst
 }
 
@@ -122,13 +115,6 @@ func (r *row) decode(input *codec.Decoder) {
 		copy(current.Digest[:], input.ReadBytes(uint64(len(current.Digest))))
 		current.Key, current.erasure = record.KeyID(input.ReadCount(math.MaxUint32)), input.ReadUvarint()
 		r.owners = append(r.owners, current)
-	}
-	r.variants = nil
-	for remaining := input.ReadUvarint(); remaining > 0 && !input.Failed; remaining-- {
-		var variant subject.Variant
-		copy(variant.Value[:], input.ReadBytes(uint64(len(variant.Value))))
-		copy(variant.Stem[:], input.ReadBytes(uint64(len(variant.Stem))))
-		r.variants = append(r.variants, variant)
 	}
 }
 

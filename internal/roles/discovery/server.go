@@ -18,7 +18,6 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -275,7 +274,9 @@ func (w *worker) addRecords(records []record.Row, rounds roundRange) error {
 			w.row.owners = append(w.row.owners, owner{Owner: namings[0].Owner})
 		}
 		if w.row.isUnlinked && len(w.row.owners) > 0 {
-			w.view.Matcher().ForEachVariant(&records[index], func(variant subject.Variant) { w.row.variants = addVariant(w.row.variants, variant) })
+			for _, variant := range w.view.Matcher().AddVariantOwners(nil, &records[index]) {
+				w.row.owners = append(w.row.owners, owner{Owner: variant})
+			}
 		}
 		// An owner outlives its link row, and can outlive its naming record.
 		isFirst := index == 0 || records[index].TraceID != records[index-1].TraceID

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
@@ -75,8 +76,8 @@ func (e *heldExport) create(ctx context.Context, request *Request, view *tombsto
 		return nil, input, status.Errorf(status.Unavailable, "the export cannot start, because the end of a partition is unknown: %v", err)
 	}
 	if input.resolver = config.NewOwnerResolver(linkOffsets); e.signal != record.Metrics {
-		e.ownerRules = view.Stamp().Rules
-		if e.expiryStart, err = input.resolver.LoadHistory(ctx); err != nil {
+		e.ownerRules, e.oldestArrival = view.Stamp().Rules, new(time.Duration)
+		if *e.oldestArrival, err = input.resolver.LoadHistory(ctx); err != nil {
 			return nil, input, status.Errorf(status.Unavailable, "the export cannot start, because the ledger cannot be read: %v", err)
 		}
 	}

@@ -36,10 +36,10 @@ type heldExport struct {
 	matcherVersion int
 	// readSequence is the sequence through which the scan masks every row. It is set before the first part exists.
 	readSequence uint64
-	// The rows have their owners under the rule version ownerRules. expiryStart is the result
+	// The rows have their owners under the rule version ownerRules. oldestArrival, unless nil, is the result
 	// of discovery.OwnerResolver.LoadHistory. Both are set before the first part exists.
-	ownerRules  uint64
-	expiryStart time.Duration
+	ownerRules    uint64
+	oldestArrival *time.Duration
 
 	// ctx ends when the export is stopped; every use of its files then ends too.
 	ctx  context.Context
@@ -77,9 +77,9 @@ type manifest struct {
 	MatcherVersion int `json:"matcher_version,omitempty"`
 	// ReadSequence is absent in the manifest of an earlier release.
 	ReadSequence uint64 `json:"read_sequence,omitempty"`
-	// OwnerRules and ExpiryStart are absent there too.
-	OwnerRules  uint64        `json:"owner_rules,omitempty"`
-	ExpiryStart time.Duration `json:"expiry_start,omitempty"`
+	// OwnerRules and OldestArrival are absent there too.
+	OwnerRules    uint64         `json:"owner_rules,omitempty"`
+	OldestArrival *time.Duration `json:"oldest_arrival,omitempty"`
 }
 
 func encodeManifest(content *manifest) ([]byte, error) {
@@ -119,7 +119,7 @@ func (m *Manager) loadExport(id string) (*heldExport, error) {
 	e := m.newHeldExport(id, content.Signal, content.Format)
 	close(e.written)
 	e.isPublished, e.withdrawnRevisionCount, e.matcherVersion = true, content.WithdrawnRevisionCount, content.MatcherVersion
-	e.readSequence, e.ownerRules, e.expiryStart = content.ReadSequence, content.OwnerRules, content.ExpiryStart
+	e.readSequence, e.ownerRules, e.oldestArrival = content.ReadSequence, content.OwnerRules, content.OldestArrival
 	isListed := map[string]bool{manifestName: true}
 	for _, v := range content.Parts {
 		e.parts = append(e.parts, newPart(v))
@@ -166,7 +166,7 @@ func (e *heldExport) writeManifest(ctx context.Context, publish bool) error {
 	e.mutex.Lock()
 	isNeeded := e.isPublished || publish
 	content := &manifest{Signal: e.signal, Format: e.format, WithdrawnRevisionCount: e.withdrawnRevisionCount, MatcherVersion: e.matcherVersion, ReadSequence: e.readSequence}
-	content.OwnerRules, content.ExpiryStart = e.ownerRules, e.expiryStart
+	content.OwnerRules, content.OldestArrival = e.ownerRules, e.oldestArrival
 	for _, p := range e.parts {
 		if p.RowCount > 0 {
 			content.Parts = append(content.Parts, p.version)

@@ -53,7 +53,9 @@ type Config struct {
 	// DownloadDirectory holds the downloadLog.
 	DownloadDirectory string
 	// GetUptime returns the last confirmed uptime of the cluster.
-	GetUptime  func() time.Duration
+	GetUptime func() time.Duration
+	// Retention is that of the stored records; 0 is unlimited.
+	Retention  time.Duration
 	Transport  *transport.Transport
 	Control    *control.Client
 	Tombstones *tombstone.Set

@@ -61,6 +61,11 @@ func removeUnlinkedOwners(matcher *subject.Matcher, rows []record.Row, namings [
 		if len(named) == 0 && sharedKeys == 0 {
 			continue
 		}
+		if mayNameVariant(matcher.KeyGroups(), named, row.Owners) {
+			named = matcher.AppendNamedSubjectsInTrace(named[:0], row, func(stem record.SubjectDigest) bool {
+				return slices.ContainsFunc(row.Owners, func(owner record.Owner) bool { return owner.Digest == stem })
+			})
+		}
 		for _, owner := range row.Owners {
 			if link.GetKind(owner) != link.Shared && !matcher.PreventsLinkInTrace(named, owner.Key, sharedKeys) {
 				kept = append(kept, owner)
@@ -70,15 +75,25 @@ func removeUnlinkedOwners(matcher *subject.Matcher, rows []record.Row, namings [
 	}
 }
 
+// mayNameVariant reports whether owners has another value of a key of named.
+func mayNameVariant(groups link.KeyGroups, named, owners []record.Owner) bool {
+	return slices.ContainsFunc(named, func(value record.Owner) bool {
+		return slices.ContainsFunc(owners, func(owner record.Owner) bool {
+			return owner.Digest != value.Digest && groups.GetGroup(owner.Key).ID == groups.GetGroup(value.Key).ID
+		})
+	})
+}
+
 // errOlderOwners fails an export in which a row may lack an owner that it is now linked to.
 var errOlderOwners = errors.New("the export precedes an upgrade that changed which records are linked to a subject: create it again")
 
 // checkOwners returns errOlderOwners if an older matcher may have removed an owner of one of rows that matcher
-// leaves. A row that certainly names a rider is linked to no owner.
+// leaves. A row that certainly names a rider, by a value that is no variant, is linked to no owner.
 func (e *heldExport) checkOwners(matcher *subject.Matcher, rows []record.Row) error {
 	var named []record.Owner
 	for index := 0; index < len(rows) && e.matcherVersion < subject.MatcherVersion; index++ {
-		if named = matcher.AppendNamedSubjects(named[:0], &rows[index]); rows[index].CanLink() && !matcher.PreventsLink(named, link.PersonKey) {
+		named = matcher.AppendNamedSubjectsInTrace(named[:0], &rows[index], func(record.SubjectDigest) bool { return true })
+		if rows[index].CanLink() && !matcher.PreventsLink(named, link.PersonKey) {
 			return errOlderOwners
 		}
 	}

@@ -40,7 +40,7 @@ type LinkLedger interface {
 // derivedLink states that a removed record of trace has named an erased subject.
 type derivedLink struct {
 	trace record.TraceDigest
-	// marker is the pending marker of that subject, and named the owner list of the record.
+	// marker is the pending marker of that subject, and named the owner list of the record, with its variants.
 	marker record.Owner
 	named  []record.Owner
 	// The record was in the rounds (afterRound, throughRound], or not regrouped if throughRound is 0.
@@ -82,7 +82,7 @@ func (s *Set) deriveLinks(view *tombstone.View, row *record.Row) error {
 			continue
 		}
 		if derived.marker = link.NewPendingMarker(owner.Key, sequence); derived.named == nil {
-			derived.named = link.MergeOwners(nil, named)
+			derived.named = view.Matcher().AddVariantOwners(link.MergeOwners(nil, named), row)
 		}
 		// An owner is a copy of a link row.
 		derived.isInLinkShard = slices.Contains(row.Owners, owner) || derived.throughRound != 0 && view.Stamp().Rules == 0

@@ -95,7 +95,7 @@ func (c *Chain) queueExpiringLinks(ctx context.Context, through uint64) error {
 			// An owner is a copy of a link row.
 			if slices.ContainsFunc(named, func(owner record.Owner) bool { return !slices.Contains(row.Owners, owner) }) {
 				trace := view.Digester().DigestTrace(&row.TraceID)
-				expiring.namedByTrace[trace] = link.MergeOwners(expiring.namedByTrace[trace], named)
+				expiring.namedByTrace[trace] = view.Matcher().AddVariantOwners(link.MergeOwners(expiring.namedByTrace[trace], named), row)
 			}
 			if len(expiring.namedByTrace) < maxExpiringTraceCount {
 				return ctx.Err()

@@ -35,7 +35,7 @@ func (s *Set) deriveRetainedLinks(view *tombstone.View, row *record.Row, derived
 		if _, isErased, err := view.Lookup(owner.Digest); err != nil {
 			return err
 		} else if !isErased && !slices.Contains(row.Owners, owner) {
-			derived.marker, derived.named, derived.isInLinkShard = retainedMarker, link.MergeOwners(nil, named), false
+			derived.marker, derived.named, derived.isInLinkShard = retainedMarker, view.Matcher().AddVariantOwners(link.MergeOwners(nil, named), row), false
 			return s.enqueueUnlessSettled(derived)
 		}
 	}

@@ -102,11 +102,15 @@ func (v *View) checkLinks(row *record.Row, links []Link) (uint64, error) {
 // linked. It returns the owners that are not erased, in new memory if they are not all.
 func (v *View) forEachLinkedErasure(row *record.Row, links []Link, visit func(sequence uint64)) (owners []record.Owner, _ error) {
 	protected, owners := protection{view: v, row: row}, row.Owners
-	visitUnlessPrevented := func(key record.KeyID, sharedKeys link.AccountKeySet, erasure, sequence uint64) error {
-		isPrevented, err := protected.preventsLink(key, sharedKeys, sequence)
+	visitUnlessPrevented := func(owner record.Owner, sharedKeys link.AccountKeySet, erasure, sequence uint64) error {
+		isPrevented, err := protected.preventsLink(owner.Key, sharedKeys, sequence)
 		isLinked := !isPrevented
 		if err == nil && isPrevented {
-			isLinked, err = v.namesOnlyVariants(row, key, sharedKeys, erasure)
+			lastErasure := erasure
+			if link.GetKind(owner) == link.Pending {
+				lastErasure = sequence // The marker has displaced those of later erasures.
+			}
+			isLinked, err = v.namesOnlyVariants(row, owner.Key, sharedKeys, erasure, lastErasure)
 		}
 		if err == nil && isLinked {
 			visit(erasure)
@@ -117,7 +121,7 @@ func (v *View) forEachLinkedErasure(row *record.Row, links []Link, visit func(se
 		sequence, isErased, err := v.Lookup(owner.Digest)
 		if isErased && err == nil {
 			sharedKeys := v.Matcher().KeyGroups().FindSharedAccountKeys(row.Owners)
-			owners, err = slices.Concat(owners[:index], owners[index+1:]), visitUnlessPrevented(owner.Key, sharedKeys, sequence, sequence)
+			owners, err = slices.Concat(owners[:index], owners[index+1:]), visitUnlessPrevented(owner, sharedKeys, sequence, sequence)
 		}
 		if err != nil {
 			return nil, err
@@ -125,7 +129,7 @@ func (v *View) forEachLinkedErasure(row *record.Row, links []Link, visit func(se
 	}
 	for index := range links {
 		if found := &links[index]; v.scope.isErasedBy(found) {
-			if err := visitUnlessPrevented(found.Owner.Key, found.SharedAccountKeys, found.Erasure, found.Sequence); err != nil {
+			if err := visitUnlessPrevented(found.Owner, found.SharedAccountKeys, found.Erasure, found.Sequence); err != nil {
 				return nil, err
 			}
 		}
@@ -151,7 +155,7 @@ func (v *View) FindLinkedErasure(row *record.Row, owners []record.Owner) (earlie
 		isLinked := !v.Matcher().PreventsLinkInTrace(named, owner.Key, sharedKeys)
 		if !isLinked {
 			// After a failed lookup, the link tombstone of the marker removes the row.
-			isLinked, _ = v.namesOnlyVariants(row, owner.Key, sharedKeys, sequence)
+			isLinked, _ = v.namesOnlyVariants(row, owner.Key, sharedKeys, sequence, v.stamp.Sequence)
 		}
 		if isLinked {
 			earliestSequence = sequence

@@ -45,12 +45,12 @@ func (p *protection) preventsLink(key record.KeyID, sharedKeys link.AccountKeySe
 	return matcher.PreventsLinkInTrace(named, key, sharedKeys), nil
 }
 
-// namesOnlyVariants reports whether row is kept from a link of key only by variants of the subjects of erasure.
-func (v *View) namesOnlyVariants(row *record.Row, key record.KeyID, sharedKeys link.AccountKeySet, erasure uint64) (_ bool, err error) {
+// namesOnlyVariants reports whether row is kept from a link of key only by variants of the subjects of the erasures in [first, last].
+func (v *View) namesOnlyVariants(row *record.Row, key record.KeyID, sharedKeys link.AccountKeySet, first, last uint64) (_ bool, err error) {
 	hasVariant := false
 	named := v.Matcher().AppendNamedSubjectsInTrace(nil, row, func(digest record.SubjectDigest) bool {
 		sequence, isErased, lookupError := v.Lookup(digest)
-		isErased = isErased && sequence == erasure
+		isErased = isErased && first <= sequence && sequence <= last
 		hasVariant, err = hasVariant || isErased, cmp.Or(err, lookupError)
 		return isErased
 	})

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/records/wire"
@@ -45,5 +46,31 @@ func TestLaterRuleChangeKeepsNoRowFromALinkOfAnotherKey(t *testing.T) {
 			}
 		}
 		require.NoError(t, set.Close())
+	}
+}
+
+// The trace has only the pending marker of its earliest erasure.
+func TestPendingMarkerLinksTheVariantsOfLaterErasures(t *testing.T) {
+	env := platform.NewSystemEnv()
+	env.FS = vfs.NewMem()
+	set, err := Open(env, "/tombstones", [32]byte{1})
+	require.NoError(t, err)
+	defer set.Close()
+	marker, delta := link.NewPendingMarker(link.PersonKey, 2), Delta{Through: 5}
+	values := []string{1: "48213001", 2: "48213002", 3: "48213003", 5: "48213005"}
+	for _, sequence := range []uint64{1, 2, 3, 5} {
+		digest, err := set.View().Matcher().DigestSubject("user.id", values[sequence])
+		require.NoError(t, err)
+		delta.Tombstones = append(delta.Tombstones, Tombstone{Sequence: sequence, Digest: digest})
+	}
+	delta.Links = []Link{{Sequence: 4, Erasure: 2, Owner: marker, Trace: set.View().Digester().DigestTrace(&[16]byte{1})}}
+	require.NoError(t, set.Apply(delta))
+	for sequence, expected := range map[int]uint64{1: 0, 2: 2, 3: 2, 5: 0} {
+		row := record.Row{Signal: record.Logs, TraceID: [16]byte{1}, Body: wire.AppendBytes(nil, int(record.StringValue), "user.id=user_"+values[sequence])}
+		set.View().Matcher().SetSubjects(&row)
+		inBatch := set.View().Truncate(3).FindLinkedErasure(&row, []record.Owner{marker})
+		if stored, err := set.View().CheckRow(&row); stored != expected || inBatch != expected || err != nil {
+			t.Errorf("CheckRow = %d, %v and FindLinkedErasure = %d for the variant of erasure %d, expected %d", stored, err, inBatch, sequence, expected)
+		}
 	}
 }
