@@ -24,7 +24,7 @@ func TestDerivedLinkOfTheFirstReleaseHasItsVariants(t *testing.T) {
 		f.ledger.erase(variant.Stem)
 		settle()
 		var owners []record.Owner
-		require.NoError(t, f.Set.manager.ScanDerivedLinks([]record.TraceDigest{f.ledger.set.View().Digester().DigestTrace(&span.TraceID)}, func(rows []record.Row) error {
+		require.NoError(t, f.manager.ScanDerivedLinks([]record.TraceDigest{f.ledger.set.View().Digester().DigestTrace(&span.TraceID)}, func(rows []record.Row) error {
 			for _, row := range rows {
 				owners = append(owners, row.Owners...)
 			}
