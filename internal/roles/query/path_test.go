@@ -156,3 +156,25 @@ func TestOperandThatNoRecordCanHaveIsRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestNameOfALogWithoutAnEventNameReachesNestedValues(t *testing.T) {
+	const name = `[{"key": "name", "value": {"stringValue": "checkout"}}]`
+	const body = `"body": {"kvlistValue": {"values": ` + name + `}}`
+	runCluster(t, 1, func(c *testCluster) {
+		for _, row := range c.storeRequest(record.Logs, []byte(`{"resourceLogs": [{"scopeLogs": [
+			{"logRecords": [{"timeUnixNano": "1", `+body+`}, {"timeUnixNano": "3", "eventName": "paid", `+body+`}, {"timeUnixNano": "4"}]},
+			{"scope": {"attributes": `+name+`}, "logRecords": [{"timeUnixNano": "2"}]}]}]}`)) {
+			c.rows = append(c.rows, storedRow{Row: row})
+		}
+		c.checkQuery(Query{Signal: record.Logs, Filters: []Filter{newFilter("name", Equal, "checkout")}}, c.selectRows(record.Logs, func(row *storedRow) bool { return row.Time <= 2 }))
+		result, err := c.engine.Count(c.t.Context(), c.getView(), CountRequest{Query: Query{Signal: record.Logs}, GroupBy: []Key{{Name: "name"}}})
+		require.NoError(c.t, err)
+		actual := map[string]uint64{}
+		for _, group := range result.Groups {
+			actual[group.Values[0].Text] = group.Count
+		}
+		if expected := map[string]uint64{"": 1, "checkout": 2, "paid": 1}; !maps.Equal(actual, expected) {
+			c.t.Errorf("groups by name = %v, expected %v", actual, expected)
+		}
+	})
+}

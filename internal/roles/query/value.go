@@ -202,7 +202,7 @@ func newAccessor(signal record.Signal, key Key) accessor {
 		return accessor{key: key, path: parseFlatPath(signal, key.Name[1:]), isPathOnly: true}
 	}
 	if field := findField(signal, key.Name); field != nil {
-		return accessor{key: key, field: field}
+		return accessor{key: key, field: field, searchesNested: field.yieldsIfAbsent}
 	}
 	return accessor{key: key, path: parseFlatPath(signal, key.Name), searchesNested: canBeNested}
 }
