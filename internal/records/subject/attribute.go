@@ -69,6 +69,9 @@ func (s *scanner) scanKeyValue(keyValue []byte) {
 	value, outerKey := record.ParseValue(anyValue), s.exemptKey
 	outer := s.enterAttribute(key)
 	hasProbedToken, isMatched := s.probeAttribute(key, value)
+	if value.Kind == record.BytesValue {
+		s.scanByteArray(value)
+	}
 	switch text := value.Bytes(); value.Kind {
 	case record.StringValue, record.BytesValue:
 		if hasProbedToken && s.exemptSince == 0 && (isPlainID(text) || isAmbiguousAddress(text)) && s.matcher.prefilter.findCandidate(text, 0) == len(text) {
@@ -168,12 +171,16 @@ func (s *scanner) probeAttribute(key []byte, value record.Value) (hasProbedToken
 
 func (s *scanner) scanValue(value record.Value) {
 	switch value.Kind {
-	case record.StringValue, record.BytesValue:
+	case record.StringValue:
 		s.scanText(value.Bytes())
+	case record.BytesValue:
+		s.scanText(value.Bytes())
+		s.scanByteArray(value)
 	case record.MapValue:
 		s.scanKeyValueList(value.Bytes())
 		s.probeLabeledPair(value.Bytes())
 	case record.ArrayValue:
+		s.scanByteArray(value)
 		var previous record.Value
 		value.ForEachElement(func(element record.Value) bool {
 			if s.scanValue(element); len(s.path) > 0 && element.Kind == record.StringValue && mayBeWrapped(element.Bytes()) {
@@ -262,7 +269,12 @@ func (s *scanner) probePrefixedValue(keyPrefix []byte, spelling *pattern, value 
 func (s *scanner) probeValue(spelling *pattern, value record.Value, valueRank rank) {
 	switch value.Kind {
 	case record.StringValue, record.BytesValue:
-		if valueRank == rankInText {
+		if value.Kind == record.BytesValue {
+			s.probeBinaryID(spelling, value.Bytes(), valueRank)
+		}
+		if value.Kind == record.BytesValue && !isText(value.Bytes()) {
+			valueRank = rankMention // They may encode the ID of the person of the trace.
+		} else if valueRank == rankInText {
 			// In an array the element after a key may be the next name of a list of columns.
 			if valueRank = limitRank(valueRank, bytes.TrimSpace(value.Bytes()), SyntaxUnquoted); mayBeFieldName(value.Bytes()) {
 				valueRank = max(valueRank, rankUncertain)
@@ -281,7 +293,7 @@ func (s *scanner) probeValue(spelling *pattern, value record.Value, valueRank ra
 		}
 	case record.ArrayValue:
 		kind := classifyLookup(s.keyPrefix)
-		if kind == lookupOfMany {
+		if kind == lookupOfMany || s.probeByteArray(spelling, decodeBytes(value), valueRank) {
 			valueRank = rankMention
 		}
 		value.ForEachElement(func(element record.Value) bool {
@@ -298,6 +310,8 @@ func (s *scanner) probeValue(spelling *pattern, value record.Value, valueRank ra
 		record.ForEachAttribute(value.Bytes(), func(label []byte, field record.Value) bool {
 			if isValueLabel(label) {
 				s.probeValue(spelling, field, valueRank)
+			} else if byteLabels.contains(label) {
+				s.probeByteArray(spelling, decodeBytes(field), valueRank)
 			} else if field.Kind == record.IntValue || field.Kind == record.DoubleValue {
 				if s.converted = appendScalarText(s.converted[:0], field); long.addField(label, s.converted) {
 					s.probeSplitInteger(spelling, long, valueRank)

@@ -119,6 +119,10 @@ func (s *scanner) probe(source *pattern, value []byte, valueRank rank) {
 	if !s.chargeProbe(source, value) {
 		return
 	}
+	if id := cutLoggerPrefix(value); len(id) > 0 && cutLoggerPrefix(id) == nil {
+		s.probe(source, id, valueRank)
+		valueRank = rankMention
+	}
 	if first := len(s.findings); s.decomposeValue(value) {
 		s.probeNormalized(source, normalizeValue(s.composed, &s.normalized), rankMention)
 		s.restrictToEarlierErasures(first)

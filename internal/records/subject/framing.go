@@ -1,5 +1,7 @@
 package subject
 
+import "bytes"
+
 var (
 	// keyWrappers are the functions and types, besides scalarTypes, that keep the meaning of a key. "count" does not.
 	keyWrappers = wordSet{"cast", "lower", "upper", "trim", "tostring", "anyhashable", "symbol"}
@@ -111,4 +113,17 @@ func skipValuePrefix(text []byte, offset int) int {
 		}
 	}
 	return -1
+}
+
+// cutLoggerPrefix returns the ID in "unhandled: (main.UserID) 7", as the log bridges of Go send a named
+// type, or in "value:7", the text of a wrapper of Protocol Buffers. It returns nil for any other value.
+func cutLoggerPrefix(value []byte) []byte {
+	if hasPrefixAt(value, 0, "unhandled: (") {
+		_, id, _ := bytes.Cut(value, []byte(") "))
+		return id
+	}
+	if hasPrefixAt(value, 0, "value:") {
+		return bytes.Trim(value[len("value:"):], " \n\"")
+	}
+	return nil
 }

@@ -161,6 +161,9 @@ func (r reader) readObject(offset int, opening byte, words []string, hasWrappers
 			if startsElement(text, offset) {
 				r.readField(offset, words)
 			}
+			if !hasContent {
+				r.readBaseObject(offset, words)
+			}
 			end := max(skipName(text, offset), r.skipTypeName(offset))
 			// Protobuf text has "trip { id: 7 }", so a name in lower case is a field.
 			name, next := text[offset:end], skipSpace(text, end)
@@ -176,6 +179,20 @@ func (r reader) readObject(offset int, opening byte, words []string, hasWrappers
 		}
 	}
 	return len(text)
+}
+
+// baseLabels name the first field of an object if that holds its inherited or stored fields, in Go, Lombok and Sequelize.
+var baseLabels = []string{"Model:", "BaseModel:", "Base:", "BaseEntity:", "super=", "dataValues: "}
+
+// readBaseObject finds the field with words in the value of the field at offset, if that has one of baseLabels.
+func (r reader) readBaseObject(offset int, words []string) {
+	for _, label := range baseLabels {
+		if hasPrefixAt(r.text, offset, label) {
+			// The field may also be an ordinary one, such as the model of a device.
+			r.rank = max(r.rank, rankUncertain)
+			r.readTypedObject(offset+len(label), words)
+		}
+	}
 }
 
 // startsPHPField reports whether `[name] =>` or `["name"]=>` is at offset.

@@ -71,6 +71,8 @@ func encodeValue(value any) []byte {
 	switch value := value.(type) {
 	case string:
 		return encodeString(value)
+	case []byte:
+		return wire.AppendBytes(nil, int(record.BytesValue), value)
 	case bool:
 		return wire.AppendScalar(nil, int(record.BoolValue), wire.Varint, 1)
 	case int64:
@@ -230,6 +232,7 @@ func FuzzText(f *testing.F) {
 	}
 	for _, text := range []string{
 		"Created trip for user: [Optional[#<a.Trip@1 id: 7, userId: 8>]]", "WHERE a = $1 AND user_id = $2; f(1, 2), '7' (3 ms)\nWHERE user_id = ?; 7",
+		"user={Model:{ID:[80 127 31 119 188 248 108 215 153 67 -112, 0x11]}} user_id='value:7'",
 		"docker://torvik/user:1048213 Database=a;UserId=b1", `INSERT INTO a_users (id, a_id) VALUES (7, 8) WHERE "a_users"."id" = 7`,
 	} {
 		f.Add(text, uint8(0))

@@ -22,6 +22,8 @@ var (
 	sizedContainers = wordSet{"array", "map", "set"}
 	// valueLabels end the name of a field that holds the value of the object around it.
 	valueLabels = wordSet{"value", "values", "val"}
+	// byteLabels name the bytes of a Buffer of Node.js and of a pgtype.UUID.
+	byteLabels = wordSet{"data", "buffer", "bytes"}
 	// shortValueLabels are the whole name of such a field in MongoDB, DynamoDB, Prisma, Elasticsearch and audit logs.
 	shortValueLabels = wordSet{"v", "s", "n", "ss", "ns", "id", "eq", "in", "equals", "old", "new", "query", "oid", "numberlong", "numberint", "numberdecimal"}
 )
@@ -100,6 +102,9 @@ func (r reader) readWrapped(start int) int {
 	case hasPrefixAt(text, start, "<![CDATA["):
 		return r.readGroup(start+len("<![CDATA"), false)
 	case hasPrefixAt(text, start, "<<"):
+		if end := r.readByteArray(start + 1); end >= 0 {
+			return end
+		}
 		return r.readValue(start + 2)
 	case strings.IndexByte("#&*@", first) >= 0 && (isDigit(second) || isOpeningBracket(second) || second == '"') && !hasPrefixAt(text, start, "#0"):
 		return r.readValue(start + 1)
@@ -221,6 +226,9 @@ func (r reader) skipTypeName(offset int) int {
 // readGroup reads the values in the brackets that open at start, and returns the offset
 // after them. Unless isList is set, only the first element may lack a label.
 func (r reader) readGroup(start int, isList bool) int {
+	if end := r.readByteArray(start); end >= 0 {
+		return end
+	}
 	text, opening := r.text, r.text[start]
 	offset := skipSpace(text, start+1)
 	r.isLoose = false
@@ -234,6 +242,8 @@ func (r reader) readGroup(start int, isList bool) int {
 			end, isList = r.skipValue(valueStart), false
 			if long.addField(name, text[valueStart:end]) {
 				r.probeSplitInteger(r.source, long, r.rank)
+			} else if byteLabels.contains(name) {
+				r.readByteArray(valueStart)
 			}
 		case isFirst || isList:
 			end = r.readValue(offset)
