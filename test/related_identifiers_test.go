@@ -68,6 +68,12 @@ var relatedCases = []struct{ name, records, row, expected string }{
 	{"phone of another party", `{"user.id": "a#", "courier.id": "c#", "device.id": "p#"} {"courier.id": "c#", "device.id": "p#"}`, `{"user.id": "a#"}`, "c# others, p# others"},
 	{"phone of a driver without a rule", `{"user.id": "a#", "device.id": "p#"} {"driver.id": "d#", "device.id": "p#"}`, `{"user.id": "a#"}`, "p# unknown"},
 	{"only beside a driver", `{"user.id": "a#", "driver.id": "d#", "device.id": "p#"}`, `{"user.id": "a#"}`, "p# unknown"},
+	{"driver under the key of a program", `{"user.id": "a#", "device.id": "p#", "vehicle.telemetry": "/drivers/d#"} {"user.id": "a#", "device.id": "q#", "process.command_line": "app --driver-id d#"} ` +
+		`{"user.id": "a#", "device.id": "r#", "exception.stacktrace": "Error\nCaused by: driverId=d# is offline"} {"user.id": "a#", "device.id": "s#", "is_driver": true}`,
+		`{"user.id": "a#"}`, "p# unknown, q# unknown, r# unknown, s# unknown"},
+	{"database driver", `{"user.id": "a#", "device.id": "p#", "is_driver": false, "process.command_line": "-Ddriver=org.h2.Driver -cp /m2/driver/4.1/a.jar", ` +
+		`"exception.stacktrace": "Error\n at org.h2.Driver.connect(Driver.java:59)"}`, `{"user.id": "a#"}`, "p# none"},
+	{"named type of Go", `{"user.id": "a#", "device.id": "unhandled: (main.DeviceID) p#"}`, `{"user.id": "a#"}`, "p# none"},
 	{"driver in a scope", `{"user.id": "a#", "device.id": "p#"} {"scope": {"driver.id": "d#"}, "device.id": "p#"}`, `{"user.id": "a#"}`, "p# unknown"},
 	{"driver in a text", `{"user.id": "a#", "device.id": "p#", "url.path": "/drivers/d#/pickup"} {"user.id": "a#", "device.id": "q#"} {"body": "driverId=d#", "device.id": "q#"}`,
 		`{"user.id": "a#"}`, "p# unknown, q# unknown"},

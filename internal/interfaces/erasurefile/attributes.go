@@ -1,6 +1,7 @@
 package erasurefile
 
 import (
+	"bytes"
 	"regexp"
 	"slices"
 	"strconv"
@@ -31,8 +32,8 @@ var (
 	// roleWords are those of otherPartyWords that mean a person in any key, unless it has one of softwareWords.
 	roleWords     = strings.Fields("driver drivers courier chauffeur")
 	softwareWords = strings.Fields("db database jdbc odbc sql csi storage")
-	// programWords are in the keys of texts that describe a program, such as a class path or a stack trace.
-	programWords = strings.Fields("process stacktrace telemetry")
+	// programNamespaces start the keys of texts that describe a program, such as a class path.
+	programNamespaces = strings.Fields("process telemetry")
 	// otherPartyService matches the name of a service that a second person uses.
 	otherPartyService = regexp.MustCompile(`(?i)driver|courier|chauffeur|partner|support|helpdesk|back.?office|admin|dispatcher`)
 	// identifierWords end the key of an attribute that identifies someone.
@@ -57,8 +58,8 @@ type pathMeaning struct {
 	hasPersonWord bool
 	// isAccountKey is set if key is one of which a person usually has one value, such as user.email and unlike device.id.
 	isAccountKey bool
-	// describesProgram is set if the path has one of programWords.
-	describesProgram bool
+	// describesProgram is set for a stack trace, and if the path starts with one of programNamespaces.
+	describesProgram, isStackTrace bool
 }
 
 // attributeIdentifier is the value of a subject key in an attribute.
@@ -127,7 +128,8 @@ func (r *attributeReader) getMeaning(attribute attributePath) pathMeaning {
 	key, prefix, _ := r.matcher.ResolveAttributeKey(attribute.path, attribute.isElement)
 	words := subject.SplitKeyWords(attribute.path)
 	meaning := pathMeaning{key: key, hasPersonWord: containsAnyWord(words, personWords), isAccountKey: isAccountKey(key)}
-	meaning.describesProgram = containsAnyWord(words, programWords)
+	meaning.isStackTrace = slices.Contains(words, "stacktrace")
+	meaning.describesProgram = meaning.isStackTrace || containsAnyWord(words[:min(len(words), 1)], programNamespaces)
 	meaning.isOtherParty = key != "" && slices.Contains(r.otherPartyKeys, key) ||
 		containsAnyWord(words, roleWords) && !containsAnyWord(words, softwareWords) ||
 		containsAnyWord(words, otherPartyWords) && (key != "" || slices.Contains(identifierWords, words[len(words)-1]))
@@ -153,11 +155,19 @@ func (r *attributeReader) readIdentifiers(row *record.Row) *recordIdentifiers {
 		isCertainByDigest[owner.Digest] = !r.matcher.KeyGroups().GetGroup(owner.Key).IsUncertain
 	}
 	addOtherParty := func(attribute attributePath, value record.Value) {
-		if meaning := r.getMeaning(attribute); meaning.isOtherParty {
+		switch meaning := r.getMeaning(attribute); {
+		case meaning.isOtherParty:
+			result.hasRoleWord = result.hasRoleWord || value.Kind == record.BoolValue && value.Bool()
 			if text := formatScalar(value); text != "" && subject.ClassifyValue([]byte(text), subject.SyntaxWhole) != subject.ClassNone {
 				result.otherPartyValues = append(result.otherPartyValues, text)
 			}
-		} else if (value.Kind == record.StringValue || value.Kind == record.BytesValue) && !meaning.describesProgram {
+		case value.Kind != record.StringValue && value.Kind != record.BytesValue:
+		case meaning.describesProgram:
+			result.otherPartyValues = append(result.otherPartyValues, findRoleIdentifiers(value.Bytes())...)
+			if message, _, _ := bytes.Cut(value.Bytes(), []byte("\n")); meaning.isStackTrace {
+				result.addOtherPartiesOfText(message)
+			}
+		default:
 			result.addOtherPartiesOfText(value.Bytes())
 		}
 	}
@@ -207,10 +217,10 @@ func forEachScalarOfMap(prefix string, keyValueList []byte, visit func(attribute
 }
 
 func forEachScalar(attribute attributePath, value record.Value, visit func(attributePath, record.Value)) {
-	switch value.Kind {
-	case record.MapValue:
+	switch {
+	case value.Kind == record.MapValue:
 		forEachScalarOfMap(attribute.path+".", value.Bytes(), visit)
-	case record.ArrayValue:
+	case value.Kind == record.ArrayValue && subject.FormatLoggedID(value) == nil:
 		value.ForEachElement(func(element record.Value) bool {
 			forEachScalar(attributePath{attribute.path, true}, element, visit)
 			return true
@@ -222,6 +232,9 @@ func forEachScalar(attribute attributePath, value record.Value, visit func(attri
 
 // formatScalar returns the text with which a request names value, or "" if there is none.
 func formatScalar(value record.Value) string {
+	if id := subject.FormatLoggedID(value); id != nil {
+		return strings.ToValidUTF8(string(id), "\ufffd")
+	}
 	switch value.Kind {
 	case record.StringValue, record.BytesValue:
 		return strings.ToValidUTF8(strings.TrimSpace(string(value.Bytes())), "\ufffd")

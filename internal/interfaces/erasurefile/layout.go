@@ -214,7 +214,9 @@ func (l *tableLayout) checkFooter(fields []string, line int) error {
 			// Another column can have such a word in every row.
 			hasLabel, isFooter = true, isFooter || l.findMeaning(l.header[index]) == columnReference
 		}
-		hasText = hasText || field != "" && !isNumber(field)
+		// Below references with digits, a word without any may be a label.
+		mayBeLabel := !strings.ContainsAny(field, "0123456789") && index < len(l.previousFields) && !l.holdsSubject(index) && strings.ContainsAny(l.previousFields[index], "0123456789")
+		hasText = hasText || field != "" && !isNumber(field) && !mayBeLabel
 		lacksText = lacksText || field == "" && !l.holdsSubject(index) && index < len(l.previousFields) && strings.TrimSpace(l.previousFields[index]) != ""
 	}
 	followsGap, maxCount := line > l.previousEndLine+1, uint64(line)

@@ -45,6 +45,7 @@ func TestRowsOutsideTheTableAreRefused(t *testing.T) {
 		"User ID\n48213008\n48213009\n3\n":                               "2 user.id=48213008; 3 user.id=48213009; 4 refused",
 		"Sheet1\nUser ID\n48213008\n\n5\n":                               "3 user.id=48213008; 5 refused",
 		"user.id\n48218\nuser.id\n48220\n4\n":                            "2 user.id=48218; 4 user.id=48220; 5 refused",
+		"ref,user.id\nC-1,48214\nC-2,48215\nCells,6\n":                   "2 user.id=48214 [C-1]; 3 user.id=48215 [C-2]; 4 refused",
 		"ref,user.id\nC-1,48214\nC-2,48215\n,6\n":                        "2 user.id=48214 [C-1]; 3 user.id=48215 [C-2]; 4 refused",
 		"ref,user.id\nC-1,48214\nC-2,48215\nC-3,6\n":                     "2 user.id=48214 [C-1]; 3 user.id=48215 [C-2]; 4 user.id=6 [C-3]",
 		"user.id,user.email\n48211,\n,a@x.org\n48213,\n2,\n":             "2 user.id=48211; 3 user.email=a@x.org; 4 user.id=48213; 5 refused",

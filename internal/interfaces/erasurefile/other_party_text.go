@@ -24,6 +24,8 @@ var (
 		return regexp.MustCompile(`(?i)(?:` + strings.Join(otherPartyWords, "|") + `)` + identifierKey +
 			`|(?:` + strings.Join(roleWords, "|") + `)(?:` + opensValue + `|s?` + punctuation + `+([\w.+-]*[\d@]))`)
 	}()
+	// roleIdentifier matches the rest of a key after one of roleWords, and its value. A class path or a stack frame has none.
+	roleIdentifier  = regexp.MustCompile(`^(?:[\W_]*(?:` + strings.Join(identifierWords, "|") + `)\W+|=\W*)([\w.+-]*@[\w.-]*\w|[\w-]*\d[\w-]*)`)
 	identifierToken = regexp.MustCompile(`[\w.+-]*@[\w.-]*\w|[\w-]*\d[\w-]*`)
 )
 
@@ -47,4 +49,18 @@ func findOtherParties(text []byte) (values []string, hasRoleWord bool) {
 		values = append(values, string(identifierToken.Find(text[start:min(start+maxValueDistanceBytes, len(text))])))
 	}
 	return values, slices.ContainsFunc(roleWords, isInText)
+}
+
+// findRoleIdentifiers returns the values of keys such as driver_id in text, which describes a program, in lower case.
+func findRoleIdentifiers(text []byte) (values []string) {
+	lower := strings.ToLower(string(text))
+	// The regular expression is too slow for a whole class path in every record.
+	for _, word := range roleWords {
+		for _, rest, isFound := strings.Cut(lower, word); isFound; _, rest, isFound = strings.Cut(rest, word) {
+			if match := roleIdentifier.FindStringSubmatch(rest[:min(len(rest), maxValueDistanceBytes)]); match != nil {
+				values = append(values, match[1])
+			}
+		}
+	}
+	return values
 }

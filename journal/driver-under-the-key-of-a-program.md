@@ -1,0 +1,13 @@
+# `--include-related` erased a driver who was named under a key such as `vehicle.telemetry`
+
+**Found by** the independent check of earlier fixes (`related_skips_driver_under_program_key`).
+
+**Symptom.** Three phones wrote a passenger's `user.id`, and `driver_id=d-7` in `vehicle.telemetry`, `trip.process.payload` or `exception.stacktrace`. All three were erased with the passenger. The same check erased a phone with `is_driver=true`, and rider 6 for the footer `Cells,6`.
+
+**Cause.** [An earlier fix](driver-in-nested-text.md) skipped every text whose key had a word for a program, because class paths name database drivers. A boolean had no text, and a row with text had the smaller [bound of a count](footer-counts-the-header.md).
+
+**Fix.** Only stack traces and the namespaces `process` and `telemetry` describe a program. A key such as `driver_id` counts there too, and the first line of a stack trace is ordinary text. A true flag counts as the word "driver". A word without digits below references with digits may be the label of a footer.
+
+**Cost.** More identifiers are `unknown`, and the search reads class paths.
+
+**Tests.** `TestRelatedIdentifiersAreUnsharedOnlyOnEvidence`, `TestRowsOutsideTheTableAreRefused`.
