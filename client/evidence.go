@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -51,10 +53,13 @@ func (c *Client) SummarizeErasures(ctx context.Context, filter ErasureFilter) (*
 	return requestJSON[ErasureSummary](ctx, c, http.MethodGet, erasuresPath+"/summary?"+filter.encode(), nil)
 }
 
+// EndMarkerHeader is set on a download of receipts that ends with an empty line if it is complete.
+const EndMarkerHeader = "Tombline-End-Marker"
+
 // DownloadReceipts writes the SignedReceipt of each completed erasure of filter to output, one on each
 // line, newest first. Cursor and Limit have no effect. After an error, output is incomplete.
 func (c *Client) DownloadReceipts(ctx context.Context, filter ErasureFilter, output io.Writer) error {
-	request, err := c.NewRequest(ctx, http.MethodGet, "/api/v1/receipts?"+filter.encode(), nil)
+	request, err := c.NewRequest(ctx, http.MethodGet, "/api/v1/receipts?end_marker=true&"+filter.encode(), nil)
 	if err != nil {
 		return err
 	}
@@ -63,8 +68,24 @@ func (c *Client) DownloadReceipts(ctx context.Context, filter ErasureFilter, out
 		return err
 	}
 	defer response.Body.Close()
-	_, err = io.Copy(output, response.Body)
-	return err
+	if response.Header.Get(EndMarkerHeader) == "" {
+		_, err = io.Copy(output, response.Body)
+		return err
+	}
+	reader, writer := bufio.NewReader(response.Body), bufio.NewWriter(output)
+	for {
+		line, err := reader.ReadBytes('\n')
+		if errors.Is(err, io.EOF) {
+			return fmt.Errorf("the download of the receipts has no end marker: %w", io.ErrUnexpectedEOF)
+		} else if err != nil {
+			return err
+		} else if len(line) == 1 {
+			return writer.Flush()
+		}
+		if _, err := writer.Write(line); err != nil {
+			return err
+		}
+	}
 }
 
 // ErasureDrops counts the records that arrived after an erasure and matched it.

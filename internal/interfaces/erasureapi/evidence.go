@@ -1,6 +1,7 @@
 package erasureapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -52,14 +53,25 @@ func serveByFilter[Response any](get func(context.Context, client.ErasureFilter)
 }
 
 // streamReceipts writes one receipt on each line. After the first, an error aborts the connection.
+// In HTTP/1.0, which proxies use, only the empty line that end_marker adds tells that from the end.
 func (h *handlers) streamReceipts(w http.ResponseWriter, r *http.Request) error {
 	filter, err := parseFilter(r)
 	if err != nil {
 		return err
 	}
 	w.Header().Set("Content-Type", "application/jsonl")
+	hasEndMarker, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get("end_marker"), "false"))
+	if err != nil {
+		return status.Errorf(status.InvalidArgument, "end_marker must be true or false")
+	} else if hasEndMarker {
+		w.Header().Set(client.EndMarkerHeader, "true")
+	}
 	encoder := json.NewEncoder(w)
-	return h.ledger.ForEachReceipt(r.Context(), filter, func(receipt *client.SignedReceipt) error { return encoder.Encode(receipt) })
+	err = h.ledger.ForEachReceipt(r.Context(), filter, func(receipt *client.SignedReceipt) error { return encoder.Encode(receipt) })
+	if err == nil && hasEndMarker {
+		_, err = w.Write([]byte("\n"))
+	}
+	return err
 }
 
 func (h *handlers) lookUpSubjects(w http.ResponseWriter, r *http.Request) error {

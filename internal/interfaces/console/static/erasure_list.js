@@ -83,7 +83,9 @@ export function renderErasureList(page) {
 
   async function downloadReceipts() {
     const name = ["receipts", view.firstDay && `from-${view.firstDay}`, view.lastDay && `to-${view.lastDay}`].filter(Boolean).join("-");
-    const blob = await page.requestBlob("GET", `/api/v1/receipts?${encodeFilter()}`);
+    const body = await page.requestBlob("GET", `/api/v1/receipts?end_marker=true&${encodeFilter()}`);
+    if (!/^\n+$/.test(await body.slice(-2).text())) throw new Error("The download of the receipts is incomplete. Download them again.");
+    const blob = body.slice(0, -1, body.type);
     if (blob.size === 0) throw new Error("No completed erasure matches, so there is no receipt.");
     saveFile(`${name}.jsonl`, blob);
   }
