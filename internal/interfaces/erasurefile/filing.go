@@ -38,7 +38,7 @@ func (r acceptedRow) setErasure(filed *client.Erasure, isReplayed bool) {
 // fileRows sets the result of each of rows. A conflict under a derived idempotency key shows that the row was filed
 // before, with other additional subjects or beside rows that redacted its reference differently.
 func (h *handler) fileRows(ctx context.Context, rows []acceptedRow) error {
-	var extended, repeated []acceptedRow
+	var extended, repeated, replayed []acceptedRow
 	for batch := range splitRows(rows, erasure.MaxBatchSubjectCount) {
 		outcomes, err := h.ledger.File(ctx, listRequests(batch), "")
 		if err != nil {
@@ -47,7 +47,9 @@ func (h *handler) fileRows(ctx context.Context, rows []acceptedRow) error {
 		for index, outcome := range outcomes {
 			row := batch[index]
 			if outcome.Err == nil {
-				row.setErasure(outcome.Erasure, outcome.Replayed)
+				if row.setErasure(outcome.Erasure, outcome.Replayed); outcome.Replayed && row.hasDerivedKey {
+					replayed = append(replayed, row)
+				}
 				continue
 			}
 			switch isFiled := row.hasDerivedKey && status.Is(outcome.Err, status.Conflict); {
@@ -61,14 +63,30 @@ func (h *handler) fileRows(ctx context.Context, rows []acceptedRow) error {
 			}
 		}
 	}
-	if err := h.findFiledErasures(ctx, repeated); err != nil || len(extended) == 0 {
+	if err := h.lookUpRows(ctx, repeated, acceptedRow.setCoveringErasure); err != nil {
+		return err
+	}
+	// A merge of keys can leave an erasure with fewer tombstones than its row now needs.
+	err := h.lookUpRows(ctx, replayed, func(row acceptedRow, found []client.SubjectErasures) {
+		if slices.ContainsFunc(found, func(subject client.SubjectErasures) bool {
+			return len(subject.Erasures) < erasure.MaxLookupErasureCount && !containsErasure(subject.Erasures, row.result.ID)
+		}) {
+			row.request.IdempotencyKey, row.hasAdditionalSubjects = "file-after-"+row.result.ID, false
+			extended = append(extended, row)
+		}
+	})
+	if err != nil || len(extended) == 0 {
 		return err
 	}
 	return h.fileRows(ctx, extended)
 }
 
-// findFiledErasures gives each of rows an erasure that covers all its subjects, if possible one with its reference.
-func (h *handler) findFiledErasures(ctx context.Context, rows []acceptedRow) error {
+func containsErasure(erasures []client.Erasure, id string) bool {
+	return slices.ContainsFunc(erasures, func(candidate client.Erasure) bool { return candidate.ID == id })
+}
+
+// lookUpRows calls visit for each of rows, with the erasures that cover each of its subjects.
+func (h *handler) lookUpRows(ctx context.Context, rows []acceptedRow, visit func(acceptedRow, []client.SubjectErasures)) error {
 	for batch := range splitRows(rows, erasure.MaxSubjectCount) {
 		var subjects []client.Subject
 		for _, row := range batch {
@@ -79,19 +97,23 @@ func (h *handler) findFiledErasures(ctx context.Context, rows []acceptedRow) err
 			return err
 		}
 		for _, row := range batch {
-			covering := found[0].Erasures
-			for _, other := range found[1:len(row.request.Subjects)] {
-				covering = slices.DeleteFunc(covering, func(filed client.Erasure) bool {
-					return !slices.ContainsFunc(other.Erasures, func(candidate client.Erasure) bool { return candidate.ID == filed.ID })
-				})
-			}
-			if found = found[len(row.request.Subjects):]; len(covering) == 0 {
-				*row.result = newRefusal(row.result.Line, status.Errorf(status.Conflict, "it was filed before, but that erasure is not among the oldest of its subjects"))
-				continue
-			}
-			index := slices.IndexFunc(covering, func(filed client.Erasure) bool { return filed.Reference == row.result.Reference })
-			row.setErasure(&covering[max(index, 0)], true)
+			visit(row, found[:len(row.request.Subjects)])
+			found = found[len(row.request.Subjects):]
 		}
 	}
 	return nil
+}
+
+// setCoveringErasure gives r an erasure that covers all its subjects, if possible one with its reference.
+func (r acceptedRow) setCoveringErasure(found []client.SubjectErasures) {
+	covering := found[0].Erasures
+	for _, other := range found[1:] {
+		covering = slices.DeleteFunc(covering, func(filed client.Erasure) bool { return !containsErasure(other.Erasures, filed.ID) })
+	}
+	if len(covering) == 0 {
+		*r.result = newRefusal(r.result.Line, status.Errorf(status.Conflict, "it was filed before, but that erasure is not among the oldest of its subjects"))
+		return
+	}
+	index := slices.IndexFunc(covering, func(filed client.Erasure) bool { return filed.Reference == r.result.Reference })
+	r.setErasure(&covering[max(index, 0)], true)
 }

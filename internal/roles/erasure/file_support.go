@@ -9,5 +9,8 @@ const (
 	MaxReferenceBytes    = maxReferenceBytes
 )
 
+// MaxLookupErasureCount is the most erasures that Client.LookUpSubjects lists for one subject.
+const MaxLookupErasureCount = maxLookupErasureCount
+
 // RedactReference returns the reference of request as File stores it. It reads only the values of the subjects.
 func RedactReference(request *client.ErasureRequest) string { return redactReference(request) }
