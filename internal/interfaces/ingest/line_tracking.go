@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/leanhttp"
@@ -54,8 +55,14 @@ func (l *trackedLines) hashBody() uint64 {
 	return l.hash.Sum64()
 }
 
+// isCollectorAgent recognizes the default description and command name of the OpenTelemetry Collector.
+func isCollectorAgent(userAgent string) bool {
+	return strings.Contains(userAgent, "OpenTelemetry Collector") || strings.Contains(userAgent, "otelcol")
+}
+
 // identifyLines completes forwarded. The second call for a request, after partition.ErrNeedsBody, repeats the first.
 func (s *Service) identifyLines(lines *trackedLines, forwarded *partition.AppendRequest) {
+	forwarded.IsFromCollector = isCollectorAgent(lines.source.request.UserAgent())
 	if first := lines.identified; first != nil {
 		forwarded.ID, forwarded.Arrival, forwarded.LineNonce, forwarded.ReceivedAt = first.ID, first.Arrival, first.LineNonce, first.ReceivedAt
 		return

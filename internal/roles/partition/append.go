@@ -149,7 +149,7 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 		return err
 	}
 	inspected.probeLimit, inspected.isResent = getUsualProbeLimit(request.getBodyBytes()), request.isResent()
-	if inspected.isRepetition = request.IDIsDerived && canBeEmittedTwice(inspected.batch.Rows, r.host.env.Now()) && l.emissions.recordArrival(request, arrivedAt, isDuplicate); inspected.isRepetition {
+	if inspected.isRepetition = l.emissions.recordArrival(request, arrivedAt, request.findRepetitionInterval(inspected.batch.Rows, r.host.env.Now()), isDuplicate); inspected.isRepetition {
 		if err := r.waitForAdmission(ctx, l, request, arrivedAt); err != nil {
 			return err
 		}

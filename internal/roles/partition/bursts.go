@@ -225,5 +225,5 @@ func deleteExpiredBursts[Key comparable](bursts map[Key]*burst) {
 func (r *AppendRequest) canBeEmittedTwice(now time.Time) bool {
 	inspected := inspectionPool.Get().(*inspection)
 	defer inspected.release()
-	return inspected.load(r) == nil && canBeEmittedTwice(inspected.batch.Rows, now)
+	return inspected.load(r) == nil && r.findRepetitionInterval(inspected.batch.Rows, now) > 0
 }

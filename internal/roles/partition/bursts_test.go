@@ -66,7 +66,7 @@ func (m *burstModel) beginRequest() (*AppendRequest, func(*AppendResponse)) {
 
 func (m *burstModel) appendRequest(request *AppendRequest) *AppendResponse {
 	isDuplicate := m.storedIDs[request.ID]
-	if isRepetition := request.canBeEmittedTwice(time.Now()) && m.emissions.recordArrival(request, time.Now(), isDuplicate); isDuplicate && !isRepetition {
+	if isRepetition := request.canBeEmittedTwice(time.Now()) && m.emissions.recordArrival(request, time.Now(), maxRepetitionInterval, isDuplicate); isDuplicate && !isRepetition {
 		return &AppendResponse{Replayed: true}
 	}
 	m.storedIDs[request.ID] = true

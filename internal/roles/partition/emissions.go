@@ -12,6 +12,8 @@ import (
 const (
 	// The Node.js exporter retries after 0.8 to 1.2 s.
 	maxRepetitionInterval = 700 * time.Millisecond
+	// A clock of seconds spreads equal lines over a second, and a Collector retries after 2.5 s at the earliest.
+	maxCollectorRepetitionInterval = 1500 * time.Millisecond
 	// emissionRetention exceeds the time for which a duplicate waits for the commit of the first batch.
 	emissionRetention = 10 * time.Second
 	// maxLiveRecordAge covers the delay and the clock error of a sender without a buffer.
@@ -40,21 +42,28 @@ const (
 
 func (k ArrivalKind) isRetry() bool { return k == ArrivalRetry || k == ArrivalReassigned }
 
-// canBeEmittedTwice reports whether rows are recent log lines of a logger with a clock of milliseconds.
-func canBeEmittedTwice(rows []record.Row, now time.Time) bool {
-	if len(rows) == 0 {
-		return false
+// findRepetitionInterval returns the time within which a request equal to r, which has rows, is no retry.
+// It is 0 unless rows are recent log lines of a logger with a clock of milliseconds or seconds.
+func (r *AppendRequest) findRepetitionInterval(rows []record.Row, now time.Time) time.Duration {
+	if !r.IDIsDerived || len(rows) == 0 {
+		return 0
 	}
 	const resolution = uint64(time.Millisecond)
 	eventTime := rows[0].Time
 	if eventTime%resolution != 0 || slices.ContainsFunc(rows, func(row record.Row) bool {
 		return row.Signal != record.Logs || row.Time != eventTime || int64(row.Duration)%int64(resolution) != 0
 	}) {
-		return false
+		return 0
 	}
-	// Other senders than an SDK use fixed times, and may retry at once.
+	// Other senders than an SDK or a Collector use fixed times, and may retry at once.
 	age := now.Sub(time.Unix(0, int64(eventTime))).Abs()
-	return age <= maxLiveRecordAge || age <= maxQueuedRecordAge && bytes.Contains(rows[0].Resource, []byte("telemetry.sdk.language"))
+	if age > maxQueuedRecordAge || age > maxLiveRecordAge && !r.IsFromCollector && !bytes.Contains(rows[0].Resource, []byte("telemetry.sdk.language")) {
+		return 0
+	}
+	if r.IsFromCollector && eventTime%uint64(time.Second) == 0 {
+		return maxCollectorRepetitionInterval
+	}
+	return maxRepetitionInterval
 }
 
 // emission describes the last arrival of one ID as new records.
@@ -87,8 +96,8 @@ func (e emission) isOwnLine(request *AppendRequest) bool {
 
 // isNear reports whether request, which the leader got at arrivedAt, is too close to e for a retry.
 // A stalled peer link delivers an attempt and its retry together, but they were received apart.
-func (e emission) isNear(request *AppendRequest, arrivedAt time.Time) bool {
-	return arrivedAt.Sub(e.arrivedAt) <= maxRepetitionInterval && (request.ReceivedAt-e.receivedAt).Abs() <= maxRepetitionInterval
+func (e emission) isNear(request *AppendRequest, arrivedAt time.Time, interval time.Duration) bool {
+	return arrivedAt.Sub(e.arrivedAt) <= interval && (request.ReceivedAt-e.receivedAt).Abs() <= interval
 }
 
 func (e emission) extendTo(request *AppendRequest, arrivedAt time.Time) emission {
@@ -122,11 +131,15 @@ func (e *recentEmissions) findLocked(id Digest) emission {
 }
 
 // recordArrival reports whether request, if it is a duplicate, is other records with the same payload.
-func (e *recentEmissions) recordArrival(request *AppendRequest, arrivedAt time.Time, isDuplicate bool) (isRepetition bool) {
+// interval is the result of findRepetitionInterval.
+func (e *recentEmissions) recordArrival(request *AppendRequest, arrivedAt time.Time, interval time.Duration, isDuplicate bool) (isRepetition bool) {
+	if interval == 0 {
+		return false
+	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	last, lastOfPayload := e.findLocked(request.ID), e.findLocked(request.PayloadDigest)
-	continuesBurst := request.Arrival == ArrivalRepeated || request.Arrival != ArrivalRetry && lastOfPayload.isNear(request, arrivedAt)
+	continuesBurst := request.Arrival == ArrivalRepeated || request.Arrival != ArrivalRetry && lastOfPayload.isNear(request, arrivedAt, interval)
 	if request.Arrival == ArrivalAfterFailure || request.Arrival.isRetry() && request.ID != request.PayloadDigest {
 		lastOfPayload.retriedAt = arrivedAt
 		e.current[request.PayloadDigest] = lastOfPayload
@@ -140,7 +153,7 @@ func (e *recentEmissions) recordArrival(request *AppendRequest, arrivedAt time.T
 		last.expectsRetry, last.lineNonce = false, request.LineNonce
 		e.current[request.ID] = last
 		return false
-	case last.isOwnLine(request), !continuesBurst && !last.isNear(request, arrivedAt) && !lastOfPayload.hasOutstandingLines():
+	case last.isOwnLine(request), !continuesBurst && !last.isNear(request, arrivedAt, interval) && !lastOfPayload.hasOutstandingLines():
 		return false
 	}
 	if continuesBurst {

@@ -27,7 +27,7 @@ func TestLeaderStoresOneLineForEachSenderThatWaits(t *testing.T) {
 			require.NoError(t, err)
 			var received AppendRequest
 			require.NoError(t, received.UnmarshalBinary(encoded))
-			if isDuplicate := testCase.isStored || storedCount > 0; emissions.recordArrival(&received, now, isDuplicate) || !isDuplicate {
+			if isDuplicate := testCase.isStored || storedCount > 0; emissions.recordArrival(&received, now, maxRepetitionInterval, isDuplicate) || !isDuplicate {
 				storedCount++
 			}
 		}

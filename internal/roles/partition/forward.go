@@ -58,7 +58,7 @@ type forwardedBatch struct {
 // AppendBinary appends r to dst. It fails with a status error if Body does not parse.
 func (r *AppendRequest) AppendBinary(dst []byte) ([]byte, error) {
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(r.Partition))
-	dst = append(dst, byte(r.Signal), codec.EncodeBool(r.IDIsDerived)|byte(r.Arrival)<<1, codec.EncodeBool(r.IsLookup))
+	dst = append(dst, byte(r.Signal), codec.EncodeBool(r.IDIsDerived)|byte(r.Arrival)<<1|codec.EncodeBool(r.IsFromCollector)<<7, codec.EncodeBool(r.IsLookup))
 	dst = append(append(dst, r.ID[:]...), r.PayloadDigest[:]...)
 	dst = binary.LittleEndian.AppendUint32(dst, r.CallerHash)
 	if r.Gzip != nil {
@@ -92,7 +92,8 @@ func (r *AppendRequest) UnmarshalBinary(data []byte) error {
 		return errTruncatedMessage
 	}
 	r.Partition = cluster.PartitionID(binary.LittleEndian.Uint32(data))
-	r.Signal, r.IDIsDerived, r.Arrival, r.IsLookup = record.Signal(data[4]), data[5]&1 != 0, ArrivalKind(data[5]>>1), data[6] != 0
+	r.Signal, r.IDIsDerived, r.Arrival, r.IsLookup = record.Signal(data[4]), data[5]&1 != 0, ArrivalKind(data[5]&0x7f>>1), data[6] != 0
+	r.IsFromCollector = data[5]>>7 != 0
 	r.ID, r.PayloadDigest, r.CallerHash = Digest(data[7:]), Digest(data[23:]), binary.LittleEndian.Uint32(data[39:])
 	decoder := codec.Decoder{Data: data[appendRequestHeaderBytes:]}
 	r.RecordCount = uint32(decoder.ReadUvarint())

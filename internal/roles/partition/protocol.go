@@ -37,6 +37,8 @@ type AppendRequest struct {
 	ReceivedAt time.Duration
 	// LineNonce, unless 0, is common to the attempts of one node to store one log line without an ingest ID.
 	LineNonce uint64
+	// IsFromCollector is set if an OpenTelemetry Collector has sent such a request.
+	IsFromCollector bool
 	// IsLookup asks only for the first answer of ID, or its conflict. If ID is unused, the error is status.NotFound.
 	IsLookup bool
 	// CallerHash identifies the name of the sender's token, for its share of an overloaded leader.
