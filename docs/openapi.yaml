@@ -149,6 +149,7 @@ paths:
         - {$ref: "#/components/parameters/ErasureSearch"}
         - {$ref: "#/components/parameters/ErasureStart"}
         - {$ref: "#/components/parameters/ErasureEnd"}
+        - {name: end_marker, in: query, description: "End a complete body with an empty line, and set the header Tombline-End-Marker.", schema: {type: boolean}}
       responses:
         "200": {description: OK, content: {application/jsonl: {schema: {type: string, format: binary}}}}
         default: {$ref: "#/components/responses/Error"}
