@@ -110,6 +110,7 @@ func Open(env platform.Env, host *multiraft.Host, t *transport.Transport, direct
 	g.RunWhileLeader(g.handOverOnWriteError)
 	stateMethod.Handle(t, g.sendState)
 	verifyMethod.Handle(t, g.verifyState)
+	progressMethod.Handle(t, g.handleProgress)
 	return g, nil
 }
 
@@ -144,12 +145,14 @@ func (g *Group) Recover() error {
 	return g.startReplica(multiraft.GroupConfig{IsForcedRecovery: true, MinRecoveryIndex: g.appliedIndex})
 }
 
+func (g *Group) getLogDirectory() string { return g.env.FS.PathJoin(g.directory, "wal") }
+
 func (g *Group) startReplica(config multiraft.GroupConfig) error {
 	if err := g.runRestoreHooks(); err != nil {
 		return err
 	}
 	config.GroupID, config.ReplicaID = groupID, uint64(g.transport.LocalID())
-	config.Directory, config.StateMachine = g.env.FS.PathJoin(g.directory, "wal"), stateMachine{g}
+	config.Directory, config.StateMachine = g.getLogDirectory(), stateMachine{g}
 	config.ResolveNode = func(replicaID uint64) (cluster.NodeID, bool) { return cluster.NodeID(replicaID), true }
 	config.ListWitnesses, config.SurvivesCommonRollback = g.ListWitnesses, true
 	replica, err := g.host.StartGroup(config)
