@@ -17,7 +17,7 @@ Rows are compared by content, because ordinals skip the records that were droppe
 | The batch is younger than the slack of the link rows, one hour by default | Its oldest link row may have expired. An erasure then removes the record by its owner, without a link tombstone |
 | No link shard of its trace is lost or damaged | The same |
 | The first answer counted no drop | The link tombstone of that drop may have expired |
-| Discovery has passed the ledger head as of the end of the scan, and the trace has no link tombstone | The stores have removed it, and its link tombstone is still to come |
+| Discovery has passed the ledger head as of the end of the scan, and no link tombstone of the trace [can apply to it](restoration-beside-an-erased-rider.md) | The stores have removed it, and its link tombstone is still to come |
 
 With the first condition removed, the erased linked record of `known-issue-retry-of-a-partly-lost-old-trace` came back.
 

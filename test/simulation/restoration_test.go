@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -108,6 +109,39 @@ func (i injector) retryPartlyLostResentBatch() {
 	i.requireCount(newLargeBatchCount(), largeBatchRowCount)
 }
 
+// retryBesideErasedRider repeats a partly lost batch whose records name another rider, in the trace of an erased one.
+// The erasure has removed its last record, which a later rule would keep.
+func (i injector) retryBesideErasedRider() {
+	const driverKey = "courier.id"
+	addRules := func(rules client.Rules) {
+		i.retryUntilSuccess("a rule change", func(ctx context.Context, c *client.Client) error {
+			_, err := c.AddRules(ctx, rules)
+			return err
+		})
+	}
+	addRules(client.Rules{Keys: []client.KeyRule{{Key: driverKey}}})
+	random, rows := i.newInjector(200).random, make([]record.Row, largeBatchRowCount)
+	for index := range rows {
+		text := fmt.Append(nil, largeBatchText, " ", linkedSubject.Key, "=other-4711 ")
+		for len(text) < 1024 {
+			text = append(text, byte('A'+random.IntN(26)))
+		}
+		rows[index] = record.Row{Signal: record.Logs, TraceID: [16]byte{1, 2, 3}, Time: 1, Body: protowire.AppendBytes([]byte{0x0a}, text)}
+	}
+	rows = append(rows, record.Row{Signal: record.Logs, TraceID: rows[0].TraceID, Time: uint64(linkedRecordTime.UnixNano()), Body: protowire.AppendString([]byte{0x0a}, driverKey+"=d-4711")})
+	i.sendNamingRecord()
+	i.deliverLogsWithID("other-rider", rows)
+	i.sleep(10 * time.Second)
+	i.waitForReceipt(ruleChange{injector: i}.fileErasure(linkedSubject))
+	addRules(client.Rules{OtherPartyKeys: []string{driverKey}})
+	i.sleep(10 * time.Second)
+	i.giveUpPages(datadir.Storage, 50)
+	i.deliverLogsWithID("other-rider", rows)
+	i.sleep(6 * time.Second)
+	i.requireCount(client.CountRequest{QueryRequest: client.QueryRequest{Selection: linkedSelection}}, 0)
+	i.requireCount(newLargeBatchCount(), largeBatchRowCount)
+}
+
 func init() {
 	for name, run := range map[string]func(injector){
 		"retry-of-a-partly-lost-resent-batch": injector.retryPartlyLostResentBatch,
@@ -147,6 +181,7 @@ func init() {
 			i.requireCount(newLargeBatchCount(), largeBatchRowCount-1)
 		})
 	}
+	addScenario("retry-beside-an-erased-rider", 0, config.Default().LinkHorizon, injector.retryBesideErasedRider)
 	addScenario("known-issue-retry-of-a-partly-lost-old-trace", time.Second, 15*time.Second, func(i injector) {
 		i.retryPartlyLostBatch(datadir.Shards, time.Minute)
 		i.expectCount(newLargeBatchCount(), largeBatchRowCount-1)

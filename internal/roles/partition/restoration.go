@@ -185,8 +185,8 @@ func (r *Restorer) mayBeErasedByLink(view *tombstone.View, row *record.Row, firs
 		return false, nil
 	}
 	trace, current := view.Digester().DigestTrace(&row.TraceID), r.Layouts.Layout()
-	links, err := view.FindLinks(trace)
-	return len(links) > 0 || !r.hasUnexpiredLinks(first) || slices.ContainsFunc(current.Windows, func(window *layout.Window) bool {
+	mayBeRemoved, err := view.MayHaveRemoved(row)
+	return mayBeRemoved || !r.hasUnexpiredLinks(first) || slices.ContainsFunc(current.Windows, func(window *layout.Window) bool {
 		return !window.HasExpiredLinks && current.HasLostLinks(window) &&
 			(slices.Contains(current.DamagedLinkWindows, window.ID) || window.Shards[layout.LinkShard][window.RouteKey(layout.LinkShard, trace.Hash())].IsLost)
 	}), err

@@ -1,0 +1,23 @@
+package tombstone
+
+import "github.com/torvik/tombline/internal/records/record"
+
+// MayHaveRemoved reports whether the erasures with a link tombstone for the trace of row may have removed a stored
+// copy of it, although CheckRow keeps row. That copy can have had their subjects as its only owners.
+func (v *View) MayHaveRemoved(row *record.Row) (bool, error) {
+	links, err := v.FindLinks(v.Digester().DigestTrace(&row.TraceID))
+	if err != nil {
+		return false, err
+	}
+	asOwners := make([]Link, len(links))
+	for index, found := range links {
+		// A shared trace has no tombstone for some of its erased subjects.
+		if found.IsShared {
+			return true, nil
+		}
+		found.Sequence, found.SharedAccountKeys = found.Erasure, 0
+		asOwners[index] = found
+	}
+	sequence, err := v.LimitToStoredRecords(0).checkLinks(new(*row), asOwners)
+	return sequence != 0, err
+}
