@@ -12,4 +12,6 @@
 
 **Tests.** The scenarios `replaced-copy-repairs-shards` and `replaced-copy-repairs-storage`. Both variants of the script keep all 2,000 records.
 
+The check also suspected, from reading, that the replaced copy is deleted if both members are attested. With this fix it is not: `replaced-copy-returns-after-attestations` keeps every record in 4 of 4 seeds.
+
 **Cost.** Such a `recover` answers 409 until the node returns or is attested.

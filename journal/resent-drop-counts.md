@@ -10,6 +10,6 @@
 
 **Cost.** One more entry and idempotency record for each resent entry with drops.
 
-**What is left.** A log drops its entries at each cut, and then keeps only a total for each erasure and service. The right count is the sum of both histories' totals less the total at their last common offset, and no disk has that: the restored replica overwrites it with its next drop. A fix needs a stored count for each entry with drops, for as long as a replica may stay away. That was not built. Expected failure: `known-issue-drops-of-a-resent-spill`.
+**Entries that have left the log.** A log drops its entries at each cut, and then keeps only a total for each erasure and service. The right count is the sum of both histories' totals less the total at their last common offset, and no disk has that: the restored replica overwrites it with its next drop. So each log replica now also keeps the drops of each entry, as long as its idempotency records, and resends them under the same IDs. That costs one key and value of 74 bytes before compression for each entry, erasure and service with drops. Real processes counted 0 of 60 such drops before, and 60 now. The counts are still lost with the disk of the old leader, because storage has only totals.
 
-**Test.** The scenario `drops-of-a-resent-log` failed in 3 of 3 seeds. The history of every rollback scenario now requires the drops after the last cut of the old leader.
+**Test.** The scenario `drops-of-a-resent-log` failed in 3 of 3 seeds. The former expected failure `drops-of-a-resent-spill` is strict. The history of every rollback scenario requires all drops of the lost history, unless the old leader is destroyed.

@@ -63,8 +63,24 @@ func (i injector) retryAfterLossOfAllOutcomes() {
 	i.expectCount(newSeriesCount(), 1)
 }
 
+// retryBesideRebuiltStorage loses all logs after one storage replica was rebuilt without the outcomes. The new log cannot reach the other at first.
+func (i injector) retryBesideRebuiltStorage() {
+	i.waitUntilRepaired()
+	series, storage := i.newBatchSeries(), i.listMachinesWithRole(cluster.RoleStorage)
+	series.sendSpacedBatches()
+	i.sleep(10 * time.Second)
+	i.replaceDisks(i.waitUntilRepaired(), storage[:1])
+	i.replaceDisks(i.waitUntilRepaired(), i.listMachinesWithRole(cluster.RoleCollector))
+	for _, collector := range i.listMachinesWithRole(cluster.RoleCollector) {
+		time.AfterFunc(time.Minute, i.blockLink(collector.name, storage[1].name))
+	}
+	i.recoverPartitions(3)
+	series.checkRetries()
+}
+
 func init() {
 	for name, run := range map[string]func(injector){
+		"retry-beside-rebuilt-storage":                     injector.retryBesideRebuiltStorage,
 		"retry-after-the-loss-of-all-logs":                 injector.retryAfterLossOfAllLogs,
 		"known-issue-retry-after-the-loss-of-all-outcomes": injector.retryAfterLossOfAllOutcomes,
 	} {

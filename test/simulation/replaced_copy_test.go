@@ -16,10 +16,12 @@ import (
 
 // listLargeSegmentHolders returns the machines with the segment of the large batch under directory.
 func (i injector) listLargeSegmentHolders(directory string) []*machine {
-	return slices.DeleteFunc(i.listMachinesWithRole(cluster.RoleStorage), func(m *machine) bool {
-		return !slices.ContainsFunc(i.disks.ListDurableFiles(m.disk)[0], func(file simdisk.DurableFile) bool {
-			return isSegmentPath(file.Path) && strings.HasPrefix(file.Path, getDirectoryPath(directory)) && len(file.Data) > 50<<10
-		})
+	return slices.DeleteFunc(i.listMachinesWithRole(cluster.RoleStorage), func(m *machine) bool { return !i.hasLargeSegment(m, directory) })
+}
+
+func (i injector) hasLargeSegment(m *machine, directory string) bool {
+	return slices.ContainsFunc(i.disks.ListDurableFiles(m.disk)[0], func(file simdisk.DurableFile) bool {
+		return isSegmentPath(file.Path) && strings.HasPrefix(file.Path, getDirectoryPath(directory)) && len(file.Data) > 50<<10
 	})
 }
 
@@ -54,16 +56,31 @@ func (i injector) damageBesideReplacedCopy(directory string) {
 	i.isCorruptionExposed = true
 }
 
+// replaceStoppedStorage sends a series, and stops a storage node until its replica is replaced.
+func (i injector) replaceStoppedStorage() (replaced *machine, startReplaced func(), description *client.Cluster) {
+	i.newBatchSeries().sendSpacedBatches()
+	replaced = i.listMachinesWithRole(cluster.RoleStorage)[0]
+	startReplaced = replaced.holdDown(stopKill)
+	i.addMachine([]cluster.Role{cluster.RoleStorage})
+	return replaced, startReplaced, i.waitForCluster("the replacement", func(current *client.Cluster) bool {
+		return slices.ContainsFunc(current.Partitions[0].Storage, func(replica client.Replica) bool { return replica.State == string(cluster.ReplicaDestroying) })
+	})
+}
+
+// returnReplacedCopyAfterAttestations starts the node of a replaced replica after both current storage disks are attested.
+func (i injector) returnReplacedCopyAfterAttestations() {
+	replaced, startReplaced, description := i.replaceStoppedStorage()
+	i.replaceDisks(description, removeMachine(i.listMachinesWithRole(cluster.RoleStorage), replaced))
+	i.sleep(pick(i.random, 0, 30*time.Second))
+	startReplaced()
+	i.recoverPartitions(2)
+	i.requireCount(newSeriesCount(), seriesBatchCount)
+}
+
 // returnReplacedCopyWithoutLeader destroys both current storage disks in an outage of all nodes. The node of the
 // replaced replica starts with the controllers, which therefore never see it down without those disks.
 func (i injector) returnReplacedCopyWithoutLeader() {
-	i.newBatchSeries().sendSpacedBatches()
-	replaced := i.listMachinesWithRole(cluster.RoleStorage)[0]
-	startReplaced := replaced.holdDown(stopKill)
-	i.addMachine([]cluster.Role{cluster.RoleStorage})
-	description := i.waitForCluster("the replacement", func(current *client.Cluster) bool {
-		return slices.ContainsFunc(current.Partitions[0].Storage, func(replica client.Replica) bool { return replica.State == string(cluster.ReplicaDestroying) })
-	})
+	replaced, startReplaced, description := i.replaceStoppedStorage()
 	startControllers, startCollectors := cutPower(i.listMachinesWithRole(cluster.RoleController)), cutPower(i.listMachinesWithRole(cluster.RoleCollector))
 	lost := removeMachine(i.listMachinesWithRole(cluster.RoleStorage), replaced)
 	restorePower, removedDisks := i.removeDisks(lost)
@@ -76,6 +93,10 @@ func (i injector) returnReplacedCopyWithoutLeader() {
 }
 
 func init() {
+	scenarios["replaced-copy-returns-after-attestations"] = scenario{
+		hasDedicatedControllers: true, hasDedicatedCollectors: true, clientDuration: time.Second, run: injector.returnReplacedCopyAfterAttestations,
+		configure: func(c *config.Config) { configureOnePartition(c); c.RegroupInterval, c.RepairDelay = 0, 8*time.Second },
+	}
 	scenarios["replaced-copy-returns-without-a-leader"] = scenario{
 		hasDedicatedControllers: true, hasDedicatedCollectors: true, run: injector.returnReplacedCopyWithoutLeader,
 		configure: func(c *config.Config) { configureOnePartition(c); c.RegroupInterval, c.RepairDelay = 0, 8*time.Second },

@@ -85,8 +85,8 @@ func (i injector) eraseBeforeResend(copyAge time.Duration) {
 	}
 }
 
-// countDropsAcrossRollback returns the drops of two arrivals of a batch in the lost history, and one in the new.
-func (i injector) countDropsAcrossRollback(copyAge time.Duration) (count uint64) {
+// countDropsAcrossRollback requires the drops of two arrivals of a batch in the lost history, and one in the new.
+func (i injector) countDropsAcrossRollback(copyAge time.Duration) {
 	erasureID := ruleChange{injector: i}.fileErasure(getResentSubject(0))
 	i.waitForReceipt(erasureID)
 	startLeader := i.rollBackWrite(func(leader *machine) {
@@ -101,28 +101,19 @@ func (i injector) countDropsAcrossRollback(copyAge time.Duration) (count uint64)
 	i.sleep(maxResendDuration)
 	i.retryUntilSuccess("the drop count", func(ctx context.Context, c *client.Client) error {
 		drops, err := c.GetDrops(ctx, erasureID)
-		if err == nil {
-			count = drops.DroppedRecordCount
+		if err == nil && drops.DroppedRecordCount != 3 {
+			i.failf("%d records are counted as dropped, expected 3", drops.DroppedRecordCount)
 		}
 		return err
 	})
-	return count
 }
 
 func init() {
 	for name, run := range map[string]func(injector){
 		"receipts-after-a-resent-log":   func(i injector) { i.eraseBeforeResend(300 * time.Millisecond) },
 		"receipts-after-a-resent-spill": func(i injector) { i.eraseBeforeResend(24 * time.Second) },
-		"drops-of-a-resent-log": func(i injector) {
-			if count := i.countDropsAcrossRollback(300 * time.Millisecond); count != 3 {
-				i.failf("%d records are counted as dropped, expected 3", count)
-			}
-		},
-		"known-issue-drops-of-a-resent-spill": func(i injector) {
-			if count := i.countDropsAcrossRollback(24 * time.Second); count != 3 {
-				i.addToTotal(fmt.Sprintf("%s%d records are counted as dropped, expected 3", knownIssuePrefix, count), 1)
-			}
-		},
+		"drops-of-a-resent-log":         func(i injector) { i.countDropsAcrossRollback(300 * time.Millisecond) },
+		"drops-of-a-resent-spill":       func(i injector) { i.countDropsAcrossRollback(24 * time.Second) },
 	} {
 		// The clients end before the rollback, so that only these batches start a cut.
 		scenarios[name] = scenario{configure: configureOnePartition, hasTwoStorageNodes: true, clientDuration: 3 * time.Second, run: run}

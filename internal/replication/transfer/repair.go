@@ -42,6 +42,8 @@ type Repairer struct {
 	GetRecoveryCount func(offset uint64) uint64
 	// ConfirmStorage is the Confirm of each Donor that is a storage replica.
 	ConfirmStorage func(context.Context, Donor) error
+	// HasOtherHistory reports whether an undetected rollback has left donor and Store with different entries at or before offset.
+	HasOtherHistory func(ctx context.Context, donor Donor, offset uint64) (bool, error)
 
 	unrepaired atomic.Pointer[[]cluster.Damage]
 }
@@ -89,6 +91,9 @@ func (r *Repairer) Run(ctx context.Context) {
 	}
 }
 
+// IsSpill reports whether d is the spill of a running log replica.
+func (d Donor) IsSpill() bool { return d.Kind.name == Spill.name }
+
 // peer is another replica of the partition.
 type peer struct {
 	Donor
@@ -123,6 +128,11 @@ func (r *Repairer) describePeer(ctx context.Context, p peer, placement *cluster.
 	}
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
+	if hasOtherHistory, err := r.HasOtherHistory(ctx, p.Donor, offsets.Through); err != nil {
+		return nil
+	} else if hasOtherHistory {
+		return new(Description)
+	}
 	description, err := p.Describe(ctx)
 	if err != nil {
 		return nil

@@ -214,6 +214,9 @@ func (r *replica) resendBatches(divergence *multiraft.DivergenceError) error {
 	commonOffset, isKnown := terms.FindCommonOffset(history.Terms)
 	if commonOffset = min(commonOffset, history.Through); isKnown {
 		r.hasCommonTag.Store(true)
+		if err := r.resendTruncatedDrops(commonOffset, checkpoint); err != nil {
+			return err
+		}
 		if err := r.resendSpill(commonOffset, checkpoint); err != nil {
 			return err
 		}
@@ -272,6 +275,25 @@ func (r *replica) resendSpill(commonOffset uint64, checkpoint state) error {
 		}
 		return err
 	})
+}
+
+// resendTruncatedDrops resends the drops of the entries after commonOffset that the log has deleted at checkpoint.
+func (r *replica) resendTruncatedDrops(commonOffset uint64, checkpoint state) error {
+	for {
+		increments, err := r.table.ReadNextIncrements(max(commonOffset, r.dropsResentThrough, r.getOffset(0)), checkpoint.Offset)
+		if err != nil || len(increments) == 0 {
+			return err
+		}
+		offset, drops := increments[0].LogOffset, make([]dropCount, len(increments))
+		for index, increment := range increments {
+			drops[index] = newDropCount(increment)
+		}
+		batch := &partitionrpc.DivergedBatch{Partition: r.partition, Offset: offset, TermNumber: checkpoint.Terms.FindTerm(offset).Number}
+		if err := r.host.getResender().resendDrops(r.ctx, batch, drops); err != nil {
+			return err
+		}
+		r.dropsResentThrough = offset
+	}
 }
 
 // resendBatch resends decoded, the batch or the drops of logEntry. Storage resends one that a standby got without its rows.

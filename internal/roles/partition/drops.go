@@ -25,6 +25,10 @@ type dropCount struct {
 	seconds         uint64
 }
 
+func newDropCount(drop idempotency.Drop) dropCount {
+	return dropCount{sequence: drop.Sequence, count: drop.Count, service: tombstone.ServiceID(drop.Service), seconds: drop.Seconds}
+}
+
 func appendDrops(dst []byte, drops []dropCount) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(drops)))
 	for _, drop := range drops {

@@ -203,6 +203,9 @@ func (h *Host) registerMethods() {
 		return r.sendTable(request.Selection, destination)
 	})
 	partitionrpc.FailedOutcomesMethod.Handle(h.Transport, h.readFailedOutcomes)
+	partitionrpc.LogHistoryMethod.Handle(h.Transport, func(_ context.Context, _ cluster.NodeID, partition *cluster.PartitionID) (*partitionrpc.History, error) {
+		return new(h.GetHistory(*partition)), nil
+	})
 	transfer.FailedSpill.Serve(h.Transport, nil, nil, h.findFailedSpill)
 	transfer.Spill.Serve(h.Transport, nil, h.getUnspilledRange, func(partition cluster.PartitionID) (*store.Store, error) {
 		r, err := h.findReplica(partition)

@@ -61,8 +61,8 @@ type replica struct {
 	isResent, isReplaceable atomic.Bool
 	// hasCommonTag is set if term tags show where the log has diverged. A storage replica then repairs itself.
 	hasCommonTag atomic.Bool
-	// spillResentThrough belongs to runDivergenceRepair.
-	spillResentThrough uint64
+	// These belong to runDivergenceRepair.
+	spillResentThrough, dropsResentThrough uint64
 	// isRedundant is set once a released replica has found that the leader has its batches.
 	isRedundant atomic.Bool
 	uncommitted uncommittedEntries
@@ -207,7 +207,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 	r.workers.Go(r.runOverwriteRepair)
 	r.repairer = &transfer.Repairer{
 		Logger: r.logger, Transport: h.Transport, View: h.View, Kind: transfer.Spill, Partition: r.partition, Epoch: r.epoch,
-		Store: spill, GetRecoveryCount: partitionrpc.GetRecoveryCount,
+		Store: spill, GetRecoveryCount: partitionrpc.GetRecoveryCount, HasOtherHistory: partitionrpc.NewHistoryCheck(r.getHistory),
 	}
 	r.workers.Go(func() { r.repairer.Run(r.ctx) })
 	return r, nil

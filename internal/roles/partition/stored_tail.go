@@ -12,7 +12,6 @@ import (
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/idempotency"
-	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
 // revokedOffset is the position of an idempotency record that hides the earlier ones of its ID.
@@ -94,11 +93,10 @@ func (t *tailImport) run() error {
 	return t.commitRecords(revoked)
 }
 
-// importFromAnyStorage succeeds once one storage replica has reached the end of the offsets, or each has supplied
-// what it has. It still asks the others, because a replica has no outcomes from before it has joined.
+// importFromAnyStorage succeeds once one storage replica has supplied all the offsets, or each has supplied
+// what it has. A replica has no outcomes from before it has joined.
 func (t *tailImport) importFromAnyStorage() error {
 	var errs []error
-	isComplete := false
 	for _, storage := range t.getPlacement().Storage {
 		if storage.State == cluster.ReplicaDestroying || t.host.View.Map().FindNode(storage.Node).Quarantined {
 			continue
@@ -107,10 +105,7 @@ func (t *tailImport) importFromAnyStorage() error {
 		if through >= t.offsets.Through && !hasGap {
 			return nil
 		}
-		isComplete, errs = isComplete || through >= t.offsets.Through, append(errs, err)
-	}
-	if isComplete {
-		return nil
+		errs = append(errs, err)
 	}
 	return errors.Join(errs...)
 }
@@ -192,7 +187,7 @@ func (t *tailImport) importDropTotals(stored []idempotency.Drop) error {
 			total.Count -= min(total.Count, logged[index].Count)
 		}
 		if total.Count > 0 {
-			missing = append(missing, dropCount{sequence: total.Sequence, count: total.Count, service: tombstone.ServiceID(total.Service), seconds: total.Seconds})
+			missing = append(missing, newDropCount(total))
 		}
 	}
 	if len(missing) == 0 {

@@ -4,12 +4,12 @@ package partitionrpc
 
 import (
 	"context"
-	"math"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/stores/idempotency"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -104,7 +104,7 @@ type PollResponse struct {
 }
 
 // AllErasures is the sequence under which the drops of all erasures are counted together.
-const AllErasures = math.MaxUint64
+const AllErasures = idempotency.AllErasures
 
 // DropCountRequest asks the leader of Partition how many arriving records the
 // erasure with Sequence has dropped.

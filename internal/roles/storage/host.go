@@ -80,6 +80,9 @@ func Start(env platform.Env, config Config) (*Host, error) {
 	partitionrpc.ServeProbes(config.Transport)
 	partitionrpc.ReadOutcomesMethod.Handle(config.Transport, h.readOutcomes)
 	confirmHistoryMethod.Handle(config.Transport, h.handleConfirmHistory)
+	partitionrpc.StorageHistoryMethod.Handle(config.Transport, func(_ context.Context, _ cluster.NodeID, partition *cluster.PartitionID) (*partitionrpc.History, error) {
+		return new(h.GetHistory(*partition)), nil
+	})
 	transfer.Storage.Serve(config.Transport, config.Layouts, nil, func(partition cluster.PartitionID) (*store.Store, error) {
 		r, err := h.findReplica(partition)
 		if err != nil {

@@ -103,6 +103,7 @@ func (h *Host) openReplica(placement *cluster.Partition, registration cluster.Re
 	r.repairer = &transfer.Repairer{
 		Logger: r.logger, Transport: h.Transport, View: h.View, Kind: transfer.Storage, Partition: r.partition, Epoch: r.epoch,
 		Store: segments, Limiter: h.RebuildLimiter, Layouts: h.Layouts, GetRecoveryCount: partitionrpc.GetRecoveryCount, ConfirmStorage: r.confirmRepairDonor,
+		HasOtherHistory: partitionrpc.NewHistoryCheck(outcomes.getHistory),
 	}
 	r.workers.Go(func() { r.runPull(ctx) })
 	r.workers.Go(func() { r.followFrontier(ctx) })

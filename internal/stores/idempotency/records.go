@@ -207,8 +207,10 @@ func (t *Table) readFirstGroup() (uint64, error) {
 func (t *Table) Expire(arrivalSeconds uint64) error {
 	defer t.index.changed.Notify()
 	for {
-		if isDone, err := t.expireChunks(arrivalSeconds); isDone || err != nil {
+		if isDone, err := t.expireChunks(arrivalSeconds); err != nil {
 			return err
+		} else if isDone {
+			return t.expireIncrements()
 		}
 	}
 }

@@ -120,7 +120,9 @@ func ReadStream(source io.Reader, consume func(records []LoggedRecord, totals []
 // Merge durably stores records and totals that another replica of the same
 // partition has sent. The newer of two totals wins. Call RaiseThrough after the last chunk.
 func (t *Table) Merge(records []LoggedRecord, totals []Drop) error {
-	return t.write(records, totals, 0, func(stored, received Drop) Drop {
+	batch := t.database.NewBatch()
+	defer batch.Close()
+	return t.write(batch, records, totals, 0, func(stored, received Drop) Drop {
 		if received.LogOffset > stored.LogOffset {
 			return received
 		}

@@ -16,10 +16,11 @@ import (
 // A key other than that of a chunk is stateKeyVersion, the epoch of the log
 // replica, one of these bytes, and the rest. Numbers are big-endian.
 const (
-	stateKeyVersion = 1
-	keyDropTotal    = 'd' // erasure sequence, service: Drop
-	keyBootstrapped = 'b' // nothing: the byte 1
-	keyThrough      = 't' // nothing: a log offset through which the table is complete
+	stateKeyVersion  = 1
+	keyDropTotal     = 'd' // erasure sequence, service: Drop
+	keyDropIncrement = 'e' // log offset, erasure sequence, service: the sequence and a Drop
+	keyBootstrapped  = 'b' // nothing: the byte 1
+	keyThrough       = 't' // nothing: a log offset through which the table is complete
 )
 
 // Table is the part of a database that belongs to one log replica.
@@ -155,17 +156,18 @@ func (t *Table) Write(records []LoggedRecord, increments []Drop) error {
 	for _, increment := range increments {
 		through = max(through, increment.LogOffset)
 	}
-	return t.write(records, increments, through, Drop.Add)
+	batch := t.database.NewBatch()
+	defer batch.Close()
+	t.setIncrements(batch, increments)
+	return t.write(batch, records, increments, through, Drop.Add)
 }
 
-// write durably stores records, combines each of drops with its stored total, and
+// write commits batch with records, combines each of drops with its stored total, and
 // raises the result of ReadThrough to at least through.
-func (t *Table) write(records []LoggedRecord, drops []Drop, through uint64, combine func(total, drop Drop) Drop) error {
+func (t *Table) write(batch *pebble.Batch, records []LoggedRecord, drops []Drop, through uint64, combine func(total, drop Drop) Drop) error {
 	if len(records)+len(drops) == 0 {
 		return nil
 	}
-	batch := t.database.NewBatch()
-	defer batch.Close()
 	t.writeLock.AcquireUninterruptibly()
 	defer t.writeLock.Release()
 	if err := t.setChunks(batch, records); err != nil {
