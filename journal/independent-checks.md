@@ -20,8 +20,6 @@ The checker was changed after six histories. Two had errors in its model of drop
 
 ## Untried leads
 
-- A storage replica without a leader can repair a damaged segment from a peer of a lost history.
-- A replaced storage copy is deleted if both members are attested.
 - `inspect` once called an export part of a running node damaged, without a fault.
 - `ResetIfSlow` resets a whole HTTP/2 connection. `fetchTopRows` may undercount shared resources.
 - For one retention after a rule change, an export probes every older row shard. No large store has measured that.
@@ -30,4 +28,4 @@ The checker was changed after six histories. Two had errors in its model of drop
 - The expiry of outcomes and of shared traces; link deposits with full disks; restoration under load; the Java, Go and .NET agents.
 - No independent check has run the triggers of 261b4f1, baf830c, 9251bf7, a433695, 00a0b6f, e72fa37, 7e72daa, cde35da, eaa0750, 30bc044, e01e2ad, c0ba636, ebd0fe5, 635b914, d22ea14, c077ea2, c08026c, 06d0083, f40f7e9, d452231, 72bffce, 8cba61b, 74240ae, 5dd21da, 381589c, 553a083, 994610a and 028e187.
 
-[The review of changed checks](review-of-changed-checks.md#checks-that-were-relaxed-before-7554404) lists those of the simulation that are weaker than the manual.
+[The review of changed checks](review-of-changed-checks.md#checks-that-were-relaxed-before-7554404) compares those of the simulation with the manual.

@@ -35,10 +35,10 @@ A changed fault test must be as strict as before. This independent check read ev
 
 | The check did not see | As strict as the promise again? |
 |---|---|
-| Drop counts and time buckets after any log recovery | Yes, through the last batch that a log or storage has kept. The first version of that check changed a copy of each operation and had no effect, which a second review found. The answers to retries of a batch that is lost are still unchecked. |
-| A duplicate in any added partition | **Partly.** Only a slot from a recovered log may have one. But after the loss of all its logs, any lost or replaced storage replica of the run excuses it. |
-| A receipt that overcounts for each recovery of any partition | **Partly**, with the same bound. |
+| Drop counts and time buckets after any log recovery | Yes, through the last batch that a log or storage has kept. The first version of that check changed a copy of each operation and had no effect, which a second review found. The retries of a lost batch are [checked too](checks-of-lost-batches.md). |
+| A duplicate in any added partition | Yes. Only a batch of a recovered log may have one, if the disks had [its rows without its outcome](checks-of-lost-batches.md). |
+| A receipt that overcounts for each recovery of any partition | Yes, with the same bound. |
 | Other clients while a future survivor of the controllers is down | Yes, in odd seeds and in `stale-survivor-beside-clients`. |
 | Link expiry beside ready exports | Yes, and `exports-beside-retention` compares it with a model. |
-| A changed retry answer after a diverged log resends a batch | **Partly.** Retries after the resend must get the first answer, except those of the last 200 ms before the restore, where the manual says 100. |
+| A changed retry answer after a diverged log resends a batch | Yes. Retries after the resend must get the first answer, except those of the last 100 ms before the restore. |
 | Records of a late link | Yes |

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"context"
-	"math"
 	"slices"
 	"time"
 
@@ -103,7 +102,7 @@ func (i injector) recoverRegroupedOffsets() {
 	i.sleep(10 * time.Second)
 	startStorage()
 	lost := []*machine{i.rollback.leader}
-	i.rollback.cutOffset = math.MaxUint64
+	i.rollback.isLeaderLost = true
 	restorePower, removedDisks := i.removeDisks(lost)
 	combineEnds([]func(){startLeader, restorePower})()
 	i.attestDisks(description, lost, removedDisks)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -24,10 +25,15 @@ type recoveryAudit struct {
 	storageNodes map[uint32][]string
 	// readable has the result of getRecoveryKey as its key. It lacks a recovery whose answer was lost.
 	readable map[string]readablePositions
+	// firstCallAt precedes every recovery.
+	firstCallAt time.Time
 }
 
 // readablePositions holds the batches of which the surviving disks have, in one kind of file, every record that a destroyed disk has.
-type readablePositions struct{ inLogs, inSpills, inStorage, inShards map[string]bool }
+type readablePositions struct {
+	inLogs, inSpills, inStorage, inShards map[string]bool
+	outcomeAudit
+}
 
 func getRecoveryKey(recovery client.Recovery) string {
 	return fmt.Sprint(recovery.Partition, " ", recovery.Time.UnixNano())
@@ -36,7 +42,7 @@ func getRecoveryKey(recovery client.Recovery) string {
 func (s *simulation) getRecoveryAudit() recoveryAudit {
 	s.auditMutex.Lock()
 	defer s.auditMutex.Unlock()
-	return recoveryAudit{slices.Clone(s.recoveryAudit.slots), maps.Clone(s.recoveryAudit.storageNodes), maps.Clone(s.recoveryAudit.readable)}
+	return recoveryAudit{slices.Clone(s.recoveryAudit.slots), maps.Clone(s.recoveryAudit.storageNodes), maps.Clone(s.recoveryAudit.readable), s.recoveryAudit.firstCallAt}
 }
 
 func (s *simulation) noteSlots(description *client.Cluster) {
@@ -89,6 +95,9 @@ func (s *simulation) listReadablePositions() readablePositions {
 // recoverPartition calls recover, and notes which records it must keep whatever it reports.
 func (s *simulation) recoverPartition(ctx context.Context, c *client.Client, partition uint32) (*client.Recovery, error) {
 	readable := s.listReadablePositions()
+	s.auditMutex.Lock()
+	s.recoveryAudit.firstCallAt = cmp.Or(s.recoveryAudit.firstCallAt, time.Now())
+	s.auditMutex.Unlock()
 	recovery, err := c.RecoverPartition(ctx, partition)
 	if err == nil {
 		s.auditMutex.Lock()

@@ -55,13 +55,16 @@ func (l lossList) mayKeepRowsWithoutAnswers(recovery client.Recovery, position s
 		})
 	})
 	mayLackOutcome := recovery.IdempotencyRecordsLost || l.hasLostStorage[recovery.Partition]
-	return isOnlyInSpill || mayLackOutcome && !l.hasStoredOutcome(recovery, position)
+	return isOnlyInSpill && !l.readable[getRecoveryKey(recovery)].inOutcomes[position] || mayLackOutcome && !l.hasStoredOutcome(recovery, position)
 }
 
-// hasStoredOutcome reports whether a storage replica had the outcome of the batch at position at recovery.
-// One that was rebuilt lacks those that all three logs had.
+// hasStoredOutcome reports whether a storage replica had the outcome of the batch at position at recovery, or
+// must have had it. One that was rebuilt may lack those that all three logs had.
 func (l lossList) hasStoredOutcome(recovery client.Recovery, position string) bool {
 	readable, hasLostStorage := l.readable[getRecoveryKey(recovery)], l.hasLostStorage[recovery.Partition]
+	if readable.inOutcomes[position] && (readable.inStorage[position] || readable.inShards[position]) {
+		return true
+	}
 	if recovery.IdempotencyRecordsLost && (hasLostStorage || len(l.storageNodes[recovery.Partition]) > placement.StorageReplicaCount) {
 		return false
 	}
@@ -170,16 +173,49 @@ func (l lossList) followsLostLog(ingestID, position string) bool {
 	return isInherited || hasOwnRecovery && l.containsPosition(position, func(_ client.Recovery, offset uint64) bool { return partitionrpc.GetRecoveryCount(offset) > 0 })
 }
 
+// isInLostSegment reports whether offset is in a range that recovery has given up as missing or damaged.
+func isInLostSegment(recovery client.Recovery, offset uint64) bool {
+	return recovery.LostThrough != nil && recovery.LostAfter < offset && offset <= *recovery.LostThrough ||
+		slices.ContainsFunc(recovery.DamagedRanges, func(damaged client.DamagedRange) bool { return damaged.After < offset && offset <= damaged.Through })
+}
+
+// isInLostShard is true for the last position of a batch that had a record in a lost shard, at any position.
+func (l lossList) isInLostShard(position string) bool {
+	return l.shardPositions[position] && slices.ContainsFunc(l.recoveries, func(recovery client.Recovery) bool {
+		return len(recovery.WindowLosses) > 0 && !l.readable[getRecoveryKey(recovery)].inShards[position]
+	})
+}
+
+// listLostBatches returns the indexes of the batches of history with a position that isLost accepts.
+func listLostBatches(history *verify.History, isLost func(position string) bool) map[int]bool {
+	indexes := map[int]bool{}
+	for _, attempt := range history.Operations {
+		if attempt.Kind == verify.KindIngest && isLost(attempt.Position) {
+			indexes[attempt.Batch] = true
+		}
+	}
+	return indexes
+}
+
+// mayChangeAnswer reports whether a recovery can have freed the ID of the batch at position.
+func (l lossList) mayChangeAnswer(position string) bool {
+	return l.isGivenUp(position) || slices.ContainsFunc(l.recoveries, func(recovery client.Recovery) bool {
+		return lossList{recoveries: []client.Recovery{recovery}}.hasLostAnswer(position) &&
+			(!l.hasStoredOutcome(recovery, position) || l.mayKeepRowsWithoutAnswers(recovery, position))
+	})
+}
+
+// mayForgetAnswer reports whether such a recovery can lie between answer and attempt.
+func (l lossList) mayForgetAnswer(history *verify.History, recoveredAt time.Time, answer, attempt *verify.Operation) bool {
+	return l.mayChangeAnswer(answer.Position) && !history.Epoch.Add(answer.Start).After(recoveredAt) && history.Epoch.Add(attempt.End).After(l.firstCallAt)
+}
+
 // mayBeLost reports whether a recovery has declared that the records at position
 // may be lost, while one of them had no readable copy on a surviving disk.
 func (l lossList) mayBeLost(position string) bool {
-	hasLostShard := func(recovery client.Recovery) bool {
-		return len(recovery.WindowLosses) > 0 && !l.readable[getRecoveryKey(recovery)].inShards[position]
-	}
-	return l.shardPositions[position] && slices.ContainsFunc(l.recoveries, hasLostShard) || l.containsPosition(position, func(recovery client.Recovery, offset uint64) bool {
-		isDamaged := func(damaged client.DamagedRange) bool { return damaged.After < offset && offset <= damaged.Through }
+	return l.isInLostShard(position) || l.containsPosition(position, func(recovery client.Recovery, offset uint64) bool {
 		readable := l.readable[getRecoveryKey(recovery)]
-		if isInLostLog(recovery, offset) && !readable.inLogs[position] || recovery.LostThrough != nil && recovery.LostAfter < offset && offset <= *recovery.LostThrough || slices.ContainsFunc(recovery.DamagedRanges, isDamaged) {
+		if isInLostLog(recovery, offset) && !readable.inLogs[position] || isInLostSegment(recovery, offset) {
 			return !readable.inStorage[position] && (recovery.MayBeLostAfter == nil || !readable.inSpills[position])
 		}
 		return false
@@ -231,7 +267,7 @@ func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time) 
 			precedesRecovery := !history.Epoch.Add(operation.Start).After(recoveredAt)
 			hasUnknownOutcome[id] = hasUnknownOutcome[id] || precedesRecovery && operation.Position == "" && operation.Status != http.StatusConflict
 			mayRepeat[id] = mayRepeat[id] || l.hasLostAnswer(operation.Position) || hasUnknownOutcome[id] && l.followsLostLog(ingestID, operation.Position)
-			isExempt[id] = isExempt[id] || l.mayBeLost(operation.Position)
+			isExempt[id] = isExempt[id] || l.mayBeLost(operation.Position) || l.mayChangeAnswer(operation.Position)
 			// A replay has the position of another entry than that of its drops.
 			operation.KeepsDrops = !operation.IsReplayed && !l.hasLostAnswer(operation.Position) || operation.End < keptDropsEnd
 			positions[id] = cmp.Or(positions[id], operation.Position)
@@ -244,21 +280,16 @@ func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time) 
 		}
 		if mayRepeat[id] {
 			duplicating := l
-			duplicating.recoveries = slices.DeleteFunc(slices.Clone(l.recoveries), func(recovery client.Recovery) bool { return !l.mayKeepRowsWithoutAnswers(recovery, positions[id]) })
+			duplicating.recoveries = slices.DeleteFunc(slices.Clone(l.recoveries), func(recovery client.Recovery) bool {
+				audited := l.readable[getRecoveryKey(recovery)].hasRowsWithoutOutcome
+				return !l.mayKeepRowsWithoutAnswers(recovery, positions[id]) || audited != nil && !audited[batchIndex]
+			})
 			batch.LogRecoveryCount = duplicating.countLogRecoveriesOf(batch.IngestID, positions[id])
 		}
 	}
-	// The first answer about a batch that may repeat still promises its records, unless they may be lost.
-	isAnswered := map[string]bool{}
+	l.exemptAnswers(history, recoveredAt.Sub(history.Epoch), func(id string) bool { return isExempt[id] || mayRepeat[id] && hasUnknownOutcome[id] })
 	for index := range history.Operations {
 		operation := &history.Operations[index]
-		if operation.Kind == verify.KindIngest {
-			id := getBatchID(history, operation.Batch)
-			if isFirst := operation.Position != "" && !isAnswered[id]; isExempt[id] || (mayRepeat[id] && !l.keepsAnswer(positions[id]) || l.isGivenUp(positions[id])) && !isFirst {
-				operation.Status = 0
-			}
-			isAnswered[id] = isAnswered[id] || operation.Position != ""
-		}
 		seenCounts := map[verify.RecordID]int{}
 		operation.Records = slices.DeleteFunc(operation.Records, func(id verify.RecordID) bool {
 			seenCounts[id]++
@@ -271,9 +302,34 @@ func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time) 
 // recordIDsPerBatch is the factor of the batch index in a verify.RecordID.
 const recordIDsPerBatch = 32
 
-// keepsAnswer reports whether storage had the outcome of position at every recovery.
-func (l lossList) keepsAnswer(position string) bool {
-	return !slices.ContainsFunc(l.recoveries, func(recovery client.Recovery) bool {
-		return !l.hasStoredOutcome(recovery, position) || l.mayKeepRowsWithoutAnswers(recovery, position)
-	})
+// exemptAnswers leaves each batch whose ID isExempt accepts only the first answer that promises all its records, and
+// the replays of that. checkRetryAnswers and checkRestoredRecords cover the others.
+func (l lossList) exemptAnswers(history *verify.History, recoveredAt verify.Instant, isExempt func(id string) bool) {
+	hasLostShard := listLostBatches(history, l.isInLostShard)
+	promisesRecords := func(attempt *verify.Operation) bool {
+		if !hasLostShard[attempt.Batch] && !l.mayBeLost(attempt.Position) {
+			return true
+		}
+		mayBePartlyLost := !l.isGivenUp(attempt.Position) && (hasLostShard[attempt.Batch] || l.containsPosition(attempt.Position, isInLostSegment))
+		return attempt.Start > recoveredAt && (!attempt.IsReplayed || !mayBePartlyLost)
+	}
+	promised, mayBeStored, hasWinner := map[int]string{}, map[int]bool{}, map[string]bool{}
+	var attempts []*verify.Operation
+	for index := range history.Operations {
+		if attempt := &history.Operations[index]; attempt.Kind == verify.KindIngest && isExempt(getBatchID(history, attempt.Batch)) {
+			attempts, mayBeStored[attempt.Batch] = append(attempts, attempt), mayBeStored[attempt.Batch] || attempt.Status != http.StatusConflict
+		}
+	}
+	for _, attempt := range attempts {
+		if id := getBatchID(history, attempt.Batch); attempt.Status == http.StatusOK && promised[attempt.Batch] == "" && promisesRecords(attempt) {
+			// Another payload has taken a freed ID.
+			if hasWinner[id] {
+				history.Batches[attempt.Batch].IngestID = ""
+			}
+			promised[attempt.Batch], hasWinner[id] = attempt.Position, true
+		}
+		if attempt.Status == http.StatusOK && attempt.Position != promised[attempt.Batch] || attempt.Status == http.StatusConflict && mayBeStored[attempt.Batch] {
+			attempt.Status = 0
+		}
+	}
 }

@@ -221,8 +221,11 @@ func (i injector) recoverPartitions(lostDiskCount int) {
 		for _, partition := range description.Partitions {
 			if partition.UnderReplicated || partition.Leader == "" {
 				// A 409 means that the partition needs no recovery, or none yet.
-				if _, err := i.recoverPartition(ctx, c, partition.ID); !client.HasStatus(err, http.StatusConflict) {
+				if recovery, err := i.recoverPartition(ctx, c, partition.ID); !client.HasStatus(err, http.StatusConflict) {
 					i.logf("operation: recover partition %d: %v", partition.ID, err)
+					if err == nil && recovery.MayBeLostAfter != nil {
+						i.auditOutcomes(*recovery, description)
+					}
 					if err == nil && lostDiskCount < 2 {
 						i.failf("partition %d was recovered after the loss of %d disks, expected a 409", partition.ID, lostDiskCount)
 					}

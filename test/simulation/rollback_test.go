@@ -35,7 +35,8 @@ func init() {
 		// Or it had not stored that the batch was committed, and let the new leader overwrite it.
 		"rollback-of-the-newest-batch": {configure: configureOnePartition, hasTwoStorageNodes: true, run: injector.rollBackNewestBatch},
 		// Or it had the overwritten entry only in memory, and restarted before the resend.
-		"restart-before-a-resend": {configure: configureOnePartition, hasTwoStorageNodes: true, clientDuration: 3 * time.Second, run: injector.restartBeforeResend},
+		"restart-before-a-resend":           {configure: configureOnePartition, hasTwoStorageNodes: true, clientDuration: 3 * time.Second, run: injector.restartBeforeResend},
+		"known-issue-retry-before-a-resend": {configure: configureOnePartition, hasTwoStorageNodes: true, run: injector.retryBeforeResend},
 		// Only its spill had the batches, and the only remedy discarded them.
 		"long-unwitnessed-rollback": {configure: configureOnePartition, hasTwoStorageNodes: true, run: injector.repairDivergedSpill},
 		// The leader refuses the batches, so it must keep them.
@@ -140,6 +141,19 @@ func (i injector) restartBeforeResend() {
 	i.rollback.startedAt = time.Now()
 	i.sleep(15 * time.Second)
 	i.requireCount(newSeriesCount(), 1)
+}
+
+// retryBeforeResend repeats a batch while its only holder is down. It must still be stored once, and keep one answer from then on.
+func (i injector) retryBeforeResend() {
+	series, startLeader := i.rollBackWithoutWitnesses(1, 300*time.Millisecond)
+	series.entry = i.listMachines()[0]
+	if ack := series.sendBatch(0); !ack.Replayed || ack.Position != series.positions[0] {
+		i.addToTotal(knownIssuePrefix+"the retry gets a new answer", 1)
+		series.positions[0] = ack.Position
+	}
+	startLeader()
+	i.sleep(2 * maxResendDuration)
+	series.checkResent()
 }
 
 // repairReplacedLog starts the old leader after another collector has taken its place.

@@ -20,7 +20,7 @@ func (i injector) rollBackElections(copyAge time.Duration) {
 		series.sendNewBatches(3)
 		i.sleep(copyAge)
 	})
-	i.rollback = unnoticedRollback{leader: intact, copiedAt: copiedAt, stoppedAt: time.Now(), cutOffset: i.readCutOffset(intact)}
+	i.rollback = unnoticedRollback{leader: intact, copiedAt: copiedAt, stoppedAt: time.Now()}
 	startControllers()
 	i.sleep(5 * time.Second)
 	i.rollback.startedAt = time.Now()

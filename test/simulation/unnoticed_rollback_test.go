@@ -20,7 +20,9 @@ const (
 	// maxResendDuration is the time from the start of the old leader until its batches are in the log again.
 	maxResendDuration = 10 * time.Second
 	// A replica stores a commit within commitStoreDelay.
-	commitStoreDelay = 200 * time.Millisecond
+	commitStoreDelay = 100 * time.Millisecond
+	// The last answer of a stopped leader arrives within maxAnswerDelay, long before the first of the next.
+	maxAnswerDelay = 200 * time.Millisecond
 )
 
 // unnoticedRollback is a restore that no witness has seen. From copiedAt until stoppedAt, only
@@ -28,15 +30,15 @@ const (
 type unnoticedRollback struct {
 	leader                         *machine
 	copiedAt, stoppedAt, startedAt time.Time
-	// cutOffset is that of the last cut in the log of leader, which resends the later entries with their drops.
-	cutOffset uint64
+	// isLeaderLost is set if the disk of leader, which has the only drop counts of those batches, is destroyed.
+	isLeaderLost bool
 }
 
 // rollBackUnnoticed is rollBackOneWrite for a log whose witnesses are down.
 func (i injector) rollBackUnnoticed(leader *machine, write func()) (startLeader func()) {
 	copiedAt := time.Now()
 	start := i.rollBackOneWrite(i.listMachinesWithRole(cluster.RoleCollector), leader, write)
-	i.rollback = unnoticedRollback{leader: leader, copiedAt: copiedAt, stoppedAt: time.Now(), cutOffset: i.readCutOffset(leader)}
+	i.rollback = unnoticedRollback{leader: leader, copiedAt: copiedAt, stoppedAt: time.Now()}
 	return func() {
 		i.rollback.startedAt = time.Now()
 		start()
@@ -61,34 +63,36 @@ func (i injector) readPartitionLog(target *machine) (content wal.Content) {
 	return content
 }
 
-// readCutOffset returns the offset of the last cut in the result of readPartitionLog.
-func (i injector) readCutOffset(target *machine) (offset uint64) {
-	const cutKind, erasureKind = 3, 4 // See docs/format/partition-log.md.
-	content := i.readPartitionLog(target)
-	offset = content.Snapshot.GetMetadata().GetIndex()
-	for _, entry := range content.Entries {
-		if len(entry.Data) > 1 && (entry.Data[1] == cutKind || entry.Data[1] == erasureKind) {
-			offset = entry.GetIndex()
-		}
+// mayForgetAnswer reports whether answer is of the lost history, and attempt need not get it. That takes an
+// overwritten entry, or one of attempts, which have their ID, before the resend.
+func (u unnoticedRollback) mayForgetAnswer(history *verify.History, answer, attempt *verify.Operation, attempts []*verify.Operation) bool {
+	if u.leader == nil {
+		return false
 	}
-	return offset
+	copiedAt, stoppedAt, resentAt := u.getInstants(history)
+	firstAnsweredAt, isRetriedEarly := answer.End, false
+	for _, other := range attempts {
+		if other.Position == answer.Position {
+			firstAnsweredAt = min(firstAnsweredAt, other.End)
+		}
+		isRetriedEarly = isRetriedEarly || other.End > stoppedAt+maxAnswerDelay && other.Start < resentAt && !other.IsReplayed && other.Status != http.StatusConflict
+	}
+	isOfLostHistory := firstAnsweredAt >= copiedAt && answer.End <= stoppedAt+maxAnswerDelay
+	return isOfLostHistory && attempt.End > stoppedAt+maxAnswerDelay && (isRetriedEarly || firstAnsweredAt > stoppedAt-commitStoreDelay)
 }
 
-// isInResentLog reports whether attempt has stored its batch after u.cutOffset.
-func (u unnoticedRollback) isInResentLog(attempt *verify.Operation) bool {
-	var offset uint64
-	_, err := fmt.Sscanf(attempt.Position, "0:%d", &offset)
-	return err == nil && !attempt.IsReplayed && offset > u.cutOffset
+func (u unnoticedRollback) getInstants(history *verify.History) (copiedAt, stoppedAt, resentAt verify.Instant) {
+	return u.copiedAt.Sub(history.Epoch), u.stoppedAt.Sub(history.Epoch), u.startedAt.Add(maxResendDuration).Sub(history.Epoch)
 }
 
 // exemptBatches allows, for the attempts that only the old leader has, what no running node can prevent. Their answers
 // count from the resend. Their IDs are free before it, the new leader uses their positions again, and a cursor at
-// one is refused. Those that have left the log lose their drops.
+// one is refused.
 func (u unnoticedRollback) exemptBatches(history *verify.History) {
 	if u.leader == nil {
 		return
 	}
-	copiedAt, stoppedAt, resentAt := u.copiedAt.Sub(history.Epoch), u.stoppedAt.Sub(history.Epoch), u.startedAt.Add(maxResendDuration).Sub(history.Epoch)
+	copiedAt, stoppedAt, resentAt := u.getInstants(history)
 	attemptsByBatch := map[int][]*verify.Operation{}
 	isRetriedEarly := map[string]bool{}
 	for index := range history.Operations {
@@ -96,30 +100,24 @@ func (u unnoticedRollback) exemptBatches(history *verify.History) {
 		case operation.Kind == verify.KindPage && operation.Status == http.StatusConflict && operation.End > stoppedAt && operation.Start < resentAt:
 			operation.Status = 0
 		case operation.Kind != verify.KindIngest:
-		case operation.Position != "" && operation.End > stoppedAt+commitStoreDelay && operation.Start < resentAt:
+		case operation.Position != "" && operation.End > stoppedAt+maxAnswerDelay && operation.Start < resentAt:
 			isRetriedEarly[getBatchID(history, operation.Batch)] = true
 			fallthrough
 		default:
 			attemptsByBatch[operation.Batch] = append(attemptsByBatch[operation.Batch], operation)
 		}
 	}
-	cutAt := stoppedAt
-	for index := range history.Operations {
-		if attempt := &history.Operations[index]; u.isInResentLog(attempt) {
-			cutAt = min(cutAt, attempt.End)
-		}
-	}
 	for batchIndex, attempts := range attemptsByBatch {
 		isAffected, mayBeOverwritten := false, false
 		for _, attempt := range attempts {
-			if attempt.End < copiedAt || attempt.Start > stoppedAt || attempt.Position != "" && attempt.End > stoppedAt+commitStoreDelay {
+			if attempt.End < copiedAt || attempt.Start > stoppedAt || attempt.Position != "" && attempt.End > stoppedAt+maxAnswerDelay {
 				continue
 			}
 			history.Batches[batchIndex].DropsLostBefore = max(history.Batches[batchIndex].DropsLostBefore, stoppedAt)
 			if isRetriedEarly[getBatchID(history, batchIndex)] {
 				attempt.Status = 0
 			}
-			attempt.KeepsDrops, mayBeOverwritten = u.isInResentLog(attempt) || attempt.Start > cutAt, mayBeOverwritten || attempt.End > stoppedAt-commitStoreDelay
+			attempt.KeepsDrops, mayBeOverwritten = !u.isLeaderLost, mayBeOverwritten || attempt.End > stoppedAt-commitStoreDelay
 			attempt.End, isAffected = max(attempt.End, resentAt), true
 		}
 		for _, attempt := range attempts {

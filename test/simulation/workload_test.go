@@ -162,6 +162,13 @@ func (s *simulation) logBlockers() {
 }
 
 func (s *simulation) checkHistory(history *verify.History, losses lossList) {
+	if len(losses.recoveries) > 0 || s.rollback.leader != nil {
+		if err := checkRetryAnswers(history, func(answer, attempt *verify.Operation, attempts []*verify.Operation) bool {
+			return losses.mayForgetAnswer(history, s.recoveredAt, answer, attempt) || s.rollback.mayForgetAnswer(history, answer, attempt, attempts)
+		}); err != nil {
+			s.failf("retry answer in the history, which starts at %s: %v", history.Epoch.Sub(s.start), err)
+		}
+	}
 	losses.exemptBatches(history, s.recoveredAt)
 	s.rollback.exemptBatches(history)
 	report := verify.CheckAcrossLosses(s.ledgerLosses, history)
@@ -171,6 +178,11 @@ func (s *simulation) checkHistory(history *verify.History, losses lossList) {
 		}
 		s.failf("history, which starts at %s: %v", history.Epoch.Sub(s.start), report.Violations)
 	}
+	restoredCount, err := losses.checkRestoredRecords(history, s.recoveredAt.Sub(history.Epoch), s.config.Retention)
+	if err != nil {
+		s.failf("restoration in the history, which starts at %s: %v", history.Epoch.Sub(s.start), err)
+	}
+	s.addToTotal("records that retries of lost batches must restore", restoredCount)
 	s.addToTotal("acknowledged records", report.AcknowledgedRecordCount)
 	s.addToTotal("erasures with an exact count of removed records", report.ExactCountErasureCount)
 	s.addToTotal("linked records that must be erased", report.LinkedRecordCount)

@@ -1,0 +1,154 @@
+package simulation
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/loadtools/verify"
+)
+
+// agreesWithAnswer reports whether attempt, a 200 or 409, can follow from the idempotency record of answer, a 200 for the same ID.
+func agreesWithAnswer(answer, attempt *verify.Operation) bool {
+	isConcurrent := attempt.Start < answer.End
+	if attempt.Status == http.StatusConflict {
+		return attempt.Batch != answer.Batch || isConcurrent
+	}
+	return attempt.Batch == answer.Batch && attempt.Position == answer.Position && attempt.Digest == answer.Digest && (attempt.IsReplayed || isConcurrent && answer.IsReplayed)
+}
+
+// checkRetryAnswers compares each 200 of history, before any exemption, with each later answer for its ID.
+// They must agree unless mayForget reports that the cluster can have lost the first before the second.
+func checkRetryAnswers(history *verify.History, mayForget func(answer, attempt *verify.Operation, attempts []*verify.Operation) bool) error {
+	attemptsByID := map[string][]*verify.Operation{}
+	for index := range history.Operations {
+		if attempt := &history.Operations[index]; attempt.Kind == verify.KindIngest {
+			id := getBatchID(history, attempt.Batch)
+			attemptsByID[id] = append(attemptsByID[id], attempt)
+		}
+	}
+	for _, attempts := range attemptsByID {
+		for _, answer := range attempts {
+			for _, attempt := range attempts {
+				isAnswered := attempt.Status == http.StatusOK
+				if answer.Status != http.StatusOK || attempt.End <= answer.End || !isAnswered && attempt.Status != http.StatusConflict || agreesWithAnswer(answer, attempt) ||
+					mayForget(answer, attempt, attempts) || isAnswered && attempt.Start < answer.End && mayForget(attempt, answer, attempts) {
+					continue
+				}
+				return fmt.Errorf("batch %d got position %s at %s, and batch %d with its ID got status %d and position %q at %s, replayed: %t",
+					answer.Batch, answer.Position, answer.End, attempt.Batch, attempt.Status, attempt.Position, attempt.End, attempt.IsReplayed)
+			}
+		}
+	}
+	return nil
+}
+
+func getContext(history *verify.History, id verify.RecordID) verify.Context {
+	if contexts, ordinal := history.Batches[id/recordIDsPerBatch].Contexts, int(id%recordIDsPerBatch); ordinal < len(contexts) {
+		return contexts[ordinal]
+	}
+	return verify.Context{}
+}
+
+// listSharedTraces returns the traces of history that may be shared.
+func listSharedTraces(history *verify.History) map[int]bool {
+	const maxValueCount = 8 // See docs/matching.md.
+	riders, sessions, isShared := map[int][]int{}, map[int][]int{}, map[int]bool{}
+	addValue := func(values map[int][]int, trace, value int) {
+		if !slices.Contains(values[trace], value) {
+			values[trace] = append(values[trace], value)
+			isShared[trace] = isShared[trace] || len(values[trace]) > maxValueCount
+		}
+	}
+	for _, batch := range history.Batches {
+		for ordinal, relations := range batch.Contexts {
+			if batch.Subjects[ordinal] >= 0 {
+				addValue(riders, relations.Trace, batch.Subjects[ordinal])
+			}
+			if relations.Session != 0 {
+				addValue(sessions, relations.Trace, relations.Session)
+			}
+		}
+	}
+	return isShared
+}
+
+// checkRestoredRecords requires that a later read returns each record that a 200 after recoveredAt promises, even if
+// a part of its batch was lost. It returns the number of records of such batches that it has required.
+func (l lossList) checkRestoredRecords(history *verify.History, recoveredAt verify.Instant, retention time.Duration) (requiredCount int, _ error) {
+	lastReadAt, outcomes := map[verify.RecordID]verify.Instant{}, verify.ListOutcomes(history)
+	var end verify.Instant
+	for _, read := range history.Operations {
+		end = max(end, read.End)
+		for _, id := range read.Records {
+			lastReadAt[id] = max(lastReadAt[id], read.Start)
+		}
+	}
+	isLost, isShared := listLostBatches(history, l.mayBeLost), listSharedTraces(history)
+	hasErasedRecord := map[int]bool{}
+	for id, outcome := range outcomes {
+		trace := getContext(history, id).Trace
+		hasErasedRecord[trace] = hasErasedRecord[trace] || outcome.RemovableAt != math.MaxInt64
+	}
+	for _, retry := range history.Operations {
+		if retry.Kind != verify.KindIngest || retry.Position == "" || retry.Start < recoveredAt || !isLost[retry.Batch] {
+			continue
+		}
+		batch := &history.Batches[retry.Batch]
+		for ordinal := range batch.Subjects {
+			id := verify.RecordID(retry.Batch*recordIDsPerBatch + ordinal)
+			outcome, relations := outcomes[id], getContext(history, id)
+			// The rule that keeps a record may have followed the erasure.
+			mayBeLinked := hasErasedRecord[relations.Trace] && (isShared[relations.Trace] || relations.HasDriver || history.SubjectsPerAlias > 0)
+			// An arrival time has whole seconds.
+			mayBeErased := relations.Trace != 0 && (mayBeLinked || retry.RejectedCount > 0 || history.LinksLostBefore > 0 ||
+				retry.End-outcome.SentAt+time.Second >= history.LinkHorizon/12)
+			if mayBeErased || outcome.RemovableAt != math.MaxInt64 || outcome.SentAt+retention < end {
+				continue
+			}
+			if requiredCount++; lastReadAt[id] < retry.End {
+				return requiredCount, fmt.Errorf("no read returns record %v, whose retry got position %s at %s", id, retry.Position, retry.End)
+			}
+		}
+	}
+	return requiredCount, nil
+}
+
+func TestRecoveryExemptsOnlyTheAnswersThatItCanLose(t *testing.T) {
+	const first, second, third = "0:10", "0:1099511627884", "0:1099511627890"
+	type attempts = []verify.Operation
+	for name, test := range map[string]struct {
+		hasOutcome, isValid bool
+		retries             attempts
+	}{
+		"new answer for a lost batch, and its replay": {false, true, attempts{{Start: time.Minute, Position: second}, {Start: time.Hour, Position: second, IsReplayed: true}}},
+		"two new answers for a lost batch":            {false, false, attempts{{Start: time.Minute, Position: second}, {Start: time.Hour, Position: third}}},
+		"new answer before the recovery":              {false, false, attempts{{Start: 2 * time.Second, Position: "0:11"}}},
+		"replay of a stored outcome":                  {true, true, attempts{{Start: time.Minute, Position: first, IsReplayed: true}}},
+		"new answer despite a stored outcome":         {true, false, attempts{{Start: time.Minute, Position: second}}},
+	} {
+		recovery := client.Recovery{MayBeLostAfter: new(uint64(5)), IdempotencyRecordsLost: true}
+		losses := lossList{recoveries: []client.Recovery{recovery}, hasLostStorage: map[uint32]bool{0: true}}
+		stored := map[string]bool{first: test.hasOutcome}
+		losses.firstCallAt, losses.readable = time.Unix(20, 0), map[string]readablePositions{getRecoveryKey(recovery): {inStorage: stored, outcomeAudit: outcomeAudit{inOutcomes: stored}}}
+		history := &verify.History{Epoch: time.Unix(0, 0), Batches: []verify.Batch{{IngestID: "a"}}, Operations: slices.Concat(attempts{{Position: first}}, test.retries)}
+		for index := range history.Operations {
+			attempt := &history.Operations[index]
+			attempt.Kind, attempt.Status, attempt.End = verify.KindIngest, http.StatusOK, attempt.Start+time.Second
+		}
+		recoveredAt := time.Unix(30, 0)
+		err := checkRetryAnswers(history, func(answer, attempt *verify.Operation, _ []*verify.Operation) bool {
+			return losses.mayForgetAnswer(history, recoveredAt, answer, attempt)
+		})
+		if (err == nil) != test.isValid {
+			t.Errorf("%s: checkRetryAnswers() = %v, expected valid: %t", name, err, test.isValid)
+		}
+		if losses.exemptBatches(history, recoveredAt); test.isValid && history.Operations[1].Status != http.StatusOK {
+			t.Errorf("%s: the retry has status %d, expected it to promise its records", name, history.Operations[1].Status)
+		}
+	}
+}
