@@ -233,3 +233,20 @@ func TestLateRetriesOfEqualLogLinesThroughOtherNodesAreAllStored(t *testing.T) {
 		c.expectLogCount(len(hosts))
 	})
 }
+
+func TestLogLinesWithoutATimeThatGet503AreEachStoredOnce(t *testing.T) {
+	for _, stallsRequests := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			c, body := startTestCluster(t), formatLogs("", `{"body":{"stringValue":"heartbeat"}}`, 1)
+			c.openMemberConnections()
+			c.exportEqualLines(body, 3)
+			c.stallMemberLinks(stallsRequests, 8*time.Second)
+			c.exportEqualLines(body, 7)
+			for range 2 {
+				time.Sleep(2 * time.Second)
+				c.exportLine(body, "member")
+			}
+			c.expectLogCount(connectionBatchCount + 12)
+		})
+	}
+}

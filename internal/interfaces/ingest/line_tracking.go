@@ -64,7 +64,8 @@ func isCollectorAgent(userAgent string) bool {
 func (s *Service) identifyLines(lines *trackedLines, forwarded *partition.AppendRequest) {
 	forwarded.IsFromCollector = isCollectorAgent(lines.source.request.UserAgent())
 	if first := lines.identified; first != nil {
-		forwarded.ID, forwarded.Arrival, forwarded.LineNonce, forwarded.ReceivedAt = first.ID, first.Arrival, first.LineNonce, first.ReceivedAt
+		forwarded.ID, forwarded.IDIsDerived = first.ID, first.IDIsDerived
+		forwarded.Arrival, forwarded.LineNonce, forwarded.ReceivedAt = first.Arrival, first.LineNonce, first.ReceivedAt
 		return
 	}
 	ctx := lines.source.request.Context()

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/torvik/tombline/internal/records/otlp"
 )
 
 const (
@@ -35,6 +37,8 @@ type burst struct {
 	waiting []*lineRequest
 	// unanswered holds the requests that got no success, or can get none. Their senders will retry.
 	unanswered []*lineRequest
+	// refusedNonces replaces all ordinals for a payload with an anonymous record.
+	refusedNonces []uint64
 	// wallTime is the time at which the age of the lines is measured. A failure fixes it until the burst ends.
 	wallTime time.Time
 }
@@ -101,6 +105,9 @@ type BurstTracker struct {
 // identifies its body as received, or is 0, and now is the wall time. The caller must call endRequest with the
 // response, or with nil if the sender gets no success. Until then, any goroutine may call hasSenderLeft.
 func (t *BurstTracker) BeginRequest(request *AppendRequest, bodyHash uint64, now time.Time, hasSenderLeft func() bool) (endRequest func(*AppendResponse)) {
+	if request.hasAnonymousRecord() {
+		return t.beginAnonymousRequest(request, now, hasSenderLeft)
+	}
 	if hasSenderLeft() {
 		request.Arrival = ArrivalAbandoned
 		t.mutex.Lock()
@@ -132,6 +139,28 @@ func (t *BurstTracker) BeginRequest(request *AppendRequest, bodyHash uint64, now
 			// It was no new line, so it starts no burst.
 			b.receivedAt = time.Time{}
 		}
+	}
+}
+
+// beginAnonymousRequest gives request, whose payload identifies no batch, a new ID or that of an equal request that
+// got an error. A sender that has left may never read answers, so its next request is no retry.
+func (t *BurstTracker) beginAnonymousRequest(request *AppendRequest, now time.Time, hasSenderLeft func() bool) (endRequest func(*AppendResponse)) {
+	payload, nonce := request.PayloadDigest, rand.Uint64()
+	t.mutex.Lock()
+	if b := t.bursts[payload]; b != nil && len(b.refusedNonces) > 0 && b.expectsRetry() {
+		nonce, b.refusedNonces = b.refusedNonces[0], b.refusedNonces[1:]
+	}
+	t.mutex.Unlock()
+	request.ID, request.IDIsDerived = deriveIDInSlot(payload, "arrival %d", nonce), false
+	return func(response *AppendResponse) {
+		if response != nil || hasSenderLeft() {
+			return
+		}
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		b := t.findBurstLocked(&payload, 0, now)
+		b.refusedNonces = append(b.refusedNonces, nonce)
+		b.recordFailure()
 	}
 }
 
@@ -226,4 +255,13 @@ func (r *AppendRequest) canBeEmittedTwice(now time.Time) bool {
 	inspected := inspectionPool.Get().(*inspection)
 	defer inspected.release()
 	return inspected.load(r) == nil && r.findRepetitionInterval(inspected.batch.Rows, now) > 0
+}
+
+func (r *AppendRequest) hasAnonymousRecord() bool {
+	if !otlp.HasLogWithoutTime(r.Body) {
+		return false
+	}
+	inspected := inspectionPool.Get().(*inspection)
+	defer inspected.release()
+	return inspected.load(r) == nil && inspected.parsed.HasAnonymousRecord
 }

@@ -255,3 +255,15 @@ func TestRefusalsOfAnOverloadEvictNoBurst(t *testing.T) {
 		require.NoError(t, m.checkStoredCount(2))
 	})
 }
+
+func TestLinesWithoutATimeOfSendersThatLeaveGetDistinctIDs(t *testing.T) {
+	m := newBurstModel(0)
+	// An ExportLogsServiceRequest with one empty record.
+	m.body = []byte{0x0a, 4, 0x12, 2, 0x12, 0}
+	for range 3 {
+		request := m.newRequest()
+		m.tracker.BeginRequest(request, 0, time.Now(), func() bool { return true })(nil)
+		m.appendRequest(request)
+	}
+	require.NoError(t, m.checkStoredCount(3))
+}
