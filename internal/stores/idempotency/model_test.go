@@ -255,6 +255,7 @@ func checkDamagedChunk(t *testing.T, hasRun bool) {
 	}
 	require.NoError(t, table.database.Flush())
 	require.NoError(t, table.RaiseThrough(g.logOffset))
+	synctest.Wait() // The newest file must not be the output of an unfinished compaction, which a start discards.
 	fs = fs.CrashClone(vfs.CrashCloneCfg{})
 	fileNames, err := fs.List("/db")
 	require.NoError(t, err)
