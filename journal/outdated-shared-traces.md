@@ -26,6 +26,6 @@
 - Exports of records before the change look up every trace without an owner, and wait for unreadable link shards.
 - The layout has a second offset for each partition.
 
-**What remains.** An owner that a round stored *before* the change still erases at once, and so does one that an export has taken from link rows. Removing those needs a rewrite of every copy, after their link rows have expired. `TestOwnerOfARoundBeforeARuleChangeKeepsItsSharedTrace` is the expected failure.
+**What remained.** An owner that a round or an export stored *before* the change still erased at once. That has [its own fix](owner-before-an-alias.md).
 
 **Tests.** `TestJobBeforeARuleChangeStaysSharedWhileItsRidersAreErased`, `TestUpgradeKeepsAJobWhoseRidersTheFirstReleaseHasErased`, `TestTraceOfTheFirstReleaseIsSharedOnlyWithASecondPerson`, `TestRequestWithAllIDsErasesATraceOfTheFirstRelease`, `TestOnlyTracesThatPrecedeARuleChangeGetNoOwners`, `TestReceiptListsTheDownloadOfARoundWithoutOwners`, `TestDerivedLinksOfOtherNodesCountTowardsASharedTrace`. `TestRecordsBeforeARuleChangeLinkAndShareTheirTraces` is now strict.

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/test/harness"
 )
 
@@ -101,17 +100,25 @@ func TestReceiptListsTheDownloadOfARoundWithoutOwners(t *testing.T) {
 
 func TestOwnerOfARoundBeforeARuleChangeKeepsItsSharedTrace(t *testing.T) {
 	t.Parallel()
-	const otherRiderCount = 9
-	entry := harness.StartCluster(t, harness.Options{Config: "cut_interval: 100ms\n"}).Nodes[0]
-	sendAliasedJob(t, entry, "job", otherRiderCount, "user.id=r-1")
-	regroupRecords(t, entry)
-	addLaterAlias(t, entry)
-	waitUntilErased(t, entry, fileErasure(t, entry, "r-1"))
-	var violation error
-	if count := countRecords(t, entry, client.SignalLogs, "label", "job"); count < otherRiderCount {
-		t.Fatalf("the job has %d records, expected at least those of %d other riders", count, otherRiderCount)
-	} else if count == otherRiderCount {
-		violation = fmt.Errorf("the job has %d records, expected its summary too", count)
+	for name, config := range map[string]string{"segments": "regroup_interval: 0s\n", "shards": "regroup_interval: 200ms\nregroup_delay: 0s\n"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			entry := harness.StartCluster(t, harness.Options{Config: "cut_interval: 100ms\n" + config}).Nodes[0]
+			sendAliasedJob(t, entry, "job", 9, "user.id=r-1")
+			sendAliasedJob(t, entry, "session", 9, "session.id=s-1")
+			sendAliasedJob(t, entry, "unshared", 7, "user.id=r-1")
+			together := sendAliasedJob(t, entry, "together", 8, "user.id=r-1")
+			if sendAliasedJob(t, entry, "own", 0, "user.id=r-1"); name == "shards" {
+				regroupRecords(t, entry)
+			}
+			exportID := createExport(t, entry, client.ExportRequest{Selection: client.Selection{Signal: "logs"}})
+			waitUntilExportIsReady(t, entry, exportID)
+			addLaterAlias(t, entry)
+			eraseTogether(t, entry, client.Subject{Key: "user.id", Value: "r-1"}, client.Subject{Key: "session.id", Value: "s-1"}, together[0])
+			expectTraceLogCounts(t, entry, map[string]int{"job": 10, "session": 10, "unshared": 7, "together": 8, "own": 0})
+			if export := waitUntilExportIsReady(t, entry, exportID); export.RowCount != 35 {
+				t.Errorf("the export has %d rows, expected 35", export.RowCount)
+			}
+		})
 	}
-	require.ExpectFailure(t, "the owners that precede an alias ignore the riders under it", violation)
 }

@@ -132,6 +132,9 @@ type pass struct {
 	recordArrivals *arrivalRange
 	// foundMarkers holds the pending markers that any other pass has yet to settle.
 	foundMarkers []record.Row
+	// subjects is readRequest.Subjects, and storedOwners has those of them that records carry.
+	subjects     []byte
+	storedOwners map[record.TraceDigest][]owner
 	// maxArrival is SubjectRequest.MaxArrival.
 	maxArrival time.Duration
 }
@@ -232,6 +235,7 @@ func (p *pass) resolveTraces(ctx context.Context, traces []record.TraceDigest) (
 	summaries, summariesByTrace := make([]evidence, len(traces)), make(map[record.TraceDigest]*evidence, len(traces))
 	for index, trace := range traces {
 		request.Traces, summariesByTrace[trace] = append(request.Traces, trace[:]...), &summaries[index]
+		summaries[index].addRow(&row{owners: p.storedOwners[trace]})
 		if written := p.writtenMarkers[trace]; written != nil {
 			summaries[index].addRow(written)
 		}

@@ -65,6 +65,11 @@ func (p *pass) flushTraces(ctx context.Context) error {
 		hashes[index] = trace.Hash()
 	}
 	slices.Sort(hashes)
+	return p.flushLogs(ctx, hashes)
+}
+
+// flushLogs sets p.offsets and p.leaders. hashes is partitionrpc.FlushRequest.TraceHashes.
+func (p *pass) flushLogs(ctx context.Context, hashes []uint64) error {
 	return p.callLeaders(ctx, leaderDelay, "flush the log", func(ctx context.Context, id cluster.PartitionID, leader transport.Target) (uint64, error) {
 		response, err := partitionrpc.FlushMethod.Call(ctx, p.Transport, leader, &partitionrpc.FlushRequest{Partition: id, TraceHashes: hashes})
 		if err != nil {

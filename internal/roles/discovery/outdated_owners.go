@@ -29,16 +29,26 @@ func (r *ownerResolver) LoadHistory(ctx context.Context) (oldestArrival time.Dur
 	if err != nil {
 		return 0, err
 	}
-	// Without a window, a segment can be as old as the cluster.
-	index := slices.IndexFunc(r.initial.Windows, func(window *layout.Window) bool { return !window.IsEmpty() && window.ID > r.initial.RowsExpiredThrough })
-	if index >= 0 {
-		oldestArrival = r.initial.Windows[index].OldestArrival
-	}
-	hasOutdatedWindow := index >= 0 && oldestArrival <= history.OutdatedThrough
-	if f.Retention == 0 || hasOutdatedWindow || f.Clock.GetUptime()-link.ComputeRetention(f.Retention, f.Horizon) <= history.OutdatedThrough {
+	if f.mayStoreOutdatedRecords(r.initial, history.OutdatedThrough) {
 		r.history = History{OutdatedThrough: history.OutdatedThrough, UnlinkedBefore: history.UnlinkedBefore}
 	}
+	oldestArrival, _ = findOldestArrival(r.initial)
 	return oldestArrival, nil
+}
+
+// findOldestArrival returns that of the first window of pinned with rows. Without one, a segment can be as old as the cluster.
+func findOldestArrival(pinned *layout.Layout) (_ time.Duration, hasWindow bool) {
+	index := slices.IndexFunc(pinned.Windows, func(window *layout.Window) bool { return !window.IsEmpty() && window.ID > pinned.RowsExpiredThrough })
+	if index < 0 {
+		return 0, false
+	}
+	return pinned.Windows[index].OldestArrival, true
+}
+
+// mayStoreOutdatedRecords reports whether a record that arrived by outdatedThrough may be stored under the layout pinned.
+func (f *Finder) mayStoreOutdatedRecords(pinned *layout.Layout, outdatedThrough time.Duration) bool {
+	oldestArrival, hasWindow := findOldestArrival(pinned)
+	return f.Retention == 0 || hasWindow && oldestArrival <= outdatedThrough || f.Clock.GetUptime()-link.ComputeRetention(f.Retention, f.Horizon) <= outdatedThrough
 }
 
 // addOutdatedOwners adds to ownersByTrace, which has the link rows of the sorted traces, the values that those

@@ -45,6 +45,11 @@ type readRequest struct {
 	// erased in (After, Through], and the response has only their traces.
 	After   uint64 `json:"after"`
 	Through uint64 `json:"through"`
+	// Subjects, unless nil, is a concatenation of digests. Those that are not erased count as erased by Through, and
+	// no other owner does. With ReadsRecords and without Traces, the response is that of worker.addStoredOwners.
+	Subjects []byte `json:"subjects,omitempty"`
+	// MaxArrival, if positive, excludes the link rows with a later arrival.
+	MaxArrival time.Duration `json:"max_arrival,omitempty"`
 	// Traces is the concatenation of sorted trace digests.
 	Traces  []byte   `json:"traces,omitempty"`
 	Sources []source `json:"sources"`

@@ -121,7 +121,7 @@ func newFrameDecoder(visit func(*row) error) func(frame []byte) ([]outcome, erro
 // A row may repeat. It returns the layout under which the read is complete.
 func (p *pass) readRows(ctx context.Context, request readRequest, start Cursor, visit func(*row) error) (*layout.Layout, error) {
 	pinned, decode := p.GetLayout(), newFrameDecoder(visit)
-	request.Head, request.After, request.Through = p.Head, p.After, p.Through
+	request.Head, request.After, request.Through, request.Subjects = p.Head, p.After, p.Through, p.subjects
 	for targets := p.listTargets(pinned, start, request.Traces != nil); len(targets) > 0; {
 		targetsByNode := map[cluster.NodeID][]*target{}
 		for _, current := range targets {

@@ -71,7 +71,9 @@ type scan struct {
 	request *readRequest
 	copies  Copies
 	// view settles rows, and erased, which ends at request.Through, decides which owners are erased.
-	view, erased  *tombstone.View
+	view, erased *tombstone.View
+	// subjects is the set of request.Subjects.
+	subjects      map[record.SubjectDigest]bool
 	selection     store.LinkSelection
 	tracesByRoute map[shardRoute][]record.TraceDigest
 	sources       []openedSource
@@ -153,17 +155,36 @@ func (s *scan) prepareSelection() error {
 	for trace := range slices.Chunk(s.request.Traces, traceBytes) {
 		s.selection.Traces = append(s.selection.Traces, record.TraceDigest(trace))
 	}
+	if len(s.request.Subjects)%digestBytes != 0 {
+		return status.Errorf(status.InvalidArgument, "the request has %d bytes of subjects, expected a multiple of %d", len(s.request.Subjects), digestBytes)
+	}
+	s.subjects = make(map[record.SubjectDigest]bool, len(s.request.Subjects)/digestBytes)
+	for digest := range slices.Chunk(s.request.Subjects, digestBytes) {
+		s.subjects[record.SubjectDigest(digest)] = true
+	}
 	if s.selection.Traces != nil {
 		return nil
 	}
-	fingerprints := []uint64{segment.FingerprintSubject(link.NewPendingMarker(0, 0).Digest)}
-	err := s.erased.ForEachAfter(s.request.After, func(digest record.SubjectDigest) {
+	var fingerprints []uint64
+	err := s.forEachSelectedOwner(func(digest record.SubjectDigest) {
 		fingerprints = append(fingerprints, segment.FingerprintSubject(digest))
 	})
 	slices.Sort(fingerprints)
 	// worker.addRows compares the full digests.
 	s.selection.Owners = &segment.Predicate{Fingerprints: slices.Compact(fingerprints), Confirm: func(*record.Row) (bool, error) { return true, nil }}
 	return err
+}
+
+// forEachSelectedOwner visits the digests by which a request without traces selects rows.
+func (s *scan) forEachSelectedOwner(visit func(record.SubjectDigest)) error {
+	if len(s.subjects) == 0 {
+		visit(link.NewPendingMarker(0, 0).Digest)
+		return s.erased.ForEachAfter(s.request.After, visit)
+	}
+	for digest := range s.subjects {
+		visit(digest)
+	}
+	return nil
 }
 
 // selectRows narrows s.selection to the offsets and the traces that requested can hold.
@@ -214,7 +235,9 @@ func (w *worker) run(ctx context.Context) error {
 		} else if err == nil {
 			result.Start, result.ExpiredThrough = opened.snapshot.Start(), opened.snapshot.FindLastExpiredOffset()
 			scanSource, addRows := opened.snapshot.ScanLinks, w.addRows
-			if w.request.ReadsRecords || w.request.Sources[index].isRowShard() {
+			if w.request.ReadsRecords && w.selection.Traces == nil {
+				scanSource, addRows = opened.snapshot.ScanOwnerRecords, w.addStoredOwners
+			} else if w.request.ReadsRecords || w.request.Sources[index].isRowShard() {
 				scanSource, addRows = opened.snapshot.ScanTraceRecords, w.addRecords
 			}
 			err = scanSource(ctx, opened.selection, &w.buffer, func(rows []record.Row, offsets store.Range) error {
@@ -239,6 +262,9 @@ func (w *worker) run(ctx context.Context) error {
 func (w *worker) addRows(rows []record.Row, rounds roundRange) error {
 	for index := range rows {
 		stored := &rows[index]
+		if w.request.MaxArrival > 0 && time.Duration(stored.Time) > w.request.MaxArrival {
+			continue
+		}
 		if _, err := w.view.CheckRow(stored); err != nil {
 			return err
 		}
@@ -305,6 +331,12 @@ func (w *worker) addDerivedLinks(rows []record.Row) error {
 }
 
 func (s *scan) findErasure(current record.Owner) (sequence uint64, err error) {
+	if len(s.subjects) > 0 {
+		if _, isErased, err := s.view.Lookup(current.Digest); !s.subjects[current.Digest] || isErased || err != nil {
+			return 0, err
+		}
+		return s.request.Through, nil
+	}
 	switch link.GetKind(current) {
 	case link.Pending:
 		sequence = link.GetMarkerNumber(current)

@@ -50,6 +50,7 @@ type LinkFinder interface {
 	FindLinks(ctx context.Context, request discovery.Request) (discovery.Cursor, error)
 	FindSubjects(ctx context.Context, request discovery.SubjectRequest) (map[uint64][]record.Owner, error)
 	SettleMarkers(ctx context.Context, request discovery.MarkerRequest) error
+	ReleaseOwners(ctx context.Context, request discovery.Request, subjects []byte) error
 	GetUnreadThrough() (arrival time.Duration, mayHaveUnreadRows bool)
 }
 

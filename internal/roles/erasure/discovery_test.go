@@ -98,6 +98,8 @@ func (f *fakeFinder) FindSubjects(_ context.Context, request discovery.SubjectRe
 	return subjectsByHash, err
 }
 
+func (f *fakeFinder) ReleaseOwners(context.Context, discovery.Request, []byte) error { return nil }
+
 func (f *fakeFinder) GetUnreadThrough() (arrival time.Duration, mayHaveUnreadRows bool) {
 	f.update(func() { arrival = f.unreadThrough })
 	return arrival, arrival > 0

@@ -64,6 +64,8 @@ type Service struct {
 	// isUpgraded caches the result of ensureUpgraded, which upgradeSlot serializes.
 	isUpgraded  atomic.Bool
 	upgradeSlot platform.Semaphore
+	// releaseSlots limits the searches of releaseOwners.
+	releaseSlots platform.Semaphore
 
 	// isRecovering is set while RecoverLedger continues the sequences of lost controllers.
 	isRecovering atomic.Bool
@@ -87,6 +89,7 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	s.fillGapsCommand = control.RegisterCommand(group, "erasure.adopt_gap_entries", s.applyGapEntries)
 	s.adoptCommand = control.RegisterCommand(group, "erasure.adopt", s.applyAdopt)
 	s.upgradeCommand, s.upgradeSlot = control.RegisterCommand(group, "erasure.upgrade_matcher", s.applyUpgrade), platform.NewSemaphore(1)
+	s.releaseSlots = platform.NewSemaphore(maxReleaseCount)
 	s.startLinksCommand = registerLinkCommand(s, "erasure.start_links", (*ledgerWriter).startLinks)
 	s.appendLinksCommand = registerLinkCommand(s, "erasure.append_links", (*ledgerWriter).appendLinks)
 	s.discoveredCommand = registerLinkCommand(s, "erasure.advance_discovered", (*ledgerWriter).advanceDiscovered)
@@ -185,6 +188,10 @@ func (s *Service) handleFile(ctx context.Context, _ cluster.NodeID, request *fil
 	}
 	if err := s.prepareSequences(ctx); err != nil {
 		return nil, err
+	}
+	if err := s.releaseOwners(ctx, request.Filings); err != nil {
+		// A refusal would leave the records of the subjects readable for as long as a shard is down.
+		s.env.Logger.Warn("an erasure is filed without the search for shared traces that precede a rule change", "error", err)
 	}
 	outcome, err := s.fileCommand.Propose(ctx, request)
 	if err != nil {

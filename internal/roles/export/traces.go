@@ -42,7 +42,7 @@ func (p *part) mayHaveErasedTraceLocked(view *tombstone.View) (mayMatch bool, er
 	err = view.ForEachLinkAfter(p.stamp.Sequence, func(erased *tombstone.Link) {
 		for _, hashes := range lists {
 			_, isFound := slices.BinarySearch(hashes, erased.Trace.Hash())
-			mayMatch = mayMatch || isFound && !erased.IsShared
+			mayMatch = mayMatch || isFound && (!erased.IsShared || erased.ReleasesOwner)
 		}
 	})
 	return mayMatch, err

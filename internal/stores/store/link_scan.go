@@ -36,8 +36,13 @@ func (s *Snapshot) ScanTraceRecords(ctx context.Context, links LinkSelection, bu
 	for _, trace := range links.Traces {
 		traces.TraceHashes = append(traces.TraceHashes, trace.Hash())
 	}
+	return s.ScanOwnerRecords(ctx, LinkSelection{After: links.After, Owners: traces}, buffer, visit)
+}
+
+// ScanOwnerRecords is ScanLinks for the complete spans and log records that links.Owners confirms, with their owners.
+func (s *Snapshot) ScanOwnerRecords(ctx context.Context, links LinkSelection, buffer *PageBuffer, visit func(rows []record.Row, offsets Range) error) error {
 	for _, signal := range [...]record.Signal{record.Traces, record.Logs} {
-		if err := s.scanPages(ctx, Selection{Signal: signal, Offsets: Range{After: links.After}, Columns: segment.AllColumns | segment.ColumnOwners}, traces, buffer, visit); err != nil {
+		if err := s.scanPages(ctx, Selection{Signal: signal, Offsets: Range{After: links.After}, Columns: segment.AllColumns | segment.ColumnOwners}, links.Owners, buffer, visit); err != nil {
 			return err
 		}
 	}

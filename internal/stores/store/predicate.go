@@ -87,6 +87,9 @@ func (s *erasureScope) getPredicate(traces *hashList) *segment.Predicate {
 			return hasErasedSubject(s.view, []record.SubjectDigest{owner.Digest})
 		},
 	}
+	if s.list.hasReleasedOwner {
+		predicate.MatchOwner = nil // The trace of a row decides about its owners.
+	}
 	if traces.isOverflowed {
 		predicate.Candidates = segment.AnySubjectOrTrace
 	} else if s.list.subjects.isOverflowed {

@@ -58,6 +58,8 @@ type tombstoneList struct {
 	after, through uint64
 	// subjects includes the owners that the link tombstones settle.
 	subjects, traces hashList
+	// hasReleasedOwner is set if one of the link tombstones has ReleasesOwner.
+	hasReleasedOwner bool
 	// Only regrouped can match in the rounds through committedRound. listed spans their rounds, and unlisted those of the traces beyond the limit.
 	committedRound   layout.Round
 	regrouped        []regroupedTrace
@@ -84,6 +86,7 @@ func readTombstoneList(view *tombstone.View, after uint64, limit int) (*tombston
 			lastOwner = erased.Owner
 			addSubject(lastOwner.Digest)
 		}
+		l.hasReleasedOwner = l.hasReleasedOwner || erased.ReleasesOwner
 		if !erased.IsShared {
 			l.addTrace(erased, limit)
 		}

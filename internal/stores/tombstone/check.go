@@ -99,9 +99,12 @@ func (v *View) checkLinks(row *record.Row, links []Link) (uint64, error) {
 }
 
 // forEachLinkedErasure visits the erasure of each owner of row, and of each of links, to which row is
-// linked. It returns the owners that are not erased, in new memory if they are not all.
-func (v *View) forEachLinkedErasure(row *record.Row, links []Link, visit func(sequence uint64)) (owners []record.Owner, _ error) {
-	protected, owners := protection{view: v, row: row}, row.Owners
+// linked. It returns the owners that are neither erased nor released, in new memory if they are not all.
+func (v *View) forEachLinkedErasure(row *record.Row, links []Link, visit func(sequence uint64)) (owners []record.Owner, err error) {
+	if owners, err = v.removeReleasedOwners(row.Owners, links); err != nil {
+		return nil, err
+	}
+	protected := protection{view: v, row: row}
 	visitUnlessPrevented := func(owner record.Owner, sharedKeys link.AccountKeySet, erasure, sequence uint64) error {
 		isPrevented, err := protected.preventsLink(owner.Key, sharedKeys, sequence)
 		isLinked := !isPrevented
@@ -117,7 +120,7 @@ func (v *View) forEachLinkedErasure(row *record.Row, links []Link, visit func(se
 		}
 		return err
 	}
-	for index, owner := range slices.Backward(row.Owners) {
+	for index, owner := range slices.Backward(owners) {
 		sequence, isErased, err := v.Lookup(owner.Digest)
 		if isErased && err == nil {
 			sharedKeys := v.Matcher().KeyGroups().FindSharedAccountKeys(row.Owners)

@@ -38,6 +38,9 @@ type Link struct {
 	FirstRound, LastRound layout.Round
 	// IsShared is true for a shared trace. Its records stay and lose Owner.
 	IsShared bool
+	// ReleasesOwner is set with IsShared if the tombstone precedes the erasure of Owner, which would
+	// remove the records that carry it. Erasure is then the sequence of the last rule change.
+	ReleasesOwner bool
 	// SharedAccountKeys has those under which the trace is shared. A record with one value of such a key stays.
 	SharedAccountKeys link.AccountKeySet
 }
@@ -76,6 +79,7 @@ const (
 	linkIsShared
 	// linkFirstAccountKey is the lowest bit of SharedAccountKeys.
 	linkFirstAccountKey
+	linkReleasesOwner = linkFirstAccountKey << len(link.AccountKeyNames)
 )
 
 // headerNumberCount is the number of varints in the header of an encoded Link.
@@ -88,6 +92,7 @@ func appendLinks(dst []byte, links []Link) []byte {
 		header := Link{Sequence: current.Sequence, Erasure: current.Erasure, Owner: current.Owner, SettledThrough: current.SettledThrough, CommittedRound: current.CommittedRound}
 		hasRounds := current.FirstRound != 0 || current.LastRound != 0
 		flags := codec.EncodeBool(header != previousHeader)*linkHasHeader | codec.EncodeBool(hasRounds)*linkHasRounds | codec.EncodeBool(current.IsShared)*linkIsShared
+		flags |= codec.EncodeBool(current.ReleasesOwner) * linkReleasesOwner
 		dst = append(dst, flags|byte(current.SharedAccountKeys)*linkFirstAccountKey)
 		if header != previousHeader {
 			for _, number := range [headerNumberCount]uint64{header.Sequence, header.Erasure, uint64(header.SettledThrough), uint64(header.CommittedRound), uint64(header.Owner.Key)} {
@@ -125,7 +130,8 @@ func (l *Link) decode(input *codec.Decoder) {
 		copy(l.Owner.Digest[:], input.ReadBytes(uint64(digestBytes)))
 	}
 	copy(l.Trace[:], input.ReadBytes(uint64(len(l.Trace))))
-	l.FirstRound, l.LastRound, l.IsShared, l.SharedAccountKeys = 0, 0, flags&linkIsShared != 0, link.AccountKeySet(flags/linkFirstAccountKey)
+	l.FirstRound, l.LastRound, l.IsShared, l.SharedAccountKeys = 0, 0, flags&linkIsShared != 0, link.AccountKeySet(flags%linkReleasesOwner/linkFirstAccountKey)
+	l.ReleasesOwner = flags&linkReleasesOwner != 0
 	if flags&linkHasRounds != 0 {
 		l.LastRound = l.CommittedRound - layout.Round(input.ReadZigzag())
 		l.FirstRound = l.LastRound - layout.Round(input.ReadZigzag())

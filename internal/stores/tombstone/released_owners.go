@@ -1,0 +1,34 @@
+package tombstone
+
+import (
+	"slices"
+
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+// removeReleasedOwners returns owners, those of a record of the trace of links, without the
+// ones that a link tombstone has released before their erasure. A shorter result is in new memory.
+func (v *View) removeReleasedOwners(owners []record.Owner, links []Link) ([]record.Owner, error) {
+	if len(owners) == 0 || !slices.ContainsFunc(links, func(found Link) bool { return found.IsShared }) {
+		return owners, nil
+	}
+	links, err := v.findOwnerLinks(links[0].Trace, owners)
+	if err != nil {
+		return nil, err
+	}
+	for _, found := range links {
+		index := slices.Index(owners, found.Owner)
+		if !found.ReleasesOwner || index < 0 {
+			continue
+		}
+		sequence, isErased, err := v.Lookup(found.Owner.Digest)
+		if err != nil {
+			return nil, err
+		}
+		// Another copy may have applied an earlier erasure by itself.
+		if !isErased || sequence > found.Sequence {
+			owners = slices.Concat(owners[:index], owners[index+1:])
+		}
+	}
+	return owners, nil
+}
