@@ -9,7 +9,7 @@ Models that wrote none of the code ran these on real processes, with checkers of
 | Recorded histories | cb8304e | 12 histories, 1.5 million records, 2,347 erasures, 242 faults; no violation | As in the first row |
 | Upgrades under load | cb8304e | One from 7554404 held. One from e9dc277 with shared traces **failed** | As in the second row. At 7bcf7d2 it removed 210 of 4,228 records of shared traces, which is [fixed](outdated-shared-traces.md) |
 | Clients | 3cf47e3 | 2,536 native queries and exports, 6,364 of the compatible APIs, 2,760 gateway batches | Filters, paging, Parquet, delivery through a Collector |
-| Recorded histories | 79e4873 to 3634fd1 | 20 histories, 2.1 million records, 4,527 erasures, 370 faults; 13 without a violation | As in the first row, with retention, a full spill, restored snapshots, aliases under load and loss counts. Four of the others led to fixes or known issues, and two were slow at a load average of 200. In one, 2 traces kept linked records after `recover` with later aliases, which is **unexplained** |
+| Recorded histories | 79e4873 to 3634fd1 | 20 histories, 2.1 million records, 4,527 erasures, 370 faults; 13 without a violation | As in the first row, with retention, a full spill, restored snapshots, aliases under load and loss counts. Four of the others led to fixes or known issues, and two were slow at a load average of 200. In one, 2 traces kept linked records after `recover` with later aliases, which [reruns](salvage-before-an-alias.md) trace to lost naming records |
 | Clients | 79e4873 | 18,129 appends to a `Buffer` with 354 kills, 511 gateway batches, 85 identifier lists | Delivery, Parquet, filing, the console and receipts |
 | Operator's tools | 79e4873 | Both upgrades with crashes, 7 cases of damage, 4 histories of backups and restores | Records, tombstones and receipts. One history lost a tombstone when all nodes were killed just after its 202 and the only controller was restored. That no other node had it yet is presumed |
 | Recorded histories, and both upgrades under load | 05aba98, and 3201f53 for two histories and the upgrades | 14 histories, 1.7 million records, 2,760 erasures, 305 faults | As in the first row, with aliases under load. Both with a partial loss **failed** to progress in time: retries got 503 until 57 and 96 s after the last fault |
