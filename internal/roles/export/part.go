@@ -61,9 +61,14 @@ func (e *heldExport) getOutputPath(v *version) string {
 	return e.manager.env.FS.PathJoin(e.directory, v.ID+client.GetFileSuffix(e.format))
 }
 
+// limitView returns view for the rows of e, which were stored and masked at e.readSequence.
+func (e *heldExport) limitView(view *tombstone.View) *tombstone.View {
+	return view.SkipCheckedLinks(e.readSequence).LimitToStoredRecords(e.readSequence)
+}
+
 // removeErasedRows removes the rows of e and the exemplars that view erases, in the array of rows.
 func (e *heldExport) removeErasedRows(rows []record.Row, view *tombstone.View) (kept []record.Row, isChanged bool, err error) {
-	sequences, isChanged, err := view.SkipCheckedLinks(e.readSequence).CheckRows(nil, rows)
+	sequences, isChanged, err := e.limitView(view).CheckRows(nil, rows)
 	if err != nil || !isChanged {
 		return rows, false, err
 	}
@@ -180,7 +185,7 @@ func (e *heldExport) filterSourceLocked(ctx context.Context, p *part, view *tomb
 			unfiltered = append(unfiltered[:0], rows...)
 			rows, isChunkChanged, err := e.removeErasedRows(rows, view)
 			for index := 0; isChunkChanged && err == nil && len(p.Downloads) > 0 && index < len(unfiltered); index++ {
-				err = view.SkipCheckedLinks(e.readSequence).ForEachErasure(&unfiltered[index], func(sequence uint64) { sequences[sequence] = struct{}{} })
+				err = e.limitView(view).ForEachErasure(&unfiltered[index], func(sequence uint64) { sequences[sequence] = struct{}{} })
 			}
 			if filter != nil {
 				filter.addRows(view, rows)

@@ -5,7 +5,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/records/wire"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
 func TestExportBeforeARuleChangeFailsByTheCurrentRetention(t *testing.T) {
@@ -15,6 +23,29 @@ func TestExportBeforeARuleChangeFailsByTheCurrentRetention(t *testing.T) {
 		manager := &Manager{config: Config{Retention: retention, GetUptime: func() time.Duration { return 48 * time.Hour }}}
 		if err := (&heldExport{manager: manager, oldestArrival: new(time.Hour)}).checkOwnerRulesLocked(examined); !errors.Is(err, expected) {
 			t.Errorf("checkOwnerRulesLocked = %v with a retention of %v, expected %v", err, retention, expected)
+		}
+	}
+}
+
+// The holder applies the erasure and the later rule at once, as after a restart.
+func TestLaterRuleKeepsNoExportedRowFromAnEarlierErasure(t *testing.T) {
+	env := platform.NewSystemEnv()
+	env.FS = vfs.NewMem()
+	set, err := tombstone.Open(env, "/tombstones", [32]byte{1})
+	require.NoError(t, err)
+	defer set.Close()
+	rules, _, err := subject.DefaultRules().Extend(subject.Rules{Keys: []subject.KeyRule{{Key: "driver.id"}}, OtherPartyKeys: []string{"driver.id"}})
+	require.NoError(t, err)
+	earlier, later := record.Owner{Digest: record.SubjectDigest{1}}, record.Owner{Digest: record.SubjectDigest{2}}
+	require.NoError(t, set.Apply(tombstone.Delta{
+		Through: 3, RuleChanges: []tombstone.RuleChange{{Sequence: 2, Rules: rules}},
+		Tombstones: []tombstone.Tombstone{{Sequence: 1, Digest: earlier.Digest}, {Sequence: 3, Digest: later.Digest}},
+	}))
+	for owner, expectedCount := range map[record.Owner]int{earlier: 0, later: 1} {
+		rows := []record.Row{{Signal: record.Logs, TraceID: [16]byte{1}, Body: wire.AppendBytes(nil, 1, "driver.id=d-1"), Owners: []record.Owner{owner}}}
+		set.View().Matcher().SetSubjects(&rows[0])
+		if kept, _, err := new(heldExport).removeErasedRows(rows, set.View()); len(kept) != expectedCount || err != nil {
+			t.Errorf("removeErasedRows keeps %d rows of %v with the error %v, expected %d", len(kept), owner, err, expectedCount)
 		}
 	}
 }
