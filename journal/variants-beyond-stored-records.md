@@ -11,8 +11,18 @@
 
 **Rejected.** Keeping an export's owners for any value with an affix is simpler. With IDs such as `user_123456`, each receipt would then list the downloads of everyone who has shared a trip.
 
-**Cost.** An export scans a row twice if its trace has two values of a key. A large resource with a variant is scanned for each such row. After erasures of e9dc277, each removed naming record is scanned twice. In a replayed trace of an erased rider, the variant of another erased rider goes even if the trace does not name that rider.
+**The check of that fix** found three more cases.
+
+| Case | Result |
+|---|---|
+| An export kept the variant if the trace named only the address of the same request (`export_keeps_affixed_id_of_email_trace`) | The row keeps such owners under a key of their own, which no download records. So the receipt lists it only while the export has files |
+| A record with the variants of two riders outlived their separate erasures (`record_with_two_affixed_ids_stays`) | Beside a variant of the erased rider, that of an earlier erasure keeps nothing |
+| A dry run did not count variants | It does |
+
+**Cost.** An export scans a row with a `user.id` again if its trace has a subject that the row does not name. If that ID has an affix, the erasure of such a subject replaces the part even if the row stays. A large resource with a variant is scanned for each such row. After erasures of e9dc277, each removed naming record is scanned twice.
+
+**A regression that was kept.** In a replayed trace of an erased rider, `55500001-b` goes if 55500001 was erased later, even if it is another person (`late_link_removes_suffixed_rider`). An exact fix needs a marker for each erasure in link rows, rounds and their settlement. The old bug kept an erased rider's ID, which is worse. `TestPendingMarkerKeepsTheVariantOfARiderOutsideItsTrace` is the expected failure.
 
 **What remains.** Eight variants of one ID make its trace shared (`affixed_ids_share_own_trace`). A link row is written for each batch and has only digests, and the ninth value replaces all others with the shared marker. Counting a variant under its ID would merge the riders of a job whose IDs are `12345-ada` and `12345-bob`, whose summary must stay by the rule of 9 values. Not built; `TestErasureRemovesATraceWithEightVariantsOfItsRider` is the expected failure.
 
-**Tests.** `TestRowWithAVariantKeepsTheOwnerOfItsStem`, `TestVariantInAResourceKeepsNoRecordOfItsTrace`, `TestPendingMarkerLinksTheVariantsOfLaterErasures`, `TestDerivedLinkOfTheFirstReleaseHasItsVariants`.
+**Tests.** `TestRowWithAVariantGoesWithAnErasureOfItsStemAndAnotherOwner`, `TestVariantOfAnEarlierErasureKeepsNoRecordWithAVariantOfALaterOne`, `TestPlannedErasureLinksItsVariants`, `TestRowWithAVariantKeepsTheOwnerOfItsStem`, `TestVariantInAResourceKeepsNoRecordOfItsTrace`, `TestPendingMarkerLinksTheVariantsOfLaterErasures`, `TestDerivedLinkOfTheFirstReleaseHasItsVariants`.

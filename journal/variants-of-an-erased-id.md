@@ -14,6 +14,6 @@
 
 **Fix.** If a record is kept from a link, it is matched once more with the subjects of that erasure. Stored digests and link rows are unchanged.
 
-**Cost.** That second scan. A dry run does not count these records. Resources, exports and pending markers needed [further fixes](variants-beyond-stored-records.md).
+**Cost.** That second scan. Dry runs, resources, exports and pending markers needed [further fixes](variants-beyond-stored-records.md).
 
 **Tests.** `TestVariantOfTheErasedIDKeepsNoRecordOfItsTrace`, `TestErasureRemovesTheVariantsOfAnIDOnlyInItsTraces`.

@@ -148,12 +148,13 @@ func (c *linkedCounter) countTraceRecords(ctx context.Context, traceIDs [][16]by
 		return 0, err
 	}
 	request, matcher := query.ScanRequest{TraceIDs: traceIDs}, c.view.Matcher()
+	planned := c.view.PlanErasure(func(digest record.SubjectDigest) bool { return c.isErased[digest] })
 	var subjects []record.SubjectDigest
 	err = c.forEachRecord(ctx, request, func(row *record.Row) error {
 		row.Subjects = subjects
 		matcher.SetSubjects(row)
 		subjects = row.Subjects
-		if !slices.ContainsFunc(subjects, func(digest record.SubjectDigest) bool { return c.isErased[digest] }) && c.view.FindLinkedErasure(row, ownersByTrace[row.TraceID]) != 0 {
+		if !slices.ContainsFunc(subjects, func(digest record.SubjectDigest) bool { return c.isErased[digest] }) && planned.FindLinkedErasure(row, ownersByTrace[row.TraceID]) != 0 {
 			count++
 		}
 		return nil

@@ -22,16 +22,17 @@ type Variant struct {
 // The results of Variant.ComputeOwner have variantKeyCount key IDs, because an owner list holds few values of each.
 const variantKeyCount = 32
 
-var firstVariantKey = ComputeKeyID("\x00variant")
+// FirstVariantKey is the lowest of those IDs. It is that of no subject key.
+var FirstVariantKey = ComputeKeyID("\x00variant")
 
 // ComputeOwner returns an element for an owner list that states v. It is the subject of no erasure.
 func (v Variant) ComputeOwner() record.Owner {
 	hash := sha256.Sum256(slices.Concat(v.Value[:], v.Stem[:]))
-	return record.Owner{Key: firstVariantKey + record.KeyID(hash[0]%variantKeyCount), Digest: record.SubjectDigest(hash[1:])}
+	return record.Owner{Key: FirstVariantKey + record.KeyID(hash[0]%variantKeyCount), Digest: record.SubjectDigest(hash[1:])}
 }
 
 // IsVariantOwner reports whether owner has the key of a result of Variant.ComputeOwner.
-func IsVariantOwner(owner record.Owner) bool { return owner.Key-firstVariantKey < variantKeyCount }
+func IsVariantOwner(owner record.Owner) bool { return owner.Key-FirstVariantKey < variantKeyCount }
 
 // AddVariantOwners adds the variants in row to the owner list owners, except lists, which can name other people too. Only
 // the count of the people in a trace of the first release needs them, so it adds none unless that has erased someone.
@@ -81,17 +82,17 @@ func (s *scanner) listStems(value []byte) (stems [][]byte) {
 	})
 }
 
-// isAcceptedVariant reports whether s.acceptVariant returns true for a stem of value under a key of source.
-func (s *scanner) isAcceptedVariant(source *pattern, value []byte) bool {
+// isAcceptedVariant reports whether s.acceptVariant returns true for a stem of value under a key of source. It calls that for each.
+func (s *scanner) isAcceptedVariant(source *pattern, value []byte) (isAccepted bool) {
 	var normalized []byte
 	for _, stem := range s.listStems(value) {
 		s.hasVariant = true
 		for index := range source.digesters {
 			digester := &source.digesters[index]
 			if s.acceptVariant(Variant{digester.digestValue(value), digester.digestValue(normalizeValue(stem, &normalized)), bytes.IndexByte(value, ',') >= 0}) {
-				return true
+				isAccepted = true
 			}
 		}
 	}
-	return false
+	return isAccepted
 }

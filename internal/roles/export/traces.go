@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -71,9 +72,34 @@ func removeUnlinkedOwners(matcher *subject.Matcher, rows []record.Row, namings [
 				kept = append(kept, owner)
 			}
 		}
+		kept = appendConditionalOwners(kept, matcher, row, named, sharedKeys)
 		row.Owners = record.SliceFrom(kept, start)
+		slices.SortStableFunc(row.Owners, func(first, second record.Owner) int { return cmp.Compare(first.Key, second.Key) })
 	}
 }
+
+// appendConditionalOwners appends, under subject.FirstVariantKey, the owners from which only variants of a user.id keep
+// row. An erasure of such an owner removes row if it also has their stems. No download records them.
+func appendConditionalOwners(dst []record.Owner, matcher *subject.Matcher, row *record.Row, named []record.Owner, sharedKeys link.AccountKeySet) []record.Owner {
+	if !matcher.PreventsLink(named, link.PersonKey) {
+		return dst
+	}
+	var withoutVariants []record.Owner
+	for _, owner := range row.Owners {
+		if link.GetKind(owner) != link.Subject || slices.Contains(row.NamedSubjects(), owner.Digest) {
+			continue
+		}
+		if withoutVariants == nil {
+			withoutVariants = matcher.AppendNamedSubjectsInTrace(nil, row, acceptEveryStem)
+		}
+		if !matcher.PreventsLinkInTrace(withoutVariants, owner.Key, sharedKeys) {
+			dst = append(dst, record.Owner{Key: subject.FirstVariantKey, Digest: owner.Digest})
+		}
+	}
+	return dst
+}
+
+func acceptEveryStem(record.SubjectDigest) bool { return true }
 
 // mayNameVariant reports whether owners has another value of a key of named.
 func mayNameVariant(groups link.KeyGroups, named, owners []record.Owner) bool {
@@ -92,7 +118,7 @@ var errOlderOwners = errors.New("the export precedes an upgrade that changed whi
 func (e *heldExport) checkOwners(matcher *subject.Matcher, rows []record.Row) error {
 	var named []record.Owner
 	for index := 0; index < len(rows) && e.matcherVersion < subject.MatcherVersion; index++ {
-		named = matcher.AppendNamedSubjectsInTrace(named[:0], &rows[index], func(record.SubjectDigest) bool { return true })
+		named = matcher.AppendNamedSubjectsInTrace(named[:0], &rows[index], acceptEveryStem)
 		if rows[index].CanLink() && !matcher.PreventsLink(named, link.PersonKey) {
 			return errOlderOwners
 		}

@@ -6,10 +6,14 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/records/wire"
+	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -30,5 +34,30 @@ func TestRowWithAVariantKeepsTheOwnerOfItsStem(t *testing.T) {
 		if err := new(heldExport).checkOwners(matcher, rows); expected && !errors.Is(err, errOlderOwners) {
 			t.Errorf("checkOwners = %v for %s in an export of an older matcher, expected %v", err, value, errOlderOwners)
 		}
+	}
+}
+
+func TestRowWithAVariantGoesWithAnErasureOfItsStemAndAnotherOwner(t *testing.T) {
+	for erasedID, expectedCount := range map[string]int{"48213007": 0, "55500001": 1} {
+		env := platform.NewSystemEnv()
+		env.FS = vfs.NewMem()
+		set, err := tombstone.Open(env, "/tombstones", [32]byte{1})
+		require.NoError(t, err)
+		matcher, address := set.View().Matcher(), record.Owner{Key: subject.ComputeKeyID("user.email"), Digest: record.SubjectDigest{7}}
+		rows := []record.Row{{Signal: record.Logs, TraceID: [16]byte{1}, Body: wire.AppendBytes(nil, 1, "user.id=user_48213007"), Owners: []record.Owner{address}}}
+		var namings []record.Naming
+		require.NoError(t, matcher.FillNamings(&record.Batch{Rows: rows}, &namings, math.MaxInt))
+		removeUnlinkedOwners(matcher, rows, namings)
+		var downloaded fingerprintList
+		if downloaded.addRows(rows); slices.Contains(downloaded.compact(), 7) {
+			t.Error("a download records the address, expected only the owners that are certainly linked")
+		}
+		digest, err := matcher.DigestSubject("user.id", erasedID)
+		require.NoError(t, err)
+		require.NoError(t, set.Apply(tombstone.Delta{Through: 1, Tombstones: []tombstone.Tombstone{{Sequence: 1, Digest: address.Digest}, {Sequence: 1, Digest: digest}}}))
+		if kept, _, err := new(heldExport).removeErasedRows(rows, set.View()); len(kept) != expectedCount || err != nil {
+			t.Errorf("the erasure of the address and %s keeps %d rows with the error %v, expected %d", erasedID, len(kept), err, expectedCount)
+		}
+		require.NoError(t, set.Close())
 	}
 }

@@ -45,14 +45,15 @@ func (p *protection) preventsLink(key record.KeyID, sharedKeys link.AccountKeySe
 	return matcher.PreventsLinkInTrace(named, key, sharedKeys), nil
 }
 
-// namesOnlyVariants reports whether row is kept from a link of key only by variants of the subjects of the erasures in [first, last].
+// namesOnlyVariants reports whether row is kept from a link of key only by variants of the
+// subjects of the erasures through last, of which one is that of an erasure from first on.
 func (v *View) namesOnlyVariants(row *record.Row, key record.KeyID, sharedKeys link.AccountKeySet, first, last uint64) (_ bool, err error) {
 	hasVariant := false
 	named := v.Matcher().AppendNamedSubjectsInTrace(nil, row, func(digest record.SubjectDigest) bool {
 		sequence, isErased, lookupError := v.Lookup(digest)
-		isErased = isErased && first <= sequence && sequence <= last
-		hasVariant, err = hasVariant || isErased, cmp.Or(err, lookupError)
-		return isErased
+		isErased, isPlanned := isErased && sequence <= last, v.scope.isPlanned != nil && v.scope.isPlanned(digest)
+		hasVariant, err = hasVariant || isPlanned || isErased && sequence >= first, cmp.Or(err, lookupError)
+		return isErased || isPlanned
 	})
 	return hasVariant && !v.Matcher().PreventsLinkInTrace(named, key, sharedKeys), err
 }
