@@ -103,17 +103,21 @@ func (s bufferedSocket) Read(destination []byte) (int, error) { return s.reader.
 type socketReader struct{ *connection }
 
 func (r socketReader) Read(destination []byte) (int, error) {
-	for _, unstarted := range r.unstarted {
-		r.server.workers.Start(unstarted.runHandler)
-	}
-	clear(r.unstarted)
-	r.unstarted = r.unstarted[:0]
+	r.startHandlers()
 	r.mutex.Lock()
 	for r.flushOutput(); r.output.Len() > maxOutputBytes && r.ctx.Err() == nil; {
 		r.writable.Wait()
 	}
 	r.mutex.Unlock()
 	return r.socket.Read(destination)
+}
+
+func (c *connection) startHandlers() {
+	for _, unstarted := range c.unstarted {
+		c.server.workers.Start(unstarted.runHandler)
+	}
+	clear(c.unstarted)
+	c.unstarted = c.unstarted[:0]
 }
 
 func (c *connection) setState(state http.ConnState) {
@@ -125,6 +129,8 @@ func (c *connection) setState(state http.ConnState) {
 func (c *connection) serve() {
 	c.setState(http.StateNew)
 	defer c.setState(http.StateClosed)
+	// A TLS alert can end the connection without another read of the socket.
+	defer c.startHandlers()
 	defer c.close()
 	err := c.performHandshake()
 	for err == nil {

@@ -33,6 +33,8 @@ var grpcAcceptedEncodings = strings.ReplaceAll(acceptedEncodings, " ", "")
 // errCompressionFlag has the gRPC code INTERNAL, as the protocol requires.
 var errCompressionFlag = status.Errorf(status.InvalidArgument, "the compression flag of the message does not agree with grpc-encoding")
 
+var errCallEnded = status.Errorf(status.Unavailable, "the call has ended before its message was read")
+
 var signalByGRPCPath = map[string]record.Signal{
 	"/opentelemetry.proto.collector.trace.v1.TraceService/Export":     record.Traces,
 	"/opentelemetry.proto.collector.logs.v1.LogsService/Export":       record.Logs,
@@ -63,11 +65,12 @@ func (s *Service) serveGRPC(w http.ResponseWriter, r *http.Request, mux *api.Mux
 		header["Grpc-Accept-Encoding"] = []string{grpcAcceptedEncodings}
 	}
 	caller, err := mux.Authorize(r.Header.Get("Authorization"), api.ScopeIngest)
+	signal, isKnown := signalByGRPCPath[r.URL.Path]
 	if err != nil {
+		s.recordGRPCRefusal(newRequestBody(w, r, time.Now()), signal, err)
 		setGRPCError(header, err)
 		return
 	}
-	signal, isKnown := signalByGRPCPath[r.URL.Path]
 	if !isKnown {
 		setGRPCError(header, status.Errorf(status.NotFound, "this port serves only the Export methods of OTLP traces, logs and metrics"))
 		return
@@ -88,6 +91,10 @@ func (s *Service) serveGRPC(w http.ResponseWriter, r *http.Request, mux *api.Mux
 }
 
 func (s *Service) receiveGRPC(source *requestBody, caller string, signal record.Signal) (*partition.AppendResponse, error) {
+	if source.request.Context().Err() != nil {
+		s.recordGRPCRefusal(source, signal, errCallEnded)
+		return nil, errCallEnded
+	}
 	header := source.request.Header
 	encoding, err := parseCompression(header.Get("Grpc-Encoding"))
 	if err != nil {

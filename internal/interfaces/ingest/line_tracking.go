@@ -82,9 +82,20 @@ func (s *Service) recordLineOutcome(lines *trackedLines, response *partition.App
 	}
 }
 
-// RefuseHTTP answers r with err, a status.Unavailable, on a node that will pass bursts to New. now is the wall time.
+// recordGRPCRefusal takes the error of a call of which source is unread.
+func (s *Service) recordGRPCRefusal(source *requestBody, signal record.Signal, err error) {
+	if signal != record.Logs || source.request.Header.Get(ingestIDHeader) != "" || !status.Is(err, status.Unavailable) {
+		return
+	}
+	_ = source.controller.SetReadDeadline(time.Now().Add(discardTimeout))
+	if _, err := io.CopyN(io.Discard, source.request.Body, grpcPrefixBytes); err == nil {
+		s.config.Bursts.RecordRefusal(trackLines(source, -1).hashBody(), s.getWallTime())
+	}
+}
+
+// RefuseHTTP answers r, whose body is unread, with err. bursts is Config.Bursts, and now is the wall time.
 func RefuseHTTP(w http.ResponseWriter, r *http.Request, err error, bursts *partition.BurstTracker, now time.Time) {
-	if r.URL.Path == getHTTPPath(record.Logs) && r.Header.Get(ingestIDHeader) == "" {
+	if r.URL.Path == getHTTPPath(record.Logs) && r.Header.Get(ingestIDHeader) == "" && status.Is(err, status.Unavailable) {
 		bursts.RecordRefusal(trackLines(newRequestBody(w, r, time.Now()), r.ContentLength).hashBody(), now)
 	}
 	WriteHTTPError(w, r, err)

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/api"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/roles/partition"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -46,6 +47,19 @@ func TestLinesThatAreRefusedBeforeDecompressionGetDistinctIDs(t *testing.T) {
 		"the node joins": func(f *fixture, body []byte) {
 			request := httptest.NewRequestWithContext(f.t.Context(), http.MethodPost, "/v1/logs", bytes.NewReader(body))
 			RefuseHTTP(httptest.NewRecorder(), request, status.Errorf(status.Unavailable, "the node is joining"), f.service.config.Bursts, f.env.Now())
+		},
+		"the node accepts no token yet": func(f *fixture, body []byte) {
+			mux := api.NewMux(api.Config{Dev: true, CheckIngest: func() error { return status.Errorf(status.Unavailable, "the ledger is missing") }})
+			f.service.Register(mux)
+			mux.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(f.t.Context(), http.MethodPost, "http://localhost/v1/logs", bytes.NewReader(body)))
+		},
+		"the gRPC call was reset": func(f *fixture, body []byte) {
+			ctx, cancel := context.WithCancel(f.t.Context())
+			cancel()
+			message := append(binary.BigEndian.AppendUint32([]byte{1}, uint32(len(body))), body...)
+			request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/opentelemetry.proto.collector.logs.v1.LogsService/Export", bytes.NewReader(message))
+			request.Header = http.Header{"Content-Type": {grpcContentType}, "Grpc-Encoding": {"gzip"}, "Authorization": {"Bearer " + testToken}}
+			f.service.serveGRPC(httptest.NewRecorder(), request, f.mux)
 		},
 		"the budget is used": func(f *fixture, body []byte) {
 			f.service.budget.usedBytes.Add(DefaultBudgetBytes)
