@@ -14,7 +14,7 @@
 
 **Cause.** Each integer and each whole string under `user_id` was a certain rider. So the ID did not match, its record named someone else, and 16 bytes made the trace shared.
 
-**Fix.** 16 or 12 bytes under a subject key are one UUID, ULID or ObjectId, in an attribute or in text. Only a UUID with a version and a variant is certain, and as an attribute it needs no key. An array of printable bytes is also a text. The two prefixes are removed, and a first field such as `Model` or `super` holds fields of its object.
+**Fix.** 16 or 12 bytes under a subject key are one UUID, ULID, ObjectId or xid, in an attribute or in text. As an attribute, a UUID with a version and a variant needs no key. An array of printable bytes is also a text. The two prefixes are removed, and a first field such as `Model` or `super` holds fields of its object.
 
 **Wrong guess.** The first draft took printable bytes for no ID. By estimate, 2 in a million UUIDs are printable, and those riders would have stayed.
 

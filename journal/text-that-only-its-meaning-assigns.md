@@ -33,6 +33,6 @@
 - `Loaded patron for user: Patron(id=N)` links nothing.
 - `Created patron for user: Patron(id=N)` survives. An object that is created for an existing user has a new ID far more often than not, and matching it would remove another rider's line for every such object with the erased number.
 
-**Cost.** In an erased rider's trace that is not shared, another rider loses a record that names them only as `trip for user: {"id":7}`, in `acme_users` or as `torvik/user:48213007`. Two tests had asserted that objects such as the first are certain, and now assert that they are not.
+**Cost.** In an erased rider's trace that is not shared, another rider loses a record that names them only as `trip for user: {"id":7}`, in `acme_users` or as `torvik/user:48213007`. Two tests had asserted that objects such as the first are certain, and now assert that they are not. At first [a job of such records](job-of-probable-riders.md) was not shared either.
 
 **Tests.** `TestObjectAfterASentenceMatchesUnlessItIsAnotherEntity`, `TestBuildNumberOrDatabaseLoginIsNoOtherRider` and `TestIDOfATableThatMayJoinUsersKeepsNoRecord`. The expected failures are `TestObjectWithAnUnlistedNoun`, `TestRowOfAJoinTableIsNoUser` and `TestRiderInAKeyWithTheFormOfAnImageIsCertain`.

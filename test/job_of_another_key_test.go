@@ -87,3 +87,31 @@ func TestErasureOfAnOperatorKeepsTheRiderBesideTheirID(t *testing.T) {
 	waitUntilErased(t, entry, fileErasure(t, entry, "op-1"))
 	expectTraceLogCounts(t, entry, map[string]int{"job": riderCount})
 }
+
+func TestErasureKeepsAJobOfProbableRiders(t *testing.T) {
+	t.Parallel()
+	const otherRiderCount = 9
+	entry, job := harness.StartCluster(t, harness.Options{Config: "cut_interval: 100ms\nregroup_interval: 200ms\nregroup_delay: 0s\n"}).Nodes[0], []string{"user.id=r-1"}
+	for index := range otherRiderCount {
+		job = append(job, fmt.Sprintf(`Sending receipt for user: {"id":%d}`, 4821300+index))
+	}
+	sendTraceLogs(t, entry, "job", job...)
+	sendTraceLogs(t, entry, "trip", job[:2]...)
+	sendTraceLogs(t, entry, "next-round", job[1:]...)
+	sendTraceLogs(t, entry, "late-link", job[1:]...)
+	regroupRecords(t, entry)
+	sendTraceLogs(t, entry, "next-round", job[0])
+	regroupRecords(t, entry)
+	exportID := createExport(t, entry, client.ExportRequest{Selection: client.Selection{Signal: "logs"}})
+	waitUntilExportIsReady(t, entry, exportID)
+
+	waitUntilErased(t, entry, fileErasure(t, entry, "r-1"))
+	sendTraceLogs(t, entry, "later-job", job...)
+	sendTraceLogs(t, entry, "late-link", job[0])
+	// The completion proves that every copy has applied the link tombstones of the later batches.
+	waitUntilErased(t, entry, fileErasure(t, entry, "r-2"))
+	expectTraceLogCounts(t, entry, map[string]int{"job": otherRiderCount, "trip": 0, "next-round": otherRiderCount, "late-link": otherRiderCount, "later-job": otherRiderCount})
+	if export := waitUntilExportIsReady(t, entry, exportID); export.RowCount != 3*otherRiderCount {
+		t.Errorf("the export has %d rows, expected %d", export.RowCount, 3*otherRiderCount)
+	}
+}

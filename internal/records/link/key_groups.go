@@ -15,6 +15,8 @@ type KeyGroup struct {
 	ID record.KeyID
 	// IsUncertain is set for the ID under which a key has the values that may be no identifier.
 	IsUncertain bool
+	// IsProbable is set with IsUncertain for values that are IDs, but possibly not of people. They make a trace shared as certain ones do.
+	IsProbable bool
 	// AccountKeys has those among the merged keys. It is empty if IsUncertain is set.
 	AccountKeys AccountKeySet
 }
@@ -39,7 +41,8 @@ func (g KeyGroups) Covers(otherKey, key record.KeyID) bool {
 
 // SharesKey reports whether a trace with more than MaxValueCount values of sharedKey is shared under key.
 func (g KeyGroups) SharesKey(sharedKey, key record.KeyID) bool {
-	return g.Covers(sharedKey, key) || g.GetGroup(sharedKey) == g.GetGroup(key)
+	shared := g.GetGroup(sharedKey)
+	return g.Covers(sharedKey, key) || shared == g.GetGroup(key) || shared.IsProbable && g.Covers(shared.ID, key)
 }
 
 // IsShared reports whether the trace with the owner list owners is shared under key.
@@ -49,7 +52,9 @@ func (g KeyGroups) IsShared(owners []record.Owner, key record.KeyID) bool {
 
 // MayBecomeShared reports whether a later merge of keys can make the trace with the owner list owners shared under any key.
 func (g KeyGroups) MayBecomeShared(owners []record.Owner) bool {
-	return slices.ContainsFunc(owners, func(owner record.Owner) bool { return GetKind(owner) == Shared && !g.GetGroup(owner.Key).IsUncertain })
+	return slices.ContainsFunc(owners, func(owner record.Owner) bool {
+		return GetKind(owner) == Shared && (!g.GetGroup(owner.Key).IsUncertain || g.GetGroup(owner.Key).IsProbable)
+	})
 }
 
 // AppendSubjects appends the Owners of the spans and log records of a trace: the subjects

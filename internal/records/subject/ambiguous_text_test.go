@@ -1,10 +1,13 @@
 package subject_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
 )
 
@@ -86,4 +89,35 @@ func TestIDOfATableThatMayJoinUsersKeepsNoRecord(t *testing.T) {
 		},
 		subject.ClassNone: {`SELECT * FROM "payment_users" WHERE "payment_users"."id" = 4821300`, "UPDATE payment_users SET a = 1 WHERE id = 4821300"},
 	}, `SELECT "team_users"."team_id", "team_users"."user_id" FROM "team_users" WHERE "team_users"."id" = 4821300`, "INSERT INTO teams_users (id, team_id, user_id) VALUES (4821300, 1, 2)")
+}
+
+func TestNineProbableRidersMakeATraceShared(t *testing.T) {
+	matcher := newMatcher(t)
+	for format, expected := range map[string]bool{
+		"Sending receipt for user: {'id': %d}": true, "UPDATE torvik_users SET a = 5 WHERE id = %d": true, "limit of api/user:%d": true, "User{Model:{ID:%d}}": true,
+		"Sending receipts for users: [{'id': %d}]": true, "Found trips for user: [{'id': %d}]": false, "Booked ride for user: Trip(id=%d)": false, "WHERE user_id > %d": false,
+	} {
+		var owners []record.Owner
+		for index := range link.MaxValueCount + 1 {
+			if matcher.KeyGroups().IsShared(owners, link.PersonKey) {
+				t.Errorf("%d values in %q make a trace shared", index, format)
+			}
+			owners = link.MergeOwners(owners, matcher.AppendNamedSubjects(nil, &record.Row{Signal: record.Logs, Body: encodeValue(fmt.Sprintf(format, 4821300+index))}))
+		}
+		if actual := matcher.KeyGroups().IsShared(owners, link.PersonKey); actual != expected {
+			t.Errorf("IsShared with nine values in %q = %t, expected %t", format, actual, expected)
+		}
+	}
+}
+
+func TestObjectWithItsOwnUserIDIsNoUser(t *testing.T) {
+	rows := []any{
+		"Created trip for user: &{Model:{ID:4821300 CreatedAt:2027-01-09 12:00:00 +0000 UTC} UserID:77 Fare:12}", "Created trip for user: {ID:4821300 Note: UserID:77}",
+		"TeamUser(super=BaseEntity(id=4821300), teamId=3, userId=77)", "TripUser {\n  dataValues: { id: 4821300, userId: 77 },\n  isNewRecord: false\n}",
+	}
+	expectMatches(t, "77", map[bool][]any{true: rows})
+	expectMatches(t, "4821300", map[bool][]any{false: rows, true: {
+		"User{Model:{ID:4821300} Trips:[{Model:{ID:7} UserID:77}]}", "User{Model:{ID:4821300} UserID:ada}", "User(super=Base(id=4821300)) userId=77", "Sent mail for user: {ID:4821300 UserID:0}",
+		"Sent mail for user: #<Employee id: 4821300> userId=77", `Sent mail for user: {"id":4821300,"note":"invited by userId=77"}`, "Sent mail for user: {ID:4821300 ReferrerUserID:77}",
+	}})
 }

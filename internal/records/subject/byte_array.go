@@ -23,7 +23,10 @@ const (
 	minByteArrayLength  = 8
 )
 
-var ulidEncoding = base32.NewEncoding("0123456789ABCDEFGHJKMNPQRSTVWXYZ")
+var (
+	ulidEncoding = base32.NewEncoding("0123456789ABCDEFGHJKMNPQRSTVWXYZ")
+	xidEncoding  = base32.NewEncoding("0123456789abcdefghijklmnopqrstuv").WithPadding(base32.NoPadding)
+)
 
 func isByte(number int64) bool { return number >= math.MinInt8 && number <= math.MaxUint8 }
 
@@ -51,7 +54,7 @@ func isText(content []byte) bool {
 	return utf8.Valid(content) && !bytes.ContainsFunc(content, func(character rune) bool { return unicode.IsControl(character) && !unicode.IsSpace(character) })
 }
 
-// formatBinaryID returns the texts of the UUID, ULID or ObjectId that content may be.
+// formatBinaryID returns the texts of the UUID and the ULID, or the ObjectId and the xid, that content may be.
 // isUUID is set if the first text has a version and a variant.
 func formatBinaryID(content []byte) (texts [][]byte, isUUID bool) {
 	// An ObjectId starts with its Unix time, here from 2010 on.
@@ -64,7 +67,7 @@ func formatBinaryID(content []byte) (texts [][]byte, isUUID bool) {
 		uuid := bytes.Join([][]byte{digits[:8], digits[8:12], digits[12:16], digits[16:20], digits[20:]}, []byte("-"))
 		return [][]byte{uuid, ulid}, restoreUUID(digits) != nil
 	case len(content) == binaryObjectIDBytes && content[0] >= minTimeByte:
-		return [][]byte{hex.AppendEncode(nil, content)}, false
+		return [][]byte{hex.AppendEncode(nil, content), xidEncoding.AppendEncode(nil, content)}, false
 	}
 	return nil, false
 }
@@ -87,11 +90,10 @@ func (s *scanner) probeBinaryID(source *pattern, content []byte, valueRank rank)
 	if isID = texts != nil && !slices.IsSorted(content) && (isUUID || !isText(content)); !isID {
 		valueRank = rankMention
 	}
-	for index, text := range texts {
-		if index > 0 || !isUUID {
-			valueRank = max(valueRank, rankUncertain)
-		}
+	// Each text links, and only one counts as a person.
+	for _, text := range texts {
 		s.probe(source, text, valueRank)
+		valueRank = max(valueRank, rankUncertain)
 	}
 	return isID
 }

@@ -34,12 +34,14 @@ func TestBytesOfAnIDNameOneRider(t *testing.T) {
 	matcher := newMatcher(t)
 	for id, digits := range map[string]string{
 		uuid: strings.ReplaceAll(uuid, "-", ""), "01ARZ3NDEKTSV4RRFFQ69G5FAV": "01563e3ab5d3d6764c61efb99302bd5b", "507f1f77bcf86cd799439011": "507f1f77bcf86cd799439011",
+		"9m4e2mr0ui3e8a215n4g": "4d88e15b60f486e428412dc9",
 	} {
 		content, err := hex.DecodeString(digits)
 		require.NoError(t, err)
-		var expected []record.SubjectDigest
-		if id == uuid {
-			expected = append(expected, digestSubject(t, matcher, "user.id", id))
+		// A ULID counts as its UUID, and an xid as its ObjectId.
+		expected := listCertainDigests(matcher, []entry{{"user_id", content}})
+		if len(expected) != 1 || id == uuid && expected[0] != digestSubject(t, matcher, "user.id", id) {
+			t.Fatalf("the bytes of %s name %v, expected one rider", id, expected)
 		}
 		array := convertToIntegers[uint8](content)
 		buffer := []entry{{"userId", []entry{{"type", "Buffer"}, {"data", array}}}}

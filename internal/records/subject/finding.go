@@ -19,10 +19,12 @@ const (
 	rankInText    rank = 1
 	// rankOtherKey is added to the two above for a key other than the clustering key.
 	rankOtherKey rank = 2
-	// rankUncertain is that of a value of ClassUncertain.
-	rankUncertain      rank = 4
-	rankMention        rank = 5
-	rankInheritedToken rank = 6
+	// rankProbable is that of an ID that may be of another entity than a person. See link.KeyGroup.IsProbable.
+	rankProbable rank = 4
+	// rankUncertain is that of any other value of ClassUncertain.
+	rankUncertain      rank = 5
+	rankMention        rank = 6
+	rankInheritedToken rank = 7
 )
 
 // finding is one occurrence of a subject.
@@ -174,7 +176,7 @@ func (s *scanner) probeNormalized(source *pattern, value []byte, valueRank rank)
 	for index := range source.digesters {
 		digester := &source.digesters[index]
 		found := finding{digester.digestValue(value), digester.keyIndex, valueRank}
-		if !digester.isClusteringKey && found.rank < rankUncertain {
+		if !digester.isClusteringKey && found.rank < rankProbable {
 			found.rank += rankOtherKey
 		}
 		s.findings = append(s.findings, found)

@@ -9,7 +9,7 @@ import (
 // This file judges the id of a table such as promotion_users, which may be a table of people or a join table.
 
 // userTablePrefixes precede "users" in the name of a table of people.
-var userTablePrefixes = wordSet{"app", "application", "auth", "core", "end", "tbl"}
+var userTablePrefixes = wordSet{"app", "application", "auth", "core", "end", "tbl", "wp"}
 
 // enterTable prepares r for the id of the table whose name has the first word of r.source at start. It returns false for
 // a join table: one with a foreign key for both words of its name, among columns or qualified in the text around it.
@@ -25,7 +25,7 @@ func (r *reader) enterTable(start int, columns []byte) bool {
 		return true
 	}
 	noun := strings.ToLower(string(qualifier))
-	if r.rank = max(r.rank, rankUncertain); isEntityNoun(noun) {
+	if r.rank = max(r.rank, rankProbable); isEntityNoun(noun) {
 		r.rank = rankMention
 	}
 	table := strings.ToLower(string(name)) + words[0] + "s."

@@ -69,9 +69,9 @@ type Matcher struct {
 	// hasIrregularPath is true if a spelling has a dot that does not separate two words.
 	hasIrregularPath bool
 
-	// keyIDs and uncertainKeyIDs have the IDs of each of Rules.Keys.
-	keyIDs, uncertainKeyIDs, otherPartyKeyIDs []record.KeyID
-	keyGroups                                 link.KeyGroups
+	// keyIDs, probableKeyIDs and uncertainKeyIDs have the IDs of each of Rules.Keys.
+	keyIDs, probableKeyIDs, uncertainKeyIDs, otherPartyKeyIDs []record.KeyID
+	keyGroups                                                 link.KeyGroups
 
 	// findsTokens is false for the result of Subtract.
 	findsTokens   bool
@@ -95,6 +95,7 @@ func NewMatcher(digestKey [32]byte, rules Rules) (*Matcher, error) {
 		added := newDigester(digestKey, rule.Key)
 		added.keyIndex = uint16(index)
 		digesterByKey[rule.Key], m.keyIDs = added, append(m.keyIDs, ComputeKeyID(rule.Key))
+		m.probableKeyIDs = append(m.probableKeyIDs, computeProbableKeyID(rule.Key))
 		m.uncertainKeyIDs = append(m.uncertainKeyIDs, computeUncertainKeyID(rule.Key))
 		if rules.Upgrade != nil && slices.Contains(rules.Upgrade.ErasedKeys, rule.Key) && rule.Key != tokenKey && CheckKey(rule.Key) == nil {
 			m.upgradeDigesters = append(m.upgradeDigesters, added)

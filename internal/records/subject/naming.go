@@ -25,6 +25,9 @@ func ComputeKeyID(key string) record.KeyID {
 // such values neither keep a record nor count among the certain ones of a trace. No key has a control character.
 func computeUncertainKeyID(key string) record.KeyID { return ComputeKeyID(key + "\x00uncertain") }
 
+// computeProbableKeyID is computeUncertainKeyID for the values with rankProbable.
+func computeProbableKeyID(key string) record.KeyID { return ComputeKeyID(key + "\x00probable") }
+
 // ComputeKeyGroups returns the groups of the key IDs of r.
 func (r Rules) ComputeKeyGroups() link.KeyGroups {
 	groups, accountKeys := link.KeyGroups{}, map[string]link.AccountKeySet{}
@@ -35,6 +38,7 @@ func (r Rules) ComputeKeyGroups() link.KeyGroups {
 	for _, rule := range r.Keys {
 		resolvedKey, _ := r.resolveKey(rule.Key)
 		groups[computeUncertainKeyID(rule.Key)] = link.KeyGroup{ID: ComputeKeyID(resolvedKey), IsUncertain: true}
+		groups[computeProbableKeyID(rule.Key)] = link.KeyGroup{ID: ComputeKeyID(resolvedKey), IsUncertain: true, IsProbable: true}
 		groups[ComputeKeyID(rule.Key)] = link.KeyGroup{ID: ComputeKeyID(resolvedKey), AccountKeys: accountKeys[resolvedKey]}
 	}
 	return groups
@@ -45,6 +49,9 @@ func (m *Matcher) KeyGroups() link.KeyGroups { return m.keyGroups }
 
 // getOwner returns the owner for found, which is named.
 func (m *Matcher) getOwner(found *finding) record.Owner {
+	if found.rank == rankProbable {
+		return record.Owner{Digest: found.digest, Key: m.probableKeyIDs[found.keyIndex]}
+	}
 	if found.rank == rankUncertain {
 		return record.Owner{Digest: found.digest, Key: m.uncertainKeyIDs[found.keyIndex]}
 	}

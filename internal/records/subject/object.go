@@ -135,7 +135,7 @@ var phpContainers = wordSet{"array", "object"}
 // started, and returns the offset after that. It enters the groups that precede any other content,
 // which are list elements or, if hasWrappers is set, wrappers. The others belong to other fields.
 func (r reader) readObject(offset int, opening byte, words []string, hasWrappers bool) int {
-	text, hasContent := r.text, false
+	text, start, hasContent := r.text, offset, false
 	if r.depth++; r.depth > maxWrapperDepth {
 		return r.skipGroupRest(offset, opening)
 	}
@@ -162,7 +162,7 @@ func (r reader) readObject(offset int, opening byte, words []string, hasWrappers
 				r.readField(offset, words)
 			}
 			if !hasContent {
-				r.readBaseObject(offset, words)
+				r.readBaseObject(start-1, offset, words)
 			}
 			end := max(skipName(text, offset), r.skipTypeName(offset))
 			// Protobuf text has "trip { id: 7 }", so a name in lower case is a field.
@@ -184,14 +184,23 @@ func (r reader) readObject(offset int, opening byte, words []string, hasWrappers
 // baseLabels name the first field of an object if that holds its inherited or stored fields, in Go, Lombok and Sequelize.
 var baseLabels = []string{"Model:", "BaseModel:", "Base:", "BaseEntity:", "super=", "dataValues: "}
 
-// readBaseObject finds the field with words in the value of the field at offset, if that has one of baseLabels.
-func (r reader) readBaseObject(offset int, words []string) {
+// findBaseValue returns the offset after one of baseLabels at offset, or -1.
+func findBaseValue(text []byte, offset int) int {
 	for _, label := range baseLabels {
-		if hasPrefixAt(r.text, offset, label) {
-			// The field may also be an ordinary one, such as the model of a device.
-			r.rank = max(r.rank, rankUncertain)
-			r.readTypedObject(offset+len(label), words)
+		if hasPrefixAt(text, offset, label) {
+			return offset + len(label)
 		}
+	}
+	return -1
+}
+
+// readBaseObject finds the field with words in the value of the field at offset, if that has one
+// of baseLabels and the object that opens at opening has no subject key of its own.
+func (r reader) readBaseObject(opening, offset int, words []string) {
+	if valueStart := findBaseValue(r.text, offset); valueStart >= 0 && !r.hasSubjectField(opening) {
+		// The field may also be an ordinary one, such as the model of a device.
+		r.rank = max(r.rank, rankProbable)
+		r.readTypedObject(valueStart, words)
 	}
 }
 

@@ -136,10 +136,12 @@ func (r reader) rankPathElement(start, end int) rank {
 	case r.source.words[len(r.source.words)-1] != "id", bytes.ContainsAny(value, "@.|"), isActorPath(r.text, start):
 	case previous != '/' && previous != ':' && previous != '{', hasClass(r.text, start-2, classQuote):
 	case isNumber && (len(value) > maxPortDigitCount || hasFoldedPrefixAt(r.text, start-2, "s/")), isDistinctive(value, &r.valueTokens):
-		if mayBeFixedElement(r.text, start, start+len(value)) {
-			return rankUncertain
+		if !mayBeFixedElement(r.text, start, start+len(value)) {
+			return rankInText
+		} else if previous == ':' {
+			return rankProbable // One trace does not have many tags of one image.
 		}
-		return rankInText
+		return rankUncertain
 	}
 	return rankMention
 }

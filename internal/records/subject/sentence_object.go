@@ -51,7 +51,10 @@ func (r *reader) enterSentenceObject(ownerStart, valueStart int) bool {
 	hasNounType := hasOtherNoun && (slices.Contains(typeWords, noun) || slices.Contains(typeWords, strings.TrimSuffix(noun, "s")))
 	isCollection := text[valueStart] == '[' && strings.HasSuffix(noun, "s")
 	isCreated := (noun == head || noun == typeWords[len(typeWords)-1]) && slices.ContainsFunc(words, func(word string) bool { return slices.Contains(creationVerbs, word) })
-	objectRank := rankUncertain
+	objectRank := rankProbable
+	if text[valueStart] == '[' && !hasFoldedPrefixAt(text, ownerStart+len(r.source.words[0]), "s") {
+		objectRank = rankUncertain // Many objects for one user do not make a job.
+	}
 	switch {
 	case slices.ContainsFunc(typeWords, func(word string) bool { return slices.Contains(personNouns, word) || word == r.source.words[0] }):
 		// UserSession and CustomerOrder can be either.
@@ -142,21 +145,36 @@ func isAgentNoun(word string) bool {
 // hasSubjectField reports whether the object that opens at offset has all words of r.source as a field. Beside a numeric
 // id, that field must be numeric too: in {"id": 7, "userId": "ada"} it may be the login of user 7.
 func (r reader) hasSubjectField(offset int) bool {
-	words := r.source.words
-	var isFound, hasNumericID bool
-	for hasField := true; hasField; hasField = getByte(r.text, offset) == ',' {
-		name, valueStart := findLabel(r.text, skipSpace(r.text, offset+1))
-		if hasClass(r.text, valueStart, classQuote) {
-			valueStart++
-		}
-		isNumeric := isDigit(getByte(r.text, valueStart)) && skipDigits(r.text, valueStart) == skipName(r.text, valueStart)
-		if wordCount, end := matchWords(name, 0, words); wordCount == len(words) && end == len(name) {
-			if isFound = true; isNumeric {
-				return true
+	text, words, opening := r.text, r.source.words, r.text[offset]
+	if !isOpeningBracket(opening) {
+		opening = '<'
+	}
+	var isFound, hasNumericID, isInBase bool
+	depth := 1
+	for offset++; offset < len(text) && depth > 0 && r.consumeLookahead(1); {
+		name, valueStart := findLabel(text, offset)
+		switch {
+		case valueStart >= 0:
+			isInBase, offset = findBaseValue(text, offset) >= 0, valueStart
+			if hasClass(text, valueStart, classQuote) {
+				valueStart++
 			}
+			isNumeric := getByte(text, valueStart)-'1' < 9 && skipDigits(text, valueStart) == skipName(text, valueStart)
+			if wordCount, end := matchWords(name, 0, words); wordCount == len(words) && end == len(name) {
+				if isFound = true; isNumeric {
+					return true
+				}
+			}
+			hasNumericID = hasNumericID || isNumeric && wordSet(words[len(words)-1:]).contains(name)
+		case closesGroup(text, offset, opening):
+			depth, offset = depth-1, offset+1
+		case opensGroup(text, offset) && isInBase:
+			depth, offset, isInBase = depth+1, offset+1, false
+		case opensGroup(text, offset):
+			offset = r.skipGroup(offset)
+		default:
+			offset = max(r.skipString(offset), skipName(text, offset))
 		}
-		hasNumericID = hasNumericID || isNumeric && wordSet(words[len(words)-1:]).contains(name)
-		offset = r.skipElement(offset+1, false)
 	}
 	return isFound && !hasNumericID
 }

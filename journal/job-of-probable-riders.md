@@ -1,0 +1,20 @@
+# A job stopped being shared when its riders became uncertain
+
+**Found by** the independent check (`job_loses_other_riders`) of [the](text-that-only-its-meaning-assigns.md) [fixes](ids-of-go-log-bridges.md) that caused it.
+
+**Symptom.** A trace had `Sending receipt for user: {"id":N}` for 50 riders, and one `user_id=N`. That rider's erasure removed the lines of the 49 others. So it did with `torvik_users`, `api/user:N` and the bytes of an ObjectId. All 49 stay now.
+
+**Cause.** One class decided both whether a value keeps its record and whether it counts towards a shared trace. The guess had been that a job names all its riders in one form, and then links nothing.
+
+| Option | Verdict |
+|---|---|
+| Make those values certain again | One image tag or trip would keep a record of the erased rider's own trace. |
+| Any nine uncertain values make a trace shared | Column names and bounds would keep an ordinary trace. |
+| In such a trace, keep the records with one uncertain value | A tag in the resource gives every record one. |
+| Count those forms under a key ID of their own | Chosen |
+
+**Fix.** A *probable* value keeps no record, but nine make their trace shared, as they did in 7554404. A list of objects for one user stays uncertain. The bytes of an ID under a subject key are certain.
+
+**Cost.** Nine single objects such as `Created trip for user: {"id":7}` keep the rider's own trace, as in 7554404. Certain and probable values are counted apart, so five of each make no job. An `id` that links nothing, such as that of `wallet_users`, is not counted.
+
+**Tests.** `TestNineProbableRidersMakeATraceShared`, `TestErasureKeepsAJobOfProbableRiders`.
