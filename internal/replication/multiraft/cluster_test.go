@@ -148,7 +148,7 @@ func (c *testCluster) crashNode(id uint64) *vfs.MemFS {
 func (c *testCluster) findLeader() (leader *testNode) {
 	var highestTerm uint64
 	for _, node := range c.nodes {
-		if term := node.machine.leaderTerm.Load(); term > highestTerm {
+		if term := node.machine.leaderTerm.Load(); term > highestTerm && !node.machine.isCrashed.Load() {
 			leader, highestTerm = node, term
 		}
 	}

@@ -52,9 +52,20 @@ func (r *replica) checkLeaderEntry(index, term uint64) error {
 	return nil
 }
 
-func (r *replica) checkAppend(m *raftpb.Message) error {
+// checkLeaderMessage fails if m, a MsgApp or MsgHeartbeat, contradicts the log.
+func (r *replica) checkLeaderMessage(m *raftpb.Message) error {
 	if m.GetTerm() < r.state.Term {
 		return nil
+	}
+	if m.GetType() == raftpb.MsgHeartbeat {
+		// A heartbeat's commit index is at most what this replica has acknowledged.
+		if m.GetCommit() > r.lastIndex {
+			return fmt.Errorf("%w: last index is %d, but %d was acknowledged", ErrLogLost, r.lastIndex, m.GetCommit())
+		}
+		if m.GetLogTerm() == 0 {
+			return nil
+		}
+		return r.checkLeaderEntry(m.GetCommit(), m.GetLogTerm())
 	}
 	err := r.checkLeaderEntry(m.GetIndex(), m.GetLogTerm())
 	for position := 0; err == nil && position < len(m.Entries); position++ {

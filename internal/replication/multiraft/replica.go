@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -56,6 +55,9 @@ type replica struct {
 	tickCount, leaderlessTicks uint64
 	// leaderMessageTick is the tickCount at the last message of a leader.
 	leaderMessageTick uint64
+	leaders           leaderTracker
+	// iteratedAt is the start of the last iteration of the loop.
+	iteratedAt time.Time
 	// diskTaskCount counts unfinished tasks; diskStallTicks, the ticks since one finished.
 	diskTaskCount, diskStallTicks int
 }
@@ -91,6 +93,7 @@ func (r *replica) runLoop() error {
 		r.inbox = inbox{}
 		r.mutex.Unlock()
 
+		r.stepDownAfterPause()
 		for _, response := range box.responses {
 			r.deliver(response)
 		}
@@ -160,22 +163,20 @@ func (r *replica) receive(received envelope) error {
 	}
 	m := received.message
 	if kind := m.GetType(); kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat {
+		if r.isLeaderIgnored(m.GetTerm()) {
+			return nil
+		}
 		r.noteLeaderMessage(m.GetTerm()) // One of them precedes any snapshot.
+		if err := r.checkLeaderMessage(m); err != nil {
+			return r.confirmContradiction(m.GetTerm(), err)
+		}
 	}
 	switch m.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		if r.snapshotIndex == 0 || !r.isEligibleCandidate(m) {
 			return nil
 		}
-	case raftpb.MsgHeartbeat:
-		// A heartbeat's commit index is at most what this replica has acknowledged.
-		if m.GetTerm() >= r.state.Term && m.GetCommit() > r.lastIndex {
-			return fmt.Errorf("%w: last index is %d, but %d was acknowledged", ErrLogLost, r.lastIndex, m.GetCommit())
-		}
 	case raftpb.MsgApp:
-		if err := r.checkAppend(m); err != nil {
-			return err
-		}
 		isBacklogged := r.backlogBytes > maxBacklogBytes && r.dispatchedIndex < r.state.Commit
 		if isBacklogged || r.diskTaskCount > maxDiskTaskCount {
 			return nil
@@ -239,6 +240,7 @@ func (r *replica) tick() {
 	isLeaderSilent := basic.RaftState != raft.StateLeader && r.tickCount-r.leaderMessageTick > 2*electionTicks
 	if r.leaderlessTicks++; basic.Lead != raft.None && !isLeaderSilent {
 		r.leaderlessTicks = 0
+		r.leaders.noteLeader(r.state.Term, r.tickCount)
 	}
 	switch basic.RaftState {
 	case raft.StateLeader:
@@ -276,6 +278,11 @@ func (r *replica) processReady() error {
 				r.sendSnapshot(m)
 			case raftpb.MsgApp:
 				r.sendAppend(m)
+			case raftpb.MsgHeartbeat:
+				// Raft ignores this field. It is 0 for a compacted entry.
+				commitTerm, _ := r.storage.Term(m.GetCommit())
+				m.LogTerm = &commitTerm
+				r.send(m)
 			case raftpb.MsgVote, raftpb.MsgPreVote:
 				r.sendVoteRequest(m)
 			default:

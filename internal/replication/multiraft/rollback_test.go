@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -23,6 +24,11 @@ func (c *testCluster) writeEntries(count int) {
 // rollBackElections restores a voter to its state before electionCount elections, and lets it elect a leader with
 // the voter that has missed them. It returns the third voter, which is isolated and exempt from the history checks.
 func (c *testCluster) rollBackElections(electionCount, newEntryCount int) (intact *testNode) {
+	return c.rollBackElectionsAfter(electionCount, newEntryCount, func(*testNode) {})
+}
+
+// rollBackElectionsAfter is rollBackElections that calls prepare just before it isolates intact.
+func (c *testCluster) rollBackElectionsAfter(electionCount, newEntryCount int, prepare func(intact *testNode)) (intact *testNode) {
 	c.writeEntries(1)
 	lagging := c.waitForLeader()
 	laggingDisk := c.crashNode(lagging.id)
@@ -36,6 +42,7 @@ func (c *testCluster) rollBackElections(electionCount, newEntryCount int) (intac
 		time.Sleep(time.Second)
 		c.writeEntries(1)
 	}
+	prepare(intact)
 	c.network.Isolate(getHostName(intact.id))
 	intact.machine.isCrashed.Store(true)
 	c.crashNode(restored.id)
@@ -72,6 +79,37 @@ func TestRollbackOfOneElectionIsDetected(t *testing.T) {
 func TestDivergedLogWithLaterTermLosesElection(t *testing.T) {
 	for _, newEntryCount := range []int{0, 3, 40} {
 		runCluster(t, 1, 3, func(c *testCluster) { require.NoError(c.t, c.checkDivergence(c.rollBackElections(5, newEntryCount))) })
+	}
+}
+
+func TestResumedLeaderOfLostHistoryStopsNoOtherReplica(t *testing.T) {
+	for _, isClockStopped := range []bool{false, true} {
+		// The state machine of this test cannot compare a snapshot above its commit index.
+		for isCompacted, newEntryCounts := range map[bool][]int{false: {3, 40}, true: {40}} {
+			for _, newEntryCount := range newEntryCounts {
+				t.Run(fmt.Sprint("stopped clock ", isClockStopped, " compacted ", isCompacted, " entries ", newEntryCount), func(t *testing.T) {
+					runCluster(t, 1, 3, func(c *testCluster) {
+						paused, resume := context.WithCancel(c.t.Context())
+						defer resume()
+						intact := c.rollBackElectionsAfter(5, newEntryCount, func(intact *testNode) {
+							c.waitForLeader().group.TransferLeadership(intact.id)
+							waitUntil(c.t, 5*time.Second, "the transfer", func() bool { return c.findLeader() == intact })
+							if c.writeEntries(1); isCompacted {
+								require.NoError(c.t, intact.compact(0))
+							}
+							intact.group.postCommand(func(r *replica) {
+								if <-paused.Done(); isClockStopped {
+									r.iteratedAt = time.Now()
+								}
+							})
+						})
+						c.network.Heal()
+						resume()
+						require.NoError(c.t, c.checkDivergence(intact))
+					})
+				})
+			}
+		}
 	}
 }
 

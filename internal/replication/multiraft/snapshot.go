@@ -113,7 +113,7 @@ func (g *Group) receiveSnapshot(ctx context.Context, received envelope) error {
 		}
 		if err := g.config.StateMachine.PrepareSnapshot(ctx, received.node, index, snapshot.GetData()); err != nil {
 			if errors.Is(err, ErrDiverged) {
-				g.postCommand(func(r *replica) { r.fail(r.newDivergenceError(index)) })
+				g.postCommand(func(r *replica) { r.failIfConfirmed(received.message.GetTerm(), r.newDivergenceError(index)) })
 			}
 			return fmt.Errorf("prepare snapshot %d: %w", index, err)
 		}
@@ -133,14 +133,20 @@ func (r *replica) checkSnapshot(received envelope) error {
 		r.fail(err)
 		return err
 	}
-	if term := received.message.GetTerm(); !isAdmitted || term < r.state.Term {
+	if term := received.message.GetTerm(); !isAdmitted || term < r.state.Term || r.isLeaderIgnored(term) {
 		return fmt.Errorf("snapshot of term %d is obsolete or for another replica", term)
 	}
 	metadata := received.message.Snapshot.GetMetadata()
 	if err = cmp.Or(r.checkLeaderEntry(metadata.GetIndex(), metadata.GetTerm()), r.checkSnapshotTerms(received.message.Snapshot)); err != nil {
-		r.fail(err)
+		r.failIfConfirmed(received.message.GetTerm(), err)
 	}
 	return err
+}
+
+func (r *replica) failIfConfirmed(term uint64, contradiction error) {
+	if err := r.confirmContradiction(term, contradiction); err != nil {
+		r.fail(err)
+	}
 }
 
 // stepSnapshot returns nil if the index of the snapshot is committed afterwards.
