@@ -23,4 +23,4 @@ A review found a sibling by reading: a node whose controller had diverged waited
 
 **What is left.** The file is the only copy, so its loss or damage loses the batch. A log recovery discards it, as it did the entries in memory.
 
-**Tests.** The scenario `restart-before-a-resend` failed in 5 of 6 seeds before the fix, and in none of 12 with it. Three more require that `log_replica` blocks an erasure while `inspect` finds its subject in the file: `erasure-across-a-restart-before-a-resend`, `erasure-across-a-drain-before-a-resend` and `erasure-beside-a-damaged-overwritten-file`. Without the hold of the watermark, the wait of the drain and the deletion at the start, they failed in 2, 2 and 3 of 4 seeds. A run in which a tick stores the commit before the kill has no such file. `overwritten_file_test.go` covers damage at every byte.
+**Tests.** The scenario `restart-before-a-resend` failed in 5 of 6 seeds before the fix, and in none of 12 with it. Three more require that `log_replica` blocks an erasure while `inspect` finds its subject in the file: `erasure-across-a-restart-before-a-resend`, `erasure-across-a-drain-before-a-resend` and `erasure-beside-a-damaged-overwritten-file`. Without the hold of the watermark, the wait of the drain and the deletion at the start, they failed in 2, 2 and 3 of 4 seeds. A run in which a tick stores the commit before the kill has no such file. At first the scenarios inferred that from the missing file, so they also passed without the fix. They now read the commit index of the stopped log. `overwritten_file_test.go` covers damage at every byte.

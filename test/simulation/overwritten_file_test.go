@@ -1,10 +1,13 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
 	"path"
 	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -44,6 +47,11 @@ func (i injector) eraseBesideOverwrittenFile(injectFault func(holder *machine)) 
 	i.sendLinkedRecord()
 	startLeader := i.rollBackWrite(func(leader *machine) { i.sendResentSubjects(leader, "linking", [16]byte{1, 2, 3}, 0) })
 	holder, subject := i.rollback.leader, getResentSubject(0)
+	// If a tick has stored the commit before the kill, the holder diverges instead.
+	content := i.readPartitionLog(holder)
+	hasStoredCommit := slices.ContainsFunc(content.Entries, func(entry *raftpb.Entry) bool {
+		return entry.GetIndex() <= content.State.Commit && bytes.Contains(entry.Data, []byte(subject.Value))
+	})
 	var ends []func()
 	for _, m := range i.listMachinesWithRole(cluster.RoleCollector) {
 		ends = append(ends, setFault(m, &m.faults.isLow, true))
@@ -54,8 +62,7 @@ func (i injector) eraseBesideOverwrittenFile(injectFault func(holder *machine)) 
 	erasureID := ruleChange{injector: i}.fileErasure(subject)
 	i.noteErasureRequest(subject.Value)
 	i.sleep(15 * time.Second)
-	// If a tick has stored the commit before the kill, the holder has diverged instead.
-	if i.hasOverwrittenFile(holder) {
+	if !hasStoredCommit {
 		i.requireLogReplicaBlocker(holder, subject, erasureID)
 		injectFault(holder)
 		i.sleep(30 * time.Second)
@@ -94,10 +101,22 @@ func (i injector) eraseAcrossDrain() {
 	waitForExit()
 }
 
+// eraseOtherSubjectBeforeResend erases a subject that the overwritten batch does not name.
+func (i injector) eraseOtherSubjectBeforeResend() {
+	i.eraseAcrossFault(func(holder *machine) {
+		erasureID := ruleChange{injector: i}.fileErasure(getResentSubject(1))
+		i.sleep(time.Minute)
+		if _, err := holder.newClient().GetReceipt(i.ctx, erasureID); err != nil {
+			i.addToTotal(knownIssuePrefix+"an overwritten batch blocks other erasures on full disks", 1)
+		}
+	})
+}
+
 func init() {
 	for name, run := range map[string]func(injector){
-		"erasure-across-a-restart-before-a-resend": func(i injector) { i.eraseAcrossFault(func(holder *machine) { cutPower([]*machine{holder})() }) },
-		"erasure-across-a-drain-before-a-resend":   injector.eraseAcrossDrain,
+		"known-issue-erasure-before-a-resend-on-full-disks": injector.eraseOtherSubjectBeforeResend,
+		"erasure-across-a-restart-before-a-resend":          func(i injector) { i.eraseAcrossFault(func(holder *machine) { cutPower([]*machine{holder})() }) },
+		"erasure-across-a-drain-before-a-resend":            injector.eraseAcrossDrain,
 		"erasure-beside-a-damaged-overwritten-file": func(i injector) {
 			i.eraseBesideOverwrittenFile(func(holder *machine) {
 				defer cutPower([]*machine{holder})()

@@ -29,7 +29,7 @@ func (r *replica) waitForAdmission(ctx context.Context, l *leadership, request *
 	r.mutex.Unlock()
 	// A diverged storage replica drains no spill before it has resent its batches, so those may exceed the quota and use the reserve.
 	if request.isResent() {
-		if err := r.checkSpillSpace(2 * request.getBodyBytes()); err != nil {
+		if err := r.checkResendSpace(request); err != nil {
 			return status.Errorf(status.Unavailable, "partition %d: %v", r.partition, err)
 		}
 	} else if err := r.host.checkSpace(); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/stores/idempotency"
 )
 
 const (
@@ -48,11 +49,24 @@ type fullSpillReport struct {
 
 // checkSpillSpace fails if a segment of sizeBytes would take the space that the log of a follower needs.
 func (r *replica) checkSpillSpace(sizeBytes int) error {
-	disk := r.host.Disk
-	if disk.AvailableBytes()-int64(sizeBytes) < min(disk.ReserveBytes()/2, maxLogHeadroomBytes) {
+	if r.host.Disk.AvailableBytes()-int64(sizeBytes) < r.getLogHeadroomBytes() {
 		return errNoSpillSpace
 	}
 	return nil
+}
+
+func (r *replica) getLogHeadroomBytes() int64 {
+	return min(r.host.Disk.ReserveBytes()/2, maxLogHeadroomBytes)
+}
+
+// checkResendSpace is checkSpillSpace for the entry and the segment of the resent request. Overwritten
+// batches, which have no position, are few and block erasures, so they may take most of the headroom too.
+func (r *replica) checkResendSpace(request *AppendRequest) error {
+	sizeBytes := 2 * request.getBodyBytes()
+	if first, _, err := idempotency.DecodeRecord(request.resentOutcome); err == nil && first.Offset == 0 || sizeBytes == 0 {
+		sizeBytes -= int(r.getLogHeadroomBytes() * 7 / 8)
+	}
+	return r.checkSpillSpace(sizeBytes)
 }
 
 // reportFullSpill tells the leader if r follows it and has no space for further segments. It then drops

@@ -59,7 +59,11 @@ func (f *overwrittenFile) writeEntries(entries []multiraft.Entry) error {
 		data = wal.AppendEntryFrame(data, partitionrpc.ComputeOffset(f.recoveryCount, logEntry.Index), logEntry.Term, logEntry.Data)
 	}
 	f.mayExist = true
-	return platform.WriteFileAtomically(f.fs, f.getPath(), data)
+	err := platform.WriteFileAtomically(f.fs, f.getPath(), data)
+	if err != nil {
+		_ = f.fs.Remove(f.getPath() + platform.TemporarySuffix) // It may have filled the disk. removeFile repeats this.
+	}
+	return err
 }
 
 // removeFile durably deletes the file and its temporary file.

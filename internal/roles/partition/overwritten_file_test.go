@@ -1,11 +1,14 @@
 package partition
 
 import (
+	"errors"
 	"log/slog"
 	"reflect"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/replication/multiraft"
@@ -84,4 +87,19 @@ func TestDamagedFileSuppliesItsIntactOverwrittenEntries(t *testing.T) {
 		loadUncommitted(t, fs, 1, afterBitFlip)
 		data[offset] ^= 1
 	}
+}
+
+func TestFailedWriteOfOverwrittenEntriesLeavesNoFile(t *testing.T) {
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWriteAt {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	u := loadUncommitted(t, fs, 1, nil)
+	u.addEntries(overwrittenEntries)
+	if err := u.storeEntries(); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("storeEntries() = %v, expected ENOSPC", err)
+	}
+	requireNoFiles(t, fs)
 }
