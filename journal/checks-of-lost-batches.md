@@ -11,4 +11,4 @@
 
 If the answer of `recover` itself is lost, the disks are not read and the first bound is the old one. The first and the last recovery of a run bound all of them in time.
 
-They showed [one bug](restoration-beside-an-erased-rider.md), and working out the first bound [another](import-beside-rebuilt-storage.md). `TestRecoveryExemptsOnlyTheAnswersThatItCanLose` shows that the comparison can fail.
+They showed bugs in [restoration](restoration-beside-an-erased-rider.md) and [after a snapshot](retry-after-an-interrupted-snapshot.md), and working out the first bound [a third](import-beside-rebuilt-storage.md). `TestRecoveryExemptsOnlyTheAnswersThatItCanLose` shows that the comparison can fail.

@@ -69,6 +69,30 @@ func (i injector) retryOverwrittenBatchOfSeed() {
 	i.requireCount(newSeriesCount(), 1)
 }
 
+// retryAfterInterruptedSnapshot recovers a log from a follower that has copied the idempotency
+// records of a snapshot, and could not write the files with fullPathPart in their paths.
+func (i injector) retryAfterInterruptedSnapshot(fullPathPart string) {
+	i.sleep(8 * time.Second)
+	description, series := i.waitUntilRepaired(), i.newBatchSeries()
+	seed := removeMachine(i.listMachinesWithRole(cluster.RoleCollector), i.findMachine(description.Partitions[0].Leader))[0]
+	lost := removeMachine(i.listMachinesWithRole(cluster.RoleCollector), seed)
+	startStorage, endIsolation := cutPower(i.listMachinesWithRole(cluster.RoleStorage)), i.isolate(seed)
+	series.sendSpacedBatches()
+	i.sleep(25 * time.Second)
+	restoreSpace := setFault(seed, &seed.faults.fullPathPart, fullPathPart)
+	endIsolation()
+	i.sleep(8 * time.Second)
+	restorePower, removedDisks := i.removeDisks(lost)
+	combineEnds([]func(){restoreSpace, seed.holdDown(stopKill), startStorage, restorePower})()
+	i.attestDisks(description, lost, removedDisks)
+	i.recoverPartitions(2)
+	for number := range seriesBatchCount {
+		series.sendBatch(number)
+	}
+	i.sleep(6 * time.Second)
+	i.requireCount(newSeriesCount(), seriesBatchCount)
+}
+
 // retryAfterLossOfAddedLog removes every log of an added partition. Partition 0 still has the idempotency records that it gave away.
 func (i injector) retryAfterLossOfAddedLog() {
 	series := i.newBatchSeries()
@@ -116,10 +140,12 @@ func (i injector) stopStorageAfterLogRecovery() {
 
 func init() {
 	for name, run := range map[string]func(injector){
-		"retry-after-the-loss-of-an-added-log":  injector.retryAfterLossOfAddedLog,
-		"stopped-storage-after-log-recovery":    injector.stopStorageAfterLogRecovery,
-		"retry-after-log-recovery":              injector.retryAfterLogRecovery,
-		"retry-of-an-overwritten-batch-of-seed": injector.retryOverwrittenBatchOfSeed,
+		"retry-after-the-loss-of-an-added-log":     injector.retryAfterLossOfAddedLog,
+		"stopped-storage-after-log-recovery":       injector.stopStorageAfterLogRecovery,
+		"retry-after-a-snapshot-without-its-spill": func(i injector) { i.retryAfterInterruptedSnapshot("/spill/") },
+		"retry-after-a-snapshot-without-its-log":   func(i injector) { i.retryAfterInterruptedSnapshot("/wal/") },
+		"retry-after-log-recovery":                 injector.retryAfterLogRecovery,
+		"retry-of-an-overwritten-batch-of-seed":    injector.retryOverwrittenBatchOfSeed,
 	} {
 		scenarios[name] = scenario{hasDedicatedControllers: true, hasDedicatedCollectors: true, run: run, configure: func(c *config.Config) {
 			configureShortWindows(c)

@@ -220,6 +220,9 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 		if loss.IsSeedRolledBack {
 			descriptions = append(descriptions, "that log was rolled back, and storage has only the recent idempotency records above that offset, so the retry of an older batch there is stored again")
 		}
+		for _, id := range loss.Diverged {
+			descriptions = append(descriptions, fmt.Sprintf("the batches that only the diverged log on %s holds may be lost, at any offset", d.findNode(id).Name))
+		}
 		if loss.IsLogLost {
 			recovery.IdempotencyRecordsLost, recovery.MayBeLostAfter = true, &loss.MayBeLostAfter
 			descriptions = append(descriptions, fmt.Sprintf("no log replica survives; batches that were acknowledged above offset %d may be lost; "+

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -70,6 +71,8 @@ type replica struct {
 	appliedDurable atomic.Uint64
 	// unspilledThrough, unless 0, is the end of the range that a follower has no space to spill.
 	unspilledThrough atomic.Uint64
+	// snapshotThrough bounds the log offsets of the records that table may have received for a snapshot.
+	snapshotThrough atomic.Uint64
 	// leaderDurable, unless 0, is a durable offset for runSpillRelease.
 	leaderDurable atomic.Uint64
 
@@ -145,6 +148,8 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 		openedTableThrough: tableThrough,
 		spillSemaphore:     platform.NewSemaphore(1),
 	}
+	lastRecord, _, _ := table.FindLast(math.MaxUint64) // tableThrough covers it, unless a copy was interrupted too.
+	r.snapshotThrough.Store(max(lastRecord.LogOffset, tableThrough))
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	initial := newInitialState(partition)
 	groupConfig := multiraft.GroupConfig{
@@ -346,6 +351,9 @@ func (r *replica) AddToReport(report *cluster.Report) {
 	// The empty spill of a follower is not updated.
 	if spillStatus.Start == spillStatus.Through {
 		replicaReport.DroppedThrough = replicaReport.SpillStart
+	}
+	if rowsThrough := max(r.getOffset(raftStatus.LastIndex), spillStatus.Through); rowsThrough < r.snapshotThrough.Load() {
+		replicaReport.RowsThrough = rowsThrough
 	}
 	if failure != nil {
 		replicaReport.Failure, replicaReport.HoldsOnlyCopy = failure.Error(), r.mustBeKept(failure)

@@ -24,6 +24,8 @@ type Loss struct {
 	IsLogLost bool
 	// MayBeLostAfter is the offset that Seed has applied or, with IsLogLost, that storage holds.
 	MayBeLostAfter uint64
+	// Diverged lists the nodes whose logs are discarded with batches of another history.
+	Diverged []cluster.NodeID
 	// TailAfter is the last offset that Seed or a storage replica holds, if the log is re-formed.
 	TailAfter uint64
 	// The records in (LostAfter, LostThrough] are gone. LostThrough is 0 if the survivors hold every offset.
@@ -78,8 +80,13 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 			partition, loss, logStart = &p.partitions[id], Loss{NeedsLogRecovery: true}, gapThrough
 		}
 	}
+	for _, replica := range partition.Log {
+		if loss.IsLogReformed() && p.Replicas[replica.Epoch].HoldsOnlyCopy {
+			loss.Diverged = append(loss.Diverged, replica.Node)
+		}
+	}
 	if loss.Seed != 0 {
-		kept := cluster.KeptTail{Index: len(partition.MayBeLostAfter) - 1}
+		kept := cluster.KeptTail{Index: len(partition.MayBeLostAfter) - 1, RowsThrough: p.Replicas[partition.LogRecoverySeed].RowsThrough}
 		for _, assignment := range filter(p.Map.Slots, func(assignment cluster.SlotAssignment) bool { return assignment.Partition == id }) {
 			kept.Slots = append(kept.Slots, assignment.SlotRange)
 		}
