@@ -30,8 +30,10 @@
 
 The three summaries of that run were removed before, and stayed with the fix. No requirement limits that time, so the fix was kept with two corrections. At most 16 searches run at once, because each holds a list of all shards on the leader. And the guess that [e9dc277 has erased other riders](outdated-shared-traces.md) releases no owner, because it could have kept the records of a pooled trip.
 
+**Its independent check** found that a job of 12 addresses under a later alias, or of 7554404, still lost them with its one `user.id` (`stored_owner_erases_recipients`). Such a trace is shared only under that key. It now gets a release that states the key and removes no owner.
+
 **What remains.** If the search fails or takes 3 s, the erasure is filed without it. A 503 would instead leave the rider readable, and the phone's replays stored, for as long as one shard is down. A large batch on a large store can reach that limit without a fault. The scenario `known-issue-owner-before-an-alias` is the expected failure.
 
 **Cost.** For one retention after a rule change or an upgrade, a filing reads the link shards and its subjects' earlier records, and its 202 takes up to 3 s longer. It also probes every earlier row shard, which no large store has measured. A part of an export can be replaced twice, for the release and for the erasure. A receipt still lists an earlier download of the summary.
 
-**Tests.** `TestOwnerOfARoundBeforeARuleChangeKeepsItsSharedTrace`, on segments, shards and an export, and the scenario `owner-before-an-alias`.
+**Tests.** `TestOwnerBeforeAnAliasOfAddressesKeepsTheRecipients`, `TestOwnerOfARoundBeforeARuleChangeKeepsItsSharedTrace`, on segments, shards and an export, and the scenario `owner-before-an-alias`.

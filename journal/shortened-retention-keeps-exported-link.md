@@ -6,8 +6,8 @@
 
 **Cause.** Such an export must fail before retention removes its naming records. Its manifest stored that deadline from the retention at its creation, as [the ledger did](raised-retention-outlives-link-evidence.md).
 
-**Fix.** The manifest stores the oldest arrival, and the holder adds its current retention. During a rolling restart, that applies once the holder has restarted.
+**Fix.** The manifest stores the oldest arrival, and the lowest retention that its holder has had. A first version took the current one, and so served the row after a later raise (`raised_retention_keeps_exported_link`). During a rolling restart, a lower one applies once the holder has restarted.
 
-**Cost.** None.
+**Cost.** A start with a lower retention rewrites each manifest.
 
-**Test.** `TestExportBeforeARuleChangeFailsByTheCurrentRetention`.
+**Test.** `TestExportBeforeARuleChangeFailsByItsLowestRetention`.

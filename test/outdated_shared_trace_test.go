@@ -122,3 +122,27 @@ func TestOwnerOfARoundBeforeARuleChangeKeepsItsSharedTrace(t *testing.T) {
 		})
 	}
 }
+
+func TestOwnerBeforeAnAliasOfAddressesKeepsTheRecipients(t *testing.T) {
+	t.Parallel()
+	const recipientCount = 12
+	runInSegmentsAndShards(t, func(t *testing.T, entry *harness.Node, settle func()) {
+		bodies := []string{"user.id=r-1", "summary"}
+		for index := range recipientCount {
+			bodies = append(bodies, fmt.Sprintf("recipient_ref=rider%d@example.com", index))
+		}
+		sendTraceLogs(t, entry, "job", bodies...)
+		settle()
+		exportID := createExport(t, entry, client.ExportRequest{Selection: client.Selection{Signal: "logs"}})
+		waitUntilExportIsReady(t, entry, exportID)
+		harness.Retry(t, func(ctx context.Context) (*client.RuleSet, error) {
+			return entry.Client.AddRules(ctx, client.Rules{Keys: []client.KeyRule{{Key: "user.email", Aliases: []string{"recipient_ref"}}}})
+		})
+		waitForBackfill(t, entry)
+		waitUntilErased(t, entry, fileErasure(t, entry, "r-1"))
+		expectTraceLogCounts(t, entry, map[string]int{"job": recipientCount})
+		if export := waitUntilExportIsReady(t, entry, exportID); export.RowCount != recipientCount {
+			t.Errorf("the export has %d rows, expected %d", export.RowCount, recipientCount)
+		}
+	})
+}

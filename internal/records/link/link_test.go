@@ -24,7 +24,7 @@ func TestTraceDigestIsAStoredFormat(t *testing.T) {
 
 func TestMarkersAreNoValues(t *testing.T) {
 	owners := MergeOwners(nil, []record.Owner{makeOwner(9, 0), NewPendingMarker(1, 7), NewLateMarker(1, 4), NewPendingMarker(1, 5), NewLateMarker(1, 6)})
-	if expected := []record.Owner{NewPendingMarker(1, 5), NewLateMarker(1, 4), makeOwner(9, 0)}; !slices.Equal(owners, expected) || !IsRetained(owners) || IsRetained(owners[2:]) {
+	if expected := []record.Owner{NewPendingMarker(1, 5|laterErasuresFlag), NewLateMarker(1, 4), makeOwner(9, 0)}; !slices.Equal(owners, expected) || !IsRetained(owners) || IsRetained(owners[2:]) {
 		t.Fatalf("owners = %v, expected %v, retained only for its markers", owners, expected)
 	}
 	for value := range MaxValueCount {

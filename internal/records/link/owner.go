@@ -63,7 +63,17 @@ func GetKind(owner record.Owner) Kind {
 }
 
 // GetMarkerNumber returns the sequence of a Pending marker, or the round of a Late marker.
-func GetMarkerNumber(marker record.Owner) uint64 { return binary.BigEndian.Uint64(marker.Digest[8:]) }
+func GetMarkerNumber(marker record.Owner) uint64 {
+	return binary.BigEndian.Uint64(marker.Digest[8:]) &^ laterErasuresFlag
+}
+
+// laterErasuresFlag is set in the number of a Pending marker that has replaced one of a later erasure.
+const laterErasuresFlag = 1 << 63
+
+// HasLaterErasures reports whether owner is a Pending marker that also stands for subjects of later erasures.
+func HasLaterErasures(owner record.Owner) bool {
+	return GetKind(owner) == Pending && binary.BigEndian.Uint64(owner.Digest[8:])&laterErasuresFlag != 0
+}
 
 // IsRetained reports whether a link row with owners is kept as long as its window, and not only for the horizon.
 func IsRetained(owners []record.Owner) bool {
@@ -86,7 +96,7 @@ func findKey(owners []record.Owner, key record.KeyID) (start, end int) {
 }
 
 // AddOwner adds added to the owner list owners, whose memory it reuses. Of two markers
-// of one kind and key it keeps the lower number.
+// of one kind and key it keeps the lower number, with HasLaterErasures if they are Pending.
 func AddOwner(owners []record.Owner, added record.Owner) []record.Owner {
 	if len(owners) == 0 || owners[len(owners)-1].Key < added.Key {
 		return append(owners, added)
@@ -100,7 +110,9 @@ func AddOwner(owners []record.Owner, added record.Owner) []record.Owner {
 		case kind == Subject:
 			valueCount++
 		case kind == addedKind:
-			if GetMarkerNumber(added) < GetMarkerNumber(owners[index]) {
+			if kind == Pending {
+				owners[index] = NewPendingMarker(added.Key, min(GetMarkerNumber(added), GetMarkerNumber(owners[index]))|laterErasuresFlag)
+			} else if GetMarkerNumber(added) < GetMarkerNumber(owners[index]) {
 				owners[index] = added
 			}
 			return owners

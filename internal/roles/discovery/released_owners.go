@@ -23,9 +23,9 @@ func (f *Finder) ReleaseOwners(ctx context.Context, request Request, subjects []
 	// An owner is released only for values that are counted, not for those that the first release may have erased.
 	request.History.UnlinkedBefore = 0
 	request.Commit = func(ctx context.Context, found Findings) (uint64, error) {
-		links := slices.DeleteFunc(found.Links, func(erased tombstone.Link) bool { return !erased.IsShared })
+		links := slices.DeleteFunc(found.Links, func(erased tombstone.Link) bool { return !erased.IsShared && erased.SharedAccountKeys == 0 })
 		for index := range links {
-			links[index].ReleasesOwner = true
+			links[index].ConvertToRelease()
 		}
 		_, err := commit(ctx, Findings{Links: links})
 		return request.Head, err

@@ -44,7 +44,7 @@ func locateDigest(layer []uint64, digest record.SubjectDigest) (word *uint64, ma
 func (f *bloomFilter) addDigests(rows []record.Row) {
 	for index := range rows {
 		f.rowCount++
-		forEachDigest(rows, index, true, f.addDigest)
+		forEachDigest(rows, index, f.addDigest)
 	}
 }
 

@@ -40,6 +40,8 @@ type heldExport struct {
 	// of discovery.OwnerResolver.LoadHistory. Both are set before the first part exists.
 	ownerRules    uint64
 	oldestArrival *time.Duration
+	// minRetention is the lowest Config.Retention since the creation.
+	minRetention time.Duration
 
 	// ctx ends when the export is stopped; every use of its files then ends too.
 	ctx  context.Context
@@ -77,9 +79,10 @@ type manifest struct {
 	MatcherVersion int `json:"matcher_version,omitempty"`
 	// ReadSequence is absent in the manifest of an earlier release.
 	ReadSequence uint64 `json:"read_sequence,omitempty"`
-	// OwnerRules and OldestArrival are absent there too.
+	// OwnerRules, OldestArrival and MinRetention are absent there too.
 	OwnerRules    uint64         `json:"owner_rules,omitempty"`
 	OldestArrival *time.Duration `json:"oldest_arrival,omitempty"`
+	MinRetention  time.Duration  `json:"min_retention,omitempty"`
 }
 
 func encodeManifest(content *manifest) ([]byte, error) {
@@ -99,7 +102,7 @@ func decodeManifest(data []byte) (*manifest, error) {
 func (m *Manager) newHeldExport(id string, signal record.Signal, format string) *heldExport {
 	e := &heldExport{
 		manager: m, id: id, directory: m.env.FS.PathJoin(m.config.Directory, id), signal: signal, format: format, matcherVersion: subject.MatcherVersion,
-		written: make(chan struct{}), manifestLock: platform.NewSemaphore(1), destroyLock: platform.NewSemaphore(1),
+		minRetention: m.config.Retention, written: make(chan struct{}), manifestLock: platform.NewSemaphore(1), destroyLock: platform.NewSemaphore(1),
 	}
 	e.ctx, e.stop = context.WithCancelCause(m.ctx)
 	return e
@@ -125,6 +128,7 @@ func (m *Manager) loadExport(id string) (*heldExport, error) {
 		e.parts = append(e.parts, newPart(v))
 		isListed[v.ID+sourceSuffix], isListed[v.ID+client.GetFileSuffix(e.format)] = true, true
 	}
+	e.restoreMinRetention(content.MinRetention)
 	return e, m.removeUnlistedFiles(e.directory, isListed)
 }
 
@@ -166,7 +170,7 @@ func (e *heldExport) writeManifest(ctx context.Context, publish bool) error {
 	e.mutex.Lock()
 	isNeeded := e.isPublished || publish
 	content := &manifest{Signal: e.signal, Format: e.format, WithdrawnRevisionCount: e.withdrawnRevisionCount, MatcherVersion: e.matcherVersion, ReadSequence: e.readSequence}
-	content.OwnerRules, content.OldestArrival = e.ownerRules, e.oldestArrival
+	content.OwnerRules, content.OldestArrival, content.MinRetention = e.ownerRules, e.oldestArrival, e.minRetention
 	for _, p := range e.parts {
 		if p.RowCount > 0 {
 			content.Parts = append(content.Parts, p.version)

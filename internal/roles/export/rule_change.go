@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"errors"
 	"time"
 )
@@ -16,7 +17,7 @@ var errOlderRules = errors.New("the export precedes a change of the matching rul
 // checkOwnerRulesLocked returns errOlderRules if retention may remove the only evidence of a
 // link of a row of p. The caller holds the lock of p, which is examined.
 func (e *heldExport) checkOwnerRulesLocked(p *part) error {
-	retention := e.manager.config.Retention
+	retention := e.minRetention
 	if p.stamp.Rules <= e.ownerRules || e.oldestArrival == nil || retention == 0 ||
 		e.manager.config.GetUptime() < *e.oldestArrival+retention-min(retention/10, maxExpiryMargin) {
 		return nil
@@ -25,4 +26,15 @@ func (e *heldExport) checkOwnerRulesLocked(p *part) error {
 		return nil
 	}
 	return errOlderRules
+}
+
+// restoreMinRetention combines stored, that of the manifest, with the current retention. A later raise restores no record.
+func (e *heldExport) restoreMinRetention(stored time.Duration) {
+	if stored != 0 && stored <= cmp.Or(e.minRetention, stored) {
+		e.minRetention = stored
+	} else if e.oldestArrival != nil && e.minRetention != 0 {
+		if err := e.writeManifest(e.ctx, false); err != nil {
+			e.manager.env.Logger.Warn("the manifest of an export lacks the lowered retention", "export", e.id, "error", err)
+		}
+	}
 }

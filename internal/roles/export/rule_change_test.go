@@ -16,13 +16,24 @@ import (
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
-func TestExportBeforeARuleChangeFailsByTheCurrentRetention(t *testing.T) {
+func TestExportBeforeARuleChangeFailsByItsLowestRetention(t *testing.T) {
 	examined := &part{stamp: watermark.Stamp{Sequence: 1, Rules: 1}, filter: &subjectFilter{}}
 	examined.filter.anonymousTraces.add(1)
-	for retention, expected := range map[time.Duration]error{720 * time.Hour: nil, 24 * time.Hour: errOlderRules} {
-		manager := &Manager{config: Config{Retention: retention, GetUptime: func() time.Duration { return 48 * time.Hour }}}
-		if err := (&heldExport{manager: manager, oldestArrival: new(time.Hour)}).checkOwnerRulesLocked(examined); !errors.Is(err, expected) {
-			t.Errorf("checkOwnerRulesLocked = %v with a retention of %v, expected %v", err, retention, expected)
+	config := Config{Directory: "/exports", Retention: 720 * time.Hour, GetUptime: func() time.Duration { return 48 * time.Hour }}
+	manager := &Manager{env: platform.NewSystemEnv(), config: config, ctx: t.Context()}
+	manager.env.FS = vfs.NewMem()
+	created := manager.newHeldExport("x-1", record.Logs, "parquet")
+	created.oldestArrival = new(time.Hour)
+	require.NoError(t, errors.Join(platform.CreateDirectory(manager.env.FS, created.directory), created.writeManifest(t.Context(), true)))
+	for index, restart := range []struct {
+		retention time.Duration
+		expected  error
+	}{{720 * time.Hour, nil}, {24 * time.Hour, errOlderRules}, {720 * time.Hour, errOlderRules}} {
+		manager.config.Retention = restart.retention
+		loaded, err := manager.loadExport(created.id)
+		require.NoError(t, err)
+		if err := loaded.checkOwnerRulesLocked(examined); !errors.Is(err, restart.expected) {
+			t.Errorf("checkOwnerRulesLocked = %v after restart %d with a retention of %v, expected %v", err, index, restart.retention, restart.expected)
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/roles/erasure"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -21,7 +20,7 @@ type fingerprintList struct {
 }
 
 // forEachDigest visits the subjects and the owners of rows[index], without inherited tokens that repeat those of the previous row.
-func forEachDigest(rows []record.Row, index int, visitsConditionalOwners bool, visit func(record.SubjectDigest)) {
+func forEachDigest(rows []record.Row, index int, visit func(record.SubjectDigest)) {
 	subjects := rows[index].Subjects
 	if index > 0 {
 		subjects = tombstone.TrimRepeatedTokens(&rows[index], &rows[index-1])
@@ -30,9 +29,7 @@ func forEachDigest(rows []record.Row, index int, visitsConditionalOwners bool, v
 		visit(digest)
 	}
 	for _, owner := range rows[index].Owners {
-		if visitsConditionalOwners || !subject.IsVariantOwner(owner) {
-			visit(owner.Digest)
-		}
+		visit(owner.Digest)
 	}
 }
 
@@ -44,7 +41,7 @@ func (l *fingerprintList) add(value uint64) {
 
 func (l *fingerprintList) addRows(rows []record.Row) {
 	for index := range rows {
-		forEachDigest(rows, index, false, func(digest record.SubjectDigest) { l.add(binary.LittleEndian.Uint64(digest[:])) })
+		forEachDigest(rows, index, func(digest record.SubjectDigest) { l.add(binary.LittleEndian.Uint64(digest[:])) })
 	}
 	l.compactIfDoubled()
 }

@@ -1,7 +1,6 @@
 package export
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -62,53 +61,28 @@ func removeUnlinkedOwners(matcher *subject.Matcher, rows []record.Row, namings [
 		if len(named) == 0 && sharedKeys == 0 {
 			continue
 		}
-		if mayNameVariant(matcher.KeyGroups(), named, row.Owners) {
-			named = matcher.AppendNamedSubjectsInTrace(named[:0], row, func(stem record.SubjectDigest) bool {
-				return slices.ContainsFunc(row.Owners, func(owner record.Owner) bool { return owner.Digest == stem })
-			})
-		}
 		for _, owner := range row.Owners {
-			if link.GetKind(owner) != link.Shared && !matcher.PreventsLinkInTrace(named, owner.Key, sharedKeys) {
+			if link.GetKind(owner) != link.Shared && (!matcher.PreventsLinkInTrace(named, owner.Key, sharedKeys) || isLinkedByVariant(matcher, row, owner, sharedKeys)) {
 				kept = append(kept, owner)
 			}
 		}
-		kept = appendConditionalOwners(kept, matcher, row, named, sharedKeys)
 		row.Owners = record.SliceFrom(kept, start)
-		slices.SortStableFunc(row.Owners, func(first, second record.Owner) int { return cmp.Compare(first.Key, second.Key) })
 	}
 }
 
-// appendConditionalOwners appends, under subject.FirstVariantKey, the owners from which only variants of a user.id keep
-// row. An erasure of such an owner removes row if it also has their stems. No download records them.
-func appendConditionalOwners(dst []record.Owner, matcher *subject.Matcher, row *record.Row, named []record.Owner, sharedKeys link.AccountKeySet) []record.Owner {
-	if !matcher.PreventsLink(named, link.PersonKey) {
-		return dst
+// isLinkedByVariant reports whether row has a variant of owner, and only variants keep it from that owner.
+func isLinkedByVariant(matcher *subject.Matcher, row *record.Row, owner record.Owner, sharedKeys link.AccountKeySet) (hasVariant bool) {
+	if slices.Contains(row.NamedSubjects(), owner.Digest) {
+		return false
 	}
-	var withoutVariants []record.Owner
-	for _, owner := range row.Owners {
-		if link.GetKind(owner) != link.Subject || slices.Contains(row.NamedSubjects(), owner.Digest) {
-			continue
-		}
-		if withoutVariants == nil {
-			withoutVariants = matcher.AppendNamedSubjectsInTrace(nil, row, acceptEveryStem)
-		}
-		if !matcher.PreventsLinkInTrace(withoutVariants, owner.Key, sharedKeys) {
-			dst = append(dst, record.Owner{Key: subject.FirstVariantKey, Digest: owner.Digest})
-		}
-	}
-	return dst
+	named := matcher.AppendNamedSubjectsInTrace(nil, row, func(stem record.SubjectDigest) bool {
+		hasVariant = hasVariant || stem == owner.Digest
+		return true
+	})
+	return hasVariant && !matcher.PreventsLinkInTrace(named, owner.Key, sharedKeys)
 }
 
 func acceptEveryStem(record.SubjectDigest) bool { return true }
-
-// mayNameVariant reports whether owners has another value of a key of named.
-func mayNameVariant(groups link.KeyGroups, named, owners []record.Owner) bool {
-	return slices.ContainsFunc(named, func(value record.Owner) bool {
-		return slices.ContainsFunc(owners, func(owner record.Owner) bool {
-			return owner.Digest != value.Digest && groups.GetGroup(owner.Key).ID == groups.GetGroup(value.Key).ID
-		})
-	})
-}
 
 // errOlderOwners fails an export in which a row may lack an owner that it is now linked to.
 var errOlderOwners = errors.New("the export precedes an upgrade that changed which records are linked to a subject: create it again")

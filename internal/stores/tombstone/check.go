@@ -110,8 +110,8 @@ func (v *View) forEachLinkedErasure(row *record.Row, links []Link, visit func(se
 		isLinked := !isPrevented
 		if err == nil && isPrevented {
 			lastErasure := erasure
-			if link.GetKind(owner) == link.Pending {
-				lastErasure = sequence // The marker has displaced those of later erasures.
+			if link.HasLaterErasures(owner) {
+				lastErasure = sequence
 			}
 			isLinked, err = v.namesOnlyVariants(row, owner.Key, sharedKeys, erasure, lastErasure)
 		}
@@ -123,7 +123,7 @@ func (v *View) forEachLinkedErasure(row *record.Row, links []Link, visit func(se
 	for index, owner := range slices.Backward(owners) {
 		sequence, isErased, err := v.Lookup(owner.Digest)
 		if isErased && err == nil {
-			sharedKeys := v.Matcher().KeyGroups().FindSharedAccountKeys(row.Owners)
+			sharedKeys := v.Matcher().KeyGroups().FindSharedAccountKeys(row.Owners) | findReleasedAccountKeys(links, sequence)
 			owners, err = slices.Concat(owners[:index], owners[index+1:]), visitUnlessPrevented(owner, sharedKeys, sequence, sequence)
 		}
 		if err != nil {
@@ -157,8 +157,12 @@ func (v *View) FindLinkedErasure(row *record.Row, owners []record.Owner) (earlie
 		}
 		isLinked := !v.Matcher().PreventsLinkInTrace(named, owner.Key, sharedKeys)
 		if !isLinked {
+			lastErasure := sequence
+			if link.HasLaterErasures(owner) {
+				lastErasure = v.stamp.Sequence
+			}
 			// After a failed lookup, the link tombstone of the marker removes the row.
-			isLinked, _ = v.namesOnlyVariants(row, owner.Key, sharedKeys, sequence, v.stamp.Sequence)
+			isLinked, _ = v.namesOnlyVariants(row, owner.Key, sharedKeys, sequence, lastErasure)
 		}
 		if isLinked {
 			earliestSequence = sequence

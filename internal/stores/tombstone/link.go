@@ -67,7 +67,9 @@ func (l *Link) MayMatchRounds(after, through layout.Round) bool {
 // its erasure, so a later arrival comes from a collector whose uptime was ahead, and does not protect it.
 func (l *Link) settles(owner record.Owner, arrival time.Duration) bool {
 	if link.GetKind(owner) == link.Pending {
-		return owner.Key == l.Owner.Key && arrival <= l.SettledThrough
+		// The tombstone of another erasure does not remove the variants of the subject of the marker.
+		coversErasures := l.IsShared || link.GetMarkerNumber(owner) == l.Erasure && (link.HasLaterErasures(l.Owner) || !link.HasLaterErasures(owner))
+		return coversErasures && owner.Key == l.Owner.Key && arrival <= l.SettledThrough
 	}
 	return owner == l.Owner
 }

@@ -56,7 +56,7 @@ func TestPendingMarkerLinksTheVariantsOfLaterErasures(t *testing.T) {
 	set, err := Open(env, "/tombstones", [32]byte{1})
 	require.NoError(t, err)
 	defer set.Close()
-	marker, delta := link.NewPendingMarker(link.PersonKey, 2), Delta{Through: 5}
+	marker, delta := link.AddOwner([]record.Owner{link.NewPendingMarker(link.PersonKey, 3)}, link.NewPendingMarker(link.PersonKey, 2))[0], Delta{Through: 5}
 	values := []string{1: "48213001", 2: "48213002", 3: "48213003", 5: "48213005"}
 	for _, sequence := range []uint64{1, 2, 3, 5} {
 		digest, err := set.View().Matcher().DigestSubject("user.id", values[sequence])

@@ -60,9 +60,29 @@ func TestPlannedErasureLinksItsVariants(t *testing.T) {
 
 func TestPendingMarkerKeepsTheVariantOfARiderOutsideItsTrace(t *testing.T) {
 	view, _ := eraseRiders(t, "48213007", "55500001")
-	var violation error
 	if view.FindLinkedErasure(makeMatchedLog(view, "user.id=55500001-b"), []record.Owner{link.NewPendingMarker(link.PersonKey, 1)}) != 0 {
-		violation = errors.New("the record of 55500001-b is linked to 48213007")
+		t.Error("the record of 55500001-b is linked to 48213007")
 	}
-	require.ExpectFailure(t, "a pending marker stands for every later erasure", violation)
+}
+
+func TestLinkTombstoneLeavesThePendingMarkerOfAnotherErasure(t *testing.T) {
+	first, second := link.NewPendingMarker(link.PersonKey, 1), link.NewPendingMarker(link.PersonKey, 2)
+	for marker, expected := range map[record.Owner]bool{first: true, second: false, link.AddOwner([]record.Owner{first}, second)[0]: false} {
+		if isSettled := (&Link{Erasure: 1, Owner: first}).settles(marker, 0); isSettled != expected {
+			t.Errorf("settles(%v) = %t, expected %t", marker, isSettled, expected)
+		}
+		if own := (&Link{Erasure: link.GetMarkerNumber(marker), Owner: marker}); !own.settles(marker, 0) {
+			t.Errorf("the tombstone of %v does not settle it", marker)
+		}
+	}
+}
+
+func TestMergedPendingMarkersKeepTheVariantOfAThirdRider(t *testing.T) {
+	view, _ := eraseRiders(t, "48213007", "77700001", "55500001")
+	markers := link.AddOwner([]record.Owner{link.NewPendingMarker(link.PersonKey, 1)}, link.NewPendingMarker(link.PersonKey, 2))
+	var violation error
+	if view.FindLinkedErasure(makeMatchedLog(view, "user.id=55500001-b"), markers) != 0 {
+		violation = errors.New("the record of 55500001-b is linked to two other riders")
+	}
+	require.ExpectFailure(t, "a merged pending marker stands for every later erasure", violation)
 }
