@@ -6,7 +6,9 @@
 
 **Cause.** [An earlier fix](driver-in-nested-text.md) skipped every text whose key had a word for a program, because class paths name database drivers. A boolean had no text, and a row with text had the smaller [bound of a count](footer-counts-the-header.md).
 
-**Fix.** Only stack traces and the namespaces `process` and `telemetry` describe a program. A key such as `driver_id` counts there too, and the first line of a stack trace is ordinary text. A true flag counts as the word "driver". A word without digits below references with digits may be the label of a footer.
+**Fix.** Only stack traces and the namespaces `process` and `telemetry` describe a program. A key such as `driver_id` counts there too, and the first line of a stack trace is ordinary text. A true flag counts as a driver. A word without digits below references with digits may be the label of a footer.
+
+**Second attempt.** The next check (`related_erases_second_person`) found that Python has the message in the last line, and that `"true"`, `{"driver":"d-7"}` and JSON as an array of bytes were missed. All count now.
 
 **Cost.** More identifiers are `unknown`, and the search reads class paths.
 

@@ -20,7 +20,7 @@
 | Text | No match | Links its trace | Keeps its record |
 |---|---|---|---|
 | An object after a sentence | It has its own `userId`. Or the head noun of its type is that of the sentence, and is a known entity or was just created. | Its type is an identity, a container, absent, not that of the sentence, or ends as nouns for people do | Its type names a person |
-| The `id` of `X_users` | The statement shows `X_id` and `user_id` in that table | X is no known entity | X is `app`, `auth` or the like |
+| The `id` of `X_users` | The statement shows `X_id` and `user_id` in that table | X is nothing that people usually join | X is `app`, `auth` or the like |
 | `a/user:TAG` | Never | Always | A word such as `cache` or `GET`, or a UUID |
 
 `UserId` is a login in a connection string, unless its value is a number or distinctive.
@@ -29,7 +29,7 @@
 
 **What remains.**
 
-- `Loaded beacon for user: Beacon(id=N)` and row N of `promotion_users` go with rider N, but the rest of their trace stays. After `Timer(id=N)` or `team_users`, its records without a rider go too, as in 7554404.
+- `Loaded beacon for user: Beacon(id=N)` and row N of `promotion_users` go with rider N, but the rest of their trace stays. After `Timer(id=N)` or `club_users`, its records without a rider go too, as in 7554404.
 - `Loaded patron for user: Patron(id=N)` links nothing.
 - `Created patron for user: Patron(id=N)` survives. An object that is created for an existing user has a new ID far more often than not, and matching it would remove another rider's line for every such object with the erased number.
 

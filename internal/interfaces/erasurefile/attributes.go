@@ -1,7 +1,6 @@
 package erasurefile
 
 import (
-	"bytes"
 	"regexp"
 	"slices"
 	"strconv"
@@ -157,15 +156,17 @@ func (r *attributeReader) readIdentifiers(row *record.Row) *recordIdentifiers {
 	addOtherParty := func(attribute attributePath, value record.Value) {
 		switch meaning := r.getMeaning(attribute); {
 		case meaning.isOtherParty:
-			result.hasRoleWord = result.hasRoleWord || value.Kind == record.BoolValue && value.Bool()
-			if text := formatScalar(value); text != "" && subject.ClassifyValue([]byte(text), subject.SyntaxWhole) != subject.ClassNone {
+			if text := formatScalar(value); value.Kind == record.BoolValue && value.Bool() || strings.EqualFold(text, "true") {
+				result.otherPartyValues = append(result.otherPartyValues, "") // A flag such as is_driver.
+			} else if text != "" && subject.ClassifyValue([]byte(text), subject.SyntaxWhole) != subject.ClassNone {
 				result.otherPartyValues = append(result.otherPartyValues, text)
 			}
 		case value.Kind != record.StringValue && value.Kind != record.BytesValue:
+			result.addOtherPartiesOfText(subject.DecodeText(value))
 		case meaning.describesProgram:
 			result.otherPartyValues = append(result.otherPartyValues, findRoleIdentifiers(value.Bytes())...)
-			if message, _, _ := bytes.Cut(value.Bytes(), []byte("\n")); meaning.isStackTrace {
-				result.addOtherPartiesOfText(message)
+			if meaning.isStackTrace {
+				result.addOtherPartiesOfText(findExceptionMessage(value.Bytes()))
 			}
 		default:
 			result.addOtherPartiesOfText(value.Bytes())
@@ -221,6 +222,9 @@ func forEachScalar(attribute attributePath, value record.Value, visit func(attri
 	case value.Kind == record.MapValue:
 		forEachScalarOfMap(attribute.path+".", value.Bytes(), visit)
 	case value.Kind == record.ArrayValue && subject.FormatLoggedID(value) == nil:
+		if subject.DecodeText(value) != nil {
+			visit(attribute, value)
+		}
 		value.ForEachElement(func(element record.Value) bool {
 			forEachScalar(attributePath{attribute.path, true}, element, visit)
 			return true

@@ -25,7 +25,7 @@ var (
 			`|(?:` + strings.Join(roleWords, "|") + `)(?:` + opensValue + `|s?` + punctuation + `+([\w.+-]*[\d@]))`)
 	}()
 	// roleIdentifier matches the rest of a key after one of roleWords, and its value. A class path or a stack frame has none.
-	roleIdentifier  = regexp.MustCompile(`^(?:[\W_]*(?:` + strings.Join(identifierWords, "|") + `)\W+|=\W*)([\w.+-]*@[\w.-]*\w|[\w-]*\d[\w-]*)`)
+	roleIdentifier  = regexp.MustCompile(`^(?:[\W_]*(?:` + strings.Join(identifierWords, "|") + `)\W+|=\W*|[\\"']+: ?[\\"']*)([\w.+-]*@[\w.-]*\w|[\w-]*\d[\w-]*)`)
 	identifierToken = regexp.MustCompile(`[\w.+-]*@[\w.-]*\w|[\w-]*\d[\w-]*`)
 )
 
@@ -63,4 +63,13 @@ func findRoleIdentifiers(text []byte) (values []string) {
 		}
 	}
 	return values
+}
+
+// findExceptionMessage returns the first line of stackTrace, or the last if it is one of Python.
+func findExceptionMessage(stackTrace []byte) []byte {
+	if stackTrace = bytes.TrimSpace(stackTrace); bytes.HasPrefix(stackTrace, []byte("Traceback")) {
+		return stackTrace[bytes.LastIndexByte(stackTrace, '\n')+1:]
+	}
+	message, _, _ := bytes.Cut(stackTrace, []byte("\n"))
+	return message
 }

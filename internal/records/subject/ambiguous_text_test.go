@@ -87,15 +87,17 @@ func TestIDOfATableThatMayJoinUsersKeepsNoRecord(t *testing.T) {
 			"SELECT * FROM acme_users WHERE id = 4821300", "INSERT INTO acme_users (id, user_id) VALUES (4821300, NULL)",
 			"SELECT m.acme_id, m.user_id FROM m JOIN acme_users ON acme_users.id = 4821300",
 		},
-		subject.ClassNone: {`SELECT * FROM "payment_users" WHERE "payment_users"."id" = 4821300`, "UPDATE payment_users SET a = 1 WHERE id = 4821300"},
+		subject.ClassNone: {`SELECT * FROM "group_users" WHERE "group_users"."id" = 4821300`, "UPDATE group_users SET a = 1 WHERE id = 4821300"},
 	}, `SELECT "team_users"."team_id", "team_users"."user_id" FROM "team_users" WHERE "team_users"."id" = 4821300`, "INSERT INTO teams_users (id, team_id, user_id) VALUES (4821300, 1, 2)")
 }
 
 func TestNineProbableRidersMakeATraceShared(t *testing.T) {
 	matcher := newMatcher(t)
 	for format, expected := range map[string]bool{
-		"Sending receipt for user: {'id': %d}": true, "UPDATE torvik_users SET a = 5 WHERE id = %d": true, "limit of api/user:%d": true, "User{Model:{ID:%d}}": true,
-		"Sending receipts for users: [{'id': %d}]": true, "Found trips for user: [{'id': %d}]": false, "Booked ride for user: Trip(id=%d)": false, "WHERE user_id > %d": false,
+		"Sending receipt for user: {'id': %d}": true, "UPDATE torvik_users SET a = 5 WHERE id = %d": true, "limit of api/user:%d": true, "User{Model:{ID:%d}}": false,
+		"UPDATE wallet_users SET a = 5 WHERE id = %d": true, "Query result for user: [ { id: %d, age: 7 } ]": true, "Sent receipt for user: {id: %d, name: 'Ada'}": true,
+		"Sending receipt for user: {id: %d, age: 7}": true, `Loaded trip for user: {"id":%d,"fare":12}`: false,
+		"Sending receipts for users: [{'id': %d}]": true, "Found trips for user: [{'id': %d}, {'id': 7}]": false, "Booked ride for user: Trip(id=%d)": false, "WHERE user_id > %d": false,
 	} {
 		var owners []record.Owner
 		for index := range link.MaxValueCount + 1 {

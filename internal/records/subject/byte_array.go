@@ -54,6 +54,14 @@ func isText(content []byte) bool {
 	return utf8.Valid(content) && !bytes.ContainsFunc(content, func(character rune) bool { return unicode.IsControl(character) && !unicode.IsSpace(character) })
 }
 
+// DecodeText returns the content of value if that is a byte string or an array of printable bytes, and else nil.
+func DecodeText(value record.Value) []byte {
+	if content := decodeBytes(value); isText(content) {
+		return content
+	}
+	return nil
+}
+
 // formatBinaryID returns the texts of the UUID and the ULID, or the ObjectId and the xid, that content may be.
 // isUUID is set if the first text has a version and a variant.
 func formatBinaryID(content []byte) (texts [][]byte, isUUID bool) {

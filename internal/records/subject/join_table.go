@@ -11,6 +11,9 @@ import (
 // userTablePrefixes precede "users" in the name of a table of people.
 var userTablePrefixes = wordSet{"app", "application", "auth", "core", "end", "tbl", "wp"}
 
+// joinTablePrefixes name what people are members of. Other entities, such as "wallet", also name a service with a table of people.
+var joinTablePrefixes = wordSet{"team", "group", "role", "project", "organization", "workspace", "trip", "promotion", "campaign", "coupon", "voucher"}
+
 // enterTable prepares r for the id of the table whose name has the first word of r.source at start. It returns false for
 // a join table: one with a foreign key for both words of its name, among columns or qualified in the text around it.
 func (r *reader) enterTable(start int, columns []byte) bool {
@@ -25,7 +28,7 @@ func (r *reader) enterTable(start int, columns []byte) bool {
 		return true
 	}
 	noun := strings.ToLower(string(qualifier))
-	if r.rank = max(r.rank, rankProbable); isEntityNoun(noun) {
+	if r.rank = max(r.rank, rankProbable); joinTablePrefixes.contains(bytes.TrimSuffix(qualifier, []byte("s"))) {
 		r.rank = rankMention
 	}
 	table := strings.ToLower(string(name)) + words[0] + "s."

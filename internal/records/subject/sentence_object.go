@@ -25,6 +25,7 @@ var (
 	credentialNouns = strings.Fields("session token")
 	// creationVerbs have a new object, and so one with a new ID.
 	creationVerbs = strings.Fields("create created creating added adding generated issued scheduled booked placed started sent opened filed submitted uploaded posted")
+	personFields  = strings.Fields("name email phone")
 	// agentSuffixes end most English nouns for people.
 	agentSuffixes = strings.Fields("er or ee ant ent ist ian")
 )
@@ -52,8 +53,8 @@ func (r *reader) enterSentenceObject(ownerStart, valueStart int) bool {
 	isCollection := text[valueStart] == '[' && strings.HasSuffix(noun, "s")
 	isCreated := (noun == head || noun == typeWords[len(typeWords)-1]) && slices.ContainsFunc(words, func(word string) bool { return slices.Contains(creationVerbs, word) })
 	objectRank := rankProbable
-	if text[valueStart] == '[' && !hasFoldedPrefixAt(text, ownerStart+len(r.source.words[0]), "s") {
-		objectRank = rankUncertain // Many objects for one user do not make a job.
+	if !hasFoldedPrefixAt(text, ownerStart+len(r.source.words[0]), "s") && r.isLikelyResult(words, valueStart, opening) {
+		objectRank = rankUncertain // Many results for one user do not make a job.
 	}
 	switch {
 	case slices.ContainsFunc(typeWords, func(word string) bool { return slices.Contains(personNouns, word) || word == r.source.words[0] }):
@@ -77,6 +78,21 @@ func (r *reader) enterSentenceObject(ownerStart, valueStart int) bool {
 	}
 	r.rank = max(r.rank, objectRank)
 	return true
+}
+
+// isLikelyResult reports whether the value at valueStart, whose first object opens at opening, is a list of several
+// objects, or has further fields but none of a person after a finished action on an entity. words is from listPrecedingWords.
+func (r reader) isLikelyResult(words []string, valueStart, opening int) bool {
+	r.layer = &layer{text: r.text[:min(len(r.text), opening+MaxTextValueBytes)], depths: r.depths}
+	end := r.skipGroup(opening)
+	if r.text[valueStart] == '[' && getByte(r.text, skipSpace(r.text, end)) != ']' && opening > valueStart && end < len(r.text) {
+		return true
+	}
+	if len(words) == 0 || !isEntityNoun(words[0]) || slices.ContainsFunc(words[1:], func(word string) bool { return strings.HasSuffix(word, "ing") }) {
+		return false
+	}
+	fields := strings.ToLower(string(r.text[opening:end]))
+	return strings.Count(fields, ":")+strings.Count(fields, "=") > 1 && !slices.ContainsFunc(personFields, func(name string) bool { return strings.Contains(fields, name) })
 }
 
 // findObjectType returns the words of the type of the first object with fields from offset on, without its
