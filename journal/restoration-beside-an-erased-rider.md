@@ -8,6 +8,8 @@
 
 **Fix.** It applies those tombstones to the record as a store would have, under the rules of each erasure. The check for arrivals is not enough: with it, the test brought back an erased record that a later `other_party_keys` would keep.
 
+It still [brought back one form of erased record](later-rule-keeps-affixed-record.md), which the stores decided wrongly too.
+
 **Cost.** None.
 
 **What is left.** A shared trace has no tombstone for some of its erased riders, and their erasures may have removed any of its records by their owners. So it is still skipped, as the README says.

@@ -113,7 +113,7 @@ func (v *View) forEachLinkedErasure(row *record.Row, links []Link, visit func(se
 			if link.HasLaterErasures(owner) {
 				lastErasure = sequence
 			}
-			isLinked, err = v.namesOnlyVariants(row, owner.Key, sharedKeys, erasure, lastErasure)
+			isLinked, err = protected.namesOnlyVariants(owner.Key, sharedKeys, erasure, lastErasure)
 		}
 		if err == nil && isLinked {
 			visit(erasure)
@@ -162,7 +162,7 @@ func (v *View) FindLinkedErasure(row *record.Row, owners []record.Owner) (earlie
 				lastErasure = v.stamp.Sequence
 			}
 			// After a failed lookup, the link tombstone of the marker removes the row.
-			isLinked, _ = v.namesOnlyVariants(row, owner.Key, sharedKeys, sequence, lastErasure)
+			isLinked, _ = v.namesOnlyVariants(v.Matcher(), row, owner.Key, sharedKeys, sequence, lastErasure)
 		}
 		if isLinked {
 			earliestSequence = sequence
