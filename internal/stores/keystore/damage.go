@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -20,6 +21,10 @@ const (
 	// corruptionBurstCount reads of damaged blocks, the reader waits corruptionRetryDelay.
 	corruptionBurstCount = 32
 	corruptionRetryDelay = time.Second
+
+	// A read error at open counts as damage only if it outlasts these retries. Shared storage can fail on all nodes at once.
+	readRetryCount = 30
+	readRetryDelay = 2 * time.Second
 
 	// The verifier reads every key about once in verificationInterval. It waits
 	// verificationDelay after each verificationKeyCount keys, about 1 MB.
@@ -93,28 +98,36 @@ func (d *Database) verifyKeys(firstKey []byte) (nextKey []byte, err error) {
 }
 
 // readErrorFS makes Pebble treat an unreadable sector like a wrong checksum.
-type readErrorFS struct{ vfs.FS }
+type readErrorFS struct {
+	vfs.FS
+	// hasFailed is set at such a read, because Pebble does not wrap every error.
+	hasFailed *atomic.Bool
+}
 
 func (f readErrorFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := f.FS.Open(path, options...)
 	if err != nil {
 		return nil, err
 	}
-	return readErrorFile{file}, nil
+	return readErrorFile{file, f.hasFailed}, nil
 }
 
 func (f readErrorFS) Unwrap() vfs.FS { return f.FS }
 
-type readErrorFile struct{ vfs.File }
-
-func (f readErrorFile) Read(buffer []byte) (int, error) { return markReadError(f.File.Read(buffer)) }
-
-func (f readErrorFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	return markReadError(f.File.ReadAt(buffer, offset))
+type readErrorFile struct {
+	vfs.File
+	hasFailed *atomic.Bool
 }
 
-func markReadError(byteCount int, err error) (int, error) {
+func (f readErrorFile) Read(buffer []byte) (int, error) { return f.markReadError(f.File.Read(buffer)) }
+
+func (f readErrorFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	return f.markReadError(f.File.ReadAt(buffer, offset))
+}
+
+func (f readErrorFile) markReadError(byteCount int, err error) (int, error) {
 	if errors.Is(err, syscall.EIO) {
+		f.hasFailed.Store(true)
 		err = fmt.Errorf("%w: %s", pebble.ErrCorruption, err.Error())
 	}
 	return byteCount, err

@@ -151,7 +151,33 @@ func TestDamageIsReportedWithoutAReadAndResetEmptiesTheDatabase(t *testing.T) {
 	}
 }
 
+func TestTransientReadErrorAtOpenResetsNothing(t *testing.T) {
+	for _, pathPart := range []string{"MANIFEST", "OPTIONS", ".log", ".sst"} {
+		synctest.Test(t, func(t *testing.T) {
+			disk, _ := newFilledDisk(t)
+			env, start := platform.NewSystemEnv(), time.Now()
+			env.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				isRead := operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt
+				if isRead && strings.Contains(operation.Path, pathPart) && time.Since(start) < 20*time.Second {
+					return syscall.EIO
+				}
+				return nil
+			}))
+			database, err := Open(env, "/state", 64<<10, func(*Database) error { return nil })
+			require.NoError(t, err)
+			names, err := disk.List("/state")
+			if require.NoError(t, errors.Join(err, database.Close())); strings.Contains(strings.Join(names, " "), damagedPrefix) {
+				t.Errorf("%s: Open() leaves %q, expected no reset", pathPart, names)
+			}
+		})
+	}
+}
+
 func TestOnlyAnUnreadableSectorAmongSystemErrorsResetsTheDatabase(t *testing.T) {
+	synctest.Test(t, checkLastingSystemErrors)
+}
+
+func checkLastingSystemErrors(t *testing.T) {
 	for errno, expectsReset := range map[syscall.Errno]bool{syscall.EIO: true, syscall.ENOMEM: false} {
 		disk, _ := newFilledDisk(t)
 		env := platform.NewSystemEnv()

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -60,11 +61,17 @@ func Open(env platform.Env, directory string, memTableBytes uint64, load func(*D
 	if err := platform.CreateDirectory(env.FS, directory); err != nil {
 		return nil, err
 	}
-	database, isDamaged, err := openDatabase(env, directory, memTableBytes, load)
+	hasReadError := new(atomic.Bool)
+	database, isDamaged, err := openDatabase(env, directory, memTableBytes, load, hasReadError)
+	for retryCount := 0; isDamaged && hasReadError.Swap(false) && retryCount < readRetryCount; retryCount++ {
+		env.Logger.Warn("a read of the database failed; retrying", "directory", directory, "error", err.Error())
+		time.Sleep(readRetryDelay)
+		database, isDamaged, err = openDatabase(env, directory, memTableBytes, load, hasReadError)
+	}
 	if isDamaged {
 		env.Logger.Error("the database is damaged and is reset", "directory", directory, "error", err.Error())
 		if err = writeResetMarker(env.FS, directory); err == nil {
-			database, _, err = openDatabase(env, directory, memTableBytes, load)
+			database, _, err = openDatabase(env, directory, memTableBytes, load, hasReadError)
 		}
 	}
 	if err != nil {
@@ -76,13 +83,13 @@ func Open(env platform.Env, directory string, memTableBytes uint64, load func(*D
 	return database, nil
 }
 
-func openDatabase(env platform.Env, directory string, memTableBytes uint64, load func(*Database) error) (_ *Database, isDamaged bool, err error) {
+func openDatabase(env platform.Env, directory string, memTableBytes uint64, load func(*Database) error, hasReadError *atomic.Bool) (_ *Database, isDamaged bool, err error) {
 	if err := prepareDirectory(env.FS, directory); err != nil {
 		return nil, false, err
 	}
 	d := &Database{env: env, directory: directory, damaged: make(chan struct{}), writeLock: platform.NewSemaphore(1)}
 	options := &pebble.Options{
-		FS:                 &markerSyncingFS{readErrorFS{env.FS}, logger{env}},
+		FS:                 &markerSyncingFS{readErrorFS{env.FS, hasReadError}, logger{env}},
 		CacheSize:          blockCacheBytes + 2*int64(memTableBytes),
 		MemTableSize:       memTableBytes,
 		MaxOpenFiles:       maxOpenFileCount,
