@@ -141,9 +141,10 @@ func (f *Finder) GetUnreadThrough() (arrival time.Duration, mayHaveUnreadRows bo
 			arrival = current.Windows[index].NewestArrival
 		}
 	}
-	missing := findMissingLinks(current, f.Horizon)
-	for _, window := range slices.Concat(missing.expired, missing.damaged) {
-		arrival = max(arrival, window.NewestArrival)
+	for _, window := range current.Windows {
+		if !window.IsEmpty() && (window.HasExpiredLinks || current.HasLostLinks(window)) {
+			arrival = max(arrival, window.NewestArrival)
+		}
 	}
 	// Without rounds, each storage replica expires its segments by itself.
 	if f.Retention > 0 {
