@@ -39,10 +39,10 @@ func TestBytesOfAnIDNameOneRider(t *testing.T) {
 		content, err := hex.DecodeString(digits)
 		require.NoError(t, err)
 		// A ULID counts as its UUID, and an xid as its ObjectId.
-		expected := listCertainDigests(matcher, []entry{{"user_id", content}})
-		if len(expected) != 1 || id == uuid && expected[0] != digestSubject(t, matcher, "user.id", id) {
-			t.Fatalf("the bytes of %s name %v, expected one rider", id, expected)
+		if len(content) == 16 {
+			digits = fmt.Sprintf("%x-%x-%x-%x-%x", content[:4], content[4:6], content[6:8], content[8:10], content[10:])
 		}
+		expected := []record.SubjectDigest{digestSubject(t, matcher, "user.id", digits)}
 		array := convertToIntegers[uint8](content)
 		buffer := []entry{{"userId", []entry{{"type", "Buffer"}, {"data", array}}}}
 		for _, body := range []any{
