@@ -10,6 +10,8 @@
 
 Refusing while another survivor is ahead was the alternative. But the manual lets the operator choose any survivor, so that would break existing procedures.
 
+The first version skipped a survivor that had started in the last 30 s, because that still waits for its witnesses. The independent check of the changes found this (`recovery_skips_starting_survivor`). The command now waits up to 40 s for a controller that answers without a running replica, and logs each that it skips.
+
 **Cost.** One call to each controller, about 1.5 s for each that is silent, and the copy. A survivor that is stopped meanwhile is still not asked.
 
 **Test.** `TestRecoveryKeepsTheReceiptsOfOtherRunningControllers`, for a standby and for a voter that was down. The script now gets the same receipt.

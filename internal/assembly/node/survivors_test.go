@@ -13,7 +13,8 @@ import (
 )
 
 func TestRecoveryKeepsTheReceiptsOfOtherRunningControllers(t *testing.T) {
-	for name, isVoter := range map[string]bool{"standby": false, "voter that was down": true} {
+	for name, test := range map[string]struct{ isVoter, restartsOthers bool }{"standby": {}, "voter that was down": {isVoter: true}, "others are starting": {restartsOthers: true}} {
+		isVoter := test.isVoter
 		t.Run(name, func(t *testing.T) {
 			runSeparateNodes(t, func(t *testing.T, c *restorableCluster) {
 				hosts, nodes := []string{"c1", "c2", "c3", "c4", "c5", "c6"}, map[string]*separateNode{}
@@ -42,8 +43,12 @@ func TestRecoveryKeepsTheReceiptsOfOtherRunningControllers(t *testing.T) {
 				if !isVoter {
 					expected = c.fetchBody(path)
 				}
-				for _, lost := range slices.DeleteFunc(description.Nodes, func(node client.Node) bool { return !node.ControlVoter || node.Name == survivor })[:3] {
-					nodes[lost.Name].stop()
+				for index, other := range slices.DeleteFunc(description.Nodes, func(node client.Node) bool { return !node.ControlVoter || node.Name == survivor }) {
+					if index < 3 {
+						nodes[other.Name].stop()
+					} else if test.restartsOthers {
+						c.startNode(other.Name, roles, nodes[other.Name].stop(), hosts...)
+					}
 				}
 
 				disk := nodes[survivor].stop()

@@ -4,13 +4,18 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/stores/wal"
 )
+
+// survivorStartTimeout exceeds the 30 s for which a starting controller waits for its witnesses.
+const survivorStartTimeout = 40 * time.Second
 
 // progressMethod is served by every running replica, also without a leader.
 var progressMethod = transport.NewMethod[struct{}, progressResponse]("control.progress")
@@ -49,6 +54,17 @@ func (p *progressResponse) extendsLog(content wal.Content) bool {
 	return true
 }
 
+// readProgress waits until deadline for a known controller that answers, but has not started its replica.
+func (g *Group) readProgress(ctx context.Context, target transport.Target, deadline time.Time) (*progressResponse, error) {
+	for {
+		response, err := progressMethod.Call(transport.WithFailover(ctx), g.transport, target, &struct{}{})
+		isDown := transport.IsUnreachable(err) && !transport.IsUnknownMethod(err)
+		if err == nil || isDown || target.ID == 0 || time.Now().After(deadline) || platform.Sleep(ctx, maxRetryDelay) != nil {
+			return response, err
+		}
+	}
+}
+
 // CopyNewestState precedes Recover, which makes the other survivors delete their
 // states. It takes the most recent state of those of survivors that are running.
 func (g *Group) CopyNewestState(ctx context.Context, survivors []transport.Target) error {
@@ -59,9 +75,14 @@ func (g *Group) CopyNewestState(ctx context.Context, survivors []transport.Targe
 	if err := log.Close(); err != nil || content.Snapshot == nil {
 		return err // Recover refuses an empty log.
 	}
+	deadline := time.Now().Add(survivorStartTimeout)
 	for _, target := range survivors {
-		switch other, err := progressMethod.Call(transport.WithFailover(ctx), g.transport, target, &struct{}{}); {
+		if target.ID == g.transport.LocalID() {
+			continue
+		}
+		switch other, err := g.readProgress(ctx, target, deadline); {
 		case err != nil:
+			g.env.Logger.Info("the state of a controller is not compared", "node", target, "error", err)
 		case other.RecoveryCount > content.State.RecoveryCount:
 			return fmt.Errorf("this controller has missed an earlier recovery: recover node %s instead", other.Node)
 		case other.extendsLog(content):

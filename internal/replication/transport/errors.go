@@ -24,6 +24,7 @@ type unreachableError struct {
 	wasSent bool
 	// isOtherNode and isOtherCluster are set if such a node answers at the address of the callee.
 	isOtherNode, isOtherCluster bool
+	isUnknownMethod             bool
 }
 
 func (e unreachableError) Error() string { return e.cause.Error() }
@@ -63,7 +64,15 @@ func (c *connection) newAbandonedErrorLocked(cause error) error {
 }
 
 func newUnknownMethodError(target Target, name string) error {
-	return newUnreachableError(target, fmt.Errorf("it does not serve method %s", name))
+	err := newUnreachableError(target, fmt.Errorf("it does not serve method %s", name))
+	err.isUnknownMethod = true
+	return err
+}
+
+// IsUnknownMethod reports whether err is that of a running callee without a handler, such as one that is starting.
+func IsUnknownMethod(err error) bool {
+	unreachable, _ := errors.AsType[unreachableError](err)
+	return unreachable.isUnknownMethod
 }
 
 // IsUnreachable reports whether a call failed without an answer from its
