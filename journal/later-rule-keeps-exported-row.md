@@ -6,7 +6,7 @@
 
 **Cause.** A stored record goes with an erasure by the rules of that erasure's time. The export checked its rows as later arrivals, which the current rules protect.
 
-**Fix.** It checks them as records that were stored at the sequence of its scan.
+**Fix.** It checks them as records that were stored at the sequence of its scan. An export of 7554404 lacks that sequence and is checked as before. The first version took 0 for it, and so removed the row of another rider at the upgrade (`upgrade_removes_other_rider_from_export`).
 
 **Cost.** A protected row of an erased trace is scanned under both versions of the rules.
 

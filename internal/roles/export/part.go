@@ -11,6 +11,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/roles/erasure"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -63,7 +64,10 @@ func (e *heldExport) getOutputPath(v *version) string {
 
 // limitView returns view for the rows of e, which were stored and masked at e.readSequence.
 func (e *heldExport) limitView(view *tombstone.View) *tombstone.View {
-	return view.SkipCheckedLinks(e.readSequence).LimitToStoredRecords(e.readSequence)
+	if view = view.SkipCheckedLinks(e.readSequence); e.matcherVersion < subject.MatcherVersion {
+		return view // Its manifest lacks that sequence, so its rows may have arrived after any entry.
+	}
+	return view.LimitToStoredRecords(e.readSequence)
 }
 
 // removeErasedRows removes the rows of e and the exemplars that view erases, in the array of rows.

@@ -2,6 +2,7 @@ package export
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,7 +56,11 @@ func TestLaterRuleKeepsNoExportedRowFromAnEarlierErasure(t *testing.T) {
 	for owner, expectedCount := range map[record.Owner]int{earlier: 0, later: 1} {
 		rows := []record.Row{{Signal: record.Logs, TraceID: [16]byte{1}, Body: wire.AppendBytes(nil, 1, "driver.id=d-1"), Owners: []record.Owner{owner}}}
 		set.View().Matcher().SetSubjects(&rows[0])
-		if kept, _, err := new(heldExport).removeErasedRows(rows, set.View()); len(kept) != expectedCount || err != nil {
+		// A manifest of 7554404 does not tell whether the row arrived after the rule.
+		if kept, _, err := new(heldExport).removeErasedRows(slices.Clone(rows), set.View()); len(kept) != 1 || err != nil {
+			t.Errorf("an export of an older matcher keeps %d rows of %v with the error %v, expected 1", len(kept), owner, err)
+		}
+		if kept, _, err := (&heldExport{matcherVersion: subject.MatcherVersion}).removeErasedRows(rows, set.View()); len(kept) != expectedCount || err != nil {
 			t.Errorf("removeErasedRows keeps %d rows of %v with the error %v, expected %d", len(kept), owner, err, expectedCount)
 		}
 	}
