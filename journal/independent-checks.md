@@ -20,6 +20,7 @@ The checker was changed after six histories. Two had errors in its model of drop
 
 ## Untried leads
 
+- `exempt_keys` that the survivor of the controllers has missed, [before their adoption](recovery-forgets-protecting-rules.md).
 - `inspect` once called an export part of a running node damaged, without a fault.
 - `ResetIfSlow` resets a whole HTTP/2 connection. `fetchTopRows` may undercount shared resources.
 - For one retention after a rule change, an export probes every older row shard. No large store has measured that.

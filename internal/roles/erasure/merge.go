@@ -10,7 +10,7 @@ import (
 )
 
 // minSequenceGap exceeds the number of entries that a copy of the ledger can have missed.
-const minSequenceGap = 1 << 30
+const minSequenceGap = tombstone.MinSequenceGap
 
 // ComputeUnusedSequence returns a sequence above those of every lost ledger that continued one
 // with head. Such a ledger may itself have skipped sequences, so a constant gap is not enough: the

@@ -2,7 +2,6 @@ package tombstone
 
 import (
 	"cmp"
-	"sort"
 
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -29,9 +28,9 @@ func (p *protection) preventsLink(key record.KeyID, sharedKeys link.AccountKeySe
 		p.named, p.isScanned = current.AppendNamedSubjects(nil, p.row), true
 	}
 	if !current.PreventsLinkInTrace(p.named, key, sharedKeys) {
-		return false, nil
+		return p.preventsLinkUnderLostRules(key, sharedKeys, sequence)
 	}
-	changeCount := max(sort.Search(len(changes), func(index int) bool { return changes[index].Sequence > sequence }), 1)
+	changeCount := countChangesThrough(changes, sequence)
 	precedesEntry := p.view.scope.isStored && p.view.scope.storedSequence < sequence
 	if changeCount == len(changes) || !precedesEntry && current.NamesKeyOrOtherParty(p.named, key) {
 		return true, nil
