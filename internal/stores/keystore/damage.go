@@ -22,7 +22,7 @@ const (
 	corruptionBurstCount = 32
 	corruptionRetryDelay = time.Second
 
-	// A read error at open counts as damage only if it outlasts these retries. Shared storage can fail on all nodes at once.
+	// A read error counts as damage only if it outlasts these retries. Shared storage can fail on all nodes at once.
 	readRetryCount = 30
 	readRetryDelay = 2 * time.Second
 
@@ -102,6 +102,8 @@ type readErrorFS struct {
 	vfs.FS
 	// hasFailed is set at such a read, because Pebble does not wrap every error.
 	hasFailed *atomic.Bool
+	// retriesReads is set from the end of Open, which has its own retries, until an error has outlasted them.
+	retriesReads *atomic.Bool
 }
 
 func (f readErrorFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -109,20 +111,32 @@ func (f readErrorFS) Open(path string, options ...vfs.OpenOption) (vfs.File, err
 	if err != nil {
 		return nil, err
 	}
-	return readErrorFile{file, f.hasFailed}, nil
+	return readErrorFile{file, f.hasFailed, f.retriesReads}, nil
 }
 
 func (f readErrorFS) Unwrap() vfs.FS { return f.FS }
 
 type readErrorFile struct {
 	vfs.File
-	hasFailed *atomic.Bool
+	hasFailed, retriesReads *atomic.Bool
 }
 
 func (f readErrorFile) Read(buffer []byte) (int, error) { return f.markReadError(f.File.Read(buffer)) }
 
 func (f readErrorFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	return f.markReadError(f.File.ReadAt(buffer, offset))
+	for retryCount := 0; ; retryCount++ {
+		byteCount, err := f.File.ReadAt(buffer, offset)
+		if !errors.Is(err, syscall.EIO) {
+			return byteCount, err
+		}
+		if retryCount == readRetryCount {
+			f.retriesReads.Store(false)
+		}
+		if !f.retriesReads.Load() {
+			return f.markReadError(byteCount, err)
+		}
+		time.Sleep(readRetryDelay)
+	}
 }
 
 func (f readErrorFile) markReadError(byteCount int, err error) (int, error) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -171,6 +172,61 @@ func TestTransientReadErrorAtOpenResetsNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestReadErrorOfAnOpenDatabaseIsDamageOnlyIfItLasts(t *testing.T) {
+	for errorDuration, expectsDamage := range map[time.Duration]bool{20 * time.Second: false, time.Hour: true} {
+		synctest.Test(t, func(t *testing.T) {
+			disk, _ := newFilledDisk(t)
+			env := platform.NewSystemEnv()
+			var isFailing atomic.Bool
+			env.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpFileReadAt && isFailing.Load() {
+					return syscall.EIO
+				}
+				return nil
+			}))
+			database, err := Open(env, "/state", 64<<10, func(*Database) error { return nil })
+			require.NoError(t, err)
+			defer database.Close()
+			// No block of a new table is cached.
+			batch := database.NewBatch()
+			require.NoError(t, errors.Join(batch.Set([]byte("key"), nil, nil), database.Commit(batch, pebble.Sync), batch.Close(), database.Flush()))
+			synctest.Wait()
+			isFailing.Store(true)
+			defer time.AfterFunc(errorDuration, func() { isFailing.Store(false) }).Stop()
+			start := time.Now()
+			for range 3 {
+				if _, err := database.verifyKeys(nil); (err != nil) != expectsDamage || database.IsDamaged() != expectsDamage {
+					t.Errorf("after errors for %v, a read returns %v and IsDamaged() = %t, expected %t", errorDuration, err, database.IsDamaged(), expectsDamage)
+				}
+			}
+			if elapsed := time.Since(start); elapsed < 20*time.Second || elapsed > time.Minute {
+				t.Errorf("the reads took %v, expected 20 to 60 s", elapsed)
+			}
+		})
+	}
+}
+
+func TestReadErrorsOfOverAMinuteResetNothing(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		disk, _ := newFilledDisk(t)
+		env, start := platform.NewSystemEnv(), time.Now()
+		env.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileRead && strings.Contains(operation.Path, "MANIFEST") && time.Since(start) < 2*time.Minute {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		database, err := Open(env, "/state", 64<<10, func(*Database) error { return nil })
+		require.NoError(t, err)
+		names, err := disk.List("/state")
+		if require.NoError(t, errors.Join(err, database.Close())); strings.Contains(strings.Join(names, " "), damagedPrefix) {
+			violation = errors.New("an intact database was reset")
+		}
+	})
+	require.ExpectFailure(t, "read errors of over a minute reset a database without a check of its other copies", violation)
 }
 
 func TestOnlyAnUnreadableSectorAmongSystemErrorsResetsTheDatabase(t *testing.T) {

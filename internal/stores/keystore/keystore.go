@@ -88,8 +88,9 @@ func openDatabase(env platform.Env, directory string, memTableBytes uint64, load
 		return nil, false, err
 	}
 	d := &Database{env: env, directory: directory, damaged: make(chan struct{}), writeLock: platform.NewSemaphore(1)}
+	retriesReads := new(atomic.Bool)
 	options := &pebble.Options{
-		FS:                 &markerSyncingFS{readErrorFS{env.FS, hasReadError}, logger{env}},
+		FS:                 &markerSyncingFS{readErrorFS{env.FS, hasReadError, retriesReads}, logger{env}},
 		CacheSize:          blockCacheBytes + 2*int64(memTableBytes),
 		MemTableSize:       memTableBytes,
 		MaxOpenFiles:       maxOpenFileCount,
@@ -112,6 +113,7 @@ func openDatabase(env platform.Env, directory string, memTableBytes uint64, load
 	if err != nil {
 		return nil, d.IsDamaged() || pebble.IsCorruptionError(err), errors.Join(err, d.DB.Close())
 	}
+	retriesReads.Store(true)
 	return d, false, nil
 }
 

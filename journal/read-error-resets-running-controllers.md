@@ -1,0 +1,17 @@
+# Read errors of 4 s reset the state of every running controller
+
+**Found by** the independent check of the changes (`read_error_resets_running_controllers`).
+
+**Symptom.** Reads of the control state failed with `EIO` on three controllers while an erasure was filed. All discarded their intact states, and waited for each other.
+
+**Cause.** The [retries at the start](read-error-at-start-resets-databases.md) ended once the database was open. After that one failed read was damage. A replica that cannot apply a command or start resets without a check of the other copies, and all apply the same command.
+
+**Fix.** An open database repeats a failed read for a minute. Once an error has outlasted that, later ones fail at once.
+
+**What is left.** Longer errors on every controller still reset them all. Opening the `damaged.*` files again while no donor exists would cover that, and was not tried.
+
+**Result.** The script holds, with two failed reads on each node.
+
+**Tests.** `TestReadErrorOfAnOpenDatabaseIsDamageOnlyIfItLasts`. `TestReadErrorsOfOverAMinuteResetNothing` is the expected failure, on one database.
+
+**Cost.** A bad sector blocks its reader, and a shutdown, for a minute before the repair starts.
