@@ -1,13 +1,17 @@
 # A recovered log confirmed retries of batches that it never had
 
-**Found by** the [stricter checks of the simulation](checks-of-lost-batches.md), in 1 of 300 seeds with mostly lost disks. It has not been shown on real processes.
+**Found by** the [stricter checks of the simulation](checks-of-lost-batches.md), in 1 of 300 seeds with mostly lost disks.
 
 **How it showed.** A follower was receiving a snapshot when the other two logs were lost. After `recover`, the retries of lost batches got their first answers and stored nothing.
 
 **Cause.** A follower copies the idempotency records of a snapshot before its spill. The recovery [trusts every record of its seed](retry-of-the-tail-of-a-seed.md), on the assumption that the seed has the rows.
 
-**Fix.** Such a replica reports where its log and spill end, and the recovery records that offset. A later idempotency record counts only if storage confirms it. A limit for every seed would have been simpler, but a resent batch can have an answer beyond the end of the log.
+**A first fix that was wrong.** The recovery recorded where the log and the spill of the seed ended, and distrusted later records. The independent check of the changes broke that on real processes with a deposed leader, whose uncommitted entries have the offsets of other batches. Of 120 confirmed retries, 63 were stored (`uncommitted_tail_confirms_lost_batches`). And a copied record hid the seed's own one for the same ID, so 20 kept batches were stored twice, which was a regression (`retried_tail_of_seed_is_stored_twice`). No offset separates the two kinds of record.
 
-**Cost.** One optional field in the report and in the map.
+**Fix.** When the seed opens, it deletes the records beyond its checkpoint, its spill and storage. Its log then supplies its own again, except where the copied spill replaces their rows. Both scripts now hold.
 
-**Tests.** `retry-after-a-snapshot-without-its-spill` counted 0 of 3 records in 4 of 4 seeds before the fix. `retry-after-a-snapshot-without-its-log` requires no duplicate where the spill was copied.
+**Cost.** One write at that start.
+
+**What is left**, from reading. A retry can be stored twice if such a seed restarts in the seconds after the recovery. We did not check that a new follower gets the same records.
+
+**Tests.** `retry-after-a-snapshot-without-its-spill` failed in 4 of 4 seeds before any fix, and `deposed-seed-without-the-spill-of-a-snapshot` with the first. `deposed-seed-with-the-spill-of-a-snapshot` fails in 4 of 4 without the exception for the copied spill. `retry-after-a-snapshot-without-its-log` requires no duplicate there.

@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/torvik/tombline/client"
@@ -93,6 +94,38 @@ func (i injector) retryAfterInterruptedSnapshot(fullPathPart string) {
 	i.requireCount(newSeriesCount(), seriesBatchCount)
 }
 
+// retryAfterSnapshotOfDeposedLeader is retryAfterInterruptedSnapshot for a seed with uncommitted batches. Its
+// successor has stored other batches at their offsets, and then the retries of half of them.
+func (i injector) retryAfterSnapshotOfDeposedLeader(fullPathPart string) {
+	const batchCount = 8
+	i.sleep(8 * time.Second)
+	description, series := i.waitUntilRepaired(), i.newBatchSeries()
+	seed := i.findMachine(description.Partitions[0].Leader)
+	lost := removeMachine(i.listMachinesWithRole(cluster.RoleCollector), seed)
+	startStorage, endIsolation := cutPower(i.listMachinesWithRole(cluster.RoleStorage)), i.isolate(seed)
+	ctx, cancel := context.WithTimeout(i.ctx, 500*time.Millisecond)
+	defer cancel()
+	var senders sync.WaitGroup
+	for number := range batchCount {
+		senders.Go(func() { _, _ = (&batchSeries{injector: i, entry: seed}).sendUntilDone(ctx, batchCount+number) })
+	}
+	senders.Wait()
+	series.sendNewBatches(batchCount + batchCount/2)
+	i.sleep(25 * time.Second)
+	restoreSpace := setFault(seed, &seed.faults.fullPathPart, fullPathPart)
+	endIsolation()
+	i.sleep(8 * time.Second)
+	restorePower, removedDisks := i.removeDisks(lost)
+	combineEnds([]func(){restoreSpace, seed.holdDown(stopKill), startStorage, restorePower})()
+	i.attestDisks(description, lost, removedDisks)
+	i.recoverPartitions(2)
+	for number := range 2 * batchCount {
+		series.sendBatch(number)
+	}
+	i.sleep(6 * time.Second)
+	i.requireCount(newSeriesCount(), 2*batchCount)
+}
+
 // retryAfterLossOfAddedLog removes every log of an added partition. Partition 0 still has the idempotency records that it gave away.
 func (i injector) retryAfterLossOfAddedLog() {
 	series := i.newBatchSeries()
@@ -140,12 +173,14 @@ func (i injector) stopStorageAfterLogRecovery() {
 
 func init() {
 	for name, run := range map[string]func(injector){
-		"retry-after-the-loss-of-an-added-log":     injector.retryAfterLossOfAddedLog,
-		"stopped-storage-after-log-recovery":       injector.stopStorageAfterLogRecovery,
-		"retry-after-a-snapshot-without-its-spill": func(i injector) { i.retryAfterInterruptedSnapshot("/spill/") },
-		"retry-after-a-snapshot-without-its-log":   func(i injector) { i.retryAfterInterruptedSnapshot("/wal/") },
-		"retry-after-log-recovery":                 injector.retryAfterLogRecovery,
-		"retry-of-an-overwritten-batch-of-seed":    injector.retryOverwrittenBatchOfSeed,
+		"retry-after-the-loss-of-an-added-log":         injector.retryAfterLossOfAddedLog,
+		"stopped-storage-after-log-recovery":           injector.stopStorageAfterLogRecovery,
+		"retry-after-a-snapshot-without-its-spill":     func(i injector) { i.retryAfterInterruptedSnapshot("/spill/") },
+		"retry-after-a-snapshot-without-its-log":       func(i injector) { i.retryAfterInterruptedSnapshot("/wal/") },
+		"deposed-seed-without-the-spill-of-a-snapshot": func(i injector) { i.retryAfterSnapshotOfDeposedLeader("/spill/") },
+		"deposed-seed-with-the-spill-of-a-snapshot":    func(i injector) { i.retryAfterSnapshotOfDeposedLeader("/wal/") },
+		"retry-after-log-recovery":                     injector.retryAfterLogRecovery,
+		"retry-of-an-overwritten-batch-of-seed":        injector.retryOverwrittenBatchOfSeed,
 	} {
 		scenarios[name] = scenario{hasDedicatedControllers: true, hasDedicatedCollectors: true, run: run, configure: func(c *config.Config) {
 			configureShortWindows(c)

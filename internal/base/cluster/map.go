@@ -168,8 +168,6 @@ type KeptTail struct {
 	Slots []SlotRange `json:"slots"`
 	// StorageThrough, unless nil, is an offset that no storage replica exceeded then.
 	StorageThrough *uint64 `json:"storage_through,omitempty"`
-	// RowsThrough is the ReplicaReport.RowsThrough of the seed. The records after it are not valid.
-	RowsThrough uint64 `json:"rows_through,omitempty"`
 }
 
 // UnmarshalJSON also accepts a bare Index, as earlier builds wrote it.

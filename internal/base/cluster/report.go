@@ -95,9 +95,6 @@ type ReplicaReport struct {
 	// SeedStart replaces SpillStart if the replica becomes the seed of a recovery, which revokes the
 	// durable offsets that it has not acted on.
 	SeedStart uint64 `json:"seed_start,omitempty"`
-	// RowsThrough, unless 0, is the end of the log and the spill of a replica that has
-	// copied the idempotency records of a later snapshot, but has not installed it.
-	RowsThrough uint64 `json:"rows_through,omitempty"`
 	// StoredBytes is the size of the spill or of the stored segments.
 	StoredBytes int64 `json:"stored_bytes"`
 	// CaughtUp is set by a storage replica that its leader has confirmed as current.

@@ -226,7 +226,7 @@ func (s *Set[T]) describeStopped(replicaKey key) cluster.ReplicaReport {
 	}
 	return cluster.ReplicaReport{
 		Partition: replicaKey.partition, Epoch: replicaKey.epoch, Failure: last.Failure,
-		Through: last.Through, SeedStart: last.SeedStart, RowsThrough: last.RowsThrough, LastTerm: last.LastTerm, LastIndex: last.LastIndex, RecoveryCount: last.RecoveryCount,
+		Through: last.Through, SeedStart: last.SeedStart, LastTerm: last.LastTerm, LastIndex: last.LastIndex, RecoveryCount: last.RecoveryCount,
 	}
 }
 

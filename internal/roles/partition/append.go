@@ -338,8 +338,7 @@ func (r *replica) mayBeLost(outcome *idempotency.Record) bool {
 	for index, kept := range origin.MayBeLostAfter {
 		// An imported record may be from a lost log instead of the seed.
 		isFromSeed := slices.ContainsFunc(origin.KeptTails, func(tail cluster.KeptTail) bool {
-			hasRows := tail.RowsThrough == 0 || outcome.Offset <= tail.RowsThrough
-			return tail.Index == index && hasRows && (outcome.Partition == r.partition || slotSet(tail.Slots).contains(idempotency.GetSlot(outcome.ID)))
+			return tail.Index == index && (outcome.Partition == r.partition || slotSet(tail.Slots).contains(idempotency.GetSlot(outcome.ID)))
 		})
 		isStored := slices.ContainsFunc(origin.StoredTails, func(tail cluster.OffsetRange) bool { return tail.After == kept && tail.Contains(outcome.Offset) })
 		if uint64(index) >= partitionrpc.GetRecoveryCount(outcome.Offset) && outcome.Offset > kept && !isFromSeed && !isStored {

@@ -72,7 +72,7 @@ func (r *replica) applyEntry(index uint64, decoded *entry) {
 	}
 	switch decoded.kind {
 	case kindBatch:
-		if decoded.isDeduplicated {
+		if decoded.isDeduplicated && !r.isReplacedLocked() {
 			r.setPosition(&decoded.outcome, offset)
 			r.recordOutcome(decoded.outcome)
 		}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -50,6 +49,8 @@ type replica struct {
 	table       *idempotency.Table
 	// openedTableThrough is the result of table.ReadThrough at open.
 	openedTableThrough uint64
+	// replacedOffsets is the result of findReplacedOffsets at open.
+	replacedOffsets cluster.OffsetRange
 	// spillSemaphore admits one writer to the end of the spill.
 	spillSemaphore platform.Semaphore
 	ctx            context.Context
@@ -71,8 +72,6 @@ type replica struct {
 	appliedDurable atomic.Uint64
 	// unspilledThrough, unless 0, is the end of the range that a follower has no space to spill.
 	unspilledThrough atomic.Uint64
-	// snapshotThrough bounds the log offsets of the records that table may have received for a snapshot.
-	snapshotThrough atomic.Uint64
 	// leaderDurable, unless 0, is a durable offset for runSpillRelease.
 	leaderDurable atomic.Uint64
 
@@ -146,10 +145,9 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 		spill:              spill,
 		table:              table,
 		openedTableThrough: tableThrough,
+		replacedOffsets:    findReplacedOffsets(partition, registration.Epoch, spill.Status().Through, tableThrough),
 		spillSemaphore:     platform.NewSemaphore(1),
 	}
-	lastRecord, _, _ := table.FindLast(math.MaxUint64) // tableThrough covers it, unless a copy was interrupted too.
-	r.snapshotThrough.Store(max(lastRecord.LogOffset, tableThrough))
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	initial := newInitialState(partition)
 	groupConfig := multiraft.GroupConfig{
@@ -188,6 +186,9 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 	h.failedSpills.removeSpills(func(epoch cluster.Epoch) bool { return epoch == r.epoch })
 	if err = r.markLostSpill(); err == nil && initialVoters != nil {
 		err = table.MarkBootstrapped()
+	}
+	if err == nil && partition.LogRecoverySeed == r.epoch {
+		err = r.deleteRecordsWithoutRows()
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
@@ -351,9 +352,6 @@ func (r *replica) AddToReport(report *cluster.Report) {
 	// The empty spill of a follower is not updated.
 	if spillStatus.Start == spillStatus.Through {
 		replicaReport.DroppedThrough = replicaReport.SpillStart
-	}
-	if rowsThrough := max(r.getOffset(raftStatus.LastIndex), spillStatus.Through); rowsThrough < r.snapshotThrough.Load() {
-		replicaReport.RowsThrough = rowsThrough
 	}
 	if failure != nil {
 		replicaReport.Failure, replicaReport.HoldsOnlyCopy = failure.Error(), r.mustBeKept(failure)

@@ -53,7 +53,6 @@ func (r *replica) PrepareSnapshot(ctx context.Context, from cluster.NodeID, _ ui
 	if err := r.checkHistory(ctx, from); err != nil {
 		return err
 	}
-	r.snapshotThrough.Store(max(r.snapshotThrough.Load(), snapshot.Offset))
 	if err := r.copyTable(ctx, from, snapshot.Offset); err != nil {
 		return fmt.Errorf("copy the idempotency records of partition %d: %w", r.partition, err)
 	}

@@ -86,7 +86,7 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 		}
 	}
 	if loss.Seed != 0 {
-		kept := cluster.KeptTail{Index: len(partition.MayBeLostAfter) - 1, RowsThrough: p.Replicas[partition.LogRecoverySeed].RowsThrough}
+		kept := cluster.KeptTail{Index: len(partition.MayBeLostAfter) - 1}
 		for _, assignment := range filter(p.Map.Slots, func(assignment cluster.SlotAssignment) bool { return assignment.Partition == id }) {
 			kept.Slots = append(kept.Slots, assignment.SlotRange)
 		}
