@@ -103,7 +103,7 @@ func (l lossList) checkRestoredRecords(history *verify.History, recoveredAt veri
 			id := verify.RecordID(retry.Batch*recordIDsPerBatch + ordinal)
 			outcome, relations := outcomes[id], getContext(history, id)
 			// The rule that keeps a record may have followed the erasure.
-			mayBeLinked := hasErasedRecord[relations.Trace] && (isShared[relations.Trace] || relations.HasDriver || history.SubjectsPerAlias > 0)
+			mayBeLinked := hasErasedRecord[relations.Trace] && (isShared[relations.Trace] || relations.HasDriver || history.MayUseAddedAlias(id))
 			// An arrival time has whole seconds.
 			mayBeErased := relations.Trace != 0 && (mayBeLinked || retry.RejectedCount > 0 || history.LinksLostBefore > 0 ||
 				retry.End-outcome.SentAt+time.Second >= history.LinkHorizon/12)

@@ -77,6 +77,10 @@ func (u unnoticedRollback) mayForgetAnswer(history *verify.History, answer, atte
 		}
 		isRetriedEarly = isRetriedEarly || other.End > stoppedAt+maxAnswerDelay && other.Start < resentAt && !other.IsReplayed && other.Status != http.StatusConflict
 	}
+	// An early attempt that was stored makes each later one a replay or a conflict.
+	if attempt.Start >= resentAt && attempt.Position != "" && !attempt.IsReplayed {
+		isRetriedEarly = false
+	}
 	isOfLostHistory := firstAnsweredAt >= copiedAt && answer.End <= stoppedAt+maxAnswerDelay
 	return isOfLostHistory && attempt.End > stoppedAt+maxAnswerDelay && (isRetriedEarly || firstAnsweredAt > stoppedAt-commitStoreDelay)
 }

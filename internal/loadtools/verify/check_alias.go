@@ -25,9 +25,14 @@ func (f *subjectFacts) addRuleChange(change *Operation) {
 	}
 }
 
+// MayUseAddedAlias reports whether record id names its value of SubjectKey, if it has one, under an alias that the run adds.
+func (h *History) MayUseAddedAlias(id RecordID) bool {
+	return h.SubjectsPerAlias != 0 && getSubjectVariant(id) == addedAliasVariant
+}
+
 // findSpelling returns the alias under which record id names a subject, if it uses one.
 func (c *checker) findSpelling(id RecordID, subjectIndex int) (alias subjectFacts, found bool) {
-	if c.history.SubjectsPerAlias == 0 || getSubjectVariant(id) != addedAliasVariant || getSubjectKey(subjectIndex) != SubjectKey {
+	if !c.history.MayUseAddedAlias(id) || getSubjectKey(subjectIndex) != SubjectKey {
 		return alias, false
 	}
 	return getFacts(c.aliases, subjectIndex/c.history.SubjectsPerAlias), true
