@@ -42,3 +42,24 @@ A changed fault test must be as strict as before. This independent check read ev
 | Link expiry beside ready exports | Yes, and `exports-beside-retention` compares it with a model. |
 | A changed retry answer after a diverged log resends a batch | Yes. Retries after the resend must get the first answer, except those of the last 100 ms before the restore. |
 | Records of a late link | Yes |
+
+## The review after 36f4ac4
+
+Two further independent checks read that table and the tests that the fixes of links had changed. Neither ran mutations.
+
+| Check | Verdict |
+|---|---|
+| Drop counts and time buckets; late links in `verify` and the spill test; the test change of 15dc230 | As strict as the promise. `tombline-load services` was not read again. |
+| `TestExpiredRecordKeepsItsLinkUnderALaterAlias`, `TestOwnerOfARoundBeforeARuleChangeKeepsItsSharedTrace` | Stricter: expected failures became assertions. |
+| `loseDerivedLink`, `linked-record-outlives-naming-record*`, `TestTraceOfTheFirstReleaseIsSharedOnlyWithASecondPerson` | As strict |
+| Retry answers after a resend | **Wider than the manual, and narrowed.** Any failed early attempt excused every later answer. A retry after the resend that is stored as a new batch is no longer excused for that reason. A changed replay still is, even if the early attempt reached no node. |
+| Restored records | **Wider, and narrowed.** Any alias in the run excused every record of a trace with an erased one. Now only a record that may use an alias is excused, still also if its rule preceded the erasure. |
+
+With both narrower rules, the slow simulation, 200 new seeds and 20 seeds of each of 8 scenarios of rollbacks and losses passed. Nobody but their author has read them, or the new marker flag that `TestMarkersAreNoValues` expects, and no mutation has shown that they fail.
+
+These still excuse more than the manual:
+
+- After any damaged range, `LinksLostBefore` excuses all earlier links, and the restoration of every record with a trace ID.
+- If the answer of `recover` is lost, the disks are not audited, so duplicates and overcounting receipts are excused without that evidence.
+- `LedgerLoss.KeptUntil` excuses every later 404, even if a current controller survives. Only the test of 1839574 checks that case.
+- `expireLinksAmongFaults` can pass without an expired link row while an export is ready.
