@@ -119,6 +119,8 @@ func (i injector) retryAfterSnapshotOfDeposedLeader(fullPathPart string) {
 	combineEnds([]func(){restoreSpace, seed.holdDown(stopKill), startStorage, restorePower})()
 	i.attestDisks(description, lost, removedDisks)
 	i.recoverPartitions(2)
+	// The new replicas must have the same idempotency records.
+	time.AfterFunc(20*time.Second, seed.holdDown(stopKill))
 	for number := range 2 * batchCount {
 		series.sendBatch(number)
 	}

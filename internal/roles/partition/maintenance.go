@@ -163,8 +163,8 @@ func (r *replica) advanceSpill(copier *segmentCopier) (hasBuilt bool, err error)
 // every storage replica holds (I4), if that is due.
 func (r *replica) truncateLog() error {
 	raftStatus, spillThrough := r.group.Status(), r.spill.Status().Through
-	maxIndex := raftStatus.Applied
-	if raftStatus.LogBytes < maxRetainedLogBytes {
+	maxIndex, hasReplacedEntries := raftStatus.Applied, r.hasReplacedEntries()
+	if raftStatus.LogBytes < maxRetainedLogBytes && !hasReplacedEntries {
 		maxIndex = min(maxIndex, raftStatus.MinActiveMatch)
 	}
 
@@ -182,7 +182,7 @@ func (r *replica) truncateLog() error {
 	// The entry that states why the records are safe may follow the cut.
 	target.state.Durable = r.state.Durable
 	hasErasure := target.state.Erased != r.checkpoint.Erased
-	isDue := hasErasure || raftStatus.LogBytes > checkpointLogBytes || time.Since(r.boundaries[0].appliedAt) > checkpointInterval
+	isDue := hasErasure || hasReplacedEntries || raftStatus.LogBytes > checkpointLogBytes || time.Since(r.boundaries[0].appliedAt) > checkpointInterval
 	r.mutex.Unlock()
 	if !isDue && !r.host.Disk.IsLow() {
 		return nil

@@ -20,6 +20,14 @@ func (r *replica) isReplacedLocked() bool {
 	return r.state.RecoveryCount < r.recoveryCount && r.replacedOffsets.Contains(r.state.Offset)
 }
 
+// hasReplacedEntries reports whether the log still has such entries. A new replica must not
+// start from them, because it would take their records in place of the copied ones.
+func (r *replica) hasReplacedEntries() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.checkpoint.RecoveryCount < r.recoveryCount && r.replacedOffsets.After < r.replacedOffsets.Through
+}
+
 // deleteRecordsWithoutRows must precede every write of the table. The log supplies its own records again.
 func (r *replica) deleteRecordsWithoutRows() error {
 	r.mutex.Lock()

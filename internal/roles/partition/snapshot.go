@@ -21,6 +21,9 @@ type tableRequest struct {
 var tableMethod = transport.NewStreamMethod[tableRequest]("partition.table")
 
 func (r *replica) sendTable(selection idempotency.Selection, destination io.Writer) error {
+	if r.hasReplacedEntries() {
+		return status.Errorf(status.Unavailable, "the recovered log of partition %d is not truncated yet", r.partition)
+	}
 	through, err := r.writeTable()
 	if err != nil {
 		return err
