@@ -45,17 +45,19 @@ A changed fault test must be as strict as before. This independent check read ev
 
 ## The review after 36f4ac4
 
-Two further independent checks read that table and the tests that the fixes of links had changed. Neither ran mutations.
+Further independent checks read that table and the tests that the fixes of links had changed.
 
 | Check | Verdict |
 |---|---|
 | Drop counts and time buckets; late links in `verify` and the spill test; the test change of 15dc230 | As strict as the promise. `tombline-load services` was not read again. |
 | `TestExpiredRecordKeepsItsLinkUnderALaterAlias`, `TestOwnerOfARoundBeforeARuleChangeKeepsItsSharedTrace` | Stricter: expected failures became assertions. |
 | `loseDerivedLink`, `linked-record-outlives-naming-record*`, `TestTraceOfTheFirstReleaseIsSharedOnlyWithASecondPerson` | As strict |
+| `TestMarkersAreNoValues`, `TestPendingMarkerLinksTheVariantsOfLaterErasures` | As strict, with the new flag of a merged marker |
+| `TestRowWithAVariantGoesWithAnErasureOfItsStemAndAnotherOwner` | **Weaker.** It became an expected failure when its fix was undone. It also lost two unrelated assertions, which are restored. |
 | Retry answers after a resend | **Wider than the manual, and narrowed.** Any failed early attempt excused every later answer. A retry after the resend that is stored as a new batch is no longer excused for that reason. A changed replay still is, even if the early attempt reached no node. |
 | Restored records | **Wider, and narrowed.** Any alias in the run excused every record of a trace with an erased one. Now only a record that may use an alias is excused, still also if its rule preceded the erasure. |
 
-With both narrower rules, the slow simulation, 200 new seeds and 20 seeds of each of 8 scenarios of rollbacks and losses passed. Nobody but their author has read them, or the new marker flag that `TestMarkersAreNoValues` expects, and no mutation has shown that they fail.
+With both narrower rules, the slow simulation, 200 new seeds and 20 seeds of each of 8 scenarios of rollbacks and losses passed. Nobody but their author has read them, and no mutation has shown that they fail.
 
 These still excuse more than the manual:
 

@@ -37,7 +37,8 @@ func TestRowWithAVariantKeepsTheOwnerOfItsStem(t *testing.T) {
 	}
 }
 
-func TestRowWithAVariantGoesWithAnErasureOfItsStemAndAnotherOwner(t *testing.T) {
+// countRowsAfterErasure exports user_48213007 in the trace of an address, and erases that address with erasedID.
+func countRowsAfterErasure(t *testing.T, erasedID string) int {
 	env := platform.NewSystemEnv()
 	env.FS = vfs.NewMem()
 	set, err := tombstone.Open(env, "/tombstones", [32]byte{1})
@@ -48,13 +49,24 @@ func TestRowWithAVariantGoesWithAnErasureOfItsStemAndAnotherOwner(t *testing.T) 
 	var namings []record.Naming
 	require.NoError(t, matcher.FillNamings(&record.Batch{Rows: rows}, &namings, math.MaxInt))
 	removeUnlinkedOwners(matcher, rows, namings)
-	digest, err := matcher.DigestSubject("user.id", "48213007")
+	var downloaded fingerprintList
+	if downloaded.addRows(rows); slices.Contains(downloaded.compact(), 7) {
+		t.Error("a download records the address, expected only the owners that are certainly linked")
+	}
+	digest, err := matcher.DigestSubject("user.id", erasedID)
 	require.NoError(t, err)
 	require.NoError(t, set.Apply(tombstone.Delta{Through: 1, Tombstones: []tombstone.Tombstone{{Sequence: 1, Digest: address.Digest}, {Sequence: 1, Digest: digest}}}))
 	kept, _, err := new(heldExport).removeErasedRows(rows, set.View())
 	require.NoError(t, err)
+	return len(kept)
+}
+
+func TestRowWithAVariantGoesWithAnErasureOfItsStemAndAnotherOwner(t *testing.T) {
+	if rowCount := countRowsAfterErasure(t, "55500001"); rowCount != 1 {
+		t.Errorf("the erasure of the address and another ID keeps %d rows, expected 1", rowCount)
+	}
 	var violation error
-	if len(kept) > 0 {
+	if countRowsAfterErasure(t, "48213007") > 0 {
 		violation = errors.New("the export keeps the row")
 	}
 	require.ExpectFailure(t, "an export keeps only the owner that is the stem of a variant", violation)

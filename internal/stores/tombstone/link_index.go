@@ -3,6 +3,7 @@ package tombstone
 import (
 	"slices"
 
+	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
@@ -15,11 +16,17 @@ type linkIndex struct {
 	unshared      []int
 	sharedByOwner map[record.Owner][]int
 	sharedByKey   map[record.KeyID][]int
+	// releasesByKeys has those with ReleasesOwner, by their SharedAccountKeys.
+	releasesByKeys map[link.AccountKeySet][]int
 }
 
 func newLinkIndex(links []Link) *linkIndex {
 	x := &linkIndex{sharedByOwner: make(map[record.Owner][]int, len(links)), sharedByKey: map[record.KeyID][]int{}}
+	x.releasesByKeys = map[link.AccountKeySet][]int{}
 	for index := range links {
+		if keys := links[index].SharedAccountKeys; links[index].ReleasesOwner && keys != 0 {
+			x.releasesByKeys[keys] = append(x.releasesByKeys[keys], index)
+		}
 		if owner := links[index].Owner; links[index].IsShared {
 			x.sharedByOwner[owner], x.sharedByKey[owner.Key] = append(x.sharedByOwner[owner], index), append(x.sharedByKey[owner.Key], index)
 		} else {
@@ -29,7 +36,8 @@ func newLinkIndex(links []Link) *linkIndex {
 	return x
 }
 
-// selectLinks returns, of links[start:end], the tombstones that are not shared, those of owners, and the last of each key.
+// selectLinks returns, of links[start:end], the tombstones that are not shared, those of owners,
+// the last of each key, and the first release of each set of account keys.
 func (x *linkIndex) selectLinks(links []Link, start, end int, owners []record.Owner) []Link {
 	sliceVisible := func(indexes []int) []int {
 		first, _ := slices.BinarySearch(indexes, start)
@@ -43,6 +51,11 @@ func (x *linkIndex) selectLinks(links []Link, start, end int, owners []record.Ow
 	for _, ofKey := range x.sharedByKey {
 		if visible := sliceVisible(ofKey); len(visible) > 0 {
 			indexes = append(indexes, visible[len(visible)-1])
+		}
+	}
+	for _, releases := range x.releasesByKeys {
+		if visible := sliceVisible(releases); len(visible) > 0 {
+			indexes = append(indexes, visible[0])
 		}
 	}
 	slices.Sort(indexes)

@@ -83,7 +83,7 @@ func (v *View) readEntry(reader *entryReader, entry *linkEntry, trace *record.Tr
 }
 
 // FindLinks returns the unexpired link tombstones of trace in ledger order. The caller must not modify them.
-// Beyond maxUnindexedLinkCount, it has only the newest of each key among those of a shared trace.
+// Beyond maxUnindexedLinkCount, it has only those of a shared trace that linkIndex.selectLinks returns.
 func (v *View) FindLinks(trace record.TraceDigest) ([]Link, error) {
 	return v.findOwnerLinks(trace, nil)
 }
