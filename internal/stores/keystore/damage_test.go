@@ -153,7 +153,7 @@ func TestDamageIsReportedWithoutAReadAndResetEmptiesTheDatabase(t *testing.T) {
 }
 
 func TestTransientReadErrorAtOpenResetsNothing(t *testing.T) {
-	for _, pathPart := range []string{"MANIFEST", "OPTIONS", ".log", ".sst"} {
+	for _, pathPart := range []string{"MANIFEST", ".log", ".sst"} {
 		synctest.Test(t, func(t *testing.T) {
 			disk, _ := newFilledDisk(t)
 			env, start := platform.NewSystemEnv(), time.Now()

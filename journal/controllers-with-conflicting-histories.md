@@ -1,0 +1,11 @@
+# Controllers with conflicting histories have no quorum
+
+**Found by** the independent check of the untested fixes (`resumed_controller`). **Open.**
+
+**Symptom.** A controller leader was paused. A second controller was restored from a snapshot, unwitnessed, and committed with the lagging third. After the first resumed, there was no quorum for the 45 s observed, in 1 of 3 runs. In the other two, the first exited and named its lost requests, as intended.
+
+**Cause**, from the logs. The resumed controller [ignores a contradicting leader for 5 s](resumed-leader-stops-partition.md). Its heartbeat meanwhile makes the controllers adopt what the nodes hold, which restarts the restored one. At that start it witnesses the rollback, so the restored one is quarantined and stops voting. The other two have committed different entries, and rightly refuse each other's votes.
+
+**No fix was tried.** The exit of the resumed controller would leave one voter of three. A quarantined directory would have to keep voting, although it has forgotten votes and entries, or the witness would have to stay silent while it doubts its own log. `--recover-controllers` is the remedy for a lost quorum, and was not run in this state.
+
+**Test.** `TestControllersKeepAQuorumIfTheRestoredOneRestartsBesideTheLostHistory` is the expected failure. It reaches that state by restarts.
