@@ -6,4 +6,4 @@
 
 The ninth value replaces all values of a link row by one marker. Counting the stored records again cannot tell this trace from a job of which all other riders have been erased, dropped or expired, and that job would lose its summaries. `TestTraceThatAnEarlierMatcherHasSharedIsCountedAgain` is the expected failure; it has the merge of the owners, and not the upgrade.
 
-**Data of unreleased builds.** Version 3 of the matcher serves all builds since 7554404, so replacing one of those starts no scan. The check kept 11 records with forms that 36f4ac4 had not indexed, and a rerun with a rule change before the erasure kept the same. The upgrade from 7554404 removed them all.
+**Data of unreleased builds.** Version 3 of the matcher serves all builds since 7554404, so replacing one of those starts no scan. The check kept 11 records with forms that 36f4ac4 had not indexed, and a rerun with a rule change before the erasure kept the same. The upgrade from 7554404 removed them all. `TestErasureFindsAFormThatAnUnreleasedMatcherMissed` is the expected failure.

@@ -73,6 +73,7 @@ var relatedCases = []struct{ name, records, row, expected string }{
 		`{"user.id": "a#"}`, "p# unknown, q# unknown, r# unknown, s# unknown"},
 	{"driver in other notations", `{"user.id": "a#", "device.id": "p#", "telemetry": "{\"driver\":\"d#\"}"} {"user.id": "a#", "device.id": "q#", "is_driver": "true"} ` +
 		`{"user.id": "a#", "device.id": "r#", "exception.stacktrace": "Traceback:\n  File a.py\nValueError: driver d# is offline"}`, `{"user.id": "a#"}`, "p# unknown, q# unknown, r# unknown"},
+	{"flag about a driver", `{"user.id": "a#", "device.id": "p#", "has_driver": true} {"device.id": "p#", "driver_arrived": true}`, `{"user.id": "a#"}`, "p# none"},
 	{"database driver", `{"user.id": "a#", "device.id": "p#", "is_driver": false, "process.command_line": "-Ddriver=org.h2.Driver -cp /m2/driver/4.1/a.jar", ` +
 		`"exception.stacktrace": "Error\n at org.h2.Driver.connect(Driver.java:59)"}`, `{"user.id": "a#"}`, "p# none"},
 	{"named type of Go", `{"user.id": "a#", "device.id": "unhandled: (main.DeviceID) p#"}`, `{"user.id": "a#"}`, "p# none"},

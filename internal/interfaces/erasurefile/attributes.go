@@ -53,6 +53,8 @@ type pathMeaning struct {
 	isDirect bool
 	// isOtherParty is set for an identifier of a second person, such as driver.id, even if that is no subject key.
 	isOtherParty bool
+	// isRoleFlag is set for a path such as is_driver, unlike driver_arrived.
+	isRoleFlag bool
 	// hasPersonWord is set if the path has one of personWords.
 	hasPersonWord bool
 	// isAccountKey is set if key is one of which a person usually has one value, such as user.email and unlike device.id.
@@ -127,6 +129,7 @@ func (r *attributeReader) getMeaning(attribute attributePath) pathMeaning {
 	key, prefix, _ := r.matcher.ResolveAttributeKey(attribute.path, attribute.isElement)
 	words := subject.SplitKeyWords(attribute.path)
 	meaning := pathMeaning{key: key, hasPersonWord: containsAnyWord(words, personWords), isAccountKey: isAccountKey(key)}
+	meaning.isRoleFlag = len(words) > 1 && words[len(words)-2] == "is" && slices.Contains(roleWords, words[len(words)-1])
 	meaning.isStackTrace = slices.Contains(words, "stacktrace")
 	meaning.describesProgram = meaning.isStackTrace || containsAnyWord(words[:min(len(words), 1)], programNamespaces)
 	meaning.isOtherParty = key != "" && slices.Contains(r.otherPartyKeys, key) ||
@@ -156,8 +159,8 @@ func (r *attributeReader) readIdentifiers(row *record.Row) *recordIdentifiers {
 	addOtherParty := func(attribute attributePath, value record.Value) {
 		switch meaning := r.getMeaning(attribute); {
 		case meaning.isOtherParty:
-			if text := formatScalar(value); value.Kind == record.BoolValue && value.Bool() || strings.EqualFold(text, "true") {
-				result.otherPartyValues = append(result.otherPartyValues, "") // A flag such as is_driver.
+			if text := formatScalar(value); meaning.isRoleFlag && (value.Kind == record.BoolValue && value.Bool() || strings.EqualFold(text, "true")) {
+				result.otherPartyValues = append(result.otherPartyValues, "")
 			} else if text != "" && subject.ClassifyValue([]byte(text), subject.SyntaxWhole) != subject.ClassNone {
 				result.otherPartyValues = append(result.otherPartyValues, text)
 			}

@@ -96,8 +96,9 @@ func TestNineProbableRidersMakeATraceShared(t *testing.T) {
 	for format, expected := range map[string]bool{
 		"Sending receipt for user: {'id': %d}": true, "UPDATE torvik_users SET a = 5 WHERE id = %d": true, "limit of api/user:%d": true, "User{Model:{ID:%d}}": false,
 		"UPDATE wallet_users SET a = 5 WHERE id = %d": true, "Query result for user: [ { id: %d, age: 7 } ]": true, "Sent receipt for user: {id: %d, name: 'Ada'}": true,
-		"Sending receipt for user: {id: %d, age: 7}": true, `Loaded trip for user: {"id":%d,"fare":12}`: false,
-		"Sending receipts for users: [{'id': %d}]": true, "Found trips for user: [{'id': %d}, {'id': 7}]": false, "Booked ride for user: Trip(id=%d)": false, "WHERE user_id > %d": false,
+		"Sending receipt for user: {id: %d, age: 7}": true, `Sent receipt for user: {"id":%d,"locale":"en"}`: true,
+		"Sending receipts for users: [{'id': %d}]": true, "Renewed subscription for user: Subscriber(id=%d, plan=pro)": true,
+		"Found trips for user: [{'id': %d}, {'id': 7}]": false, "Result for user: [ { id: %d }, false ]": true, "Booked ride for user: Trip(id=%d)": false, "WHERE user_id > %d": false,
 	} {
 		var owners []record.Owner
 		for index := range link.MaxValueCount + 1 {
@@ -120,6 +121,7 @@ func TestObjectWithItsOwnUserIDIsNoUser(t *testing.T) {
 	expectMatches(t, "77", map[bool][]any{true: rows})
 	expectMatches(t, "4821300", map[bool][]any{false: rows, true: {
 		"User{Model:{ID:4821300} Trips:[{Model:{ID:7} UserID:77}]}", "User{Model:{ID:4821300} UserID:ada}", "User(super=Base(id=4821300)) userId=77", "Sent mail for user: {ID:4821300 UserID:0}",
+		"Sent mail for user: {ID:4821300 Link:/join?userId=77}", "Sent mail for user: {id=4821300, note=invited by userId=77}", "Sent mail for user: {id=4821300, bio=hi... userId: 77",
 		"Sent mail for user: #<Employee id: 4821300> userId=77", `Sent mail for user: {"id":4821300,"note":"invited by userId=77"}`, "Sent mail for user: {ID:4821300 ReferrerUserID:77}",
 	}})
 }

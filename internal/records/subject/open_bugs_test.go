@@ -76,7 +76,9 @@ func TestRiderInAKeyWithTheFormOfAnImageIsCertain(t *testing.T) {
 // journal/job-of-probable-riders.md shows that no count of values tells these traces apart.
 func TestTraceWithNineAmbiguousIDs(t *testing.T) {
 	matcher := newMatcher(t)
-	for format, isJob := range map[string]bool{`Loaded beacon for user: {"id":%d}`: false, "Loaded patron for user: Patron(id=%d)": true} {
+	for format, isJob := range map[string]bool{
+		`Loaded trip for user: {"id":%d}`: false, "Found trips for user: [{'id': %d}]": false, "Loaded patron for user: Patron(id=%d)": true, "User{Model:{ID:%d}}": true,
+	} {
 		var owners []record.Owner
 		for index := range link.MaxValueCount + 1 {
 			owners = link.MergeOwners(owners, matcher.AppendNamedSubjects(nil, &record.Row{Signal: record.Logs, Body: encodeValue(fmt.Sprintf(format, 4821300+index))}))

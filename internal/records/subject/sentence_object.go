@@ -25,7 +25,6 @@ var (
 	credentialNouns = strings.Fields("session token")
 	// creationVerbs have a new object, and so one with a new ID.
 	creationVerbs = strings.Fields("create created creating added adding generated issued scheduled booked placed started sent opened filed submitted uploaded posted")
-	personFields  = strings.Fields("name email phone")
 	// agentSuffixes end most English nouns for people.
 	agentSuffixes = strings.Fields("er or ee ant ent ist ian")
 )
@@ -53,7 +52,7 @@ func (r *reader) enterSentenceObject(ownerStart, valueStart int) bool {
 	isCollection := text[valueStart] == '[' && strings.HasSuffix(noun, "s")
 	isCreated := (noun == head || noun == typeWords[len(typeWords)-1]) && slices.ContainsFunc(words, func(word string) bool { return slices.Contains(creationVerbs, word) })
 	objectRank := rankProbable
-	if !hasFoldedPrefixAt(text, ownerStart+len(r.source.words[0]), "s") && r.isLikelyResult(words, valueStart, opening) {
+	if !hasFoldedPrefixAt(text, ownerStart+len(r.source.words[0]), "s") && r.isObjectList(valueStart, opening) {
 		objectRank = rankUncertain // Many results for one user do not make a job.
 	}
 	switch {
@@ -80,19 +79,15 @@ func (r *reader) enterSentenceObject(ownerStart, valueStart int) bool {
 	return true
 }
 
-// isLikelyResult reports whether the value at valueStart, whose first object opens at opening, is a list of several
-// objects, or has further fields but none of a person after a finished action on an entity. words is from listPrecedingWords.
-func (r reader) isLikelyResult(words []string, valueStart, opening int) bool {
-	r.layer = &layer{text: r.text[:min(len(r.text), opening+MaxTextValueBytes)], depths: r.depths}
-	end := r.skipGroup(opening)
-	if r.text[valueStart] == '[' && getByte(r.text, skipSpace(r.text, end)) != ']' && opening > valueStart && end < len(r.text) {
-		return true
-	}
-	if len(words) == 0 || !isEntityNoun(words[0]) || slices.ContainsFunc(words[1:], func(word string) bool { return strings.HasSuffix(word, "ing") }) {
+// isObjectList reports whether the value at valueStart, whose first object opens at opening, is a list with a second object.
+func (r reader) isObjectList(valueStart, opening int) bool {
+	if r.text[valueStart] != '[' || opening == valueStart {
 		return false
 	}
-	fields := strings.ToLower(string(r.text[opening:end]))
-	return strings.Count(fields, ":")+strings.Count(fields, "=") > 1 && !slices.ContainsFunc(personFields, func(name string) bool { return strings.Contains(fields, name) })
+	r.layer = &layer{text: r.text[:min(len(r.text), opening+MaxTextValueBytes)], depths: r.depths}
+	rest := r.text[min(r.skipGroup(opening), len(r.text)):]
+	index := bytes.IndexAny(rest, "]({<[")
+	return index >= 0 && rest[index] != ']'
 }
 
 // findObjectType returns the words of the type of the first object with fields from offset on, without its
@@ -166,11 +161,11 @@ func (r reader) hasSubjectField(offset int) bool {
 		opening = '<'
 	}
 	var isFound, hasNumericID, isInBase bool
-	depth := 1
+	start, depth := offset+1, 1
 	for offset++; offset < len(text) && depth > 0 && r.consumeLookahead(1); {
 		name, valueStart := findLabel(text, offset)
 		switch {
-		case valueStart >= 0:
+		case valueStart >= 0 && startsObjectField(text[:valueStart], start, offset):
 			isInBase, offset = findBaseValue(text, offset) >= 0, valueStart
 			if hasClass(text, valueStart, classQuote) {
 				valueStart++
@@ -193,4 +188,12 @@ func (r reader) hasSubjectField(offset int) bool {
 		}
 	}
 	return isFound && !hasNumericID
+}
+
+// startsObjectField reports whether the label in text[offset:] is a field of the object whose content begins at start, and no
+// part of a value: it follows a comma or a bracket, or a space if it has the form of Go, "Name:7", or a colon and no comma before it.
+func startsObjectField(text []byte, start, offset int) bool {
+	before := bytes.TrimSpace(text[max(start, offset-MaxTextValueBytes):offset])
+	return len(before) == 0 || strings.IndexByte(",([{", before[len(before)-1]) >= 0 ||
+		text[offset-1] == ' ' && getByte(text, skipName(text, offset)) == ':' && (text[len(text)-1] == ':' || bytes.IndexByte(before, ',') < 0)
 }

@@ -28,10 +28,15 @@ func TestErasureFindsAResourceAfterOnesThatOnlyTheMergeAdmits(t *testing.T) {
 
 // shifted_tokens.seg is the merged segment from a writer with the defect of release 7554404.
 func openShiftedTokens(t *testing.T, f *fixture) {
-	content, err := os.ReadFile("testdata/shifted_tokens.seg")
+	reopenWithSegment(t, f, "testdata/shifted_tokens.seg")
+}
+
+// reopenWithSegment overwrites the only segment of f with the file at path.
+func reopenWithSegment(t *testing.T, f *fixture, path string) {
+	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	f.fs = f.fs.CrashClone(vfs.CrashCloneCfg{})
-	file, err := f.fs.OpenReadWrite(listSegmentPaths(t, f.fs)[0], vfs.WriteCategoryUnspecified)
+	file, err := f.fs.Create(listSegmentPaths(t, f.fs)[0], vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	_, err = file.WriteAt(content, 0)
 	require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
