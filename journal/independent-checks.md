@@ -20,7 +20,6 @@ The checker was changed after six histories. Two had errors in its model of drop
 
 ## Untried leads
 
-- In one simulation with a stale controller survivor and lost shards, 2 records were missing after `recover` that the checks did not excuse. Presumably the survivor still had them in the run of a failed round, which no recovery uses.
 - `exempt_keys` that the survivor of the controllers has missed, [before their adoption](recovery-forgets-protecting-rules.md).
 - `inspect` once called an export part of a running node damaged, without a fault.
 - `ResetIfSlow` resets a whole HTTP/2 connection. `fetchTopRows` may undercount shared resources.
