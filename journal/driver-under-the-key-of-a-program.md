@@ -10,7 +10,7 @@
 
 **Second attempt.** The next check (`related_erases_second_person`) found that Python has the message in the last line, and that `"true"`, `{"driver":"d-7"}` and JSON as an array of bytes were missed. All count now.
 
-**Third attempt.** `driver_arrived=true` then kept the rider's own phone out of `--include-related` (`driver_flag_keeps_own_device`). Only a flag such as `is_driver` counts now. The fifth case of that script still fails: `{"driver":"sqlite3"}` has the form of a driver's ID, and doubt is `unknown`, which the command prints.
+**Third attempt.** `driver_arrived=true` then kept the rider's own phone out of `--include-related` (`driver_flag_keeps_own_device`). Only a flag such as `is_driver` counts now. The fifth case of that script still fails: `{"driver":"sqlite3"}` has the form of a driver's ID, and doubt is `unknown`, which the command prints. Skipping a word with one final digit was rejected, because it would erase the phone of driver `ola2`. `TestDatabaseDriverWithADigitIsNoPerson` is the expected failure.
 
 **Cost.** More identifiers are `unknown`, and the search reads class paths.
 

@@ -99,6 +99,7 @@ func TestNineProbableRidersMakeATraceShared(t *testing.T) {
 		"Sending receipt for user: {id: %d, age: 7}": true, `Sent receipt for user: {"id":%d,"locale":"en"}`: true,
 		"Sending receipts for users: [{'id': %d}]": true, "Renewed subscription for user: Subscriber(id=%d, plan=pro)": true,
 		"Found trips for user: [{'id': %d}, {'id': 7}]": false, "Result for user: [ { id: %d }, false ]": true, "Booked ride for user: Trip(id=%d)": false, "WHERE user_id > %d": false,
+		"Result for user: [ { id: %d }, [] ]": true, "Result for user: [{id=%d}... (truncated)": true, "Result for user: [{id: %d}, 'ok (cached)']": true,
 	} {
 		var owners []record.Owner
 		for index := range link.MaxValueCount + 1 {
@@ -118,9 +119,11 @@ func TestObjectWithItsOwnUserIDIsNoUser(t *testing.T) {
 		"Created trip for user: &{Model:{ID:4821300 CreatedAt:2027-01-09 12:00:00 +0000 UTC} UserID:77 Fare:12}", "Created trip for user: {ID:4821300 Note: UserID:77}",
 		"TeamUser(super=BaseEntity(id=4821300), teamId=3, userId=77)", "TripUser {\n  dataValues: { id: 4821300, userId: 77 },\n  isNewRecord: false\n}",
 	}
+	rows = append(rows, "Loaded trip for user: <Record id=4821300 user_id=77>", "Loaded trip for user: {id=4821300; userId=77}")
 	expectMatches(t, "77", map[bool][]any{true: rows})
 	expectMatches(t, "4821300", map[bool][]any{false: rows, true: {
 		"User{Model:{ID:4821300} Trips:[{Model:{ID:7} UserID:77}]}", "User{Model:{ID:4821300} UserID:ada}", "User(super=Base(id=4821300)) userId=77", "Sent mail for user: {ID:4821300 UserID:0}",
+		"Loaded subscriber for user: <Subscriber user_id='ada' id=4821300>", "Sent mail for user: <Record user_id=None id=4821300>", "Sent mail for user: {userId=ada; id=4821300}",
 		"Sent mail for user: {ID:4821300 Link:/join?userId=77}", "Sent mail for user: {id=4821300, note=invited by userId=77}", "Sent mail for user: {id=4821300, bio=hi... userId: 77",
 		"Sent mail for user: #<Employee id: 4821300> userId=77", `Sent mail for user: {"id":4821300,"note":"invited by userId=77"}`, "Sent mail for user: {ID:4821300 ReferrerUserID:77}",
 	}})

@@ -55,13 +55,15 @@ func TestShortIDBeforeGroupsOfThreeDigits(t *testing.T) {
 func TestObjectWithAnUnlistedNoun(t *testing.T) {
 	matcher := newMatcher(t)
 	for _, verb := range []string{"Loaded", "Created"} {
-		personMatches := isErasedFromText(t, matcher, "user.id", "48213007", verb+" patron for user: Patron(id=48213007)")
-		entityMatches := isErasedFromText(t, matcher, "user.id", "48213007", verb+" beacon for user: Beacon(id=48213007)")
-		var violation error
-		if !personMatches || entityMatches {
-			violation = fmt.Errorf("after %q, the match of the patron is %t and that of the beacon %t, expected true and false", verb, personMatches, entityMatches)
-		}
-		require.ExpectFailure(t, "an unlisted noun does not tell whose object follows a sentence", violation)
+		t.Run(verb, func(t *testing.T) {
+			personMatches := isErasedFromText(t, matcher, "user.id", "48213007", verb+" patron for user: Patron(id=48213007)")
+			entityMatches := isErasedFromText(t, matcher, "user.id", "48213007", verb+" beacon for user: Beacon(id=48213007)")
+			var violation error
+			if !personMatches || entityMatches {
+				violation = fmt.Errorf("after %q, the match of the patron is %t and that of the beacon %t, expected true and false", verb, personMatches, entityMatches)
+			}
+			require.ExpectFailure(t, "an unlisted noun does not tell whose object follows a sentence", violation)
+		})
 	}
 }
 
@@ -79,15 +81,17 @@ func TestTraceWithNineAmbiguousIDs(t *testing.T) {
 	for format, isJob := range map[string]bool{
 		`Loaded trip for user: {"id":%d}`: false, "Found trips for user: [{'id': %d}]": false, "Loaded patron for user: Patron(id=%d)": true, "User{Model:{ID:%d}}": true,
 	} {
-		var owners []record.Owner
-		for index := range link.MaxValueCount + 1 {
-			owners = link.MergeOwners(owners, matcher.AppendNamedSubjects(nil, &record.Row{Signal: record.Logs, Body: encodeValue(fmt.Sprintf(format, 4821300+index))}))
-		}
-		var violation error
-		if actual := matcher.KeyGroups().IsShared(owners, link.PersonKey); actual != isJob {
-			violation = fmt.Errorf("IsShared with nine values in %q = %t, expected %t", format, actual, isJob)
-		}
-		require.ExpectFailure(t, "nine ambiguous IDs do not tell a job from the trace of one rider", violation)
+		t.Run(format, func(t *testing.T) {
+			var owners []record.Owner
+			for index := range link.MaxValueCount + 1 {
+				owners = link.MergeOwners(owners, matcher.AppendNamedSubjects(nil, &record.Row{Signal: record.Logs, Body: encodeValue(fmt.Sprintf(format, 4821300+index))}))
+			}
+			var violation error
+			if actual := matcher.KeyGroups().IsShared(owners, link.PersonKey); actual != isJob {
+				violation = fmt.Errorf("IsShared with nine values in %q = %t, expected %t", format, actual, isJob)
+			}
+			require.ExpectFailure(t, "nine ambiguous IDs do not tell a job from the trace of one rider", violation)
+		})
 	}
 }
 

@@ -85,9 +85,12 @@ func (r reader) isObjectList(valueStart, opening int) bool {
 		return false
 	}
 	r.layer = &layer{text: r.text[:min(len(r.text), opening+MaxTextValueBytes)], depths: r.depths}
-	rest := r.text[min(r.skipGroup(opening), len(r.text)):]
-	index := bytes.IndexAny(rest, "]({<[")
-	return index >= 0 && rest[index] != ']'
+	separator := skipSpace(r.text, min(r.skipGroup(opening), len(r.text)))
+	if getByte(r.text, separator) == ',' {
+		separator = skipSpace(r.text, separator+1)
+	}
+	_, secondOpening := r.findObjectType(separator)
+	return secondOpening >= 0 && bytes.ContainsAny(r.text[secondOpening:min(r.skipGroup(secondOpening), len(r.text))], ":=")
 }
 
 // findObjectType returns the words of the type of the first object with fields from offset on, without its
@@ -165,13 +168,14 @@ func (r reader) hasSubjectField(offset int) bool {
 	for offset++; offset < len(text) && depth > 0 && r.consumeLookahead(1); {
 		name, valueStart := findLabel(text, offset)
 		switch {
-		case valueStart >= 0 && startsObjectField(text[:valueStart], start, offset):
+		case valueStart >= 0:
+			isField := startsObjectField(text[:valueStart], start, offset)
 			isInBase, offset = findBaseValue(text, offset) >= 0, valueStart
 			if hasClass(text, valueStart, classQuote) {
 				valueStart++
 			}
 			isNumeric := getByte(text, valueStart)-'1' < 9 && skipDigits(text, valueStart) == skipName(text, valueStart)
-			if wordCount, end := matchWords(name, 0, words); wordCount == len(words) && end == len(name) {
+			if wordCount, end := matchWords(name, 0, words); isField && wordCount == len(words) && end == len(name) {
 				if isFound = true; isNumeric {
 					return true
 				}
@@ -190,10 +194,18 @@ func (r reader) hasSubjectField(offset int) bool {
 	return isFound && !hasNumericID
 }
 
-// startsObjectField reports whether the label in text[offset:] is a field of the object whose content begins at start, and no
-// part of a value: it follows a comma or a bracket, or a space if it has the form of Go, "Name:7", or a colon and no comma before it.
+// startsObjectField reports whether the label in text[offset:] is a field of the object whose content begins at start, and no part of a value.
 func startsObjectField(text []byte, start, offset int) bool {
 	before := bytes.TrimSpace(text[max(start, offset-MaxTextValueBytes):offset])
-	return len(before) == 0 || strings.IndexByte(",([{", before[len(before)-1]) >= 0 ||
-		text[offset-1] == ' ' && getByte(text, skipName(text, offset)) == ':' && (text[len(text)-1] == ':' || bytes.IndexByte(before, ',') < 0)
+	switch {
+	case len(before) == 0 || strings.IndexByte(",([{", before[len(before)-1]) >= 0:
+		return true
+	case strings.IndexByte(" \t\n", text[offset-1]) < 0:
+		return false
+	case getByte(text, skipName(text, offset)) == ':':
+		// Go prints "Name:7" without commas, even if a value has one.
+		return text[len(text)-1] == ':' || bytes.IndexByte(before, ',') < 0
+	}
+	// In "id=7 user_id=8", the label directly follows another pair.
+	return !bytes.ContainsAny(before, ",:") && bytes.IndexByte(before[bytes.LastIndexAny(before, " \t\n")+1:], '=') >= 0
 }
