@@ -10,8 +10,10 @@
 
 **Fix.** When the seed opens, it deletes the records beyond its checkpoint, its spill and storage. Its log then supplies its own again, except where the copied spill replaces their rows. Both scripts now hold.
 
-New followers still replayed those replaced entries, and lacked the copied records: 2 of 3 seeds counted 20 of 16 records under another leader. Such a seed therefore truncates its log before it supplies a snapshot.
+New followers still replayed those replaced entries, and lacked the copied records: 2 of 3 seeds counted 20 of 16 records under another leader. Such a seed therefore truncates its log before it supplies a snapshot. A [restart of the seed](restart-of-a-seed.md) needed another fix.
 
 **Cost.** One write at that start.
 
 **Tests.** `retry-after-a-snapshot-without-its-spill` failed in 4 of 4 seeds before any fix, and `deposed-seed-without-the-spill-of-a-snapshot` with the first. `deposed-seed-with-the-spill-of-a-snapshot` fails in 4 of 4 without the exception for the copied spill. `retry-after-a-snapshot-without-its-log` requires no duplicate there.
+
+For the truncation we made both `deposed-seed` scenarios kill the seed before the retries. The independent check of the changes found that this weakened one: without the deletion it failed in 2 of 12 seeds, down from 8 of 8. They run without the kill again (4 of 4), and the `killed-seed` scenarios run with it.

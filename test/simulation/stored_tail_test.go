@@ -3,6 +3,9 @@ package simulation
 import (
 	"context"
 	"net/http"
+	"path"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -94,9 +97,21 @@ func (i injector) retryAfterInterruptedSnapshot(fullPathPart string) {
 	i.requireCount(newSeriesCount(), seriesBatchCount)
 }
 
+// seedFault is what happens to a seed between its recovery and the retries.
+type seedFault int
+
+const (
+	// seedFaultNone lets the table of the seed answer the retries.
+	seedFaultNone seedFault = iota
+	// seedFaultKill makes a new replica answer them.
+	seedFaultKill
+	// seedFaultRestart restarts the seed after it has built its spill, and before it has written its table.
+	seedFaultRestart
+)
+
 // retryAfterSnapshotOfDeposedLeader is retryAfterInterruptedSnapshot for a seed with uncommitted batches. Its
 // successor has stored other batches at their offsets, and then the retries of half of them.
-func (i injector) retryAfterSnapshotOfDeposedLeader(fullPathPart string) {
+func (i injector) retryAfterSnapshotOfDeposedLeader(fullPathPart string, fault seedFault) {
 	const batchCount = 8
 	i.sleep(8 * time.Second)
 	description, series := i.waitUntilRepaired(), i.newBatchSeries()
@@ -116,11 +131,19 @@ func (i injector) retryAfterSnapshotOfDeposedLeader(fullPathPart string) {
 	endIsolation()
 	i.sleep(8 * time.Second)
 	restorePower, removedDisks := i.removeDisks(lost)
-	combineEnds([]func(){restoreSpace, seed.holdDown(stopKill), startStorage, restorePower})()
+	combineEnds([]func(){restoreSpace, seed.holdDown(stopKill), startStorage})()
+	if fault != seedFaultRestart {
+		restorePower()
+	}
 	i.attestDisks(description, lost, removedDisks)
+	if fault == seedFaultRestart {
+		i.recoverAndRestartSeed(seed)
+		restorePower()
+	}
 	i.recoverPartitions(2)
-	// The new replicas must have the same idempotency records.
-	time.AfterFunc(20*time.Second, seed.holdDown(stopKill))
+	if fault == seedFaultKill {
+		time.AfterFunc(20*time.Second, seed.holdDown(stopKill))
+	}
 	for number := range 2 * batchCount {
 		series.sendBatch(number)
 	}
@@ -162,15 +185,47 @@ func (i injector) stopStorageAfterLogRecovery() {
 	combineEnds(append(reconnects, restorePower))()
 	i.attestDisks(description, collectors[1:], removedDisks)
 	reconnectStorage := i.blockLink(storage[0].name, collectors[0].name)
-	i.retryUntilSuccess("the recovery", func(ctx context.Context, c *client.Client) error {
-		_, err := i.recoverPartition(ctx, c, 0)
-		return err
-	})
+	i.recoverFirstPartition()
 	start := storage[1].holdDown(stopKill)
 	reconnectStorage()
 	i.requireCount(newSeriesCount(), 1)
 	start()
 	i.recoverPartitions(2)
+}
+
+// recoverFirstPartition recovers partition 0 without waiting for its repair.
+func (i injector) recoverFirstPartition() {
+	i.retryUntilSuccess("the recovery", func(ctx context.Context, c *client.Client) error {
+		_, err := i.recoverPartition(ctx, c, 0)
+		return err
+	})
+}
+
+// recoverAndRestartSeed recovers partition 0, and restarts seed, whose table has no space from its next spill segment until then.
+func (i injector) recoverAndRestartSeed(seed *machine) {
+	countSegments := func() (count int) {
+		seed.stateMutex.Lock()
+		defer seed.stateMutex.Unlock()
+		// A missing directory has no segment.
+		replicas, _ := seed.disk.List(path.Join(dataDirectory, datadir.Log))
+		for _, replica := range replicas {
+			names, _ := seed.disk.List(path.Join(dataDirectory, datadir.Log, replica, "spill"))
+			count += len(slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".seg") }))
+		}
+		return count
+	}
+	oldCount := countSegments()
+	var recovery sync.WaitGroup
+	recovery.Go(i.recoverFirstPartition)
+	for deadline := time.Now().Add(30 * time.Second); countSegments() <= oldCount && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	restoreSpace := setFault(seed, &seed.faults.fullPathPart, getDirectoryPath(datadir.Idempotency))
+	i.sleep(4 * time.Second)
+	start := seed.holdDown(stopKill)
+	restoreSpace()
+	start()
+	recovery.Wait()
 }
 
 func init() {
@@ -179,8 +234,11 @@ func init() {
 		"stopped-storage-after-log-recovery":           injector.stopStorageAfterLogRecovery,
 		"retry-after-a-snapshot-without-its-spill":     func(i injector) { i.retryAfterInterruptedSnapshot("/spill/") },
 		"retry-after-a-snapshot-without-its-log":       func(i injector) { i.retryAfterInterruptedSnapshot("/wal/") },
-		"deposed-seed-without-the-spill-of-a-snapshot": func(i injector) { i.retryAfterSnapshotOfDeposedLeader("/spill/") },
-		"deposed-seed-with-the-spill-of-a-snapshot":    func(i injector) { i.retryAfterSnapshotOfDeposedLeader("/wal/") },
+		"deposed-seed-without-the-spill-of-a-snapshot": func(i injector) { i.retryAfterSnapshotOfDeposedLeader("/spill/", seedFaultNone) },
+		"deposed-seed-with-the-spill-of-a-snapshot":    func(i injector) { i.retryAfterSnapshotOfDeposedLeader("/wal/", seedFaultNone) },
+		"killed-seed-without-the-spill-of-a-snapshot":  func(i injector) { i.retryAfterSnapshotOfDeposedLeader("/spill/", seedFaultKill) },
+		"killed-seed-with-the-spill-of-a-snapshot":     func(i injector) { i.retryAfterSnapshotOfDeposedLeader("/wal/", seedFaultKill) },
+		"restart-of-a-seed-before-its-table-write":     func(i injector) { i.retryAfterSnapshotOfDeposedLeader("/spill/", seedFaultRestart) },
 		"retry-after-log-recovery":                     injector.retryAfterLogRecovery,
 		"retry-of-an-overwritten-batch-of-seed":        injector.retryOverwrittenBatchOfSeed,
 	} {

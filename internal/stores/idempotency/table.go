@@ -73,7 +73,7 @@ func (t *Table) MarkBootstrapped() error {
 	return t.database.CommitIfSpace(batch)
 }
 
-// ReadThrough returns the highest log offset given to Write or RaiseThrough. It outlasts expiry.
+// ReadThrough returns the highest log offset given to Write or RaiseThrough. It outlasts expiry, but not DeleteRecords.
 func (t *Table) ReadThrough() (uint64, error) {
 	value, err := t.get(t.appendKey(nil, keyThrough))
 	if len(value) != 8 {

@@ -1,8 +1,12 @@
 package idempotency
 
-import "slices"
+import (
+	"encoding/binary"
+	"slices"
+)
 
-// DeleteRecords durably deletes the records with a log offset in (after, through]. Drop totals stay.
+// DeleteRecords durably deletes the records with a log offset in (after, through], and lowers
+// the result of ReadThrough to after. Drop totals stay. It must precede RunIndexer.
 func (t *Table) DeleteRecords(after, through uint64) error {
 	t.writeLock.AcquireUninterruptibly()
 	defer t.writeLock.Release()
@@ -23,8 +27,26 @@ func (t *Table) DeleteRecords(after, through uint64) error {
 		}
 		return nil
 	})
-	if err != nil || batch.Empty() {
+	if err != nil {
 		return err
 	}
-	return t.database.CommitIfSpace(batch)
+	storedThrough, err := t.ReadThrough()
+	if err != nil {
+		return err
+	}
+	if !batch.Empty() || after < storedThrough && storedThrough <= through {
+		_ = batch.Set(t.appendKey(nil, keyThrough), binary.BigEndian.AppendUint64(nil, min(storedThrough, after)), nil)
+		if err := t.database.CommitIfSpace(batch); err != nil {
+			return err
+		}
+	}
+	return t.deleteInvalidRuns()
+}
+
+// deleteInvalidRuns deletes the runs that cover more than ReadThrough. After the next
+// write they would count as valid, although they lack the entries of its records.
+func (t *Table) deleteInvalidRuns() error {
+	m := &indexer{Table: NewTable(t.database, t.epoch)}
+	defer m.closeRuns()
+	return m.openRuns()
 }
