@@ -13,6 +13,10 @@ Models that wrote none of the code ran these on real processes, with checkers of
 | Clients | 79e4873 | 18,129 appends to a `Buffer` with 354 kills, 511 gateway batches, 85 identifier lists | Delivery, Parquet, filing, the console and receipts |
 | Operator's tools | 79e4873 | Both upgrades with crashes, 7 cases of damage, 4 histories of backups and restores | Records, tombstones and receipts. One history lost a tombstone when all nodes were killed just after its 202 and the only controller was restored. That no other node had it yet is presumed |
 | Recorded histories, and both upgrades under load | 05aba98, and 3201f53 for two histories and the upgrades | 14 histories, 1.7 million records, 2,760 erasures, 305 faults | As in the first row, with aliases under load. Both with a partial loss **failed** to progress in time: retries got 503 until 57 and 96 s after the last fault |
+| Recorded histories and queries | 36f4ac4 to afa4bf8 | 23 histories, 2.1 million records, 5,331 erasures, 889 faults; 7,091 queries against a model | As in the first row. Two **failed** to progress in time at a load average of 300; that the load was the cause is unproven |
+| Clients | 36f4ac4 | 6,545 batches of Java and .NET HTTP clients, the SDK and log bridges of Go, 420 receipts, 101 downloads | Retries, matching, receipts, exports and the console |
+| Operator's tools | 36f4ac4 | Both upgrades, 65 cases of damage, drains, replacements, backups and recoveries | Records, tombstones, receipts and the consistency of the manual |
+| The triggers of 28 earlier fixes | 36f4ac4 | 27 ran, most of them once | Four bugs beside them. 00a0b6f held in one of two runs; the other had a load average near 300 |
 
 The histories had kills, pauses, cuts, power loss, full and frozen disks, damaged files, `recover`, drains and added partitions, with protobuf and gRPC, and erasures by session and address. No erased rider returned, and no record was lost beyond what `recover` reported.
 
@@ -27,6 +31,13 @@ The checker was changed after six histories. Two had errors in its model of drop
 - No history has had clock jumps, or more than 61,000 records/s.
 - `exempt_keys` of the configuration before erasures that are filed again after a restore.
 - The expiry of outcomes and of shared traces; link deposits with full disks; restoration under load; the Java, Go and .NET agents.
-- No independent check has run the triggers of 261b4f1, baf830c, 9251bf7, a433695, 00a0b6f, e72fa37, 7e72daa, cde35da, eaa0750, 30bc044, e01e2ad, c0ba636, ebd0fe5, 635b914, d22ea14, c077ea2, c08026c, 06d0083, f40f7e9, d452231, 72bffce, 8cba61b, 74240ae, 5dd21da, 381589c, 553a083, 994610a and 028e187.
+- No independent check has run the trigger of c0ba636, a locator run above 1 GiB, or the repair and the import of 2b0014a.
+- Once, an erasure that was accepted just before the loss of the controllers answered 404 after their recovery, although a current voter had survived. `CopyNewestState` copies only applied entries.
+- A replacement log that dies just after its promotion may cost the quorum. Once, a follower within its disk reserve got no snapshot.
+- `recover` with the holder of an `overwritten` file as its seed discards that file.
+- Lost retained links may make a shared trace count as unshared. A release of owners may expire while a node is down.
+- Seen once: a dry run omits affixed IDs from `linked_count`, and a linked record stays if the ID has two affixes or ends a list of 21.
+- After an upgrade, a retry gets 400 if its only record is now invalid.
+- A login name in `enduser.id` beside a numeric `user.id`; a changed `link_horizon`; the renewal of certificates.
 
 [The review of changed checks](review-of-changed-checks.md#checks-that-were-relaxed-before-7554404) compares those of the simulation with the manual.

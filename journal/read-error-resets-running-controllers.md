@@ -14,4 +14,4 @@
 
 **Tests.** `TestReadErrorOfAnOpenDatabaseIsDamageOnlyIfItLasts`. `TestReadErrorsOfOverAMinuteResetNothing` is the expected failure, on one database.
 
-**Cost.** A bad sector blocks its reader, and a shutdown, for a minute before the repair starts.
+**Cost.** A bad sector blocks its reader, and a shutdown, for a minute before the repair starts. On the controller leader, which does not step down meanwhile, that stopped all reads and erasure requests for 41 to 57 s in an independent check. The fix stays, because the bug discarded the ledger.

@@ -54,6 +54,10 @@ Further independent checks read that table and the tests that the fixes of links
 | `loseDerivedLink`, `linked-record-outlives-naming-record*`, `TestTraceOfTheFirstReleaseIsSharedOnlyWithASecondPerson` | As strict |
 | `TestMarkersAreNoValues`, `TestPendingMarkerLinksTheVariantsOfLaterErasures` | As strict, with the new flag of a merged marker |
 | `TestRowWithAVariantGoesWithAnErasureOfItsStemAndAnotherOwner` | **Weaker.** It became an expected failure when its fix was undone. It also lost two unrelated assertions, which are restored. |
+| `TestTombstoneCheckMakesNoRPC` | Slightly weaker, and accepted: three methods that no batch calls have an allowance, and [no round runs](round-inside-a-call-count.md). |
+| `erasure-across-a-restart-before-a-resend` | **Weaker** at b889c21, where it skipped its fault without a file. 230c7b6 restored it. |
+| `TestNineProbableRidersMakeATraceShared`, and the test of table names | **Weaker** at f27010e. The two changed cases of the first are expected failures now. `payment_users` became `group_users`, because the former now counts as probable. |
+| Tests of equal log lines, resends, restorations and resumed leaders | As strict or stricter |
 | Retry answers after a resend | **Wider than the manual, and narrowed.** Any failed early attempt excused every later answer. A retry after the resend that is stored as a new batch is no longer excused for that reason. A changed replay still is, even if the early attempt reached no node. |
 | Restored records | **Wider, and narrowed.** Any alias in the run excused every record of a trace with an erased one. Now only a record that may use an alias is excused, still also if its rule preceded the erasure. |
 

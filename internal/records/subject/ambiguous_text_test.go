@@ -124,6 +124,7 @@ func TestObjectWithItsOwnUserIDIsNoUser(t *testing.T) {
 	expectMatches(t, "4821300", map[bool][]any{false: rows, true: {
 		"User{Model:{ID:4821300} Trips:[{Model:{ID:7} UserID:77}]}", "User{Model:{ID:4821300} UserID:ada}", "User(super=Base(id=4821300)) userId=77", "Sent mail for user: {ID:4821300 UserID:0}",
 		"Loaded subscriber for user: <Subscriber user_id='ada' id=4821300>", "Sent mail for user: <Record user_id=None id=4821300>", "Sent mail for user: {userId=ada; id=4821300}",
+		"Sent mail for user: { id: 4821300n, userId: null }", "Sent mail for user: {id=Some(4821300), userId=None}", "Sent mail for user: {id=4821300.0, userId=ada}",
 		"Sent mail for user: {ID:4821300 Link:/join?userId=77}", "Sent mail for user: {id=4821300, note=invited by userId=77}", "Sent mail for user: {id=4821300, bio=hi... userId: 77",
 		"Sent mail for user: #<Employee id: 4821300> userId=77", `Sent mail for user: {"id":4821300,"note":"invited by userId=77"}`, "Sent mail for user: {ID:4821300 ReferrerUserID:77}",
 	}})

@@ -75,11 +75,20 @@ func TestRiderInAKeyWithTheFormOfAnImageIsCertain(t *testing.T) {
 	require.ExpectFailure(t, "a rider in a key with the form of an image does not keep a linked record", violation)
 }
 
+func TestUnquotedValueWithTheFormOfAFieldHidesNoRider(t *testing.T) {
+	var violation error
+	if !isErasedFromText(t, newMatcher(t), "user.id", "48213007", "Sent mail for user: {id=48213007, note=thanks, userId=8}") {
+		violation = errors.New("the rider whose note is \"thanks, userId=8\" stays")
+	}
+	require.ExpectFailure(t, "text in an unquoted value counts as a field of its object", violation)
+}
+
 // journal/job-of-probable-riders.md shows that no count of values tells these traces apart.
 func TestTraceWithNineAmbiguousIDs(t *testing.T) {
 	matcher := newMatcher(t)
 	for format, isJob := range map[string]bool{
 		`Loaded trip for user: {"id":%d}`: false, "Found trips for user: [{'id': %d}]": false, "Loaded patron for user: Patron(id=%d)": true, "User{Model:{ID:%d}}": true,
+		"Result for user: [ {id: %d}, {count: 1} ]": true,
 	} {
 		t.Run(format, func(t *testing.T) {
 			var owners []record.Owner

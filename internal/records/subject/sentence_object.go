@@ -2,6 +2,7 @@ package subject
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -180,7 +181,7 @@ func (r reader) hasSubjectField(offset int) bool {
 					return true
 				}
 			}
-			hasNumericID = hasNumericID || isNumeric && wordSet(words[len(words)-1:]).contains(name)
+			hasNumericID = hasNumericID || wordSet(words[len(words)-1:]).contains(name) && (isNumeric || isWrappedNumber(text[valueStart:]))
 		case closesGroup(text, offset, opening):
 			depth, offset = depth-1, offset+1
 		case opensGroup(text, offset) && isInBase:
@@ -208,4 +209,12 @@ func startsObjectField(text []byte, start, offset int) bool {
 	}
 	// In "id=7 user_id=8", the label directly follows another pair.
 	return !bytes.ContainsAny(before, ",:") && bytes.IndexByte(before[bytes.LastIndexAny(before, " \t\n")+1:], '=') >= 0
+}
+
+var wrappedNumber = regexp.MustCompile(`^(?:[\w.]+[(\[])*['"]?[1-9]\d*[nL]?(?:[^\w-]|$)`)
+
+// isWrappedNumber reports whether text starts with a number that has a wrapper or a suffix, as Some(7), 7n and 7.0 do.
+func isWrappedNumber(text []byte) bool {
+	const maxValueBytes = 64
+	return wrappedNumber.Match(text[:min(len(text), maxValueBytes)])
 }
