@@ -90,8 +90,11 @@ func openVersion2Data(t *testing.T, directory string, manifest *fixtureManifest,
 	}
 	erasureID := fileErasure(t, entry, linkedRider)
 	waitUntilErased(t, entry, erasureID)
-	// The span names a session too, so its download counts as unchecked.
-	listed := getVerifiedReceipt(t, entry, erasureID, manifest.ReceiptKey).UncheckedExports
+	receipt, lateID := getVerifiedReceipt(t, entry, erasureID, manifest.ReceiptKey), manifest.Version2.LateExportID
+	if !slices.Contains(uncheckedExportIDs, lateID) && (len(receipt.DownloadedExports) != 1 || receipt.DownloadedExports[0].ExportID != lateID) {
+		t.Errorf("the receipt lists the downloads %+v, expected that of export %s", receipt.DownloadedExports, lateID)
+	}
+	listed := receipt.UncheckedExports
 	if !slices.EqualFunc(listed, uncheckedExportIDs, func(download client.DownloadedExport, id string) bool { return download.ExportID == id }) {
 		t.Errorf("the receipt lists the unchecked downloads %+v, expected those of the exports %q", listed, uncheckedExportIDs)
 	}

@@ -48,7 +48,7 @@ func TestVersion3FixtureOpensWithItsData(t *testing.T) {
 	t.Parallel()
 	directory, manifest := version3Fixture.extractFiles(t)
 	expectVersion3Files(t, directory)
-	opened := openVersion2Data(t, directory, manifest, manifest.Version2.LateExportID)
+	opened := openVersion2Data(t, directory, manifest)
 	entry := opened.Nodes[0]
 
 	actual := version3Manifest{ForkedErasureID: fileErasure(t, entry, forkedRider), PairErasureID: fileSubjects(t, entry, erasedPair[1], erasedPair[0])}
@@ -94,7 +94,7 @@ func expectVersion3Files(t *testing.T, directory string) {
 	for pattern, texts := range map[string][]string{
 		"n*/identity.generation": {"TLGEN\x00\x00\x03"}, "n*/downloads/*": {"TXD1"}, fixtureBackupName: {`"head_digest":"h-`},
 		"n*/exports/*/manifest*": {`"matcher_version":3`, `"read_sequence"`}, "n*/tombstones/journal": {`"rematch_version"`},
-		"n*/control/wal/*": {"erasure.append_barrier"},
+		"n*/control/wal/*": {"erasure.append_barrier"}, "n*/storage/*/outcomes-*": {"TOUT"},
 	} {
 		expectTexts(pattern, bytes.Join(readFiles(t, directory, pattern), nil), texts...)
 	}

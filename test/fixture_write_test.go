@@ -127,8 +127,14 @@ func fillFixtureCluster(t *testing.T, cluster *harness.Cluster) *fixtureManifest
 	manifest.Version2.PatchedRiderCount = pauseDuringScrub(t, entry, storage[0])
 	sendStage("spilled")
 	manifest.BlockedErasureID = fileErasure(t, entry, blockedRider)
-	// Each collector has then built and scrubbed its spill, and truncated its log.
-	waitUntilBlockedOnlyBy(t, entry, manifest.BlockedErasureID, storage)
+	// Each collector has then built its spill. After a rule change, a spill acknowledges only after the discovery.
+	harness.WaitUntil(t, "every log is truncated", func() error {
+		blockers := getErasure(t, entry, manifest.BlockedErasureID).Blockers
+		if slices.ContainsFunc(blockers, func(blocker client.Blocker) bool { return blocker.Consumer == "log_replica" }) {
+			return fmt.Errorf("blockers = %+v", blockers)
+		}
+		return nil
+	})
 	waitForSpill(t, collectors, func(smallest, _ int64) bool { return smallest > 0 })
 	sendStage("logged")
 	sendGzipBatch(t, entry)
