@@ -1,0 +1,15 @@
+# A count includes restored records twice
+
+**Found by** the independent check `restored_rows_counted_twice`. It is a regression of [restoration](retry-of-a-partly-lost-batch.md), and is **open**.
+
+**Symptom.** A page was damaged in both copies of a shard, `recover` gave it up, and its batches were retried. For 0.4 to 2 s, a count returned 2,284 for 2,000 records. The final search had no duplicate.
+
+**Cause.** `recover` accepts the damage of one holder, which rewrites its segment. The other copies the result at its next retry, up to 3 s later. Meanwhile a restoration reads the rewritten copy and stores the missing records, and a count that needs no damaged page still finds them in the other copy. That the storage replicas of a partition can do the same is inferred from the code.
+
+**A failed attempt.** A holder refused queries of a shard if `AcceptedDamage` had changed since its first report of damage there, and lacked some of that damage. On three processes, no count was too high any more. But in the third trial, a second damaged segment was found just after `recover`. Counts then failed for the remaining 15 s of the trial, where the unchanged code answered. By the code, both holders refused until the next `recover`. That is worse than the bug, and breaks the guarantee that a damaged page stops no query that does not read it. A holder with a stale layout also still counted the rows.
+
+**Not built.** Refusing every count of a damaged segment breaks the same guarantee. A restoration that waits until every copy is repaired would not, but it has to ask every holder.
+
+**Test.** `TestUnrepairedCopyCountsNoDiscardedRows` is the expected failure. It shows the different counts of the two copies, without a restoration.
+
+**Cost.** None: the product is unchanged.
