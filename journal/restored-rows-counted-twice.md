@@ -6,7 +6,9 @@
 
 **Cause.** `recover` accepts the damage of one holder, which rewrites its segment. The other copies the result at its next retry, up to 3 s later. Meanwhile a restoration reads the rewritten copy and stores the missing records, and a count that needs no damaged page still finds them in the other copy. That the storage replicas of a partition can do the same is inferred from the code.
 
-**A failed attempt.** A holder refused queries of a shard if `AcceptedDamage` had changed since its first report of damage there, and lacked some of that damage. On three processes, no count was too high any more. But in the third trial, a second damaged segment was found just after `recover`. Counts then failed for the remaining 15 s of the trial, where the unchanged code answered. By the code, both holders refused until the next `recover`. That is worse than the bug, and breaks the guarantee that a damaged page stops no query that does not read it. A holder with a stale layout also still counted the rows.
+**A failed attempt.** A holder refused queries of a shard if `AcceptedDamage` had changed since its first report of damage there, and lacked some of that damage. On three processes, no count was too high any more. But in the third trial, a second damaged segment was found just after `recover`. Counts then failed for the remaining 15 s of the trial, where the unchanged code answered. By the code, both holders refused until the next `recover`. That is worse than the bug, and breaks the guarantee that a damaged page stops no query that does not read it.
+
+A second version compared with `AcceptedDamage` as of the first report of unaccepted damage. Its third trial had no failed count, but by the code both holders still refuse if they find damage just before a recovery that has not received their reports. A holder with a stale layout also still counted the rows. Neither version was kept.
 
 **Not built.** Refusing every count of a damaged segment breaks the same guarantee. A restoration that waits until every copy is repaired would not, but it has to ask every holder.
 
