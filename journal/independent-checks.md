@@ -17,6 +17,8 @@ Models that wrote none of the code ran these on real processes, with checkers of
 | Clients | 36f4ac4 | 6,545 batches of Java and .NET HTTP clients, the SDK and log bridges of Go, 420 receipts, 101 downloads | Retries, matching, receipts, exports and the console |
 | Operator's tools | 36f4ac4 | Both upgrades, 65 cases of damage, drains, replacements, backups and recoveries | Records, tombstones, receipts and the consistency of the manual |
 | The triggers of 28 earlier fixes | 36f4ac4 | 27 ran, most of them once | Four bugs beside them. 00a0b6f held in one of two runs; the other had a load average near 300 |
+| Recorded histories after the last fix | c7cbd92 | 15 histories, 1.8 million records, 2,934 erasures, 364 faults, 69 recoveries | Durability, retries and their answers, queries and counts, erasure of matching and linked records, late links, receipts, exports, recovery, drains and added partitions. One **failed** [to progress in time](restorations-waited-in-turn.md) |
+| Upgrades under load | c7cbd92 | Three from each release, 18,237 batches | Records, retry answers, tombstones, tokens and receipts |
 
 The histories had kills, pauses, cuts, power loss, full and frozen disks, damaged files, `recover`, drains and added partitions, with protobuf and gRPC, and erasures by session and address. No erased rider returned, and no record was lost beyond what `recover` reported.
 

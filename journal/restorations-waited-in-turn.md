@@ -10,7 +10,7 @@
 
 **Fix.** A restoration leaves the admission window, and any number wait together. Their memory is limited to a quarter of the budget, unless there is only one. That now includes the rows of a gzip body, which only its leader had counted. Four scans run at once. The first scan of a restoration waits for at most 1 s and the later ones without a timeout, so an overload discards no finished scans.
 
-**Result.** Before, a history had 929 failed requests more than 25 s after the last fault. Two with the fix had none, and no other violation.
+**Result.** Before, a history had 929 failed requests more than 25 s after the last fault. Two with the fix had none, and no other violation. A later one, at a load average of 55, had retries of 84 batches fail at the limit of 4 scans until 66 s after the last fault. That is open and was not repeated.
 
 **Tests.** `TestRestorationsWaitForTheDiscoveryOfLinksTogether`, `TestRestorationsStayWithinTheirShareOfTheBudgetAndTheirScanLimit`.
 

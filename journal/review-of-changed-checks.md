@@ -61,7 +61,7 @@ Further independent checks read that table and the tests that the fixes of links
 | Retry answers after a resend | **Wider than the manual, and narrowed.** Any failed early attempt excused every later answer. A retry after the resend that is stored as a new batch is no longer excused for that reason. A changed replay still is, even if the early attempt reached no node. |
 | Restored records | **Wider, and narrowed.** Any alias in the run excused every record of a trace with an erased one. Now only a record that may use an alias is excused, still also if its rule preceded the erasure. |
 
-With both narrower rules, the slow simulation, 200 new seeds and 20 seeds of each of 8 scenarios of rollbacks and losses passed. Nobody but their author has read them, and no mutation has shown that they fail.
+With both narrower rules, the slow simulation, 200 new seeds and 20 seeds of each of 8 scenarios of rollbacks and losses passed. An independent check found them stricter by reading. It also found that 895f0ca had weakened `deposed-seed-without-the-spill-of-a-snapshot`, which c2b3186 restored.
 
 These still excuse more than the manual:
 
