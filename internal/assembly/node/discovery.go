@@ -2,8 +2,8 @@ package node
 
 import (
 	"github.com/torvik/tombline/internal/roles/controller"
-	"github.com/torvik/tombline/internal/roles/discovery"
 	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/links/discovery"
 )
 
 func (n *node) newLinkConfig(registry *controller.Service) erasure.LinkConfig {

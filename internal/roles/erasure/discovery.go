@@ -15,7 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/clusterclock"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/controller"
-	"github.com/torvik/tombline/internal/roles/discovery"
+	"github.com/torvik/tombline/internal/roles/links/discovery"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -49,8 +49,8 @@ const (
 type LinkFinder interface {
 	FindLinks(ctx context.Context, request discovery.Request) (discovery.Cursor, error)
 	FindSubjects(ctx context.Context, request discovery.SubjectRequest) (map[uint64][]record.Owner, error)
-	SettleMarkers(ctx context.Context, request discovery.MarkerRequest) error
-	ReleaseOwners(ctx context.Context, request discovery.Request, subjects []byte) error
+	ResolveMarkers(ctx context.Context, request discovery.MarkerRequest) error
+	InvalidateOwners(ctx context.Context, request discovery.Request, subjects []byte) error
 	GetUnreadThrough() (arrival time.Duration, mayHaveUnreadRows bool)
 }
 

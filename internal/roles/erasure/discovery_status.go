@@ -10,7 +10,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/control"
-	"github.com/torvik/tombline/internal/roles/discovery"
+	"github.com/torvik/tombline/internal/roles/links/discovery"
 )
 
 const (

@@ -20,8 +20,8 @@ import (
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/controller"
-	"github.com/torvik/tombline/internal/roles/discovery"
 	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/links/discovery"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -98,7 +98,7 @@ func (f *fakeFinder) FindSubjects(_ context.Context, request discovery.SubjectRe
 	return subjectsByHash, err
 }
 
-func (f *fakeFinder) ReleaseOwners(context.Context, discovery.Request, []byte) error { return nil }
+func (f *fakeFinder) InvalidateOwners(context.Context, discovery.Request, []byte) error { return nil }
 
 func (f *fakeFinder) GetUnreadThrough() (arrival time.Duration, mayHaveUnreadRows bool) {
 	f.update(func() { arrival = f.unreadThrough })

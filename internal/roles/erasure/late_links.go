@@ -16,7 +16,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
-	"github.com/torvik/tombline/internal/roles/discovery"
+	"github.com/torvik/tombline/internal/roles/links/discovery"
 )
 
 const (
@@ -168,7 +168,7 @@ func (s *Service) searchMarkers(ctx context.Context, rows []record.Row, limit *w
 	if err != nil {
 		return err
 	}
-	return s.links.Finder.SettleMarkers(ctx, discovery.MarkerRequest{
+	return s.links.Finder.ResolveMarkers(ctx, discovery.MarkerRequest{
 		Map: s.controller.Map(), Rows: rows, IsDerived: limit != nil, KeyGroups: groups, History: s.getHistory(),
 		Commit: func(ctx context.Context, found discovery.Findings) (uint64, error) {
 			return s.commitLateLinks(ctx, found, limit)

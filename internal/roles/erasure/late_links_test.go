@@ -10,12 +10,12 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/roles/discovery"
+	"github.com/torvik/tombline/internal/roles/links/discovery"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
-func (f *fakeFinder) SettleMarkers(ctx context.Context, request discovery.MarkerRequest) (err error) {
+func (f *fakeFinder) ResolveMarkers(ctx context.Context, request discovery.MarkerRequest) (err error) {
 	if f.update(func() { err = f.failure }); err != nil {
 		return err
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/transport"
-	"github.com/torvik/tombline/internal/roles/discovery"
+	"github.com/torvik/tombline/internal/roles/links/discovery"
 )
 
 var readLinkHistoryMethod = transport.NewMethod[linkHistoryRequest, discovery.HistoryExcerpt]("erasure.read_link_history")

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/torvik/tombline/internal/roles/discovery"
+	"github.com/torvik/tombline/internal/roles/links/discovery"
 )
 
 // releaseTimeout is the longest that a filing waits for the search of releaseOwners. Its subjects are readable meanwhile.
@@ -38,5 +38,5 @@ func (s *Service) releaseOwners(ctx context.Context, filings []filing) (err erro
 		return err
 	}
 	defer s.releaseSlots.Release()
-	return s.links.Finder.ReleaseOwners(ctx, request, subjects)
+	return s.links.Finder.InvalidateOwners(ctx, request, subjects)
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
-	"github.com/torvik/tombline/internal/roles/discovery"
+	"github.com/torvik/tombline/internal/roles/links/discovery"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -229,7 +229,7 @@ func (d *discoverer) settleRetainedLinks(ctx context.Context, request discovery.
 	if len(rows) == 0 {
 		return d.proposeRetainedDeletions(ctx, entries)
 	}
-	if err := d.links.Finder.SettleMarkers(ctx, discovery.MarkerRequest{
+	if err := d.links.Finder.ResolveMarkers(ctx, discovery.MarkerRequest{
 		Map: request.Map, Rows: rows, IsDerived: true, SkipsDownNodes: true, KeyGroups: request.KeyGroups, History: request.History,
 		Commit: func(ctx context.Context, found discovery.Findings) (uint64, error) {
 			_, err := request.Commit(ctx, found)

@@ -1,5 +1,5 @@
 package erasure
 
-import "github.com/torvik/tombline/internal/roles/discovery"
+import "github.com/torvik/tombline/internal/roles/links/discovery"
 
 func (s *Service) GetSharedTraces() discovery.SharedTraceStore { return sharedTraceStore{s} }

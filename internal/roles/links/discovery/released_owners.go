@@ -13,9 +13,9 @@ import (
 
 const digestBytes = len(record.SubjectDigest{})
 
-// ReleaseOwners commits a link tombstone with ReleasesOwner for each shared trace from before the rule change request.Through
+// InvalidateOwners commits a link tombstone with ReleasesOwner for each shared trace from before the rule change request.Through
 // that has an owner among subjects, a concatenation of digests that are not erased yet. It ignores request.After and request.Cursor.
-func (f *Finder) ReleaseOwners(ctx context.Context, request Request, subjects []byte) error {
+func (f *Finder) InvalidateOwners(ctx context.Context, request Request, subjects []byte) error {
 	pinned, commit := f.GetLayout(), request.Commit
 	if !f.mayStoreOutdatedRecords(pinned, request.History.OutdatedThrough) {
 		return nil

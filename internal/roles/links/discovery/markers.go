@@ -31,9 +31,9 @@ type MarkerRequest struct {
 	Commit    func(ctx context.Context, found Findings) (head uint64, err error)
 }
 
-// SettleMarkers commits a link tombstone for each trace and key of request. Every value that was
+// ResolveMarkers commits a link tombstone for each trace and key of request. Every value that was
 // acknowledged before the call counts towards a shared trace. A failure to read is a *SourceError.
-func (f *Finder) SettleMarkers(ctx context.Context, request MarkerRequest) error {
+func (f *Finder) ResolveMarkers(ctx context.Context, request MarkerRequest) error {
 	// With a Head of 0, no node waits for the link entries of the previous call.
 	p := &pass{Finder: f, Request: Request{Map: request.Map, KeyGroups: request.KeyGroups, History: request.History, Commit: request.Commit}, isOnLeader: true, isDerived: request.IsDerived}
 	p.needsAllNodes = request.IsDerived && !request.SkipsDownNodes
@@ -102,7 +102,7 @@ func (p *pass) settleFoundMarkers(ctx context.Context) error {
 	if p.foundMarkers = nil; len(rows) == 0 {
 		return nil
 	}
-	return p.SettleMarkers(ctx, MarkerRequest{Map: p.Map, Rows: rows, KeyGroups: p.KeyGroups, History: p.History, Commit: func(ctx context.Context, found Findings) (_ uint64, err error) {
+	return p.ResolveMarkers(ctx, MarkerRequest{Map: p.Map, Rows: rows, KeyGroups: p.KeyGroups, History: p.History, Commit: func(ctx context.Context, found Findings) (_ uint64, err error) {
 		p.Head, err = p.Commit(ctx, found)
 		return 0, err
 	}})

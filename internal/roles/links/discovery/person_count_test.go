@@ -42,7 +42,7 @@ func TestTraceOfTheFirstReleaseIsSharedOnlyWithASecondPerson(t *testing.T) {
 			marker := makeLinkRow(1, link.NewPendingMarker(link.PersonKey, 1))
 			marker.TraceID = view.Digester().DigestTrace(&traceID)
 			var links []tombstone.Link
-			require.NoError(t, c.finder.SettleMarkers(t.Context(), MarkerRequest{
+			require.NoError(t, c.finder.ResolveMarkers(t.Context(), MarkerRequest{
 				Map: c.Map(), Rows: []record.Row{marker}, IsDerived: true,
 				History: History{
 					OutdatedThrough: AnyArrival, UnlinkedBefore: math.MaxInt64,

@@ -49,7 +49,7 @@ func TestStoredOwnersCountTowardsASharedTrace(t *testing.T) {
 			retained := makeLinkRow(1, makeRider(1), link.NewPendingMarker(userKey, 1))
 			retained.TraceID = c.tombstones.View().Digester().DigestTrace(&summary.TraceID)
 			var links []tombstone.Link
-			require.NoError(t, c.finder.SettleMarkers(t.Context(), MarkerRequest{
+			require.NoError(t, c.finder.ResolveMarkers(t.Context(), MarkerRequest{
 				Map: c.Map(), Rows: []record.Row{retained}, IsDerived: true,
 				History: History{ListDigests: func(uint64) ([]record.SubjectDigest, error) { return []record.SubjectDigest{makeRider(1).Digest}, nil }},
 				Commit:  func(_ context.Context, found Findings) (uint64, error) { links = found.Links; return 0, nil },

@@ -23,7 +23,7 @@ func TestDerivedLinksOfOtherNodesCountTowardsASharedTrace(t *testing.T) {
 			return rows, failures[node]
 		}
 		settleMarker := func(isDerived bool) (links []tombstone.Link, err error) {
-			err = c.finder.SettleMarkers(t.Context(), MarkerRequest{
+			err = c.finder.ResolveMarkers(t.Context(), MarkerRequest{
 				Map: c.Map(), Rows: []record.Row{makeLinkRow(1, link.NewPendingMarker(userKey, 1))}, IsDerived: isDerived, History: History{OutdatedThrough: AnyArrival},
 				Commit: func(_ context.Context, found Findings) (uint64, error) { links = found.Links; return 0, nil },
 			})

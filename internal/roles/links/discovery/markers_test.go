@@ -24,7 +24,7 @@ func TestWrittenMarkersAreSettledFromShardsAndSpills(t *testing.T) {
 		// No storage replica has the ninth value of trace 2 yet.
 		c.cutSegment(0, []record.Row{makeLinkRow(2, makeRider(9))})
 		linksByTrace := map[int][]tombstone.Link{}
-		require.NoError(t, c.finder.SettleMarkers(t.Context(), MarkerRequest{
+		require.NoError(t, c.finder.ResolveMarkers(t.Context(), MarkerRequest{
 			Map: c.Map(), Rows: []record.Row{makeLinkRow(1, marker), makeLinkRow(2, marker), makeLinkRow(3, marker), makeLinkRow(1, marker)},
 			Commit: func(_ context.Context, found Findings) (uint64, error) {
 				for _, committed := range found.Links {
