@@ -9,7 +9,7 @@ import (
 
 func TestSharedMarkerAppliesToItsGroup(t *testing.T) {
 	const user, uncertainUser, customer, email, mail, device record.KeyID = 0, 1, 2, 3, 4, 5
-	groups := link.KeyGroups{uncertainUser: {ID: user, IsUncertain: true}, customer: {ID: user}, mail: {ID: email}}
+	groups := link.KeyGroups{uncertainUser: {ID: user, Level: link.Mention, IsUncounted: true}, customer: {ID: user}, mail: {ID: email}}
 	allKeys := []record.KeyID{user, uncertainUser, customer, email, mail, device}
 	for sharedKey, expectedOwnerCount := range map[record.KeyID]int{user: 0, customer: 0, uncertainUser: 5, mail: 4, device: 5} {
 		owners := []record.Owner{link.NewSharedMarker(sharedKey)}

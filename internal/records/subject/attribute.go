@@ -159,7 +159,7 @@ func (s *scanner) probeAttribute(key []byte, value record.Value) (hasProbedToken
 		case match == matchPlural && value.Kind == record.StringValue:
 			s.probeList(spelling, value.Bytes())
 		case match == matchOwner && value.Kind != record.MapValue && value.Kind != record.ArrayValue:
-			s.probeValue(spelling, value, rankMention)
+			s.probeValue(spelling, value, rankRecordOnly)
 		}
 	})
 	remainingProbes := s.remainingProbes
@@ -273,14 +273,14 @@ func (s *scanner) probeValue(spelling *pattern, value record.Value, valueRank ra
 			s.probeBinaryID(spelling, value.Bytes(), valueRank)
 		}
 		if value.Kind == record.BytesValue && !isText(value.Bytes()) {
-			valueRank = rankMention // They may encode the ID of the person of the trace.
+			valueRank = rankRecordOnly // They may encode the ID of the person of the trace.
 		} else if valueRank == rankInText {
 			// In an array the element after a key may be the next name of a list of columns.
 			if valueRank = limitRank(valueRank, bytes.TrimSpace(value.Bytes()), SyntaxUnquoted); mayBeFieldName(value.Bytes()) {
-				valueRank = max(valueRank, rankUncertain)
+				valueRank = max(valueRank, rankUncounted)
 			}
 		} else if endsInWrapper(value.Bytes()) && !bytes.Contains(value.Bytes(), []byte("%")) {
-			valueRank = max(valueRank, rankUncertain) // The ID is more likely within the wrapper.
+			valueRank = max(valueRank, rankUncounted) // The ID is more likely within the wrapper.
 		}
 		s.probe(spelling, value.Bytes(), valueRank)
 	case record.BoolValue, record.IntValue, record.DoubleValue:
@@ -294,7 +294,7 @@ func (s *scanner) probeValue(spelling *pattern, value record.Value, valueRank ra
 	case record.ArrayValue:
 		kind := classifyLookup(s.keyPrefix)
 		if kind == lookupOfMany || s.probeByteArray(spelling, decodeBytes(value), valueRank) {
-			valueRank = rankMention
+			valueRank = rankRecordOnly
 		}
 		value.ForEachElement(func(element record.Value) bool {
 			if kind == noLookup || element.Kind != record.MapValue {
@@ -304,7 +304,7 @@ func (s *scanner) probeValue(spelling *pattern, value record.Value, valueRank ra
 		})
 	case record.MapValue:
 		if classifyLookup(s.keyPrefix) != noLookup {
-			valueRank = rankMention
+			valueRank = rankRecordOnly
 		}
 		var long splitInteger
 		record.ForEachAttribute(value.Bytes(), func(label []byte, field record.Value) bool {

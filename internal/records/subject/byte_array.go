@@ -96,12 +96,12 @@ func FormatLoggedID(value record.Value) []byte {
 func (s *scanner) probeBinaryID(source *pattern, content []byte, valueRank rank) (isID bool) {
 	texts, isUUID := formatBinaryID(content)
 	if isID = texts != nil && !slices.IsSorted(content) && (isUUID || !isText(content)); !isID {
-		valueRank = rankMention
+		valueRank = rankRecordOnly
 	}
 	// Each text links, and only one counts as a person.
 	for _, text := range texts {
 		s.probe(source, text, valueRank)
-		valueRank = max(valueRank, rankUncertain)
+		valueRank = max(valueRank, rankUncounted)
 	}
 	return isID
 }
@@ -111,7 +111,7 @@ func (s *scanner) probeByteArray(source *pattern, content []byte, valueRank rank
 	if len(content) < minByteArrayLength || slices.IsSorted(content) || !json.Valid(content) {
 		return s.probeBinaryID(source, content, valueRank)
 	}
-	s.probe(source, bytes.Trim(content, `"`), max(valueRank, rankUncertain))
+	s.probe(source, bytes.Trim(content, `"`), max(valueRank, rankUncounted))
 	return true
 }
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -22,7 +23,7 @@ func convertToIntegers[Integer int8 | uint8](content []byte) (elements []any) {
 // listCertainDigests returns the digests of the certain values of body.
 func listCertainDigests(matcher *subject.Matcher, body any) (digests []record.SubjectDigest) {
 	for _, owner := range matcher.AppendNamedSubjects(nil, &record.Row{Signal: record.Logs, Body: encodeValue(body)}) {
-		if !matcher.KeyGroups().GetGroup(owner.Key).IsUncertain {
+		if matcher.KeyGroups().GetGroup(owner.Key).Level == link.Identity {
 			digests = append(digests, owner.Digest)
 		}
 	}

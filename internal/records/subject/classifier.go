@@ -237,8 +237,8 @@ func isSentence(value []byte) bool {
 
 // limitRank returns valueRank, or the best rank that the class of value allows if that is worse.
 func limitRank(valueRank rank, value []byte, syntax ValueSyntax) rank {
-	if valueRank >= rankMention {
+	if valueRank >= rankRecordOnly {
 		return valueRank
 	}
-	return max(valueRank, [...]rank{ClassNone: rankMention, ClassUncertain: rankUncertain, ClassCertain: rankAttribute}[ClassifyValue(value, syntax)])
+	return max(valueRank, [...]rank{ClassNone: rankRecordOnly, ClassUncertain: rankUncounted, ClassCertain: rankAttribute}[ClassifyValue(value, syntax)])
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
 )
@@ -12,7 +13,7 @@ import (
 // classifyBody returns the best class of the subjects that a log record with body names.
 func classifyBody(matcher *subject.Matcher, body any) (class subject.ValueClass) {
 	for _, owner := range matcher.AppendNamedSubjects(nil, &record.Row{Signal: record.Logs, Body: encodeValue(body)}) {
-		if class = max(class, subject.ClassUncertain); !matcher.KeyGroups().GetGroup(owner.Key).IsUncertain {
+		if class = max(class, subject.ClassUncertain); matcher.KeyGroups().GetGroup(owner.Key).Level == link.Identity {
 			class = subject.ClassCertain
 		}
 	}

@@ -32,7 +32,7 @@ func rankPrefixedValue(keyPrefix, value []byte) rank {
 	}
 	isFlag, isNumber := flagValues.contains(value), skipDigits(value, 0) == len(value)
 	if isNumber && aggregateWords.containsLastWord(bytes.TrimRight(keyPrefix, "._-")) || isIndex(value) && isFunctionName(keyPrefix) {
-		return rankUncertain
+		return rankUncounted
 	}
 	if !isFlag {
 		return rankAttribute
@@ -44,9 +44,9 @@ func rankPrefixedValue(keyPrefix, value []byte) rank {
 	switch {
 	case slices.Contains(prepositions, words[len(words)-1]):
 	case hasAnyOf(predicateWords):
-		return rankMention
+		return rankRecordOnly
 	case hasAnyOf(optionWords):
-		return rankUncertain
+		return rankUncounted
 	}
 	return rankAttribute
 }

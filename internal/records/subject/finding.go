@@ -11,7 +11,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 )
 
-// rank orders the subjects of a row. Those below rankMention are named, and the lowest is the clustering key.
+// rank orders the subjects of a row. Those below rankRecordOnly are named, and the lowest is the clustering key.
 type rank uint8
 
 const (
@@ -19,12 +19,15 @@ const (
 	rankInText    rank = 1
 	// rankOtherKey is added to the two above for a key other than the clustering key.
 	rankOtherKey rank = 2
-	// rankProbable is that of an ID that may be of another entity than a person. See link.KeyGroup.IsProbable.
-	rankProbable rank = 4
-	// rankUncertain is that of any other value of ClassUncertain.
-	rankUncertain      rank = 5
-	rankMention        rank = 6
-	rankInheritedToken rank = 7
+	// rankMention is that of a link.Mention. Those above are of a link.Identity.
+	rankMention rank = 4
+	// rankUncounted is that of a mention that keeps no record and does not count: an expression, a service account or a visitor.
+	rankUncounted rank = 5
+	// rankComparison is that of a mention that never links, as in user_id > 7.
+	rankComparison rank = 6
+	// rankRecordOnly is that of a match that only removes its record.
+	rankRecordOnly     rank = 7
+	rankInheritedToken rank = 8
 )
 
 // finding is one occurrence of a subject.
@@ -32,6 +35,8 @@ type finding struct {
 	digest   record.SubjectDigest
 	keyIndex uint16
 	rank     rank
+	// counter is the result of selectCounter for an identity.
+	counter uint8
 }
 
 // orderFindings sorts findings stably by rank, and keeps the first of each digest.
@@ -101,7 +106,7 @@ func appendAndCountSubjects(dst []record.SubjectDigest, row *record.Row, finding
 	for index := range findings {
 		dst = append(dst, findings[index].digest)
 		switch findings[index].rank {
-		case rankMention:
+		case rankRecordOnly:
 			row.MentionCount++
 		case rankInheritedToken:
 			row.InheritedTokenCount++
@@ -123,15 +128,15 @@ func (s *scanner) probe(source *pattern, value []byte, valueRank rank) {
 	}
 	if id := cutLoggerPrefix(value); len(id) > 0 && cutLoggerPrefix(id) == nil {
 		s.probe(source, id, valueRank)
-		valueRank = rankMention
+		valueRank = rankRecordOnly
 	}
 	if first := len(s.findings); s.decomposeValue(value) {
-		s.probeNormalized(source, normalizeValue(s.composed, &s.normalized), rankMention)
+		s.probeNormalized(source, normalizeValue(s.composed, &s.normalized), rankRecordOnly)
 		s.restrictToEarlierErasures(first)
 	}
 	if s.composeValue(value) {
 		s.probeNormalized(source, normalizeValue(s.composed, &s.normalized), valueRank)
-		valueRank = rankMention
+		valueRank = rankRecordOnly
 	}
 	s.probeNormalized(source, normalizeValue(value, &s.normalized), valueRank)
 }
@@ -160,29 +165,33 @@ func (s *scanner) probeNormalized(source *pattern, value []byte, valueRank rank)
 		return
 	}
 	valueRank = limitRank(max(valueRank, s.minRank, source.minRank, rankPrefixedValue(s.keyPrefix, value)), value, SyntaxWhole)
-	if valueRank < rankUncertain && s.mayBeOperatorAccount(source, valueRank) {
-		valueRank = rankUncertain
+	if valueRank < rankUncounted && s.mayBeOperatorAccount(source, valueRank) {
+		valueRank = rankUncounted
 	}
-	if s.acceptVariant != nil && valueRank < rankUncertain && s.isAcceptedVariant(source, value) {
-		valueRank = rankUncertain
+	if s.acceptVariant != nil && valueRank < rankUncounted && s.isAcceptedVariant(source, value) {
+		valueRank = rankUncounted
 	}
 	// Both forms of a value link, and only one counts as a person.
 	if uuid := restoreUUID(value); uuid != nil && s.chargeProbe(source, nil) {
-		s.probeNormalized(source, uuid, max(valueRank, rankUncertain))
-	} else if end, _ := skipGroupedNumber(value, 0, false); end == len(value) && valueRank < rankMention && s.chargeProbe(source, nil) {
+		s.probeNormalized(source, uuid, max(valueRank, rankUncounted))
+	} else if end, _ := skipGroupedNumber(value, 0, false); end == len(value) && valueRank < rankRecordOnly && s.chargeProbe(source, nil) {
 		s.probeNormalized(source, removeGroupSeparators(value), valueRank)
-		valueRank = rankUncertain
+		valueRank = rankUncounted
+	}
+	var counter uint8
+	if len(s.keyPrefix) > 0 && valueRank < rankMention {
+		counter = s.matcher.selectCounter(s.keyPrefix, source)
 	}
 	for index := range source.digesters {
 		digester := &source.digesters[index]
-		found := finding{digester.digestValue(value), digester.keyIndex, valueRank}
-		if !digester.isClusteringKey && found.rank < rankProbable {
+		found := finding{digester.digestValue(value), digester.keyIndex, valueRank, counter}
+		if !digester.isClusteringKey && found.rank < rankMention {
 			found.rank += rankOtherKey
 		}
 		s.findings = append(s.findings, found)
 	}
 	if source.impliesToken && isDistinctive(value, &s.valueTokens) {
-		s.findings = append(s.findings, finding{digest: s.matcher.tokenDigester.digestValue(value), rank: rankMention})
+		s.findings = append(s.findings, finding{digest: s.matcher.tokenDigester.digestValue(value), rank: rankRecordOnly})
 	}
 }
 
@@ -217,7 +226,7 @@ func (s *scanner) probeNormalizedToken(token []byte) {
 		through := min(cmp.Or(s.exemptSince, math.MaxUint64), cmp.Or(m.history.ExemptSince[m.rules.Keys[digester.keyIndex].Key], math.MaxUint64))
 		// No index lists these digests: a record with one is erased as soon as it is matched.
 		if digest := digester.digestValue(token); m.history.wasErased(digest, through) {
-			s.findings = append(s.findings, finding{digest: digest, rank: rankMention})
+			s.findings = append(s.findings, finding{digest: digest, rank: rankRecordOnly})
 		}
 	}
 }

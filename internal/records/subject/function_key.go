@@ -68,7 +68,7 @@ func (r *reader) enterLookup(keyStart, valueStart int) bool {
 		return true
 	}
 	if first := getByte(r.text, valueStart); first == '{' || first == '[' && kind == lookupOfMany {
-		r.rank = rankMention
+		r.rank = rankRecordOnly
 	}
 	return !r.startsResultObject(valueStart)
 }

@@ -28,8 +28,8 @@ func (r *reader) enterTable(start int, columns []byte) bool {
 		return true
 	}
 	noun := strings.ToLower(string(qualifier))
-	if r.rank = max(r.rank, rankProbable); joinTablePrefixes.contains(bytes.TrimSuffix(qualifier, []byte("s"))) {
-		r.rank = rankMention
+	if r.rank = max(r.rank, rankMention); joinTablePrefixes.contains(bytes.TrimSuffix(qualifier, []byte("s"))) {
+		r.rank = rankRecordOnly
 	}
 	table := strings.ToLower(string(name)) + words[0] + "s."
 	if columns != nil {

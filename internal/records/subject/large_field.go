@@ -43,7 +43,7 @@ func (s *scanner) scanInherited(message *wire.Message, content []byte) {
 	start := len(s.findings)
 	s.tokenRank, s.hasVariant = rankInheritedToken, false
 	s.scanMessage(message, content)
-	s.tokenRank = rankMention
+	s.tokenRank = rankRecordOnly
 	ordered := orderFindings(s.findings[start:])
 	if s.findings = s.findings[:start+len(ordered)]; !usesCache || s.remainingProbes < 0 || s.hasVariant {
 		return

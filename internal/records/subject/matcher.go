@@ -48,7 +48,7 @@ type pattern struct {
 	impliesToken bool
 	// isUnambiguous is true for a spelling that, as an attribute key, matches no other subject key and holds no subject.
 	isUnambiguous bool
-	// minRank is rankMention if CheckKey refuses each of probedKeys: their values identify no person, and link nothing.
+	// minRank is rankRecordOnly if CheckKey refuses each of probedKeys: their values identify no person, and link nothing.
 	minRank rank
 	// budgetIndex selects the lookahead of the pattern.
 	budgetIndex int
@@ -69,9 +69,12 @@ type Matcher struct {
 	// hasIrregularPath is true if a spelling has a dot that does not separate two words.
 	hasIrregularPath bool
 
-	// keyIDs, probableKeyIDs and uncertainKeyIDs have the IDs of each of Rules.Keys.
-	keyIDs, probableKeyIDs, uncertainKeyIDs, otherPartyKeyIDs []record.KeyID
-	keyGroups                                                 link.KeyGroups
+	// keyIDs has the IDs of each of Rules.Keys.
+	keyIDs           []keyIDs
+	otherPartyKeyIDs []record.KeyID
+	// foldedOtherPartyKeys has the result of appendFoldedKey for each spelling of another party's key.
+	foldedOtherPartyKeys [][]byte
+	keyGroups            link.KeyGroups
 
 	// findsTokens is false for the result of Subtract.
 	findsTokens   bool
@@ -94,9 +97,7 @@ func NewMatcher(digestKey [32]byte, rules Rules) (*Matcher, error) {
 	for index, rule := range rules.Keys {
 		added := newDigester(digestKey, rule.Key)
 		added.keyIndex = uint16(index)
-		digesterByKey[rule.Key], m.keyIDs = added, append(m.keyIDs, ComputeKeyID(rule.Key))
-		m.probableKeyIDs = append(m.probableKeyIDs, computeProbableKeyID(rule.Key))
-		m.uncertainKeyIDs = append(m.uncertainKeyIDs, computeUncertainKeyID(rule.Key))
+		digesterByKey[rule.Key], m.keyIDs = added, append(m.keyIDs, computeKeyIDs(rule.Key))
 		if rules.Upgrade != nil && slices.Contains(rules.Upgrade.ErasedKeys, rule.Key) && rule.Key != tokenKey && CheckKey(rule.Key) == nil {
 			m.upgradeDigesters = append(m.upgradeDigesters, added)
 		}
@@ -105,7 +106,7 @@ func NewMatcher(digestKey [32]byte, rules Rules) (*Matcher, error) {
 		m.otherPartyKeyIDs = append(m.otherPartyKeyIDs, ComputeKeyID(key))
 	}
 	m.tokenDigester = digesterByKey[tokenKey]
-	patternByKey := map[string]pattern{}
+	patternByKey, isOtherParty := map[string]pattern{}, rules.findOtherPartyKeys()
 	addPattern := func(spelling, text string, markerKind MarkerKind) {
 		key, _ := rules.resolveKey(spelling)
 		added, isKnown := patternByKey[key]
@@ -116,13 +117,16 @@ func NewMatcher(digestKey [32]byte, rules Rules) (*Matcher, error) {
 			}
 			added.impliesToken = rules.matchesWithoutKey(key) && !slices.Contains(added.probedKeys, tokenKey)
 			if !slices.ContainsFunc(added.probedKeys, func(probedKey string) bool { return CheckKey(probedKey) == nil }) {
-				added.minRank = rankMention
+				added.minRank = rankRecordOnly
 			}
 			patternByKey[key] = added
 		}
 		added.text, added.spelling, added.markerKind = text, spelling, markerKind
 		if markerKind == "" && CheckKey(text) == nil {
 			added.words = splitWords(text)
+		}
+		if markerKind == "" && isOtherParty[key] {
+			m.foldedOtherPartyKeys = append(m.foldedOtherPartyKeys, appendFoldedKey(nil, []byte(text)))
 		}
 		m.addPattern(added)
 	}
@@ -292,7 +296,9 @@ func (s *scanner) fillBatch(batch *record.Batch, namings *[]record.Naming) (omit
 		digests = appendAndCountSubjects(digests, row, findings)
 		row.Subjects = record.SliceFrom(digests, start)
 		if namings != nil && len(findings) > 0 && row.CanLink() {
-			*namings = s.matcher.appendNamings(*namings, findings, index)
+			s.forEachOwner(findings, func(owner record.Owner) {
+				*namings = append(*namings, record.Naming{Owner: owner, RowIndex: uint32(index)})
+			})
 		}
 		omittedCount += s.resource.omittedCount + s.getScope(row).omittedCount
 	}

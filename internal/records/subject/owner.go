@@ -30,7 +30,7 @@ func (r reader) readOwner(start, end, wordCount int) {
 	isJoined := text[suffixEnd] == '-' || text[suffixEnd] == '_'
 	if r.source.identifiesOwner(wordCount) && (isPlural || len(suffix) == 0) {
 		direct := r
-		direct.rank = rankMention
+		direct.rank = rankRecordOnly
 		if uuidEnd := suffixEnd + 1 + uuidBytes; isJoined && uuidEnd <= len(text) && isUUID(text[suffixEnd+1:uuidEnd]) && !isAlphanumeric(getByte(text, uuidEnd)) {
 			direct.probeShortest(suffixEnd+1, uuidEnd)
 		} else if !isJoined && (!isLongerKey(text, start) || isQualifiedClass(text, start) && (text[suffixEnd] == '#' || text[suffixEnd] == '.')) {
@@ -119,7 +119,7 @@ func (r reader) readPathElement(start int) {
 	r.rank = r.rankPathElement(start, end)
 	r.probeUnquoted(text[:end], start, start)
 	if dot := start + bytes.IndexByte(text[start:end], '.'); text[start-1] == '/' && dot > start && isDigit(text[dot-1]) && isLetter(getByte(text, dot+1)) {
-		if r.rank = rankMention; skipDigits(text, start) == dot {
+		if r.rank = rankRecordOnly; skipDigits(text, start) == dot {
 			r.rank = r.rankPathElement(start, dot)
 		}
 		r.probeShortest(start, dot)
@@ -139,11 +139,11 @@ func (r reader) rankPathElement(start, end int) rank {
 		if !mayBeFixedElement(r.text, start, start+len(value)) {
 			return rankInText
 		} else if previous == ':' {
-			return rankProbable // One trace does not have many tags of one image.
+			return rankMention // One trace does not have many tags of one image.
 		}
-		return rankUncertain
+		return rankUncounted
 	}
-	return rankMention
+	return rankRecordOnly
 }
 
 // mayBeFixedElement reports whether the path element in [start, end) is more likely the tag of an

@@ -37,7 +37,7 @@ func (r reader) readKey(start, end int) {
 	text, before := r.text, getByte(r.text, findKeyStart(r.text, start)-1)
 	r.followsComma = before == ','
 	if r.isInForm = before == '?' || before == '&'; isRouteParameter(text, findKeyStart(text, start), end) {
-		r.rank = rankMention
+		r.rank = rankRecordOnly
 	}
 	if text[end] == pickleMemoize {
 		r.readPickle(end, nil)
@@ -69,9 +69,9 @@ func (r reader) readKey(start, end int) {
 	r.readRejectedInput(end)
 	// A key at the end of a line is more often the name of a column, or part of a sentence.
 	if isLoose && isLineEnd(text, end) {
-		r.rank = rankMention
+		r.rank = rankRecordOnly
 	} else if valueStart >= 0 && (isRangeOperator(text[end:valueStart]) || isDatabaseLogin(text, start, end)) {
-		r.rank = max(r.rank, rankUncertain)
+		r.rank = max(r.rank, rankUncounted)
 	}
 	findingCount := len(r.findings)
 	r.readSeparatedValue(valueStart, skipSeparator(text, end), isLoose)
@@ -89,7 +89,7 @@ func (r reader) readSeparatedValue(start, literalStart int, isLoose bool) {
 			return
 		}
 	}
-	if r.rank = rankMention; literalStart >= 0 {
+	if r.rank = rankRecordOnly; literalStart >= 0 {
 		findingCount := len(r.findings)
 		if r.probeTextValue(literalStart); getByte(r.text, literalStart) == '(' && r.skipSubquery(literalStart) >= 0 {
 			r.restrictToEarlierErasures(findingCount)

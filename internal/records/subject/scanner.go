@@ -81,7 +81,7 @@ func acquireScanner(matcher *Matcher, probeLimit int) *scanner {
 	if !isPooled {
 		s = new(scanner)
 	}
-	s.matcher, s.remainingProbes, s.tokenRank = matcher, probeLimit, rankMention
+	s.matcher, s.remainingProbes, s.tokenRank = matcher, probeLimit, rankRecordOnly
 	return s
 }
 
@@ -179,7 +179,7 @@ func (s *scanner) scanMessage(message *wire.Message, data []byte) {
 		default:
 			outerRank := s.minRank
 			if descriptor.Message == wire.Link || descriptor.Message == wire.Exemplar {
-				s.minRank = rankMention // Their attributes describe another record.
+				s.minRank = rankRecordOnly // Their attributes describe another record.
 			}
 			s.scanMessage(descriptor.Message, payload)
 			s.minRank = outerRank

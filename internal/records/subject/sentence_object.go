@@ -52,9 +52,9 @@ func (r *reader) enterSentenceObject(ownerStart, valueStart int) bool {
 	hasNounType := hasOtherNoun && (slices.Contains(typeWords, noun) || slices.Contains(typeWords, strings.TrimSuffix(noun, "s")))
 	isCollection := text[valueStart] == '[' && strings.HasSuffix(noun, "s")
 	isCreated := (noun == head || noun == typeWords[len(typeWords)-1]) && slices.ContainsFunc(words, func(word string) bool { return slices.Contains(creationVerbs, word) })
-	objectRank := rankProbable
+	objectRank := rankMention
 	if !hasFoldedPrefixAt(text, ownerStart+len(r.source.words[0]), "s") && r.isObjectList(valueStart, opening) {
-		objectRank = rankUncertain // Many results for one user do not make a job.
+		objectRank = rankUncounted // Many results for one user do not make a job.
 	}
 	switch {
 	case slices.ContainsFunc(typeWords, func(word string) bool { return slices.Contains(personNouns, word) || word == r.source.words[0] }):
@@ -65,7 +65,7 @@ func (r *reader) enterSentenceObject(ownerStart, valueStart int) bool {
 	case hasOtherNoun && r.hasSubjectField(opening), isEntityNoun(head) && (hasNounType || slices.Contains(words, head)):
 		return false
 	case isEntityNoun(head):
-		objectRank = rankMention
+		objectRank = rankRecordOnly
 	case !hasNounType:
 		// In "for user={id=7}" and "for user (id=7)" no sentence ends before the object.
 		if !hasOtherNoun || !bytes.ContainsAny(text[ownerStart:valueStart], ":>") {
@@ -74,7 +74,7 @@ func (r *reader) enterSentenceObject(ownerStart, valueStart int) bool {
 	case isCollection && head == "", isCreated && head != "" && !isAgentNoun(head):
 		return false
 	case isCollection, isCreated, head != "" && !isAgentNoun(head) && !slices.Contains(identityNouns, noun) && !slices.Contains(containerNouns, noun):
-		objectRank = rankMention
+		objectRank = rankRecordOnly
 	}
 	r.rank = max(r.rank, objectRank)
 	return true

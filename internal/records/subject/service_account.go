@@ -42,7 +42,7 @@ func (s *scanner) mayBeOperatorAccount(source *pattern, valueRank rank) bool {
 	case source.digesters[0].isClusteringKey, personNouns.containsLastWord(prefix):
 		return false
 	case operatorWords.containsLastWord(prefix), isInherited && (valueRank == rankInText || len(prefix) > 0 && string(prefix) != "app"):
-		return s.matcher.keyGroups.GetGroup(s.matcher.keyIDs[source.digesters[0].keyIndex]).AccountKeys != 0
+		return s.matcher.keyGroups.GetGroup(s.matcher.keyIDs[source.digesters[0].keyIndex].identity).AccountKeys != 0
 	}
 	return false
 }

@@ -90,7 +90,7 @@ func (r reader) readPlaceholder(start int) int {
 			r.readScalar(value)
 		} else if nameEnd := r.skipString(value + 1); hasPrefixAt(r.text, value, `["`) && hasPrefixAt(r.text, nameEnd, ", ") && !bytes.ContainsAny(r.text[value:nameEnd], "0123456789@") {
 			// Active Record puts the column before it: ["user_id", 7].
-			r.probe(r.source, r.text[value+2:max(nameEnd-1, value+2)], rankMention)
+			r.probe(r.source, r.text[value+2:max(nameEnd-1, value+2)], rankRecordOnly)
 			r.readGroup(nameEnd, true)
 		} else {
 			r.readValue(value)

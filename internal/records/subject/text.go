@@ -275,10 +275,10 @@ func (r reader) probeUnquoted(text []byte, start, offset int) (firstEnd int) {
 	if numberEnd <= offset || r.isInList {
 		return r.probeReadings(text, start, offset)
 	}
-	r.probe(r.source, removeGroupSeparators(text[start:numberEnd]), rankMention)
+	r.probe(r.source, removeGroupSeparators(text[start:numberEnd]), rankRecordOnly)
 	firstEnd = r.probeReadings(text, start, numberEnd)
 	findingCount := len(r.findings)
-	r.rank = rankMention
+	r.rank = rankRecordOnly
 	if r.probeReadings(text[:numberEnd], start, offset); !mayBeList {
 		r.restrictToEarlierErasures(findingCount)
 	}
@@ -310,7 +310,7 @@ func (r reader) probeReadings(text []byte, start, offset int) (firstEnd int) {
 			if readingCount++; readingCount == 1 {
 				firstEnd = offset
 			} else {
-				r.rank = rankMention
+				r.rank = rankRecordOnly
 			}
 			r.probeReading(start, offset)
 			if size == 0 {
@@ -321,7 +321,7 @@ func (r reader) probeReadings(text []byte, start, offset int) (firstEnd int) {
 			}
 		} else if softReadingCount < maxReadingCount && (size > 1 && endsValueWithoutSpace(text, start, offset) || hasPrefixAt(text, offset, "*/")) {
 			r.probeReading(start, offset)
-			r.rank, softReadingCount = rankMention, softReadingCount+1
+			r.rank, softReadingCount = rankRecordOnly, softReadingCount+1
 		}
 		offset += size
 	}
@@ -336,7 +336,7 @@ func (r reader) probeJoinedParts(text []byte, start, lastEnd int) {
 	}
 	r.remainingProbes -= (end - start) / bytesPerProbe
 	if value := bytes.TrimRight(text[start:end], ".:/"); start+len(value) > lastEnd && end-start <= MaxTextValueBytes && (end == len(text) || hasClass(text, end, classDelimiter)) {
-		r.probe(r.source, value, rankMention)
+		r.probe(r.source, value, rankRecordOnly)
 	}
 }
 
@@ -366,10 +366,10 @@ func (r reader) probeReading(start, end int) {
 	}
 	if len(r.converted) > 0 && (bytes.IndexByte(value, '@') >= 0 || hasPrefixAt(value, 0, "0x")) {
 		// An address keeps its plus sign, and an ID may be hexadecimal.
-		r.probe(r.source, r.converted, rankMention)
+		r.probe(r.source, r.converted, rankRecordOnly)
 	} else if len(r.converted) > 0 {
 		r.probe(r.source, r.converted, r.rankValue(start, end))
-		r.rank = rankMention
+		r.rank = rankRecordOnly
 	}
 	r.probeShortest(start, end)
 }
@@ -379,24 +379,24 @@ func (r reader) probeShortest(start, end int) {
 	r.probe(r.source, r.text[start:end], r.rankValue(start, end))
 }
 
-// rankValue returns r.rank as far as the class of the text in [start, end) allows, or rankMention if
+// rankValue returns r.rank as far as the class of the text in [start, end) allows, or rankRecordOnly if
 // that text is unlikely to be the value as it was logged.
 func (r reader) rankValue(start, end int) rank {
 	value := bytes.TrimSpace(r.text[start:end])
-	if r.rank == rankMention || len(value) == 0 {
-		return rankMention
+	if r.rank == rankRecordOnly || len(value) == 0 {
+		return rankRecordOnly
 	}
 	isTemplate := value[0] < utf8.RuneSelf && !isAlphanumeric(value[0]) && (len(value) == 1 || strings.IndexByte("-_+", value[0]) < 0)
 	isNextField := bytes.IndexByte(bytes.TrimRight(value, "="), '=') >= 0
 	isProse := r.isLoose && !bytes.ContainsAny(value, "0123456789@")
 	isCharacterClass := getByte(r.text, end) == ']' && strings.IndexByte("+*{", getByte(r.text, end+1)) >= 0
 	if isTemplate || isNextField || isProse || isCharacterClass || hasEscape(r.text, start, end, r.character[:]) {
-		return rankMention
+		return rankRecordOnly
 	}
 	// The value may be the table in "users"."id" and [u].[Id], be cut off, be the code of a status, or be the next name of a list.
 	isQualifier := strings.IndexByte("\"`]", getByte(r.text, end)) >= 0 && getByte(r.text, end+1) == '.' && hasClass(r.text, end+2, classQuote|classOpeningBracket|classWord)
 	if isQualifier || hasPrefixAt(r.text, end, "...") || hasPrefixAt(r.text, end, "…") || startsWithStatus(r.text[start:]) || r.isLoose && mayBeFieldName(value) {
-		r.rank = max(r.rank, rankUncertain)
+		r.rank = max(r.rank, rankUncounted)
 	}
 	syntax := SyntaxUnquoted
 	// SQL has the name of a column in backquotes, and in double quotes if the key has those too.

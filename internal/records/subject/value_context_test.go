@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
 )
@@ -80,7 +81,7 @@ func TestAccountOfAServiceInAResourceIsUncertain(t *testing.T) {
 	} {
 		resource := encodeResource(encodeAttribute(test.key, encodeString(test.value)))
 		named := matcher.AppendNamedSubjects(nil, &record.Row{Signal: record.Logs, Resource: resource})
-		if len(named) != 1 || matcher.KeyGroups().GetGroup(named[0].Key).IsUncertain != test.isUncertain {
+		if len(named) != 1 || (matcher.KeyGroups().GetGroup(named[0].Key).Level == link.Mention) != test.isUncertain {
 			t.Errorf("%s=%s names %v, expected one subject with IsUncertain %t", test.key, test.value, named, test.isUncertain)
 		}
 	}

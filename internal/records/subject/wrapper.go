@@ -93,7 +93,7 @@ func (r reader) readWrapped(start int) int {
 	case hasClass(text, start, classQuote):
 		// A string that holds a list or a wrapper, such as '{7,8}' in PostgreSQL.
 		if end := r.skipQuoted(start); end > start+2 && isClosingBracket(text[end-2]) && r.readWrapped(start+1) >= 0 {
-			r.probe(r.source, text[start+1:end-1], rankMention)
+			r.probe(r.source, text[start+1:end-1], rankRecordOnly)
 			return end
 		}
 		return -1
