@@ -21,6 +21,7 @@ import (
 	"github.com/torvik/tombline/internal/commands/inspect"
 	"github.com/torvik/tombline/internal/loadtools/verify"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/testsupport/simulator"
 )
 
 const (
@@ -34,8 +35,8 @@ var rowTimePattern = regexp.MustCompile(`"timeUnixNano":"(\d+)"`)
 
 // exportModel knows which linked records each export of linkedSelection must have.
 type exportModel struct {
-	injector
-	holder *machine
+	simulator.Injector
+	holder *simulator.Machine
 	// erasedRiderCount riders, from the first one on, are erased.
 	erasedRiderCount int
 }
@@ -59,23 +60,23 @@ func (m *exportModel) sendNamingRecords(stage int) {
 		body := protowire.AppendString(protowire.AppendTag(nil, 1, protowire.BytesType), named.Key+"="+named.Value)
 		rows = append(rows, record.Row{Signal: record.Logs, TraceID: [16]byte{7, byte(rider)}, Time: 1, Body: body})
 	}
-	m.deliverLogs(rows)
+	deliverLogs(m.Injector, rows)
 }
 
 // failOverStorage stops or pauses one node after another, never the holder, until ctx ends.
 func (m *exportModel) failOverStorage(ctx context.Context) {
-	for platform.Sleep(ctx, drawDuration(m.random, 3*time.Second, 10*time.Second)) == nil {
-		target := pick(m.random, m.listMachines()[1:]...)
-		end := pick(m.random, m.pause, func(stopped *machine) func() { return stopped.holdDown(stopKill) })(target)
-		_ = platform.Sleep(ctx, drawDuration(m.random, time.Second, 6*time.Second))
+	for platform.Sleep(ctx, simulator.DrawDuration(m.Random, 3*time.Second, 10*time.Second)) == nil {
+		target := simulator.Pick(m.Random, m.ListMachines()[1:]...)
+		end := simulator.Pick(m.Random, m.Pause, func(stopped *simulator.Machine) func() { return stopped.HoldDown(simulator.StopKill) })(target)
+		_ = platform.Sleep(ctx, simulator.DrawDuration(m.Random, time.Second, 6*time.Second))
 		end()
 	}
 }
 
 func (m *exportModel) createExport(rowsPerSecond int) (id string) {
-	m.retryUntilSuccess("the creation of an export", func(ctx context.Context, _ *client.Client) error {
+	m.RetryUntilSuccess("the creation of an export", func(ctx context.Context, _ *client.Client) error {
 		request := client.ExportRequest{Selection: linkedSelection, Format: client.FormatOTLPJSON, RowsPerPart: 10, RowsPerSecond: rowsPerSecond}
-		created, err := m.holder.newClient().CreateExport(ctx, request)
+		created, err := m.holder.NewClient().CreateExport(ctx, request)
 		if err == nil {
 			id = created.ID
 		}
@@ -84,10 +85,10 @@ func (m *exportModel) createExport(rowsPerSecond int) (id string) {
 	return id
 }
 
-// waitUntilSettled returns the status of export id once that is not running.
-func (m *exportModel) waitUntilSettled(id string) (settled *client.Export) {
+// waitForExport returns the status of export id once that is not running.
+func (m *exportModel) waitForExport(id string) (settled *client.Export) {
 	settled = new(client.Export)
-	m.retryUntilSuccess("export "+id, func(ctx context.Context, c *client.Client) error {
+	m.RetryUntilSuccess("export "+id, func(ctx context.Context, c *client.Client) error {
 		status, err := c.GetExport(ctx, id)
 		if err == nil && status.State == client.ExportRunning {
 			return fmt.Errorf("the export is %+v", status)
@@ -101,19 +102,19 @@ func (m *exportModel) waitUntilSettled(id string) (settled *client.Export) {
 
 // checkRevision requires export id to be ready with the rows of the model, or failed with a reason that has one of excuses.
 func (m *exportModel) checkRevision(id string, isDownloaded bool, excuses ...string) {
-	status, expected := m.waitUntilSettled(id), m.listRows()
+	status, expected := m.waitForExport(id), m.listRows()
 	if status.State == client.ExportFailed && slices.ContainsFunc(excuses, func(excuse string) bool { return strings.Contains(status.Reason, excuse) }) {
 		return
 	}
 	if status.State != client.ExportReady || status.RowCount != int64(len(expected)) {
-		m.failf("export: the status is %+v, expected %d rows", status, len(expected))
+		m.Failf("export: the status is %+v, expected %d rows", status, len(expected))
 	}
 	if !isDownloaded {
 		return
 	}
 	var times []uint64
 	for _, part := range status.Parts {
-		m.retryUntilSuccess("the download of "+part.URL, func(ctx context.Context, c *client.Client) error {
+		m.RetryUntilSuccess("the download of "+part.URL, func(ctx context.Context, c *client.Client) error {
 			request, err := c.NewRequest(ctx, http.MethodGet, part.URL, nil)
 			if err != nil {
 				return err
@@ -133,43 +134,43 @@ func (m *exportModel) checkRevision(id string, isDownloaded bool, excuses ...str
 		})
 	}
 	if slices.Sort(times); !slices.EqualFunc(times, expected, func(actual uint64, row record.Row) bool { return actual == row.Time }) {
-		m.failf("export: revision %d of %s has the times %v, expected those of the riders from %d on", status.Revision, id, times, m.erasedRiderCount)
+		m.Failf("export: revision %d of %s has the times %v, expected those of the riders from %d on", status.Revision, id, times, m.erasedRiderCount)
 	}
 }
 
 // eraseNextRider requires the receipt to list exactly the downloads expectedIDs.
 func (m *exportModel) eraseNextRider(expectedIDs ...string) {
-	receipt := m.waitForReceipt(ruleChange{injector: m.injector}.fileErasure(makeModelSubject(m.erasedRiderCount)))
+	receipt := waitForReceipt(m.Injector, simulator.RuleChange{Injector: m.Injector}.FileErasure(makeModelSubject(m.erasedRiderCount)))
 	var actualIDs []string
 	for _, download := range receipt.DownloadedExports {
 		actualIDs = append(actualIDs, download.ExportID)
 	}
 	if !slices.Equal(actualIDs, slices.Sorted(slices.Values(expectedIDs))) || len(receipt.UncheckedExports) > 0 {
-		m.failf("receipt: rider %d has the downloads %v and the unchecked ones %v, expected %v", m.erasedRiderCount, actualIDs, receipt.UncheckedExports, expectedIDs)
+		m.Failf("receipt: rider %d has the downloads %v and the unchecked ones %v, expected %v", m.erasedRiderCount, actualIDs, receipt.UncheckedExports, expectedIDs)
 	}
 	m.erasedRiderCount++
 }
 
 // exportUntilExpiry requires each new export to fail, or to have every row that is stored after its 202.
 func (m *exportModel) exportUntilExpiry() {
-	for storedCount := int64(1); storedCount > 0 && m.ctx.Err() == nil; m.sleep(time.Second) {
+	for storedCount := int64(1); storedCount > 0 && m.Ctx.Err() == nil; m.Sleep(time.Second) {
 		id := m.createExport(0)
-		m.retryUntilSuccess("the count", func(ctx context.Context, c *client.Client) error {
+		m.RetryUntilSuccess("the count", func(ctx context.Context, c *client.Client) error {
 			response, err := c.Count(ctx, client.CountRequest{QueryRequest: client.QueryRequest{Selection: linkedSelection}})
 			if err == nil {
 				storedCount = int64(response.Count)
 			}
 			return err
 		})
-		if status := m.waitUntilSettled(id); status.State == client.ExportReady && status.RowCount < storedCount {
-			m.failf("export: the status is %+v, expected at least %d rows", status, storedCount)
+		if status := m.waitForExport(id); status.State == client.ExportReady && status.RowCount < storedCount {
+			m.Failf("export: the status is %+v, expected at least %d rows", status, storedCount)
 		}
 		m.deleteExport(id)
 	}
 }
 
 func (m *exportModel) deleteExport(id string) {
-	m.retryUntilSuccess("the deletion of "+id, func(ctx context.Context, c *client.Client) error {
+	m.RetryUntilSuccess("the deletion of "+id, func(ctx context.Context, c *client.Client) error {
 		_, err := c.DeleteExport(ctx, id)
 		return err
 	})
@@ -177,15 +178,15 @@ func (m *exportModel) deleteExport(id string) {
 
 // followExportsThroughRetention names riders before, between and after the reading and the download of their linked
 // records. It erases some while those are stored, and others once the links and the records have expired.
-func (i injector) followExportsThroughRetention() {
-	m := &exportModel{injector: i, holder: i.listMachines()[0]}
+func followExportsThroughRetention(i simulator.Injector) {
+	m := &exportModel{Injector: i, holder: i.ListMachines()[0]}
 	// An export of the workload would keep the links that these exports must keep by themselves.
-	i.deleteExports(m.holder.newClient())
-	i.deliverLogs(m.listRows())
+	deleteExports(i, m.holder.NewClient())
+	deliverLogs(i, m.listRows())
 	m.sendNamingRecords(0)
-	i.sleep(5 * time.Second)
+	i.Sleep(5 * time.Second)
 	m.sendNamingRecords(1)
-	i.sleep(5 * time.Second)
+	i.Sleep(5 * time.Second)
 	keptID, endedID, unreadID, slowID := m.createExport(0), m.createExport(0), m.createExport(0), m.createExport(1)
 	m.checkRevision(keptID, true)
 	m.sendNamingRecords(2)
@@ -193,7 +194,7 @@ func (i injector) followExportsThroughRetention() {
 	m.deleteExport(endedID)
 	m.sendNamingRecords(3)
 
-	ctx, cancel := context.WithCancel(i.ctx)
+	ctx, cancel := context.WithCancel(i.Ctx)
 	var faults sync.WaitGroup
 	defer faults.Wait()
 	defer cancel()
@@ -206,27 +207,27 @@ func (i injector) followExportsThroughRetention() {
 			m.checkRevision(unreadID, false, excuses...)
 		}
 	}
-	if i.config.RegroupInterval == 0 {
+	if i.Config.RegroupInterval == 0 {
 		excuses = []string{"never regrouped"}
 	}
 	eraseStages()
-	i.waitForCluster("the expiry of links", func(description *client.Cluster) bool {
-		return i.config.RegroupInterval == 0 || slices.ContainsFunc(description.Layout.Windows, func(w client.Window) bool { return w.LinksExpired })
+	i.WaitForCluster("the expiry of links", func(description *client.Cluster) bool {
+		return i.Config.RegroupInterval == 0 || slices.ContainsFunc(description.Layout.Windows, func(w client.Window) bool { return w.LinksExpired })
 	})
 	m.exportUntilExpiry()
-	i.sleep(i.config.LinkHorizon)
+	i.Sleep(i.Config.LinkHorizon)
 	eraseStages()
 	m.checkRevision(slowID, false, append(excuses, "link_horizon", "expired")...)
 }
 
 func init() {
 	for name, regroupInterval := range map[string]time.Duration{"exports-beside-retention": time.Second, "exports-beside-retention-without-rounds": 0} {
-		scenarios[name] = scenario{
-			configure: func(c *config.Config) {
+		scenarios[name] = simulator.Scenario{
+			Configure: func(c *config.Config) {
 				configureShortHorizon(c)
 				c.RegroupInterval, c.LinkHorizon, c.Retention = regroupInterval, 30*time.Second, 100*time.Second
 			},
-			run: func(i injector) { i.sleep(5 * time.Second) }, finish: injector.followExportsThroughRetention,
+			Run: func(i simulator.Injector) { i.Sleep(5 * time.Second) }, Finish: followExportsThroughRetention,
 		}
 	}
 }

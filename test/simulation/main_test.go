@@ -1,9 +1,5 @@
-// Package simulation runs a whole cluster in one process, on a virtual clock,
-// with seeded faults. docs/testing.md describes how to run it.
-//
-// A seed fixes the cluster, its configuration and the random streams of the
-// faults and the clients. It does not fix the order of goroutines, node IDs or
-// Raft's election timeouts, so two runs of a seed are similar, not equal.
+// Package simulation runs random seeds and fixed scenarios on the simulator.
+// The name of each scenario file starts with the guarantee that it checks.
 package simulation
 
 import (
@@ -22,6 +18,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/torvik/tombline/internal/testsupport/simulator"
 )
 
 var (
@@ -73,7 +71,7 @@ func runWorker(t *testing.T) {
 	}
 	defer eventLog.Close()
 	synctest.Test(t, func(t *testing.T) {
-		totals, _ := json.Marshal(runSeed(t, *firstSeed, scenarios[*scenarioName], eventLog)) // A map of numbers always encodes.
+		totals, _ := json.Marshal(simulator.RunSeed(t, *firstSeed, scenarios[*scenarioName], eventLog)) // A map of numbers always encodes.
 		fmt.Printf("%s%s\n", totalsPrefix, totals)
 	})
 }

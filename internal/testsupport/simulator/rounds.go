@@ -1,0 +1,46 @@
+package simulator
+
+import (
+	"context"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/platform"
+)
+
+// drawRoundConfig gives seven of eight seeds several rounds and windows.
+func (i Injector) drawRoundConfig() {
+	i.Config.RegroupInterval = 0
+	if i.Random.IntN(8) == 0 {
+		return
+	}
+	i.Config.RegroupInterval = Pick(i.Random, time.Second, 3*time.Second, 3*time.Second, 8*time.Second)
+	i.Config.RegroupDelay = Pick(i.Random, 0, time.Second, 5*time.Second)
+	i.Config.Window = Pick(i.Random, 4*time.Second, 15*time.Second, time.Hour)
+	i.Config.StorageCopies = Pick(i.Random, 2, 2, 2, 3)
+	if i.Random.IntN(4) == 0 {
+		i.Config.LinkHorizon = 15 * time.Second
+	}
+}
+
+// requestCompactions calls POST /api/v1/compact until ctx ends, in one of three seeds.
+func (i Injector) requestCompactions(ctx context.Context) {
+	if i.scenario.Run != nil || i.Random.IntN(3) != 0 {
+		return
+	}
+	for platform.Sleep(ctx, DrawDuration(i.Random, 0, 15*time.Second)) == nil {
+		requestCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+		if Pick(i.Random, i.ListMachines()...).NewClient().RequestCompaction(requestCtx) == nil {
+			i.AddToTotal("successful requests: compact", 1)
+		}
+		cancel()
+	}
+}
+
+// getMinRunRowCount gives the windows of two of three seeds several shards, despite their few rows.
+func (s *simulation) getMinRunRowCount() int64 { return [...]int64{8, 32, 0}[s.Seed/2%3] }
+
+// getMinLocatorSegmentCount gives the nodes of half of the seeds locator runs, despite their few segments.
+func (s *simulation) getMinLocatorSegmentCount() int { return [...]int{2, 0}[s.Seed/3%2] }
+
+// getMaxRedoFileCount makes the sweeps of half of the seeds plan one redo batch while they write another, despite their few rows.
+func (s *simulation) getMaxRedoFileCount() int { return [...]int{2, 0}[s.Seed/5%2] }

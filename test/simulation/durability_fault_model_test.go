@@ -1,0 +1,141 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/assembly/config"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/loadtools/verify"
+	"github.com/torvik/tombline/internal/testsupport/require"
+	"github.com/torvik/tombline/internal/testsupport/simdisk"
+	"github.com/torvik/tombline/internal/testsupport/simulator"
+)
+
+// knownIssuePrefix starts the name of the total with which a scenario shows its known issue.
+const knownIssuePrefix = "known issue: "
+
+// expectKnownIssue ends the test of a scenario that shows an open bug. The interleaving of a seed varies, so it may not show.
+func expectKnownIssue(t *testing.T, scenarioName string, totals map[string]int) {
+	for name := range totals {
+		if violation, found := strings.CutPrefix(name, knownIssuePrefix); found {
+			require.ExpectIntermittentFailure(t, scenarioName, errors.New(violation))
+		}
+	}
+}
+
+// expectCount is requireCount for a count that a known issue makes wrong.
+func expectCount(i simulator.Injector, request client.CountRequest, expected int) {
+	i.RetryUntilSuccess("the count", func(ctx context.Context, c *client.Client) error {
+		response, err := c.Count(ctx, request)
+		if err == nil && int(response.Count) != expected {
+			i.AddToTotal(fmt.Sprintf("%scount is %d, expected %d", knownIssuePrefix, response.Count, expected), 1)
+		}
+		return err
+	})
+}
+
+func newSeriesCount() (request client.CountRequest) {
+	request.Signal, request.Filters = "logs", []client.Filter{{Key: "name", Op: "eq", Value: seriesEventName}}
+	return request
+}
+
+// countDuringRollback counts while the only replica with an acknowledged batch is down.
+func countDuringRollback(i simulator.Injector) {
+	series, startLeader := rollBackWithoutWitnesses(i, 1, 300*time.Millisecond)
+	i.Sleep(verify.QueryableDelay)
+	expectCount(i, newSeriesCount(), 1)
+	startLeader()
+	series.checkResent()
+}
+
+// countDuringStorageOutage counts an acknowledged batch, which the spill has, while no storage node runs.
+func countDuringStorageOutage(i simulator.Injector) {
+	i.Sleep(30 * time.Second) // Until storage has records, the spill gives a complete answer.
+	i.WaitUntilRepaired()
+	restorePower := simulator.CutPower(i.ListMachinesWithRole(cluster.RoleStorage))
+	newBatchSeries(i).sendNewBatches(1)
+	i.Sleep(verify.QueryableDelay)
+	ctx, cancel := context.WithTimeout(i.Ctx, time.Minute)
+	defer cancel()
+	if _, err := i.ListMachines()[0].NewClient().Count(ctx, newSeriesCount()); err != nil {
+		i.AddToTotal(knownIssuePrefix+err.Error(), 1)
+	}
+	partial := newSeriesCount()
+	partial.AllowPartial = true
+	requireCount(i, partial, 1)
+	restorePower()
+	requireCount(i, newSeriesCount(), 1)
+}
+
+// loseBothLogsOfABatch destroys the two disks that have acknowledged a batch, while the third log is a standby.
+func loseBothLogsOfABatch(i simulator.Injector) {
+	i.Sleep(8 * time.Second)
+	description := i.WaitUntilRepaired()
+	(&batchSeries{Injector: i, entry: i.ListMachines()[0]}).sendNewBatches(1)
+	holders := slices.DeleteFunc(i.ListMachinesWithRole(cluster.RoleCollector), func(m *simulator.Machine) bool {
+		return !slices.ContainsFunc(i.Disks.ListDurableFiles(m.Disk)[0], func(file simdisk.DurableFile) bool { return bytes.Contains(file.Data, []byte(seriesEventName)) })
+	})
+	if len(holders) < 2 {
+		i.Failf("%d disks hold the acknowledged batch, expected at least 2", len(holders))
+		return
+	}
+	i.ReplaceDisks(description, holders[:2])
+	i.RecoverPartitions(2)
+	i.Sleep(6 * time.Second)
+	expectCount(i, newSeriesCount(), 1)
+}
+
+// eraseWithoutLinkShards removes every copy of the link between a record and the later one that names its subject.
+func eraseWithoutLinkShards(i simulator.Injector) {
+	i.WaitUntilRepaired()
+	sendLinkedRecord(i)
+	i.Sleep(8 * time.Second)
+	sendNamingRecord(i)
+	i.Sleep(15 * time.Second)
+	holders := i.ListMachinesWithRole(cluster.RoleStorage)
+	restorePower := simulator.CutPower(holders)
+	for _, holder := range holders {
+		removeFiles(i, holder, datadir.Shards+"/*.links.*")
+	}
+	restorePower()
+	i.Sleep(10 * time.Second)
+	i.RecoverPartitions(len(holders))
+	erasure := simulator.RuleChange{Injector: i}.FileErasure(linkedSubject)
+	i.RetryUntilSuccess("the erasure", func(ctx context.Context, c *client.Client) error {
+		current, err := c.GetErasure(ctx, erasure)
+		if err == nil && current.State != client.ErasureCompleted {
+			_, err = i.RecoverPartition(ctx, c, 0)
+			return errors.Join(errors.New(current.Reason), err)
+		}
+		return err
+	})
+	requireCount(i, client.CountRequest{QueryRequest: client.QueryRequest{Selection: linkedSelection}}, 0)
+	i.RecoveredAt = time.Now()
+}
+
+func init() {
+	configure := func(c *config.Config) {
+		configureShortWindows(c)
+		c.Partitions, c.Window, c.StandbyRate = 1, time.Hour, 1
+	}
+	for name, run := range map[string]func(simulator.Injector){
+		"known-issue-both-logs-of-a-batch": loseBothLogsOfABatch,
+		"lost-link-shards":                 eraseWithoutLinkShards,
+	} {
+		scenarios[name] = simulator.Scenario{Configure: configure, HasDedicatedControllers: true, HasDedicatedCollectors: true, Run: run}
+	}
+	scenarios["known-issue-reads-during-a-rollback"] = simulator.Scenario{Configure: configureOnePartition, HasTwoStorageNodes: true, Run: countDuringRollback}
+	// A late link of the other clients would stop the reads with a barrier.
+	scenarios["known-issue-count-during-a-storage-outage"] = simulator.Scenario{
+		Configure: configure, ClientDuration: 10 * time.Second, HasDedicatedControllers: true, HasDedicatedCollectors: true, Run: countDuringStorageOutage,
+	}
+}
