@@ -48,7 +48,7 @@ func RecoverControllers(ctx context.Context, env platform.Env, options Options) 
 	}
 	role, err := n.openControl()
 	if err == nil {
-		err = role.group.CopyNewestState(ctx, n.agent.ListControllers())
+		err = role.group.CopyNewestLog(ctx, n.agent.ListControllers())
 	}
 	if err == nil {
 		err = role.group.Recover()

@@ -12,6 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/multiraft"
+	"github.com/torvik/tombline/internal/replication/transport"
 )
 
 const (
@@ -124,7 +125,7 @@ func (g stateMachine) Restore(index uint64, _ []byte) error {
 }
 
 func (g stateMachine) PrepareSnapshot(ctx context.Context, from cluster.NodeID, index uint64, _ []byte) error {
-	return g.fetchState(ctx, from, index)
+	return g.fetchState(ctx, transport.To(from), index)
 }
 
 func (g stateMachine) SetLeadership(term uint64, isLeader bool) {

@@ -64,7 +64,7 @@ func BenchmarkBulkCommands(b *testing.B) {
 	}
 	receiver := openLoopbackGroup(b, transport.Config{LocalID: 2, Secret: secret, ResolveAddress: func(cluster.NodeID) (string, bool) { return g.transport.Address(), true }})
 	start := time.Now()
-	require.NoError(b, receiver.fetchState(b.Context(), 1, uint64(b.N)))
+	require.NoError(b, receiver.fetchState(b.Context(), transport.To(1), uint64(b.N)))
 	b.ReportMetric(time.Since(start).Seconds(), "transfer-s")
 	b.ReportMetric(float64(maxLogBytes)/(1<<20), "max-log-MiB")
 }

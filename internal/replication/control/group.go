@@ -111,6 +111,7 @@ func Open(env platform.Env, host *multiraft.Host, t *transport.Transport, direct
 	stateMethod.Handle(t, g.sendState)
 	verifyMethod.Handle(t, g.verifyState)
 	progressMethod.Handle(t, g.handleProgress)
+	logMethod.Handle(t, g.sendLog)
 	return g, nil
 }
 

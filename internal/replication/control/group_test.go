@@ -72,6 +72,8 @@ type testNode struct {
 	transport *transport.Transport
 	host      *multiraft.Host
 	group     *Group
+
+	addCommand Command[addRequest, uint64]
 	// cachedCount mirrors the stored count through AfterCommit and OnRestore.
 	cachedCount, restoreCount, leaderTaskCount atomic.Uint64
 }
@@ -144,9 +146,9 @@ func (c *testCluster) openNode(id uint64, memory *vfs.MemFS) *Group {
 	require.NoError(c.t, err)
 	node.group, c.nodes[id] = g, node
 	g.checkpointBytes = 3 * entryOverheadBytes
-	add := RegisterCommand(g, "add", node.applyAdd)
+	node.addCommand = RegisterCommand(g, "add", node.applyAdd)
 	HandleOnLeader(g, addMethod, func(ctx context.Context, _ cluster.NodeID, request *addRequest) (*uint64, error) {
-		return add.Propose(ctx, request)
+		return node.addCommand.Propose(ctx, request)
 	})
 	HandleOnLeader(g, countMethod, func(ctx context.Context, _ cluster.NodeID, _ *struct{}) (*uint64, error) {
 		if err := g.ReadIndex(ctx); err != nil {
@@ -351,7 +353,7 @@ func TestRecoveryOfStateAheadOfLog(t *testing.T) {
 		image := c.crashNode(laggingID)
 		c.addKeys("k/", 20)
 		lagging := c.openNode(laggingID, image)
-		require.NoError(c.t, lagging.fetchState(c.t.Context(), cluster.NodeID(leaderID), 20))
+		require.NoError(c.t, lagging.fetchState(c.t.Context(), transport.To(cluster.NodeID(leaderID)), 20))
 		c.crashNode(leaderID)
 		c.crashNode(laggingID%3 + 1)
 		require.NoError(c.t, c.openNode(laggingID, c.crashNode(laggingID)).Recover())
@@ -442,7 +444,7 @@ func TestStateSpansSeveralTables(t *testing.T) {
 			require.NoError(c.t, errors.Join(source.database.Set(fmt.Appendf(nil, "k/%03d", 2*index), []byte("value"), nil), target.database.Set(fmt.Appendf(nil, "k/%03d", 3*index), nil, nil)))
 		}
 		require.NoError(c.t, source.commitBatch(source.database.NewBatch(), 50))
-		require.NoError(c.t, target.fetchState(c.t.Context(), 5, 50))
+		require.NoError(c.t, target.fetchState(c.t.Context(), transport.To(5), 50))
 		if actual, expected := listKeys(c.t, c.openNode(6, c.crashNode(6)), nil, nil, false), listKeys(c.t, source, nil, nil, false); !slices.Equal(actual, expected) {
 			c.t.Fatalf("keys are %v, expected %v", actual, expected)
 		}

@@ -68,7 +68,7 @@ func (g *Group) RefillState(ctx context.Context, lost *multiraft.RestoreError, d
 		case donor.RecoveryCount < lost.RecoveryCount:
 			err = fmt.Errorf("node %s has the recovery count %d, expected %d", donor.Node, donor.RecoveryCount, lost.RecoveryCount)
 		default:
-			if err = g.fetchState(ctx, donor.Node, lost.Index); err == nil {
+			if err = g.fetchState(ctx, target, lost.Index); err == nil {
 				return nil
 			}
 		}

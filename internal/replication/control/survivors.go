@@ -1,7 +1,9 @@
 package control
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -23,32 +25,44 @@ var progressMethod = transport.NewMethod[struct{}, progressResponse]("control.pr
 type progressResponse struct {
 	Node          cluster.NodeID        `json:"node"`
 	RecoveryCount uint64                `json:"recovery_count"`
-	AppliedIndex  uint64                `json:"applied_index"`
+	LastIndex     uint64                `json:"last_index"`
 	TermStarts    []multiraft.TermStart `json:"term_starts"`
+	// Members lists the voters and learners that the replica has applied.
+	Members []transport.Target `json:"members"`
 }
 
 func (g *Group) handleProgress(context.Context, cluster.NodeID, *struct{}) (*progressResponse, error) {
-	if g.Raft() == nil || g.Raft().Status().Failure != nil || g.database.IsDamaged() {
-		return nil, status.Errorf(status.Unavailable, "the control replica of node %s is damaged or not running", g.transport.LocalID())
+	if g.Raft() == nil || g.Raft().Status().Failure != nil {
+		return nil, status.Errorf(status.Unavailable, "the control replica of node %s is not running", g.transport.LocalID())
 	}
 	raftStatus := g.Raft().Status()
 	starts, err := g.Raft().ListTermStarts()
-	return &progressResponse{Node: g.transport.LocalID(), RecoveryCount: raftStatus.RecoveryCount, AppliedIndex: raftStatus.Applied, TermStarts: starts}, err
+	response := &progressResponse{Node: g.transport.LocalID(), RecoveryCount: raftStatus.RecoveryCount, LastIndex: raftStatus.LastIndex, TermStarts: starts}
+	for _, id := range slices.Concat(raftStatus.Voters, raftStatus.Learners) {
+		member := transport.To(cluster.NodeID(id))
+		member.Address, _ = g.transport.ResolveAddress(member) // The caller resolves an empty address itself.
+		response.Members = append(response.Members, member)
+	}
+	return response, err
 }
 
-// extendsLog reports whether p has applied more than content holds, and no undetected rollback has given it other committed entries.
-func (p *progressResponse) extendsLog(content wal.Content) bool {
+// supersedesLog reports whether Raft would elect p rather than the replica with content,
+// and no undetected rollback has given p other committed entries.
+func (p *progressResponse) supersedesLog(content wal.Content) bool {
 	snapshot := content.Snapshot.GetMetadata()
-	if p.RecoveryCount != content.State.RecoveryCount || p.AppliedIndex <= snapshot.GetIndex()+uint64(len(content.Entries)) {
-		return false
+	getTerm := func(index uint64) uint64 {
+		if index > snapshot.GetIndex() {
+			return content.Entries[index-snapshot.GetIndex()-1].GetTerm()
+		}
+		return snapshot.GetTerm()
 	}
-	commitTerm := snapshot.GetTerm()
-	if committedCount := content.State.Commit - snapshot.GetIndex(); committedCount > 0 {
-		commitTerm = content.Entries[committedCount-1].GetTerm()
+	lastIndex := snapshot.GetIndex() + uint64(len(content.Entries))
+	if cmp.Or(cmp.Compare(p.TermStarts[len(p.TermStarts)-1].Term, getTerm(lastIndex)), cmp.Compare(p.LastIndex, lastIndex)) <= 0 {
+		return false
 	}
 	for _, start := range slices.Backward(p.TermStarts) {
 		if start.Index <= content.State.Commit {
-			return start.Term == commitTerm
+			return start.Term == getTerm(content.State.Commit)
 		}
 	}
 	return true
@@ -65,31 +79,52 @@ func (g *Group) readProgress(ctx context.Context, target transport.Target, deadl
 	}
 }
 
-// CopyNewestState precedes Recover, which makes the other survivors delete their
-// states. It takes the most recent state of those of survivors that are running.
-func (g *Group) CopyNewestState(ctx context.Context, survivors []transport.Target) error {
+// CopyNewestLog precedes Recover, which makes the other survivors delete their logs. It takes the most
+// recent log among the running nodes of survivors and of the members that those know. That includes the
+// entries which no survivor has applied: a follower learns of a commit only after the proposer does.
+func (g *Group) CopyNewestLog(ctx context.Context, survivors []transport.Target) (err error) {
 	log, content, err := wal.Open(g.env, g.getLogDirectory(), wal.Options{})
 	if err != nil {
 		return err
 	}
-	if err := log.Close(); err != nil || content.Snapshot == nil {
-		return err // Recover refuses an empty log.
-	}
+	defer func() { err = errors.Join(err, log.Close()) }()
 	deadline := time.Now().Add(survivorStartTimeout)
-	for _, target := range survivors {
-		if target.ID == g.transport.LocalID() {
+	isCompared, isCalled := map[cluster.NodeID]bool{g.transport.LocalID(): true}, map[transport.Target]bool{}
+	for pending := slices.Clone(survivors); len(pending) > 0; pending = pending[1:] {
+		target := pending[0]
+		if isCompared[target.ID] || isCalled[target] {
 			continue
 		}
-		switch other, err := g.readProgress(ctx, target, deadline); {
-		case err != nil:
-			g.env.Logger.Info("the state of a controller is not compared", "node", target, "error", err)
-		case other.RecoveryCount > content.State.RecoveryCount:
+		isCalled[target] = true
+		other, err := g.readProgress(ctx, target, deadline)
+		if err != nil {
+			g.env.Logger.Info("the log of a controller is not compared", "node", target, "error", err)
+			continue
+		}
+		isCompared[other.Node], pending = true, append(pending, other.Members...)
+		if content.Snapshot != nil && other.RecoveryCount > content.State.RecoveryCount {
 			return fmt.Errorf("this controller has missed an earlier recovery: recover node %s instead", other.Node)
-		case other.extendsLog(content):
-			if err := g.fetchState(ctx, other.Node, other.AppliedIndex); err != nil {
-				return fmt.Errorf("copy the more recent control state of node %s: %w", other.Node, err)
+		}
+		if other.RecoveryCount >= content.State.RecoveryCount && other.supersedesLog(content) {
+			if content, err = g.replaceLog(ctx, log, content.State, target); err != nil {
+				return fmt.Errorf("copy the more recent control log of node %s: %w", other.Node, err)
 			}
 		}
 	}
 	return ctx.Err()
+}
+
+// replaceLog durably replaces log, which has state, with the log of source, and returns that.
+func (g *Group) replaceLog(ctx context.Context, log *wal.Log, state wal.State, source transport.Target) (wal.Content, error) {
+	content, err := g.fetchLog(ctx, source)
+	if err != nil {
+		return content, err
+	}
+	if err := g.fetchState(ctx, source, content.Snapshot.GetMetadata().GetIndex()); err != nil {
+		return content, err
+	}
+	if state.Term >= content.State.Term {
+		content.State.Term, content.State.Vote = state.Term, state.Vote
+	}
+	return content, log.Reset(ctx, content.State, content.Snapshot, content.Entries)
 }

@@ -113,7 +113,7 @@ func convertEOF(err error) error {
 }
 
 // fetchState replaces the state with that of node from, unless it covers minIndex already.
-func (g *Group) fetchState(ctx context.Context, from cluster.NodeID, minIndex uint64) error {
+func (g *Group) fetchState(ctx context.Context, from transport.Target, minIndex uint64) error {
 	if applied, err := readAppliedIndex(g.database); err != nil || minIndex <= max(applied, multiraft.BootstrapIndex) {
 		// The log is about to be replaced, so the state must not be lost with it.
 		return errors.Join(err, g.syncDatabase())
@@ -123,7 +123,7 @@ func (g *Group) fetchState(ctx context.Context, from cluster.NodeID, minIndex ui
 		return err
 	}
 	defer func() { _ = g.env.FS.RemoveAll(directory) }() // Open removes what is left.
-	stream, err := stateMethod.Open(ctx, g.transport, transport.To(from), &struct{}{})
+	stream, err := stateMethod.Open(ctx, g.transport, from, &struct{}{})
 	if err != nil {
 		return err
 	}

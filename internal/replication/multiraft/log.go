@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/torvik/tombline/internal/stores/wal"
 )
 
 // configuration is the membership from the entry index on.
@@ -45,6 +47,20 @@ func (r *replica) getEntries(after, through uint64) ([]*raftpb.Entry, error) {
 		return nil, nil
 	}
 	return r.storage.Entries(after+1, through+1, math.MaxUint64)
+}
+
+// ReadLog returns the log with its uncommitted entries. The caller must not modify them.
+func (g *Group) ReadLog() (wal.Content, error) {
+	var content wal.Content
+	if err := g.callLoop(func(r *replica, result chan<- error) {
+		entries, err := r.getEntries(r.snapshotIndex, r.lastIndex)
+		snapshot, _ := r.storage.Snapshot() // A MemoryStorage returns no error.
+		content = wal.Content{State: r.state, Snapshot: snapshot, Entries: slices.Clone(entries)}
+		result <- err
+	}); err != nil {
+		return wal.Content{}, err
+	}
+	return content, nil
 }
 
 // resetLog replaces the log in memory with snapshot.
