@@ -146,7 +146,7 @@ func (s *Set) patchEntries(ctx context.Context, entries []*entry, changes []rule
 			return err
 		}
 	}
-	return s.withScrubSlot(ctx, func() error {
+	return s.withScrubLock(ctx, func() error {
 		defer s.manager.metrics.addBusyTime(operationBackfill, time.Now())
 		// No sweep can pass a view that is taken in the slot.
 		view, scrubs := s.manager.tombstones.View(), make([]*fileScrub, len(entries))

@@ -150,7 +150,7 @@ func (f *fixture) changeRulesRandomly(random *rand.Rand) {
 		for _, addition := range step {
 			f.ledger.addRules(addition)
 			eraseSubjects()
-			if settle(); random.IntN(3) > 0 {
+			if waitForBackgroundWork(); random.IntN(3) > 0 {
 				requireFullScanResults(t, f.Store, f.rows)
 			}
 		}
@@ -158,7 +158,7 @@ func (f *fixture) changeRulesRandomly(random *rand.Rand) {
 		synctest.Wait()
 		f.requireScrubbed()
 		eraseSubjects()
-		settle()
+		waitForBackgroundWork()
 		f.requireScrubbed()
 		restarted := openStore(t, f.fs.CrashClone(vfs.CrashCloneCfg{}), f.ledger, Config{}, Options{})
 		requireFullScanResults(t, restarted, f.rows)

@@ -77,7 +77,7 @@ func TestBackfillProgressSurvivesAPowerLoss(t *testing.T) {
 		// The second segment needs a rewrite, which fails.
 		f.interceptWrites(failSegmentCreation)
 		f.ledger.extendRules(subject.KeyRule{Key: "trip.id"})
-		settle()
+		waitForBackgroundWork()
 		expected := f.Status().StoredBytes - unaffectedBytes
 		fs := errorfs.Wrap(f.fs.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileReadAt && operation.Offset > 0 {
@@ -103,12 +103,12 @@ func TestBackfillPatchesARareAliasUnlessTheDiskIsLow(t *testing.T) {
 		runWithStore(t, Config{PageBytes: 2048}, Options{IsDiskLow: func() bool { return isDiskLow }}, func(t *testing.T, f *fixture) {
 			f.appendRareAlias("r-1")
 			f.ledger.extendRules(rareAlias)
-			settle()
+			waitForBackgroundWork()
 			if written := readCounter(t, f.Store, "written_bytes_total", operationBackfill); (written > 0) != isDiskLow {
 				t.Fatalf("backfill rewrote %.0f bytes with isDiskLow = %t", written, isDiskLow)
 			}
 			f.ledger.erase(f.ledger.digestSubject("user.id", "r-1"))
-			settle()
+			waitForBackgroundWork()
 			f.requireScrubbed()
 		})
 	}
@@ -120,9 +120,9 @@ func TestBackfillWaitsForTheTombstonesOfASegment(t *testing.T) {
 		// This is the stamp of a copy from a node that has swept sequence 2 and not yet backfilled.
 		f.update(func() { f.reclassifyLocked(f.entries[0], func() { f.entries[0].stamp.Sequence = 2 }) })
 		f.ledger.extendRules(rareAlias)
-		settle()
+		waitForBackgroundWork()
 		f.ledger.erase(f.ledger.digestSubject("user.id", "r-1"))
-		settle()
+		waitForBackgroundWork()
 		f.requireScrubbed()
 	})
 }
@@ -137,7 +137,7 @@ func TestMergeOfPatchedSegmentsStaysClustered(t *testing.T) {
 			if isPatched {
 				f.ledger.extendRules(rareAlias)
 			}
-			settle()
+			waitForBackgroundWork()
 			isCounted := map[record.SubjectDigest]bool{}
 			for _, row := range f.rows {
 				if len(row.NamedSubjects()) > 0 && !isCounted[row.NamedSubjects()[0]] {
@@ -182,11 +182,11 @@ func TestRuleChangeEndsAMergeBeforeItsInputsArePatched(t *testing.T) {
 		f.appendModelSegments(4, 3000)
 		synctest.Wait()
 		f.ledger.extendRules(rareAlias)
-		if settle(); f.entries[0].stamp.Rules != 0 {
+		if waitForBackgroundWork(); f.entries[0].stamp.Rules != 0 {
 			t.Fatalf("the stamp of a merge input is %v, expected the old rules", f.entries[0].stamp)
 		}
 		resume <- struct{}{}
-		settle()
+		waitForBackgroundWork()
 		f.requireScrubbed()
 	})
 }
@@ -198,7 +198,7 @@ func TestNewSegmentsAreMergedDuringABackfill(t *testing.T) {
 		f.ledger.extendRules(subject.KeyRule{Key: "trip.id"})
 		time.Sleep(f.manager.config.MergeWindow)
 		f.append(4, 1)
-		if settle(); f.Status().SegmentCount != 4 {
+		if waitForBackgroundWork(); f.Status().SegmentCount != 4 {
 			t.Fatalf("SegmentCount = %d, expected 3 under the old rules and 1 merged", f.Status().SegmentCount)
 		}
 	})
@@ -209,7 +209,7 @@ func TestErrorExpiresWhileItsRetryRuns(t *testing.T) {
 		f.appendModelSegments(1, 500)
 		f.interceptWrites(failSegmentCreation)
 		f.ledger.extendRules(subject.KeyRule{Key: "trip.id"})
-		if settle(); !errors.Is(f.Status().Err, syscall.ENOSPC) {
+		if waitForBackgroundWork(); !errors.Is(f.Status().Err, syscall.ENOSPC) {
 			t.Fatalf("Err = %v on a full disk, expected ENOSPC", f.Status().Err)
 		}
 		resume := make(chan struct{})
@@ -227,12 +227,12 @@ func TestRemovalOfASegmentInUseIsNoError(t *testing.T) {
 		snapshot := f.Snapshot()
 		defer snapshot.Release()
 		// The backfill waits for the slot while the segment is removed.
-		require.NoError(t, f.scrubSlot.Acquire(t.Context(), 1))
+		require.NoError(t, f.scrubLock.Acquire(t.Context(), 1))
 		f.ledger.extendRules(rareAlias)
 		synctest.Wait()
 		require.NoError(t, f.DropThrough(snapshot.Through()))
 		time.Sleep(2 * staleReaderTimeout)
-		f.scrubSlot.Release(1)
+		f.scrubLock.Release(1)
 		synctest.Wait()
 		require.NoError(t, f.Status().Err)
 		require.NoError(t, f.sweep(t.Context(), snapshot.entries, f.ledger.set.View()))

@@ -81,10 +81,10 @@ func TestDamagedPageStopsOnlyTheQueriesAndErasuresThatNeedIt(t *testing.T) {
 			filterRows(f.rows, func(row *record.Row) bool { return slices.Contains(row.NamedSubjects(), unrelated) }))
 
 		f.ledger.erase(unrelated)
-		settle()
+		waitForBackgroundWork()
 		f.requireScrubbed()
 		f.ledger.erase(findSubject(unreadable))
-		settle()
+		waitForBackgroundWork()
 		if current := f.Status(); current.Scrubbed.Sequence != 1 || current.Err != nil {
 			t.Fatalf("Status() = %+v, expected the damaged page to hold sequence 1", current)
 		}
@@ -95,7 +95,7 @@ func TestBitFlipInAnEmptyRedoLogLeavesTheSegmentsReadable(t *testing.T) {
 	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
 		f.append(2, 1)
 		require.NoError(t, f.Close())
-		flipBit(t, f.fs, f.joinPath(redoFileName), 6)
+		flipBit(t, f.fs, f.directory.JoinPath(redoFileName), 6)
 		recordtest.RequireSameRows(t, scanStore(t, openStore(t, f.fs, f.ledger, Config{}, Options{}), Selection{}), f.rows)
 	})
 }

@@ -11,7 +11,7 @@ func TestDeferredMergesStaySmallUntilTheChainIsLong(t *testing.T) {
 		appendAndMerge := func(segmentCount int) {
 			for range segmentCount {
 				f.append(1, 1)
-				settle()
+				waitForBackgroundWork()
 			}
 		}
 		appendAndMerge(2 * longChainLength)

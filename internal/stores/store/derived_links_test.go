@@ -16,7 +16,7 @@ import (
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
-// recordingLinkLedger is a LinkLedger that lists the traces which it has settled.
+// recordingLinkLedger is a derivedlink.Ledger that lists the traces which it has committed.
 type recordingLinkLedger struct {
 	hasLostLinks, isUnavailable bool
 	mutex                       sync.Mutex
@@ -57,19 +57,19 @@ func TestDerivedLinksSurviveAPowerLossAndHoldTheWatermark(t *testing.T) {
 		require.NoError(t, buildRows(f.Store, spans, 1, watermark.Stamp{}))
 		f.ledger.erase(f.ledger.digestSubject("user.id", "rider-3"))
 		erased := f.ledger.set.View().Stamp()
-		settle()
+		waitForBackgroundWork()
 		if spanCount, _ := f.countStoredRows(storeDirectory); spanCount != len(spans)-2 || f.Acknowledge(watermark.Unbounded).Covers(erased) {
 			t.Fatalf("%d spans and the watermark %v, expected %d and one below %v", spanCount, f.Acknowledge(watermark.Unbounded), len(spans)-2, erased)
 		}
 
-		settled, disk := new(recordingLinkLedger), f.fs.CrashClone(vfs.CrashCloneCfg{})
-		restarted := openStore(t, disk, f.ledger, Config{Links: settled}, Options{})
-		settle()
-		if traces := settled.listTraces(); len(traces) != 2 || !restarted.Acknowledge(watermark.Unbounded).Covers(erased) {
-			t.Errorf("the settled traces %x and the watermark %v, expected 2 traces and %v", traces, restarted.Acknowledge(watermark.Unbounded), erased)
+		committed, disk := new(recordingLinkLedger), f.fs.CrashClone(vfs.CrashCloneCfg{})
+		restarted := openStore(t, disk, f.ledger, Config{Links: committed}, Options{})
+		waitForBackgroundWork()
+		if traces := committed.listTraces(); len(traces) != 2 || !restarted.Acknowledge(watermark.Unbounded).Covers(erased) {
+			t.Errorf("the committed traces %x and the watermark %v, expected 2 traces and %v", traces, restarted.Acknowledge(watermark.Unbounded), erased)
 		}
-		if _, err := disk.Stat(restarted.getGroupPath(&derivedLinkGroup{number: 1})); err == nil {
-			t.Error("the file of derived links exists after they are settled")
+		if _, err := disk.Stat(restarted.directory.JoinPath("derived-links-1")); err == nil {
+			t.Error("the file of derived links exists after they are committed")
 		}
 	})
 }

@@ -22,7 +22,7 @@ func TestDerivedLinkOfTheFirstReleaseHasItsVariants(t *testing.T) {
 		require.NoError(t, f.ledger.set.Apply(tombstone.Delta{Through: 1, RuleChanges: []tombstone.RuleChange{{Sequence: 1, Rules: rules}}}))
 		variant := subject.Variant{Value: f.ledger.digestSubject("user.id", "48213001_profile"), Stem: f.ledger.digestSubject("user.id", "48213001")}
 		f.ledger.erase(variant.Stem)
-		settle()
+		waitForBackgroundWork()
 		var owners []record.Owner
 		require.NoError(t, f.manager.ScanDerivedLinks([]record.TraceDigest{f.ledger.set.View().Digester().DigestTrace(&span.TraceID)}, func(rows []record.Row) error {
 			for _, row := range rows {

@@ -37,14 +37,14 @@ func TestSetHasMoreSegmentsThanDescriptors(t *testing.T) {
 	runWithStore(t, config, options, func(t *testing.T, f *fixture) {
 		f.append(3*sweepConcurrency, 1)
 		f.eraseStoredRider()
-		settle()
+		waitForBackgroundWork()
 		f.requireScrubbed()
 		require.NoError(t, f.Close())
 
 		disk := countingFS{f.fs, new(atomic.Int64)}
 		f.Store = openStore(t, disk, f.ledger, config, options)
 		f.eraseStoredRider()
-		settle()
+		waitForBackgroundWork()
 		f.requireScrubbed()
 		recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{}), f.listSurvivors())
 		if actual := disk.openCount.Load(); actual > 2 {

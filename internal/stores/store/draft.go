@@ -95,7 +95,7 @@ func (o *draftOutput) WriteAt(data []byte, offset int64) (int, error) {
 // addDraftLocked registers a draft with stamp. The caller publishes the status.
 func (s *Set) addDraftLocked(stamp watermark.Stamp) *draft {
 	s.lastDraftID++
-	d := &draft{paths: []string{s.joinPath(fmt.Sprintf("%d%s%s", s.lastDraftID, segment.FileSuffix, platform.TemporarySuffix))}, stamp: stamp}
+	d := &draft{paths: []string{s.directory.JoinPath(fmt.Sprintf("%d%s%s", s.lastDraftID, segment.FileSuffix, platform.TemporarySuffix))}, stamp: stamp}
 	s.drafts[d] = struct{}{}
 	return d
 }
@@ -122,7 +122,7 @@ func (s *Set) writeDraft(d *draft, operation string, write func(output *draftOut
 	if err := write(d.output); err != nil {
 		return err
 	}
-	if err := s.syncTemporaryFile(file); err != nil {
+	if err := s.directory.SyncTemporaryFile(file); err != nil {
 		return err
 	}
 	d.handle = &cachedFile{cache: s.manager.descriptors, file: file}
@@ -170,10 +170,10 @@ func (s *Set) publishDrafts(ctx context.Context, c *Chain, drafts []*draft, isCu
 	if err := s.storeDerivedLinks(); err != nil {
 		return err
 	}
-	if err := s.commitSlot.Acquire(ctx, 1); err != nil {
+	if err := s.commitLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer s.commitSlot.Release(1)
+	defer s.commitLock.Release(1)
 	s.mutex.Lock()
 	isValid := s.chains[c.name] == c && isCurrentLocked()
 	s.mutex.Unlock()
@@ -195,7 +195,7 @@ func (s *Set) publishDrafts(ctx context.Context, c *Chain, drafts []*draft, isCu
 			return err
 		}
 	}
-	if err := s.syncDirectory(); err != nil {
+	if err := s.directory.Sync(); err != nil {
 		return err
 	}
 	for _, d := range drafts {

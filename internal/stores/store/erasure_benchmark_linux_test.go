@@ -161,7 +161,7 @@ func (n *benchmarkNode) runSweeps(b *testing.B, isCold bool, next func() []recor
 		}
 		if isCold {
 			for _, s := range n.stores {
-				evictDirectory(b, s.directory)
+				evictDirectory(b, s.directory.Path)
 			}
 		}
 		// The scrubber pauses after a sweep.

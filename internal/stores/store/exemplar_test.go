@@ -82,18 +82,18 @@ func TestErasureRemovesOnlyTheMatchingExemplars(t *testing.T) {
 				}
 				func() {
 					// While the slot is held, only the mask can hide an exemplar.
-					require.NoError(t, f.scrubSlot.Acquire(t.Context(), 1))
-					defer f.scrubSlot.Release(1)
+					require.NoError(t, f.scrubLock.Acquire(t.Context(), 1))
+					defer f.scrubLock.Release(1)
 					if !test.isErasedBeforeBuild {
 						eraseFirstRider()
 					}
 					requireRows(f.Store, "r-1")
 				}()
-				settle()
+				waitForBackgroundWork()
 				f.requireScrubbed()
 				// The remaining exemplars must still be indexed.
 				f.ledger.erase(f.ledger.digestSubject("user.id", "r-2"))
-				settle()
+				waitForBackgroundWork()
 				f.requireScrubbed()
 				requireRows(openStore(t, f.fs.CrashClone(vfs.CrashCloneCfg{}), f.ledger, Config{}, Options{}), "r-1", "r-2")
 			})

@@ -52,7 +52,7 @@ func (c *Chain) RetainExpiringLinks(ctx context.Context, through uint64, dueTime
 	limited, cancel := context.WithDeadline(ctx, dueTime.Add(config.MaxExpiryDelay))
 	defer cancel()
 	if err := errors.Join(c.queueExpiringLinks(limited, through), s.storeDerivedLinks()); err != nil && ctx.Err() == nil {
-		s.env.Logger.Error("records from before a rule change expire without all of their links", "directory", s.directory, "shard", c.name, "error", err)
+		s.env.Logger.Error("records from before a rule change expire without all of their links", "directory", s.directory.Path, "shard", c.name, "error", err)
 	}
 	return ctx.Err()
 }
@@ -139,7 +139,7 @@ func (l *expiringLinks) queueNeededLinks(ctx context.Context) error {
 		return s.manager.config.ExpiryLookup.SelectStoredTraces(ctx, traces, expiring)
 	})
 	for index := 0; err == nil && index < len(stored); index++ {
-		err = s.enqueueUnlessSettled(derivedLink{trace: stored[index], marker: retainedMarker, named: l.namedByTrace[stored[index]]})
+		err = s.derivedLinks.AddExpiringTrace(stored[index], l.namedByTrace[stored[index]])
 	}
 	return err
 }

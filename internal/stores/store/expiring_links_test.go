@@ -16,7 +16,7 @@ import (
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
-// countingExpiryLedger is a LinkLedger and an ExpiryLookup for which only the first trace of each call is stored.
+// countingExpiryLedger is a derivedlink.Ledger and an ExpiryLookup for which only the first trace of each call is stored.
 type countingExpiryLedger struct {
 	recordingLinkLedger
 	lookupError                  error

@@ -14,8 +14,8 @@ func (s *Set) Acknowledge(limit watermark.Stamp) watermark.Stamp {
 	defer s.mutex.Unlock()
 	view := s.manager.tombstones.View()
 	acknowledged := limit.Min(s.status.Scrubbed).Min(view.Stamp())
-	s.floor, s.derivedLinks.scrubbed = s.floor.Max(acknowledged), acknowledged
-	acknowledged = acknowledged.Min(computeLimit(s.derivedLinks.groups))
+	s.floor = s.floor.Max(acknowledged)
+	acknowledged = s.derivedLinks.LimitWatermark(acknowledged)
 	if s.hasUnstoredLinksLocked(view.Truncate(acknowledged.Sequence)) {
 		acknowledged.Sequence = min(acknowledged.Sequence, max(s.storedSequence, s.acknowledgedSequence))
 	}

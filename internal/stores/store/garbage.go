@@ -37,8 +37,8 @@ func (s *Set) listGarbageLocked() (entries []*entry, drafts []*draft, delay time
 // collectGarbage durably removes the discarded drafts and the retired files that
 // no reader needs, and only then stops counting their stamps.
 func (s *Set) collectGarbage() error {
-	_ = s.garbageSlot.Acquire(context.Background(), 1) // Acquire fails only if its context ends.
-	defer s.garbageSlot.Release(1)
+	_ = s.garbageLock.Acquire(context.Background(), 1) // Acquire fails only if its context ends.
+	defer s.garbageLock.Release(1)
 	s.mutex.Lock()
 	entries, drafts, _ := s.listGarbageLocked()
 	s.mutex.Unlock()
@@ -50,15 +50,15 @@ func (s *Set) collectGarbage() error {
 		if e.file != nil {
 			_ = e.file.Close() // The file is removed next.
 		}
-		err = errors.Join(err, s.removeFile(s.getPath(e)))
+		err = errors.Join(err, s.directory.RemoveFile(s.getPath(e)))
 	}
 	for _, d := range drafts {
 		for _, path := range d.paths {
-			err = errors.Join(err, s.removeFile(path))
+			err = errors.Join(err, s.directory.RemoveFile(path))
 		}
 	}
 	if err == nil {
-		err = s.syncDirectory()
+		err = s.directory.Sync()
 	}
 	if err != nil {
 		return fmt.Errorf("remove obsolete files: %w", err)

@@ -218,8 +218,8 @@ func scanStore(t testing.TB, s *Store, selection Selection) []record.Row {
 	return rows
 }
 
-// settle lets the background work of a synctest bubble finish.
-func settle() {
+// waitForBackgroundWork lets the background work of a synctest bubble finish.
+func waitForBackgroundWork() {
 	time.Sleep(time.Minute)
 	synctest.Wait()
 }

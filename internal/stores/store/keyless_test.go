@@ -66,7 +66,7 @@ func TestKeylessValuesAreIndexedThroughMergesAndScrubs(t *testing.T) {
 					f.ledger.erase(f.ledger.digestSubject("user.id", formatKeylessID(10*round+number)))
 				}
 				requireFullScanResults(t, f.Store, f.rows)
-				settle()
+				waitForBackgroundWork()
 				f.requireScrubbed()
 			}
 			if survivorCount := len(f.listSurvivors()); f.Status().SegmentCount != 1 || survivorCount > 1400 {
@@ -107,7 +107,7 @@ func TestUpgradeAppliesKeyedTombstonesToKeylessValues(t *testing.T) {
 		rows := generateKeylessRows(rand.New(rand.NewPCG(2, 4)), 300)
 		f.appendRows(rows, false)
 		f.ledger.erase(f.ledger.digestSubject("device.id", formatKeylessID(1)))
-		settle()
+		waitForBackgroundWork()
 		resume := f.pauseBackfill()
 		upgraded := subject.BaseRules().ApplyUpgrade(subject.Upgrade{Version: 2, ErasedKeys: []string{"device.id"}})
 		require.NoError(t, f.ledger.set.Apply(tombstone.Delta{After: 1, Through: 2, RuleChanges: []tombstone.RuleChange{{Sequence: 2, Rules: upgraded}}}))
@@ -116,7 +116,7 @@ func TestUpgradeAppliesKeyedTombstonesToKeylessValues(t *testing.T) {
 		}
 		requireFullScanResults(t, f.Store, f.rows)
 		resume()
-		settle()
+		waitForBackgroundWork()
 		f.requireScrubbed()
 		requireFullScanResults(t, f.Store, f.rows)
 	})
@@ -140,7 +140,7 @@ func TestExemptKeyAppliesToLaterErasuresOnly(t *testing.T) {
 				{Sequence: 1, Digest: f.ledger.digestSubject("user.id", formatKeylessID(0))}, {Sequence: 3, Digest: f.ledger.digestSubject("user.id", formatKeylessID(1))},
 			},
 		}))
-		settle()
+		waitForBackgroundWork()
 		recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{}), rows[4:6])
 	})
 }

@@ -28,7 +28,7 @@ func TestLargeResourcesAreStoredOnceAndErased(t *testing.T) {
 			rows[0].Attributes = encodeAttributes("message", classPath.String())
 			f.appendRows(rows, true)
 		}
-		settle()
+		waitForBackgroundWork()
 		f.requireSegmentCount(1)
 		header := f.entries[0].file.Header()
 		if maxBytes := int64(podCount * classPath.Len() / 2); header.SizeBytes > maxBytes || header.Dictionaries[0].Count != 2 {
@@ -39,7 +39,7 @@ func TestLargeResourcesAreStoredOnceAndErased(t *testing.T) {
 			if count, expected := countStore(t, f.Store), 4*rowCount/podCount*(podCount-pod); count != expected {
 				t.Fatalf("%d rows are left after the erasure of pod %d, expected %d", count, pod, expected)
 			}
-			settle()
+			waitForBackgroundWork()
 		}
 		f.requireScrubbed()
 	})
@@ -51,7 +51,7 @@ func TestMergeEndsWhereItsLargeValuesExceedTheLimit(t *testing.T) {
 			name := []byte(strings.Repeat(string(letter), segment.MaxLargeValueBytes/3))
 			f.appendRows(slices.Repeat([]record.Row{{Name: name}}, 3), false)
 		}
-		settle()
+		waitForBackgroundWork()
 		f.requireSegmentCount(2)
 		if count := countStore(t, f.Store); count != 15 {
 			t.Errorf("the store has %d rows, expected 15", count)
@@ -86,7 +86,7 @@ func TestMetricsShareTheTextAndTheTokensOfALargeScope(t *testing.T) {
 			if count := countStore(t, f.Store); count != step.expectedCount {
 				t.Fatalf("%d rows are left after the erasure of token %d, expected %d", count, step.token, step.expectedCount)
 			}
-			settle()
+			waitForBackgroundWork()
 			f.requireScrubbed()
 		}
 	})

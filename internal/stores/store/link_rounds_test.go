@@ -35,12 +35,12 @@ func TestLinkTombstoneLeavesOtherRoundsHoweverTheirRowsAreMet(t *testing.T) {
 					shard.SetCommitted(Range{Through: round + 1}, false)
 				}
 				// One sweep applies all of these entries.
-				require.NoError(t, set.withScrubSlot(t.Context(), func() error {
+				require.NoError(t, set.withScrubLock(t.Context(), func() error {
 					f.ledger.eraseTraces(tombstone.Link{FirstRound: 2, LastRound: 2, CommittedRound: 2}, row.TraceID)
 					meetRows(f)
 					return nil
 				}))
-				settle()
+				waitForBackgroundWork()
 				segments, _ := shard.ListSegments()
 				var rowCounts []int
 				for _, info := range segments {

@@ -73,7 +73,7 @@ func TestLinkTombstoneMasksAndScrubsItsTrace(t *testing.T) {
 					require.NoError(t, buildRows(f.Store, slices.Concat(spans, linkRows), 1, ingestStamp))
 				}
 				f.ledger.erase(owner.Digest)
-				settle()
+				waitForBackgroundWork()
 				if spanCount, ownerCount := f.countStoredRows(storeDirectory); variant != "build" && (spanCount != 58 || ownerCount != 40) {
 					t.Fatalf("%d spans and %d owners remain before discovery, expected 58 and all 40", spanCount, ownerCount)
 				}
@@ -82,7 +82,7 @@ func TestLinkTombstoneMasksAndScrubsItsTrace(t *testing.T) {
 					require.NoError(t, buildRows(f.Store, slices.Concat(spans, linkRows), 1, ingestStamp))
 				}
 				recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{}), slices.Concat(spans[2:3], spans[5:]))
-				settle()
+				waitForBackgroundWork()
 				if spanCount, ownerCount := f.countStoredRows(storeDirectory); spanCount != 56 || ownerCount != 36 {
 					t.Fatalf("%d spans and %d owners remain on disk, expected 56 and 36", spanCount, ownerCount)
 				}
@@ -97,14 +97,14 @@ func TestSubjectLinkLeavesAnIndexedMarkerInALaterRow(t *testing.T) {
 		row := record.Row{Signal: record.Links, TraceID: [16]byte{1}, Time: uint64(time.Hour), Owners: []record.Owner{owner}, Position: record.Position{Offset: 1}}
 		require.NoError(t, buildRows(f.Store, []record.Row{row}, 1, f.ledger.set.View().Stamp()))
 		f.ledger.erase(owner.Digest)
-		if settle(); len(listRunPaths(t, f.fs)) == 0 {
+		if waitForBackgroundWork(); len(listRunPaths(t, f.fs)) == 0 {
 			t.Fatal("no locator run covers the segment")
 		}
 		sequence := f.ledger.set.View().Stamp().Sequence
 		subjectLink := tombstone.NewSubjectLink(tombstone.Tombstone{Sequence: sequence, Digest: owner.Digest}, time.Minute)
 		subjectLink.Sequence = sequence + 1
 		require.NoError(t, f.ledger.set.Apply(tombstone.Delta{After: sequence, Through: sequence + 1, Links: []tombstone.Link{subjectLink}}))
-		settle()
+		waitForBackgroundWork()
 
 		marker, snapshot := link.NewPendingMarker(0, sequence), f.Snapshot()
 		defer snapshot.Release()
@@ -138,7 +138,7 @@ func TestLinkTombstoneProbesOnlyTheRunsOfItsRounds(t *testing.T) {
 			shard.SetCommitted(Range{Through: round + 1}, false)
 		}
 		f.ledger.eraseTraces(tombstone.Link{FirstRound: 2, LastRound: 3, CommittedRound: 5}, spans[1].TraceID)
-		settle()
+		waitForBackgroundWork()
 		segments, _ := shard.ListSegments()
 		var rowCounts []int
 		for _, info := range segments {
@@ -162,7 +162,7 @@ func TestRowThatNamesAnotherRiderUnderANewAliasSurvivesItsOwner(t *testing.T) {
 		require.NoError(t, f.manager.backfillSlots.Acquire(t.Context(), int64(f.manager.config.MergeConcurrency)))
 		f.ledger.extendRules(subject.KeyRule{Key: "user.id", Aliases: []string{"passenger"}})
 		f.ledger.erase(owner.Digest)
-		settle()
+		waitForBackgroundWork()
 		if spanCount, ownerCount := f.countStoredRows(storeDirectory); spanCount != 1 || ownerCount != 0 {
 			t.Fatalf("%d spans and %d owners remain, expected 1 and 0", spanCount, ownerCount)
 		}

@@ -40,7 +40,7 @@ type locatorState struct {
 	// passStart belongs to the scrub task. It is zero between two passes of scrubRemovedMembers.
 	passStart time.Time
 
-	// Set.mutex guards the fields below. Subject runs and their files change only under Set.scrubSlot.
+	// Set.mutex guards the fields below. Subject runs and their files change only under Set.scrubLock.
 	runs       []*locatorRun
 	lastNumber uint64
 	// lastRemovalTime is when a segment was last removed.
@@ -56,7 +56,9 @@ type locatorState struct {
 
 const runNameFormat = "%d" + locator.FileSuffix
 
-func (s *Set) getRunPath(number uint64) string { return s.joinPath(fmt.Sprintf(runNameFormat, number)) }
+func (s *Set) getRunPath(number uint64) string {
+	return s.directory.JoinPath(fmt.Sprintf(runNameFormat, number))
+}
 
 func (r *locatorRun) hasRemovedMembersLocked() bool { return r.liveCount < len(r.members) }
 
@@ -109,7 +111,7 @@ func (s *Set) removeMemberLocked(e *entry) {
 	}
 }
 
-// removeRuns durably removes runs. For subject runs, the caller holds scrubSlot.
+// removeRuns durably removes runs. For subject runs, the caller holds scrubLock.
 func (s *Set) removeRuns(runs ...*locatorRun) (err error) {
 	if len(runs) == 0 {
 		return nil
@@ -117,10 +119,10 @@ func (s *Set) removeRuns(runs ...*locatorRun) (err error) {
 	for _, r := range runs {
 		_ = r.Close() // The file is removed next.
 		path := s.getRunPath(r.number)
-		err = errors.Join(err, s.removeFile(path), s.removeFile(path+platform.TemporarySuffix))
+		err = errors.Join(err, s.directory.RemoveFile(path), s.directory.RemoveFile(path+platform.TemporarySuffix))
 	}
 	if err == nil {
-		err = s.syncDirectory()
+		err = s.directory.Sync()
 	}
 	s.update(func() {
 		for _, r := range runs {
@@ -158,7 +160,7 @@ func (s *Set) loadRuns(files *directoryListing) error {
 		if opened, err := locator.Open(file); err == nil && file.SyncData() == nil && s.adoptRun(opened, number) {
 			continue
 		}
-		if err := errors.Join(file.Close(), s.removeFile(s.getRunPath(number)), s.syncDirectory()); err != nil {
+		if err := errors.Join(file.Close(), s.directory.RemoveFile(s.getRunPath(number)), s.directory.Sync()); err != nil {
 			return err
 		}
 	}

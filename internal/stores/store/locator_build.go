@@ -104,10 +104,10 @@ func (s *Set) runLocator(ctx context.Context, kind locator.Kind) (time.Duration,
 	return s.buildRun(ctx, kind, stamp.Rules)
 }
 
-// withRunAccess calls change, under scrubSlot if the runs of kind are scrubbed.
+// withRunAccess calls change, under scrubLock if the runs of kind are scrubbed.
 func (s *Set) withRunAccess(ctx context.Context, kind locator.Kind, change func() error) error {
 	if kind == locator.Subjects {
-		return s.withScrubSlot(ctx, change)
+		return s.withScrubLock(ctx, change)
 	}
 	return cmp.Or(change(), ctx.Err())
 }
@@ -174,10 +174,10 @@ func (s *Set) mergeRuns(ctx context.Context, inputs []*locatorRun) error {
 
 // chooseUncovered returns the next segments to cover, the oldest first, and whether there are more.
 func (s *Set) chooseUncovered(ctx context.Context, kind locator.Kind, rules uint64) (entries []*entry, hasMore bool) {
-	if s.commitSlot.Acquire(ctx, 1) != nil {
+	if s.commitLock.Acquire(ctx, 1) != nil {
 		return nil, false
 	}
-	defer s.commitSlot.Release(1)
+	defer s.commitLock.Release(1)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for e := range s.locator.uncovered[kind] {
@@ -286,7 +286,7 @@ func (s *Set) writeRun(ctx context.Context, content runContent, replaced []*loca
 			if err := writer.Finish(); err != nil {
 				return err
 			}
-			if err := cmp.Or(s.env.FS.Rename(path+platform.TemporarySuffix, path), s.syncDirectory()); err != nil {
+			if err := cmp.Or(s.env.FS.Rename(path+platform.TemporarySuffix, path), s.directory.Sync()); err != nil {
 				return err
 			}
 			s.manager.metrics.writtenBytes.WithLabelValues(operationIndex).Add(float64(r.GetSizeBytes()))

@@ -35,7 +35,7 @@ func (s *Set) listRemovedSubjectsLocked(batch *redoBatch) (removed []removedSubj
 }
 
 // removeRunsLackingMarkers removes the subject runs of each segment to which batch adds a pending
-// marker, because no entry can be added to a run. The caller holds scrubSlot, and has not logged batch.
+// marker, because no entry can be added to a run. The caller holds scrubLock, and has not logged batch.
 func (s *Set) removeRunsLackingMarkers(batch *redoBatch) error {
 	// No lookup searches for the other markers.
 	marker := segment.FingerprintSubject(link.NewPendingMarker(0, 0).Digest)
@@ -54,7 +54,7 @@ func (s *Set) removeRunsLackingMarkers(batch *redoBatch) error {
 
 // scrubRuns durably takes out of the subject runs each of removed,
 // and the entries of removed segments for those fingerprints. It removes a run
-// that it cannot edit. The caller holds scrubSlot, and has applied the patches.
+// that it cannot edit. The caller holds scrubLock, and has applied the patches.
 func (s *Set) scrubRuns(removed []removedSubject) error {
 	s.mutex.Lock()
 	runs := s.listRunsLocked(locator.Subjects)
@@ -137,7 +137,7 @@ func (s *Set) scrubRemovedMembers(ctx context.Context, view *tombstone.View) (de
 	if state.passStart.IsZero() {
 		state.passStart = time.Now()
 	}
-	err = s.withScrubSlot(ctx, func() error {
+	err = s.withScrubLock(ctx, func() error {
 		s.mutex.Lock()
 		runs := slices.DeleteFunc(s.listRunsLocked(locator.Subjects), func(r *locatorRun) bool { return !r.hasRemovedMembersLocked() })
 		awaitsRewrite := slices.ContainsFunc(runs, func(r *locatorRun) bool { return r.delaysErasuresLocked(state.maxRewrittenBytes) })

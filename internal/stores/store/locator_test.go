@@ -33,7 +33,7 @@ func runWithLocator(t *testing.T, test func(t *testing.T, f *fixture)) {
 		f.source = newSource(t, workload.Config{Seed: 1, BatchSize: 50, Profile: workload.Rich})
 		for range 4 {
 			f.append(4, 2)
-			settle()
+			waitForBackgroundWork()
 		}
 		test(t, f)
 	})
@@ -79,11 +79,11 @@ func TestLocatorSparesTheReadsOfSegmentsAfterARestart(t *testing.T) {
 			}
 			return nil
 		})), f.ledger, locatorConfig, f.options)
-		settle()
+		waitForBackgroundWork()
 		segmentReadCount.Store(0)
 		runReadCount.Store(0)
 		f.ledger.erase(record.SubjectDigest{1})
-		settle()
+		waitForBackgroundWork()
 		snapshot := f.Snapshot()
 		_, err := snapshot.Plan(Selection{Signal: record.Traces, TraceID: &[16]byte{1}}, f.ledger.set.View())
 		snapshot.Release()
@@ -92,7 +92,7 @@ func TestLocatorSparesTheReadsOfSegmentsAfterARestart(t *testing.T) {
 			t.Fatalf("an absent subject and trace took %d reads of segments and %d of runs, expected 0 and 2 without a rebuild", segmentReadCount.Load(), runReadCount.Load())
 		}
 		f.eraseStoredRider()
-		settle()
+		waitForBackgroundWork()
 		f.requireScrubbed()
 		f.requireLookups()
 	})
@@ -110,7 +110,7 @@ func TestLocatorIsPendingUntilItsLastWrite(t *testing.T) {
 		}
 		require.WaitUntil(t, time.Minute, time.Millisecond, "no locator work is pending", func() bool { return f.CountPendingLocatorBytes() == 0 })
 		expected := listRunPaths(t, f.env.FS)
-		settle()
+		waitForBackgroundWork()
 		if actual := listRunPaths(t, f.env.FS); !slices.Equal(slices.Sorted(slices.Values(actual)), slices.Sorted(slices.Values(expected))) {
 			t.Fatalf("the runs have changed from %q to %q without pending bytes", expected, actual)
 		}
@@ -129,7 +129,7 @@ func TestDamagedLocatorIsRebuiltAndCausesNoMiss(t *testing.T) {
 				f.Store = openStore(t, f.fs, f.ledger, locatorConfig, f.options)
 				f.requireLookups()
 				f.eraseStoredRider()
-				settle()
+				waitForBackgroundWork()
 				f.requireScrubbed()
 				if paths := listRunPaths(t, f.fs); len(paths) != 2 || slices.Contains(damaged, paths[0]) || slices.Contains(damaged, paths[1]) {
 					t.Fatalf("the runs are %q, expected two others than %q", paths, damaged)
@@ -165,11 +165,11 @@ func TestLargeRunLosesTheErasedSubjectsOfRemovedSegments(t *testing.T) {
 				}
 				return count
 			}
-			require.NoError(t, f.scrubSlot.Acquire(t.Context(), 1))
+			require.NoError(t, f.scrubLock.Acquire(t.Context(), 1))
 			f.ledger.erase(digest)
 			before := countEntries()
-			f.scrubSlot.Release(1)
-			settle()
+			f.scrubLock.Release(1)
+			waitForBackgroundWork()
 			if after := countEntries(); before == 0 || after != 0 || f.Status().Scrubbed.Sequence != 1 {
 				t.Fatalf("%d entries before and %d after with %+v, expected some, 0 and sequence 1", before, after, f.Status())
 			}
@@ -213,7 +213,7 @@ func crashAtEveryWrite(t *testing.T, maxRedoFileCount, riderCount int) {
 		config.MaxRedoFileCount = maxRedoFileCount
 		require.NoError(t, f.Close())
 		f.Store = openStore(t, f.fs, f.ledger, config, f.options)
-		settle()
+		waitForBackgroundWork()
 		images := make(chan *vfs.MemFS, 1000)
 		f.interceptWrites(func(operation errorfs.Op) error {
 			if operation.Kind != errorfs.OpFileWriteAt {
@@ -224,12 +224,12 @@ func crashAtEveryWrite(t *testing.T, maxRedoFileCount, riderCount int) {
 		for range riderCount {
 			f.eraseStoredRider()
 		}
-		settle()
+		waitForBackgroundWork()
 		require.NoError(t, f.Close())
 		close(images)
 		for f.fs = range images {
 			f.Store = openStore(t, f.fs, f.ledger, locatorConfig, f.options)
-			settle()
+			waitForBackgroundWork()
 			f.requireScrubbed()
 			require.NoError(t, f.Close())
 		}
@@ -242,17 +242,17 @@ func TestLocatorListsTheSubjectsOfANewKey(t *testing.T) {
 		f.rows = f.source.nextRows(f.ledger.set.View(), 4)
 		f.rows[0].Attributes = slices.Concat(f.rows[0].Attributes, encodeAttributes("voucher.id", "v-1"))
 		require.NoError(t, buildRows(f.Store, f.rows, 4, watermark.Stamp{}))
-		settle()
-		require.NoError(t, f.scrubSlot.Acquire(t.Context(), 1))
+		waitForBackgroundWork()
+		require.NoError(t, f.scrubLock.Acquire(t.Context(), 1))
 		f.ledger.extendRules(subject.KeyRule{Key: "voucher.id"})
 		digest := f.ledger.digestSubject("voucher.id", "v-1")
 		beforeBackfill := scanStore(t, f.Store, Selection{Subject: &digest})
-		f.scrubSlot.Release(1)
+		f.scrubLock.Release(1)
 		recordtest.RequireSameRows(t, beforeBackfill, f.rows[:1])
-		settle()
+		waitForBackgroundWork()
 		recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{Subject: &digest}), f.rows[:1])
 		f.ledger.erase(digest)
-		settle()
+		waitForBackgroundWork()
 		f.requireScrubbed()
 	})
 }
@@ -302,7 +302,7 @@ func TestRunLosesTheOtherSubjectsOfErasedRowsInRemovedSegments(t *testing.T) {
 				return nil
 			})
 			f.eraseStoredRider()
-			settle()
+			waitForBackgroundWork()
 			if actual := f.Status().Scrubbed.Sequence; actual != 1 {
 				t.Fatalf("scrubbed sequence = %d, expected 1", actual)
 			}
@@ -324,7 +324,7 @@ func TestShardSelectorOpensOnlyTheShardsOfATrace(t *testing.T) {
 			require.NoError(t, err)
 			shards[index].SetCommitted(Range{Through: 1}, false)
 		}
-		settle()
+		waitForBackgroundWork()
 		selector := set.NewShardSelector(&ShardSelection{Selection: Selection{Signal: record.Logs}, TraceIDs: [][16]byte{{1, 3}, {1, 1}}, View: f.ledger.set.View()})
 		for index, shard := range shards {
 			snapshot, err := selector.OpenSnapshot(shard, 1)
@@ -352,7 +352,7 @@ func TestTracesAreNarrowedForFilteredLinkShards(t *testing.T) {
 				require.NoError(t, shard.Filter(t.Context(), Range{Through: 1}, func(*record.Row) bool { return index < 3 }))
 			}
 		}
-		settle()
+		waitForBackgroundWork()
 		var narrower LinkNarrower
 		for index := range traces {
 			if actual := narrower.NarrowTraces(set.GetShard(fmt.Sprint(index)).Snapshot(), traces); actual == nil || !slices.Equal(actual, expected[index]) {

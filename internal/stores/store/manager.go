@@ -30,6 +30,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/stores/derivedlink"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -54,7 +55,7 @@ type Config struct {
 	// LinkHorizon is the time within which two records of a trace link. With 0, link rows expire with their records.
 	LinkHorizon time.Duration
 	// Links, unless nil, gets the links of erased records that may have no link row.
-	Links LinkLedger
+	Links derivedlink.Ledger
 	// ExpiryLookup, unless nil, extends that to expiring records, which may stay for MaxExpiryDelay longer.
 	ExpiryLookup   ExpiryLookup
 	MaxExpiryDelay time.Duration
@@ -129,6 +130,7 @@ type Manager struct {
 	cache         *segment.Cache
 	fingerprints  fingerprintCache
 	metrics       metrics
+	linkCommitter *derivedlink.Committer
 	descriptors   *descriptorCache
 	mergeSlots    *semaphore.Weighted
 	backfillSlots *semaphore.Weighted
@@ -166,6 +168,7 @@ func NewManager(env platform.Env, tombstones *tombstone.Set, config Config) *Man
 		cache:         segment.NewCache(config.CacheBytes),
 		fingerprints:  fingerprintCache{maxCount: maxListedTombstoneCount},
 		metrics:       newMetrics(env.Metrics),
+		linkCommitter: &derivedlink.Committer{Ledger: config.Links, Tombstones: tombstones},
 		descriptors:   &descriptorCache{filesystem: env.FS, maxCount: config.MaxOpenFileCount},
 		mergeSlots:    semaphore.NewWeighted(int64(config.MergeConcurrency)),
 		backfillSlots: semaphore.NewWeighted(int64(config.MergeConcurrency)),

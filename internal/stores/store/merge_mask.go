@@ -119,7 +119,7 @@ func (m *mergeMask) followTombstones() error {
 	}
 	m.erased, m.sequence = erased, view.Stamp().Sequence
 	if err = m.maskCandidates(m.pages); err == nil && m.file.needsSync {
-		m.file.needsSync, err = false, s.syncTemporaryFile(m.file)
+		m.file.needsSync, err = false, s.directory.SyncTemporaryFile(m.file)
 	}
 	if err == nil {
 		s.advanceDraft(m.draft, m.sequence)

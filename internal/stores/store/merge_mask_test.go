@@ -80,7 +80,7 @@ func testErasuresPassRewrite(t *testing.T, segmentCount int, startRewrite func(*
 				t.Fatalf("%d segment files, expected %d inputs and the draft", fileCount, segmentCount)
 			}
 		}()
-		settle()
+		waitForBackgroundWork()
 		if current := f.Status(); current.SegmentCount != 1 || readCounter(t, f.Store, "restarted_merges_total", "") != 0 {
 			t.Fatalf("Status() = %+v, expected one segment without a restart", current)
 		}

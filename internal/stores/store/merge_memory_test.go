@@ -17,7 +17,7 @@ func TestMergesOfManyTokensFitTheMemoryLimit(t *testing.T) {
 			}
 			f.appendRows([]record.Row{{Attributes: encodeAttributes("note", tokens.String())}}, true)
 		}
-		settle()
+		waitForBackgroundWork()
 		if count := countStore(t, f.Store); count != segmentCount || len(f.entries) > segmentCount/2 {
 			t.Errorf("the store has %d rows in %d segments, expected %d in at most %d", count, len(f.entries), segmentCount, segmentCount/2)
 		}

@@ -47,7 +47,7 @@ func TestBackfillRewritesASegmentWithShiftedTokens(t *testing.T) {
 	require.NoError(t, testErasureInMergedResource(t, func(t *testing.T, f *fixture) {
 		openShiftedTokens(t, f)
 		f.ledger.extendRules(subject.KeyRule{Key: "trip.id"})
-		settle()
+		waitForBackgroundWork()
 	}))
 }
 
@@ -77,11 +77,11 @@ func testErasureInMergedResource(t *testing.T, afterMerge func(*testing.T, *fixt
 			f.rows = append(f.rows, rows...)
 		}
 		time.Sleep(10 * time.Minute)
-		settle()
+		waitForBackgroundWork()
 		f.requireSegmentCount(1)
 		afterMerge(t, f)
 		f.ledger.erase(f.ledger.digestSubject("user.id", formatKeylessID(1)))
-		settle()
+		waitForBackgroundWork()
 		if count, expected := countStore(t, f.Store), len(f.rows)-4; count != expected {
 			violation = fmt.Errorf("%d rows are left after the erasure, expected %d", count, expected)
 			return

@@ -10,7 +10,7 @@ import (
 func TestSegmentDeletedWithoutADescriptorIsCorrupt(t *testing.T) {
 	runWithStore(t, Config{MaxOpenFileCount: 2}, Options{DefersMerges: true}, func(t *testing.T, f *fixture) {
 		f.append(8, 1)
-		settle()
+		waitForBackgroundWork()
 		require.NoError(t, f.fs.Remove(listSegmentPaths(t, f.fs)[0]))
 		snapshot := f.Snapshot()
 		_, err := scanAllSignals(snapshot, Selection{}, f.ledger.set.View())

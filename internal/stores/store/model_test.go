@@ -259,15 +259,15 @@ func (m *model) checkImage(image crashImage) {
 	if current := recovered.Status(); current.Start < image.status.Start || current.Through < image.status.Through {
 		m.t.Fatalf("Status() after the crash = %+v, expected at least the offsets of %+v", current, image.status)
 	}
-	m.checkSettled(recovered, fs)
+	m.checkIdleStore(recovered, fs)
 	require.NoError(m.t, recovered.Close())
 }
 
-func (m *model) checkSettled(s *Store, fs *vfs.MemFS) {
-	settle()
+func (m *model) checkIdleStore(s *Store, fs *vfs.MemFS) {
+	waitForBackgroundWork()
 	current, view := s.Status(), m.getView()
 	if !current.Scrubbed.Covers(view.Stamp()) || len(current.Corrupt) > 0 || current.Err != nil || current.PendingCompactionBytes != 0 {
-		m.t.Fatalf("Status() = %+v, expected a settled store at %v", current, view.Stamp())
+		m.t.Fatalf("Status() = %+v, expected an idle store at %v", current, view.Stamp())
 	}
 	recordtest.RequireSameRows(m.t, scanStore(m.t, s, Selection{}), m.listRows(Range{After: current.Start, Through: current.Through}, view))
 	m.ledger.auditDirectory(fs.CrashClone(vfs.CrashCloneCfg{}), view, m.rows)
@@ -343,7 +343,7 @@ func TestModel(t *testing.T) {
 				}
 				var images []crashImage
 				m.withLock(func() { images, m.isCapturing, m.isDiskFull = m.images, false, false })
-				m.checkSettled(m.replica, m.fs)
+				m.checkIdleStore(m.replica, m.fs)
 				for _, image := range images {
 					m.checkImage(image)
 				}

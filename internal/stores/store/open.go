@@ -15,7 +15,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/stores/derivedlink"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/storedir"
 )
 
 const tombstoneRefillTimeout = time.Minute
@@ -44,17 +46,19 @@ type directoryListing struct {
 // removes orphans and reads only the header of each segment.
 func (m *Manager) loadSet(directory string, options SetOptions) (*Set, error) {
 	s := &Set{
-		manager: m, env: m.env, directory: directory, isDiskLow: options.IsDiskLow, closed: make(chan struct{}),
-		commitSlot: semaphore.NewWeighted(1), garbageSlot: semaphore.NewWeighted(1), scrubSlot: semaphore.NewWeighted(1),
+		manager: m, env: m.env, directory: &storedir.Directory{Env: m.env, Path: directory}, isDiskLow: options.IsDiskLow, closed: make(chan struct{}),
+		commitLock: semaphore.NewWeighted(1), garbageLock: semaphore.NewWeighted(1), scrubLock: semaphore.NewWeighted(1),
 		floor:    options.Floor.Max(m.tombstones.View().Stamp()),
 		segments: map[SegmentID]*entry{}, classes: map[stampClass]*classMembers{}, retired: map[*entry]struct{}{}, drafts: map[*draft]struct{}{},
 		chains: map[string]*Chain{}, corruptChains: map[*Chain]struct{}{}, damagedNames: map[string]struct{}{},
-		derivedLinks: derivedLinkQueue{fileMutex: platform.NewSemaphore(1)},
 		locator: locatorState{
 			maxRewrittenBytes: maxRewrittenRunBytes, uncovered: [...]map[*entry]struct{}{{}, {}, {}},
 			removedSequence: math.MaxUint64, passSequence: math.MaxUint64,
 		},
 	}
+	s.derivedLinks = derivedlink.NewQueue(derivedlink.QueueConfig{
+		Committer: m.linkCommitter, Directory: s.directory, IsSpill: options.isSpill, OnGroupAdded: s.wakeup.Notify, OnGroupsDeleted: m.changed.Notify,
+	})
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	files, err := s.listDirectory()
 	if err == nil {
@@ -74,15 +78,15 @@ func (m *Manager) loadSet(directory string, options SetOptions) (*Set, error) {
 
 // listDirectory creates the directory if it is missing, and removes the temporary files.
 func (s *Set) listDirectory() (*directoryListing, error) {
-	if err := platform.CreateDirectory(s.env.FS, s.directory); err != nil {
+	if err := platform.CreateDirectory(s.env.FS, s.directory.Path); err != nil {
 		return nil, err
 	}
 	// A process that was killed may have left renames and removals that are not
 	// durable. Nothing may depend on them before they are.
-	if err := s.syncDirectory(); err != nil {
+	if err := s.directory.Sync(); err != nil {
 		return nil, err
 	}
-	names, err := s.env.FS.List(s.directory)
+	names, err := s.env.FS.List(s.directory.Path)
 	if err != nil {
 		return nil, err
 	}
@@ -95,17 +99,15 @@ func (s *Set) listDirectory() (*directoryListing, error) {
 			s.mutex.Unlock()
 			files.entries, s.lastID = append(files.entries, e), max(s.lastID, e.id)
 		} else if strings.HasSuffix(name, platform.TemporarySuffix) || strings.HasPrefix(name, obsoleteGapPrefix) {
-			if err := s.removeFile(s.joinPath(name)); err != nil {
+			if err := s.directory.RemoveFile(s.directory.JoinPath(name)); err != nil {
 				return nil, err
 			}
 		} else if _, err := fmt.Sscanf(name, distrustNameFormat, &number); err == nil {
 			files.corruptThrough, s.lastID = max(files.corruptThrough, SegmentID(number)), max(s.lastID, SegmentID(number))
 		} else if _, err := fmt.Sscanf(name, runNameFormat, &number); err == nil {
 			files.runNumbers = append(files.runNumbers, number)
-		} else if _, err := fmt.Sscanf(name, derivedLinksNameFormat, &number); err == nil {
-			s.mutex.Lock()
-			s.derivedLinks.addGroupLocked(number)
-			s.mutex.Unlock()
+		} else {
+			s.derivedLinks.LoadFile(name)
 		}
 	}
 	slices.SortFunc(files.entries, func(a, b *entry) int { return cmp.Compare(a.offsets.After, b.offsets.After) })
@@ -115,16 +117,16 @@ func (s *Set) listDirectory() (*directoryListing, error) {
 // loadState reads the state file. Without an intact one the start is 0: the names of the segments
 // cannot tell dropped offsets from lost ones, so the offsets before the first count as corrupt.
 func (s *Set) loadState() error {
-	data, err := platform.ReadFile(s.env.FS, s.joinPath(stateFileName))
+	data, err := platform.ReadFile(s.env.FS, s.directory.JoinPath(stateFileName))
 	if err == nil {
 		s.state, err = decodeState(data)
 	}
-	if s.isStateStored = err == nil; !errors.Is(err, errDamaged) && !errors.Is(err, fs.ErrNotExist) {
+	if s.isStateStored = err == nil; !errors.Is(err, storedir.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
 		s.lastID = max(s.lastID, s.state.LastID)
 		return err
 	}
-	if errors.Is(err, errDamaged) {
-		s.env.Logger.Error("store state is damaged; deriving it from the segments", "directory", s.directory)
+	if errors.Is(err, storedir.ErrDamaged) {
+		s.env.Logger.Error("store state is damaged; deriving it from the segments", "directory", s.directory.Path)
 	}
 	// This consumer has acknowledged each link entry that has expired, and sweeps restore the rest of the stamps.
 	if s.lastID > 0 {
@@ -148,7 +150,7 @@ func (s *Set) loadChains(files *directoryListing) error {
 		c.entries, obsolete = chooseChain(c.entries, s.state.Start)
 		entries = append(entries, c.entries...)
 		for _, e := range obsolete {
-			if err := s.removeFile(s.getPath(e)); err != nil {
+			if err := s.directory.RemoveFile(s.getPath(e)); err != nil {
 				return err
 			}
 		}
@@ -169,7 +171,7 @@ func (s *Set) loadChains(files *directoryListing) error {
 	if err := cmp.Or(errs...); err != nil {
 		return err
 	}
-	return s.syncDirectory()
+	return s.directory.Sync()
 }
 
 // deriveBoundsLocked sets the bounds that the entries prove. Only the layout can prove

@@ -26,7 +26,7 @@ func TestErasureLinksAStoredRowUnderTheRulesOfItsSequence(t *testing.T) {
 				}
 			}
 			resume := f.pauseBackfill()
-			require.NoError(t, f.set.withScrubSlot(t.Context(), func() error {
+			require.NoError(t, f.set.withScrubLock(t.Context(), func() error {
 				if f.ledger.erase(owner.Digest); !isByOwner {
 					f.ledger.eraseTraces(tombstone.Link{Owner: owner}, row.TraceID)
 				}
@@ -35,7 +35,7 @@ func TestErasureLinksAStoredRowUnderTheRulesOfItsSequence(t *testing.T) {
 				return nil
 			}))
 			resume()
-			settle()
+			waitForBackgroundWork()
 			expectRowCount(0)
 
 			// A later arrival has the protection of the new rule, also when its segment is rewritten.
@@ -44,7 +44,7 @@ func TestErasureLinksAStoredRowUnderTheRulesOfItsSequence(t *testing.T) {
 			view.Matcher().SetSubjects(&row)
 			require.NoError(t, buildRows(f.Store, []record.Row{row}, 2, view.Stamp()))
 			f.ledger.extendRules(subject.KeyRule{Key: "rider.id", Aliases: []string{"user.id"}})
-			settle()
+			waitForBackgroundWork()
 			expectRowCount(1)
 		})
 	}

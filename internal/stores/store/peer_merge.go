@@ -80,7 +80,7 @@ func (s *Store) mergeOnPeer(ctx context.Context, inputs []*entry) (isReplaced bo
 	}
 	if err != nil {
 		s.manager.metrics.failedPeerMerges.Inc()
-		s.env.Logger.Debug("merging locally instead of on the peer", "directory", s.directory, "error", err)
+		s.env.Logger.Debug("merging locally instead of on the peer", "directory", s.directory.Path, "error", err)
 		return false, merged
 	}
 	s.manager.metrics.peerMerges.Inc()

@@ -92,7 +92,7 @@ func TestMergeIsCopiedFromThePeerOnlyIfItIsComplete(t *testing.T) {
 					}
 					require.NoError(t, buildRows(source, batch, offset, watermark.Stamp{}))
 				}
-				settle()
+				waitForBackgroundWork()
 				view := l.set.View()
 				if current := replica.Status(); current.SegmentCount != 1 || current.Scrubbed != view.Stamp() {
 					t.Fatalf("Status() = %+v, expected 1 segment at %v", current, view.Stamp())
@@ -143,7 +143,7 @@ func TestReplicasWithOtherMergeBoundariesConverge(t *testing.T) {
 			rows = append(rows, appendSegments(t, spill, batches, 1, 1)...)
 			copySegments(t, spill, source)
 			copySegments(t, spill, replica)
-			settle()
+			waitForBackgroundWork()
 		}
 		recordtest.RequireSameRows(t, scanStore(t, replica, Selection{}), filterRows(rows, func(row *record.Row) bool { return row.Position.Offset > 1 }))
 		if peerMerges, segmentCount := readCounter(t, replica, "peer_merges_total", ""), replica.Status().SegmentCount; peerMerges != 2 || segmentCount != 3 {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/storedir"
 )
 
 // redoRecordHeaderBytes is the SegmentID and the length that precede a patch.
@@ -36,7 +37,7 @@ type redoBatch struct {
 }
 
 // flushRedo makes the pending batch durable in the redo log, applies it in place
-// and clears the log. After an error the batch stays pending. The caller holds scrubSlot.
+// and clears the log. After an error the batch stays pending. The caller holds scrubLock.
 func (s *Set) flushRedo(ctx context.Context) error {
 	batch := s.pendingRedo
 	if batch == nil {
@@ -68,7 +69,7 @@ func (s *Set) flushRedo(ctx context.Context) error {
 		if err := budget.WaitN(ctx, min(len(payload)+batch.sizeBytes, budget.Burst())); err != nil {
 			return err
 		}
-		if err := s.writeFile(redoFileName, sealPayload(redoMagic, payload)); err != nil {
+		if err := s.directory.WriteFile(redoFileName, storedir.SealPayload(redoMagic, payload)); err != nil {
 			return err
 		}
 		batch.isLogged = true
@@ -81,7 +82,7 @@ func (s *Set) flushRedo(ctx context.Context) error {
 			_ = s.manager.applySlots.Acquire(context.WithoutCancel(ctx), 1)
 			defer s.manager.applySlots.Release(1)
 		}
-		if err := batch.entries[index].file.Apply(batch.patches[index], s.syncFile); err != nil {
+		if err := batch.entries[index].file.Apply(batch.patches[index], s.directory.SyncFile); err != nil {
 			errs[index] = fmt.Errorf("scrub %s: %w", s.getPath(batch.entries[index]), err)
 			s.update(func() { s.patchError = errs[index] })
 			return
@@ -132,7 +133,7 @@ func appendLocatorRecord(payload []byte, removed []removedSubject) []byte {
 
 // decodeRedoLog returns the encoded patches by segment.
 func decodeRedoLog(data []byte) (map[SegmentID][]byte, error) {
-	payload, err := unsealPayload(redoMagic, data)
+	payload, err := storedir.UnsealPayload(redoMagic, data)
 	patches := map[SegmentID][]byte{}
 	for err == nil && len(payload) > 0 {
 		if len(payload) < redoRecordHeaderBytes || int64(binary.LittleEndian.Uint32(payload[8:])) > int64(len(payload)-redoRecordHeaderBytes) {
@@ -147,7 +148,7 @@ func decodeRedoLog(data []byte) (map[SegmentID][]byte, error) {
 // replayRedoLog completes an interrupted scrub of files, which are not open yet,
 // and leaves in the log only what loadRuns needs.
 func (s *Set) replayRedoLog(files *directoryListing) error {
-	path := s.joinPath(redoFileName)
+	path := s.directory.JoinPath(redoFileName)
 	data, err := platform.ReadFile(s.env.FS, path)
 	var patches map[SegmentID][]byte
 	if err == nil {
@@ -157,9 +158,9 @@ func (s *Set) replayRedoLog(files *directoryListing) error {
 	case err == nil && len(patches) == 0:
 		return nil
 	// The log is replaced by a rename, so its length proves that a damaged one held no patch.
-	case isMissing && len(files.entries) == 0, errors.Is(err, errDamaged) && len(data) == len(sealPayload(redoMagic, nil)):
+	case isMissing && len(files.entries) == 0, errors.Is(err, storedir.ErrDamaged) && len(data) == len(storedir.SealPayload(redoMagic, nil)):
 		err = nil
-	case isMissing || errors.Is(err, errDamaged):
+	case isMissing || errors.Is(err, storedir.ErrDamaged):
 		err = s.markSegmentsCorrupt(files)
 	}
 	if err != nil {
@@ -175,7 +176,7 @@ func (s *Set) replayRedoLog(files *directoryListing) error {
 			return err
 		}
 		if err = segment.ReplayPatch(file, patch); err == nil {
-			err = s.syncFile(file)
+			err = s.directory.SyncFile(file)
 		}
 		if err := errors.Join(err, file.Close()); err != nil {
 			return fmt.Errorf("replay %s: %w", path, err)
@@ -183,18 +184,20 @@ func (s *Set) replayRedoLog(files *directoryListing) error {
 	}
 	files.removedSubjects = make([]removedSubject, len(patches[locatorRecordID])/binary.Size(removedSubject{}))
 	_, _ = binary.Decode(patches[locatorRecordID], binary.LittleEndian, files.removedSubjects) // The record has that many.
-	return s.writeFile(redoFileName, sealPayload(redoMagic, appendLocatorRecord(nil, files.removedSubjects)))
+	return s.directory.WriteFile(redoFileName, storedir.SealPayload(redoMagic, appendLocatorRecord(nil, files.removedSubjects)))
 }
 
 // clearRedoLog durably replaces the redo log with one that has no patch. The file
 // exists before the first segment and is never removed, so its loss is detected.
-func (s *Set) clearRedoLog() error { return s.writeFile(redoFileName, sealPayload(redoMagic, nil)) }
+func (s *Set) clearRedoLog() error {
+	return s.directory.WriteFile(redoFileName, storedir.SealPayload(redoMagic, nil))
+}
 
 // markSegmentsCorrupt durably marks every segment as corrupt, so that each is repaired
 // from another copy. Without the redo log, a partly patched file, which may hold
 // erased bytes under a newer stamp, cannot be told from an intact one.
 func (s *Set) markSegmentsCorrupt(files *directoryListing) error {
-	s.env.Logger.Error("redo log is damaged or missing; every segment will be repaired from another copy", "directory", s.directory)
+	s.env.Logger.Error("redo log is damaged or missing; every segment will be repaired from another copy", "directory", s.directory.Path)
 	files.corruptThrough = max(files.corruptThrough, s.lastID)
-	return s.writeFile(fmt.Sprintf(distrustNameFormat, files.corruptThrough), nil)
+	return s.directory.WriteFile(fmt.Sprintf(distrustNameFormat, files.corruptThrough), nil)
 }

@@ -38,7 +38,7 @@ func TestLostRedoLogBlocksTheErasure(t *testing.T) {
 		require.NoError(t, original.Close())
 		openStore(t, disk, l, Config{}, Options{})
 		l.erase(filterRows(rows, func(row *record.Row) bool { return len(row.NamedSubjects()) > 0 })[0].NamedSubjects()[0])
-		if settle(); len(recorder.states) != 1 {
+		if waitForBackgroundWork(); len(recorder.states) != 1 {
 			t.Fatalf("the scrub synced %d segments, expected 1", len(recorder.states))
 		}
 		interrupted := <-recorder.states
@@ -48,7 +48,7 @@ func TestLostRedoLogBlocksTheErasure(t *testing.T) {
 			// The second start must not forget the loss.
 			require.NoError(t, openStore(t, crashed, l, Config{}, Options{}).Close())
 			reopened := openStore(t, crashed, l, Config{}, Options{})
-			settle()
+			waitForBackgroundWork()
 			if current := reopened.Status(); current.Scrubbed.Sequence != 0 || len(current.Corrupt) != 1 {
 				t.Errorf("seed %d: Status() = %+v, expected a corrupt range that holds sequence 0", seed, current)
 				l.auditDirectory(crashed, l.set.View(), rows)

@@ -56,12 +56,12 @@ func (s *Set) checkRemoval(view *tombstone.View, row *record.Row, attempt uint64
 	storedOwners := row.Owners
 	sequence, err := findErasure(view, row)
 	if err == nil && row.Signal == record.Links {
-		return false, s.deriveUnreadLinks(view, row, storedOwners)
+		return false, s.derivedLinks.AddEditedLinkRow(view, row, storedOwners)
 	}
 	if sequence == 0 || err != nil {
 		return false, err
 	}
-	if err := s.deriveLinks(view, row); err != nil {
+	if err := s.derivedLinks.AddErasedRecord(view, row); err != nil {
 		return false, err
 	}
 	s.recordRemoval(sequence, attempt, row.Position)

@@ -30,7 +30,7 @@ func (f *fixture) makeResourceLogs(body, key, value string) []record.Row {
 // expectRemovals compares the numbers of confirmed and unconfirmed rows of each erasure that covers a row.
 func (f *fixture) expectRemovals(expected map[uint64][2]int) {
 	f.t.Helper()
-	settle()
+	waitForBackgroundWork()
 	collected, _ := f.ledger.set.Removals().Collect(0, 10, 100)
 	actual := map[uint64][2]int{}
 	for sequence, rows := range collected {

@@ -13,11 +13,11 @@ import (
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
-// erasingLinkLedger is a LinkLedger that erases each subject while its link is being retained.
+// erasingLinkLedger is a derivedlink.Ledger that erases each subject while its link is being retained.
 type erasingLinkLedger struct {
 	recordingLinkLedger
 	ledger *ledger
-	// erasures has those of the settled pending markers.
+	// erasures has those of the committed pending markers.
 	erasures map[uint64]bool
 }
 
@@ -49,13 +49,13 @@ func TestLinkOfASubjectThatIsErasedDuringItsRetentionGetsATombstone(t *testing.T
 		require.NoError(t, buildRows(f.Store, []record.Row{span}, 1, watermark.Stamp{}))
 		f.ledger.extendRules(subject.KeyRule{Key: "user.id", Aliases: []string{"holder"}})
 		f.ledger.erase(f.ledger.digestSubject("session.id", "s-1"))
-		settle()
+		waitForBackgroundWork()
 
-		settled := &erasingLinkLedger{ledger: f.ledger, erasures: map[uint64]bool{}}
-		openStore(t, f.fs.CrashClone(vfs.CrashCloneCfg{}), f.ledger, Config{Links: settled}, Options{})
-		settle()
-		if len(settled.erasures) != 2 {
-			t.Errorf("the erasures %v have settled markers after a power loss, expected those of the session and the rider", settled.erasures)
+		committed := &erasingLinkLedger{ledger: f.ledger, erasures: map[uint64]bool{}}
+		openStore(t, f.fs.CrashClone(vfs.CrashCloneCfg{}), f.ledger, Config{Links: committed}, Options{})
+		waitForBackgroundWork()
+		if len(committed.erasures) != 2 {
+			t.Errorf("the erasures %v have committed markers after a power loss, expected those of the session and the rider", committed.erasures)
 		}
 	})
 }

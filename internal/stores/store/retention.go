@@ -8,6 +8,7 @@ import (
 
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/stores/storedir"
 )
 
 const (
@@ -36,10 +37,10 @@ func (s *Store) DropThrough(offset uint64) error {
 
 // commitBounds writes the state file, and raises Start to at least start and Through to at least through.
 func (s *Store) commitBounds(ctx context.Context, start, through uint64) error {
-	if err := s.commitSlot.Acquire(ctx, 1); err != nil {
+	if err := s.commitLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer s.commitSlot.Release(1)
+	defer s.commitLock.Release(1)
 	start = max(start, s.state.Start)
 	if err := s.writeState(start, through); err != nil {
 		return err
@@ -54,7 +55,7 @@ func (s *Store) commitBounds(ctx context.Context, start, through uint64) error {
 // runRetention expires rows, on a full disk in the space of the reserve.
 func (s *Store) runRetention(ctx context.Context) (time.Duration, error) {
 	delay, err := s.expireRows(ctx)
-	if isDiskFull(err) && s.releaseReserve() {
+	if storedir.IsDiskFull(err) && s.releaseReserve() {
 		delay, err = s.expireRows(ctx)
 	}
 	if err != nil {

@@ -37,14 +37,14 @@ func (s *Store) resizeReserve() {
 	s.mutex.Lock()
 	sizeBytes := s.computeReserveLocked()
 	s.mutex.Unlock()
-	path := s.joinPath(reserveFileName)
+	path := s.directory.JoinPath(reserveFileName)
 	var currentBytes int64
 	info, err := s.env.FS.Stat(path)
 	if err == nil {
 		currentBytes = info.Size()
 	}
 	// The reserve holds no data, so an error is no fault of the store. The next call tries again.
-	if err == nil && currentBytes >= maxReserveFactor*sizeBytes && s.removeFile(path) == nil {
+	if err == nil && currentBytes >= maxReserveFactor*sizeBytes && s.directory.RemoveFile(path) == nil {
 		currentBytes = 0
 	}
 	if sizeBytes > currentBytes {
@@ -54,10 +54,10 @@ func (s *Store) resizeReserve() {
 
 // growReserve extends the reserve from currentBytes to sizeBytes, unless that takes over a quarter of the free space.
 func (s *Store) growReserve(currentBytes, sizeBytes int64) error {
-	if usage, err := s.env.FS.GetDiskUsage(s.directory); err == nil && usage.AvailBytes/4 < uint64(sizeBytes-currentBytes) {
+	if usage, err := s.env.FS.GetDiskUsage(s.directory.Path); err == nil && usage.AvailBytes/4 < uint64(sizeBytes-currentBytes) {
 		return nil
 	}
-	file, err := s.env.FS.OpenReadWrite(s.joinPath(reserveFileName), vfs.WriteCategoryUnspecified)
+	file, err := s.env.FS.OpenReadWrite(s.directory.JoinPath(reserveFileName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -71,5 +71,5 @@ func (s *Store) growReserve(currentBytes, sizeBytes int64) error {
 // releaseReserve deletes the reserve and reports whether there was one.
 func (s *Store) releaseReserve() bool {
 	// A journaling filesystem reuses the blocks only after the removal is durable.
-	return s.env.FS.Remove(s.joinPath(reserveFileName)) == nil && s.syncDirectory() == nil
+	return s.env.FS.Remove(s.directory.JoinPath(reserveFileName)) == nil && s.directory.Sync() == nil
 }

@@ -22,14 +22,14 @@ func salvageLinkPage(t *testing.T, hasNamingRecords bool, erasedRiders ...string
 		require.NoError(t, f.Close())
 		path := listSegmentPaths(t, f.fs)[0]
 		flipBit(t, f.fs, path, findFrame(t, f.fs, path, pageSummaryKind, 1)+15)
-		settled := new(recordingLinkLedger)
-		f.Store = openStore(t, f.fs, f.ledger, Config{Links: settled}, Options{})
+		committed := new(recordingLinkLedger)
+		f.Store = openStore(t, f.fs, f.ledger, Config{Links: committed}, Options{})
 		for _, rider := range erasedRiders {
 			f.ledger.erase(f.ledger.digestSubject("user.id", rider))
 		}
-		settle()
+		waitForBackgroundWork()
 		require.NoError(t, f.Salvage(t.Context(), Range{Through: 1}, nil, func(result SalvageResult) bool { return result.LostRowCount == int64(len(linkRows)) }))
-		settle()
+		waitForBackgroundWork()
 
 		owners := map[[16]byte][]record.SubjectDigest{}
 		require.NoError(t, segment.AuditFile(f.fs, listSegmentPaths(t, f.fs)[0], segment.AuditVisitor{Row: func(row *record.Row) {
@@ -38,7 +38,7 @@ func salvageLinkPage(t *testing.T, hasNamingRecords bool, erasedRiders ...string
 			}
 		}}))
 		for _, expected := range linkRows {
-			if expected.Position.Ordinal == 0 && !slices.Contains(settled.listTraces(), expected.TraceID) &&
+			if expected.Position.Ordinal == 0 && !slices.Contains(committed.listTraces(), expected.TraceID) &&
 				!slices.Contains(owners[expected.TraceID], expected.Owners[0].Digest) {
 				violation = fmt.Errorf("the trace %x has the owners %x, expected %x among them", expected.TraceID, owners[expected.TraceID], expected.Owners[0].Digest)
 				return

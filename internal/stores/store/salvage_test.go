@@ -55,7 +55,7 @@ func (c *damagedCopy) damageFrame(kind byte, index int) {
 func (c *damagedCopy) restart() {
 	require.NoError(c.t, c.Close())
 	c.Store = openStore(c.t, c.fs, c.ledger, Config{}, Options{})
-	settle()
+	waitForBackgroundWork()
 }
 
 // salvageFrom returns the loss that Salvage asks to accept, or 0.
@@ -109,7 +109,7 @@ func TestCopiesWithDifferentDamageRepairEachOther(t *testing.T) {
 				if test.hasErasures {
 					for _, c := range []*damagedCopy{first, second} {
 						first.ledger.erase(findSubject(listUnreadableRows(t, c.fs, c.getSegmentPath(), listSurvivors(t, first.ledger.set.View(), rows))))
-						settle()
+						waitForBackgroundWork()
 					}
 				}
 				first.restart()
@@ -131,7 +131,7 @@ func salvageSeparatelyMergedCopies(t *testing.T, kind byte) (lostRowCount int64)
 		second.damageFrame(kind, 10)
 		for _, c := range []*damagedCopy{first, second} {
 			first.ledger.erase(findSubject(listUnreadableRows(t, c.fs, c.getSegmentPath(), listSurvivors(t, first.ledger.set.View(), rows))))
-			settle()
+			waitForBackgroundWork()
 		}
 		first.restart()
 		second.restart()
@@ -218,12 +218,12 @@ func TestSalvageDropsTheRowsOfABlankedDictionaryEntry(t *testing.T) {
 		require.NoError(t, err)
 		pagesEnd := findFrame(t, only.fs, path, kindDictionary, 0)
 		only.ledger.erase(findSubject(rows))
-		settle()
+		waitForBackgroundWork()
 		// The patch has reached the dictionaries and not the pages, and its redo log is lost.
 		patched, err := platform.ReadFile(only.fs, path)
 		require.NoError(t, err)
 		copy(patched, original[:pagesEnd])
-		require.NoError(t, errors.Join(platform.WriteFileAtomically(only.fs, path, patched), only.fs.Remove(only.joinPath(redoFileName))))
+		require.NoError(t, errors.Join(platform.WriteFileAtomically(only.fs, path, patched), only.fs.Remove(only.directory.JoinPath(redoFileName))))
 		only.restart()
 		only.salvageFrom(true)
 		only.requireRepaired(rows)
@@ -256,13 +256,13 @@ func TestDamagedStateFileDoesNotHideSkippedOffsets(t *testing.T) {
 		for range 2 {
 			expected := []Range{{Through: 4}}
 			require.NoError(t, f.Close())
-			damageFile(t, f.fs, f.joinPath(stateFileName), 8)
+			damageFile(t, f.fs, f.directory.JoinPath(stateFileName), 8)
 			f.Store = openStore(t, f.fs, f.ledger, Config{}, Options{})
 			if corrupt := f.Status().Corrupt; !slices.Equal(corrupt, expected) {
 				t.Fatalf("Corrupt = %v, expected %v", corrupt, expected)
 			}
 			require.NoError(t, f.DropThrough(4))
-			settle()
+			waitForBackgroundWork()
 		}
 	})
 }

@@ -19,7 +19,7 @@ const (
 	// sweepConcurrency files are read at once, because a large set is not in the page cache.
 	sweepConcurrency = 16
 	// A redo batch takes no further patch once it has maxRedoBytes or has been planned for
-	// maxPlanningTime, which bounds the wait for scrubSlot. While its predecessor is being
+	// maxPlanningTime, which bounds the wait for scrubLock. While its predecessor is being
 	// written, it grows up to maxWaitingRedoBytes, so that a slow disk gets fewer fsyncs.
 	maxRedoBytes        = 8 << 20
 	maxWaitingRedoBytes = 32 << 20
@@ -50,12 +50,12 @@ type scrubRun struct {
 	pacedUntil time.Time
 }
 
-// withScrubSlot calls scrub while it holds scrubSlot and no redo batch is pending.
-func (s *Set) withScrubSlot(ctx context.Context, scrub func() error) error {
-	if err := s.scrubSlot.Acquire(ctx, 1); err != nil {
+// withScrubLock calls scrub while it holds scrubLock and no redo batch is pending.
+func (s *Set) withScrubLock(ctx context.Context, scrub func() error) error {
+	if err := s.scrubLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer s.scrubSlot.Release(1)
+	defer s.scrubLock.Release(1)
 	if err := s.flushRedo(ctx); err != nil {
 		return err
 	}
@@ -65,7 +65,7 @@ func (s *Set) withScrubSlot(ctx context.Context, scrub func() error) error {
 // applyNextPatches flushes the pending redo batch, and meanwhile plans the next one on several cores:
 // at most one patch for each of the first pending scrubs of run whose files are not being flushed.
 // It leaves that batch pending, and raises the stamps of the files whose last patch is durable.
-// It returns only an error that prevents further scrubs, and then ends run. The caller holds scrubSlot.
+// It returns only an error that prevents further scrubs, and then ends run. The caller holds scrubLock.
 func (s *Set) applyNextPatches(ctx context.Context, run *scrubRun) error {
 	// Doing both at once would take more cores from the requests.
 	if s.manager.IsIngesting() {

@@ -11,6 +11,8 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/stores/derivedlink"
+	"github.com/torvik/tombline/internal/stores/storedir"
 )
 
 // SetOptions are the parameters of a Set.
@@ -20,6 +22,9 @@ type SetOptions struct {
 	Floor watermark.Stamp
 	// IsDiskLow, unless nil, reports whether a backfill must not let segments grow.
 	IsDiskLow func() bool
+
+	// isSpill is Options.Spill of a Store.
+	isSpill bool
 }
 
 // SetStatus is the state of a Set.
@@ -44,17 +49,16 @@ type SetStatus struct {
 // Set is the segment files of one directory, which are one consumer. It scrubs, backfills
 // and verifies them, and its chains decide which of them exist. It is safe for concurrent use.
 //
-// The lock order is commitSlot, garbageSlot or scrubSlot (never two of them), then the
+// The lock order is commitLock, garbageLock or scrubLock (never two of them), then the
 // lock of a segment.File or mutex (never both). The slots are held during I/O; mutex never is.
 // A function whose name ends in Locked requires mutex.
 type Set struct {
 	manager   *Manager
 	env       platform.Env
-	directory string
+	directory *storedir.Directory
 	isDiskLow func() bool
 	// partition is nil unless the set is a Store, whose rows do not carry their partition.
 	partition *uint32
-	isSpill   bool
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -64,22 +68,22 @@ type Set struct {
 	changed, wakeup platform.Notifier
 	closed          chan struct{}
 
-	// commitSlot serializes the additions to the directory, and guards lastID, state and isStateStored.
-	commitSlot    *semaphore.Weighted
+	// commitLock serializes the additions to the directory, and guards lastID, state and isStateStored.
+	commitLock    *semaphore.Weighted
 	lastID        SegmentID
 	state         state
 	isStateStored bool
-	// garbageSlot serializes the removals, so that no commit waits for them.
-	garbageSlot *semaphore.Weighted
-	// scrubSlot is held while patches are planned or applied, and guards pendingRedo. Its next
+	// garbageLock serializes the removals, so that no commit waits for them.
+	garbageLock *semaphore.Weighted
+	// scrubLock is held while patches are planned or applied, and guards pendingRedo. Its next
 	// holder flushes pendingRedo before it plans on one of those files, raises a stamp or edits the locator.
-	scrubSlot   *semaphore.Weighted
+	scrubLock   *semaphore.Weighted
 	pendingRedo *redoBatch
 
 	sweeps       sweepProgress
 	verification verificationProgress
 	locator      locatorState
-	derivedLinks derivedLinkQueue
+	derivedLinks *derivedlink.Queue
 
 	mutex    sync.Mutex
 	isClosed bool

@@ -176,10 +176,10 @@ func (c Shard) Remove(ctx context.Context) error {
 
 // changeBetweenCommits calls changeLocked while no commit is between its check and its effect.
 func (c Shard) changeBetweenCommits(ctx context.Context, changeLocked func()) error {
-	if err := c.set.commitSlot.Acquire(ctx, 1); err != nil {
+	if err := c.set.commitLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer c.set.commitSlot.Release(1)
+	defer c.set.commitLock.Release(1)
 	c.set.update(changeLocked)
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/stores/storedir"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -28,7 +29,7 @@ type state struct {
 
 func decodeState(data []byte) (state, error) {
 	var decoded state
-	payload, err := unsealPayload(stateMagic, data)
+	payload, err := storedir.UnsealPayload(stateMagic, data)
 	if err == nil {
 		_, err = binary.Decode(payload, binary.LittleEndian, &decoded)
 	}
@@ -38,21 +39,21 @@ func decodeState(data []byte) (state, error) {
 // writeStateFile replaces the state file with data. A drop must free a full disk, so the
 // file is then overwritten in place: its length is fixed and within one sector.
 func (s *Set) writeStateFile(data []byte) error {
-	replaceError := s.writeFile(stateFileName, data)
-	if !s.isStateStored || !isDiskFull(replaceError) {
+	replaceError := s.directory.WriteFile(stateFileName, data)
+	if !s.isStateStored || !storedir.IsDiskFull(replaceError) {
 		return replaceError
 	}
-	file, err := s.env.FS.OpenReadWrite(s.joinPath(stateFileName), vfs.WriteCategoryUnspecified)
+	file, err := s.env.FS.OpenReadWrite(s.directory.JoinPath(stateFileName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return errors.Join(replaceError, err)
 	}
 	if _, err = file.WriteAt(data, 0); err == nil {
-		err = s.syncFile(file)
+		err = s.directory.SyncFile(file)
 	}
 	return errors.Join(err, file.Close())
 }
 
-// writeState durably records start, at least through, and the current stamp. The caller holds commitSlot.
+// writeState durably records start, at least through, and the current stamp. The caller holds commitLock.
 func (s *Set) writeState(start, through uint64) error {
 	s.mutex.Lock()
 	view := s.manager.tombstones.View()
@@ -71,7 +72,7 @@ func (s *Set) writeState(start, through uint64) error {
 	s.mutex.Unlock()
 	payload, err := binary.Append(nil, binary.LittleEndian, &next)
 	if err == nil {
-		err = s.writeStateFile(sealPayload(stateMagic, payload))
+		err = s.writeStateFile(storedir.SealPayload(stateMagic, payload))
 	}
 	if err != nil {
 		return err
@@ -93,10 +94,10 @@ func (s *Set) hasUnstoredLinksLocked(view *tombstone.View) bool {
 
 // recordStamp writes the state file if its stamp is too old.
 func (s *Set) recordStamp(ctx context.Context) error {
-	if err := s.commitSlot.Acquire(ctx, 1); err != nil {
+	if err := s.commitLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer s.commitSlot.Release(1)
+	defer s.commitLock.Release(1)
 	s.mutex.Lock()
 	view, recorded := s.manager.tombstones.View(), s.state.Stamp
 	stamp := s.status.Scrubbed.Min(view.Stamp())
@@ -112,7 +113,7 @@ func (s *Set) recordStamp(ctx context.Context) error {
 
 // storeDraftStamps writes the state file if drafts, whose IDs are assigned, have passed a link entry that
 // their headers lack, or if there is none: an old copy of the directory must not look like one that has
-// lost that file. It returns the sequence that a restart would find for them. The caller holds commitSlot.
+// lost that file. It returns the sequence that a restart would find for them. The caller holds commitLock.
 func (s *Set) storeDraftStamps(drafts []*draft) (sequence uint64, err error) {
 	sequence = math.MaxUint64
 	isNeeded := !s.isStateStored

@@ -40,21 +40,21 @@ func TestLinkEntryIsAcknowledgedOnlyWithAStoredStamp(t *testing.T) {
 			return nil
 		})
 		f.ledger.addLinkEntry()
-		settle()
+		waitForBackgroundWork()
 		if actual := f.Acknowledge(watermark.Unbounded); actual.Sequence > 1 {
 			t.Fatalf("Acknowledge() = %v without a state file, expected at most sequence 1", actual)
 		}
 		f.onWrite.Store(nil)
-		settle()
+		waitForBackgroundWork()
 		if actual := f.Acknowledge(watermark.Unbounded); actual.Sequence != 2 {
 			t.Fatalf("Acknowledge() = %v, expected sequence 2", actual)
 		}
 		crashed, withDamagedState := f.fs.CrashClone(vfs.CrashCloneCfg{}), f.fs.CrashClone(vfs.CrashCloneCfg{})
-		damageFile(t, withDamagedState, f.joinPath(stateFileName), 8)
+		damageFile(t, withDamagedState, f.directory.JoinPath(stateFileName), 8)
 		f.ledger.expireLinks()
 		for _, disk := range []vfs.FS{crashed, withDamagedState} {
 			reopened := openStore(t, disk, f.ledger, Config{}, Options{})
-			settle()
+			waitForBackgroundWork()
 			if current := reopened.Status(); current.Scrubbed.Sequence != 3 || len(current.Corrupt) > 0 {
 				t.Fatalf("Status() = %+v, expected sequence 3 and no corrupt range", current)
 			}
@@ -72,13 +72,13 @@ func TestStampOfACopyIsStoredWithIt(t *testing.T) {
 		go func() { writer.CloseWithError(f.Send(t.Context(), writer, Range{Through: 1}, watermark.Stamp{})) }()
 		time.AfterFunc(time.Second/2, f.ledger.addLinkEntry)
 		// The maintenance task would store the stamp a moment after the commit.
-		require.NoError(t, receiver.garbageSlot.Acquire(t.Context(), 1))
+		require.NoError(t, receiver.garbageLock.Acquire(t.Context(), 1))
 		require.NoError(t, receiver.Receive(t.Context(), slowReader{reader}))
 		crashed := disk.CrashClone(vfs.CrashCloneCfg{})
-		receiver.garbageSlot.Release(1)
+		receiver.garbageLock.Release(1)
 		f.ledger.expireLinks()
 		reopened := openStore(t, crashed, f.ledger, Config{}, Options{})
-		settle()
+		waitForBackgroundWork()
 		if current := reopened.Status(); current.Scrubbed.Sequence != 3 {
 			t.Fatalf("Status() = %+v, expected sequence 3", current)
 		}
@@ -90,10 +90,10 @@ func TestFileBelowExpiredLinksIsNotUsed(t *testing.T) {
 		f.append(1, 2)
 		rolledBack := f.fs.CrashClone(vfs.CrashCloneCfg{})
 		f.ledger.addLinkEntry()
-		settle()
+		waitForBackgroundWork()
 		f.ledger.expireLinks()
 		stale := openStore(t, rolledBack, f.ledger, Config{}, Options{})
-		settle()
+		waitForBackgroundWork()
 		current := stale.Status()
 		if current.Scrubbed.Sequence != 0 || len(current.Corrupt) != 1 {
 			t.Fatalf("Status() = %+v, expected a corrupt range that holds sequence 0", current)
@@ -114,7 +114,7 @@ func TestFileWithoutAHeaderLowersNoStoredStamp(t *testing.T) {
 	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
 		f.append(1, 2)
 		f.ledger.addLinkEntry()
-		settle()
+		waitForBackgroundWork()
 		f.append(1, 2)
 		require.NoError(t, f.Close())
 		damageFile(t, f.fs, listSegmentPaths(t, f.fs)[1], 20)
@@ -122,7 +122,7 @@ func TestFileWithoutAHeaderLowersNoStoredStamp(t *testing.T) {
 		reopened := openStore(t, f.fs, f.ledger, Config{}, Options{})
 		require.NoError(t, errors.Join(reopened.DropThrough(1), reopened.Close()))
 		reopened = openStore(t, f.fs, f.ledger, Config{}, Options{})
-		settle()
+		waitForBackgroundWork()
 		if corrupt := reopened.Status().Corrupt; len(corrupt) != 1 {
 			t.Fatalf("Corrupt = %v, expected only the damaged segment", corrupt)
 		}

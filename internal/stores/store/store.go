@@ -60,11 +60,11 @@ type Store struct {
 // Open opens or creates the store in directory.
 func (m *Manager) Open(directory string, options Options) (*Store, error) {
 	options.DefersMerges = options.DefersMerges || options.Spill
-	set, err := m.loadSet(directory, SetOptions{Floor: options.Floor, IsDiskLow: options.IsDiskLow})
+	set, err := m.loadSet(directory, SetOptions{Floor: options.Floor, IsDiskLow: options.IsDiskLow, isSpill: options.Spill})
 	if err != nil {
 		return nil, err
 	}
-	set.partition, set.isSpill = &options.Partition, options.Spill
+	set.partition = &options.Partition
 	s := &Store{Set: set, options: options}
 	s.update(func() {
 		s.Chain = s.getChainLocked("")

@@ -26,6 +26,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record/recordtest"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/storedir"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -42,7 +43,7 @@ func TestRowsSurviveTransferMergeErasureAndRestart(t *testing.T) {
 				rows := appendSegments(t, spill, newSource(t, config), 5, 15)
 				recordtest.RequireSameRows(t, scanStore(t, spill, Selection{}), rows)
 				copySegments(t, spill, replica)
-				settle()
+				waitForBackgroundWork()
 				if current := replica.Status(); current.SegmentCount != 1 || current.PendingCompactionBytes != 0 {
 					t.Fatalf("Status() = %+v, expected one segment and no pending compaction", current)
 				}
@@ -55,7 +56,7 @@ func TestRowsSurviveTransferMergeErasureAndRestart(t *testing.T) {
 				l.erase(digests...)
 				survivors := listSurvivors(t, l.set.View(), rows)
 				recordtest.RequireSameRows(t, scanStore(t, replica, Selection{}), survivors)
-				settle()
+				waitForBackgroundWork()
 				if actual, expected := replica.Status().Scrubbed, l.set.View().Stamp(); actual != expected {
 					t.Fatalf("Scrubbed = %v, expected %v", actual, expected)
 				}
@@ -149,11 +150,11 @@ func TestScrubWritesAtMost128KBForALightRiderAndNothingOtherwise(t *testing.T) {
 	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
 		f.source = newSource(t, workload.Config{Seed: 1})
 		f.append(4, 20)
-		settle()
+		waitForBackgroundWork()
 		var writeCount atomic.Int64
 		f.interceptWrites(func(errorfs.Op) error { writeCount.Add(1); return nil })
 		f.ledger.erase(f.ledger.digestSubject("user.id", "absent"))
-		settle()
+		waitForBackgroundWork()
 		if writeCount.Load() != 0 || f.Status().Scrubbed.Sequence != 1 {
 			t.Fatalf("%d writes and stamp %v, expected no write and sequence 1", writeCount.Load(), f.Status().Scrubbed)
 		}
@@ -167,7 +168,7 @@ func TestScrubWritesAtMost128KBForALightRiderAndNothingOtherwise(t *testing.T) {
 		for _, rider := range slices.DeleteFunc(riders, func(rider record.SubjectDigest) bool { return rowCounts[rider] > 50 })[:30] {
 			before := readCounter(t, f.Store, "written_bytes_total", operationScrub)
 			f.ledger.erase(rider)
-			settle()
+			waitForBackgroundWork()
 			if written := readCounter(t, f.Store, "written_bytes_total", operationScrub) - before; written == 0 || written > 128_000 {
 				t.Fatalf("scrub of %d rows wrote %.0f bytes, expected 1 to 128000", rowCounts[rider], written)
 			}
@@ -207,7 +208,7 @@ func TestTransferInFlightHoldsTheWatermarkUntilItIsRemoved(t *testing.T) {
 		_, err := writer.Write(stream.Bytes()[:stream.Len()-10])
 		require.NoError(t, err)
 		f.eraseStoredRider()
-		settle()
+		waitForBackgroundWork()
 		if acknowledged := f.Acknowledge(watermark.Unbounded); acknowledged.Sequence != 0 {
 			t.Fatalf("Acknowledge() = %v during the transfer, expected sequence 0", acknowledged)
 		}
@@ -246,16 +247,16 @@ func TestPinnedFilesAreScrubbedAndThenRemoved(t *testing.T) {
 	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
 		f.append(4, 5)
 		snapshot, oldView := f.Snapshot(), f.ledger.set.View()
-		settle()
+		waitForBackgroundWork()
 		f.eraseStoredRider()
-		settle()
+		waitForBackgroundWork()
 		f.requireScrubbed()
 		actual, err := scanAllSignals(snapshot, Selection{}, oldView)
 		require.NoError(t, err)
 		recordtest.RequireSameRows(t, actual, f.listSurvivors())
 		pinnedCount := len(listSegmentPaths(t, f.fs))
 		snapshot.Release()
-		settle()
+		waitForBackgroundWork()
 		if count := len(listSegmentPaths(t, f.fs)); pinnedCount != 5 || count != 1 {
 			t.Fatalf("file counts = %d and %d, expected 5 with the snapshot and 1 after it", pinnedCount, count)
 		}
@@ -311,12 +312,12 @@ func TestFullDiskAdvancesNothingAndHeals(t *testing.T) {
 				return nil
 			})
 			f.eraseStoredRider()
-			settle()
+			waitForBackgroundWork()
 			if current := f.Status(); current.Scrubbed.Sequence != 0 || !errors.Is(current.Err, syscall.ENOSPC) {
 				t.Fatalf("Status() = %+v, expected sequence 0 and ENOSPC", current)
 			}
 			f.onWrite.Store(nil)
-			settle()
+			waitForBackgroundWork()
 			f.requireScrubbed()
 			recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{}), f.listSurvivors())
 		})
@@ -349,9 +350,9 @@ func TestDamageIsReportedBlocksErasureAndIsRepaired(t *testing.T) {
 					unreadable = listUnreadableRows(t, fs, path, unreadable)
 				}
 				damaged = openStore(t, fs, f.ledger, Config{}, Options{})
-				settle()
+				waitForBackgroundWork()
 				f.ledger.erase(findSubject(unreadable))
-				settle()
+				waitForBackgroundWork()
 				if current := damaged.Status(); !slices.Equal(current.Corrupt, []Range{corrupt}) || name != "missing" && current.Scrubbed.Sequence != 0 {
 					t.Fatalf("Status() = %+v, expected the corrupt range %v to hold sequence 0", current, corrupt)
 				}
@@ -367,7 +368,7 @@ func TestDamageIsReportedBlocksErasureAndIsRepaired(t *testing.T) {
 					return openStream(f.Store, remaining, minimum)
 				}))
 				recordtest.RequireSameRows(t, scanStore(t, damaged, Selection{}), f.listSurvivors())
-				settle()
+				waitForBackgroundWork()
 				if current := damaged.Status(); len(current.Corrupt) > 0 || current.Scrubbed.Sequence != 1 {
 					t.Fatalf("Status() = %+v after the repair, expected no corruption and sequence 1", current)
 				}
@@ -382,16 +383,16 @@ func TestLostStateFileDoesNotHideALostSegment(t *testing.T) {
 		runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
 			f.append(3, 2)
 			f.ledger.addLinkEntry()
-			settle()
+			waitForBackgroundWork()
 			require.NoError(t, f.DropThrough(2))
 			require.NoError(t, f.Close())
 			f.ledger.expireLinks()
 			require.NoError(t, f.fs.Remove(listSegmentPaths(t, f.fs)[0]))
-			if damageFile(t, f.fs, f.joinPath(stateFileName), 8); isMissing {
-				require.NoError(t, f.fs.Remove(f.joinPath(stateFileName)))
+			if damageFile(t, f.fs, f.directory.JoinPath(stateFileName), 8); isMissing {
+				require.NoError(t, f.fs.Remove(f.directory.JoinPath(stateFileName)))
 			}
 			reopened := openStore(t, f.fs, f.ledger, Config{}, Options{})
-			settle()
+			waitForBackgroundWork()
 			for _, start := range []uint64{0, 2} {
 				require.NoError(t, reopened.DropThrough(start))
 				if current := reopened.Status(); current.Through != 6 || !slices.Equal(current.Corrupt, []Range{{After: start, Through: 4}}) {
@@ -474,7 +475,7 @@ func TestBackfillRewritesOnlySegmentsWhoseSubjectsChange(t *testing.T) {
 	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
 		f.append(2, 5)
 		f.ledger.extendRules(subject.KeyRule{Key: "unused.id"})
-		settle()
+		waitForBackgroundWork()
 		f.requireScrubbed()
 		if written := readCounter(t, f.Store, "written_bytes_total", operationBackfill); written != 0 {
 			t.Fatalf("backfill wrote %.0f bytes, expected 0", written)
@@ -483,7 +484,7 @@ func TestBackfillRewritesOnlySegmentsWhoseSubjectsChange(t *testing.T) {
 		f.interceptWrites(func(errorfs.Op) error { <-release; return nil })
 		f.ledger.extendRules(subject.KeyRule{Key: "thread.id"})
 		f.ledger.erase(f.ledger.digestSubject("thread.id", "7"))
-		settle()
+		waitForBackgroundWork()
 		if len(f.listSurvivors()) == len(f.rows) || f.Status().Scrubbed.Rules != 1 {
 			t.Fatalf("Status() = %+v, expected matching rows and rules version 1", f.Status())
 		}
@@ -493,7 +494,7 @@ func TestBackfillRewritesOnlySegmentsWhoseSubjectsChange(t *testing.T) {
 			return slices.Contains(f.ledger.set.View().Matcher().AppendSubjects(nil, row), digest)
 		}))
 		close(release)
-		settle()
+		waitForBackgroundWork()
 		f.requireScrubbed()
 	})
 }
@@ -508,7 +509,7 @@ func TestSweepHandlesMoreTombstonesThanItLists(t *testing.T) {
 		}
 		f.ledger.erase(digests...)
 		recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{}), f.listSurvivors())
-		settle()
+		waitForBackgroundWork()
 		f.requireScrubbed()
 		if slices.ContainsFunc(f.manager.fingerprints.lists, func(list *tombstoneList) bool { return len(list.subjects.hashes) > 0 }) {
 			t.Fatalf("%d tombstones were listed, expected a scan of the rows with subjects", len(digests))
@@ -523,7 +524,7 @@ func TestTrickleEndsInFewSegmentsWithLittleRewriting(t *testing.T) {
 				f.append(1, 1)
 				time.Sleep(interval)
 			}
-			settle()
+			waitForBackgroundWork()
 			built, merged := readCounter(t, f.Store, "written_bytes_total", operationBuild), readCounter(t, f.Store, "written_bytes_total", operationMerge)
 			if count := f.Status().SegmentCount; count > 10 || merged > 6*built {
 				t.Fatalf("%d segments and %.1f rewrites, expected at most 10 and 6", count, merged/built)
@@ -537,10 +538,10 @@ func FuzzDirectoryFiles(f *testing.F) {
 	f.Add(make([]byte, 40))
 	f.Add([]byte{1, 0, 0, 0, 0, 0, 0, 0, 4, 0, 0, 0, 9, 2, 1, 7})
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		if _, err := decodeState(sealPayload(stateMagic, payload)); err != nil && len(payload) >= 40 {
+		if _, err := decodeState(storedir.SealPayload(stateMagic, payload)); err != nil && len(payload) >= 40 {
 			t.Fatalf("decodeState() error = %v for %d bytes", err, len(payload))
 		}
-		patches, _ := decodeRedoLog(sealPayload(redoMagic, payload))
+		patches, _ := decodeRedoLog(storedir.SealPayload(redoMagic, payload))
 		for _, patch := range patches {
 			_ = segment.ReplayPatch(failingWriter{}, patch)
 		}
@@ -563,7 +564,7 @@ func TestMergeWithMoreDistinctSymbolsThanFitItsMemory(t *testing.T) {
 			}
 			require.NoError(t, buildRows(s, rows, offset, watermark.Stamp{}))
 		}
-		settle()
+		waitForBackgroundWork()
 		if current := s.Status(); current.SegmentCount != 1 || current.Err != nil {
 			t.Fatalf("Status() = %+v, expected all %d segments to be merged", current, segmentCount)
 		}

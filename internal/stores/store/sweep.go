@@ -143,7 +143,7 @@ func (s *Set) scrubEntry(ctx context.Context, e *entry, minimum watermark.Stamp)
 // by the locator and their indexes, and raises the Sequence of each stamp when its file is done.
 // It writes nothing for a file without such a row.
 //
-// It releases scrubSlot after each redo batch, so sweeps of one file can interleave. That
+// It releases scrubLock after each redo batch, so sweeps of one file can interleave. That
 // is safe: a patch is planned on the current content, and only a backfill adds candidate
 // pages, which it scrubs to a view that is at least as new.
 func (s *Set) sweep(ctx context.Context, entries []*entry, view *tombstone.View) error {
@@ -156,18 +156,18 @@ func (s *Set) sweep(ctx context.Context, entries []*entry, view *tombstone.View)
 	}
 	run := scrubRun{pending: scrubs, pacedUntil: time.Now().Add(maxPacedSweepTime)}
 	// A pending redo batch is retried even if there is nothing else to do.
-	err = s.withScrubSlot(ctx, func() error {
+	err = s.withScrubLock(ctx, func() error {
 		s.raiseStamps(unaffected)
 		return nil
 	})
 	for err == nil && len(run.pending) > 0 {
-		if err = s.scrubSlot.Acquire(ctx, 1); err != nil {
+		if err = s.scrubLock.Acquire(ctx, 1); err != nil {
 			break
 		}
 		// The scrubs are sorted by their stamps.
 		oldest, _ := s.getEntryState(run.pending[0].entry)
 		err = s.applyNextPatches(ctx, &run)
-		s.scrubSlot.Release(1)
+		s.scrubLock.Release(1)
 		if current := s.Status(); cmp.Or(err, run.firstErr, current.Err) == nil && oldest.Sequence <= current.Scrubbed.Sequence {
 			s.sweeps.stepCount.Add(1)
 		}

@@ -27,7 +27,7 @@ func TestBurstOfErasuresCompletesInOrderAndBlocksNoCopy(t *testing.T) {
 			return nil
 		})
 		const erasureCount = 6 * minSweepWeight
-		require.NoError(t, f.scrubSlot.Acquire(t.Context(), 1))
+		require.NoError(t, f.scrubLock.Acquire(t.Context(), 1))
 		for index := range erasureCount {
 			if index%32 == 0 {
 				f.eraseStoredRider()
@@ -35,7 +35,7 @@ func TestBurstOfErasuresCompletesInOrderAndBlocksNoCopy(t *testing.T) {
 				f.ledger.erase(f.ledger.digestSubject("user.id", fmt.Sprint("absent-", index)))
 			}
 		}
-		f.scrubSlot.Release(1)
+		f.scrubLock.Release(1)
 		time.Sleep(2*targetSweepTime + maxSweepPause + time.Second)
 		stream, err := openStream(f.Store, Range{Through: math.MaxUint64}, f.ledger.set.View().Stamp())
 		require.NoError(t, errors.Join(err, stream.Close()))
@@ -87,7 +87,7 @@ func TestSweepCrossesAGapOfSequences(t *testing.T) {
 		if actual, expected := limitSweep(f.ledger.set.View(), 0, minSweepWeight).Stamp().Sequence, uint64(1<<50+minSweepWeight); actual != expected {
 			t.Fatalf("the first sweep ends at sequence %d, expected %d", actual, expected)
 		}
-		settle()
+		waitForBackgroundWork()
 		f.requireScrubbed()
 	})
 }

@@ -22,7 +22,7 @@ const (
 	taskLocateSubjects
 	taskLocateTraces
 	taskLocateLinks
-	taskSettleLinks
+	taskCommitLinks
 	taskCount
 )
 
@@ -59,7 +59,7 @@ func (s *Set) startTasks(extra map[task]taskStep) error {
 	steps[taskLocateSubjects] = func(ctx context.Context) (time.Duration, error) { return s.runLocator(ctx, locator.Subjects) }
 	steps[taskLocateTraces] = func(ctx context.Context) (time.Duration, error) { return s.runLocator(ctx, locator.Traces) }
 	steps[taskLocateLinks] = func(ctx context.Context) (time.Duration, error) { return s.runLocator(ctx, locator.Links) }
-	steps[taskSettleLinks] = s.runLinkSettlement
+	steps[taskCommitLinks] = s.derivedLinks.CommitOldest
 	maps.Copy(steps, extra)
 	s.manager.mutex.Lock()
 	isOpen := s.manager.sets != nil
@@ -97,7 +97,7 @@ func (s *Set) runTask(t task, step taskStep) {
 		}
 		if err != nil {
 			if !hasFailed {
-				s.env.Logger.Warn("store task failed and will be retried", "directory", s.directory, "error", err)
+				s.env.Logger.Warn("store task failed and will be retried", "directory", s.directory.Path, "error", err)
 			}
 			delay, wakeup, tombstonesChanged = retryDelay, nil, nil
 		}

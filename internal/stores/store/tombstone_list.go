@@ -56,7 +56,7 @@ func (t *regroupedTrace) extend(erased *tombstone.Link) {
 // tombstoneList holds the index keys of the tombstones and link tombstones in (after, through].
 type tombstoneList struct {
 	after, through uint64
-	// subjects includes the owners that the link tombstones settle.
+	// subjects includes the owners that the link tombstones resolve.
 	subjects, traces hashList
 	// hasReleasedOwner is set if one of the link tombstones has ReleasesOwner.
 	hasReleasedOwner bool

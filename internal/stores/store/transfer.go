@@ -146,7 +146,7 @@ func (s *Set) receiveDraft(ctx context.Context, r io.Reader, checkOffsets func(R
 	}
 	err = s.writeDraft(d, operationReceive, func(output *draftOutput) error {
 		return segment.ReceiveContent(r, output, func(sequence uint64) error {
-			err := s.syncTemporaryFile(output.file)
+			err := s.directory.SyncTemporaryFile(output.file)
 			if err == nil {
 				s.advanceDraft(d, sequence)
 			}

@@ -12,10 +12,10 @@ import (
 )
 
 // Discovery has read another copy, which has only the first of the two traces of the rider.
-func TestCopySettlesTheLinksThatDiscoveryHasNotRead(t *testing.T) {
+func TestCopyCommitsTheLinksThatDiscoveryHasNotRead(t *testing.T) {
 	for name, hasRecords := range map[string]bool{"records and link rows": true, "link rows": false} {
 		t.Run(name, func(t *testing.T) {
-			settled := new(recordingLinkLedger)
+			committed := new(recordingLinkLedger)
 			runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
 				spans, rows := f.ledger.listTraceRows(1)
 				rows = slices.DeleteFunc(rows, func(row record.Row) bool { return row.Position.Ordinal != 0 })
@@ -36,10 +36,10 @@ func TestCopySettlesTheLinksThatDiscoveryHasNotRead(t *testing.T) {
 					links = links[:1] // No recovery or expiry has shown that the copies may differ.
 				}
 				require.NoError(t, f.ledger.set.Apply(tombstone.Delta{After: 1, Through: 3, Links: links}))
-				f.Store = openStore(t, f.fs, f.ledger, Config{Links: settled}, Options{})
+				f.Store = openStore(t, f.fs, f.ledger, Config{Links: committed}, Options{})
 				require.WaitUntil(t, time.Minute, time.Millisecond, "the erasure is acknowledged", func() bool { return f.Acknowledge(watermark.Unbounded).Sequence == 3 })
-				if traces := slices.Compact(settled.listTraces()); !slices.Equal(traces, [][16]byte{unreadTrace}) {
-					t.Errorf("the settled traces are %x, expected %x", traces, unreadTrace)
+				if traces := slices.Compact(committed.listTraces()); !slices.Equal(traces, [][16]byte{unreadTrace}) {
+					t.Errorf("the committed traces are %x, expected %x", traces, unreadTrace)
 				}
 			})
 		})

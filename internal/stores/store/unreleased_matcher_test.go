@@ -26,7 +26,7 @@ func eraseNamedType(t *testing.T, afterBuild func(*testing.T, *fixture)) (violat
 		require.NoError(t, buildRows(f.Store, f.rows, 1, view.Stamp()))
 		afterBuild(t, f)
 		f.ledger.erase(f.ledger.digestSubject("user.id", "48213007"))
-		settle()
+		waitForBackgroundWork()
 		f.requireSegmentCount(1)
 		if count := countStore(t, f.Store); count != 1 {
 			violation = fmt.Errorf("%d rows are left after the erasure, expected 1", count)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/storedir"
 )
 
 const (
@@ -132,7 +133,7 @@ func (s *Set) saveVerification() {
 	s.verification.isUnsaved = false
 	s.mutex.Unlock()
 	payload, err := binary.Append(binary.LittleEndian.AppendUint64(nil, uint64(s.env.Now().UnixNano())), binary.LittleEndian, records)
-	if err != nil || s.writeFile(verificationFileName, sealPayload(verificationMagic, payload)) != nil {
+	if err != nil || s.directory.WriteFile(verificationFileName, storedir.SealPayload(verificationMagic, payload)) != nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.verification.isUnsaved = true
@@ -141,9 +142,9 @@ func (s *Set) saveVerification() {
 
 // readVerification returns no records if the file is missing or unreadable.
 func (s *Set) readVerification() (records []verificationRecord, savedAt time.Time) {
-	payload, err := platform.ReadFile(s.env.FS, s.joinPath(verificationFileName))
+	payload, err := platform.ReadFile(s.env.FS, s.directory.JoinPath(verificationFileName))
 	if err == nil {
-		payload, err = unsealPayload(verificationMagic, payload)
+		payload, err = storedir.UnsealPayload(verificationMagic, payload)
 	}
 	if err != nil || len(payload) < 8 {
 		return nil, time.Time{}

@@ -8,19 +8,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/stores/derivedlink"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
-// DepositDerivedLinks settles deposit at once.
-func (l *recordingLinkLedger) DepositDerivedLinks(ctx context.Context, deposit *LinkDeposit) error {
+// DepositDerivedLinks commits batch at once.
+func (l *recordingLinkLedger) DepositDerivedLinks(ctx context.Context, batch *derivedlink.ReplicatedBatch) error {
 	if _, err := l.WaitForDiscovery(ctx, 0); err != nil {
 		return err
 	}
-	links, err := appendDecodedLinks(nil, deposit.Links)
+	traces, err := batch.ListTraces()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, derived := range links {
-		l.traces = append(l.traces, derived.trace)
+	for _, trace := range traces {
+		l.traces = append(l.traces, trace)
 	}
 	return err
 }
@@ -31,12 +32,12 @@ func TestDerivedLinksSurviveDamageWithoutControllers(t *testing.T) {
 		spans, _ := f.ledger.listTraceRows(1)
 		require.NoError(t, buildRows(f.Store, spans, 1, watermark.Stamp{}))
 		f.ledger.erase(f.ledger.digestSubject("user.id", "rider-3"))
-		settle()
-		settled, disk := new(recordingLinkLedger), f.fs.CrashClone(vfs.CrashCloneCfg{})
-		flipBit(t, disk, f.getGroupPath(&derivedLinkGroup{number: 1}), 10)
-		restarted := openStore(t, disk, f.ledger, Config{Links: settled}, Options{Spill: true})
-		settle()
-		if len(settled.listTraces()) == 0 && restarted.Acknowledge(watermark.Unbounded).Covers(f.ledger.set.View().Stamp()) {
+		waitForBackgroundWork()
+		committed, disk := new(recordingLinkLedger), f.fs.CrashClone(vfs.CrashCloneCfg{})
+		flipBit(t, disk, f.directory.JoinPath("derived-links-1"), 10)
+		restarted := openStore(t, disk, f.ledger, Config{Links: committed}, Options{Spill: true})
+		waitForBackgroundWork()
+		if len(committed.listTraces()) == 0 && restarted.Acknowledge(watermark.Unbounded).Covers(f.ledger.set.View().Stamp()) {
 			violation = errors.New("the store acknowledges the erasure, and the ledger has none of its 2 traces")
 		}
 	})

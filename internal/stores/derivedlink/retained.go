@@ -1,4 +1,4 @@
-package store
+package derivedlink
 
 import (
 	"context"
@@ -20,8 +20,8 @@ func isPersonKey(view *tombstone.View, key record.KeyID) bool {
 	return groups.GetGroup(key).ID == groups.GetGroup(link.PersonKey).ID
 }
 
-// deriveRetainedLinks queues derived for the subjects among named that are not erased, unless a round has stored their links.
-func (s *Set) deriveRetainedLinks(view *tombstone.View, row *record.Row, derived derivedLink, named []record.Owner) error {
+// addRetainedLinks queues derived for the subjects among named that are not erased, unless a round has stored their links.
+func (q *Queue) addRetainedLinks(view *tombstone.View, row *record.Row, derived derivedLink, named []record.Owner) error {
 	if view.Stamp().Rules == 0 {
 		return nil
 	}
@@ -36,7 +36,7 @@ func (s *Set) deriveRetainedLinks(view *tombstone.View, row *record.Row, derived
 			return err
 		} else if !isErased && !slices.Contains(row.Owners, owner) {
 			derived.marker, derived.named, derived.isInLinkShard = retainedMarker, view.Matcher().AddVariantOwners(link.MergeOwners(nil, named), row), false
-			return s.enqueueUnlessSettled(derived)
+			return q.enqueueUnlessCommitted(derived)
 		}
 	}
 	return nil
@@ -56,11 +56,11 @@ func (d *derivedLink) isObsolete(view *tombstone.View) (bool, error) {
 
 // retainLinks has the ledger retain the links with retainedMarker. It returns a derived link for each of
 // their subjects that is erased by then, whose discovery may have preceded the call.
-func (m *Manager) retainLinks(ctx context.Context, links []derivedLink) (erased []derivedLink, _ error) {
+func (c *Committer) retainLinks(ctx context.Context, links []derivedLink) (erased []derivedLink, _ error) {
 	if !slices.ContainsFunc(links, func(derived derivedLink) bool { return derived.marker == retainedMarker }) {
 		return nil, nil
 	}
-	view, err := m.waitForDiscovery(ctx, 0)
+	view, err := c.waitForDiscovery(ctx, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -68,10 +68,10 @@ func (m *Manager) retainLinks(ctx context.Context, links []derivedLink) (erased 
 	if err != nil || len(rows) == 0 {
 		return erased, err
 	}
-	if err := m.config.Links.RetainLinks(ctx, rows, view.Stamp().Sequence); err != nil {
+	if err := c.Ledger.RetainLinks(ctx, rows, view.Stamp().Sequence); err != nil {
 		return nil, err
 	}
-	if view, err = m.waitForDiscovery(ctx, 0); err != nil {
+	if view, err = c.waitForDiscovery(ctx, 0); err != nil {
 		return nil, err
 	}
 	_, erased, err = splitRetainedLinks(view, links)
@@ -107,4 +107,9 @@ func splitRetainedLinks(view *tombstone.View, links []derivedLink) (rows []recor
 		}
 	}
 	return rows, erased, nil
+}
+
+// AddExpiringTrace queues the links of trace to named, the subjects of its records that are about to expire.
+func (q *Queue) AddExpiringTrace(trace record.TraceDigest, named []record.Owner) error {
+	return q.enqueueUnlessCommitted(derivedLink{trace: trace, marker: retainedMarker, named: named})
 }

@@ -1,0 +1,237 @@
+package derivedlink
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/stores/storedir"
+)
+
+const (
+	fileNameFormat = "derived-links-%d"
+	fileMagic      = "TLSL"
+	// A new link is compared with the last recentLinkCount, one for each file that a set scrubs at once.
+	recentLinkCount = 16
+)
+
+// linkGroup is the derived links of one file.
+type linkGroup struct {
+	number uint64
+	// limit is the highest stamp that the set may acknowledge. It is zero after a restart.
+	limit watermark.Stamp
+	// links is nil once the file is durable. It changes only under Queue.mutex.
+	links []derivedLink
+	// isReplicated is set once the ledger has a copy, and isDelegated if only the controller leader commits them. Queue.mutex guards both.
+	isReplicated, isDelegated bool
+}
+
+// QueueConfig holds the parameters of a Queue.
+type QueueConfig struct {
+	Committer *Committer
+	Directory *storedir.Directory
+	// IsSpill makes the queue replicate its links also while the rules have never changed.
+	IsSpill bool
+	// OnGroupAdded is called when CommitOldest has new work, and OnGroupsDeleted when the result
+	// of LimitWatermark may have risen. OnGroupAdded must not call the Queue.
+	OnGroupAdded, OnGroupsDeleted func()
+}
+
+// Queue holds the derived links of one store.Set that may lack their link tombstone. It is safe for concurrent use.
+type Queue struct {
+	config QueueConfig
+	// fileMutex guards the files, and the links of each group but openGroup. Only mutex is acquired while it is held.
+	fileMutex platform.Semaphore
+	// hasReplicationFailed leaves the further replication to CommitOldest.
+	hasReplicationFailed atomic.Bool
+
+	mutex  sync.Mutex
+	groups []*linkGroup
+	// openGroup, unless nil, is the last of groups and takes further links.
+	openGroup  *linkGroup
+	lastNumber uint64
+	// scrubbed is the last argument of LimitWatermark.
+	scrubbed watermark.Stamp
+}
+
+// NewQueue returns an empty Queue. The caller passes each file of the directory to LoadFile.
+func NewQueue(config QueueConfig) *Queue {
+	return &Queue{config: config, fileMutex: platform.NewSemaphore(1)}
+}
+
+// LoadFile adds the links of the file with name to q, unless it is another kind of file.
+func (q *Queue) LoadFile(name string) {
+	var number uint64
+	if _, err := fmt.Sscanf(name, fileNameFormat, &number); err != nil {
+		return
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.addGroupLocked(number)
+}
+
+// LimitWatermark returns how much of scrubbed, the watermark of the files of the set, the set may acknowledge.
+// A link that is added later limits the result to this scrubbed, until the ledger has its link tombstone.
+func (q *Queue) LimitWatermark(scrubbed watermark.Stamp) watermark.Stamp {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.scrubbed = scrubbed
+	return scrubbed.Min(computeLimit(q.groups))
+}
+
+func computeLimit(groups []*linkGroup) watermark.Stamp {
+	limit := watermark.Unbounded
+	for _, group := range groups {
+		limit = limit.Min(group.limit)
+	}
+	return limit
+}
+
+// addGroupLocked appends an empty group, or that of the existing file with number.
+func (q *Queue) addGroupLocked(number uint64) *linkGroup {
+	group := &linkGroup{number: number, limit: q.scrubbed}
+	q.groups, q.lastNumber = append(q.groups, group), max(q.lastNumber, number)
+	return group
+}
+
+func (q *Queue) getGroupPath(group *linkGroup) string {
+	return q.config.Directory.JoinPath(fmt.Sprintf(fileNameFormat, group.number))
+}
+
+func (q *Queue) enqueueLink(derived derivedLink) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.openGroup == nil {
+		q.openGroup = q.addGroupLocked(q.lastNumber + 1)
+		q.config.OnGroupAdded()
+	}
+	// The records of a trace are adjacent in each of the files that are scrubbed at once.
+	if links := q.openGroup.links; !slices.ContainsFunc(links[max(len(links)-recentLinkCount, 0):], derived.equals) {
+		q.openGroup.links = append(links, derived)
+	}
+}
+
+// closeGroups returns every group. Those take no further link.
+func (q *Queue) closeGroups() []*linkGroup {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.openGroup = nil
+	return q.groups
+}
+
+// Flush makes the queue durable. It must precede each write that makes the removal of a record durable.
+func (q *Queue) Flush(ctx context.Context) error {
+	if !q.hasReplicationFailed.Load() {
+		_ = q.replicateGroups(ctx, q.closeGroups()) // Ingest must continue without the controllers.
+	}
+	q.fileMutex.AcquireUninterruptibly()
+	defer q.fileMutex.Release()
+	for _, group := range q.closeGroups() {
+		if group.links == nil {
+			continue
+		}
+		if err := q.config.Directory.WriteFile(fmt.Sprintf(fileNameFormat, group.number), storedir.SealPayload(fileMagic, encodeLinks(group.links))); err != nil {
+			return err
+		}
+		q.mutex.Lock()
+		group.links = nil
+		q.mutex.Unlock()
+	}
+	return nil
+}
+
+// readOldestLinks returns the first of the closed groups that reach maxBatchLinkCount, or all, and their links.
+func (q *Queue) readOldestLinks(groups []*linkGroup) (links []derivedLink, _ []*linkGroup, _ error) {
+	q.fileMutex.AcquireUninterruptibly()
+	defer q.fileMutex.Release()
+	for index, group := range groups {
+		if len(links) >= maxBatchLinkCount {
+			return links, groups[:index], nil
+		}
+		q.mutex.Lock()
+		isDelegated := group.isDelegated
+		if q.mutex.Unlock(); isDelegated {
+			continue
+		}
+		if links = append(links, group.links...); group.links != nil {
+			continue
+		}
+		var err error
+		if links, err = q.appendStoredLinks(links, group); errors.Is(err, storedir.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+			q.config.Directory.Env.Logger.Error("a file of derived links is damaged; only the other copies of their records can supply them", "path", q.getGroupPath(group))
+		} else if err != nil {
+			return nil, nil, err
+		}
+	}
+	return links, groups, nil
+}
+
+// appendStoredLinks appends the links in the file of group.
+func (q *Queue) appendStoredLinks(dst []derivedLink, group *linkGroup) ([]derivedLink, error) {
+	data, err := platform.ReadFile(q.config.Directory.Env.FS, q.getGroupPath(group))
+	if err == nil {
+		data, err = storedir.UnsealPayload(fileMagic, data)
+	}
+	if err != nil {
+		return dst, err
+	}
+	return appendDecodedLinks(dst, data)
+}
+
+// deleteGroups removes groups, which are the oldest. Their files have the digests of erased subjects, so the watermark rises last.
+func (q *Queue) deleteGroups(groups []*linkGroup) error {
+	q.fileMutex.AcquireUninterruptibly()
+	defer q.fileMutex.Release()
+	for _, group := range groups {
+		path := q.getGroupPath(group)
+		if err := cmp.Or(q.config.Directory.RemoveFile(path), q.config.Directory.RemoveFile(path+platform.TemporarySuffix)); err != nil {
+			return err
+		}
+	}
+	if err := q.config.Directory.Sync(); err != nil {
+		return err
+	}
+	q.mutex.Lock()
+	q.groups = q.groups[len(groups):]
+	q.mutex.Unlock()
+	q.config.OnGroupsDeleted()
+	return nil
+}
+
+func encodeLinks(links []derivedLink) (payload []byte) {
+	var encoder record.OwnerCodec
+	for _, derived := range links {
+		payload = binary.AppendUvarint(binary.AppendUvarint(append(payload, derived.trace[:]...), uint64(derived.afterRound)), uint64(derived.throughRound))
+		payload = append(payload, codec.EncodeBool(derived.isInLinkShard))
+		payload = encoder.AppendOwners(encoder.AppendOwners(payload, []record.Owner{derived.marker}), derived.named)
+	}
+	return payload
+}
+
+func appendDecodedLinks(dst []derivedLink, payload []byte) ([]derivedLink, error) {
+	var decoder record.OwnerCodec
+	for input := (codec.Decoder{Data: payload}); len(input.Data) > 0; {
+		var derived derivedLink
+		copy(derived.trace[:], input.ReadBytes(uint64(len(derived.trace))))
+		derived.afterRound, derived.throughRound = layout.Round(input.ReadUvarint()), layout.Round(input.ReadUvarint())
+		derived.isInLinkShard = input.ReadUint8() != 0
+		markers := decoder.ReadOwners(nil, &input)
+		if derived.named = decoder.ReadOwners(nil, &input); input.Failed || len(markers) != 1 {
+			return dst, storedir.ErrDamaged
+		}
+		derived.marker = markers[0]
+		dst = append(dst, derived)
+	}
+	return dst, nil
+}
