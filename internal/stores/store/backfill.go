@@ -16,6 +16,9 @@ import (
 // Segments share a redo log until they have backfillBatchBytes, which bounds the work that a crash loses.
 const backfillBatchBytes = 16 << 20
 
+// backfiller indexes the segments of a Set under the current matching rules.
+type backfiller struct{ set *Set }
+
 // ruleChange is what the rules of version rules add to the subjects of an entry.
 type ruleChange struct {
 	*segment.RuleChange
@@ -45,11 +48,11 @@ func (c stampClass) needsBackfill(rules uint64) bool {
 	return !c.isCorrupt && !c.isRetired && c.stamp.Rules < rules
 }
 
-// chooseBackfillLocked returns a batch of the segments with the oldest rules, so that frequent
+// chooseEntriesLocked returns a batch of the segments with the oldest rules, so that frequent
 // rule changes starve none. The newest of them go first, because most queries read those.
-func (s *Set) chooseBackfillLocked() (entries []*entry) {
-	rules := s.manager.tombstones.View().Stamp().Rules
-	for class, members := range s.classes {
+func (b *backfiller) chooseEntriesLocked() (entries []*entry) {
+	rules := b.set.manager.tombstones.View().Stamp().Rules
+	for class, members := range b.set.classes {
 		if !class.needsBackfill(rules) {
 			continue
 		}
@@ -60,8 +63,9 @@ func (s *Set) chooseBackfillLocked() (entries []*entry) {
 			}
 		}
 	}
-	slices.SortFunc(entries, func(a, b *entry) int {
-		return cmp.Or(cmp.Compare(a.stamp.Rules, b.stamp.Rules), cmp.Compare(b.offsets.Through, a.offsets.Through), cmp.Compare(b.id, a.id))
+	slices.SortFunc(entries, func(first, second *entry) int {
+		return cmp.Or(cmp.Compare(first.stamp.Rules, second.stamp.Rules),
+			cmp.Compare(second.offsets.Through, first.offsets.Through), cmp.Compare(second.id, first.id))
 	})
 	var sizeBytes int64
 	for index, e := range entries {
@@ -74,52 +78,52 @@ func (s *Set) chooseBackfillLocked() (entries []*entry) {
 }
 
 // runBackfill brings one batch of segments to the current rules.
-func (s *Set) runBackfill(ctx context.Context) (time.Duration, error) {
-	if s.Status().IntactScrubbed.Rules >= s.manager.tombstones.View().Stamp().Rules {
+func (b *backfiller) runBackfill(ctx context.Context) (time.Duration, error) {
+	if b.set.Status().IntactScrubbed.Rules >= b.set.manager.tombstones.View().Stamp().Rules {
 		return never, nil
 	}
-	if err := s.manager.backfillSlots.Acquire(ctx, 1); err != nil {
+	if err := b.set.manager.backfillSlots.Acquire(ctx, 1); err != nil {
 		return never, err
 	}
-	defer s.manager.backfillSlots.Release(1)
+	defer b.set.manager.backfillSlots.Release(1)
 	// Its progress changes the set, which starts the next batch.
-	return never, s.backfillBatch(ctx)
+	return never, b.backfillBatch(ctx)
 }
 
-func (s *Set) backfillBatch(ctx context.Context) error {
-	s.mutex.Lock()
-	entries := s.chooseBackfillLocked()
+func (b *backfiller) backfillBatch(ctx context.Context) error {
+	b.set.mutex.Lock()
+	entries := b.chooseEntriesLocked()
 	pinLocked(entries)
-	s.mutex.Unlock()
-	defer s.unpin(entries)
+	b.set.mutex.Unlock()
+	defer b.set.unpin(entries)
 	var patched, rewritten []*entry
 	var changes []ruleChange
 	for _, e := range entries {
-		switch change, canPatch, err := s.examineEntry(ctx, e); {
+		switch change, canPatch, err := b.examineEntry(ctx, e); {
 		case err != nil:
-			return s.ignoreLostInput(entries, err)
+			return b.set.ignoreLostInput(entries, err)
 		case canPatch:
 			patched, changes = append(patched, e), append(changes, change)
 		default:
 			rewritten = append(rewritten, e)
 		}
 	}
-	err := s.patchEntries(ctx, patched, changes)
+	err := b.patchEntries(ctx, patched, changes)
 	for index := 0; err == nil && index < len(rewritten); index++ {
-		err = s.rewriteEntry(ctx, rewritten[index])
+		err = b.rewriteEntry(ctx, rewritten[index])
 	}
-	return s.ignoreLostInput(entries, err)
+	return b.set.ignoreLostInput(entries, err)
 }
 
 // examineEntry finds the pages of the pinned entry e that the current rules affect,
 // unless they are too many to patch, or its index has to be built again.
-func (s *Set) examineEntry(ctx context.Context, e *entry) (change ruleChange, canPatch bool, err error) {
-	defer s.manager.metrics.addBusyTime(operationBackfill, time.Now())
-	s.mutex.Lock()
-	change = e.getRuleChangeLocked(s.manager.tombstones.View())
-	s.mutex.Unlock()
-	maxGrowthBytes := e.file.Header().SizeBytes * s.manager.config.MaxBackfillGrowthPercent / 100
-	if s.isDiskLow != nil && s.isDiskLow() {
+func (b *backfiller) examineEntry(ctx context.Context, e *entry) (change ruleChange, canPatch bool, err error) {
+	defer b.set.manager.metrics.addBusyTime(operationBackfill, time.Now())
+	b.set.mutex.Lock()
+	change = e.getRuleChangeLocked(b.set.manager.tombstones.View())
+	b.set.mutex.Unlock()
+	maxGrowthBytes := e.file.Header().SizeBytes * b.set.manager.config.MaxBackfillGrowthPercent / 100
+	if b.set.isDiskLow != nil && b.set.isDiskLow() {
 		maxGrowthBytes = 0
 	}
 	var scheduler yielder
@@ -130,40 +134,40 @@ func (s *Set) examineEntry(ctx context.Context, e *entry) (change ruleChange, ca
 	if canPatch, err = e.file.HasCompleteTokenIndex(pace); canPatch && err == nil {
 		canPatch, err = e.file.CanPatch(change.RuleChange, maxGrowthBytes, pace)
 	}
-	return change, canPatch, s.checkReadError(e, err)
+	return change, canPatch, b.set.checkReadError(e, err)
 }
 
 // patchEntries applies changes to the pinned entries in place: it removes the rows
 // with an added subject that is erased, indexes the others, and records the new stamps.
-func (s *Set) patchEntries(ctx context.Context, entries []*entry, changes []ruleChange) error {
+func (b *backfiller) patchEntries(ctx context.Context, entries []*entry, changes []ruleChange) error {
 	if len(entries) == 0 {
 		return nil
 	}
 	// The added subjects must meet every tombstone that a stamp covers. A received segment can be ahead of this node.
 	for _, e := range entries {
-		stamp, _ := s.getEntryState(e)
-		if _, err := s.waitForStamp(ctx, stamp); err != nil {
+		stamp, _ := b.set.getEntryState(e)
+		if _, err := b.set.waitForStamp(ctx, stamp); err != nil {
 			return err
 		}
 	}
-	return s.withScrubLock(ctx, func() error {
-		defer s.manager.metrics.addBusyTime(operationBackfill, time.Now())
+	return b.set.scrubber.withLock(ctx, func() error {
+		defer b.set.manager.metrics.addBusyTime(operationBackfill, time.Now())
 		// No sweep can pass a view that is taken in the slot.
-		view, scrubs := s.manager.tombstones.View(), make([]*fileScrub, len(entries))
+		view, scrubs := b.set.manager.tombstones.View(), make([]*fileScrub, len(entries))
 		for index, e := range entries {
-			stamp, _ := s.getEntryState(e)
-			erased, err := s.manager.newErasurePredicate(view, stamp.Sequence)
+			stamp, _ := b.set.getEntryState(e)
+			erased, err := b.set.manager.newErasurePredicate(view, stamp.Sequence)
 			if err != nil {
 				return err
 			}
 			scrubs[index] = &fileScrub{
-				entry: e, erased: s.trackRemovals(s.limitView(view.LimitToStoredRecords(stamp.Sequence), e.offsets), extendErasurePredicate(view, erased, changes[index]), e.chain.findAttempt(e.offsets)),
+				entry: e, erased: b.set.removals.trackRemovals(b.set.limitView(view.LimitToStoredRecords(stamp.Sequence), e.offsets), extendErasurePredicate(view, erased, changes[index]), e.chain.findAttempt(e.offsets)),
 				stamp: watermark.Stamp{Sequence: view.Stamp().Sequence, Rules: changes[index].rules}, storesStamp: true,
 			}
 		}
 		run := scrubRun{pending: scrubs}
 		for len(run.pending) > 0 {
-			if err := s.applyNextPatches(ctx, &run); err != nil {
+			if err := b.set.scrubber.applyNextPatches(ctx, &run); err != nil {
 				return err
 			}
 		}
@@ -172,7 +176,7 @@ func (s *Set) patchEntries(ctx context.Context, entries []*entry, changes []rule
 }
 
 // rewriteEntry replaces the pinned entry e with a segment that is clustered and indexed under the current rules.
-func (s *Set) rewriteEntry(ctx context.Context, e *entry) error {
+func (b *backfiller) rewriteEntry(ctx context.Context, e *entry) error {
 	return e.chain.rewriteRows(ctx, []*entry{e}, operationBackfill, e.file.Header().Metadata, nil)
 }
 
@@ -185,14 +189,14 @@ func (c *Chain) rewriteRows(ctx context.Context, inputs []*entry, operation stri
 	}
 	// The newest view covers everything that the set has acknowledged.
 	var view *tombstone.View
-	var d *draft
+	var d *pendingFile
 	s.update(func() {
 		view = s.manager.tombstones.View()
-		d = s.addDraftLocked(view.Stamp())
+		d = s.pending.addFileLocked(view.Stamp())
 		newest := slices.MaxFunc(inputs, func(first, second *entry) int { return cmp.Compare(first.stamp.Sequence, second.stamp.Sequence) })
 		view = view.LimitToStoredRecords(newest.stamp.Sequence)
 	})
-	defer s.finishDraft(d)
+	defer s.pending.finishFile(d)
 	metadata.Stamp = view.Stamp()
 	forEachRow := func(visit func(*record.Row) error) error {
 		for _, e := range inputs {
@@ -207,10 +211,10 @@ func (c *Chain) rewriteRows(ctx context.Context, inputs []*entry, operation stri
 		}
 		return nil
 	}
-	if err := s.encodeMaskedDraft(ctx, d, operation, metadata, func(writer *segment.Writer) error {
+	if err := s.pending.encodeMaskedFile(ctx, d, operation, metadata, func(writer *segment.Writer) error {
 		return c.addReindexedRows(ctx, writer, view, metadata.Offsets, forEachRow, nil)
 	}); err != nil {
 		return err
 	}
-	return s.publishDrafts(ctx, c, []*draft{d}, func() bool { return areLiveLocked(inputs) }, c.installLocked)
+	return s.committer.publishFiles(ctx, c, []*pendingFile{d}, func() bool { return areLiveLocked(inputs) }, c.installLocked)
 }

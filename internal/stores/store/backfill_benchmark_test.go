@@ -36,7 +36,7 @@ func loadAliasStore(b *testing.B, aliasInterval int) *benchmarkStore {
 		require.NoError(b, s.Build(b.Context(), builder, Range{After: s.Status().Through, Through: s.source.offset}, view.Stamp(), testEpoch))
 	}
 	waitForStatus(b, s.Store, func(current Status) bool { return current.PendingCompactionBytes == 0 })
-	require.NoError(b, s.collectGarbage())
+	require.NoError(b, s.collector.collectGarbage())
 	return s
 }
 

@@ -29,7 +29,7 @@ func TestRepeatedRuleChangesDoNotStarveTheBackfill(t *testing.T) {
 		for index := range segmentCount {
 			f.ledger.extendRules(subject.KeyRule{Key: fmt.Sprintf("key%d.id", index)})
 			synctest.Wait()
-			require.NoError(t, f.backfillBatch(t.Context()))
+			require.NoError(t, f.backfiller.backfillBatch(t.Context()))
 		}
 		if scrubbed := f.Status().Scrubbed; scrubbed.Rules < 1 {
 			t.Fatalf("Scrubbed = %v after %d backfills, expected the first rule change", scrubbed, segmentCount)
@@ -227,14 +227,14 @@ func TestRemovalOfASegmentInUseIsNoError(t *testing.T) {
 		snapshot := f.Snapshot()
 		defer snapshot.Release()
 		// The backfill waits for the slot while the segment is removed.
-		require.NoError(t, f.scrubLock.Acquire(t.Context(), 1))
+		require.NoError(t, f.scrubber.lock.Acquire(t.Context(), 1))
 		f.ledger.extendRules(rareAlias)
 		synctest.Wait()
 		require.NoError(t, f.DropThrough(snapshot.Through()))
 		time.Sleep(2 * staleReaderTimeout)
-		f.scrubLock.Release(1)
+		f.scrubber.lock.Release(1)
 		synctest.Wait()
 		require.NoError(t, f.Status().Err)
-		require.NoError(t, f.sweep(t.Context(), snapshot.entries, f.ledger.set.View()))
+		require.NoError(t, f.scrubber.sweep(t.Context(), snapshot.entries, f.ledger.set.View()))
 	})
 }

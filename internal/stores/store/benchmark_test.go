@@ -123,7 +123,7 @@ func loadBenchmarkStore(b *testing.B) *benchmarkStore {
 			waitForStatus(b, s.Store, func(Status) bool {
 				s.mutex.Lock()
 				defer s.mutex.Unlock()
-				inputs, _ := s.chooseCompactionLocked()
+				inputs, _ := s.compactor.chooseInputsLocked()
 				return len(inputs) == 0
 			})
 		})
@@ -131,7 +131,7 @@ func loadBenchmarkStore(b *testing.B) *benchmarkStore {
 	measure(&mergeTime, func() {
 		waitForStatus(b, s.Store, func(current Status) bool { return current.PendingCompactionBytes == 0 })
 	})
-	require.NoError(b, s.collectGarbage())
+	require.NoError(b, s.collector.collectGarbage())
 	random.Shuffle(len(s.subjects), func(i, j int) { s.subjects[i], s.subjects[j] = s.subjects[j], s.subjects[i] })
 	perRow := func(total float64) float64 { return total / float64(s.rowCount) }
 	fmt.Printf("%d rows in %d segments; CPU ns/row: add %.0f, build %.0f, transfer %.0f, merge %.0f; B/row: built %.1f, written by merges %.1f, stored %.1f\n",

@@ -17,23 +17,23 @@ const (
 	reindexPaceRowCount = 256
 )
 
-// buildDraft writes the rows of builder to a draft, as Store.Build describes. pace may be nil.
-func (c *Chain) buildDraft(ctx context.Context, builder *segment.Builder, offsets Range, stamp watermark.Stamp, arrival time.Time, lifetime segment.Lifetime, pace *pacer) (d *draft, err error) {
+// buildPendingFile writes the rows of builder to a pending file, as Store.Build describes. pace may be nil.
+func (c *Chain) buildPendingFile(ctx context.Context, builder *segment.Builder, offsets Range, stamp watermark.Stamp, arrival time.Time, lifetime segment.Lifetime, pace *pacer) (d *pendingFile, err error) {
 	s := c.set
 	var view *tombstone.View
 	var result watermark.Stamp
 	for d == nil {
-		floor := s.Floor()
-		if view = s.manager.tombstones.View(); !stamp.Covers(floor) {
-			if view, err = s.waitForStamp(ctx, floor); err != nil {
+		minWatermark := s.Floor()
+		if view = s.manager.tombstones.View(); !stamp.Covers(minWatermark) {
+			if view, err = s.waitForStamp(ctx, minWatermark); err != nil {
 				return nil, err
 			}
 		}
 		if result = view.Stamp(); stamp.Rules >= result.Rules {
 			result = result.Max(stamp)
 		}
-		if d = s.admitDraft(result); d == nil && s.Floor() == floor {
-			// stamp covers the floor, but the view has newer rules and an older sequence.
+		if d = s.pending.admitFile(result); d == nil && s.Floor() == minWatermark {
+			// stamp covers the minimum watermark, but the view has newer rules and an older sequence.
 			stamp = stamp.Min(view.Stamp())
 		}
 	}
@@ -41,7 +41,7 @@ func (c *Chain) buildDraft(ctx context.Context, builder *segment.Builder, offset
 		arrival = s.env.Now()
 	}
 	metadata := segment.Metadata{Offsets: offsets, Stamp: result, Arrival: arrival.UnixNano()}
-	err = s.encodeDraft(ctx, d, lifetime, pace, metadata, func(writer *segment.Writer) error {
+	err = s.pending.encodeFile(ctx, d, lifetime, pace, metadata, func(writer *segment.Writer) error {
 		for hasRows := builder != nil; hasRows; {
 			err := c.addBuilder(ctx, writer, builder, offsets, stamp, view)
 			if hasRows = false; err == nil && builder.Refill != nil {
@@ -54,7 +54,7 @@ func (c *Chain) buildDraft(ctx context.Context, builder *segment.Builder, offset
 		return nil
 	})
 	if err != nil {
-		s.finishDraft(d)
+		s.pending.finishFile(d)
 		return nil, err
 	}
 	return d, nil
@@ -66,7 +66,7 @@ func (c *Chain) addBuilder(ctx context.Context, writer *segment.Writer, builder 
 		view = view.LimitToStoredRecords(stamp.Sequence)
 		return c.addReindexedRows(ctx, writer, view, offsets, builder.ForEachRow, builder.Pace)
 	}
-	erased, err := c.set.newRemovalPredicate(c.set.limitView(view, offsets), stamp.Sequence, c.findAttempt(offsets))
+	erased, err := c.set.removals.newRemovalPredicate(c.set.limitView(view, offsets), stamp.Sequence, c.findAttempt(offsets))
 	if err != nil {
 		return err
 	}
@@ -96,7 +96,7 @@ func (c *Chain) addReindexedRows(ctx context.Context, writer *segment.Writer, vi
 		if !offsets.Contains(row.Position.Offset) {
 			return ctx.Err()
 		}
-		if isErased, err := c.set.checkRemoval(view, row, attempt); isErased || err != nil {
+		if isErased, err := c.set.removals.checkRemoval(view, row, attempt); isErased || err != nil {
 			return err
 		}
 		// The memory of row is reused, which Add tolerates between calls only.

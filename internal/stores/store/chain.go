@@ -117,10 +117,10 @@ func (c *Chain) replaceLocked(replacements ...*entry) {
 	c.publishLocked()
 }
 
-// commitDrafts adds drafts, which are durable and adjacent, to the chain in place
+// commitFiles adds pendingFiles, which are durable and adjacent, to the chain in place
 // of the entries that they overlap. isCurrentLocked runs first.
-func (c *Chain) commitDrafts(ctx context.Context, drafts []*draft, isCurrentLocked func() bool) error {
-	return c.set.publishDrafts(ctx, c, drafts, isCurrentLocked, c.replaceLocked)
+func (c *Chain) commitFiles(ctx context.Context, pendingFiles []*pendingFile, isCurrentLocked func() bool) error {
+	return c.set.committer.publishFiles(ctx, c, pendingFiles, isCurrentLocked, c.replaceLocked)
 }
 
 // findEntryLocked returns the index of the first entry that ends after offset.

@@ -7,16 +7,24 @@ import (
 	"time"
 )
 
-// chooseCompactionLocked returns the segments to merge, or else the time until the policy changes.
-func (s *Store) chooseCompactionLocked() (inputs []*entry, delay time.Duration) {
-	delay = s.manager.config.IdleMergeDelay - time.Since(s.lastAppendTime)
-	policy := s.newMergePolicyLocked(delay <= 0)
-	policy.forEachMerge(s.entries, func(group []*entry) bool {
+// compactor merges the segments of a Store, or copies the result of the merge of a MergePeer.
+type compactor struct {
+	store *Store
+	// slowMergeRowCount is the size of the last merge that was abandoned, at slowMergeTime. Set.mutex guards both.
+	slowMergeRowCount int64
+	slowMergeTime     time.Time
+}
+
+// chooseInputsLocked returns the segments to merge, or else the time until the policy changes.
+func (c *compactor) chooseInputsLocked() (inputs []*entry, delay time.Duration) {
+	delay = c.store.manager.config.IdleMergeDelay - time.Since(c.store.lastAppendTime)
+	policy := c.newMergePolicyLocked(delay <= 0)
+	policy.forEachMerge(c.store.entries, func(group []*entry) bool {
 		inputs = group
 		return false
 	})
 	if delay <= 0 {
-		if delay = slowMergeBackoff - time.Since(s.slowMergeTime); time.Since(s.slowMergeTime) >= slowMergeBackoff {
+		if delay = slowMergeBackoff - time.Since(c.slowMergeTime); time.Since(c.slowMergeTime) >= slowMergeBackoff {
 			delay = never
 		}
 	}
@@ -24,45 +32,45 @@ func (s *Store) chooseCompactionLocked() (inputs []*entry, delay time.Duration) 
 }
 
 // runCompaction runs one merge.
-func (s *Store) runCompaction(ctx context.Context) (time.Duration, error) {
-	s.mutex.Lock()
-	inputs, delay := s.chooseCompactionLocked()
-	s.mutex.Unlock()
+func (c *compactor) runCompaction(ctx context.Context) (time.Duration, error) {
+	c.store.mutex.Lock()
+	inputs, delay := c.chooseInputsLocked()
+	c.store.mutex.Unlock()
 	if len(inputs) == 0 {
 		return delay, nil
 	}
 	// Erasures can wait for the backfill of the inputs, so it must not wait for their merge.
-	stamp, _ := s.getEntryState(inputs[0])
-	ctx, stop := s.withRules(ctx, stamp.Rules)
+	stamp, _ := c.store.getEntryState(inputs[0])
+	ctx, stop := c.store.withRules(ctx, stamp.Rules)
 	defer stop()
-	isReplaced, peerSegment := s.mergeOnPeer(ctx, inputs)
-	if isReplaced || s.manager.mergeSlots.Acquire(ctx, 1) != nil {
+	isReplaced, peerSegment := c.mergeOnPeer(ctx, inputs)
+	if isReplaced || c.store.manager.mergeSlots.Acquire(ctx, 1) != nil {
 		return 0, nil
 	}
-	defer s.manager.mergeSlots.Release(1)
-	s.update(func() {
-		inputs, _ = s.chooseCompactionLocked()
+	defer c.store.manager.mergeSlots.Release(1)
+	c.store.update(func() {
+		inputs, _ = c.chooseInputsLocked()
 		if last := slices.IndexFunc(inputs, func(e *entry) bool { return e.offsets.Through == peerSegment.Through }); last > 0 {
 			inputs = inputs[:last+1]
 		}
 		if pinLocked(inputs); len(inputs) > 0 {
-			s.mergingOffsets = getOffsets(inputs)
+			c.store.mergingOffsets = getOffsets(inputs)
 		}
 	})
 	if len(inputs) == 0 {
 		return 0, nil
 	}
-	defer s.unpin(inputs)
-	defer s.update(func() { s.mergingOffsets = Range{} })
-	switch err := s.merge(ctx, inputs); {
+	defer c.store.unpin(inputs)
+	defer c.store.update(func() { c.store.mergingOffsets = Range{} })
+	switch err := c.store.merge(ctx, inputs); {
 	case errors.Is(err, ErrMergeTooSlow):
 		var rowCount int64
 		for _, e := range inputs {
 			rowCount += e.file.Header().RowCount()
 		}
-		s.update(func() { s.slowMergeRowCount, s.slowMergeTime = rowCount, time.Now() })
+		c.store.update(func() { c.slowMergeRowCount, c.slowMergeTime = rowCount, time.Now() })
 	case ctx.Err() == nil:
-		return 0, s.ignoreLostInput(inputs, err)
+		return 0, c.store.ignoreLostInput(inputs, err)
 	}
 	return 0, nil
 }

@@ -123,7 +123,7 @@ func TestVerificationFindsDamageWithinAWeekAcrossRestarts(t *testing.T) {
 		}
 		require.NoError(t, f.Close())
 		time.Sleep(week)
-		if age := openStore(t, f.fs, f.ledger, config, Options{}).getVerificationAge(); age < week || age > 2*week {
+		if age := openStore(t, f.fs, f.ledger, config, Options{}).verifier.getVerificationAge(); age < week || age > 2*week {
 			t.Fatalf("getVerificationAge() = %s after a week of downtime, expected one to two weeks", age)
 		}
 	})

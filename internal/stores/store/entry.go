@@ -60,7 +60,7 @@ type entry struct {
 
 // addEntryLocked makes the committed file of e count toward the status.
 func (s *Set) addEntryLocked(e *entry) {
-	s.segments[e.id], e.queued = e, s.verification.queue.PushBack(e)
+	s.segments[e.id], e.queued = e, s.verifier.queue.PushBack(e)
 	for kind, uncovered := range s.locator.uncovered {
 		// The link rows that have not expired are many, in few files.
 		if locator.Kind(kind) != locator.Links || e.file != nil && e.file.Header().Level >= FilteredLevel {
@@ -73,7 +73,7 @@ func (s *Set) addEntryLocked(e *entry) {
 // removeEntryLocked forgets e, whose file is durably removed.
 func (s *Set) removeEntryLocked(e *entry) {
 	s.leaveClassLocked(e)
-	s.removeMemberLocked(e)
+	s.locator.removeMemberLocked(e)
 	delete(s.segments, e.id)
 	delete(s.retired, e)
 }
@@ -100,7 +100,7 @@ func (s *Set) joinClassLocked(e *entry) {
 	}
 	members.entries[e], members.sizeBytes = struct{}{}, members.sizeBytes+e.sizeBytes
 	if e.isCorrupt || e.isRetired {
-		s.verification.queue.Remove(e.queued)
+		s.verifier.queue.Remove(e.queued)
 	}
 }
 
@@ -175,7 +175,7 @@ func (s *Set) checkReadError(e *entry, err error) error {
 		isNew, e.isMissing = !e.isCorrupt, e.isMissing || errors.Is(err, errFileMissing)
 		s.reclassifyLocked(e, func() { e.isCorrupt = true })
 		if isNew {
-			s.verification.isUnsaved, s.damagedNames[e.chain.name] = true, struct{}{}
+			s.verifier.isUnsaved, s.damagedNames[e.chain.name] = true, struct{}{}
 		}
 		e.chain.publishLocked()
 	})

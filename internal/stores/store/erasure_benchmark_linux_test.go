@@ -106,7 +106,7 @@ func loadBenchmarkNode(b *testing.B) *benchmarkNode {
 	for index, s := range n.stores {
 		n.rowCount.Add(-int64(loaders[index].builder.RowCount()))
 		waitForStatus(b, s, func(current Status) bool { return current.PendingCompactionBytes == 0 })
-		require.NoError(b, s.collectGarbage())
+		require.NoError(b, s.collector.collectGarbage())
 		for rider := range loaders[index].riders {
 			if !riders[rider] {
 				riders[rider], n.riders = true, append(n.riders, rider)

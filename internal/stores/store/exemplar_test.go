@@ -82,8 +82,8 @@ func TestErasureRemovesOnlyTheMatchingExemplars(t *testing.T) {
 				}
 				func() {
 					// While the slot is held, only the mask can hide an exemplar.
-					require.NoError(t, f.scrubLock.Acquire(t.Context(), 1))
-					defer f.scrubLock.Release(1)
+					require.NoError(t, f.scrubber.lock.Acquire(t.Context(), 1))
+					defer f.scrubber.lock.Release(1)
 					if !test.isErasedBeforeBuild {
 						eraseFirstRider()
 					}

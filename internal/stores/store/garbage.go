@@ -5,17 +5,26 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // staleReaderTimeout is how long a pin keeps a retired file that cannot be scrubbed.
 const staleReaderTimeout = 5 * time.Second
 
+// garbageCollector deletes the retired segments and the discarded pending files of a Set.
+type garbageCollector struct {
+	set *Set
+	// lock serializes the removals, so that no commit waits for them.
+	lock *semaphore.Weighted
+}
+
 // listGarbageLocked returns the files that can be removed now, and the time until
 // the next one can be removed without a change.
-func (s *Set) listGarbageLocked() (entries []*entry, drafts []*draft, delay time.Duration) {
+func (g *garbageCollector) listGarbageLocked() (entries []*entry, pendingFiles []*pendingFile, delay time.Duration) {
 	delay = never
-	rules := s.manager.tombstones.View().Stamp().Rules
-	for e := range s.retired {
+	rules := g.set.manager.tombstones.View().Stamp().Rules
+	for e := range g.set.retired {
 		remaining := never
 		if e.isCorrupt || e.stamp.Rules < rules {
 			remaining = staleReaderTimeout - time.Since(e.retiredAt)
@@ -26,23 +35,23 @@ func (s *Set) listGarbageLocked() (entries []*entry, drafts []*draft, delay time
 			delay = min(delay, remaining)
 		}
 	}
-	for d := range s.drafts {
+	for d := range g.set.pending.files {
 		if d.isDiscarded {
-			drafts = append(drafts, d)
+			pendingFiles = append(pendingFiles, d)
 		}
 	}
-	return entries, drafts, delay
+	return entries, pendingFiles, delay
 }
 
-// collectGarbage durably removes the discarded drafts and the retired files that
+// collectGarbage durably removes the discarded pending files and the retired files that
 // no reader needs, and only then stops counting their stamps.
-func (s *Set) collectGarbage() error {
-	_ = s.garbageLock.Acquire(context.Background(), 1) // Acquire fails only if its context ends.
-	defer s.garbageLock.Release(1)
-	s.mutex.Lock()
-	entries, drafts, _ := s.listGarbageLocked()
-	s.mutex.Unlock()
-	if len(entries)+len(drafts) == 0 {
+func (g *garbageCollector) collectGarbage() error {
+	_ = g.lock.Acquire(context.Background(), 1) // Acquire fails only if its context ends.
+	defer g.lock.Release(1)
+	g.set.mutex.Lock()
+	entries, pendingFiles, _ := g.listGarbageLocked()
+	g.set.mutex.Unlock()
+	if len(entries)+len(pendingFiles) == 0 {
 		return nil
 	}
 	var err error
@@ -50,25 +59,25 @@ func (s *Set) collectGarbage() error {
 		if e.file != nil {
 			_ = e.file.Close() // The file is removed next.
 		}
-		err = errors.Join(err, s.directory.RemoveFile(s.getPath(e)))
+		err = errors.Join(err, g.set.directory.RemoveFile(g.set.getPath(e)))
 	}
-	for _, d := range drafts {
+	for _, d := range pendingFiles {
 		for _, path := range d.paths {
-			err = errors.Join(err, s.directory.RemoveFile(path))
+			err = errors.Join(err, g.set.directory.RemoveFile(path))
 		}
 	}
 	if err == nil {
-		err = s.directory.Sync()
+		err = g.set.directory.Sync()
 	}
 	if err != nil {
 		return fmt.Errorf("remove obsolete files: %w", err)
 	}
-	s.update(func() {
+	g.set.update(func() {
 		for _, e := range entries {
-			s.removeEntryLocked(e)
+			g.set.removeEntryLocked(e)
 		}
-		for _, d := range drafts {
-			delete(s.drafts, d)
+		for _, d := range pendingFiles {
+			delete(g.set.pending.files, d)
 		}
 	})
 	return nil
@@ -77,7 +86,7 @@ func (s *Set) collectGarbage() error {
 // runMaintenance removes obsolete files and records the stamp.
 func (s *Set) runMaintenance(ctx context.Context) (time.Duration, error) {
 	s.mutex.Lock()
-	_, _, delay := s.listGarbageLocked()
+	_, _, delay := s.collector.listGarbageLocked()
 	s.mutex.Unlock()
-	return delay, errors.Join(s.collectGarbage(), s.recordStamp(ctx))
+	return delay, errors.Join(s.collector.collectGarbage(), s.committer.recordStamp(ctx))
 }

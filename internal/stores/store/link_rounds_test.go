@@ -35,7 +35,7 @@ func TestLinkTombstoneLeavesOtherRoundsHoweverTheirRowsAreMet(t *testing.T) {
 					shard.SetCommitted(Range{Through: round + 1}, false)
 				}
 				// One sweep applies all of these entries.
-				require.NoError(t, set.withScrubLock(t.Context(), func() error {
+				require.NoError(t, set.scrubber.withLock(t.Context(), func() error {
 					f.ledger.eraseTraces(tombstone.Link{FirstRound: 2, LastRound: 2, CommittedRound: 2}, row.TraceID)
 					meetRows(f)
 					return nil

@@ -33,10 +33,10 @@ const (
 	linkRunSizeRatio = 16
 )
 
-// planLocatorLocked returns the runs of kind to remove and to merge, and whether a new run is due.
-func (s *Set) planLocatorLocked(kind locator.Kind, stamp watermark.Stamp) (obsolete, inputs []*locatorRun, needsBuild bool) {
+// planWorkLocked returns the runs of kind to remove and to merge, and whether a new run is due.
+func (l *segmentLocator) planWorkLocked(kind locator.Kind, stamp watermark.Stamp) (obsolete, inputs []*locatorRun, needsBuild bool) {
 	var current []*locatorRun
-	for _, r := range s.listRunsLocked(kind) {
+	for _, r := range l.listRunsLocked(kind) {
 		if r.isDamaged || !r.isPublished || r.liveCount == 0 || kind == locator.Subjects && r.Rules < stamp.Rules {
 			obsolete = append(obsolete, r)
 		} else if kind == locator.Traces || r.Rules == stamp.Rules {
@@ -44,21 +44,21 @@ func (s *Set) planLocatorLocked(kind locator.Kind, stamp watermark.Stamp) (obsol
 		}
 	}
 	inputs = chooseRunsToMergeLocked(current)
-	if min(s.locator.removedSequence, s.locator.passSequence) < stamp.Sequence {
-		if index := slices.IndexFunc(current, func(r *locatorRun) bool { return r.delaysErasuresLocked(s.locator.maxRewrittenBytes) }); index >= 0 {
+	if min(l.removedSequence, l.passSequence) < stamp.Sequence {
+		if index := slices.IndexFunc(current, func(r *locatorRun) bool { return r.delaysErasuresLocked(l.maxRewrittenBytes) }); index >= 0 {
 			inputs = current[index : index+1]
 		}
 	}
-	return obsolete, inputs, s.needsLocatorLocked() && len(s.locator.uncovered[kind]) > 0
+	return obsolete, inputs, l.needsRunsLocked() && len(l.uncovered[kind]) > 0
 }
 
-func (s *Set) needsLocatorLocked() bool {
-	minSegmentCount := s.manager.config.MinLocatorSegmentCount
+func (l *segmentLocator) needsRunsLocked() bool {
+	minSegmentCount := l.set.manager.config.MinLocatorSegmentCount
 	// Rounds remove the segments of a backlog within minutes, and each erasure would then rewrite their subject run.
-	if s.partition != nil && s.manager.config.IsRegrouping && time.Since(s.locator.lastRemovalTime) < maxRoundPause {
+	if l.set.partition != nil && l.set.manager.config.IsRegrouping && time.Since(l.lastRemovalTime) < maxRoundPause {
 		minSegmentCount *= backlogSegmentFactor
 	}
-	return !s.locator.isDisabled && s.status.SegmentCount >= minSegmentCount
+	return !l.isDisabled && l.set.status.SegmentCount >= minSegmentCount
 }
 
 // CountPendingLocatorBytes returns the size of the runs that await a merge, and of the segments that await a run.
@@ -67,7 +67,7 @@ func (s *Set) CountPendingLocatorBytes() (sizeBytes int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for kind := range locator.KindCount {
-		_, inputs, needsBuild := s.planLocatorLocked(kind, stamp)
+		_, inputs, needsBuild := s.locator.planWorkLocked(kind, stamp)
 		for _, r := range inputs {
 			sizeBytes += r.GetSizeBytes()
 		}
@@ -83,31 +83,31 @@ func (s *Set) CountPendingLocatorBytes() (sizeBytes int64) {
 	return sizeBytes
 }
 
-// runLocator removes, merges or builds one run of kind.
-func (s *Set) runLocator(ctx context.Context, kind locator.Kind) (time.Duration, error) {
-	stamp := s.manager.tombstones.View().Stamp()
-	s.mutex.Lock()
-	obsolete, inputs, needsBuild := s.planLocatorLocked(kind, stamp)
-	s.mutex.Unlock()
-	switch delay := time.Until(s.locator.nextBuildTimes[kind]); {
+// maintainRuns removes, merges or builds one run of kind.
+func (l *segmentLocator) maintainRuns(ctx context.Context, kind locator.Kind) (time.Duration, error) {
+	stamp := l.set.manager.tombstones.View().Stamp()
+	l.set.mutex.Lock()
+	obsolete, inputs, needsBuild := l.planWorkLocked(kind, stamp)
+	l.set.mutex.Unlock()
+	switch delay := time.Until(l.nextBuildTimes[kind]); {
 	case len(obsolete) > 0:
-		return 0, s.withRunAccess(ctx, kind, func() error { return s.removeRuns(obsolete...) })
+		return 0, l.withRunAccess(ctx, kind, func() error { return l.removeRuns(obsolete...) })
 	case len(inputs) == 0 && !needsBuild:
 		return never, nil
-	case s.isDiskLow != nil && s.isDiskLow():
+	case l.set.isDiskLow != nil && l.set.isDiskLow():
 		return locatorBuildInterval, nil
 	case len(inputs) > 0:
-		return 0, s.mergeRuns(ctx, inputs)
+		return 0, l.mergeRuns(ctx, inputs)
 	case delay > 0:
 		return delay, nil
 	}
-	return s.buildRun(ctx, kind, stamp.Rules)
+	return l.buildRun(ctx, kind, stamp.Rules)
 }
 
-// withRunAccess calls change, under scrubLock if the runs of kind are scrubbed.
-func (s *Set) withRunAccess(ctx context.Context, kind locator.Kind, change func() error) error {
+// withRunAccess calls change, under scrubber.lock if the runs of kind are scrubbed.
+func (l *segmentLocator) withRunAccess(ctx context.Context, kind locator.Kind, change func() error) error {
 	if kind == locator.Subjects {
-		return s.withScrubLock(ctx, change)
+		return l.set.scrubber.withLock(ctx, change)
 	}
 	return cmp.Or(change(), ctx.Err())
 }
@@ -147,9 +147,9 @@ type runContent struct {
 }
 
 // mergeRuns replaces inputs with one run of their remaining members.
-func (s *Set) mergeRuns(ctx context.Context, inputs []*locatorRun) error {
+func (l *segmentLocator) mergeRuns(ctx context.Context, inputs []*locatorRun) error {
 	content := runContent{kind: inputs[0].Kind, rules: inputs[0].Rules}
-	s.mutex.Lock()
+	l.set.mutex.Lock()
 	for _, r := range inputs {
 		memberIndexes := slices.Repeat([]int{-1}, len(r.members))
 		for index, e := range r.members {
@@ -161,28 +161,28 @@ func (s *Set) mergeRuns(ctx context.Context, inputs []*locatorRun) error {
 		content.entryCount += r.liveEntryCount
 		content.sources = append(content.sources, func(dst []locator.Entry, first, end uint64) ([]locator.Entry, error) {
 			dst, err := source(dst, first, end)
-			s.checkRunError(r, err)
+			l.checkRunError(r, err)
 			return dst, err
 		})
 	}
-	s.mutex.Unlock()
+	l.set.mutex.Unlock()
 	if len(content.members) == 0 {
 		return nil
 	}
-	return s.writeRun(ctx, content, inputs)
+	return l.writeRun(ctx, content, inputs)
 }
 
 // chooseUncovered returns the next segments to cover, the oldest first, and whether there are more.
-func (s *Set) chooseUncovered(ctx context.Context, kind locator.Kind, rules uint64) (entries []*entry, hasMore bool) {
-	if s.commitLock.Acquire(ctx, 1) != nil {
+func (l *segmentLocator) chooseUncovered(ctx context.Context, kind locator.Kind, rules uint64) (entries []*entry, hasMore bool) {
+	if l.set.committer.lock.Acquire(ctx, 1) != nil {
 		return nil, false
 	}
-	defer s.commitLock.Release(1)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for e := range s.locator.uncovered[kind] {
+	defer l.set.committer.lock.Release(1)
+	l.set.mutex.Lock()
+	defer l.set.mutex.Unlock()
+	for e := range l.uncovered[kind] {
 		// After a restart, the stamp in the state file stands for the removed members of subject runs.
-		if !e.isCorrupt && !e.isRetired && (kind != locator.Subjects || e.stamp.Rules == rules && e.stamp.Sequence >= s.state.Stamp.Sequence) {
+		if !e.isCorrupt && !e.isRetired && (kind != locator.Subjects || e.stamp.Rules == rules && e.stamp.Sequence >= l.set.committer.state.Stamp.Sequence) {
 			entries = append(entries, e)
 		}
 	}
@@ -198,10 +198,10 @@ func (s *Set) chooseUncovered(ctx context.Context, kind locator.Kind, rules uint
 }
 
 // buildRun covers some of the uncovered segments.
-func (s *Set) buildRun(ctx context.Context, kind locator.Kind, rules uint64) (time.Duration, error) {
-	entries, hasMore := s.chooseUncovered(ctx, kind, rules)
+func (l *segmentLocator) buildRun(ctx context.Context, kind locator.Kind, rules uint64) (time.Duration, error) {
+	entries, hasMore := l.chooseUncovered(ctx, kind, rules)
 	if !hasMore {
-		s.locator.nextBuildTimes[kind] = time.Now().Add(locatorBuildInterval)
+		l.nextBuildTimes[kind] = time.Now().Add(locatorBuildInterval)
 	}
 	if len(entries) == 0 {
 		return never, nil
@@ -209,29 +209,29 @@ func (s *Set) buildRun(ctx context.Context, kind locator.Kind, rules uint64) (ti
 	content := runContent{kind: kind, rules: rules, members: entries}
 	var err error
 	if kind != locator.Subjects {
-		err = s.addTraceSource(ctx, &content)
+		err = l.addTraceSource(ctx, &content)
 	} else {
-		s.addSubjectSources(&content)
+		l.addSubjectSources(&content)
 	}
 	if err == nil {
-		err = s.writeRun(ctx, content, nil)
+		err = l.writeRun(ctx, content, nil)
 	}
-	return 0, s.ignoreLostInput(entries, err)
+	return 0, l.set.ignoreLostInput(entries, err)
 }
 
-func (s *Set) addSubjectSources(content *runContent) {
+func (l *segmentLocator) addSubjectSources(content *runContent) {
 	for index, e := range content.members {
 		content.entryCount += e.file.Header().BoundSubjectCount()
 		content.sources = append(content.sources, func(dst []locator.Entry, first, end uint64) ([]locator.Entry, error) {
-			err := s.forEachSubject(e, first, end, func(fingerprint uint64) { dst = append(dst, locator.NewEntry(fingerprint, index)) })
+			err := l.forEachSubject(e, first, end, func(fingerprint uint64) { dst = append(dst, locator.NewEntry(fingerprint, index)) })
 			return dst, err
 		})
 	}
 }
 
 // addTraceSource reads the trace IDs of the members, because their trace indexes have too few bits.
-func (s *Set) addTraceSource(ctx context.Context, content *runContent) error {
-	defer s.manager.metrics.addBusyTime(operationIndex, time.Now())
+func (l *segmentLocator) addTraceSource(ctx context.Context, content *runContent) error {
+	defer l.set.manager.metrics.addBusyTime(operationIndex, time.Now())
 	var buffer locator.TraceBuffer
 	var scheduler yielder
 	for index, e := range content.members {
@@ -240,7 +240,7 @@ func (s *Set) addTraceSource(ctx context.Context, content *runContent) error {
 			scheduler.yieldIfDue()
 			return ctx.Err()
 		}); err != nil {
-			return s.checkReadError(e, err)
+			return l.set.checkReadError(e, err)
 		}
 	}
 	source, entryCount := buffer.NewSource()
@@ -262,18 +262,18 @@ func forEachTraceHash(file *segment.File, kind locator.Kind, visit func(hashes [
 
 // writeRun writes and publishes a run with content, and removes replaced. A scrub can edit the
 // run and its sources between any two steps, so it holds no erasure back.
-func (s *Set) writeRun(ctx context.Context, content runContent, replaced []*locatorRun) error {
-	defer s.manager.metrics.addBusyTime(operationIndex, time.Now())
+func (l *segmentLocator) writeRun(ctx context.Context, content runContent, replaced []*locatorRun) error {
+	defer l.set.manager.metrics.addBusyTime(operationIndex, time.Now())
 	var r *locatorRun
 	var writer *locator.Writer
 	var scheduler yielder
-	err := s.withRunAccess(ctx, content.kind, func() (err error) {
-		r, writer, err = s.startRun(content)
+	err := l.withRunAccess(ctx, content.kind, func() (err error) {
+		r, writer, err = l.startRun(content)
 		return err
 	})
 	for err == nil && !writer.IsDone() {
 		// Beside a sweep, a run gets about half of the time.
-		err = s.withRunAccess(ctx, content.kind, func() (err error) {
+		err = l.withRunAccess(ctx, content.kind, func() (err error) {
 			for start := time.Now(); err == nil && !writer.IsDone() && time.Since(start) < maxPlanningTime; scheduler.yieldIfDue() {
 				err = writer.WriteStep()
 			}
@@ -281,17 +281,17 @@ func (s *Set) writeRun(ctx context.Context, content runContent, replaced []*loca
 		})
 	}
 	if err == nil {
-		err = s.withRunAccess(ctx, content.kind, func() error {
-			path := s.getRunPath(r.number)
+		err = l.withRunAccess(ctx, content.kind, func() error {
+			path := l.getRunPath(r.number)
 			if err := writer.Finish(); err != nil {
 				return err
 			}
-			if err := cmp.Or(s.env.FS.Rename(path+platform.TemporarySuffix, path), s.directory.Sync()); err != nil {
+			if err := cmp.Or(l.set.env.FS.Rename(path+platform.TemporarySuffix, path), l.set.directory.Sync()); err != nil {
 				return err
 			}
-			s.manager.metrics.writtenBytes.WithLabelValues(operationIndex).Add(float64(r.GetSizeBytes()))
-			s.update(func() { s.publishRunLocked(r) })
-			return s.removeRuns(replaced...)
+			l.set.manager.metrics.writtenBytes.WithLabelValues(operationIndex).Add(float64(r.GetSizeBytes()))
+			l.set.update(func() { l.publishRunLocked(r) })
+			return l.removeRuns(replaced...)
 		})
 	}
 	// The next step of the task removes a damaged input and an unpublished run. A scrub may have done so.
@@ -302,12 +302,12 @@ func (s *Set) writeRun(ctx context.Context, content runContent, replaced []*loca
 }
 
 // startRun creates and registers an empty run for content.
-func (s *Set) startRun(content runContent) (*locatorRun, *locator.Writer, error) {
-	s.mutex.Lock()
-	s.locator.lastNumber++
-	number := s.locator.lastNumber
-	s.mutex.Unlock()
-	file, err := s.env.FS.OpenReadWrite(s.getRunPath(number)+platform.TemporarySuffix, vfs.WriteCategoryUnspecified)
+func (l *segmentLocator) startRun(content runContent) (*locatorRun, *locator.Writer, error) {
+	l.set.mutex.Lock()
+	l.lastNumber++
+	number := l.lastNumber
+	l.set.mutex.Unlock()
+	file, err := l.set.env.FS.OpenReadWrite(l.getRunPath(number)+platform.TemporarySuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -316,7 +316,7 @@ func (s *Set) startRun(content runContent) (*locatorRun, *locator.Writer, error)
 		ids[index] = uint64(e.id)
 	}
 	writer := locator.NewWriter(file, content.kind, content.rules, ids, content.entryCount, content.sources)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.addRunLocked(writer.Run, number), writer, nil
+	l.set.mutex.Lock()
+	defer l.set.mutex.Unlock()
+	return l.addRunLocked(writer.Run, number), writer, nil
 }

@@ -11,9 +11,9 @@ import (
 
 // findRunLocked returns the index of e in a run that lists all of its keys of kind. After a
 // rule change, the subject index of e lacks some or is gaining them.
-func (s *Set) findRunLocked(e *entry, kind locator.Kind) runMember {
+func (l *segmentLocator) findRunLocked(e *entry, kind locator.Kind) runMember {
 	member := e.located[kind]
-	if member.run == nil || member.run.isDamaged || kind == locator.Subjects && member.run.Rules != s.manager.tombstones.View().Stamp().Rules {
+	if member.run == nil || member.run.isDamaged || kind == locator.Subjects && member.run.Rules != l.set.manager.tombstones.View().Stamp().Rules {
 		return runMember{}
 	}
 	return member
@@ -29,14 +29,14 @@ type keyFilter struct {
 
 // newSelectionFilter returns the filter for the rows of selection, which are also in one of
 // traceIDs unless that is empty. It has searched no run yet.
-func (s *Set) newSelectionFilter(selection *Selection, traceIDs [][16]byte) (filter keyFilter) {
+func (l *segmentLocator) newSelectionFilter(selection *Selection, traceIDs [][16]byte) (filter keyFilter) {
 	if selection.TraceID != nil {
 		traceIDs = [][16]byte{*selection.TraceID}
 	}
 	if len(traceIDs) > 0 && selection.Signal != record.Links && !slices.Contains(traceIDs, [16]byte{}) {
 		filter.kind = locator.Traces
 		for index := range traceIDs {
-			filter.keys = append(filter.keys, locator.ConvertTraceHash(record.HashTrace(&traceIDs[index], s.manager.writerOptions.IndexKey)))
+			filter.keys = append(filter.keys, locator.ConvertTraceHash(record.HashTrace(&traceIDs[index], l.set.manager.writerOptions.IndexKey)))
 		}
 		slices.Sort(filter.keys)
 	} else if selection.Subject != nil {
@@ -46,10 +46,10 @@ func (s *Set) newSelectionFilter(selection *Selection, traceIDs [][16]byte) (fil
 }
 
 // searchRuns looks the keys of filter up in the published runs. One that fails excludes no segment.
-func (s *Set) searchRuns(filter *keyFilter, runs []*locatorRun) {
+func (l *segmentLocator) searchRuns(filter *keyFilter, runs []*locatorRun) {
 	results := make([]map[int]bool, len(runs))
 	runConcurrently(len(runs), func(index int) {
-		if found, err := s.findInRun(runs[index], filter.keys); err == nil {
+		if found, err := l.findInRun(runs[index], filter.keys); err == nil {
 			results[index] = map[int]bool{}
 			for _, listed := range found {
 				results[index][listed.Member()] = true
@@ -63,38 +63,38 @@ func (s *Set) searchRuns(filter *keyFilter, runs []*locatorRun) {
 }
 
 // isExcludedLocked reports whether a run that filter has searched proves that e has none of its keys.
-func (s *Set) isExcludedLocked(filter *keyFilter, e *entry) bool {
-	member := s.findRunLocked(e, filter.kind)
+func (l *segmentLocator) isExcludedLocked(filter *keyFilter, e *entry) bool {
+	member := l.findRunLocked(e, filter.kind)
 	found := filter.members[member.run]
 	return found != nil && !found[member.index]
 }
 
 // removeExcluded searches the runs that cover entries, and deletes those of entries that have no key of filter.
-func (s *Set) removeExcluded(entries []*entry, filter keyFilter) []*entry {
+func (l *segmentLocator) removeExcluded(entries []*entry, filter keyFilter) []*entry {
 	if len(filter.keys) == 0 {
 		return entries
 	}
 	var runs []*locatorRun
-	s.mutex.Lock()
+	l.set.mutex.Lock()
 	for _, e := range entries {
-		if r := s.findRunLocked(e, filter.kind).run; r != nil && !slices.Contains(runs, r) {
+		if r := l.findRunLocked(e, filter.kind).run; r != nil && !slices.Contains(runs, r) {
 			runs = append(runs, r)
 		}
 	}
-	s.mutex.Unlock()
-	s.searchRuns(&filter, runs)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.DeleteFunc(entries, func(e *entry) bool { return s.isExcludedLocked(&filter, e) })
+	l.set.mutex.Unlock()
+	l.searchRuns(&filter, runs)
+	l.set.mutex.Lock()
+	defer l.set.mutex.Unlock()
+	return slices.DeleteFunc(entries, func(e *entry) bool { return l.isExcludedLocked(&filter, e) })
 }
 
 // findInRun is locator.Run.Find with sweepConcurrency reads at once.
-func (s *Set) findInRun(r *locatorRun, keys []uint64) ([]locator.Entry, error) {
+func (l *segmentLocator) findInRun(r *locatorRun, keys []uint64) ([]locator.Entry, error) {
 	chunks := slices.Collect(slices.Chunk(keys, max(len(keys)/sweepConcurrency, 8)))
 	found, errs := make([][]locator.Entry, len(chunks)), make([]error, len(chunks))
 	runConcurrently(len(chunks), func(index int) { found[index], errs[index] = r.Find(chunks[index]) })
 	err := cmp.Or(errs...)
-	s.checkRunError(r, err)
+	l.checkRunError(r, err)
 	return slices.Concat(found...), err
 }
 
@@ -132,7 +132,7 @@ func (p *predicateFilter) narrowList(e *entry, kind locator.Kind, values []uint6
 		return nil
 	}
 	p.set.mutex.Lock()
-	member := p.set.findRunLocked(e, kind)
+	member := p.set.locator.findRunLocked(e, kind)
 	p.set.mutex.Unlock()
 	if member.run == nil {
 		return values
@@ -157,7 +157,7 @@ func (p *predicateFilter) groupByMember(r *locatorRun, values []uint64) map[int]
 			keys[index] = locator.ConvertTraceHash(hash)
 		}
 	}
-	found, err := p.set.findInRun(r, slices.Compact(slices.Clone(keys)))
+	found, err := p.set.locator.findInRun(r, slices.Compact(slices.Clone(keys)))
 	if err != nil {
 		return nil
 	}

@@ -22,8 +22,8 @@ type removedSubject struct {
 }
 
 // listRemovedSubjectsLocked returns what the patches of batch remove, if the set has a subject run.
-func (s *Set) listRemovedSubjectsLocked(batch *redoBatch) (removed []removedSubject) {
-	if len(s.listRunsLocked(locator.Subjects)) == 0 {
+func (l *segmentLocator) listRemovedSubjectsLocked(batch *redoBatch) (removed []removedSubject) {
+	if len(l.listRunsLocked(locator.Subjects)) == 0 {
 		return nil
 	}
 	for index, patch := range batch.patches {
@@ -35,12 +35,12 @@ func (s *Set) listRemovedSubjectsLocked(batch *redoBatch) (removed []removedSubj
 }
 
 // removeRunsLackingMarkers removes the subject runs of each segment to which batch adds a pending
-// marker, because no entry can be added to a run. The caller holds scrubLock, and has not logged batch.
-func (s *Set) removeRunsLackingMarkers(batch *redoBatch) error {
+// marker, because no entry can be added to a run. The caller holds scrubber.lock, and has not logged batch.
+func (l *segmentLocator) removeRunsLackingMarkers(batch *redoBatch) error {
 	// No lookup searches for the other markers.
 	marker := segment.FingerprintSubject(link.NewPendingMarker(0, 0).Digest)
-	s.mutex.Lock()
-	runs := slices.DeleteFunc(s.listRunsLocked(locator.Subjects), func(r *locatorRun) bool {
+	l.set.mutex.Lock()
+	runs := slices.DeleteFunc(l.listRunsLocked(locator.Subjects), func(r *locatorRun) bool {
 		for index, patch := range batch.patches {
 			if slices.Contains(patch.AddedFingerprints, marker) && slices.Contains(r.members, batch.entries[index]) {
 				return false
@@ -48,17 +48,17 @@ func (s *Set) removeRunsLackingMarkers(batch *redoBatch) error {
 		}
 		return true
 	})
-	s.mutex.Unlock()
-	return s.removeRuns(runs...)
+	l.set.mutex.Unlock()
+	return l.removeRuns(runs...)
 }
 
 // scrubRuns durably takes out of the subject runs each of removed,
 // and the entries of removed segments for those fingerprints. It removes a run
-// that it cannot edit. The caller holds scrubLock, and has applied the patches.
-func (s *Set) scrubRuns(removed []removedSubject) error {
-	s.mutex.Lock()
-	runs := s.listRunsLocked(locator.Subjects)
-	s.mutex.Unlock()
+// that it cannot edit. The caller holds scrubber.lock, and has applied the patches.
+func (l *segmentLocator) scrubRuns(removed []removedSubject) error {
+	l.set.mutex.Lock()
+	runs := l.listRunsLocked(locator.Subjects)
+	l.set.mutex.Unlock()
 	byID, all := map[SegmentID][]uint64{}, make([]uint64, 0, len(removed))
 	for _, subject := range removed {
 		byID[subject.ID], all = append(byID[subject.ID], subject.Fingerprint), append(all, subject.Fingerprint)
@@ -67,20 +67,20 @@ func (s *Set) scrubRuns(removed []removedSubject) error {
 	all = slices.Compact(all)
 	errs := make([]error, len(runs))
 	runConcurrently(len(runs), func(index int) {
-		if s.scrubRun(runs[index], byID, all) != nil {
-			errs[index] = s.removeRuns(runs[index])
+		if l.scrubRun(runs[index], byID, all) != nil {
+			errs[index] = l.removeRuns(runs[index])
 		}
 	})
 	return cmp.Or(errs...)
 }
 
-func (s *Set) scrubRun(r *locatorRun, byID map[SegmentID][]uint64, all []uint64) (err error) {
-	s.mutex.Lock()
+func (l *segmentLocator) scrubRun(r *locatorRun, byID map[SegmentID][]uint64, all []uint64) (err error) {
+	l.set.mutex.Lock()
 	members, hasRemovedMembers := slices.Clone(r.members), r.hasRemovedMembersLocked()
-	s.mutex.Unlock()
+	l.set.mutex.Unlock()
 	var obsolete []locator.Entry
 	if hasRemovedMembers {
-		if obsolete, err = s.findInRun(r, all); err != nil {
+		if obsolete, err = l.findInRun(r, all); err != nil {
 			return err
 		}
 		obsolete = slices.DeleteFunc(obsolete, func(listed locator.Entry) bool {
@@ -98,7 +98,7 @@ func (s *Set) scrubRun(r *locatorRun, byID map[SegmentID][]uint64, all []uint64)
 		return nil
 	}
 	slices.Sort(obsolete)
-	if s.manager.IsIngesting() {
+	if l.set.manager.IsIngesting() {
 		return r.Remove(obsolete, 1)
 	}
 	// A burst of erasures changes millions of blocks of one run.
@@ -106,9 +106,9 @@ func (s *Set) scrubRun(r *locatorRun, byID map[SegmentID][]uint64, all []uint64)
 }
 
 // forEachSubject is segment.File.ForEachSubject for e, which has none once its file is closed.
-func (s *Set) forEachSubject(e *entry, first, end uint64, visit func(fingerprint uint64)) error {
+func (l *segmentLocator) forEachSubject(e *entry, first, end uint64, visit func(fingerprint uint64)) error {
 	if err := e.file.ForEachSubject(first, end, visit); !errors.Is(err, os.ErrClosed) {
-		return s.checkReadError(e, err)
+		return l.set.checkReadError(e, err)
 	}
 	return nil
 }
@@ -125,32 +125,32 @@ func (r *locatorRun) delaysErasuresLocked(maxBytes int64) bool {
 // scrubRemovedMembers brings the subject entries of removed segments, which no patch reaches, to the
 // sequence of view. It waits for the rewrites of the locator task for Config.MaxMergeDelay, and then
 // removes those runs. It returns the remaining time of that wait.
-func (s *Set) scrubRemovedMembers(ctx context.Context, view *tombstone.View) (delay time.Duration, err error) {
-	state, target := &s.locator, view.Stamp().Sequence
-	s.mutex.Lock()
-	state.passSequence, state.removedSequence = min(state.passSequence, state.removedSequence), math.MaxUint64
-	sequence := state.passSequence
-	s.mutex.Unlock()
+func (l *segmentLocator) scrubRemovedMembers(ctx context.Context, view *tombstone.View) (delay time.Duration, err error) {
+	target := view.Stamp().Sequence
+	l.set.mutex.Lock()
+	l.passSequence, l.removedSequence = min(l.passSequence, l.removedSequence), math.MaxUint64
+	sequence := l.passSequence
+	l.set.mutex.Unlock()
 	if sequence >= target {
 		return never, nil
 	}
-	if state.passStart.IsZero() {
-		state.passStart = time.Now()
+	if l.passStart.IsZero() {
+		l.passStart = time.Now()
 	}
-	err = s.withScrubLock(ctx, func() error {
-		s.mutex.Lock()
-		runs := slices.DeleteFunc(s.listRunsLocked(locator.Subjects), func(r *locatorRun) bool { return !r.hasRemovedMembersLocked() })
-		awaitsRewrite := slices.ContainsFunc(runs, func(r *locatorRun) bool { return r.delaysErasuresLocked(state.maxRewrittenBytes) })
-		s.mutex.Unlock()
-		delay = s.manager.config.MaxMergeDelay - time.Since(state.passStart)
+	err = l.set.scrubber.withLock(ctx, func() error {
+		l.set.mutex.Lock()
+		runs := slices.DeleteFunc(l.listRunsLocked(locator.Subjects), func(r *locatorRun) bool { return !r.hasRemovedMembersLocked() })
+		awaitsRewrite := slices.ContainsFunc(runs, func(r *locatorRun) bool { return r.delaysErasuresLocked(l.maxRewrittenBytes) })
+		l.set.mutex.Unlock()
+		delay = l.set.manager.config.MaxMergeDelay - time.Since(l.passStart)
 		if awaitsRewrite && delay > 0 {
 			return nil
 		}
-		if err := s.removeRuns(runs...); err != nil {
+		if err := l.removeRuns(runs...); err != nil {
 			return err
 		}
-		delay, state.passStart = never, time.Time{}
-		s.update(func() { state.passSequence = math.MaxUint64 })
+		delay, l.passStart = never, time.Time{}
+		l.set.update(func() { l.passSequence = math.MaxUint64 })
 		return nil
 	})
 	return delay, err

@@ -165,10 +165,10 @@ func TestLargeRunLosesTheErasedSubjectsOfRemovedSegments(t *testing.T) {
 				}
 				return count
 			}
-			require.NoError(t, f.scrubLock.Acquire(t.Context(), 1))
+			require.NoError(t, f.scrubber.lock.Acquire(t.Context(), 1))
 			f.ledger.erase(digest)
 			before := countEntries()
-			f.scrubLock.Release(1)
+			f.scrubber.lock.Release(1)
 			waitForBackgroundWork()
 			if after := countEntries(); before == 0 || after != 0 || f.Status().Scrubbed.Sequence != 1 {
 				t.Fatalf("%d entries before and %d after with %+v, expected some, 0 and sequence 1", before, after, f.Status())
@@ -243,11 +243,11 @@ func TestLocatorListsTheSubjectsOfANewKey(t *testing.T) {
 		f.rows[0].Attributes = slices.Concat(f.rows[0].Attributes, encodeAttributes("voucher.id", "v-1"))
 		require.NoError(t, buildRows(f.Store, f.rows, 4, watermark.Stamp{}))
 		waitForBackgroundWork()
-		require.NoError(t, f.scrubLock.Acquire(t.Context(), 1))
+		require.NoError(t, f.scrubber.lock.Acquire(t.Context(), 1))
 		f.ledger.extendRules(subject.KeyRule{Key: "voucher.id"})
 		digest := f.ledger.digestSubject("voucher.id", "v-1")
 		beforeBackfill := scanStore(t, f.Store, Selection{Subject: &digest})
-		f.scrubLock.Release(1)
+		f.scrubber.lock.Release(1)
 		recordtest.RequireSameRows(t, beforeBackfill, f.rows[:1])
 		waitForBackgroundWork()
 		recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{Subject: &digest}), f.rows[:1])

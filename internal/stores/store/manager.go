@@ -8,8 +8,8 @@
 //     cannot read are in ChainStatus.Corrupt.
 //   - Every file that can hold a row counts toward SetStatus.Scrubbed from before its
 //     first byte is written until its removal is durable.
-//   - No file is started with a stamp below the floor, and Acknowledge raises the
-//     floor atomically with reading the watermark (I7).
+//   - No file is started with a stamp below the minimum watermark, and Acknowledge raises the
+//     minimum watermark atomically with reading the watermark (I7).
 //   - A stamp rises only after the writes that it covers are durable. An error
 //     leaves it as it is.
 package store
@@ -256,7 +256,7 @@ func (m *Manager) registerGauges() {
 		Name: "tombline_store_verification_age_seconds", Help: "Longest time since the checksums of a segment were verified.",
 	}, func() (seconds float64) {
 		for _, s := range m.listSets() {
-			seconds = max(seconds, s.getVerificationAge().Seconds())
+			seconds = max(seconds, s.verifier.getVerificationAge().Seconds())
 		}
 		return seconds
 	})

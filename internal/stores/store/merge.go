@@ -46,27 +46,27 @@ func (c *Chain) merge(ctx context.Context, inputs []*entry) error {
 	mergeCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	progress, metadata := &mergeProgress{inputs: inputs}, combineMetadata(inputs)
-	var d *draft
+	var d *pendingFile
 	s.update(func() {
 		// The stamp of a removed input no longer holds the watermark back.
 		if areLiveLocked(inputs) {
 			metadata.Stamp, progress.generations = computeMinimumStampLocked(inputs), listGenerations(inputs)
-			d = s.addDraftLocked(metadata.Stamp)
+			d = s.pending.addFileLocked(metadata.Stamp)
 			d.merge, d.abandon = progress, func() { cancel(ErrMergeTooSlow) }
 		}
 	})
 	if d == nil {
 		return errSuperseded
 	}
-	defer s.finishDraft(d)
+	defer s.pending.finishFile(d)
 	defer s.update(func() { d.merge = nil })
 	files := make([]*segment.File, len(inputs))
 	for index, e := range inputs {
 		files[index] = e.file
 	}
-	err := s.encodeMaskedDraft(mergeCtx, d, operationMerge, metadata, func(writer *segment.Writer) error { return writer.AddFiles(files) })
+	err := s.pending.encodeMaskedFile(mergeCtx, d, operationMerge, metadata, func(writer *segment.Writer) error { return writer.AddFiles(files) })
 	if err == nil {
-		return c.commitDrafts(ctx, []*draft{d}, func() bool { return areLiveLocked(inputs) })
+		return c.commitFiles(ctx, []*pendingFile{d}, func() bool { return areLiveLocked(inputs) })
 	}
 	if errors.Is(err, ErrMergeTooSlow) {
 		s.manager.metrics.restartedMerges.Inc()

@@ -27,15 +27,15 @@ type writtenPage struct {
 }
 
 // mergeMask lets erasures complete while a merge or a backfill runs. It keeps each page with a
-// candidate of a new tombstone off the disk, so the stamp of the draft can rise.
+// candidate of a new tombstone off the disk, so the stamp of the pending file can rise.
 // The finished segment is scrubbed before those pages, and the dictionaries and
 // indexes that derive from them, are written (I7). One goroutine uses it.
 type mergeMask struct {
-	set    *Set
-	draft  *draft
-	file   *maskedFile
-	writer *segment.Writer
-	pages  []writtenPage
+	set         *Set
+	pendingFile *pendingFile
+	file        *maskedFile
+	writer      *segment.Writer
+	pages       []writtenPage
 	// offsets is that of the output.
 	offsets Range
 	// erased, unless nil, matches the tombstones after inputStamp through sequence.
@@ -47,15 +47,15 @@ type mergeMask struct {
 	scheduler    yielder
 }
 
-// encodeMaskedDraft is encodeDraft for a merge or a backfill, which erasures must not wait for.
-func (s *Set) encodeMaskedDraft(ctx context.Context, d *draft, operation string, metadata segment.Metadata, addRows func(*segment.Writer) error) error {
-	return s.writeDraft(d, operation, func(output *draftOutput) error {
+// encodeMaskedFile is pendingFileSet.encodeFile for a merge or a backfill, which erasures must not wait for.
+func (p *pendingFileSet) encodeMaskedFile(ctx context.Context, d *pendingFile, operation string, metadata segment.Metadata, addRows func(*segment.Writer) error) error {
+	return p.writeFile(d, operation, func(output *pendingOutput) error {
 		file := &maskedFile{File: output.file, blocks: map[int64]*[maskBlockBytes]byte{}}
-		mask := &mergeMask{set: s, draft: d, file: file, offsets: metadata.Offsets, inputStamp: metadata.Stamp, sequence: metadata.Stamp.Sequence}
-		if operation == operationMerge && s.partition == nil {
-			mask.scheduler.manager = s.manager
+		mask := &mergeMask{set: p.set, pendingFile: d, file: file, offsets: metadata.Offsets, inputStamp: metadata.Stamp, sequence: metadata.Stamp.Sequence}
+		if operation == operationMerge && p.set.partition == nil {
+			mask.scheduler.manager = p.set.manager
 		}
-		writer := segment.NewWriter(ctx, &draftOutput{file: file, writtenBytes: output.writtenBytes}, s.manager.writerOptions)
+		writer := segment.NewWriter(ctx, &pendingOutput{file: file, writtenBytes: output.writtenBytes}, p.set.manager.writerOptions)
 		defer writer.Release()
 		mask.writer, writer.OnPage = writer, mask.addPage
 		if err := addRows(writer); err != nil {
@@ -104,7 +104,7 @@ func (m *mergeMask) maskCandidates(pages []writtenPage) error {
 	return nil
 }
 
-// followTombstones raises the stamp of the draft to that of the tombstone set,
+// followTombstones raises the stamp of the pending file to that of the tombstone set,
 // unless there are too many new tombstones to list.
 func (m *mergeMask) followTombstones() error {
 	s := m.set
@@ -113,7 +113,7 @@ func (m *mergeMask) followTombstones() error {
 		return nil
 	}
 	defer func() { m.nextMaskTime = time.Now().Add(maskInterval) }()
-	erased, err := s.newRemovalPredicate(s.limitView(view, m.offsets), m.inputStamp.Sequence, 0)
+	erased, err := s.removals.newRemovalPredicate(s.limitView(view, m.offsets), m.inputStamp.Sequence, 0)
 	if err != nil || erased.Candidates != segment.ListedSubjects {
 		return err
 	}
@@ -122,7 +122,7 @@ func (m *mergeMask) followTombstones() error {
 		m.file.needsSync, err = false, s.directory.SyncTemporaryFile(m.file)
 	}
 	if err == nil {
-		s.advanceDraft(m.draft, m.sequence)
+		s.pending.advanceFile(m.pendingFile, m.sequence)
 	}
 	return err
 }

@@ -77,7 +77,7 @@ func testErasuresPassRewrite(t *testing.T, segmentCount int, startRewrite func(*
 				f.ledger.auditDirectory(f.fs.CrashClone(vfs.CrashCloneCfg{}), view, f.rows)
 			}
 			if fileCount := len(listSegmentPaths(t, f.fs)); fileCount != segmentCount+1 {
-				t.Fatalf("%d segment files, expected %d inputs and the draft", fileCount, segmentCount)
+				t.Fatalf("%d segment files, expected %d inputs and the pending file", fileCount, segmentCount)
 			}
 		}()
 		waitForBackgroundWork()

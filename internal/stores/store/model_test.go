@@ -196,14 +196,14 @@ func (m *model) advanceReplica() {
 		err = m.build(m.replica, through)
 	} else {
 		var stream bytes.Buffer
-		floor := m.replica.Floor()
-		require.NoError(m.t, m.spill.Send(context.Background(), &stream, Range{After: after, Through: through}, floor))
+		minWatermark := m.replica.Floor()
+		require.NoError(m.t, m.spill.Send(context.Background(), &stream, Range{After: after, Through: through}, minWatermark))
 		if m.random.IntN(4) == 0 {
 			m.erase()
 			time.Sleep(time.Duration(m.random.IntN(1000)) * time.Millisecond)
 		}
-		if err = m.replica.Receive(context.Background(), &stream); m.replica.Floor() != floor {
-			return // The floor may have passed the stream.
+		if err = m.replica.Receive(context.Background(), &stream); m.replica.Floor() != minWatermark {
+			return // The minimum watermark may have passed the stream.
 		}
 	}
 	if !m.isDiskFull {

@@ -6,16 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/torvik/tombline/internal/base/platform"
-	"github.com/torvik/tombline/internal/stores/derivedlink"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/storedir"
 )
@@ -45,30 +42,16 @@ type directoryListing struct {
 // loadSet returns a set that runs no task yet. It completes an interrupted scrub,
 // removes orphans and reads only the header of each segment.
 func (m *Manager) loadSet(directory string, options SetOptions) (*Set, error) {
-	s := &Set{
-		manager: m, env: m.env, directory: &storedir.Directory{Env: m.env, Path: directory}, isDiskLow: options.IsDiskLow, closed: make(chan struct{}),
-		commitLock: semaphore.NewWeighted(1), garbageLock: semaphore.NewWeighted(1), scrubLock: semaphore.NewWeighted(1),
-		floor:    options.Floor.Max(m.tombstones.View().Stamp()),
-		segments: map[SegmentID]*entry{}, classes: map[stampClass]*classMembers{}, retired: map[*entry]struct{}{}, drafts: map[*draft]struct{}{},
-		chains: map[string]*Chain{}, corruptChains: map[*Chain]struct{}{}, damagedNames: map[string]struct{}{},
-		locator: locatorState{
-			maxRewrittenBytes: maxRewrittenRunBytes, uncovered: [...]map[*entry]struct{}{{}, {}, {}},
-			removedSequence: math.MaxUint64, passSequence: math.MaxUint64,
-		},
-	}
-	s.derivedLinks = derivedlink.NewQueue(derivedlink.QueueConfig{
-		Committer: m.linkCommitter, Directory: s.directory, IsSpill: options.isSpill, OnGroupAdded: s.wakeup.Notify, OnGroupsDeleted: m.changed.Notify,
-	})
-	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s := m.newSet(directory, options)
 	files, err := s.listDirectory()
 	if err == nil {
-		err = errors.Join(s.loadState(), s.replayRedoLog(files))
+		err = errors.Join(s.loadState(), s.scrubber.replayRedoLog(files))
 	}
 	if err == nil {
 		err = s.loadChains(files)
 	}
 	if err == nil {
-		err = s.loadRuns(files)
+		err = s.locator.loadRuns(files)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", directory, err), s.Close())
@@ -97,13 +80,13 @@ func (s *Set) listDirectory() (*directoryListing, error) {
 			s.mutex.Lock()
 			e := &entry{id: parsed.id, chain: s.getChainLocked(parsed.chain), offsets: parsed.offsets}
 			s.mutex.Unlock()
-			files.entries, s.lastID = append(files.entries, e), max(s.lastID, e.id)
+			files.entries, s.committer.lastID = append(files.entries, e), max(s.committer.lastID, e.id)
 		} else if strings.HasSuffix(name, platform.TemporarySuffix) || strings.HasPrefix(name, obsoleteGapPrefix) {
 			if err := s.directory.RemoveFile(s.directory.JoinPath(name)); err != nil {
 				return nil, err
 			}
 		} else if _, err := fmt.Sscanf(name, distrustNameFormat, &number); err == nil {
-			files.corruptThrough, s.lastID = max(files.corruptThrough, SegmentID(number)), max(s.lastID, SegmentID(number))
+			files.corruptThrough, s.committer.lastID = max(files.corruptThrough, SegmentID(number)), max(s.committer.lastID, SegmentID(number))
 		} else if _, err := fmt.Sscanf(name, runNameFormat, &number); err == nil {
 			files.runNumbers = append(files.runNumbers, number)
 		} else {
@@ -119,22 +102,22 @@ func (s *Set) listDirectory() (*directoryListing, error) {
 func (s *Set) loadState() error {
 	data, err := platform.ReadFile(s.env.FS, s.directory.JoinPath(stateFileName))
 	if err == nil {
-		s.state, err = decodeState(data)
+		s.committer.state, err = decodeState(data)
 	}
-	if s.isStateStored = err == nil; !errors.Is(err, storedir.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
-		s.lastID = max(s.lastID, s.state.LastID)
+	if s.committer.isStateStored = err == nil; !errors.Is(err, storedir.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
+		s.committer.lastID = max(s.committer.lastID, s.committer.state.LastID)
 		return err
 	}
 	if errors.Is(err, storedir.ErrDamaged) {
 		s.env.Logger.Error("store state is damaged; deriving it from the segments", "directory", s.directory.Path)
 	}
 	// This consumer has acknowledged each link entry that has expired, and sweeps restore the rest of the stamps.
-	if s.lastID > 0 {
+	if s.committer.lastID > 0 {
 		// A tombstone set that is lost too knows that sequence only after its refill. Without it, a repair replaces the segments.
 		ctx, cancel := context.WithTimeout(s.ctx, tombstoneRefillTimeout)
 		defer cancel()
-		_, _ = s.manager.tombstones.WaitFor(ctx, s.floor.Sequence)
-		s.state.LastID, s.state.Stamp.Sequence = s.lastID, s.manager.tombstones.View().ExpiredLinkSequence()
+		_, _ = s.manager.tombstones.WaitFor(ctx, s.minWatermark.Sequence)
+		s.committer.state.LastID, s.committer.state.Stamp.Sequence = s.committer.lastID, s.manager.tombstones.View().ExpiredLinkSequence()
 	}
 	return nil
 }
@@ -147,7 +130,7 @@ func (s *Set) loadChains(files *directoryListing) error {
 	var entries []*entry
 	for _, c := range s.chains {
 		var obsolete []*entry
-		c.entries, obsolete = chooseChain(c.entries, s.state.Start)
+		c.entries, obsolete = chooseChain(c.entries, s.committer.state.Start)
 		entries = append(entries, c.entries...)
 		for _, e := range obsolete {
 			if err := s.directory.RemoveFile(s.getPath(e)); err != nil {
@@ -157,13 +140,13 @@ func (s *Set) loadChains(files *directoryListing) error {
 	}
 	errs := make([]error, len(entries))
 	runConcurrently(len(entries), func(index int) { errs[index] = s.openEntry(entries[index], files) })
-	s.loadVerification(entries)
+	s.verifier.loadVerification(entries)
 	s.update(func() {
 		for _, e := range entries {
 			e.isUnscrubbable = e.file == nil
 			s.addEntryLocked(e)
 		}
-		s.storedSequence = computeMinimumStampLocked(entries).Min(s.floor).Sequence
+		s.committer.storedSequence = computeMinimumStampLocked(entries).Min(s.minWatermark).Sequence
 		for _, c := range s.chains {
 			c.deriveBoundsLocked()
 		}
@@ -187,8 +170,8 @@ func (c *Chain) deriveBoundsLocked() {
 }
 
 func (s *Set) openEntry(e *entry, files *directoryListing) error {
-	if e.id <= s.state.LastID {
-		e.stamp = s.state.Stamp
+	if e.id <= s.committer.state.LastID {
+		e.stamp = s.committer.state.Stamp
 	}
 	if e.id <= files.corruptThrough {
 		e.isCorrupt = true

@@ -26,7 +26,7 @@ func TestErasureLinksAStoredRowUnderTheRulesOfItsSequence(t *testing.T) {
 				}
 			}
 			resume := f.pauseBackfill()
-			require.NoError(t, f.set.withScrubLock(t.Context(), func() error {
+			require.NoError(t, f.set.scrubber.withLock(t.Context(), func() error {
 				if f.ledger.erase(owner.Digest); !isByOwner {
 					f.ledger.eraseTraces(tombstone.Link{Owner: owner}, row.TraceID)
 				}

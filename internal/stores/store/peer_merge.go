@@ -37,7 +37,7 @@ func (s *Store) WaitForMerge(ctx context.Context, first Range, through uint64) (
 		}
 		// The caller may have become idle a little earlier than this store.
 		isIdle := s.through == through || time.Since(s.lastAppendTime) >= s.manager.config.IdleMergeDelay/2
-		if s.through >= through && !s.isMergePlannedLocked(first, isIdle) {
+		if s.through >= through && !s.compactor.isMergePlannedLocked(first, isIdle) {
 			err = status.Errorf(status.OutOfRange, "no merge of offsets (%d, %d] is pending", first.After, through)
 		}
 		return err != nil
@@ -45,8 +45,8 @@ func (s *Store) WaitForMerge(ctx context.Context, first Range, through uint64) (
 	return merged, errors.Join(err, waitErr)
 }
 
-func (s *Store) isMergePlannedLocked(offsets Range, isIdle bool) (isPlanned bool) {
-	s.newMergePolicyLocked(isIdle).forEachMerge(s.entries, func(inputs []*entry) bool {
+func (c *compactor) isMergePlannedLocked(offsets Range, isIdle bool) (isPlanned bool) {
+	c.newMergePolicyLocked(isIdle).forEachMerge(c.store.entries, func(inputs []*entry) bool {
 		isPlanned = getOffsets(inputs).Overlaps(offsets)
 		return !isPlanned
 	})
@@ -57,33 +57,33 @@ func (s *Store) isMergePlannedLocked(offsets Range, isIdle bool) (isPlanned bool
 // the merged segment of a peer, if it is the peer's turn. Otherwise it returns the
 // offsets of the peer's segment, if any: a merge that ends where that one does
 // gives both replicas the same inputs for their next merge.
-func (s *Store) mergeOnPeer(ctx context.Context, inputs []*entry) (isReplaced bool, merged Range) {
-	if s.options.ChooseMergePeer == nil {
+func (c *compactor) mergeOnPeer(ctx context.Context, inputs []*entry) (isReplaced bool, merged Range) {
+	if c.store.options.ChooseMergePeer == nil {
 		return false, Range{}
 	}
 	offsets := getOffsets(inputs)
-	peer := s.options.ChooseMergePeer(offsets)
+	peer := c.store.options.ChooseMergePeer(offsets)
 	if peer == nil {
 		return false, Range{}
 	}
-	waitCtx, cancel := context.WithTimeout(ctx, s.manager.config.PeerMergeTimeout)
+	waitCtx, cancel := context.WithTimeout(ctx, c.store.manager.config.PeerMergeTimeout)
 	defer cancel()
 	merged, err := peer.WaitForMerge(waitCtx, inputs[0].offsets, offsets.Through)
-	if err == nil && (merged.After != offsets.After || s.options.ChooseMergePeer(merged) == nil) {
+	if err == nil && (merged.After != offsets.After || c.store.options.ChooseMergePeer(merged) == nil) {
 		err = errNotAligned
 	}
 	if err == nil {
-		err = s.changed.WaitUntil(waitCtx, func() bool { return s.Status().Through >= merged.Through })
+		err = c.store.changed.WaitUntil(waitCtx, func() bool { return c.store.Status().Through >= merged.Through })
 	}
 	if err == nil {
-		err = s.receiveMerge(ctx, merged, peer.Open)
+		err = c.store.receiveMerge(ctx, merged, peer.Open)
 	}
 	if err != nil {
-		s.manager.metrics.failedPeerMerges.Inc()
-		s.env.Logger.Debug("merging locally instead of on the peer", "directory", s.directory.Path, "error", err)
+		c.store.manager.metrics.failedPeerMerges.Inc()
+		c.store.env.Logger.Debug("merging locally instead of on the peer", "directory", c.store.directory.Path, "error", err)
 		return false, merged
 	}
-	s.manager.metrics.peerMerges.Inc()
+	c.store.manager.metrics.peerMerges.Inc()
 	return true, merged
 }
 
@@ -101,7 +101,7 @@ func (c *Chain) pinMergeInputs(offsets Range, minCount int) ([]*entry, error) {
 }
 
 // receiveMerge replaces the segments in offsets with the one of a peer. Like any copy
-// it must cover the floor, and holds the watermark back at the stamp that the peer has
+// it must cover the minimum watermark, and holds the watermark back at the stamp that the peer has
 // scrubbed it to (I7). It ends if that holds an erasure back for Config.MaxMergeDelay.
 func (c *Chain) receiveMerge(ctx context.Context, offsets Range, open OpenStream) error {
 	inputs, err := c.pinMergeInputs(offsets, 2)
@@ -111,11 +111,11 @@ func (c *Chain) receiveMerge(ctx context.Context, offsets Range, open OpenStream
 	defer c.set.unpin(inputs)
 	transferCtx, cancel := context.WithTimeout(ctx, c.set.manager.config.PeerMergeTimeout)
 	defer cancel()
-	d, err := c.set.fetchDraft(transferCtx, offsets, open, cancel, expectOffsets(offsets))
+	d, err := c.set.pending.fetchFile(transferCtx, offsets, open, cancel, expectOffsets(offsets))
 	if err != nil {
 		return err
 	}
-	defer c.set.finishDraft(d)
+	defer c.set.pending.finishFile(d)
 	if checkRowCounts(d, inputs) != nil {
 		// The peer may have applied erasures that the inputs still wait for.
 		c.set.mutex.Lock()
@@ -123,17 +123,17 @@ func (c *Chain) receiveMerge(ctx context.Context, offsets Range, open OpenStream
 		c.set.mutex.Unlock()
 		view, err := c.set.waitForStamp(transferCtx, stamp)
 		if err == nil {
-			err = c.set.sweep(ctx, inputs, view)
+			err = c.set.scrubber.sweep(ctx, inputs, view)
 		}
 		if err := errors.Join(err, checkRowCounts(d, inputs)); err != nil {
 			return err
 		}
 	}
-	return c.commitDrafts(ctx, []*draft{d}, func() bool { return areLiveLocked(inputs) })
+	return c.commitFiles(ctx, []*pendingFile{d}, func() bool { return areLiveLocked(inputs) })
 }
 
 // checkRowCounts fails if d has fewer rows of a signal than inputs.
-func checkRowCounts(d *draft, inputs []*entry) error {
+func checkRowCounts(d *pendingFile, inputs []*entry) error {
 	for index, summary := range d.file.Header().Signals {
 		var expected uint64
 		for _, e := range inputs {

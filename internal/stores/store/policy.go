@@ -45,32 +45,32 @@ type mergePolicy struct {
 
 // getMergeRowLimitLocked returns Config.MaxSegmentRowCount, or half the size of a
 // merge that was too slow recently.
-func (s *Store) getMergeRowLimitLocked() int64 {
-	limit := s.manager.config.MaxSegmentRowCount
-	if time.Since(s.slowMergeTime) < slowMergeBackoff {
-		limit = min(limit, max(s.slowMergeRowCount/2, minMergeRowLimit))
+func (c *compactor) getMergeRowLimitLocked() int64 {
+	limit := c.store.manager.config.MaxSegmentRowCount
+	if time.Since(c.slowMergeTime) < slowMergeBackoff {
+		limit = min(limit, max(c.slowMergeRowCount/2, minMergeRowLimit))
 	}
 	return limit
 }
 
-func (s *Store) newMergePolicyLocked(isIdle bool) *mergePolicy {
-	config := &s.manager.config
+func (c *compactor) newMergePolicyLocked(isIdle bool) *mergePolicy {
+	config := &c.store.manager.config
 	window := config.MergeWindow
-	if s.options.Retention > 0 {
-		window = max(min(window, s.options.Retention/10), 1)
+	if c.store.options.Retention > 0 {
+		window = max(min(window, c.store.options.Retention/10), 1)
 	}
 	minSegmentCount := 0
-	if s.options.DefersMerges {
+	if c.store.options.DefersMerges {
 		minSegmentCount = deferredFanInFactor * config.FanIn
 	}
 	policy := &mergePolicy{
-		seed:            s.options.MergeSeed,
+		seed:            c.store.options.MergeSeed,
 		minSegmentCount: minSegmentCount,
 		maxMemoryBytes:  config.MaxMergeMemoryBytes,
-		fanIn:           config.FanIn, maxRowCount: s.getMergeRowLimitLocked(), maxBytes: config.MaxSegmentBytes, window: window,
-		start: s.start, rules: s.manager.tombstones.View().Stamp().Rules, isIdle: isIdle && !s.options.DefersMerges,
+		fanIn:           config.FanIn, maxRowCount: c.getMergeRowLimitLocked(), maxBytes: config.MaxSegmentBytes, window: window,
+		start: c.store.start, rules: c.store.manager.tombstones.View().Stamp().Rules, isIdle: isIdle && !c.store.options.DefersMerges,
 	}
-	if len(s.entries) < longChainFactor*minSegmentCount {
+	if len(c.store.entries) < longChainFactor*minSegmentCount {
 		policy.maxRowCount = min(policy.maxRowCount, config.MaxSegmentRowCount/deferredSizeDivisor)
 		policy.maxBytes /= deferredSizeDivisor
 	}
@@ -184,10 +184,10 @@ func (p *mergePolicy) chooseInputs(run []*entry, isClosed bool) (first, end int)
 	return first, first + p.countFitting(run[first:])
 }
 
-func (s *Store) sumMergeInputsLocked() int64 {
-	policy := s.newMergePolicyLocked(true)
+func (c *compactor) sumMergeInputsLocked() int64 {
+	policy := c.newMergePolicyLocked(true)
 	var sizeBytes int64
-	policy.forEachMerge(s.entries, func(inputs []*entry) bool {
+	policy.forEachMerge(c.store.entries, func(inputs []*entry) bool {
 		for _, e := range inputs {
 			sizeBytes += e.file.Header().SizeBytes
 		}

@@ -27,35 +27,35 @@ type redoBatch struct {
 	entries   []*entry
 	patches   []*segment.Patch
 	sizeBytes int
-	// draft accounts for the redo log, which holds the surviving rows of the
+	// pendingFile accounts for the redo log, which holds the surviving rows of the
 	// replaced pages. It is nil until the log may exist.
-	draft *draft
-	// removedSubjects is set with draft.
+	pendingFile *pendingFile
+	// removedSubjects is set with pendingFile.
 	removedSubjects []removedSubject
 	// isLogged is true once the redo log is durable.
 	isLogged bool
 }
 
 // flushRedo makes the pending batch durable in the redo log, applies it in place
-// and clears the log. After an error the batch stays pending. The caller holds scrubLock.
-func (s *Set) flushRedo(ctx context.Context) error {
+// and clears the log. After an error the batch stays pending. The caller holds scrubber.lock.
+func (s *scrubber) flushRedo(ctx context.Context) error {
 	batch := s.pendingRedo
 	if batch == nil {
 		return nil
 	}
-	if batch.draft == nil {
-		s.update(func() {
-			batch.dropRemovedFilesLocked(s)
-			batch.draft = s.addDraftLocked(computeMinimumStampLocked(batch.entries))
-			batch.removedSubjects = s.listRemovedSubjectsLocked(batch)
+	if batch.pendingFile == nil {
+		s.set.update(func() {
+			batch.dropRemovedFilesLocked(s.set)
+			batch.pendingFile = s.set.pending.addFileLocked(computeMinimumStampLocked(batch.entries))
+			batch.removedSubjects = s.set.locator.listRemovedSubjectsLocked(batch)
 		})
 	}
-	writtenBytes := s.manager.metrics.writtenBytes.WithLabelValues(operationScrub)
+	writtenBytes := s.set.manager.metrics.writtenBytes.WithLabelValues(operationScrub)
 	if !batch.isLogged {
-		if err := s.storeDerivedLinks(); err != nil {
+		if err := s.set.storeDerivedLinks(); err != nil {
 			return err
 		}
-		if err := s.removeRunsLackingMarkers(batch); err != nil {
+		if err := s.set.locator.removeRunsLackingMarkers(batch); err != nil {
 			return err
 		}
 		payload := make([]byte, 0, batch.sizeBytes+batch.sizeBytes/32)
@@ -65,11 +65,11 @@ func (s *Set) flushRedo(ctx context.Context) error {
 			binary.LittleEndian.PutUint32(payload[start+8:], uint32(len(payload)-start-redoRecordHeaderBytes))
 		}
 		payload = appendLocatorRecord(payload, batch.removedSubjects)
-		budget := s.manager.scrubBudget
+		budget := s.set.manager.scrubBudget
 		if err := budget.WaitN(ctx, min(len(payload)+batch.sizeBytes, budget.Burst())); err != nil {
 			return err
 		}
-		if err := s.directory.WriteFile(redoFileName, storedir.SealPayload(redoMagic, payload)); err != nil {
+		if err := s.set.directory.WriteFile(redoFileName, storedir.SealPayload(redoMagic, payload)); err != nil {
 			return err
 		}
 		batch.isLogged = true
@@ -77,14 +77,14 @@ func (s *Set) flushRedo(ctx context.Context) error {
 	}
 	errs := make([]error, len(batch.patches))
 	runConcurrently(len(batch.patches), func(index int) {
-		if s.manager.IsIngesting() {
+		if s.set.manager.IsIngesting() {
 			// A logged batch is applied even if ctx ends, so Acquire cannot fail.
-			_ = s.manager.applySlots.Acquire(context.WithoutCancel(ctx), 1)
-			defer s.manager.applySlots.Release(1)
+			_ = s.set.manager.applySlots.Acquire(context.WithoutCancel(ctx), 1)
+			defer s.set.manager.applySlots.Release(1)
 		}
-		if err := batch.entries[index].file.Apply(batch.patches[index], s.directory.SyncFile); err != nil {
-			errs[index] = fmt.Errorf("scrub %s: %w", s.getPath(batch.entries[index]), err)
-			s.update(func() { s.patchError = errs[index] })
+		if err := batch.entries[index].file.Apply(batch.patches[index], s.set.directory.SyncFile); err != nil {
+			errs[index] = fmt.Errorf("scrub %s: %w", s.set.getPath(batch.entries[index]), err)
+			s.set.update(func() { s.patchError = errs[index] })
 			return
 		}
 		writtenBytes.Add(float64(batch.patches[index].SizeBytes()))
@@ -92,22 +92,22 @@ func (s *Set) flushRedo(ctx context.Context) error {
 	if err := cmp.Or(errs...); err != nil {
 		return err
 	}
-	if err := s.scrubRuns(batch.removedSubjects); err != nil {
+	if err := s.set.locator.scrubRuns(batch.removedSubjects); err != nil {
 		return err
 	}
 	if err := s.clearRedoLog(); err != nil {
 		return err
 	}
 	for _, patch := range batch.patches {
-		s.manager.metrics.scrubbedRows.Add(float64(patch.RemovedRowCount))
+		s.set.manager.metrics.scrubbedRows.Add(float64(patch.RemovedRowCount))
 	}
 	s.pendingRedo = nil
-	s.update(func() {
+	s.set.update(func() {
 		s.patchError = nil
 		for _, e := range batch.entries {
-			s.reclassifyLocked(e, func() {}) // A patch can grow its file.
+			s.set.reclassifyLocked(e, func() {}) // A patch can grow its file.
 		}
-		delete(s.drafts, batch.draft)
+		delete(s.set.pending.files, batch.pendingFile)
 	})
 	return nil
 }
@@ -147,9 +147,9 @@ func decodeRedoLog(data []byte) (map[SegmentID][]byte, error) {
 
 // replayRedoLog completes an interrupted scrub of files, which are not open yet,
 // and leaves in the log only what loadRuns needs.
-func (s *Set) replayRedoLog(files *directoryListing) error {
-	path := s.directory.JoinPath(redoFileName)
-	data, err := platform.ReadFile(s.env.FS, path)
+func (s *scrubber) replayRedoLog(files *directoryListing) error {
+	path := s.set.directory.JoinPath(redoFileName)
+	data, err := platform.ReadFile(s.set.env.FS, path)
 	var patches map[SegmentID][]byte
 	if err == nil {
 		patches, err = decodeRedoLog(data)
@@ -171,12 +171,12 @@ func (s *Set) replayRedoLog(files *directoryListing) error {
 		if !isPatched {
 			continue
 		}
-		file, err := s.env.FS.OpenReadWrite(s.getPath(e), vfs.WriteCategoryUnspecified)
+		file, err := s.set.env.FS.OpenReadWrite(s.set.getPath(e), vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}
 		if err = segment.ReplayPatch(file, patch); err == nil {
-			err = s.directory.SyncFile(file)
+			err = s.set.directory.SyncFile(file)
 		}
 		if err := errors.Join(err, file.Close()); err != nil {
 			return fmt.Errorf("replay %s: %w", path, err)
@@ -184,20 +184,20 @@ func (s *Set) replayRedoLog(files *directoryListing) error {
 	}
 	files.removedSubjects = make([]removedSubject, len(patches[locatorRecordID])/binary.Size(removedSubject{}))
 	_, _ = binary.Decode(patches[locatorRecordID], binary.LittleEndian, files.removedSubjects) // The record has that many.
-	return s.directory.WriteFile(redoFileName, storedir.SealPayload(redoMagic, appendLocatorRecord(nil, files.removedSubjects)))
+	return s.set.directory.WriteFile(redoFileName, storedir.SealPayload(redoMagic, appendLocatorRecord(nil, files.removedSubjects)))
 }
 
 // clearRedoLog durably replaces the redo log with one that has no patch. The file
 // exists before the first segment and is never removed, so its loss is detected.
-func (s *Set) clearRedoLog() error {
-	return s.directory.WriteFile(redoFileName, storedir.SealPayload(redoMagic, nil))
+func (s *scrubber) clearRedoLog() error {
+	return s.set.directory.WriteFile(redoFileName, storedir.SealPayload(redoMagic, nil))
 }
 
 // markSegmentsCorrupt durably marks every segment as corrupt, so that each is repaired
 // from another copy. Without the redo log, a partly patched file, which may hold
 // erased bytes under a newer stamp, cannot be told from an intact one.
-func (s *Set) markSegmentsCorrupt(files *directoryListing) error {
-	s.env.Logger.Error("redo log is damaged or missing; every segment will be repaired from another copy", "directory", s.directory.Path)
-	files.corruptThrough = max(files.corruptThrough, s.lastID)
-	return s.directory.WriteFile(fmt.Sprintf(distrustNameFormat, files.corruptThrough), nil)
+func (s *scrubber) markSegmentsCorrupt(files *directoryListing) error {
+	s.set.env.Logger.Error("redo log is damaged or missing; every segment will be repaired from another copy", "directory", s.set.directory.Path)
+	files.corruptThrough = max(files.corruptThrough, s.set.committer.lastID)
+	return s.set.directory.WriteFile(fmt.Sprintf(distrustNameFormat, files.corruptThrough), nil)
 }

@@ -6,10 +6,12 @@ import (
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
-// Every write that leaves out an erased row goes through this file, because
+// removalRecorder sees each erased row that a write of a Set leaves out, because
 // receipts count the rows in tombstone.Removals. A query that masks a row does not.
+//
 // The parameter attempt is the uncommitted round whose output is written, or 0. A row can have
 // an owner there that a later round would not give it, so it is removed only if that round commits.
+type removalRecorder struct{ set *Set }
 
 // findAttempt returns the round of offsets if that is an uncommitted one of a shard, or 0.
 func (c *Chain) findAttempt(offsets Range) uint64 {
@@ -21,16 +23,16 @@ func (c *Chain) findAttempt(offsets Range) uint64 {
 	return offsets.Through
 }
 
-func (s *Set) recordRemoval(sequence, attempt uint64, position record.Position) {
-	removals := s.manager.tombstones.Removals()
+func (r *removalRecorder) recordRemoval(sequence, attempt uint64, position record.Position) {
+	removals := r.set.manager.tombstones.Removals()
 	switch {
 	case sequence == 0:
 	case position.Offset == 0:
 		// A predicate also confirms dictionary entries, as rows without a position.
 		removals.AddMatch(sequence)
 	default:
-		if s.partition != nil {
-			position.Partition = *s.partition
+		if r.set.partition != nil {
+			position.Partition = *r.set.partition
 		}
 		removals.Add(sequence, attempt, position)
 	}
@@ -43,51 +45,51 @@ func (s *Set) DiscardRemovals() {
 }
 
 // newMatchRecorder returns a visitor for the erasures that cover a row which counts for sequence.
-func (s *Set) newMatchRecorder(sequence uint64) func(uint64) {
+func (r *removalRecorder) newMatchRecorder(sequence uint64) func(uint64) {
 	return func(covering uint64) {
 		if covering != sequence {
-			s.manager.tombstones.Removals().AddMatch(covering)
+			r.set.manager.tombstones.Removals().AddMatch(covering)
 		}
 	}
 }
 
 // checkRemoval is checkErased for a caller that removes row if it is erased.
-func (s *Set) checkRemoval(view *tombstone.View, row *record.Row, attempt uint64) (bool, error) {
+func (r *removalRecorder) checkRemoval(view *tombstone.View, row *record.Row, attempt uint64) (bool, error) {
 	storedOwners := row.Owners
 	sequence, err := findErasure(view, row)
 	if err == nil && row.Signal == record.Links {
-		return false, s.derivedLinks.AddEditedLinkRow(view, row, storedOwners)
+		return false, r.set.derivedLinks.AddEditedLinkRow(view, row, storedOwners)
 	}
 	if sequence == 0 || err != nil {
 		return false, err
 	}
-	if err := s.derivedLinks.AddErasedRecord(view, row); err != nil {
+	if err := r.set.derivedLinks.AddErasedRecord(view, row); err != nil {
 		return false, err
 	}
-	s.recordRemoval(sequence, attempt, row.Position)
-	return true, view.ForEachErasure(row, s.newMatchRecorder(sequence))
+	r.recordRemoval(sequence, attempt, row.Position)
+	return true, view.ForEachErasure(row, r.newMatchRecorder(sequence))
 }
 
 // trackRemovals returns erased, an erasure predicate of view or nil, for a caller that removes its matches.
-func (s *Set) trackRemovals(view *tombstone.View, erased *segment.Predicate, attempt uint64) *segment.Predicate {
+func (r *removalRecorder) trackRemovals(view *tombstone.View, erased *segment.Predicate, attempt uint64) *segment.Predicate {
 	if erased == nil {
 		return nil
 	}
 	tracked := *erased
-	tracked.NeedsCompleteRows = s.manager.config.Links != nil
-	tracked.Confirm = func(row *record.Row) (bool, error) { return s.checkRemoval(view, row, attempt) }
+	tracked.NeedsCompleteRows = r.set.manager.config.Links != nil
+	tracked.Confirm = func(row *record.Row) (bool, error) { return r.checkRemoval(view, row, attempt) }
 	tracked.OnUnconfirmedMatch = func(position record.Position, subjects []record.SubjectDigest) error {
 		sequence, err := view.FindErasure(subjects)
-		if s.recordRemoval(sequence, attempt, position); err != nil || len(subjects) == 1 {
+		if r.recordRemoval(sequence, attempt, position); err != nil || len(subjects) == 1 {
 			return err
 		}
-		return view.ForEachErasure(&record.Row{Subjects: subjects}, s.newMatchRecorder(sequence))
+		return view.ForEachErasure(&record.Row{Subjects: subjects}, r.newMatchRecorder(sequence))
 	}
 	return &tracked
 }
 
 // newRemovalPredicate is Manager.newErasurePredicate with trackRemovals.
-func (s *Set) newRemovalPredicate(view *tombstone.View, sequence, attempt uint64) (*segment.Predicate, error) {
-	erased, err := s.manager.newErasurePredicate(view, sequence)
-	return s.trackRemovals(view, erased, attempt), err
+func (r *removalRecorder) newRemovalPredicate(view *tombstone.View, sequence, attempt uint64) (*segment.Predicate, error) {
+	erased, err := r.set.manager.newErasurePredicate(view, sequence)
+	return r.trackRemovals(view, erased, attempt), err
 }

@@ -40,8 +40,8 @@ func (s *Store) fillGap(ctx context.Context, gap Range, open OpenStream) error {
 			return err
 		}
 		received := d.file.Header().Offsets
-		err = s.commitDrafts(ctx, []*draft{d}, func() bool { return received.After >= s.start && len(s.listOverlappingLocked(received)) == 0 })
-		s.finishDraft(d)
+		err = s.commitFiles(ctx, []*pendingFile{d}, func() bool { return received.After >= s.start && len(s.listOverlappingLocked(received)) == 0 })
+		s.pending.finishFile(d)
 		if err != nil {
 			return err
 		}
@@ -51,29 +51,29 @@ func (s *Store) fillGap(ctx context.Context, gap Range, open OpenStream) error {
 }
 
 func (s *Store) replaceDamagedFile(ctx context.Context, corrupt Range, open OpenStream) error {
-	var drafts []*draft
+	var pendingFiles []*pendingFile
 	for remaining := corrupt; remaining.After < remaining.Through; {
 		d, err := s.receivePrefix(ctx, remaining, open)
 		if err != nil {
 			return err
 		}
-		defer s.finishDraft(d)
-		drafts, remaining.After = append(drafts, d), d.file.Header().Offsets.Through
+		defer s.pending.finishFile(d)
+		pendingFiles, remaining.After = append(pendingFiles, d), d.file.Header().Offsets.Through
 	}
-	return s.commitRepair(ctx, corrupt, drafts)
+	return s.commitRepair(ctx, corrupt, pendingFiles)
 }
 
-// commitRepair replaces corrupt, an element of Status.Corrupt, with drafts.
-func (c *Chain) commitRepair(ctx context.Context, corrupt Range, drafts []*draft) error {
-	if err := c.commitDrafts(ctx, drafts, func() bool { return slices.Contains(c.published.Corrupt, corrupt) }); err != nil {
+// commitRepair replaces corrupt, an element of Status.Corrupt, with pendingFiles.
+func (c *Chain) commitRepair(ctx context.Context, corrupt Range, pendingFiles []*pendingFile) error {
+	if err := c.commitFiles(ctx, pendingFiles, func() bool { return slices.Contains(c.published.Corrupt, corrupt) }); err != nil {
 		return err
 	}
-	return c.set.collectGarbage()
+	return c.set.collector.collectGarbage()
 }
 
 // receivePrefix receives the segment that starts offsets.
-func (s *Store) receivePrefix(ctx context.Context, offsets Range, open OpenStream) (*draft, error) {
-	return s.fetchDraft(ctx, offsets, open, nil, func(received Range) error {
+func (s *Store) receivePrefix(ctx context.Context, offsets Range, open OpenStream) (*pendingFile, error) {
+	return s.pending.fetchFile(ctx, offsets, open, nil, func(received Range) error {
 		if received.After != offsets.After || !offsets.Contains(received.Through) {
 			return status.Errorf(status.OutOfRange, "received offsets %v, expected a prefix of %v", received, offsets)
 		}

@@ -32,17 +32,17 @@ func (s *Store) DropThrough(offset uint64) error {
 	if err := s.commitBounds(ctx, offset, offset); err != nil {
 		return err
 	}
-	return s.collectGarbage()
+	return s.collector.collectGarbage()
 }
 
 // commitBounds writes the state file, and raises Start to at least start and Through to at least through.
 func (s *Store) commitBounds(ctx context.Context, start, through uint64) error {
-	if err := s.commitLock.Acquire(ctx, 1); err != nil {
+	if err := s.committer.lock.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer s.commitLock.Release(1)
-	start = max(start, s.state.Start)
-	if err := s.writeState(start, through); err != nil {
+	defer s.committer.lock.Release(1)
+	start = max(start, s.committer.state.Start)
+	if err := s.committer.writeState(start, through); err != nil {
 		return err
 	}
 	s.update(func() {
@@ -52,82 +52,89 @@ func (s *Store) commitBounds(ctx context.Context, start, through uint64) error {
 	return nil
 }
 
+// expirer applies Options.Retention to a Store. Only the retention task uses it.
+type expirer struct {
+	store *Store
+	// linksRetainedThrough is the last offset that it has passed to RetainExpiringLinks.
+	linksRetainedThrough uint64
+}
+
 // runRetention expires rows, on a full disk in the space of the reserve.
-func (s *Store) runRetention(ctx context.Context) (time.Duration, error) {
-	delay, err := s.expireRows(ctx)
-	if storedir.IsDiskFull(err) && s.releaseReserve() {
-		delay, err = s.expireRows(ctx)
+func (x *expirer) runRetention(ctx context.Context) (time.Duration, error) {
+	delay, err := x.expireRows(ctx)
+	if storedir.IsDiskFull(err) && x.releaseReserve() {
+		delay, err = x.expireRows(ctx)
 	}
 	if err != nil {
 		return delay, err
 	}
-	s.resizeReserve()
+	x.resizeReserve()
 	return delay, nil
 }
 
 // expireRows removes the expired records, and their link rows once the records that those link have expired too (I13).
-func (s *Store) expireRows(ctx context.Context) (time.Duration, error) {
-	s.mutex.Lock()
-	expiredThrough, delay := s.findExpiredLocked(s.options.Retention)
-	linksExpiredThrough, linkDelay := s.findExpiredLocked(s.getLinkRetention())
+func (x *expirer) expireRows(ctx context.Context) (time.Duration, error) {
+	x.store.mutex.Lock()
+	expiredThrough, delay := x.findExpiredLocked(x.store.options.Retention)
+	linksExpiredThrough, linkDelay := x.findExpiredLocked(x.getLinkRetention())
 	// The records of a corrupt segment are removed with its link rows.
-	hasExpiredRecords := s.findRecordsLocked(expiredThrough) >= 0 || slices.ContainsFunc(s.published.Corrupt, Range{Through: linksExpiredThrough}.Overlaps)
-	s.mutex.Unlock()
-	if s.options.MayExpire != nil && hasExpiredRecords &&
-		!s.options.MayExpire(ctx, expiredThrough, s.options.GetExpiryTime().Add(-s.options.Retention)) {
+	hasExpiredRecords := x.findRecordsLocked(expiredThrough) >= 0 || slices.ContainsFunc(x.store.published.Corrupt, Range{Through: linksExpiredThrough}.Overlaps)
+	x.store.mutex.Unlock()
+	if x.store.options.MayExpire != nil && hasExpiredRecords &&
+		!x.store.options.MayExpire(ctx, expiredThrough, x.store.options.GetExpiryTime().Add(-x.store.options.Retention)) {
 		return retryDelay, nil
 	}
-	if hasExpiredRecords && expiredThrough > s.linksRetainedThrough {
-		if err := s.RetainExpiringLinks(ctx, expiredThrough, time.Now()); err != nil {
+	if hasExpiredRecords && expiredThrough > x.linksRetainedThrough {
+		if err := x.store.RetainExpiringLinks(ctx, expiredThrough, time.Now()); err != nil {
 			return retryDelay, err
 		}
-		s.linksRetainedThrough = expiredThrough
+		x.linksRetainedThrough = expiredThrough
 		delay = 0 // Later segments may have expired meanwhile.
 	}
-	if err := s.DropThrough(min(linksExpiredThrough, expiredThrough)); err != nil || !hasExpiredRecords {
+	if err := x.store.DropThrough(min(linksExpiredThrough, expiredThrough)); err != nil || !hasExpiredRecords {
 		return min(delay, linkDelay), err
 	}
-	return min(delay, linkDelay), s.removeRecordsThrough(ctx, expiredThrough)
+	return min(delay, linkDelay), x.removeRecordsThrough(ctx, expiredThrough)
 }
 
 // getLinkRetention returns the age at which link rows expire.
-func (s *Store) getLinkRetention() time.Duration {
-	if horizon := s.manager.config.LinkHorizon; horizon > 0 {
-		return link.ComputeRetention(s.options.Retention, horizon)
+func (x *expirer) getLinkRetention() time.Duration {
+	if horizon := x.store.manager.config.LinkHorizon; horizon > 0 {
+		return link.ComputeRetention(x.store.options.Retention, horizon)
 	}
-	return s.options.Retention
+	return x.store.options.Retention
 }
 
 // findRecordsLocked returns the index of the first intact segment through offset that still has its records, or -1.
 // A corrupt one waits for its repair or for the expiry of its link rows.
-func (s *Store) findRecordsLocked(offset uint64) int {
-	return slices.IndexFunc(s.entries[:s.findEntryLocked(offset)], (*entry).hasIntactRecords)
+func (x *expirer) findRecordsLocked(offset uint64) int {
+	return slices.IndexFunc(x.store.entries[:x.store.findEntryLocked(offset)], (*entry).hasIntactRecords)
 }
 
 func (e *entry) hasIntactRecords() bool { return !e.isCorrupt && !e.isFiltered() }
 
 // removeRecordsThrough replaces each intact segment through offset with one that has only its link rows.
-func (s *Store) removeRecordsThrough(ctx context.Context, offset uint64) error {
+func (x *expirer) removeRecordsThrough(ctx context.Context, offset uint64) error {
 	for {
-		s.mutex.Lock()
-		index := s.findRecordsLocked(offset)
+		x.store.mutex.Lock()
+		index := x.findRecordsLocked(offset)
 		if index < 0 {
-			s.mutex.Unlock()
+			x.store.mutex.Unlock()
 			return nil
 		}
-		inputs := s.entries[index : index+1]
+		inputs := x.store.entries[index : index+1]
 		pinLocked(inputs)
-		s.mutex.Unlock()
+		x.store.mutex.Unlock()
 		var err error
 		if header := inputs[0].file.Header(); index == 0 && header.Signals[record.Links-1].RowCount == 0 {
-			err = s.DropThrough(inputs[0].offsets.Through)
+			err = x.store.DropThrough(inputs[0].offsets.Through)
 		} else {
 			metadata := header.Metadata
 			metadata.Level = FilteredLevel
-			err = s.rewriteRows(ctx, inputs, operationMerge, metadata, func(row *record.Row) bool { return row.Signal == record.Links })
+			err = x.store.rewriteRows(ctx, inputs, operationMerge, metadata, func(row *record.Row) bool { return row.Signal == record.Links })
 		}
-		s.unpin(inputs)
-		if err := errors.Join(s.ignoreLostInput(inputs, err), s.collectGarbage()); err != nil {
+		x.store.unpin(inputs)
+		if err := errors.Join(x.store.ignoreLostInput(inputs, err), x.store.collector.collectGarbage()); err != nil {
 			return err
 		}
 	}
@@ -149,16 +156,16 @@ func (s *Snapshot) FindLastExpiredOffset() uint64 {
 
 // findExpiredLocked returns the end of the prefix of the chain that is older than retention,
 // and the time until the next check.
-func (s *Store) findExpiredLocked(retention time.Duration) (through uint64, delay time.Duration) {
-	if s.options.Retention <= 0 {
+func (x *expirer) findExpiredLocked(retention time.Duration) (through uint64, delay time.Duration) {
+	if x.store.options.Retention <= 0 {
 		return 0, never
 	}
-	now := s.options.GetExpiryTime()
+	now := x.store.options.GetExpiryTime()
 	if now.IsZero() {
 		return 0, retryDelay
 	}
 	delay = never
-	for _, e := range s.entries {
+	for _, e := range x.store.entries {
 		if e.file == nil {
 			continue // It expires with the next segment whose arrival is known.
 		}

@@ -19,8 +19,8 @@ const (
 )
 
 // computeReserveLocked returns the size of the reserve that suffices for each segment.
-func (s *Store) computeReserveLocked() (sizeBytes int64) {
-	for _, e := range s.entries {
+func (x *expirer) computeReserveLocked() (sizeBytes int64) {
+	for _, e := range x.store.entries {
 		if e.hasIntactRecords() {
 			header := e.file.Header()
 			sizeBytes = max(sizeBytes, minReserveBytes+min(header.SizeBytes, reserveBytesPerLink*int64(header.Signals[record.Links-1].RowCount)))
@@ -30,34 +30,34 @@ func (s *Store) computeReserveLocked() (sizeBytes int64) {
 }
 
 // resizeReserve grows or replaces the reserve, or deletes it if no segment needs one.
-func (s *Store) resizeReserve() {
-	if s.options.Retention <= 0 || s.manager.config.LinkHorizon <= 0 {
+func (x *expirer) resizeReserve() {
+	if x.store.options.Retention <= 0 || x.store.manager.config.LinkHorizon <= 0 {
 		return
 	}
-	s.mutex.Lock()
-	sizeBytes := s.computeReserveLocked()
-	s.mutex.Unlock()
-	path := s.directory.JoinPath(reserveFileName)
+	x.store.mutex.Lock()
+	sizeBytes := x.computeReserveLocked()
+	x.store.mutex.Unlock()
+	path := x.store.directory.JoinPath(reserveFileName)
 	var currentBytes int64
-	info, err := s.env.FS.Stat(path)
+	info, err := x.store.env.FS.Stat(path)
 	if err == nil {
 		currentBytes = info.Size()
 	}
 	// The reserve holds no data, so an error is no fault of the store. The next call tries again.
-	if err == nil && currentBytes >= maxReserveFactor*sizeBytes && s.directory.RemoveFile(path) == nil {
+	if err == nil && currentBytes >= maxReserveFactor*sizeBytes && x.store.directory.RemoveFile(path) == nil {
 		currentBytes = 0
 	}
 	if sizeBytes > currentBytes {
-		_ = s.growReserve(currentBytes, sizeBytes)
+		_ = x.growReserve(currentBytes, sizeBytes)
 	}
 }
 
 // growReserve extends the reserve from currentBytes to sizeBytes, unless that takes over a quarter of the free space.
-func (s *Store) growReserve(currentBytes, sizeBytes int64) error {
-	if usage, err := s.env.FS.GetDiskUsage(s.directory.Path); err == nil && usage.AvailBytes/4 < uint64(sizeBytes-currentBytes) {
+func (x *expirer) growReserve(currentBytes, sizeBytes int64) error {
+	if usage, err := x.store.env.FS.GetDiskUsage(x.store.directory.Path); err == nil && usage.AvailBytes/4 < uint64(sizeBytes-currentBytes) {
 		return nil
 	}
-	file, err := s.env.FS.OpenReadWrite(s.directory.JoinPath(reserveFileName), vfs.WriteCategoryUnspecified)
+	file, err := x.store.env.FS.OpenReadWrite(x.store.directory.JoinPath(reserveFileName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -69,7 +69,7 @@ func (s *Store) growReserve(currentBytes, sizeBytes int64) error {
 }
 
 // releaseReserve deletes the reserve and reports whether there was one.
-func (s *Store) releaseReserve() bool {
+func (x *expirer) releaseReserve() bool {
 	// A journaling filesystem reuses the blocks only after the removal is durable.
-	return s.env.FS.Remove(s.directory.JoinPath(reserveFileName)) == nil && s.directory.Sync() == nil
+	return x.store.env.FS.Remove(x.store.directory.JoinPath(reserveFileName)) == nil && x.store.directory.Sync() == nil
 }

@@ -125,11 +125,11 @@ func (c *Chain) Salvage(ctx context.Context, corrupt Range, sources []OpenStream
 	result := SalvageResult{SourceErrors: make([]error, len(sources))}
 	var copies []segment.SalvagedCopy
 	for index, open := range sources {
-		d, report, err := c.set.receiveReadable(ctx, corrupt, open)
+		d, report, err := c.set.pending.receiveReadable(ctx, corrupt, open)
 		if result.SourceErrors[index] = err; err != nil {
 			continue
 		}
-		defer c.set.finishDraft(d)
+		defer c.set.pending.finishFile(d)
 		header := d.file.Header()
 		copies = append(copies, segment.SalvagedCopy{Rows: d.file, Report: report})
 		minimum, metadata.Arrival = minimum.Max(header.Stamp), max(metadata.Arrival, header.Arrival)
@@ -143,16 +143,16 @@ func (c *Chain) Salvage(ctx context.Context, corrupt Range, sources []OpenStream
 		return err
 	}
 	metadata.Stamp = view.Stamp()
-	d := c.set.admitDraft(metadata.Stamp)
+	d := c.set.pending.admitFile(metadata.Stamp)
 	if d == nil {
 		return errSuperseded
 	}
-	defer c.set.finishDraft(d)
+	defer c.set.pending.finishFile(d)
 	// Sweeps of damaged continue meanwhile, so view may lack a tombstone that they have applied.
 	isErased := func(row *record.Row) (bool, error) {
-		return c.set.checkRemoval(c.set.limitView(c.set.manager.tombstones.View(), corrupt), row, 0)
+		return c.set.removals.checkRemoval(c.set.limitView(c.set.manager.tombstones.View(), corrupt), row, 0)
 	}
-	err = c.set.encodeMaskedDraft(ctx, d, operationSalvage, metadata, func(writer *segment.Writer) error {
+	err = c.set.pending.encodeMaskedFile(ctx, d, operationSalvage, metadata, func(writer *segment.Writer) error {
 		return c.addReindexedRows(ctx, writer, view, corrupt, func(visit func(*record.Row) error) (err error) {
 			result.LostRowCount, err = segment.CombineCopies(damaged, copies, isErased, visit)
 			if err == nil && result.LostRowCount > 0 && c.set.partition != nil {
@@ -167,22 +167,22 @@ func (c *Chain) Salvage(ctx context.Context, corrupt Range, sources []OpenStream
 	if result.LostRowCount > 0 && !isLossAccepted(result) {
 		return errors.Join(ErrLossRefused, errors.Join(result.SourceErrors...))
 	}
-	return c.commitRepair(ctx, corrupt, []*draft{d})
+	return c.commitRepair(ctx, corrupt, []*pendingFile{d})
 }
 
 // receiveReadable receives the stream of SendReadable for offsets.
-func (s *Set) receiveReadable(ctx context.Context, offsets Range, open OpenStream) (d *draft, report segment.DamageReport, err error) {
-	stream, err := open(ctx, offsets, s.Floor())
+func (p *pendingFileSet) receiveReadable(ctx context.Context, offsets Range, open OpenStream) (d *pendingFile, report segment.DamageReport, err error) {
+	stream, err := open(ctx, offsets, p.set.Floor())
 	if err != nil {
 		return nil, report, err
 	}
 	defer stream.Close()
-	d, err = s.receiveDraft(ctx, stream, expectOffsets(offsets), nil)
+	d, err = p.receiveFile(ctx, stream, expectOffsets(offsets), nil)
 	if err != nil {
 		return nil, report, err
 	}
 	if err := json.NewDecoder(io.LimitReader(stream, maxDamageReportBytes)).Decode(&report); err != nil {
-		s.finishDraft(d)
+		p.finishFile(d)
 		return nil, report, fmt.Errorf("read the damage report of offsets (%d, %d]: %w", offsets.After, offsets.Through, err)
 	}
 	return d, report, nil

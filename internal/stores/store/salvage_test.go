@@ -59,12 +59,12 @@ func (c *damagedCopy) restart() {
 }
 
 // salvageFrom returns the loss that Salvage asks to accept, or 0.
-func (c *damagedCopy) salvageFrom(isLossAccepted bool, donors ...*damagedCopy) (lostRowCount int64) {
+func (c *damagedCopy) salvageFrom(isLossAccepted bool, peers ...*damagedCopy) (lostRowCount int64) {
 	var sources []OpenStream
-	for _, donor := range donors {
+	for _, source := range peers {
 		sources = append(sources, func(_ context.Context, offsets Range, minimum watermark.Stamp) (io.ReadCloser, error) {
 			var stream bytes.Buffer
-			return io.NopCloser(&stream), donor.SendReadable(c.t.Context(), &stream, offsets, minimum)
+			return io.NopCloser(&stream), source.SendReadable(c.t.Context(), &stream, offsets, minimum)
 		})
 	}
 	err := c.Salvage(c.t.Context(), c.Status().Corrupt[0], sources, func(result SalvageResult) bool {

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/stores/segment"
@@ -19,12 +21,24 @@ const (
 	// sweepConcurrency files are read at once, because a large set is not in the page cache.
 	sweepConcurrency = 16
 	// A redo batch takes no further patch once it has maxRedoBytes or has been planned for
-	// maxPlanningTime, which bounds the wait for scrubLock. While its predecessor is being
+	// maxPlanningTime, which bounds the wait for scrubber.lock. While its predecessor is being
 	// written, it grows up to maxWaitingRedoBytes, so that a slow disk gets fewer fsyncs.
 	maxRedoBytes        = 8 << 20
 	maxWaitingRedoBytes = 32 << 20
 	maxPlanningTime     = 250 * time.Millisecond
 )
+
+// scrubber removes erased rows from the segments of a Set in place, through the redo log, and then raises their stamps.
+type scrubber struct {
+	set *Set
+	// lock is held while patches are planned or applied, and guards pendingRedo. Its next holder
+	// flushes pendingRedo before it plans on one of those files, raises a stamp or edits the locator.
+	lock        *semaphore.Weighted
+	pendingRedo *redoBatch
+	sweeps      sweepProgress
+	// patchError is why a file may be unreadable until pendingRedo is applied. Set.mutex guards it.
+	patchError error
+}
 
 // fileScrub is the scrub of one file.
 type fileScrub struct {
@@ -50,12 +64,12 @@ type scrubRun struct {
 	pacedUntil time.Time
 }
 
-// withScrubLock calls scrub while it holds scrubLock and no redo batch is pending.
-func (s *Set) withScrubLock(ctx context.Context, scrub func() error) error {
-	if err := s.scrubLock.Acquire(ctx, 1); err != nil {
+// withLock calls scrub while it holds scrubber.lock and no redo batch is pending.
+func (s *scrubber) withLock(ctx context.Context, scrub func() error) error {
+	if err := s.lock.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer s.scrubLock.Release(1)
+	defer s.lock.Release(1)
 	if err := s.flushRedo(ctx); err != nil {
 		return err
 	}
@@ -65,10 +79,10 @@ func (s *Set) withScrubLock(ctx context.Context, scrub func() error) error {
 // applyNextPatches flushes the pending redo batch, and meanwhile plans the next one on several cores:
 // at most one patch for each of the first pending scrubs of run whose files are not being flushed.
 // It leaves that batch pending, and raises the stamps of the files whose last patch is durable.
-// It returns only an error that prevents further scrubs, and then ends run. The caller holds scrubLock.
-func (s *Set) applyNextPatches(ctx context.Context, run *scrubRun) error {
+// It returns only an error that prevents further scrubs, and then ends run. The caller holds scrubber.lock.
+func (s *scrubber) applyNextPatches(ctx context.Context, run *scrubRun) error {
 	// Doing both at once would take more cores from the requests.
-	if s.manager.IsIngesting() {
+	if s.set.manager.IsIngesting() {
 		if err := s.flushRedo(ctx); err != nil {
 			return err
 		}
@@ -95,12 +109,12 @@ func (s *Set) applyNextPatches(ctx context.Context, run *scrubRun) error {
 		return batchBytes.Load() >= maxRedoBytes || time.Now().After(deadline)
 	}
 	var next []*fileScrub
-	for index := 0; index < len(run.pending) && len(next) < s.manager.config.MaxRedoFileCount; index++ {
+	for index := 0; index < len(run.pending) && len(next) < s.set.manager.config.MaxRedoFileCount; index++ {
 		if f := run.pending[index]; !flushed[f.entry] {
 			next = append(next, f)
 		}
 	}
-	isPaced := s.manager.IsIngesting() && time.Now().Before(run.pacedUntil)
+	isPaced := s.set.manager.IsIngesting() && time.Now().Before(run.pacedUntil)
 	runConcurrently(len(next), func(index int) {
 		if f := next[index]; index == 0 || !isFull() {
 			if f.err = s.planPatch(ctx, f, isPaced, isFull); f.patch != nil {
@@ -115,11 +129,11 @@ func (s *Set) applyNextPatches(ctx context.Context, run *scrubRun) error {
 	run.pending = slices.DeleteFunc(run.pending, func(f *fileScrub) bool {
 		isDurable := f.patch == nil
 		s.addToRedoBatch(f)
-		switch err := s.checkReadError(f.entry, f.err); {
+		switch err := s.set.checkReadError(f.entry, f.err); {
 		case errors.Is(err, segment.ErrCorrupt):
-			s.update(func() { s.reclassifyLocked(f.entry, func() { f.entry.isUnscrubbable = true }) })
+			s.set.update(func() { s.set.reclassifyLocked(f.entry, func() { f.entry.isUnscrubbable = true }) })
 		case err != nil:
-			run.firstErr = cmp.Or(run.firstErr, s.ignoreLostInput([]*entry{f.entry}, err))
+			run.firstErr = cmp.Or(run.firstErr, s.set.ignoreLostInput([]*entry{f.entry}, err))
 		case f.scrub == nil || !f.scrub.IsDone() || !isDurable:
 			return false
 		default:
@@ -132,14 +146,14 @@ func (s *Set) applyNextPatches(ctx context.Context, run *scrubRun) error {
 }
 
 // planPatch examines pages of f until it has a patch, none is left or isBatchFull returns true.
-func (s *Set) planPatch(ctx context.Context, f *fileScrub, isPaced bool, isBatchFull func() bool) (err error) {
+func (s *scrubber) planPatch(ctx context.Context, f *fileScrub, isPaced bool, isBatchFull func() bool) (err error) {
 	if f.scrub == nil {
 		if f.scrub, err = f.entry.file.NewScrub(f.erased); err == nil && f.storesStamp {
 			f.scrub.RecordStamp(f.stamp)
 		}
 	}
 	for err == nil && !f.scrub.IsDone() {
-		err = s.manager.planNextPatch(ctx, f, isPaced)
+		err = s.set.manager.planNextPatch(ctx, f, isPaced)
 		if f.patch != nil || isBatchFull() {
 			break
 		}
@@ -148,12 +162,12 @@ func (s *Set) planPatch(ctx context.Context, f *fileScrub, isPaced bool, isBatch
 }
 
 // addToRedoBatch moves the patch of f, if it has one, to pendingRedo.
-func (s *Set) addToRedoBatch(f *fileScrub) {
+func (s *scrubber) addToRedoBatch(f *fileScrub) {
 	if f.patch == nil {
 		return
 	}
 	if !f.hasPatched {
-		s.manager.metrics.scrubbedSegments.Inc()
+		s.set.manager.metrics.scrubbedSegments.Inc()
 	}
 	if s.pendingRedo == nil {
 		s.pendingRedo = &redoBatch{}
@@ -164,20 +178,20 @@ func (s *Set) addToRedoBatch(f *fileScrub) {
 }
 
 // raiseStamps publishes the stamps of scrubs, whose patches are durable.
-func (s *Set) raiseStamps(scrubs []*fileScrub) {
-	scrubs = slices.DeleteFunc(scrubs, func(f *fileScrub) bool { return s.checkLinksApplied(f.entry) != nil })
+func (s *scrubber) raiseStamps(scrubs []*fileScrub) {
+	scrubs = slices.DeleteFunc(scrubs, func(f *fileScrub) bool { return s.set.checkLinksApplied(f.entry) != nil })
 	if len(scrubs) == 0 {
 		return
 	}
-	s.update(func() {
+	s.set.update(func() {
 		for _, f := range scrubs {
 			e := f.entry
-			s.reclassifyLocked(e, func() { e.stamp = e.stamp.Max(f.stamp) })
+			s.set.reclassifyLocked(e, func() { e.stamp = e.stamp.Max(f.stamp) })
 			if e.stamp.Rules >= e.change.rules {
 				e.change = ruleChange{}
 			}
 		}
-		s.watchDraftsLocked()
+		s.set.pending.watchFilesLocked()
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -46,11 +47,11 @@ type SetStatus struct {
 	Err error
 }
 
-// Set is the segment files of one directory, which are one consumer. It scrubs, backfills
-// and verifies them, and its chains decide which of them exist. It is safe for concurrent use.
+// Set is the segment files of one directory, which are one consumer. It holds their stamps and publishes
+// the status. Its chains decide which files exist, and its components do the work on them. It is safe for concurrent use.
 //
-// The lock order is commitLock, garbageLock or scrubLock (never two of them), then the
-// lock of a segment.File or mutex (never both). The slots are held during I/O; mutex never is.
+// The lock order is committer.lock, collector.lock or scrubber.lock (never two of them), then the
+// lock of a segment.File or mutex (never both). The first three are held during I/O; mutex never is.
 // A function whose name ends in Locked requires mutex.
 type Set struct {
 	manager   *Manager
@@ -68,37 +69,20 @@ type Set struct {
 	changed, wakeup platform.Notifier
 	closed          chan struct{}
 
-	// commitLock serializes the additions to the directory, and guards lastID, state and isStateStored.
-	commitLock    *semaphore.Weighted
-	lastID        SegmentID
-	state         state
-	isStateStored bool
-	// garbageLock serializes the removals, so that no commit waits for them.
-	garbageLock *semaphore.Weighted
-	// scrubLock is held while patches are planned or applied, and guards pendingRedo. Its next
-	// holder flushes pendingRedo before it plans on one of those files, raises a stamp or edits the locator.
-	scrubLock   *semaphore.Weighted
-	pendingRedo *redoBatch
-
-	sweeps       sweepProgress
-	verification verificationProgress
-	locator      locatorState
-	derivedLinks *derivedlink.Queue
+	setComponents
 
 	mutex    sync.Mutex
 	isClosed bool
-	floor    watermark.Stamp
-	// storedSequence is at most the sequence that a restart would find for each segment.
+	// minWatermark is what the stamp of a new file must cover.
+	minWatermark watermark.Stamp
 	// acknowledgedSequence is the highest that Acknowledge has returned.
-	storedSequence, acknowledgedSequence uint64
+	acknowledgedSequence uint64
 	// segments holds every committed file until its removal is durable, and classes groups them by stamp.
 	segments map[SegmentID]*entry
 	classes  map[stampClass]*classMembers
 	// retired holds the segments that have left their chains.
-	retired     map[*entry]struct{}
-	drafts      map[*draft]struct{}
-	lastDraftID uint64
-	chains      map[string]*Chain
+	retired map[*entry]struct{}
+	chains  map[string]*Chain
 	// corruptChains holds the chains that count toward SetStatus.CorruptRangeCount.
 	corruptChains map[*Chain]struct{}
 	// damagedNames is the next result of TakeDamagedShardNames.
@@ -107,10 +91,51 @@ type Set struct {
 	hasChainChanged bool
 	// computeMergeBytesLocked, unless nil, returns the input of the pending merges.
 	computeMergeBytesLocked func() int64
-	// patchError is why a file may be unreadable until pendingRedo is applied.
-	patchError error
-	taskErrors [taskCount]error
-	status     SetStatus
+	status                  SetStatus
+}
+
+// setComponents are the parts of a Set. Each has one job and the state of that job.
+type setComponents struct {
+	pending      pendingFileSet
+	committer    committer
+	collector    garbageCollector
+	scrubber     scrubber
+	backfiller   backfiller
+	locator      segmentLocator
+	verifier     verifier
+	removals     removalRecorder
+	derivedLinks *derivedlink.Queue
+	tasks        taskRunner
+}
+
+// newSet returns a Set without a segment, and reads no file.
+func (m *Manager) newSet(directory string, options SetOptions) *Set {
+	s := &Set{
+		manager: m, env: m.env, directory: &storedir.Directory{Env: m.env, Path: directory}, isDiskLow: options.IsDiskLow,
+		closed: make(chan struct{}), minWatermark: options.Floor.Max(m.tombstones.View().Stamp()),
+		segments: map[SegmentID]*entry{}, classes: map[stampClass]*classMembers{}, retired: map[*entry]struct{}{},
+		chains: map[string]*Chain{}, corruptChains: map[*Chain]struct{}{}, damagedNames: map[string]struct{}{},
+	}
+	s.setComponents = setComponents{
+		pending:    pendingFileSet{set: s, files: map[*pendingFile]struct{}{}},
+		committer:  committer{set: s, lock: semaphore.NewWeighted(1)},
+		collector:  garbageCollector{set: s, lock: semaphore.NewWeighted(1)},
+		scrubber:   scrubber{set: s, lock: semaphore.NewWeighted(1)},
+		backfiller: backfiller{set: s},
+		locator: segmentLocator{
+			set: s, isDisabled: options.isSpill, maxRewrittenBytes: maxRewrittenRunBytes, uncovered: [...]map[*entry]struct{}{{}, {}, {}},
+			removedSequence: math.MaxUint64, passSequence: math.MaxUint64,
+		},
+		verifier: verifier{set: s},
+		removals: removalRecorder{set: s},
+		derivedLinks: derivedlink.NewQueue(derivedlink.QueueConfig{
+			Committer: m.linkCommitter, Directory: s.directory, IsSpill: options.isSpill,
+			OnGroupAdded: s.wakeup.Notify, OnGroupsDeleted: m.changed.Notify,
+		}),
+		tasks: taskRunner{set: s},
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
 }
 
 var errClosed = status.Errorf(status.Unavailable, "store is closed")
@@ -192,7 +217,7 @@ func (s *Set) update(change func()) {
 func (s *Set) computeStatusLocked() SetStatus {
 	current := SetStatus{
 		Scrubbed: watermark.Unbounded, IntactScrubbed: watermark.Unbounded, SegmentCount: len(s.segments) - len(s.retired),
-		Err: cmp.Or(errors.Join(s.taskErrors[:]...), s.patchError),
+		Err: cmp.Or(errors.Join(s.tasks.errors[:]...), s.scrubber.patchError),
 	}
 	rules := s.manager.tombstones.View().Stamp().Rules
 	for class, members := range s.classes {
@@ -204,7 +229,7 @@ func (s *Set) computeStatusLocked() SetStatus {
 			current.PendingCompactionBytes += members.sizeBytes
 		}
 	}
-	for d := range s.drafts {
+	for d := range s.pending.files {
 		current.Scrubbed = current.Scrubbed.Min(d.stamp)
 	}
 	current.Scrubbed.Sequence = min(current.Scrubbed.Sequence, s.locator.removedSequence, s.locator.passSequence)

@@ -107,14 +107,14 @@ func BenchmarkLocator(b *testing.B) {
 			start := getCPUTime(b)
 			set.locator.nextBuildTimes[kind] = time.Time{}
 			for delay := time.Duration(0); delay == 0; require.NoError(b, err) {
-				delay, err = set.runLocator(b.Context(), kind)
+				delay, err = set.locator.maintainRuns(b.Context(), kind)
 			}
 			cpuTimes[kind] += getCPUTime(b) - start
 		}
 	}
 	for kind := range locator.KindCount {
 		var entryCount int64
-		for _, r := range set.listRunsLocked(kind) {
+		for _, r := range set.locator.listRunsLocked(kind) {
 			entryCount += r.liveEntryCount
 		}
 		b.ReportMetric(float64(cpuTimes[kind])/rowCount, fmt.Sprint(kind, "-ns/row"))

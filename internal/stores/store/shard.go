@@ -87,19 +87,19 @@ func (c *Chain) installLocked(entries ...*entry) {
 // round. The run replaces that of a lower attempt. The error is status.OutOfRange if the
 // shard has a later committed round, or the run of this attempt or a higher one.
 func (c Shard) BuildRun(ctx context.Context, builder *segment.Builder, rounds Range, stamp watermark.Stamp, arrival time.Time) (SegmentInfo, error) {
-	return c.addRun(ctx, rounds, func(ctx context.Context) (*draft, error) {
-		return c.buildDraft(ctx, builder, rounds, stamp, arrival, segment.UntilMerge, nil)
+	return c.addRun(ctx, rounds, func(ctx context.Context) (*pendingFile, error) {
+		return c.buildPendingFile(ctx, builder, rounds, stamp, arrival, segment.UntilMerge, nil)
 	})
 }
 
 // CopyRun is BuildRun for a run that another holder has built.
 func (c Shard) CopyRun(ctx context.Context, rounds Range, open OpenStream) (SegmentInfo, error) {
-	return c.addRun(ctx, rounds, func(ctx context.Context) (*draft, error) {
-		return c.set.fetchDraft(ctx, rounds, open, nil, expectOffsets(rounds))
+	return c.addRun(ctx, rounds, func(ctx context.Context) (*pendingFile, error) {
+		return c.set.pending.fetchFile(ctx, rounds, open, nil, expectOffsets(rounds))
 	})
 }
 
-func (c Shard) addRun(ctx context.Context, rounds Range, write func(context.Context) (*draft, error)) (run SegmentInfo, err error) {
+func (c Shard) addRun(ctx context.Context, rounds Range, write func(context.Context) (*pendingFile, error)) (run SegmentInfo, err error) {
 	ctx, end, err := c.set.beginOperation(ctx)
 	if err != nil {
 		return run, err
@@ -118,8 +118,8 @@ func (c Shard) addRun(ctx context.Context, rounds Range, write func(context.Cont
 	if err != nil {
 		return run, err
 	}
-	defer c.set.finishDraft(d)
-	err = c.set.publishDrafts(ctx, c.Chain, []*draft{d}, isCurrentLocked, func(entries ...*entry) {
+	defer c.set.pending.finishFile(d)
+	err = c.set.committer.publishFiles(ctx, c.Chain, []*pendingFile{d}, isCurrentLocked, func(entries ...*entry) {
 		c.installLocked(entries...)
 		run = entries[0].describeLocked()
 	})
@@ -176,10 +176,10 @@ func (c Shard) Remove(ctx context.Context) error {
 
 // changeBetweenCommits calls changeLocked while no commit is between its check and its effect.
 func (c Shard) changeBetweenCommits(ctx context.Context, changeLocked func()) error {
-	if err := c.set.commitLock.Acquire(ctx, 1); err != nil {
+	if err := c.set.committer.lock.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer c.set.commitLock.Release(1)
+	defer c.set.committer.lock.Release(1)
 	c.set.update(changeLocked)
 	return nil
 }
@@ -277,18 +277,18 @@ func (c Shard) CopySegments(ctx context.Context, parts []Range, open OpenStream)
 		return err
 	}
 	defer end()
-	drafts := make([]*draft, len(parts))
+	pendingFiles := make([]*pendingFile, len(parts))
 	for index, part := range parts {
 		if index > 0 && part.After != parts[index-1].Through {
 			return errNotAligned
 		}
-		if drafts[index], err = c.set.fetchDraft(ctx, part, open, nil, expectOffsets(part)); err != nil {
+		if pendingFiles[index], err = c.set.pending.fetchFile(ctx, part, open, nil, expectOffsets(part)); err != nil {
 			return err
 		}
-		defer c.set.finishDraft(drafts[index])
+		defer c.set.pending.finishFile(pendingFiles[index])
 	}
 	rounds := Range{After: parts[0].After, Through: parts[len(parts)-1].Through}
-	return c.set.publishDrafts(ctx, c.Chain, drafts, func() bool {
+	return c.set.committer.publishFiles(ctx, c.Chain, pendingFiles, func() bool {
 		return rounds.After >= c.start && rounds.Through <= c.through && areWithin(c.listOverlappingLocked(rounds), rounds)
 	}, c.installLocked)
 }

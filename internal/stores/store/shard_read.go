@@ -26,7 +26,7 @@ type ShardSelector struct {
 
 // NewShardSelector returns the selector for the shards of s.
 func (s *Set) NewShardSelector(selection *ShardSelection) *ShardSelector {
-	filter := s.newSelectionFilter(&selection.Selection, selection.TraceIDs)
+	filter := s.locator.newSelectionFilter(&selection.Selection, selection.TraceIDs)
 	filter.members = map[*locatorRun]map[int]bool{}
 	return &ShardSelector{selection: selection.Selection, afterRound: selection.Offsets.After, filter: filter}
 }
@@ -41,7 +41,7 @@ func (s *ShardSelector) OpenSnapshot(c Shard, round uint64) (*Snapshot, error) {
 			return snapshot, err
 		}
 		searched := s.filter
-		c.set.searchRuns(&searched, unsearched)
+		c.set.locator.searchRuns(&searched, unsearched)
 		maps.Copy(s.filter.members, searched.members)
 	}
 }
@@ -57,10 +57,10 @@ func (s *ShardSelector) tryOpenSnapshot(c Shard, round uint64) (_ *Snapshot, uns
 	entries, err := unpinned.findEntries(&s.selection)
 	if len(s.filter.keys) > 0 {
 		entries = slices.DeleteFunc(entries, func(e *entry) bool {
-			if c.set.isExcludedLocked(&s.filter, e) {
+			if c.set.locator.isExcludedLocked(&s.filter, e) {
 				return true
 			}
-			run := c.set.findRunLocked(e, s.filter.kind).run
+			run := c.set.locator.findRunLocked(e, s.filter.kind).run
 			if _, isSearched := s.filter.members[run]; run != nil && !isSearched && !slices.Contains(unsearched, run) {
 				unsearched = append(unsearched, run)
 			}

@@ -105,7 +105,7 @@ func (s *Snapshot) locateEntries(selection *Selection) ([]*entry, error) {
 	if s.isLocated {
 		return entries, err
 	}
-	return s.chain.set.removeExcluded(entries, s.chain.set.newSelectionFilter(selection, nil)), err
+	return s.chain.set.locator.removeExcluded(entries, s.chain.set.locator.newSelectionFilter(selection, nil)), err
 }
 
 func (s *Snapshot) getRules(e *entry) uint64 {

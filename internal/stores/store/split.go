@@ -117,7 +117,7 @@ func (s *Snapshot) SplitRows(splitter *segment.Splitter, attempt uint64, partiti
 		view := view.LimitToStoredRecords(stamp.Sequence)
 		input := &segment.SplitInput{
 			File: e.file, Offsets: offsets, Partition: partition, ChecksAllRows: stamp.Rules < view.Stamp().Rules || e.file.Header().HasOutdatedNamings,
-			Check: func(row *record.Row) (bool, error) { return s.chain.set.checkRemoval(view, row, attempt) },
+			Check: func(row *record.Row) (bool, error) { return s.chain.set.removals.checkRemoval(view, row, attempt) },
 		}
 		if !e.file.Header().PrecedesLinks() {
 			// A new owner has met no tombstone, whatever the stamp of its row.
@@ -130,7 +130,7 @@ func (s *Snapshot) SplitRows(splitter *segment.Splitter, attempt uint64, partiti
 			}
 		}
 		if !input.ChecksAllRows {
-			if input.Erased, err = s.chain.set.newRemovalPredicate(view, stamp.Sequence, attempt); err != nil {
+			if input.Erased, err = s.chain.set.removals.newRemovalPredicate(view, stamp.Sequence, attempt); err != nil {
 				return err
 			}
 		}

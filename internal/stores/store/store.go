@@ -47,14 +47,9 @@ type Status struct {
 type Store struct {
 	*Set
 	*Chain
-	options Options
-	// linksRetainedThrough is the last offset that the retention task has passed to RetainExpiringLinks.
-	linksRetainedThrough uint64
-
-	// Set.mutex guards the fields below.
-	// slowMergeRowCount is the size of the last merge that was abandoned, at slowMergeTime.
-	slowMergeRowCount int64
-	slowMergeTime     time.Time
+	options   Options
+	compactor compactor
+	expirer   expirer
 }
 
 // Open opens or creates the store in directory.
@@ -66,14 +61,14 @@ func (m *Manager) Open(directory string, options Options) (*Store, error) {
 	}
 	set.partition = &options.Partition
 	s := &Store{Set: set, options: options}
+	s.compactor.store, s.expirer.store = s, s
 	s.update(func() {
 		s.Chain = s.getChainLocked("")
-		s.start, s.through = s.state.Start, max(s.through, s.state.Through)
-		s.computeMergeBytesLocked = s.sumMergeInputsLocked
-		s.locator.isDisabled = options.Spill
+		s.start, s.through = s.committer.state.Start, max(s.through, s.committer.state.Through)
+		s.computeMergeBytesLocked = s.compactor.sumMergeInputsLocked
 		s.publishLocked()
 	})
-	return s, s.startTasks(map[task]taskStep{taskCompact: s.runCompaction, taskRetention: s.runRetention})
+	return s, s.startTasks(map[task]taskStep{taskCompact: s.compactor.runCompaction, taskRetention: s.expirer.runRetention})
 }
 
 // Status returns the current state.
@@ -95,8 +90,8 @@ func (s *Store) Build(ctx context.Context, builder *segment.Builder, offsets Ran
 	if s.options.Spill && builder != nil && builder.RowCount() >= minIngestRowCount {
 		s.manager.lastBuildTime.Store(new(time.Now()))
 	}
-	return s.appendDraft(ctx, func(ctx context.Context) (*draft, error) {
-		return s.buildDraft(ctx, builder, offsets, stamp, arrival, s.predictLifetime(), s.newBuildPacer())
+	return s.appendPendingFile(ctx, func(ctx context.Context) (*pendingFile, error) {
+		return s.buildPendingFile(ctx, builder, offsets, stamp, arrival, s.predictLifetime(), s.newBuildPacer())
 	})
 }
 
@@ -113,14 +108,16 @@ func (s *Store) predictLifetime() segment.Lifetime {
 
 // Receive appends the segment that Send wrote to r, durably on return. It must
 // start at Through, else the error is status.OutOfRange. If its stamp is below the
-// floor, the error is status.Unavailable and no byte is written. Close waits for
+// minimum watermark, the error is status.Unavailable and no byte is written. Close waits for
 // Receive, so a read of r must not block for ever.
 func (s *Store) Receive(ctx context.Context, r io.Reader) error {
-	return s.appendDraft(ctx, func(ctx context.Context) (*draft, error) { return s.receiveDraft(ctx, r, s.checkAppend, nil) })
+	return s.appendPendingFile(ctx, func(ctx context.Context) (*pendingFile, error) {
+		return s.pending.receiveFile(ctx, r, s.checkAppend, nil)
+	})
 }
 
-// appendDraft appends the result of write to the chain.
-func (s *Store) appendDraft(ctx context.Context, write func(context.Context) (*draft, error)) error {
+// appendPendingFile appends the result of write to the chain.
+func (s *Store) appendPendingFile(ctx context.Context, write func(context.Context) (*pendingFile, error)) error {
 	ctx, end, err := s.beginOperation(ctx)
 	if err != nil {
 		return err
@@ -130,8 +127,8 @@ func (s *Store) appendDraft(ctx context.Context, write func(context.Context) (*d
 	if err != nil {
 		return err
 	}
-	defer s.finishDraft(d)
-	return s.commitDrafts(ctx, []*draft{d}, func() bool { return s.through == d.file.Header().Offsets.After })
+	defer s.pending.finishFile(d)
+	return s.commitFiles(ctx, []*pendingFile{d}, func() bool { return s.through == d.file.Header().Offsets.After })
 }
 
 func (s *Store) checkAppend(offsets Range) error {

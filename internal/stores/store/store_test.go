@@ -177,7 +177,7 @@ func TestScrubWritesAtMost128KBForALightRiderAndNothingOtherwise(t *testing.T) {
 	})
 }
 
-func TestReceiveRefusesAStampBelowTheFloorBeforeWriting(t *testing.T) {
+func TestReceiveRefusesAStampBelowTheMinWatermarkBeforeWriting(t *testing.T) {
 	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
 		sender := openStore(t, vfs.NewMem(), f.ledger, Config{}, Options{})
 		f.rows = appendSegments(t, sender, f.source, 1, 5)
@@ -334,7 +334,7 @@ func TestDamageIsReportedBlocksErasureAndIsRepaired(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
-				// The donor has other segment boundaries: (0, 6] and (6, 12].
+				// The source has other segment boundaries: (0, 6] and (6, 12].
 				f.append(2, 6)
 				fs := vfs.NewCrashableMem()
 				damaged := openStore(t, fs, f.ledger, Config{}, Options{})

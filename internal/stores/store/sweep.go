@@ -41,7 +41,7 @@ type sweepProgress struct {
 
 // CountSweepSteps returns a number that rises while a sweep advances on the files that hold
 // back SetStatus.Scrubbed, which a long sweep raises only at its end.
-func (s *Set) CountSweepSteps() uint64 { return s.sweeps.stepCount.Load() }
+func (s *Set) CountSweepSteps() uint64 { return s.scrubber.sweeps.stepCount.Load() }
 
 // needsSweep reports whether view has tombstones that the class is not scrubbed against.
 // A file that is indexed under rules which view lacks waits for them. A corrupt file
@@ -51,9 +51,9 @@ func (c stampClass) needsSweep(view *tombstone.View) bool {
 }
 
 // findSweptSequenceLocked returns the lowest sequence among view and the segments of chains that need a sweep.
-func (s *Set) findSweptSequenceLocked(view *tombstone.View) uint64 {
+func (s *scrubber) findSweptSequenceLocked(view *tombstone.View) uint64 {
 	sequence := view.Stamp().Sequence
-	for class := range s.classes {
+	for class := range s.set.classes {
 		if !class.isRetired && class.needsSweep(view) {
 			sequence = min(sequence, class.stamp.Sequence)
 		}
@@ -62,18 +62,18 @@ func (s *Set) findSweptSequenceLocked(view *tombstone.View) uint64 {
 }
 
 // runSweep scrubs every file against the oldest ledger entries that one of them lacks.
-func (s *Set) runSweep(ctx context.Context) (time.Duration, error) {
+func (s *scrubber) runSweep(ctx context.Context) (time.Duration, error) {
 	progress, start := &s.sweeps, time.Now()
 	isPaused := start.Before(progress.nextTime)
 	if !isPaused {
-		progress.view = s.manager.tombstones.View()
+		progress.view = s.set.manager.tombstones.View()
 	}
 	weight := min(max(progress.weight, minSweepWeight), maxListedTombstoneCount)
 	var entries []*entry
-	s.mutex.Lock()
+	s.set.mutex.Lock()
 	swept := s.findSweptSequenceLocked(progress.view)
-	view := limitSweep(progress.view, swept, weight).LimitLinks(swept, s.manager.fingerprints.maxCount)
-	for class, members := range s.classes {
+	view := limitSweep(progress.view, swept, weight).LimitLinks(swept, s.set.manager.fingerprints.maxCount)
+	for class, members := range s.set.classes {
 		if !class.needsSweep(view) {
 			continue
 		}
@@ -85,10 +85,10 @@ func (s *Set) runSweep(ctx context.Context) (time.Duration, error) {
 		}
 	}
 	pinLocked(entries)
-	s.mutex.Unlock()
+	s.set.mutex.Unlock()
 	err := s.sweep(ctx, entries, view)
-	s.unpin(entries)
-	delay, locatorErr := s.scrubRemovedMembers(ctx, view)
+	s.set.unpin(entries)
+	delay, locatorErr := s.set.locator.scrubRemovedMembers(ctx, view)
 	err = errors.Join(err, locatorErr)
 	elapsed := time.Since(start)
 	switch {
@@ -101,7 +101,7 @@ func (s *Set) runSweep(ctx context.Context) (time.Duration, error) {
 		progress.nextTime = time.Now().Add(min(sweepPauseFactor*elapsed, maxSweepPause))
 	}
 	progress.weight = 0
-	if view.Stamp() != s.manager.tombstones.View().Stamp() {
+	if view.Stamp() != s.set.manager.tombstones.View().Stamp() {
 		delay = min(delay, time.Until(progress.nextTime))
 	}
 	return delay, nil
@@ -122,17 +122,17 @@ func limitSweep(view *tombstone.View, sequence uint64, weight int) *tombstone.Vi
 }
 
 // scrubEntry scrubs the pinned entry e to at least the sequence of minimum.
-func (s *Set) scrubEntry(ctx context.Context, e *entry, minimum watermark.Stamp) (watermark.Stamp, error) {
-	ctx, end, err := s.beginOperation(ctx)
+func (s *scrubber) scrubEntry(ctx context.Context, e *entry, minimum watermark.Stamp) (watermark.Stamp, error) {
+	ctx, end, err := s.set.beginOperation(ctx)
 	if err != nil {
 		return watermark.Stamp{}, err
 	}
 	defer end()
-	view, err := s.waitForStamp(ctx, minimum)
+	view, err := s.set.waitForStamp(ctx, minimum)
 	if err == nil {
 		err = s.sweep(ctx, []*entry{e}, limitSweep(view, minimum.Sequence, minSweepWeight))
 	}
-	stamp, _ := s.getEntryState(e)
+	stamp, _ := s.set.getEntryState(e)
 	if err == nil && !stamp.Covers(minimum) {
 		err = status.Errorf(status.Unavailable, "segment (%d, %d] cannot be scrubbed to sequence %d", e.offsets.After, e.offsets.Through, minimum.Sequence)
 	}
@@ -143,12 +143,12 @@ func (s *Set) scrubEntry(ctx context.Context, e *entry, minimum watermark.Stamp)
 // by the locator and their indexes, and raises the Sequence of each stamp when its file is done.
 // It writes nothing for a file without such a row.
 //
-// It releases scrubLock after each redo batch, so sweeps of one file can interleave. That
+// It releases scrubber.lock after each redo batch, so sweeps of one file can interleave. That
 // is safe: a patch is planned on the current content, and only a backfill adds candidate
 // pages, which it scrubs to a view that is at least as new.
-func (s *Set) sweep(ctx context.Context, entries []*entry, view *tombstone.View) error {
+func (s *scrubber) sweep(ctx context.Context, entries []*entry, view *tombstone.View) error {
 	if len(entries) > 0 {
-		defer s.manager.metrics.addBusyTime(operationScrub, time.Now())
+		defer s.set.manager.metrics.addBusyTime(operationScrub, time.Now())
 	}
 	scrubs, unaffected, err := s.listScrubs(entries, view)
 	if err != nil {
@@ -156,19 +156,19 @@ func (s *Set) sweep(ctx context.Context, entries []*entry, view *tombstone.View)
 	}
 	run := scrubRun{pending: scrubs, pacedUntil: time.Now().Add(maxPacedSweepTime)}
 	// A pending redo batch is retried even if there is nothing else to do.
-	err = s.withScrubLock(ctx, func() error {
+	err = s.withLock(ctx, func() error {
 		s.raiseStamps(unaffected)
 		return nil
 	})
 	for err == nil && len(run.pending) > 0 {
-		if err = s.scrubLock.Acquire(ctx, 1); err != nil {
+		if err = s.lock.Acquire(ctx, 1); err != nil {
 			break
 		}
 		// The scrubs are sorted by their stamps.
-		oldest, _ := s.getEntryState(run.pending[0].entry)
+		oldest, _ := s.set.getEntryState(run.pending[0].entry)
 		err = s.applyNextPatches(ctx, &run)
-		s.scrubLock.Release(1)
-		if current := s.Status(); cmp.Or(err, run.firstErr, current.Err) == nil && oldest.Sequence <= current.Scrubbed.Sequence {
+		s.lock.Release(1)
+		if current := s.set.Status(); cmp.Or(err, run.firstErr, current.Err) == nil && oldest.Sequence <= current.Scrubbed.Sequence {
 			s.sweeps.stepCount.Add(1)
 		}
 	}
@@ -177,23 +177,23 @@ func (s *Set) sweep(ctx context.Context, entries []*entry, view *tombstone.View)
 
 // listScrubs returns a scrub for each of entries that needs a sweep to view. Those in
 // unaffected are known to have no candidate, so their files need not be read.
-func (s *Set) listScrubs(entries []*entry, view *tombstone.View) (scrubs, unaffected []*fileScrub, err error) {
+func (s *scrubber) listScrubs(entries []*entry, view *tombstone.View) (scrubs, unaffected []*fileScrub, err error) {
 	bySequence := map[uint64][]*entry{}
-	s.mutex.Lock()
+	s.set.mutex.Lock()
 	for _, e := range entries {
 		if e.needsSweep(view) {
 			bySequence[e.stamp.Sequence] = append(bySequence[e.stamp.Sequence], e)
 		}
 	}
-	s.mutex.Unlock()
-	filter := predicateFilter{set: s, results: map[listLookup]map[int][]uint64{}}
+	s.set.mutex.Unlock()
+	filter := predicateFilter{set: s.set, results: map[listLookup]map[int][]uint64{}}
 	for _, sequence := range slices.Sorted(maps.Keys(bySequence)) {
-		scope, err := s.manager.newErasureScope(view, sequence)
+		scope, err := s.set.manager.newErasureScope(view, sequence)
 		if err != nil {
 			return nil, nil, err
 		}
 		for _, e := range bySequence[sequence] {
-			erased := s.trackRemovals(s.limitView(view.LimitToStoredRecords(sequence), e.offsets), filter.narrowPredicate(e, scope.getEntryPredicate(e)), e.chain.findAttempt(e.offsets))
+			erased := s.set.removals.trackRemovals(s.set.limitView(view.LimitToStoredRecords(sequence), e.offsets), filter.narrowPredicate(e, scope.getEntryPredicate(e)), e.chain.findAttempt(e.offsets))
 			f := &fileScrub{entry: e, erased: erased, stamp: watermark.Stamp{Sequence: view.Stamp().Sequence}}
 			if f.erased == nil {
 				unaffected = append(unaffected, f)

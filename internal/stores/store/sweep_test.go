@@ -27,7 +27,7 @@ func TestBurstOfErasuresCompletesInOrderAndBlocksNoCopy(t *testing.T) {
 			return nil
 		})
 		const erasureCount = 6 * minSweepWeight
-		require.NoError(t, f.scrubLock.Acquire(t.Context(), 1))
+		require.NoError(t, f.scrubber.lock.Acquire(t.Context(), 1))
 		for index := range erasureCount {
 			if index%32 == 0 {
 				f.eraseStoredRider()
@@ -35,7 +35,7 @@ func TestBurstOfErasuresCompletesInOrderAndBlocksNoCopy(t *testing.T) {
 				f.ledger.erase(f.ledger.digestSubject("user.id", fmt.Sprint("absent-", index)))
 			}
 		}
-		f.scrubLock.Release(1)
+		f.scrubber.lock.Release(1)
 		time.Sleep(2*targetSweepTime + maxSweepPause + time.Second)
 		stream, err := openStream(f.Store, Range{Through: math.MaxUint64}, f.ledger.set.View().Stamp())
 		require.NoError(t, errors.Join(err, stream.Close()))

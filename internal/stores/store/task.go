@@ -35,13 +35,20 @@ const (
 	never = 24 * time.Hour
 )
 
+// taskRunner runs the background tasks of a Set, and retries one that fails.
+type taskRunner struct {
+	set *Set
+	// errors holds the error of the last attempt of each task. Set.mutex guards it.
+	errors [taskCount]error
+}
+
 // startErrorExpiry clears the error of t after errorExpiry, because a retry can run or
 // wait for minutes. It changes nothing after stop has returned.
-func (s *Set) startErrorExpiry(t task) (stop func()) {
+func (r *taskRunner) startErrorExpiry(t task) (stop func()) {
 	cleared := make(chan struct{})
 	timer := time.AfterFunc(errorExpiry, func() {
 		defer close(cleared)
-		s.update(func() { s.taskErrors[t] = nil })
+		r.set.update(func() { r.errors[t] = nil })
 	})
 	return func() {
 		if !timer.Stop() {
@@ -55,10 +62,10 @@ type taskStep func(ctx context.Context) (time.Duration, error)
 
 // startTasks starts the tasks of every set and those of extra. It closes the set if it fails.
 func (s *Set) startTasks(extra map[task]taskStep) error {
-	steps := map[task]taskStep{taskScrub: s.runSweep, taskBackfill: s.runBackfill, taskMaintain: s.runMaintenance, taskVerify: s.runVerification}
-	steps[taskLocateSubjects] = func(ctx context.Context) (time.Duration, error) { return s.runLocator(ctx, locator.Subjects) }
-	steps[taskLocateTraces] = func(ctx context.Context) (time.Duration, error) { return s.runLocator(ctx, locator.Traces) }
-	steps[taskLocateLinks] = func(ctx context.Context) (time.Duration, error) { return s.runLocator(ctx, locator.Links) }
+	steps := map[task]taskStep{taskScrub: s.scrubber.runSweep, taskBackfill: s.backfiller.runBackfill, taskMaintain: s.runMaintenance, taskVerify: s.verifier.runVerification}
+	steps[taskLocateSubjects] = func(ctx context.Context) (time.Duration, error) { return s.locator.maintainRuns(ctx, locator.Subjects) }
+	steps[taskLocateTraces] = func(ctx context.Context) (time.Duration, error) { return s.locator.maintainRuns(ctx, locator.Traces) }
+	steps[taskLocateLinks] = func(ctx context.Context) (time.Duration, error) { return s.locator.maintainRuns(ctx, locator.Links) }
 	steps[taskCommitLinks] = s.derivedLinks.CommitOldest
 	maps.Copy(steps, extra)
 	s.manager.mutex.Lock()
@@ -66,7 +73,7 @@ func (s *Set) startTasks(extra map[task]taskStep) error {
 	if isOpen {
 		s.manager.sets[s] = struct{}{}
 		for t, step := range steps {
-			s.operations.Go(func() { s.runTask(t, step) })
+			s.operations.Go(func() { s.tasks.runTask(t, step) })
 		}
 	}
 	s.manager.mutex.Unlock()
@@ -77,27 +84,27 @@ func (s *Set) startTasks(extra map[task]taskStep) error {
 }
 
 // runTask calls step until the set closes.
-func (s *Set) runTask(t task, step taskStep) {
+func (r *taskRunner) runTask(t task, step taskStep) {
 	timer := time.NewTimer(never)
 	defer timer.Stop()
 	hasFailed := false
 	for {
-		wakeup, tombstonesChanged := s.wakeup.Changed(), s.manager.tombstones.Changed()
+		wakeup, tombstonesChanged := r.set.wakeup.Changed(), r.set.manager.tombstones.Changed()
 		stopExpiry := func() {}
 		if hasFailed {
-			stopExpiry = s.startErrorExpiry(t)
+			stopExpiry = r.startErrorExpiry(t)
 		}
-		delay, err := step(s.ctx)
+		delay, err := step(r.set.ctx)
 		stopExpiry()
-		if s.ctx.Err() != nil {
+		if r.set.ctx.Err() != nil {
 			return
 		}
 		if err != nil || hasFailed {
-			s.update(func() { s.taskErrors[t] = err })
+			r.set.update(func() { r.errors[t] = err })
 		}
 		if err != nil {
 			if !hasFailed {
-				s.env.Logger.Warn("store task failed and will be retried", "directory", s.directory.Path, "error", err)
+				r.set.env.Logger.Warn("store task failed and will be retried", "directory", r.set.directory.Path, "error", err)
 			}
 			delay, wakeup, tombstonesChanged = retryDelay, nil, nil
 		}
@@ -107,7 +114,7 @@ func (s *Set) runTask(t task, step taskStep) {
 		case <-wakeup:
 		case <-tombstonesChanged:
 		case <-timer.C:
-		case <-s.ctx.Done():
+		case <-r.set.ctx.Done():
 			return
 		}
 	}

@@ -18,8 +18,8 @@ import (
 // a segment first. The receiver always verifies, but only the sender can repair.
 const sendVerifyInterval = 10 * time.Second
 
-// maxFloorHold is how long a donor that sends nothing can delay the erasures of its receiver.
-const maxFloorHold = 5 * time.Second
+// maxWatermarkHold is how long a source that sends nothing can delay the erasures of its receiver.
+const maxWatermarkHold = 5 * time.Second
 
 // sendEntry writes to w the offsets of the pinned entry e as one segment that is scrubbed to at least minimum.
 func (c *Chain) sendEntry(ctx context.Context, w io.Writer, e *entry, offsets Range, minimum watermark.Stamp) (err error) {
@@ -32,15 +32,15 @@ func (c *Chain) sendEntry(ctx context.Context, w io.Writer, e *entry, offsets Ra
 		return c.sendReindexed(ctx, w, e, offsets, minimum.Max(watermark.Stamp{Rules: stamp.Rules}))
 	}
 	if stamp.Sequence < minimum.Sequence {
-		if stamp, err = s.scrubEntry(ctx, e, minimum.Max(stamp)); err != nil {
+		if stamp, err = s.scrubber.scrubEntry(ctx, e, minimum.Max(stamp)); err != nil {
 			return err
 		}
 	}
 	if time.Since(verifiedAt) >= sendVerifyInterval {
-		if err := s.verifyEntry(e, func(int) error { return ctx.Err() }); err != nil {
+		if err := s.verifier.verifyEntry(e, func(int) error { return ctx.Err() }); err != nil {
 			return err
 		}
-		// The floor of the receiver may have risen meanwhile.
+		// The minimum watermark of the receiver may have risen meanwhile.
 		stamp, _ = s.getEntryState(e)
 	}
 	return s.checkReadError(e, e.file.Send(w, stamp, func() uint64 {
@@ -105,30 +105,30 @@ func expectOffsets(expected Range) func(Range) error {
 	}
 }
 
-// fetchDraft is receiveDraft for the stream that open returns. It keeps the floor at what it
-// has asked for until the stream starts, for at most maxFloorHold. abandon, unless nil, is
-// called if the draft holds an erasure back for Config.MaxMergeDelay.
-func (s *Set) fetchDraft(ctx context.Context, offsets Range, open OpenStream, abandon func(), checkOffsets func(Range) error) (*draft, error) {
-	minimum, release := s.HoldStamp(s.Status().IntactScrubbed.Min(s.manager.tombstones.View().Stamp()))
+// fetchFile is pendingFileSet.receiveFile for the stream that open returns. It keeps the minimum watermark at what it
+// has asked for until the stream starts, for at most maxWatermarkHold. abandon, unless nil, is
+// called if the pending file holds an erasure back for Config.MaxMergeDelay.
+func (p *pendingFileSet) fetchFile(ctx context.Context, offsets Range, open OpenStream, abandon func(), checkOffsets func(Range) error) (*pendingFile, error) {
+	minimum, release := p.set.HoldStamp(p.set.Status().IntactScrubbed.Min(p.set.manager.tombstones.View().Stamp()))
 	defer release()
-	defer time.AfterFunc(maxFloorHold, release).Stop()
+	defer time.AfterFunc(maxWatermarkHold, release).Stop()
 	stream, err := open(ctx, offsets, minimum)
 	if err != nil {
 		return nil, err
 	}
 	defer stream.Close() // The content is verified, whatever the end of the stream says.
-	return s.receiveDraft(ctx, stream, checkOffsets, func(d *draft) {
+	return p.receiveFile(ctx, stream, checkOffsets, func(d *pendingFile) {
 		release()
-		s.update(func() {
+		p.set.update(func() {
 			d.abandon = abandon
-			s.watchDraftsLocked()
+			p.watchFilesLocked()
 		})
 	})
 }
 
-// receiveDraft writes one transfer stream to a draft and verifies it. onAdmission, unless
+// receiveFile writes one transfer stream to a pending file and verifies it. onAdmission, unless
 // nil, is called before the first write.
-func (s *Set) receiveDraft(ctx context.Context, r io.Reader, checkOffsets func(Range) error, onAdmission func(*draft)) (*draft, error) {
+func (p *pendingFileSet) receiveFile(ctx context.Context, r io.Reader, checkOffsets func(Range) error, onAdmission func(*pendingFile)) (*pendingFile, error) {
 	r = contextReader{ctx, r}
 	metadata, err := segment.ReadTransferMetadata(r)
 	if err == nil {
@@ -137,18 +137,18 @@ func (s *Set) receiveDraft(ctx context.Context, r io.Reader, checkOffsets func(R
 	if err != nil {
 		return nil, err
 	}
-	d := s.admitDraft(metadata.Stamp)
+	d := p.admitFile(metadata.Stamp)
 	if d == nil {
-		return nil, status.Errorf(status.Unavailable, "segment stamp %v is below the floor %v", metadata.Stamp, s.Floor())
+		return nil, status.Errorf(status.Unavailable, "segment stamp %v is below the minimum watermark %v", metadata.Stamp, p.set.Floor())
 	}
 	if onAdmission != nil {
 		onAdmission(d)
 	}
-	err = s.writeDraft(d, operationReceive, func(output *draftOutput) error {
+	err = p.writeFile(d, operationReceive, func(output *pendingOutput) error {
 		return segment.ReceiveContent(r, output, func(sequence uint64) error {
-			err := s.directory.SyncTemporaryFile(output.file)
+			err := p.set.directory.SyncTemporaryFile(output.file)
 			if err == nil {
-				s.advanceDraft(d, sequence)
+				p.advanceFile(d, sequence)
 			}
 			return err
 		})
@@ -160,7 +160,7 @@ func (s *Set) receiveDraft(ctx context.Context, r io.Reader, checkOffsets func(R
 		err = d.file.Verify(nil)
 	}
 	if err != nil {
-		s.finishDraft(d)
+		p.finishFile(d)
 		return nil, fmt.Errorf("receive segment (%d, %d]: %w", metadata.Offsets.After, metadata.Offsets.Through, err)
 	}
 	return d, nil

@@ -23,17 +23,17 @@ func (s *Store) TruncateAfter(ctx context.Context, offset uint64) error {
 	s.mutex.Lock()
 	kept := s.findKeptPrefixLocked(offset)
 	s.mutex.Unlock()
-	var drafts []*draft
+	var pendingFiles []*pendingFile
 	if kept.After < kept.Through {
 		d, err := s.copyPrefix(ctx, kept)
 		if err != nil {
 			return err
 		}
-		defer s.finishDraft(d)
-		drafts = append(drafts, d)
+		defer s.pending.finishFile(d)
+		pendingFiles = append(pendingFiles, d)
 	}
 	isCurrentLocked := func() bool { return offset >= s.start && s.findKeptPrefixLocked(offset) == kept }
-	if err := s.publishDrafts(ctx, s.Chain, drafts, isCurrentLocked, func(prefix ...*entry) {
+	if err := s.committer.publishFiles(ctx, s.Chain, pendingFiles, isCurrentLocked, func(prefix ...*entry) {
 		index := s.findEntryLocked(offset)
 		for _, e := range s.entries[index:] {
 			s.retireLocked(e)
@@ -47,7 +47,7 @@ func (s *Store) TruncateAfter(ctx context.Context, offset uint64) error {
 		return err
 	}
 	// A restart would take a file that a reader still pins for a part of the chain.
-	for err = s.collectGarbage(); err == nil && s.hasRetiredAfter(offset); err = s.collectGarbage() {
+	for err = s.collector.collectGarbage(); err == nil && s.hasRetiredAfter(offset); err = s.collector.collectGarbage() {
 		if err := platform.Sleep(ctx, retryDelay); err != nil {
 			return err
 		}
@@ -64,11 +64,11 @@ func (s *Store) findKeptPrefixLocked(offset uint64) Range {
 	return kept
 }
 
-// copyPrefix writes offsets, which are within one segment, to a draft.
-func (s *Store) copyPrefix(ctx context.Context, offsets Range) (*draft, error) {
+// copyPrefix writes offsets, which are within one segment, to a pending file.
+func (s *Store) copyPrefix(ctx context.Context, offsets Range) (*pendingFile, error) {
 	var sender sync.WaitGroup
 	defer sender.Wait()
-	return s.fetchDraft(ctx, offsets, func(ctx context.Context, offsets Range, minimum watermark.Stamp) (io.ReadCloser, error) {
+	return s.pending.fetchFile(ctx, offsets, func(ctx context.Context, offsets Range, minimum watermark.Stamp) (io.ReadCloser, error) {
 		reader, writer := io.Pipe()
 		sender.Go(func() { writer.CloseWithError(s.Send(ctx, writer, offsets, minimum)) })
 		return reader, nil

@@ -26,8 +26,11 @@ const (
 	minVerifyPause = 100 * time.Millisecond
 )
 
-// verificationProgress belongs to the verification task.
-type verificationProgress struct {
+// verifier checks the checksums of the segments of a Set in the background.
+type verifier struct {
+	set *Set
+
+	// The verification task owns the next three fields.
 	// A segment that was last verified before openedAt is due.
 	openedAt, savedAt time.Time
 	// nextReadTime is when the bytes that were read so far are within the rate.
@@ -49,27 +52,26 @@ type verificationRecord struct {
 }
 
 // runVerification verifies the segment whose last verification is the oldest, if it is due.
-func (s *Set) runVerification(ctx context.Context) (time.Duration, error) {
-	progress := &s.verification
+func (v *verifier) runVerification(ctx context.Context) (time.Duration, error) {
 	var oldest *entry
 	delay := never
-	s.mutex.Lock()
-	if front := progress.queue.Front(); front != nil {
+	v.set.mutex.Lock()
+	if front := v.queue.Front(); front != nil {
 		oldest = front.Value.(*entry)
 	}
-	isUnsaved, saveInterval := progress.isUnsaved, verificationSaveInterval*time.Duration(1+len(s.segments)/1000)
-	if oldest != nil && oldest.verifiedAt.Before(progress.openedAt) {
+	isUnsaved, saveInterval := v.isUnsaved, verificationSaveInterval*time.Duration(1+len(v.set.segments)/1000)
+	if oldest != nil && oldest.verifiedAt.Before(v.openedAt) {
 		delay = 0
 	} else if oldest != nil {
-		delay = s.manager.config.VerifyInterval - time.Since(oldest.verifiedAt)
+		delay = v.set.manager.config.VerifyInterval - time.Since(oldest.verifiedAt)
 	}
-	s.mutex.Unlock()
+	v.set.mutex.Unlock()
 
 	if isUnsaved {
-		remaining := saveInterval - time.Since(progress.savedAt)
+		remaining := saveInterval - time.Since(v.savedAt)
 		if remaining <= 0 {
-			progress.savedAt = time.Now()
-			s.saveVerification()
+			v.savedAt = time.Now()
+			v.saveVerification()
 			return 0, nil
 		}
 		delay = min(delay, remaining)
@@ -78,7 +80,7 @@ func (s *Set) runVerification(ctx context.Context) (time.Duration, error) {
 		return delay, nil
 	}
 	// The segment is not pinned: its removal ends the verification.
-	err := s.verifyEntry(oldest, func(readBytes int) error { return s.paceVerification(ctx, readBytes) })
+	err := v.verifyEntry(oldest, func(readBytes int) error { return v.paceVerification(ctx, readBytes) })
 	if errors.Is(err, segment.ErrCorrupt) || errors.Is(err, os.ErrClosed) {
 		return 0, nil
 	}
@@ -87,62 +89,61 @@ func (s *Set) runVerification(ctx context.Context) (time.Duration, error) {
 
 // paceVerification waits until readBytes are within the rate of the set: its share of
 // Config.VerifyBytesPerSecond, or what it needs for a pass in maxPassDuration.
-func (s *Set) paceVerification(ctx context.Context, readBytes int) error {
-	s.manager.metrics.verifiedBytes.Add(float64(readBytes))
-	share := float64(s.manager.config.VerifyBytesPerSecond) / float64(max(len(s.manager.listSets()), 1))
-	bytesPerSecond := max(share, float64(s.Status().StoredBytes)/maxPassDuration.Seconds())
-	progress := &s.verification
-	if earliest := time.Now().Add(-time.Second); progress.nextReadTime.Before(earliest) {
-		progress.nextReadTime = earliest
+func (v *verifier) paceVerification(ctx context.Context, readBytes int) error {
+	v.set.manager.metrics.verifiedBytes.Add(float64(readBytes))
+	share := float64(v.set.manager.config.VerifyBytesPerSecond) / float64(max(len(v.set.manager.listSets()), 1))
+	bytesPerSecond := max(share, float64(v.set.Status().StoredBytes)/maxPassDuration.Seconds())
+	if earliest := time.Now().Add(-time.Second); v.nextReadTime.Before(earliest) {
+		v.nextReadTime = earliest
 	}
-	progress.nextReadTime = progress.nextReadTime.Add(time.Duration(float64(readBytes) / bytesPerSecond * float64(time.Second)))
-	if pause := time.Until(progress.nextReadTime); pause >= minVerifyPause {
+	v.nextReadTime = v.nextReadTime.Add(time.Duration(float64(readBytes) / bytesPerSecond * float64(time.Second)))
+	if pause := time.Until(v.nextReadTime); pause >= minVerifyPause {
 		return platform.Sleep(ctx, pause)
 	}
 	return ctx.Err()
 }
 
-func (s *Set) verifyEntry(e *entry, pace func(readBytes int) error) error {
+func (v *verifier) verifyEntry(e *entry, pace func(readBytes int) error) error {
 	if err := e.file.Verify(pace); err != nil {
-		return s.checkReadError(e, err)
+		return v.set.checkReadError(e, err)
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	e.verifiedAt, s.verification.isUnsaved = time.Now(), true
-	s.verification.queue.MoveToBack(e.queued)
+	v.set.mutex.Lock()
+	defer v.set.mutex.Unlock()
+	e.verifiedAt, v.isUnsaved = time.Now(), true
+	v.queue.MoveToBack(e.queued)
 	return nil
 }
 
 // getVerificationAge returns the longest time since the verification of an intact segment.
-func (s *Set) getVerificationAge() (age time.Duration) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if front := s.verification.queue.Front(); front != nil {
+func (v *verifier) getVerificationAge() (age time.Duration) {
+	v.set.mutex.Lock()
+	defer v.set.mutex.Unlock()
+	if front := v.queue.Front(); front != nil {
 		age = time.Since(front.Value.(*entry).verifiedAt)
 	}
 	return age
 }
 
 // saveVerification writes the verification file. An error, such as a full disk, only delays that.
-func (s *Set) saveVerification() {
-	s.mutex.Lock()
-	records := make([]verificationRecord, 0, len(s.segments))
-	for _, e := range s.segments {
+func (v *verifier) saveVerification() {
+	v.set.mutex.Lock()
+	records := make([]verificationRecord, 0, len(v.set.segments))
+	for _, e := range v.set.segments {
 		records = append(records, verificationRecord{ID: e.id, Age: time.Since(e.verifiedAt), IsCorrupt: e.isCorrupt})
 	}
-	s.verification.isUnsaved = false
-	s.mutex.Unlock()
-	payload, err := binary.Append(binary.LittleEndian.AppendUint64(nil, uint64(s.env.Now().UnixNano())), binary.LittleEndian, records)
-	if err != nil || s.directory.WriteFile(verificationFileName, storedir.SealPayload(verificationMagic, payload)) != nil {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.verification.isUnsaved = true
+	v.isUnsaved = false
+	v.set.mutex.Unlock()
+	payload, err := binary.Append(binary.LittleEndian.AppendUint64(nil, uint64(v.set.env.Now().UnixNano())), binary.LittleEndian, records)
+	if err != nil || v.set.directory.WriteFile(verificationFileName, storedir.SealPayload(verificationMagic, payload)) != nil {
+		v.set.mutex.Lock()
+		defer v.set.mutex.Unlock()
+		v.isUnsaved = true
 	}
 }
 
 // readVerification returns no records if the file is missing or unreadable.
-func (s *Set) readVerification() (records []verificationRecord, savedAt time.Time) {
-	payload, err := platform.ReadFile(s.env.FS, s.directory.JoinPath(verificationFileName))
+func (v *verifier) readVerification() (records []verificationRecord, savedAt time.Time) {
+	payload, err := platform.ReadFile(v.set.env.FS, v.set.directory.JoinPath(verificationFileName))
 	if err == nil {
 		payload, err = storedir.UnsealPayload(verificationMagic, payload)
 	}
@@ -156,16 +157,16 @@ func (s *Set) readVerification() (records []verificationRecord, savedAt time.Tim
 
 // loadVerification sorts entries into the order of the pass that a restart has interrupted, and
 // restores the damage that it had found. A segment without a record counts as just due.
-func (s *Set) loadVerification(entries []*entry) {
+func (v *verifier) loadVerification(entries []*entry) {
 	now := time.Now()
-	s.verification.openedAt = now
+	v.openedAt = now
 	byID := map[SegmentID]*entry{}
 	for _, e := range entries {
-		byID[e.id], e.verifiedAt = e, now.Add(-s.manager.config.VerifyInterval)
+		byID[e.id], e.verifiedAt = e, now.Add(-v.set.manager.config.VerifyInterval)
 	}
-	records, savedAt := s.readVerification()
+	records, savedAt := v.readVerification()
 	// The lower bound makes each segment due, and makes Send verify it, whatever the wall clock says.
-	downtime := max(s.env.Now().Sub(savedAt), sendVerifyInterval)
+	downtime := max(v.set.env.Now().Sub(savedAt), sendVerifyInterval)
 	for _, stored := range records {
 		e := byID[stored.ID]
 		if e == nil {
@@ -174,7 +175,7 @@ func (s *Set) loadVerification(entries []*entry) {
 		e.verifiedAt = now.Add(-stored.Age).Add(-downtime)
 		if stored.IsCorrupt && !e.isCorrupt {
 			e.isCorrupt = true
-			s.reportCorruption(e, fmt.Errorf("%w: it was found damaged before the restart", segment.ErrCorrupt))
+			v.set.reportCorruption(e, fmt.Errorf("%w: it was found damaged before the restart", segment.ErrCorrupt))
 		}
 	}
 	slices.SortFunc(entries, func(a, b *entry) int {

@@ -6,7 +6,7 @@ import (
 	"github.com/torvik/tombline/internal/base/watermark"
 )
 
-// Acknowledge atomically raises the floor to the minimum of limit, SetStatus.Scrubbed and the
+// Acknowledge atomically raises the minimum watermark to the minimum of limit, SetStatus.Scrubbed and the
 // stamp of the tombstone set. It returns that stamp, or a lower one until the stored stamps
 // cover its link entries: those expire, so a restart could not apply them again. Derived links hold it back too.
 func (s *Set) Acknowledge(limit watermark.Stamp) watermark.Stamp {
@@ -14,10 +14,10 @@ func (s *Set) Acknowledge(limit watermark.Stamp) watermark.Stamp {
 	defer s.mutex.Unlock()
 	view := s.manager.tombstones.View()
 	acknowledged := limit.Min(s.status.Scrubbed).Min(view.Stamp())
-	s.floor = s.floor.Max(acknowledged)
+	s.minWatermark = s.minWatermark.Max(acknowledged)
 	acknowledged = s.derivedLinks.LimitWatermark(acknowledged)
-	if s.hasUnstoredLinksLocked(view.Truncate(acknowledged.Sequence)) {
-		acknowledged.Sequence = min(acknowledged.Sequence, max(s.storedSequence, s.acknowledgedSequence))
+	if s.committer.hasUnstoredLinksLocked(view.Truncate(acknowledged.Sequence)) {
+		acknowledged.Sequence = min(acknowledged.Sequence, max(s.committer.storedSequence, s.acknowledgedSequence))
 	}
 	s.acknowledgedSequence = max(s.acknowledgedSequence, acknowledged.Sequence)
 	return acknowledged
@@ -27,17 +27,17 @@ func (s *Set) Acknowledge(limit watermark.Stamp) watermark.Stamp {
 func (s *Set) Floor() watermark.Stamp {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.floor
+	return s.minWatermark
 }
 
 // HoldStamp accounts for rows outside the files of the set, such as slices in memory. held
-// is the maximum of stamp and the floor, and those rows must cover it. Neither the watermark
-// nor the floor passes held until release is called. Further calls of release do nothing.
+// is the maximum of stamp and the minimum watermark, and those rows must cover it. Neither the watermark
+// nor the minimum watermark passes held until release is called. Further calls of release do nothing.
 func (s *Set) HoldStamp(stamp watermark.Stamp) (held watermark.Stamp, release func()) {
-	var d *draft
+	var d *pendingFile
 	s.update(func() {
-		held = stamp.Max(s.floor)
-		d = s.addDraftLocked(held)
+		held = stamp.Max(s.minWatermark)
+		d = s.pending.addFileLocked(held)
 	})
-	return held, sync.OnceFunc(func() { s.update(func() { delete(s.drafts, d) }) })
+	return held, sync.OnceFunc(func() { s.update(func() { delete(s.pending.files, d) }) })
 }

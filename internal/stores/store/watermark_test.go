@@ -11,9 +11,9 @@ import (
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
-// A store has a floor before its first acknowledgement: that of its registration,
+// A store has a minimum watermark before its first acknowledgement: that of its registration,
 // and whatever it may have acknowledged before a restart (I7).
-func TestOpenedStoreRefusesAStampBelowItsFloor(t *testing.T) {
+func TestOpenedStoreRefusesAStampBelowItsMinWatermark(t *testing.T) {
 	runWithStore(t, Config{}, Options{}, func(t *testing.T, sender *fixture) {
 		sender.append(1, 1)
 		advanced := newLedger(t)

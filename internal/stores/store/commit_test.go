@@ -72,10 +72,10 @@ func TestStampOfACopyIsStoredWithIt(t *testing.T) {
 		go func() { writer.CloseWithError(f.Send(t.Context(), writer, Range{Through: 1}, watermark.Stamp{})) }()
 		time.AfterFunc(time.Second/2, f.ledger.addLinkEntry)
 		// The maintenance task would store the stamp a moment after the commit.
-		require.NoError(t, receiver.garbageLock.Acquire(t.Context(), 1))
+		require.NoError(t, receiver.collector.lock.Acquire(t.Context(), 1))
 		require.NoError(t, receiver.Receive(t.Context(), slowReader{reader}))
 		crashed := disk.CrashClone(vfs.CrashCloneCfg{})
-		receiver.garbageLock.Release(1)
+		receiver.collector.lock.Release(1)
 		f.ledger.expireLinks()
 		reopened := openStore(t, crashed, f.ledger, Config{}, Options{})
 		waitForBackgroundWork()
