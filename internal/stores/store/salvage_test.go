@@ -135,7 +135,12 @@ func salvageSeparatelyMergedCopies(t *testing.T, kind byte) (lostRowCount int64)
 		}
 		first.restart()
 		second.restart()
-		lostRowCount = first.salvageFrom(true, second)
+		if lostRowCount = first.salvageFrom(false, second); lostRowCount > 0 {
+			if current := first.Status(); len(current.Corrupt) == 0 || current.Scrubbed.Covers(first.ledger.set.View().Stamp()) {
+				t.Fatalf("Status() = %+v after a refused loss, expected a corrupt range that blocks the erasures", current)
+			}
+			first.salvageFrom(true, second)
+		}
 		first.requireRepaired(rows)
 	})
 	return lostRowCount
@@ -147,13 +152,13 @@ func TestSeparatelyMergedCopiesWithErasedRowsRepairEachOther(t *testing.T) {
 	}
 }
 
-func TestSeparatelyMergedCopiesWithDamagedSummariesRepairEachOther(t *testing.T) {
+// Without its summary, nothing tells which rows a page had. A row that both copies have lost and one that the
+// other copy has erased then give the same counts, so only the operator can accept the result, which lacks no row.
+func TestSeparatelyMergedCopiesWithDamagedSummariesNeedAnAcceptedLoss(t *testing.T) {
 	const kindPageSummary = 2
-	var violation error
-	if salvageSeparatelyMergedCopies(t, kindPageSummary) != 0 {
-		violation = errors.New("the salvage needs consent, although it loses no row")
+	if lostRowCount := salvageSeparatelyMergedCopies(t, kindPageSummary); lostRowCount <= 0 || lostRowCount == segment.UnknownRowCount {
+		t.Errorf("Salvage() reports a possible loss of %d rows, expected a known, positive bound", lostRowCount)
 	}
-	require.ExpectFailure(t, "separately merged copies whose damaged page summaries have met erasures need recover", violation)
 }
 
 func TestSeparatelyMergedCopiesReportTheRowsThatBothHaveLost(t *testing.T) {
