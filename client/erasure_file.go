@@ -23,8 +23,8 @@ type ErasureFileRequest struct {
 	Content []byte `json:"content"`
 	// Columns maps the name of a column to a subject key, "reference" or "ignore".
 	Columns map[string]string `json:"columns,omitempty"`
-	// DefaultKey permits Content without a header: each line then has a value of
-	// this key, optionally followed by a tab and a reference.
+	// DefaultKey permits Content without a header: each line then has a value of this key, optionally
+	// followed by a tab and a reference. It is also the key of a column with a title such as "Rider ID".
 	DefaultKey string `json:"default_key,omitempty"`
 	// IgnoreOtherColumns skips the columns that are no subject key. It is off because one could hold an
 	// identifier that would stay unerased (journal/filing-checks.md). Set it after checking those columns.
@@ -71,6 +71,8 @@ type ErasureFileRow struct {
 	DuplicateOfLine int     `json:"duplicate_of_line,omitempty"`
 	MatchCount      *uint64 `json:"match_count,omitempty"`
 	Error           string  `json:"error,omitempty"`
+	// SamePersonAsLine is an earlier line that names the same person. Unless DuplicateOfLine is set, each has its own erasure.
+	SamePersonAsLine int `json:"same_person_as_line,omitempty"`
 	// LinkedCount is set with MatchCount. It counts the other records that the erasure would remove with their traces.
 	LinkedCount             *uint64 `json:"linked_count,omitempty"`
 	LinkedCountIsLowerBound bool    `json:"linked_count_is_lower_bound,omitempty"`
@@ -83,7 +85,7 @@ type ErasureFileRow struct {
 
 // The values of RelatedIdentifier.Sharing.
 const (
-	// SharingNone: a record ties the identifier to the person, and none to someone else.
+	// SharingNone: a record of a RiderService ties the identifier to the person, and none to someone else.
 	SharingNone = "none"
 	// SharingOthers: it occurs with someone else, or it is that of someone else.
 	SharingOthers = "others"
@@ -99,6 +101,9 @@ type RelatedIdentifier struct {
 	// OtherRecordCount counts its records that name no subject of the row. They stay unless they are linked.
 	OtherRecordCount uint64 `json:"other_record_count"`
 	Sharing          string `json:"sharing"`
+	// UndeclaredServices is set if Sharing is SharingUnknown only because no RiderService ties it to the person.
+	// It has up to 5 of the services that do.
+	UndeclaredServices []string `json:"undeclared_services,omitempty"`
 }
 
 // EraseFile files the rows that request selects. Repeating it files nothing twice.

@@ -182,6 +182,37 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Rules"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/rider-services:
+    get:
+      operationId: listRiderServices
+      tags: [Erasures]
+      summary: List the services that are declared as used by riders alone
+      x-scope: any
+      responses:
+        "200": {description: "All declarations.", content: {application/json: {schema: {$ref: "#/components/schemas/RiderServiceList"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/rider-services/{name}:
+    put:
+      operationId: declareRiderService
+      tags: [Erasures]
+      summary: Declare that only riders use a service
+      description: A related identifier has the sharing none only if a record of such a service ties it to the person.
+      x-scope: admin
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string, maxLength: 256}, description: "An exact value of service.name."}
+      responses:
+        "200": {description: "All declarations.", content: {application/json: {schema: {$ref: "#/components/schemas/RiderServiceList"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: revokeRiderService
+      tags: [Erasures]
+      summary: Remove the declaration of a service, if it has one
+      x-scope: admin
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string, maxLength: 256}, description: "An exact value of service.name."}
+      responses:
+        "200": {description: "All declarations.", content: {application/json: {schema: {$ref: "#/components/schemas/RiderServiceList"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/query:
     post:
       operationId: queryRecords
@@ -524,7 +555,7 @@ components:
       properties:
         content: {type: string, format: byte, description: "The file in base64: at most 16 MiB and 250,000 rows."}
         columns: {type: object, additionalProperties: {type: string}, description: "Maps a column name to a subject key, reference or ignore."}
-        default_key: {type: string, description: "Permits content without a header: each line has a value of this key, optionally followed by a tab and a reference."}
+        default_key: {type: string, description: "Permits content without a header: each line has a value of this key, optionally followed by a tab and a reference. It is also the key of a column with a title such as Rider ID."}
         ignore_other_columns: {type: boolean}
         reference: {type: string, description: "For the rows that have none."}
         literal: {type: boolean}
@@ -554,6 +585,7 @@ components:
         reference: {type: string}
         keys: {type: array, items: {type: string}}
         duplicate_of_line: {type: integer, format: int64, description: "An earlier line with the same content. Both share one erasure."}
+        same_person_as_line: {type: integer, format: int64, description: "An earlier line that names the same person. Without duplicate_of_line, each has its own erasure."}
         match_count: {type: integer, format: int64}
         linked_count: {type: integer, format: int64, description: "The other records that the erasure would remove with their traces."}
         linked_count_is_lower_bound: {type: boolean}
@@ -569,7 +601,19 @@ components:
         value: {type: string}
         attribute: {type: string, description: "The key of an attribute that has the identifier without saying that it is the person's, such as driver.email."}
         other_record_count: {type: integer, format: int64, description: "Its records that name no subject of the row."}
-        sharing: {type: string, enum: [none, others, unknown], description: "none if a record ties it to the person and none to someone else, others if it occurs with someone else, and otherwise unknown."}
+        sharing: {type: string, enum: [none, others, unknown], description: "none if a record of a rider service ties it to the person and no record to someone else, others if it occurs with someone else, and otherwise unknown."}
+        undeclared_services: {type: array, maxItems: 5, items: {type: string}, description: "The services that tie it to the person, if sharing is unknown only because none is a rider service."}
+    RiderService:
+      type: object
+      required: [name, declared_at]
+      properties:
+        name: {type: string}
+        declared_at: {type: string, format: date-time}
+    RiderServiceList:
+      type: object
+      required: [services]
+      properties:
+        services: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/RiderService"}}
     LookupRequest:
       type: object
       required: [subjects]

@@ -108,12 +108,15 @@ func TestConsoleFilesOnlyWhatWasReviewed(t *testing.T) {
 	node := harness.StartCluster(t, harness.Options{Config: "cut_interval: 300ms\n"}).Nodes[0]
 	records := []string{
 		`{"user.id": "r-1", "device.id": "Ada's iPhone"}`, `{"user.id": "r-1", "driver.email": "dag@x.org", "driver.device.id": "phone-9"}`,
-		`{"user.id": "r-2", "device.id": "phone-2"}`, `{"user.id": "r-3", "device.id": "phone-3"}`,
+		`{"user.id": "r-2", "device.id": "phone-2"}`, `{"user.id": "r-3", "device.id": "phone-3"}`, `{"user.id": "r-4"}`,
 	}
 	sendBatch(t, node, newJSONLogBatch(t, "riders", records...))
 	waitForCount(t, node, client.SignalLogs, "batch", "riders", len(records))
 	proxy := startConsoleProxy(t, node)
-	for _, test := range []func(*testing.T, *harness.Browser, *harness.Node, *consoleProxy){testDoubleClickOnReview, testLateReview, testLostFilingOfOnePerson, testAbandonedFilingOfSeveralPeople} {
+	for _, test := range []func(*testing.T, *harness.Browser, *harness.Node, *consoleProxy){
+		testDoubleClickOnReview, testLateReview, testEraseButtonWaitsForCounts, testRiderServiceDeclaration, testPastedListWithHeader,
+		testLostFilingOfOnePerson, testAbandonedFilingOfSeveralPeople,
+	} {
 		browser.Open(proxy.url + "/console/#/erasures/new")
 		browser.Reload()
 		browser.WaitForText("One person")
@@ -130,7 +133,7 @@ func testDoubleClickOnReview(t *testing.T, browser *harness.Browser, node *harne
 	const coverViewport = `Object.assign(document.querySelector(%q).style, { position: "fixed", inset: 0, width: "100%%", height: "100%%" })`
 	browser.Evaluate(fmt.Sprintf(coverViewport, "button.primary"))
 	browser.DoubleClick(300, 300, func() {
-		browser.WaitForText("This cannot be undone")
+		browser.WaitForScript(`document.querySelector("button.danger:enabled") !== null`)
 		browser.Evaluate(fmt.Sprintf(coverViewport, "button.danger"))
 	})
 	if browser.Evaluate(`document.querySelector("button.danger")?.disabled`) != "false" {
@@ -148,6 +151,60 @@ func testLateReview(t *testing.T, browser *harness.Browser, _ *harness.Node, pro
 	if entered := browser.Evaluate(`document.querySelector(".entered").textContent`); entered != "r-71" {
 		t.Errorf("the review shows %q, expected r-71", entered)
 	}
+}
+
+func testEraseButtonWaitsForCounts(t *testing.T, browser *harness.Browser, _ *harness.Node, proxy *consoleProxy) {
+	browser.TypeKeys("r-1")
+	for _, member := range []string{"count_matches", "find_related"} {
+		held := proxy.holdAnswer(t, func(request string) bool { return strings.Contains(request, member) }, func() {
+			retryUntilText(t, browser, "Review", "This cannot be undone")
+		})
+		if browser.Evaluate(`document.querySelector("button.danger").disabled`) != "true" {
+			t.Errorf("the erase button is enabled before the response to %s", member)
+		}
+		held.outcome <- true
+		browser.WaitForScript(`document.querySelector("button.danger:enabled") !== null`)
+		browser.Click("Back")
+		browser.WaitForText("One person")
+	}
+}
+
+// testRiderServiceDeclaration leaves the service trips declared.
+func testRiderServiceDeclaration(t *testing.T, browser *harness.Browser, _ *harness.Node, _ *consoleProxy) {
+	browser.TypeKeys("r-2")
+	retryUntilText(t, browser, "Review", "This cannot be undone")
+	browser.WaitForText("phone-2\ndevice.id\nMay belong to someone else\nNot a rider service: trips")
+	expectTextAbsent(t, browser, "Select those that occur with nobody else")
+	browser.SaveScreenshot("undeclared-service")
+	browser.Click("services that only riders use")
+	declareService := func(name string) {
+		browser.WaitForText("No service is declared")
+		browser.Click("Service name")
+		browser.TypeKeys(name, harness.KeyEnter)
+		browser.Click("Only riders use it")
+		browser.WaitForText("Revoke")
+	}
+	declareService("mobile")
+	browser.Click("Revoke")
+	declareService("trips")
+	browser.SaveScreenshot("rider-services")
+}
+
+func testPastedListWithHeader(t *testing.T, browser *harness.Browser, node *harness.Node, _ *consoleProxy) {
+	const list = "Rider ID\tCase\nr-4\tCASE-4\nr-5\tCASE-5\nr-4\tCASE-6\n"
+	expectCommandResult(t, node, "erase --file - --dry-run", list, 2, `the column "Rider ID"`, "--key user.id")
+	expectCommandResult(t, node, "erase --file - --dry-run --key user.id", list, 0, "Rows: 3. Refused: 0. People: 2. Matching records: 1.")
+	expectCommandResult(t, node, "erase --file - --key user.id", "Driver ID\nr-4\n", 2, "line 1 is refused")
+	expectErased(t, node, false, "user.id", "r-4")
+
+	browser.Click("Several people")
+	browser.Click("one person on each line")
+	browser.PasteText(list)
+	retryUntilText(t, browser, "Review", "This cannot be undone")
+	browser.WaitForText(`Read the column "Rider ID" as user.id.`, "Same person as line 2", "None: check the spelling")
+	browser.SaveScreenshot("pasted-list")
+	retryUntilText(t, browser, "Erase 2 people", "3 erasures filed for 2 people")
+	expectErasureCount(t, node, "CASE-6", 1)
 }
 
 func testLostFilingOfOnePerson(t *testing.T, browser *harness.Browser, node *harness.Node, proxy *consoleProxy) {

@@ -48,6 +48,7 @@ func newServiceBatch(t *testing.T, ingestID, service string, records ...string) 
 // another rider on a kiosk that both use.
 func sendRiderWithDevices(t *testing.T, node *harness.Node, riderID string) {
 	t.Helper()
+	declareRiderServices(t, node, "rider-app")
 	phone, kiosk := "device.id="+riderID+"-phone", "device.id="+riderID+"-kiosk"
 	sendBatch(t, node, newServiceBatch(t, riderID, "rider-app", phone, phone,
 		"user.id="+riderID+" "+phone, "user.id="+riderID+" app.sessionId="+riderID+"-session "+phone, "user.id="+riderID+" session.id=anonymous "+kiosk,

@@ -4,6 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/http"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +16,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/plog"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/roles/audit"
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/test/harness"
 )
@@ -61,6 +65,11 @@ func newJSONLogBatch(t *testing.T, ingestID string, records ...string) client.Ba
 var relatedCases = []struct{ name, records, row, expected string }{
 	{"spellings", `{"user.id": "a#", "http.request.header.x-device-id": ["p1-#"], "riderDeviceId": "p2-#", "device": {"id": "p3-#"}, "device_ids": ["p4-#"], "session.id": #}`,
 		`{"user.id": "a#"}`, "# none, p1-# none, p2-# none, p3-# none, p4-# none"},
+	{"undeclared service", `{"service.name": "mobile", "user.id": "a#", "device.id": "p#"} {"service.name": "mobile", "user.id": "a#", "device.id": "q#"} {"user.id": "a#", "device.id": "q#"}`,
+		`{"user.id": "a#"}`, "p# unknown, q# none"},
+	{"account from an undeclared service", `{"service.name": "mobile", "user.id": "b#", "user.email": "a#@x.org"} {"user.email": "a#@x.org", "device.id": "p#"}`,
+		`{"user.email": "a#@x.org"}`, "b# unknown, p# unknown"},
+	{"database driver with a digit", `{"user.id": "a#", "device.id": "p#", "telemetry": "{\"driver\":\"sqlite3\"}"}`, `{"user.id": "a#"}`, "p# unknown"},
 	{"structured body", `{"body": {"user": {"id": "a#", "email": "a#@x.org"}}}`, `{"user.id": "a#"}`, "a#@x.org none"},
 	{"placeholder", `{"user.id": "a#", "device.id": "p#", "session.id": "null"} {"user.id": "anonymous", "device.id": "p#"}`, `{"user.id": "a#"}`, "p# none"},
 	{"word in a text", `{"user.id": "a#", "device.id": "p#"} {"body": "user_id=someone", "device.id": "p#"}`, `{"user.id": "a#"}`, "p# unknown"},
@@ -93,8 +102,8 @@ var relatedCases = []struct{ name, records, row, expected string }{
 		`{"user.id": "a#", "device.id": "q#"} {"email": "a#@x.org", "device.id": "q#"}`, `{"user.id": "a#"}`, "a#@x.org none, p# unknown, q# none"},
 	{"two addresses", `{"user.id": "a#", "user.email": ["a#@x.org", "b#@x.org"]}`, `{"user.id": "a#"}`, "a#@x.org unknown, b#@x.org unknown"},
 	{"device with two names", `{"device.id": "p#", "user.name": "ada#", "session.id": "s#"} {"device.id": "p#", "user.name": "bo#"}`, `{"device.id": "p#"}`, "ada# unknown, bo# unknown, s# unknown"},
-	{"address in the resource", `{"resource": {"user.email": "b#@x.org", "device.id": "p#"}, "user.id": "a#"}`, `{"user.id": "a#"}`, "b#@x.org unknown, p# unknown"},
-	{"account in the resource", `{"resource": {"user.id": "b#"}, "user.email": "a#@x.org"}`, `{"user.email": "a#@x.org"}`, "b# unknown"},
+	{"address in the resource", `{"resource": {"service.name": "trips", "user.email": "b#@x.org", "device.id": "p#"}, "user.id": "a#"}`, `{"user.id": "a#"}`, "b#@x.org unknown, p# unknown"},
+	{"account in the resource", `{"resource": {"service.name": "trips", "user.id": "b#"}, "user.email": "a#@x.org"}`, `{"user.email": "a#@x.org"}`, "b# unknown"},
 	{"session of an agent", `{"service.name": "support-console", "user.id": "a#", "session.id": "s#"}`, `{"user.id": "a#"}`, "s# unknown"},
 	{"qualified keys", `{"user.id": "a#", "driver.email": "d#@x.org", "driver.device.id": "p#", "support.email": "s#@x.org"}`, `{"user.id": "a#"}`,
 		"d#@x.org unknown as driver.email, p# unknown as driver.device.id, s#@x.org unknown as support.email"},
@@ -114,6 +123,8 @@ var relatedCases = []struct{ name, records, row, expected string }{
 func TestRelatedIdentifiersAreUnsharedOnlyOnEvidence(t *testing.T) {
 	t.Parallel()
 	node := harness.StartCluster(t, harness.Options{Config: "cut_interval: 300ms\nmatching: {other_party_keys: [courier.id]}\n"}).Nodes[0]
+	// A wrong declaration must not override the evidence of the records.
+	declareRiderServices(t, node, "trips", "driverapp", "support-console")
 	expand := func(text string, index int) string { return strings.ReplaceAll(text, "#", fmt.Sprint(100+index)) }
 	var records, rows []string
 	for index, test := range relatedCases {
@@ -134,5 +145,65 @@ func TestRelatedIdentifiersAreUnsharedOnlyOnEvidence(t *testing.T) {
 		if actual, expected := strings.Join(found, ", "), expand(test.expected, index); actual != expected {
 			t.Errorf("%s: related identifiers %q, expected %q; error %q", test.name, actual, expected, response.Rows[index].Error)
 		}
+	}
+}
+
+func declareRiderServices(t *testing.T, node *harness.Node, names ...string) {
+	t.Helper()
+	for _, name := range names {
+		harness.Retry(t, func(ctx context.Context) (*client.RiderServiceList, error) {
+			return node.Client.DeclareRiderService(ctx, name)
+		})
+	}
+}
+
+// expectCommandResult runs tombline with the words of command and with input, and checks its exit code and both of its outputs.
+func expectCommandResult(t *testing.T, node *harness.Node, command, input string, expectedExitCode int, expectedTexts ...string) {
+	t.Helper()
+	process := exec.CommandContext(t.Context(), harness.GetBinary(t, "tombline"), append(strings.Fields(command), "--url", node.HTTPURL)...)
+	process.Stdin = strings.NewReader(input)
+	output, err := process.CombinedOutput()
+	text := strings.Join(strings.Fields(string(output)), " ")
+	if process.ProcessState.ExitCode() != expectedExitCode || slices.ContainsFunc(expectedTexts, func(expected string) bool { return !strings.Contains(text, expected) }) {
+		t.Errorf("tombline %s: %v, output\n%s\nexpected exit code %d and %q", command, err, output, expectedExitCode, expectedTexts)
+	}
+}
+
+func TestIncludeRelatedTakesIdentifiersOnlyFromRiderServices(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Config: "cut_interval: 300ms\n"})
+	node, otherNode := cluster.Nodes[0], cluster.Nodes[1]
+	records := []string{
+		`{"service.name": "mobile", "user.id": "r-1", "device.id": "car-phone", "app.mode": "captain"}`,
+		`{"service.name": "apps/rider", "user.id": "r-1", "device.id": "rider-phone"}`,
+	}
+	sendBatch(t, node, newJSONLogBatch(t, "phones", records...))
+	waitForCount(t, node, client.SignalLogs, "batch", "phones", len(records))
+	const eraseCommand, explanation = "erase user.id=r-1 --include-related", "tombline rider-services declare"
+
+	expectCommandResult(t, node, eraseCommand, "", 2, explanation, "Nothing was erased")
+	expectCommandResult(t, node, "erase --dry-run --file - --related "+filepath.Join(t.TempDir(), "related.jsonl"), "user.id\nr-1\n", 2, explanation)
+	expectCommandResult(t, node, "erase user.id=r-1 --dry-run", "", 0, "rider-phone 0 unknown (not a rider service: apps/rider)", explanation)
+	expectCommandResult(t, otherNode, "rider-services declare mobile", "", 0, "mobile")
+	expectCommandResult(t, otherNode, "rider-services revoke mobil", "", 1, "is not declared")
+	expectCommandResult(t, otherNode, "rider-services revoke mobile", "", 0, "No service is declared")
+	expectCommandResult(t, node, eraseCommand, "", 2, explanation)
+	expectErased(t, node, false, "user.id", "r-1")
+
+	declareRiderServices(t, otherNode, "apps/rider", "apps/rider")
+	expectCommandResult(t, node, eraseCommand, "", 0, "included: 1 of 2", "device.id car-phone 0 unknown (not a rider service: mobile)")
+	expectErased(t, node, true, "device.id", "rider-phone")
+	expectErased(t, node, false, "device.id", "car-phone")
+
+	var log struct{ Events []audit.Event }
+	require.NoError(t, node.Client.DoJSON(t.Context(), http.MethodGet, "/api/v1/audit", nil, &log))
+	var changes []string
+	for _, event := range slices.Backward(log.Events) {
+		if change, isChange := strings.CutPrefix(string(event.Action), "rider_service."); isChange {
+			changes = append(changes, change+" "+event.Target+" by "+event.Caller)
+		}
+	}
+	if expected := []string{"declare mobile by dev", "revoke mobile by dev", "declare apps/rider by dev"}; !slices.Equal(changes, expected) {
+		t.Errorf("the audit log has %q, expected %q", changes, expected)
 	}
 }

@@ -127,10 +127,10 @@ func (b *Browser) sendToElement(xpath, command string, input any) {
 	})
 }
 
-// Click clicks the first link, button, label, option or summary whose text contains text.
+// Click clicks the first link, button, label, option or summary whose text contains text, once it is enabled.
 func (b *Browser) Click(text string) {
 	b.t.Helper()
-	b.sendToElement(fmt.Sprintf("(//a|//button|//label|//option|//summary)[contains(., %[1]q) and not(.//option[contains(., %[1]q)])]", text), "click", struct{}{})
+	b.sendToElement(fmt.Sprintf("(//a|//button|//label|//option|//summary)[contains(., %[1]q) and not(.//option[contains(., %[1]q)])][1][not(@disabled)]", text), "click", struct{}{})
 }
 
 // DoubleClick presses the mouse button twice at a position of the viewport, and calls between after the first click.

@@ -9,6 +9,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/interfaces/riderservice"
 	"github.com/torvik/tombline/internal/interfaces/token"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/multiraft"
@@ -56,6 +57,7 @@ func (n *node) openControl() (*controllerRole, error) {
 	export.RegisterCatalog(n.env, group)
 	audit.RegisterService(group)
 	token.RegisterService(group)
+	riderservice.RegisterService(group)
 	n.registerBackupService(role)
 	n.registerRegroupDriver(role)
 	return role, nil

@@ -227,6 +227,10 @@ func (c *apiChecker) checkAdministration() {
 	created := decodeJSON[token.Created](c.t, c.callOperation("POST /api/v1/tokens", `{"name": "gateway", "scopes": ["ingest"], "lifetime": "1h"}`, 201))
 	c.callOperation("DELETE /api/v1/tokens/{id}", "", 200, created.ID)
 	c.callOperation("DELETE /api/v1/tokens/{id}", "", 200, created.ID^1)
+	c.callOperation("PUT /api/v1/rider-services/{name}", "", 200, "rider-app")
+	c.callOperation("PUT /api/v1/rider-services/{name}", "", 400, "unknown_service:java")
+	c.callOperation("GET /api/v1/rider-services", "", 200)
+	c.callOperation("DELETE /api/v1/rider-services/{name}", "", 200, "rider-app")
 	c.callOperation("POST /api/v1/compact", "", 202)
 	c.callOperation("POST /api/v1/partitions", `{"count": 4}`, 200)
 

@@ -22,6 +22,7 @@ import (
 	"github.com/torvik/tombline/internal/interfaces/loki"
 	prometheusapi "github.com/torvik/tombline/internal/interfaces/prometheus"
 	"github.com/torvik/tombline/internal/interfaces/queryapi"
+	"github.com/torvik/tombline/internal/interfaces/riderservice"
 	"github.com/torvik/tombline/internal/interfaces/token"
 	"github.com/torvik/tombline/internal/roles/audit"
 	"github.com/torvik/tombline/internal/roles/export"
@@ -63,7 +64,9 @@ func (n *node) newMux() (*api.Mux, *ingest.Service, error) {
 	auditClient.Register(mux)
 	clusterapi.Register(mux, n.controlClient)
 	erasureapi.Register(mux, n.erasures, erasureapi.NewServiceLister(n.engine))
-	erasurefile.Register(mux, n.erasures, n.engine, n.readers)
+	riderServices := riderservice.NewClient(n.controlClient)
+	riderServices.Register(mux)
+	erasurefile.Register(mux, n.erasures, n.engine, n.readers, riderServices)
 	queryapi.Register(mux, n.engine, n.readers)
 	backend := compat.Backend{Engine: n.engine, Readers: n.readers, Now: n.env.Now}
 	jaeger.Register(mux, backend)

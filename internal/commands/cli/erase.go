@@ -23,7 +23,7 @@ type eraseFlags struct {
 	columnMappings              []string
 	ignoreOtherColumns, literal bool
 	includeRelated              bool
-	relatedFile                 string
+	relatedFile, defaultKey     string
 }
 
 func newEraseCommand() *cobra.Command {
@@ -49,8 +49,19 @@ Running the same file twice files nothing twice. The exit code is 1 if a row was
 			return newUsageError("expected either KEY=VALUE arguments or --file")
 		case flags.file == "" && flags.resultsFile != "":
 			return newUsageError("--results needs --file")
+		case flags.file == "" && (flags.defaultKey != "" || len(flags.columnMappings) > 0 || flags.ignoreOtherColumns):
+			return newUsageError("--key, --column and --ignore-other-columns need --file")
 		case flags.relatedFile != "" && (flags.file == "" || !flags.dryRun):
 			return newUsageError("--related needs --file and --dry-run")
+		}
+		if flags.includeRelated || flags.relatedFile != "" {
+			flag := "--related"
+			if flags.includeRelated {
+				flag = "--include-related"
+			}
+			if err := requireRiderServices(command.Context(), apiClient, flag); err != nil {
+				return err
+			}
 		}
 		if flags.file != "" {
 			return eraseFile(command, apiClient, options, flags)
@@ -64,10 +75,11 @@ Running the same file twice files nothing twice. The exit code is 1 if a row was
 	flagSet.BoolVar(&flags.wait, "wait", false, "return when the erasures are completed")
 	flagSet.Var((*durationFlag)(&flags.timeout), "timeout", "stop waiting after this time (default: no limit)")
 	flagSet.BoolVar(&flags.dryRun, "dry-run", false, "count the matching records, list the identifiers beside KEY=VALUE and erase nothing; needs the scope query")
-	flagSet.BoolVar(&flags.includeRelated, "include-related", false, "also erase the identifiers that --dry-run lists as occurring with nobody else; needs the scope query")
+	flagSet.BoolVar(&flags.includeRelated, "include-related", false, `also erase the identifiers that --dry-run lists as occurring with nobody else; needs "rider-services declare" and the scope query`)
 	flagSet.StringVar(&flags.relatedFile, "related", "", "in a dry run of --file, write the identifiers that occur only beside each row to this file, as input for --file")
 	flagSet.StringVar(&flags.file, "file", "", `CSV or JSON Lines file with one erasure a row, or "-" for standard input`)
 	flagSet.StringVar(&flags.resultsFile, "results", "", "write the result of each row to this CSV file instead of a table")
+	flagSet.StringVar(&flags.defaultKey, "key", "", `the subject key of a list without a header, or of a column with a title such as "Rider ID"`)
 	flagSet.StringArrayVar(&flags.columnMappings, "column", nil, `NAME=KEY: read column NAME as subject key KEY or as "reference", or skip it with "ignore"; repeatable`)
 	flagSet.BoolVar(&flags.ignoreOtherColumns, "ignore-other-columns", false, "skip the columns that are no subject key")
 	flagSet.BoolVar(&flags.literal, "literal", false, "accept values that look like a placeholder, a list or the work of a spreadsheet, such as null or 1.23E+15")
@@ -93,9 +105,11 @@ func eraseSubjects(command *cobra.Command, apiClient *client.Client, options *cl
 		return printDryRun(command, options, row)
 	}
 	if flags.includeRelated {
-		unshared := listUnshared(row)
+		unshared, err := selectRelated(command.ErrOrStderr(), row)
+		if err != nil {
+			return err
+		}
 		request.Subjects = append(request.Subjects, unshared...)
-		fmt.Fprintf(command.ErrOrStderr(), "Related identifiers included: %d of %d.\n", len(unshared), len(row.Related)+row.OmittedRelatedCount)
 	}
 	erasure, err := apiClient.FileErasure(ctx, request)
 	if err != nil {

@@ -174,16 +174,6 @@ func showDrops(command *cobra.Command, apiClient *client.Client, options *client
 	return rows.flush()
 }
 
-// listUnshared returns the related identifiers of row that occur with nobody else.
-func listUnshared(row *client.ErasureFileRow) (subjects []client.Subject) {
-	for _, related := range row.Related {
-		if related.Sharing == client.SharingNone {
-			subjects = append(subjects, related.Subject)
-		}
-	}
-	return subjects
-}
-
 // describeLinkedRecords follows a match count above 0, which can be a small part of what the erasure removes.
 func describeLinkedRecords(rows ...client.ErasureFileRow) string {
 	var linkedCount uint64
@@ -211,23 +201,5 @@ func printDryRun(command *cobra.Command, options *clientOptions, row *client.Era
 	if err := printResult(command, options, row, summary); err != nil || options.json || len(row.Related) == 0 {
 		return err
 	}
-	output := command.OutOrStdout()
-	fmt.Fprintln(output, "\nThese identifiers occur in those records. Their other records stay, and nothing will tie them to the person.")
-	rows := newTable(output, "KEY", "VALUE", "OTHER RECORDS", "WITH SOMEONE ELSE")
-	for _, related := range row.Related {
-		sharing := map[string]string{client.SharingNone: "no", client.SharingOthers: "yes"}[related.Sharing]
-		key := related.Key
-		if related.Attribute != "" {
-			key += " (as " + related.Attribute + ")"
-		}
-		rows.addRow(key, related.Value, formatCount(related.OtherRecordCount), cmp.Or(sharing, related.Sharing))
-	}
-	err := rows.flush()
-	if row.OmittedRelatedCount > 0 {
-		fmt.Fprintf(output, "... and %s more, which were not checked\n", formatCount(row.OmittedRelatedCount))
-	}
-	if len(listUnshared(row)) > 0 {
-		fmt.Fprintln(output, "Pass --include-related to erase those that occur with nobody else too.")
-	}
-	return err
+	return printRelatedOfDryRun(command.OutOrStdout(), row)
 }

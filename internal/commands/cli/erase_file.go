@@ -56,9 +56,14 @@ func eraseFile(command *cobra.Command, apiClient *client.Client, options *client
 	probe.DryRun, probe.CountMatches, probe.FindRelated, probe.Limit = true, false, false, 1
 	summary, err := apiClient.EraseFile(ctx, probe)
 	if apiError, ok := errors.AsType[*client.APIError](err); ok && apiError.StatusCode == http.StatusBadRequest {
-		return newUsageError("%s: %s. Nothing was erased", flags.file, apiError.Message)
+		return newUsageError("%s: %s. Nothing was erased", flags.file, optionsAsFlags.Replace(apiError.Message))
 	} else if err != nil {
 		return err
+	}
+	// The first line of a list can be a title that gives the other lines another meaning than --key, such as "Driver ID".
+	if flags.defaultKey != "" && len(summary.Rows) > 0 && summary.Rows[0].State == client.RowRefused {
+		first := summary.Rows[0]
+		return newUsageError("%s: with --key the first row must be valid, and line %d is refused: %s. Nothing was erased", flags.file, first.Line, optionsAsFlags.Replace(first.Error))
 	}
 	for _, note := range summary.Notes {
 		fmt.Fprintf(job.messages, "Note: %s.\n", note)
@@ -95,7 +100,7 @@ func eraseFile(command *cobra.Command, apiClient *client.Client, options *client
 
 func (f *eraseFlags) newFileRequest(content []byte) (client.ErasureFileRequest, error) {
 	request := client.ErasureFileRequest{
-		Content: content, Columns: map[string]string{}, IgnoreOtherColumns: f.ignoreOtherColumns, Reference: f.reference,
+		Content: content, DefaultKey: f.defaultKey, Columns: map[string]string{}, IgnoreOtherColumns: f.ignoreOtherColumns, Reference: f.reference,
 		Literal: f.literal, AllowNewKey: f.allowNewKey, DryRun: f.dryRun, CountMatches: f.dryRun, FindRelated: f.relatedFile != "",
 	}
 	if len(content) > client.MaxErasureFileBytes {

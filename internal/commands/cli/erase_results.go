@@ -1,13 +1,10 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/csv"
-	"encoding/json"
 	"fmt"
 	"io"
-	"os"
 	"regexp"
 	"strconv"
 	"strings"
@@ -16,7 +13,7 @@ import (
 )
 
 // optionsAsFlags rewrites the names of request fields in the error of a row.
-var optionsAsFlags = strings.NewReplacer("set literal", "pass --literal", "allow_new_key", "--allow-new-key")
+var optionsAsFlags = strings.NewReplacer("set literal", "pass --literal", "allow_new_key", "--allow-new-key", "default_key", "--key")
 
 func formatMatchCount(row client.ErasureFileRow) string {
 	if row.MatchCount == nil {
@@ -30,22 +27,6 @@ func describeErasedRow(row client.ErasureFileRow) string {
 		return ""
 	}
 	return "already erased by " + row.ErasedBy
-}
-
-// writeRelated writes a JSON Lines file with a request for each row that has related identifiers of its own.
-func (j *fileJob) writeRelated(path string) error {
-	var content bytes.Buffer
-	var writtenCount, totalCount int
-	for _, result := range j.results {
-		subjects := listUnshared(&result)
-		writtenCount, totalCount = writtenCount+len(subjects), totalCount+len(result.Related)+result.OmittedRelatedCount
-		if len(subjects) > 0 {
-			_ = json.NewEncoder(&content).Encode(client.ErasureRequest{Subjects: subjects, Reference: result.Reference, Literal: true}) // It holds only strings.
-		}
-	}
-	fmt.Fprintf(j.messages, "Related identifiers: %s, of which %s occur with nobody else and go to %s. Erase that file too, and then delete it.\n",
-		formatCount(totalCount), formatCount(writtenCount), path)
-	return os.WriteFile(path, content.Bytes(), 0o600)
 }
 
 func (j *fileJob) printTable(output io.Writer, isDryRun bool) error {
@@ -85,11 +66,36 @@ func quoteSpreadsheetText(text string) string {
 	return `="` + strings.ReplaceAll(text, `"`, `""`) + `"`
 }
 
+func getMatchCount(row client.ErasureFileRow) uint64 {
+	if row.MatchCount == nil {
+		return 0
+	}
+	return *row.MatchCount
+}
+
+// listPeople returns, for each person in the accepted rows, their row with the most matching records.
+func listPeople(rows []client.ErasureFileRow) (people []client.ErasureFileRow) {
+	indexByLine := map[int]int{}
+	for _, row := range rows {
+		if row.State == client.RowRefused {
+			continue
+		}
+		index, isListed := indexByLine[row.SamePersonAsLine]
+		if !isListed {
+			index, people = len(people), append(people, row)
+		} else if getMatchCount(row) > getMatchCount(people[index]) {
+			people[index] = row
+		}
+		// The first line of the person may have been refused.
+		indexByLine[row.Line], indexByLine[cmp.Or(row.SamePersonAsLine, row.Line)] = index, index
+	}
+	return people
+}
+
 // printSummary names each refused row and counts the others.
 func (j *fileJob) printSummary(rowCount int, isDryRun bool) (refusedCount int) {
 	counts := map[string]int{}
 	var replayedCount, unmatchedCount, erasedCount int
-	var matchCount uint64
 	for _, result := range j.results {
 		counts[result.State]++
 		switch {
@@ -101,18 +107,24 @@ func (j *fileJob) printSummary(rowCount int, isDryRun bool) (refusedCount int) {
 			erasedCount++
 		case result.MatchCount != nil && *result.MatchCount == 0:
 			unmatchedCount++
-		case result.MatchCount != nil:
-			matchCount += *result.MatchCount
 		}
 	}
+	people := listPeople(j.results)
+	var matchCount uint64
+	for _, person := range people {
+		matchCount += getMatchCount(person)
+	}
 	fmt.Fprintf(j.messages, "Rows: %s. Refused: %s. ", formatCount(rowCount), formatCount(counts[client.RowRefused]))
+	if len(people) < len(j.results)-counts[client.RowRefused] {
+		fmt.Fprintf(j.messages, "People: %s. ", formatCount(len(people)))
+	}
 	if erasedCount > 0 {
 		fmt.Fprintf(j.messages, "Already erased: %s. ", formatCount(erasedCount))
 	}
 	if isDryRun {
 		fmt.Fprintf(j.messages, "Matching records: %s. Rows without a match: %s. Nothing was erased.\n", formatCount(matchCount), formatCount(unmatchedCount))
 		if matchCount > 0 {
-			fmt.Fprintln(j.messages, describeLinkedRecords(j.results...))
+			fmt.Fprintln(j.messages, describeLinkedRecords(people...))
 		}
 	} else {
 		fmt.Fprintf(j.messages, "Filed: %s (%s of them earlier). Completed: %s.\n",

@@ -60,7 +60,7 @@ Exit codes: 0 success, 1 failure or negative result, 2 invalid usage or request,
 			root.AddCommand(command)
 		}
 	}
-	addGroup("Data", newQueryCommand(), newExportCommand(), newEraseCommand(), newReceiptCommand(), newRulesCommand())
+	addGroup("Data", newQueryCommand(), newExportCommand(), newEraseCommand(), newReceiptCommand(), newRulesCommand(), newRiderServicesCommand())
 	addGroup("Operation", newDevCommand(), newInitCommand(), newNodeCommand(), newClusterCommand(), newTokenCommand(), newLedgerCommand(), newInspectCommand())
 	root.AddCommand(newVersionCommand())
 	root.SetVersionTemplate("tombline {{.Version}}\n")

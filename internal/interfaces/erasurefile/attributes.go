@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
 )
@@ -78,6 +79,7 @@ func (i *attributeIdentifier) getSubject() client.Subject {
 
 // recordIdentifiers holds whom one record names.
 type recordIdentifiers struct {
+	serviceName string
 	// named is the result of Matcher.AppendNamedSubjects, and attributes has those of them that are whole attribute values.
 	named      []record.Owner
 	attributes []attributeIdentifier
@@ -150,11 +152,11 @@ func (r *attributeReader) getMeaning(attribute attributePath) pathMeaning {
 // readIdentifiers takes the attributes from row, its resource, and its body if that is a map. Another party counts anywhere in row.
 func (r *attributeReader) readIdentifiers(row *record.Row) *recordIdentifiers {
 	result := &recordIdentifiers{named: r.matcher.AppendNamedSubjects(nil, row)}
-	service := record.ServiceName(row.Resource)
-	result.isOtherPartyService = containsAnyWord(subject.SplitKeyWords(string(service)), otherPartyWords) || otherPartyService.Match(service)
+	result.serviceName = string(record.ServiceName(row.Resource))
+	result.isOtherPartyService = containsAnyWord(subject.SplitKeyWords(result.serviceName), otherPartyWords) || otherPartyService.MatchString(result.serviceName)
 	isCertainByDigest := make(map[record.SubjectDigest]bool, len(result.named))
 	for _, owner := range result.named {
-		isCertainByDigest[owner.Digest] = !r.matcher.KeyGroups().GetGroup(owner.Key).IsUncertain
+		isCertainByDigest[owner.Digest] = r.matcher.KeyGroups().GetGroup(owner.Key).Level == link.Identity
 	}
 	addOtherParty := func(attribute attributePath, value record.Value) {
 		switch meaning := r.getMeaning(attribute); {

@@ -21,9 +21,12 @@ func (h *handler) countRows(r *http.Request, rows []acceptedRow, findsRelated bo
 	if err != nil {
 		return err
 	}
+	var isRiderService map[string]bool
 	if !findsRelated {
 		// The response holds nothing of a record, so a concurrent erasure need not abort it.
 		response.SetRecheck(func(context.Context, *tombstone.View) (bool, error) { return true, nil })
+	} else if isRiderService, err = h.riderServices.ReadNames(r.Context()); err != nil {
+		return err
 	}
 	group, ctx := errgroup.WithContext(r.Context())
 	group.SetLimit(maxConcurrentCountCalls)
@@ -35,7 +38,7 @@ func (h *handler) countRows(r *http.Request, rows []acceptedRow, findsRelated bo
 				err = h.countLinkedRecords(ctx, response.View(), &sharedTraces, row)
 			}
 			if err == nil && findsRelated && matchCount > 0 {
-				err = h.findRelated(ctx, response.View(), row)
+				err = h.findRelated(ctx, response.View(), isRiderService, row)
 			}
 			return err
 		})

@@ -73,13 +73,18 @@ func (r *fileReader) findHeader(text string) (input *csv.Reader, header []string
 }
 
 func (r *fileReader) readCSV(text string) ([]fileRow, error) {
+	if r.DefaultKey != "" {
+		if !r.isSubjectKey(r.DefaultKey) {
+			return nil, errors.New("default_key is not a subject key")
+		}
+		r.mapDefaultKeyTitle(text)
+	}
 	input, header, titleRows := r.findHeader(text)
 	if r.isHeaderless = input == nil && r.DefaultKey != ""; r.isHeaderless {
 		return r.readHeaderless(text)
 	}
 	if input == nil {
-		return nil, fmt.Errorf(`found no header row: expected columns named "key" and "value", or named after subject keys (%s); `+
-			`--column NAME=KEY maps another name. A JSON Lines file must start with an object`, strings.Join(r.spellings, ", "))
+		return nil, r.newMissingHeaderError(text)
 	}
 	headerLine, _ := input.FieldPos(0)
 	if len(titleRows) > 0 {
@@ -100,9 +105,6 @@ func (r *fileReader) readCSV(text string) ([]fileRow, error) {
 // readHeaderless splits only at tabs: without a header, a comma may separate two
 // people, a person and a reference, or the parts of a name.
 func (r *fileReader) readHeaderless(text string) ([]fileRow, error) {
-	if !r.isSubjectKey(r.DefaultKey) {
-		return nil, errors.New("default_key is not a subject key")
-	}
 	r.meanings[foldName(r.DefaultKey)] = r.DefaultKey
 	layout := &tableLayout{fileReader: r, header: []string{r.DefaultKey, columnReference}, delimiter: "\t"}
 	rows, err := layout.readRecords(newCSVReader(text, '\t'), 1)

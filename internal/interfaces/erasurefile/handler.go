@@ -12,6 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/interfaces/reader"
+	"github.com/torvik/tombline/internal/interfaces/riderservice"
 	"github.com/torvik/tombline/internal/roles/erasure"
 	"github.com/torvik/tombline/internal/roles/query"
 )
@@ -24,18 +25,19 @@ const (
 )
 
 type handler struct {
-	mux     *api.Mux
-	ledger  *erasure.Client
-	engine  *query.Engine
-	readers *reader.Registry
+	mux           *api.Mux
+	ledger        *erasure.Client
+	engine        *query.Engine
+	readers       *reader.Registry
+	riderServices *riderservice.Client
 	// A large request holds one of largeFileSlots from before its upload. A small one
 	// takes one of smallFileSlots after it, so that no slow client delays it.
 	largeFileSlots, smallFileSlots platform.Semaphore
 }
 
 // Register adds the route to mux.
-func Register(mux *api.Mux, ledger *erasure.Client, engine *query.Engine, readers *reader.Registry) {
-	h := &handler{mux: mux, ledger: ledger, engine: engine, readers: readers}
+func Register(mux *api.Mux, ledger *erasure.Client, engine *query.Engine, readers *reader.Registry, riderServices *riderservice.Client) {
+	h := &handler{mux: mux, ledger: ledger, engine: engine, readers: readers, riderServices: riderServices}
 	h.largeFileSlots, h.smallFileSlots = platform.NewSemaphore(maxConcurrentFileCount), platform.NewSemaphore(maxConcurrentFileCount)
 	mux.Handle("POST /api/v1/erasures/file", api.ScopeErase, func(w http.ResponseWriter, r *http.Request) error {
 		response, err := h.processFile(w, r)
@@ -76,7 +78,9 @@ func (h *handler) processFile(w http.ResponseWriter, r *http.Request) (*client.E
 			*result = newRefusal(row.line, err)
 			continue
 		}
-		*result = client.ErasureFileRow{Line: row.line, State: client.RowDryRun, Reference: reference, DuplicateOfLine: row.duplicateOfLine}
+		*result = client.ErasureFileRow{
+			Line: row.line, State: client.RowDryRun, Reference: reference, DuplicateOfLine: row.duplicateOfLine, SamePersonAsLine: cmp.Or(row.samePersonLine, row.duplicateOfLine),
+		}
 		for _, item := range row.request.Subjects {
 			result.Keys = append(result.Keys, item.Key)
 		}

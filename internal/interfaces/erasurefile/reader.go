@@ -34,7 +34,7 @@ const (
 )
 
 // referenceColumnNames are the folded names of columns that hold the reference.
-var referenceColumnNames = strings.Fields("ref case caseid casenumber caseref casereference ticket ticketid ticketnumber")
+var referenceColumnNames = strings.Fields("ref referenceno referencenumber case caseid caseno case# casenumber caseref casereference ticket ticketid ticketno ticket# ticketnumber")
 
 // columnNamePattern matches the names that an error may repeat. Any other could be a misplaced value.
 var columnNamePattern = regexp.MustCompile(`^[\pL _.()-]{1,40}$`)
@@ -45,6 +45,7 @@ var errTooManyRows = fmt.Errorf("the file has more than %d rows: split it", clie
 type fileRow struct {
 	line            int
 	duplicateOfLine int
+	samePersonLine  int
 	request         client.ErasureRequest
 	err             error
 	rowOrigin
@@ -111,6 +112,10 @@ func readFile(request *client.ErasureFileRequest, matcher *subject.Matcher) (*pa
 		if row.request.Literal = row.request.Literal || request.Literal; index >= start && index < end && row.err == nil {
 			row.err = reader.checkRow(&row.request)
 		}
+	}
+	reader.markSamePerson(rows[:end], isSelectedValue)
+	for index := range rows {
+		row := &rows[index]
 		if row.request.Reference = cmp.Or(row.request.Reference, request.Reference); index >= end || row.err != nil || !isSelectedValue[foldValue(row.request.Subjects[0].Value)] {
 			continue
 		}

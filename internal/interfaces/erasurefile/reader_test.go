@@ -27,6 +27,9 @@ func describeRows(rows []fileRow) string {
 		if row.request.Reference != "" {
 			line += " [" + row.request.Reference + "]"
 		}
+		if row.samePersonLine != 0 {
+			line += fmt.Sprint(" as ", row.samePersonLine)
+		}
 		if row.duplicateOfLine != 0 {
 			line = fmt.Sprint(row.line, " repeats ", row.duplicateOfLine)
 		}
@@ -81,6 +84,20 @@ func TestReadFile(t *testing.T) {
 		{name: "key in a value", content: "user.id\nuser_id=r-1\nUser ID\n", expected: "2 refused"},
 		{name: "identifier above the header", content: "r-1\nuser.id\nr-2\n", expected: "1 refused; 3 user.id=r-2"},
 		{name: "pasted with a header and a duplicate", content: "User ID\tCase\nr-1\tCASE-1\nr-1\tCASE-1\n", options: pasted, expected: "2 user.id=r-1 [CASE-1]; 3 repeats 2"},
+		{name: "pasted with a title", content: "\nRider ID\r\n48213007\r\nRider ID\r\n48213008\r\n", options: pasted, expected: "3 user.id=48213007; 5 user.id=48213008"},
+		{name: "pasted with titles", content: "Case no.;Passenger's IDs\nC-1;r-1\n", options: pasted, expected: "2 user.id=r-1 [C-1]"},
+		{name: "pasted with a one-word title", content: "Riders\tCase\nr-1\tC-1\n", options: pasted, expected: "2 user.id=r-1 [C-1]"},
+		{name: "pasted with a title beside a key", content: "Rider ID,Email\nr-1,a@x.org\n", options: pasted, expected: "2 email=a@x.org user.id=r-1"},
+		{name: "pasted addresses with a title", content: "Rider e-mail address\na@x.org\n", options: client.ErasureFileRequest{DefaultKey: "user.email"}, expected: "2 user.email=a@x.org"},
+		{name: "title of another party", content: "Driver ID\n48213007\n", options: pasted, expected: "1 refused; 2 user.id=48213007"},
+		{name: "title of another key", content: "Rider ID\nd-1\n", options: client.ErasureFileRequest{DefaultKey: "device.id"}, expected: "1 refused; 2 device.id=d-1"},
+		{name: "row numbers beside a key", content: "ID,Email\n1,a@x.org\n", options: pasted, expected: `error: line 1: the columns ["ID"]`},
+		{name: "title beside its key", content: "Customer ID,User ID\n1,r-1\n", options: pasted, expected: `error: line 1: the columns ["Customer ID"]`},
+		{name: "title without a key", content: "Rider ID\nr-1\n", expected: `error: found no header row with a subject key: if the column "Rider ID" holds values of user.id, pass --key user.id`},
+		{name: "one person under two references", content: "r-1\tCASE-1\nr-2\tCASE-1\nr-1\tCASE-2\n", options: pasted,
+			expected: "1 user.id=r-1 [CASE-1]; 2 user.id=r-2 [CASE-1]; 3 user.id=r-1 [CASE-2] as 1"},
+		{name: "people who share a device", content: "user.id,device.id,user.email\nr-1,d-1,a@x.org\nr-2,d-1,\nr-1,d-2,\n,,A@x.org\n",
+			expected: "2 device.id=d-1 user.email=a@x.org user.id=r-1; 3 device.id=d-1 user.id=r-2; 4 device.id=d-2 user.id=r-1 as 2; 5 user.email=A@x.org as 2"},
 		{name: "pasted with an unknown header", content: "Kunde\nr-1\n", options: pasted, expected: "1 refused; 2 user.id=r-1"},
 		{name: "pasted with a late header", content: "r-1\nuser.id\nr-2\t7\n", options: pasted, expected: "1 user.id=r-1; 3 user.id=r-2 [7]"},
 		{name: "pasted mistakes", content: "r-1,CASE-1\nCASE-2\t77\nZD-3\t78\nN/A\nx-4\tx-5\nr-6\tGrace Hopper\n\tCASE-7\n", options: pasted,

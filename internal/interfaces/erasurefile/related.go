@@ -25,6 +25,8 @@ const (
 	maxCandidateCount = 100_000
 	// maxCheckedRecordCount bounds the records of one signal in which someone else is looked for.
 	maxCheckedRecordCount = 50_000
+	// maxUndeclaredServiceCount bounds the UndeclaredServices of an identifier.
+	maxUndeclaredServiceCount = 5
 	// personKey is the key of which one person has one value.
 	personKey = "user.id"
 )
@@ -52,15 +54,31 @@ type candidate struct {
 	verdict     verdict
 	// isDirectAccount is set if a record about the person has it as its own, under a key with isAccountKey.
 	isDirectAccount bool
+	tyingServices
+}
+
+// tyingServices describes the services whose records tie an identifier to the person.
+type tyingServices struct {
+	hasRiderService bool
+	// undeclaredNames has the first maxUndeclaredServiceCount other names in sorted order.
+	undeclaredNames []string
+}
+
+func (s *tyingServices) addUndeclaredName(name string) {
+	if index, isPresent := slices.BinarySearch(s.undeclaredNames, name); !isPresent && name != "" && index < maxUndeclaredServiceCount {
+		s.undeclaredNames = slices.Insert(s.undeclaredNames[:min(len(s.undeclaredNames), maxUndeclaredServiceCount-1)], index, name)
+	}
 }
 
 // relatedFinder finds the identifiers that occur beside the subjects of one row. A tombstone is permanent,
-// so one gets client.SharingNone only if a record ties it to the person and none casts doubt on that.
+// so one gets client.SharingNone only if a record of a rider service ties it to the person and no record contradicts that.
 type relatedFinder struct {
 	engine   *query.Engine
 	view     *tombstone.View
 	reader   *attributeReader
 	subjects []client.Subject
+	// isRiderService holds the names of the services that are declared as used by riders alone.
+	isRiderService map[string]bool
 	// isOwn holds the digests of the identifiers of the person.
 	isOwn map[record.SubjectDigest]bool
 	// isTied holds those of the candidates that the person's own records give verdictOwn.
@@ -100,8 +118,9 @@ func newRelatedFinder(engine *query.Engine, view *tombstone.View, subjects []cli
 }
 
 // findRelated sets the Related and the OmittedRelatedCount of row.
-func (h *handler) findRelated(ctx context.Context, view *tombstone.View, row acceptedRow) error {
+func (h *handler) findRelated(ctx context.Context, view *tombstone.View, isRiderService map[string]bool, row acceptedRow) error {
 	f := newRelatedFinder(h.engine, view, row.request.Subjects)
+	f.isRiderService = isRiderService
 	people, err := f.listPeople(ctx)
 	if err != nil {
 		return err
@@ -142,7 +161,12 @@ func (h *handler) findRelated(ctx context.Context, view *tombstone.View, row acc
 		case item.verdict == verdictOthers && (f.hasPersonKey || f.isOtherParty || len(people) > 0):
 			// Otherwise the person's own user.id is unknown, and the other one may be it.
 			item.Sharing = client.SharingOthers
-		case item.verdict == verdictOwn && (inferred == nil || inferred.verdict == verdictOwn):
+		case item.verdict != verdictOwn || inferred != nil && inferred.verdict != verdictOwn:
+		case !item.hasRiderService:
+			item.UndeclaredServices = item.undeclaredNames
+		case inferred != nil && !inferred.hasRiderService:
+			item.UndeclaredServices = inferred.undeclaredNames
+		default:
 			item.Sharing = client.SharingNone
 		}
 		row.result.Related = append(row.result.Related, item.RelatedIdentifier)
@@ -286,7 +310,7 @@ func (f *relatedFinder) judgeRecord(found *recordIdentifiers, ignored []record.S
 
 // collectCandidates adds the identifiers in the attributes of the records of item to f.candidates.
 func (f *relatedFinder) collectCandidates(ctx context.Context, item client.Subject) error {
-	tied, accountsByKey, isSubjectShared := map[*candidate]bool{}, map[string]record.SubjectDigest{}, false
+	tied, accountsByKey, isSubjectShared := map[*candidate]tyingServices{}, map[string]record.SubjectDigest{}, false
 	err := f.scanSubjectRecords(ctx, item, func(found *recordIdentifiers) bool {
 		recordVerdict := f.judgeRecord(found, nil)
 		isAboutPerson := f.isAboutPerson(found, "")
@@ -316,7 +340,13 @@ func (f *relatedFinder) collectCandidates(ctx context.Context, item client.Subje
 			case recordVerdict != verdictOwn:
 				current.verdict = max(current.verdict, recordVerdict)
 			case identifier.isDirect:
-				tied[current] = true
+				services := tied[current]
+				if f.isRiderService[found.serviceName] {
+					services.hasRiderService = true
+				} else {
+					services.addUndeclaredName(found.serviceName)
+				}
+				tied[current] = services
 			}
 		}
 		return len(f.candidates) <= maxCandidateCount
@@ -326,8 +356,11 @@ func (f *relatedFinder) collectCandidates(ctx context.Context, item client.Subje
 	}
 	// The records of a device that several people use lead to the identifiers of all of them.
 	if !isSubjectShared {
-		for current := range tied {
-			current.verdict = max(current.verdict, verdictOwn)
+		for current, services := range tied {
+			current.verdict, current.hasRiderService = max(current.verdict, verdictOwn), current.hasRiderService || services.hasRiderService
+			for _, name := range services.undeclaredNames {
+				current.addUndeclaredName(name)
+			}
 		}
 	}
 	return err

@@ -19,20 +19,22 @@ type Action string
 
 // The actions.
 const (
-	ActionErase              Action = "erasure.request"
-	ActionChangeRules        Action = "rules.change"
-	ActionCreateExport       Action = "export.create"
-	ActionDeleteExport       Action = "export.delete"
-	ActionDownload           Action = "export.download"
-	ActionDecommission       Action = "node.decommission"
-	ActionAttest             Action = "node.attest"
-	ActionRecover            Action = "partition.recover"
-	ActionRecoverControllers Action = "controllers.recover"
-	ActionCreateToken        Action = "token.create"
-	ActionRevokeToken        Action = "token.revoke"
-	ActionExportLedger       Action = "ledger.export"
-	ActionRestoreLedger      Action = "ledger.restore"
-	ActionDeclareFreshStart  Action = "ledger.fresh_start"
+	ActionErase               Action = "erasure.request"
+	ActionChangeRules         Action = "rules.change"
+	ActionDeclareRiderService Action = "rider_service.declare"
+	ActionRevokeRiderService  Action = "rider_service.revoke"
+	ActionCreateExport        Action = "export.create"
+	ActionDeleteExport        Action = "export.delete"
+	ActionDownload            Action = "export.download"
+	ActionDecommission        Action = "node.decommission"
+	ActionAttest              Action = "node.attest"
+	ActionRecover             Action = "partition.recover"
+	ActionRecoverControllers  Action = "controllers.recover"
+	ActionCreateToken         Action = "token.create"
+	ActionRevokeToken         Action = "token.revoke"
+	ActionExportLedger        Action = "ledger.export"
+	ActionRestoreLedger       Action = "ledger.restore"
+	ActionDeclareFreshStart   Action = "ledger.fresh_start"
 )
 
 // Event is one entry of the log.
@@ -43,7 +45,7 @@ type Event struct {
 	Action   Action    `json:"action"`
 	// Caller is the name of the token, from api.GetCaller.
 	Caller string `json:"caller"`
-	// Target is the ID of the erasure, export, node, partition or token.
+	// Target is the ID of the erasure, export, node, partition or token, or the name of the rider service.
 	Target  string            `json:"target"`
 	Details map[string]string `json:"details,omitempty"`
 }

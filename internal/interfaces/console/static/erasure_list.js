@@ -116,7 +116,7 @@ export function renderErasureList(page) {
   return [
     createHeading("Erasures", "A person's records are hidden when the erasure is filed, and gone from every disk when it is completed.",
       h("a.button", { href: "#/erasures/lookup" }, "Look up a person"), h("a.button", { href: "#/erasures/drops" }, "Later arrivals"),
-      h("a.button.primary", { href: "#/erasures/new" }, "File an erasure")),
+      h("a.button", { href: "#/erasures/rider-services" }, "Rider services"), h("a.button.primary", { href: "#/erasures/new" }, "File an erasure")),
     page.errors,
     createCard(null,
       createForm(applyFilter, h("div.row",

@@ -49,7 +49,7 @@ function renderEntry(keys, showReview, page) {
 
   const onePerson = h("fieldset", { hidden: draft.isSeveral }, h("legend", "Identifiers"), subjectRows, addButton);
   const severalPeople = h("div.rows", { hidden: !draft.isSeveral }, createField("Kind of identifier", listKey),
-    createField("Identifiers, one person on each line", list, "You can paste two spreadsheet columns, the identifier and its case reference, or a table whose header names the kinds, such as “user.id, user.email, reference”."));
+    createField("Identifiers, one person on each line", list, "You can paste two spreadsheet columns, the identifier and its case reference, with or without a header such as “Rider ID”, or a table whose header names the kinds, such as “user.id, user.email, reference”."));
   const createMode = (label, isSeveral) => h("label", h("input", {
     type: "radio", name: "mode", checked: isSeveral === draft.isSeveral, onchange: () => { onePerson.hidden = isSeveral; severalPeople.hidden = !isSeveral; },
   }), label);
@@ -64,15 +64,15 @@ function renderEntry(keys, showReview, page) {
     const entry = convertDraft();
     if (entry.reviewFile.text.trim() === "") throw new Error("Enter at least one identifier.");
     const reviewedDraft = JSON.stringify(draft);
-    // A late answer or error must replace neither another review nor a form that was edited meanwhile.
+    // A late response or error must replace neither another review nor a form that was edited meanwhile.
     const isCurrent = () => errors.isConnected && JSON.stringify(draft) === reviewedDraft;
-    const answer = await sendFile(page, { ...entry.reviewFile, dry_run: true, limit: maxRowCount }).catch((error) => {
+    const response = await sendFile(page, { ...entry.reviewFile, dry_run: true, limit: maxRowCount }).catch((error) => {
       if (isCurrent()) throw error;
     });
     if (!isCurrent()) return;
-    const { row_count: rowCount, rows } = answer;
+    const rowCount = response.row_count;
     if (rowCount > maxRowCount) throw new Error(`The list has ${rowCount} rows, and the limit is ${maxRowCount}. Use "tombline erase --file" for more.`);
-    showReview(entry, rows);
+    showReview(entry, response);
   }, errors);
   return h("section.card", { oninput: saveDraft, onchange: saveDraft }, createForm(submit,
     h("div.modes", { role: "radiogroup", "aria-label": "Number of people" }, createMode("One person", false), createMode("Several people", true)),
@@ -96,9 +96,9 @@ export function renderFiling(page) {
     history.replaceState({ resultsID: lastResults.id }, "");
     showStep(renderResults(rows));
   }
-  function showReview(entry, rows) {
+  function showReview(entry, response) {
     history.pushState({ step: "review" }, "");
-    showStep(renderReview(page, entry, rows, showResults));
+    showStep(renderReview(page, entry, response, showResults));
   }
   if (lastResults && history.state?.resultsID === lastResults.id) {
     step.append(renderResults(lastResults.rows));

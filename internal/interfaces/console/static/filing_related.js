@@ -38,10 +38,13 @@ export class RelatedIdentifiers {
       h("p.muted", "Their other records, such as those from before a login, stay unless you select them. After this erasure nothing ties them to the person."),
       createTable(["Erase too", ">Other records"], this.#choices.map(({ row, identifier, checkbox }) => [
         h("label.option", checkbox, h("span", h("span.code.entered", identifier.value),
-          h("small.muted", identifier.attribute ?? identifier.key, this.#showsLines && ` · line ${row.line}`), createBadge(...sharingBadges[identifier.sharing]))),
+          h("small.muted", identifier.attribute ?? identifier.key, this.#showsLines && ` · line ${row.line}`), createBadge(...sharingBadges[identifier.sharing]),
+          identifier.undeclared_services && h("small.muted", `Not a rider service: ${identifier.undeclared_services.join(", ")}`))),
         formatCount(identifier.other_record_count),
       ])),
       this.#omittedCount > 0 && h("p.muted", `${formatQuantity(this.#omittedCount, "rarer identifier is", "rarer identifiers are")} not shown.`),
+      this.#choices.some(({ identifier }) => identifier.undeclared_services) && h("p.muted", "Outside the ", h("a", { href: "#/erasures/rider-services" }, "services that only riders use"),
+        ", the device beside a rider's ID can be a driver's. Select an identifier only if you know that it is the person's."),
       unshared.length > 0 && createButton("button.link", "Select those that occur with nobody else", selectUnshared)));
   }
 }

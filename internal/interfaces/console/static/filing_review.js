@@ -8,7 +8,9 @@ import { clearSearch } from "./search_history.js";
 const countPageRowCount = 10;
 
 const isRefused = (row) => row.state === "refused";
-const isPerson = (row) => !isRefused(row) && !row.duplicate_of_line;
+const isErasure = (row) => !isRefused(row) && !row.duplicate_of_line;
+const isPerson = (row) => isErasure(row) && !row.same_person_as_line;
+const capitalizeText = (text) => `${text[0].toUpperCase()}${text.slice(1)}`;
 const encodeBase64 = (text) => btoa(Array.from(new TextEncoder().encode(text), (byte) => String.fromCharCode(byte)).join(""));
 
 // file is the body of the request, with text in place of its content.
@@ -17,7 +19,7 @@ export const sendFile = (page, { text, ...options }) => page.requestJSON("POST",
 function describeRefusal(row) {
   // The form explains the option literal, with its risk.
   const cause = row.error.replace(/[;,] (if it is a real identifier,|or) set literal$/, "").replace("subjects[0].", "the ");
-  return h("div", createBadge("bad", "Refused"), " ", h("small", `${cause[0].toUpperCase()}${cause.slice(1)}.`));
+  return h("div", createBadge("bad", "Refused"), " ", h("small", `${capitalizeText(cause)}.`));
 }
 
 // Returns the entered text of row, how it was read, and why it is not filed, if so.
@@ -26,6 +28,7 @@ function describeRow(row, lines) {
     h("div.code.entered", lines[row.line - 1]),
     isRefused(row) ? describeRefusal(row) : h("small.muted", row.keys.join(", "), row.reference && ` · ${row.reference}`),
     row.duplicate_of_line && h("div", createBadge("neutral", `Duplicate of line ${row.duplicate_of_line}`)),
+    isErasure(row) && !isPerson(row) && h("div", createBadge("neutral", `Same person as line ${row.same_person_as_line}`)),
   ];
 }
 
@@ -34,17 +37,17 @@ const describeCount = (count) => (count > 0 ? h("strong", formatCount(count)) : 
 const describeLinkedCount = ({ linked_count: count, linked_count_is_lower_bound: isLowerBound }) =>
   (count > 0 || isLowerBound ? h("div", h("small.muted", `and ${isLowerBound ? "at least " : ""}${formatCount(count)} in their traces`)) : "");
 
-// Fills countCells, which has an element for each row of entry.reviewFile, and related, while isActive returns true.
-async function examineRows(page, entry, countCells, related, isActive) {
+// Fills countCells, which has an element for each row of entry.reviewFile, and related.
+async function examineRows(page, entry, countCells, related) {
   const dryRun = { dry_run: true, count_matches: true };
-  for (let offset = 0; offset < countCells.length && isActive(); offset += countPageRowCount) {
+  for (let offset = 0; offset < countCells.length; offset += countPageRowCount) {
     const request = { ...entry.reviewFile, ...dryRun, offset, limit: countPageRowCount };
     const { rows } = await sendFile(page, request);
     for (const [index, row] of rows.entries()) countCells[offset + index].replaceWith(describeCount(row.match_count), describeLinkedCount(row));
-    if (!entry.subjects && rows.some((row) => row.match_count > 0)) related.addRows((await sendFile(page, { ...request, find_related: true })).rows.filter(isPerson));
+    if (!entry.subjects && rows.some((row) => row.match_count > 0)) related.addRows((await sendFile(page, { ...request, find_related: true })).rows.filter(isErasure));
   }
   // The identifiers of one person are examined together, so that none is taken for someone else.
-  if (entry.subjects && isActive()) related.addRows((await sendFile(page, { ...entry.file, ...dryRun, find_related: true })).rows);
+  if (entry.subjects) related.addRows((await sendFile(page, { ...entry.file, ...dryRun, find_related: true })).rows);
 }
 
 // Files entry with additionalSubjects, which maps a line to subjects, and returns the rows of the answer.
@@ -54,23 +57,16 @@ async function fileEntry(page, entry, additionalSubjects) {
   return rows.map((row) => ({ ...row, hasRelated: row.line in additionalSubjects }));
 }
 
-// rows is the result of a dry run of entry.reviewFile, whose lines are displayed as entry.lines. entry.file
+// rows and notes are the result of a dry run of entry.reviewFile, whose lines are displayed as entry.lines. entry.file
 // is filed. entry.subjects is set if the entry is one person.
-export function renderReview(page, entry, rows, showResults) {
+export function renderReview(page, entry, { rows, notes }, showResults) {
   const countCells = rows.map(() => h("span.muted", "Counting…"));
   const related = new RelatedIdentifiers(!entry.subjects);
   const [progress, filingErrors] = [h("div", { role: "status" }, h("p.muted", "Looking for other identifiers in these records…")), h("div", { role: "alert" })];
-  let isExamining = true;
-  examineRows(page, entry, countCells, related, () => isExamining).then(() => replaceContent(progress), (error) => {
-    for (const countCell of countCells) countCell.textContent = "Unknown";
-    replaceContent(progress, h("p.muted", `The records could not be counted or searched for other identifiers, which does not prevent the erasure: ${error.message}`));
-  });
-
   const refusedCount = rows.filter(isRefused).length;
   const personCount = entry.subjects ? 1 : rows.filter(isPerson).length;
   const eraseButton = createButton("button.danger", personCount === 1 ? "Erase permanently" : `Erase ${personCount} people permanently`, async () => {
     backButton.disabled = true;
-    isExamining = false;
     clearSearch();
     const error = await page.runExclusively(eraseButton, async () => showResults(await fileEntry(page, entry, related.getSelectedSubjects())), filingErrors);
     // The server derives the idempotency key from the content, so it also holds after a reload.
@@ -80,10 +76,18 @@ export function renderReview(page, entry, rows, showResults) {
     }
     backButton.disabled = false;
   });
+  // The counts and the other identifiers are what the user reviews, so the button waits for them or for their failure.
+  eraseButton.disabled = true;
+  examineRows(page, entry, countCells, related).then(() => replaceContent(progress), (error) => {
+    for (const countCell of countCells) countCell.textContent = "Unknown";
+    replaceContent(progress, createNotice("warning", "The review is incomplete.",
+      h("p", `The records could not be counted or searched for other identifiers, which does not prevent the erasure: ${error.message}`)));
+  }).finally(() => { eraseButton.disabled = false; });
   const backButton = createButton("button", "Back", () => history.back());
   return createCard(null, h("h2", { tabindex: -1 }, "Review"),
+    notes.map((note) => h("p.muted", `${capitalizeText(note)}.`)),
     h("div.compact", createTable(["Line", "Entered", ">Matching records"], rows.map((row, index) => [
-      row.line, describeRow(row, entry.lines), !isPerson(row) ? "–" : row.erased_by ? describeErasedRow(row) : countCells[index],
+      row.line, describeRow(row, entry.lines), !isErasure(row) ? "–" : row.erased_by ? describeErasedRow(row) : countCells[index],
     ]))),
     related.element, progress,
     refusedCount > 0 ? createNotice("bad", `${formatQuantity(refusedCount, "line is", "lines are")} refused.`, h("p", "Nothing was filed. Go back, and correct or remove each refused line."))
@@ -95,10 +99,11 @@ export function renderReview(page, entry, rows, showResults) {
 // rows holds no identifier.
 export function renderResults(rows) {
   const refusedCount = rows.filter(isRefused).length;
+  const [erasureCount, personCount] = [isErasure, isPerson].map((predicate) => rows.filter(predicate).length);
   const describeErasure = (row) => [
     createErasureLink(row), " ", row.hasRelated && createBadge("neutral", "With other identifiers"), " ", row.replayed && createBadge("neutral", "Filed earlier"),
   ];
-  return createCard(null, h("h2", { tabindex: -1 }, `${formatQuantity(rows.filter(isPerson).length, "erasure")} filed`),
+  return createCard(null, h("h2", { tabindex: -1 }, `${formatQuantity(erasureCount, "erasure")} filed`, personCount < erasureCount && ` for ${formatQuantity(personCount, "person", "people")}`),
     refusedCount > 0 && createNotice("bad", `${formatQuantity(refusedCount, "line was", "lines were")} refused.`),
     h("div.compact", createTable(["Line", "Erasure", "Reference"], rows.filter((row) => !row.duplicate_of_line).map((row) => [
       row.line, isRefused(row) ? describeRefusal(row) : describeErasure(row), row.reference || "–",

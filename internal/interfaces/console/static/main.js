@@ -8,6 +8,7 @@ import { renderErasureList } from "./erasure_list.js";
 import { renderErasureLookup } from "./erasure_lookup.js";
 import { renderExport, renderExportList } from "./exports.js";
 import { renderFiling } from "./filing.js";
+import { renderRiderServices } from "./rider_services.js";
 import { renderSearch } from "./search.js";
 import { renderTrace } from "./trace.js";
 
@@ -15,6 +16,7 @@ import { renderTrace } from "./trace.js";
 const routes = [
   [/^#\/erasures\/new$/, "erasures", renderFiling],
   [/^#\/erasures\/lookup$/, "erasures", renderErasureLookup],
+  [/^#\/erasures\/rider-services$/, "erasures", renderRiderServices],
   [/^#\/erasures\/drops$/, "erasures", renderDrops],
   [/^#\/erasures\/([\w-]+)$/, "erasures", renderErasure],
   [/^#\/search$/, "search", renderSearch],
