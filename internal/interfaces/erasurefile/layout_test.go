@@ -84,7 +84,7 @@ func TestRowsOutsideTheTableAreRefused(t *testing.T) {
 
 func TestTitlesOfPastedListsAreRefused(t *testing.T) {
 	pasted := client.ErasureFileRequest{DefaultKey: "user.id"}
-	for _, title := range []string{"Column1", "Column 1", "Sheet1", "rider_uid", "Login", "riders.external_id"} {
+	for _, title := range []string{"Column1", "Column 1", "Sheet1", "driver_uid", "Login", "riders.external_id"} {
 		expectRows(t, pasted, title+"\nada\nbo\n", "1 refused; 2 user.id=ada; 3 user.id=bo")
 	}
 	expectRows(t, pasted, "Sheet1\nKunder\nNummer\nr-1\n", "1 refused; 2 refused; 3 refused; 4 user.id=r-1")

@@ -14,7 +14,7 @@ var (
 	riderTitle = regexp.MustCompile(`^(?:(rider|passenger|customer|user)(?:['’]?s)??)?([^'’]*?)s?:?$`)
 	// personIDKinds and emailKind have the kinds that mean personKey and an email address.
 	personIDKinds = strings.Fields("id identifier uid uuid number no nr #")
-	emailKind     = regexp.MustCompile(`^e?mail(addres|addresse)?$`)
+	emailKind     = regexp.MustCompile(`^e?mail(address?e?)?$`)
 )
 
 // matchKeyTitle reports whether name is a title for the values of key, as "Rider ID" is for user.id, unlike "Driver ID".
