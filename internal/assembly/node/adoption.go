@@ -10,7 +10,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/interfaces/token"
-	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/erasure/restore"
 	"github.com/torvik/tombline/internal/roles/membership"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -36,7 +36,7 @@ func (n *node) offerLedger(ctx context.Context) error {
 		return err
 	}
 	return errors.Join(
-		erasure.OfferTombstones(ctx, n.controlClient, tombstones),
+		restore.OfferTombstones(ctx, n.controlClient, tombstones),
 		tombstones.Close(),
 		token.OfferRevocations(ctx, n.env, n.controlClient, n.getPath(datadir.Revocations)),
 	)
@@ -48,8 +48,8 @@ func (n *node) offerLateTombstones(ctx context.Context) {
 	var offered watermark.Stamp
 	for ctx.Err() == nil {
 		changed := n.tombstones.Changed()
-		if stamp := n.tombstones.View().Stamp(); stamp.Rules != offered.Rules || erasure.MayContainGap(offered.Sequence, stamp.Sequence) {
-			if err := erasure.OfferTombstones(ctx, n.controlClient, n.tombstones); err != nil {
+		if stamp := n.tombstones.View().Stamp(); stamp.Rules != offered.Rules || restore.MayContainGap(offered.Sequence, stamp.Sequence) {
+			if err := restore.OfferTombstones(ctx, n.controlClient, n.tombstones); err != nil {
 				if platform.Sleep(ctx, offerRetryDelay) == nil {
 					n.env.Logger.Warn("offering tombstones to the ledger failed", "error", err)
 				}

@@ -21,7 +21,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/audit"
 	"github.com/torvik/tombline/internal/roles/controller"
-	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/erasure/restore"
 )
 
 var (
@@ -76,7 +76,7 @@ func (s *Service) prepareExport(control.Reader, *struct{}) (*cluster.NodeID, err
 }
 
 func (s *Service) handleExport(ctx context.Context, _ cluster.NodeID, request *exportRequest, output io.Writer) error {
-	if err := s.ledger.WaitForUpgrade(ctx); err != nil {
+	if err := s.erasures.Sequencer.EnsureUpgraded(ctx); err != nil {
 		return err
 	}
 	replaced := &request.Replaced
@@ -88,14 +88,14 @@ func (s *Service) handleExport(ctx context.Context, _ cluster.NodeID, request *e
 		if err != nil {
 			return err
 		}
-		summary, err := erasure.ReadSummary(reader)
+		summary, err := restore.ReadSummary(reader)
 		if err != nil {
 			return err
 		}
 		if ledgerID := computeLedgerID(clusterKey); replaced.LedgerID != "" && replaced.LedgerID != ledgerID {
 			return status.Errorf(status.Conflict, "the cluster has another ledger, %s", ledgerID)
 		}
-		headDigest, containsReplaced, err := erasure.ReadHistory(ctx, reader, replaced.Sequence, replaced.HeadDigest)
+		headDigest, containsReplaced, err := restore.ReadHistory(ctx, reader, replaced.Sequence, replaced.HeadDigest)
 		if err != nil {
 			return err
 		}
@@ -159,7 +159,7 @@ func (s *Service) describeLedger(reader control.Reader) (*client.Ledger, error) 
 	if err != nil {
 		return nil, err
 	}
-	summary, err := erasure.ReadSummary(reader)
+	summary, err := restore.ReadSummary(reader)
 	if err != nil {
 		return nil, err
 	}
@@ -172,11 +172,11 @@ func (s *Service) describeLedger(reader control.Reader) (*client.Ledger, error) 
 		return nil, err
 	}
 	saved := cmp.Or(ledger.LastBackup, &client.LedgerBackup{CreatedAt: time.Unix(origin.FormedAt, 0).UTC()})
-	if ledger.OldestUnsavedErasureAt, err = erasure.FindRequestTimeAfter(reader, saved.Sequence); err != nil || ledger.OldestUnsavedErasureAt != nil {
+	if ledger.OldestUnsavedErasureAt, err = restore.FindRequestTimeAfter(reader, saved.Sequence); err != nil || ledger.OldestUnsavedErasureAt != nil {
 		return ledger, err
 	}
 	// An adopted or added tombstone has no request under its sequence, so the age of the backup stands for its own.
-	hasTombstones, err := erasure.HasTombstonesAfter(reader, saved.Sequence)
+	hasTombstones, err := restore.HasTombstonesAfter(reader, saved.Sequence)
 	if hasTombstones {
 		ledger.OldestUnsavedErasureAt = &saved.CreatedAt
 	}

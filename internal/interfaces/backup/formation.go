@@ -8,7 +8,7 @@ import (
 	"github.com/torvik/tombline/internal/interfaces/token"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/controller"
-	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/erasure/restore"
 )
 
 var errRestoring = status.Errorf(status.Unavailable, "the restore of the ledger has not finished; if it was interrupted, start a node with --restore-ledger again")
@@ -79,7 +79,7 @@ func (s *Service) AdmitJoin() (restoredSequence uint64, err error) {
 	if err := checkNotRestoring(s.group); err != nil {
 		return 0, err
 	}
-	summary, err := erasure.ReadSummary(s.group)
+	summary, err := restore.ReadSummary(s.group)
 	return summary.RestoredSequence, err
 }
 

@@ -49,7 +49,7 @@ type restorePosition struct {
 	// IsBusy is set while another backup is being restored.
 	IsBusy         bool   `json:"is_busy,omitempty"`
 	NextBlockIndex uint64 `json:"next_block_index,omitempty"`
-	// HasOmittedRules is the result of erasure.Service.FinishRestore.
+	// HasOmittedRules is the result of restore.Restorer.FinishRestore.
 	HasOmittedRules bool `json:"has_omitted_rules,omitempty"`
 }
 
@@ -126,7 +126,7 @@ func (s *Service) applyBegin(tx *control.Tx, request *beginRequest) (*restorePos
 			return nil, status.Errorf(status.Unavailable, "the cluster has formed since its key was compared with that of the backup")
 		}
 	}
-	if err := s.ledger.BeginRestore(tx, request.HeadDigest, request.TracksRenumbering); err != nil {
+	if err := s.erasures.Restorer.BeginRestore(tx, request.HeadDigest, request.TracksRenumbering); err != nil {
 		return nil, err
 	}
 	return &restorePosition{}, writeValue(tx, progressKey, restoreProgress{beginRequest: *request, UpdatedAt: tx.Time()})
@@ -186,7 +186,7 @@ func (s *Service) mergeBlock(tx *control.Tx, block []byte) error {
 // finishRestore also forms a new cluster, in the same command: none has the key of a backup without all its tombstones.
 func (s *Service) finishRestore(tx *control.Tx, request *beginRequest) (*restorePosition, error) {
 	isNewCluster := request.ClusterID != 0
-	hasOmittedRules, err := s.ledger.FinishRestore(tx, isNewCluster)
+	hasOmittedRules, err := s.erasures.Restorer.FinishRestore(tx, isNewCluster)
 	if err != nil {
 		return nil, err
 	}
@@ -195,7 +195,7 @@ func (s *Service) finishRestore(tx *control.Tx, request *beginRequest) (*restore
 		err = errors.Join(s.registry.FormCluster(tx, request.ClusterID, request.WrappedKey, matcherVersion), writeValue(tx, lastBackupKey, request.LedgerBackup))
 		// LedgerMatcherVersion is 0 in a logged command of an earlier release.
 		if err == nil && request.LedgerMatcherVersion != 0 && request.LedgerMatcherVersion < matcherVersion {
-			err = s.ledger.UpgradeRestoredLedger(tx, matcherVersion)
+			err = s.erasures.Restorer.UpgradeRestoredLedger(tx, matcherVersion)
 		}
 	}
 	tx.Delete([]byte(progressKey))

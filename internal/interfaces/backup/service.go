@@ -22,6 +22,8 @@ import (
 	"github.com/torvik/tombline/internal/roles/audit"
 	"github.com/torvik/tombline/internal/roles/controller"
 	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
+	"github.com/torvik/tombline/internal/roles/erasure/restore"
 )
 
 // The keys in the control group. None is part of a backup.
@@ -63,7 +65,7 @@ type Service struct {
 	group     *control.Group
 	transport *transport.Transport
 	registry  *controller.Service
-	ledger    *erasure.Service
+	erasures  *erasure.Service
 	sections  []section
 	isLeader  atomic.Bool
 
@@ -75,10 +77,10 @@ type Service struct {
 }
 
 // NewService registers the commands and methods. Call it before group.Start.
-func NewService(env platform.Env, group *control.Group, t *transport.Transport, registry *controller.Service, ledger *erasure.Service, config Config) *Service {
-	s := &Service{env: env, config: config, group: group, transport: t, registry: registry, ledger: ledger}
+func NewService(env platform.Env, group *control.Group, t *transport.Transport, registry *controller.Service, erasures *erasure.Service, config Config) *Service {
+	s := &Service{env: env, config: config, group: group, transport: t, registry: registry, erasures: erasures}
 	s.sections = []section{
-		{erasure.KeyPrefix, erasure.ScanBackup, ledger.MergeBackup},
+		{ledger.KeyPrefix, restore.ScanBackup, erasures.Restorer.MergeBackup},
 		{token.KeyPrefix, token.ScanBackup, token.MergeBackup},
 		{audit.KeyPrefix, audit.ScanBackup, audit.MergeBackup},
 	}
@@ -95,7 +97,7 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	control.HandleRead(group, prepareExportMethod, s.prepareExport)
 	control.HandleRead(group, describeMethod, func(reader control.Reader, _ *struct{}) (*client.Ledger, error) { return s.describeLedger(reader) })
 	exportMethod.Handle(t, s.handleExport)
-	ledger.SetLedgerCheck(func(reader control.Reader) (bool, error) {
+	erasures.Completion.SetLedgerCheck(func(reader control.Reader) (bool, error) {
 		origin, err := token.ReadOrigin(reader)
 		return origin.IsLedgerMissing, err
 	})

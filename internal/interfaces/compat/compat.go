@@ -18,7 +18,7 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/interfaces/reader"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/erasure/ledgersync"
 	"github.com/torvik/tombline/internal/roles/query"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -82,7 +82,7 @@ func (b Backend) Handle(mux *api.Mux, pattern string, formatError func(*status.E
 			return err
 		}
 		if b.ReadsOnlyMetrics {
-			r = r.WithContext(erasure.WithBarrierWait(r.Context(), new(erasure.BarrierWait)))
+			r = r.WithContext(ledgersync.WithBarrierWait(r.Context(), new(ledgersync.BarrierWait)))
 		}
 		response, err := b.Readers.Begin(r)
 		if err != nil {

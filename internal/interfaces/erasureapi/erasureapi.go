@@ -55,7 +55,7 @@ func Register(mux *api.Mux, ledger *erasure.Client, listServices erasure.Service
 	mux.Handle("GET /api/v1/erasures/drops", api.ScopeErase, serveDrops)
 	mux.Handle("GET /api/v1/receipts", api.ScopeErase, h.streamReceipts)
 	mux.Handle("GET /api/v1/receipt-key", api.ScopeNone, func(w http.ResponseWriter, _ *http.Request) error {
-		return api.WriteJSON(w, http.StatusOK, ledger.GetReceiptKey())
+		return api.WriteJSON(w, http.StatusOK, ledger.Receipts.GetReceiptKey())
 	})
 	mux.Handle("GET /api/v1/rules", api.ScopeAny, h.getRules)
 	mux.Handle("POST /api/v1/rules", api.ScopeAdmin, h.addRules)

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/erasure/ledgersync"
 	"github.com/torvik/tombline/internal/roles/query"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -19,12 +19,12 @@ const maxPartialBarrierTimeout = 3 * time.Second
 // are never linked, so they ignore a read barrier. A partial answer behind one lists every source as missing.
 func (h *handlers) beginQuery(r *http.Request, selected query.Query) (context.Context, *tombstone.View, error) {
 	ctx, isLinked := r.Context(), selected.Signal != record.Metrics
-	var wait erasure.BarrierWait
+	var wait ledgersync.BarrierWait
 	if isLinked {
 		wait.Timeout = min(cmp.Or(selected.PartialTimeout, query.DefaultPartialTimeout), maxPartialBarrierTimeout)
 	}
 	if !isLinked || selected.AllowPartial {
-		r = r.WithContext(erasure.WithBarrierWait(ctx, &wait))
+		r = r.WithContext(ledgersync.WithBarrierWait(ctx, &wait))
 	}
 	response, err := h.readers.Begin(r)
 	if err != nil {

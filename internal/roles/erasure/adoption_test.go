@@ -8,7 +8,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/subject"
-	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/erasure/restore"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -27,7 +27,7 @@ func TestRecoveredLedgerAdoptsWhatAnotherNodeHolds(t *testing.T) {
 			Tombstones: []tombstone.Tombstone{{Sequence: kept + 2, Digest: must(ahead.View().Matcher().DigestSubject("user.id", "r-lost"))}},
 		}))
 
-		require.NoError(t, leader.service.SkipLostSequences(t.Context(), 0))
+		require.NoError(t, leader.service.Recoverer.SkipLostSequences(t.Context(), 0))
 		if version := must(leader.ledger.GetRules(t.Context())).Version; version <= kept+1 {
 			t.Fatalf("the rule version is %d, expected one above the lost version %d", version, kept+1)
 		}
@@ -36,11 +36,11 @@ func TestRecoveredLedgerAdoptsWhatAnotherNodeHolds(t *testing.T) {
 		leader.holdBack(cluster.ConsumerReader, watermark.Stamp{Sequence: version, Rules: version})
 		open := leader.erase("user.id", "r-open")
 
-		require.NoError(t, erasure.OfferTombstones(t.Context(), leader.controlClient, ahead))
-		head := leader.service.Head()
-		require.NoError(t, erasure.OfferTombstones(t.Context(), leader.controlClient, ahead))
-		if leader.service.Head() != head {
-			t.Errorf("a repeated offer moves the head from %d to %d", head, leader.service.Head())
+		require.NoError(t, restore.OfferTombstones(t.Context(), leader.controlClient, ahead))
+		head := leader.service.Ledger.Head()
+		require.NoError(t, restore.OfferTombstones(t.Context(), leader.controlClient, ahead))
+		if leader.service.Ledger.Head() != head {
+			t.Errorf("a repeated offer moves the head from %d to %d", head, leader.service.Ledger.Head())
 		}
 		for _, node := range c.nodes {
 			if sequence := node.findTombstone("passenger", "r-lost"); sequence != head {

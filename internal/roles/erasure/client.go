@@ -3,12 +3,7 @@ package erasure
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
-	"encoding/json"
-	"fmt"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/torvik/tombline/client"
@@ -20,94 +15,76 @@ import (
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/erasure/completion"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
+	"github.com/torvik/tombline/internal/roles/erasure/ledgersync"
+	"github.com/torvik/tombline/internal/roles/erasure/receipt"
+	"github.com/torvik/tombline/internal/roles/links"
 	"github.com/torvik/tombline/internal/roles/membership"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
 const (
-	// readTimeout outlasts a controller election, and bounds the wait for a 503 without a quorum.
-	readTimeout = 6 * time.Second
-	// writeTimeout leaves time for a full batch on a slow controller.
-	writeTimeout = 12 * time.Second
-
 	// configurationCaller is what the audit log names for a rule change outside an HTTP request.
 	configurationCaller = "configuration"
-
 	// maxReceiptCount bounds the receipts of one call to the leader.
 	maxReceiptCount = 250
-	// maxDownloadElementCount bounds the size of one record_download command.
-	maxDownloadElementCount = 10_000
 )
+
+// quorumCheckTimeout outlasts an election.
+const quorumCheckTimeout = 5 * time.Second
 
 // Client is the erasure ledger as one node sees it. It keeps the node's tombstone
 // set in sync, and is safe for concurrent use.
 type Client struct {
-	env        platform.Env
+	*ledgersync.HeadReader
+	*linkClient
+	*receiptClient
+	Syncer   *ledgersync.Syncer
+	Links    *links.Client
+	Receipts *receipt.Client
+
 	control    *control.Client
 	agent      *membership.Agent
 	transport  *transport.Transport
 	tombstones *tombstone.Set
 	router     *routing.Router
 
-	ids        *idCodec
-	tokenKey   [32]byte
-	signingKey ed25519.PrivateKey
-
-	// knownHead is the highest sequence that a response has named.
-	knownHead        atomic.Uint64
-	knownHeadChanged platform.Notifier
-	headReads        headReads
-
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
+	ids      *idCodec
+	tokenKey [32]byte
 }
 
 // NewClient starts to keep tombstones in sync. agent must have joined.
 func NewClient(env platform.Env, controlClient *control.Client, agent *membership.Agent, t *transport.Transport, tombstones *tombstone.Set, router *routing.Router) *Client {
 	clusterKey := agent.ClusterKey()
-	signingSeed := security.DeriveKey(clusterKey, "erasure receipt signature")
-	ctx, cancel := context.WithCancel(context.Background())
+	ids := newIDCodec(security.DeriveKey(clusterKey, "erasure id"))
+	completion.ServeRemovals(t, tombstones, agent.LedgerHead())
+	syncer := ledgersync.NewSyncer(env, controlClient, agent, t, tombstones)
+	heads := ledgersync.NewHeadReader(syncer)
 	c := &Client{
-		env: env, control: controlClient, agent: agent, transport: t, tombstones: tombstones, router: router,
-		ids:        newIDCodec(security.DeriveKey(clusterKey, "erasure id")),
-		tokenKey:   security.DeriveKey(clusterKey, "erasure idempotency"),
-		signingKey: ed25519.NewKeyFromSeed(signingSeed[:]),
-		headReads:  headReads{requested: make(chan struct{}, 1), closed: ctx.Done()},
-		cancel:     cancel,
+		HeadReader: heads, Syncer: syncer, Links: links.NewClient(controlClient, syncer, heads), Receipts: receipt.NewClient(controlClient, clusterKey, ids.format),
+		control: controlClient, agent: agent, transport: t, tombstones: tombstones, router: router,
+		ids: ids, tokenKey: security.DeriveKey(clusterKey, "erasure idempotency"),
 	}
-	c.registerMetrics()
-	// The removals of an earlier process are lost.
-	tombstones.Removals().MarkIncomplete(max(tombstones.View().Stamp().Sequence, agent.LedgerHead()))
-	listRemovalsMethod.Handle(t, c.handleListRemovals)
-	readPeerDeltaMethod.Handle(t, c.handleReadPeerDelta)
-	storeEntriesMethod.Handle(t, c.handleStoreEntries)
-	readPeerHeadMethod.Handle(t, c.handleReadPeerHead)
+	c.linkClient, c.receiptClient = c.Links, c.Receipts
 	findServiceNamesMethod.Handle(t, c.handleFindServiceNames)
-	c.goroutines.Go(func() { c.runSync(ctx) })
-	c.goroutines.Go(func() { c.runHeadReads(ctx) })
 	return c
 }
 
 // Close stops the goroutines of c. Call it before closing the tombstone set.
 func (c *Client) Close() {
-	c.cancel()
-	c.goroutines.Wait()
-}
-
-func callLeader[Request, Response any](ctx context.Context, c *Client, timeout time.Duration, method transport.Method[Request, Response], request *Request) (*Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	return control.Call(ctx, c.control, method, request)
+	c.HeadReader.Close()
+	c.Syncer.Close()
 }
 
 // GetRules returns the current matching rules.
 func (c *Client) GetRules(ctx context.Context) (*client.RuleSet, error) {
-	return callLeader(ctx, c, readTimeout, getRulesMethod, &struct{}{})
+	return ledger.CallLeader(ctx, c.control, ledger.ReadTimeout, getRulesMethod, &struct{}{})
 }
 
 // ReadMatcher returns a matcher with the current matching rules.
 func (c *Client) ReadMatcher(ctx context.Context) (*subject.Matcher, error) {
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, ledger.WriteTimeout)
 	defer cancel()
 	rules, err := c.GetRules(ctx)
 	if err != nil {
@@ -127,14 +104,14 @@ func (c *Client) AddRules(ctx context.Context, addition subject.Rules) (*client.
 	if err := c.tombstones.View().Matcher().Rules().CheckAddition(addition); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, ledger.WriteTimeout)
 	defer cancel()
 	for {
 		rules, err := c.GetRules(ctx)
 		if err != nil {
 			return nil, err
 		}
-		request := &rulesRequest{Caller: cmp.Or(api.GetCaller(ctx), configurationCaller), RuleVersion: new(rules.Version)}
+		request := &ledger.RulesRequest{Caller: cmp.Or(api.GetCaller(ctx), configurationCaller), RuleVersion: new(rules.Version)}
 		if request.Addition, err = rules.ResolveSpellings(addition); err != nil {
 			return nil, err
 		}
@@ -162,20 +139,20 @@ func (c *Client) GetErasure(ctx context.Context, id string) (*client.Erasure, er
 	if err != nil {
 		return nil, err
 	}
-	statuses, err := callLeader(ctx, c, readTimeout, getStatusMethod, &sequenceRequest{Sequence: sequence})
+	statuses, err := ledger.CallLeader(ctx, c.control, ledger.ReadTimeout, getStatusMethod, &ledger.SequenceRequest{Sequence: sequence})
 	if err != nil {
 		return nil, err
 	}
 	return &c.expandStatuses(statuses)[0], nil
 }
 
-func (c *Client) expandStatuses(statuses *statusList) []client.Erasure {
+func (c *Client) expandStatuses(statuses *completion.StatusList) []client.Erasure {
 	erasures := make([]client.Erasure, len(statuses.Entries))
 	for index, item := range statuses.Entries {
 		erasure := &erasures[index]
-		*erasure = client.Erasure{ID: c.ids.format(item.Sequence), Sequence: item.Sequence, Reference: item.Reference, RequestedAt: convertTime(item.RequestedAt)}
+		*erasure = client.Erasure{ID: c.ids.format(item.Sequence), Sequence: item.Sequence, Reference: item.Reference, RequestedAt: ledger.ConvertTime(item.RequestedAt)}
 		if item.BlockerSummaryIndex < 0 {
-			erasure.State, erasure.CompletedAt, erasure.Blockers = client.ErasureCompleted, new(convertTime(item.CompletedAt)), []client.Blocker{}
+			erasure.State, erasure.CompletedAt, erasure.Blockers = client.ErasureCompleted, new(ledger.ConvertTime(item.CompletedAt)), []client.Blocker{}
 			erasure.RemovedRecords = item.RemovedRecords
 			continue
 		}
@@ -186,11 +163,6 @@ func (c *Client) expandStatuses(statuses *statusList) []client.Erasure {
 	return erasures
 }
 
-// GetReceiptKey returns the key that verifies the receipts of this cluster.
-func (c *Client) GetReceiptKey() client.ReceiptKey {
-	return client.ReceiptKey{Algorithm: client.ReceiptAlgorithm, PublicKey: c.signingKey.Public().(ed25519.PublicKey)}
-}
-
 // GetReceipt returns the receipt of the erasure with id, the same on every node
 // and at every call. The error is status.Conflict until the erasure is completed.
 func (c *Client) GetReceipt(ctx context.Context, id string) (*client.SignedReceipt, error) {
@@ -199,7 +171,7 @@ func (c *Client) GetReceipt(ctx context.Context, id string) (*client.SignedRecei
 		return nil, err
 	}
 	var signed *client.SignedReceipt
-	err = c.signReceipts(ctx, []uint64{sequence}, func(receipt *client.SignedReceipt) error { signed = receipt; return nil })
+	err = c.Receipts.SignReceipts(ctx, []uint64{sequence}, func(receipt *client.SignedReceipt) error { signed = receipt; return nil })
 	return signed, err
 }
 
@@ -213,7 +185,7 @@ func (c *Client) ForEachReceipt(ctx context.Context, filter client.ErasureFilter
 			}
 		}
 		for chunk := range slices.Chunk(sequences, maxReceiptCount) {
-			if err := c.signReceipts(ctx, chunk, visit); err != nil {
+			if err := c.Receipts.SignReceipts(ctx, chunk, visit); err != nil {
 				return err
 			}
 		}
@@ -221,20 +193,10 @@ func (c *Client) ForEachReceipt(ctx context.Context, filter client.ErasureFilter
 	})
 }
 
-func (c *Client) signReceipts(ctx context.Context, sequences []uint64, visit func(*client.SignedReceipt) error) error {
-	receipts, err := callLeader(ctx, c, readTimeout, getReceiptsMethod, &sequencesRequest{Sequences: sequences})
-	if err != nil {
-		return err
-	}
-	for _, receipt := range *receipts {
-		receipt.ErasureID = c.ids.format(receipt.Sequence)
-		message, err := json.Marshal(receipt)
-		if err != nil {
-			return fmt.Errorf("encode the receipt of sequence %d: %w", receipt.Sequence, err)
-		}
-		if err := visit(&client.SignedReceipt{Receipt: message, ReceiptKey: c.GetReceiptKey(), Signature: ed25519.Sign(c.signingKey, message)}); err != nil {
-			return err
-		}
-	}
-	return nil
+// HasQuorum reports whether the controllers that client reaches serve the ledger.
+func HasQuorum(ctx context.Context, client *control.Client) bool {
+	ctx, cancel := context.WithTimeout(ctx, quorumCheckTimeout)
+	defer cancel()
+	_, err := control.Call(ctx, client, getRulesMethod, &struct{}{})
+	return err == nil
 }

@@ -30,6 +30,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/controller"
 	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/links"
 	"github.com/torvik/tombline/internal/roles/membership"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -143,9 +144,9 @@ func (c *testCluster) startNode(index int, fs vfs.FS, directory string) *testNod
 			n.group = must(control.Open(n.env, raft, n.transport, directory+"/control"))
 			n.closers = append(n.closers, func() { _ = n.group.Close() })
 			n.service = erasure.NewService(n.env, n.group, n.transport, controller.NewService(n.env, n.group, n.transport, controller.Config{
-				PartitionCount: partitionCount, ExpectedNodeCount: len(c.nodes), Secret: c.secret, LedgerHead: func() uint64 { return n.service.Head() },
+				PartitionCount: partitionCount, ExpectedNodeCount: len(c.nodes), Secret: c.secret, LedgerHead: func() uint64 { return n.service.Ledger.Head() },
 				Clock: identity.Clock(),
-			}), erasure.LinkConfig{Finder: &c.finder, Clock: identity.Clock(), Horizon: linkHorizon, Retention: retention + c.addedRetention})
+			}), links.Config{Finder: &c.finder, Clock: identity.Clock(), Horizon: linkHorizon, Retention: retention + c.addedRetention})
 			return n.group.Start(initialVoters)
 		}
 	}

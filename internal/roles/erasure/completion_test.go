@@ -18,7 +18,7 @@ import (
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/interfaces/clusterapi"
 	"github.com/torvik/tombline/internal/records/subject"
-	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -145,7 +145,7 @@ func TestDeadDiskBlocksUntilAttested(t *testing.T) {
 
 		download := client.DownloadedExport{ExportID: "x-1", DownloadedAt: time.Now().UTC(), Caller: "analytics"}
 		for range 2 {
-			require.NoError(t, node.ledger.RecordDownload(t.Context(), erasure.DownloadReport{Export: download, Sequences: []uint64{filed.Sequence, earlier.Sequence, 99}}))
+			require.NoError(t, node.ledger.Receipts.RecordDownload(t.Context(), ledger.DownloadReport{Export: download, Sequences: []uint64{filed.Sequence, earlier.Sequence, 99}}))
 		}
 		if response := node.send("POST", "/api/v1/nodes/"+status.Blockers[0].NodeID+"/decommission", `{"disk_destroyed": true, "attested_by": "ops"}`); response.Code/100 != 2 {
 			t.Fatalf("attestation: %s", response.Body)
@@ -170,7 +170,7 @@ func TestReceiptListsDownloadsRecordedBeforeTheErasure(t *testing.T) {
 		recordDownload := func(exportID, rider string) client.DownloadedExport {
 			digest := must(node.tombstones.View().Matcher().DigestSubject("user.id", rider))
 			download := client.DownloadedExport{ExportID: exportID, DownloadedAt: time.Now().UTC(), Caller: "analytics"}
-			require.NoError(t, node.ledger.RecordDownload(t.Context(), erasure.DownloadReport{Export: download, Fingerprints: []uint64{7, binary.LittleEndian.Uint64(digest[:])}}))
+			require.NoError(t, node.ledger.Receipts.RecordDownload(t.Context(), ledger.DownloadReport{Export: download, Fingerprints: []uint64{7, binary.LittleEndian.Uint64(digest[:])}}))
 			return download
 		}
 		expected := []client.DownloadedExport{recordDownload("x-1", "r-1")}

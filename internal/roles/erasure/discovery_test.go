@@ -20,7 +20,8 @@ import (
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/controller"
-	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
+	"github.com/torvik/tombline/internal/roles/erasure/restore"
 	"github.com/torvik/tombline/internal/roles/links/discovery"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -133,7 +134,7 @@ func TestErasureWaitsForItsLinkEntries(t *testing.T) {
 			t.Fatalf("the floor is %d and completed_sequence %d, expected a floor above %d and 0", floor, completed, filed.Sequence)
 		}
 		download := client.DownloadedExport{ExportID: "ex-1", Caller: "analyst"}
-		must(0, c.nodes[3].ledger.RecordDownload(t.Context(), erasure.DownloadReport{Export: download, Sequences: []uint64{filed.Sequence}}))
+		must(0, c.nodes[3].ledger.Receipts.RecordDownload(t.Context(), ledger.DownloadReport{Export: download, Sequences: []uint64{filed.Sequence}}))
 		c.nodes[3].setAdjustment(nil)
 		c.nodes[0].waitForCompletion(filed)
 		c.waitUntilLedgerIsCompleted()
@@ -157,7 +158,7 @@ func TestQueuedLinksAreAppendedWhileAPassIsBlocked(t *testing.T) {
 		head := leader.erase("user.id", "r-2").Sequence
 		time.Sleep(5 * time.Second)
 		queued := tombstone.Link{Sequence: head + 1, Erasure: head, Trace: makeTrace(1), SettledThrough: time.Hour}
-		if err := leader.service.AdoptDelta(t.Context(), &tombstone.Delta{After: head, Through: head + 1, Links: []tombstone.Link{queued}}); err != nil {
+		if err := leader.service.Recoverer.AdoptDelta(t.Context(), &tombstone.Delta{After: head, Through: head + 1, Links: []tombstone.Link{queued}}); err != nil {
 			t.Fatal(err)
 		}
 		waitUntil(t, "the queued link has a sequence", func() bool { return leader.countLinks() == 1 })
@@ -268,13 +269,13 @@ func TestOpenErasureWaitsForLinksOfLostControllers(t *testing.T) {
 		ahead := must(tombstone.Open(leader.env, "/ahead", leader.agent.ClusterKey()))
 		defer ahead.Close()
 		must(0, ahead.Apply(tombstone.Delta{Through: 2, Links: []tombstone.Link{{Sequence: 2, Erasure: open.Sequence, Trace: makeTrace(0), CommittedRound: 9}}}))
-		must(0, leader.service.SkipLostSequences(t.Context(), 0))
+		must(0, leader.service.Recoverer.SkipLostSequences(t.Context(), 0))
 		time.Sleep(2 * time.Second)
 		// The link entry of a later erasure precedes the adopted one.
-		c.finder.addLinks(leader.service.Head()+1, 1, 1)
+		c.finder.addLinks(leader.service.Ledger.Head()+1, 1, 1)
 		later := leader.erase("user.id", "r-2")
 		time.Sleep(2 * time.Second)
-		must(0, erasure.OfferTombstones(t.Context(), leader.controlClient, ahead))
+		must(0, restore.OfferTombstones(t.Context(), leader.controlClient, ahead))
 		leader.holdBack(cluster.ConsumerReader, watermark.Stamp{Sequence: later.Sequence, Rules: later.Sequence})
 		time.Sleep(5 * time.Second)
 		if state := leader.getStatus(open).State; state != client.ErasureBlocked {
@@ -346,5 +347,5 @@ func TestLinkedSinceFollowsTheRulesOfTheErasedKey(t *testing.T) {
 }
 
 func (n *testNode) verifyReceipt(completed *client.Erasure) *client.Receipt {
-	return must(must(n.api.GetReceipt(context.Background(), completed.ID)).Verify(n.ledger.GetReceiptKey().PublicKey))
+	return must(must(n.api.GetReceipt(context.Background(), completed.ID)).Verify(n.ledger.Receipts.GetReceiptKey().PublicKey))
 }

@@ -13,17 +13,17 @@ import (
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/control"
-	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
 const anonymousTrace, identifiedTrace, absentTrace = 1, 2, 3
 
 func (n *testNode) recordTraceDownload() {
-	must(0, n.ledger.RecordDownload(context.Background(), erasure.DownloadReport{
+	must(0, n.ledger.Receipts.RecordDownload(context.Background(), ledger.DownloadReport{
 		Export:           client.DownloadedExport{ExportID: "ex-1", Caller: "analyst"},
-		AnonymousTraces:  erasure.EncodeTraceHashes([]uint64{1, 2, 3, 4, makeTrace(anonymousTrace).Hash()}),
-		IdentifiedTraces: erasure.EncodeTraceHashes([]uint64{makeTrace(identifiedTrace).Hash()}),
+		AnonymousTraces:  ledger.EncodeTraceHashes([]uint64{1, 2, 3, 4, makeTrace(anonymousTrace).Hash()}),
+		IdentifiedTraces: ledger.EncodeTraceHashes([]uint64{makeTrace(identifiedTrace).Hash()}),
 	}))
 }
 
@@ -131,8 +131,8 @@ func TestSlowLookupsOfManyTraceSetsPrecedeRetention(t *testing.T) {
 					if part%partCount == partCount-1 {
 						c.finder.update(func() { c.finder.ownersByHash[hash] = node.makeOwner(exportID) })
 					}
-					must(0, node.ledger.RecordDownload(t.Context(), erasure.DownloadReport{
-						Export: client.DownloadedExport{ExportID: exportID, Caller: "analyst"}, AnonymousTraces: erasure.EncodeTraceHashes(append(hashes, hash)),
+					must(0, node.ledger.Receipts.RecordDownload(t.Context(), ledger.DownloadReport{
+						Export: client.DownloadedExport{ExportID: exportID, Caller: "analyst"}, AnonymousTraces: ledger.EncodeTraceHashes(append(hashes, hash)),
 					}))
 				}
 				time.Sleep(test.expiryDelay)

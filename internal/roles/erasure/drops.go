@@ -14,6 +14,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -32,7 +33,7 @@ func (c *Client) GetDrops(ctx context.Context, id string, listServices ServiceLi
 		if err != nil {
 			return nil, err
 		}
-		statuses, err := callLeader(ctx, c, readTimeout, getStatusMethod, &sequenceRequest{Sequence: erasureSequence})
+		statuses, err := ledger.CallLeader(ctx, c.control, ledger.ReadTimeout, getStatusMethod, &ledger.SequenceRequest{Sequence: erasureSequence})
 		if err != nil {
 			return nil, err
 		}
@@ -63,7 +64,7 @@ func (c *Client) GetDrops(ctx context.Context, id string, listServices ServiceLi
 }
 
 func (c *Client) readServiceDrops(ctx context.Context, sequence, head uint64) (map[tombstone.ServiceID]*partitionrpc.ServiceDrops, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	ctx, cancel := context.WithTimeout(ctx, ledger.ReadTimeout)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentDropCalls)

@@ -18,14 +18,15 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
 // The limits of a filing keep one ledger command within a few megabytes.
 const (
-	maxSubjectCount      = 1000
-	maxBatchSubjectCount = 100_000
-	maxReferenceBytes    = 256
+	MaxSubjectCount      = 1000
+	MaxBatchSubjectCount = 100_000
+	MaxReferenceBytes    = 256
 	tokenBytes           = 16
 )
 
@@ -46,7 +47,7 @@ func (c *Client) File(ctx context.Context, requests []client.ErasureRequest, bat
 		if requiredRuleVersion == 0 {
 			return results, err
 		}
-		waitCtx, cancel := context.WithTimeout(ctx, readTimeout)
+		waitCtx, cancel := context.WithTimeout(ctx, ledger.ReadTimeout)
 		_, err = c.tombstones.WaitFor(waitCtx, requiredRuleVersion)
 		if cancel(); err != nil {
 			return nil, status.Errorf(status.Unavailable, "nothing is filed, because this node lacks rule version %d: %v", requiredRuleVersion, err)
@@ -62,9 +63,9 @@ func (c *Client) fileUnderLocalRules(ctx context.Context, requests []client.Eras
 		results[index].Err = validateRequest(c.tombstones.View().Matcher(), &requests[index])
 		subjectCount += len(requests[index].Subjects)
 	}
-	if len(requests) > client.MaxErasureBatchSize || subjectCount > maxBatchSubjectCount {
+	if len(requests) > client.MaxErasureBatchSize || subjectCount > MaxBatchSubjectCount {
 		return nil, 0, status.Errorf(status.InvalidArgument, "the batch has %d requests with %d subjects, and the limits are %d and %d",
-			len(requests), subjectCount, client.MaxErasureBatchSize, maxBatchSubjectCount)
+			len(requests), subjectCount, client.MaxErasureBatchSize, MaxBatchSubjectCount)
 	}
 	view, err := c.prepareView(ctx, requests, results)
 	if err != nil {
@@ -72,7 +73,7 @@ func (c *Client) fileUnderLocalRules(ctx context.Context, requests []client.Eras
 	}
 	matcher := view.Matcher()
 	tokens := tokenHasher{mac: hmac.New(sha256.New, c.tokenKey[:])}
-	command := &fileRequest{Token: idempotencyToken{Key: make([]byte, tokenBytes)}, AttemptID: platform.RandomUint64(), Caller: api.GetCaller(ctx), RuleVersion: new(view.Stamp().Rules)}
+	command := &ledger.FileRequest{Token: ledger.IdempotencyToken{Key: make([]byte, tokenBytes)}, AttemptID: platform.RandomUint64(), Caller: api.GetCaller(ctx), RuleVersion: new(view.Stamp().Rules)}
 	_, _ = rand.Read(command.Token.Key) // rand.Read never returns an error.
 	if batchKey != "" {
 		command.Token = *tokens.makeToken("batch", batchKey, requests, func(key string) string { return key })
@@ -98,7 +99,7 @@ func (c *Client) fileUnderLocalRules(ctx context.Context, requests []client.Eras
 	} else if len(pending) == 0 {
 		return results, 0, nil
 	}
-	response, err := callLeader(ctx, c, writeTimeout, fileMethod, command)
+	response, err := ledger.CallLeader(ctx, c.control, ledger.WriteTimeout, fileMethod, command)
 	if err != nil {
 		if !status.Is(err, status.Conflict) {
 			err = fmt.Errorf("the request may have been filed; with an idempotency key, sending it again files nothing twice: %w", err)
@@ -109,13 +110,13 @@ func (c *Client) fileUnderLocalRules(ctx context.Context, requests []client.Eras
 		return nil, response.RequiredRuleVersion, nil
 	}
 	if response.Refusals != nil {
-		pending = response.Refusals.restoreResults(results)
+		pending = restoreResults(response.Refusals, results)
 	}
 	erasures, newestSequence := c.expandStatuses(&response.Statuses), response.ReplayedThrough
 	for index, sequence := range response.Sequences {
-		c.noteHead(sequence)
+		c.Syncer.ObserveHead(sequence)
 		if sequence == 0 {
-			pending[index].Err = newConflictError()
+			pending[index].Err = ledger.NewConflictError()
 			continue
 		}
 		*pending[index] = Result{Erasure: &erasures[0], Replayed: sequence <= newestSequence}
@@ -161,18 +162,18 @@ func listUnknownKeys(matcher *subject.Matcher, request *client.ErasureRequest) (
 	return keys
 }
 
-func digestRequest(matcher *subject.Matcher, request *client.ErasureRequest) (filing, error) {
-	result := filing{Reference: redactReference(request)}
+func digestRequest(matcher *subject.Matcher, request *client.ErasureRequest) (ledger.Filing, error) {
+	result := ledger.Filing{Reference: RedactReference(request)}
 	var digests, keylessDigests []record.SubjectDigest
 	for index, item := range request.Subjects {
 		key, isKnown := matcher.ResolveKey(item.Key)
 		if !isKnown {
-			return filing{}, newUnknownKeyError(matcher, index)
+			return ledger.Filing{}, newUnknownKeyError(matcher, index)
 		}
 		// The owners of records from before a merge of keys have the digest under their former key.
 		added, err := matcher.ListCoveringDigests(key, item.Value)
 		if err != nil {
-			return filing{}, err
+			return ledger.Filing{}, err
 		}
 		if !slices.Contains(digests, added[0]) {
 			digests, keylessDigests, result.Keys = append(digests, added[0]), append(keylessDigests, added[1:]...), append(result.Keys, key)
@@ -199,9 +200,9 @@ type tokenHasher struct {
 
 // makeToken returns a token whose Payload depends neither on the order of the subjects of a request, nor on
 // the spellings for which resolveKey has one result. That result must be the same under all later rules.
-func (h *tokenHasher) makeToken(namespace, key string, requests []client.ErasureRequest, resolveKey func(string) string) *idempotencyToken {
+func (h *tokenHasher) makeToken(namespace, key string, requests []client.ErasureRequest, resolveKey func(string) string) *ledger.IdempotencyToken {
 	h.addFields(namespace, key)
-	token := &idempotencyToken{Key: h.finish(), OrderedPayload: h.digestPayload(key, requests)}
+	token := &ledger.IdempotencyToken{Key: h.finish(), OrderedPayload: h.digestPayload(key, requests)}
 	sorted := slices.Clone(requests)
 	for index := range sorted {
 		subjects := slices.Clone(sorted[index].Subjects)

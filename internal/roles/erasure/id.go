@@ -7,6 +7,8 @@ import (
 	"encoding/hex"
 	"strconv"
 	"strings"
+
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 )
 
 const (
@@ -36,7 +38,7 @@ func (c *idCodec) parse(id string) (uint64, error) {
 	digits, _, _ := strings.Cut(strings.TrimPrefix(id, idPrefix), "-")
 	sequence, err := strconv.ParseUint(digits, 10, 64)
 	if err != nil || c.format(sequence) != id {
-		return 0, newNotFoundError()
+		return 0, ledger.NewNotFoundError()
 	}
 	return sequence, nil
 }

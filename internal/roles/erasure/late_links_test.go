@@ -29,7 +29,7 @@ func (f *fakeFinder) ResolveMarkers(ctx context.Context, request discovery.Marke
 
 func (n *testNode) settleTrace(trace int) error {
 	rows := []record.Row{{Signal: record.Links, TraceID: makeTrace(trace), Owners: []record.Owner{link.NewPendingMarker(0, 1)}}}
-	return n.ledger.SettlePendingMarkers(context.Background(), 0, string(record.AppendBatch(nil, rows)))
+	return n.ledger.Links.CommitLinkTombstones(context.Background(), 0, string(record.AppendBatch(nil, rows)))
 }
 
 func TestErasedSenderSharesLinkEntriesAndStallsNoErasure(t *testing.T) {
@@ -91,7 +91,7 @@ func TestReadsWaitForDiscoveryAfterLostSequences(t *testing.T) {
 		node.waitForCompletion(node.erase("user.id", "r-1"))
 		c.finder.update(func() { c.finder.failure = &discovery.SourceError{Cause: errors.New("connection refused")} })
 		lostBarrierSequence := must(node.ledger.ReadHead(t.Context())) + 1
-		require.NoError(t, c.nodes[c.findLeaderIndex()].service.SkipLostSequences(t.Context(), lostBarrierSequence))
+		require.NoError(t, c.nodes[c.findLeaderIndex()].service.Recoverer.SkipLostSequences(t.Context(), lostBarrierSequence))
 		if _, err := node.ledger.ReadHead(t.Context()); !status.Is(err, status.Unavailable) {
 			t.Errorf("ReadHead() = %v before the discovery, expected %v", err, status.Unavailable)
 		}

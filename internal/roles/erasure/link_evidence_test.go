@@ -12,7 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
-	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/erasure/restore"
 	"github.com/torvik/tombline/internal/roles/links/discovery"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -22,13 +22,13 @@ func (n *testNode) addAlias(t *testing.T) {
 }
 
 func (n *testNode) retainLink(t *testing.T, trace record.TraceDigest, rider string) {
-	require.NoError(t, n.ledger.RetainLinks(t.Context(), []record.Row{{Signal: record.Links, TraceID: trace, Owners: []record.Owner{n.makeOwner(rider)}}}, 0))
+	require.NoError(t, n.ledger.Links.RetainLinks(t.Context(), []record.Row{{Signal: record.Links, TraceID: trace, Owners: []record.Owner{n.makeOwner(rider)}}}, 0))
 }
 
 // eraseAndReadLinkLoss erases rider, and reports whether the receipt has links_lost_at.
 func (n *testNode) eraseAndReadLinkLoss(t *testing.T, rider string) bool {
 	completed := n.waitForCompletion(n.erase("user.id", rider))
-	return !must(must(n.api.GetReceipt(t.Context(), completed.ID)).Verify(n.ledger.GetReceiptKey().PublicKey)).LinksLostAt.IsZero()
+	return !must(must(n.api.GetReceipt(t.Context(), completed.ID)).Verify(n.ledger.Receipts.GetReceiptKey().PublicKey)).LinksLostAt.IsZero()
 }
 
 // restartControllers starts them on copies of snapshots, or of their own disks if that is nil. It returns those.
@@ -52,7 +52,7 @@ func TestLinkEvidenceExpiresByTheCurrentRetention(t *testing.T) {
 		node, retained, shared := c.nodes[3], makeTrace(1), makeTrace(2)
 		node.addAlias(t)
 		node.retainLink(t, retained, "r-1")
-		sharedTraces := c.nodes[c.findLeaderIndex()].service.GetSharedTraces()
+		sharedTraces := c.nodes[c.findLeaderIndex()].service.Links.GetHistory().SharedTraces
 		require.NoError(t, sharedTraces.AddSharedTraces(t.Context(), []discovery.SharedTrace{{Trace: shared, Keys: []record.KeyID{link.PersonKey}}}))
 		c.addedRetention = 2 * retention
 		c.restartControllers(nil)
@@ -62,7 +62,7 @@ func TestLinkEvidenceExpiresByTheCurrentRetention(t *testing.T) {
 			c.finder.addLinks(1, 10, 1)
 			time.Sleep(2 * linkHorizon)
 			var stored record.Batch
-			require.NoError(t, record.DecodeBatch(&stored, must(node.ledger.ReadLinkHistory(t.Context(), slices.Concat(retained[:], shared[:]))).Rows))
+			require.NoError(t, record.DecodeBatch(&stored, must(node.ledger.Links.ReadLinkHistory(t.Context(), slices.Concat(retained[:], shared[:]))).Rows))
 			if len(stored.Rows) != expectedCount {
 				t.Errorf("the ledger has the evidence of %d traces, expected %d", len(stored.Rows), expectedCount)
 			}
@@ -80,7 +80,7 @@ func TestReceiptStatesALinkLossOfControllersAfterARuleChange(t *testing.T) {
 			if node.eraseAndReadLinkLoss(t, "r-1") {
 				t.Error("the receipt before the recovery has links_lost_at")
 			}
-			require.NoError(t, c.nodes[c.findLeaderIndex()].service.SkipLostSequences(t.Context(), 100))
+			require.NoError(t, c.nodes[c.findLeaderIndex()].service.Recoverer.SkipLostSequences(t.Context(), 100))
 			if hasLinkLoss := node.eraseAndReadLinkLoss(t, "r-2"); hasLinkLoss != hasAlias {
 				t.Errorf("the receipt after the recovery has links_lost_at: %t, expected %t", hasLinkLoss, hasAlias)
 			}
@@ -109,8 +109,8 @@ func TestCopyBeforeDiscoveryLacksItsErasure(t *testing.T) {
 		leader := c.nodes[c.findLeaderIndex()]
 		c.finder.addLinks(1, 0, 1)
 		filed := leader.waitForCompletion(leader.erase("user.id", "r-1"))
-		for sequence, expected := range map[uint64]bool{filed.Sequence: true, leader.service.Head(): false} {
-			if isIncomplete := must(erasure.HasTombstonesAfter(leader.group, sequence)); isIncomplete != expected {
+		for sequence, expected := range map[uint64]bool{filed.Sequence: true, leader.service.Ledger.Head(): false} {
+			if isIncomplete := must(restore.HasTombstonesAfter(leader.group, sequence)); isIncomplete != expected {
 				t.Errorf("HasTombstonesAfter(%d) = %t, expected %t", sequence, isIncomplete, expected)
 			}
 		}

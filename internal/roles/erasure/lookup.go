@@ -11,41 +11,39 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/erasure/completion"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
 // A subject is looked up in the tombstones of the node that received it. Only sequences reach a controller (I10).
 
-// maxLookupErasureCount bounds the erasures that a lookup lists for one subject.
-const maxLookupErasureCount = 100
+// MaxLookupErasureCount bounds the erasures that a lookup lists for one subject.
+const MaxLookupErasureCount = 100
 
-var findByTombstonesMethod = transport.NewMethod[sequencesRequest, tombstoneOwners]("erasure.find_by_tombstones")
-
-type sequencesRequest struct {
-	Sequences []uint64 `json:"sequences"`
-}
+var findByTombstonesMethod = transport.NewMethod[ledger.SequencesRequest, tombstoneOwners]("erasure.find_by_tombstones")
 
 // tombstoneOwners has, for each entry of Statuses, the sequence of its tombstones.
 type tombstoneOwners struct {
-	Sequences []uint64   `json:"sequences"`
-	Statuses  statusList `json:"statuses"`
+	Sequences []uint64              `json:"sequences"`
+	Statuses  completion.StatusList `json:"statuses"`
 }
 
 // readCurrentView returns the tombstones of every erasure that was filed before the call.
 func (c *Client) readCurrentView(ctx context.Context) (*tombstone.View, error) {
-	head, err := c.readLedgerHead(ctx)
+	head, err := c.ReadLedgerHead(ctx)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	ctx, cancel := context.WithTimeout(ctx, ledger.ReadTimeout)
 	defer cancel()
 	return c.tombstones.WaitFor(ctx, head.Sequence)
 }
 
 // LookUpSubjects returns the erasures that cover each of subjects, oldest first.
 func (c *Client) LookUpSubjects(ctx context.Context, subjects []client.Subject) ([]client.SubjectErasures, error) {
-	if len(subjects) == 0 || len(subjects) > maxSubjectCount {
-		return nil, status.Errorf(status.InvalidArgument, "subjects has %d elements, expected 1 to %d", len(subjects), maxSubjectCount)
+	if len(subjects) == 0 || len(subjects) > MaxSubjectCount {
+		return nil, status.Errorf(status.InvalidArgument, "subjects has %d elements, expected 1 to %d", len(subjects), MaxSubjectCount)
 	}
 	view, err := c.readCurrentView(ctx)
 	if err != nil {
@@ -71,7 +69,7 @@ func (c *Client) LookUpSubjects(ctx context.Context, subjects []client.Subject) 
 	sequences := make([][]uint64, len(subjects))
 	if err := view.ForEachTombstoneAfter(after, func(erased tombstone.Tombstone) {
 		for _, index := range indexesByDigest[erased.Digest] {
-			if len(sequences[index]) < maxLookupErasureCount && !slices.Contains(sequences[index], erased.Sequence) {
+			if len(sequences[index]) < MaxLookupErasureCount && !slices.Contains(sequences[index], erased.Sequence) {
 				sequences[index] = append(sequences[index], erased.Sequence)
 			}
 		}
@@ -133,7 +131,7 @@ func (c *Client) findByTombstones(ctx context.Context, sequences []uint64) (map[
 	if len(sequences) == 0 {
 		return nil, nil
 	}
-	owners, err := callLeader(ctx, c, readTimeout, findByTombstonesMethod, &sequencesRequest{Sequences: sequences})
+	owners, err := ledger.CallLeader(ctx, c.control, ledger.ReadTimeout, findByTombstonesMethod, &ledger.SequencesRequest{Sequences: sequences})
 	if err != nil {
 		return nil, err
 	}
@@ -144,21 +142,21 @@ func (c *Client) findByTombstones(ctx context.Context, sequences []uint64) (map[
 	return erasures, nil
 }
 
-func (s *Service) findTombstoneOwners(reader control.Reader, request *sequencesRequest) (*tombstoneOwners, error) {
-	state, err := readState(reader)
+func (s *Service) findTombstoneOwners(reader control.Reader, request *ledger.SequencesRequest) (*tombstoneOwners, error) {
+	state, err := ledger.ReadState(reader)
 	if err != nil {
 		return nil, err
 	}
-	owners, finder, isMissing := &tombstoneOwners{}, recordFinder{reader: reader}, map[uint64]bool{}
-	var erasures []erasureRecord
-	addOwner := func(sequence uint64, erasure erasureRecord) {
-		if !erasure.relocation.isDuplicate() {
+	owners, finder, isMissing := &tombstoneOwners{}, ledger.ErasureFinder{Reader: reader}, map[uint64]bool{}
+	var erasures []ledger.Erasure
+	addOwner := func(sequence uint64, erasure ledger.Erasure) {
+		if !erasure.Relocation.MarksDuplicate() {
 			owners.Sequences, erasures = append(owners.Sequences, sequence), append(erasures, erasure)
 		}
 	}
 	for _, sequence := range request.Sequences {
-		switch erasure, err := finder.find(sequence); {
-		case err == nil && erasure.relocation.getShift() == 0:
+		switch erasure, err := finder.Find(sequence); {
+		case err == nil && erasure.Relocation.GetShift() == 0:
 			addOwner(sequence, erasure)
 		case err != nil && !status.Is(err, status.NotFound):
 			return nil, err
@@ -168,15 +166,15 @@ func (s *Service) findTombstoneOwners(reader control.Reader, request *sequencesR
 	}
 	// No index leads from the moved tombstones of a fork to their erasure.
 	if len(isMissing) > 0 {
-		err = scanErasures(reader, 0, func(erasure erasureRecord) bool {
-			if sequence := erasure.getRequiredStamp().Sequence; isMissing[sequence] {
+		err = ledger.ScanErasures(reader, 0, func(erasure ledger.Erasure) bool {
+			if sequence := erasure.GetRequiredStamp().Sequence; isMissing[sequence] {
 				addOwner(sequence, erasure)
 				delete(isMissing, sequence)
 			}
 			return len(isMissing) > 0
 		})
 	}
-	statuses, describeError := s.describeErasures(reader, erasures)
+	statuses, describeError := s.Completion.DescribeErasures(reader, erasures)
 	if err = cmp.Or(err, describeError); err != nil {
 		return nil, err
 	}

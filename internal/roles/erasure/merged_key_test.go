@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/torvik/tombline/internal/records/subject"
-	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/erasure/restore"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -23,9 +23,9 @@ func TestAdoptedTombstoneMatchesUnderAKeyThatIsNowAnAlias(t *testing.T) {
 		lost := tombstone.Tombstone{Sequence: kept + 2, Digest: must(ahead.View().Matcher().DigestSubject(key, value))}
 		require.NoError(t, ahead.Apply(tombstone.Delta{After: kept + 1, Through: kept + 2, Tombstones: []tombstone.Tombstone{lost}}))
 
-		require.NoError(t, leader.service.SkipLostSequences(t.Context(), 0))
+		require.NoError(t, leader.service.Recoverer.SkipLostSequences(t.Context(), 0))
 		must(leader.ledger.AddRules(t.Context(), subject.Rules{Keys: []subject.KeyRule{{Key: "user.id", Aliases: []string{key}}}}))
-		require.NoError(t, erasure.OfferTombstones(t.Context(), leader.controlClient, ahead))
+		require.NoError(t, restore.OfferTombstones(t.Context(), leader.controlClient, ahead))
 		for _, node := range c.nodes {
 			if !must(node.ledger.LookUpSubjects(t.Context(), makeRequest(key, value).Subjects))[0].IsErased {
 				t.Errorf("no tombstone matches %s=%s on %s", key, value, node.name)

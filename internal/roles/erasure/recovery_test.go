@@ -28,7 +28,7 @@ func TestRecoveredLedgerAdoptsTombstonesAndRules(t *testing.T) {
 		digest := must(ahead.View().Matcher().DigestSubject("driver.id", "d-1"))
 		require.NoError(t, ahead.Apply(tombstone.Delta{After: 2, Through: 3, Tombstones: []tombstone.Tombstone{{Sequence: 3, Digest: digest}}}))
 
-		if keptSequence := must(leader.service.RecoverLedger(t.Context(), ahead)); keptSequence != kept.Sequence {
+		if keptSequence := must(leader.service.Recoverer.RecoverLedger(t.Context(), ahead)); keptSequence != kept.Sequence {
 			t.Fatalf("RecoverLedger() = %d, expected %d", keptSequence, kept.Sequence)
 		}
 		for _, node := range c.nodes {

@@ -31,20 +31,20 @@ var identifierInReferencePattern = regexp.MustCompile(strings.Join([]string{
 }, "|"))
 
 func checkReference(request *client.ErasureRequest) error {
-	if len(request.Reference) > maxReferenceBytes || strings.ContainsFunc(request.Reference, unicode.IsControl) {
-		return status.Errorf(status.InvalidArgument, "reference must have at most %d bytes and no control character", maxReferenceBytes)
+	if len(request.Reference) > MaxReferenceBytes || strings.ContainsFunc(request.Reference, unicode.IsControl) {
+		return status.Errorf(status.InvalidArgument, "reference must have at most %d bytes and no control character", MaxReferenceBytes)
 	}
-	if identifierInReferencePattern.MatchString(redactReference(request)) {
+	if identifierInReferencePattern.MatchString(RedactReference(request)) {
 		return ErrIdentifierInReference
 	}
 	return nil
 }
 
-// redactReference returns the reference of request without the values of its
+// RedactReference returns the reference of request without the values of its
 // subjects, which must not reach the ledger (I10). A value counts in either letter
 // case, unless it is part of a longer word. Refusing the request would leave the
 // subject unerased.
-func redactReference(request *client.ErasureRequest) string {
+func RedactReference(request *client.ErasureRequest) string {
 	reference, lowerReference := request.Reference, strings.ToLower(request.Reference)
 	var values []string
 	for _, item := range request.Subjects {

@@ -17,8 +17,8 @@ func TestReferenceLosesSubjectValues(t *testing.T) {
 		"mail from Ada@Example.com": "mail from [subject]",
 		"CASE-7_1234567":            "CASE-7_[subject]",
 	} {
-		if actual := redactReference(&client.ErasureRequest{Subjects: subjects, Reference: reference}); actual != expected {
-			t.Errorf("redactReference(%q) = %q, expected %q", reference, actual, expected)
+		if actual := RedactReference(&client.ErasureRequest{Subjects: subjects, Reference: reference}); actual != expected {
+			t.Errorf("RedactReference(%q) = %q, expected %q", reference, actual, expected)
 		}
 	}
 }

@@ -5,35 +5,21 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 )
 
-// batchRefusals lists the requests of a batch that the receiving node refused. Whether a
-// request is valid depends on the rules, so the answer to a replay comes from this record.
-type batchRefusals struct {
-	// Content is a keyed digest of the batch with the options that permit a request,
-	// which the payload digest omits.
-	Content []byte         `json:"content"`
-	Groups  []refusalGroup `json:"groups,omitempty"`
-}
-
-// refusalGroup holds the indexes of the requests that have one error.
-type refusalGroup struct {
-	Error   status.Error `json:"error"`
-	Indexes []int        `json:"indexes"`
-}
-
 // collectRefusals returns the errors of results, which answer requests.
-func (h *tokenHasher) collectRefusals(batchKey string, requests []client.ErasureRequest, results []Result) (*batchRefusals, error) {
+func (h *tokenHasher) collectRefusals(batchKey string, requests []client.ErasureRequest, results []Result) (*ledger.BatchRefusals, error) {
 	h.addFields("content", batchKey)
 	err := json.NewEncoder(h.mac).Encode(requests)
-	refusals, groupIndexes := &batchRefusals{Content: h.finish()}, map[status.Error]int{}
+	refusals, groupIndexes := &ledger.BatchRefusals{Content: h.finish()}, map[status.Error]int{}
 	for index, result := range results {
 		if result.Err == nil {
 			continue
 		}
 		refusal := *status.FromError(result.Err)
 		if _, found := groupIndexes[refusal]; !found {
-			groupIndexes[refusal], refusals.Groups = len(refusals.Groups), append(refusals.Groups, refusalGroup{Error: refusal})
+			groupIndexes[refusal], refusals.Groups = len(refusals.Groups), append(refusals.Groups, ledger.RefusalGroup{Error: refusal})
 		}
 		group := &refusals.Groups[groupIndexes[refusal]]
 		group.Indexes = append(group.Indexes, index)
@@ -41,10 +27,10 @@ func (h *tokenHasher) collectRefusals(batchKey string, requests []client.Erasure
 	return refusals, err
 }
 
-// restoreResults replaces the errors of results with those of r, and returns the results that have none.
-func (r *batchRefusals) restoreResults(results []Result) (accepted []*Result) {
+// restoreResults replaces the errors of results with those of refusals, and returns the results that have none.
+func restoreResults(refusals *ledger.BatchRefusals, results []Result) (accepted []*Result) {
 	clear(results)
-	for _, group := range r.Groups {
+	for _, group := range refusals.Groups {
 		for _, index := range group.Indexes {
 			results[index].Err = &group.Error
 		}

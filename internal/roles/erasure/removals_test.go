@@ -54,7 +54,7 @@ func TestRemovedCountIsExactOrLabelled(t *testing.T) {
 				test.fault(c)
 				first.setAdjustment(nil)
 				status := first.waitForCompletion(erasure)
-				receipt := must(must(first.api.GetReceipt(t.Context(), erasure.ID)).Verify(first.ledger.GetReceiptKey().PublicKey))
+				receipt := must(must(first.api.GetReceipt(t.Context(), erasure.ID)).Verify(first.ledger.Receipts.GetReceiptKey().PublicKey))
 				if formatRemoved(status.RemovedRecords) != test.expected || formatRemoved(receipt.RemovedRecords) != test.expected {
 					t.Errorf("the status counts %s and the receipt %s, expected %s", formatRemoved(status.RemovedRecords), formatRemoved(receipt.RemovedRecords), test.expected)
 				}

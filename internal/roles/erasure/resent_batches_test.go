@@ -33,7 +33,7 @@ func TestResentBatchReachesTheReceiptOfEachErasure(t *testing.T) {
 			filed := node.erase("user.id", "r-2")
 			waitUntil(t, "the link entry is appended", func() bool { return node.countLinks() > 0 })
 			erased := record.Row{Signal: record.Links, TraceID: makeTrace(test.trace), Owners: []record.Owner{link.NewPendingMarker(0, filed.Sequence)}}
-			require.NoError(t, node.ledger.ReportErasedLinks(t.Context(), string(record.AppendBatch(nil, []record.Row{erased}))))
+			require.NoError(t, node.ledger.Links.ReportErasedLinks(t.Context(), string(record.AppendBatch(nil, []record.Row{erased}))))
 			if test.isRecordedLater {
 				node.recordTraceDownload()
 			}

@@ -20,7 +20,7 @@ func TestLedgerRetainsALinkUntilItsErasureOrExpiry(t *testing.T) {
 		expectOwners := func(expected ...record.Owner) {
 			t.Helper()
 			var stored record.Batch
-			require.NoError(t, record.DecodeBatch(&stored, must(node.ledger.ReadLinkHistory(t.Context(), trace[:])).Rows))
+			require.NoError(t, record.DecodeBatch(&stored, must(node.ledger.Links.ReadLinkHistory(t.Context(), trace[:])).Rows))
 			isMissing := func(owner record.Owner) bool { return !slices.Contains(stored.Rows[0].Owners, owner) }
 			if len(stored.Rows) != 1 || len(stored.Rows[0].Owners) != len(expected) || slices.ContainsFunc(expected, isMissing) {
 				t.Fatalf("the ledger has the rows %v, expected one with the owners %v", stored.Rows, expected)
@@ -28,7 +28,7 @@ func TestLedgerRetainsALinkUntilItsErasureOrExpiry(t *testing.T) {
 		}
 		node.waitForCompletion(node.erase("user.id", "r-1"))
 		for range 2 {
-			require.NoError(t, node.ledger.RetainLinks(t.Context(), []record.Row{{Signal: record.Links, TraceID: trace, Owners: []record.Owner{erased, linked, later, kept}}}, 0))
+			require.NoError(t, node.ledger.Links.RetainLinks(t.Context(), []record.Row{{Signal: record.Links, TraceID: trace, Owners: []record.Owner{erased, linked, later, kept}}}, 0))
 		}
 		expectOwners(later, kept)
 

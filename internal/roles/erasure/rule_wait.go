@@ -8,6 +8,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 )
 
@@ -20,9 +21,9 @@ func (c *Client) WaitForRules(ctx context.Context, version uint64) error {
 	if c.agent.Completed().Sequence >= version {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, ledger.WriteTimeout)
 	defer cancel()
-	_, err := c.readLedgerHead(ctx) // The map then has every partition.
+	_, err := c.ReadLedgerHead(ctx) // The map then has every partition.
 	if err == nil {
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(maxConcurrentRuleWaits)

@@ -17,6 +17,9 @@ import (
 // serviceNamesTimeout bounds the delay that a silent node adds to the drop counts, which are complete without the names.
 const serviceNamesTimeout = 3 * time.Second
 
+// findServiceNamesMethod is served by every node from the names in its memory.
+var findServiceNamesMethod = transport.NewMethod[serviceNamesRequest, serviceNamesResponse]("erasure.find_service_names")
+
 type serviceNamesRequest struct {
 	IDs []tombstone.ServiceID `json:"ids"`
 	// Head is the ledger sequence against which the names are checked.
@@ -26,9 +29,6 @@ type serviceNamesRequest struct {
 type serviceNamesResponse struct {
 	Names map[tombstone.ServiceID]string `json:"names"`
 }
-
-// findServiceNamesMethod is served by every node from the names in its memory.
-var findServiceNamesMethod = transport.NewMethod[serviceNamesRequest, serviceNamesResponse]("erasure.find_service_names")
 
 func (c *Client) handleFindServiceNames(ctx context.Context, _ cluster.NodeID, request *serviceNamesRequest) (*serviceNamesResponse, error) {
 	view, err := c.tombstones.WaitFor(ctx, request.Head)

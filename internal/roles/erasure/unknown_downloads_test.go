@@ -26,7 +26,7 @@ func TestReceiptStatesThatDownloadsAreUnknown(t *testing.T) {
 				time.Sleep(10 * time.Second)
 			}
 			if test.losesEntries {
-				require.NoError(t, c.nodes[c.findLeaderIndex()].service.SkipLostSequences(t.Context(), 0))
+				require.NoError(t, c.nodes[c.findLeaderIndex()].service.Recoverer.SkipLostSequences(t.Context(), 0))
 			}
 			if test.losesHolder {
 				if response := node.send("POST", "/api/v1/nodes/"+holderID.String()+"/decommission", `{"disk_destroyed": true, "attested_by": "ops"}`); response.Code/100 != 2 {
@@ -36,7 +36,7 @@ func TestReceiptStatesThatDownloadsAreUnknown(t *testing.T) {
 			isLost := test.losesEntries && (test.losesHolder || test.controllersExport)
 			first, second := node.waitForCompletion(node.erase("user.id", "r-1")), node.waitForCompletion(node.erase("user.id", "r-2"))
 			for id, expected := range map[string]bool{earlier.ID: false, first.ID: isLost, second.ID: isLost} {
-				receipt := must(must(node.api.GetReceipt(t.Context(), id)).Verify(node.ledger.GetReceiptKey().PublicKey))
+				receipt := must(must(node.api.GetReceipt(t.Context(), id)).Verify(node.ledger.Receipts.GetReceiptKey().PublicKey))
 				if receipt.DownloadsLostAt.IsZero() == expected {
 					t.Errorf("%+v: DownloadsLostAt of %s = %v, expected a loss: %t", test, id, receipt.DownloadsLostAt, expected)
 				}

@@ -16,6 +16,9 @@ const (
 	emailExpression = `[^\s@<>(),;]+@[^\s@<>(),;]+`
 )
 
+// NumberForm is the form of a plain number.
+const NumberForm = "0"
+
 var (
 	// decoratedAddressPattern matches an email address in a link or after a display name.
 	decoratedAddressPattern = regexp.MustCompile(`(?i)mailto:|[<(]\s*` + emailExpression + `\s*[>)]`)
@@ -36,7 +39,7 @@ func PreviewRequest(matcher *subject.Matcher, request *client.ErasureRequest) (s
 			return "", newUnknownKeyError(matcher, index)
 		}
 	}
-	return redactReference(request), nil
+	return RedactReference(request), nil
 }
 
 // newUnknownKeyError does not repeat the key, because it may be a misplaced value.
@@ -55,8 +58,8 @@ func newUnknownKeyError(matcher *subject.Matcher, subjectIndex int) error {
 // validateRequest checks all but whether the keys are known. Its errors
 // are status.InvalidArgument and repeat nothing of request.
 func validateRequest(matcher *subject.Matcher, request *client.ErasureRequest) error {
-	if count := len(request.Subjects); count == 0 || count > maxSubjectCount {
-		return status.Errorf(status.InvalidArgument, "subjects has %d elements, expected 1 to %d", count, maxSubjectCount)
+	if count := len(request.Subjects); count == 0 || count > MaxSubjectCount {
+		return status.Errorf(status.InvalidArgument, "subjects has %d elements, expected 1 to %d", count, MaxSubjectCount)
 	}
 	for index, item := range request.Subjects {
 		if item.Key == "" {
@@ -117,9 +120,6 @@ func isIdentifierList(value string) bool {
 	}
 	return false
 }
-
-// NumberForm is the form of a plain number.
-const NumberForm = "0"
 
 // GetIdentifierForm returns what identifiers of the kind of text have in common, such
 // as "r-0" for r-17 and r-204, or "" if text is no email address and has no digit.

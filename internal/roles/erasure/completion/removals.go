@@ -1,0 +1,263 @@
+package completion
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+// Before the leader proposes a completion, it asks each node which rows those erasures have
+// removed, and counts the distinct ones. journal/removal-count.md has the alternatives.
+
+const (
+	// removalTimeout bounds the delay of a completion. Every node has just acknowledged it.
+	removalTimeout = 3 * time.Second
+	// maxCollectedIDCount bounds the row IDs of all nodes at 64 MiB, and maxNodeIDCount those of one response.
+	maxCollectedIDCount       = 8 << 20
+	maxNodeIDCount            = 1 << 20
+	maxConcurrentRemovalCalls = 64
+	// maxCountedIDCount bounds removalCounter.counted at 32 MiB.
+	maxCountedIDCount   = 4 << 20
+	minReleasedRowCount = 16 << 10
+	rowIDBytes          = 8
+)
+
+// listRemovalsMethod is served by every node from tombstone.Removals.
+var listRemovalsMethod = transport.NewMethod[removalsRequest, removalsResponse]("erasure.list_removals")
+
+// removalsRequest holds the arguments of tombstone.Removals.Collect.
+type removalsRequest struct {
+	After      uint64 `json:"after"`
+	Through    uint64 `json:"through"`
+	MaxIDCount int    `json:"max_id_count"`
+}
+
+type removalsResponse struct {
+	Erasures          []encodedRemovals `json:"erasures"`
+	IncompleteThrough uint64            `json:"incomplete_through"`
+}
+
+type encodedRemovals struct {
+	Sequence       uint64 `json:"sequence"`
+	IDs            []byte `json:"ids"`
+	UnconfirmedIDs []byte `json:"unconfirmed_ids,omitempty"`
+	IsTruncated    bool   `json:"is_truncated,omitempty"`
+}
+
+func appendRowIDs(ids []uint64, encoded []byte) []uint64 {
+	for ; len(encoded) >= rowIDBytes; encoded = encoded[rowIDBytes:] {
+		ids = append(ids, binary.BigEndian.Uint64(encoded))
+	}
+	return ids
+}
+
+// ServeRemovals lets the controller leader list the rows that this node has removed. Call it before
+// tombstones gets new entries. head is the newest sequence that the node knows.
+func ServeRemovals(t *transport.Transport, tombstones *tombstone.Set, head uint64) {
+	// The removals of an earlier process are lost.
+	tombstones.Removals().MarkIncomplete(max(tombstones.View().Stamp().Sequence, head))
+	listRemovalsMethod.Handle(t, func(_ context.Context, _ cluster.NodeID, request *removalsRequest) (*removalsResponse, error) {
+		return listRemovals(tombstones, request), nil
+	})
+}
+
+func listRemovals(tombstones *tombstone.Set, request *removalsRequest) *removalsResponse {
+	collected, incompleteThrough := tombstones.Removals().Collect(request.After, request.Through, request.MaxIDCount)
+	response := &removalsResponse{IncompleteThrough: incompleteThrough}
+	for sequence, rows := range collected {
+		response.Erasures = append(response.Erasures, encodedRemovals{
+			Sequence: sequence, IDs: ledger.MakeKey("", rows.IDs...), UnconfirmedIDs: ledger.MakeKey("", rows.UnconfirmedIDs...), IsTruncated: rows.IsTruncated,
+		})
+	}
+	return response
+}
+
+// removalCounter belongs to the completion loop of one term.
+type removalCounter struct {
+	*Monitor
+	// A node that leaves takes its removals along, so they may be missing for the erasures
+	// through incompleteThrough, which were open when departedCount last changed.
+	incompleteThrough uint64
+	departedCount     int
+	// counted lists the rows of recent completions, oldest first. Copies of one row can
+	// credit different erasures, if those were open together.
+	counted []countedRows
+	// The erasures through uncomparedThrough may share rows with a completion that counted lacks. They get no count.
+	uncomparedThrough uint64
+}
+
+// countedRows holds the sorted IDs that were counted for the erasures through a sequence, when the ledger ended at head.
+type countedRows struct {
+	ids           []uint64
+	through, head uint64
+}
+
+// countDistinctRows gives each row of removed to the earliest erasure that has it. sequences
+// ascends, and the erasures through after are completed.
+func (c *removalCounter) countDistinctRows(removed map[uint64]*tombstone.RemovedRows, sequences []uint64, after uint64) (counts []ledger.RemovalCount) {
+	// A completion that was not committed is counted again.
+	c.counted = slices.DeleteFunc(c.counted, func(earlier countedRows) bool { return earlier.head <= after || earlier.through >= sequences[0] })
+	current := countedRows{through: sequences[len(sequences)-1], head: c.Ledger.Head()}
+	for _, sequence := range sequences {
+		if rows := removed[sequence]; rows != nil {
+			rows.Compact()
+			current.ids = append(current.ids, rows.IDs...)
+		}
+	}
+	slices.Sort(current.ids)
+	current.ids = slices.Compact(current.ids)
+	isCredited := make([]bool, len(current.ids))
+	wasCounted := func(id uint64) bool {
+		return slices.ContainsFunc(c.counted, func(earlier countedRows) bool {
+			_, isFound := slices.BinarySearch(earlier.ids, id)
+			return isFound
+		})
+	}
+	isUnknown := func(id uint64) bool {
+		_, isFound := slices.BinarySearch(current.ids, id)
+		return !isFound && !wasCounted(id)
+	}
+	for _, sequence := range sequences {
+		rows := removed[sequence]
+		if rows == nil {
+			continue
+		}
+		count := ledger.RemovalCount{Sequence: sequence}
+		for _, id := range rows.IDs {
+			if index, _ := slices.BinarySearch(current.ids, id); !isCredited[index] && !wasCounted(id) {
+				isCredited[index] = true
+				count.Count++
+			}
+		}
+		if sequence <= c.uncomparedThrough {
+			count.Count = 0
+		}
+		// An exact 0 would state that nothing was stored.
+		count.IsTruncated = count.Count == 0 || rows.IsTruncated || slices.ContainsFunc(rows.UnconfirmedIDs, isUnknown)
+		counts = append(counts, count)
+	}
+	c.counted = append(c.counted, current)
+	for index, idCount := len(c.counted)-1, 0; index >= 0; index-- {
+		if idCount += len(c.counted[index].ids); idCount > maxCountedIDCount {
+			c.uncomparedThrough = max(c.uncomparedThrough, c.counted[index].head)
+			c.counted = slices.Delete(c.counted, 0, index+1)
+			break
+		}
+	}
+	return counts
+}
+
+// listNodes returns the nodes that can remove rows, and the number of those that have left.
+func listNodes(clusterMap *cluster.Map) (nodes []cluster.NodeID, departedCount int) {
+	for _, node := range clusterMap.Nodes {
+		switch {
+		case !node.HasRole(cluster.RoleCollector) && !node.HasRole(cluster.RoleStorage):
+		case node.Decommissioned:
+			departedCount++
+		default:
+			nodes = append(nodes, node.ID)
+		}
+	}
+	return nodes, departedCount
+}
+
+// acceptDepartures must be called only before a node can have applied an erasure above c.incompleteThrough.
+func (c *removalCounter) acceptDepartures() { _, c.departedCount = listNodes(c.Controller.Map()) }
+
+// countRemovals returns the counts of the erasures that completed covers and before.Completed does not.
+// A node that does not answer makes them lower bounds.
+func (c *removalCounter) countRemovals(ctx context.Context, before ledger.State, completed watermark.Stamp) (*ledger.CountedRemovals, error) {
+	nodes, departedCount := listNodes(c.Controller.Map())
+	if departedCount != c.departedCount {
+		c.incompleteThrough, c.departedCount = c.Ledger.Head(), departedCount
+	}
+	result := &ledger.CountedRemovals{Stamp: completed}
+	// A resend drops acknowledged records without a removal. Its hold precedes the acknowledgements, but may follow before.
+	result.ID, result.IncompleteThrough = platform.RandomUint64(), max(c.incompleteThrough, before.RestoredSequence, c.Ledger.State().Links.HeldThrough)
+	if completed == before.Completed {
+		return result, nil
+	}
+	after, err := ledger.FindOpenStart(c.Group, before)
+	if err != nil {
+		return nil, err
+	}
+	// The erasures of a fork have other sequences than their tombstones, and get no count.
+	var sequences []uint64
+	if err := ledger.ScanOpenErasures(c.Group, before, func(erasure ledger.Erasure) bool {
+		if erasure.Relocation.GetShift() == 0 && completed.Covers(erasure.GetRequiredStamp()) {
+			sequences = append(sequences, erasure.Sequence)
+		}
+		return erasure.Sequence < completed.Sequence
+	}); err != nil || len(sequences) == 0 {
+		return result, err
+	}
+	removed, incompleteThrough := c.collectRemovals(ctx, nodes, &removalsRequest{
+		After: after, Through: completed.Sequence, MaxIDCount: min(maxCollectedIDCount/max(len(nodes), 1), maxNodeIDCount),
+	})
+	result.IncompleteThrough = max(result.IncompleteThrough, incompleteThrough)
+	result.Counts = c.countDistinctRows(removed, sequences, after)
+	if slices.ContainsFunc(result.Counts, func(count ledger.RemovalCount) bool { return count.Count > 0 }) {
+		result.OverlapsThrough = c.Ledger.Head()
+	}
+	return result, nil
+}
+
+// releaseRemovals frees the memory that the nodes hold for counted, whose completion was
+// proposed. For a few rows it leaves that to the next countRemovals.
+func (c *removalCounter) releaseRemovals(ctx context.Context, counted *ledger.CountedRemovals) error {
+	var rowCount uint64
+	for _, count := range counted.Counts {
+		rowCount += count.Count
+	}
+	if rowCount < minReleasedRowCount {
+		return nil
+	}
+	after, err := ledger.FindOpenStart(c.Group, *c.Ledger.State())
+	if err == nil {
+		nodes, _ := listNodes(c.Controller.Map())
+		c.collectRemovals(ctx, nodes, &removalsRequest{After: after, Through: after})
+	}
+	return err
+}
+
+func (c *removalCounter) collectRemovals(ctx context.Context, nodes []cluster.NodeID, request *removalsRequest) (removed map[uint64]*tombstone.RemovedRows, incompleteThrough uint64) {
+	ctx, cancel := context.WithTimeout(ctx, removalTimeout)
+	defer cancel()
+	removed = map[uint64]*tombstone.RemovedRows{}
+	var mutex sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentRemovalCalls)
+	for _, node := range nodes {
+		group.Go(func() error {
+			response, err := listRemovalsMethod.Call(ctx, c.transport, transport.To(node), request)
+			if err != nil {
+				response = &removalsResponse{IncompleteThrough: request.Through}
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			incompleteThrough = max(incompleteThrough, response.IncompleteThrough)
+			for _, encoded := range response.Erasures {
+				rows := cmp.Or(removed[encoded.Sequence], new(tombstone.RemovedRows))
+				removed[encoded.Sequence], rows.IsTruncated = rows, rows.IsTruncated || encoded.IsTruncated
+				rows.IDs, rows.UnconfirmedIDs = appendRowIDs(rows.IDs, encoded.IDs), appendRowIDs(rows.UnconfirmedIDs, encoded.UnconfirmedIDs)
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		c.Env.Logger.Warn("a node did not list its removed rows", "after", request.After, "through", request.Through, "error", err)
+	}
+	return removed, incompleteThrough
+}

@@ -1,0 +1,54 @@
+package completion
+
+import (
+	"cmp"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
+)
+
+// requirement is what an open erasure waits for.
+type requirement struct {
+	// stamp is what every consumer must cover next.
+	stamp watermark.Stamp
+	// discovery, unless nil, is the consumer for which its discovery waits.
+	discovery *consumerProgress
+}
+
+// requirementFinder computes the requirements of the open erasures of one ledger state.
+type requirementFinder struct {
+	state      ledger.State
+	discovered uint64
+	discovery  consumerProgress
+	// batch is the first one that is not acknowledged, or nil.
+	batch *ledger.LinkBatch
+}
+
+func (m *Monitor) newRequirementFinder(reader control.Reader, state ledger.State, progress *progressSnapshot) (finder *requirementFinder, err error) {
+	finder = &requirementFinder{state: state, discovered: state.GetDiscovered(ledger.HashLogs(progress.clusterMap))}
+	finder.discovery = consumerProgress{Consumer: cluster.Consumer{Kind: cluster.ConsumerIndex, Node: m.Controller.LocalID()}, cause: causeDiscovery}
+	if current := m.getDiscoveryStatus(); current != nil {
+		finder.discovery.sequenceSince = current.ProgressedAt
+		if current.Failure != nil {
+			finder.discovery.Consumer, finder.discovery.cause = current.Failure.Consumer, causeLinksUnreadable
+			finder.discovery.Node = cmp.Or(finder.discovery.Node, m.Controller.LocalID())
+		}
+	}
+	finder.batch, err = ledger.FindLinkBatch(reader, max(state.GetAcknowledged().Sequence, progress.minimum.Sequence))
+	return finder, err
+}
+
+func (f *requirementFinder) findRequirement(erasure ledger.Erasure) requirement {
+	own := erasure.GetRequiredStamp()
+	// A consumer that has fallen behind the committed minimum holds every erasure back.
+	result := requirement{stamp: own.Max(f.state.GetAcknowledged()).Max(watermark.Stamp{Sequence: f.state.Links.BlockingSequence})}
+	if f.batch != nil && f.batch.After < own.Sequence {
+		result.stamp.Sequence = max(result.stamp.Sequence, f.batch.Through)
+	}
+	if own.Sequence > f.discovered {
+		result.discovery = &f.discovery
+	}
+	return result
+}

@@ -1,0 +1,68 @@
+package ledger
+
+import (
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/replication/control"
+)
+
+const removalCountPrefix = "e/n/"
+
+// removalSummary is the part of a completion that leads to the counts of its erasures.
+type removalSummary struct {
+	// ID is random and part of the keys of the counts, so no restore can add one to another completion.
+	ID uint64 `json:"id"`
+	// The counts of the tombstones through IncompleteThrough are lower bounds.
+	IncompleteThrough uint64 `json:"incomplete_through,omitempty"`
+}
+
+// RemovalCount is the value of a key with removalCountPrefix. An erasure that covers no stored row has none.
+// IsTruncated marks a lower bound.
+type RemovalCount struct {
+	Sequence    uint64 `json:"sequence"`
+	Count       uint64 `json:"count"`
+	IsTruncated bool   `json:"is_truncated,omitempty"`
+}
+
+// CountedRemovals holds the counts of the erasures that Stamp completes.
+type CountedRemovals struct {
+	removalSummary
+	Stamp  watermark.Stamp `json:"stamp"`
+	Counts []RemovalCount  `json:"counts,omitempty"`
+	// OverlapsThrough, unless 0, is the last erasure to which another copy may credit a row of Counts.
+	OverlapsThrough uint64 `json:"overlaps_through,omitempty"`
+}
+
+// limitCompletion returns the stamp to complete, given that allowed may be: no erasure completes without its count.
+func (r *CountedRemovals) limitCompletion(state State, allowed watermark.Stamp) watermark.Stamp {
+	if allowed.Covers(r.Stamp) && r.Stamp.Covers(state.Completed) && r.Stamp.Sequence >= state.RestoredSequence {
+		return r.Stamp
+	}
+	return state.Completed
+}
+
+func (r *CountedRemovals) writeCounts(tx *control.Tx) error {
+	for _, count := range r.Counts {
+		if err := WriteValue(tx, MakeKey(removalCountPrefix, r.ID, count.Sequence), count); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReadRemovedRecords returns the count of erasure, whose completion is first.
+func ReadRemovedRecords(reader control.Reader, erasure Erasure, first Completion) (client.RemovedRecords, error) {
+	if first.Removals == nil {
+		return client.RemovedRecords{}, nil
+	}
+	var stored RemovalCount
+	_, err := ReadValue(reader, MakeKey(removalCountPrefix, first.Removals.ID, erasure.Sequence), &stored)
+	// A completion of this ledger, unlike one of the fork, is at or above the moved tombstones.
+	tombstoneSequence := erasure.GetRequiredStamp().Sequence
+	isMoved := tombstoneSequence != erasure.Sequence && first.Stamp.Sequence >= tombstoneSequence
+	isLowerBound := stored.IsTruncated || isMoved || erasure.Sequence <= first.Removals.IncompleteThrough
+	if isLowerBound && stored.Count == 0 {
+		return client.RemovedRecords{}, err
+	}
+	return client.RemovedRecords{RemovedRecordCount: &stored.Count, RemovedRecordCountIsLowerBound: isLowerBound}, err
+}

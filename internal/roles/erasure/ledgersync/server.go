@@ -1,0 +1,83 @@
+package ledgersync
+
+import (
+	"context"
+	"errors"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+// The methods of the controller leader. Each is idempotent, because control.Call retries.
+var (
+	readHeadMethod  = transport.NewMethod[struct{}, Head]("erasure.read_head")
+	readDeltaMethod = transport.NewMethod[deltaRequest, tombstone.Delta]("erasure.read_delta")
+)
+
+// readLinkedHeadMethod returns the head, and status.Unavailable while restored link tombstones have no sequence yet.
+var readLinkedHeadMethod = transport.NewMethod[struct{}, uint64]("erasure.read_linked_head")
+
+// Head is one linearizable read of the ledger and the cluster map.
+type Head struct {
+	Sequence       uint64         `json:"sequence"`
+	PartitionCount int            `json:"partition_count"`
+	LayoutVersion  layout.Version `json:"layout_version"`
+	// A read waits until Discovered has reached BarrierSequence.
+	BarrierSequence uint64 `json:"barrier_sequence,omitempty"`
+	Discovered      uint64 `json:"discovered,omitempty"`
+	// LacksWitnesses is that of WaitForRollbackCheck. It acts as an open read barrier.
+	LacksWitnesses bool `json:"lacks_witnesses,omitempty"`
+}
+
+func readLinkedHead(reader control.Reader, _ *struct{}) (*uint64, error) {
+	state, stateError := ledger.ReadState(reader)
+	queueID, err := ledger.FindQueueID(reader)
+	if state.IsRestoring || queueID != nil {
+		return nil, ledger.ErrRestoring
+	}
+	return &state.Head.Sequence, errors.Join(stateError, err)
+}
+
+// Register registers the methods with which a controller serves each Syncer and HeadReader.
+func Register(components ledger.Components) {
+	group := components.Group
+	control.HandleRead(group, readLinkedHeadMethod, readLinkedHead)
+	// Applied entries are committed and never change, so a delta needs no ReadIndex.
+	control.HandleOnLeader(group, readDeltaMethod, func(_ context.Context, _ cluster.NodeID, request *deltaRequest) (*tombstone.Delta, error) {
+		return ledger.ReadDelta(group, request.After)
+	})
+	control.HandleOnLeader(group, readHeadMethod, func(ctx context.Context, _ cluster.NodeID, _ *struct{}) (*Head, error) {
+		return readHeadOnLeader(ctx, components)
+	})
+}
+
+func readHeadOnLeader(ctx context.Context, components ledger.Components) (*Head, error) {
+	if err := components.Sequencer.EnsureUpgraded(ctx); err != nil {
+		return nil, err
+	}
+	// Restored controllers can lack tombstones and read barriers that the nodes have.
+	_, lacksWitnesses, err := components.Sequencer.WaitForRollbackCheck(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := components.Group.ReadIndex(ctx); err != nil {
+		return nil, err
+	}
+	partitionCount, err := components.Controller.CountPartitions()
+	if err != nil {
+		return nil, err
+	}
+	layoutVersion, err := components.Controller.GetLayoutVersion()
+	if err != nil {
+		return nil, err
+	}
+	state, err := ledger.ReadState(components.Group)
+	return &Head{
+		Sequence: state.Head.Sequence, PartitionCount: partitionCount, LayoutVersion: layoutVersion,
+		BarrierSequence: state.Links.BarrierSequence, Discovered: state.GetLastDiscovered(), LacksWitnesses: lacksWitnesses,
+	}, err
+}

@@ -1,0 +1,219 @@
+// Package ledgersync brings the ledger to every node: Syncer copies its entries into the
+// tombstone set, and HeadReader tells a read which of them it must apply (I9, I14).
+package ledgersync
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
+	"github.com/torvik/tombline/internal/roles/membership"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+const (
+	fetchTimeout = 3 * time.Second
+	// peerWaitTimeout is how long a peer waits for an entry before it answers that it has none.
+	peerWaitTimeout = time.Second
+	// Entries spread through a tree with treeFanOut children a node, so that the controller
+	// does not send them to every node. Queries wait for them, so a node asks the controller
+	// after parentTimeout.
+	treeFanOut    = 16
+	parentTimeout = 250 * time.Millisecond
+	// A backlog of at least bulkSequenceCount entries has bulkTreeFanOut and fetchTimeout instead.
+	bulkSequenceCount = 2048
+	bulkTreeFanOut    = 4
+	// fallbackPeerCount is the number of replicas of its own partitions that a node asks in one attempt.
+	fallbackPeerCount = 3
+)
+
+// readPeerDeltaMethod is served by every node from its own tombstone set.
+var readPeerDeltaMethod = transport.NewMethod[deltaRequest, tombstone.Delta]("erasure.read_peer_delta")
+
+var errNoNewEntries = errors.New("the source has no newer ledger entries")
+
+// Syncer copies the ledger entries into the tombstone set of one node, and serves them to other nodes.
+type Syncer struct {
+	env        platform.Env
+	control    *control.Client
+	agent      *membership.Agent
+	transport  *transport.Transport
+	tombstones *tombstone.Set
+
+	// knownHead is the highest sequence that a response has named.
+	knownHead        atomic.Uint64
+	knownHeadChanged platform.Notifier
+
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// NewSyncer starts to keep tombstones in sync. agent must have joined.
+func NewSyncer(env platform.Env, controlClient *control.Client, agent *membership.Agent, t *transport.Transport, tombstones *tombstone.Set) *Syncer {
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &Syncer{env: env, control: controlClient, agent: agent, transport: t, tombstones: tombstones, cancel: cancel}
+	s.registerMetrics()
+	readPeerDeltaMethod.Handle(t, s.handleReadPeerDelta)
+	storeEntriesMethod.Handle(t, s.handleStoreEntries)
+	s.goroutines.Go(func() { s.runSync(ctx) })
+	return s
+}
+
+// Close stops the goroutine of s. Call it before closing the tombstone set.
+func (s *Syncer) Close() {
+	s.cancel()
+	s.goroutines.Wait()
+}
+
+// ObserveHead makes the node fetch through sequence without waiting for a heartbeat.
+func (s *Syncer) ObserveHead(sequence uint64) {
+	for known := s.knownHead.Load(); sequence > known; known = s.knownHead.Load() {
+		if s.knownHead.CompareAndSwap(known, sequence) {
+			s.knownHeadChanged.Notify()
+		}
+	}
+}
+
+// runSync fetches ledger entries whenever the tombstone set is known to lack some.
+func (s *Syncer) runSync(ctx context.Context) {
+	backoff := platform.Backoff{Min: ledger.MinRetryDelay, Max: ledger.MaxRetryDelay}
+	var isControllerDown bool
+	for ctx.Err() == nil {
+		ledgerChanged, headChanged, requestChanged := s.agent.LedgerChanged(), s.knownHeadChanged.Changed(), s.tombstones.RequestChanged()
+		target := max(s.agent.LedgerHead(), s.agent.Completed().Sequence, s.knownHead.Load(), s.tombstones.RequestedSequence())
+		after := s.tombstones.View().Stamp().Sequence
+		if after >= target {
+			select {
+			case <-ledgerChanged:
+			case <-headChanged:
+			case <-requestChanged:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		delta, err := s.fetchDelta(ctx, after, target, &isControllerDown)
+		if err == nil {
+			err = s.tombstones.Apply(*delta)
+		}
+		if err == nil {
+			backoff.Reset()
+			continue
+		}
+		if backoff.IsLastBelowMax() {
+			s.env.Logger.Warn("fetching tombstones keeps failing", "sequence", after, "target", target, "error", err)
+		}
+		_ = backoff.Wait(ctx)
+	}
+}
+
+// fetchDelta returns entries that follow sequence after, from the first source
+// that has some. Peers come first while the controller is down.
+func (s *Syncer) fetchDelta(ctx context.Context, after, target uint64, isControllerDown *bool) (*tombstone.Delta, error) {
+	fanOut, timeout := treeFanOut, parentTimeout
+	if target-after >= bulkSequenceCount {
+		fanOut, timeout = bulkTreeFanOut, fetchTimeout
+	}
+	if delta := s.fetchFromPeers(ctx, cluster.ListTreeParent(s.agent, fanOut), timeout, &deltaRequest{After: after, Wait: true}); delta != nil {
+		return delta, nil
+	}
+	request := &deltaRequest{After: after}
+	if *isControllerDown {
+		if delta := s.fetchFromPeers(ctx, s.selectPeers(), fetchTimeout, request); delta != nil {
+			return delta, nil
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	delta, err := control.CallPaced(ctx, s.control, readDeltaMethod, request)
+	if err == nil && delta.Through <= after {
+		err = errNoNewEntries
+	}
+	*isControllerDown = err != nil
+	return delta, err
+}
+
+func (s *Syncer) fetchFromPeers(ctx context.Context, peers []cluster.NodeID, timeout time.Duration, request *deltaRequest) *tombstone.Delta {
+	for _, peer := range peers {
+		callContext, cancel := context.WithTimeout(transport.WithFailover(ctx), timeout)
+		delta, err := readPeerDeltaMethod.Call(callContext, s.transport, transport.To(peer), request)
+		cancel()
+		if err == nil && delta.Through > request.After {
+			return delta
+		}
+	}
+	return nil
+}
+
+// selectPeers returns some log replicas of this node's partitions, which have the
+// entries that their logs name, and one other node.
+func (s *Syncer) selectPeers() []cluster.NodeID {
+	localID := s.agent.LocalID()
+	isLocal := func(replica cluster.Replica) bool { return replica.Node == localID }
+	var neighbors []cluster.NodeID
+	for _, placement := range s.agent.Map().Partitions {
+		if slices.ContainsFunc(placement.Log, isLocal) || slices.ContainsFunc(placement.Storage, isLocal) {
+			for _, replica := range placement.Log {
+				neighbors = append(neighbors, replica.Node)
+			}
+		}
+	}
+	var peers []cluster.NodeID
+	addRandomPeer := func(candidates []cluster.NodeID) {
+		candidates = slices.DeleteFunc(slices.Clone(candidates), func(id cluster.NodeID) bool { return id == localID || slices.Contains(peers, id) })
+		if len(candidates) > 0 {
+			peers = append(peers, candidates[platform.RandomUint64()%uint64(len(candidates))])
+		}
+	}
+	for range fallbackPeerCount {
+		addRandomPeer(neighbors)
+	}
+	addRandomPeer(cluster.ListUpNodes(s.agent))
+	return peers
+}
+
+func (s *Syncer) handleReadPeerDelta(ctx context.Context, _ cluster.NodeID, request *deltaRequest) (*tombstone.Delta, error) {
+	if request.Wait {
+		ctx, cancel := context.WithTimeout(ctx, peerWaitTimeout)
+		defer cancel()
+		_, _ = s.tombstones.WaitFor(ctx, request.After+1) // After a timeout the delta is empty.
+	}
+	delta, err := s.tombstones.ReadDelta(request.After, ledger.MaxDeltaTombstoneCount)
+	return &delta, err
+}
+
+func (s *Syncer) registerMetrics() {
+	factory := promauto.With(s.env.Metrics)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tombline_tombstone_sequence", Help: "Ledger sequence through which this node has the tombstones."},
+		func() float64 { return float64(s.tombstones.View().Stamp().Sequence) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tombline_tombstones", Help: "Number of tombstones on this node."},
+		func() float64 { return float64(s.tombstones.View().CountAfter(0)) })
+}
+
+type deltaRequest struct {
+	After uint64 `json:"after"`
+	// Wait asks a peer to fetch the next entry itself if it lacks it.
+	Wait bool `json:"wait,omitempty"`
+}
+
+// WaitForRestoredTombstones returns once this node has the tombstones and link tombstones of every restored backup.
+func (s *Syncer) WaitForRestoredTombstones(ctx context.Context) error {
+	if s.agent.RestoredSequence() == 0 {
+		return nil
+	}
+	head, err := control.CallPaced(ctx, s.control, readLinkedHeadMethod, &struct{}{})
+	if err == nil {
+		_, err = s.tombstones.WaitFor(ctx, *head)
+	}
+	return err
+}

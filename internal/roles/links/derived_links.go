@@ -1,0 +1,70 @@
+package links
+
+import (
+	"context"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
+)
+
+// derivedLinksTimeout allows for a search that probes every row shard.
+const derivedLinksTimeout = 10 * time.Minute
+
+var (
+	waitForDiscoveryMethod    = transport.NewMethod[ledger.SequenceRequest, ledger.SequenceRequest]("erasure.wait_for_discovery")
+	resolveDerivedLinksMethod = transport.NewMethod[derivedLinksRequest, ledger.SequenceRequest]("erasure.settle_derived_links")
+)
+
+type derivedLinksRequest struct {
+	// Rows is the encoded discovery.MarkerRequest.Rows, and Limit is ledger.LinkBatch.Limit.
+	Rows  []byte          `json:"rows"`
+	Limit watermark.Stamp `json:"limit"`
+}
+
+// WaitForDiscovery implements store.LinkLedger.
+func (c *Client) WaitForDiscovery(ctx context.Context, sequence uint64) (uint64, error) {
+	if _, err := ledger.CallLeader(ctx, c.control, resolveTimeout, waitForDiscoveryMethod, &ledger.SequenceRequest{Sequence: sequence}); err != nil {
+		return 0, err
+	}
+	head, err := c.heads.ReadLedgerHead(ctx) // The layout then has every commit.
+	if err != nil {
+		return 0, err
+	}
+	return head.Sequence, nil
+}
+
+// SettleDerivedLinks implements store.LinkLedger.
+func (c *Client) SettleDerivedLinks(ctx context.Context, rows []record.Row, limit watermark.Stamp) error {
+	_, err := ledger.CallLeader(ctx, c.control, derivedLinksTimeout, resolveDerivedLinksMethod, &derivedLinksRequest{Rows: record.AppendBatch(nil, rows), Limit: limit})
+	return err
+}
+
+func (s *evidenceStore) handleWaitForDiscovery(ctx context.Context, _ cluster.NodeID, request *ledger.SequenceRequest) (*ledger.SequenceRequest, error) {
+	if err := s.Ledger.WaitUntil(ctx, func() bool { return s.Ledger.State().GetLastDiscovered() >= request.Sequence }); err != nil {
+		return nil, status.Errorf(status.Unavailable, "wait for the discovery through sequence %d: %v", request.Sequence, err)
+	}
+	return &ledger.SequenceRequest{Sequence: s.Ledger.Head()}, nil
+}
+
+// handleResolveDerivedLinks returns the head. No log has these markers, so a read barrier cannot replace a failed search.
+func (s *evidenceStore) handleResolveDerivedLinks(ctx context.Context, _ cluster.NodeID, request *derivedLinksRequest) (*ledger.SequenceRequest, error) {
+	var markers record.Batch
+	if err := record.DecodeBatch(&markers, request.Rows); err != nil {
+		return nil, status.Errorf(status.InvalidArgument, "decode the derived links: %v", err)
+	}
+	if err := s.Sequencer.WaitUntilCurrent(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.searchMarkers(ctx, markers.Rows, &request.Limit); err != nil {
+		return nil, status.Errorf(status.Unavailable, "append the link tombstones of derived links: %v", err)
+	}
+	return &ledger.SequenceRequest{Sequence: s.Ledger.Head()}, nil
+}
+
+// evidenceStore serves the links that have no link row: derived links, retained links and shared traces.
+type evidenceStore struct{ *Searcher }

@@ -1,0 +1,266 @@
+package links
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
+	"github.com/torvik/tombline/internal/roles/links/discovery"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+const (
+	// A pass takes from minPassTombstoneCount to maxPassTombstoneCount tombstones of a backlog, as many
+	// as yield about targetPassLinkCount link tombstones. Its erasures complete together.
+	minPassTombstoneCount = 1 << 10
+	maxPassTombstoneCount = 1 << 19
+	targetPassLinkCount   = 2 << 20
+	maxPassGrowthFactor   = 8
+	// Under load a pass waits for the next cut of each partition. The pause after it is pauseFactor
+	// times its duration, so that erasures then share link entries and sweeps.
+	pauseFactor = 2
+	maxPause    = 10 * time.Second
+	// A search for late links calls each partition, so their number sets its interval.
+	minScanInterval          = 10 * time.Second
+	maxScanInterval          = 40 * time.Second
+	scanIntervalPerPartition = 100 * time.Millisecond
+	// placementPollInterval spaces the steps of a cluster that has no partition yet.
+	placementPollInterval = time.Second
+	// Link entries expire in groups, at most expiryCountPerHorizon times in a horizon.
+	expiryCountPerHorizon = 24
+)
+
+// discoverer is the state of the discovery loop in one term.
+type discoverer struct {
+	*Searcher
+	cursor             discovery.Cursor
+	passTombstoneCount int
+	// A pass for new erasures starts no earlier than nextPassAt, and a pass for late links at nextScanAt.
+	nextPassAt, nextScanAt time.Time
+	// scannedAt is the uptime at the start of the last complete pass, or of the term.
+	scannedAt time.Duration
+}
+
+// runDiscovery appends and expires link entries while this controller leads.
+func (s *Searcher) runDiscovery(ctx context.Context) {
+	d := &discoverer{Searcher: s, passTombstoneCount: minPassTombstoneCount, scannedAt: s.config.Clock.GetUptime(), nextScanAt: time.Now().Add(minScanInterval)}
+	defer s.discoveryStatus.Store(nil)
+	backoff := platform.Backoff{Min: ledger.MinRetryDelay, Max: ledger.MaxRetryDelay}
+	for ctx.Err() == nil {
+		ledgerChanged := s.Ledger.Changed()
+		delay, err := d.runStep(ctx)
+		if err == nil {
+			backoff.Reset()
+			select {
+			case <-ledgerChanged:
+			case <-time.After(delay):
+			case <-ctx.Done():
+			}
+			continue
+		}
+		d.recordFailure(ctx, err)
+		if backoff.IsLastBelowMax() && ctx.Err() == nil {
+			s.Env.Logger.Warn("the discovery of linked records keeps failing", "error", err)
+		}
+		_ = platform.Sleep(ctx, backoff.Next())
+	}
+}
+
+// runStep does the work that is due, and returns the time until more is unless the ledger changes.
+func (d *discoverer) runStep(ctx context.Context) (delay time.Duration, err error) {
+	if state := d.Ledger.State(); state.IsRestoring {
+		return minScanInterval, nil
+	} else if state.Links.Since == 0 {
+		return 0, ledger.Propose(ctx, d.Ledger.Commands.StartLinks, &struct{}{})
+	}
+	// After a restore the nodes wait for the queue, so it must not wait for partitions or for an adoption.
+	if queueID, err := ledger.FindQueueID(d.Group); err != nil {
+		return 0, err
+	} else if queueID != nil {
+		return 0, d.appendQueuedLinks(ctx, *queueID)
+	}
+	if len(d.Controller.Map().Partitions) == 0 {
+		return placementPollInterval, nil
+	}
+	ctx, stop := d.cancelWhenLinksAreQueued(ctx)
+	defer stop()
+	if err := d.Sequencer.WaitUntilCurrent(ctx); err != nil {
+		return 0, err
+	}
+	state, clusterMap := *d.Ledger.State(), d.Controller.Map()
+	if err := d.expireLinksIfDue(ctx, state); err != nil {
+		return 0, err
+	}
+	discovered := &ledger.DiscoveredRequest{LogsHash: ledger.HashLogs(clusterMap)}
+	discovered.After = state.GetDiscovered(discovered.LogsHash)
+	if delay := time.Until(d.nextPassAt); delay > 0 && discovered.After < state.Head.Sequence && state.GetOpenBarrier() == 0 {
+		return delay, nil
+	}
+	var tombstoneCount int
+	if discovered.Through, tombstoneCount, err = selectPassRange(d.Group, discovered.After, d.passTombstoneCount); err != nil {
+		return 0, err
+	}
+	request := discovery.Request{Map: clusterMap, After: discovered.After, Through: discovered.Through, Head: max(d.Ledger.Head(), discovered.Through), Cursor: d.cursor}
+	if discovered.Through == discovered.After {
+		if delay := time.Until(d.nextScanAt); delay > 0 {
+			return delay, nil
+		}
+		return 0, d.runPass(ctx, request, 0)
+	}
+	// This read follows selectPassRange, whose range may end in a later read barrier than that of state.
+	if state, err = ledger.ReadState(d.Group); err != nil {
+		return 0, err
+	}
+	if tombstoneCount > 0 || state.Links.BarrierSequence > discovered.After {
+		if err := d.runPass(ctx, request, tombstoneCount); err != nil {
+			return 0, err
+		}
+	}
+	if discovered.Uptime = d.config.Clock.GetUptime(); !d.cursor.PrecedesEveryRecord() {
+		discovered.LinkDelay = d.config.Horizon + ledger.MaxKeyTimeError
+	}
+	return 0, ledger.Propose(ctx, d.Ledger.Commands.AdvanceDiscovered, discovered)
+}
+
+// cancelWhenLinksAreQueued returns a context that ends once the queue has links. A pass waits
+// for partitions, which do not start before the queue is empty. The caller must call stop.
+func (d *discoverer) cancelWhenLinksAreQueued(ctx context.Context) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for ctx.Err() == nil {
+			ledgerChanged := d.Ledger.Changed()
+			if queueID, _ := ledger.FindQueueID(d.Group); queueID != nil { // The next step reports an error.
+				cancel()
+			}
+			select {
+			case <-ledgerChanged:
+			case <-ctx.Done():
+			}
+		}
+	})
+	return ctx, func() {
+		cancel()
+		watcher.Wait()
+	}
+}
+
+// selectPassRange returns the end of the first deltas above the sequence after that reach maxTombstoneCount, or of all.
+// A rule change counts as a tombstone, so that a pass confirms that every partition has logged it.
+func selectPassRange(reader control.Reader, after uint64, maxTombstoneCount int) (through uint64, tombstoneCount int, err error) {
+	through = after
+	err = ledger.ScanDeltas(reader, after, func(part *tombstone.Delta) (bool, error) {
+		through, tombstoneCount = part.Through, tombstoneCount+len(part.Tombstones)+len(part.RuleChanges)
+		return tombstoneCount < maxTombstoneCount, nil
+	})
+	return through, tombstoneCount, err
+}
+
+// runPass appends the link entries for request, which covers tombstoneCount tombstones, and schedules the next pass.
+func (d *discoverer) runPass(ctx context.Context, request discovery.Request, tombstoneCount int) (err error) {
+	startedAt, uptime, linkCount := time.Now(), d.config.Clock.GetUptime(), 0
+	request.Commit = func(ctx context.Context, found discovery.Findings) (uint64, error) {
+		for links := range slices.Chunk(found.Links, ledger.MaxCommandLinkCount) {
+			if err := d.proposeLinks(ctx, links, &ledger.AppendLinksRequest{Batch: ledger.LinkBatch{After: request.After, OldestPending: found.OldestPending}}); err != nil {
+				return 0, err
+			}
+			d.recordProgress()
+		}
+		linkCount += len(found.Links)
+		return d.Ledger.Head(), nil
+	}
+	if request.KeyGroups, err = ledger.ReadKeyGroups(d.Group); err != nil {
+		return err
+	}
+	request.History = d.GetHistory()
+	request.ReportDelay = func(err error) { d.recordFailure(ctx, err) }
+	if d.cursor, err = d.config.Finder.FindLinks(ctx, request); err != nil {
+		return err
+	}
+	if err := d.resolveRetainedLinks(ctx, request); err != nil {
+		return err
+	}
+	if err := d.appendSubjectLinks(ctx, request); err != nil {
+		return err
+	}
+	d.recordProgress()
+	d.metrics.passDuration.Observe(time.Since(startedAt).Seconds())
+	d.scannedAt = uptime
+	d.nextScanAt = time.Now().Add(min(max(time.Duration(len(request.Map.Partitions))*scanIntervalPerPartition, minScanInterval), maxScanInterval))
+	if hasBacklog := tombstoneCount >= d.passTombstoneCount; hasBacklog {
+		scaledCount := d.passTombstoneCount * targetPassLinkCount / max(linkCount, targetPassLinkCount/maxPassGrowthFactor)
+		d.passTombstoneCount = min(max(scaledCount, minPassTombstoneCount), maxPassTombstoneCount)
+	} else if tombstoneCount > 0 {
+		d.passTombstoneCount = max(min(2*tombstoneCount, d.passTombstoneCount), minPassTombstoneCount)
+		d.nextPassAt = time.Now().Add(min(pauseFactor*time.Since(startedAt), maxPause))
+	}
+	// A pass leaves the markers of later erasures alone, so a backlog still hides late links.
+	if d.Ledger.State().Links.UnscannedSince != 0 && request.Through == request.Head {
+		return ledger.Propose(ctx, d.Ledger.Commands.SetUnscannedSince, &ledger.UptimeRequest{})
+	}
+	return nil
+}
+
+// appendSubjectLinks removes the subjects of request from the link rows that its pass has not read.
+func (d *discoverer) appendSubjectLinks(ctx context.Context, request discovery.Request) error {
+	unreadThrough, mayHaveUnreadRows := d.config.Finder.GetUnreadThrough()
+	if !mayHaveUnreadRows || request.After == request.Through {
+		return nil
+	}
+	var found discovery.Findings
+	err := ledger.ScanTombstones(d.Group, request.After, request.Through, func(erased tombstone.Tombstone) error {
+		found.Links = append(found.Links, tombstone.NewSubjectLink(erased, unreadThrough))
+		return nil
+	})
+	if err == nil {
+		_, err = request.Commit(ctx, found)
+	}
+	return err
+}
+
+// appendQueuedLinks replaces the uptimes and the rounds of queued link tombstones, which may be those of another cluster.
+func (d *discoverer) appendQueuedLinks(ctx context.Context, queueID uint64) error {
+	// The rollback check also gives the nodes the time to correct the uptime of this controller.
+	if err := cmp.Or(d.Sequencer.EnsureUpgraded(ctx), d.Sequencer.PrepareSequences(ctx)); err != nil {
+		return err
+	}
+	var queued tombstone.Delta
+	encoded, _, err := d.Group.Get(ledger.MakeKey(ledger.LinkQueuePrefix, queueID))
+	if err := errors.Join(err, queued.UnmarshalBinary(encoded)); err != nil {
+		return err
+	}
+	if len(queued.Links) == 0 {
+		// The entry is one of ledger.enqueueLinkRanges.
+		if queued.Links, _, err = ledger.ListErasingLinks(d.Group, queued.After, queued.Through); err != nil {
+			return err
+		}
+	}
+	settledThrough := link.ComputeSettledThrough(d.config.Clock.GetUptime(), d.config.Horizon)
+	for index := range queued.Links {
+		current := &queued.Links[index]
+		current.SettledThrough, current.CommittedRound, current.FirstRound, current.LastRound = settledThrough, 0, 0, 0
+	}
+	if err = d.proposeLinks(ctx, queued.Links, &ledger.AppendLinksRequest{QueueID: &queueID}); err == nil {
+		d.recordProgress()
+	}
+	return err
+}
+
+func (d *discoverer) expireLinksIfDue(ctx context.Context, state ledger.State) error {
+	uptime := d.config.Clock.GetUptime()
+	oldest, err := ledger.FindLinkBatch(d.Group, 0)
+	if oldest == nil || !oldest.CanExpire(state, uptime-d.config.Horizon/expiryCountPerHorizon) {
+		return err
+	}
+	if err := d.Sequencer.PrepareSequences(ctx); err != nil {
+		return err
+	}
+	return ledger.Propose(ctx, d.Ledger.Commands.ExpireLinks, &ledger.UptimeRequest{Uptime: uptime, EvidenceCutoff: d.config.computeEvidenceCutoff()})
+}

@@ -1,0 +1,68 @@
+// Package links turns the links between subjects and traces into link tombstones. The controller leader does so for
+// each new erasure (discoverer), for batches that name an erased subject (lateLinkResolver), and for links that have
+// no link row (evidenceStore). Package discovery reads the link rows and records for all of them.
+//
+// A link outlives its evidence (I13), and is in the ledger before its batch is acknowledged (I14).
+package links
+
+import (
+	"context"
+	"time"
+
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/replication/clusterclock"
+	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
+	"github.com/torvik/tombline/internal/roles/links/discovery"
+	"github.com/torvik/tombline/internal/stores/store"
+)
+
+// Finder is the interface of discovery.Finder.
+type Finder interface {
+	FindLinks(ctx context.Context, request discovery.Request) (discovery.Cursor, error)
+	FindSubjects(ctx context.Context, request discovery.SubjectRequest) (map[uint64][]record.Owner, error)
+	ResolveMarkers(ctx context.Context, request discovery.MarkerRequest) error
+	InvalidateOwners(ctx context.Context, request discovery.Request, subjects []byte) error
+	GetUnreadThrough() (arrival time.Duration, mayHaveUnreadRows bool)
+}
+
+// Config is what a controller needs to erase linked records.
+type Config struct {
+	Finder  Finder
+	Clock   *clusterclock.Clock
+	Horizon time.Duration
+	// Retention is that of the records; 0 is unlimited.
+	Retention time.Duration
+	// SettleDeposits is store.Manager.SettleDeposits of this node.
+	SettleDeposits func(ctx context.Context, deposits []store.LinkDeposit) error
+}
+
+// Register registers the methods and the leader's loops of this package. Call it before the control group starts.
+func Register(components ledger.Components, config Config) *Searcher {
+	searcher, group := &Searcher{Components: components, config: config}, components.Group
+	searcher.registerMetrics()
+	group.RunWhileLeader(searcher.runDiscovery)
+
+	lateLinks := &lateLinkResolver{Searcher: searcher}
+	control.HandleOnLeader(group, resolveMarkersMethod, lateLinks.handleResolveMarkers)
+	control.HandleOnLeader(group, reportErasedLinksMethod, lateLinks.handleReportErasedLinks)
+	group.RunWhileLeader(lateLinks.runSearches)
+
+	evidence := &evidenceStore{Searcher: searcher}
+	control.HandleOnLeader(group, waitForDiscoveryMethod, evidence.handleWaitForDiscovery)
+	control.HandleOnLeader(group, resolveDerivedLinksMethod, evidence.handleResolveDerivedLinks)
+	control.HandleOnLeader(group, retainLinksMethod, evidence.handleRetainLinks)
+	control.HandleOnLeader(group, readLinkHistoryMethod, evidence.handleReadLinkHistory)
+	control.HandleOnLeader(group, replicateLinksMethod, evidence.handleReplicateLinks)
+	group.RunWhileLeader(evidence.runReplicatedLinkResolution)
+	return searcher
+}
+
+// computeEvidenceCutoff returns the uptime before which no record arrived that can link a stored one.
+func (c Config) computeEvidenceCutoff() time.Duration {
+	if c.Retention == 0 {
+		return 0
+	}
+	return max(c.Clock.GetUptime()-link.ComputeRetention(c.Retention, c.Horizon), 0)
+}
