@@ -106,7 +106,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	n.engine = query.NewEngine(n.env, n.transport, n.agent, n.layouts, n.router)
 	n.engine.SetResponseReset(reader.ResetIfSlow)
 	if n.collector != nil {
-		n.engine.FindRelay = n.collector.FindRelay
+		n.engine.SetRelayFinder(n.collector.FindRelay)
 	}
 	if n.hasRole(cluster.RoleQuery) {
 		n.exports, err = export.Open(n.env, export.Config{

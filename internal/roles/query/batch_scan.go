@@ -6,6 +6,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -16,9 +17,8 @@ func (e *Engine) ScanBatch(ctx context.Context, view *tombstone.View, query Quer
 	if err != nil {
 		return err
 	}
-	_, err = e.coordinate(ctx, task, false, func(ctx context.Context, pinned *layout.Layout, _ []target) ([]outcome, error) {
-		entry := target{Partition: partition, After: offset - 1, MinThrough: offset, Through: offset}
-		return (&rowStream{engine: e, visit: visit}).run(ctx, task, pinned, []target{entry})
+	_, err = e.coordinate(ctx, task, false, func(ctx context.Context, pinned *layout.Layout, _ []fanout.Target) (fanout.Report, error) {
+		return e.coordinator.RunStream(ctx, e.newStream(task, visit), pinned, []fanout.Target{fanout.NewOffsetTarget(partition, offset-1, offset)})
 	})
 	return err
 }

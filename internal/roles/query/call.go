@@ -5,164 +5,119 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
-	"errors"
-	"fmt"
 	"io"
 	"slices"
-	"time"
 
-	"github.com/torvik/tombline/internal/base/cluster"
-	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/fanout"
 )
 
-const (
-	// hedgeDelay is how long a node may show no progress before another replica
-	// is asked too. It spans two heartbeats.
-	hedgeDelay = 250 * time.Millisecond
-	// silenceTimeout ends a call that has received no frame.
-	silenceTimeout = 3 * time.Second
-	// progressTimeout ends a call that has received only frameAlive.
-	progressTimeout = 10 * time.Second
-	// suspicionPeriod is how long a node that failed or stalled is asked last.
-	suspicionPeriod = 10 * time.Second
-)
+// mergedResult is the result of a task over some targets.
+type mergedResult = fanout.Result[*partialResult]
 
-var (
-	errSilent     = errors.New("the node does not answer")
-	errNoProgress = errors.New("the node makes no progress")
-)
-
-// call is one request to one node.
-type call struct {
-	node    cluster.NodeID
-	method  transport.StreamMethod[scanRequest]
-	request scanRequest
-	// memory, if not nil, is charged for the result.
+// scanClient is the fanout.Operation of one task.
+type scanClient struct {
+	transport *transport.Transport
+	task      *task
+	// memory, unless nil, is charged for the results.
 	memory *reservation
-	// firstFrameTimeout replaces silenceTimeout until a frame arrives, unless it is 0.
-	firstFrameTimeout time.Duration
-	// deadline, unless zero, ends the call with errPartialTimeout.
-	deadline time.Time
-	// onProgress, if not nil, is called for each frame other than frameAlive.
-	onProgress func()
-	// receiver gets the rows of operationStream. onRows, if not nil, is called before it does.
-	receiver *rowReceiver
-	onRows   func()
 }
 
-// fatalError marks an error that another replica cannot cure.
-type fatalError struct{ error }
+func (c *scanClient) NewValue() *partialResult { return newPartialResult(c.task) }
 
-func (e fatalError) Unwrap() error { return e.error }
-
-func isFatal(err error) bool {
-	_, isMarked := errors.AsType[fatalError](err)
-	return isMarked || status.Is(err, status.InvalidArgument) || status.Is(err, status.LimitExceeded) || status.Is(err, status.StaleLayout)
+// Merge frees most of the memory of second, because the nodes mostly report the same groups.
+func (c *scanClient) Merge(first, second *partialResult) (*partialResult, error) {
+	separateBytes := first.measure() + second.measure()
+	if err := first.merge(second); err != nil {
+		return first, err
+	}
+	return first, c.memory.add(first.measure() - separateBytes)
 }
 
-// execute makes the call. The result has an outcome for each partition.
-func (e *Engine) execute(ctx context.Context, call call) (*partialResult, error) {
-	callContext, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	if !call.deadline.IsZero() {
-		if !time.Now().Before(call.deadline) {
-			return nil, errPartialTimeout
-		}
-		defer time.AfterFunc(time.Until(call.deadline), func() { cancel(errPartialTimeout) }).Stop()
-	}
-	if call.receiver != nil {
-		call.receiver.beginCall()
-	}
-	result, err := e.readResponse(callContext, call, cancel)
-	if isSilent := err != nil && errors.Is(context.Cause(callContext), errSilent); err == nil || isSilent {
-		e.recordSilence(call.node, isSilent)
-	}
-	if err == nil || isFatal(err) || ctx.Err() != nil {
-		return result, err
-	}
-	if cause := context.Cause(callContext); cause != nil {
-		err = cause
-	}
-	if !errors.Is(err, errPartialTimeout) {
-		e.suspectNode(call.node)
-	}
-	return nil, fmt.Errorf("node %s: %w", e.cluster.Map().GetNodeName(call.node), err)
+func (c *scanClient) Discard(result *partialResult) {
+	_ = c.memory.add(-result.measure()) // Only growth can fail.
 }
 
-func (e *Engine) readResponse(ctx context.Context, call call, cancel context.CancelCauseFunc) (_ *partialResult, err error) {
-	if call.firstFrameTimeout == 0 {
-		call.firstFrameTimeout = silenceTimeout
-	}
-	progressTimer := time.AfterFunc(call.firstFrameTimeout, func() { cancel(errSilent) })
-	defer progressTimer.Stop()
-	stream, err := call.method.Open(ctx, e.transport, transport.To(call.node), &call.request)
+func (c *scanClient) Call(ctx context.Context, call *fanout.Call) (mergedResult, error) {
+	response := &responseReader{memory: c.memory, result: mergedResult{Value: c.NewValue()}}
+	err := c.send(ctx, call, response, resultReadBytes)
 	if err != nil {
-		return nil, err
+		_ = c.memory.add(-response.chargedBytes) // Only growth can fail.
+	}
+	return response.result, err
+}
+
+// streamRows is a fanout.Stream.Call.
+func (c *scanClient) streamRows(ctx context.Context, call *fanout.Call, receiver *fanout.Receiver) (fanout.Report, error) {
+	response := &responseReader{receiver: receiver, result: mergedResult{Value: c.NewValue()}}
+	err := c.send(ctx, call, response, streamWriteBytes/2)
+	return response.result.Report, err
+}
+
+// send makes call, and passes the frames of the response to response.
+func (c *scanClient) send(ctx context.Context, call *fanout.Call, response *responseReader, bufferBytes int) error {
+	method := scanMethod
+	if call.IsDelegated {
+		method = delegateMethod
+	}
+	stream, err := method.Open(ctx, c.transport, transport.To(call.Node), &scanRequest{Task: c.task, Request: call.Request})
+	if err != nil {
+		return err
 	}
 	defer stream.Close()
+	response.input = bufio.NewReaderSize(stream, bufferBytes)
+	for frameType := byte(0); frameType != frameSummary; {
+		if frameType, response.payload, err = readFrame(response.input, response.payload); err != nil {
+			return err
+		}
+		if err := call.HandleFrame(frameType != frameAlive, func() error { return response.handleFrame(ctx, frameType) }); err != nil {
+			return err
+		}
+	}
+	// Reading to the end lets the transport reuse the connection.
+	_, err = io.Copy(io.Discard, response.input)
+	return err
+}
 
-	result := newPartialResult(call.request.Task)
-	var chargedBytes int
-	defer func() {
-		if err != nil {
-			_ = call.memory.add(-chargedBytes) // Only growth can fail.
+// responseReader decodes the frames of one response.
+type responseReader struct {
+	input *bufio.Reader
+	// payload is that of the current frame.
+	payload []byte
+	result  mergedResult
+	// memory, unless nil, has chargedBytes for result.
+	memory       *reservation
+	chargedBytes int
+	// receiver, unless nil, gets the rows in place of result. pendingRows are delivered with those of the next frame.
+	receiver    *fanout.Receiver
+	pendingRows []record.Row
+}
+
+func (r *responseReader) handleFrame(ctx context.Context, frameType byte) (err error) {
+	switch frameType {
+	case frameRows:
+		if contentBytes := record.MeasureBatchContent(r.payload); contentBytes > LargeFrameBytes {
+			err = r.receiveLargeFrame(ctx, contentBytes)
+		} else {
+			err = r.receiveRows(hasBufferedRowFrame(r.input))
 		}
-	}()
-	lastProgress := time.Now()
-	var (
-		payload     []byte
-		pendingRows []record.Row
-	)
-	bufferBytes := 4096
-	if call.receiver != nil {
-		bufferBytes = streamWriteBytes / 2
+	case frameGroups:
+		err = r.result.Value.groups.addBinary(r.payload)
+	case frameOverload:
+		err = fanout.MarkFatal(errMemoryExhausted)
+	case frameSummary:
+		return r.receiveSummary()
 	}
-	input := bufio.NewReaderSize(stream, bufferBytes)
-	for {
-		var frameType byte
-		if frameType, payload, err = readFrame(input, payload); err != nil {
-			return nil, err
-		}
-		// The time that call.receiver takes is not the silence of the node.
-		progressTimer.Stop()
-		switch frameType {
-		case frameAlive:
-			if time.Since(lastProgress) > progressTimeout {
-				return nil, errNoProgress
-			}
-		case frameRows:
-			if contentBytes := record.MeasureBatchContent(payload); contentBytes > LargeFrameBytes {
-				chargedBytes += contentBytes
-				err, pendingRows, payload = call.receiveLargeFrame(ctx, payload, contentBytes, result, pendingRows), nil, nil
-			} else {
-				pendingRows, err = call.receiveRows(payload, result, pendingRows, hasBufferedRowFrame(input))
-			}
-		case frameGroups:
-			err = result.groups.addBinary(payload)
-		case frameOverload:
-			err = fatalError{errMemoryExhausted}
-		case frameSummary:
-			progressTimer.Reset(silenceTimeout)
-			return result, receiveSummary(payload, result, call.request.Targets, input)
-		}
-		if err != nil {
-			return nil, err
-		}
-		addedBytes := result.measure() - chargedBytes
-		chargedBytes += addedBytes
-		if err := call.memory.add(addedBytes); err != nil {
-			return nil, fatalError{err}
-		}
-		if frameType != frameAlive {
-			lastProgress = time.Now()
-			if call.onProgress != nil {
-				call.onProgress()
-			}
-		}
-		progressTimer.Reset(silenceTimeout)
+	if err != nil {
+		return err
 	}
+	return r.charge(r.result.Value.measure() - r.chargedBytes)
+}
+
+func (r *responseReader) charge(addedBytes int) error {
+	r.chargedBytes += addedBytes
+	return fanout.MarkFatal(r.memory.add(addedBytes))
 }
 
 func hasBufferedRowFrame(input *bufio.Reader) bool {
@@ -171,133 +126,57 @@ func hasBufferedRowFrame(input *bufio.Reader) bool {
 }
 
 // receiveLargeFrame is receiveRows for a payload that decodes to contentBytes, which
-// it charges first. A stream has no budget, and waits for its turn instead.
-func (c *call) receiveLargeFrame(ctx context.Context, payload []byte, contentBytes int, result *partialResult, pendingRows []record.Row) error {
-	if err := c.memory.add(contentBytes); err != nil {
-		return fatalError{err}
+// it charges first. A stream has no budget, and waits for a slot instead.
+func (r *responseReader) receiveLargeFrame(ctx context.Context, contentBytes int) error {
+	if err := r.charge(contentBytes); err != nil {
+		return err
 	}
-	if c.receiver != nil && c.receiver.admitLargeFrame != nil {
-		if c.onRows != nil {
-			c.onRows()
-		}
-		release, err := c.receiver.admitLargeFrame(ctx)
+	if r.receiver != nil {
+		release, err := r.receiver.AdmitLargeFrame(ctx)
 		if err != nil {
 			return err
 		}
 		defer release()
 	}
-	_, err := c.receiveRows(payload, result, pendingRows, false)
+	err := r.receiveRows(false)
+	r.payload = nil
 	return err
 }
 
-// receiveRows adds the rows of payload to result, or delivers them after pendingRows. If hasNextFrame,
-// it may instead return all of them, as the pendingRows of that frame.
-func (c *call) receiveRows(payload []byte, result *partialResult, pendingRows []record.Row, hasNextFrame bool) ([]record.Row, error) {
+// receiveRows adds the rows of r.payload to r.result, or delivers them after r.pendingRows.
+// If hasNextFrame, it may instead add them to r.pendingRows.
+func (r *responseReader) receiveRows(hasNextFrame bool) error {
 	var batch record.Batch
-	if err := record.DecodePositionedBatch(&batch, payload); err != nil {
-		return nil, err
+	if err := record.DecodePositionedBatch(&batch, r.payload); err != nil {
+		return err
 	}
 	rows := batch.Rows
-	if c.receiver == nil {
+	if r.receiver == nil {
+		top := &r.result.Value.top
 		for index := range rows {
-			result.top.add(topEntry{key: result.top.getKey(&rows[index]), row: &rows[index]})
+			top.add(topEntry{key: top.getKey(&rows[index]), row: &rows[index]})
 		}
-		return nil, nil
+		return nil
 	}
-	if pendingRows != nil {
-		rows = append(slices.Grow(pendingRows, deliveredRowCount-len(pendingRows)), rows...)
+	if r.pendingRows != nil {
+		rows, r.pendingRows = append(slices.Grow(r.pendingRows, deliveredRowCount-len(r.pendingRows)), rows...), nil
 	}
 	// The size of the content bounds the memory of rows that compress well.
 	if hasNextFrame && len(rows)+len(batch.Rows) <= deliveredRowCount && len(batch.Buffer) <= len(batch.Rows)*rowFrameBytes/deliveredRowCount {
-		return rows, nil
-	}
-	if c.onRows != nil {
-		c.onRows()
-	}
-	if err := c.receiver.deliverRows(rows); err != nil {
-		return nil, fatalError{err}
-	}
-	return nil, nil
-}
-
-func receiveSummary(payload []byte, result *partialResult, targets []target, stream io.Reader) error {
-	var summary summary
-	if err := json.Unmarshal(payload, &summary); err != nil {
-		return errMalformedResponse
-	}
-	missingCount := 0
-	for _, target := range targets {
-		if target.isPartition() {
-			missingCount++
-		}
-	}
-	for _, outcome := range summary.Outcomes {
-		if len(outcome.Shards) == 0 {
-			missingCount--
-		}
-	}
-	if missingCount != 0 {
-		return errMalformedResponse
-	}
-	result.outcomes, result.count = summary.Outcomes, summary.Count
-	if summary.Next != nil {
-		result.top.exclude(*summary.Next)
-	}
-	// Reading to the end lets the transport reuse the connection.
-	_, err := io.Copy(io.Discard, stream)
-	return err
-}
-
-func (e *Engine) suspectNode(node cluster.NodeID) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.suspectedAt[node] = time.Now()
-}
-
-func (e *Engine) isSuspected(node cluster.NodeID) bool {
-	if e.cluster.IsDown(node) {
-		return true
-	}
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	suspectedAt, found := e.suspectedAt[node]
-	if found && time.Since(suspectedAt) > suspicionPeriod {
-		delete(e.suspectedAt, node)
-		return false
-	}
-	return found
-}
-
-// listStorageNodes returns the nodes with an active storage replica of
-// partition, in the order of the map but with suspected nodes last.
-func (e *Engine) listStorageNodes(id cluster.PartitionID) []cluster.NodeID {
-	partition := e.cluster.Map().FindPartition(id)
-	if partition == nil {
+		r.pendingRows = rows
 		return nil
 	}
-	return cluster.OrderForFailover(partition.ListStorageNodes(), e.isSuspected)
+	return r.receiver.DeliverRows(rows)
 }
 
-// callSpill makes call, which has one target, at the leader of that partition.
-// It fails after sourceTimeout without progress. The outcome is a success.
-func (e *Engine) callSpill(ctx context.Context, call call) (*partialResult, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	timer := time.AfterFunc(sourceTimeout, cancel)
-	defer timer.Stop()
-	call.method, call.request.FromSpill, call.deadline = scanMethod, true, time.Time{}
-	call.onProgress = func() { timer.Reset(sourceTimeout) }
-	call.onRows = func() { timer.Stop() }
-	var result *partialResult
-	err := e.router.CallLeader(ctx, call.request.Targets[0].Partition, func(ctx context.Context, leader cluster.NodeID) (err error) {
-		call.node = leader
-		if result, err = e.execute(ctx, call); err != nil {
-			return err
-		}
-		return result.findFailure()
-	})
-	if err != nil {
-		return nil, fmt.Errorf("spill: %w", err)
+func (r *responseReader) receiveSummary() error {
+	var summary summary
+	if err := json.Unmarshal(r.payload, &summary); err != nil {
+		return errMalformedResponse
 	}
-	return result, nil
+	r.result.Report, r.result.Value.count = summary.Report, summary.Count
+	if summary.Next != nil {
+		r.result.Value.top.exclude(*summary.Next)
+	}
+	return nil
 }

@@ -4,14 +4,15 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 )
 
 // After an undetected rollback, a log uses offsets again, and the batches that had them return at others.
 // Records with the time of a cursor could so change their side of it. The term of its offset reveals that.
 
-// listTerms returns outcome.Terms for read, the outcome of target.
-func (s *scan) listTerms(target target, read outcome, fromSpill bool) (terms partitionrpc.Terms) {
+// listTerms returns the Terms of read, the result of target.
+func (s *scan) listTerms(target fanout.Target, read fanout.TargetResult, fromSpill bool) (terms partitionrpc.Terms) {
 	history, firstOffset := s.server.replicas.GetHistory(target.Partition, fromSpill), target.After+1
 	if from := s.program.task.From; from != nil && from.Term != 0 && from.Partition == target.Partition {
 		firstOffset = min(firstOffset, from.Position.Offset)
@@ -30,14 +31,14 @@ func (s *scan) listTerms(target target, read outcome, fromSpill bool) (terms par
 	return terms
 }
 
-// findTerm returns the term that outcomes have at the position of c, or 0 if they do not know
+// findTerm returns the term that results have at the position of c, or 0 if they do not know
 // it. Unless isReached, the copy ends before that position, and term is its last one.
-func findTerm(outcomes []outcome, c *Cursor) (term uint64, isReached bool) {
-	index := slices.IndexFunc(outcomes, func(read outcome) bool { return read.Partition == c.Partition && len(read.Terms) > 0 })
+func findTerm(results []fanout.TargetResult, c *Cursor) (term uint64, isReached bool) {
+	index := slices.IndexFunc(results, func(read fanout.TargetResult) bool { return read.Partition == c.Partition && len(read.Terms) > 0 })
 	if index < 0 {
 		return 0, false
 	}
-	read, offset := outcomes[index], c.Position.Offset
+	read, offset := results[index], c.Position.Offset
 	// The terms of a recovered log do not continue the earlier ones.
 	if partitionrpc.GetRecoveryCount(read.Terms[len(read.Terms)-1].Start) != partitionrpc.GetRecoveryCount(offset) {
 		return 0, false
@@ -45,12 +46,12 @@ func findTerm(outcomes []outcome, c *Cursor) (term uint64, isReached bool) {
 	return read.Terms.FindTerm(offset).Number, offset <= read.Through
 }
 
-// checkCursorTerm fails if from, unless nil, may be of another history than outcomes.
-func checkCursorTerm(outcomes []outcome, from *Cursor) error {
+// checkCursorTerm fails if from, unless nil, may be of another history than results.
+func checkCursorTerm(results []fanout.TargetResult, from *Cursor) error {
 	if from == nil || from.Term == 0 {
 		return nil
 	}
-	switch term, isReached := findTerm(outcomes, from); {
+	switch term, isReached := findTerm(results, from); {
 	case term == 0 || term == from.Term:
 		return nil
 	case !isReached && term < from.Term:

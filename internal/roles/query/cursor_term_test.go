@@ -6,6 +6,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -49,7 +50,7 @@ func TestCursorIsRefusedOnlyInAnotherHistory(t *testing.T) {
 func TestCursorBeyondACopyWaitsOnlyForAnotherTerm(t *testing.T) {
 	from := &Cursor{Position: record.Position{Offset: 20}, Term: 7}
 	for lastTerm, expected := range map[uint64]status.Code{5: status.Unavailable, 7: "", 9: status.Conflict} {
-		err := checkCursorTerm([]outcome{{Through: 10, Terms: partitionrpc.Terms{{Number: lastTerm, Start: 1}}}}, from)
+		err := checkCursorTerm([]fanout.TargetResult{{Through: 10, Terms: partitionrpc.Terms{{Number: lastTerm, Start: 1}}}}, from)
 		if (err == nil) != (expected == "") || err != nil && !status.Is(err, expected) {
 			t.Errorf("checkCursorTerm() for a copy that ends in term %d = %v, expected the code %q", lastTerm, err, expected)
 		}

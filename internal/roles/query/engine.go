@@ -8,8 +8,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,6 +20,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -29,6 +28,10 @@ const (
 	// Timeout is the longest time that one call of an Engine takes, apart from
 	// FlushPartitions and ScanOffsets.
 	Timeout = 30 * time.Second
+	// DefaultPartialTimeout is the default of Query.PartialTimeout.
+	DefaultPartialTimeout = 5 * time.Second
+	// MaxPartialTimeout leaves the rest of Timeout to the spill.
+	MaxPartialTimeout = 25 * time.Second
 	// An Engine runs this many lookups and other queries at once for each CPU, up to
 	// maxScaledCPUCount. More would only make all of them late. Another one waits, in order
 	// of arrival and before its fan-out, up to admissionTimeout and is then status.Unavailable.
@@ -40,70 +43,42 @@ const (
 
 var errTimeout = status.Errorf(status.Unavailable, "the query exceeded its timeout of %s: narrow the time range or add filters", Timeout)
 
+// Coverage states what a result lacks. It is empty unless Query.AllowPartial is set.
+type Coverage = fanout.Coverage
+
 // Engine coordinates the queries of one node. Each method takes the tombstone
 // view of the response that it serves. It is safe for concurrent use, and
 // starts no goroutine that outlives a call. A large result counts against the
 // memory budget as WithMemoryOwner describes.
 type Engine struct {
-	// FindRelay may be set before the first query. It returns 0, or the node through
-	// which to read because this one is cut off from storage.
-	FindRelay func() cluster.NodeID
-
 	transport              *transport.Transport
 	cluster                cluster.View
 	layouts                layout.View
-	assignment             atomic.Pointer[shardAssignment]
+	coordinator            *fanout.Coordinator
 	router                 *routing.Router
 	lookupSlots, scanSlots platform.Semaphore
 	// partialSlots keeps the scans that may be partial from waiting behind those that wait for storage.
-	partialSlots    platform.Semaphore
-	hedgeSlots      chan struct{}
-	memory          memoryBudget
-	maxDirectFanOut int
-	hedgeCount      prometheus.Counter
-	duration        *prometheus.HistogramVec
+	partialSlots platform.Semaphore
+	memory       memoryBudget
+	hedgeCount   prometheus.Counter
+	duration     *prometheus.HistogramVec
 
-	// These serve targetStream.admitLargeFrame. A query does not wait for an export.
+	// These are fanout.Stream.LargeFrameSlot. A query does not wait for an export.
 	largeQueryFrameSlot, largeExportFrameSlot platform.Semaphore
-
-	mutex       sync.Mutex
-	suspectedAt map[cluster.NodeID]time.Time
-	silences    map[cluster.NodeID]silence
-	// readOffsets keeps reads through this node from going back.
-	readOffsets map[cluster.PartitionID]readOffset
-}
-
-// readOffset is the highest offset that was read from a partition. A recovery
-// can lower the offsets, so it holds only for one history.
-type readOffset struct {
-	history partitionHistory
-	through uint64
-}
-
-type partitionHistory struct{ recoveryCount, lostThrough uint64 }
-
-func getHistory(partition *cluster.Partition) partitionHistory {
-	return partitionHistory{partition.LogRecoveryCount, partition.GetLastLostOffset()}
 }
 
 // NewEngine returns the Engine of a node and registers its second-tier handler.
 func NewEngine(env platform.Env, t *transport.Transport, view cluster.View, layouts layout.View, router *routing.Router) *Engine {
 	metrics, cpuCount := promauto.With(env.Metrics), min(platform.GetCoreCount(), maxScaledCPUCount)
 	engine := &Engine{
-		FindRelay:       func() cluster.NodeID { return 0 },
-		transport:       t,
-		cluster:         view,
-		layouts:         layouts,
-		router:          router,
-		lookupSlots:     platform.NewSemaphore(lookupsPerCPU * cpuCount),
-		scanSlots:       platform.NewSemaphore(scansPerCPU * cpuCount),
-		partialSlots:    platform.NewSemaphore(scansPerCPU * cpuCount),
-		hedgeSlots:      make(chan struct{}, maxHedgeCount),
-		memory:          memoryBudget{availableBytes: responseBudgetBytes},
-		maxDirectFanOut: maxDirectFanOut,
-		suspectedAt:     map[cluster.NodeID]time.Time{},
-		silences:        map[cluster.NodeID]silence{},
-		readOffsets:     map[cluster.PartitionID]readOffset{},
+		transport:    t,
+		cluster:      view,
+		layouts:      layouts,
+		router:       router,
+		lookupSlots:  platform.NewSemaphore(lookupsPerCPU * cpuCount),
+		scanSlots:    platform.NewSemaphore(scansPerCPU * cpuCount),
+		partialSlots: platform.NewSemaphore(scansPerCPU * cpuCount),
+		memory:       memoryBudget{availableBytes: responseBudgetBytes},
 		hedgeCount: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "tombline_query_hedged_requests_total", Help: "Requests that were sent to another replica because the first failed or stalled.",
 		}),
@@ -113,8 +88,30 @@ func NewEngine(env platform.Env, t *transport.Transport, view cluster.View, layo
 		}, []string{"operation", "code"}),
 	}
 	engine.largeQueryFrameSlot, engine.largeExportFrameSlot = platform.NewSemaphore(1), platform.NewSemaphore(1)
+	engine.coordinator = fanout.NewCoordinator(fanout.Config{View: view, Router: router, Layouts: layouts, ObserveFailover: engine.hedgeCount.Inc})
 	delegateMethod.Handle(t, engine.handleDelegate)
 	return engine
+}
+
+// SetRelayFinder may be called before the first query. See fanout.Coordinator.FindRelay.
+func (e *Engine) SetRelayFinder(findRelay func() cluster.NodeID) { e.coordinator.FindRelay = findRelay }
+
+// newPolicy returns that of task. The read may be partial unless partialTimeout is 0.
+func newPolicy(task *task, partialTimeout time.Duration) fanout.Policy {
+	isMerged := task.Operation != operationStream
+	policy := fanout.Policy{
+		RequiresRemovedShards: task.UnneededOffsets != nil, PrefersLocalCopy: task.isLookup(), UsesDelegates: true,
+		IsHedged: isMerged, RetryTimeout: fanout.SourceTimeout, WaitsForSilentNodes: isMerged && partialTimeout == 0,
+	}
+	if partialTimeout != 0 {
+		policy.Deadline = time.Now().Add(partialTimeout)
+	}
+	return policy
+}
+
+// newRead returns the read of a task whose results are merged and charged to memory, which may be nil.
+func (e *Engine) newRead(task *task, policy fanout.Policy, pin fanout.Pin, memory *reservation) *fanout.Read[*partialResult] {
+	return fanout.NewRead(e.coordinator, policy, pin, &scanClient{e.transport, task, memory})
 }
 
 func (e *Engine) handleDelegate(ctx context.Context, _ cluster.NodeID, request *scanRequest, output io.Writer) error {
@@ -124,17 +121,23 @@ func (e *Engine) handleDelegate(ctx context.Context, _ cluster.NodeID, request *
 	return respond(ctx, output, func(writer *frameWriter) error {
 		// The delegate hedges by itself, so a stall below it is no reason to replace it.
 		writer.isAlwaysProgressing.Store(true)
-		memory := &reservation{budget: &e.memory, isLookup: request.Task.isLookup()}
-		defer memory.release()
-		read := &fanOut{engine: e, task: request.Task, memory: memory, deadline: computeDeadline(request.PartialTimeout)}
-		if request.Task.Operation == operationStream {
-			read.receiver = &rowReceiver{visit: func(rows []record.Row, _ int) error { return writer.writeFrame(ctx, encodeRowFrame(nil, rows)) }}
+		task, policy := request.Task, newPolicy(request.Task, request.PartialTimeout)
+		if task.Operation == operationStream {
+			receiver := fanout.NewReceiver(func(rows []record.Row) error { return writer.writeFrame(ctx, encodeRowFrame(nil, rows)) })
+			operation := receiver.NewOperation((&scanClient{transport: e.transport, task: task}).streamRows)
+			result, err := fanout.NewRead(e.coordinator, policy, request.Pin, operation).ReadDirectly(ctx, request.Targets)
+			if err != nil {
+				return err
+			}
+			return writer.writeResult(ctx, result.Report, newPartialResult(task))
 		}
-		result, err := read.readDirectly(ctx, request.Targets)
+		memory := &reservation{budget: &e.memory, isLookup: task.isLookup()}
+		defer memory.release()
+		result, err := e.newRead(task, policy, request.Pin, memory).ReadDirectly(ctx, request.Targets)
 		if err != nil {
 			return err
 		}
-		return writer.writeResult(ctx, result)
+		return writer.writeResult(ctx, result.Report, result.Value)
 	})
 }
 
@@ -162,7 +165,7 @@ func (e *Engine) Search(ctx context.Context, view *tombstone.View, request Searc
 	memory := e.newReservation(ctx, task)
 	defer memory.releaseAfter(getMemoryOwner(ctx))
 	result, coverage, err := e.runWithReservation(ctx, task, request.Query, memory)
-	if err == nil && result.top.next != nil && len(result.top.entries) < task.Limit {
+	if err == nil && result.Value.top.next != nil && len(result.Value.top.entries) < task.Limit {
 		// One node has more than its share of the answer. A cancelled request can still read task.
 		unshared := *task
 		unshared.PartitionCount = 0
@@ -170,16 +173,16 @@ func (e *Engine) Search(ctx context.Context, view *tombstone.View, request Searc
 		result, coverage, err = e.runWithReservation(ctx, &unshared, request.Query, memory)
 	}
 	if err == nil {
-		err = checkCursorTerm(result.outcomes, request.From)
+		err = checkCursorTerm(result.Targets, request.From)
 	}
 	if err != nil {
 		memory.release()
 		return nil, err
 	}
-	if next := result.top.next; next != nil {
-		next.Term, _ = findTerm(result.outcomes, next)
+	if next := result.Value.top.next; next != nil {
+		next.Term, _ = findTerm(result.Targets, next)
 	}
-	return &SearchResult{Coverage: coverage, Next: result.top.next, Rows: result.top.takeRows()}, nil
+	return &SearchResult{Coverage: coverage, Next: result.Value.top.next, Rows: result.Value.top.takeRows()}, nil
 }
 
 // SearchToLimit is Search for an API without a cursor, whose client takes fewer than
@@ -239,11 +242,11 @@ func (e *Engine) SearchTraces(ctx context.Context, view *tombstone.View, traceID
 	if err != nil {
 		return nil, err
 	}
-	if result.top.next != nil {
+	if result.Value.top.next != nil {
 		return nil, status.Errorf(status.LimitExceeded,
 			"the result exceeds %d spans or %d bytes: page through it with a query that filters on trace_id", MaxTraceSpanCount, MaxResultBytes)
 	}
-	rows := result.top.takeRows()
+	rows := result.Value.top.takeRows()
 	GroupSharedResources(rows)
 	return &SearchResult{Coverage: coverage, Rows: rows}, nil
 }
@@ -262,11 +265,11 @@ func (e *Engine) Count(ctx context.Context, view *tombstone.View, request CountR
 	if err != nil {
 		return nil, err
 	}
-	groups, err := decodeGroups(&result.groups, len(task.GroupBy))
+	groups, err := decodeGroups(&result.Value.groups, len(task.GroupBy))
 	if err != nil {
 		return nil, err
 	}
-	return &CountResult{Coverage: coverage, Count: result.count, Groups: groups}, nil
+	return &CountResult{Coverage: coverage, Count: result.Value.count, Groups: groups}, nil
 }
 
 // ListKeys returns the distinct attribute keys of the matching rows.
@@ -280,8 +283,8 @@ func (e *Engine) ListKeys(ctx context.Context, view *tombstone.View, query Query
 		return nil, err
 	}
 	keys := &KeysResult{Coverage: coverage}
-	for index := range result.groups.counters {
-		key := string(result.groups.getKey(index))
+	for index := range result.Value.groups.counters {
+		key := string(result.Value.groups.getKey(index))
 		if name, isResourceKey := strings.CutPrefix(key, resourceKeyPrefix); isResourceKey {
 			keys.ResourceKeys = append(keys.ResourceKeys, name)
 		} else {
@@ -294,7 +297,7 @@ func (e *Engine) ListKeys(ctx context.Context, view *tombstone.View, query Query
 }
 
 // run executes task under the AllowPartial and PartialTimeout of query.
-func (e *Engine) run(ctx context.Context, task *task, query Query) (*partialResult, Coverage, error) {
+func (e *Engine) run(ctx context.Context, task *task, query Query) (mergedResult, Coverage, error) {
 	memory := e.newReservation(ctx, task)
 	defer memory.releaseAfter(getMemoryOwner(ctx))
 	return e.runWithReservation(ctx, task, query, memory)
@@ -305,45 +308,40 @@ func (e *Engine) newReservation(ctx context.Context, task *task) *reservation {
 }
 
 // runWithReservation is run with the result charged to memory, which the caller releases.
-func (e *Engine) runWithReservation(ctx context.Context, task *task, query Query, memory *reservation) (result *partialResult, coverage Coverage, err error) {
-	coverage, err = e.coordinate(ctx, task, query.AllowPartial, func(ctx context.Context, pinned *layout.Layout, partitions []target) (outcomes []outcome, err error) {
-		for index := range partitions {
-			partitions[index].After = pinned.GetFrontier(partitions[index].Partition)
+func (e *Engine) runWithReservation(ctx context.Context, task *task, query Query, memory *reservation) (result mergedResult, coverage Coverage, err error) {
+	var partialTimeout time.Duration
+	if query.AllowPartial {
+		partialTimeout = cmp.Or(query.PartialTimeout, DefaultPartialTimeout)
+	}
+	coverage, err = e.coordinate(ctx, task, query.AllowPartial, func(ctx context.Context, pinned *layout.Layout, partitions []fanout.Target) (_ fanout.Report, err error) {
+		partitions = fanout.NewPass(pinned, partitions).Partitions
+		targets := append(partitions, e.coordinator.ListRowShards(pinned)...)
+		if cause := findOpenBarrier(ctx); cause != nil {
+			result = mergedResult{Value: newPartialResult(task)}
+			return fanout.NewFailedReport(targets, cause), nil
 		}
-		targets := append(partitions, e.listShardTargets(pinned)...)
-		if outcomes = listBarrierOutcomes(ctx, targets); outcomes != nil {
-			result = newPartialResult(task)
-			return outcomes, nil
-		}
-		read := &fanOut{engine: e, task: task.withLayout(pinned), memory: memory}
-		if query.AllowPartial {
-			read.deadline = computeDeadline(cmp.Or(query.PartialTimeout, DefaultPartialTimeout))
-		}
-		if until := read.probeOwnerShards(ctx, pinned); until != nil {
-			// A cancelled request can still read the task of the probe.
-			read.task = task.withLayout(pinned)
-			read.task.Until = until
-		}
-		if result, err = read.readAll(ctx, targets); err == nil && query.AllowPartial {
-			err = read.addSpill(ctx, result, partitions)
+		// A cancelled request can still read the task of the probe.
+		policy, bounded := newPolicy(task, partialTimeout), *task
+		bounded.Until = e.probeOwnerShards(ctx, &scanClient{e.transport, task, memory}, policy, pinned)
+		read := e.newRead(&bounded, policy, fanout.NewPin(pinned), memory)
+		if result, err = read.ReadAll(ctx, targets); err == nil && query.AllowPartial {
+			result, err = read.AddSpill(ctx, result, partitions)
 		}
 		if err != nil {
 			memory.discardUsage()
-			return nil, err
+			return fanout.Report{}, err
 		}
 		if query.IsEncodedByRow {
-			return result.outcomes, memory.chargeRowByRow(result)
+			return result.Report, memory.chargeRowByRow(result.Value)
 		}
-		return result.outcomes, memory.chargeExpansion(result)
+		return result.Report, memory.chargeExpansion(result.Value)
 	})
 	return result, coverage, err
 }
 
-// coordinate calls read with a layout and a target for every partition, within the limits
-// of a query, and turns the failed outcomes into a Coverage or an error. After
-// status.StaleLayout it calls read again with a newer layout.
+// coordinate is fanout.Coordinator.ReadNewest within the limits of a query.
 func (e *Engine) coordinate(ctx context.Context, task *task, allowPartial bool,
-	read func(context.Context, *layout.Layout, []target) ([]outcome, error),
+	read func(context.Context, *layout.Layout, []fanout.Target) (fanout.Report, error),
 ) (coverage Coverage, err error) {
 	defer func(started time.Time) {
 		code := "ok"
@@ -361,34 +359,14 @@ func (e *Engine) coordinate(ctx context.Context, task *task, allowPartial bool,
 	defer slots.Release()
 
 	// The ledger read of the caller has brought the layout up to date.
-	for pinned := e.layouts.Layout(); err == nil; {
-		clusterMap := e.cluster.Map()
-		if len(clusterMap.Partitions) == 0 {
-			return Coverage{}, errNoPartitions
-		}
-		var outcomes []outcome
-		if outcomes, err = read(ctx, pinned, e.listTargets(clusterMap)); err == nil {
-			e.noteOutcomes(clusterMap, outcomes)
-			return checkCoverage(outcomes, len(clusterMap.Partitions), allowPartial)
-		}
-		if status.Is(err, status.StaleLayout) {
-			pinned, err = e.waitForNewerLayout(ctx, pinned.Version)
-		}
-	}
-	if errors.Is(context.Cause(ctx), errTimeout) {
+	coverage, err = e.coordinator.ReadNewest(ctx, allowPartial, func(pinned *layout.Layout, partitions []fanout.Target) (fanout.Report, error) {
+		return read(ctx, pinned, partitions)
+	})
+	if err != nil && errors.Is(context.Cause(ctx), errTimeout) {
 		err = errTimeout
 	}
-	return Coverage{}, err
+	return coverage, err
 }
-
-// waitForNewerLayout returns a layout after version stale, which another node has reported to exist.
-func (e *Engine) waitForNewerLayout(ctx context.Context, stale layout.Version) (*layout.Layout, error) {
-	ctx, cancel := context.WithTimeout(ctx, sourceTimeout)
-	defer cancel()
-	return e.layouts.WaitForLayout(ctx, stale+1)
-}
-
-var errNoPartitions = status.Errorf(status.Unavailable, "the cluster has no partitions yet")
 
 // admit returns the semaphore that it has acquired for task.
 func (e *Engine) admit(ctx context.Context, task *task, allowPartial bool) (platform.Semaphore, error) {
@@ -404,33 +382,4 @@ func (e *Engine) admit(ctx context.Context, task *task, allowPartial bool) (plat
 		return slots, cmp.Or(ctx.Err(), status.Errorf(status.Unavailable, "this node has been running its limit of queries for %s", admissionTimeout))
 	}
 	return slots, nil
-}
-
-func (e *Engine) listTargets(clusterMap *cluster.Map) []target {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	targets := make([]target, len(clusterMap.Partitions))
-	for index := range clusterMap.Partitions {
-		partition := &clusterMap.Partitions[index]
-		targets[index].Partition = partition.ID
-		if offset := e.readOffsets[partition.ID]; offset.history == getHistory(partition) {
-			targets[index].MinThrough = offset.through
-		}
-	}
-	return targets
-}
-
-func (e *Engine) noteOutcomes(clusterMap *cluster.Map, outcomes []outcome) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for _, outcome := range outcomes {
-		partition := clusterMap.FindPartition(outcome.Partition)
-		if outcome.Error != nil || partition == nil {
-			continue
-		}
-		previous := e.readOffsets[outcome.Partition]
-		if history := getHistory(partition); previous.history != history || previous.through < outcome.Through {
-			e.readOffsets[outcome.Partition] = readOffset{history, outcome.Through}
-		}
-	}
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
+	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -253,25 +254,6 @@ func TestGroupsTracesAndKeys(t *testing.T) {
 	})
 }
 
-func TestBothTiersAskEachNodeOnceForAnEvenShare(t *testing.T) {
-	runCluster(t, 4, func(c *testCluster) {
-		c.addSegments(1, 2)
-		// Two nodes are now first for two partitions each.
-		slices.Reverse(c.clusterMap.Partitions[3].Storage)
-		slices.Reverse(c.clusterMap.Partitions[1].Storage)
-		var targets []target
-		for id := range cluster.PartitionID(4) {
-			targets = append(targets, slices.Repeat([]target{{Partition: id}}, 5)...)
-		}
-		f := &fanOut{engine: c.engine}
-		for node, share := range f.groupByNode(targets, nil) {
-			if regrouped := f.groupByNode(share, nil); len(share) > 7 || len(regrouped[node]) != len(share) {
-				t.Fatalf("node %d has %d of 20 targets, and %d of them in the second tier", node, len(share), len(regrouped[node]))
-			}
-		}
-	})
-}
-
 func TestReplicaWithoutTombstoneIsNotRead(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		c.addSegments(2, 2)
@@ -297,10 +279,10 @@ func TestFailedReplicaCostsUnderOneSecond(t *testing.T) {
 	for name, fail := range map[string]func(*testNode){
 		"paused": func(n *testNode) { n.host.Pause() }, "killed": func(n *testNode) { n.host.Kill() }, "crashed": func(n *testNode) { n.host.Crash() },
 	} {
-		for _, maxDirect := range []int{maxDirectFanOut, 2} {
+		for _, maxDirect := range []int{fanout.DefaultMaxDirectNodeCount, 2} {
 			t.Run(fmt.Sprint(name, maxDirect), func(t *testing.T) {
 				runCluster(t, 5, func(c *testCluster) {
-					c.engine.maxDirectFanOut = maxDirect
+					c.engine.coordinator.MaxDirectNodeCount = maxDirect
 					c.addSegments(1, 2)
 					c.checkAllSpans()
 					fail(c.nodes[firstStorageID+1])
@@ -334,7 +316,7 @@ func TestUnreadablePartition(t *testing.T) {
 		c.nodes[firstStorageID+2].host.Pause()
 		request := CountRequest{Query: Query{Signal: record.Traces}}
 		// Only the first read waits for the paused node, in case it has merely stalled.
-		for _, maxDuration := range []time.Duration{maxSilenceWait + 2*sourceTimeout, 2 * sourceTimeout} {
+		for _, maxDuration := range []time.Duration{fanout.MaxSilenceWait + 2*fanout.SourceTimeout, 2 * fanout.SourceTimeout} {
 			started := time.Now()
 			_, err := c.engine.Count(context.Background(), c.getView(), request)
 			if !status.Is(err, status.Unavailable) || !strings.Contains(err.Error(), "partition 1 ") || time.Since(started) > maxDuration {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
@@ -29,9 +30,9 @@ func TestOverloadedAttemptDoesNotCancelTheOther(t *testing.T) {
 		isOverloaded  [2]bool
 		expectedError error
 	}{
-		"hedge":   {delays: [2]time.Duration{3 * hedgeDelay, 0}, isOverloaded: [2]bool{false, true}},
-		"primary": {delays: [2]time.Duration{2 * hedgeDelay, 3 * hedgeDelay}, isOverloaded: [2]bool{true, false}},
-		"both":    {delays: [2]time.Duration{3 * hedgeDelay, 0}, isOverloaded: [2]bool{true, true}, expectedError: errMemoryExhausted},
+		"hedge":   {delays: [2]time.Duration{3 * fanout.HedgeDelay, 0}, isOverloaded: [2]bool{false, true}},
+		"primary": {delays: [2]time.Duration{2 * fanout.HedgeDelay, 3 * fanout.HedgeDelay}, isOverloaded: [2]bool{true, false}},
+		"both":    {delays: [2]time.Duration{3 * fanout.HedgeDelay, 0}, isOverloaded: [2]bool{true, true}, expectedError: errMemoryExhausted},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 1, func(c *testCluster) {

@@ -10,6 +10,7 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/roles/storage"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -93,7 +94,7 @@ func (c *testCluster) commitRound(uninformed ...cluster.NodeID) {
 		}
 	}
 	// With this RowCount, ScanOffsets reads one shard at a time.
-	window.Through, window.RowCount = c.layout.Attempt, int64(len(window.Shards[layout.RowShard]))*maxTargetRowCount
+	window.Through, window.RowCount = c.layout.Attempt, int64(len(window.Shards[layout.RowShard]))*fanout.MaxTargetRowCount
 	c.layout.Committed, c.layout.Frontier = c.layout.Attempt, frontier
 	c.publishLayout(uninformed...)
 }

@@ -2,12 +2,10 @@ package query
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -53,22 +51,6 @@ func TestCursorSurvivesCommits(t *testing.T) {
 		c.dropRegroupedRows()
 		request.From = first.Next
 		c.requireLines("pages", append(formatRows(first.Rows), c.searchAll(request)...), expected)
-	})
-}
-
-func TestLargeTargetWaitsForASlot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		stream := &rowStream{visit: func([]record.Row) error { return nil }, reportOutage: func(string, error) {}, largeSlots: platform.NewSemaphore(1)}
-		first, second := &targetStream{rowStream: stream, lock: platform.NewSemaphore(1)}, &targetStream{rowStream: stream, lock: platform.NewSemaphore(1)}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		rows := make([]record.Row, 1)
-		require.NoError(t, first.visitRows(ctx, rows, largeTargetRowCount+1))
-		require.NoError(t, first.visitRows(ctx, rows, largeTargetRowCount+2))
-		require.NoError(t, second.visitRows(ctx, rows, largeTargetRowCount))
-		if err := second.visitRows(ctx, rows, largeTargetRowCount+1); !errors.Is(err, context.DeadlineExceeded) {
-			t.Fatalf("visitRows() = %v while another target has the only slot, expected a timeout", err)
-		}
 	})
 }
 
@@ -134,9 +116,9 @@ func TestShardsFailOver(t *testing.T) {
 				runCluster(t, 4, func(c *testCluster) {
 					switch path {
 					case "second tier":
-						c.engine.maxDirectFanOut = 2
+						c.engine.coordinator.MaxDirectNodeCount = 2
 					case "relay":
-						c.engine.FindRelay = func() cluster.NodeID { return leaderID }
+						c.engine.coordinator.FindRelay = func() cluster.NodeID { return leaderID }
 					}
 					c.addWindows(1, 5)
 					fail(c, c.nodes[firstStorageID+1])
@@ -254,21 +236,6 @@ func TestSearchBySubjectStopsAtTheFirstWindows(t *testing.T) {
 				c.t.Fatalf("Search() = %v after opening %d shards, expected only those of %d windows", err, count, firstProbeWindowCount)
 			}
 			slices.Reverse(expected)
-		}
-	})
-}
-
-func FuzzShardList(f *testing.F) {
-	f.Add([]byte{0, 7, 1, 200, 1, 0, 3, 2})
-	f.Add([]byte{0xff, 0xff, 0xff, 0xff, 0x7f})
-	f.Fuzz(func(t *testing.T, data []byte) {
-		expected := slices.Collect(shardList(data).All())
-		var builder shardListBuilder
-		for _, id := range expected {
-			builder.add(id)
-		}
-		if actual := slices.Collect(builder.list.All()); !slices.Equal(actual, expected) {
-			t.Fatalf("decoded %v, expected %v", actual, expected)
 		}
 	})
 }

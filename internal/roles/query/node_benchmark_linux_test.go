@@ -21,6 +21,7 @@ import (
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -115,10 +116,12 @@ func BenchmarkStorageNode(b *testing.B) {
 	n.reopenStores(b, false)
 	defer func() { require.NoError(b, n.manager.Close()) }()
 	var loaders sync.WaitGroup
-	var targets []target
+	var targets []fanout.Target
+	policy := fanout.Policy{Map: new(cluster.Map)}
 	for id := range cluster.PartitionID(nodePartitionCount) {
 		loaders.Go(func() { n.loadPartition(b, id) })
-		targets = append(targets, target{Partition: id})
+		policy.Map.Partitions = append(policy.Map.Partitions, cluster.Partition{ID: id, Storage: []cluster.Replica{{Node: n.id, State: cluster.ReplicaActive}}})
+		targets = append(targets, fanout.Target{Partition: id})
 	}
 	loaders.Wait()
 	runtime.GOMAXPROCS(previousCount)
@@ -172,9 +175,9 @@ func BenchmarkStorageNode(b *testing.B) {
 					}
 					b.StartTimer()
 					started := time.Now()
-					result, err := c.engine.execute(context.Background(), call{node: n.id, method: scanMethod, request: scanRequest{Task: test.newTask(index), Targets: targets}})
+					result, err := c.engine.newRead(test.newTask(index), policy, fanout.Pin{}, nil).ReadStorageOnce(context.Background(), targets)
 					require.NoError(b, err)
-					require.NoError(b, result.findFailure())
+					require.NoError(b, result.FindFailure())
 					maxDuration = max(maxDuration, time.Since(started))
 				}
 				b.ReportMetric(maxDuration.Seconds()*1000, "max-ms")

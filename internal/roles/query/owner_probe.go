@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/stores/segment"
 )
 
@@ -16,32 +17,36 @@ const (
 	probeGrowthFactor     = 4
 )
 
-// probeOwnerShards returns a key that at least f.task.Limit matches of a search by subject
+// probeOwnerShards returns a key that at least client.task.Limit matches of a search by subject
 // precede, or nil. Most rows of a subject are in one shard of each window, so it reads only
 // those, in result order. Without that bound, every node would read Limit rows of its own.
-func (f *fanOut) probeOwnerShards(ctx context.Context, pinned *layout.Layout) *Cursor {
-	index := slices.IndexFunc(f.task.Subjects, func(subject subjectFilter) bool { return !subject.IsNegated })
-	if f.task.Operation != operationSearch || index < 0 || len(f.engine.listShardTargets(pinned)) < minProbeNodeCount {
+func (e *Engine) probeOwnerShards(ctx context.Context, client *scanClient, policy fanout.Policy, pinned *layout.Layout) *Cursor {
+	task := client.task
+	index := slices.IndexFunc(task.Subjects, func(subject subjectFilter) bool { return !subject.IsNegated })
+	if task.Operation != operationSearch || index < 0 || len(e.coordinator.ListRowShards(pinned)) < minProbeNodeCount {
 		return nil
 	}
-	fingerprint := segment.FingerprintSubject(f.task.Subjects[index].Digest)
+	fingerprint := segment.FingerprintSubject(task.Subjects[index].Digest)
 	windows := slices.DeleteFunc(slices.Clone(pinned.Windows), (*layout.Window).IsEmpty)
-	if !f.task.OldestFirst {
+	if !task.OldestFirst {
 		slices.Reverse(windows)
 	}
-	probed := newPartialResult(f.task)
-	defer func() { _ = f.memory.add(-probed.measure()) }() // Only growth can fail.
+	probed, read := client.NewValue(), fanout.NewRead(e.coordinator, policy, fanout.NewPin(pinned), client)
+	defer func() { client.Discard(probed) }()
 	// A probe of the last windows would leave nothing to exclude.
 	for count := firstProbeWindowCount; count < len(windows) && probed.top.next == nil; count *= probeGrowthFactor {
-		var owned shardListBuilder
+		var owned fanout.ShardListBuilder
 		for _, window := range windows[:count] {
-			owned.add(layout.ShardID{Window: window.ID, Index: window.RouteKey(layout.RowShard, fingerprint)})
+			owned.Add(layout.ShardID{Window: window.ID, Index: window.RouteKey(layout.RowShard, fingerprint)})
 		}
-		result, err := f.readStorage(ctx, retainShards(assignWindows(pinned, windows[:count]), owned.list), exclusion{cause: errNoStorageReplica}, f.reportFailure)
-		if err != nil || f.merge(probed, result) != nil {
+		result, err := read.ReadStorageOnce(ctx, retainShards(fanout.AssignWindows(pinned, windows[:count]), owned.List))
+		if err == nil {
+			probed, err = client.Merge(probed, result.Value)
+		}
+		if err != nil {
 			return nil
 		}
-		if windows = windows[count:]; result.findFailure() != nil {
+		if windows = windows[count:]; result.FindFailure() != nil {
 			break // Each further step would wait for the same nodes.
 		}
 	}
@@ -49,20 +54,20 @@ func (f *fanOut) probeOwnerShards(ctx context.Context, pinned *layout.Layout) *C
 }
 
 // retainShards returns targets with only the shards in retained, which has at most one of each window.
-func retainShards(targets []target, retained shardList) (narrowed []target) {
+func retainShards(targets []fanout.Target, retained fanout.ShardList) (narrowed []fanout.Target) {
 	indexByWindow := map[layout.WindowID]uint32{}
 	for id := range retained.All() {
 		indexByWindow[id.Window] = id.Index
 	}
 	for _, whole := range targets {
-		var shards shardListBuilder
+		var shards fanout.ShardListBuilder
 		for id := range whole.Shards.All() {
 			if index, isFound := indexByWindow[id.Window]; isFound && index == id.Index {
-				shards.add(id)
+				shards.Add(id)
 			}
 		}
-		if len(shards.list) > 0 {
-			narrowed = append(narrowed, target{Shards: shards.list, Node: whole.Node})
+		if len(shards.List) > 0 {
+			narrowed = append(narrowed, fanout.Target{Shards: shards.List, Node: whole.Node})
 		}
 	}
 	return narrowed

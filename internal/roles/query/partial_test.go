@@ -21,9 +21,9 @@ func TestPartialReadHasTheSpillWhileStorageIsUnreadable(t *testing.T) {
 				runCluster(t, 5, func(c *testCluster) {
 					switch path {
 					case "second tier":
-						c.engine.maxDirectFanOut = 2
+						c.engine.coordinator.MaxDirectNodeCount = 2
 					case "relay":
-						c.engine.FindRelay = func() cluster.NodeID { return leaderID }
+						c.engine.coordinator.FindRelay = func() cluster.NodeID { return leaderID }
 					}
 					c.addWindows(1, 5)
 					c.addSegments(1, 2)

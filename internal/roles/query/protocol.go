@@ -11,15 +11,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/torvik/tombline/internal/base/cluster"
-	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/platform"
-	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/transport"
-	"github.com/torvik/tombline/internal/roles/partitionrpc"
+	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/stores/segment"
-	"github.com/torvik/tombline/internal/stores/store"
 )
 
 var (
@@ -55,11 +51,6 @@ type task struct {
 	// TraceIDs, if not empty, has no duplicates and selects the rows of any of them.
 	TraceIDs [][16]byte `json:"trace_ids,omitempty"`
 
-	// LayoutVersion is that of the pinned layout, and Rounds is what to read of each shard.
-	LayoutVersion layout.Version `json:"layout_version,omitempty"`
-	Rounds        store.Range    `json:"rounds,omitzero"`
-	// PartitionOffsets, unless nil, restricts the rows of shards to a range for each partition.
-	PartitionOffsets []store.Range `json:"partition_offsets,omitempty"`
 	// UnneededOffsets, unless nil, has for each partition the offset through which a copy may have dropped
 	// its rows. A copy that has dropped more then fails, as does a shard that has expired or is lost.
 	UnneededOffsets []uint64 `json:"unneeded_offsets,omitempty"`
@@ -68,7 +59,7 @@ type task struct {
 	OldestFirst  bool    `json:"oldest_first,omitempty"`
 	SlowestFirst bool    `json:"slowest_first,omitempty"`
 	From         *Cursor `json:"from,omitempty"`
-	// ListsTerms asks for outcome.Terms.
+	// ListsTerms asks for fanout.TargetResult.Terms, which then also covers From.
 	ListsTerms bool `json:"lists_terms,omitempty"`
 	// Until, unless nil, is the first key to leave out.
 	Until *Cursor `json:"until,omitempty"`
@@ -90,13 +81,6 @@ type task struct {
 	Distinct bool            `json:"distinct,omitempty"`
 }
 
-// withLayout returns a copy of t that reads the shards through the committed round of pinned.
-func (t *task) withLayout(pinned *layout.Layout) *task {
-	copied := *t
-	copied.LayoutVersion, copied.Rounds.Through = pinned.Version, uint64(pinned.Committed)
-	return &copied
-}
-
 // isLookup reports whether t selects by trace or subject, without compiling it.
 func (t *task) isLookup() bool {
 	return len(t.TraceIDs) > 0 || slices.ContainsFunc(t.Subjects, func(subject subjectFilter) bool { return !subject.IsNegated }) ||
@@ -111,60 +95,16 @@ type subjectFilter struct {
 	IsNegated bool                 `json:"is_negated,omitempty"`
 }
 
-// target is the part of one partition, or the shards, that a request reads.
-type target struct {
-	// Shards, unless empty, replaces every other field but Node.
-	Shards    shardList           `json:"shards,omitempty"`
-	Partition cluster.PartitionID `json:"partition"`
-	// After is the frontier of the pinned layout. The request reads only higher offsets.
-	After uint64 `json:"after,omitempty"`
-	// MinThrough is an offset that the replica must have reached.
-	MinThrough uint64 `json:"min_through,omitempty"`
-	// Through, unless 0, is the last offset to read, and equals MinThrough. With
-	// 0 the request reads all that the replica holds, so it must be current.
-	Through uint64 `json:"through,omitempty"`
-	// Node, unless 0, is the storage node to ask first.
-	Node cluster.NodeID `json:"node,omitempty"`
-}
-
-func (t target) isPartition() bool { return len(t.Shards) == 0 }
-
-// String names the partition or the first shard.
-func (t target) String() string {
-	if t.isPartition() {
-		return fmt.Sprintf("partition %d", t.Partition)
-	}
-	return fmt.Sprintf("shard %v", t.Shards.getFirst())
-}
-
 type scanRequest struct {
-	Task    *task    `json:"task"`
-	Targets []target `json:"targets"`
-	// FromSpill selects the spill of a partition leader, not a storage replica.
-	FromSpill bool `json:"from_spill,omitempty"`
-	// PartialTimeout, unless 0, is the time after which a delegate reports the unread targets as failed.
-	PartialTimeout time.Duration `json:"partial_timeout,omitempty"`
-}
-
-// outcome states that the offsets (Start, Through] of Partition were read, or
-// why none was. If Shards is not empty, it states why these were not read. A shard
-// that was read has no outcome.
-type outcome struct {
-	Shards    shardList           `json:"shards,omitempty"`
-	Partition cluster.PartitionID `json:"partition"`
-	Start     uint64              `json:"start,omitempty"`
-	Through   uint64              `json:"through,omitempty"`
-	Error     *status.Error       `json:"error,omitempty"`
-	// Terms covers task.From and the offsets above the frontier, without tags. No rollback reaches
-	// the other offsets. A Number of 0 is unknown.
-	Terms partitionrpc.Terms `json:"terms,omitempty"`
+	Task *task `json:"task"`
+	fanout.Request
 }
 
 // summary is the last frame of a response.
 type summary struct {
-	Outcomes []outcome `json:"outcomes"`
-	Next     *Cursor   `json:"next,omitempty"`
-	Count    uint64    `json:"count,omitempty"`
+	fanout.Report
+	Next  *Cursor `json:"next,omitempty"`
+	Count uint64  `json:"count,omitempty"`
 }
 
 // A response is a sequence of frames: type (1 byte), payload size (4 bytes,
@@ -191,6 +131,8 @@ const (
 	// rowFrameBytes is the size of the rows at which a frameRows ends.
 	rowFrameBytes = 1 << 20
 	minWriteBytes = 64 << 10
+	// resultReadBytes is the read buffer of any response but a stream.
+	resultReadBytes = 4 << 10
 	// A stream is written and read streamWriteBytes at a time. Up to about deliveredRowCount rows
 	// that have arrived together are delivered together, because each delivery wakes other goroutines.
 	streamWriteBytes  = 256 << 10
@@ -299,8 +241,8 @@ func (w *frameWriter) writeBytes(ctx context.Context, frames []byte) error {
 	return err
 }
 
-// writeResult sends all of result.
-func (w *frameWriter) writeResult(ctx context.Context, result *partialResult) error {
+// writeResult sends all of result, and then report.
+func (w *frameWriter) writeResult(ctx context.Context, report fanout.Report, result *partialResult) error {
 	rows := make([]record.Row, len(result.top.entries))
 	for index, entry := range result.top.entries {
 		rows[index] = *entry.row
@@ -347,7 +289,7 @@ func (w *frameWriter) writeResult(ctx context.Context, result *partialResult) er
 			frame = beginFrame(frame, frameGroups)
 		}
 	}
-	payload, err := json.Marshal(summary{Outcomes: result.outcomes, Next: result.top.next, Count: result.count})
+	payload, err := json.Marshal(summary{Report: report, Next: result.top.next, Count: result.count})
 	if err != nil {
 		return err
 	}

@@ -4,16 +4,14 @@ import (
 	"container/heap"
 	"slices"
 
-	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
-// partialResult is the result of a task over some targets.
+// partialResult holds the rows and groups of a task over some targets.
 type partialResult struct {
-	outcomes []outcome
-	top      topRows
-	count    uint64
-	groups   groupCounts
+	top    topRows
+	count  uint64
+	groups groupCounts
 }
 
 func newPartialResult(task *task) *partialResult {
@@ -24,18 +22,8 @@ func newPartialResult(task *task) *partialResult {
 	return result
 }
 
-// newFailedResult returns a result in which every target has failed with err.
-func newFailedResult(task *task, targets []target, err error) *partialResult {
-	result := newPartialResult(task)
-	for _, target := range targets {
-		result.outcomes = append(result.outcomes, outcome{Shards: target.Shards, Partition: target.Partition, Error: status.FromError(err)})
-	}
-	return result
-}
-
 // merge adds other, which shares no row with r.
 func (r *partialResult) merge(other *partialResult) error {
-	r.outcomes = append(r.outcomes, other.outcomes...)
 	r.count += other.count
 	if other.top.next != nil {
 		r.top.exclude(*other.top.next)
@@ -44,45 +32,6 @@ func (r *partialResult) merge(other *partialResult) error {
 		r.top.add(entry)
 	}
 	return r.groups.merge(&other.groups)
-}
-
-// findFailure returns the error of the first failed outcome, or nil.
-func (r *partialResult) findFailure() error {
-	for _, outcome := range r.outcomes {
-		if outcome.Error != nil {
-			return outcome.Error
-		}
-	}
-	return nil
-}
-
-// takeFailedTargets removes the failed outcomes and returns their targets.
-func (r *partialResult) takeFailedTargets(targets []target) (failed []target) {
-	for _, outcome := range r.outcomes {
-		if len(outcome.Shards) > 0 {
-			failed = append(failed, target{Shards: outcome.Shards})
-		}
-	}
-	r.outcomes = slices.DeleteFunc(r.outcomes, func(outcome outcome) bool { return outcome.Error != nil })
-	for _, target := range targets {
-		if target.isPartition() && !slices.ContainsFunc(r.outcomes, func(outcome outcome) bool { return outcome.Partition == target.Partition }) {
-			failed = append(failed, target)
-		}
-	}
-	return failed
-}
-
-// countSources returns the number of partitions and shards in targets.
-func countSources(targets []target) (count int) {
-	for _, target := range targets {
-		if target.isPartition() {
-			count++
-		}
-		for range target.Shards.All() {
-			count++
-		}
-	}
-	return count
 }
 
 // rowOverheadBytes approximates the size of a Row without its slices' content.

@@ -3,7 +3,6 @@ package query
 import (
 	"context"
 	"encoding/binary"
-	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -64,38 +63,6 @@ func (c *testCluster) generateRiderRows(window *layout.Window, rowCount int) [][
 		*rows = append(*rows, row)
 	}
 	return rowsByShard
-}
-
-// BenchmarkCoordinateMonth times what a coordinator does for 138,240 shards on 28 nodes.
-func BenchmarkCoordinateMonth(b *testing.B) {
-	c := newTestCluster(b, 28, workload.Config{Seed: 1}, store.Config{})
-	for range 720 {
-		c.openWindow(192)
-		c.layout.Committed++
-		c.layout.FindOpenWindow().Through = c.layout.Committed
-	}
-	c.layout.Version++
-	c.nodes[coordinatorID].layouts.Publish(&c.layout)
-	b.Run("assign once a layout", func(b *testing.B) {
-		for b.Loop() {
-			assignWindows(&c.layout, c.layout.Windows)
-		}
-	})
-	encodeRequests := func(b *testing.B) {
-		b.ReportAllocs()
-		read, maxBytes := &fanOut{engine: c.engine, task: new(task)}, 0
-		for b.Loop() {
-			for _, targets := range read.groupByNode(c.engine.listShardTargets(&c.layout), nil) {
-				encoded, err := json.Marshal(scanRequest{Task: read.task, Targets: targets})
-				require.NoError(b, err)
-				maxBytes = max(maxBytes, len(encoded))
-			}
-		}
-		b.ReportMetric(float64(maxBytes), "B/request")
-	}
-	b.Run("query", encodeRequests)
-	c.engine.suspectNode(firstStorageID)
-	b.Run("query with a failed node", encodeRequests)
 }
 
 // BenchmarkSearchMonth times searches of 720 windows of tiny blocks, and counts their reads of files.

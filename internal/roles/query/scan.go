@@ -10,6 +10,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
@@ -28,7 +29,9 @@ type scan struct {
 	server  *Server
 	program *program
 	writer  *frameWriter
+	pin     fanout.Pin
 	sources []source
+	report  fanout.Report
 
 	memory reservation
 	// admission is the channel of the workerPool of which the scan holds an element, or nil.
@@ -173,7 +176,7 @@ func (s *scan) planParts(ctx context.Context, parts []sourcePart) ([]plannedPart
 			selection.Offsets, selection.TraceID = part.Offsets, part.traceID
 			selection.MinDuration = max(selection.MinDuration, s.minDuration)
 			if !part.source.isPartition() {
-				selection.PartitionOffsets = s.program.task.PartitionOffsets
+				selection.PartitionOffsets = s.pin.PartitionOffsets
 			}
 			if part.slice != nil {
 				selection.PageTimes = &part.slice.times

@@ -10,7 +10,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
-	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -38,10 +38,10 @@ type ScanPlan struct {
 }
 
 // listPartitions returns a target, whose After is 0, for each partition with rows.
-func (p *ScanPlan) listPartitions() (partitions []target) {
+func (p *ScanPlan) listPartitions() (partitions []fanout.Target) {
 	for index, offset := range p.Offsets {
 		if offset > 0 {
-			partitions = append(partitions, target{Partition: cluster.PartitionID(index), MinThrough: offset, Through: offset})
+			partitions = append(partitions, fanout.NewOffsetTarget(cluster.PartitionID(index), 0, offset))
 		}
 	}
 	return partitions
@@ -59,7 +59,7 @@ func (e *Engine) PlanScan(ctx context.Context, view *tombstone.View, request Off
 		return nil, err
 	}
 	plan := &ScanPlan{OffsetScanRequest: request, task: streamTask, pinned: pinned}
-	listing, targets := streamTask.withLayout(pinned), slices.Clone(e.listShardTargets(pinned))
+	listing, targets := new(*streamTask), slices.Clone(e.coordinator.ListRowShards(pinned))
 	listing.Operation = operationWindows
 	for _, partition := range plan.listPartitions() {
 		if partition.After, partition.MinThrough = pinned.GetFrontier(partition.Partition), 0; partition.Through > partition.After {
@@ -68,20 +68,20 @@ func (e *Engine) PlanScan(ctx context.Context, view *tombstone.View, request Off
 	}
 	listingContext, cancel := context.WithTimeout(ctx, listingTimeout)
 	defer cancel()
-	listed, err := (&fanOut{engine: e, task: listing}).readAll(listingContext, targets)
+	listed, err := e.newRead(listing, newPolicy(listing, 0), fanout.NewPin(pinned), nil).ReadAll(listingContext, targets)
 	if err != nil {
 		plan.pinned = e.layouts.Layout()
-		listed = newFailedResult(listing, e.listShardTargets(plan.pinned), err)
+		listed = mergedResult{Report: fanout.NewFailedReport(e.coordinator.ListRowShards(plan.pinned), err), Value: newPartialResult(listing)}
 	}
 	plan.applyListing(listed, e.cluster.Map())
 	return plan, ctx.Err()
 }
 
 // applyListing sets p.windows and the UnneededOffsets of p.task from a result of operationWindows.
-func (p *ScanPlan) applyListing(listed *partialResult, clusterMap *cluster.Map) {
+func (p *ScanPlan) applyListing(listed mergedResult, clusterMap *cluster.Map) {
 	mayMatch, unneededOffsets := map[layout.WindowID]bool{}, slices.Repeat([]uint64{math.MaxUint64}, len(p.Offsets))
-	for index := range listed.groups.counters {
-		switch key := listed.groups.getKey(index); len(key) {
+	for index := range listed.Value.groups.counters {
+		switch key := listed.Value.groups.getKey(index); len(key) {
 		case windowKeyBytes:
 			mayMatch[layout.WindowID(binary.BigEndian.Uint64(key))] = true
 		case partitionKeyBytes:
@@ -90,7 +90,7 @@ func (p *ScanPlan) applyListing(listed *partialResult, clusterMap *cluster.Map) 
 			}
 		}
 	}
-	for _, result := range listed.outcomes {
+	for _, result := range listed.Targets {
 		for id := range result.Shards.All() {
 			mayMatch[id.Window] = true
 		}
@@ -150,28 +150,10 @@ func (s *scan) listWindows() error {
 	return nil
 }
 
-func newRemovedRowsError(source string) error {
-	return status.Errorf(status.Gone, "records of %s expired or were declared lost before they were read: submit the export again, with a later start or a higher rows_per_second", source)
-}
-
 // checkStart fails if a copy of partition that has dropped the offsets through start lacks rows that t needs.
-func (t *task) checkStart(start uint64, partition target) error {
+func (t *task) checkStart(start uint64, partition fanout.Target) error {
 	if int(partition.Partition) < len(t.UnneededOffsets) && min(start, partition.Through) > max(partition.After, t.UnneededOffsets[partition.Partition]) {
-		return newRemovedRowsError(partition.String())
+		return fanout.NewRemovedRowsError(partition.String())
 	}
 	return nil
-}
-
-// listRemovedShards returns those of shards that t needs, and that have expired or are lost in current.
-func (t *task) listRemovedShards(current *layout.Layout, shards shardList) shardList {
-	if t.UnneededOffsets == nil {
-		return nil
-	}
-	var removed shardListBuilder
-	for id := range shards.All() {
-		if placement := current.FindShard(id); id.Window <= current.ExpiredThrough || placement != nil && placement.IsLost {
-			removed.add(id)
-		}
-	}
-	return removed.list
 }

@@ -103,7 +103,7 @@ func (s *Server) handleScan(ctx context.Context, caller cluster.NodeID, request 
 		}
 		program.monitor = &regexMonitor{ctx: ctx, workers: s.workers, writer: writer}
 		monitorRegexes(program.conditions, program.monitor)
-		scan := &scan{server: s, program: program, writer: writer, memory: reservation{budget: &s.memory, isLookup: program.isLookup()}, result: newPartialResult(request.Task)}
+		scan := &scan{server: s, program: program, writer: writer, pin: request.Pin, memory: reservation{budget: &s.memory, isLookup: program.isLookup()}, result: newPartialResult(request.Task)}
 		defer scan.release()
 		if err := scan.openSources(ctx, request); err != nil {
 			return err
@@ -114,7 +114,7 @@ func (s *Server) handleScan(ctx context.Context, caller cluster.NodeID, request 
 		if err := cmp.Or(scan.run(ctx), program.monitor.checkResults()); err != nil {
 			return err
 		}
-		return writer.writeResult(ctx, scan.result)
+		return writer.writeResult(ctx, scan.report, scan.result)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/store"
 )
@@ -32,12 +33,12 @@ func (s *source) String() string {
 	return fmt.Sprintf("shard %v", s.shard)
 }
 
-// openSources fills s.sources and the outcomes. Its only error is status.StaleLayout.
+// openSources fills s.sources and s.report. Its only error is status.StaleLayout.
 func (s *scan) openSources(ctx context.Context, request *scanRequest) error {
 	for _, target := range request.Targets {
 		var err error
-		result := outcome{Partition: target.Partition}
-		if target.isPartition() {
+		result := fanout.TargetResult{Partition: target.Partition}
+		if target.IsPartition() {
 			result.Start, result.Through, err = s.openPartition(ctx, target, request.FromSpill)
 		} else if result.Shards, err = s.openShards(ctx, target.Shards); err == nil {
 			continue
@@ -50,13 +51,13 @@ func (s *scan) openSources(ctx context.Context, request *scanRequest) error {
 		} else if request.Task.ListsTerms {
 			result.Terms = s.listTerms(target, result, request.FromSpill)
 		}
-		s.result.outcomes = append(s.result.outcomes, result)
+		s.report.Targets = append(s.report.Targets, result)
 	}
 	return nil
 }
 
 // openPartition returns the offset above which the copy has every row, and the last offset that the scan reads.
-func (s *scan) openPartition(ctx context.Context, target target, fromSpill bool) (start, through uint64, err error) {
+func (s *scan) openPartition(ctx context.Context, target fanout.Target, fromSpill bool) (start, through uint64, err error) {
 	if target.MinThrough <= target.After {
 		target.MinThrough = 0 // The shards have those rows.
 	}
@@ -89,21 +90,21 @@ func (s *scan) openPartition(ctx context.Context, target target, fromSpill bool)
 }
 
 // openShards returns those of shards that it cannot open, and the error of the first.
-func (s *scan) openShards(ctx context.Context, shards shardList) (_ shardList, failure error) {
+func (s *scan) openShards(ctx context.Context, shards fanout.ShardList) (_ fanout.ShardList, failure error) {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	task := s.program.task
 	selection := &store.ShardSelection{Selection: s.program.selection, TraceIDs: task.TraceIDs, View: s.program.view}
-	selection.Offsets = task.Rounds
-	var failed shardListBuilder
-	s.server.replicas.OpenShards(ctx, shards.All(), task.LayoutVersion, selection, func(id layout.ShardID, shardCount int, snapshot *store.Snapshot, err error) {
+	selection.Offsets = s.pin.Rounds
+	var failed fanout.ShardListBuilder
+	s.server.replicas.OpenShards(ctx, shards.All(), s.pin.LayoutVersion, selection, func(id layout.ShardID, shardCount int, snapshot *store.Snapshot, err error) {
 		if err == nil {
-			s.sources = append(s.sources, source{snapshot: snapshot, offsets: task.Rounds, shard: id, peerCount: shardCount})
+			s.sources = append(s.sources, source{snapshot: snapshot, offsets: s.pin.Rounds, shard: id, peerCount: shardCount})
 			return
 		}
-		if failed.add(id); failure == nil || status.Is(err, status.StaleLayout) {
+		if failed.Add(id); failure == nil || status.Is(err, status.StaleLayout) {
 			failure = err
 		}
 	})
-	return failed.list, failure
+	return failed.List, failure
 }

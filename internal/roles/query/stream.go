@@ -13,6 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -20,9 +21,8 @@ import (
 
 const (
 	flushConcurrency = 512
-	// outageTimeout is how long ScanOffsets waits for a partition or a shard that delivers nothing.
-	outageTimeout = 10 * time.Minute
-	maxRetryDelay = 2 * time.Second
+	minRetryDelay    = 100 * time.Millisecond
+	maxRetryDelay    = 2 * time.Second
 	// LargeFrameBytes is the size above which the rows of a visit hold a large record. An
 	// Engine decodes and visits such rows for one Scan, and for one ScanOffsets, at a time.
 	LargeFrameBytes = 8 << 20
@@ -69,21 +69,26 @@ func (e *Engine) Scan(ctx context.Context, view *tombstone.View, request ScanReq
 		}
 		return visitErr
 	}
-	return e.coordinate(ctx, task, request.AllowPartial, func(ctx context.Context, pinned *layout.Layout, partitions []target) ([]outcome, error) {
-		return (&rowStream{engine: e, visit: visitSerially}).run(ctx, task, pinned, partitions)
+	return e.coordinate(ctx, task, request.AllowPartial, func(ctx context.Context, pinned *layout.Layout, partitions []fanout.Target) (fanout.Report, error) {
+		return e.coordinator.RunStream(ctx, e.newStream(task, visitSerially), pinned, partitions)
 	})
 }
 
-// OutageFunc receives the cause of each failed attempt to read source, such as "partition 7",
-// and nil once that answers again. It is called concurrently.
-type OutageFunc func(source string, cause error)
+// newStream returns the interactive stream of task.
+func (e *Engine) newStream(task *task, visit func([]record.Row) error) fanout.Stream {
+	client := &scanClient{transport: e.transport, task: task}
+	return fanout.Stream{Call: client.streamRows, Visit: visit, LargeFrameSlot: e.largeQueryFrameSlot, PrefersLocalCopy: task.isLookup()}
+}
+
+// OutageFunc is that of ScanOffsets.
+type OutageFunc = fanout.OutageFunc
 
 // FlushPartitions returns, for each partition in the order of IDs, a readable
 // offset that no record acknowledged before the call exceeds. It retries until ctx ends.
 func (e *Engine) FlushPartitions(ctx context.Context) ([]uint64, error) {
 	offsets := make([]uint64, len(e.cluster.Map().Partitions))
 	if len(offsets) == 0 {
-		return nil, errNoPartitions
+		return nil, fanout.ErrNoPartitions
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(flushConcurrency)
@@ -97,7 +102,7 @@ func (e *Engine) FlushPartitions(ctx context.Context) ([]uint64, error) {
 			return err
 		}
 		group.Go(func() error {
-			backoff, attemptTimeouts := platform.Backoff{Min: retryDelay, Max: maxRetryDelay}, platform.Backoff{Min: sourceTimeout, Max: Timeout}
+			backoff, attemptTimeouts := platform.Backoff{Min: minRetryDelay, Max: maxRetryDelay}, platform.Backoff{Min: fanout.SourceTimeout, Max: Timeout}
 			for {
 				// CallLeader retries until its context ends, and may wait that long for a silent node.
 				attemptContext, cancel := context.WithTimeout(ctx, attemptTimeouts.Next())
@@ -120,7 +125,8 @@ func (e *Engine) FlushPartitions(ctx context.Context) ([]uint64, error) {
 // fails, and follows rows that a round moves. visit owns the rows and is called concurrently. The rows are
 // masked by the view of plan, and not necessarily by later erasures.
 func (e *Engine) ScanOffsets(ctx context.Context, plan *ScanPlan, reportOutage OutageFunc, visit func([]record.Row) error) error {
-	stream := &rowStream{engine: e, visit: visit, reportOutage: reportOutage, largeSlots: platform.NewSemaphore(maxLargeTargetCount), windows: plan.windows}
-	_, err := stream.run(ctx, plan.task, plan.pinned, plan.listPartitions())
+	stream := e.newStream(plan.task, visit)
+	stream.LargeFrameSlot, stream.Bulk = e.largeExportFrameSlot, &fanout.BulkOptions{Windows: plan.windows, ReportOutage: reportOutage}
+	_, err := e.coordinator.RunStream(ctx, stream, plan.pinned, plan.listPartitions())
 	return err
 }

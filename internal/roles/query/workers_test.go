@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -63,12 +64,12 @@ func TestScanEndsWhenItsCallerIsGone(t *testing.T) {
 		for range maxShortScanCount {
 			<-server.workers.shortScans
 		}
-		ctx, cancel := context.WithTimeout(context.Background(), hedgeDelay/2)
+		ctx, cancel := context.WithTimeout(context.Background(), fanout.HedgeDelay/2)
 		defer cancel()
 		if _, err := c.engine.Count(ctx, c.getView(), CountRequest{Query: Query{Signal: record.Traces}}); !errors.Is(err, context.DeadlineExceeded) {
 			t.Fatalf("Count() error = %v, expected the deadline", err)
 		}
-		time.Sleep(hedgeDelay)
+		time.Sleep(fanout.HedgeDelay)
 		if count := len(server.scans); count != 0 {
 			t.Fatalf("%d scans are running, expected 0", count)
 		}

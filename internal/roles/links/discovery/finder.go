@@ -25,6 +25,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/clusterclock"
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -55,12 +56,15 @@ type Config struct {
 type Finder struct {
 	Config
 	router             *routing.Router
+	coordinator        *fanout.Coordinator
 	bufferedTraceCount int
 }
 
 // NewFinder returns a Finder.
 func NewFinder(config Config) *Finder {
-	return &Finder{Config: config, router: routing.NewRouter(config.View), bufferedTraceCount: defaultBufferedTraceCount}
+	router := routing.NewRouter(config.View)
+	coordinator := fanout.NewCoordinator(fanout.Config{View: config.View, Router: router})
+	return &Finder{Config: config, router: router, coordinator: coordinator, bufferedTraceCount: defaultBufferedTraceCount}
 }
 
 // Cursor is a position before which no pending marker lacks its tombstone. The zero value is the start.
@@ -117,7 +121,7 @@ type pass struct {
 	hasDeferredMarker bool
 	// isOnLeader is set on the controller leader.
 	isOnLeader bool
-	// hasFailed holds the nodes on which a read has failed, so that later reads try them last.
+	// hasFailed holds the nodes on which a read has failed, whose derived links are skipped unless needsAllNodes is set.
 	hasFailed map[cluster.NodeID]bool
 	// expiredOffsets, unless nil, gets the offset of each partition through which retention has left nothing to read.
 	expiredOffsets map[cluster.PartitionID]uint64

@@ -13,6 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/fanout"
 )
 
 // A value without a link row is in its record, then in the derived link of the store that removes that record,
@@ -64,6 +65,13 @@ func (p *pass) addRemovedValues(ctx context.Context, pinned *layout.Layout, trac
 // ingest can wait for any pass but one of derived links, so only that fails if a node does not answer.
 func (p *pass) readDerivedLinks(ctx context.Context, selected []byte, summariesByTrace map[record.TraceDigest]*evidence) error {
 	decode := newFrameDecoder(collectEvidence(summariesByTrace))
+	read := p.newRead(fanout.Pass{}, func(ctx context.Context, call *fanout.Call) (fanout.Report, error) {
+		results, err := p.readSources(ctx, call, readRequest{Traces: selected, Sources: []source{{IsDerived: true}}}, decode)
+		if err == nil && results[0].Error != nil {
+			err = results[0].Error
+		}
+		return fanout.Report{}, err
+	})
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentCallCount)
 	for _, node := range p.Map.Nodes {
@@ -72,12 +80,10 @@ func (p *pass) readDerivedLinks(ctx context.Context, selected []byte, summariesB
 			continue
 		}
 		group.Go(func() error {
-			current := &target{source: source{IsDerived: true}}
-			err := p.readNode(groupContext, node.ID, readRequest{Traces: selected}, []*target{current}, decode)
-			if err == nil && p.needsAllNodes && current.result.Error != nil {
-				return &SourceError{Consumer: cluster.Consumer{Kind: cluster.ConsumerStorage, Node: node.ID}, Cause: fmt.Errorf("read the derived links of node %s: %w", node.Name, current.result.Error)}
+			if _, err := read.CallNode(groupContext, node.ID); err != nil && p.needsAllNodes {
+				return &SourceError{Consumer: cluster.Consumer{Kind: cluster.ConsumerStorage, Node: node.ID}, Cause: fmt.Errorf("read the derived links of %w", err)}
 			}
-			return err
+			return nil
 		})
 	}
 	if err := group.Wait(); err != nil {

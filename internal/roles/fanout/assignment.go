@@ -1,4 +1,4 @@
-package query
+package fanout
 
 import (
 	"maps"
@@ -12,29 +12,29 @@ import (
 // shardAssignment is the row shards of one layout, as one target for each node.
 type shardAssignment struct {
 	version layout.Version
-	targets []target
+	targets []Target
 }
 
-// listShardTargets returns every row shard of pinned. The caller must not modify the result.
+// ListRowShards returns every row shard of pinned. The caller must not modify the result.
 // It is the same on all nodes, so one copy of a shard is in a page cache, not each of them.
-func (e *Engine) listShardTargets(pinned *layout.Layout) []target {
-	cached := e.assignment.Load()
+func (c *Coordinator) ListRowShards(pinned *layout.Layout) []Target {
+	cached := c.assignment.Load()
 	if cached == nil || cached.version != pinned.Version {
-		cached = &shardAssignment{pinned.Version, assignWindows(pinned, pinned.Windows)}
-		e.assignment.Store(cached)
+		cached = &shardAssignment{pinned.Version, AssignWindows(pinned, pinned.Windows)}
+		c.assignment.Store(cached)
 	}
 	return cached.targets
 }
 
-// assignWindows is assignShards for the row shards of windows, whatever the state of the nodes.
-func assignWindows(pinned *layout.Layout, windows []*layout.Window) []target {
-	var shards shardListBuilder
+// AssignWindows divides the row shards of windows evenly among their holders, whatever the state of the nodes.
+func AssignWindows(pinned *layout.Layout, windows []*layout.Window) []Target {
+	var shards ShardListBuilder
 	for _, window := range windows {
 		for index := 0; index < len(window.Shards[layout.RowShard]) && !window.IsEmpty(); index++ {
-			shards.add(layout.ShardID{Window: window.ID, Index: uint32(index)})
+			shards.Add(layout.ShardID{Window: window.ID, Index: uint32(index)})
 		}
 	}
-	return assignShards(pinned, shards.list, nil, nil)
+	return assignShards(pinned, shards.List, nil, nil)
 }
 
 // hasBalancedFirstHolders reports whether no node is the first holder of more than its share of the row shards of
@@ -59,10 +59,10 @@ func hasBalancedFirstHolders(window *layout.Window) bool {
 // assignShards divides the shards of each window evenly among their holders outside excluded.
 // Node 0 gets those without such a holder. It leaves out the shards that have expired or are lost.
 // isSuspected is nil if shards has whole windows and the state of the nodes does not matter.
-func assignShards(current *layout.Layout, shards shardList, excluded []cluster.NodeID, isSuspected func(cluster.NodeID) bool) []target {
+func assignShards(current *layout.Layout, shards ShardList, excluded []cluster.NodeID, isSuspected func(cluster.NodeID) bool) []Target {
 	const suspectedCost, excludedCost = math.MaxInt32 / 2, math.MaxInt32
 	type nodeShards struct {
-		shardListBuilder
+		ShardListBuilder
 		baseCost int
 	}
 	unassigned := new(nodeShards)
@@ -75,8 +75,8 @@ func assignShards(current *layout.Layout, shards shardList, excluded []cluster.N
 			usesFirstHolders = isSuspected == nil && window != nil && hasBalancedFirstHolders(window)
 		}
 		placement := new(layout.Shard)
-		if window != nil && int(id.Index) < len(window.Shards[layout.RowShard]) {
-			placement = &window.Shards[layout.RowShard][id.Index]
+		if window != nil && int(id.Index) < len(window.Shards[id.Kind]) {
+			placement = &window.Shards[id.Kind][id.Index]
 		}
 		if placement.IsLost || id.Window <= current.ExpiredThrough {
 			continue
@@ -104,47 +104,46 @@ func assignShards(current *layout.Layout, shards shardList, excluded []cluster.N
 				break
 			}
 		}
-		chosen.add(id)
+		chosen.Add(id)
 	}
-	var targets []target
+	var targets []Target
 	for _, node := range slices.Sorted(maps.Keys(shardsByNode)) {
-		if list := shardsByNode[node].list; len(list) > 0 {
-			targets = append(targets, target{Shards: list, Node: node})
+		if list := shardsByNode[node].List; len(list) > 0 {
+			targets = append(targets, Target{Shards: list, Node: node})
 		}
 	}
 	return targets
 }
 
 // groupByNode assigns each target to a storage node outside excluded, or to node 0 if
-// there is none. The busiest node sets the time of a query, so it evens out their shares.
-func (f *fanOut) groupByNode(targets []target, excluded []cluster.NodeID) map[cluster.NodeID][]target {
-	targetsByNode := map[cluster.NodeID][]target{}
-	getCost := func(target target, node cluster.NodeID) int {
-		// A request to another node costs more than a lookup does.
-		if node == target.Node || node == f.engine.cluster.LocalID() && f.task.isLookup() {
+// there is none. The busiest node sets the duration of a read, so it evens out their shares.
+func (s *selector) groupByNode(targets []Target, excluded []cluster.NodeID) map[cluster.NodeID][]Target {
+	targetsByNode := map[cluster.NodeID][]Target{}
+	getCost := func(target Target, node cluster.NodeID) int {
+		if node == target.Node || s.policy.PrefersLocalCopy && node == s.config.View.LocalID() {
 			return -1
 		}
 		return len(targetsByNode[node])
 	}
-	var shardTargets []target
+	var shardTargets []Target
 	for _, target := range targets {
 		switch {
-		case target.isPartition():
+		case target.IsPartition():
 			var chosen cluster.NodeID
-			for _, node := range f.engine.listStorageNodes(target.Partition) {
-				if !slices.Contains(excluded, node) && (chosen == 0 || getCost(target, node) < getCost(target, chosen) && !f.engine.isSuspected(node)) {
+			for _, node := range s.listStorageNodes(target.Partition) {
+				if !slices.Contains(excluded, node) && (chosen == 0 || getCost(target, node) < getCost(target, chosen) && !s.isSuspected(node)) {
 					chosen = node
 				}
 			}
 			target.Node = chosen
 			targetsByNode[chosen] = append(targetsByNode[chosen], target)
-		case target.Node != 0 && !slices.Contains(excluded, target.Node) && !f.engine.isSuspected(target.Node):
+		case target.Node != 0 && !slices.Contains(excluded, target.Node) && !s.isSuspected(target.Node):
 			shardTargets = append(shardTargets, target)
 		default:
 			// A holder in any layout either has the pinned rounds or refuses the request.
-			current := f.engine.layouts.Layout()
-			shardTargets = append(shardTargets, assignShards(current, target.Shards, excluded, f.engine.isSuspected)...)
-			if target.Shards, target.Node = f.task.listRemovedShards(current, target.Shards), 0; len(target.Shards) > 0 {
+			current := s.getLayout()
+			shardTargets = append(shardTargets, assignShards(current, target.Shards, excluded, s.isSuspected)...)
+			if target.Shards, target.Node = s.listRemovedShards(current, target.Shards), 0; len(target.Shards) > 0 {
 				shardTargets = append(shardTargets, target)
 			}
 		}
@@ -153,4 +152,40 @@ func (f *fanOut) groupByNode(targets []target, excluded []cluster.NodeID) map[cl
 		targetsByNode[target.Node] = append(targetsByNode[target.Node], target)
 	}
 	return targetsByNode
+}
+
+// listRemovedShards returns those of shards that Policy.RequiresRemovedShards makes fail under current.
+func (s *selector) listRemovedShards(current *layout.Layout, shards ShardList) ShardList {
+	if !s.policy.RequiresRemovedShards {
+		return nil
+	}
+	var removed ShardListBuilder
+	for id := range shards.All() {
+		if placement := current.FindShard(id); id.Window <= current.ExpiredThrough || placement != nil && placement.IsLost {
+			removed.Add(id)
+		}
+	}
+	return removed.List
+}
+
+// listStorageNodes returns the nodes with an active storage replica of
+// partition id, in the order of the map but with suspected nodes last.
+func (s *selector) listStorageNodes(id cluster.PartitionID) []cluster.NodeID {
+	partition := s.getMap().FindPartition(id)
+	if partition == nil {
+		return nil
+	}
+	return cluster.OrderForFailover(partition.ListStorageNodes(), s.isSuspected)
+}
+
+// listCopyNodes returns the storage nodes of a partition. For shards it returns one
+// holder of each, or 0, and a holder that isAvoided accepts only if there is no other.
+func (s *selector) listCopyNodes(target Target, isAvoided func(cluster.NodeID) bool) (nodes []cluster.NodeID) {
+	if target.IsPartition() {
+		return s.listStorageNodes(target.Partition)
+	}
+	for _, assigned := range assignShards(s.getLayout(), target.Shards, nil, isAvoided) {
+		nodes = append(nodes, assigned.Node)
+	}
+	return nodes
 }

@@ -1,4 +1,4 @@
-package query
+package fanout
 
 import (
 	"cmp"
@@ -24,27 +24,27 @@ func mayHaveSalvagedRows(pinned *layout.Layout, partition cluster.PartitionID) b
 }
 
 // runSalvagePass delivers the rows that a salvage has put into shards without moving the frontier. Later passes skip them.
-func (s *rowStream) runSalvagePass(ctx context.Context, template *task, pinned *layout.Layout, partitions []target) error {
-	task := template.withLayout(pinned)
+func (s *runningStream) runSalvagePass(ctx context.Context, pinned *layout.Layout, windows []*layout.Window, partitions []Target) error {
+	pin := NewPin(pinned)
 	for _, partition := range partitions {
 		offsets := store.Range{After: max(partition.After, pinned.GetFrontier(partition.Partition)), Through: cmp.Or(partition.Through, math.MaxUint64)}
 		if offsets.After < offsets.Through && mayHaveSalvagedRows(pinned, partition.Partition) {
-			task.setPartitionOffsets(partition.Partition, offsets)
+			pin.setPartitionOffsets(partition.Partition, offsets)
 		}
 	}
-	if task.PartitionOffsets == nil {
+	if pin.PartitionOffsets == nil {
 		return nil
 	}
-	pass := &rowStream{engine: s.engine, reportOutage: s.reportOutage, largeSlots: s.largeSlots, windows: s.windows, visit: func(rows []record.Row) error {
+	var salvaged positionSet
+	err := s.runPass(ctx, pin, s.listShardTargets(pinned, windows), func(rows []record.Row) error {
 		s.mutex.Lock()
 		for index := range rows {
-			s.delivered.add(rows[index].Position)
+			salvaged.add(rows[index].Position)
 		}
 		s.mutex.Unlock()
-		return s.visit(rows)
-	}}
-	err := pass.runPass(ctx, task, pass.listShardTargets(task, pinned))
-	s.outcomes = pass.outcomes
+		return s.Visit(rows)
+	})
+	s.delivered = salvaged
 	s.delivered.sort()
 	return err
 }

@@ -1,4 +1,4 @@
-package query
+package fanout
 
 import (
 	"cmp"
@@ -17,7 +17,7 @@ const (
 	maxMissingShardCount = 1000
 )
 
-// Coverage states what a result lacks. It is empty unless Query.AllowPartial is set.
+// Coverage states what a result lacks. It is empty unless the read may be partial.
 type Coverage struct {
 	// MissingPartitions is sorted, and lists each partition of which a row may be missing.
 	// A shard has rows of every partition.
@@ -26,29 +26,29 @@ type Coverage struct {
 	MissingShards []layout.ShardID
 }
 
-// checkCoverage turns the failed outcomes of a read of partitionCount partitions into a Coverage or an error.
-func checkCoverage(outcomes []outcome, partitionCount int, allowPartial bool) (Coverage, error) {
+// checkCoverage turns the failed targets of a read of partitionCount partitions into a Coverage or an error.
+func checkCoverage(report Report, partitionCount int, allowsPartial bool) (Coverage, error) {
 	var (
 		partitions []cluster.PartitionID
 		shards     []layout.ShardID
-		first      outcome
+		first      TargetResult
 	)
-	for _, outcome := range outcomes {
-		if outcome.Error == nil {
+	for _, result := range report.Targets {
+		if result.Error == nil {
 			continue
 		}
-		if shards = slices.AppendSeq(shards, outcome.Shards.All()); len(outcome.Shards) == 0 {
-			partitions = append(partitions, outcome.Partition)
+		if shards = slices.AppendSeq(shards, result.Shards.All()); len(result.Shards) == 0 {
+			partitions = append(partitions, result.Partition)
 		}
-		if first.Error == nil || len(outcome.Shards) == 0 && (len(first.Shards) > 0 || outcome.Partition < first.Partition) {
-			first = outcome
+		if first.Error == nil || len(result.Shards) == 0 && (len(first.Shards) > 0 || result.Partition < first.Partition) {
+			first = result
 		}
 	}
 	slices.Sort(partitions)
 	slices.SortFunc(shards, func(a, b layout.ShardID) int {
 		return cmp.Or(cmp.Compare(b.Window, a.Window), cmp.Compare(a.Index, b.Index))
 	})
-	if shards = slices.Compact(shards); first.Error == nil || allowPartial {
+	if shards = slices.Compact(shards); first.Error == nil || allowsPartial {
 		if len(shards) > 0 {
 			partitions = make([]cluster.PartitionID, partitionCount)
 			for index := range partitions {
@@ -57,7 +57,7 @@ func checkCoverage(outcomes []outcome, partitionCount int, allowPartial bool) (C
 		}
 		return Coverage{partitions, shards[:min(len(shards), maxMissingShardCount)]}, nil
 	}
-	message := fmt.Sprintf("%v cannot be read: %s", target{Partition: first.Partition, Shards: first.Shards}, first.Error.Message)
+	message := fmt.Sprintf("%v cannot be read: %s", Target{Partition: first.Partition, Shards: first.Shards}, first.Error.Message)
 	if len(partitions) > 1 {
 		message += fmt.Sprintf("; %d partitions are unreadable, among them %v", len(partitions), partitions[:min(len(partitions), maxNamedSourceCount)])
 	}

@@ -1,4 +1,4 @@
-package query
+package fanout
 
 import (
 	"maps"
@@ -20,7 +20,7 @@ func TestAssignWindowsGivesEachHolderAnEqualShare(t *testing.T) {
 			window.Shards[layout.RowShard] = append(window.Shards[layout.RowShard], layout.Shard{Holders: holders})
 		}
 		pinned, shardCounts, isAssigned := &layout.Layout{Windows: []*layout.Window{window}}, map[cluster.NodeID]int{}, map[layout.ShardID]bool{}
-		for _, target := range assignWindows(pinned, pinned.Windows) {
+		for _, target := range AssignWindows(pinned, pinned.Windows) {
 			for id := range target.Shards.All() {
 				if isAssigned[id] || !slices.Contains(holdersByShard[id.Index], target.Node) {
 					t.Fatalf("%s: node %d got shard %v, which is assigned already or has other holders", name, target.Node, id)

@@ -1,9 +1,7 @@
-package query
+package fanout
 
 import (
-	"context"
 	"slices"
-	"sync"
 
 	"github.com/torvik/tombline/internal/records/record"
 )
@@ -65,37 +63,4 @@ func (s *positionSet) contains(position record.Position) (isFound bool) {
 		_, isFound = slices.BinarySearch(group.lowBits[:group.sortedCount], lowBits)
 	}
 	return isFound
-}
-
-// rowReceiver passes each row of a stream to visit once. Copies store their rows in
-// different orders, so a call that replaces a failed one starts again, and the rows of earlier
-// calls are dropped. Calls may overlap in time only if their targets are disjoint.
-type rowReceiver struct {
-	// visit also gets the number of rows so far, rows included.
-	visit func(rows []record.Row, deliveredCount int) error
-	// admitLargeFrame, unless nil, precedes the decoding of rows above LargeFrameBytes. release follows their visit.
-	admitLargeFrame func(context.Context) (release func(), err error)
-
-	mutex     sync.Mutex
-	delivered positionSet
-}
-
-func (r *rowReceiver) beginCall() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.delivered.sort()
-}
-
-func (r *rowReceiver) deliverRows(rows []record.Row) error {
-	r.mutex.Lock()
-	rows = slices.DeleteFunc(rows, func(row record.Row) bool { return r.delivered.contains(row.Position) })
-	for index := range rows {
-		r.delivered.add(rows[index].Position)
-	}
-	deliveredCount := r.delivered.count
-	r.mutex.Unlock()
-	if len(rows) == 0 {
-		return nil
-	}
-	return r.visit(rows, deliveredCount)
 }
