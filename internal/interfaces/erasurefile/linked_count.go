@@ -140,6 +140,16 @@ func (c *linkedCounter) findOwners(ctx context.Context, traceIDs [][16]byte) (ma
 	}
 }
 
+// isLinked reports whether row, which does not match, goes with its trace. In owners, a pending marker stands for an erased subject.
+func (c *linkedCounter) isLinked(row *record.Row, owners []record.Owner) bool {
+	groups := c.view.Matcher().KeyGroups()
+	named := c.view.Matcher().AppendNamedSubjectsInTrace(nil, row, func(stem record.SubjectDigest) bool { return c.isErased[stem] })
+	return slices.ContainsFunc(owners, func(owner record.Owner) bool {
+		return link.GetKind(owner) == link.Pending && groups.DecideLink(owners, owner.Key) == link.Linked &&
+			!groups.KeepsRecord(named, owner.Key, groups.FindProtection(owners, owner.Key))
+	})
+}
+
 // countTraceRecords reads the traces twice: whether one is shared depends on all its records, which need not fit the memory.
 // With an error, count is a lower bound.
 func (c *linkedCounter) countTraceRecords(ctx context.Context, traceIDs [][16]byte) (count uint64, err error) {
@@ -148,13 +158,12 @@ func (c *linkedCounter) countTraceRecords(ctx context.Context, traceIDs [][16]by
 		return 0, err
 	}
 	request, matcher := query.ScanRequest{TraceIDs: traceIDs}, c.view.Matcher()
-	planned := c.view.PlanErasure(func(digest record.SubjectDigest) bool { return c.isErased[digest] })
 	var subjects []record.SubjectDigest
 	err = c.forEachRecord(ctx, request, func(row *record.Row) error {
 		row.Subjects = subjects
 		matcher.SetSubjects(row)
 		subjects = row.Subjects
-		if !slices.ContainsFunc(subjects, func(digest record.SubjectDigest) bool { return c.isErased[digest] }) && planned.FindLinkedErasure(row, ownersByTrace[row.TraceID]) != 0 {
+		if !slices.ContainsFunc(subjects, func(digest record.SubjectDigest) bool { return c.isErased[digest] }) && c.isLinked(row, ownersByTrace[row.TraceID]) {
 			count++
 		}
 		return nil

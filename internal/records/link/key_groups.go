@@ -1,10 +1,6 @@
 package link
 
-import (
-	"slices"
-
-	"github.com/torvik/tombline/internal/records/record"
-)
+import "github.com/torvik/tombline/internal/records/record"
 
 // PersonKey is the ID of user.id. Unlike a session or a device, each of its values is another person.
 const PersonKey record.KeyID = 0
@@ -19,6 +15,35 @@ const (
 	Mention
 )
 
+// The values of KeyGroup.Counter, which are a stored format. An identity has 0 under the subject key itself.
+const (
+	// LongerKeyCounterCount counters from 1 on are shared by the longer keys, such as driver_user_id.
+	LongerKeyCounterCount = 61
+	// OtherPartyCounter is that of a longer key which the rules declare as another party's.
+	OtherPartyCounter = 62
+	// SecondFormCounter is that of a further spelling of an identity, such as a UUID without dashes.
+	SecondFormCounter = 63
+	// MentionCounterCount is the most mentions of a key in one record that are owners. The counter of
+	// each is its index among those, so a record adds at most one value to any count.
+	MentionCounterCount = 32
+)
+
+// AccountKeyNames lists the subject keys beside user.id of which a person has about one value. Its order is a stored format.
+var AccountKeyNames = [...]string{"user.email", "user.name", "user.hash"}
+
+// Protection lists the values that keep their records only because the trace
+// has more than MaxValueCount of them. Its bits are a stored format.
+type Protection uint8
+
+const (
+	// ProtectsAccounts has bit N for the identities of AccountKeyNames[N].
+	ProtectsAccounts Protection = 1<<len(AccountKeyNames) - 1
+	// ProtectsPersonMentions is for the mentions of user.id.
+	ProtectsPersonMentions = ProtectsAccounts + 1
+	// ProtectsKeyMentions is for the mentions of the key of the erased subject, if that is another one.
+	ProtectsKeyMentions = ProtectsPersonMentions << 1
+)
+
 // KeyGroup describes the key ID of an owner. An owner list counts the values of each key ID separately.
 type KeyGroup struct {
 	// ID is equal for the subject keys that were merged into one.
@@ -26,13 +51,15 @@ type KeyGroup struct {
 	Level Level
 	// IsUncertain equals Level == Mention.
 	IsUncertain bool
-	// Counter is 0 for the subject key itself, and else depends on the longer key, such as driver_user_id.
+	// Counter distinguishes the key IDs of one subject key and level.
 	Counter uint8
-	// IsUncounted is set if more than MaxValueCount values say nothing of the trace, and only link nothing themselves.
-	// That applies to the identities of another party, and to mentions that keep no record, such as service accounts.
+	// IsUncounted is set for values that veto no mention, and of which more than MaxValueCount only stop their own links:
+	// those of OtherPartyCounter and SecondFormCounter, and mentions that keep no record, such as service accounts.
 	IsUncounted bool
-	// AccountKeys has those among the merged keys. It is empty for a Mention and if IsUncounted is set.
-	AccountKeys AccountKeySet
+	// IsOtherParty is set for the identities of a key in other_party_keys.
+	IsOtherParty bool
+	// AccountKeys has the bits of ProtectsAccounts among the merged keys, for a counted identity.
+	AccountKeys Protection
 }
 
 // KeyGroups holds the KeyGroup of each key ID under one version of the rules. An ID that it lacks is a group of its own.
@@ -46,39 +73,19 @@ func (g KeyGroups) GetGroup(key record.KeyID) KeyGroup {
 	return KeyGroup{ID: key}
 }
 
-// Covers reports whether a value of otherKey tells a person from those of key: it is an
-// identity of the same group or of user.id.
+// IsPersonKey reports whether key is user.id or is merged with it. The records
+// that are linked under such a key include those that are linked under any other.
+func (g KeyGroups) IsPersonKey(key record.KeyID) bool {
+	return g.GetGroup(key).ID == g.GetGroup(PersonKey).ID
+}
+
+// AreMerged reports whether first and second are IDs of two merged keys. One value then has an owner under each, with different digests.
+func (g KeyGroups) AreMerged(first, second record.KeyID) bool {
+	return first != second && g.GetGroup(first) == g.GetGroup(second)
+}
+
+// Covers reports whether a value of otherKey tells a person from those of key: it is an identity of the same group or of user.id.
 func (g KeyGroups) Covers(otherKey, key record.KeyID) bool {
 	other := g.GetGroup(otherKey)
-	return other.Level == Identity && (other.ID == g.GetGroup(key).ID || other.ID == g.GetGroup(PersonKey).ID)
-}
-
-// SharesKey reports whether a trace with more than MaxValueCount values of sharedKey is shared under key.
-func (g KeyGroups) SharesKey(sharedKey, key record.KeyID) bool {
-	shared := g.GetGroup(sharedKey)
-	return shared == g.GetGroup(key) || !shared.IsUncounted && g.Covers(shared.ID, key)
-}
-
-// IsShared reports whether the trace with the owner list owners is shared under key.
-func (g KeyGroups) IsShared(owners []record.Owner, key record.KeyID) bool {
-	return slices.ContainsFunc(owners, func(owner record.Owner) bool { return GetKind(owner) == Shared && g.SharesKey(owner.Key, key) })
-}
-
-// MayBecomeShared reports whether a later merge of keys can make the trace with the owner list owners shared under any key.
-func (g KeyGroups) MayBecomeShared(owners []record.Owner) bool {
-	return slices.ContainsFunc(owners, func(owner record.Owner) bool {
-		return GetKind(owner) == Shared && !g.GetGroup(owner.Key).IsUncounted
-	})
-}
-
-// AppendSubjects appends the Owners of the spans and log records of a trace: the subjects
-// of the owner list owners under whose key it is not shared. dst must not alias owners.
-func (g KeyGroups) AppendSubjects(dst, owners []record.Owner) []record.Owner {
-	hasSharedKey := slices.ContainsFunc(owners, func(owner record.Owner) bool { return GetKind(owner) == Shared })
-	for _, owner := range owners {
-		if GetKind(owner) == Subject && (!hasSharedKey || !g.IsShared(owners, owner.Key)) {
-			dst = append(dst, owner)
-		}
-	}
-	return dst
+	return other.Level == Identity && (other.ID == g.GetGroup(key).ID || g.IsPersonKey(otherKey))
 }

@@ -11,7 +11,7 @@ func TestSharedMarkerAppliesToItsGroup(t *testing.T) {
 	const user, uncertainUser, customer, email, mail, device record.KeyID = 0, 1, 2, 3, 4, 5
 	groups := link.KeyGroups{uncertainUser: {ID: user, Level: link.Mention, IsUncounted: true}, customer: {ID: user}, mail: {ID: email}}
 	allKeys := []record.KeyID{user, uncertainUser, customer, email, mail, device}
-	for sharedKey, expectedOwnerCount := range map[record.KeyID]int{user: 0, customer: 0, uncertainUser: 5, mail: 4, device: 5} {
+	for sharedKey, expectedOwnerCount := range map[record.KeyID]int{user: 0, customer: 0, uncertainUser: 5, mail: 3, device: 4} {
 		owners := []record.Owner{link.NewSharedMarker(sharedKey)}
 		for _, key := range allKeys {
 			owners = link.AddOwner(owners, record.Owner{Key: key, Digest: record.SubjectDigest{1}})

@@ -1,11 +1,12 @@
-// Package link holds the logic of link rows, which state the subjects that a trace names.
-// It does no I/O. docs/format/links.md describes the stored values.
+// Package link holds the logic of link rows, which state the subjects that a trace names, and the
+// rule that decides which records an erasure removes with a trace. It does no I/O.
+// docs/format/links.md describes the stored values.
 //
 // Invariants:
 //   - An owner list is sorted by key, and the subjects of one key are in the order in
 //     which they were added. The first subject is therefore the clustering key.
-//   - For each key it holds either the shared marker alone, or at most MaxValueCount
-//     subjects, one pending marker and one late marker. In a stored link row, InsertSharedMarker
+//   - For each key it holds either the shared marker alone, or at most MaxValueCount values,
+//     MaxValueCount pending markers and one late marker. In a stored link row, InsertSharedMarker
 //     can put the shared marker before those. MergeOwners drops them.
 package link
 

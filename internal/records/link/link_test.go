@@ -24,18 +24,28 @@ func TestTraceDigestIsAStoredFormat(t *testing.T) {
 
 func TestMarkersAreNoValues(t *testing.T) {
 	owners := MergeOwners(nil, []record.Owner{makeOwner(9, 0), NewPendingMarker(1, 7), NewLateMarker(1, 4), NewPendingMarker(1, 5), NewLateMarker(1, 6)})
-	if expected := []record.Owner{NewPendingMarker(1, 5|laterErasuresFlag), NewLateMarker(1, 4), makeOwner(9, 0)}; !slices.Equal(owners, expected) || !IsRetained(owners) || IsRetained(owners[2:]) {
+	if expected := []record.Owner{NewPendingMarker(1, 7), NewLateMarker(1, 4), NewPendingMarker(1, 5), makeOwner(9, 0)}; !slices.Equal(owners, expected) || !IsRetained(owners) || IsRetained(owners[3:]) {
 		t.Fatalf("owners = %v, expected %v, retained only for its markers", owners, expected)
 	}
 	for value := range MaxValueCount {
 		owners = AddOwner(owners, makeOwner(1, value))
 	}
 	if subjects := KeyGroups(nil).AppendSubjects(nil, owners); IsShared(owners, 1) || len(subjects) != MaxValueCount+1 {
-		t.Fatalf("8 values and two markers give the subjects %v, expected 8 and that of the other key", subjects)
+		t.Fatalf("8 values and three markers give the subjects %v, expected 8 and that of the other key", subjects)
 	}
 	owners = MergeOwners(owners, []record.Owner{makeOwner(1, MaxValueCount), NewPendingMarker(1, 1)})
 	if expected := []record.Owner{NewSharedMarker(1), makeOwner(9, 0)}; !slices.Equal(owners, expected) || !IsShared(owners, 1) || IsShared(owners, 9) {
 		t.Fatalf("9 values give %v, expected %v", owners, expected)
+	}
+}
+
+func TestOwnerListKeepsThePendingMarkersOfTheEarliestErasures(t *testing.T) {
+	var owners []record.Owner
+	for _, sequence := range rand.New(rand.NewPCG(1, 0)).Perm(3 * MaxValueCount) {
+		owners = AddOwner(owners, NewPendingMarker(1, uint64(sequence)))
+	}
+	if len(owners) != MaxValueCount || slices.ContainsFunc(owners, func(marker record.Owner) bool { return GetMarkerNumber(marker) >= MaxValueCount }) {
+		t.Errorf("owners = %v, expected the markers of the sequences below %d", owners, MaxValueCount)
 	}
 }
 

@@ -2,6 +2,7 @@ package link
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/torvik/tombline/internal/records/record"
@@ -10,10 +11,12 @@ import (
 // Kind is the meaning of the digest of an owner in a link row.
 type Kind uint8
 
-// The kinds. All but Subject are markers.
+// The kinds. Subject and Bound are values, and the others are markers.
 const (
 	// Subject is a value that the trace names.
 	Subject Kind = iota
+	// Bound is the operand of a comparison. It counts as a value, and is the subject of no erasure.
+	Bound
 	// Shared means that the trace names more than MaxValueCount values of the key.
 	Shared
 	// Pending stands for an erased subject that a dropped record named.
@@ -22,8 +25,12 @@ const (
 	Late
 )
 
-// A marker is one of these 8-byte prefixes, which decides its fingerprint, and a big-endian number.
+// IsMarker reports whether k does not count towards MaxValueCount.
+func (k Kind) IsMarker() bool { return k > Bound }
+
+// A bound or a marker is one of these 8-byte prefixes, which decides its fingerprint, and a big-endian number.
 const (
+	boundPrefix   = "compared"
 	sharedPrefix  = "shared\x00\x00"
 	pendingPrefix = "pending\x00"
 	latePrefix    = "latelink"
@@ -34,6 +41,11 @@ func newMarker(prefix string, key record.KeyID, number uint64) record.Owner {
 	copy(marker.Digest[:], prefix)
 	binary.BigEndian.PutUint64(marker.Digest[8:], number)
 	return marker
+}
+
+// NewBound returns the Bound of key for the value with digest. Its 16 bits tell it from the others of a trace, and identify nobody.
+func NewBound(key record.KeyID, digest record.SubjectDigest) record.Owner {
+	return newMarker(boundPrefix, key, uint64(binary.BigEndian.Uint16(digest[:])))
 }
 
 // NewSharedMarker returns the Shared marker of key.
@@ -52,6 +64,8 @@ func NewLateMarker(key record.KeyID, firstRound uint64) record.Owner {
 // GetKind returns the kind of owner.
 func GetKind(owner record.Owner) Kind {
 	switch string(owner.Digest[:8]) {
+	case boundPrefix:
+		return Bound
 	case sharedPrefix:
 		return Shared
 	case pendingPrefix:
@@ -63,21 +77,14 @@ func GetKind(owner record.Owner) Kind {
 }
 
 // GetMarkerNumber returns the sequence of a Pending marker, or the round of a Late marker.
+// It ignores the highest bit, which release 0.3.0 set in some Pending markers.
 func GetMarkerNumber(marker record.Owner) uint64 {
-	return binary.BigEndian.Uint64(marker.Digest[8:]) &^ laterErasuresFlag
-}
-
-// laterErasuresFlag is set in the number of a Pending marker that has replaced one of a later erasure.
-const laterErasuresFlag = 1 << 63
-
-// HasLaterErasures reports whether owner is a Pending marker that also stands for subjects of later erasures.
-func HasLaterErasures(owner record.Owner) bool {
-	return GetKind(owner) == Pending && binary.BigEndian.Uint64(owner.Digest[8:])&laterErasuresFlag != 0
+	return binary.BigEndian.Uint64(marker.Digest[8:]) & math.MaxInt64
 }
 
 // IsRetained reports whether a link row with owners is kept as long as its window, and not only for the horizon.
 func IsRetained(owners []record.Owner) bool {
-	return slices.ContainsFunc(owners, func(owner record.Owner) bool { return GetKind(owner) != Subject })
+	return slices.ContainsFunc(owners, func(owner record.Owner) bool { return GetKind(owner).IsMarker() })
 }
 
 // findKey returns the bounds of the owners with key.
@@ -95,31 +102,34 @@ func findKey(owners []record.Owner, key record.KeyID) (start, end int) {
 	return start, end
 }
 
-// AddOwner adds added to the owner list owners, whose memory it reuses. Of two markers
-// of one kind and key it keeps the lower number, with HasLaterErasures if they are Pending.
+// AddOwner adds added to the owner list owners, whose memory it reuses. Of the markers of one
+// kind and key it keeps those with the lowest numbers: one Late, and MaxValueCount Pending.
 func AddOwner(owners []record.Owner, added record.Owner) []record.Owner {
 	if len(owners) == 0 || owners[len(owners)-1].Key < added.Key {
 		return append(owners, added)
 	}
 	start, end := findKey(owners, added.Key)
-	addedKind, valueCount := GetKind(added), 0
+	addedKind, valueCount, markerCount, highestIndex := GetKind(added), 0, 0, 0
 	for index := start; index < end; index++ {
 		switch kind := GetKind(owners[index]); {
 		case owners[index] == added || kind == Shared:
 			return owners
-		case kind == Subject:
+		case !kind.IsMarker():
 			valueCount++
 		case kind == addedKind:
-			if kind == Pending {
-				owners[index] = NewPendingMarker(added.Key, min(GetMarkerNumber(added), GetMarkerNumber(owners[index]))|laterErasuresFlag)
-			} else if GetMarkerNumber(added) < GetMarkerNumber(owners[index]) {
-				owners[index] = added
+			if markerCount++; markerCount == 1 || GetMarkerNumber(owners[index]) > GetMarkerNumber(owners[highestIndex]) {
+				highestIndex = index
 			}
-			return owners
 		}
 	}
-	if addedKind == Shared || addedKind == Subject && valueCount == MaxValueCount {
+	switch {
+	case addedKind == Shared || !addedKind.IsMarker() && valueCount == MaxValueCount:
 		return slices.Replace(owners, start, end, NewSharedMarker(added.Key))
+	case addedKind == Late && markerCount == 1 || markerCount == MaxValueCount:
+		if GetMarkerNumber(added) < GetMarkerNumber(owners[highestIndex]) {
+			owners[highestIndex] = added
+		}
+		return owners
 	}
 	return slices.Insert(owners, end, added)
 }

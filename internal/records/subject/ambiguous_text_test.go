@@ -91,7 +91,7 @@ func TestIDOfATableThatMayJoinUsersKeepsNoRecord(t *testing.T) {
 	}, `SELECT "team_users"."team_id", "team_users"."user_id" FROM "team_users" WHERE "team_users"."id" = 4821300`, "INSERT INTO teams_users (id, team_id, user_id) VALUES (4821300, 1, 2)")
 }
 
-func TestNineProbableRidersMakeATraceShared(t *testing.T) {
+func TestNineMentionsKeepTheirRecordsAndShareNoTrace(t *testing.T) {
 	matcher := newMatcher(t)
 	for format, expected := range map[string]bool{
 		"Sending receipt for user: {'id': %d}": true, "UPDATE torvik_users SET a = 5 WHERE id = %d": true, "limit of api/user:%d": true, "User{Model:{ID:%d}}": false,
@@ -103,13 +103,13 @@ func TestNineProbableRidersMakeATraceShared(t *testing.T) {
 	} {
 		var owners []record.Owner
 		for index := range link.MaxValueCount + 1 {
-			if matcher.KeyGroups().IsShared(owners, link.PersonKey) {
-				t.Errorf("%d values in %q make a trace shared", index, format)
+			if matcher.KeyGroups().FindProtection(owners, link.PersonKey) != 0 {
+				t.Errorf("%d values in %q keep their records", index, format)
 			}
 			owners = link.MergeOwners(owners, matcher.AppendNamedSubjects(nil, &record.Row{Signal: record.Logs, Body: encodeValue(fmt.Sprintf(format, 4821300+index))}))
 		}
-		if actual := matcher.KeyGroups().IsShared(owners, link.PersonKey); actual != expected {
-			t.Errorf("IsShared with nine values in %q = %t, expected %t", format, actual, expected)
+		if actual := matcher.KeyGroups().FindProtection(owners, link.PersonKey) == link.ProtectsPersonMentions; actual != expected || matcher.KeyGroups().IsShared(owners, link.PersonKey) {
+			t.Errorf("nine values in %q keep their records = %t, expected %t and no shared trace", format, actual, expected)
 		}
 	}
 }

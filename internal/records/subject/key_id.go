@@ -25,14 +25,7 @@ func ComputeKeyID(key string) record.KeyID {
 	return record.KeyID(binary.BigEndian.Uint32(hash[:]))
 }
 
-// The ID of an identity is ComputeKeyID plus a counter: 0 for the key itself, 1 to longerKeyCounterCount for
-// a longer key that ends in it, and otherPartyCounter if that longer key is another party's.
-const (
-	longerKeyCounterCount = 61
-	otherPartyCounter     = longerKeyCounterCount + 1
-)
-
-// keyIDs holds the IDs of one subject key.
+// keyIDs holds the IDs of one subject key. link.KeyGroup.Counter is added to identity and mention.
 type keyIDs struct{ identity, mention, uncountedMention record.KeyID }
 
 // computeKeyIDs relies on the rule that no key has a control character.
@@ -42,28 +35,30 @@ func computeKeyIDs(key string) keyIDs {
 
 // ComputeKeyGroups returns the groups of the key IDs of r.
 func (r Rules) ComputeKeyGroups() link.KeyGroups {
-	groups, accountKeys, isOtherParty := link.KeyGroups{}, map[string]link.AccountKeySet{}, r.findOtherPartyKeys()
+	groups, accountKeys, isOtherParty := link.KeyGroups{}, map[string]link.Protection{}, r.findOtherPartyKeys()
 	for index, key := range link.AccountKeyNames {
 		resolvedKey, _ := r.resolveKey(key)
 		accountKeys[resolvedKey] |= 1 << index
 	}
+	addGroup := func(firstID record.KeyID, group link.KeyGroup) {
+		if _, isUsed := groups[firstID+record.KeyID(group.Counter)]; !isUsed || group.Counter == 0 {
+			groups[firstID+record.KeyID(group.Counter)] = group
+		}
+	}
 	for _, rule := range r.Keys {
 		resolvedKey, _ := r.resolveKey(rule.Key)
-		ids, group := computeKeyIDs(rule.Key), link.KeyGroup{ID: ComputeKeyID(resolvedKey), IsUncounted: isOtherParty[resolvedKey]}
-		if !group.IsUncounted {
-			group.AccountKeys = accountKeys[resolvedKey]
-		}
-		groups[ids.identity] = group
-		groups[ids.mention] = link.KeyGroup{ID: group.ID, Level: link.Mention, IsUncertain: true, IsUncounted: group.IsUncounted}
-		groups[ids.uncountedMention] = link.KeyGroup{ID: group.ID, Level: link.Mention, IsUncertain: true, IsUncounted: true}
-		for group.Counter = 1; group.Counter <= otherPartyCounter; group.Counter++ {
-			if group.Counter == otherPartyCounter {
-				group.IsUncounted, group.AccountKeys = true, 0
+		ids, id := computeKeyIDs(rule.Key), ComputeKeyID(resolvedKey)
+		identity := link.KeyGroup{ID: id, IsOtherParty: isOtherParty[resolvedKey], AccountKeys: accountKeys[resolvedKey]}
+		for ; identity.Counter <= link.SecondFormCounter; identity.Counter++ {
+			if identity.Counter > link.LongerKeyCounterCount {
+				identity.IsUncounted, identity.AccountKeys = true, 0
 			}
-			if _, isUsed := groups[ids.identity+record.KeyID(group.Counter)]; !isUsed {
-				groups[ids.identity+record.KeyID(group.Counter)] = group
-			}
+			addGroup(ids.identity, identity)
 		}
+		for counter := range uint8(link.MentionCounterCount) {
+			addGroup(ids.mention, link.KeyGroup{ID: id, Level: link.Mention, IsUncertain: true, Counter: counter})
+		}
+		addGroup(ids.uncountedMention, link.KeyGroup{ID: id, Level: link.Mention, IsUncertain: true, IsUncounted: true})
 	}
 	return groups
 }
@@ -90,7 +85,7 @@ func (m *Matcher) selectCounter(keyPrefix []byte, source *pattern) uint8 {
 		folded := appendFoldedKey(appendFoldedKey(buffer[:0], keyPrefix), []byte(source.text))
 		for _, key := range m.foldedOtherPartyKeys {
 			if bytes.HasSuffix(folded, key) {
-				return otherPartyCounter
+				return link.OtherPartyCounter
 			}
 		}
 	}
@@ -98,7 +93,7 @@ func (m *Matcher) selectCounter(keyPrefix []byte, source *pattern) uint8 {
 	if len(qualifier) == 0 || (wordSet{"x"}).containsLastWord(qualifier) {
 		return 0
 	}
-	return 1 + uint8(xxh3.Hash(appendFoldedKey(buffer[:0], qualifier))%longerKeyCounterCount)
+	return 1 + uint8(xxh3.Hash(appendFoldedKey(buffer[:0], qualifier))%link.LongerKeyCounterCount)
 }
 
 // appendFoldedKey appends key in ASCII lower case and without ASCII punctuation, which is equal for its spellings.

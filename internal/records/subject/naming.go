@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
@@ -32,28 +33,34 @@ func (m *Matcher) appendNamedSubjects(dst []record.Owner, row *record.Row, accep
 	return dst
 }
 
-// comparisonDigestBytes of its digest tell the bound of a comparison from the others of a trace, and identify nobody.
-const comparisonDigestBytes = 2
-
 // forEachOwner visits the named subjects among findings, which are those of one row in order of rank.
-// Only the first mention of each key counts. A comparison has a digest that no tombstone has, so it links nothing.
+// It omits the mentions of a key beyond link.MentionCounterCount.
 func (s *scanner) forEachOwner(findings []finding, visit func(record.Owner)) {
-	var buffer [8]uint16
-	mentionedKeys := buffer[:0]
+	var buffer [8]mentionCount
+	counts := buffer[:0]
 	for index := 0; index < len(findings) && findings[index].rank < rankRecordOnly; index++ {
 		found := &findings[index]
-		ids := &s.matcher.keyIDs[found.keyIndex]
-		owner := record.Owner{Digest: found.digest, Key: ids.uncountedMention}
-		switch {
+		switch ids := &s.matcher.keyIDs[found.keyIndex]; {
 		case found.rank < rankMention:
-			owner.Key = ids.identity + record.KeyID(found.counter)
-		case found.rank != rankUncounted && !slices.Contains(mentionedKeys, found.keyIndex):
-			if owner.Key, mentionedKeys = ids.mention, append(mentionedKeys, found.keyIndex); found.rank == rankComparison {
-				clear(owner.Digest[comparisonDigestBytes:])
+			visit(record.Owner{Digest: found.digest, Key: ids.identity + record.KeyID(found.counter)})
+		case found.rank == rankUncounted:
+			visit(record.Owner{Digest: found.digest, Key: ids.uncountedMention})
+		default:
+			countIndex := slices.IndexFunc(counts, func(known mentionCount) bool { return known.keyIndex == found.keyIndex })
+			if countIndex < 0 {
+				countIndex, counts = len(counts), append(counts, mentionCount{keyIndex: found.keyIndex})
 			}
-		case found.rank == rankComparison:
-			continue
+			if counts[countIndex].count == link.MentionCounterCount {
+				continue
+			}
+			owner := record.Owner{Digest: found.digest, Key: ids.mention + record.KeyID(counts[countIndex].count)}
+			if counts[countIndex].count++; found.rank == rankComparison {
+				owner = link.NewBound(owner.Key, owner.Digest)
+			}
+			visit(owner)
 		}
-		visit(owner)
 	}
 }
+
+// mentionCount is the number of mentions of Rules.Keys[keyIndex] in a row.
+type mentionCount struct{ keyIndex, count uint16 }

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/torvik/tombline/internal/records/link"
-	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -81,43 +79,4 @@ func TestUnquotedValueWithTheFormOfAFieldHidesNoRider(t *testing.T) {
 		violation = errors.New("the rider whose note is \"thanks, userId=8\" stays")
 	}
 	require.ExpectFailure(t, "text in an unquoted value counts as a field of its object", violation)
-}
-
-// journal/job-of-probable-riders.md shows that no count of values tells these traces apart.
-func TestTraceWithNineAmbiguousIDs(t *testing.T) {
-	matcher := newMatcher(t)
-	for format, isJob := range map[string]bool{
-		`Loaded trip for user: {"id":%d}`: false, "Found trips for user: [{'id': %d}]": false, "Loaded patron for user: Patron(id=%d)": true, "User{Model:{ID:%d}}": true,
-		"Result for user: [ {id: %d}, {count: 1} ]": true,
-	} {
-		t.Run(format, func(t *testing.T) {
-			var owners []record.Owner
-			for index := range link.MaxValueCount + 1 {
-				owners = link.MergeOwners(owners, matcher.AppendNamedSubjects(nil, &record.Row{Signal: record.Logs, Body: encodeValue(fmt.Sprintf(format, 4821300+index))}))
-			}
-			var violation error
-			if actual := matcher.KeyGroups().IsShared(owners, link.PersonKey); actual != isJob {
-				violation = fmt.Errorf("IsShared with nine values in %q = %t, expected %t", format, actual, isJob)
-			}
-			require.ExpectFailure(t, "nine ambiguous IDs do not tell a job from the trace of one rider", violation)
-		})
-	}
-}
-
-// journal/shared-by-an-earlier-matcher.md shows why the stored marker cannot be withdrawn.
-func TestTraceThatAnEarlierMatcherHasSharedIsCountedAgain(t *testing.T) {
-	matcher, elements := newMatcher(t), convertToIntegers[uint8]([]byte("\x7c\x9e\x66\x79\x74\x25\x40\xde\x94\x4b\xe0\x7f\xc1\xf9\x0a\xe7"))
-	listOwners := func(value any) []record.Owner {
-		return matcher.AppendNamedSubjects(nil, &record.Row{Signal: record.Logs, Body: encodeValue([]entry{{"user_id", value}})})
-	}
-	// The link row of 7554404 has each byte as a rider. A search merges it with the owners of the record.
-	var stored []record.Owner
-	for _, element := range elements {
-		stored = link.MergeOwners(stored, listOwners(element))
-	}
-	var violation error
-	if matcher.KeyGroups().IsShared(link.MergeOwners(stored, listOwners(elements)), link.PersonKey) {
-		violation = errors.New("the trace of one UUID is shared")
-	}
-	require.ExpectFailure(t, "a trace that 7554404 took for shared stays shared", violation)
 }

@@ -63,23 +63,27 @@ func (s *scanner) listStems(value []byte) (stems [][]byte) {
 		}
 		return bytes.SplitN(value, []byte(","), maxStemCount)
 	}
-	for _, prefix := range ownerPrefixes {
-		if hasFoldedPrefixAt(value, 0, prefix) {
-			stems = append(stems, value[len(prefix):])
-		}
+	if index := slices.IndexFunc(ownerPrefixes[:], func(prefix string) bool { return hasFoldedPrefixAt(value, 0, prefix) }); index >= 0 {
+		unprefixed := value[len(ownerPrefixes[index]):]
+		stems = appendUnsuffixed(append(stems, unprefixed), unprefixed)
 	}
+	return slices.DeleteFunc(appendUnsuffixed(stems, value), func(stem []byte) bool {
+		return (len(stem) < minProseDigitCount || skipDigits(stem, 0) < len(stem)) && !isDistinctive(stem, &s.valueTokens)
+	})
+}
+
+// appendUnsuffixed appends the prefixes of value that end before a suffix, from the shortest on.
+func appendUnsuffixed(stems [][]byte, value []byte) [][]byte {
 	if integer, isFloat := bytes.CutSuffix(value, []byte(".0")); isFloat {
 		stems = append(stems, integer)
 	}
 	// A suffix with a digit, as in 48213007-2, is that of a further account.
-	for end := len(value) - 1; end > 0 && !isDigit(value[end]) && value[end] != '@' && len(stems) < maxStemCount; end-- {
-		if strings.IndexByte("_-.", value[end]) >= 0 {
+	for end, maxCount := max(bytes.LastIndexAny(value, "0123456789@"), 0)+1, len(stems)+maxStemCount; end < len(value) && len(stems) < maxCount; end++ {
+		if strings.IndexByte("_-.:/", value[end]) >= 0 {
 			stems = append(stems, value[:end])
 		}
 	}
-	return slices.DeleteFunc(stems, func(stem []byte) bool {
-		return (len(stem) < minProseDigitCount || skipDigits(stem, 0) < len(stem)) && !isDistinctive(stem, &s.valueTokens)
-	})
+	return stems
 }
 
 // isAcceptedVariant reports whether s.acceptVariant returns true for a stem of value under a key of source. It calls that for each.

@@ -50,50 +50,74 @@ func (p *part) mayHaveErasedTraceLocked(view *tombstone.View) (mayMatch bool, er
 
 // removeUnlinkedOwners leaves each of rows only the owners that it is linked to, so that the
 // erasure of another neither withdraws its part nor lists its download. namings refer to rows.
-func removeUnlinkedOwners(matcher *subject.Matcher, rows []record.Row, namings []record.Naming) {
+func removeUnlinkedOwners(view *tombstone.View, rows []record.Row, namings []record.Naming) (err error) {
 	var named, kept []record.Owner
+	groups := view.Matcher().KeyGroups()
 	for rowIndex := range rows {
 		for named = named[:0]; len(namings) > 0 && int(namings[0].RowIndex) == rowIndex; namings = namings[1:] {
 			named = append(named, namings[0].Owner)
 		}
 		row, start := &rows[rowIndex], len(kept)
-		sharedKeys := matcher.KeyGroups().FindSharedAccountKeys(row.Owners)
-		if len(named) == 0 && sharedKeys == 0 {
+		if len(named) == 0 && !link.IsRetained(row.Owners) {
 			continue
 		}
 		for _, owner := range row.Owners {
-			if link.GetKind(owner) != link.Shared && (!matcher.PreventsLinkInTrace(named, owner.Key, sharedKeys) || isLinkedByVariant(matcher, row, owner, sharedKeys)) {
+			switch protection := groups.FindProtection(row.Owners, owner.Key); {
+			case link.GetKind(owner) != link.Subject:
+			case !groups.KeepsRecord(named, owner.Key, protection):
 				kept = append(kept, owner)
+			case !slices.Contains(row.NamedSubjects(), owner.Digest):
+				if kept, err = appendStemOwners(kept, start, view, row, owner, protection); err != nil {
+					return err
+				}
 			}
 		}
 		row.Owners = record.SliceFrom(kept, start)
 	}
+	return nil
 }
 
-// isLinkedByVariant reports whether row has a variant of owner, and only variants keep it from that owner.
-func isLinkedByVariant(matcher *subject.Matcher, row *record.Row, owner record.Owner, sharedKeys link.AccountKeySet) (hasVariant bool) {
-	if slices.Contains(row.NamedSubjects(), owner.Digest) {
-		return false
-	}
-	named := matcher.AppendNamedSubjectsInTrace(nil, row, func(stem record.SubjectDigest) bool {
-		hasVariant = hasVariant || stem == owner.Digest
+// appendStemOwners extends dst[start:], the owners of row, if only affixed IDs keep row from owner. The row goes when one request
+// erases owner and such an ID. That ID stands for both, because the erasure of owner alone must not withdraw the part.
+func appendStemOwners(dst []record.Owner, start int, view *tombstone.View, row *record.Row, owner record.Owner, protection link.Protection) ([]record.Owner, error) {
+	var stems []record.SubjectDigest
+	named := view.Matcher().AppendNamedSubjectsInTrace(nil, row, func(stem record.SubjectDigest) bool {
+		stems = append(stems, stem)
 		return true
 	})
-	return hasVariant && !matcher.PreventsLinkInTrace(named, owner.Key, sharedKeys)
+	if view.Matcher().KeyGroups().KeepsRecord(named, owner.Key, protection) {
+		return dst, nil
+	}
+	if _, isErased, err := view.Lookup(owner.Digest); isErased || err != nil || len(stems) > link.MaxValueCount || slices.Contains(stems, owner.Digest) {
+		return append(dst, owner), err
+	}
+	for _, stem := range stems {
+		_, isErased, err := view.Lookup(stem)
+		if err != nil {
+			return nil, err
+		}
+		if added := (record.Owner{Key: owner.Key, Digest: stem}); !isErased && !slices.Contains(dst[start:], added) {
+			dst = append(dst, added)
+		}
+	}
+	return dst, nil
 }
-
-func acceptEveryStem(record.SubjectDigest) bool { return true }
 
 // errOlderOwners fails an export in which a row may lack an owner that it is now linked to.
 var errOlderOwners = errors.New("the export precedes an upgrade that changed which records are linked to a subject: create it again")
 
+// From personKeyMatcherVersion on, a row has lost an owner only if it named a value that could keep it.
+const personKeyMatcherVersion = 3
+
 // checkOwners returns errOlderOwners if an older matcher may have removed an owner of one of rows that matcher
-// leaves. A row that certainly names a rider, by a value that is no variant, is linked to no owner.
+// leaves. A row with an identity of user.id that is no affixed ID is linked to no owner.
 func (e *heldExport) checkOwners(matcher *subject.Matcher, rows []record.Row) error {
 	var named []record.Owner
+	groups := matcher.KeyGroups()
+	isMention := func(owner record.Owner) bool { return groups.GetGroup(owner.Key).Level == link.Mention }
 	for index := 0; index < len(rows) && e.matcherVersion < subject.MatcherVersion; index++ {
-		named = matcher.AppendNamedSubjectsInTrace(named[:0], &rows[index], acceptEveryStem)
-		if rows[index].CanLink() && !matcher.PreventsLink(named, link.PersonKey) {
+		named = matcher.AppendNamedSubjectsInTrace(named[:0], &rows[index], func(record.SubjectDigest) bool { return true })
+		if rows[index].CanLink() && !groups.KeepsRecord(named, link.PersonKey, 0) && (e.matcherVersion < personKeyMatcherVersion || slices.ContainsFunc(named, isMention)) {
 			return errOlderOwners
 		}
 	}

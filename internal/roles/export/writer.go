@@ -226,7 +226,9 @@ func (w *writer) matchAndAddRows(ctx context.Context, rows []record.Row, indexes
 		indexes := &indexesByBucket[hash%uint64(len(w.buckets))]
 		*indexes = append(*indexes, index)
 	}
-	removeUnlinkedOwners(view.Matcher(), rows, namings)
+	if err := removeUnlinkedOwners(view, rows, namings); err != nil {
+		return err
+	}
 	// The first pass skips the buckets that another worker is flushing, or all workers would queue behind it.
 	for _, waits := range [...]bool{false, true} {
 		for bucketIndex, indexes := range indexesByBucket {

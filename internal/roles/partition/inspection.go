@@ -117,8 +117,13 @@ func (i *inspection) markLinkedRows() error {
 	if !hasMarker {
 		return nil
 	}
-	markMergedKeys(i.namings, i.view.Matcher().KeyGroups())
+	groups := i.view.Matcher().KeyGroups()
+	markMergedKeys(i.namings, groups)
 	i.deriver.Group(i.view.Digester(), rows, i.namings)
+	// A mention that its own batch vetoes needs no search. With dense numeric IDs, that is the usual wrong match.
+	i.namings = slices.DeleteFunc(i.namings, func(naming record.Naming) bool {
+		return link.GetKind(naming.Owner) == link.Pending && groups.IsVetoed(i.deriver.FindOwners(&rows[naming.RowIndex].TraceID), naming.Owner.Key)
+	})
 	for index := range rows {
 		if row := &rows[index]; i.sequences[index] == 0 && row.CanLink() {
 			i.sequences[index] = i.view.FindLinkedErasure(row, i.deriver.FindOwners(&row.TraceID))
@@ -135,13 +140,13 @@ func markMergedKeys(namings []record.Naming, groups link.KeyGroups) {
 	for len(namings) > 0 {
 		count := 0
 		for markers = markers[:0]; count < len(namings) && namings[count].RowIndex == namings[0].RowIndex; count++ {
-			if owner := namings[count].Owner; link.GetKind(owner) != link.Subject {
+			if owner := namings[count].Owner; link.GetKind(owner).IsMarker() {
 				markers = link.AddOwner(markers, owner)
 			}
 		}
 		for index := 0; index < count && len(markers) > 0; index++ {
 			owner := &namings[index].Owner
-			merged := slices.IndexFunc(markers, func(marker record.Owner) bool { return groups.GetGroup(marker.Key) == groups.GetGroup(owner.Key) })
+			merged := slices.IndexFunc(markers, func(marker record.Owner) bool { return groups.AreMerged(marker.Key, owner.Key) })
 			if merged >= 0 && !slices.ContainsFunc(markers, func(marker record.Owner) bool { return marker.Key == owner.Key }) {
 				*owner = markers[merged]
 			}
@@ -158,7 +163,7 @@ func (i *inspection) chooseMarker(traceID *[16]byte, key record.KeyID, sequence 
 	}
 	links, err := i.view.FindLinks(i.view.Digester().DigestTrace(traceID))
 	groups := i.view.Matcher().KeyGroups()
-	if slices.ContainsFunc(links, func(found tombstone.Link) bool { return found.IsShared && groups.SharesKey(found.Owner.Key, key) }) {
+	if slices.ContainsFunc(links, func(found tombstone.Link) bool { return found.SharesKey(groups, key) }) {
 		return link.NewSharedMarker(key), nil
 	}
 	return link.NewPendingMarker(key, sequence), err

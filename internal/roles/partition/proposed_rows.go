@@ -22,7 +22,7 @@ type proposedRows struct {
 	builder   *segment.Builder
 	proposals []*proposal
 	isSealed  bool
-	// namedTraces has the trace hash of each link row that can make its trace shared. It only grows.
+	// namedTraces has the trace hash of each link row that can make its trace shared or veto a mention. It only grows.
 	namedTraces []uint64
 }
 
@@ -47,16 +47,18 @@ func (p *proposedRows) addBatch(pool *segment.Pool, proposed *proposal, batch *l
 	proposed.hasUnlistedTraces.Store(false)
 }
 
-// namesOnlyErasedPerson reports whether the owner list has a pending marker, and at most one owner of each key.
-func namesOnlyErasedPerson(owners []record.Owner) (hasPending bool) {
+// namesOnlyErasedPerson reports whether the owner list has at most one owner of each key, and either only
+// pending markers or one of link.PersonKey, whose link tombstone removes every record that a veto would keep.
+func namesOnlyErasedPerson(owners []record.Owner) bool {
+	hasValue := false
 	for index, owner := range owners {
 		kind := link.GetKind(owner)
 		if kind == link.Shared || index > 0 && owners[index-1].Key == owner.Key {
 			return false
 		}
-		hasPending = hasPending || kind == link.Pending
+		hasValue = hasValue || !kind.IsMarker()
 	}
-	return hasPending
+	return !hasValue || owners[0].Key == link.PersonKey && link.GetKind(owners[0]) == link.Pending
 }
 
 // namesSubjectInTraces reports whether a batch of p names a subject in a trace with one of the sorted hashes.

@@ -19,6 +19,8 @@ const (
 	linkPartRowCount = 1 << 13
 	// A join starts with room for traces of longTraceRowCount rows, which spares it most of its growth.
 	longTraceRowCount = 16
+	// The rows of a trace with a longer owner list than maxStoredOwnerCount get no owners, which bounds their size.
+	maxStoredOwnerCount = 64
 )
 
 // join finds the owners of the traces of one link shard.
@@ -157,7 +159,7 @@ func (a *attempt) runJoin(linkShard uint32, j *join) error {
 // once, so discovery decides, with the rules of the erasure, for a trace that is shared under one key or precedes a rule change.
 func (a *attempt) omitsOwnersOf(trace *traceState, owners []record.Owner) bool {
 	isOutdated := trace.roundSpan > 0 && a.Round-layout.Round(trace.roundSpan) <= a.layout.OutdatedRound
-	return a.OmitsOwners || isOutdated || len(owners) > 1 && a.view.Matcher().KeyGroups().MayBecomeShared(owners)
+	return a.OmitsOwners || isOutdated || len(owners) > maxStoredOwnerCount || len(owners) > 1 && a.view.Matcher().KeyGroups().MayBecomeShared(owners)
 }
 
 // sendOwners writes one message with the subjects of each trace that source to has sent.

@@ -104,68 +104,58 @@ func (v *View) forEachLinkedErasure(row *record.Row, links []Link, visit func(se
 	if owners, err = v.removeReleasedOwners(row.Owners, links); err != nil {
 		return nil, err
 	}
-	protected := protection{view: v, row: row}
-	visitUnlessPrevented := func(owner record.Owner, sharedKeys link.AccountKeySet, erasure, sequence uint64) error {
-		isPrevented, err := protected.preventsLink(owner.Key, sharedKeys, sequence)
-		isLinked := !isPrevented
-		if err == nil && isPrevented {
-			lastErasure := erasure
-			if link.HasLaterErasures(owner) {
-				lastErasure = sequence
-			}
-			isLinked, err = protected.namesOnlyVariants(owner.Key, sharedKeys, erasure, lastErasure)
-		}
-		if err == nil && isLinked {
-			visit(erasure)
-		}
-		return err
-	}
+	check := linkCheck{view: v, row: row}
 	for index, owner := range slices.Backward(owners) {
-		sequence, isErased, err := v.Lookup(owner.Digest)
-		if isErased && err == nil {
-			sharedKeys := v.Matcher().KeyGroups().FindSharedAccountKeys(row.Owners) | findReleasedAccountKeys(links, sequence)
-			owners, err = slices.Concat(owners[:index], owners[index+1:]), visitUnlessPrevented(owner, sharedKeys, sequence, sequence)
-		}
+		erasure, isErased, err := v.Lookup(owner.Digest)
 		if err != nil {
 			return nil, err
 		}
+		if !isErased {
+			continue
+		}
+		owners = slices.Concat(owners[:index], owners[index+1:])
+		if isVetoed, err := check.isVetoed(owner.Key, erasure); err != nil {
+			return nil, err
+		} else if isVetoed {
+			continue
+		}
+		protection := v.Matcher().KeyGroups().FindProtection(row.Owners, owner.Key) | findReleasedProtection(links, erasure)
+		if isLinked, err := check.isLinked(owner.Key, protection, erasure, erasure); err != nil {
+			return nil, err
+		} else if isLinked {
+			visit(erasure)
+		}
 	}
 	for index := range links {
-		if found := &links[index]; v.scope.isErasedBy(found) {
-			if err := visitUnlessPrevented(found.Owner, found.SharedAccountKeys, found.Erasure, found.Sequence); err != nil {
-				return nil, err
-			}
+		found := &links[index]
+		if !v.scope.isErasedBy(found) {
+			continue
+		}
+		if isLinked, err := check.isLinked(found.Owner.Key, found.Protection, found.Erasure, found.Sequence); err != nil {
+			return nil, err
+		} else if isLinked {
+			visit(found.Erasure)
 		}
 	}
 	return owners, nil
 }
 
-// FindLinkedErasure returns the earliest erasure to which the pending markers among owners, the
-// owner list of the trace of row, link that row, or 0. row.Subjects must be set.
+// FindLinkedErasure returns the earliest erasure to which the pending markers among owners, the owner list of the trace
+// of row in its batch, link that row, or 0. row.Subjects must be set. It leaves the marker of a mention to its link
+// tombstone, because an identity in an earlier batch may veto it.
 func (v *View) FindLinkedErasure(row *record.Row, owners []record.Owner) (earliestSequence uint64) {
-	named, isScanned := make([]record.Owner, 0, 4), len(row.Subjects) == 0
+	groups, check := v.Matcher().KeyGroups(), linkCheck{view: v, row: row}
 	for _, owner := range owners {
-		if link.GetKind(owner) != link.Pending || v.Matcher().KeyGroups().IsShared(owners, owner.Key) {
+		if link.GetKind(owner) != link.Pending || groups.GetGroup(owner.Key).Level != link.Identity {
 			continue
 		}
-		if !isScanned {
-			named, isScanned = v.Matcher().AppendNamedSubjects(named, row), true
-		}
-		sequence, sharedKeys := link.GetMarkerNumber(owner), v.Matcher().KeyGroups().FindSharedAccountKeys(owners)
-		if earliestSequence != 0 && sequence >= earliestSequence {
+		erasure := link.GetMarkerNumber(owner)
+		if earliestSequence != 0 && erasure >= earliestSequence || groups.DecideLink(owners, owner.Key) != link.Linked {
 			continue
 		}
-		isLinked := !v.Matcher().PreventsLinkInTrace(named, owner.Key, sharedKeys)
-		if !isLinked {
-			lastErasure := sequence
-			if link.HasLaterErasures(owner) {
-				lastErasure = v.stamp.Sequence
-			}
-			// After a failed lookup, the link tombstone of the marker removes the row.
-			isLinked, _ = v.namesOnlyVariants(v.Matcher(), row, owner.Key, sharedKeys, sequence, lastErasure)
-		}
-		if isLinked {
-			earliestSequence = sequence
+		// After a failed lookup, the link tombstone of the marker removes the row.
+		if isLinked, _ := check.isLinked(owner.Key, groups.FindProtection(owners, owner.Key), erasure, max(v.stamp.Sequence, v.stamp.Rules)); isLinked {
+			earliestSequence = erasure
 		}
 	}
 	return earliestSequence
@@ -221,7 +211,7 @@ func applyTraceLinks(row *record.Row, links []Link) (isChanged bool) {
 			continue
 		}
 		row.Owners, isChanged = slices.DeleteFunc(slices.Clone(row.Owners), isSettled), true
-		if current.IsShared {
+		if current.IsShared && !current.IsVetoed {
 			// Other rows, which discovery does not read, may have the remaining subjects too.
 			row.Owners = link.InsertSharedMarker(row.Owners, current.Owner.Key)
 		}

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	deltaVersion = 2
+	deltaVersion = 3
 	digestBytes  = len(record.SubjectDigest{})
 )
 
@@ -58,14 +58,24 @@ type linkEntrySize struct {
 // CountTombstones returns the number of tombstones and link tombstones of d.
 func (d Delta) CountTombstones() int { return len(d.Tombstones) + len(d.Links) }
 
+// selectVersion returns the lowest version that can express d, because a restore compares encodings.
+func (d Delta) selectVersion() byte {
+	switch {
+	case slices.ContainsFunc(d.Links, func(current Link) bool { return current.encodeExtension() != 0 }):
+		return deltaVersion
+	case len(d.Links)+len(d.linkEntries) > 0 || d.LinksExpiredThrough > 0:
+		return 2
+	}
+	return 1
+}
+
 // AppendBinary appends the encoding of d to dst.
 func (d Delta) AppendBinary(dst []byte) ([]byte, error) {
 	if err := d.validate(); err != nil {
 		return nil, err
 	}
-	// A restore compares encodings, so a delta that version 1 can express keeps that version.
-	hasLinks := len(d.Links)+len(d.linkEntries) > 0 || d.LinksExpiredThrough > 0
-	dst = append(dst, 1+codec.EncodeBool(hasLinks))
+	version := d.selectVersion()
+	dst = append(dst, version)
 	dst = binary.AppendUvarint(dst, d.After)
 	dst = binary.AppendUvarint(dst, d.Through-d.After)
 	dst = binary.AppendUvarint(dst, uint64(len(d.Tombstones)))
@@ -85,7 +95,7 @@ func (d Delta) AppendBinary(dst []byte) ([]byte, error) {
 		dst = binary.AppendUvarint(dst, uint64(len(rules)))
 		dst = append(dst, rules...)
 	}
-	if !hasLinks {
+	if version == 1 {
 		return dst, nil
 	}
 	dst = appendLinks(binary.AppendUvarint(dst, d.LinksExpiredThrough), d.Links)

@@ -36,13 +36,25 @@ type Link struct {
 	Trace record.TraceDigest
 	// FirstRound and LastRound are 0 if no committed round has such a row.
 	FirstRound, LastRound layout.Round
-	// IsShared is true for a shared trace. Its records stay and lose Owner.
+	// IsShared is true if Owner is not linked to the trace. Its records stay, and its link rows lose Owner.
 	IsShared bool
+	// IsVetoed is set with IsShared unless the cause is link.SharedTrace. The link rows then get no shared marker.
+	IsVetoed bool
 	// ReleasesOwner is set with IsShared if the tombstone precedes the erasure of Owner, which would
-	// remove the records that carry it. Erasure is then the sequence of the last rule change.
+	// remove the records that carry it. Those lose Owner.
 	ReleasesOwner bool
-	// SharedAccountKeys has those under which the trace is shared. A record with one value of such a key stays.
-	SharedAccountKeys link.AccountKeySet
+	// Protection is that of the trace against the erasure of Owner.
+	Protection link.Protection
+}
+
+// SetVerdict sets IsShared and IsVetoed.
+func (l *Link) SetVerdict(verdict link.Verdict) {
+	l.IsShared, l.IsVetoed = verdict != link.Linked, verdict == link.Vetoed
+}
+
+// SharesKey reports whether l shows that its trace is shared for the subjects of key.
+func (l *Link) SharesKey(groups link.KeyGroups, key record.KeyID) bool {
+	return l.IsShared && !l.IsVetoed && groups.SharesKey(l.Owner.Key, key)
 }
 
 // NewSubjectLink returns the link tombstone that removes the digest of erased, under any key, from the link rows of all
@@ -67,9 +79,9 @@ func (l *Link) MayMatchRounds(after, through layout.Round) bool {
 // its erasure, so a later arrival comes from a collector whose uptime was ahead, and does not protect it.
 func (l *Link) settles(owner record.Owner, arrival time.Duration) bool {
 	if link.GetKind(owner) == link.Pending {
-		// The tombstone of another erasure does not remove the variants of the subject of the marker.
-		coversErasures := l.IsShared || link.GetMarkerNumber(owner) == l.Erasure && (link.HasLaterErasures(l.Owner) || !link.HasLaterErasures(owner))
-		return coversErasures && owner.Key == l.Owner.Key && arrival <= l.SettledThrough
+		// The tombstone of another erasure does not remove the affixed IDs of the subject of the marker.
+		coversErasure := l.IsShared || link.GetMarkerNumber(owner) == l.Erasure
+		return coversErasure && owner.Key == l.Owner.Key && arrival <= l.SettledThrough
 	}
 	return owner == l.Owner
 }
@@ -79,10 +91,17 @@ const (
 	linkHasHeader = 1 << iota
 	linkHasRounds
 	linkIsShared
-	// linkFirstAccountKey is the lowest bit of SharedAccountKeys.
+	// linkFirstAccountKey is the lowest bit of link.ProtectsAccounts.
 	linkFirstAccountKey
 	linkReleasesOwner = linkFirstAccountKey << len(link.AccountKeyNames)
+	// linkHasExtension is set if a second byte of flags follows. That has linkIsVetoed and the other bits of Protection.
+	linkHasExtension = linkReleasesOwner << 1
+	linkIsVetoed     = 1
 )
+
+func (l *Link) encodeExtension() byte {
+	return codec.EncodeBool(l.IsVetoed)*linkIsVetoed | byte(l.Protection&^link.ProtectsAccounts)
+}
 
 // headerNumberCount is the number of varints in the header of an encoded Link.
 const headerNumberCount = 5
@@ -94,8 +113,12 @@ func appendLinks(dst []byte, links []Link) []byte {
 		header := Link{Sequence: current.Sequence, Erasure: current.Erasure, Owner: current.Owner, SettledThrough: current.SettledThrough, CommittedRound: current.CommittedRound}
 		hasRounds := current.FirstRound != 0 || current.LastRound != 0
 		flags := codec.EncodeBool(header != previousHeader)*linkHasHeader | codec.EncodeBool(hasRounds)*linkHasRounds | codec.EncodeBool(current.IsShared)*linkIsShared
-		flags |= codec.EncodeBool(current.ReleasesOwner) * linkReleasesOwner
-		dst = append(dst, flags|byte(current.SharedAccountKeys)*linkFirstAccountKey)
+		flags |= codec.EncodeBool(current.ReleasesOwner)*linkReleasesOwner | byte(current.Protection&link.ProtectsAccounts)*linkFirstAccountKey
+		if extension := current.encodeExtension(); extension == 0 {
+			dst = append(dst, flags)
+		} else {
+			dst = append(dst, flags|linkHasExtension, extension)
+		}
 		if header != previousHeader {
 			for _, number := range [headerNumberCount]uint64{header.Sequence, header.Erasure, uint64(header.SettledThrough), uint64(header.CommittedRound), uint64(header.Owner.Key)} {
 				dst = binary.AppendUvarint(dst, number)
@@ -124,7 +147,10 @@ func readLinks(dst []Link, input *codec.Decoder) []Link {
 
 // decode reads one tombstone. l must hold the header of the previous one.
 func (l *Link) decode(input *codec.Decoder) {
-	flags := input.ReadUint8()
+	flags, extension := input.ReadUint8(), byte(0)
+	if flags&linkHasExtension != 0 {
+		extension = input.ReadUint8()
+	}
 	if flags&linkHasHeader != 0 {
 		l.Sequence, l.Erasure = input.ReadUvarint(), input.ReadUvarint()
 		l.SettledThrough, l.CommittedRound = time.Duration(input.ReadUvarint()), layout.Round(input.ReadUvarint())
@@ -132,8 +158,9 @@ func (l *Link) decode(input *codec.Decoder) {
 		copy(l.Owner.Digest[:], input.ReadBytes(uint64(digestBytes)))
 	}
 	copy(l.Trace[:], input.ReadBytes(uint64(len(l.Trace))))
-	l.FirstRound, l.LastRound, l.IsShared, l.SharedAccountKeys = 0, 0, flags&linkIsShared != 0, link.AccountKeySet(flags%linkReleasesOwner/linkFirstAccountKey)
-	l.ReleasesOwner = flags&linkReleasesOwner != 0
+	l.FirstRound, l.LastRound = 0, 0
+	l.IsShared, l.IsVetoed, l.ReleasesOwner = flags&linkIsShared != 0, extension&linkIsVetoed != 0, flags&linkReleasesOwner != 0
+	l.Protection = link.Protection(flags/linkFirstAccountKey)&link.ProtectsAccounts | link.Protection(extension)&^link.ProtectsAccounts
 	if flags&linkHasRounds != 0 {
 		l.LastRound = l.CommittedRound - layout.Round(input.ReadZigzag())
 		l.FirstRound = l.LastRound - layout.Round(input.ReadZigzag())
@@ -154,7 +181,7 @@ func readTraceLinks(dst []Link, input *codec.Decoder, trace record.TraceDigest) 
 			matchOffset = offset + index
 		}
 		start, flags := offset, data[offset]
-		if offset++; flags&linkHasHeader != 0 {
+		if offset += 1 + int(flags/linkHasExtension); flags&linkHasHeader != 0 {
 			headerOffset, offset = start, skipVarints(data, offset, headerNumberCount)+digestBytes
 		}
 		if offset += len(trace); flags&linkHasRounds != 0 {

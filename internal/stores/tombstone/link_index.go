@@ -16,16 +16,16 @@ type linkIndex struct {
 	unshared      []int
 	sharedByOwner map[record.Owner][]int
 	sharedByKey   map[record.KeyID][]int
-	// releasesByKeys has those with ReleasesOwner, by their SharedAccountKeys.
-	releasesByKeys map[link.AccountKeySet][]int
+	// releasesByProtection has those with ReleasesOwner, by their Protection.
+	releasesByProtection map[link.Protection][]int
 }
 
 func newLinkIndex(links []Link) *linkIndex {
 	x := &linkIndex{sharedByOwner: make(map[record.Owner][]int, len(links)), sharedByKey: map[record.KeyID][]int{}}
-	x.releasesByKeys = map[link.AccountKeySet][]int{}
+	x.releasesByProtection = map[link.Protection][]int{}
 	for index := range links {
-		if keys := links[index].SharedAccountKeys; links[index].ReleasesOwner && keys != 0 {
-			x.releasesByKeys[keys] = append(x.releasesByKeys[keys], index)
+		if protection := links[index].Protection; links[index].ReleasesOwner && protection != 0 {
+			x.releasesByProtection[protection] = append(x.releasesByProtection[protection], index)
 		}
 		if owner := links[index].Owner; links[index].IsShared {
 			x.sharedByOwner[owner], x.sharedByKey[owner.Key] = append(x.sharedByOwner[owner], index), append(x.sharedByKey[owner.Key], index)
@@ -37,7 +37,7 @@ func newLinkIndex(links []Link) *linkIndex {
 }
 
 // selectLinks returns, of links[start:end], the tombstones that are not shared, those of owners,
-// the last of each key, and the first release of each set of account keys.
+// the last of each key, and the first release of each link.Protection.
 func (x *linkIndex) selectLinks(links []Link, start, end int, owners []record.Owner) []Link {
 	sliceVisible := func(indexes []int) []int {
 		first, _ := slices.BinarySearch(indexes, start)
@@ -53,7 +53,7 @@ func (x *linkIndex) selectLinks(links []Link, start, end int, owners []record.Ow
 			indexes = append(indexes, visible[len(visible)-1])
 		}
 	}
-	for _, releases := range x.releasesByKeys {
+	for _, releases := range x.releasesByProtection {
 		if visible := sliceVisible(releases); len(visible) > 0 {
 			indexes = append(indexes, visible[0])
 		}

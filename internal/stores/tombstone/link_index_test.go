@@ -68,13 +68,13 @@ func TestLaterReleasesDoNotHideTheFirstOne(t *testing.T) {
 	set, delta := openTestSet(t, newTestEnv(vfs.NewMem())), Delta{Through: 2 * maxUnindexedLinkCount}
 	defer set.Close()
 	for sequence := uint64(1); sequence <= delta.Through; sequence++ {
-		release := Link{Sequence: sequence, Erasure: 1, Trace: makeTrace(1), SharedAccountKeys: 1}
+		release := Link{Sequence: sequence, Erasure: 1, Trace: makeTrace(1), Protection: 1}
 		release.ConvertToRelease()
 		delta.Links = append(delta.Links, release)
 	}
 	require.NoError(t, set.Apply(delta))
 	links, err := set.View().FindLinks(makeTrace(1))
-	if keys := findReleasedAccountKeys(links, 2); keys != 1 || err != nil {
-		t.Errorf("findReleasedAccountKeys before sequence 2 = %b with the error %v, expected 1", keys, err)
+	if keys := findReleasedProtection(links, 2); keys != 1 || err != nil {
+		t.Errorf("findReleasedProtection before sequence 2 = %b with the error %v, expected 1", keys, err)
 	}
 }

@@ -1,9 +1,6 @@
 package tombstone
 
-import (
-	"github.com/torvik/tombline/internal/base/layout"
-	"github.com/torvik/tombline/internal/records/record"
-)
+import "github.com/torvik/tombline/internal/base/layout"
 
 // linkScope describes the records that a view checks. A link tombstone leaves the records of its trace in other
 // rounds, which are beyond the link horizon. Every copy and every reader must leave the same ones. The zero value is all.
@@ -15,8 +12,6 @@ type linkScope struct {
 	// If isStored is set, the records were stored before the entries above storedSequence.
 	storedSequence uint64
 	isStored       bool
-	// isPlanned is the argument of PlanErasure, or nil.
-	isPlanned func(record.SubjectDigest) bool
 }
 
 // isErasedBy reports whether erased applies to the linked records of its trace in s.
@@ -49,11 +44,4 @@ func (v *View) SkipCheckedLinks(sequence uint64) *View {
 	limited := *v
 	limited.scope.checkedSequence = sequence
 	return &limited
-}
-
-// PlanErasure returns v for FindLinkedErasure with the marker of an erasure that is not filed. isPlanned reports its subjects.
-func (v *View) PlanErasure(isPlanned func(record.SubjectDigest) bool) *View {
-	planned := *v
-	planned.scope.isPlanned = isPlanned
-	return &planned
 }

@@ -33,7 +33,7 @@ func makeLinkDelta(after, through, linkCount uint64) Delta {
 			added := Link{
 				Sequence: sequence, Erasure: 1, Owner: record.Owner{Digest: makeDigest(sequence), Key: record.KeyID(index / 600)},
 				SettledThrough: time.Duration(sequence) * time.Minute, CommittedRound: 90, Trace: makeTrace(sequence*(linkCount-1) + index), IsShared: index%7 == 0,
-				SharedAccountKeys: link.AccountKeySet(index % 8),
+				Protection: link.Protection(index % 32), IsVetoed: index%7 == 3,
 			}
 			if index%50 == 1 {
 				added.FirstRound, added.LastRound = 3, layout.Round(3+index)

@@ -12,8 +12,8 @@ const MinSequenceGap = 1 << 30
 
 // preventsLinkUnderLostRules is preventsLink as of the last recovery of the controllers after sequence, if rules from
 // before it are missing. A recovery repeats the rules of its survivor, and adopts the later ones only afterwards.
-func (p *protection) preventsLinkUnderLostRules(key record.KeyID, sharedKeys link.AccountKeySet, sequence uint64) (bool, error) {
-	changes := p.view.rules.changes
+func (c *linkCheck) preventsLinkUnderLostRules(key record.KeyID, protection link.Protection, sequence uint64) (bool, error) {
+	changes := c.view.rules.changes
 	index := len(changes) - 1
 	for index > 0 && changes[index].Sequence-changes[index-1].Sequence < MinSequenceGap && changes[index].Sequence > sequence {
 		index--
@@ -23,15 +23,15 @@ func (p *protection) preventsLinkUnderLostRules(key record.KeyID, sharedKeys lin
 	}
 	// As in preventsLink, a row that precedes the entry stays only under the rules of that.
 	lost, current := changes[index-1], changes[len(changes)-1]
-	if p.view.scope.isStored && p.view.scope.storedSequence < sequence {
+	if c.view.scope.isStored && c.view.scope.storedSequence < sequence {
 		lost = changes[countChangesThrough(changes, sequence)-1]
 	}
-	matcher, err := p.view.MatcherAt(lost.Sequence)
-	if err != nil || hasCurrentUpgrade(lost.Rules) != hasCurrentUpgrade(current.Rules) || !matcher.PreventsLinkInTrace(matcher.AppendNamedSubjects(nil, p.row), key, sharedKeys) {
+	matcher, err := c.view.MatcherAt(lost.Sequence)
+	if err != nil || hasCurrentUpgrade(lost.Rules) != hasCurrentUpgrade(current.Rules) || !matcher.KeyGroups().KeepsRecord(matcher.AppendNamedSubjects(nil, c.row), key, protection) {
 		return false, err
 	}
 	_, missingKeys, conflict := current.Rules.Extend(lost.Rules)
-	p.earlier = matcher
+	c.earlier = matcher
 	return len(missingKeys) > 0 && conflict == nil, nil
 }
 

@@ -6,7 +6,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/platform"
-	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/records/wire"
@@ -49,28 +48,23 @@ func TestLaterRuleChangeKeepsNoRowFromALinkOfAnotherKey(t *testing.T) {
 	}
 }
 
-// The trace has only the pending marker of its earliest erasure.
-func TestPendingMarkerLinksTheVariantsOfLaterErasures(t *testing.T) {
-	env := platform.NewSystemEnv()
-	env.FS = vfs.NewMem()
-	set, err := Open(env, "/tombstones", [32]byte{1})
+// Release 0.3.0 stored a mention as an owner beside an identity. Some of its copies may have applied an erasure before the upgrade.
+func TestStoredIdentityVetoesAMentionThatIsErasedAfterTheUpgrade(t *testing.T) {
+	view, _ := eraseRiders(t, "48213007")
+	before, err := view.Matcher().DigestSubject("user.id", "48213007")
 	require.NoError(t, err)
-	defer set.Close()
-	marker, delta := link.AddOwner([]record.Owner{link.NewPendingMarker(link.PersonKey, 3)}, link.NewPendingMarker(link.PersonKey, 2))[0], Delta{Through: 5}
-	values := []string{1: "48213001", 2: "48213002", 3: "48213003", 5: "48213005"}
-	for _, sequence := range []uint64{1, 2, 3, 5} {
-		digest, err := set.View().Matcher().DigestSubject("user.id", values[sequence])
-		require.NoError(t, err)
-		delta.Tombstones = append(delta.Tombstones, Tombstone{Sequence: sequence, Digest: digest})
-	}
-	delta.Links = []Link{{Sequence: 4, Erasure: 2, Owner: marker, Trace: set.View().Digester().DigestTrace(&[16]byte{1})}}
-	require.NoError(t, set.Apply(delta))
-	for sequence, expected := range map[int]uint64{1: 0, 2: 2, 3: 2, 5: 0} {
-		row := record.Row{Signal: record.Logs, TraceID: [16]byte{1}, Body: wire.AppendBytes(nil, int(record.StringValue), "user.id=user_"+values[sequence])}
-		set.View().Matcher().SetSubjects(&row)
-		inBatch := set.View().Truncate(3).FindLinkedErasure(&row, []record.Owner{marker})
-		if stored, err := set.View().CheckRow(&row); stored != expected || inBatch != expected || err != nil {
-			t.Errorf("CheckRow = %d, %v and FindLinkedErasure = %d for the variant of erasure %d, expected %d", stored, err, inBatch, sequence, expected)
+	require.NoError(t, view.set.Apply(Delta{
+		After: 1, Through: 3, Tombstones: []Tombstone{{Sequence: 3, Digest: makeDigest(3)}},
+		RuleChanges: []RuleChange{{Sequence: 2, Rules: subject.DefaultRules().ApplyUpgrade(subject.Upgrade{Version: 2, MatcherVersion: vetoMatcherVersion})}},
+	}))
+	view = view.set.View()
+	identity := record.Owner{Digest: makeDigest(9)}
+	for _, key := range []record.KeyID{subject.ComputeKeyID("user.id\x00probable"), subject.ComputeKeyID("user.id\x00uncertain")} {
+		for digest, expected := range map[record.SubjectDigest]uint64{before: 1, makeDigest(3): 0} {
+			row := makeMatchedLog(view, "fare computed", identity, record.Owner{Key: key, Digest: digest})
+			if actual, err := view.CheckRow(row); actual != expected || err != nil || expected == 0 && len(row.Owners) != 1 {
+				t.Errorf("CheckRow = %d, %v and leaves the owners %v, expected %d and no erased owner in a kept row", actual, err, row.Owners, expected)
+			}
 		}
 	}
 }

@@ -8,23 +8,26 @@ import (
 	"github.com/torvik/tombline/internal/records/subject"
 )
 
-// ConvertToRelease sets l.ReleasesOwner. If the trace is shared only under l.SharedAccountKeys,
-// l gets an Owner that no row has, so that it states nothing but those keys.
+// unusedKeyID is that of no subject key, because none has a control character.
+var unusedKeyID = subject.ComputeKeyID("\x00variant")
+
+// ConvertToRelease sets l.ReleasesOwner. If its Owner is linked to the trace,
+// l gets one that no row has, so that it states nothing but its Protection.
 func (l *Link) ConvertToRelease() {
 	if !l.IsShared {
-		l.Owner = record.Owner{Key: subject.FirstVariantKey, Digest: record.SubjectDigest(l.Trace)}
+		l.Owner = record.Owner{Key: unusedKeyID, Digest: record.SubjectDigest(l.Trace)}
 	}
 	l.IsShared, l.ReleasesOwner = true, true
 }
 
-// findReleasedAccountKeys returns those that links, the tombstones of one trace, state before the erasure with sequence.
-func findReleasedAccountKeys(links []Link, sequence uint64) (keys link.AccountKeySet) {
+// findReleasedProtection returns the one that links, the tombstones of one trace, state before the erasure with sequence.
+func findReleasedProtection(links []Link, sequence uint64) (protection link.Protection) {
 	for index := range links {
 		if found := &links[index]; found.ReleasesOwner && found.Sequence < sequence {
-			keys |= found.SharedAccountKeys
+			protection |= found.Protection
 		}
 	}
-	return keys
+	return protection
 }
 
 // removeReleasedOwners returns owners, those of a record of the trace of links, without the

@@ -12,10 +12,11 @@ func (v *View) MayHaveRemoved(row *record.Row) (bool, error) {
 	asOwners := make([]Link, len(links))
 	for index, found := range links {
 		// A shared trace has no tombstone for some of its erased subjects.
+		// A round that preceded the veto of a mention has stored that as an owner.
 		if found.IsShared {
 			return true, nil
 		}
-		found.Sequence, found.SharedAccountKeys = found.Erasure, 0
+		found.Sequence, found.Protection = found.Erasure, 0
 		asOwners[index] = found
 	}
 	sequence, err := v.LimitToStoredRecords(0).checkLinks(new(*row), asOwners)

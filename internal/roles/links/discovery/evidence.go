@@ -100,10 +100,11 @@ func (e *evidence) appendLinks(dst []tombstone.Link, trace record.TraceDigest, u
 		}
 		rounds.extend(e.lateRounds)
 		rounds.extend(unknownRounds)
-		dst = append(dst, tombstone.Link{
-			Erasure: erased.erasure, Owner: erased.Owner, Trace: trace, FirstRound: rounds.first, LastRound: rounds.last,
-			IsShared: groups.IsShared(e.owners, erased.Key), SharedAccountKeys: groups.FindSharedAccountKeys(e.owners),
-		})
+		found := tombstone.Link{
+			Erasure: erased.erasure, Owner: erased.Owner, Trace: trace, FirstRound: rounds.first, LastRound: rounds.last, Protection: groups.FindProtection(e.owners, erased.Key),
+		}
+		found.SetVerdict(groups.DecideLink(e.owners, erased.Key))
+		dst = append(dst, found)
 	}
 	return dst
 }

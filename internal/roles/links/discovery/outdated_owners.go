@@ -8,7 +8,6 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/records/subject"
 )
 
 // While records from before a rule change are stored, neither link rows nor stored owners have every subject of a trace.
@@ -81,7 +80,7 @@ func (p *pass) addOutdatedOwners(ctx context.Context, traces []record.TraceDiges
 		if err := summary.addUnlinkedErasures(func() (int, error) { return history.UnlinkedErasureCount, nil }, nil); err != nil {
 			return err
 		}
-		ownersByTrace[trace] = slices.DeleteFunc(summary.owners, subject.IsVariantOwner)
+		ownersByTrace[trace] = summary.owners
 	}
 	return nil
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/records/subject"
 )
 
 // This file decides whether the values of a trace of the first release belong to one person.
@@ -34,15 +33,9 @@ func (c *digestCache) getDigestSet(erasure uint64) (map[record.SubjectDigest]boo
 	return c.setsByErasure[erasure], nil
 }
 
-// namesSeveralPeople reports whether e has several values of link.PersonKey that are
-// no variant of another one, and no erasure of e.erased has all of those.
+// namesSeveralPeople reports whether e has several values of link.PersonKey, and no erasure of e.erased has all of them.
 func (e *evidence) namesSeveralPeople(digests *digestCache) (bool, error) {
-	stems := e.listValues(link.PersonKey)
-	values := slices.DeleteFunc(slices.Clone(stems), func(value record.Owner) bool {
-		return slices.ContainsFunc(stems, func(stem record.Owner) bool {
-			return stem != value && slices.Contains(e.owners, subject.Variant{Value: value.Digest, Stem: stem.Digest}.ComputeOwner())
-		})
-	})
+	values := e.listValues(link.PersonKey)
 	if len(values) <= 1 {
 		return false, nil
 	}

@@ -19,7 +19,7 @@ import (
 func TestTraceOfTheFirstReleaseIsSharedOnlyWithASecondPerson(t *testing.T) {
 	for secondBody, expected := range map[string]bool{
 		"set user:48213001_profile": false, "GET /users/48213001-ada-lovelace/trips": false, "user_id=ada1815": false,
-		"set user:48213002_profile": true, "user_id=48213002": true, `user_id="48213001,48213002"`: true, "user:48213001_profile user:48213002_profile": true,
+		"set user:48213002_profile": true, "user_id=48213002": true, "user:48213001_profile user:48213002_profile": true,
 	} {
 		runWithCluster(t, func(t *testing.T, c *testCluster) {
 			rules := subject.DefaultRules().ApplyUpgrade(subject.Upgrade{Version: 1, MatcherVersion: subject.MatcherVersion, ErasedKeys: []string{"user.id"}})
@@ -36,10 +36,11 @@ func TestTraceOfTheFirstReleaseIsSharedOnlyWithASecondPerson(t *testing.T) {
 				require.NoError(t, err)
 				erasedDigests = append(erasedDigests, digest)
 			}
+			require.NoError(t, c.tombstones.Apply(tombstone.Delta{After: 1, Through: 2, Tombstones: []tombstone.Tombstone{{Sequence: 2, Digest: erasedDigests[0]}}}))
 			window := c.commitWindow([]record.Row{makeLinkRow(2, makeRider(2))})
 			window.Shards[layout.RowShard] = []layout.Shard{{Holders: []cluster.NodeID{2}}}
 			c.appendSegment(copyID{node: 2, shard: layout.ShardID{Window: window.ID, Kind: layout.RowShard}}, uint64(window.Through), rows)
-			marker := makeLinkRow(1, link.NewPendingMarker(link.PersonKey, 1))
+			marker := makeLinkRow(1, link.NewPendingMarker(link.PersonKey, 2))
 			marker.TraceID = view.Digester().DigestTrace(&traceID)
 			var links []tombstone.Link
 			require.NoError(t, c.finder.ResolveMarkers(t.Context(), MarkerRequest{

@@ -100,9 +100,9 @@ func (p *pass) mayLackLinkRows(pinned *layout.Layout) bool {
 		slices.ContainsFunc(p.Map.Partitions, func(placement cluster.Partition) bool { return len(placement.AcceptedDamage) > 0 })
 }
 
-// erasesRecords reports whether the trace of e is not shared under the key of an erased owner.
+// erasesRecords reports whether the trace of e is linked to an erased owner.
 func (e *evidence) erasesRecords(groups link.KeyGroups) bool {
-	return slices.ContainsFunc(e.erased, func(erased erasedOwner) bool { return !groups.IsShared(e.owners, erased.Key) })
+	return slices.ContainsFunc(e.erased, func(erased erasedOwner) bool { return groups.DecideLink(e.owners, erased.Key) == link.Linked })
 }
 
 // countDroppedValues makes the trace of summary shared if a pending marker stands for its ninth

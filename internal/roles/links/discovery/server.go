@@ -1,6 +1,7 @@
 package discovery
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -293,6 +294,12 @@ func (w *worker) addRecords(records []record.Row, rounds roundRange) error {
 	if err := w.view.Matcher().FillNamings(&record.Batch{Rows: records}, &namings, math.MaxInt); err != nil {
 		return err
 	}
+	var lookupError error
+	isErased := func(digest record.SubjectDigest) bool {
+		_, isFound, err := w.view.Lookup(digest)
+		lookupError = cmp.Or(lookupError, err)
+		return isFound
+	}
 	for index := range records {
 		w.row = row{trace: w.view.Digester().DigestTrace(&records[index].TraceID), rounds: rounds, owners: w.row.owners[:0]}
 		w.row.isUnlinked = records[index].Time < w.request.UnlinkedBefore
@@ -300,8 +307,10 @@ func (w *worker) addRecords(records []record.Row, rounds roundRange) error {
 			w.row.owners = append(w.row.owners, owner{Owner: namings[0].Owner})
 		}
 		if w.row.isUnlinked && len(w.row.owners) > 0 {
-			for _, variant := range w.view.Matcher().AddVariantOwners(nil, &records[index]) {
-				w.row.owners = append(w.row.owners, owner{Owner: variant})
+			// The affixed ID of an erased subject is no second person for evidence.namesSeveralPeople.
+			w.row.owners = w.row.owners[:0]
+			for _, named := range w.view.Matcher().AppendNamedSubjectsInTrace(nil, &records[index], isErased) {
+				w.row.owners = append(w.row.owners, owner{Owner: named})
 			}
 		}
 		// An owner outlives its link row, and can outlive its naming record.
@@ -315,7 +324,7 @@ func (w *worker) addRecords(records []record.Row, rounds roundRange) error {
 			w.frame = appendRow(w.frame, &w.row)
 		}
 	}
-	return w.flushIfDue()
+	return cmp.Or(lookupError, w.flushIfDue())
 }
 
 // addDerivedLinks sends the values that removed records have named. As in addRecords, they have no erasure.
