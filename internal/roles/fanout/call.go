@@ -173,7 +173,15 @@ func (r *Read[Value]) callSpill(ctx context.Context, partition Target) (result R
 		defer cancel()
 		call.stallTimer, call.stallTimeout = time.AfterFunc(SourceTimeout, cancel), SourceTimeout
 		defer call.stallTimer.Stop()
-		err = r.config.Router.CallLeader(ctx, partition.Partition, callNode)
+		startedAt := time.Now()
+		err = r.config.Router.CallLeader(ctx, partition.Partition, func(ctx context.Context, node cluster.NodeID) error {
+			// The frame with which a follower refuses restarts the timer too.
+			err := callNode(ctx, node)
+			if err != nil && time.Since(startedAt) >= SourceTimeout {
+				cancel()
+			}
+			return err
+		})
 	}
 	if err != nil {
 		return Result[Value]{}, fmt.Errorf("spill: %w", err)

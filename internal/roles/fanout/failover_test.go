@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -59,6 +60,19 @@ func TestSpillCompletesLaggingStorage(t *testing.T) {
 		c.storedThrough = 8
 		for _, c.spillStart = range []uint64{1, 3, 5, 8} {
 			c.requireCompleteRead(Policy{})
+		}
+	})
+}
+
+func TestSearchForALeaderEndsAlthoughFollowersRespond(t *testing.T) {
+	runCluster(t, 1, func(t *testing.T, c *modelCluster) {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*SourceTimeout)
+		defer cancel()
+		result, err := NewRead(c.coordinator, Policy{}, Pin{}, CallFunc(func(ctx context.Context, call *Call) (Report, error) {
+			return NewFailedReport(call.Targets, status.Errorf(status.NotLeader, "the log has no quorum")), call.HandleFrame(true, ctx.Err)
+		})).ReadAll(ctx, []Target{{}})
+		if err != nil || result.FindFailure() == nil {
+			t.Errorf("ReadAll() = %+v, %v, expected a failed partition before the context ends", result, err)
 		}
 	})
 }
