@@ -131,7 +131,7 @@ func (f *fixture) testLokiPipelines(t *testing.T) {
 	}
 
 	expected := categorizedLabels{
-		"stream": {"service_name": "checkout"}, "structuredMetadata": {"detected_level": "unknown"},
+		"stream": {"service_name": "checkout"}, "structuredMetadata": {"detected_level": "error"},
 		"parsed": {"level": "error", "code": "502", "took": "1.5s", "http_route": "/pay", "trace_id": linkedTraceID, "service_name_extracted": "inner"},
 	}
 	if labels := f.queryLines(t, " | json")[1]; !reflect.DeepEqual(labels, expected) {
@@ -155,6 +155,6 @@ func (f *fixture) testLokiPipelines(t *testing.T) {
 	instant := f.formatTime(pipelineStartSeconds + 10)
 	volume := "sum by (level, detected_level) (count_over_time(" + pipelineSelector + ` | logfmt | json | level=~"error|warn" | drop __error__[60s]))`
 	f.expectJSON(t, buildPath("/loki/api/v1/query", "query", volume, "time", instant), fmt.Sprintf(`[
-		{"metric": {"detected_level": "unknown", "level": "error"}, "value": [%[1]s, "2"]},
-		{"metric": {"detected_level": "unknown", "level": "warn"}, "value": [%[1]s, "1"]}]`, instant), "data", "result")
+		{"metric": {"detected_level": "error", "level": "error"}, "value": [%[1]s, "2"]},
+		{"metric": {"detected_level": "warn", "level": "warn"}, "value": [%[1]s, "1"]}]`, instant), "data", "result")
 }

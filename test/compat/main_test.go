@@ -61,6 +61,9 @@ func TestCompatibleAPIs(t *testing.T) {
 	t.Run("Errors", f.testErrors)
 	t.Run("Erasure", f.testErasure)
 	t.Run("LokiPipelines", f.testLokiPipelines)
+	t.Run("Parameters", f.testParameters)
+	t.Run("DetectedLevels", f.testDetectedLevels)
+	t.Run("FutureSpans", f.testFutureSpans)
 }
 
 func (f *fixture) send(t *testing.T, signal client.Signal, body []byte, err error) {
@@ -168,6 +171,11 @@ func (f *fixture) testErrors(t *testing.T) {
 	}{
 		{"/jaeger/api/traces/" + erasedRider, 400, "hexadecimal"},
 		{"/jaeger/api/operations?service=dispatch&spanKind=" + erasedRider, 400, "kind must be one of"},
+		{"/jaeger/api/traces?servcie=" + erasedRider, 400, "expected service"},
+		{"/jaeger/api/traces?min_duration=1s", 400, "expected minDuration"},
+		{"/prometheus/api/v1/labels?match=up", 400, "expected match[]"},
+		{buildLogQL(`{a="b"}`) + "&limt=1", 400, "expected limit"},
+		{buildLogQL(`{a="b"}`) + "&interval=1m", 400, "interval is not supported"},
 		{"/jaeger/api/traces/99", 404, "trace not found"},
 		{"/jaeger/api/v3/traces/99", 404, "httpCode"},
 		{buildPath("/jaeger/api/traces", "tags", `{"user.id": `+erasedRider), 400, "JSON object"},

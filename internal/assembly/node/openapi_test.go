@@ -156,6 +156,11 @@ func (c *apiChecker) checkRoutes() {
 		if !foreignPattern.MatchString(route.Pattern) {
 			actualScopes[route.Pattern] = string(cmp.Or(route.Scope, "none"))
 		}
+		for _, parameter := range cmp.Or(c.operations[route.Pattern], new(openapi3.Operation)).Parameters {
+			if parameter.Value.In == openapi3.ParameterInQuery && !slices.Contains(route.ParameterNames, parameter.Value.Name) {
+				c.t.Errorf("%s refuses the documented parameter %s", route.Pattern, parameter.Value.Name)
+			}
+		}
 	}
 	for pattern, operation := range c.operations {
 		documentedScopes[pattern] = operation.Extensions["x-scope"]

@@ -30,6 +30,8 @@ func newTestMux(config Config) *Mux {
 	mux.Handle("GET /public", ScopeNone, writeCaller)
 	mux.Handle("GET /records", ScopeQuery, writeCaller)
 	mux.Handle("POST /records", ScopeErase, writeCaller)
+	mux.Handle("GET /api/v1/items", ScopeQuery, writeCaller, "state")
+	mux.Handle("POST /api/v1/items", ScopeErase, writeCaller)
 	mux.Handle("GET /failure", ScopeNone, func(http.ResponseWriter, *http.Request) error {
 		return &status.Error{Code: status.NotLeader, Message: "m", Leader: 3, LeaderAddress: "n3:4319"}
 	})
@@ -61,6 +63,15 @@ func TestMuxAnswers(t *testing.T) {
 		{"retry delay", secured, "GET http://example/failure", nil, 503, "Retry-After: 1"},
 		{"internal code", secured, "GET http://example/failure", nil, 503, `{"error":{"code":"unavailable","message":"m"}}`},
 		{"dev", dev, "POST http://127.0.0.1:4318/records", nil, 200, `"dev"`},
+		{"known parameter", dev, "GET http://localhost/api/v1/items?state=a", nil, 200, `"dev"`},
+		{"unknown parameter", dev, "GET http://localhost/api/v1/items?stat=a", nil, 400, "expected one of state"},
+		{"repeated parameter", dev, "GET http://localhost/api/v1/items?state=a&state=b", nil, 400, "occurs 2 times"},
+		{"malformed parameter", dev, "GET http://localhost/api/v1/items?state=a;b", nil, 400, "not URL-encoded"},
+		{"parameter instead of a field", dev, "POST http://localhost/api/v1/items?dry_run=true", nil, 400, "takes no query parameters"},
+		{"parameter of a probe", dev, "GET http://localhost/public?probe=1", map[string]string{"X-Scope-OrgID": "maps"}, 200, ""},
+		{"other tenant", dev, "GET http://localhost/records", map[string]string{"X-Scope-OrgID": "maps"}, 400, "does not separate tenants"},
+		{"default tenant", dev, "GET http://localhost/records", map[string]string{"X-Scope-OrgID": "fake"}, 200, `"dev"`},
+		{"own tenant", Config{Dev: true, TenantID: "maps"}, "GET http://localhost/records", map[string]string{"X-Scope-OrgID": "maps"}, 200, `"dev"`},
 		{"dev on IPv6", dev, "POST http://[::1]:4318/records", nil, 200, `"dev"`},
 		{"dev with foreign host", dev, "GET http://localhost.example/public", nil, 403, "Host header"},
 		{"dev from console", dev, "POST http://localhost:1/records", map[string]string{"Origin": "http://localhost:1"}, 200, `"dev"`},

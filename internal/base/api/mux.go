@@ -53,6 +53,8 @@ type Config struct {
 	RecordRefusal func(Scope, error)
 	// CheckIngest, unless it is nil, can refuse an authorized request for ScopeIngest, also with Dev.
 	CheckIngest func() error
+	// TenantID, unless it is empty, is a further value that X-Scope-OrgID may have.
+	TenantID string
 	// Dev serves without tokens, but refuses cross-site browser requests and any
 	// Host header that names neither localhost nor a loopback address.
 	Dev bool
@@ -70,6 +72,8 @@ type ErrorWriter = func(http.ResponseWriter, *http.Request, error)
 type Route struct {
 	Pattern string
 	Scope   Scope
+	// ParameterNames lists the query parameters of a route of the native API.
+	ParameterNames []string
 }
 
 // Mux routes and authorizes requests. Register every route before serving.
@@ -87,19 +91,35 @@ func NewMux(config Config) *Mux {
 }
 
 // Handle registers handler for a net/http pattern other than "/". Errors are
-// rendered by WriteError.
-func (m *Mux) Handle(pattern string, scope Scope, handler Handler) {
-	m.HandleWithErrorWriter(pattern, scope, WriteError, handler)
+// rendered by WriteError. A route under /api/ refuses every query parameter that is not in parameterNames.
+func (m *Mux) Handle(pattern string, scope Scope, handler Handler, parameterNames ...string) {
+	isNative := strings.Contains(pattern, " /api/")
+	m.addRoute(Route{pattern, scope, parameterNames}, WriteError, func(w http.ResponseWriter, r *http.Request) error {
+		if isNative {
+			if err := checkParameters(r.URL.RawQuery, parameterNames); err != nil {
+				return err
+			}
+		}
+		return handler(w, r)
+	})
 }
 
-// HandleWithErrorWriter is Handle for an API with its own error format.
+// HandleWithErrorWriter is Handle for an API with its own error format and parameters.
 func (m *Mux) HandleWithErrorWriter(pattern string, scope Scope, writeError ErrorWriter, handler Handler) {
-	m.routes = append(m.routes, Route{Pattern: pattern, Scope: scope})
-	m.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+	m.addRoute(Route{Pattern: pattern, Scope: scope}, writeError, handler)
+}
+
+func (m *Mux) addRoute(route Route, writeError ErrorWriter, handler Handler) {
+	m.routes = append(m.routes, route)
+	scope := route.Scope
+	m.mux.HandleFunc(route.Pattern, func(w http.ResponseWriter, r *http.Request) {
 		if scope != ScopeIngest { // Senders are not browsers, and pay for each header byte.
 			setSecurityHeaders(w.Header())
 		}
 		caller, err := m.authorizeRequest(r, scope)
+		if err == nil && scope != ScopeNone {
+			err = m.CheckTenant(r.Header)
+		}
 		if err != nil {
 			writeError(w, r, err)
 			return

@@ -6,7 +6,9 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/status"
@@ -14,6 +16,26 @@ import (
 
 // DefaultLimit is the page size of a request that has no limit.
 const DefaultLimit = 100
+
+// checkParameters refuses a rawQuery of which a handler that reads knownNames would ignore a part.
+// An unknown name can be a misplaced subject value, so the error does not repeat it.
+func checkParameters(rawQuery string, knownNames []string) error {
+	parameters, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return status.Errorf(status.InvalidArgument, `the query parameters are not URL-encoded: write ";" as %%3B and "%%" as %%25`)
+	}
+	for name, values := range parameters {
+		switch {
+		case len(knownNames) == 0:
+			return status.Errorf(status.InvalidArgument, "this endpoint takes no query parameters")
+		case !slices.Contains(knownNames, name):
+			return status.Errorf(status.InvalidArgument, "a query parameter is unknown, expected one of %s", strings.Join(knownNames, ", "))
+		case len(values) > 1:
+			return status.Errorf(status.InvalidArgument, "the query parameter %s occurs %d times, expected once", name, len(values))
+		}
+	}
+	return nil
+}
 
 // ParseLimit returns the parameter limit, from 1 to maxLimit, or DefaultLimit if it is absent.
 func ParseLimit(parameters url.Values, maxLimit int) (int, error) {

@@ -60,6 +60,9 @@ func parseFilter(text string) (client.Filter, bool) {
 	return client.Filter{}, false
 }
 
+// A period that has only a start ends clockSkewTolerance after now, so that the records of a wrong clock do not fill its first page.
+const clockSkewTolerance = time.Minute
+
 // selectionOptions holds the flags that select records.
 type selectionOptions struct{ signal, since, until string }
 
@@ -70,7 +73,7 @@ func addSelectionFlags(command *cobra.Command) *selectionOptions {
 	flags := command.Flags()
 	flags.StringVarP(&options.signal, "signal", "s", "traces", "traces, logs or metrics")
 	flags.StringVar(&options.since, "since", "", "earliest event time: an age such as 15m or 7d, a UTC date and time, or RFC 3339 (default unbounded)")
-	flags.StringVar(&options.until, "until", "", "end of the event times, exclusive, in the forms of --since (default unbounded)")
+	flags.StringVar(&options.until, "until", "", "end of the event times, exclusive, in the forms of --since (default: a minute from now with --since, else unbounded)")
 	completeFlag(command, "signal", signalNames...)
 	command.ValidArgsFunction = cobra.NoFileCompletions
 	return options
@@ -85,6 +88,9 @@ func (o *selectionOptions) parse(arguments []string) (selection client.Selection
 	}
 	if selection.End, err = parseTime(o.until, now); err != nil {
 		return selection, err
+	}
+	if !selection.Start.IsZero() && selection.End.IsZero() && !selection.Start.After(now) {
+		selection.End = now.Add(clockSkewTolerance).Truncate(time.Second)
 	}
 	for index, argument := range arguments {
 		for _, signal := range signalNames {

@@ -32,7 +32,7 @@ type handlers struct {
 func Register(mux *api.Mux, controlClient *control.Client, t *transport.Transport, authorizer *token.Authorizer) {
 	h := &handlers{control: controlClient, transport: t}
 	mux.Handle("GET /api/v1/ledger", api.ScopeAdmin, h.serveDescription)
-	mux.Handle("GET /api/v1/ledger/backup", api.ScopeAdmin, h.serveBackup)
+	mux.Handle("GET /api/v1/ledger/backup", api.ScopeAdmin, h.serveBackup, "id", "ledger_id", "sequence", "head_digest")
 	mux.Handle("POST /api/v1/ledger/backup/confirm", api.ScopeAdmin, h.serveConfirmation)
 	mux.Handle("POST /api/v1/ledger/fresh-start", api.ScopeAdmin, authorizer.ServeFreshStart)
 }

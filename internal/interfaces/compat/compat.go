@@ -37,6 +37,8 @@ type Backend struct {
 	Now     func() time.Time
 	// ReadsOnlyMetrics lets requests ignore read barriers.
 	ReadsOnlyMetrics bool
+	// ParameterNames lists the parameters of the API. A request with a misspelling of one is refused.
+	ParameterNames []string
 }
 
 // Request is one request whose response is registered with the reader consumer.
@@ -79,6 +81,9 @@ func (b Backend) Handle(mux *api.Mux, pattern string, formatError func(*status.E
 	}
 	mux.HandleWithErrorWriter(pattern, api.ScopeQuery, writeError, func(w http.ResponseWriter, r *http.Request) error {
 		if err := api.ParseForm(w, r, maxFormBytes); err != nil {
+			return err
+		}
+		if err := checkSpelling(r.Form, b.ParameterNames); err != nil {
 			return err
 		}
 		if b.ReadsOnlyMetrics {

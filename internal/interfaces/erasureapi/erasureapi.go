@@ -31,6 +31,9 @@ const (
 	replayedHeader       = "Idempotent-Replayed"
 )
 
+// filterParameters are the query parameters that parseFilter reads.
+var filterParameters = []string{"state", "reference", "search", "start", "end", "cursor", "limit"}
+
 type handlers struct {
 	mux        *api.Mux
 	ledger     *erasure.Client
@@ -42,8 +45,8 @@ func Register(mux *api.Mux, ledger *erasure.Client, listServices erasure.Service
 	h := &handlers{mux: mux, ledger: ledger, batchSlots: platform.NewSemaphore(maxConcurrentBatchCount)}
 	mux.Handle("POST /api/v1/erasures", api.ScopeErase, h.fileErasure)
 	mux.Handle("POST /api/v1/erasures/batch", api.ScopeErase, h.fileBatch)
-	mux.Handle("GET /api/v1/erasures", api.ScopeErase, serveByFilter(ledger.ListErasures))
-	mux.Handle("GET /api/v1/erasures/summary", api.ScopeErase, serveByFilter(ledger.SummarizeErasures))
+	mux.Handle("GET /api/v1/erasures", api.ScopeErase, serveByFilter(ledger.ListErasures), filterParameters...)
+	mux.Handle("GET /api/v1/erasures/summary", api.ScopeErase, serveByFilter(ledger.SummarizeErasures), filterParameters...)
 	mux.Handle("POST /api/v1/erasures/lookup", api.ScopeErase, h.lookUpSubjects)
 	mux.Handle("GET /api/v1/erasures/{id}", api.ScopeErase, serveByID(ledger.GetErasure))
 	mux.Handle("GET /api/v1/erasures/{id}/receipt", api.ScopeErase, serveByID(ledger.GetReceipt))
@@ -53,7 +56,7 @@ func Register(mux *api.Mux, ledger *erasure.Client, listServices erasure.Service
 	})
 	mux.Handle("GET /api/v1/erasures/{id}/drops", api.ScopeErase, serveDrops)
 	mux.Handle("GET /api/v1/erasures/drops", api.ScopeErase, serveDrops)
-	mux.Handle("GET /api/v1/receipts", api.ScopeErase, h.streamReceipts)
+	mux.Handle("GET /api/v1/receipts", api.ScopeErase, h.streamReceipts, append([]string{"end_marker"}, filterParameters...)...)
 	mux.Handle("GET /api/v1/receipt-key", api.ScopeNone, func(w http.ResponseWriter, _ *http.Request) error {
 		return api.WriteJSON(w, http.StatusOK, ledger.Receipts.GetReceiptKey())
 	})

@@ -35,7 +35,7 @@ type handlers struct {
 func Register(mux *api.Mux, exports *export.Client, readers *reader.Registry, auditLog *audit.Client) {
 	h := &handlers{exports: exports, readers: readers, audit: auditLog}
 	mux.Handle("POST /api/v1/exports", api.ScopeExport, h.handleCreate)
-	mux.Handle("GET /api/v1/exports", api.ScopeExport, h.handleList)
+	mux.Handle("GET /api/v1/exports", api.ScopeExport, h.handleList, "cursor", "limit")
 	mux.Handle("GET /api/v1/exports/{id}", api.ScopeExport, h.handleGet)
 	mux.Handle("DELETE /api/v1/exports/{id}", api.ScopeExport, h.handleDelete)
 	mux.Handle("GET /api/v1/exports/{id}/parts/{part}", api.ScopeExport, h.handleDownload)

@@ -22,6 +22,9 @@ type object = map[string]any
 
 // Register adds the routes to mux.
 func Register(mux *api.Mux, backend compat.Backend) {
+	backend.ParameterNames = []string{
+		"service", "operation", "tags", "tag", "start", "end", "minDuration", "maxDuration", "limit", "traceID", "spanKind", "span_kind", "endTs", "lookback",
+	}
 	handleClassic := func(path string, handler compat.Handler) {
 		backend.Handle(mux, "GET /jaeger/api"+path, formatClassicError, func(ctx context.Context, r *compat.Request) (any, error) {
 			data, err := handler(ctx, r)

@@ -17,6 +17,8 @@ import (
 
 const (
 	defaultTraceCount = 100
+	// A search without an end time ends clockSkewTolerance after now, so that the spans of a wrong clock do not fill its result.
+	clockSkewTolerance = time.Minute
 	// maxSearchedSpanCount bounds the matching spans that a search reads to find its traces.
 	maxSearchedSpanCount = 100_000
 )
@@ -98,7 +100,7 @@ func searchTraces(ctx context.Context, r *compat.Request, names searchParameters
 
 func parseSearch(r *compat.Request, names searchParameters) (query.Query, error) {
 	start, startErr := r.GetTime(names.start, time.Microsecond, 0)
-	end, endErr := r.GetTime(names.end, time.Microsecond, compat.MaxTime)
+	end, endErr := r.GetTime(names.end, time.Microsecond, max(r.Now.Add(clockSkewTolerance).UnixNano(), start))
 	minDuration, minErr := r.GetDuration(names.minDuration, 0)
 	maxDuration, maxErr := r.GetDuration(names.maxDuration, 0)
 	tags, tagsErr := parseTags(r, names.tags)

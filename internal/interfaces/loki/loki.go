@@ -48,6 +48,7 @@ func addSeries(s *api.JSONStream, labels labelSet, name string, points any) {
 
 // Register adds the routes to mux.
 func Register(mux *api.Mux, backend compat.Backend) {
+	backend.ParameterNames = []string{"query", "time", "start", "end", "since", "step", "interval", "limit", "direction", "match", "match[]"}
 	for path, handler := range map[string]compat.Handler{
 		"query": handleInstantQuery, "query_range": handleRangeQuery,
 		"labels": handleLabelNames, "label": handleLabelNames, "label/{name}/values": handleLabelValues, "series": handleSeries,
@@ -119,6 +120,9 @@ func searchLogs(ctx context.Context, r *compat.Request, selection query.Query, s
 	limit, err := r.GetCount("limit", defaultLimit, query.MaxLimit)
 	if err != nil {
 		return nil, err
+	}
+	if interval, err := r.GetDuration("interval", 0); err != nil || interval > 0 {
+		return nil, status.Errorf(status.InvalidArgument, "the parameter interval is not supported")
 	}
 	direction := strings.ToLower(cmp.Or(r.Form.Get("direction"), "backward"))
 	if direction != "backward" && direction != "forward" {

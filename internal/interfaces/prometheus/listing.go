@@ -22,6 +22,8 @@ import (
 // maxSelectorCount bounds the parameters match[] of one request.
 const maxSelectorCount = 16
 
+const truncationWarning = "results truncated due to limit"
+
 func parseListingRange(ctx context.Context, r *compat.Request) (query.Query, error) {
 	start, startErr := r.GetTime("start", time.Second, 0)
 	end, endErr := r.GetTime("end", time.Second, compat.MaxTime)
@@ -147,7 +149,7 @@ func serveListing[Item any](r *compat.Request, items []Item, err error) (any, er
 	limit, limitErr := r.GetCount("limit", len(items), math.MaxInt32)
 	var warnings []string
 	if limit < len(items) {
-		warnings = []string{"results truncated due to limit"}
+		warnings = []string{truncationWarning}
 	}
 	return compat.NewAnnotatedSuccess(items[:min(limit, len(items))], warnings, nil), cmp.Or(err, limitErr)
 }
@@ -184,8 +186,10 @@ func (h *handlers) handleSeries(ctx context.Context, r *compat.Request) (any, er
 }
 
 func handleMetadata(ctx context.Context, r *compat.Request) (any, error) {
+	limit, limitErr := r.GetCount("limit", math.MaxInt32, math.MaxInt32)
+	limitPerMetric, limitPerMetricErr := r.GetCount("limit_per_metric", math.MaxInt32, math.MaxInt32)
 	selection, err := parseListingRange(ctx, r)
-	if err != nil {
+	if err := cmp.Or(limitErr, limitPerMetricErr, err); err != nil {
 		return nil, err
 	}
 	name, metadataByName, loaded := r.Form.Get("metric"), map[string][]metadata{}, new(budget)
@@ -198,5 +202,12 @@ func handleMetadata(ctx context.Context, r *compat.Request) (any, error) {
 		metadataByName[metric.name] = append(metadataByName[metric.name], metric.metadata)
 		return loaded.charge(seriesOverheadBytes + len(metric.name) + len(metric.Help) + len(metric.Unit))
 	})
+	for index, name := range slices.Sorted(maps.Keys(metadataByName)) {
+		if entries := metadataByName[name]; index < limit {
+			metadataByName[name] = entries[:min(limitPerMetric, len(entries))]
+		} else {
+			delete(metadataByName, name)
+		}
+	}
 	return compat.NewSuccess(metadataByName), err
 }

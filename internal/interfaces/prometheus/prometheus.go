@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"net/http"
 	"strings"
 	"time"
@@ -46,6 +47,7 @@ type handlers struct {
 
 // Register adds the routes to mux.
 func Register(mux *api.Mux, backend compat.Backend) {
+	backend.ParameterNames = []string{"query", "time", "start", "end", "step", "timeout", "limit", "lookback_delta", "match[]", "metric", "limit_per_metric"}
 	backend.ReadsOnlyMetrics = true
 	h := &handlers{parser: parser.NewParser(parser.Options{}), inFlight: platform.NewSemaphore(maxInFlightCount)}
 	h.engine = promql.NewEngine(promql.EngineOpts{
@@ -117,13 +119,30 @@ func convertParseError(err error) error {
 	return status.Errorf(status.InvalidArgument, "invalid PromQL: %s", redactMessage(err.Error()))
 }
 
+func parseQueryOptions(r *compat.Request) (promql.QueryOpts, error) {
+	lookbackDelta, err := r.GetDuration("lookback_delta", 0)
+	return promql.NewPrometheusQueryOpts(false, lookbackDelta, nil), err
+}
+
+// truncateSeries returns at most limit series of value, and whether it has more.
+func truncateSeries(value parser.Value, limit int) (parser.Value, bool) {
+	switch series := value.(type) {
+	case promql.Vector:
+		return series[:min(limit, len(series))], len(series) > limit
+	case promql.Matrix:
+		return series[:min(limit, len(series))], len(series) > limit
+	}
+	return value, false
+}
+
 func (h *handlers) handleInstantQuery(ctx context.Context, r *compat.Request) (any, error) {
-	instant, err := r.GetTime("time", time.Second, r.Now.UnixNano())
-	if err != nil {
+	instant, timeErr := r.GetTime("time", time.Second, r.Now.UnixNano())
+	options, optionsErr := parseQueryOptions(r)
+	if err := cmp.Or(timeErr, optionsErr); err != nil {
 		return nil, err
 	}
 	return h.evaluate(ctx, r, func(source *queryable, text string) (promql.Query, error) {
-		return h.engine.NewInstantQuery(ctx, source, nil, text, time.Unix(0, instant))
+		return h.engine.NewInstantQuery(ctx, source, options, text, time.Unix(0, instant))
 	})
 }
 
@@ -134,11 +153,12 @@ func (h *handlers) handleRangeQuery(ctx context.Context, r *compat.Request) (any
 	start, startErr := r.GetTime("start", time.Second, 0)
 	end, endErr := r.GetTime("end", time.Second, 0)
 	step, stepErr := r.GetDuration("step", 0)
-	if err := cmp.Or(startErr, endErr, stepErr, compat.CheckSteps(start, end, step)); err != nil {
+	options, optionsErr := parseQueryOptions(r)
+	if err := cmp.Or(startErr, endErr, stepErr, optionsErr, compat.CheckSteps(start, end, step)); err != nil {
 		return nil, err
 	}
 	return h.evaluate(ctx, r, func(source *queryable, text string) (promql.Query, error) {
-		return h.engine.NewRangeQuery(ctx, source, nil, text, time.Unix(0, start), time.Unix(0, end), step)
+		return h.engine.NewRangeQuery(ctx, source, options, text, time.Unix(0, start), time.Unix(0, end), step)
 	})
 }
 
@@ -171,6 +191,10 @@ func (h *handlers) executeRewritten(ctx context.Context, source *queryable, text
 }
 
 func executeQuery(ctx context.Context, source *queryable, text string, newQuery queryConstructor) (any, error) {
+	limit, err := source.request.GetCount("limit", math.MaxInt32, math.MaxInt32)
+	if err != nil {
+		return nil, err
+	}
 	prepared, err := newQuery(source, text)
 	if err != nil {
 		return nil, convertParseError(err)
@@ -192,10 +216,14 @@ func executeQuery(ctx context.Context, source *queryable, text string, newQuery 
 	} else if result.Err != nil {
 		return nil, status.Errorf(status.LimitExceeded, "%s", redactMessage(result.Err.Error()))
 	}
-	encode, err := newResultEncoder(result.Value, source.request.Memory.Charge)
+	value, isTruncated := truncateSeries(result.Value, limit)
+	encode, err := newResultEncoder(value, source.request.Memory.Charge)
 	if err != nil {
 		return nil, err
 	}
 	warnings, infos := result.Warnings.AsStrings("", maxAnnotationCount, maxAnnotationCount)
+	if isTruncated {
+		warnings = append(warnings, truncationWarning)
+	}
 	return compat.NewAnnotatedSuccess(encode, warnings, infos), nil
 }

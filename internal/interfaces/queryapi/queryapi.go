@@ -34,7 +34,7 @@ func Register(mux *api.Mux, engine *query.Engine, readers *reader.Registry) {
 	mux.Handle("POST /api/v1/query", api.ScopeQuery, h.handleQuery)
 	mux.Handle("POST /api/v1/count", api.ScopeQuery, h.handleCount)
 	mux.Handle("POST /api/v1/keys", api.ScopeQuery, h.handleKeys)
-	mux.Handle("GET /api/v1/traces/{trace_id}", api.ScopeQuery, h.handleTrace)
+	mux.Handle("GET /api/v1/traces/{trace_id}", api.ScopeQuery, h.handleTrace, "allow_partial")
 }
 
 // ConvertSelection converts a selection that api.DecodeJSON has decoded.

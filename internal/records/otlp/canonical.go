@@ -169,7 +169,7 @@ func scanOccurrences(found *occurrences, message *wire.Message, data []byte, omi
 			}
 			continue
 		}
-		if tag != descriptor.Tag && tag.Type() != descriptor.Kind.Type() {
+		if !descriptor.AcceptsTag(tag) {
 			return status.Errorf(status.InvalidArgument, "invalid OTLP protobuf: field %s has wire type %d, expected %d",
 				descriptor.Name, tag.Type(), descriptor.Tag.Type())
 		}
@@ -241,6 +241,9 @@ func appendCanonicalField(dst []byte, descriptor *wire.Descriptor, scalar uint64
 	case descriptor.Tag.Type() != wire.Bytes:
 		return wire.AppendScalar(dst, descriptor.Number, descriptor.Tag.Type(), scalar), nil
 	case !hasValidLength(descriptor.Kind, len(payload)):
+		if descriptor.IsOptionalID {
+			return dst, nil
+		}
 		return dst, errMalformedID
 	case descriptor.Message == nil, depth == 0 && isCanonical(descriptor.Message, payload, depth):
 		// Checking at every depth would take time proportional to size times depth.

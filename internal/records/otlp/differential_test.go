@@ -66,7 +66,7 @@ func checkAgainstPdata(t *testing.T, signal record.Signal, body []byte) []byte {
 	if err != nil || len(actual) != len(batch.Rows) {
 		t.Fatalf("pdata decodes %d rows as %d records with error %v", len(batch.Rows), len(actual), err)
 	}
-	if pdataErr == nil && isComparable(getRequestDescriptor(signal), body) {
+	if pdataErr == nil && isComparable(getRequestDescriptor(signal), body) && !strings.Contains(result.RejectedCause, otherSignalCause) {
 		checkRecords(t, actual, nil, expected)
 	}
 	if rows, _ := parseRows(t, signal, encoded); !bytes.Equal(otlp.AppendRequest(nil, signal, rows), encoded) {

@@ -50,6 +50,7 @@ func describeDefect(message *wire.Message, value uint64) rejection {
 var (
 	errMalformedID       = rejection("a trace ID is not 16 bytes or a span ID is not 8 bytes (32 and 16 hex digits in JSON)")
 	errUnknownField      = rejection("records are in an unknown field: they belong to another signal or another version of OTLP")
+	errOtherSignal       = rejection("it is a record of another signal: send traces, logs and metrics each to their own endpoint")
 	errWrongEnvelopeType = rejection("a JSON value that should be a record or hold records has the wrong type")
 	errOverriddenType    = rejection("a metric has more than one type, of which only the last is kept")
 	errTooDeep           = rejection(fmt.Sprintf("a value is nested in more than %d arrays and maps", MaxNestingDepth))

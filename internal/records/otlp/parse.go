@@ -59,6 +59,8 @@ type parser struct {
 		cause rejection
 	}
 	inheritedBytes, metricScopeBytes int
+	// isStored is set by ParseStored.
+	isStored bool
 }
 
 // Parse replaces dst.Rows with the records of body, a protobuf
@@ -66,11 +68,22 @@ type parser struct {
 // not allocate once dst has grown. An error has the code
 // status.InvalidArgument or status.TooLarge, and leaves dst empty.
 func Parse(dst *record.Batch, signal record.Signal, body []byte) (ParseResult, error) {
+	return parseBody(dst, signal, body, false)
+}
+
+// ParseStored is Parse for a body whose records were accepted, possibly by an earlier release.
+// It keeps a record that has the form of another signal, so that the row indexes stay the same.
+func ParseStored(dst *record.Batch, signal record.Signal, body []byte) error {
+	_, err := parseBody(dst, signal, body, true)
+	return err
+}
+
+func parseBody(dst *record.Batch, signal record.Signal, body []byte, isStored bool) (ParseResult, error) {
 	dst.Reset()
 	if !slices.Contains(record.Signals[:], signal) {
 		return ParseResult{}, status.Errorf(status.InvalidArgument, "unknown signal %d", signal)
 	}
-	p := parser{rows: dst.Rows, buffer: slices.Grow(dst.Buffer, len(body))}
+	p := parser{rows: dst.Rows, buffer: slices.Grow(dst.Buffer, len(body)), isStored: isStored}
 	p.inherited.signal, p.result.IsLossless = signal, true
 	err := p.parseRequest(body)
 	dst.Rows, dst.Buffer = p.rows, p.buffer
@@ -283,17 +296,24 @@ func (p *parser) parseRecord(layout *layout, data []byte) error {
 		extended, err := appendCanonical(p.buffer, layout.message, data, 0, 0)
 		if cause, ok := errors.AsType[rejection](err); ok {
 			p.rows = p.rows[:len(p.rows)-1]
-			p.discardAppended(extended)
+			if p.discardAppended(extended); isOtherSignal(p.inherited.signal, data) {
+				cause = errOtherSignal
+			}
 			return p.rejectRecord(cause)
 		} else if err != nil {
 			return err
 		}
-		data, p.buffer = extended[len(p.buffer):], extended
-		if !p.splitRecord(row, layout, data) {
+		canonical := extended[len(p.buffer):]
+		if p.buffer = extended; !p.splitRecord(row, layout, canonical) {
 			return errMalformedField
 		}
 	}
-	if row.Time == 0 && row.SpanID == [8]byte{} {
+	switch {
+	case row.Time != 0:
+	case !p.isStored && isOtherSignal(p.inherited.signal, data):
+		p.rows = p.rows[:len(p.rows)-1]
+		return p.rejectRecord(errOtherSignal)
+	case row.SpanID == [8]byte{}:
 		p.result.HasAnonymousRecord = true
 	}
 	return nil

@@ -87,6 +87,35 @@ func TestDefectRejectsOnlyItsRecord(t *testing.T) {
 	}
 }
 
+func TestInvalidOptionalIDIsAbsent(t *testing.T) {
+	const validTraceID, validSpanID = "0123456789abcdef", "01234567"
+	encodeLog := func(traceID, spanID string) []byte {
+		return encodeRequest(nil, nil, slices.Concat(encodeFixed(1, 5), encodeString(9, traceID), encodeString(10, spanID)))
+	}
+	encodeExemplar := func(fields ...[]byte) []byte {
+		return encodeRequest(nil, nil, encodeMessage(5, encodeMessage(1, encodeMessage(5, append(fields, encodeFixed(2, 5))...))))
+	}
+	convertedLog, err := otlp.ConvertJSON(record.Logs, []byte(`{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"timeUnixNano": 5, "traceId": "none", "spanId": "0"}]}]}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, test := range map[string]struct {
+		signal         record.Signal
+		body, expected []byte
+	}{
+		"short trace ID": {record.Logs, encodeLog("48213007", validSpanID), encodeLog("", validSpanID)},
+		"long span ID":   {record.Logs, encodeLog(validTraceID, validTraceID), encodeLog(validTraceID, "")},
+		"JSON":           {record.Logs, convertedLog, encodeLog("", "")},
+		"exemplar":       {record.Metrics, encodeExemplar(encodeString(4, "x"), encodeString(5, "x")), encodeExemplar()},
+	} {
+		actual, result := parseRows(t, test.signal, test.body)
+		expected, _ := parseRows(t, test.signal, test.expected)
+		if len(actual) != 1 || result.IsLossless || result.RejectedCount > 0 || !bytes.Equal(record.AppendBatch(nil, actual), record.AppendBatch(nil, expected)) {
+			t.Errorf("%s: rows %+v with %+v, expected %+v", name, actual, result, expected)
+		}
+	}
+}
+
 func TestDefectiveHeaderRejectsOnlyItsRecords(t *testing.T) {
 	tooDeep := encodeNestedArrays(otlp.MaxNestingDepth + 1)
 	metric := slices.Concat(encodeString(1, "kept"), encodeMessage(5, encodeMessage(1), encodeMessage(1)))

@@ -76,7 +76,12 @@ type Descriptor struct {
 	// Conflicts is a bit set that two fields of a canonical message never have
 	// in common. It is 0 for a Repeated field.
 	Conflicts uint32
+	// IsOptionalID is set for an ID that counts as absent if its length is invalid.
+	IsOptionalID bool
 }
+
+// AcceptsTag reports whether tag, which has the number of d, has a wire type that d can have.
+func (d *Descriptor) AcceptsTag(tag Tag) bool { return tag == d.Tag || tag.Type() == d.Kind.Type() }
 
 // Message describes one message type. It is immutable.
 type Message struct {
@@ -120,6 +125,10 @@ func newMessage(fields ...Descriptor) *Message { return new(Message).define(fiel
 
 func newScalar(number int, name string, kind Kind, label Label) Descriptor {
 	return Descriptor{Number: number, Name: name, Kind: kind, Label: label}
+}
+
+func newOptionalID(number int, name string, kind Kind) Descriptor {
+	return Descriptor{Number: number, Name: name, Kind: kind, IsOptionalID: true}
 }
 
 func newChild(number int, name string, message *Message, label Label) Descriptor {
@@ -208,8 +217,8 @@ var (
 		newChild(6, "attributes", KeyValue, Repeated),
 		newScalar(7, "dropped_attributes_count", KindUint32, Singular),
 		newScalar(8, "flags", KindFixed32, Singular),
-		newScalar(9, "trace_id", KindTraceID, Singular),
-		newScalar(10, "span_id", KindSpanID, Singular),
+		newOptionalID(9, "trace_id", KindTraceID),
+		newOptionalID(10, "span_id", KindSpanID),
 		newScalar(12, "event_name", KindString, Singular))
 )
 
@@ -220,8 +229,8 @@ var (
 		newScalar(2, "time_unix_nano", KindTime, Singular),
 		newScalar(3, "as_double", KindDouble, Oneof),
 		newScalar(6, "as_int", KindSfixed64, Oneof),
-		newScalar(4, "span_id", KindSpanID, Singular),
-		newScalar(5, "trace_id", KindTraceID, Singular))
+		newOptionalID(4, "span_id", KindSpanID),
+		newOptionalID(5, "trace_id", KindTraceID))
 	numberPoint = newPoint(7,
 		newScalar(4, "as_double", KindDouble, Oneof),
 		newScalar(6, "as_int", KindSfixed64, Oneof),

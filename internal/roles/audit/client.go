@@ -38,7 +38,9 @@ func (c *Client) Record(ctx context.Context, event Event) error {
 }
 
 // Register adds GET /api/v1/audit to mux.
-func (c *Client) Register(mux *api.Mux) { mux.Handle("GET /api/v1/audit", api.ScopeAdmin, c.serveList) }
+func (c *Client) Register(mux *api.Mux) {
+	mux.Handle("GET /api/v1/audit", api.ScopeAdmin, c.serveList, "action", "target", "cursor", "limit")
+}
 
 func (c *Client) serveList(w http.ResponseWriter, r *http.Request) (err error) {
 	query := r.URL.Query()

@@ -129,7 +129,7 @@ func auditJSONLines(data []byte, visit func(*record.Row)) (lineErr error) {
 		for _, signal := range record.Signals {
 			body, err := otlp.ConvertJSON(signal, line)
 			if err == nil {
-				_, err = otlp.Parse(&batch, signal, body)
+				err = otlp.ParseStored(&batch, signal, body)
 			}
 			if err == nil {
 				isDecoded = true

@@ -100,7 +100,7 @@ func decodePayload(batch *record.Batch, payload []byte) error {
 	input := payload[gzipPayloadHeaderBytes:]
 	body, err := inflate.AppendPlainGzip(make([]byte, 0, MeasureGzip(input)), input)
 	if err == nil {
-		_, err = otlp.Parse(batch, record.Signal(payload[1]), body)
+		err = otlp.ParseStored(batch, record.Signal(payload[1]), body)
 	}
 	if err != nil {
 		batch.Reset()

@@ -21,22 +21,11 @@ func findDerivedField(name string) *field {
 	case DerivedResource:
 		return &field{columns: segment.ColumnResource, appendText: func(dst []byte, row *record.Row) []byte { return append(dst, row.Resource...) }}
 	case DerivedLevel:
-		return &field{columns: segment.ColumnKind, appendText: func(dst []byte, row *record.Row) []byte { return append(dst, GetLevel(row)...) }}
+		return &field{columns: levelColumns, appendText: func(dst []byte, row *record.Row) []byte { return append(dst, GetLevel(row)...) }}
 	case DerivedSeverityText:
 		return &field{columns: segment.ColumnRest, appendText: func(dst []byte, row *record.Row) []byte { return append(dst, GetSeverityText(row)...) }}
 	}
 	return nil
-}
-
-var levelNames = []string{"unknown", "trace", "debug", "info", "warn", "error", "fatal"}
-
-// GetLevel returns the lower-case name of the range of severity numbers that
-// holds the log record row, or "unknown".
-func GetLevel(row *record.Row) string {
-	if row.Kind < 1 || row.Kind > 24 {
-		return levelNames[0]
-	}
-	return levelNames[1+(row.Kind-1)/4]
 }
 
 // GetSeverityText returns the severity text of the log record row.

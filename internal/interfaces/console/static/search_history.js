@@ -20,7 +20,6 @@ function createSearch(form) {
   // A count reads the pages of a second that its range covers in part.
   const now = Math.ceil(Date.now() / 1000) * 1000;
   const selection = convertFormState(form, now);
-  if (Number(form.range) > 0) selection.end = new Date(now).toISOString();
   const search = { id: Math.random(), form, selection, rowCount: 0, openRowIndexes: new Set(), scrollY: 0 };
   searchesByID.set(search.id, search);
   return search;

@@ -14,12 +14,12 @@ export const createFormState = () => ({ signal: "traces", range: "15", start: ""
 
 const takesValue = (op) => !op.endsWith("exists");
 
-// Returns the selection of the API for a form state. A relative range begins before now, in Unix milliseconds.
+// Returns the selection of the API for a form state. A relative range ends at now, in Unix milliseconds.
 export function convertFormState({ signal, range, start, end, filters }, now = Date.now()) {
   const selection = { signal, filters: filters.map(({ key, op, value }) => (takesValue(op) ? { key, op, value } : { key, op })) };
   const convertTime = (text) => (text ? new Date(`${text}Z`).toISOString() : undefined);
   if (range === "custom") return { ...selection, start: convertTime(start), end: convertTime(end) };
-  return range === "any" ? selection : { ...selection, start: new Date(now - range * 60_000).toISOString() };
+  return range === "any" ? selection : { ...selection, start: new Date(now - range * 60_000).toISOString(), end: new Date(now).toISOString() };
 }
 
 // Returns the fields for state, with extraControls beside them, and a function that reads their state.
