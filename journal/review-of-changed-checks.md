@@ -63,9 +63,19 @@ Further independent checks read that table and the tests that the fixes of links
 
 With both narrower rules, the slow simulation, 200 new seeds and 20 seeds of each of 8 scenarios of rollbacks and losses passed. An independent check found them stricter by reading. It also found that 895f0ca had weakened `deposed-seed-without-the-spill-of-a-snapshot`, which c2b3186 restored.
 
-These still excuse more than the manual:
+At 52f0016, these excused more than the manual:
 
 - After any damaged range, `LinksLostBefore` excuses all earlier links, and the restoration of every record with a trace ID.
 - If the answer of `recover` is lost, the disks are not audited, so duplicates and overcounting receipts are excused without that evidence.
 - `LedgerLoss.KeptUntil` excuses every later 404, even if a current controller survives. Only the test of 1839574 checks that case.
 - `expireLinksAmongFaults` can pass without an expired link row while an export is ready.
+
+## Narrowing those exemptions
+
+| Check | Now |
+|---|---|
+| Links after a damaged range | Excused only for the traces of a batch that has a position in that range, or no known position. The same holds for restored records. A lost link shard still excuses every earlier trace: the shard of a trace is keyed, and `links_lost_at` in the receipt says no more. |
+| A lost response of `recover` | The disks are audited before each call, and the recovery is taken from the next cluster description. A duplicate without an audit is a violation. Scenarios that call `recover` themselves get the same audit, which they had lacked. |
+| Link expiry | `expiring-link-rows` deletes ready exports and fails unless link rows expire. The earlier scenario stays, for exports that keep their links. |
+
+With these rules the slow simulation, 120 new seeds from 1000000, and 16 seeds of the new scenario passed at the first run. They found no bug.

@@ -27,8 +27,8 @@ func configureShortHorizon(c *config.Config) {
 	c.Partitions, c.Window, c.LinkHorizon = 2, 6*time.Second, 20*time.Second
 }
 
-// expireLinksAmongFaults runs until link tombstones have expired, and link rows unless an export keeps them.
-func expireLinksAmongFaults(i simulator.Injector) {
+// expireLinksBesideExports runs until link tombstones have expired, and link rows unless an export keeps them.
+func expireLinksBesideExports(i simulator.Injector) {
 	ctx, cancel := context.WithTimeout(i.Ctx, simulator.FaultDuration)
 	defer cancel()
 	i.InjectTransientFaults(ctx, simulator.TransientFaults)
@@ -41,6 +41,21 @@ func expireLinksAmongFaults(i simulator.Injector) {
 			err == nil && slices.ContainsFunc(page.Exports, func(listed client.Export) bool { return listed.State == client.ExportReady })
 	})
 	i.Sleep(10 * time.Second)
+}
+
+// expireLinksAmongFaults injects faults until link tombstones and link rows have expired. It deletes the exports that keep link rows.
+func expireLinksAmongFaults(i simulator.Injector) {
+	ctx, cancel := context.WithTimeout(i.Ctx, 2*simulator.FaultDuration)
+	var faults sync.WaitGroup
+	faults.Go(func() { i.NewInjector(120).InjectTransientFaults(ctx, simulator.TransientFaults) })
+	i.WaitForCluster("the expiry of link rows", func(description *client.Cluster) bool {
+		deleteExports(i, i.ListMachines()[0].NewClient())
+		return i.CountSteps(simulator.LinkExpiryStep) > 0 &&
+			slices.ContainsFunc(description.Layout.Windows, func(w client.Window) bool { return w.LinksExpired })
+	})
+	i.Sleep(10 * time.Second)
+	cancel()
+	faults.Wait()
 }
 
 // deleteExports makes one attempt to end the exports, which keep the links of their rows from expiring.
@@ -186,13 +201,14 @@ func rollBackAtStepOfSeed(i simulator.Injector) {
 }
 
 func init() {
+	scenarios["expiring-link-rows"] = simulator.Scenario{Configure: configureShortHorizon, Run: expireLinksAmongFaults}
 	maps.Copy(scenarios, map[string]simulator.Scenario{
 		"expiring-links-and-records": {
 			Configure: func(c *config.Config) {
 				configureShortHorizon(c)
 				c.Retention = 4 * time.Minute
 			},
-			Run: expireLinksAmongFaults, Finish: waitForRetention,
+			Run: expireLinksBesideExports, Finish: waitForRetention,
 		},
 		"failing-rounds": {
 			Configure: func(c *config.Config) {

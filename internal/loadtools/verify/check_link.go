@@ -140,7 +140,7 @@ func (c *checker) computeLinkRemoval(id RecordID, link naming, namings []naming)
 	}
 	firstSentAt := min(batch.sentAt, namingBatch.sentAt)
 	switch horizon := c.getLinkHorizon(); {
-	case firstSentAt < c.history.LinksLostBefore:
+	case c.history.MayHaveLostLinks(id, firstSentAt):
 	case batch == namingBatch:
 		linked.hiddenAt, linked.dropsFrom, linked.dropsUntil, linked.isOwnedOnArrival = subject.completedAt, subject.completedAt, never, true
 	case namingBatch.answer == nil || max(c.getLoggedBy(batch), namingBatch.answer.End)-firstSentAt > horizon:
@@ -208,7 +208,7 @@ func (c *checker) mustStayShared(id RecordID, subjectIndex int, namings []naming
 	return batch.getAcknowledgedAt() < subject.requestedAt && isShared(namings, getSubjectKey(subjectIndex), func(other naming) bool {
 		otherBatch := &c.batches[other.id.batchIndex()]
 		precedes := otherBatch.getAcknowledgedAt() < batch.sentAt && batch.answer.End-otherBatch.sentAt <= c.getLinkHorizon()
-		return other.isCertain && (otherBatch == batch || precedes) && otherBatch.sentAt >= c.history.LinksLostBefore &&
+		return other.isCertain && (otherBatch == batch || precedes) && !c.history.MayHaveLostLinks(id, otherBatch.sentAt) &&
 			(other.subjectIndex == subjectIndex || c.getSubject(other.subjectIndex).requestedAt >= subject.acceptedAt)
 	})
 }

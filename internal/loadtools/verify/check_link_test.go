@@ -124,6 +124,9 @@ func TestMustAndMayRulesOfLinkedRecords(t *testing.T) {
 		{"beyond the horizon", erasedRider, 200, combine(sendPair(childRecord, rootRecord), func(h linkHistory) { h.LinkHorizon = 10 * time.Second }), mayGo},
 		{"within the horizon", erasedRider, 200, combine(sendPair(childRecord, rootRecord), func(h linkHistory) { h.LinkHorizon = 11 * time.Second }), mustGo},
 		{"lost links", erasedRider, 200, combine(sendPair(childRecord, rootRecord), func(h linkHistory) { h.LinksLostBefore = 15 * time.Second }), mayGo},
+		{"lost links of another trace", erasedRider, 200, combine(sendPair(childRecord, rootRecord), func(h linkHistory) {
+			h.LinksLostBefore, h.TracesWithLostLinks = 15*time.Second, map[int]bool{2: true}
+		}), mustGo},
 		{"second person", erasedRider, 200, sendPair(newTraceRecord(otherRider, 0), rootRecord), mustStay},
 		{"subject of another key", erasedRider, 200, sendPair(newTraceRecord(noSubject, otherSession), rootRecord), mustGo},
 		{"keyless mention of a second person", erasedRider, 200, sendPair(testRecord{4, Context{Trace: 1, IsKeyless: true}}, rootRecord), mustGo},

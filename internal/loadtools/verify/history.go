@@ -50,11 +50,19 @@ type History struct {
 	// LinksLostBefore is the end of the last recovery that has reported lost links. The
 	// batches that were sent before it need not link. A Recorder leaves it 0.
 	LinksLostBefore Instant `json:"links_lost_before,omitempty"`
+	// TracesWithLostLinks, unless nil, limits LinksLostBefore to the traces that it contains.
+	TracesWithLostLinks map[int]bool `json:"traces_with_lost_links,omitzero"`
 	// Retention and ExpiryDelay are those of Config.
 	Retention   time.Duration `json:"retention,omitempty"`
 	ExpiryDelay time.Duration `json:"expiry_delay,omitempty"`
 	// keptSubjects holds the subjects whose tombstone has outlived a LedgerLoss.
 	keptSubjects map[int]subjectFacts
+}
+
+// MayHaveLostLinks reports whether a recovery can have lost a link of the trace of record id that was sent at sentAt.
+func (h *History) MayHaveLostLinks(id RecordID, sentAt Instant) bool {
+	trace := h.Batches[id.batchIndex()].getContext(id.ordinal()).Trace
+	return sentAt < h.LinksLostBefore && (h.TracesWithLostLinks == nil || h.TracesWithLostLinks[trace])
 }
 
 // noSubject is the subject index of a record that names nobody.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net/http"
 	"path"
 	"slices"
 	"strings"
@@ -22,7 +23,7 @@ type recoveryAudit struct {
 	slots []client.SlotRange
 	// storageNodes holds every node that has had a storage replica of a partition.
 	storageNodes map[uint32][]string
-	// readable has the result of getRecoveryKey as its key. It lacks a recovery whose answer was lost.
+	// readable has the result of getRecoveryKey as its key.
 	readable map[string]readablePositions
 	// firstCallAt precedes every recovery.
 	firstCallAt time.Time
@@ -91,22 +92,57 @@ func (s *simulation) listReadablePositions() readablePositions {
 	}
 }
 
-// RecoverPartition calls recover, and notes which records it must keep whatever it reports.
+// RecoverPartition calls recover, and records which records it must keep whatever it reports.
 func (s *simulation) RecoverPartition(ctx context.Context, c *client.Client, partition uint32) (*client.Recovery, error) {
-	readable := s.listReadablePositions()
+	description, err := c.GetCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.auditUnconfirmedRecoveries(description)
+	call := recoveryCall{s.listReadablePositions(), description}
 	s.AuditMutex.Lock()
 	s.recoveryAudit.firstCallAt = cmp.Or(s.recoveryAudit.firstCallAt, time.Now())
 	s.AuditMutex.Unlock()
 	recovery, err := c.RecoverPartition(ctx, partition)
 	if err == nil {
-		s.AuditMutex.Lock()
-		defer s.AuditMutex.Unlock()
-		if s.recoveryAudit.readable == nil {
-			s.recoveryAudit.readable = map[string]readablePositions{}
-		}
-		s.recoveryAudit.readable[getRecoveryKey(*recovery)] = readable
+		s.auditRecovery(*recovery, call)
+	} else if !client.HasStatus(err, http.StatusConflict) {
+		s.unconfirmedRecoveries.Store(partition, call)
 	}
 	return recovery, err
+}
+
+// recoveryCall is the state of the disks and the cluster before a call of recover.
+type recoveryCall struct {
+	readable    readablePositions
+	description *client.Cluster
+}
+
+// auditUnconfirmedRecoveries audits the recoveries in description whose response was lost.
+func (s *simulation) auditUnconfirmedRecoveries(description *client.Cluster) {
+	for _, partition := range description.Partitions {
+		if call, found := s.unconfirmedRecoveries.Load(partition.ID); found {
+			for _, recovery := range partition.Recoveries {
+				s.auditRecovery(recovery, call.(recoveryCall))
+			}
+		}
+	}
+}
+
+// auditRecovery records the evidence for the exemptions of recovery, unless an earlier call has.
+func (s *simulation) auditRecovery(recovery client.Recovery, call recoveryCall) {
+	s.AuditMutex.Lock()
+	if s.recoveryAudit.readable == nil {
+		s.recoveryAudit.readable = map[string]readablePositions{}
+	}
+	_, isAudited := s.recoveryAudit.readable[getRecoveryKey(recovery)]
+	if !isAudited {
+		s.recoveryAudit.readable[getRecoveryKey(recovery)] = call.readable
+	}
+	s.AuditMutex.Unlock()
+	if !isAudited && recovery.MayBeLostAfter != nil {
+		s.auditOutcomes(recovery, call.description)
+	}
 }
 
 // damageStores stops target, and removes or damages several files of one of its stores, often `state` and the oldest

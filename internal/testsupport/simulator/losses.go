@@ -231,17 +231,38 @@ func getBatchID(history *verify.History, batchIndex int) string {
 	return cmp.Or(history.Batches[batchIndex].IngestID, fmt.Sprint(batchIndex))
 }
 
+// exemptLinks marks the traces whose links may be lost. The link shard of a trace is a secret, so
+// the loss of one affects every trace. A damaged range affects only the traces of its batches.
+func (l lossList) exemptLinks(history *verify.History, recoveredAt verify.Instant) {
+	hasDamagedRange := false
+	for _, recovery := range l.Recoveries {
+		if slices.ContainsFunc(recovery.WindowLosses, func(loss client.WindowLoss) bool { return loss.LinksLost }) {
+			history.LinksLostBefore = recoveredAt
+			return
+		}
+		hasDamagedRange = hasDamagedRange || len(recovery.DamagedRanges) > 0
+	}
+	if !hasDamagedRange {
+		return
+	}
+	history.LinksLostBefore, history.TracesWithLostLinks = recoveredAt, map[int]bool{}
+	hasPosition := listLostBatches(history, func(position string) bool { return position != "" })
+	isDamaged := listLostBatches(history, func(position string) bool { return l.containsPosition(position, isInLostSegment) })
+	for batchIndex, batch := range history.Batches {
+		if isDamaged[batchIndex] || !hasPosition[batchIndex] {
+			for _, relations := range batch.Contexts {
+				history.TracesWithLostLinks[relations.Trace] = true
+			}
+		}
+	}
+}
+
 // exemptBatches turns each answer about a batch that may be lost into an unknown
 // outcome. A lost log takes idempotency records and drop counts with it, so a retry can get
 // a new answer. It can store a second copy only after mayKeepRowsWithoutAnswers.
 // An attempt that starts after RecoveredAt cannot be in a lost log.
 func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time) {
-	for _, recovery := range l.Recoveries {
-		// A damaged page can hold link rows whose naming records are dropped or scrubbed.
-		if len(recovery.DamagedRanges) > 0 || slices.ContainsFunc(recovery.WindowLosses, func(loss client.WindowLoss) bool { return loss.LinksLost }) {
-			history.LinksLostBefore = recoveredAt.Sub(history.Epoch)
-		}
-	}
+	l.exemptLinks(history, recoveredAt.Sub(history.Epoch))
 	keptDropsEnd := l.findKeptDropsEnd(history)
 	isExempt, mayRepeat, hasUnknownOutcome, positions := map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]string{}
 	for index := range history.Operations {
@@ -265,7 +286,7 @@ func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time) 
 			duplicating := l
 			duplicating.Recoveries = slices.DeleteFunc(slices.Clone(l.Recoveries), func(recovery client.Recovery) bool {
 				audited := l.readable[getRecoveryKey(recovery)].hasRowsWithoutOutcome
-				return !l.mayKeepRowsWithoutAnswers(recovery, positions[id]) || audited != nil && !audited[batchIndex]
+				return !l.mayKeepRowsWithoutAnswers(recovery, positions[id]) || !audited[batchIndex]
 			})
 			batch.LogRecoveryCount = duplicating.countLogRecoveriesOf(batch.IngestID, positions[id])
 		}

@@ -223,14 +223,12 @@ func (i Injector) RecoverPartitions(lostDiskCount int) {
 		if err != nil {
 			return err
 		}
+		i.auditUnconfirmedRecoveries(description)
 		for _, partition := range description.Partitions {
 			if partition.UnderReplicated || partition.Leader == "" {
 				// A 409 means that the partition needs no recovery, or none yet.
-				if recovery, err := i.RecoverPartition(ctx, c, partition.ID); !client.HasStatus(err, http.StatusConflict) {
+				if _, err := i.RecoverPartition(ctx, c, partition.ID); !client.HasStatus(err, http.StatusConflict) {
 					i.Logf("operation: recover partition %d: %v", partition.ID, err)
-					if err == nil && recovery.MayBeLostAfter != nil {
-						i.auditOutcomes(*recovery, description)
-					}
 					if err == nil && lostDiskCount < 2 {
 						i.Failf("partition %d was recovered after the loss of %d disks, expected a 409", partition.ID, lostDiskCount)
 					}

@@ -103,7 +103,7 @@ func (l lossList) checkRestoredRecords(history *verify.History, recoveredAt veri
 			// The rule that keeps a record may have followed the erasure.
 			mayBeLinked := hasErasedRecord[relations.Trace] && (isShared[relations.Trace] || relations.HasDriver || history.MayUseAddedAlias(id))
 			// An arrival time has whole seconds.
-			mayBeErased := relations.Trace != 0 && (mayBeLinked || retry.RejectedCount > 0 || history.LinksLostBefore > 0 ||
+			mayBeErased := relations.Trace != 0 && (mayBeLinked || retry.RejectedCount > 0 || history.MayHaveLostLinks(id, outcome.SentAt) ||
 				retry.End-outcome.SentAt+time.Second >= history.LinkHorizon/12)
 			if mayBeErased || outcome.RemovableAt != math.MaxInt64 || outcome.SentAt+retention < end {
 				continue

@@ -81,6 +81,8 @@ type simulation struct {
 	LedgerReservation atomic.Pointer[regexp.Regexp]
 	// flippedPaths has the path of each file with a flipped bit as a key.
 	flippedPaths sync.Map
+	// unconfirmedRecoveries maps a partition to its last recoveryCall with an unknown result.
+	unconfirmedRecoveries sync.Map
 	*auditState
 	stepState
 

@@ -24,7 +24,7 @@ import (
 type outcomeAudit struct {
 	// inOutcomes holds the positions whose outcome a storage replica of the partition has.
 	inOutcomes map[string]bool
-	// hasRowsWithoutOutcome holds the index of each batch with a row at any other such position. It is nil if that is unknown.
+	// hasRowsWithoutOutcome holds the index of each batch with a row at any other such position.
 	hasRowsWithoutOutcome map[int]bool
 }
 
@@ -45,7 +45,7 @@ func listOutcomePositions(data []byte, recoveryCount uint64) (positions []string
 	return positions
 }
 
-// auditOutcomes adds to the notes of RecoverPartition for the log recovery, which follows description.
+// auditOutcomes adds an outcomeAudit to the audit of a log recovery. description names the storage replicas.
 func (s *simulation) auditOutcomes(recovery client.Recovery, description *client.Cluster) {
 	s.AuditMutex.Lock()
 	defer s.AuditMutex.Unlock()
