@@ -76,6 +76,8 @@ type RemovedRecords struct {
 	// RemovedRecordCount is nil until the completion, and if the number is unknown. A count of 0 is always exact.
 	RemovedRecordCount             *uint64 `json:"removed_record_count,omitempty"`
 	RemovedRecordCountIsLowerBound bool    `json:"removed_record_count_is_lower_bound,omitempty"`
+	// KeptSharedTraceCount counts the traces that named a subject, and kept records because they name more than 8 people.
+	KeptSharedTraceCount uint64 `json:"kept_shared_trace_count,omitempty"`
 }
 
 // ConsumerProgress counts the consumers of one kind.

@@ -76,6 +76,14 @@ type ErasureFileRow struct {
 	// LinkedCount is set with MatchCount. It counts the other records that the erasure would remove with their traces.
 	LinkedCount             *uint64 `json:"linked_count,omitempty"`
 	LinkedCountIsLowerBound bool    `json:"linked_count_is_lower_bound,omitempty"`
+	// MentionCount counts the matching records in which no subject is an identity, which may be wrong matches. KeptSharedTraceCount
+	// predicts that of RemovedRecords. Both are set with LinkedCount, and are lower bounds if that is one.
+	MentionCount         *uint64 `json:"mention_count,omitempty"`
+	KeptSharedTraceCount *uint64 `json:"kept_shared_trace_count,omitempty"`
+	// UndeclaredKeys lists the attribute keys that hold the value of a subject and are no subject key. "*" replaces any part that
+	// may be an identifier. UndeclaredKeysArePartial is set if the search has read only the traces of the subjects and a sample.
+	UndeclaredKeys           []string `json:"undeclared_keys,omitempty"`
+	UndeclaredKeysArePartial bool     `json:"undeclared_keys_are_partial,omitempty"`
 	// ErasedBy is set in a dry run if all subjects of the row are erased already. It is the ID of that erasure.
 	ErasedBy string `json:"erased_by,omitempty"`
 	// Related holds the most frequent identifiers beside the subjects, and OmittedRelatedCount counts the others.

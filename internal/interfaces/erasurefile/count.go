@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,7 +16,7 @@ import (
 
 const maxConcurrentCountCalls = 4
 
-// countRows sets the MatchCount and the LinkedCount of each of rows, and with findsRelated its Related.
+// countRows sets the counts and the UndeclaredKeys of each of rows, and with findsRelated its Related.
 func (h *handler) countRows(r *http.Request, rows []acceptedRow, findsRelated bool) error {
 	response, err := h.readers.Begin(r)
 	if err != nil {
@@ -23,7 +24,7 @@ func (h *handler) countRows(r *http.Request, rows []acceptedRow, findsRelated bo
 	}
 	var isRiderService map[string]bool
 	if !findsRelated {
-		// The response holds nothing of a record, so a concurrent erasure need not abort it.
+		// The response holds no value of a record, so a concurrent erasure need not abort it.
 		response.SetRecheck(func(context.Context, *tombstone.View) (bool, error) { return true, nil })
 	} else if isRiderService, err = h.riderServices.ReadNames(r.Context()); err != nil {
 		return err
@@ -31,11 +32,13 @@ func (h *handler) countRows(r *http.Request, rows []acceptedRow, findsRelated bo
 	group, ctx := errgroup.WithContext(r.Context())
 	group.SetLimit(maxConcurrentCountCalls)
 	var sharedTraces sync.Map
+	keyFinder := newUndeclaredKeyFinder(response.View().Matcher(), rows)
 	for _, row := range rows {
 		group.Go(func() error {
 			matchCount, err := h.countMatches(ctx, response.View(), row.request.Subjects)
-			if row.result.MatchCount, row.result.LinkedCount = &matchCount, new(uint64); err == nil && matchCount > 0 {
-				err = h.countLinkedRecords(ctx, response.View(), &sharedTraces, row)
+			row.result.LinkedCount, row.result.MentionCount, row.result.KeptSharedTraceCount = new(uint64), new(uint64), new(uint64)
+			if row.result.MatchCount = &matchCount; err == nil && matchCount > 0 {
+				err = h.countLinkedRecords(ctx, response.View(), &sharedTraces, keyFinder, row)
 			}
 			if err == nil && findsRelated && matchCount > 0 {
 				err = h.findRelated(ctx, response.View(), isRiderService, row)
@@ -43,7 +46,21 @@ func (h *handler) countRows(r *http.Request, rows []acceptedRow, findsRelated bo
 			return err
 		})
 	}
-	return group.Wait()
+	var isSamplePartial atomic.Bool
+	for index := 0; index < len(record.Signals) && len(rows) > 0; index++ {
+		group.Go(func() error {
+			isComplete, err := keyFinder.sampleRecords(ctx, h.engine, response.View(), record.Signals[index])
+			if !isComplete {
+				isSamplePartial.Store(true)
+			}
+			return err
+		})
+	}
+	err = group.Wait()
+	for _, row := range rows {
+		row.result.UndeclaredKeysArePartial = isSamplePartial.Load() || len(row.result.UndeclaredKeys) == maxUndeclaredKeyCount
+	}
+	return err
 }
 
 // countMatches counts the records that name one of subjects. Each count excludes

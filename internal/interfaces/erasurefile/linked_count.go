@@ -27,7 +27,7 @@ const (
 
 var linkingSignals = [...]record.Signal{record.Traces, record.Logs}
 
-// linkedCounter counts the records that the erasure of one row would remove although they do not match.
+// linkedCounter counts the records that the erasure of one row would remove without an identity, and the traces that it would keep.
 type linkedCounter struct {
 	engine *query.Engine
 	view   *tombstone.View
@@ -35,11 +35,15 @@ type linkedCounter struct {
 	isErased map[record.SubjectDigest]bool
 	// sharedTraces has as keys the IDs of the traces that are shared under every key. All rows of a request use it.
 	sharedTraces *sync.Map
+	keyFinder    *undeclaredKeyFinder
+	result       *client.ErasureFileRow
+	// erasedKeys holds, for each trace that names a subject, the key IDs under which it does.
+	erasedKeys map[[16]byte][]record.KeyID
 }
 
-// countLinkedRecords sets the LinkedCount and the LinkedCountIsLowerBound of row.
-func (h *handler) countLinkedRecords(ctx context.Context, view *tombstone.View, sharedTraces *sync.Map, row acceptedRow) error {
-	c := &linkedCounter{h.engine, view, map[record.SubjectDigest]bool{}, sharedTraces}
+// countLinkedRecords sets the LinkedCount, the MentionCount, the KeptSharedTraceCount and the LinkedCountIsLowerBound of row.
+func (h *handler) countLinkedRecords(ctx context.Context, view *tombstone.View, sharedTraces *sync.Map, keyFinder *undeclaredKeyFinder, row acceptedRow) error {
+	c := &linkedCounter{h.engine, view, map[record.SubjectDigest]bool{}, sharedTraces, keyFinder, row.result, map[[16]byte][]record.KeyID{}}
 	for _, item := range row.request.Subjects {
 		if _, isKnown := view.Matcher().ResolveKey(item.Key); !isKnown {
 			row.result.LinkedCountIsLowerBound = true // AllowNewKey has not added that key yet.
@@ -55,14 +59,14 @@ func (h *handler) countLinkedRecords(ctx context.Context, view *tombstone.View, 
 	}
 	countContext, cancel := context.WithTimeout(ctx, linkedCountTimeout)
 	defer cancel()
-	traceIDs, err := c.listTraces(countContext, row.request.Subjects)
+	err := c.scanMatches(countContext, row.request.Subjects)
 	if errors.Is(err, errScanStopped) {
 		row.result.LinkedCountIsLowerBound, err = true, nil
 	}
-	for start := 0; err == nil && start < len(traceIDs); start += scannedTraceCount {
-		var count uint64
-		count, err = c.countTraceRecords(countContext, traceIDs[start:min(start+scannedTraceCount, len(traceIDs))])
-		*row.result.LinkedCount += count
+	for traceIDs := range slices.Chunk(slices.Collect(maps.Keys(c.erasedKeys)), scannedTraceCount) {
+		if err == nil {
+			err = c.countTraceRecords(countContext, traceIDs)
+		}
 	}
 	if err != nil && countContext.Err() != nil {
 		row.result.LinkedCountIsLowerBound = true
@@ -71,10 +75,11 @@ func (h *handler) countLinkedRecords(ctx context.Context, view *tombstone.View, 
 	return err
 }
 
-func (c *linkedCounter) forEachRecord(ctx context.Context, request query.ScanRequest, visit func(*record.Row) error) (err error) {
-	for index := 0; err == nil && index < len(linkingSignals); index++ {
-		request.Signal = linkingSignals[index]
+func (c *linkedCounter) forEachRecord(ctx context.Context, signals []record.Signal, request query.ScanRequest, visit func(*record.Row) error) (err error) {
+	for index := 0; err == nil && index < len(signals); index++ {
+		request.Signal = signals[index]
 		_, err = c.engine.Scan(ctx, c.view, request, func(rows []record.Row) (err error) {
+			c.keyFinder.searchRecords(rows)
 			for rowIndex := 0; err == nil && rowIndex < len(rows); rowIndex++ {
 				err = visit(&rows[rowIndex])
 			}
@@ -84,32 +89,51 @@ func (c *linkedCounter) forEachRecord(ctx context.Context, request query.ScanReq
 	return err
 }
 
-// listTraces returns the traces that name one of subjects. Beyond maxLinkedTraceCount it returns that many, with errScanStopped.
-func (c *linkedCounter) listTraces(ctx context.Context, subjects []client.Subject) (_ [][16]byte, err error) {
-	isListed, isTruncated := map[[16]byte]bool{}, false
+// scanMatches sets c.erasedKeys and the MentionCount. It returns errScanStopped beyond maxLinkedTraceCount traces.
+func (c *linkedCounter) scanMatches(ctx context.Context, subjects []client.Subject) (err error) {
+	matcher, isTruncated := c.view.Matcher(), false
+	// isScanned has the digests by which the earlier subjects have selected their records.
+	isScanned := map[record.SubjectDigest]bool{}
 	for index := 0; err == nil && index < len(subjects); index++ {
+		digest, digestError := matcher.DigestLookup(subjects[index].Key, subjects[index].Value)
+		if digestError != nil {
+			continue // AllowNewKey has not added that key yet.
+		}
 		request := query.ScanRequest{Query: query.Query{Filters: []query.Filter{newSubjectFilter(subjects[index], query.Equal)}}}
-		err = c.forEachRecord(ctx, request, func(row *record.Row) error {
-			if !row.CanLink() || isListed[row.TraceID] ||
-				!slices.ContainsFunc(c.view.Matcher().AppendNamedSubjects(nil, row), func(owner record.Owner) bool { return c.isErased[owner.Digest] }) {
-				return nil
-			}
-			if isTruncated = len(isListed) == maxLinkedTraceCount; isTruncated {
+		err = c.forEachRecord(ctx, record.Signals[:], request, func(row *record.Row) error {
+			if isTruncated = len(c.erasedKeys) == maxLinkedTraceCount; isTruncated {
 				return errScanStopped
 			}
-			isListed[row.TraceID] = true
+			if !c.addNamings(row) && !slices.ContainsFunc(matcher.AppendSubjects(nil, row), func(found record.SubjectDigest) bool { return isScanned[found] }) {
+				*c.result.MentionCount++
+			}
 			return nil
 		})
+		isScanned[digest] = true
 	}
 	if isTruncated {
 		err = errScanStopped
 	}
-	return slices.Collect(maps.Keys(isListed)), err
+	return err
+}
+
+// addNamings adds the erased subjects that row names to c.erasedKeys.
+func (c *linkedCounter) addNamings(row *record.Row) (hasIdentity bool) {
+	for _, owner := range c.view.Matcher().AppendNamedSubjects(nil, row) {
+		if !c.isErased[owner.Digest] {
+			continue
+		}
+		hasIdentity = hasIdentity || c.view.Matcher().KeyGroups().GetGroup(owner.Key).Level == link.Identity
+		if keys := c.erasedKeys[row.TraceID]; row.CanLink() && !slices.Contains(keys, owner.Key) {
+			c.erasedKeys[row.TraceID] = append(keys, owner.Key)
+		}
+	}
+	return hasIdentity
 }
 
 // findOwners returns the owner lists of traceIDs, and those of traceIDs that are not in c.sharedTraces. It modifies traceIDs.
 func (c *linkedCounter) findOwners(ctx context.Context, traceIDs [][16]byte) (map[[16]byte][]record.Owner, [][16]byte, error) {
-	matcher, sequence, ownersByTrace := c.view.Matcher(), c.view.Stamp().Sequence+1, map[[16]byte][]record.Owner{}
+	matcher, ownersByTrace := c.view.Matcher(), map[[16]byte][]record.Owner{}
 	isShared := func(traceID [16]byte) bool {
 		_, isFound := c.sharedTraces.Load(traceID)
 		return isFound
@@ -119,13 +143,8 @@ func (c *linkedCounter) findOwners(ctx context.Context, traceIDs [][16]byte) (ma
 			return ownersByTrace, traceIDs, nil
 		}
 		sharedRowCount := 0
-		err := c.forEachRecord(ctx, query.ScanRequest{TraceIDs: slices.Clone(traceIDs)}, func(row *record.Row) error {
-			owners := ownersByTrace[row.TraceID]
-			for _, owner := range matcher.AppendNamedSubjects(nil, row) {
-				if owners = link.AddOwner(owners, owner); c.isErased[owner.Digest] {
-					owners = link.AddOwner(owners, link.NewPendingMarker(owner.Key, sequence))
-				}
-			}
+		err := c.forEachRecord(ctx, linkingSignals[:], query.ScanRequest{TraceIDs: slices.Clone(traceIDs)}, func(row *record.Row) error {
+			owners := link.MergeOwners(ownersByTrace[row.TraceID], matcher.AppendNamedSubjects(nil, row))
 			if ownersByTrace[row.TraceID] = owners; matcher.KeyGroups().IsShared(owners, link.PersonKey) {
 				c.sharedTraces.Store(row.TraceID, nil)
 				if sharedRowCount++; sharedRowCount >= maxSharedRowCount {
@@ -140,33 +159,50 @@ func (c *linkedCounter) findOwners(ctx context.Context, traceIDs [][16]byte) (ma
 	}
 }
 
-// isLinked reports whether row, which does not match, goes with its trace. In owners, a pending marker stands for an erased subject.
-func (c *linkedCounter) isLinked(row *record.Row, owners []record.Owner) bool {
+// planLinks returns the link tombstones that discovery would append for the trace with traceID and the owner list owners.
+func (c *linkedCounter) planLinks(traceID [16]byte, owners []record.Owner) (links []tombstone.Link) {
 	groups := c.view.Matcher().KeyGroups()
-	named := c.view.Matcher().AppendNamedSubjectsInTrace(nil, row, func(stem record.SubjectDigest) bool { return c.isErased[stem] })
-	return slices.ContainsFunc(owners, func(owner record.Owner) bool {
-		return link.GetKind(owner) == link.Pending && groups.DecideLink(owners, owner.Key) == link.Linked &&
-			!groups.KeepsRecord(named, owner.Key, groups.FindProtection(owners, owner.Key))
-	})
+	for _, key := range c.erasedKeys[traceID] {
+		planned := tombstone.Link{Owner: record.Owner{Key: key}, Trace: traceID, Protection: groups.FindProtection(owners, key)}
+		planned.SetVerdict(groups.DecideLink(owners, key))
+		links = append(links, planned)
+	}
+	return links
 }
 
-// countTraceRecords reads the traces twice: whether one is shared depends on all its records, which need not fit the memory.
-// With an error, count is a lower bound.
-func (c *linkedCounter) countTraceRecords(ctx context.Context, traceIDs [][16]byte) (count uint64, err error) {
-	ownersByTrace, traceIDs, err := c.findOwners(ctx, traceIDs)
-	if len(traceIDs) == 0 {
-		return 0, err
+// countTraceRecords adds to the LinkedCount and the KeptSharedTraceCount. It reads the traces
+// twice: whether one is shared depends on all its records, which need not fit the memory.
+func (c *linkedCounter) countTraceRecords(ctx context.Context, traceIDs [][16]byte) error {
+	ownersByTrace, unsharedIDs, err := c.findOwners(ctx, traceIDs)
+	if err != nil {
+		return err
 	}
-	request, matcher := query.ScanRequest{TraceIDs: traceIDs}, c.view.Matcher()
-	var subjects []record.SubjectDigest
-	err = c.forEachRecord(ctx, request, func(row *record.Row) error {
-		row.Subjects = subjects
-		matcher.SetSubjects(row)
-		subjects = row.Subjects
-		if !slices.ContainsFunc(subjects, func(digest record.SubjectDigest) bool { return c.isErased[digest] }) && c.isLinked(row, ownersByTrace[row.TraceID]) {
-			count++
+	*c.result.KeptSharedTraceCount += uint64(len(traceIDs) - len(unsharedIDs))
+	linksByTrace := map[[16]byte][]tombstone.Link{}
+	for _, traceID := range unsharedIDs {
+		links := c.planLinks(traceID, ownersByTrace[traceID])
+		*c.result.KeptSharedTraceCount += uint64(len(tombstone.ListKeptTraces(links)))
+		if links = slices.DeleteFunc(links, func(planned tombstone.Link) bool { return planned.IsShared }); len(links) > 0 {
+			linksByTrace[traceID] = links
+		}
+	}
+	if len(linksByTrace) == 0 {
+		return nil
+	}
+	matcher := c.view.Matcher()
+	isErased := func(digest record.SubjectDigest) bool { return c.isErased[digest] }
+	return c.forEachRecord(ctx, linkingSignals[:], query.ScanRequest{TraceIDs: slices.Collect(maps.Keys(linksByTrace))}, func(row *record.Row) error {
+		var named []record.Owner
+		if subjects := matcher.AppendSubjects(nil, row); slices.ContainsFunc(subjects, isErased) {
+			return nil
+		} else if len(subjects) > 0 {
+			named = matcher.AppendNamedSubjectsInTrace(nil, row, isErased)
+		}
+		if slices.ContainsFunc(linksByTrace[row.TraceID], func(planned tombstone.Link) bool {
+			return !matcher.KeyGroups().KeepsRecord(named, planned.Owner.Key, planned.Protection)
+		}) {
+			*c.result.LinkedCount++
 		}
 		return nil
 	})
-	return count, err
 }

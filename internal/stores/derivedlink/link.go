@@ -19,7 +19,7 @@ import (
 // derivedLink states that a removed record of trace has named an erased subject.
 type derivedLink struct {
 	trace record.TraceDigest
-	// marker is the pending marker of that subject, and named the owner list of the record, with its variants.
+	// marker is the pending marker of that subject, and named the owner list of the record.
 	marker record.Owner
 	named  []record.Owner
 	// The record was in the rounds (afterRound, throughRound], or not regrouped if throughRound is 0.
@@ -38,11 +38,44 @@ func (d *derivedLink) isCommitted(view *tombstone.View) (bool, error) {
 	if d.marker == retainedMarker {
 		return d.isObsolete(view)
 	}
-	links, err := view.FindLinks(d.trace)
-	return slices.ContainsFunc(links, func(found tombstone.Link) bool {
-		coversRecord := found.Erasure == link.GetMarkerNumber(d.marker) && (d.throughRound == 0 || found.MayMatchRounds(d.afterRound, d.throughRound))
-		return found.Owner.Key == d.marker.Key && (found.IsShared || coversRecord)
-	}), err
+	links, err := view.FindOwnerLinks(d.trace, append(slices.Clip(d.named), d.marker))
+	if err != nil {
+		return false, err
+	}
+	groups := view.Matcher().KeyGroups()
+	if !slices.ContainsFunc(links, func(found tombstone.Link) bool { return d.isCoveredBy(groups, &found) }) {
+		return false, nil
+	}
+	return d.areMergedOwnersRemoved(view, links)
+}
+
+// isCoveredBy reports whether found, a link tombstone of the trace of d, makes that of d redundant.
+// A shared trace needs one for each erasure, because receipts count those.
+func (d *derivedLink) isCoveredBy(groups link.KeyGroups, found *tombstone.Link) bool {
+	switch {
+	case found.Erasure != link.GetMarkerNumber(d.marker) || found.ReleasesOwner:
+		return false
+	case found.IsShared:
+		return found.Owner.Key == d.marker.Key
+	}
+	return (found.Owner.Key == d.marker.Key || groups.IsPersonKey(found.Owner.Key)) && (d.throughRound == 0 || found.MayMatchRounds(d.afterRound, d.throughRound))
+}
+
+// areMergedOwnersRemoved reports whether the digests of the subject of d under the keys that are merged
+// with its own have tombstones, or are released by links. An erasure from before the merge lacks them.
+func (d *derivedLink) areMergedOwnersRemoved(view *tombstone.View, links []tombstone.Link) (bool, error) {
+	areReleased := true
+	for _, owner := range d.named {
+		if link.GetKind(owner) != link.Subject || !view.Matcher().KeyGroups().AreMerged(owner.Key, d.marker.Key) {
+			continue
+		}
+		sequence, isErased, err := view.Lookup(owner.Digest)
+		if err != nil || sequence == link.GetMarkerNumber(d.marker) {
+			return err == nil, err
+		}
+		areReleased = areReleased && (isErased || slices.ContainsFunc(links, func(found tombstone.Link) bool { return found.Owner == owner }))
+	}
+	return areReleased, nil
 }
 
 // AddErasedRecord queues the links of row, which view erases, to the erased subjects for which it may have no link row.
@@ -61,15 +94,26 @@ func (q *Queue) AddErasedRecord(view *tombstone.View, row *record.Row) error {
 			continue
 		}
 		if derived.marker = link.NewPendingMarker(owner.Key, sequence); derived.named == nil {
-			derived.named = view.Matcher().AddVariantOwners(link.MergeOwners(nil, named), row)
+			derived.named = link.MergeOwners(nil, named)
 		}
-		// An owner is a copy of a link row.
-		derived.isInLinkShard = slices.Contains(row.Owners, owner) || derived.throughRound != 0 && view.Stamp().Rules == 0
+		if derived.isInLinkShard, err = isResolvedByRound(view, row, derived.trace, owner); err != nil {
+			return err
+		}
 		if err := q.enqueueUnlessCommitted(derived); err != nil {
 			return err
 		}
 	}
 	return q.addRetainedLinks(view, row, derived, named)
+}
+
+// isResolvedByRound reports whether the Owners of row, a record of trace that names named, decide that link.
+// They do not in a shared trace, also if it has become shared after its round.
+func isResolvedByRound(view *tombstone.View, row *record.Row, trace record.TraceDigest, named record.Owner) (bool, error) {
+	if isResolved := view.Matcher().KeyGroups().IsResolved(row.Owners, named); !isResolved || view.Stamp().Rules == 0 {
+		return isResolved, nil
+	}
+	links, err := view.FindOwnerLinks(trace, []record.Owner{named})
+	return !slices.ContainsFunc(links, func(found tombstone.Link) bool { return found.ReleasesOwner && !found.IsVetoed }), err
 }
 
 // AddEditedLinkRow queues the pending markers that view has added to the link row, which had storedOwners.

@@ -14,28 +14,23 @@ import (
 // retainedMarker is the marker of a derivedLink that stands for those of its named subjects that were not erased at the removal.
 var retainedMarker = link.NewPendingMarker(link.PersonKey, 0)
 
-// isPersonKey reports whether the records that are linked under key include those that are linked under any other.
-func isPersonKey(view *tombstone.View, key record.KeyID) bool {
-	groups := view.Matcher().KeyGroups()
-	return groups.GetGroup(key).ID == groups.GetGroup(link.PersonKey).ID
-}
-
 // addRetainedLinks queues derived for the subjects among named that are not erased, unless a round has stored their links.
 func (q *Queue) addRetainedLinks(view *tombstone.View, row *record.Row, derived derivedLink, named []record.Owner) error {
 	if view.Stamp().Rules == 0 {
 		return nil
 	}
+	groups := view.Matcher().KeyGroups()
 	for _, owner := range row.Owners {
 		// Every linked record of the trace goes with that owner.
-		if _, isErased, err := view.Lookup(owner.Digest); err != nil || isErased && isPersonKey(view, owner.Key) {
+		if _, isErased, err := view.Lookup(owner.Digest); err != nil || isErased && groups.IsPersonKey(owner.Key) && !groups.IsVetoed(row.Owners, owner.Key) {
 			return err
 		}
 	}
 	for _, owner := range named {
 		if _, isErased, err := view.Lookup(owner.Digest); err != nil {
 			return err
-		} else if !isErased && !slices.Contains(row.Owners, owner) {
-			derived.marker, derived.named, derived.isInLinkShard = retainedMarker, view.Matcher().AddVariantOwners(link.MergeOwners(nil, named), row), false
+		} else if !isErased && !groups.IsResolved(row.Owners, owner) {
+			derived.marker, derived.named, derived.isInLinkShard = retainedMarker, link.MergeOwners(nil, named), false
 			return q.enqueueUnlessCommitted(derived)
 		}
 	}
@@ -48,9 +43,9 @@ func (d *derivedLink) isObsolete(view *tombstone.View) (bool, error) {
 	links, err := view.FindLinks(d.trace)
 	return slices.ContainsFunc(links, func(found tombstone.Link) bool {
 		if found.IsShared {
-			return view.Matcher().KeyGroups().Covers(found.Owner.Key, link.PersonKey)
+			return found.SharesKey(view.Matcher().KeyGroups(), link.PersonKey)
 		}
-		return isPersonKey(view, found.Owner.Key) && (d.throughRound == 0 || found.MayMatchRounds(d.afterRound, d.throughRound))
+		return view.Matcher().KeyGroups().IsPersonKey(found.Owner.Key) && (d.throughRound == 0 || found.MayMatchRounds(d.afterRound, d.throughRound))
 	}), err
 }
 
@@ -90,7 +85,7 @@ func splitRetainedLinks(view *tombstone.View, links []derivedLink) (rows []recor
 		} else if isObsolete {
 			continue
 		}
-		row := record.Row{Signal: record.Links, TraceID: derived.trace}
+		row, firstErased := record.Row{Signal: record.Links, TraceID: derived.trace}, len(erased)
 		for _, owner := range derived.named {
 			switch sequence, isErased, err := view.Lookup(owner.Digest); {
 			case err != nil:
@@ -102,6 +97,10 @@ func splitRetainedLinks(view *tombstone.View, links []derivedLink) (rows []recor
 				row.Owners = append(row.Owners, owner)
 			}
 		}
+		// An owner under a merged key may be another digest of the erased subject, whose link tombstone decides for both keys.
+		row.Owners = slices.DeleteFunc(row.Owners, func(owner record.Owner) bool {
+			return slices.ContainsFunc(erased[firstErased:], func(other derivedLink) bool { return view.Matcher().KeyGroups().AreMerged(owner.Key, other.marker.Key) })
+		})
 		if len(row.Owners) > 0 {
 			rows = append(rows, row)
 		}

@@ -185,7 +185,7 @@ func (v *View) settleOwners(row *record.Row) (isChanged bool, err error) {
 	if len(row.Owners) == 0 {
 		return false, nil
 	}
-	links, err := v.findOwnerLinks(row.TraceID, row.Owners)
+	links, err := v.FindOwnerLinks(row.TraceID, row.Owners)
 	isChanged = applyTraceLinks(row, links)
 	// row.Owners is replaced and never edited, so the loop sees the original list.
 	for _, owner := range row.Owners {

@@ -40,7 +40,7 @@ func TestRowOfASharedTraceMeetsOnlyTheTombstonesThatItNeeds(t *testing.T) {
 			actual := record.Row{Signal: record.Links, TraceID: trace, Time: uint64(time.Duration(random.IntN(entryCount)) * time.Minute), Owners: owners}
 			expected := actual
 			applyTraceLinks(&expected, visible)
-			selected, err := view.findOwnerLinks(trace, owners)
+			selected, err := view.FindOwnerLinks(trace, owners)
 			require.NoError(t, err)
 			if _, err := view.CheckRow(&actual); err != nil || !slices.Equal(actual.Owners, expected.Owners) {
 				t.Fatalf("at sequence %d the row has the owners %v and the error %v, expected %v", view.Stamp().Sequence, actual.Owners, err, expected.Owners)

@@ -85,11 +85,11 @@ func (v *View) readEntry(reader *entryReader, entry *linkEntry, trace *record.Tr
 // FindLinks returns the unexpired link tombstones of trace in ledger order. The caller must not modify them.
 // Beyond maxUnindexedLinkCount, it has only those of a shared trace that linkIndex.selectLinks returns.
 func (v *View) FindLinks(trace record.TraceDigest) ([]Link, error) {
-	return v.findOwnerLinks(trace, nil)
+	return v.FindOwnerLinks(trace, nil)
 }
 
-// findOwnerLinks is FindLinks that also has every tombstone of one of owners.
-func (v *View) findOwnerLinks(trace record.TraceDigest, owners []record.Owner) ([]Link, error) {
+// FindOwnerLinks is FindLinks that also has every tombstone of one of owners.
+func (v *View) FindOwnerLinks(trace record.TraceDigest, owners []record.Owner) ([]Link, error) {
 	return v.findLinks(trace.Hash(), func() record.TraceDigest { return trace }, owners)
 }
 

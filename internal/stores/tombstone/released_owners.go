@@ -36,7 +36,7 @@ func (v *View) removeReleasedOwners(owners []record.Owner, links []Link) ([]reco
 	if len(owners) == 0 || !slices.ContainsFunc(links, func(found Link) bool { return found.IsShared }) {
 		return owners, nil
 	}
-	links, err := v.findOwnerLinks(links[0].Trace, owners)
+	links, err := v.FindOwnerLinks(links[0].Trace, owners)
 	if err != nil {
 		return nil, err
 	}

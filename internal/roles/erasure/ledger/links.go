@@ -55,6 +55,8 @@ type AppendLinksRequest struct {
 	// Downloads is the result of MatchTraceSets for Links and at least the sets with a Head below MatchedHead.
 	Downloads   []DownloadReport `json:"downloads,omitempty"`
 	MatchedHead uint64           `json:"matched_head,omitempty"`
+	// KeptTraces is the result of tombstone.ListKeptTraces for Links.
+	KeptTraces []tombstone.KeptTrace `json:"kept_traces,omitempty"`
 }
 
 // DiscoveredRequest states that the tombstones in (After, Through] have their link entries.
@@ -158,6 +160,7 @@ func (w *Writer) AppendLinks(request *AppendLinksRequest) error {
 	}
 	links.HighestAfter = max(links.HighestAfter, batch.After)
 	w.Tx.Set(MakeKey(LinkPrefix, batch.Through), request.Links)
+	addKeptTraces(w.Tx, request.KeptTraces)
 	newerSets, err := ListTraceSets(w.Tx, request.MatchedHead)
 	if err := cmp.Or(err, recordMatches(w.Tx, request.Downloads...), recordLinkedDownloads(w.Tx, newerSets, batch.Through)); err != nil {
 		return err

@@ -22,6 +22,8 @@ type RemovalCount struct {
 	Sequence    uint64 `json:"sequence"`
 	Count       uint64 `json:"count"`
 	IsTruncated bool   `json:"is_truncated,omitempty"`
+	// KeptTraceCount is set by the completion itself.
+	KeptTraceCount uint64 `json:"kept_trace_count,omitempty"`
 }
 
 // CountedRemovals holds the counts of the erasures that Stamp completes.
@@ -47,7 +49,7 @@ func (r *CountedRemovals) writeCounts(tx *control.Tx) error {
 			return err
 		}
 	}
-	return nil
+	return r.countKeptTraces(tx)
 }
 
 // ReadRemovedRecords returns the count of erasure, whose completion is first.
@@ -61,8 +63,9 @@ func ReadRemovedRecords(reader control.Reader, erasure Erasure, first Completion
 	tombstoneSequence := erasure.GetRequiredStamp().Sequence
 	isMoved := tombstoneSequence != erasure.Sequence && first.Stamp.Sequence >= tombstoneSequence
 	isLowerBound := stored.IsTruncated || isMoved || erasure.Sequence <= first.Removals.IncompleteThrough
-	if isLowerBound && stored.Count == 0 {
-		return client.RemovedRecords{}, err
+	removed := client.RemovedRecords{KeptSharedTraceCount: stored.KeptTraceCount}
+	if !isLowerBound || stored.Count > 0 {
+		removed.RemovedRecordCount, removed.RemovedRecordCountIsLowerBound = &stored.Count, isLowerBound
 	}
-	return client.RemovedRecords{RemovedRecordCount: &stored.Count, RemovedRecordCountIsLowerBound: isLowerBound}, err
+	return removed, err
 }

@@ -40,6 +40,8 @@ type evidence struct {
 	erased []erasedOwner
 	// storedMarkers holds the Shared markers that a stored link row has.
 	storedMarkers []record.Owner
+	// written is the owners of the argument of keepWrittenMarkers.
+	written []owner
 	// hasUnlinkedRecord is set if a row has isUnlinked.
 	hasUnlinkedRecord bool
 	// erasedSet holds the owners of erased, and is nil up to maxTrackedOwnerCount of them.
@@ -90,7 +92,7 @@ func (e *evidence) addErasedOwner(added owner) {
 	}
 }
 
-// appendLinks appends a link tombstone for each erased owner. unknownRounds covers the
+// appendLinks appends a link tombstone for each erased owner and each result of listMergedOwners. unknownRounds covers the
 // records whose link rows are gone. The tombstones lack the fields that all traces share.
 func (e *evidence) appendLinks(dst []tombstone.Link, trace record.TraceDigest, unknownRounds roundRange, groups link.KeyGroups) []tombstone.Link {
 	for _, erased := range e.erased {
@@ -105,6 +107,11 @@ func (e *evidence) appendLinks(dst []tombstone.Link, trace record.TraceDigest, u
 		}
 		found.SetVerdict(groups.DecideLink(e.owners, erased.Key))
 		dst = append(dst, found)
+	}
+	for _, merged := range e.listMergedOwners(groups) {
+		dst = append(dst, tombstone.Link{
+			Erasure: merged.erasure, Owner: merged.Owner, Trace: trace, IsShared: true, IsVetoed: !groups.IsShared(e.owners, merged.Key), ReleasesOwner: true,
+		})
 	}
 	return dst
 }

@@ -111,5 +111,30 @@ func (p *pass) settleFoundMarkers(ctx context.Context) error {
 // keepWrittenMarkers drops the erased owners that written lacks. The rows of e are not masked, so those may be settled.
 func (e *evidence) keepWrittenMarkers(written *row) {
 	e.erased = slices.DeleteFunc(e.erased, func(erased erasedOwner) bool { return !slices.Contains(written.owners, erased.owner) })
-	e.oldestPending = written.arrival
+	e.oldestPending, e.written = written.arrival, written.owners
+}
+
+// listMergedOwners returns the subjects of derived links under a key that is merged with that of a pending marker, and has no marker
+// of its erasure. That erasure precedes the merge, so it has no tombstone for this digest of its subject. Any other subject
+// among them needs no link either: the tombstone of the marker removes the same records, or the trace links neither.
+func (e *evidence) listMergedOwners(groups link.KeyGroups) (merged []owner) {
+	for _, named := range e.written {
+		if link.GetKind(named.Owner) != link.Subject {
+			continue
+		}
+		index := slices.IndexFunc(e.erased, func(marker erasedOwner) bool {
+			return groups.AreMerged(marker.Key, named.Key) && !slices.Contains(e.written, owner{link.NewPendingMarker(named.Key, marker.erasure), marker.erasure})
+		})
+		if index < 0 {
+			continue
+		}
+		merged = append(merged, owner{named.Owner, e.erased[index].erasure})
+		// An older matcher may have stored the digest under another key ID.
+		for _, stored := range e.owners {
+			if stored.Digest == named.Digest && stored.Key != named.Key {
+				merged = append(merged, owner{stored, e.erased[index].erasure})
+			}
+		}
+	}
+	return merged
 }
