@@ -70,10 +70,14 @@ func eraseOwnerRightAfterAlias(i simulator.Injector) {
 func eraseOwnerWithoutStorage(i simulator.Injector) {
 	regroupJobBeforeAlias(i)
 	startStorage := simulator.CutPower(i.ListMachinesWithRole(cluster.RoleStorage))
-	erasure := simulator.RuleChange{Injector: i}.FileErasure(linkedSubject)
+	var erasure string
+	var filing sync.WaitGroup
+	filing.Go(func() { erasure = simulator.RuleChange{Injector: i}.FileErasure(linkedSubject) })
+	i.Sleep(20 * time.Second)
 	startStorage()
+	filing.Wait()
 	waitForReceipt(i, erasure)
-	expectCount(i, linkedCount, 1)
+	requireCount(i, linkedCount, 1)
 }
 
 // shareTraceDuringRuleChange sends the values of a shared trace, and then its late link,
@@ -107,7 +111,7 @@ func init() {
 		scenarios[name] = simulator.Scenario{Configure: configure, HasDedicatedControllers: true, HasDedicatedCollectors: true, Run: func(i simulator.Injector) { i.Sleep(time.Second) }, Finish: finish}
 	}
 	addScenario("owner-before-an-alias", configureShortHorizon, eraseOwnerRightAfterAlias)
-	addScenario("known-issue-owner-before-an-alias", configureShortHorizon, eraseOwnerWithoutStorage)
+	addScenario("owner-before-an-alias-without-storage", configureShortHorizon, eraseOwnerWithoutStorage)
 	scenarios["shared-trace-during-rule-change"] = simulator.Scenario{
 		Configure: func(c *config.Config) {
 			c.Partitions, c.CutInterval, c.SpillQuota, c.LinkHorizon = 1, 8*time.Second, config.Default().SpillQuota, config.Default().LinkHorizon

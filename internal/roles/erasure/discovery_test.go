@@ -41,6 +41,7 @@ type fakeFinder struct {
 	ownersByHash map[uint64]record.Owner
 	// lookupDuration is the duration of FindSubjects, and linkArrival the arrival of ownersByHash.
 	lookupDuration, linkArrival time.Duration
+	ownerSearch                 fakeOwnerSearch
 }
 
 func (f *fakeFinder) update(change func()) {
@@ -98,8 +99,6 @@ func (f *fakeFinder) FindSubjects(_ context.Context, request discovery.SubjectRe
 	})
 	return subjectsByHash, err
 }
-
-func (f *fakeFinder) InvalidateOwners(context.Context, discovery.Request, []byte) error { return nil }
 
 func (f *fakeFinder) GetUnreadThrough() (arrival time.Duration, mayHaveUnreadRows bool) {
 	f.update(func() { arrival = f.unreadThrough })

@@ -106,6 +106,9 @@ func (c *Client) fileUnderLocalRules(ctx context.Context, requests []client.Eras
 		}
 		return nil, 0, err
 	}
+	if response.RetryReason != "" {
+		return nil, 0, status.Errorf(status.Unavailable, "nothing is filed yet; send the same request again: %s", response.RetryReason)
+	}
 	if response.RequiredRuleVersion != 0 {
 		return nil, response.RequiredRuleVersion, nil
 	}

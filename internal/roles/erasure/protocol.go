@@ -20,4 +20,6 @@ type fileResponse struct {
 	ledger.FileResult
 	// Statuses has one entry for each element of Sequences that is not 0.
 	Statuses completion.StatusList `json:"statuses"`
+	// RetryReason, unless empty, replaces the other fields and says why nothing is filed yet.
+	RetryReason string `json:"retry_reason,omitempty"`
 }

@@ -9,6 +9,7 @@ package erasure
 
 import (
 	"context"
+	"errors"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -74,9 +75,11 @@ func (s *Service) handleFile(ctx context.Context, _ cluster.NodeID, request *led
 	if err := s.Sequencer.PrepareSequences(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.owners.InvalidateOwners(ctx, request.Filings); err != nil {
-		// A refusal would leave the records of the subjects readable for as long as a shard is down.
-		s.Env.Logger.Warn("an erasure is filed without the search for shared traces that precede a rule change", "error", err)
+	if err := s.owners.InvalidateOwners(ctx, request); err != nil {
+		if incomplete, isIncomplete := errors.AsType[*links.IncompleteSearchError](err); isIncomplete {
+			return &fileResponse{RetryReason: incomplete.Error()}, nil
+		}
+		return nil, err
 	}
 	outcome, err := s.Ledger.Commands.File.Propose(ctx, request)
 	if err != nil {

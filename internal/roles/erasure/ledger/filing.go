@@ -226,3 +226,21 @@ type RefusalGroup struct {
 	Error   status.Error `json:"error"`
 	Indexes []int        `json:"indexes"`
 }
+
+// ListUnfiledDigests returns the concatenated Digests of those filings of request that are no replays.
+func ListUnfiledDigests(reader control.Reader, request *FileRequest) (digests []byte, _ error) {
+	if _, isReplay, err := reader.Get(append([]byte(BatchPrefix), request.Token.Key...)); err != nil || isReplay {
+		return nil, err
+	}
+	for _, filing := range request.Filings {
+		if filing.Token != nil {
+			if _, isReplay, err := reader.Get(append([]byte(IdempotencyPrefix), filing.Token.Key...)); err != nil {
+				return nil, err
+			} else if isReplay {
+				continue
+			}
+		}
+		digests = append(digests, filing.Digests...)
+	}
+	return digests, nil
+}

@@ -106,3 +106,13 @@ type RulesRequest struct {
 	// RuleVersion is the version against which the spellings of Addition were resolved. It is nil in a logged command of an earlier release.
 	RuleVersion *uint64 `json:"rule_version,omitempty"`
 }
+
+// HasKeyChangeAfter reports whether a rule change with a sequence above after has changed a key.
+func (r *RuleState) HasKeyChangeAfter(after uint64) bool {
+	for _, version := range r.KeyVersions {
+		if version > after {
+			return true
+		}
+	}
+	return false
+}
