@@ -20,15 +20,21 @@ type ruleVersions struct {
 
 // compileRules takes the default rules as version 0, then every rule change of a prefix of the ledger.
 func (s *Set) compileRules(changes []RuleChange) (*ruleVersions, error) {
-	matcher, err := subject.NewMatcher(s.digestKey, changes[len(changes)-1].Rules)
-	if err != nil {
-		return nil, err
-	}
 	history := subject.History{ExemptSince: map[string]uint64{}, HasTombstone: s.mayHaveTombstone}
+	rules := changes[len(changes)-1].Rules
 	for _, change := range slices.Backward(changes) {
 		for _, key := range change.Rules.ExemptKeys {
-			history.ExemptSince[key] = change.Sequence
+			// A recovery repeats the rules of its survivor, and adopts the later exemptions only afterwards.
+			if history.ExemptSince[key] = change.Sequence; !slices.Contains(rules.ExemptKeys, key) {
+				if extended, _, err := rules.Extend(subject.Rules{ExemptKeys: []string{key}}); err == nil { // Otherwise it cannot be adopted.
+					rules = extended
+				}
+			}
 		}
+	}
+	matcher, err := subject.NewMatcher(s.digestKey, rules)
+	if err != nil {
+		return nil, err
 	}
 	return &ruleVersions{changes: changes, matcher: matcher.WithHistory(history)}, nil
 }
