@@ -47,8 +47,11 @@ type Receipt struct {
 	// LinkedSince is the arrival after which the records that share a trace with a subject were
 	// erased too. It is nil if the erasure covered only the records that name a subject.
 	LinkedSince *time.Time `json:"linked_since,omitempty"`
-	// LinksLostAt is the last recovery that may have lost links. Linked records that arrived before it may have stayed.
+	// LinksLostAt is the last event that may have lost links. Linked records that arrived before it may have stayed.
 	LinksLostAt time.Time `json:"links_lost_at,omitzero"`
+	// ControllersRecoveredAt, unless zero, follows the last recovery or rollback of the controllers, or restore of a backup.
+	// Consumers lacks any node that only the earlier controllers knew.
+	ControllersRecoveredAt time.Time `json:"controllers_recovered_at,omitzero"`
 	// LateLinks states what happens to records that are linked after CompletedAt.
 	LateLinks string `json:"late_links,omitempty"`
 }

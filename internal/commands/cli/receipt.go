@@ -171,6 +171,9 @@ func printReceipt(output io.Writer, receipt *client.Receipt) error {
 	if !receipt.DownloadsLostAt.IsZero() {
 		fields.addRow("Downloads lost:", "exports that were downloaded before "+receipt.DownloadsLostAt.Format(time.RFC3339)+" may be missing from this receipt")
 	}
+	if !receipt.ControllersRecoveredAt.IsZero() {
+		fields.addRow("Recovery:", "a node that only the controllers before "+receipt.ControllersRecoveredAt.Format(time.RFC3339)+" knew may have kept records")
+	}
 	fields.addRow("Consumers:", strings.Join(consumers, ", "))
 	for _, disk := range receipt.AttestedDisks {
 		fields.addRow("Attested disk:", fmt.Sprintf("%s (%s), %s, by %s at %s", disk.Node, disk.NodeID, describeDisk(disk), disk.AttestedBy, disk.AttestedAt.Format(time.RFC3339)))

@@ -1,7 +1,7 @@
 package erasure_test
 
 import (
-	"errors"
+	"math"
 	"slices"
 	"sync"
 	"testing"
@@ -9,6 +9,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/interfaces/clusterapi"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
@@ -88,20 +91,45 @@ func TestReceiptStatesALinkLossOfControllersAfterARuleChange(t *testing.T) {
 	}
 }
 
-func TestRetainedLinkSurvivesARollbackOfAllControllers(t *testing.T) {
-	var violation error
+// A retained link takes no sequence, so no node can prove this rollback.
+func TestUndetectedRollbackOfAllControllersLosesARetainedLink(t *testing.T) {
 	runCluster(t, controllerCount, func(t *testing.T, c *testCluster) {
 		c.nodes[0].addAlias(t)
-		snapshots, trace := c.restartControllers(nil), makeTrace(1)
-		c.nodes[0].retainLink(t, trace, "r-1")
+		earlier, later := makeTrace(1), makeTrace(2)
+		c.nodes[0].retainLink(t, earlier, "r-1")
+		snapshots := c.restartControllers(nil)
+		c.nodes[0].retainLink(t, later, "r-1")
 		c.restartControllers(snapshots)
 		node := c.nodes[0]
 		node.waitForCompletion(node.erase("user.id", "r-1"))
-		if len(must(node.tombstones.View().FindLinks(trace))) == 0 {
-			violation = errors.New("the trace has no link tombstone")
+		for trace, expectedCount := range map[record.TraceDigest]int{earlier: 1, later: 0} {
+			if count := len(must(node.tombstones.View().FindLinks(trace))); count != expectedCount {
+				t.Errorf("trace %x has %d link tombstones, expected %d", trace, count, expectedCount)
+			}
 		}
 	})
-	require.ExpectFailure(t, "only the controllers have a retained link", violation)
+}
+
+func TestReceiptStatesALinkLossAfterAnAttestationDuringABackfill(t *testing.T) {
+	for _, isBackfilling := range []bool{false, true} {
+		runCluster(t, 5, func(t *testing.T, c *testCluster) {
+			node, lost := c.nodes[3], c.nodes[4]
+			if isBackfilling {
+				lost.holdBack(cluster.ConsumerStorage, watermark.Stamp{Sequence: math.MaxUint64})
+			}
+			node.addAlias(t)
+			time.Sleep(time.Minute)
+			c.crashNode(4)
+			time.Sleep(time.Minute)
+			clusterapi.Register(node.mux, node.controlClient)
+			if response := node.send("POST", "/api/v1/nodes/"+lost.agent.LocalID().String()+"/decommission", `{"disk_destroyed": true, "attested_by": "ops"}`); response.Code/100 != 2 {
+				t.Fatalf("attestation: %s", response.Body)
+			}
+			if hasLinkLoss := node.eraseAndReadLinkLoss(t, "r-1"); hasLinkLoss != isBackfilling {
+				t.Errorf("the receipt has links_lost_at: %t, expected %t", hasLinkLoss, isBackfilling)
+			}
+		})
+	}
 }
 
 func TestCopyBeforeDiscoveryLacksItsErasure(t *testing.T) {

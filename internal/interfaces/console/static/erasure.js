@@ -97,6 +97,7 @@ function renderReceipt({ receipt, signature, algorithm }, blob) {
       ["Erased", `${formatQuantity(receipt.subject_count, "identifier")}: ${receipt.subject_keys.join(", ")}`],
       ["Stored records removed", formatRemovedCount(receipt)],
       receipt.downloads_lost_at && ["Downloads lost", `Exports that were downloaded before ${formatTime(receipt.downloads_lost_at)} may be missing from this receipt.`],
+      receipt.controllers_recovered_at && ["Recovery", `A node that only the controllers before ${formatTime(receipt.controllers_recovered_at)} knew may have kept records.`],
       receipt.links_lost_at && ["Links lost", `Linked records that arrived before ${formatTime(receipt.links_lost_at)} may have stayed.`],
       ["Downloaded exports", createExportList(receipt.downloaded_exports)],
       ["Downloaded exports that may hold the subject", createExportList(receipt.unchecked_exports ?? [])],

@@ -1,6 +1,7 @@
 package completion
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -25,9 +26,14 @@ func checkDownloadsLost(reader control.Reader, state ledger.State, clusterMap *c
 	}) {
 		return true, nil
 	}
+	return hasUncitedAttestation(reader, clusterMap, cluster.RoleQuery)
+}
+
+// hasUncitedAttestation reports whether the next completion is the first that relies on the attestation of a node with one of roles.
+func hasUncitedAttestation(reader control.Reader, clusterMap *cluster.Map, roles ...cluster.Role) (bool, error) {
 	attestations, err := controller.ListAttestations(reader)
 	for _, attestation := range attestations {
-		if node := clusterMap.FindNode(attestation.NodeID); node != nil && !node.HasRole(cluster.RoleQuery) {
+		if node := clusterMap.FindNode(attestation.NodeID); node != nil && !slices.ContainsFunc(roles, node.HasRole) {
 			continue
 		}
 		if _, isCited, err := reader.Get(ledger.MakeKey(ledger.AttestationPrefix, uint64(attestation.NodeID))); err != nil || !isCited {
@@ -37,17 +43,27 @@ func checkDownloadsLost(reader control.Reader, state ledger.State, clusterMap *c
 	return false, err
 }
 
-// checkLinksLost reports whether the next completion is the first after a loss of links: the ledger is restored from a
-// backup, which has no link rows, or it has lost entries after a rule change, and no node has a copy of retained links.
-func checkLinksLost(reader control.Reader, state ledger.State) (bool, error) {
-	if state.IsNewlyRestored() {
-		return true, nil
-	}
+// checkControllersRecovered reports whether the next completion is the first after a restore, or after a recovery or rollback
+// of the controllers. The registry may then lack a node that holds records.
+func checkControllersRecovered(reader control.Reader, state ledger.State) (bool, error) {
 	gaps, err := ledger.ListGaps(reader, nil)
-	if !slices.ContainsFunc(*gaps, state.IsNewLoss) {
-		return false, err
-	}
+	return state.IsNewlyRestored() || slices.ContainsFunc(*gaps, state.IsNewLoss), err
+}
+
+// checkLinksLost reports whether the next completion is the first after a possible loss of links:
+//   - The ledger is restored from a backup, which has no link rows.
+//   - It has lost entries after a rule change, and no node has a copy of the retained links.
+//   - A disk is attested before the end of a backfill, and may have had the only copy of a derived link.
+func checkLinksLost(reader control.Reader, state ledger.State, clusterMap *cluster.Map) (bool, error) {
+	isRecovered, recoveryError := checkControllersRecovered(reader, state)
 	rules, err := ledger.ReadRuleState(reader)
-	// The recovery appends one rule change itself.
-	return len(rules.Versions) > 1, err
+	switch err = cmp.Or(recoveryError, err); {
+	case err != nil:
+		return false, err
+	case state.IsNewlyRestored(), isRecovered && len(rules.Versions) > 1: // The recovery appends one rule change itself.
+		return true, nil
+	case rules.HasKeyChangeAfter(state.Completed.Rules):
+		return hasUncitedAttestation(reader, clusterMap, cluster.RoleCollector, cluster.RoleStorage)
+	}
+	return false, nil
 }

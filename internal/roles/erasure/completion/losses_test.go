@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger/ledgertest"
@@ -15,7 +16,7 @@ func TestFirstCompletionAfterARestoreHasLostLinks(t *testing.T) {
 		beginError := restore.NewRestorer(r).BeginRestore(tx, "", true)
 		_, finishError := restore.NewRestorer(r).FinishRestore(tx, false)
 		state, stateError := ledger.ReadState(tx)
-		hasLostLinks, err := checkLinksLost(tx, state)
+		hasLostLinks, err := checkLinksLost(tx, state, &cluster.Map{})
 		if !hasLostLinks {
 			t.Error("checkLinksLost = false after a restore, expected true")
 		}

@@ -100,7 +100,10 @@ func (m *Monitor) proposeCompletion(ctx context.Context, request *ledger.Complet
 	if request.HasLostDownloads, err = checkDownloadsLost(m.Group, before, m.Controller.Map()); err != nil {
 		return err
 	}
-	if request.HasLostLinks, err = checkLinksLost(m.Group, before); err != nil {
+	if request.HasLostLinks, err = checkLinksLost(m.Group, before, m.Controller.Map()); err != nil {
+		return err
+	}
+	if request.HasRecoveredControllers, err = checkControllersRecovered(m.Group, before); err != nil {
 		return err
 	}
 	if request.Removals, err = counter.countRemovals(ctx, before, completed); err != nil {

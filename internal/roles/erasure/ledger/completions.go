@@ -31,6 +31,8 @@ type CompleteRequest struct {
 	HasLostDownloads bool `json:"has_lost_downloads,omitempty"`
 	// HasLostLinks is the result of completion.checkLinksLost.
 	HasLostLinks bool `json:"has_lost_links,omitempty"`
+	// HasRecoveredControllers is the result of completion.checkControllersRecovered.
+	HasRecoveredControllers bool `json:"has_recovered_controllers,omitempty"`
 }
 
 // ApplyComplete commits the minimum over the consumers and the completion that follows from it, unless
@@ -53,10 +55,14 @@ func (r *Replica) ApplyComplete(tx *control.Tx, request *CompleteRequest) (*bool
 	if request.HasLostDownloads {
 		writer.State.DownloadsLostAt = tx.Time().UnixNano()
 	}
+	if request.HasRecoveredControllers {
+		writer.State.ControllersRecoveredAt = tx.Time().UnixNano()
+	}
 	if request.HasLostLinks {
 		writer.State.Links.LostAt = tx.Time().UnixNano()
 	}
 	added := Completion{Stamp: request.Stamp, CompletedAt: tx.Time().UnixNano(), Consumers: request.Consumers, DownloadsLostAt: writer.State.DownloadsLostAt}
+	added.ControllersRecoveredAt = writer.State.ControllersRecoveredAt
 	if request.LogsHash != 0 {
 		added.LinkedSince, added.KeyTimes = writer.State.Links.Since, writer.Rules.KeyTimes
 		if added.Stamp, err = ComputeCompleted(tx, writer.State, request.Stamp, request.LogsHash); err != nil {
@@ -143,8 +149,9 @@ type Completion struct {
 	KeyTimes map[string]int64 `json:"key_times,omitempty"`
 	// LinksLostAt is controller.FindLastLinkLoss.
 	LinksLostAt time.Time `json:"links_lost_at,omitzero"`
-	// DownloadsLostAt is that of the State.
-	DownloadsLostAt int64 `json:"downloads_lost_at,omitempty"`
+	// DownloadsLostAt and ControllersRecoveredAt are those of the State.
+	DownloadsLostAt        int64 `json:"downloads_lost_at,omitempty"`
+	ControllersRecoveredAt int64 `json:"controllers_recovered_at,omitempty"`
 	// Removals is nil in a completion that did not count the removed records.
 	Removals *removalSummary `json:"removals,omitempty"`
 }

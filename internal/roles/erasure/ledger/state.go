@@ -52,6 +52,8 @@ type State struct {
 	CountsOverlapThrough uint64 `json:"counts_overlap_through,omitempty"`
 	// DownloadsLostAt is the time, in Unix nanoseconds, of the last CompleteRequest with HasLostDownloads.
 	DownloadsLostAt int64 `json:"downloads_lost_at,omitempty"`
+	// ControllersRecoveredAt is that of the last one with HasRecoveredControllers.
+	ControllersRecoveredAt int64 `json:"controllers_recovered_at,omitempty"`
 }
 
 // ReadState returns the value of StateKey, which is zero in an empty ledger.

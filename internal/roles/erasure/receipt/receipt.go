@@ -50,6 +50,9 @@ func readReceipt(reader control.Reader, state ledger.State, erasure ledger.Erasu
 	if receipt.RemovedRecords, err = ledger.ReadRemovedRecords(reader, erasure, first); err != nil {
 		return nil, err
 	}
+	if first.ControllersRecoveredAt != 0 {
+		receipt.ControllersRecoveredAt = ledger.ConvertTime(first.ControllersRecoveredAt)
+	}
 	if first.DownloadsLostAt != 0 {
 		receipt.DownloadsLostAt = ledger.ConvertTime(first.DownloadsLostAt)
 	}

@@ -1,7 +1,6 @@
 package token
 
 import (
-	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -15,8 +14,7 @@ import (
 )
 
 // journal/late-revocations.md shows why the node cannot detect the revocation.
-func TestIsolatedNodeRefusesARevokedToken(t *testing.T) {
-	var violation error
+func TestIsolatedNodeAcceptsARevokedTokenUntilItReconnects(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		peers, err := transport.New(f.network.AddHost("node").NewEnv(nil), transport.Config{LocalID: 9, ListenAddress: "node:1", Secret: f.secret})
 		require.NoError(t, err)
@@ -32,9 +30,12 @@ func TestIsolatedNodeRefusesARevokedToken(t *testing.T) {
 		f.request(serving, http.MethodDelete, "/api/v1/tokens/"+claims.ID.String(), "", http.StatusOK)
 		f.network.Isolate(controltest.ControllerHost)
 		time.Sleep(time.Hour)
-		if _, err := isolated.Authorize(token, api.ScopeIngest); err == nil {
-			violation = errors.New("the isolated node accepts the token an hour after its revocation")
-		}
+		requireResult(t, isolated, token, api.ScopeIngest, "")
+
+		f.network.Heal()
+		require.WaitUntil(t, time.Minute, time.Second, "the node refuses the token", func() bool {
+			_, err := isolated.Authorize(token, api.ScopeIngest)
+			return err != nil
+		})
 	})
-	require.ExpectFailure(t, "a revocation misses an isolated node", violation)
 }
