@@ -22,7 +22,8 @@ func TestRetryOfALogLineAtAPausedNodeIsStoredOnce(t *testing.T) {
 	const lineCount = 10
 	// A storage node leads no partition, so its pause causes no election.
 	node := harness.StartCluster(t, harness.Options{StorageNodeCount: 2, PartitionCount: 1}).Nodes[3]
-	eventTime := time.Now().Truncate(time.Millisecond).UnixNano()
+	// A line of a whole millisecond would be stored at every arrival.
+	eventTime := time.Now().Truncate(time.Millisecond).Add(time.Microsecond).UnixNano()
 	sendLine := func(index int) net.Conn {
 		body := fmt.Sprintf(`{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"timeUnixNano":"%d","severityNumber":%d}]}]}]}`, eventTime, 1+index)
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, node.HTTPURL+"/v1/logs", strings.NewReader(body))

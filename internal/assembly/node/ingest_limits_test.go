@@ -1,15 +1,12 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
 // formatLogs returns a JSON request with recordCount copies of logRecord under a resource with the attribute note.
@@ -93,76 +90,6 @@ func TestRetryGetsItsFirstAnswerBeyondTheLimitOfNewRules(t *testing.T) {
 			t.Errorf("a new batch got %d, expected 413", code)
 		}
 	})
-}
-
-func TestEqualLogLinesOfOneMillisecondAreAllStored(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := startTestCluster(t)
-		formatLine := func(eventTime time.Time) string {
-			return formatLogs("", fmt.Sprintf(`{"timeUnixNano":"%d","spanId":"0102030405060708"}`, eventTime.UnixNano()), 1)
-		}
-		now := time.Now().Truncate(time.Millisecond)
-		for range 5 {
-			c.expectIngest("", formatLine(now), false)
-		}
-		// A precise time, an old time and an ingest ID each identify a batch.
-		for _, expectsReplay := range []bool{false, true} {
-			c.expectIngest("", formatLine(now.Add(time.Microsecond)), expectsReplay)
-			c.expectIngest("", formatLine(now.Add(-time.Hour)), expectsReplay)
-			c.expectIngest("batch", formatLine(now), expectsReplay)
-		}
-		time.Sleep(3 * time.Second)
-		c.expectIngest("", formatLine(now), true)
-		c.expectLogCount(8)
-	})
-}
-
-func TestEarliestRetryOfALogLineIsStoredOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := startTestCluster(t)
-		body := formatLogs("", fmt.Sprintf(`{"timeUnixNano":"%d"}`, time.Now().Truncate(time.Millisecond).UnixNano()), 1)
-		single := strings.Replace(body, "note", "single", 1)
-		c.expectIngest("", single, false)
-		time.Sleep(800 * time.Millisecond)
-		c.expectIngest("", single, true)
-		// A queue spreads out equal lines. Only the last response is lost.
-		for range 6 {
-			time.Sleep(500 * time.Millisecond)
-			c.expectIngest("", body, false)
-		}
-		time.Sleep(800 * time.Millisecond)
-		c.expectIngest("", body, true)
-		c.expectLogCount(7)
-	})
-}
-
-// journal/equal-log-lines.md shows why the node cannot recognize this retry.
-func TestRetryOfARecordWithoutATimeIsStoredOnce(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		c, body := startTestCluster(t), formatLogs("", `{}`, 1)
-		c.expectIngest("", body, false)
-		time.Sleep(5 * time.Second)
-		if _, header := c.postLogs("member", "", "application/json", body); header.Get("Idempotent-Replayed") != "true" {
-			violation = errors.New("the retry was taken for a second line")
-		}
-	})
-	require.ExpectFailure(t, "a retry without an ingest ID, a time or a span ID is stored again", violation)
-}
-
-// Without an ingest ID, nothing tells a delayed second emission from a retry.
-func TestEqualLogLinesThatArriveLateAreAllStored(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		c := startTestCluster(t)
-		body := formatLogs("", fmt.Sprintf(`{"timeUnixNano":"%d"}`, time.Now().Truncate(time.Millisecond).UnixNano()), 1)
-		c.expectIngest("", body, false)
-		time.Sleep(5 * time.Second)
-		if _, header := c.postLogs("member", "", "application/json", body); header.Get("Idempotent-Replayed") == "true" {
-			violation = errors.New("the second line was taken for a retry")
-		}
-	})
-	require.ExpectFailure(t, "equal requests without an ingest ID", violation)
 }
 
 func TestBatchesWithALargeResourceAreCutByTheirWork(t *testing.T) {

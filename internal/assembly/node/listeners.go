@@ -126,9 +126,7 @@ func (n *node) servePlaceholder(ctx context.Context, tlsConfig *tls.Config) (por
 	mux := http.NewServeMux()
 	mux.Handle("/healthz", operations)
 	mux.Handle("/metrics", operations)
-	mux.HandleFunc("/v1/", func(w http.ResponseWriter, r *http.Request) {
-		ingest.RefuseHTTP(w, r, notReady, &n.bursts, n.env.Now())
-	})
+	mux.HandleFunc("/v1/", func(w http.ResponseWriter, r *http.Request) { ingest.WriteHTTPError(w, r, notReady) })
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { api.WriteError(w, r, notReady) })
 
 	server := n.newHTTPServer(mux)

@@ -62,7 +62,7 @@ func (c *connection) serve() net.Conn {
 		}
 		_ = c.socket.SetWriteDeadline(time.Time{})
 	}
-	ctx, cancel := context.WithCancel(withSocket(c.server.ctx, c.socket))
+	ctx, cancel := context.WithCancel(c.server.ctx)
 	defer cancel()
 	c.reader, c.parser, c.header = bufio.NewReaderSize(c.socket, bufferBytes), newRequestParser(ctx), http.Header{}
 	for timeout := config.ReadHeaderTimeout; ; timeout = config.IdleTimeout {

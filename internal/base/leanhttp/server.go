@@ -39,17 +39,10 @@ type Server struct {
 }
 
 // NewServer returns a Server for uploads to paths. It uses the Handler, ConnState, ErrorLog,
-// ReadHeaderTimeout, ReadTimeout and IdleTimeout of fallback, all of which must be set, and extends its ConnContext.
+// ReadHeaderTimeout, ReadTimeout and IdleTimeout of fallback, all of which must be set.
 func NewServer(fallback *http.Server, paths []string) *Server {
 	s := &Server{fallback: fallback, paths: paths, connections: map[*connection]struct{}{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	extendContext := fallback.ConnContext
-	fallback.ConnContext = func(ctx context.Context, socket net.Conn) context.Context {
-		if extendContext != nil {
-			ctx = extendContext(ctx, socket)
-		}
-		return withSocket(ctx, socket)
-	}
 	return s
 }
 

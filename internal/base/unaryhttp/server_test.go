@@ -38,8 +38,6 @@ type fixture struct {
 	// runningCount counts the handlers of /block.
 	runningCount atomic.Int32
 	unblock      chan struct{}
-	// lateBodyCount counts the bodies that /late has read whole after their cancellation.
-	lateBodyCount atomic.Int32
 }
 
 func runWithServer(t *testing.T, test func(f *fixture)) {
@@ -68,11 +66,6 @@ func (f *fixture) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case "/block":
 		f.runningCount.Add(1)
 		<-f.unblock
-	case "/late":
-		<-r.Context().Done()
-		if body, err := io.ReadAll(r.Body); err == nil && string(body) == "body" {
-			f.lateBodyCount.Add(1)
-		}
 	case "/panic", "/service/panic":
 		panic("test")
 	case "/refuse":
@@ -167,28 +160,6 @@ func (c rawClient) describeFrames() (description string) {
 		case *http2.GoAwayFrame:
 			description += fmt.Sprintf("goaway:%s", frame.ErrCode)
 		}
-	}
-}
-
-func TestOnlyACompleteBodyIsReadableAfterItsRequestIsCancelled(t *testing.T) {
-	for name, cancelRequests := range map[string]func(rawClient){
-		"reset": func(c rawClient) {
-			_, _ = c.WriteRSTStream(1, http2.ErrCodeCancel), c.WriteRSTStream(3, http2.ErrCodeCancel)
-		},
-		"close":            func(c rawClient) { time.Sleep(time.Second); _ = c.socket.Close() },
-		"connection error": func(c rawClient) { openStream(c.Framer, 4, "/late") },
-	} {
-		runWithServer(t, func(f *fixture) {
-			client := f.dial()
-			for _, id := range []uint32{1, 3} {
-				openStream(client.Framer, id, "/late")
-				require.NoError(f, client.WriteData(id, id == 1, []byte("body")))
-			}
-			cancelRequests(client)
-			if time.Sleep(time.Second); f.lateBodyCount.Load() != 1 {
-				f.Errorf("%s: %d bodies were read, expected 1", name, f.lateBodyCount.Load())
-			}
-		})
 	}
 }
 

@@ -21,9 +21,6 @@ import (
 	"github.com/torvik/tombline/internal/base/bufferpool"
 )
 
-// maxRetainedBodyBytes bounds a complete body that stays readable after its stream has failed.
-const maxRetainedBodyBytes = 64 << 10
-
 // stream is the body of one request and the writer of its response.
 type stream struct {
 	connection *connection
@@ -44,8 +41,6 @@ type stream struct {
 	chunkOffset int
 	// readErr follows chunks. It is io.EOF unless the stream has failed.
 	readErr error
-	// retainsBody is set if chunks has the rest of the body although the stream has failed.
-	retainsBody bool
 	// declaredBytes is the content-length, or -1.
 	declaredBytes, receivedBytes int64
 	receiveWindow                receiveWindow
@@ -131,18 +126,9 @@ func (s *stream) refund(byteCount int) {
 	}
 }
 
-// fail cancels the request. No frame of s is sent afterwards. It discards the body unless that is
-// complete and small, so that a handler which starts late still learns what its client will retry.
+// fail cancels the request and discards its body. No frame of s is sent afterwards.
 func (s *stream) fail(err error) {
-	s.retainsBody = s.retainsBody || errors.Is(s.readErr, io.EOF) && s.receivedBytes <= maxRetainedBodyBytes
-	if s.endBody(err); !s.retainsBody {
-		s.discardBody()
-	}
-	s.cancel()
-	s.connection.writable.Broadcast()
-}
-
-func (s *stream) discardBody() {
+	s.endBody(err)
 	unreadBytes := -s.chunkOffset
 	for _, chunk := range s.chunks {
 		unreadBytes += len(chunk.Bytes)
@@ -150,6 +136,8 @@ func (s *stream) discardBody() {
 	}
 	s.chunks, s.chunkOffset = nil, 0
 	s.refund(unreadBytes)
+	s.cancel()
+	s.connection.writable.Broadcast()
 }
 
 // waitUntil waits for condition while isBlocked, and reports false if deadline came first. A zero deadline is none.
@@ -176,9 +164,7 @@ func (s *stream) Read(destination []byte) (count int, err error) {
 	if !waitUntil(&s.readable, s.readDeadline, func() bool { return len(s.chunks) == 0 && s.readErr == nil }) {
 		return 0, os.ErrDeadlineExceeded
 	}
-	if len(s.chunks) == 0 && s.retainsBody {
-		return 0, io.EOF
-	} else if len(s.chunks) == 0 {
+	if len(s.chunks) == 0 {
 		return 0, s.readErr
 	}
 	for len(s.chunks) > 0 && count < len(destination) {
@@ -225,7 +211,6 @@ func (s *stream) runHandler() {
 			c.resetStream(s.id, http2.ErrCodeNo) // The rest of the body is not needed.
 		}
 		s.fail(http.ErrBodyReadAfterClose)
-		s.discardBody()
 		if delete(c.streams, s.id); len(c.streams) == 0 && c.ctx.Err() == nil {
 			c.idleSince = time.Now()
 			c.setState(http.StateIdle)

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"errors"
-	"hash/maphash"
 	"io"
 	"net/http"
 	"time"
@@ -111,8 +110,6 @@ type requestBody struct {
 	readBytes  int
 	// err is the first error of the body, io.EOF included.
 	err error
-	// hash, unless nil, has the bytes that were read since trackLines.
-	hash *maphash.Hash
 }
 
 func newRequestBody(w http.ResponseWriter, r *http.Request, start time.Time) *requestBody {
@@ -134,11 +131,7 @@ func (b *requestBody) Read(destination []byte) (count int, err error) {
 		_ = b.controller.SetReadDeadline(deadline) // A test recorder has no deadlines.
 	}
 	count, b.err = b.request.Body.Read(destination)
-	if b.readBytes += count; b.readBytes > maxHashedBodyBytes {
-		b.hash = nil
-	} else if b.hash != nil {
-		_, _ = b.hash.Write(destination[:count]) // It never fails.
-	}
+	b.readBytes += count
 	return count, b.err
 }
 

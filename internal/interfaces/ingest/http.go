@@ -31,15 +31,9 @@ func ListHTTPPaths() (paths []string) {
 
 // Register adds OTLP/HTTP and GET /api/v1/routing to mux.
 func (s *Service) Register(mux *api.Mux) {
-	refuseRequest := func(w http.ResponseWriter, r *http.Request, err error) {
-		RefuseHTTP(w, r, err, s.config.Bursts, s.getWallTime())
-	}
 	for _, signal := range record.Signals {
-		mux.HandleWithErrorWriter("POST "+getHTTPPath(signal), api.ScopeIngest, refuseRequest, func(w http.ResponseWriter, r *http.Request) error {
-			if err := s.serveHTTP(w, r, signal); err != nil {
-				WriteHTTPError(w, r, err)
-			}
-			return nil
+		mux.HandleWithErrorWriter("POST "+getHTTPPath(signal), api.ScopeIngest, WriteHTTPError, func(w http.ResponseWriter, r *http.Request) error {
+			return s.serveHTTP(w, r, signal)
 		})
 	}
 	mux.Handle("GET /api/v1/routing", api.ScopeIngest, s.serveRouting)

@@ -71,7 +71,6 @@ type Config struct {
 type Service struct {
 	config        Config
 	logger        *slog.Logger
-	getWallTime   func() time.Time
 	digester      *digester
 	admission     *admission
 	forwarder     *partition.Forwarder
@@ -85,7 +84,6 @@ type Service struct {
 func New(env platform.Env, config Config) (*Service, error) {
 	config.MaxBodyBytes = cmp.Or(config.MaxBodyBytes, MaxBodyBytes)
 	config.BudgetBytes = cmp.Or(config.BudgetBytes, DefaultBudgetBytes)
-	config.Bursts = cmp.Or(config.Bursts, new(partition.BurstTracker))
 	if config.MaxBodyBytes < 0 || config.MaxBodyBytes > MaxBodyBytes {
 		return nil, fmt.Errorf("ingest body limit is %d bytes, expected 1 to %d", config.MaxBodyBytes, MaxBodyBytes)
 	}
@@ -96,7 +94,7 @@ func New(env platform.Env, config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Service{config: config, logger: env.Logger, getWallTime: env.Now, digester: newDigester(config.ClusterKey), decompressors: decompressors}
+	s := &Service{config: config, logger: env.Logger, digester: newDigester(config.ClusterKey), decompressors: decompressors}
 	s.budget.limitBytes = config.BudgetBytes
 	s.forwarder = partition.NewForwarder(config.Router, config.Transport)
 	s.admission = newAdmission(config.BudgetBytes, platform.GetCoreCount())
@@ -116,9 +114,7 @@ type submission struct {
 	// body is decompressed.
 	body []byte
 	// gzip, unless nil, is partition.AppendRequest.Gzip.
-	gzip []byte
-	// lines is nil unless the request has logs and no ingest ID.
-	lines   *trackedLines
+	gzip    []byte
 	passage *ticket
 }
 
@@ -127,10 +123,6 @@ func (s submission) hashCaller() uint32 { return crc32.ChecksumIEEE([]byte(s.cal
 // receive reads the body of request from source and submits it. A batch that has left pending markers
 // then waits until they are settled (I14), outside the admission window and without its buffers.
 func (s *Service) receive(source *requestBody, declaredBytes int64, encoding compression, request submission) (response *partition.AppendResponse, err error) {
-	if request.signal == record.Logs && request.ingestID == "" {
-		request.lines = trackLines(source, declaredBytes)
-		defer func() { s.recordLineOutcome(request.lines, response, err) }()
-	}
 	response, err = s.receiveBatch(source, declaredBytes, encoding, request)
 	if err != nil || response == nil || response.PendingMarkers == "" {
 		return response, err
@@ -249,9 +241,6 @@ func (s *Service) convertAndAppend(ctx context.Context, memory *reservation, req
 	}
 	if err := memory.grow(parseExpansionFactor*(len(forwarded.Body)+forwarded.ScopeCopyBytes) + record.RowBytes*recordCount); err != nil {
 		return nil, err
-	}
-	if request.lines != nil {
-		s.identifyLines(request.lines, forwarded)
 	}
 	return s.appendRequest(ctx, memory, request.passage, forwarded, len(request.body))
 }

@@ -54,14 +54,6 @@ func (c *connection) Write(data []byte) (int, error) {
 	return count, err
 }
 
-// SyscallConn lets a handler see whether the client has closed the connection.
-func (c *connection) SyscallConn() (syscall.RawConn, error) {
-	if socket, ok := c.Conn.(syscall.Conn); ok {
-		return socket.SyscallConn()
-	}
-	return nil, errors.ErrUnsupported
-}
-
 // CloseWrite ends the outgoing stream after the queued bytes.
 func (c *connection) CloseWrite() error {
 	if socket, ok := c.Conn.(interface{ CloseWrite() error }); ok {

@@ -149,7 +149,14 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 		return err
 	}
 	inspected.probeLimit, inspected.isResent = getUsualProbeLimit(request.getBodyBytes()), request.isResent()
-	if inspected.isRepetition = l.emissions.recordArrival(request, arrivedAt, request.findRepetitionInterval(inspected.batch.Rows, r.host.env.Now()), isDuplicate); inspected.isRepetition {
+	if inspected.isRepetition = request.IDIsDerived && mayBeEmittedTwice(inspected.batch.Rows); inspected.isRepetition {
+		// Equal requests must not wait for this commit. An earlier release may have left a record of the payload.
+		if isClaimed {
+			r.mutex.Lock()
+			l.releaseClaim(request.ID)
+			r.mutex.Unlock()
+			isClaimed = false
+		}
 		if err := r.waitForAdmission(ctx, l, request, arrivedAt); err != nil {
 			return err
 		}

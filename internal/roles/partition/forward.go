@@ -58,7 +58,7 @@ type forwardedBatch struct {
 // AppendBinary appends r to dst. It fails with a status error if Body does not parse.
 func (r *AppendRequest) AppendBinary(dst []byte) ([]byte, error) {
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(r.Partition))
-	dst = append(dst, byte(r.Signal), codec.EncodeBool(r.IDIsDerived)|byte(r.Arrival)<<1|codec.EncodeBool(r.IsFromCollector)<<7, codec.EncodeBool(r.IsLookup))
+	dst = append(dst, byte(r.Signal), codec.EncodeBool(r.IDIsDerived), codec.EncodeBool(r.IsLookup))
 	dst = append(append(dst, r.ID[:]...), r.PayloadDigest[:]...)
 	dst = binary.LittleEndian.AppendUint32(dst, r.CallerHash)
 	if r.Gzip != nil {
@@ -82,8 +82,7 @@ func (r *AppendRequest) appendSummary(dst []byte, parsed otlp.ParseResult) []byt
 		dst = binary.AppendUvarint(dst, uint64(number))
 	}
 	dst = codec.AppendSized(append(dst, parsed.RejectedCause...), r.resentLinks)
-	dst = codec.AppendSized(codec.AppendSized(dst, r.resentOutcome), r.resentDrops)
-	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.ReceivedAt)), r.LineNonce)
+	return codec.AppendSized(codec.AppendSized(dst, r.resentOutcome), r.resentDrops)
 }
 
 // UnmarshalBinary decodes the output of AppendBinary, except for the rows. r aliases data.
@@ -92,8 +91,7 @@ func (r *AppendRequest) UnmarshalBinary(data []byte) error {
 		return errTruncatedMessage
 	}
 	r.Partition = cluster.PartitionID(binary.LittleEndian.Uint32(data))
-	r.Signal, r.IDIsDerived, r.Arrival, r.IsLookup = record.Signal(data[4]), data[5]&1 != 0, ArrivalKind(data[5]&0x7f>>1), data[6] != 0
-	r.IsFromCollector = data[5]>>7 != 0
+	r.Signal, r.IDIsDerived, r.IsLookup = record.Signal(data[4]), data[5] != 0, data[6] != 0
 	r.ID, r.PayloadDigest, r.CallerHash = Digest(data[7:]), Digest(data[23:]), binary.LittleEndian.Uint32(data[39:])
 	decoder := codec.Decoder{Data: data[appendRequestHeaderBytes:]}
 	r.RecordCount = uint32(decoder.ReadUvarint())
@@ -102,7 +100,7 @@ func (r *AppendRequest) UnmarshalBinary(data []byte) error {
 		parsed:    otlp.ParseResult{HasAnonymousRecord: decoder.ReadUvarint() != 0, RejectedCount: int(uint32(decoder.ReadUvarint()))},
 	}
 	r.forwarded.parsed.RejectedCause, r.resentLinks, r.resentOutcome = string(decoder.ReadSized()), decoder.ReadSized(), decoder.ReadSized()
-	r.resentDrops, r.ReceivedAt, r.LineNonce = decoder.ReadSized(), time.Duration(decoder.ReadUvarint()), decoder.ReadUvarint()
+	r.resentDrops = decoder.ReadSized()
 	if r.forwarded.payload = decoder.Data; decoder.Failed {
 		return errTruncatedMessage
 	}

@@ -36,7 +36,6 @@ type leadership struct {
 	erased    watermark.Stamp
 	openSlots slotSet
 	durable   uint64
-	emissions recentEmissions
 	// mapVersion and recoveryCount are as in state.
 	mapVersion, recoveryCount uint64
 	// sealMapVersion is the newest map under which this leader has released slots.

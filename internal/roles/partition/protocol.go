@@ -3,7 +3,6 @@ package partition
 import (
 	"crypto/sha256"
 	"fmt"
-	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/records/record"
@@ -32,13 +31,6 @@ type AppendRequest struct {
 	// IDIsDerived is set when the client sent no ID, so that ID stands for the payload.
 	IDIsDerived   bool
 	PayloadDigest Digest
-	Arrival       ArrivalKind
-	// ReceivedAt is the cluster uptime at which a node received a log request without an ingest ID, and else 0.
-	ReceivedAt time.Duration
-	// LineNonce, unless 0, is common to the attempts of one node to store one log line without an ingest ID.
-	LineNonce uint64
-	// IsFromCollector is set if an OpenTelemetry Collector has sent such a request.
-	IsFromCollector bool
 	// IsLookup asks only for the first answer of ID, or its conflict. If ID is unused, the error is status.NotFound.
 	IsLookup bool
 	// CallerHash identifies the name of the sender's token, for its share of an overloaded leader.

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package leanhttp
-
-func hasPeerClosed(uintptr) bool { return false }
