@@ -56,6 +56,8 @@ func (q *Queue) CommitOldest(ctx context.Context) (time.Duration, error) {
 	groups := q.closeGroups()
 	if err := q.replicateGroups(ctx, groups); errors.Is(err, errNotReplicated) {
 		return retryDelay / 10, nil
+	} else if err != nil {
+		return NoWork, err
 	}
 	links, groups, err := q.readOldestLinks(groups)
 	if len(groups) == 0 || err != nil {

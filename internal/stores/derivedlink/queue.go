@@ -26,7 +26,7 @@ const (
 	recentLinkCount = 16
 )
 
-// linkGroup is the derived links of one file.
+// linkGroup is the derived links of one file. A group without a link is the result of AddLoss.
 type linkGroup struct {
 	number uint64
 	// limit is the highest stamp that the set may acknowledge. It is zero after a restart.
@@ -120,6 +120,16 @@ func (q *Queue) enqueueLink(derived derivedLink) {
 	if links := q.openGroup.links; !slices.ContainsFunc(links[max(len(links)-recentLinkCount, 0):], derived.equals) {
 		q.openGroup.links = append(links, derived)
 	}
+}
+
+// AddLoss queues the statement that records from before a rule change are deleted without all of their links.
+// Like a link, it is durable after Flush, and limits the watermark until the ledger has it for later receipts.
+func (q *Queue) AddLoss() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.openGroup = nil
+	q.addGroupLocked(q.lastNumber + 1).links = []derivedLink{}
+	q.config.OnGroupAdded()
 }
 
 // closeGroups returns every group. Those take no further link.

@@ -26,7 +26,7 @@ type ReplicatedBatch struct {
 	Rules uint64 `json:"rules"`
 	// Nothing beyond Limit completes until their link tombstones are committed.
 	Limit watermark.Stamp `json:"limit"`
-	// IsLost replaces the other fields if their file is damaged. Later receipts state the loss.
+	// IsLost replaces the other fields if their file is damaged, or after Queue.AddLoss. Later receipts state the loss.
 	IsLost bool `json:"is_lost,omitempty"`
 }
 
@@ -50,12 +50,13 @@ func (q *Queue) replicateGroup(ctx context.Context, group *linkGroup) (err error
 		return nil
 	}
 	if links == nil {
-		if links, err = q.appendStoredLinks(nil, group); errors.Is(err, storedir.ErrDamaged) {
-			err = q.sendBatch(ctx, &ReplicatedBatch{IsLost: true})
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) { // The links of a missing file are committed.
-			return err
-		}
+		links, err = q.appendStoredLinks(nil, group)
+	}
+	if errors.Is(err, storedir.ErrDamaged) || err == nil && len(links) == 0 {
+		err = q.sendBatch(ctx, &ReplicatedBatch{IsLost: true})
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // The links of a missing file are committed.
+		return err
 	}
 	links = slices.DeleteFunc(slices.Clone(links), func(derived derivedLink) bool { return derived.isInLinkShard })
 	for chunk := range slices.Chunk(links, maxBatchLinkCount) {

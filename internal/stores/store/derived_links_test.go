@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,6 +22,7 @@ type recordingLinkLedger struct {
 	hasLostLinks, isUnavailable bool
 	mutex                       sync.Mutex
 	traces                      [][16]byte
+	lossCount                   atomic.Int64
 }
 
 func (l *recordingLinkLedger) HasLostLinks(_, _ layout.Round) bool { return l.hasLostLinks }

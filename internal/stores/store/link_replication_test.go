@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,6 +16,9 @@ func (l *recordingLinkLedger) DepositDerivedLinks(ctx context.Context, batch *de
 	if _, err := l.WaitForDiscovery(ctx, 0); err != nil {
 		return err
 	}
+	if batch.IsLost {
+		l.lossCount.Add(1)
+	}
 	traces, err := batch.ListTraces()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -26,8 +28,7 @@ func (l *recordingLinkLedger) DepositDerivedLinks(ctx context.Context, batch *de
 	return err
 }
 
-func TestDerivedLinksSurviveDamageWithoutControllers(t *testing.T) {
-	var violation error
+func TestDamageToTheOnlyCopyOfDerivedLinksIsReported(t *testing.T) {
 	runWithStore(t, Config{Links: &recordingLinkLedger{isUnavailable: true}}, Options{Spill: true}, func(t *testing.T, f *fixture) {
 		spans, _ := f.ledger.listTraceRows(1)
 		require.NoError(t, buildRows(f.Store, spans, 1, watermark.Stamp{}))
@@ -37,9 +38,9 @@ func TestDerivedLinksSurviveDamageWithoutControllers(t *testing.T) {
 		flipBit(t, disk, f.directory.JoinPath("derived-links-1"), 10)
 		restarted := openStore(t, disk, f.ledger, Config{Links: committed}, Options{Spill: true})
 		waitForBackgroundWork()
-		if len(committed.listTraces()) == 0 && restarted.Acknowledge(watermark.Unbounded).Covers(f.ledger.set.View().Stamp()) {
-			violation = errors.New("the store acknowledges the erasure, and the ledger has none of its 2 traces")
+		isAcknowledged := restarted.Acknowledge(watermark.Unbounded).Covers(f.ledger.set.View().Stamp())
+		if committed.lossCount.Load() != 1 || !isAcknowledged {
+			t.Errorf("the ledger has %d losses and the erasure is acknowledged: %t, expected 1 and true", committed.lossCount.Load(), isAcknowledged)
 		}
 	})
-	require.ExpectFailure(t, "a derived link has one copy while its node reaches no controller", violation)
 }
