@@ -7,8 +7,8 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
-	"github.com/torvik/tombline/internal/roles/erasure/ledger/ledgertest"
 	"github.com/torvik/tombline/internal/roles/erasure/restore"
+	"github.com/torvik/tombline/internal/testsupport/ledgertest"
 )
 
 func TestFirstCompletionAfterARestoreHasLostLinks(t *testing.T) {

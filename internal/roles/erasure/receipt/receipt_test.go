@@ -10,8 +10,8 @@ import (
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
-	"github.com/torvik/tombline/internal/roles/erasure/ledger/ledgertest"
 	"github.com/torvik/tombline/internal/roles/erasure/restore"
+	"github.com/torvik/tombline/internal/testsupport/ledgertest"
 )
 
 func TestReplayedCompletionKeepsItsReceipt(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
-	"github.com/torvik/tombline/internal/roles/erasure/ledger/ledgertest"
+	"github.com/torvik/tombline/internal/testsupport/ledgertest"
 )
 
 func TestErasureThatAnEarlierReleaseRenumberedIsListedOnce(t *testing.T) {

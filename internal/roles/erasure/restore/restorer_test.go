@@ -9,8 +9,8 @@ import (
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
-	"github.com/torvik/tombline/internal/roles/erasure/ledger/ledgertest"
 	"github.com/torvik/tombline/internal/stores/tombstone"
+	"github.com/torvik/tombline/internal/testsupport/ledgertest"
 )
 
 func TestRestoredErasureWaitsForTheLinksOfTheBackup(t *testing.T) {
