@@ -20,8 +20,8 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
-	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/testsupport/peertest"
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/internal/testsupport/simnet"
 )
@@ -37,7 +37,6 @@ type testCluster struct {
 	t          *testing.T
 	random     *rand.Rand
 	network    *simnet.Network
-	secret     security.Secret
 	nodes      map[uint64]*testNode
 
 	// reducibleIndex is the last entry that a standby may get.
@@ -74,7 +73,7 @@ func runCluster(t *testing.T, seed uint64, voterCount int, test func(*testCluste
 func runClusterWithConfig(t *testing.T, hostConfig Config, seed uint64, voterCount int, test func(*testCluster)) {
 	cryptotest.SetGlobalRandom(t, seed)
 	synctest.Test(t, func(t *testing.T) {
-		c := &testCluster{hostConfig: hostConfig, t: t, random: rand.New(rand.NewPCG(seed, 1)), network: simnet.New(seed), secret: security.GenerateSecret(), nodes: map[uint64]*testNode{}}
+		c := &testCluster{hostConfig: hostConfig, t: t, random: rand.New(rand.NewPCG(seed, 1)), network: simnet.New(seed), nodes: map[uint64]*testNode{}}
 		c.discardHistory()
 		defer func() {
 			for id := range c.nodes {
@@ -98,10 +97,8 @@ func (c *testCluster) discardHistory() {
 	c.hashByIndex, c.leaderByTerm, c.maxApplied = map[uint64]uint64{}, map[uint64]uint64{}, 0
 }
 
-func getHostName(id uint64) string { return fmt.Sprintf("node%d", id) }
-
 func (c *testCluster) startNode(id uint64, memory *vfs.MemFS, config GroupConfig) error {
-	node := &testNode{id: id, memory: memory, network: c.network.AddHost(getHostName(id))}
+	node := &testNode{id: id, memory: memory, network: c.network.AddHost(peertest.GetHostName(id))}
 	env := node.network.NewEnv(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileSyncData {
 			time.Sleep(time.Duration(node.syncDelay.Load()))
@@ -113,11 +110,7 @@ func (c *testCluster) startNode(id uint64, memory *vfs.MemFS, config GroupConfig
 	env.Network = throttledNetwork{env.Network, &c.bytesPerSecond}
 	node.syncDelay.Store(int64(500 * time.Microsecond))
 	var err error
-	node.transport, err = transport.New(env, transport.Config{
-		LocalID: cluster.NodeID(id), ListenAddress: getHostName(id) + ":1", Secret: c.secret,
-		ResolveAddress: func(id cluster.NodeID) (string, bool) { return getHostName(uint64(id)) + ":1", true },
-	})
-	require.NoError(c.t, err)
+	node.transport = peertest.OpenTransport(c.t, env, id)
 	node.host = NewHost(env, node.transport, c.hostConfig)
 	node.machine = &testMachine{cluster: c, node: node, hashByIndex: map[uint64]uint64{}}
 	config.GroupID, config.ReplicaID, config.Directory, config.StateMachine = 1, id, "/wal", node.machine

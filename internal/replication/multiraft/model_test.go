@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/testsupport/peertest"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -69,11 +70,11 @@ func (r *faultRun) injectFault() {
 		}
 		r.restartNodes()
 	case 3:
-		r.network.Isolate(getHostName(node.id))
+		r.network.Isolate(peertest.GetHostName(node.id))
 	case 4:
-		r.network.Block(getHostName(node.id), getHostName(other.id))
+		r.network.Block(peertest.GetHostName(node.id), peertest.GetHostName(other.id))
 	case 5:
-		r.network.ResetConnections(getHostName(node.id))
+		r.network.ResetConnections(peertest.GetHostName(node.id))
 	case 6:
 		node.network.Pause()
 	case 7:

@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/testsupport/peertest"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -43,7 +45,7 @@ func (c *testCluster) rollBackElectionsAfter(electionCount, newEntryCount int, p
 		c.writeEntries(1)
 	}
 	prepare(intact)
-	c.network.Isolate(getHostName(intact.id))
+	c.network.Isolate(peertest.GetHostName(intact.id))
 	intact.machine.isCrashed.Store(true)
 	c.crashNode(restored.id)
 	c.discardHistory()
@@ -167,7 +169,7 @@ func TestLearnerThatMissedItsPromotionElectsCompactedLog(t *testing.T) {
 		require.NoError(c.t, c.startNode(3, vfs.NewCrashableMem(), GroupConfig{}))
 		changeMembers(raftpb.ConfChangeAddLearnerNode)
 		c.waitForApplied(3)
-		c.network.Isolate(getHostName(3))
+		c.network.Isolate(peertest.GetHostName(cluster.NodeID(3)))
 		changeMembers(raftpb.ConfChangeAddNode)
 		// The restarts end the term, and discard the messages that wait for the learner.
 		for _, id := range []uint64{leader.id, follower.id} {

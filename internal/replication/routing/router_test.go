@@ -2,7 +2,6 @@ package routing
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,9 +11,9 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
-	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/testsupport/peertest"
 	"github.com/torvik/tombline/internal/testsupport/simnet"
 )
 
@@ -40,18 +39,12 @@ func (c *testCluster) IsDown(node cluster.NodeID) bool                { return n
 
 func runCluster(t *testing.T, test func(t *testing.T, c *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		network, secret := simnet.New(1), security.GenerateSecret()
+		network := simnet.New(1)
 		c := &testCluster{hosts: make(map[cluster.NodeID]*simnet.Host), guess: 1}
 		c.router = NewRouter(c)
 		for id := cluster.NodeID(1); id <= 4; id++ {
-			c.hosts[id] = network.AddHost(id.String())
-			node, err := transport.New(c.hosts[id].NewEnv(vfs.NewMem()), transport.Config{
-				LocalID: id, ListenAddress: id.String() + ":1", Secret: secret,
-				ResolveAddress: func(id cluster.NodeID) (string, bool) { return fmt.Sprintf("%s:1", id), true },
-			})
-			if err != nil {
-				t.Fatal(err)
-			}
+			c.hosts[id] = network.AddHost(peertest.GetHostName(id))
+			node := peertest.OpenTransport(t, c.hosts[id].NewEnv(vfs.NewMem()), id)
 			defer node.Close()
 			c.caller = node
 			workMethod.Handle(node, func(ctx context.Context, _ cluster.NodeID, duration *time.Duration) (*struct{}, error) {

@@ -18,17 +18,16 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/platform"
-	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/record/recordtest"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/records/wire"
-	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
+	"github.com/torvik/tombline/internal/testsupport/peertest"
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/internal/testsupport/simdisk"
 	"github.com/torvik/tombline/internal/testsupport/simnet"
@@ -60,7 +59,6 @@ func (*testNode) Map() *cluster.Map {
 // testCluster is three nodes, whose layout the test commits.
 type testCluster struct {
 	t          *testing.T
-	secret     security.Secret
 	tombstones *tombstone.Set
 	nodes      map[cluster.NodeID]*testNode
 	layout     *layout.Layout
@@ -82,12 +80,12 @@ func runWithCluster(t *testing.T, test func(t *testing.T, c *testCluster)) {
 		require.NoError(t, err)
 		defer tombstones.Close()
 		c := &testCluster{
-			t: t, secret: security.GenerateSecret(), tombstones: tombstones, nodes: map[cluster.NodeID]*testNode{},
+			t: t, tombstones: tombstones, nodes: map[cluster.NodeID]*testNode{},
 			layout: new(layout.Layout), committed: map[layout.ShardID][]record.Row{},
 		}
 		network := simnet.New(1)
 		for id := cluster.NodeID(1); id <= 3; id++ {
-			n := &testNode{id: id, owner: c, machine: network.AddHost(fmt.Sprint("n", uint64(id))), disk: new(simdisk.Group).NewDisk()}
+			n := &testNode{id: id, owner: c, machine: network.AddHost(peertest.GetHostName(id)), disk: new(simdisk.Group).NewDisk()}
 			c.nodes[id] = n
 			n.start(c.layout)
 			defer n.crash()
@@ -105,10 +103,8 @@ func (n *testNode) start(known *layout.Layout) {
 	n.layouts, n.metrics = new(layout.Publisher), prometheus.NewRegistry()
 	n.layouts.Publish(known)
 	env.Metrics = n.metrics
-	getAddress := func(id cluster.NodeID) (string, bool) { return fmt.Sprintf("n%d:1", uint64(id)), true }
-	address, _ := getAddress(n.id)
-	endpoint, err := transport.New(env, transport.Config{LocalID: n.id, ListenAddress: address, Secret: n.owner.secret, ResolveAddress: getAddress})
-	require.NoError(t, err)
+	endpoint := peertest.OpenTransport(t, env, n.id)
+	var err error
 	n.Host, err = Start(env, Config{
 		Directory: shardDirectory, View: n, Layouts: n.layouts, Transport: endpoint, Tombstones: n.owner.tombstones,
 		Stores: store.NewManager(env, n.owner.tombstones, store.Config{PageBytes: 1024, MinLocatorSegmentCount: 1}), IsDiskLow: func() bool { return false }, ReportSoon: func() {},
