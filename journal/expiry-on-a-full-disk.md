@@ -19,3 +19,5 @@
 **Cost.** 64 KiB for each replica, plus at most the size of its largest segment, [now also while rounds keep up](disk-fills-before-its-reserve.md).
 
 **Tests.** `TestRecordsExpireOnAFullDiskAndKeepTheirLinks`, and `TestRecordsExpireOnFullDisks` on real processes.
+
+**Later.** A node requires a volume to which no other program writes, and the delay is a stated limit. `TestRecordsExpireWithTheirLinksIfAnotherWriterTakesAllFreedSpace` asserts it. A node does not check its volume, because trials and tests share one, and the cost is only a delay.

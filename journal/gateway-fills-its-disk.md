@@ -17,3 +17,5 @@
 **Test.** `TestGatewayQueuesLeaveSpaceOnTheirDisk`. The two tests of a restart now fill the disk after the script has sized the queue, since the queue alone no longer does.
 
 **Cost.** Each signal gets at most an eighth of the disk.
+
+**Later.** The loss cannot be prevented outside the Collector, so the script now refuses a queue on the volume of `/` or `/var/log`. Requiring the directory to be a mount point was rejected, because a subdirectory of a dedicated volume is as safe. `TestCollectorLosesBatchesIfOtherFilesFillItsDisk` asserts the loss, and fails once a Collector no longer has it.

@@ -24,15 +24,31 @@ func TestGatewayKeepsItsQueueAcrossARestartWithAFullDisk(t *testing.T) {
 	}))
 }
 
-// journal/gateway-restart-with-full-disk.md has the cause, which is in the Collector.
-func TestCollectorWithoutAReserveKeepsItsQueueOnAFullDisk(t *testing.T) {
-	violation := checkRestartWithFullDisk(t, func(configURIs ...string) func() { return runCollector(t, configURIs...) })
-	require.ExpectFailure(t, "a gateway loses acknowledged batches if other files fill its disk after reserve-queue-space", violation)
+// This is why the queue needs a volume of its own. journal/gateway-restart-with-full-disk.md has the cause, which is in the Collector.
+func TestCollectorLosesBatchesIfOtherFilesFillItsDisk(t *testing.T) {
+	if checkRestartWithFullDisk(t, func(configURIs ...string) func() { return runCollector(t, configURIs...) }) == nil {
+		t.Error("every batch is delivered, expected the loss that docs/guarantees.md states")
+	}
+}
+
+func TestGatewayDoesNotStartOnTheRootVolume(t *testing.T) {
+	queueDirectory := t.TempDir()
+	var root, queue syscall.Stat_t
+	require.NoError(t, errors.Join(syscall.Stat("/", &root), syscall.Stat(queueDirectory, &queue)))
+	if root.Dev != queue.Dev {
+		t.Skip("the temporary directory is not on the root volume")
+	}
+	t.Setenv("GATEWAY_QUEUE_DIRECTORY", queueDirectory)
+	t.Setenv("GATEWAY_START_BYTES", "1024")
+	if err := reserveQueueSpace(t); err == nil || !strings.Contains(err.Error(), "expected a volume of its own") {
+		t.Errorf("the script returned %v, expected a refusal", err)
+	}
 }
 
 func TestGatewayDoesNotStartWithoutFreeSpace(t *testing.T) {
 	t.Setenv("GATEWAY_QUEUE_DIRECTORY", t.TempDir())
 	t.Setenv("GATEWAY_START_BYTES", fmt.Sprint(int64(1)<<60))
+	t.Setenv("GATEWAY_ALLOW_SHARED_VOLUME", "true")
 	if err := reserveQueueSpace(t); err == nil || !strings.Contains(err.Error(), "a start could lose batches") {
 		t.Errorf("the script returned %v, expected a refusal", err)
 	}

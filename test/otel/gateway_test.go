@@ -46,6 +46,7 @@ func configureGateway(t *testing.T, upstream *harness.Node) (address string, con
 		t.Setenv(name, value)
 	}
 	t.Setenv("GATEWAY_START_BYTES", fmt.Sprint(1<<20))
+	t.Setenv("GATEWAY_ALLOW_SHARED_VOLUME", "true")
 	require.NoError(t, reserveQueueSpace(t))
 	return address, []string{gatewayConfigURI, gatewayOverridesURI}
 }

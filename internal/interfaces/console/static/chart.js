@@ -1,6 +1,6 @@
 // Record counts and metric values over time.
 import { createButton, createElement as h } from "./dom.js";
-import { formatCount, formatDuration, formatNumber, formatPreciseTime, formatQuantity, formatTime } from "./format.js";
+import { appendUnit, formatCount, formatDuration, formatNumber, formatPreciseTime, formatQuantity, formatTime } from "./format.js";
 
 const maxBucketCount = 90;
 const unboundedRangeMilliseconds = 30 * 86_400_000;
@@ -13,7 +13,7 @@ export function planBuckets(selection) {
   const minSeconds = (end - start) / 1000 / maxBucketCount;
   const step = 1000 * (stepSeconds.find((seconds) => seconds >= minSeconds) ?? Math.ceil(minSeconds / 86_400) * 86_400);
   const first = Math.floor(start / step) * step;
-  return { first, step, count: Math.max(1, Math.ceil((end - first) / step)) };
+  return { start, first, step, count: Math.max(1, Math.ceil((end - first) / step)) };
 }
 
 // Returns the groups of a response of /count for each bucket, and those outside all buckets.
@@ -40,7 +40,7 @@ function renderBars({ first, step, count }, bars, caption, scale, selectRange) {
   const formatTick = (fraction) => formatPreciseTime(first + Math.round(fraction * count) * step).slice(...(step >= 600_000 ? [0, 16] : [11, 19]));
   return h("figure.chart",
     h("figcaption.muted", `Each bar is ${formatDuration(step)}`, caption, " Select a bar to zoom in."),
-    h("div.scale", scale.map((value) => h("span", formatNumber(value)))),
+    h("div.scale", scale.map((label) => h("span", label))),
     h("div.bars", { role: "toolbar", "aria-label": "Bars over time", onkeydown }, elements),
     h("div.axis", [0, 0.25, 0.5, 0.75, 1].map((fraction) => h("span", formatTick(fraction)))));
 }
@@ -57,22 +57,40 @@ export function renderHistogram(buckets, groups, errorGroups, selectRange) {
     description: `${formatQuantity(total, "record")}, ${formatQuantity(errorCount, "error")}`,
   });
   const caption = [".", counts.some(([, errorCount]) => errorCount > 0) && " Errors are red.", outside.length > 0 && ` Outside this chart: ${formatCount(sumCounts(outside))}.`];
-  return renderBars(buckets, bars, caption, [maxTotal, 0], selectRange);
+  return renderBars(buckets, bars, caption, [maxTotal, 0].map(formatCount), selectRange);
+}
+
+// Returns the labels of a scale that covers zero and values, and a function that creates a span between two values on it.
+function planScale(values, unit) {
+  const [bottom, top] = [Math.min(0, ...values), Math.max(0, ...values)];
+  const formatPercent = (distance) => `${100 * distance / (top - bottom || 1)}%`;
+  const createSpan = (selector, from, to) => h(selector, { style: { bottom: formatPercent(from - bottom), height: formatPercent(to - from) } });
+  return [[formatAmount(top, unit), formatNumber(bottom)], createSpan];
+}
+
+const formatAmount = (value, unit) => appendUnit(formatNumber(value), unit);
+
+// totals maps the time of a bucket to its value in unit. meaning says what a bar shows.
+export function renderTotalChart(buckets, totals, meaning, unit, selectRange) {
+  const groups = [...totals].map(([time, total]) => ({ time, total })).filter(({ total }) => Number.isFinite(total));
+  const [scale, createSpan] = planScale(groups.map(({ total }) => total), unit);
+  const bars = assignGroups(buckets, groups)[0].map(([group]) => group && {
+    content: createSpan("span.mean", Math.min(group.total, 0), Math.max(group.total, 0)), description: formatAmount(group.total, unit),
+  });
+  return renderBars(buckets, bars, ` and shows ${meaning}.`, scale, selectRange);
 }
 
 // The statistics of groups have a sum and a count, and may have min and max. meaning says what a bar shows.
-export function renderValueChart(buckets, groups, meaning, selectRange) {
+export function renderValueChart(buckets, groups, meaning, unit, selectRange) {
   const ranges = assignGroups(buckets, groups)[0].map(([group]) => {
     const { sum, count, min, max } = group?.statistics ?? {};
     const mean = (sum ?? NaN) / count;
     return Number.isFinite(mean) && { mean, min: Number(min ?? mean), max: Number(max ?? mean) };
   });
-  const bounds = [0, ...ranges.filter(Boolean).flatMap(({ min, max }) => [min, max])];
-  const [bottom, top] = [Math.min(...bounds), Math.max(...bounds)];
-  const createSpan = (selector, from, to) => h(selector, { style: { bottom: `${100 * (from - bottom) / (top - bottom || 1)}%`, height: `${100 * (to - from) / (top - bottom || 1)}%` } });
+  const [scale, createSpan] = planScale(ranges.filter(Boolean).flatMap(({ min, max }) => [min, max]), unit);
   const bars = ranges.map((range) => range && {
     content: [createSpan("span.range", range.min, range.max), createSpan("span.mean", range.mean, range.mean)],
-    description: `mean ${formatNumber(range.mean)}${range.min < range.max ? `, from ${formatNumber(range.min)} to ${formatNumber(range.max)}` : ""}`,
+    description: `mean ${formatAmount(range.mean, unit)}${range.min < range.max ? `, from ${formatNumber(range.min)} to ${formatNumber(range.max)}` : ""}`,
   });
-  return renderBars(buckets, bars, ` and shows ${meaning}.`, [top, bottom], selectRange);
+  return renderBars(buckets, bars, ` and shows ${meaning}.`, scale, selectRange);
 }

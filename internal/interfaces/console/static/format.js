@@ -1,8 +1,17 @@
 // Conversion of numbers, times and record values to text.
 
 export const formatCount = (count) => count.toLocaleString("en-US");
-export const formatNumber = (value) => value.toLocaleString("en-US", { maximumSignificantDigits: 4, notation: Math.abs(value) >= 1e6 ? "compact" : "standard" });
 export const formatQuantity = (count, singular, plural = `${singular}s`) => `${formatCount(count)} ${count === 1 ? singular : plural}`;
+
+// Keeps every digit before the decimal point, and two after it or four significant ones, whichever are more.
+export function formatNumber(value) {
+  const magnitude = Math.abs(value);
+  if (magnitude > Number.MAX_SAFE_INTEGER || (magnitude > 0 && magnitude < 1e-6)) return value.toExponential(3);
+  return value.toLocaleString("en-US", { maximumSignificantDigits: 4, maximumFractionDigits: 2, roundingPriority: "morePrecision" });
+}
+
+// Returns text followed by unit, which is a UCUM code such as "By" or "{ride}", or absent. The unit "1" has no symbol.
+export const appendUnit = (text, unit) => (!unit || unit === "1" || text === "" ? text : `${text} ${unit.replace(/^By\b/, "bytes").replace(/[{}]/g, "")}`);
 
 export function formatBytes(byteCount) {
   if (byteCount < 1024) return `${byteCount} B`;

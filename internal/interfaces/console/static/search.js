@@ -1,9 +1,10 @@
 // Search: its form, and the chart, the groups and the records of the result.
 import { renderBreakdown } from "./breakdown.js";
-import { planBuckets, renderHistogram, renderValueChart } from "./chart.js";
+import { planBuckets, renderHistogram } from "./chart.js";
 import { renderPartialNotice } from "./coverage.js";
 import { createBadge, createButton, createCard, createElement as h, createEmptyState, createField, createForm, createHeading, createInput, createSelect, replaceContent } from "./dom.js";
-import { formatDuration, formatPreciseTime, formatQuantity, formatValue } from "./format.js";
+import { appendUnit, formatDuration, formatPreciseTime, formatQuantity, formatValue } from "./format.js";
+import { renderMetricCharts } from "./metric_chart.js";
 import { createRecordRow, errorTextPattern, getServiceName, getSeverity, isError } from "./record.js";
 import { getCurrentSearch, startSearch } from "./search_history.js";
 import { createSelectionFields } from "./selection.js";
@@ -27,7 +28,7 @@ const layouts = {
   },
   metrics: {
     noun: "data point", errorSelections: [], headers: ["Name", "Type", "Value"],
-    listCells: (point) => [point.name, point.type, "count" in point ? `count ${point.count}` : formatValue(point.value)],
+    listCells: (point) => [point.name, point.type, "count" in point ? `count ${point.count}` : appendUnit(formatValue(point.value), point.unit)],
   },
 };
 
@@ -41,20 +42,13 @@ async function renderChart(request, { form, selection }) {
     const [start, end] = times.map((time) => new Date(time).toISOString().slice(0, 19));
     startSearch({ ...form, range: "custom", start, end });
   };
-  const response = await countByStep(selectsOneMetric(form) ? { measure: ".value" } : { group_by: levelKey && [levelKey] });
+  const response = await countByStep({ group_by: levelKey && [levelKey] });
   const heading = h("h2", { role: "status" }, response.partial && "At least ", formatQuantity(response.count, noun));
   if (response.count === 0) return heading;
-  if (!selectsOneMetric(form)) {
-    const textErrors = response.groups.some(({ keys }) => keys.severity === "UNSPECIFIED") ? (await countByStep({}, ...textErrorFilters)).groups : [];
-    const errorGroups = [...response.groups.filter((group) => isError(group.keys)), ...textErrors];
-    return [heading, renderHistogram(buckets, response.groups, errorGroups, selectRange), form.signal === "metrics" && h("p", "Select the name of a metric to draw its value.")];
-  }
-  if (response.groups.some((group) => group.statistics)) return [heading, renderValueChart(buckets, response.groups, "the mean, the least and the greatest value", selectRange)];
-  // A histogram or a summary has no value, but the sum and the count of its observations.
-  const [sums, counts] = await Promise.all([".sum", ".count"].map((measure) => countByStep({ measure })));
-  const countsByTime = new Map(counts.groups.map((group) => [group.time, group.statistics?.sum]));
-  const groups = sums.groups.map(({ time, statistics }) => ({ time, statistics: statistics && { sum: statistics.sum, count: countsByTime.get(time) } }));
-  return [heading, renderValueChart(buckets, groups, "the mean of the observations", selectRange)];
+  if (selectsOneMetric(form)) return [heading, await renderMetricCharts(request, buckets, selectRange)];
+  const textErrors = response.groups.some(({ keys }) => keys.severity === "UNSPECIFIED") ? (await countByStep({}, ...textErrorFilters)).groups : [];
+  const errorGroups = [...response.groups.filter((group) => isError(group.keys)), ...textErrors];
+  return [heading, renderHistogram(buckets, response.groups, errorGroups, selectRange), form.signal === "metrics" && h("p", "Select the name of a metric to draw its value.")];
 }
 
 async function renderRecords(page, request, search) {
