@@ -32,7 +32,7 @@ import (
 func (n *node) newMux() (*api.Mux, *ingest.Service, error) {
 	ingestService, err := ingest.New(n.env, ingest.Config{
 		ClusterKey: n.agent.ClusterKey(), View: n.agent, Router: n.router, Transport: n.transport, SettlePendingMarkers: n.erasures.SettlePendingMarkers,
-		Clock: n.identity.Clock(), Restorer: n.newRestorer(), Bursts: &n.bursts,
+		Clock: n.identity.Clock(), Restorer: n.newRestorer(),
 	})
 	if err != nil {
 		return nil, nil, err

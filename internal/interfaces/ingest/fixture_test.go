@@ -62,6 +62,9 @@ type fixture struct {
 	client               *http.Client
 	baseURL, grpcAddress string
 
+	// acceptsGzip is set if the leader needs no decompressed body.
+	acceptsGzip bool
+
 	mutex sync.Mutex
 	// requests holds what the leader received.
 	requests []partition.AppendRequest
@@ -138,17 +141,20 @@ func (f *fixture) serveAppend(ctx context.Context, _ cluster.NodeID, request *pa
 	f.mutex.Lock()
 	reply := f.reply
 	_, isBenchmark := f.t.(*testing.B)
-	if !isBenchmark {
+	if !isBenchmark && !request.IsLookup {
 		received := *request
 		received.Body, received.Gzip = bytes.Clone(request.Body), bytes.Clone(request.Gzip)
 		f.requests = append(f.requests, received)
 	}
 	f.mutex.Unlock()
-	if request.Gzip != nil && request.Body == nil && !isBenchmark {
+	if request.Gzip != nil && request.Body == nil && !isBenchmark && !f.acceptsGzip {
 		return nil, partition.ErrNeedsBody
 	}
 	if reply != nil {
 		return reply(ctx, request)
+	}
+	if request.IsLookup {
+		return nil, status.Errorf(status.NotFound, "the ingest ID is unused")
 	}
 	return &partition.AppendResponse{Partition: request.Partition, Offset: 7}, nil
 }

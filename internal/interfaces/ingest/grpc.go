@@ -67,7 +67,6 @@ func (s *Service) serveGRPC(w http.ResponseWriter, r *http.Request, mux *api.Mux
 	caller, err := mux.Authorize(r.Header.Get("Authorization"), api.ScopeIngest)
 	signal, isKnown := signalByGRPCPath[r.URL.Path]
 	if err != nil {
-		s.recordGRPCRefusal(newRequestBody(w, r, time.Now()), signal, err)
 		setGRPCError(header, err)
 		return
 	}
@@ -92,7 +91,6 @@ func (s *Service) serveGRPC(w http.ResponseWriter, r *http.Request, mux *api.Mux
 
 func (s *Service) receiveGRPC(source *requestBody, caller string, signal record.Signal) (*partition.AppendResponse, error) {
 	if source.request.Context().Err() != nil {
-		s.recordGRPCRefusal(source, signal, errCallEnded)
 		return nil, errCallEnded
 	}
 	header := source.request.Header

@@ -12,7 +12,11 @@ import (
 func (s *Service) submitGzip(ctx context.Context, memory *reservation, request submission, input []byte, bodyBytes int) (*partition.AppendResponse, error) {
 	if request.ingestID != "" {
 		forwarded := &partition.AppendRequest{Signal: request.signal, ID: s.digester.digestIngestID(request.ingestID), Gzip: input, CallerHash: request.hashCaller()}
-		return s.appendRequest(ctx, memory, request.passage, forwarded, bodyBytes)
+		response, err := s.appendRequest(ctx, memory, request.passage, forwarded, bodyBytes)
+		if isDefectOfPayload(err) {
+			return nil, partition.ErrNeedsBody // The lookup of the ID needs the digest of the body.
+		}
+		return response, err
 	}
 	// Without an ingest ID, only the digest of the body tells its partition.
 	body := &bodyBuffer{memory: memory}

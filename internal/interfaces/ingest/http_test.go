@@ -175,7 +175,7 @@ func TestRequestWithUnknownOutcomeIsNotRepeated(t *testing.T) {
 	})
 }
 
-func TestInvalidRequestsReachNoLeader(t *testing.T) {
+func TestBodiesOfInvalidRequestsReachNoLeader(t *testing.T) {
 	runSimulated(t, Config{MaxBodyBytes: 1 << 20}, func(t *testing.T, f *fixture) {
 		body := generateBody(record.Logs, 1)
 		f.requireStatus(401, "/v1/logs", body, "Authorization", "")

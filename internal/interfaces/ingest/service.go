@@ -56,8 +56,6 @@ type Config struct {
 	Transport  *transport.Transport
 	Clock      *clusterclock.Clock
 	Restorer   *partition.Restorer
-	// Bursts, unless nil, has the refusals of RefuseHTTP.
-	Bursts *partition.BurstTracker
 	// SettlePendingMarkers returns nil once no read can return a record that
 	// partition.AppendResponse.PendingMarkers links, and otherwise status.Unavailable.
 	SettlePendingMarkers func(ctx context.Context, id cluster.PartitionID, markers string) error
@@ -203,16 +201,16 @@ func (s *Service) submit(ctx context.Context, memory *reservation, request submi
 		forwarded.ID = s.digester.digestIngestID(request.ingestID)
 	}
 	response, err := s.convertAndAppend(ctx, memory, request, forwarded)
-	if forwarded.IDIsDerived || !status.Is(err, status.InvalidArgument) && !status.Is(err, status.TooLarge) {
+	if !isDefectOfPayload(err) {
 		return response, err
 	}
-	// The ID decides first, whichever node has found the defect (I1).
+	// The ID decides first, whichever node has found the defect: an earlier release may have stored the batch (I1).
 	lookup := &partition.AppendRequest{Signal: forwarded.Signal, ID: forwarded.ID, PayloadDigest: forwarded.PayloadDigest, IsLookup: true, CallerHash: forwarded.CallerHash}
 	response, lookupErr := s.forward(ctx, lookup, 0)
 	if status.Is(lookupErr, status.NotFound) {
 		return nil, err
 	} else if lookupErr != nil {
-		return nil, convertAppendError(lookupErr, false)
+		return nil, convertAppendError(lookupErr, forwarded.IDIsDerived)
 	}
 	return response, nil
 }
@@ -276,10 +274,14 @@ func (s *Service) forward(ctx context.Context, request *partition.AppendRequest,
 	}
 }
 
+func isDefectOfPayload(err error) bool {
+	return status.Is(err, status.InvalidArgument) || status.Is(err, status.TooLarge)
+}
+
 // convertAppendError lets through only the codes that blame the request.
 func convertAppendError(err error, isIDDerived bool) error {
 	switch converted := status.FromError(err); {
-	case converted.Code == status.InvalidArgument || converted.Code == status.TooLarge || converted.Code == partition.ErrNeedsBody.Code:
+	case isDefectOfPayload(converted) || converted.Code == partition.ErrNeedsBody.Code:
 		return converted
 	case converted.Code == status.Conflict && !isIDDerived:
 		return status.Errorf(status.Conflict, "this Idempotency-Key was already used for another payload, so nothing was stored. "+

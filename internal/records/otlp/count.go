@@ -29,21 +29,6 @@ func CountRecords(signal record.Signal, body []byte) (recordCount int) {
 	return recordCount
 }
 
-// HasLogWithoutTime reports whether a record of a protobuf logs request lacks both of its times, its only fixed64 fields.
-func HasLogWithoutTime(body []byte) (isFound bool) {
-	checkRecord := func(log []byte) error {
-		for field := range wire.Fields(log) {
-			if field.Tag.Type() == wire.Fixed64 && field.Scalar != 0 {
-				return nil
-			}
-		}
-		isFound = true
-		return nil
-	}
-	forEachScopeGroup(body, func(scope []byte) { _ = forEachPayload(scope, childrenNumber, checkRecord) })
-	return isFound
-}
-
 // MeasureScopeCopies returns at least the bytes that Parse allocates to give each metric of a protobuf request its scope.
 func MeasureScopeCopies(signal record.Signal, body []byte) (copiedBytes int) {
 	if signal != record.Metrics {

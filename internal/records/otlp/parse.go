@@ -39,8 +39,6 @@ type ParseResult struct {
 	RejectedCount int
 	// RejectedCause is the cause of the first rejection.
 	RejectedCause string
-	// HasAnonymousRecord is true if a row has neither a timestamp nor a span ID.
-	HasAnonymousRecord bool
 	// IsLossless is true if every byte of the request, but for framing and default values, is in a row.
 	// A request is not if it has an unknown or overridden field, a rejected record or a group without a record.
 	IsLossless bool
@@ -308,13 +306,9 @@ func (p *parser) parseRecord(layout *layout, data []byte) error {
 			return errMalformedField
 		}
 	}
-	switch {
-	case row.Time != 0:
-	case !p.isStored && isOtherSignal(p.inherited.signal, data):
+	if row.Time == 0 && !p.isStored && isOtherSignal(p.inherited.signal, data) {
 		p.rows = p.rows[:len(p.rows)-1]
 		return p.rejectRecord(errOtherSignal)
-	case row.SpanID == [8]byte{}:
-		p.result.HasAnonymousRecord = true
 	}
 	return nil
 }

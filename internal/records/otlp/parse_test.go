@@ -172,19 +172,6 @@ func TestIrregularEncodingEqualsCanonical(t *testing.T) {
 	}
 }
 
-func TestAnonymousRecord(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		log      []byte
-		expected bool
-	}{
-		"empty": {nil, true}, "time": {encodeFixed(1, 5), false}, "observed time": {encodeFixed(11, 5), false}, "span ID": {encodeString(10, "12345678"), false},
-	} {
-		if _, result := parseRows(t, record.Logs, encodeRequest(nil, nil, encodeFixed(1, 5), testCase.log)); result.HasAnonymousRecord != testCase.expected {
-			t.Errorf("%s: HasAnonymousRecord = %v, expected %v", name, result.HasAnonymousRecord, testCase.expected)
-		}
-	}
-}
-
 func TestRequestLimits(t *testing.T) {
 	large := strings.Repeat("x", 1<<20)
 	emptyMetric := encodeMessage(5, encodeMessage(1))

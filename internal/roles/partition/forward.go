@@ -77,7 +77,7 @@ func (r *AppendRequest) AppendBinary(dst []byte) ([]byte, error) {
 
 func (r *AppendRequest) appendSummary(dst []byte, parsed otlp.ParseResult) []byte {
 	for _, number := range [...]int{
-		int(r.RecordCount), r.getBodyBytes(), int(codec.EncodeBool(parsed.HasAnonymousRecord)), parsed.RejectedCount, len(parsed.RejectedCause),
+		int(r.RecordCount), r.getBodyBytes(), parsed.RejectedCount, len(parsed.RejectedCause),
 	} {
 		dst = binary.AppendUvarint(dst, uint64(number))
 	}
@@ -97,7 +97,7 @@ func (r *AppendRequest) UnmarshalBinary(data []byte) error {
 	r.RecordCount = uint32(decoder.ReadUvarint())
 	r.forwarded = &forwardedBatch{
 		bodyBytes: int(uint32(decoder.ReadUvarint())),
-		parsed:    otlp.ParseResult{HasAnonymousRecord: decoder.ReadUvarint() != 0, RejectedCount: int(uint32(decoder.ReadUvarint()))},
+		parsed:    otlp.ParseResult{RejectedCount: int(uint32(decoder.ReadUvarint()))},
 	}
 	r.forwarded.parsed.RejectedCause, r.resentLinks, r.resentOutcome = string(decoder.ReadSized()), decoder.ReadSized(), decoder.ReadSized()
 	r.resentDrops = decoder.ReadSized()

@@ -58,12 +58,6 @@ func (i *inspection) release() {
 	}
 }
 
-// isDeduplicated reports whether the batch gets an idempotency record. Without an
-// ID, equal payloads are the same batch only if each record has a time or a span ID.
-func (i *inspection) isDeduplicated(request *AppendRequest) bool {
-	return !request.IDIsDerived || !i.parsed.HasAnonymousRecord && !i.isRepetition
-}
-
 // filter removes the rows and exemplars that view erases and the rows that a removed row
 // links, and counts the rows for their erasures. It makes no remote call (I3). It must not
 // be repeated once i.isModified, because it needs every naming row of the batch.
@@ -244,7 +238,7 @@ func (i *inspection) encodeEntry(request *AppendRequest, outcome *idempotency.Re
 	if len(request.resentDrops) > 0 {
 		drops = combineDrops(append(readDrops(&codec.Decoder{Data: request.resentDrops}, entryVersion), drops...))
 	}
-	i.buffer = appendBatchHeader(i.buffer[:0], outcome, i.isDeduplicated(request), drops, i.droppedLinks, len(i.batch.Rows))
+	i.buffer = appendBatchHeader(i.buffer[:0], outcome, !i.isRepetition, drops, i.droppedLinks, len(i.batch.Rows))
 	switch {
 	case len(i.batch.Rows) == 0:
 	case request.Gzip != nil && i.parsed.IsLossless && !i.isModified:
