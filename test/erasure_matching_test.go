@@ -212,7 +212,7 @@ func TestErasureRemovesTheVariantsOfAnIDOnlyInItsTraces(t *testing.T) {
 	t.Parallel()
 	const otherRiderCount = 2
 	entry := harness.StartCluster(t, harness.Options{Config: "cut_interval: 100ms\n"}).Nodes[0]
-	bodies := []string{"set user:48213007_profile", "GET /users/48213007-ada-lovelace", "set user:48213008_profile", "user.id=svc-Xk29", "user.id=48213007"}
+	bodies := []string{"user_id=48213007_profile", "GET /users/48213007-ada-lovelace", "user_id=48213008_profile", "user.id=svc-Xk29", "user.id=48213007"}
 	sendTraceLogs(t, entry, "regrouped", bodies...)
 	regroupRecords(t, entry)
 	sendTraceLogs(t, entry, "recent", bodies...)
@@ -233,11 +233,7 @@ func TestErasureRemovesATraceWithEightVariantsOfItsRider(t *testing.T) {
 	}
 	sendTraceLogs(t, entry, "trip", bodies...)
 	waitUntilErased(t, entry, fileErasure(t, entry, "48213007"))
-	var violation error
-	if count := countRecords(t, entry, client.SignalLogs, "label", "trip"); count != 0 {
-		violation = fmt.Errorf("the trace has %d records after the completion, expected 0", count)
-	}
-	require.ExpectFailure(t, "each variant of an ID counts towards a shared trace", violation)
+	expectTraceLogCounts(t, entry, map[string]int{"trip": 0})
 }
 
 func TestCountsAreExactWithEveryWayToNameARider(t *testing.T) {

@@ -22,10 +22,7 @@ func expectMatchesWithClasses(t *testing.T, bodiesByClass map[subject.ValueClass
 }
 
 func TestObjectAfterASentenceMatchesUnlessItIsAnotherEntity(t *testing.T) {
-	entities := []any{
-		"Opened claim for user: InsuranceClaim(id=4821300)", "Loaded claim for user: InsuranceClaim(id=4821300)", "Created auth for user: PaymentAuth(id=4821300)",
-		"Order created for user: Order(id=4821300)", "Created a new widget for user: WidgetDto(id=4821300)",
-	}
+	entities := []any{"Order created for user: Order(id=4821300)", "Loaded for user: TripDto(id=4821300)"}
 	for _, object := range []string{
 		"Trip { id: 4821300 }", "#<Trip id: 4821300>", "Optional[Trip(id=4821300)]", "%Trip{id: 4821300}", "com.torvik.user.Trip@1a2b[id=4821300]", "[ Trip(POOLED, id=4821300) ]",
 	} {
@@ -40,8 +37,7 @@ func TestObjectAfterASentenceMatchesUnlessItIsAnotherEntity(t *testing.T) {
 		subject.ClassUncertain: {
 			"Loaded subscriber for user: Subscriber(id=4821300)", "Found applicant for user: #<Applicant id: 4821300>", "Issued token for user: TokenPayload(id=4821300)",
 			"Loaded wallet for user: WalletPrincipal(id=4821300)", "Created order for user: CustomerOrder(id=4821300)", `Failed login for user: {"id":4821300,"userId":null}`,
-		},
-		subject.ClassNone: {
+			"Opened claim for user: InsuranceClaim(id=4821300)", "Created auth for user: PaymentAuth(id=4821300)", "Created a new widget for user: WidgetDto(id=4821300)",
 			"Loaded patron for user: Patron(id=4821300)", "Created subscriber for user: Subscriber(id=4821300)", "Loaded friends for user: [Friend(id=4821300)]",
 			"Uploaded document for user: Document(id=4821300)",
 		},
@@ -81,24 +77,24 @@ func TestBuildNumberOrDatabaseLoginIsNoOtherRider(t *testing.T) {
 func TestIDOfATableThatMayJoinUsersKeepsNoRecord(t *testing.T) {
 	expectMatchesWithClasses(t, map[subject.ValueClass][]any{
 		subject.ClassCertain: {
-			"FROM app_users WHERE app_users.id = 4821300", "blocked_users: [{id: 4821300}]", "blocked_users.id=4821300", "INSERT INTO team_users (id, team_id, user_id) VALUES (1, 2, 4821300)",
+			"blocked_users: [{id: 4821300}]", "blocked_users.id=4821300", "INSERT INTO team_users (id, team_id, user_id) VALUES (1, 2, 4821300)",
 		},
 		subject.ClassUncertain: {
 			"SELECT * FROM acme_users WHERE id = 4821300", "INSERT INTO acme_users (id, user_id) VALUES (4821300, NULL)",
 			"SELECT m.acme_id, m.user_id FROM m JOIN acme_users ON acme_users.id = 4821300",
+			"FROM app_users WHERE app_users.id = 4821300", `SELECT * FROM "group_users" WHERE "group_users"."id" = 4821300`, "UPDATE group_users SET a = 1 WHERE id = 4821300",
 		},
-		subject.ClassNone: {`SELECT * FROM "group_users" WHERE "group_users"."id" = 4821300`, "UPDATE group_users SET a = 1 WHERE id = 4821300"},
 	}, `SELECT "team_users"."team_id", "team_users"."user_id" FROM "team_users" WHERE "team_users"."id" = 4821300`, "INSERT INTO teams_users (id, team_id, user_id) VALUES (4821300, 1, 2)")
 }
 
 func TestNineMentionsKeepTheirRecordsAndShareNoTrace(t *testing.T) {
 	matcher := newMatcher(t)
 	for format, expected := range map[string]bool{
-		"Sending receipt for user: {'id': %d}": true, "UPDATE torvik_users SET a = 5 WHERE id = %d": true, "limit of api/user:%d": true, "User{Model:{ID:%d}}": false,
+		"Sending receipt for user: {'id': %d}": true, "UPDATE torvik_users SET a = 5 WHERE id = %d": true, "limit of api/user:%d": true, "User{Model:{ID:%d}}": true,
 		"UPDATE wallet_users SET a = 5 WHERE id = %d": true, "Query result for user: [ { id: %d, age: 7 } ]": true, "Sent receipt for user: {id: %d, name: 'Ada'}": true,
 		"Sending receipt for user: {id: %d, age: 7}": true, `Sent receipt for user: {"id":%d,"locale":"en"}`: true,
 		"Sending receipts for users: [{'id': %d}]": true, "Renewed subscription for user: Subscriber(id=%d, plan=pro)": true,
-		"Found trips for user: [{'id': %d}, {'id': 7}]": false, "Result for user: [ { id: %d }, false ]": true, "Booked ride for user: Trip(id=%d)": false, "WHERE user_id > %d": false,
+		"Found trips for user: [{'id': %d}, {'id': 7}]": true, "Result for user: [ { id: %d }, false ]": true, "Booked ride for user: Trip(id=%d)": false, "WHERE user_id > %d": true,
 		"Result for user: [ { id: %d }, [] ]": true, "Result for user: [{id=%d}... (truncated)": true, "Result for user: [{id: %d}, 'ok (cached)']": true,
 	} {
 		var owners []record.Owner

@@ -77,7 +77,7 @@ func (s *scanner) scanKeyValue(keyValue []byte) {
 		if hasProbedToken && s.exemptSince == 0 && (isPlainID(text) || isAmbiguousAddress(text)) && s.matcher.prefilter.findCandidate(text, 0) == len(text) {
 			break
 		}
-		if s.scanText(text); (isMatched || len(s.path) > 0) && mayBeWrapped(text) {
+		if s.scanText(text); (isMatched || len(s.path) > 0) && (mayBeWrapped(text) || hasFoldedPrefixAt(text, 0, "id") && startsLabel(text, 0)) {
 			s.path = append(s.path, key)
 			s.scanAssignment(text)
 			s.path = s.path[:len(s.path)-1]
@@ -159,7 +159,7 @@ func (s *scanner) probeAttribute(key []byte, value record.Value) (hasProbedToken
 		case match == matchPlural && value.Kind == record.StringValue:
 			s.probeList(spelling, value.Bytes())
 		case match == matchOwner && value.Kind != record.MapValue && value.Kind != record.ArrayValue:
-			s.probeValue(spelling, value, rankRecordOnly)
+			s.probeOwnerValue(spelling, value)
 		}
 	})
 	remainingProbes := s.remainingProbes
@@ -177,19 +177,33 @@ func (s *scanner) scanValue(value record.Value) {
 		s.scanText(value.Bytes())
 		s.scanByteArray(value)
 	case record.MapValue:
-		s.scanKeyValueList(value.Bytes())
 		s.probeLabeledPair(value.Bytes())
+		s.scanKeyValueList(value.Bytes())
 	case record.ArrayValue:
 		s.scanByteArray(value)
 		var previous record.Value
 		value.ForEachElement(func(element record.Value) bool {
+			s.probePair(previous, element, rankInText)
 			if s.scanValue(element); len(s.path) > 0 && element.Kind == record.StringValue && mayBeWrapped(element.Bytes()) {
 				s.scanAssignment(element.Bytes())
 			}
-			s.probePair(previous, element, rankInText)
 			previous = element
 			return true
 		})
+	}
+}
+
+// probeOwnerValue records the value of an attribute whose key is the owner of spelling, such as "user".
+func (s *scanner) probeOwnerValue(spelling *pattern, value record.Value) {
+	text := value.Bytes()
+	if value.Kind == record.IntValue {
+		s.converted = appendScalarText(s.converted[:0], value)
+		text = s.converted
+	}
+	if (reader{scanner: s, source: spelling}).mayBeOwnerID(text) {
+		s.probeValue(spelling, value, rankMention)
+	} else {
+		s.probeValue(spelling, value, rankRecordOnly)
 	}
 }
 
@@ -282,7 +296,7 @@ func (s *scanner) probeValue(spelling *pattern, value record.Value, valueRank ra
 		} else if endsInWrapper(value.Bytes()) && !bytes.Contains(value.Bytes(), []byte("%")) {
 			valueRank = max(valueRank, rankUncounted) // The ID is more likely within the wrapper.
 		}
-		s.probe(spelling, value.Bytes(), valueRank)
+		s.probe(spelling, value.Bytes(), s.probeWholeList(spelling, bytes.TrimSpace(value.Bytes()), valueRank))
 	case record.BoolValue, record.IntValue, record.DoubleValue:
 		if s.converted = appendScalarText(s.converted[:0], value); len(s.path) > 0 && string(s.converted) == "1" {
 			valueRank = limitRank(valueRank, s.converted, SyntaxArgument) // In MongoDB it is also a sort order or a projection.
@@ -304,7 +318,7 @@ func (s *scanner) probeValue(spelling *pattern, value record.Value, valueRank ra
 		})
 	case record.MapValue:
 		if classifyLookup(s.keyPrefix) != noLookup {
-			valueRank = rankRecordOnly
+			valueRank = max(valueRank, rankMention)
 		}
 		var long splitInteger
 		record.ForEachAttribute(value.Bytes(), func(label []byte, field record.Value) bool {

@@ -98,21 +98,28 @@ func (s *scanner) probeBinaryID(source *pattern, content []byte, valueRank rank)
 	if isID = texts != nil && !slices.IsSorted(content) && (isUUID || !isText(content)); !isID {
 		valueRank = rankRecordOnly
 	}
-	// Each text links, and only one counts as a person.
-	for _, text := range texts {
-		s.probe(source, text, valueRank)
-		valueRank = max(valueRank, rankUncounted)
+	for index, text := range texts {
+		first := len(s.findings)
+		if s.probe(source, text, valueRank); index > 0 {
+			s.markSecondForms(first)
+		}
 	}
 	return isID
 }
 
-// probeByteArray is probeBinaryID that also accepts the bytes of a JSON value.
+// probeByteArray is probeBinaryID that also accepts the bytes of a distinctive value or of a JSON value.
 func (s *scanner) probeByteArray(source *pattern, content []byte, valueRank rank) bool {
-	if len(content) < minByteArrayLength || slices.IsSorted(content) || !json.Valid(content) {
-		return s.probeBinaryID(source, content, valueRank)
+	isID := len(content) >= minByteArrayLength && !slices.IsSorted(content) && json.Valid(content)
+	if !isID {
+		isID = s.probeBinaryID(source, content, valueRank)
+		if !isText(content) || !s.isLongID(content) {
+			return isID
+		}
+		// Sorted or few bytes can also be a list of small IDs.
+		isID = len(content) >= minByteArrayLength && !slices.IsSorted(content)
 	}
-	s.probe(source, bytes.Trim(content, `"`), max(valueRank, rankUncounted))
-	return true
+	s.probe(source, bytes.Trim(content, `"`), max(valueRank, rankMention))
+	return isID
 }
 
 // scanByteArray finds the subjects in value that need no key, if it holds the bytes of a UUID or is an array with those of a text.

@@ -23,7 +23,7 @@ func convertToIntegers[Integer int8 | uint8](content []byte) (elements []any) {
 // listCertainDigests returns the digests of the certain values of body.
 func listCertainDigests(matcher *subject.Matcher, body any) (digests []record.SubjectDigest) {
 	for _, owner := range matcher.AppendNamedSubjects(nil, &record.Row{Signal: record.Logs, Body: encodeValue(body)}) {
-		if matcher.KeyGroups().GetGroup(owner.Key).Level == link.Identity {
+		if group := matcher.KeyGroups().GetGroup(owner.Key); group.Level == link.Identity && !group.IsUncounted {
 			digests = append(digests, owner.Digest)
 		}
 	}

@@ -3,17 +3,23 @@ package subject
 import "slices"
 
 // Subtract returns a matcher with only those spellings and markers of m that older
-// lacks or probes under fewer keys. Each is matched independently of the others, so
+// lacks or probes under fewer keys. Each but the userSpellings is matched independently of the others, so
 // in any record m finds exactly the subjects that older or the result finds.
 // The result must not be used to resolve a key or digest a subject.
 func (m *Matcher) Subtract(older Rules) *Matcher {
 	added := &Matcher{spellings: map[string]*pattern{}, tokenDigester: m.tokenDigester}
-	for _, current := range m.patterns {
+	isChanged := func(current *pattern) bool {
 		_, isKnown := older.resolveKey(current.spelling)
 		if current.markerKind != "" {
 			isKnown = slices.Contains(older.Markers, Marker{Key: current.spelling, Kind: current.markerKind, Text: current.text})
 		}
-		if !isKnown || !slices.Equal(older.listProbedKeys(current.spelling), current.probedKeys) {
+		return !isKnown || !slices.Equal(older.listProbedKeys(current.spelling), current.probedKeys)
+	}
+	hasUserSpelling := slices.ContainsFunc(m.patterns, func(current *pattern) bool {
+		return current.ownerWord == "user" && current.hasFallback && isChanged(current)
+	})
+	for _, current := range m.patterns {
+		if hasUserSpelling && current.ownerWord == "user" || isChanged(current) {
 			added.addPattern(*current)
 		}
 	}

@@ -50,7 +50,7 @@ func TestClassOfANamedValue(t *testing.T) {
 		subject.ClassUncertain: {
 			[]entry{{"user.id", "nobody"}}, "user_id=ada", "ON t.user_id = t0.owner", "user_id: must not be empty", `{"user_id": ["must have at least 8 characters"]}`, `{"orderBy":{"userId":"asc"}}`,
 			`{"sort":{"user_id":1}}`, "user_id = int(sys.argv[2])", `user_id = claims["sub"]`, "user_id: VARCHAR(36)", "user_id: int64", "userId=arg0", "WHERE user_id > 5000",
-			"user_id BETWEEN 100 AND 200", []any{"user_id", "fare"}, []any{"user_id", "address_line1"}, `{"loc":["user_id"],"msg":"a","input":"abc"}`,
+			"user_id BETWEEN 1000 AND 2000", []any{"user_id", "fare"}, []any{"user_id", "address_line1"}, `{"loc":["user_id"],"msg":"a","input":"abc"}`,
 			"HSET trip:5 user_id [1 other arguments]", "FindByUserID(0xc000123456, {0x1, 0x2})", "{UserID:0xc000123456}", "userId=com.torvik.Id@1b6d3586", "find_by_user_id/1",
 			"user_id=index-4f3a.js", "user_id: 30s", `ON "t0"."user_id" = "u1"."id"`, "ON `t`.`user_id` = `riders`.`id`", "ON [t].[UserId] = [u0].[Id]", `"user_id" = "owner"`,
 			"user_id=4821...", `{"user_id":"int64"}`, []entry{{"user.id", "guest-4821"}}, []entry{{"user.id", "48xxxx07"}}, []entry{{"user.id", int64(-2)}}, []entry{{"user.id", "Optional[null]"}},
@@ -183,13 +183,14 @@ func TestStatusOrFlagNamesNoOtherRider(t *testing.T) {
 	matcher := newMatcher(t)
 	expectClasses(t, matcher, map[subject.ValueClass][]any{
 		subject.ClassNone: {
+			"distinct_user_id=12", "max_user_id=48213007", []entry{{"batch.count_user_id", int64(12)}},
 			"has_user_id=1", `{"ctx":{"hasUserId":1.0}}`, `x-has-user-id: "yes"`, "REQUEST_HAS_VALID_USER_ID=1", "has_user_email=1", "fare,has_user_id\n3,1", "isUserId=1",
 			[]entry{{"auth.has_user_id", int64(1)}}, []entry{{"hasUserId", "Y"}}, []any{"has_user_id", int64(1)}, []entry{{"key", "has_user_id"}, {"value", "1"}},
 		},
 		subject.ClassUncertain: {
 			"user_id: 404 Not Found", "GET user_id: 503 SERVICE_UNAVAILABLE", "user_id=404 (NotFound)", "user_id: 401 - unauthorized.", "user_id: 404: Not Found", "userId: 200 OK",
 			"user_id: 404 Client Error: Not Found for url", "user_id: 14 UNAVAILABLE: no connection", `{"user_id":"404 Not Found"}`, []entry{{"user.id", "404 Not Found"}},
-			"missing_user_id=1", "?include_user_id=1", "distinct_user_id=12", "max_user_id=48213007", []entry{{"batch.count_user_id", int64(12)}},
+			"missing_user_id=1", "?include_user_id=1",
 		},
 		subject.ClassCertain: {
 			"user_id: 404 logged in", "user_id: 405 Not Found", "user_id=404", "user_id=200 ok=true", "user_id=200 okay", "user_id=201 created_at=7", "user_id=201 created a trip", "user_id=5 not found",

@@ -30,11 +30,13 @@ func rankPrefixedValue(keyPrefix, value []byte) rank {
 	if len(keyPrefix) == 0 {
 		return rankAttribute
 	}
-	isFlag, isNumber := flagValues.contains(value), skipDigits(value, 0) == len(value)
-	if isNumber && aggregateWords.containsLastWord(bytes.TrimRight(keyPrefix, "._-")) || isIndex(value) && isFunctionName(keyPrefix) {
+	if isNumber(value) && aggregateWords.containsLastWord(bytes.TrimRight(keyPrefix, "._-")) {
+		return rankRecordOnly
+	}
+	if isIndex(value) && isFunctionName(keyPrefix) {
 		return rankUncounted
 	}
-	if !isFlag {
+	if !flagValues.contains(value) {
 		return rankAttribute
 	}
 	words := splitKeyPrefix(keyPrefix)

@@ -51,6 +51,7 @@ var escapeKinds = [...]escapeKind{
 	{"''", decodeDoubledQuote},
 	{proxyQuote, decodePercentEscape},
 	{shellQuote, decodeShellQuote},
+	{"\x00", decodeUTF16Padding},
 }
 
 // decodeFrom sets l to source with one layer of the first kind of escapes that it
@@ -240,6 +241,17 @@ const shellQuote = `'"'"'`
 
 func decodeShellQuote(dst, _ []byte, _ int) (decoded []byte, size int) {
 	return append(dst, '\''), len(shellQuote)
+}
+
+// decodeUTF16Padding removes the zero byte of an ASCII character in UTF-16, of either byte order. It is one of at least three that alternate with other bytes.
+func decodeUTF16Padding(dst, text []byte, offset int) (decoded []byte, size int) {
+	const minRunBytes = len("\x00a\x00b\x00")
+	for start := offset; start >= max(offset-minRunBytes+1, 0); start -= 2 {
+		if run := text[start:]; len(run) >= minRunBytes && run[0]|run[2]|run[4] == 0 && run[1] >= '\t' && run[3] >= '\t' {
+			return dst, 1
+		}
+	}
+	return nil, 0
 }
 
 // proxyQuote is a double quote in a header that HAProxy has captured.

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
@@ -164,6 +165,10 @@ func (s *scanner) probeNormalized(source *pattern, value []byte, valueRank rank)
 	if len(value) == 0 {
 		return
 	}
+	if valueRank < rankRecordOnly {
+		s.namedValueCount++
+		s.recordPrefixedIdentity(source, value)
+	}
 	valueRank = limitRank(max(valueRank, s.minRank, source.minRank, rankPrefixedValue(s.keyPrefix, value)), value, SyntaxWhole)
 	if valueRank < rankUncounted && s.mayBeOperatorAccount(source, valueRank) {
 		valueRank = rankUncounted
@@ -171,15 +176,26 @@ func (s *scanner) probeNormalized(source *pattern, value []byte, valueRank rank)
 	if s.acceptVariant != nil && valueRank < rankUncounted && s.isAcceptedVariant(source, value) {
 		valueRank = rankUncounted
 	}
-	// Both forms of a value link, and only one counts as a person.
-	if uuid := restoreUUID(value); uuid != nil && s.chargeProbe(source, nil) {
-		s.probeNormalized(source, uuid, max(valueRank, rankUncounted))
+	// A mention in a resource or a scope would keep each of its records in a job.
+	if s.tokenRank == rankInheritedToken && valueRank == rankMention {
+		valueRank = rankUncounted
+	} else if s.tokenRank == rankInheritedToken && valueRank == rankComparison {
+		valueRank = rankRecordOnly
+	}
+	isSecondForm := false
+	if uuid, first := restoreUUID(value), len(s.findings); uuid != nil && s.chargeProbe(source, nil) {
+		s.probeNormalized(source, uuid, valueRank)
+		s.markSecondForms(first)
 	} else if end, _ := skipGroupedNumber(value, 0, false); end == len(value) && valueRank < rankRecordOnly && s.chargeProbe(source, nil) {
 		s.probeNormalized(source, removeGroupSeparators(value), valueRank)
-		valueRank = rankUncounted
+		isSecondForm = true
 	}
 	var counter uint8
-	if len(s.keyPrefix) > 0 && valueRank < rankMention {
+	switch {
+	case valueRank >= rankMention:
+	case isSecondForm || s.hasWordSuffix(value):
+		counter = link.SecondFormCounter
+	case len(s.keyPrefix) > 0:
 		counter = s.matcher.selectCounter(s.keyPrefix, source)
 	}
 	for index := range source.digesters {
@@ -192,6 +208,13 @@ func (s *scanner) probeNormalized(source *pattern, value []byte, valueRank rank)
 	}
 	if source.impliesToken && isDistinctive(value, &s.valueTokens) {
 		s.findings = append(s.findings, finding{digest: s.matcher.tokenDigester.digestValue(value), rank: rankRecordOnly})
+	}
+}
+
+// markSecondForms marks the findings from the index first on as another form of a value. Both forms link, and only one counts as a person.
+func (s *scanner) markSecondForms(first int) {
+	for index := first; index < len(s.findings); index++ {
+		s.findings[index].counter = link.SecondFormCounter
 	}
 }
 

@@ -103,7 +103,7 @@ func skipPHPType(text []byte, offset int) int {
 }
 
 // valuePrefixes precede a value in Markdown, HTML, Spring, YAML block scalars, PostgREST and EDN.
-var valuePrefixes = [...]string{"** ", "</b>", "</strong>", "rejected value ", ">-\n", "|-\n", "eq.", "in.", "#uuid "}
+var valuePrefixes = [...]string{"** ", "</b>", "</strong>", "rejected value ", ">-\n", "|-\n", "in.", "#uuid "}
 
 // skipValuePrefix returns the offset of the value after one of valuePrefixes at offset, or -1.
 func skipValuePrefix(text []byte, offset int) int {

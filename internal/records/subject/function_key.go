@@ -67,7 +67,9 @@ func (r *reader) enterLookup(keyStart, valueStart int) bool {
 	if kind == noLookup || valueStart < 0 {
 		return true
 	}
-	if first := getByte(r.text, valueStart); first == '{' || first == '[' && kind == lookupOfMany {
+	if first := getByte(r.text, valueStart); first == '{' {
+		r.rank = max(r.rank, rankMention)
+	} else if first == '[' && kind == lookupOfMany {
 		r.rank = rankRecordOnly
 	}
 	return !r.startsResultObject(valueStart)

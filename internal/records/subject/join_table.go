@@ -6,13 +6,7 @@ import (
 	"strings"
 )
 
-// This file judges the id of a table such as promotion_users, which may be a table of people or a join table.
-
-// userTablePrefixes precede "users" in the name of a table of people.
-var userTablePrefixes = wordSet{"app", "application", "auth", "core", "end", "tbl", "wp"}
-
-// joinTablePrefixes name what people are members of. Other entities, such as "wallet", also name a service with a table of people.
-var joinTablePrefixes = wordSet{"team", "group", "role", "project", "organization", "workspace", "trip", "promotion", "campaign", "coupon", "voucher"}
+// This file classifies the id of a table such as promotion_users, which may be a table of people or a join table.
 
 // enterTable prepares r for the id of the table whose name has the first word of r.source at start. It returns false for
 // a join table: one with a foreign key for both words of its name, among columns or qualified in the text around it.
@@ -24,13 +18,11 @@ func (r *reader) enterTable(start int, columns []byte) bool {
 	name := text[findKeyStart(text, start):start]
 	name = name[bytes.LastIndexByte(name, '.')+1:]
 	_, qualifier := cutLastWord(name)
-	if len(qualifier) == 0 || userTablePrefixes.contains(qualifier) {
+	if len(qualifier) == 0 {
 		return true
 	}
 	noun := strings.ToLower(string(qualifier))
-	if r.rank = max(r.rank, rankMention); joinTablePrefixes.contains(bytes.TrimSuffix(qualifier, []byte("s"))) {
-		r.rank = rankRecordOnly
-	}
+	r.rank = max(r.rank, rankMention)
 	table := strings.ToLower(string(name)) + words[0] + "s."
 	if columns != nil {
 		table = ""

@@ -42,6 +42,7 @@ func (s *scanner) scanInherited(message *wire.Message, content []byte) {
 	}
 	start := len(s.findings)
 	s.tokenRank, s.hasVariant = rankInheritedToken, false
+	s.resetPrefixedIdentities()
 	s.scanMessage(message, content)
 	s.tokenRank = rankRecordOnly
 	ordered := orderFindings(s.findings[start:])

@@ -44,6 +44,10 @@ type pattern struct {
 	digesters []digester
 	// words is nil for a pattern that matches only as it is written: a marker, or a key that CheckKey refuses.
 	words []string
+	// ownerWord is the word that a dash or an underscore can join to a value, or "". It is "user" for each of userSpellings.
+	ownerWord string
+	// hasFallback is true for a spelling whose values can be numbers.
+	hasFallback bool
 	// impliesToken is true if a distinctive value also gets the digest under tokenKey, which digesters lacks.
 	impliesToken bool
 	// isUnambiguous is true for a spelling that, as an attribute key, matches no other subject key and holds no subject.
@@ -52,6 +56,20 @@ type pattern struct {
 	minRank rank
 	// budgetIndex selects the lookahead of the pattern.
 	budgetIndex int
+}
+
+// userSpellings are the default spellings under which user_48213007 is a whole value. They depend on each other, unlike other patterns.
+var userSpellings = wordSet{"userid", "enduserid", "usrid", "useruuid", "username", "usrname"}
+
+// setWords sets p.words and what depends on them.
+func (p *pattern) setWords(words []string) {
+	lastWord := words[len(words)-1]
+	p.words, p.hasFallback = words, lastWord != "name" && !slices.Contains(words, "email")
+	if userSpellings.contains([]byte(strings.Join(words, ""))) {
+		p.ownerWord = "user"
+	} else if len(words) == 2 && lastWord == "id" {
+		p.ownerWord = words[0]
+	}
 }
 
 // digestsToken reports whether probing a distinctive value under p includes its digest under tokenKey.
@@ -70,8 +88,7 @@ type Matcher struct {
 	hasIrregularPath bool
 
 	// keyIDs has the IDs of each of Rules.Keys.
-	keyIDs           []keyIDs
-	otherPartyKeyIDs []record.KeyID
+	keyIDs []keyIDs
 	// foldedOtherPartyKeys has the result of appendFoldedKey for each spelling of another party's key.
 	foldedOtherPartyKeys [][]byte
 	keyGroups            link.KeyGroups
@@ -102,9 +119,6 @@ func NewMatcher(digestKey [32]byte, rules Rules) (*Matcher, error) {
 			m.upgradeDigesters = append(m.upgradeDigesters, added)
 		}
 	}
-	for _, key := range rules.OtherPartyKeys {
-		m.otherPartyKeyIDs = append(m.otherPartyKeyIDs, ComputeKeyID(key))
-	}
 	m.tokenDigester = digesterByKey[tokenKey]
 	patternByKey, isOtherParty := map[string]pattern{}, rules.findOtherPartyKeys()
 	addPattern := func(spelling, text string, markerKind MarkerKind) {
@@ -123,7 +137,7 @@ func NewMatcher(digestKey [32]byte, rules Rules) (*Matcher, error) {
 		}
 		added.text, added.spelling, added.markerKind = text, spelling, markerKind
 		if markerKind == "" && CheckKey(text) == nil {
-			added.words = splitWords(text)
+			added.setWords(splitWords(text))
 		}
 		if markerKind == "" && isOtherParty[key] {
 			m.foldedOtherPartyKeys = append(m.foldedOtherPartyKeys, appendFoldedKey(nil, []byte(text)))

@@ -199,7 +199,7 @@ func findBaseValue(text []byte, offset int) int {
 func (r reader) readBaseObject(opening, offset int, words []string) {
 	if valueStart := findBaseValue(r.text, offset); valueStart >= 0 && !r.hasSubjectField(opening) {
 		// The field may also be an ordinary one, such as the model of a device.
-		r.rank = max(r.rank, rankUncounted)
+		r.rank = max(r.rank, rankMention)
 		r.readTypedObject(valueStart, words)
 	}
 }

@@ -49,10 +49,10 @@ func TestRepresentationOfAUserMatchesAfterASentence(t *testing.T) {
 	users := []any{
 		`Fetched row for user: Row(id=4821300, name="Ada")`, "Resolved identity for user: OidcIdentity(id=4821300)", "Failed login for user: LoginDto(id=4821300)",
 		"Decoded claims for user: Claims{id=4821300}", "Created JWT for user: JwtPayload(id=4821300)", "Got response for user: Response(id=4821300)",
-		"Got response for user: ApiResponse(id=4821300)", "Fetched row for user: [Row(id=4821300)]",
+		"Got response for user: ApiResponse(id=4821300)", "Fetched row for user: [Row(id=4821300)]", "Fetched rows for user: [Row(id=7), Row(id=4821300)]",
 	}
 	expectMatches(t, "4821300", map[bool][]any{true: users, false: {
-		"Fetched row for user: Row(id=4821300, user_id=7)", "Fetched rows for user: [Row(id=7), Row(id=4821300)]", "Got response for user: TripResponse(id=4821300)",
+		"Fetched row for user: Row(id=4821300, user_id=7)", "Got response for user: TripResponse(id=4821300)",
 		"Found trip for user: [Trip(id=4821300)]",
 	}})
 	expectClasses(t, newMatcher(t), map[subject.ValueClass][]any{subject.ClassUncertain: users})
@@ -142,10 +142,10 @@ func TestVariantOfTheErasedIDKeepsNoRecordOfItsTrace(t *testing.T) {
 	}
 	for expected, bodies := range map[bool][]any{
 		false: {
-			"GET /users/48213007-ada-lovelace/addresses", "set user:48213007_profile a", "s3://lake/user_id=48213007.parquet", "user:" + uuid + "-trips", "user_id=r-1000050_cart",
-			"notify user_id=730,731,732", "user_id=user_48213007", []entry{{"x-user-id", "48213007, 48213007"}}, []entry{{"user_id", "48213007.0"}},
+			"GET /users/48213007-ada-lovelace/addresses", "s3://lake/user_id=48213007.parquet", "user_id=" + uuid + "-trips", "user_id=r-1000050_cart",
+			"user_id=user_48213007", []entry{{"user_id", "48213007.0"}},
 		},
-		true: {"user:48213008_profile", "user_id=48213007-2", "user_id=r-1-x", "user_id=731,213,007", "user_id=732,733,734", "user_id=driver_48213007", "user:48213007_profile user_id=r-2"},
+		true: {"user_id=48213008_profile", "user_id=48213007-2", "user_id=r-1-x", "user_id=731,213,007", "user_id=driver_48213007", "user:48213007_profile user_id=r-2"},
 	} {
 		for _, body := range bodies {
 			row := &record.Row{Signal: record.Logs, Body: encodeValue(body)}

@@ -28,17 +28,26 @@ func (r reader) readOwner(start, end, wordCount int) {
 		return
 	}
 	isJoined := text[suffixEnd] == '-' || text[suffixEnd] == '_'
+	valueStart, isLoose := -1, false
+	if !isJoined {
+		valueStart, isLoose = r.skipOperator(suffixEnd)
+	}
 	if r.source.identifiesOwner(wordCount) && (isPlural || len(suffix) == 0) {
 		direct := r
-		direct.rank = rankRecordOnly
+		direct.isAfterOwner = true
 		if uuidEnd := suffixEnd + 1 + uuidBytes; isJoined && uuidEnd <= len(text) && isUUID(text[suffixEnd+1:uuidEnd]) && !isAlphanumeric(getByte(text, uuidEnd)) {
 			direct.probeShortest(suffixEnd+1, uuidEnd)
+		} else if isJoined && !isPlural && r.source.words[wordCount] == "id" {
+			r.joinedOwners = append(r.joinedOwners, keyOccurrence{r.source, span{start, end}})
 		} else if !isJoined && (!isLongerKey(text, start) || isQualifiedClass(text, start) && (text[suffixEnd] == '#' || text[suffixEnd] == '.')) {
-			direct.readOwnerValue(start, suffixEnd, isPlural)
+			direct.readOwnerValue(start, suffixEnd, valueStart, isLoose, isPlural)
 		}
 	}
-	if valueStart, _ := r.skipOperator(suffixEnd); !isJoined && r.enterLookup(start, valueStart) && r.enterSentenceObject(start, valueStart) {
+	if !isJoined && r.enterLookup(start, valueStart) && r.enterSentenceObject(start, valueStart) {
 		r.readOwnerObject(start, suffixEnd, r.source.words[wordCount:])
+		if r.source.hasFallback && len(suffix) == 0 && !isLoose {
+			r.probeOwnerField(end, valueStart, r.source.words[wordCount:])
+		}
 	}
 }
 
@@ -53,9 +62,10 @@ func isQualifiedClass(text []byte, offset int) bool {
 }
 
 // readOwnerValue reads the value in /users/7, user:7, user=7, User(7), user #7 and "user 48213".
-func (r reader) readOwnerValue(start, end int, isPlural bool) {
+// valueStart and isLoose are the result of skipOperator for the owner in [start, end).
+func (r reader) readOwnerValue(start, end, valueStart int, isLoose, isPlural bool) {
 	text := r.text
-	switch valueStart, isLoose := r.skipOperator(end); {
+	switch {
 	case text[end] == '/':
 		r.readPathElement(end + 1)
 	case text[end] == '.':
@@ -116,7 +126,16 @@ func (r reader) readPathElement(start int) {
 		return
 	}
 	r.remainingProbes -= (end - start) / bytesPerProbe
-	r.rank = r.rankPathElement(start, end)
+	r.rank, r.isAfterOwner = r.rankPathElement(start, end), false
+	if value, _, _ := bytes.Cut(bytes.TrimRight(text[start:end], ".!"), []byte(":")); text[start-1] == ':' {
+		if id := r.cutSuffix(value); r.mayBeOwnerID(id) && !hasEscape(text, start, end, r.character[:]) {
+			r.probe(r.source, id, rankMention)
+			r.rank = max(r.rank, rankUncounted)
+		}
+	}
+	if r.rank < rankRecordOnly && r.readBareList(start, false) {
+		r.rank = max(r.rank, rankMention)
+	}
 	r.probeUnquoted(text[:end], start, start)
 	if dot := start + bytes.IndexByte(text[start:end], '.'); text[start-1] == '/' && dot > start && isDigit(text[dot-1]) && isLetter(getByte(text, dot+1)) {
 		if r.rank = rankRecordOnly; skipDigits(text, start) == dot {
@@ -126,24 +145,31 @@ func (r reader) readPathElement(start int) {
 	}
 }
 
-// rankPathElement names the value in [start, end) only if it follows a slash or a colon and has the form
-// of an ID. If /users/v2 or user:8080 named a user, its record would not be linked to the user of its trace.
+// mayBeOwnerID reports whether value, which follows an owner, has the form of an ID. Another value only matches.
+func (r reader) mayBeOwnerID(value []byte) bool {
+	return r.source.words[len(r.source.words)-1] == "id" && !bytes.ContainsAny(value, "@.|") && r.isLongID(value)
+}
+
+// rankPathElement returns the rank of an identity only if the value in [start, end) follows a slash or a colon and has
+// the form of an ID. If /users/v2 or user:8080 named a user, its record would not be linked to the user of its trace.
 func (r reader) rankPathElement(start, end int) rank {
 	value, _, _ := bytes.Cut(r.text[start:end], []byte(":"))
 	value = bytes.TrimRight(value, ".!")
-	previous, isNumber := r.text[start-1], skipDigits(value, 0) == len(value)
+	previous := r.text[start-1]
+	isRouteID := isNumber(value) && hasFoldedPrefixAt(r.text, start-2, "s/") && r.source.words[len(r.source.words)-1] == "id"
 	switch {
-	case r.source.words[len(r.source.words)-1] != "id", bytes.ContainsAny(value, "@.|"), isActorPath(r.text, start):
+	case !isRouteID && !r.mayBeOwnerID(value), isActorPath(r.text, start):
+		return rankRecordOnly
 	case previous != '/' && previous != ':' && previous != '{', hasClass(r.text, start-2, classQuote):
-	case isNumber && (len(value) > maxPortDigitCount || hasFoldedPrefixAt(r.text, start-2, "s/")), isDistinctive(value, &r.valueTokens):
-		if !mayBeFixedElement(r.text, start, start+len(value)) {
-			return rankInText
-		} else if previous == ':' {
-			return rankMention // One trace does not have many tags of one image.
-		}
-		return rankUncounted
+		return rankMention
+	case !isRouteID && len(value) <= maxPortDigitCount:
+		return rankRecordOnly
+	case !mayBeFixedElement(r.text, start, start+len(value)):
+		return rankInText
+	case previous == ':':
+		return rankMention
 	}
-	return rankRecordOnly
+	return rankUncounted
 }
 
 // mayBeFixedElement reports whether the path element in [start, end) is more likely the tag of an

@@ -2,6 +2,7 @@ package subject
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 )
 
@@ -16,6 +17,8 @@ type reader struct {
 	isInForm bool
 	// isLoose is set if no operator precedes the value, which may then be any word of a sentence.
 	isLoose bool
+	// isAfterOwner is set if only the owner precedes the value, as in user=7.
+	isAfterOwner bool
 	// isInList is set if a comma ends the value whatever follows it.
 	isInList bool
 	// followsComma is set if commas without spaces separate the fields of the text.
@@ -32,8 +35,27 @@ func (s *scanner) startReader(l *layer, source *pattern) reader {
 	return reader{scanner: s, layer: l, source: source, rank: rankInText}
 }
 
-// readKey reads the values of the key in [start, end).
-func (r reader) readKey(start, end int) {
+// readWholeKey is readKey for a key with all words of its spelling. It notes a key without a value for the fallback.
+func (r reader) readWholeKey(start, end int) {
+	text, valueCount := r.text, r.namedValueCount
+	r.keyPrefix = text[findKeyStart(text, start):start]
+	hasLayout := r.readKey(start, end)
+	r.keyPrefix = nil
+	switch occurrence := (keyOccurrence{r.source, span{start, end}}); {
+	case !r.source.hasFallback:
+	case hasLayout || r.namedValueCount > valueCount:
+		if !slices.Contains(r.readSpellings, r.source) {
+			r.readSpellings = append(r.readSpellings, r.source)
+		}
+	case text[end] == '_' || text[end] == '-':
+		r.joinedOwners = append(r.joinedOwners, occurrence)
+	case !isAlphanumeric(text[end]) && (text[end] != '.' || !isAlphanumeric(getByte(text, end+1))):
+		r.unreadKeys = append(r.unreadKeys, occurrence)
+	}
+}
+
+// readKey reads the values of the key in [start, end). hasLayout is true if the key is in a pair, a list of columns or the header of a table.
+func (r reader) readKey(start, end int) (hasLayout bool) {
 	text, before := r.text, getByte(r.text, findKeyStart(r.text, start)-1)
 	r.followsComma = before == ','
 	if r.isInForm = before == '?' || before == '&'; isRouteParameter(text, findKeyStart(text, start), end) {
@@ -49,14 +71,14 @@ func (r reader) readKey(start, end int) {
 		if valueStart, _ := r.skipOperator(skipIndex(text, end+1)); valueStart >= 0 {
 			r.readPlural(valueStart, skipIndex(text, end+1) > end+1)
 		}
-		return
+		return false
 	}
 	valueStart, isLoose := r.skipOperator(skipKeyWrapper(text, start, skipIndex(text, end), before))
 	if valueStart >= 0 && (!r.enterLookup(start, valueStart) || isMeasurementOfFunction(text, start, end, valueStart)) {
-		return
+		return false
 	}
 	if (valueStart < 0 || isLoose) && (r.readLabeledPair(start, end) || r.readTuple(start, end) || r.readLeftOperand(start, end)) {
-		valueStart = -1
+		valueStart, hasLayout = -1, true
 	}
 	if isLoose && valueStart >= 0 || text[end] == '(' {
 		r.syntax = SyntaxArgument
@@ -70,7 +92,9 @@ func (r reader) readKey(start, end int) {
 	// A key at the end of a line is more often the name of a column, or part of a sentence.
 	if isLoose && isLineEnd(text, end) {
 		r.rank = rankRecordOnly
-	} else if valueStart >= 0 && (isRangeOperator(text[end:valueStart]) || isDatabaseLogin(text, start, end)) {
+	} else if valueStart >= 0 && isComparison(text, start, end, valueStart) {
+		r.rank = max(r.rank, rankComparison)
+	} else if valueStart >= 0 && isDatabaseLogin(text, start, end) {
 		r.rank = max(r.rank, rankUncounted)
 	}
 	findingCount := len(r.findings)
@@ -79,12 +103,16 @@ func (r reader) readKey(start, end int) {
 	if isHeader && isLoose && valueStart >= skipLine(text, end) && startsCell(text, findKeyStart(text, start)) {
 		r.restrictToEarlierErasures(findingCount)
 	}
+	return hasLayout || isHeader
 }
 
 // readSeparatedValue reads the value at start through its wrappers, and the text at
 // literalStart as it stands. Either offset may be -1.
 func (r reader) readSeparatedValue(start, literalStart int, isLoose bool) {
 	if r.isLoose = isLoose; start >= 0 && r.readWrapped(start) < 0 {
+		if r.readBareList(start, false) {
+			r.rank = max(r.rank, rankMention)
+		}
 		if r.probeElement(start); start == literalStart && !hasClass(r.text, start, classOpeningBracket|classNonASCII) {
 			return
 		}
@@ -106,7 +134,10 @@ func (r reader) readPlural(start int, hasIndex bool) {
 		for end = r.readScalar(start); getByte(r.text, end) == ',' && r.consumeLookahead(1); {
 			end = r.readScalar(end + 1)
 		}
+	} else if end = r.skipString(start); end > start+1 {
+		r.probeWholeList(r.source, r.text[start+1:end-1], r.rank)
 	}
+	r.readBareList(start, true)
 }
 
 var (
@@ -145,9 +176,24 @@ func isRouteParameter(text []byte, start, end int) bool {
 	return false
 }
 
-// isRangeOperator reports whether operator, with the text around it, compares a key with a bound that may be nobody's ID.
-func isRangeOperator(operator []byte) bool {
-	return len(operator) > 1 && wordSet{"<", "<=", ">", ">=", "between"}.contains(bytes.Trim(operator, " \"`]"))
+// comparisonOperators select others than the person with the value.
+var comparisonOperators = wordSet{"<", "<=", ">", ">=", "!=", "<>", "between", "not"}
+
+// isComparison reports whether one of comparisonOperators lies between the key in [start, end) and valueStart.
+func isComparison(text []byte, start, end, valueStart int) bool {
+	if text[end] == '=' || text[end] == ':' {
+		return false
+	}
+	// A tag ends in <userId> and in <entry key="user_id">.
+	if closing := skipKeyClosing(text, end); getByte(text, closing) == '>' && (findTagStart(text, start) >= 0 || closing > end && getByte(text, findKeyStart(text, start)-2) == '=') {
+		return false
+	}
+	for word := range bytes.FieldsSeq(text[end:valueStart]) {
+		if comparisonOperators.contains(bytes.TrimLeft(word, "\"`])")) {
+			return true
+		}
+	}
+	return false
 }
 
 // skipOperator returns the offset of the value after a key that ends at offset, or -1.

@@ -64,6 +64,13 @@ type scanner struct {
 	layers     [2]layer
 	lookahead  lookahead
 	parameters parameters
+	// readSpellings have had a value in the text. unreadKeys and joinedOwners wait for its last layer.
+	readSpellings            []*pattern
+	unreadKeys, joinedOwners []keyOccurrence
+	// namedValueCount counts the values that syntax has assigned to a key.
+	namedValueCount int
+	// prefixedIdentities holds the hashes of the values of recordPrefixedIdentity.
+	prefixedIdentities map[uint64]bool
 
 	// Scratch buffers.
 	dottedPath, normalized, composed, converted, assignment []byte
@@ -88,7 +95,7 @@ func acquireScanner(matcher *Matcher, probeLimit int) *scanner {
 // release returns s to the pool, unless an unusual record has grown its buffers.
 func (s *scanner) release() {
 	const maxPooledElements = 1 << 17
-	if cap(s.findings)+cap(s.normalized)+cap(s.composed)+cap(s.layers[0].text)+cap(s.assignment)+cap(s.tokens)+cap(s.parameters.positional)+cap(s.parameters.bindings) > maxPooledElements {
+	if cap(s.findings)+cap(s.normalized)+cap(s.composed)+cap(s.layers[0].text)+cap(s.assignment)+cap(s.tokens)+cap(s.unreadKeys)+cap(s.joinedOwners)+cap(s.parameters.positional)+cap(s.parameters.bindings) > maxPooledElements {
 		return
 	}
 	s.resource.reset()
@@ -103,6 +110,7 @@ func (s *scanner) release() {
 // scanRow returns the distinct findings of row in order of rank, valid until the next call.
 func (s *scanner) scanRow(row *record.Row) []finding {
 	s.findings, s.routeAttributes = s.findings[:0], row.Attributes
+	s.resetPrefixedIdentities()
 	s.scanKeyValueList(row.Attributes)
 	if len(row.Body) > 0 {
 		s.scanValue(record.ParseValue(row.Body))

@@ -33,7 +33,7 @@ func (r reader) bindTrailingValues(lastPlaceholder, offset int) (isCertain bool)
 		value := bytes.TrimPrefix(text[element.start:element.end], []byte("-"))
 		return !isDigit(getByte(value, 0)) && !hasClass(value, 0, classQuote|classOpeningBracket) && !literalWords.contains(value)
 	})
-	minRank := rankUncounted
+	minRank := rankMention
 	if isCertain {
 		minRank = rankAttribute
 	}

@@ -116,7 +116,7 @@ func (s *scanner) scanKeylessText(text []byte) {
 	case mayHoldEscape(text[run.start:]), bytes.IndexByte(text[run.start:], '+') >= 0:
 		s.scanLayers(text)
 	default:
-		s.scanTokens(text[run.start:])
+		s.scanTokens(text[max(run.start-1, 0):]) // An operator depends on the byte before it.
 	}
 }
 
@@ -129,7 +129,7 @@ func (s *scanner) scanLayers(text []byte) {
 
 // scanEscapedText scans text as it is, and again after each layer of escapes is decoded. It returns at most maxFormBytes of form values.
 func (s *scanner) scanEscapedText(text []byte, maxFormBytes int) (formValues [][]byte) {
-	s.original.text, s.hasLegacyPickle = text, false
+	s.original.text, s.hasLegacyPickle, s.readSpellings = text, false, s.readSpellings[:0]
 	current := &s.original
 	for depth := byte(1); s.remainingProbes >= 0; depth++ {
 		s.lookahead.textBytes, s.parameters.isResolved = len(current.text), false
@@ -151,6 +151,13 @@ func (s *scanner) scanEscapedText(text []byte, maxFormBytes int) (formValues [][
 		}
 		current = next
 	}
+	if len(s.joinedOwners)+len(s.unreadKeys) > 0 && s.remainingProbes >= 0 {
+		for _, owner := range s.joinedOwners {
+			s.startReader(current, owner.source).readJoinedOwner(owner.start, owner.end)
+		}
+		s.probeFallback(current)
+		s.resetLookahead()
+	}
 	if s.hasLegacyPickle {
 		s.scanLegacyPickles()
 	}
@@ -162,6 +169,7 @@ func (s *scanner) scanEscapedText(text []byte, maxFormBytes int) (formValues [][
 func (s *scanner) scanPatterns(l *layer) (mayHavePath bool) {
 	text, patterns, filter := l.text, &s.matcher.patternsByFirstByte, &s.matcher.prefilter
 	mayHavePickle := false
+	s.unreadKeys, s.joinedOwners = s.unreadKeys[:0], s.joinedOwners[:0]
 	for offset := filter.findCandidate(text, 0); offset < len(text); offset = filter.findCandidate(text, offset+1) {
 		mayHavePickle = mayHavePickle || mayStartLegacyPickleString(text, offset)
 		for _, candidate := range patterns[text[offset]] {
@@ -180,9 +188,7 @@ func (s *scanner) scanPatterns(l *layer) (mayHavePath bool) {
 			case candidate.markerKind == MarkerPrefix:
 				r.probeUnquoted(text, offset, end)
 			case r.enterQualifiedColumn(offset, end):
-				s.keyPrefix = text[findKeyStart(text, offset):offset]
-				r.readKey(offset, end)
-				s.keyPrefix = nil
+				r.readWholeKey(offset, end)
 			}
 		}
 	}
@@ -243,6 +249,7 @@ func (r reader) probeTextValue(start int) {
 func (r reader) probeElement(start int) int {
 	if hasClass(r.text, start, classQuote) {
 		if end := r.skipQuoted(start); end >= 0 {
+			r.rank = r.probeWholeList(r.source, r.text[start+1:end-1], r.rank)
 			r.probeShortest(start+1, end-1)
 			return end
 		}
@@ -383,8 +390,10 @@ func (r reader) probeShortest(start, end int) {
 // that text is unlikely to be the value as it was logged.
 func (r reader) rankValue(start, end int) rank {
 	value := bytes.TrimSpace(r.text[start:end])
-	if r.rank == rankRecordOnly || len(value) == 0 {
+	if r.rank == rankRecordOnly || len(value) == 0 || r.isAfterOwner && !r.mayBeOwnerID(value) {
 		return rankRecordOnly
+	} else if r.isAfterOwner {
+		r.rank = max(r.rank, rankMention)
 	}
 	isTemplate := value[0] < utf8.RuneSelf && !isAlphanumeric(value[0]) && (len(value) == 1 || strings.IndexByte("-_+", value[0]) < 0)
 	isNextField := bytes.IndexByte(bytes.TrimRight(value, "="), '=') >= 0
@@ -405,5 +414,13 @@ func (r reader) rankValue(start, end int) rank {
 	} else if string(value) == "1" && bytes.HasSuffix(bytes.TrimSuffix(r.text[:start], []byte(" ")), []byte(":")) {
 		syntax = SyntaxArgument // In MongoDB, {user_id: 1} is also a sort order or a projection.
 	}
-	return limitRank(r.rank, value, cmp.Or(r.syntax, syntax))
+	switch valueRank := limitRank(rankInText, value, cmp.Or(r.syntax, syntax)); {
+	case valueRank != rankUncounted:
+		return max(r.rank, valueRank)
+	case r.rank == rankComparison:
+		return rankRecordOnly
+	case getByte(r.text, start-1) == '=' && !bytes.ContainsFunc(value, isPunctuation) && !hasDigit(value) && ClassifyValue(value, SyntaxQuoted) == ClassCertain:
+		return max(r.rank, rankMention) // The word in user_id=ada can be a login or a variable.
+	}
+	return rankUncounted
 }

@@ -1,6 +1,7 @@
 package subject
 
 import (
+	"bytes"
 	"unicode"
 	"unicode/utf8"
 )
@@ -187,6 +188,9 @@ func (s *scanner) scanTokens(text []byte) {
 	for _, token := range s.tokens {
 		if !continuesInEscape(text, token.end) {
 			s.probeToken(text[token.start:token.end])
+			if bytes.IndexByte(text[token.start:token.end], '.') >= 0 {
+				s.probeFilteredToken(text, token)
+			}
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package subject_test
 
 import (
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -30,18 +31,16 @@ func TestResultOfALookupIsNoUser(t *testing.T) {
 		`{"tripsByUser":[{"id":4821300}]}`, `{"tripsForUser":[{"id":4821300}]}`,
 		[]entry{{"tripsByUserId", trips}}, []entry{{"data", []entry{{"trips_of_user", trips}}}}, []entry{{"tripsByUserId", `[{"id":4821300}]`}},
 	}
-	ambiguous := []any{
-		`{"tripByUserId":{"id":4821300}}`, "getTripsByUser: {id: 4821300}", `tripIdsByUserId: [4821300, 4821301]`,
-		[]entry{{"tripByUserId", trips[0]}}, []entry{{"tripIdsByUserId", []any{"4821300"}}},
-	}
+	objects := []any{`{"tripByUserId":{"id":4821300}}`, "getTripsByUser: {id: 4821300}", []entry{{"tripByUserId", trips[0]}}}
+	lists := []any{`tripIdsByUserId: [4821300, 4821301]`, []entry{{"tripIdsByUserId", []any{"4821300"}}}}
 	users := []any{
 		"findByUserId: 4821300", "findByUserId(4821300)", "findByUserId(id=4821300)", "findByUserId: UserId(id=4821300)", "findByUserId: [4821300]", "findByUserId: Optional[User(id=4821300)]",
 		"bookingForUser=Rider(id=4821300, name=Ada)", "receipt_for_user=<Rider id=4821300>", "findByUser: [CustomerDto(id=4821300)]", `{"boughtByUser":[{"id":4821300}]}`,
 		"tripsByUserId=4821300", "created_by_user_id=4821300", `{"createdByUser":{"id":4821300}}`, `{"likedByUsers":[{"id":4821300}]}`, `{"usersByUserId":[{"id":4821300}]}`,
 		`{"tripsByUserId":[{"id":7,"userId":4821300}]}`, []entry{{"sent_by_user", trips[0]}}, []entry{{"userByUserId", trips[0]}},
 	}
-	expectMatches(t, "4821300", map[bool][]any{false: results, true: append(ambiguous, users...)})
-	expectClasses(t, newMatcher(t), map[subject.ValueClass][]any{subject.ClassNone: append(results[:len(results)-1:len(results)-1], ambiguous...), subject.ClassCertain: users})
+	expectMatches(t, "4821300", map[bool][]any{false: results, true: slices.Concat(objects, lists, users)})
+	expectClasses(t, newMatcher(t), map[subject.ValueClass][]any{subject.ClassNone: slices.Concat(results[:len(results)-1], lists), subject.ClassUncertain: objects, subject.ClassCertain: users})
 }
 
 func TestLineNumberOrDurationOfAFunctionIsNoUser(t *testing.T) {

@@ -2,6 +2,7 @@ package subject
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 )
 
@@ -38,9 +39,11 @@ func isValueLabel(name []byte) bool {
 	return valueLabels.containsLastWord(name) || shortValueLabels.contains(name) || isScalarType(name) || isIndex(name)
 }
 
-func isIndex(name []byte) bool {
-	return len(name) > 0 && len(name) <= maxIndexDigitCount && skipDigits(name, 0) == len(name)
-}
+func isIndex(name []byte) bool { return len(name) <= maxIndexDigitCount && isNumber(name) }
+
+func isNumber(value []byte) bool { return len(value) > 0 && skipDigits(value, 0) == len(value) }
+
+func hasDigit(value []byte) bool { return slices.ContainsFunc(value, isDigit) }
 
 // readValue reads the scalar or wrapped value at start, and returns the offset after it.
 func (r reader) readValue(start int) int {
@@ -86,6 +89,11 @@ func (r reader) readWrapped(start int) int {
 		return -1
 	}
 	if valueStart := skipValuePrefix(text, start); valueStart >= 0 {
+		return r.readValue(valueStart)
+	}
+	if valueStart, valueRank := skipFilterOperator(text, start); valueStart >= 0 {
+		r.rank = max(r.rank, valueRank)
+		r.probe(r.source, text[start:r.skipScalar(start)], rankRecordOnly)
 		return r.readValue(valueStart)
 	}
 	first, second := text[start], getByte(text, start+1)
@@ -248,7 +256,7 @@ func (r reader) readGroup(start int, isList bool) int {
 		case isFirst || isList:
 			end = r.readValue(offset)
 			// What follows a word without a digit is a sentence or a subquery.
-			if next := skipSpace(text, end); next > end && isAlphanumeric(getByte(text, next)) && skipName(text, offset) == end && !bytes.ContainsAny(text[offset:end], "0123456789") ||
+			if next := skipSpace(text, end); next > end && isAlphanumeric(getByte(text, next)) && skipName(text, offset) == end && !hasDigit(text[offset:end]) ||
 				hasFoldedPrefixAt(text, offset, "select ") {
 				return r.skipGroupRest(end, opening)
 			}

@@ -19,7 +19,7 @@ import (
 func TestTraceOfTheFirstReleaseIsSharedOnlyWithASecondPerson(t *testing.T) {
 	for secondBody, expected := range map[string]bool{
 		"set user:48213001_profile": false, "GET /users/48213001-ada-lovelace/trips": false, "user_id=ada1815": false,
-		"set user:48213002_profile": true, "user_id=48213002": true, "user:48213001_profile user:48213002_profile": true,
+		"user_id=48213002-bo": true, "user_id=48213002": true, "user:48213001_profile user:48213002": true,
 	} {
 		runWithCluster(t, func(t *testing.T, c *testCluster) {
 			rules := subject.DefaultRules().ApplyUpgrade(subject.Upgrade{Version: 1, MatcherVersion: subject.MatcherVersion, ErasedKeys: []string{"user.id"}})
