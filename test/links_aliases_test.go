@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/test/harness"
 )
 
@@ -137,20 +136,26 @@ func TestExpiredRecordKeepsItsLinkUnderALaterAlias(t *testing.T) {
 	expectTraceLogCounts(t, entry, map[string]int{"trip": 0})
 }
 
-func TestRecordRemovedBeforeItsAliasLinksAndSharesItsTrace(t *testing.T) {
+func TestRecordRemovedBeforeItsAliasLinksNothingAndTheDryRunListsItsKey(t *testing.T) {
 	t.Parallel()
 	entry := harness.StartCluster(t, harness.Options{Config: "cut_interval: 100ms\n"}).Nodes[0]
 	sendTraceLogs(t, entry, "trip", laterAlias+"="+inviter, "address")
 	jobRiders := sendAliasedJob(t, entry, "job", 8, laterAlias+"="+inviter)
+	waitForCount(t, entry, client.SignalLogs, "label", "trip", 2)
+	sendLabelledTrace(t, entry, "attribute", laterAlias, inviter, "")
+	waitForCount(t, entry, client.SignalTraces, laterAlias, inviter, 1)
+	if keys := runDryRun(t, entry, inviter).UndeclaredKeys; !slices.Equal(keys, []string{laterAlias}) {
+		t.Errorf("undeclared_keys = %q, expected %s", keys, laterAlias)
+	}
 	waitUntilErased(t, entry, fileErasure(t, entry, inviter))
 	addLaterAlias(t, entry)
-	eraseTogether(t, entry, jobRiders[0])
-	var violation error
-	tripCount, jobCount := countRecords(t, entry, client.SignalLogs, "label", "trip"), countRecords(t, entry, client.SignalLogs, "label", "job")
-	if tripCount != 0 || jobCount != len(jobRiders) {
-		violation = fmt.Errorf("the trip has %d records and the job %d, expected 0 and %d", tripCount, jobCount, len(jobRiders))
+	erasureID := fileSubjects(t, entry, jobRiders[0])
+	waitUntilErased(t, entry, erasureID)
+	// The removed records were the link of the trip and the ninth value of the job.
+	expectTraceLogCounts(t, entry, map[string]int{"trip": 1, "job": len(jobRiders) - 1})
+	if receipt := getVerifiedReceipt(t, entry, erasureID, harness.Retry(t, entry.Client.GetReceiptKey)); !receipt.LinkedSince.After(receipt.CompletedAt) {
+		t.Errorf("linked_since = %v, expected a time after the completion at %v", receipt.LinkedSince, receipt.CompletedAt)
 	}
-	require.ExpectFailure(t, "a record that a match without a key has removed leaves no evidence for a later alias", violation)
 }
 
 func TestNewAliasLinksEarlierNamingRecords(t *testing.T) {

@@ -120,7 +120,7 @@ func testJobOfAnotherKey(t *testing.T, entry *harness.Node, isRegrouped bool) {
 	}
 }
 
-func TestErasureRemovesTheOwnAddressInAJobOfAddresses(t *testing.T) {
+func TestOwnAddressInAJobOfAddressesIsReportedAndNeedsItsOwnErasure(t *testing.T) {
 	t.Parallel()
 	const otherRiderCount = 9
 	entry, bodies := harness.StartCluster(t, harness.Options{Config: "cut_interval: 100ms\n"}).Nodes[0], []string{"user.id=r-1 user.email=ada@example.com", "user.email=ada@example.com"}
@@ -128,19 +128,57 @@ func TestErasureRemovesTheOwnAddressInAJobOfAddresses(t *testing.T) {
 		bodies = append(bodies, fmt.Sprintf("user.email=rider%d@example.com", index))
 	}
 	sendTraceLogs(t, entry, "job", bodies...)
-	waitUntilErased(t, entry, fileErasure(t, entry, "r-1"))
+	waitForCount(t, entry, client.SignalLogs, "label", "job", len(bodies))
+	keptCount := *runDryRun(t, entry, "r-1").KeptSharedTraceCount
+	erasureID := fileErasure(t, entry, "r-1")
+	waitUntilErased(t, entry, erasureID)
 	ownCount := countRecords(t, entry, client.SignalLogs, "user.email", "ada@example.com")
 	if count := countRecords(t, entry, client.SignalLogs, "label", "job") - ownCount; count != otherRiderCount {
 		t.Fatalf("%d records of other riders stay, expected %d", count, otherRiderCount)
 	}
-	var violation error
-	if ownCount > 0 {
-		violation = fmt.Errorf("%d records with the address of the erased rider stay", ownCount)
+	if ownCount != 1 || keptCount != 1 {
+		t.Errorf("%d records with the address of the erased rider stay in %d kept traces, expected 1 in 1", ownCount, keptCount)
 	}
-	require.ExpectFailure(t, "a record with only the rider's own address stays in a job of addresses", violation)
+	eraseTogether(t, entry, client.Subject{Key: "user.email", Value: "ada@example.com"})
+	expectTraceLogCounts(t, entry, map[string]int{"job": otherRiderCount})
 }
 
-// journal/own-address-in-a-job.md shows that no rule passes both this test and the previous one.
+func TestKeyMergeRemovesTheOtherDigestOfAnErasedSubject(t *testing.T) {
+	t.Parallel()
+	const rider = "48213007"
+	for _, key := range []string{"user.id", "user.hash"} {
+		t.Run(key, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, harness.Options{Config: "cut_interval: 100ms\nregroup_interval: 30s\n"})
+			entry := cluster.Nodes[0]
+			addKey := func(rule client.KeyRule) {
+				harness.Retry(t, func(ctx context.Context) (*client.RuleSet, error) {
+					return entry.Client.AddRules(ctx, client.Rules{Keys: []client.KeyRule{rule}})
+				})
+				eraseTogether(t, entry, client.Subject{Key: rule.Key, Value: fmt.Sprint(11110000 + len(rule.Aliases))})
+			}
+			addKey(client.KeyRule{Key: laterAlias})
+			for _, stage := range []string{"regrouped", "cut"} {
+				sendTraceLogs(t, entry, stage, laterAlias+"="+rider, "address", laterAlias+"=59990001")
+				if sendAliasedJob(t, entry, stage+"-job", 8); stage == "regrouped" {
+					sendTraceLogs(t, entry, "regrouped-job", laterAlias+"="+rider)
+					regroupRecords(t, entry)
+				}
+			}
+			sendTraceLogs(t, entry, "cut-job", laterAlias+"="+rider)
+			eraseTogether(t, entry, client.Subject{Key: key, Value: rider})
+			addKey(client.KeyRule{Key: key, Aliases: []string{laterAlias}})
+			expectTraceLogCounts(t, entry, map[string]int{"regrouped": 1, "cut": 1, "regrouped-job": 9, "cut-job": 9})
+			for _, node := range cluster.Nodes {
+				if matchCount, report := node.Inspect(key, rider); matchCount > 0 {
+					t.Errorf("inspect finds %d matches: %s", matchCount, report)
+				}
+			}
+		})
+	}
+}
+
+// journal/own-address-in-a-job.md shows that the address of the previous test cannot be told from that of this one.
 func TestErasureOfAnOperatorKeepsTheRiderBesideTheirID(t *testing.T) {
 	t.Parallel()
 	const riderCount = 10

@@ -2,12 +2,10 @@ package test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/test/harness"
 )
 
@@ -221,12 +219,6 @@ func TestRequestWithAllIDsErasesATraceOfTheFirstRelease(t *testing.T) {
 	erasureID := fileSubjects(t, entry, subjects...)
 	waitUntilErased(t, entry, erasureID)
 	expectTraceLogCounts(t, entry, map[string]int{"job": 0})
-	// The same request for four different people should keep the summary.
-	var violation error
-	if countRecords(t, entry, client.SignalLogs, "body", "summary") != 2 {
-		violation = errors.New("the summary of the job is removed")
-	}
-	require.ExpectFailure(t, "one request for all remaining riders of a job of e9dc277 removes its other records", violation)
 	receipt := getVerifiedReceipt(t, entry, erasureID, harness.Retry(t, entry.Client.GetReceiptKey))
 	if len(receipt.DownloadedExports) != 1 {
 		t.Errorf("the receipt has the downloads %v and the unchecked %v, expected the download of %s", receipt.DownloadedExports, receipt.UncheckedExports, exportID)

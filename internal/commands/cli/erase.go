@@ -190,7 +190,7 @@ func printErasure(output io.Writer, erasure *client.Erasure) error {
 	fields.addRow("Requested:", erasure.RequestedAt.Format(time.RFC3339))
 	if erasure.CompletedAt != nil {
 		fields.addRow("Completed:", erasure.CompletedAt.Format(time.RFC3339))
-		fields.addRow("Removed records:", formatRemovedCount(erasure.RemovedRecords))
+		addRemovedRecords(fields, erasure.RemovedRecords)
 	} else {
 		fields.addRow("Reason:", erasure.Reason)
 		fields.addRow("Needs operator:", erasure.NeedsOperator)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -50,6 +51,14 @@ func formatRemovedCount(removed client.RemovedRecords) string {
 		return "at least " + formatCount(*removed.RemovedRecordCount)
 	}
 	return formatCount(*removed.RemovedRecordCount)
+}
+
+// addRemovedRecords adds the counts of a completed erasure to fields.
+func addRemovedRecords(fields *table, removed client.RemovedRecords) {
+	fields.addRow("Removed records:", formatRemovedCount(removed))
+	if removed.KeptSharedTraceCount > 0 {
+		fields.addRow("Shared traces kept:", formatCount(removed.KeptSharedTraceCount))
+	}
 }
 
 func printErasureTable(output io.Writer, erasures []client.Erasure) error {
@@ -174,19 +183,41 @@ func showDrops(command *cobra.Command, apiClient *client.Client, options *client
 	return rows.flush()
 }
 
-// describeLinkedRecords follows a match count above 0, which can be a small part of what the erasure removes.
-func describeLinkedRecords(rows ...client.ErasureFileRow) string {
-	var linkedCount uint64
-	var qualifier string
+// describeDryRun returns the lines that follow a match count, which can be a small part of what the erasure removes.
+func describeDryRun(rows ...client.ErasureFileRow) (lines []string) {
+	var matchCount, linkedCount, mentionCount, keptTraceCount uint64
+	var qualifier, searchScope string
+	var keys []string
 	for _, row := range rows {
-		if row.LinkedCount != nil {
-			linkedCount += *row.LinkedCount
-		}
+		matchCount, linkedCount = matchCount+getMatchCount(row), linkedCount+*cmp.Or(row.LinkedCount, new(uint64))
+		mentionCount, keptTraceCount = mentionCount+*cmp.Or(row.MentionCount, new(uint64)), keptTraceCount+*cmp.Or(row.KeptSharedTraceCount, new(uint64))
 		if row.LinkedCountIsLowerBound || row.MatchCount != nil && row.LinkedCount == nil {
 			qualifier = "at least "
 		}
+		for _, key := range row.UndeclaredKeys {
+			keys = append(keys, strconv.Quote(key))
+		}
+		if row.UndeclaredKeysArePartial {
+			searchScope = ", in a sample of the records"
+		}
 	}
-	return fmt.Sprintf("An erasure also removes the other spans and logs of the person's traces: %s%s.", qualifier, formatCount(linkedCount))
+	addCount := func(description string, count uint64) {
+		lines = append(lines, fmt.Sprintf("%s: %s%s.", description, qualifier, formatCount(count)))
+	}
+	if matchCount > 0 {
+		addCount("An erasure also removes the other spans and logs of the person's traces", linkedCount)
+	}
+	if mentionCount > 0 {
+		addCount("Matching records that only mention an identifier, and may be about something else", mentionCount)
+	}
+	if keptTraceCount > 0 {
+		addCount("Shared traces that keep records, because they name more than 8 people", keptTraceCount)
+	}
+	if slices.Sort(keys); len(keys) > 0 {
+		lines = append(lines, fmt.Sprintf("Undeclared attribute keys that hold an identifier%s: %s. If one names the person, add it as an alias before the erasure.",
+			searchScope, strings.Join(slices.Compact(keys), ", ")))
+	}
+	return lines
 }
 
 // printDryRun prints the dry run of KEY=VALUE arguments.
@@ -195,9 +226,7 @@ func printDryRun(command *cobra.Command, options *clientOptions, row *client.Era
 	if row.ErasedBy != "" {
 		summary = fmt.Sprintf("Already erased by %s. %s", row.ErasedBy, summary)
 	}
-	if *row.MatchCount > 0 {
-		summary += "\n" + describeLinkedRecords(*row)
-	}
+	summary = strings.Join(append([]string{summary}, describeDryRun(*row)...), "\n")
 	if err := printResult(command, options, row, summary); err != nil || options.json || len(row.Related) == 0 {
 		return err
 	}

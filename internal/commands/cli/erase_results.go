@@ -123,8 +123,8 @@ func (j *fileJob) printSummary(rowCount int, isDryRun bool) (refusedCount int) {
 	}
 	if isDryRun {
 		fmt.Fprintf(j.messages, "Matching records: %s. Rows without a match: %s. Nothing was erased.\n", formatCount(matchCount), formatCount(unmatchedCount))
-		if matchCount > 0 {
-			fmt.Fprintln(j.messages, describeLinkedRecords(people...))
+		for _, line := range describeDryRun(people...) {
+			fmt.Fprintln(j.messages, line)
 		}
 	} else {
 		fmt.Fprintf(j.messages, "Filed: %s (%s of them earlier). Completed: %s.\n",

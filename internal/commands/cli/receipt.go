@@ -159,7 +159,7 @@ func printReceipt(output io.Writer, receipt *client.Receipt) error {
 	fields.addRow("Requested:", receipt.RequestedAt.Format(time.RFC3339))
 	fields.addRow("Completed:", receipt.CompletedAt.Format(time.RFC3339))
 	fields.addRow("Subject keys:", strings.Join(receipt.SubjectKeys, ", "))
-	fields.addRow("Removed records:", formatRemovedCount(receipt.RemovedRecords))
+	addRemovedRecords(fields, receipt.RemovedRecords)
 	fields.addRow("Rule version:", receipt.RuleVersion)
 	if receipt.LinkedSince != nil {
 		fields.addRow("Linked since:", receipt.LinkedSince.Format(time.RFC3339))

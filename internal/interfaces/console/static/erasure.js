@@ -33,6 +33,9 @@ const causeDescriptions = {
   in_progress: "Not confirmed yet",
 };
 
+const describeKeptTraces = ({ kept_shared_trace_count: count }) =>
+  `${formatQuantity(count, "trace")} named more than 8 people. The records that name this person are gone, but others were kept.`;
+
 // drops is the answer about the drops of erasure, unless it is not available.
 function renderSummary(erasure, drops) {
   if (erasure.removed_record_count === 0) {
@@ -41,7 +44,8 @@ function renderSummary(erasure, drops) {
       : h("p", "Unless another erasure had removed them, check the spelling and the kind of each identifier, and file it again. Records with these identifiers that arrive later are dropped."));
   }
   if (erasure.state === "completed") {
-    return createNotice("good", "The records are gone from every copy in the cluster.", h("p", "Records of this person that arrive later are dropped and counted."));
+    return createNotice("good", "The records are gone from every copy in the cluster.", h("p", "Records of this person that arrive later are dropped and counted."),
+      erasure.kept_shared_trace_count && h("p", describeKeptTraces(erasure)));
   }
   if (erasure.needs_operator) {
     return createNotice("bad", "An operator must act before this erasure can complete.",
@@ -96,6 +100,7 @@ function renderReceipt({ receipt, signature, algorithm }, blob) {
     createFacts([
       ["Erased", `${formatQuantity(receipt.subject_count, "identifier")}: ${receipt.subject_keys.join(", ")}`],
       ["Stored records removed", formatRemovedCount(receipt)],
+      receipt.kept_shared_trace_count && ["Shared traces kept", describeKeptTraces(receipt)],
       receipt.downloads_lost_at && ["Downloads lost", `Exports that were downloaded before ${formatTime(receipt.downloads_lost_at)} may be missing from this receipt.`],
       receipt.controllers_recovered_at && ["Recovery", `A node that only the controllers before ${formatTime(receipt.controllers_recovered_at)} knew may have kept records.`],
       receipt.links_lost_at && ["Links lost", `Linked records that arrived before ${formatTime(receipt.links_lost_at)} may have stayed.`],

@@ -34,8 +34,18 @@ function describeRow(row, lines) {
 
 const describeErasedRow = (row) => [createBadge("neutral", "Already erased"), h("div", createErasureLink({ id: row.erased_by }))];
 const describeCount = (count) => (count > 0 ? h("strong", formatCount(count)) : createBadge("warning", "None: check the spelling"));
-const describeLinkedCount = ({ linked_count: count, linked_count_is_lower_bound: isLowerBound }) =>
-  (count > 0 || isLowerBound ? h("div", h("small.muted", `and ${isLowerBound ? "at least " : ""}${formatCount(count)} in their traces`)) : "");
+
+// Returns the notes below the match count of row.
+function describeDryRun(row) {
+  const qualifier = row.linked_count_is_lower_bound ? "at least " : "";
+  return [
+    (row.linked_count > 0 || row.linked_count_is_lower_bound) && `and ${qualifier}${formatCount(row.linked_count)} in their traces`,
+    row.mention_count > 0 && `${qualifier}${formatQuantity(row.mention_count, "record matches", "records match")} by a mention alone`,
+    row.kept_shared_trace_count > 0 && `${qualifier}${formatQuantity(row.kept_shared_trace_count, "shared trace is", "shared traces are")} kept`,
+    row.undeclared_keys && `Also found under undeclared keys${row.undeclared_keys_are_partial ? ", in a sample" : ""}: ${row.undeclared_keys.join(", ")}. `
+      + "If one names the person, have it added as an alias before you erase.",
+  ].filter(Boolean).map((note) => h("div", h("small.muted", note)));
+}
 
 // Fills countCells, which has an element for each row of entry.reviewFile, and related.
 async function examineRows(page, entry, countCells, related) {
@@ -43,7 +53,7 @@ async function examineRows(page, entry, countCells, related) {
   for (let offset = 0; offset < countCells.length; offset += countPageRowCount) {
     const request = { ...entry.reviewFile, ...dryRun, offset, limit: countPageRowCount };
     const { rows } = await sendFile(page, request);
-    for (const [index, row] of rows.entries()) countCells[offset + index].replaceWith(describeCount(row.match_count), describeLinkedCount(row));
+    for (const [index, row] of rows.entries()) countCells[offset + index].replaceWith(describeCount(row.match_count), ...describeDryRun(row));
     if (!entry.subjects && rows.some((row) => row.match_count > 0)) related.addRows((await sendFile(page, { ...request, find_related: true })).rows.filter(isErasure));
   }
   // The identifiers of one person are examined together, so that none is taken for someone else.
