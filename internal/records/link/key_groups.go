@@ -49,8 +49,6 @@ type KeyGroup struct {
 	// ID is equal for the subject keys that were merged into one.
 	ID    record.KeyID
 	Level Level
-	// IsUncertain equals Level == Mention.
-	IsUncertain bool
 	// Counter distinguishes the key IDs of one subject key and level.
 	Counter uint8
 	// IsUncounted is set for values that veto no mention, and of which more than MaxValueCount only stop their own links:

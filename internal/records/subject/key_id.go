@@ -56,9 +56,9 @@ func (r Rules) ComputeKeyGroups() link.KeyGroups {
 			addGroup(ids.identity, identity)
 		}
 		for counter := range uint8(link.MentionCounterCount) {
-			addGroup(ids.mention, link.KeyGroup{ID: id, Level: link.Mention, IsUncertain: true, Counter: counter})
+			addGroup(ids.mention, link.KeyGroup{ID: id, Level: link.Mention, Counter: counter})
 		}
-		addGroup(ids.uncountedMention, link.KeyGroup{ID: id, Level: link.Mention, IsUncertain: true, IsUncounted: true})
+		addGroup(ids.uncountedMention, link.KeyGroup{ID: id, Level: link.Mention, IsUncounted: true})
 	}
 	return groups
 }
