@@ -32,8 +32,8 @@ func newRulesCommand() *cobra.Command {
 
 // ruleFlags holds the flags of "rules add". Those in pairs are KEY=TEXT.
 type ruleFlags struct {
-	keys, exemptKeys, otherPartyKeys    []string
-	aliasPairs, afterPairs, prefixPairs []string
+	keys, exemptKeys, otherPartyKeys                  []string
+	aliasPairs, patternPairs, afterPairs, prefixPairs []string
 }
 
 func (f *ruleFlags) parse() (client.Rules, error) {
@@ -44,7 +44,7 @@ func (f *ruleFlags) parse() (client.Rules, error) {
 	for _, flag := range []struct {
 		name  string
 		pairs []string
-	}{{"alias", f.aliasPairs}, {string(subject.MarkerAfter), f.afterPairs}, {string(subject.MarkerPrefix), f.prefixPairs}} {
+	}{{"alias", f.aliasPairs}, {"value-pattern", f.patternPairs}, {string(subject.MarkerAfter), f.afterPairs}, {string(subject.MarkerPrefix), f.prefixPairs}} {
 		for _, pair := range flag.pairs {
 			key, text, _ := strings.Cut(pair, "=")
 			switch {
@@ -52,6 +52,8 @@ func (f *ruleFlags) parse() (client.Rules, error) {
 				return rules, newUsageError("--%s %q is not KEY=TEXT", flag.name, pair)
 			case flag.name == "alias":
 				rules.Keys = append(rules.Keys, client.KeyRule{Key: key, Aliases: []string{text}})
+			case flag.name == "value-pattern":
+				rules.Keys = append(rules.Keys, client.KeyRule{Key: key, ValuePattern: text})
 			default:
 				rules.Markers = append(rules.Markers, client.Marker{Key: key, Kind: subject.MarkerKind(flag.name), Text: text})
 			}
@@ -85,11 +87,12 @@ All stored data is then scanned against all erasures under the new rules.`,
 	flagSet := command.Flags()
 	flagSet.StringArrayVar(&flags.keys, "key", nil, "a new subject key")
 	flagSet.StringArrayVar(&flags.aliasPairs, "alias", nil, "KEY=ALIAS: another name of a subject key")
+	flagSet.StringArrayVar(&flags.patternPairs, "value-pattern", nil, "KEY=REGEXP: the form of every ID of KEY; other values are nobody, and cannot be erased")
 	flagSet.StringArrayVar(&flags.afterPairs, "after", nil, "KEY=TEXT: a value of KEY follows TEXT, as in /riders/r-1")
 	flagSet.StringArrayVar(&flags.prefixPairs, "prefix", nil, "KEY=TEXT: a token that starts with TEXT is a value of KEY")
 	flagSet.StringArrayVar(&flags.exemptKeys, "exempt-key", nil, "an attribute key in whose values later erasures match no value without its key")
 	flagSet.StringArrayVar(&flags.otherPartyKeys, "other-party-key", nil, "a subject key, such as driver.id, whose records are not erased through their trace")
-	command.MarkFlagsOneRequired("key", "alias", "after", "prefix", "exempt-key", "other-party-key")
+	command.MarkFlagsOneRequired("key", "alias", "value-pattern", "after", "prefix", "exempt-key", "other-party-key")
 	return command
 }
 
@@ -109,6 +112,11 @@ func printRules(command *cobra.Command, options *clientOptions, rules *client.Ru
 		rows.addRow(rule.Key, strings.Join(rule.Aliases, ", "), strings.Join(markers, ", "), slices.Contains(rules.OtherPartyKeys, rule.Key))
 	}
 	err := rows.flush()
+	for _, rule := range rules.Keys {
+		if rule.ValuePattern != "" {
+			fmt.Fprintf(output, "\nValue pattern of %s: %s\n", rule.Key, rule.ValuePattern)
+		}
+	}
 	if len(rules.ExemptKeys) > 0 {
 		fmt.Fprintf(output, "\nExempt keys: %s\n", strings.Join(rules.ExemptKeys, ", "))
 	}

@@ -3,7 +3,8 @@ package subject
 import "slices"
 
 // Subtract returns a matcher with only those spellings and markers of m that older
-// lacks or probes under fewer keys. Each but the userSpellings is matched independently of the others, so
+// lacks, or probes under fewer keys or another value pattern.
+// Each but the userSpellings is matched independently of the others, so
 // in any record m finds exactly the subjects that older or the result finds.
 // The result must not be used to resolve a key or digest a subject.
 func (m *Matcher) Subtract(older Rules) *Matcher {
@@ -13,7 +14,8 @@ func (m *Matcher) Subtract(older Rules) *Matcher {
 		if current.markerKind != "" {
 			isKnown = slices.Contains(older.Markers, Marker{Key: current.spelling, Kind: current.markerKind, Text: current.text})
 		}
-		return !isKnown || !slices.Equal(older.listProbedKeys(current.spelling), current.probedKeys)
+		return !isKnown || !slices.Equal(older.listProbedKeys(current.spelling), current.probedKeys) ||
+			!slices.Equal(older.listValuePatterns(current.spelling), m.rules.listValuePatterns(current.spelling))
 	}
 	hasUserSpelling := slices.ContainsFunc(m.patterns, func(current *pattern) bool {
 		return current.ownerWord == "user" && current.hasFallback && isChanged(current)

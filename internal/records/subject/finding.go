@@ -190,6 +190,10 @@ func (s *scanner) probeNormalized(source *pattern, value []byte, valueRank rank)
 		s.probeNormalized(source, removeGroupSeparators(value), valueRank)
 		isSecondForm = true
 	}
+	// An erasure from before the value pattern still removes the traces of its subject.
+	if valueRank < rankRecordOnly && !source.acceptsValue(value) && !s.matcher.isErased(source, value) {
+		valueRank = rankRecordOnly
+	}
 	var counter uint8
 	switch {
 	case valueRank >= rankMention:

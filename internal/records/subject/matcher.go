@@ -8,6 +8,7 @@ package subject
 
 import (
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -54,6 +55,8 @@ type pattern struct {
 	isUnambiguous bool
 	// minRank is rankRecordOnly if CheckKey refuses each of probedKeys: their values identify no person, and link nothing.
 	minRank rank
+	// valuePattern is nil unless one of probedKeys has a KeyRule.ValuePattern.
+	valuePattern *regexp.Regexp
 	// budgetIndex selects the lookahead of the pattern.
 	budgetIndex int
 }
@@ -133,6 +136,7 @@ func NewMatcher(digestKey [32]byte, rules Rules) (*Matcher, error) {
 			if !slices.ContainsFunc(added.probedKeys, func(probedKey string) bool { return CheckKey(probedKey) == nil }) {
 				added.minRank = rankRecordOnly
 			}
+			added.valuePattern, _ = compileValuePattern(rules.listValuePatterns(key)...) // validate has compiled each.
 			patternByKey[key] = added
 		}
 		added.text, added.spelling, added.markerKind = text, spelling, markerKind

@@ -43,6 +43,10 @@ type Rules struct {
 type KeyRule struct {
 	Key     string   `json:"key" yaml:"key"`
 	Aliases []string `json:"aliases,omitempty" yaml:"aliases,omitempty"`
+	// ValuePattern, unless empty, is an RE2 expression for the whole of each ID. Another value links nothing and keeps no record, and
+	// cannot be erased. It is empty by default, because only the operator knows the form (journal/value-pattern.md).
+	// Set it if the key also holds other values, such as logins beside numbers. Extend adds a further one as an alternative.
+	ValuePattern string `json:"value_pattern,omitempty" yaml:"value_pattern,omitempty"`
 }
 
 // MarkerKind tells where the value is, relative to the text of a Marker.
@@ -101,8 +105,8 @@ func BaseRules() Rules {
 	}}
 }
 
-// Extend returns r with what it lacks of addition, and the sorted keys that gained probes
-// or became exempt or another party's: none if nothing is new. Every tombstone that matches a record
+// Extend returns r with what it lacks of addition, and the sorted keys that gained probes or a value
+// pattern, or became exempt or another party's: none if nothing is new. Every tombstone that matches a record
 // under r does so under extended. An alias that is a key
 // of r merges the two keys; one that is an alias of another key is an error.
 func (r Rules) Extend(addition Rules) (extended Rules, changedKeys []string, err error) {
@@ -117,8 +121,15 @@ func (r Rules) Extend(addition Rules) (extended Rules, changedKeys []string, err
 			extended.Keys = append(extended.Keys, KeyRule{Key: rule.Key})
 			changed = append(changed, rule.Key)
 		}
+		if err := checkValuePattern(rule); err != nil {
+			return Rules{}, nil, err
+		}
+		key, _ := extended.resolveKey(rule.Key)
+		keyRule := &extended.Keys[extended.findKey(key)]
+		if widened := widenValuePattern(keyRule.ValuePattern, rule.ValuePattern); widened != keyRule.ValuePattern && !slices.Contains(extended.listValuePatterns(key), rule.ValuePattern) {
+			keyRule.ValuePattern, changed = widened, append(changed, key)
+		}
 		for _, alias := range rule.Aliases {
-			key, _ := extended.resolveKey(rule.Key)
 			owner, found := extended.resolveKey(alias)
 			if found && owner == key {
 				continue
@@ -126,7 +137,6 @@ func (r Rules) Extend(addition Rules) (extended Rules, changedKeys []string, err
 			if found && owner != alias {
 				return Rules{}, nil, status.Errorf(status.InvalidArgument, "%q is already an alias of subject key %q", alias, owner)
 			}
-			keyRule := &extended.Keys[extended.findKey(key)]
 			keyRule.Aliases = append(keyRule.Aliases, alias)
 			changed = append(changed, key)
 			if err := extended.checkPatternCount(); err != nil {
@@ -243,6 +253,9 @@ func (r Rules) validate() error {
 				return status.Errorf(status.InvalidArgument, "alias %q is listed twice", alias)
 			}
 			isAlias[alias] = true
+		}
+		if err := checkValuePattern(rule); err != nil {
+			return err
 		}
 		if _, found := r.resolveKey(rule.Key); !found || r.findKey(rule.Key) != index {
 			return status.Errorf(status.InvalidArgument, "subject key %q is listed twice or is its own alias", rule.Key)

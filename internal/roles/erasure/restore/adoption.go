@@ -114,7 +114,7 @@ func (r *Recoverer) fillGaps(tx *control.Tx, delta *tombstone.Delta, merge func(
 func addCompatibleRules(current, lost subject.Rules) subject.Rules {
 	additions := []subject.Rules{lost}
 	for _, rule := range lost.Keys {
-		additions = append(additions, subject.Rules{Keys: []subject.KeyRule{{Key: rule.Key}}})
+		additions = append(additions, subject.Rules{Keys: []subject.KeyRule{{Key: rule.Key}}}, subject.Rules{Keys: []subject.KeyRule{{Key: rule.Key, ValuePattern: rule.ValuePattern}}})
 		for _, alias := range rule.Aliases {
 			additions = append(additions, subject.Rules{Keys: []subject.KeyRule{{Key: rule.Key, Aliases: []string{alias}}}})
 		}
