@@ -92,6 +92,30 @@ func TestUpgradeErasesWhatTheSecondMatcherKept(t *testing.T) {
 	}
 }
 
+// The attribute person is "missed" for the records in which the erasure missed its rider, and "later" for the same forms of another
+// rider and for the trace of a mention. It is "kept" for near misses, of which an erasure of a legacy matcher would remove one.
+func TestUpgradeErasesWhatTheThirdMatcherMissed(t *testing.T) {
+	t.Parallel()
+	const batchCount, missedCount, keptCount = 2, 6, 3
+	directory, manifest := extractUpgradeArchive(t, "testdata/missed_mentions.tar.gz")
+	cluster := harness.StartCluster(t, harness.Options{PartitionCount: 1, Config: fixtureConfig, Directory: directory})
+	entry := cluster.Nodes[0]
+	expectCounts := func(expectedCounts map[string]int) {
+		t.Helper()
+		for person, expectedCount := range expectedCounts {
+			if count := countRecords(t, entry, "logs", "person", person); count != expectedCount {
+				t.Errorf("%d records have person=%s, expected %d", count, person, expectedCount)
+			}
+		}
+	}
+	expectCounts(map[string]int{"missed": 0, "later": batchCount * (missedCount + 1), "kept": batchCount * keptCount})
+	waitForBackfill(t, entry)
+	// The replay also has the record that the erasure has removed.
+	expectUpgradedErasure(t, cluster, manifest, missedCount+1)
+	waitUntilErased(t, entry, fileErasure(t, entry, "48213008"))
+	expectCounts(map[string]int{"missed": 0, "later": 0, "kept": (batchCount + 1) * keptCount})
+}
+
 func waitForBackfill(t *testing.T, entry *harness.Node) {
 	t.Helper()
 	harness.WaitUntil(t, "the backfill is done", func() error {

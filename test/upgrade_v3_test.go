@@ -14,6 +14,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/test/harness"
 )
@@ -48,8 +49,11 @@ func TestVersion3FixtureOpensWithItsData(t *testing.T) {
 	t.Parallel()
 	directory, manifest := version3Fixture.extractFiles(t)
 	expectVersion3Files(t, directory)
-	opened := openVersion2Data(t, directory, manifest)
+	// An older matcher has read the rows of both exports, and found the rider only in the late one.
+	opened := openVersion2Data(t, directory, manifest, manifest.Export.ID)
 	entry := opened.Nodes[0]
+	rulesVersion := harness.Retry(t, entry.Client.GetRules).Version
+	manifest.Rules = manifest.Rules.ApplyUpgrade(subject.Upgrade{Version: rulesVersion, MatcherVersion: subject.MatcherVersion, ErasedKeys: []string{}, LegacyEnd: new(uint64)})
 
 	actual := version3Manifest{ForkedErasureID: fileErasure(t, entry, forkedRider), PairErasureID: fileSubjects(t, entry, erasedPair[1], erasedPair[0])}
 	actual.ForkedReceipt = getVerifiedReceipt(t, entry, manifest.Version3.ForkedErasureID, manifest.ReceiptKey)

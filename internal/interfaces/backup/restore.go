@@ -195,7 +195,7 @@ func (s *Service) finishRestore(tx *control.Tx, request *beginRequest) (*restore
 		err = errors.Join(s.registry.FormCluster(tx, request.ClusterID, request.WrappedKey, matcherVersion), writeValue(tx, lastBackupKey, request.LedgerBackup))
 		// LedgerMatcherVersion is 0 in a logged command of an earlier release.
 		if err == nil && request.LedgerMatcherVersion != 0 && request.LedgerMatcherVersion < matcherVersion {
-			err = s.erasures.Restorer.UpgradeRestoredLedger(tx, matcherVersion)
+			err = s.erasures.Restorer.UpgradeRestoredLedger(tx, request.LedgerMatcherVersion, matcherVersion)
 		}
 	}
 	tx.Delete([]byte(progressKey))

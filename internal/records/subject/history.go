@@ -11,7 +11,10 @@ import (
 )
 
 // MatcherVersion rises with each release whose matcher finds or names other subjects under the same rules.
-const MatcherVersion = 3
+const MatcherVersion = 4
+
+// LastLegacyMatcherVersion is that of release 0.2.0. Its erasures keep some matches and links that later ones lack.
+const LastLegacyMatcherVersion = 2
 
 // UnstatedMatcherVersion is that of a logged command or an Upgrade that states none.
 const UnstatedMatcherVersion = 2
@@ -25,6 +28,27 @@ type Upgrade struct {
 	// ErasedKeys lists the subject keys of the erasures of matcher version 1. Those have no tombstone for
 	// a value without its key, so each distinctive value is also digested under these keys.
 	ErasedKeys []string `json:"erased_keys"`
+	// LegacyEnd, unless nil, replaces Version as the sequence that follows the erasures of legacy matchers. It is 0 if there were none.
+	LegacyEnd *uint64 `json:"legacy_end,omitempty"`
+}
+
+// GetLegacyEnd returns the sequence before which a legacy matcher may have applied the erasures, or 0.
+func (r Rules) GetLegacyEnd() uint64 {
+	switch {
+	case r.Upgrade == nil:
+		return 0
+	case r.Upgrade.LegacyEnd != nil:
+		return *r.Upgrade.LegacyEnd
+	}
+	return r.Upgrade.Version
+}
+
+// ReplacesLegacyMatcher reports whether a legacy matcher applied the rules earlier, and an upgrade lies between those and r.
+func (r Rules) ReplacesLegacyMatcher(earlier Rules) bool {
+	hasUpgrade := func(rules Rules) bool {
+		return rules.Upgrade != nil && rules.Upgrade.MatcherVersion > LastLegacyMatcherVersion
+	}
+	return r.GetLegacyEnd() > 0 && hasUpgrade(r) && !hasUpgrade(earlier)
 }
 
 // ApplyUpgrade returns r with upgrade and the default aliases that it lacks.
@@ -54,12 +78,12 @@ func (m *Matcher) WithHistory(history History) *Matcher {
 	return &extended
 }
 
-// restrictToEarlierErasures drops the findings from the index first on, unless their erasure precedes
-// the Upgrade. Some copies have lost the records that such an erasure matched, so it keeps matching.
+// restrictToEarlierErasures drops the findings from the index first on, unless a legacy matcher has applied
+// their erasure. Some copies have lost the records that such an erasure matched, so it keeps matching.
 func (s *scanner) restrictToEarlierErasures(first int) {
-	upgrade := s.matcher.rules.Upgrade
+	legacyEnd := s.matcher.rules.GetLegacyEnd()
 	retained := slices.DeleteFunc(s.findings[first:], func(found finding) bool {
-		return upgrade == nil || !s.matcher.history.wasErased(found.digest, upgrade.Version)
+		return legacyEnd == 0 || !s.matcher.history.wasErased(found.digest, legacyEnd)
 	})
 	s.findings = s.findings[:first+len(retained)]
 }

@@ -64,7 +64,7 @@ func (e *heldExport) getOutputPath(v *version) string {
 
 // limitView returns view for the rows of e, which were stored and masked at e.readSequence.
 func (e *heldExport) limitView(view *tombstone.View) *tombstone.View {
-	if view = view.SkipCheckedLinks(e.readSequence); e.matcherVersion < subject.MatcherVersion {
+	if view = view.SkipCheckedLinks(e.readSequence); e.matcherVersion <= subject.LastLegacyMatcherVersion {
 		return view // Its manifest lacks that sequence, so its rows may have arrived after any entry.
 	}
 	return view.LimitToStoredRecords(e.readSequence)

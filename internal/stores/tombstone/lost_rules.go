@@ -27,7 +27,7 @@ func (c *linkCheck) preventsLinkUnderLostRules(key record.KeyID, protection link
 		lost = changes[countChangesThrough(changes, sequence)-1]
 	}
 	matcher, err := c.view.MatcherAt(lost.Sequence)
-	if err != nil || hasCurrentUpgrade(lost.Rules) != hasCurrentUpgrade(current.Rules) || !matcher.KeyGroups().KeepsRecord(matcher.AppendNamedSubjects(nil, c.row), key, protection) {
+	if err != nil || current.Rules.ReplacesLegacyMatcher(lost.Rules) || !matcher.KeyGroups().KeepsRecord(matcher.AppendNamedSubjects(nil, c.row), key, protection) {
 		return false, err
 	}
 	_, missingKeys, conflict := current.Rules.Extend(lost.Rules)

@@ -54,7 +54,7 @@ func (c *linkCheck) preventsLink(key record.KeyID, protection link.Protection, s
 		return false, err
 	}
 	named := matcher.AppendNamedSubjects(nil, c.row)
-	if hasCurrentUpgrade(changes[len(changes)-1].Rules) && !hasCurrentUpgrade(earlier.Rules) {
+	if changes[len(changes)-1].Rules.ReplacesLegacyMatcher(earlier.Rules) {
 		return matcher.KeyGroups().NamesKeyOrOtherParty(named, key), nil
 	}
 	if precedesEntry {
@@ -94,8 +94,4 @@ const vetoMatcherVersion = 4
 
 func hasVetoUpgrade(rules subject.Rules) bool {
 	return rules.Upgrade != nil && rules.Upgrade.MatcherVersion >= vetoMatcherVersion
-}
-
-func hasCurrentUpgrade(rules subject.Rules) bool {
-	return rules.Upgrade != nil && rules.Upgrade.MatcherVersion == subject.MatcherVersion
 }

@@ -145,7 +145,8 @@ func (r *Replica) applyUpgrade(tx *control.Tx, request *upgradeRequest) (*struct
 	if w.State.Head.Sequence != request.Head {
 		return nil, status.Errorf(status.Unavailable, "the ledger has advanced from sequence %d to %d during the upgrade", request.Head, w.State.Head.Sequence)
 	}
-	return &struct{}{}, errors.Join(w.AppendUpgrade(request.MatcherVersion, request.ErasedKeys), enqueueLinkRanges(tx, request.LinkRangeEnds), r.Commit(w), AuditUpgrade(tx, request.Head+1))
+	isLegacy, err := needsUpgrade(tx, subject.LastLegacyMatcherVersion+1)
+	return &struct{}{}, errors.Join(err, w.AppendUpgrade(request.MatcherVersion, request.ErasedKeys, isLegacy), enqueueLinkRanges(tx, request.LinkRangeEnds), r.Commit(w), AuditUpgrade(tx, request.Head+1))
 }
 
 // AuditUpgrade appends the audit event for the matcher upgrade with the rule version version.
@@ -154,10 +155,14 @@ func AuditUpgrade(tx *control.Tx, version uint64) error {
 }
 
 // AppendUpgrade appends a rule change of every key, after which the tombstones of erasedKeys also match without their key.
-func (w *Writer) AppendUpgrade(matcherVersion int, erasedKeys []string) error {
+// isLegacy is set if a legacy matcher may have applied the newest erasures.
+func (w *Writer) AppendUpgrade(matcherVersion int, erasedKeys []string, isLegacy bool) error {
 	upgrade := subject.Upgrade{Version: w.State.Head.Sequence + 1, MatcherVersion: matcherVersion, ErasedKeys: append([]string{}, erasedKeys...)}
 	if earlier := w.Rules.Rules.Upgrade; earlier != nil {
 		upgrade.MatcherVersion, upgrade.ErasedKeys = max(matcherVersion, earlier.MatcherVersion), append(upgrade.ErasedKeys, earlier.ErasedKeys...)
+	}
+	if legacyEnd := w.Rules.Rules.GetLegacyEnd(); !isLegacy {
+		upgrade.LegacyEnd = &legacyEnd
 	}
 	slices.Sort(upgrade.ErasedKeys)
 	upgrade.ErasedKeys = slices.Compact(upgrade.ErasedKeys)

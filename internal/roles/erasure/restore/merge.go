@@ -134,5 +134,5 @@ func (w *mergeWriter) mergeUpgrade(upgrade *subject.Upgrade) error {
 		return nil
 	}
 	// The matcher of that copy says nothing about the data of this cluster.
-	return w.AppendUpgrade(0, upgrade.ErasedKeys)
+	return w.AppendUpgrade(0, upgrade.ErasedKeys, true)
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -226,14 +227,14 @@ func (r *backupMerger) restoreCompletion(pair control.Pair) error {
 	return r.Tx.SetIfAbsent(pair)
 }
 
-// UpgradeRestoredLedger follows FinishRestore in a new cluster whose backup had a matcher before matcherVersion.
+// UpgradeRestoredLedger follows FinishRestore in a new cluster whose backup had backupMatcherVersion, which precedes matcherVersion.
 // The cluster holds no record, but that matcher has read the downloads of the backup.
-func (s *Restorer) UpgradeRestoredLedger(tx *control.Tx, matcherVersion int) error {
+func (s *Restorer) UpgradeRestoredLedger(tx *control.Tx, backupMatcherVersion, matcherVersion int) error {
 	w, err := ledger.NewWriter(tx)
 	if err != nil {
 		return err
 	}
-	err = w.AppendUpgrade(matcherVersion, nil)
+	err = w.AppendUpgrade(matcherVersion, nil, backupMatcherVersion <= subject.LastLegacyMatcherVersion)
 	w.State.RestoredSequence = w.State.Head.Sequence
 	return errors.Join(err, s.replica.Commit(w), ledger.AuditUpgrade(tx, w.State.Head.Rules))
 }
