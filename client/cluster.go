@@ -38,6 +38,9 @@ type Cluster struct {
 	// ControllerLeader is the name of the node that leads the control group.
 	ControllerLeader string `json:"controller_leader"`
 	Layout           Layout `json:"layout"`
+	// ClusterVersion decides which releases can run in the cluster, and which of their features.
+	ClusterVersion uint32   `json:"cluster_version"`
+	Settings       Settings `json:"settings"`
 }
 
 // The states of Health.Data.
@@ -60,8 +63,9 @@ const (
 
 // Health summarizes a Cluster. Writes does not cover a passing overload.
 type Health struct {
-	Data   Condition `json:"data"`
-	Writes Condition `json:"writes"`
+	Data          Condition `json:"data"`
+	Writes        Condition `json:"writes"`
+	Configuration Condition `json:"configuration"`
 }
 
 // Condition is a state, and its cause in words.
@@ -93,8 +97,7 @@ type Layout struct {
 	Windows []Window `json:"windows"`
 }
 
-// WindowPeriod names a window and bounds the arrival of its records. The times
-// are too late by the outages of the controllers since then.
+// WindowPeriod names a window and bounds the arrival of its records.
 type WindowPeriod struct {
 	ID            uint64    `json:"id"`
 	OldestArrival time.Time `json:"oldest_arrival"`
@@ -148,6 +151,11 @@ type Node struct {
 	Replaced bool `json:"replaced,omitempty"`
 	// Quarantined is set when the data directory was rolled back.
 	Quarantined bool `json:"quarantined,omitempty"`
+	// These describe the last start of the node, and are absent if that precedes cluster versions.
+	Build             string              `json:"build,omitempty"`
+	MinClusterVersion uint32              `json:"min_cluster_version,omitempty"`
+	MaxClusterVersion uint32              `json:"max_cluster_version,omitempty"`
+	DifferingSettings []SettingDifference `json:"differing_settings,omitempty"`
 }
 
 // OffsetRange is the offsets (After, Through] of a partition.

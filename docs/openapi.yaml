@@ -338,6 +338,27 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}}
         "409": {description: "The state of the node or the size of the cluster forbids it.", content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/cluster/settings:
+    post:
+      operationId: changeSettings
+      tags: [Cluster]
+      summary: Change the retention, the link horizon or the number of storage copies
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/SettingsRequest"}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/SettingsChange"}}}}
+        "409": {description: "A lower value lacks confirm, storage nodes are too few, or the configuration is pending.", content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/cluster/finalize-upgrade:
+    post:
+      operationId: finalizeUpgrade
+      tags: [Cluster]
+      summary: Raise the cluster version to the highest that the nodes support
+      x-scope: admin
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ClusterVersion"}}}}
+        "409": {description: "A node has not started with the newest release.", content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/partitions:
     post:
       operationId: setPartitionCount
@@ -948,7 +969,7 @@ components:
         next_cursor: {type: string, nullable: true, description: "Null on the last page. An earlier page can be short or empty."}
     Cluster:
       type: object
-      required: [health, nodes, partitions, slots, erasure_sequence, completed_sequence, late_link_age_seconds, late_links_overdue, map_version, controller_leader, layout]
+      required: [health, nodes, partitions, slots, erasure_sequence, completed_sequence, late_link_age_seconds, late_links_overdue, map_version, controller_leader, layout, cluster_version, settings]
       properties:
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
@@ -962,17 +983,64 @@ components:
         layout: {$ref: "#/components/schemas/Layout"}
         health: {$ref: "#/components/schemas/Health"}
         ledger_missing: {type: boolean}
+        cluster_version: {type: integer}
+        settings: {$ref: "#/components/schemas/Settings"}
+    ClusterVersion:
+      type: object
+      required: [cluster_version]
+      properties:
+        cluster_version: {type: integer}
+    Settings:
+      type: object
+      description: The committed settings. Durations have the form of the configuration file, such as 720h.
+      required: [retention, link_horizon, storage_copies, regroup_interval, regroup_delay, window, repair_delay]
+      properties:
+        retention: {type: string}
+        link_horizon: {type: string}
+        storage_copies: {type: integer}
+        regroup_interval: {type: string}
+        regroup_delay: {type: string}
+        window: {type: string}
+        repair_delay: {type: string}
+    SettingsRequest:
+      type: object
+      description: At least one setting. The others keep their values.
+      properties:
+        retention: {type: string, description: "A positive duration in h, m or s, such as 720h."}
+        link_horizon: {type: string}
+        storage_copies: {type: integer, minimum: 2, maximum: 3}
+        dry_run: {type: boolean}
+        confirm: {type: boolean, description: "Required to lower a value."}
+    SettingsChange:
+      type: object
+      required: [previous, settings, applied, needs_confirmation, max_expiring_record_count, description]
+      properties:
+        previous: {$ref: "#/components/schemas/Settings"}
+        settings: {$ref: "#/components/schemas/Settings"}
+        applied: {type: boolean}
+        needs_confirmation: {type: boolean}
+        max_expiring_record_count: {type: integer, format: int64, description: "Bounds the stored records that are older than a shorter retention. It counts whole windows."}
+        uncounted_partition_count: {type: integer, description: "Partitions whose records that are not regrouped could not be counted."}
+        description: {type: string}
+    SettingDifference:
+      type: object
+      required: [name, file_value, cluster_value]
+      properties:
+        name: {type: string}
+        file_value: {type: string, description: "For matching, a digest."}
+        cluster_value: {type: string}
     Health:
       type: object
-      required: [data, writes]
+      required: [data, writes, configuration]
       properties:
+        configuration: {$ref: "#/components/schemas/Condition"}
         data: {$ref: "#/components/schemas/Condition"}
         writes: {$ref: "#/components/schemas/Condition"}
     Condition:
       type: object
       required: [state, description]
       properties:
-        state: {type: string, enum: [safe, degraded, unavailable, lost, accepted, partly_refused, refused], description: "The first four are those of data."}
+        state: {type: string, enum: [safe, degraded, unavailable, lost, accepted, partly_refused, refused, consistent, differs, pending], description: "The first four are those of data, and the last three those of configuration."}
         description: {type: string}
     Layout:
       type: object
@@ -1036,6 +1104,10 @@ components:
         ingest_refusal: {type: string, description: "Why the partitions that the node leads refuse batches."}
         write_error: {type: string, description: "The error of a write to the disk that has been failing for over 3 s."}
         control_voter: {type: boolean}
+        build: {type: string, description: "The release of the last start."}
+        min_cluster_version: {type: integer}
+        max_cluster_version: {type: integer}
+        differing_settings: {type: array, items: {$ref: "#/components/schemas/SettingDifference"}, description: "Where the file of the last start differs from the cluster."}
         replaced: {type: boolean}
         quarantined: {type: boolean}
     Partition:

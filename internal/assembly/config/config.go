@@ -11,14 +11,17 @@ import (
 	"math"
 	"net"
 	"os"
+	"reflect"
 	"regexp"
 	"slices"
 	"strconv"
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/zeebo/xxh3"
 	"go.yaml.in/yaml/v3"
 
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/records/subject"
 )
 
@@ -45,6 +48,7 @@ func (b *ByteCount) UnmarshalText(text []byte) error {
 }
 
 // Config is the content of the file. docs/configuration.md describes each field.
+// The fields of GetSettings are only reported: the roles use what the controllers have committed.
 type Config struct {
 	// Join lists the peer addresses of the controllers.
 	Join []string `yaml:"join"`
@@ -65,9 +69,8 @@ type Config struct {
 	// RegroupInterval of 0 starts no rounds.
 	RegroupInterval time.Duration `yaml:"regroup_interval"`
 	RegroupDelay    time.Duration `yaml:"regroup_delay"`
-	// Window is read with GetWindow.
-	Window      time.Duration `yaml:"window"`
-	LinkHorizon time.Duration `yaml:"link_horizon"`
+	Window          time.Duration `yaml:"window"`
+	LinkHorizon     time.Duration `yaml:"link_horizon"`
 	// StorageCopies of 3 keeps every stored record through the loss of any two disks. The default is 2
 	// because 3 takes half as much disk again (journal/shard-placement.md). Use 3 if disks can fail together.
 	StorageCopies int `yaml:"storage_copies"`
@@ -78,30 +81,41 @@ type Config struct {
 	// RebuildRate is per second and per node.
 	RebuildRate ByteCount `yaml:"rebuild_rate"`
 
-	// Matching is added to the matching rules of the cluster when a controller starts.
+	// Matching is added to the matching rules of the cluster once most controllers have started with it.
 	Matching subject.Rules `yaml:"matching"`
 }
 
 // Default returns the configuration of a node without a file.
 func Default() Config {
+	defaults := settings.GetDefaults()
 	return Config{
-		Retention:   30 * 24 * time.Hour,
+		Retention:   defaults.Retention,
 		CutInterval: 2 * time.Second,
-		RepairDelay: 5 * time.Minute,
+		RepairDelay: defaults.RepairDelay,
 		StandbyRate: 256 << 10,
 		SpillQuota:  1 << 40,
 		RebuildRate: 64 << 20,
 
-		RegroupInterval: 30 * time.Second,
-		RegroupDelay:    30 * time.Second,
-		Window:          time.Hour,
-		LinkHorizon:     12 * time.Hour,
-		StorageCopies:   2,
+		RegroupInterval: defaults.RegroupInterval,
+		RegroupDelay:    defaults.RegroupDelay,
+		Window:          defaults.Window,
+		LinkHorizon:     defaults.LinkHorizon,
+		StorageCopies:   defaults.StorageCopies,
 	}
 }
 
-// GetWindow returns Window, but at most a tenth of the retention, because a window expires as a whole.
-func (c *Config) GetWindow() time.Duration { return min(c.Window, c.Retention/10) }
+// GetSettings returns the fields that concern the whole cluster.
+func (c *Config) GetSettings() settings.Values {
+	values := settings.Values{
+		Retention: c.Retention, LinkHorizon: c.LinkHorizon, StorageCopies: c.StorageCopies,
+		RegroupInterval: c.RegroupInterval, RegroupDelay: c.RegroupDelay, Window: c.Window, RepairDelay: c.RepairDelay,
+	}
+	if !reflect.ValueOf(c.Matching).IsZero() {
+		encoded, _ := json.Marshal(c.Matching) // Rules hold only strings and numbers.
+		values.MatchingDigest = fmt.Sprintf("%016x", xxh3.Hash(encoded))
+	}
+	return values
+}
 
 // Load reads the YAML or JSON file at path over the defaults. An empty path gives the defaults.
 func Load(path string) (Config, error) {
@@ -171,7 +185,7 @@ func (c *Config) validate() error {
 		return fmt.Errorf("regroup_interval is %s and regroup_delay is %s, expected 0s or more", c.RegroupInterval, c.RegroupDelay)
 	case c.Window <= 0 || c.LinkHorizon <= 0:
 		return fmt.Errorf("window is %s and link_horizon is %s, expected positive durations", c.Window, c.LinkHorizon)
-	case c.StorageCopies != 2 && c.StorageCopies != 3:
+	case c.StorageCopies < settings.MinStorageCopies || c.StorageCopies > settings.MaxStorageCopies:
 		return fmt.Errorf("storage_copies is %d, expected 2 or 3", c.StorageCopies)
 	case c.SpillQuota <= 0 || c.RebuildRate <= 0:
 		return fmt.Errorf("spill_quota is %d and rebuild_rate is %d, expected positive sizes", c.SpillQuota, c.RebuildRate)

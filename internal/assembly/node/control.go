@@ -37,9 +37,9 @@ func (n *node) openControl() (*controllerRole, error) {
 	n.onClose(group.Close)
 	role := &controllerRole{group: group}
 	role.registry = controller.NewService(n.env, group, n.transport, controller.Config{
-		PartitionCount: n.Config.Partitions, ExpectedNodeCount: n.Config.ExpectedNodes, RepairDelay: n.Config.RepairDelay,
+		PartitionCount: n.Config.Partitions, ExpectedNodeCount: n.Config.ExpectedNodes, Settings: n.Config.GetSettings(),
 		Secret: n.Secret, Clock: n.identity.Clock(), LedgerHead: func() uint64 { return role.ledger.Head() },
-		Layout: n.getLayoutConfig(), ReadExportPin: export.ReadOldestPin, ReadRevocationVersion: token.ReadRevocationVersion,
+		MinRunRowCount: n.MinRunRowCount, ReadExportPin: export.ReadOldestPin, ReadRevocationVersion: token.ReadRevocationVersion,
 		DescribeLedger: func(description *client.Cluster) error {
 			role.rounds.AddPendingWork(description)
 			origin, err := token.ReadOrigin(group)
@@ -53,6 +53,7 @@ func (n *node) openControl() (*controllerRole, error) {
 			return role.ledger.SkipLostSequences(ctx, seenSequence)
 		},
 	})
+	n.controllerService.Store(role.registry)
 	role.ledger = erasure.NewService(n.env, group, n.transport, role.registry, n.newLinkConfig(role.registry))
 	export.RegisterCatalog(n.env, group)
 	audit.RegisterService(group)

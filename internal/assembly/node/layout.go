@@ -15,13 +15,6 @@ func (n *node) openLayouts() {
 	n.layouts = catalog.OpenFollower(n.env, path)
 }
 
-func (n *node) getLayoutConfig() catalog.Config {
-	return catalog.Config{
-		CopyCount: n.Config.StorageCopies, RoundInterval: n.Config.RegroupInterval, Window: n.Config.GetWindow(),
-		LinkHorizon: n.Config.LinkHorizon, Retention: n.Config.Retention, MinRunRowCount: n.MinRunRowCount,
-	}
-}
-
 // reportShards implements membership.Config.ReportShards.
 func (n *node) reportShards() *catalog.NodeReport {
 	if !n.isStarted.Load() || !n.hasRole(cluster.RoleStorage) {

@@ -67,6 +67,9 @@ func (c *restorableCluster) startNode(name string, roles []cluster.Role, disk *v
 	for _, host := range joinHosts {
 		options.Config.Join = append(options.Config.Join, host+":4319")
 	}
+	if c.configure != nil {
+		c.configure(&options)
+	}
 	var ctx context.Context
 	ctx, n.cancel = context.WithCancel(c.t.Context())
 	env := c.network.AddHost(name).NewEnv(n.disk)

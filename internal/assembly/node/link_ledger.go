@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/roles/erasure"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -14,7 +15,7 @@ import (
 type linkLedger struct {
 	*erasure.Client
 	layouts layout.View
-	horizon time.Duration
+	horizon settings.Duration
 }
 
 // HasLostLinks considers the window of the rounds, and those to which the next horizon has copied its links.
@@ -25,7 +26,7 @@ func (l *linkLedger) HasLostLinks(after, through layout.Round) bool {
 			continue
 		}
 		if window.After < through || through == 0 {
-			lastArrival = window.NewestArrival + l.horizon
+			lastArrival = window.NewestArrival + l.horizon.Get()
 		}
 		if window.OldestArrival <= lastArrival && current.HasLostLinks(window) {
 			return true

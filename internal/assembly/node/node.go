@@ -10,6 +10,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,11 +21,13 @@ import (
 	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/security"
+	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/interfaces/backup"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/catalog"
+	"github.com/torvik/tombline/internal/roles/controller"
 	"github.com/torvik/tombline/internal/roles/membership"
 	"github.com/torvik/tombline/internal/roles/partition"
 )
@@ -54,6 +57,8 @@ type Options struct {
 	SecretMarkerPath string
 	// StopTimeout, unless it is 0, is how long a stop or restart may take until the node calls Env.Fail.
 	StopTimeout time.Duration
+	// Release is that of transport.Config.
+	Release version.Release
 	// TombstoneFlushCount is tombstone.Options.FlushCount.
 	TombstoneFlushCount int
 	// MinRunRowCount is that of catalog.Config, and MinLocatorSegmentCount and MaxRedoFileCount are those of store.Config.
@@ -74,8 +79,9 @@ type node struct {
 	transport     *transport.Transport
 	raft          *multiraft.Host
 	controlClient *control.Client
-	// controlGroup is nil without the controller role.
-	controlGroup *control.Group
+	// controlGroup and controllerService are nil without the controller role.
+	controlGroup      *control.Group
+	controllerService atomic.Pointer[controller.Service]
 	// isSuperseded is set if another controller was recovered.
 	isSuperseded bool
 	services
@@ -198,7 +204,9 @@ func (n *node) run(ctx context.Context) error {
 	}
 	if n.hasRole(cluster.RoleStorage) {
 		n.startRegroupHost()
+		controller.CountRecordsMethod.Handle(n.transport, n.countRecords)
 	}
+	n.workers.Go(func() { n.logSettingDifferences(runCtx) })
 	n.workers.Go(func() { n.offerLateTombstones(runCtx) })
 	if n.collector != nil {
 		n.watchDatabase(ctx, datadir.Idempotency, n.collector)
@@ -239,14 +247,14 @@ func (n *node) openMembership() error {
 		},
 		Layouts: n.layouts, ReportShards: n.reportShards,
 		OfferLedger: n.offerLedger, GetTombstoneSequence: n.getTombstoneSequence,
-		Join: n.Config.Join, Secret: n.Secret, RestoreLedger: n.getLedgerRestorer(),
+		Join: n.Config.Join, Settings: n.Config.GetSettings(), Secret: n.Secret, RestoreLedger: n.getLedgerRestorer(),
 	})
 	if err != nil {
 		return err
 	}
 	n.transport, err = transport.New(n.env, transport.Config{
 		LocalID: identity.ID(), ListenAddress: n.PeerListen, AdvertiseAddress: n.PeerAdvertise,
-		Secret: n.Secret, ResolveAddress: n.agent.ResolveAddress, GetClusterID: n.agent.GetClusterID,
+		Secret: n.Secret, ResolveAddress: n.agent.ResolveAddress, GetClusterID: n.agent.GetClusterID, Release: n.Release,
 	})
 	if err != nil {
 		return err

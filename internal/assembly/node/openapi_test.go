@@ -237,6 +237,10 @@ func (c *apiChecker) checkAdministration() {
 	c.callOperation("GET /api/v1/rider-services", "", 200)
 	c.callOperation("DELETE /api/v1/rider-services/{name}", "", 200, "rider-app")
 	c.callOperation("POST /api/v1/compact", "", 202)
+	c.callOperation("POST /api/v1/cluster/settings", `{"retention": "24h"}`, 409)
+	c.callOperation("POST /api/v1/cluster/settings", `{"retention": "800h"}`, 200)
+	c.callOperation("GET /api/v1/cluster", "", 200)
+	c.callOperation("POST /api/v1/cluster/finalize-upgrade", "", 200)
 	c.callOperation("POST /api/v1/partitions", `{"count": 4}`, 200)
 
 	// A recovery needs lost replicas, so its answer is checked on the type that the handler encodes.

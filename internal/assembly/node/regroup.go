@@ -15,7 +15,10 @@ func (n *node) registerRegroupDriver(role *controllerRole) {
 	router := routing.NewRouter(n.agent)
 	role.rounds = regroup.NewDriver(n.env, regroup.DriverConfig{
 		Transport: n.transport, Registry: role.registry, Clock: n.identity.Clock(), GetLinkRules: role.ledger.GetLinkRules,
-		Interval: n.Config.RegroupInterval, Delay: n.Config.RegroupDelay, Window: n.Config.GetWindow(), LinkHorizon: n.Config.LinkHorizon,
+		Interval:    func() time.Duration { return n.getSettings().RegroupInterval },
+		Delay:       func() time.Duration { return n.getSettings().RegroupDelay },
+		Window:      func() time.Duration { return n.getSettings().GetWindow() },
+		LinkHorizon: n.getLinkHorizon,
 		FlushPartition: func(ctx context.Context, id cluster.PartitionID, maxCutDelay time.Duration) (uint64, error) {
 			return partitionrpc.Flush(ctx, router, n.transport, &partitionrpc.FlushRequest{Partition: id, MaxCutDelay: maxCutDelay})
 		},

@@ -47,7 +47,7 @@ func (n *node) collectReport() cluster.Report {
 	if n.collector != nil {
 		report.IngestRefusal = n.collector.DescribeRefusal()
 	}
-	if n.Config.RegroupInterval > 0 {
+	if n.getSettings().RegroupInterval > 0 {
 		report.PendingCompactionBytes += report.SpillBytes
 	}
 	// A running node is behind no later completion, since each one waits for it.

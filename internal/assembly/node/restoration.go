@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/catalog"
@@ -12,11 +13,13 @@ import (
 
 func (n *node) newRestorer() *partition.Restorer {
 	// The oldest link row of a record precedes it by one horizon.
-	horizon := n.Config.LinkHorizon
-	linkSlack := -catalog.ComputeLinkExpiry(horizon, horizon)
+	getMaxLinkedAge := func() time.Duration {
+		horizon := n.getLinkHorizon()
+		return min(-catalog.ComputeLinkExpiry(horizon, horizon), horizon)
+	}
 	return &partition.Restorer{
 		View: n.agent, Layouts: n.layouts, Router: n.router, Transport: n.transport, Clock: n.identity.Clock(),
-		Retention: n.Config.Retention, MaxLinkedAge: min(linkSlack, horizon),
+		Retention: n.getRetention, MaxLinkedAge: getMaxLinkedAge,
 		ReadTombstones: func(ctx context.Context, needsLinks bool) (*tombstone.View, error) {
 			readHead := n.erasures.ReadHead
 			if needsLinks {

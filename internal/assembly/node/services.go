@@ -12,11 +12,9 @@ import (
 	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/base/diskspace"
 	"github.com/torvik/tombline/internal/base/layout"
-	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/interfaces/ingest"
 	"github.com/torvik/tombline/internal/interfaces/reader"
-	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/replication/replicaset"
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transfer"
@@ -32,10 +30,7 @@ import (
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
-const (
-	handOverTimeout = 2 * time.Second
-	rulesRetryDelay = time.Second
-)
+const handOverTimeout = 2 * time.Second
 
 // services is what a node runs after it has joined.
 type services struct {
@@ -79,11 +74,8 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	if err := n.erasures.WaitForRestoredTombstones(ctx); err != nil {
 		return err
 	}
-	// These rules keep records, so no replica may filter a batch, and no erasure be filed, before them.
-	if len(n.Config.Matching.ExemptKeys)+len(n.Config.Matching.OtherPartyKeys) > 0 {
-		if n.ensureRules(ctx, stop); ctx.Err() != nil {
-			return ctx.Err()
-		}
+	if err := n.addConfiguredRules(ctx, stop); err != nil {
+		return err
 	}
 	n.readers = reader.NewRegistry(n.env, n.tombstones, n.erasures.ReadHead)
 	n.onClose(n.readers.Close)
@@ -94,8 +86,8 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	})
 	n.stores = store.NewManager(n.env, n.tombstones, store.Config{
 		IndexKey: datadir.DeriveIndexKey(clusterKey), MinLocatorSegmentCount: n.MinLocatorSegmentCount, IsRegrouping: n.Config.RegroupInterval > 0,
-		MaxRedoFileCount: n.MaxRedoFileCount, LinkHorizon: n.Config.LinkHorizon, Links: &linkLedger{Client: n.erasures, layouts: n.layouts, horizon: n.Config.LinkHorizon},
-		ExpiryLookup: finder.NewExpiryLookup(), MaxExpiryDelay: link.ComputeMaxExpiryDelay(n.Config.Retention),
+		MaxRedoFileCount: n.MaxRedoFileCount, LinkHorizon: n.getLinkHorizon, Links: &linkLedger{Client: n.erasures, layouts: n.layouts, horizon: n.getLinkHorizon},
+		ExpiryLookup: finder.NewExpiryLookup(), MaxExpiryDelay: n.getMaxExpiryDelay,
 	})
 	n.onClose(n.stores.Close)
 	if err := n.startReplicas(); err != nil {
@@ -113,7 +105,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 			Directory: n.getPath(datadir.Exports), Transport: n.transport, Control: n.controlClient, Tombstones: n.tombstones,
 			DownloadDirectory: n.getPath(datadir.Downloads), GetUptime: n.identity.Clock().GetUptime,
 			Engine: n.engine, RecordDownload: n.erasures.RecordDownload, DiskSpace: n.disk,
-			NewOwnerResolver: finder.NewOwnerResolver, Retention: n.Config.Retention,
+			NewOwnerResolver: finder.NewOwnerResolver, Retention: n.getRetention,
 		})
 		if err != nil {
 			return err
@@ -122,9 +114,6 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 		n.consumers = append(n.consumers, watermarkConsumer{n.agent, cluster.ConsumerExport, n.exports.Watermark})
 	}
 
-	if n.hasRole(cluster.RoleController) && len(n.Config.Matching.Keys)+len(n.Config.Matching.Markers) > 0 {
-		n.workers.Go(func() { n.ensureRules(ctx, stop) })
-	}
 	n.isStarted.Store(true)
 	n.workers.Go(func() { n.reportWatermarks(ctx) })
 	return nil
@@ -135,7 +124,7 @@ func (n *node) startReplicas() (err error) {
 	if n.hasRole(cluster.RoleCollector) {
 		n.collector, err = partition.Start(n.env, partition.Config{
 			Directory: n.getPath(datadir.Log), IdempotencyDirectory: n.getPath(datadir.Idempotency),
-			CutInterval: n.Config.CutInterval, Retention: n.Config.Retention, SpillQuotaBytes: int64(n.Config.SpillQuota),
+			CutInterval: n.Config.CutInterval, Retention: n.getRetention, SpillQuotaBytes: int64(n.Config.SpillQuota),
 			View: n.agent, Transport: n.transport, Router: n.router, Raft: n.raft, Stores: n.stores, RequestQuarantine: n.agent.RequestQuarantine,
 			Tombstones: n.tombstones, Disk: n.disk, Clock: n.identity.Clock(), ReportSoon: n.agent.ReportSoon,
 			DigestPayload: ingest.NewPayloadDigester(n.agent.ClusterKey()), Layouts: n.layouts, SettlePendingMarkers: n.erasures.SettleResentMarkers,
@@ -151,7 +140,7 @@ func (n *node) startReplicas() (err error) {
 	if n.hasRole(cluster.RoleStorage) {
 		rebuildLimiter := rate.NewLimiter(rate.Limit(n.Config.RebuildRate), transfer.LimiterBurstBytes)
 		n.storage, err = storage.Start(n.env, storage.Config{
-			Directory: n.getPath(datadir.Storage), Retention: n.Config.Retention, RebuildLimiter: rebuildLimiter, Layouts: n.layouts, ReleaseLinks: n.releaseLinks,
+			Directory: n.getPath(datadir.Storage), Retention: n.getRetention, RebuildLimiter: rebuildLimiter, Layouts: n.layouts, ReleaseLinks: n.releaseLinks,
 			IsRegrouping: n.Config.RegroupInterval > 0, HasDiverged: hasDiverged, MayHaveDiverged: mayHaveDiverged,
 			ResendBatch: partition.Resender{
 				View: n.agent, Router: n.router, Transport: n.transport, SettlePendingMarkers: n.erasures.SettleResentMarkers, ReportErasedLinks: n.erasures.ReportErasedLinks,
@@ -179,25 +168,6 @@ func (n *node) startReplicas() (err error) {
 // releaseLinks implements storage.Config.ReleaseLinks.
 func (n *node) releaseLinks(ctx context.Context, id cluster.PartitionID, through uint64, arrival time.Duration) error {
 	return export.NewClient(n.transport, n.agent, n.controlClient).ReleaseLinks(ctx, id, through, arrival, n.erasures.LookUpDownloadedTraces)
-}
-
-// ensureRules adds the matching rules of the configuration file to the ledger. It calls stop
-// if they contradict the default rules and the ledger refuses them too.
-func (n *node) ensureRules(ctx context.Context, stop func(error)) {
-	for {
-		err := n.erasures.EnsureRules(ctx, n.Config.Matching)
-		if err == nil || ctx.Err() != nil {
-			return
-		}
-		if configError := n.Config.CheckMatchingOfNewCluster(); configError != nil && status.Is(err, status.InvalidArgument) {
-			stop(configError)
-			return
-		}
-		n.env.Logger.Error("the matching rules of the configuration are not in effect", "error", err)
-		if status.Is(err, status.InvalidArgument) || platform.Sleep(ctx, rulesRetryDelay) != nil {
-			return
-		}
-	}
 }
 
 func (n *node) handOver(ctx context.Context) {

@@ -14,6 +14,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/torvik/tombline/internal/base/settings"
+	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/base/watermark"
 )
 
@@ -270,6 +272,10 @@ type Map struct {
 	// ProvisionalVersion is 0 unless recovered controllers still collect the maps of the nodes.
 	// It is then the version, as the lost controllers issued it, that the placement comes from.
 	ProvisionalVersion uint64 `json:"provisional_version,omitempty"`
+	// ClusterVersion is 0 in a map that an earlier release has stored.
+	ClusterVersion version.Version `json:"cluster_version,omitempty"`
+	// Settings is read with GetSettings.
+	Settings settings.Committed `json:"settings,omitzero"`
 	// Nodes is sorted by ID.
 	Nodes []Node `json:"nodes"`
 	// Partitions is empty until enough nodes have joined.
@@ -281,6 +287,13 @@ type Map struct {
 // GetPlacementVersion returns the version by which two placements are ordered. A provisional
 // map can have an older placement than a map with a lower Version.
 func (m *Map) GetPlacementVersion() uint64 { return cmp.Or(m.ProvisionalVersion, m.Version) }
+
+// GetSettings returns Settings. They are not final in a provisional map: lost controllers may have changed them.
+func (m *Map) GetSettings() settings.Committed {
+	committed := m.Settings
+	committed.IsFinal = committed.IsFinal && m.ProvisionalVersion == 0
+	return committed
+}
 
 // FindNode returns the node with id, or nil.
 func (m *Map) FindNode(id NodeID) *Node {

@@ -80,6 +80,8 @@ type Window struct {
 	After, Through Round
 	// OldestArrival and NewestArrival bound the arrival of the rows, in cluster uptime.
 	OldestArrival, NewestArrival time.Duration
+	// OldestUnixTime and NewestUnixTime bound it in seconds of wall time. They are read with GetPeriod.
+	OldestUnixTime, NewestUnixTime int64
 	// FirstRoundArrival is the NewestArrival of the first round, and OpenedAt the uptime at the creation.
 	FirstRoundArrival, OpenedAt time.Duration
 	// RowCount does not count link rows, nor does it fall with erasures.
@@ -97,6 +99,17 @@ type Window struct {
 func (w *Window) RouteKey(kind ShardKind, key uint64) uint32 {
 	index, _ := bits.Mul64(key*0x9E3779B97F4A7C15, uint64(len(w.Shards[kind])))
 	return uint32(index)
+}
+
+// GetPeriod bounds the arrival of the rows in Unix seconds. For a window without wall times, as
+// format version 1 has stored it, it adds the arrivals to uptimeOrigin.
+func (w *Window) GetPeriod(uptimeOrigin time.Time) (oldest, newest int64) {
+	if w.NewestUnixTime != 0 {
+		return w.OldestUnixTime, w.NewestUnixTime
+	}
+	// An arrival and a Unix time are each truncated to seconds.
+	const truncationSeconds = 2
+	return uptimeOrigin.Add(w.OldestArrival).Unix(), uptimeOrigin.Add(w.NewestArrival).Unix() + truncationSeconds
 }
 
 // IsEmpty reports whether w has no committed round. Its shards may then have no holder.

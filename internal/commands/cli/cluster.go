@@ -14,7 +14,7 @@ import (
 )
 
 func newClusterCommand() *cobra.Command {
-	command := newGroupCommand("cluster", "Show and change the nodes and partitions", "  tombline cluster\n  tombline cluster decommission n4")
+	command := newGroupCommand("cluster", "Show and change the nodes, partitions and settings", "  tombline cluster\n  tombline cluster decommission n4")
 	options := addClientFlags(command)
 	command.RunE = options.withClient(options.showCluster)
 	command.AddCommand(
@@ -22,6 +22,8 @@ func newClusterCommand() *cobra.Command {
 			Use: "status", Short: "Show the nodes, the partitions, the windows and the erasure progress",
 			Example: "  tombline cluster status --json", Args: cobra.NoArgs, RunE: command.RunE,
 		},
+		newSettingsCommand(options),
+		newFinalizeUpgradeCommand(options),
 		newDecommissionCommand(options),
 		newRecoverCommand(options),
 		newAddPartitionsCommand(options),
@@ -44,14 +46,17 @@ func (o *clientOptions) showCluster(command *cobra.Command, apiClient *client.Cl
 func printCluster(output io.Writer, cluster *client.Cluster) error {
 	data, writes := cluster.Health.Data, cluster.Health.Writes
 	fmt.Fprintf(output, "Data: %s. %s\nWrites: %s. %s\n", data.State, data.Description, strings.ReplaceAll(writes.State, "_", " "), writes.Description)
+	configuration, settings := cluster.Health.Configuration, cluster.Settings
+	fmt.Fprintf(output, "Configuration: %s. %s\nRetention: %s, link horizon: %s, storage copies: %d\nCluster version: %d\n",
+		configuration.State, configuration.Description, settings.Retention, settings.LinkHorizon, settings.StorageCopies, cluster.ClusterVersion)
 	fmt.Fprintf(output, "Controller leader: %s\nErasure sequence: %d, completed through %d\n\n", cluster.ControllerLeader, cluster.ErasureSequence, cluster.CompletedSequence)
 	if cluster.LateLinksOverdue {
 		fmt.Fprintf(output, "Overdue: records that are linked to an erased person may have waited %d minutes for their removal.\n\n", cluster.LateLinkAgeSeconds/60)
 	}
-	nodes := newTable(output, "NAME", "ID", "STATE", "ROLES", "ZONE", "STORED", "SPILL", "PENDING COMPACTION")
+	nodes := newTable(output, "NAME", "ID", "STATE", "ROLES", "ZONE", "STORED", "SPILL", "PENDING COMPACTION", "VERSIONS", "BUILD")
 	for _, node := range cluster.Nodes {
 		nodes.addRow(node.Name, node.ID, formatNodeState(node), strings.Join(node.Roles, ","), node.Zone,
-			formatBytes(node.StoredBytes), formatBytes(node.SpillBytes), formatBytes(node.PendingCompactionBytes))
+			formatBytes(node.StoredBytes), formatBytes(node.SpillBytes), formatBytes(node.PendingCompactionBytes), formatVersions(node), node.Build)
 	}
 	if err := nodes.flush(); err != nil {
 		return err

@@ -32,6 +32,8 @@ type handlers struct{ client *control.Client }
 func Register(mux *api.Mux, controlClient *control.Client) {
 	h := handlers{client: controlClient}
 	mux.Handle("GET /api/v1/cluster", api.ScopeAny, h.getCluster)
+	mux.Handle("POST /api/v1/cluster/settings", api.ScopeAdmin, h.changeSettings)
+	mux.Handle("POST /api/v1/cluster/finalize-upgrade", api.ScopeAdmin, h.finalizeUpgrade)
 	mux.Handle("POST /api/v1/nodes/{id}/decommission", api.ScopeAdmin, h.decommissionNode)
 	mux.Handle("POST /api/v1/partitions/{id}/recover", api.ScopeAdmin, h.recoverPartition)
 	mux.Handle("POST /api/v1/partitions", api.ScopeAdmin, h.setPartitionCount)
@@ -55,6 +57,18 @@ func forward[Request, Response any](h handlers, w http.ResponseWriter, r *http.R
 
 func (h handlers) getCluster(w http.ResponseWriter, r *http.Request) error {
 	return forward(h, w, r, controller.DescribeMethod, &struct{}{})
+}
+
+func (h handlers) changeSettings(w http.ResponseWriter, r *http.Request) error {
+	request := controller.SettingsRequest{Caller: api.GetCaller(r.Context())}
+	if err := api.DecodeJSON(w, r, maxBodyBytes, &request.SettingsRequest); err != nil {
+		return err
+	}
+	return forward(h, w, r, controller.ChangeSettingsMethod, &request)
+}
+
+func (h handlers) finalizeUpgrade(w http.ResponseWriter, r *http.Request) error {
+	return forward(h, w, r, controller.FinalizeUpgradeMethod, &controller.FinalizeUpgradeRequest{Caller: api.GetCaller(r.Context())})
 }
 
 func (h handlers) decommissionNode(w http.ResponseWriter, r *http.Request) error {

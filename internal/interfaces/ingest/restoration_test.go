@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/partition"
@@ -25,7 +26,7 @@ func TestRestorationOfTheLargestBatchFitsTheBudget(t *testing.T) {
 	runSimulated(t, Config{MaxBodyBytes: len(body), BudgetBytes: 4 * int64(len(body))}, func(t *testing.T, f *fixture) {
 		config := &f.service.config
 		config.Restorer = &partition.Restorer{
-			View: config.View, Router: config.Router, Transport: config.Transport, Clock: config.Clock, Retention: time.Hour,
+			View: config.View, Router: config.Router, Transport: config.Transport, Clock: config.Clock, Retention: settings.Fixed(time.Hour),
 			ReadTombstones: func(context.Context, bool) (*tombstone.View, error) { return nil, errRead },
 		}
 		f.reply = func(_ context.Context, request *partition.AppendRequest) (*partition.AppendResponse, error) {
@@ -53,7 +54,7 @@ func (f *fixture) loseAllRows(scanDuration, discoveryDelay time.Duration) (resto
 	f.t.Cleanup(func() { require.NoError(f.t, tombstones.Close()) })
 	config, view := &f.service.config, tombstones.View()
 	config.Restorer = &partition.Restorer{
-		View: config.View, Layouts: regroupedView{}, Router: config.Router, Transport: config.Transport, Clock: config.Clock, Retention: time.Hour, MaxLinkedAge: time.Hour,
+		View: config.View, Layouts: regroupedView{}, Router: config.Router, Transport: config.Transport, Clock: config.Clock, Retention: settings.Fixed(time.Hour), MaxLinkedAge: settings.Fixed(time.Hour),
 		ReadTombstones: func(_ context.Context, needsLinks bool) (*tombstone.View, error) {
 			if needsLinks {
 				time.Sleep(discoveryDelay)

@@ -73,7 +73,7 @@ func (g *Group) applyEntry(entry multiraft.Entry) error {
 		return fmt.Errorf("command %q is not registered", command.name)
 	}
 	tx.time = command.time
-	result := apply(tx, command.request)
+	result := apply(tx, command)
 	if tx.storageError != nil {
 		return tx.storageError
 	}

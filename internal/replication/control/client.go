@@ -23,8 +23,9 @@ const (
 	maxRetryRate = 200
 )
 
-// ErrOtherCluster is wrapped by the error of a call if another cluster answers at the address of every controller.
-var ErrOtherCluster = errors.New("the controllers run another cluster")
+// ErrOtherCluster is wrapped by the error of a call if, at the address of every controller,
+// another cluster responds or one with a version that this node does not support.
+var ErrOtherCluster = errors.New("the controllers run another cluster or cluster version")
 
 // Client calls the leader of the control group from any node.
 type Client struct {
@@ -116,7 +117,7 @@ func (c *Client) callLeader(ctx context.Context, minDelay time.Duration, call fu
 				break
 			}
 			c.clearLeader(target)
-			if transport.IsOtherCluster(err) {
+			if transport.IsOtherCluster(err) || transport.IsUnsupportedVersion(err) {
 				mismatch = err
 				continue
 			}

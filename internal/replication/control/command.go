@@ -11,15 +11,22 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/replication/transport"
 )
 
-// commandHeaderBytes is the version, the proposal ID, the time and the name's length.
-const commandHeaderBytes = 18
+const (
+	// commandHeaderBytes is the version, the proposal ID, the time and the name's length.
+	commandHeaderBytes = 18
+	// A request of ungatedEntryVersion precedes the cluster version, and may have JSON fields that no longer exist.
+	ungatedEntryVersion = 1
+	entryVersion        = 2
+)
 
 // commandEntry is the content of a log entry.
 type commandEntry struct {
+	version    byte
 	proposalID uint64
 	time       time.Time
 	name       string
@@ -27,18 +34,18 @@ type commandEntry struct {
 }
 
 func (e commandEntry) appendHeader(dst []byte) []byte {
-	dst = binary.LittleEndian.AppendUint64(append(dst, formatVersion), e.proposalID)
+	dst = binary.LittleEndian.AppendUint64(append(dst, e.version), e.proposalID)
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(e.time.UnixNano()))
 	return append(append(dst, byte(len(e.name))), e.name...)
 }
 
 func decodeCommandEntry(data []byte) (commandEntry, error) {
-	if len(data) < commandHeaderBytes || data[0] != formatVersion || len(data) < commandHeaderBytes+int(data[17]) {
-		return commandEntry{}, fmt.Errorf("command of %d bytes is not of format version %d", len(data), formatVersion)
+	if len(data) < commandHeaderBytes || data[0] < ungatedEntryVersion || data[0] > entryVersion || len(data) < commandHeaderBytes+int(data[17]) {
+		return commandEntry{}, fmt.Errorf("command of %d bytes is not of format version %d or %d", len(data), ungatedEntryVersion, entryVersion)
 	}
 	nameEnd := commandHeaderBytes + int(data[17])
 	return commandEntry{
-		proposalID: binary.LittleEndian.Uint64(data[1:]), time: time.Unix(0, int64(binary.LittleEndian.Uint64(data[9:]))).UTC(),
+		version: data[0], proposalID: binary.LittleEndian.Uint64(data[1:]), time: time.Unix(0, int64(binary.LittleEndian.Uint64(data[9:]))).UTC(),
 		name: string(data[commandHeaderBytes:nameEnd]), request: data[nameEnd:],
 	}, nil
 }
@@ -100,7 +107,7 @@ func (tx *Tx) Index() uint64 { return tx.index }
 // return of Propose.
 func (tx *Tx) AfterCommit(hook func()) { tx.hooks = append(tx.hooks, hook) }
 
-type applyFunction func(tx *Tx, request []byte) commandResult
+type applyFunction func(tx *Tx, entry commandEntry) commandResult
 
 type commandResult struct {
 	response any
@@ -111,6 +118,7 @@ type commandResult struct {
 type Command[Request, Response any] struct {
 	group *Group
 	name  string
+	gate  version.Gate
 }
 
 // RegisterCommand registers apply under name, which is stored in the log and
@@ -123,15 +131,26 @@ func RegisterCommand[Request, Response any](g *Group, name string, apply func(tx
 	if g.commands[name] != nil || len(name) > math.MaxUint8 {
 		panic(fmt.Sprintf("control command name %q is in use or too long", name))
 	}
-	g.commands[name] = func(tx *Tx, encoded []byte) commandResult {
-		request, err := transport.Decode[Request](encoded)
+	g.commands[name] = func(tx *Tx, entry commandEntry) commandResult {
+		decode := transport.Decode[Request]
+		if entry.version == ungatedEntryVersion {
+			decode = transport.DecodeKnownFields[Request]
+		}
+		request, err := decode(entry.request)
 		if err != nil {
 			return commandResult{err: fmt.Errorf("decode the request: %w", err)}
 		}
 		response, err := apply(tx, request)
 		return commandResult{response, err}
 	}
-	return Command[Request, Response]{g, name}
+	return Command[Request, Response]{group: g, name: name}
+}
+
+// WithGate returns c as a command whose proposals fail with the error of gate.Check until gate is
+// open. Each command after version.Baseline needs one: a replica that lacks a logged command stops its node.
+func (c Command[Request, Response]) WithGate(gate version.Gate) Command[Request, Response] {
+	c.gate = gate
+	return c
 }
 
 // Propose commits and applies request, and returns the command's result. If
@@ -143,6 +162,10 @@ func (c Command[Request, Response]) Propose(ctx context.Context, request *Reques
 	defer g.env.EndStep(c.name)
 	current, err := g.getLeadership()
 	if err != nil {
+		return nil, err
+	}
+	clusterVersion := g.transport.ClusterVersion()
+	if err := c.gate.Check(clusterVersion); err != nil {
 		return nil, err
 	}
 	results := make(chan commandResult, 1)
@@ -157,8 +180,11 @@ func (c Command[Request, Response]) Propose(ctx context.Context, request *Reques
 		g.mutex.Unlock()
 	}()
 
-	data, err := transport.AppendEncoded(commandEntry{proposalID: proposalID, time: g.env.Now(), name: c.name}.appendHeader(nil), request)
-	if err != nil {
+	entry := commandEntry{version: entryVersion, proposalID: proposalID, time: g.env.Now(), name: c.name}
+	data, err := transport.AppendEncoded(entry.appendHeader(nil), request, clusterVersion)
+	if status.Is(err, status.Conflict) {
+		return nil, err
+	} else if err != nil {
 		return nil, status.Errorf(status.InvalidArgument, "encode command %s: %v", c.name, err)
 	}
 	if err := g.Raft().Propose(current.term, data); err != nil {

@@ -452,7 +452,7 @@ func TestStateSpansSeveralTables(t *testing.T) {
 }
 
 func FuzzDecodeCommandEntry(f *testing.F) {
-	f.Add(append(commandEntry{proposalID: 7, time: time.Unix(1, 2), name: "add"}.appendHeader(nil), "{}"...))
+	f.Add(append(commandEntry{version: entryVersion, proposalID: 7, time: time.Unix(1, 2), name: "add"}.appendHeader(nil), "{}"...))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if entry, err := decodeCommandEntry(data); err == nil && !bytes.Equal(append(entry.appendHeader(nil), entry.request...), data) {
 			t.Fatalf("entry %v does not encode to its input", entry)

@@ -27,9 +27,9 @@ func HandleOnLeader[Request, Response any](g *Group, method transport.Method[Req
 	})
 }
 
-// HandleCommand registers apply under the name of method, and serves method by proposing its request.
+// HandleCommand registers apply under the name and the gate of method, and serves method by proposing its request.
 func HandleCommand[Request, Response any](g *Group, method transport.Method[Request, Response], apply func(*Tx, *Request) (*Response, error)) Command[Request, Response] {
-	command := RegisterCommand(g, method.Name(), apply)
+	command := RegisterCommand(g, method.Name(), apply).WithGate(method.Gate())
 	HandleOnLeader(g, method, func(ctx context.Context, _ cluster.NodeID, request *Request) (*Response, error) {
 		return command.Propose(ctx, request)
 	})

@@ -91,14 +91,18 @@ func (c *connection) startHandler(reader io.Reader, header frameHeader, cost int
 	if err != nil {
 		return false, err
 	}
-	timeout, callerClusterID, name, body, err := decodeRequest(payload.Bytes)
+	caller, name, body, err := decodeRequest(payload.Bytes)
 	if err != nil {
 		return false, err
 	}
 	// Each request is checked, because either side can join a cluster while the connection is open.
-	if clusterID := t.getClusterID(); callerClusterID != 0 && callerClusterID != clusterID {
+	if clusterID := t.getClusterID(); caller.clusterID != 0 && caller.clusterID != clusterID {
 		c.enqueue(frame{kind: frameOtherCluster, id: header.id, payload: binary.LittleEndian.AppendUint64(nil, clusterID)})
 		return false, nil
+	}
+	// The caller may know of a finalization first, and expect a gated response.
+	if caller.clusterID != 0 {
+		t.RaiseClusterVersion(caller.clusterVersion)
 	}
 	method := t.findHandler(string(name))
 	if method == nil {
@@ -106,8 +110,8 @@ func (c *connection) startHandler(reader io.Reader, header frameHeader, cost int
 		return false, nil
 	}
 	call := &servedCall{connection: c, id: header.id}
-	if timeout > 0 {
-		call.ctx, call.cancel = context.WithTimeout(context.Background(), timeout)
+	if caller.timeout > 0 {
+		call.ctx, call.cancel = context.WithTimeout(context.Background(), caller.timeout)
 	} else {
 		call.ctx, call.cancel = context.WithCancel(context.Background())
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/bufferpool"
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/base/version"
 )
 
 // bulkRequestBytes is the size from which a request uses the bulk connection.
@@ -46,13 +47,13 @@ func encodeRequest[Request any](ctx context.Context, t *Transport, name string, 
 	}
 	h := t.getSizeHint(name)
 	buffer := h.getBuffer()
-	buffer.Bytes = appendRequestPrefix(buffer.Bytes, timeout, t.getClusterID(), name)
-	return buffer, appendPayload(buffer, h, name, request)
+	buffer.Bytes = appendRequestPrefix(buffer.Bytes, requestHeader{timeout, t.getClusterID(), t.ClusterVersion()}, name)
+	return buffer, appendPayload(buffer, h, name, request, t.ClusterVersion())
 }
 
 // appendPayload appends the encoding of value to buffer and checks the size.
-func appendPayload[T any](buffer *bufferpool.Buffer, h *sizeHint, name string, value *T) error {
-	encoded, err := AppendEncoded(buffer.Bytes, value)
+func appendPayload[T any](buffer *bufferpool.Buffer, h *sizeHint, name string, value *T, clusterVersion version.Version) error {
+	encoded, err := AppendEncoded(buffer.Bytes, value, clusterVersion)
 	if _, isCoded := errors.AsType[*status.Error](err); isCoded {
 		return err // It blames the value, and its message is meant for a client.
 	} else if err != nil {

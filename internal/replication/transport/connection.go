@@ -29,7 +29,7 @@ const (
 	// redialDelay spaces the dials that Send causes while a peer is down.
 	redialDelay = 100 * time.Millisecond
 	// otherNodeRedialDelay spaces the dials for a node whose address another has
-	// taken, each of which costs a whole TLS handshake.
+	// taken or whose release is incompatible, each of which costs a whole TLS handshake.
 	otherNodeRedialDelay = time.Second
 )
 
@@ -89,7 +89,7 @@ func (c *connection) runOutgoing() {
 		return
 	}
 	c.transport.recordDialFailure(c.route.target.ID)
-	if errors.Is(err, errOtherNode) {
+	if errors.Is(err, errOtherNode) || errors.Is(err, errOtherRelease) {
 		c.fail(err)
 		_ = platform.Sleep(c.transport.ctx, otherNodeRedialDelay)
 	} else if c.route.class == classMessages {
@@ -159,9 +159,11 @@ func (c *connection) performHandshake(socket net.Conn) (*link, error) {
 
 	t := c.transport
 	l := &link{socket: &bufferedSocket{Conn: socket, transport: t, hasReceived: &c.hasReceived}}
-	localHello := frame{kind: frameHello, payload: encodeHello(hello{
+	local := hello{
 		class: c.route.class, id: t.config.LocalID, address: t.config.AdvertiseAddress, channel: c.route.channel,
-	})}
+		release: t.config.Release, clusterVersion: t.ClusterVersion(),
+	}
+	localHello := frame{kind: frameHello, payload: encodeHello(local)}
 	writeHello := func() error {
 		_, err := l.tls.Write(append(appendHeader(nil, &localHello), localHello.payload...))
 		return err
@@ -182,6 +184,9 @@ func (c *connection) performHandshake(socket net.Conn) (*link, error) {
 		} else if errors.Is(err, errOtherRelease) {
 			_ = writeHello() // The dialer then reports the version, not a closed connection.
 		}
+	}
+	if err == nil {
+		err = checkCompatibility(local, c.peer)
 	}
 	if err != nil {
 		return nil, err

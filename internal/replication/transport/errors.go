@@ -23,15 +23,18 @@ type unreachableError struct {
 	// wasSent is set if the request may have left this node.
 	wasSent bool
 	// isOtherNode and isOtherCluster are set if such a node answers at the address of the callee.
-	isOtherNode, isOtherCluster bool
-	isUnknownMethod             bool
+	isOtherNode, isOtherCluster    bool
+	isUnknownMethod, isUnsupported bool
 }
 
 func (e unreachableError) Error() string { return e.cause.Error() }
 func (e unreachableError) Unwrap() error { return e.cause }
 
 func newUnreachableError(target Target, cause error) unreachableError {
-	return unreachableError{cause: status.Errorf(status.Unavailable, "node %s is unreachable: %v", target, cause), isOtherNode: errors.Is(cause, errOtherNode)}
+	return unreachableError{
+		cause:       status.Errorf(status.Unavailable, "node %s is unreachable: %v", target, cause),
+		isOtherNode: errors.Is(cause, errOtherNode), isUnsupported: errors.Is(cause, errUnsupported),
+	}
 }
 
 // newOtherClusterError describes a frame of the kind frameOtherCluster with payload.
@@ -48,6 +51,12 @@ func newOtherClusterError(target Target, clusterID uint64, payload []byte) error
 func IsOtherCluster(err error) bool {
 	unreachable, _ := errors.AsType[unreachableError](err)
 	return unreachable.isOtherCluster
+}
+
+// IsUnsupportedVersion reports whether err is that of a callee with a cluster version that the caller does not support.
+func IsUnsupportedVersion(err error) bool {
+	unreachable, _ := errors.AsType[unreachableError](err)
+	return unreachable.isUnsupported
 }
 
 // IsOtherNode reports whether err is that of a callee whose address a node with another ID has taken.

@@ -8,10 +8,12 @@ import (
 
 	"github.com/torvik/tombline/internal/base/bufferpool"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/version"
 )
 
 const (
-	protocolVersion = 3
+	// protocolVersion no longer changes: a version.Gate guards each later addition.
+	protocolVersion = 4
 	headerBytes     = 13
 
 	// MaxPayloadBytes bounds an encoded request, response or message. It leaves
@@ -110,48 +112,73 @@ func readHeader(reader io.Reader, scratch *[headerBytes]byte) (frameHeader, erro
 	return frameHeader{length: int(length), kind: kind, id: binary.LittleEndian.Uint64(scratch[5:])}, nil
 }
 
-var errOtherRelease = fmt.Errorf("%w: the peer runs another release; stop every node and start all with one binary", errProtocol)
-
 // hello is the first frame in each direction.
 type hello struct {
 	class   trafficClass
 	id      cluster.NodeID
 	address string
 	channel string
+	release version.Release
+	// clusterVersion is 0 until the node knows that of its cluster.
+	clusterVersion version.Version
 }
 
 func encodeHello(h hello) []byte {
 	encoded := binary.LittleEndian.AppendUint64([]byte{protocolVersion, byte(h.class)}, uint64(h.id))
-	return appendString(appendString(encoded, h.address), h.channel)
+	for _, number := range []version.Version{h.release.Versions.Min, h.release.Versions.Max, h.clusterVersion} {
+		encoded = binary.LittleEndian.AppendUint32(encoded, uint32(number))
+	}
+	return appendString(appendString(appendString(encoded, h.address), h.channel), h.release.Build)
 }
 
 func decodeHello(data []byte) (hello, error) {
 	if len(data) > 0 && data[0] != protocolVersion {
-		return hello{}, fmt.Errorf("%w: it has version %d, expected %d", errOtherRelease, data[0], protocolVersion)
+		return hello{}, fmt.Errorf("%w: the peer has protocol version %d, expected %d: stop every node and start all with one binary",
+			errOtherRelease, data[0], protocolVersion)
 	}
-	if len(data) < 10 || trafficClass(data[1]) > classMessages {
+	if len(data) < 22 || trafficClass(data[1]) > classMessages {
 		return hello{}, fmt.Errorf("%w: hello frame is malformed", errProtocol)
 	}
-	address, rest, err := cutString(data[10:])
+	address, rest, err := cutString(data[22:])
 	if err != nil {
 		return hello{}, err
 	}
-	channel, _, err := cutString(rest)
-	id := cluster.NodeID(binary.LittleEndian.Uint64(data[2:]))
-	return hello{class: trafficClass(data[1]), id: id, address: string(address), channel: string(channel)}, err
-}
-
-// appendRequestPrefix starts the payload of a request. A timeout or clusterID of 0 is none.
-func appendRequestPrefix(dst []byte, timeout time.Duration, clusterID uint64, name string) []byte {
-	return appendString(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, uint64(timeout)), clusterID), name)
-}
-
-func decodeRequest(payload []byte) (timeout time.Duration, clusterID uint64, name, body []byte, err error) {
-	if len(payload) < 16 {
-		return 0, 0, nil, nil, fmt.Errorf("%w: request of %d bytes has no timeout and cluster ID", errProtocol, len(payload))
+	channel, rest, err := cutString(rest)
+	if err != nil {
+		return hello{}, err
 	}
-	name, body, err = cutString(payload[16:])
-	return time.Duration(binary.LittleEndian.Uint64(payload)), binary.LittleEndian.Uint64(payload[8:]), name, body, err
+	build, _, err := cutString(rest)
+	readVersion := func(offset int) version.Version { return version.Version(binary.LittleEndian.Uint32(data[offset:])) }
+	return hello{
+		class: trafficClass(data[1]), id: cluster.NodeID(binary.LittleEndian.Uint64(data[2:])), address: string(address), channel: string(channel),
+		release: version.Release{Versions: version.Range{Min: readVersion(10), Max: readVersion(14)}, Build: string(build)}, clusterVersion: readVersion(18),
+	}, err
+}
+
+// requestHeader precedes the method name of a request. A member that is 0 is absent.
+type requestHeader struct {
+	timeout        time.Duration
+	clusterID      uint64
+	clusterVersion version.Version
+}
+
+const requestHeaderBytes = 20
+
+// appendRequestPrefix starts the payload of a request.
+func appendRequestPrefix(dst []byte, header requestHeader, name string) []byte {
+	dst = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, uint64(header.timeout)), header.clusterID)
+	return appendString(binary.LittleEndian.AppendUint32(dst, uint32(header.clusterVersion)), name)
+}
+
+func decodeRequest(payload []byte) (header requestHeader, name, body []byte, err error) {
+	if len(payload) < requestHeaderBytes {
+		return header, nil, nil, fmt.Errorf("%w: request has %d bytes, expected at least %d", errProtocol, len(payload), requestHeaderBytes)
+	}
+	name, body, err = cutString(payload[requestHeaderBytes:])
+	return requestHeader{
+		timeout: time.Duration(binary.LittleEndian.Uint64(payload)), clusterID: binary.LittleEndian.Uint64(payload[8:]),
+		clusterVersion: version.Version(binary.LittleEndian.Uint32(payload[16:])),
+	}, name, body, err
 }
 
 func appendString(dst []byte, value string) []byte {

@@ -13,6 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/base/bufferpool"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/security"
+	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/internal/testsupport/simnet"
 )
@@ -26,9 +27,11 @@ func encodeFrames(frames ...frame) []byte {
 }
 
 func TestHelloEncoding(t *testing.T) {
-	localHello := hello{class: classMessages, id: 0x0102, address: "a:1", channel: "c"}
+	localHello := hello{class: classMessages, id: 0x0102, address: "a:1", channel: "c", clusterVersion: 6}
+	localHello.release = version.Release{Versions: version.Range{Min: 5, Max: 7}, Build: "v"}
 	encoded := encodeFrames(frame{kind: frameHello, payload: encodeHello(localHello)})
-	expected := "\x10\x00\x00\x00\x01\x00\x00\x00\x00\x00\x00\x00\x00" + "\x03\x02\x02\x01\x00\x00\x00\x00\x00\x00\x03a:1\x01c"
+	expected := "\x1e\x00\x00\x00\x01\x00\x00\x00\x00\x00\x00\x00\x00" + "\x04\x02\x02\x01\x00\x00\x00\x00\x00\x00" +
+		"\x05\x00\x00\x00\x07\x00\x00\x00\x06\x00\x00\x00\x03a:1\x01c\x01v"
 	if string(encoded) != expected {
 		t.Fatalf("hello frame = %q, expected %q", encoded, expected)
 	}
@@ -54,9 +57,9 @@ func TestOversizedFrameIsRefusedBeforeItsPayload(t *testing.T) {
 // call must end, every handler must return and the request budget must be refunded.
 func FuzzFrames(f *testing.F) {
 	f.Add(encodeFrames(
-		frame{kind: frameRequest, id: 1, payload: append(appendRequestPrefix(nil, time.Second, 0, "test.echo"), "data"...)},
-		frame{kind: frameRequest, id: 2, payload: append(appendRequestPrefix(nil, 0, 0, "test.sleep"), `{"Duration":1000000}`...)},
-		frame{kind: frameRequest, id: 3, payload: appendRequestPrefix(nil, 0, 0, "test.stream")},
+		frame{kind: frameRequest, id: 1, payload: append(appendRequestPrefix(nil, requestHeader{timeout: time.Second}, "test.echo"), "data"...)},
+		frame{kind: frameRequest, id: 2, payload: append(appendRequestPrefix(nil, requestHeader{}, "test.sleep"), `{"Duration":1000000}`...)},
+		frame{kind: frameRequest, id: 3, payload: appendRequestPrefix(nil, requestHeader{}, "test.stream")},
 		frame{kind: frameCredit, id: 3, payload: []byte{0, 0, 4, 0}},
 		frame{kind: frameCancel, id: 2}, frame{kind: framePing}, frame{kind: frameMessage, payload: []byte("m")}))
 	f.Add(encodeFrames(

@@ -9,17 +9,28 @@ import (
 	"github.com/torvik/tombline/internal/base/bufferpool"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/base/version"
 )
 
 // Method is a typed call. Its types are encoded by AppendEncoded.
 type Method[Request, Response any] struct {
 	name string
+	gate version.Gate
 }
 
 // NewMethod returns the method with name, which must be unique.
 func NewMethod[Request, Response any](name string) Method[Request, Response] {
 	return Method[Request, Response]{name: name}
 }
+
+// WithGate returns m as a method whose calls fail with the error of gate.Check until gate is open.
+func (m Method[Request, Response]) WithGate(gate version.Gate) Method[Request, Response] {
+	m.gate = gate
+	return m
+}
+
+// Gate returns the gate of m, or the zero Gate.
+func (m Method[Request, Response]) Gate() version.Gate { return m.gate }
 
 // Name returns the name of m.
 func (m Method[Request, Response]) Name() string { return m.name }
@@ -47,7 +58,7 @@ func (m Method[Request, Response]) Handle(t *Transport, handle func(ctx context.
 			return nil, err
 		}
 		encoded := responseSize.getBuffer()
-		return encoded, appendPayload(encoded, responseSize, m.name, response)
+		return encoded, appendPayload(encoded, responseSize, m.name, response, t.ClusterVersion())
 	}
 	t.handlers.Store(m.name, &handler{local: handle, serve: serve})
 }
@@ -56,6 +67,9 @@ func (m Method[Request, Response]) Handle(t *Transport, handle func(ctx context.
 // *status.Error; see also IsUnreachable. Call does not use request after it
 // returns. A call to the local node runs the handler on the calling goroutine.
 func (m Method[Request, Response]) Call(ctx context.Context, t *Transport, target Target, request *Request) (*Response, error) {
+	if err := m.gate.Check(t.ClusterVersion()); err != nil {
+		return nil, err
+	}
 	if t.isLocal(target) {
 		return m.callLocally(ctx, t, target, request)
 	}
@@ -101,11 +115,18 @@ func (m Method[Request, Response]) callLocally(ctx context.Context, t *Transport
 // StreamMethod is a typed request that is answered by a byte stream.
 type StreamMethod[Request any] struct {
 	name string
+	gate version.Gate
 }
 
 // NewStreamMethod returns the stream method with name, which must be unique.
 func NewStreamMethod[Request any](name string) StreamMethod[Request] {
 	return StreamMethod[Request]{name: name}
+}
+
+// WithGate is Method.WithGate for a stream.
+func (m StreamMethod[Request]) WithGate(gate version.Gate) StreamMethod[Request] {
+	m.gate = gate
+	return m
 }
 
 // Handle makes t serve m with handle, replacing any earlier handler. Each write
@@ -135,6 +156,9 @@ func (m StreamMethod[Request]) Handle(t *Transport, handle func(ctx context.Cont
 // is canceled by Close, which the caller must call, or when ctx ends. A local
 // handler shares request with the caller.
 func (m StreamMethod[Request]) Open(ctx context.Context, t *Transport, target Target, request *Request) (io.ReadCloser, error) {
+	if err := m.gate.Check(t.ClusterVersion()); err != nil {
+		return nil, err
+	}
 	if t.isLocal(target) {
 		return m.openLocally(ctx, t, target, request)
 	}

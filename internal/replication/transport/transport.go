@@ -6,6 +6,8 @@
 //   - A request reaches its handler at most once, and only on a node with the
 //     ID that the caller named. The transport never retries.
 //   - A request of a node that belongs to a cluster reaches a handler only in that cluster.
+//   - No request or response needs a higher cluster version than its sender knows, and
+//     one with an unknown JSON field fails instead of losing that field.
 //   - Calls, streams and each message channel use separate connections, so bulk
 //     traffic does not delay Raft.
 //   - A connection is probed only while an answer is expected, and closed when idle.
@@ -13,6 +15,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -29,6 +32,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/security"
+	"github.com/torvik/tombline/internal/base/version"
 )
 
 const (
@@ -51,6 +55,8 @@ type Config struct {
 	ResolveAddress func(cluster.NodeID) (string, bool)
 	// GetClusterID returns the ID of the cluster of this node, or 0 before it has joined one. It may be nil.
 	GetClusterID func() uint64
+	// Release is that of this binary by default. Tests of mixed versions set another.
+	Release version.Release
 }
 
 // Target names a callee by ID, by address or by both. A callee refuses a
@@ -107,6 +113,7 @@ type Transport struct {
 	// workers runs the handlers of remote calls.
 	workers        platform.WorkerPool
 	handshakeCount atomic.Int32
+	clusterVersion atomic.Uint32
 	// requestBytes is the cost of the requests that handlers are serving.
 	requestBytes atomic.Int64
 
@@ -122,6 +129,7 @@ type Transport struct {
 
 // New listens on config.ListenAddress and serves until Close.
 func New(env platform.Env, config Config) (*Transport, error) {
+	config.Release = cmp.Or(config.Release, version.GetRelease())
 	tlsConfig, err := config.Secret.NewPeerTLSConfig()
 	if err != nil {
 		return nil, err

@@ -30,6 +30,8 @@ const (
 	ActionAttest              Action = "node.attest"
 	ActionRecover             Action = "partition.recover"
 	ActionRecoverControllers  Action = "controllers.recover"
+	ActionChangeSettings      Action = "settings.change"
+	ActionFinalizeUpgrade     Action = "upgrade.finalize"
 	ActionCreateToken         Action = "token.create"
 	ActionRevokeToken         Action = "token.revoke"
 	ActionExportLedger        Action = "ledger.export"

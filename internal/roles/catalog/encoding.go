@@ -18,7 +18,7 @@ import (
 
 // docs/format/layout.md describes the encoding of a window.
 const (
-	windowFormatVersion = 1
+	windowFormatVersion = 2
 	minShardBytes       = 5
 )
 
@@ -53,7 +53,7 @@ func encodeWindow(window *layout.Window) []byte {
 	}
 	appendNumbers(uint64(window.ID), uint64(window.Version), uint64(window.After), uint64(window.Through),
 		uint64(window.OldestArrival), uint64(window.NewestArrival), uint64(window.FirstRoundArrival), uint64(window.OpenedAt),
-		uint64(window.RoundCount), uint64(window.RowCount), uint64(len(nodes)))
+		uint64(window.RoundCount), uint64(window.RowCount), uint64(window.OldestUnixTime), uint64(window.NewestUnixTime), uint64(len(nodes)))
 	for _, node := range nodes {
 		appendNumbers(uint64(node))
 	}
@@ -76,8 +76,9 @@ func encodeWindow(window *layout.Window) []byte {
 // decodeWindow reverses encodeWindow. The result keeps data.
 func decodeWindow(data []byte) (*encodedWindow, error) {
 	d := &codec.Decoder{Data: data}
-	if version := d.ReadUint8(); version != windowFormatVersion {
-		return nil, fmt.Errorf("a window has format version %d, expected %d", version, windowFormatVersion)
+	version := d.ReadUint8()
+	if version < 1 || version > windowFormatVersion {
+		return nil, fmt.Errorf("a window has format version %d, expected 1 to %d", version, windowFormatVersion)
 	}
 	window := &encodedWindow{data: data, hash: xxh3.Hash(data), minHolderCount: math.MaxInt, Window: &layout.Window{
 		IsClosed: d.ReadUint8() != 0, HasExpiredLinks: d.ReadUint8() != 0,
@@ -87,6 +88,9 @@ func decodeWindow(data []byte) (*encodedWindow, error) {
 		FirstRoundArrival: time.Duration(d.ReadUvarint()), OpenedAt: time.Duration(d.ReadUvarint()),
 		RoundCount: int64(d.ReadUvarint()), RowCount: int64(d.ReadUvarint()),
 	}}
+	if version > 1 {
+		window.OldestUnixTime, window.NewestUnixTime = int64(d.ReadUvarint()), int64(d.ReadUvarint())
+	}
 	window.nodes = make([]cluster.NodeID, d.ReadCount(len(d.Data)))
 	for index := range window.nodes {
 		window.nodes[index] = cluster.NodeID(d.ReadUvarint())

@@ -54,6 +54,9 @@ type Input struct {
 	Nodes map[cluster.NodeID]*Node
 	// Uptime is the uptime of the cluster. Every row that arrived before RegroupedThrough is regrouped.
 	Uptime, RegroupedThrough time.Duration
+	// UptimeOrigin is the wall time of the arrival 0, which each outage of the controllers makes later. Every
+	// row that is not regrouped arrived under an origin between it and PreviousUptimeOrigin, unless that is zero.
+	UptimeOrigin, PreviousUptimeOrigin time.Time
 	// GetLastUnpinnedWindow returns the lowest LinkPin.RowsExpiredThrough. If it is nil, no window is pinned.
 	GetLastUnpinnedWindow func() layout.WindowID
 }

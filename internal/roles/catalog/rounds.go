@@ -75,6 +75,7 @@ func CommitRound(input Input, commit *Commit) (*Delta, error) {
 	}
 	d := newDraft(input.Layout)
 	window := d.editWindow(len(d.Windows) - 1)
+	input.extendPeriod(window, commit)
 	if window.IsEmpty() {
 		window.OldestArrival, window.NewestArrival, window.FirstRoundArrival = commit.OldestArrival, commit.NewestArrival, commit.NewestArrival
 	}
@@ -91,6 +92,22 @@ func CommitRound(input Input, commit *Commit) (*Delta, error) {
 		d.UnownedFrontier = d.Frontier
 	}
 	return d.buildDelta(), nil
+}
+
+// extendPeriod makes the wall times of window cover the rows of commit, which window does not count yet.
+func (i *Input) extendPeriod(window *layout.Window, commit *Commit) {
+	round := layout.Window{OldestArrival: commit.OldestArrival, NewestArrival: commit.NewestArrival}
+	oldest, newest := round.GetPeriod(i.UptimeOrigin)
+	extend := func(otherOldest, otherNewest int64) {
+		oldest, newest = min(oldest, otherOldest), max(newest, otherNewest)
+	}
+	if !i.PreviousUptimeOrigin.IsZero() {
+		extend(round.GetPeriod(i.PreviousUptimeOrigin))
+	}
+	if !window.IsEmpty() {
+		extend(window.GetPeriod(i.UptimeOrigin))
+	}
+	window.OldestUnixTime, window.NewestUnixTime = oldest, newest
 }
 
 func (i *Input) checkCommit(commit *Commit) error {

@@ -109,6 +109,10 @@ func (d *draft) closeAdoptionIfComplete() {
 func (l *leadership) adoptMap(ctx context.Context, from cluster.NodeID, request *AdoptRequest) (*struct{}, error) {
 	err := l.update(ctx, func(d *draft) error {
 		if d.base.needsAdoption(from, request.Credential) {
+			// Every replica would stop at a header with that version.
+			if err := l.transport.Release().CheckSupport(max(request.Map.ClusterVersion, d.Header.ClusterVersion)); err != nil {
+				return status.Errorf(status.Conflict, "the recovered controller has an outdated release: %v", err)
+			}
 			d.mergeMap(&request.Map)
 			d.adoptLayout(request.Layout)
 			if d.adoptsLoss() {
@@ -167,6 +171,10 @@ func (d *draft) adoptsLoss() bool {
 // mergeMap adds to d what is new in offered. It may modify offered.
 func (d *draft) mergeMap(offered *cluster.Map) {
 	d.adoptNodes(offered)
+	d.Header.ClusterVersion = max(d.Header.ClusterVersion, offered.ClusterVersion)
+	if known := d.Header.Settings; offered.Settings.IsFinal && (!known.IsFinal || offered.Settings.Version > known.Version) {
+		d.Header.Settings = offered.Settings
+	}
 	adoption := &d.Header.Adoption
 	if offered.GetPlacementVersion() <= adoption.MapVersion {
 		return

@@ -36,6 +36,10 @@ type draft struct {
 	base *state
 }
 
+func newDraft(base *state) *draft {
+	return &draft{base: base, change: change{Header: base.header, Nodes: map[cluster.NodeID]*nodeRecord{}}}
+}
+
 // findNode returns the record of id as of d, or nil. The caller must not modify it.
 func (d *draft) findNode(id cluster.NodeID) *nodeRecord {
 	if record, found := d.Nodes[id]; found {
@@ -73,8 +77,15 @@ func (d *draft) assignVersions() bool {
 	d.Header.RegistryVersion++
 	mapVersion := d.Header.MapVersion + 1
 	d.closeAdoptionIfComplete()
-	if d.Header.Adoption.getProvisionalVersion() != d.base.Adoption.getProvisionalVersion() {
+	if d.Header.Adoption.getProvisionalVersion() != d.base.Adoption.getProvisionalVersion() || d.Header.ClusterVersion != d.base.ClusterVersion {
 		d.Header.MapVersion = mapVersion
+	}
+	if d.Header.Settings != d.base.Settings {
+		d.Header.MapVersion = mapVersion
+		// Adopted settings keep their version, so that newer ones can replace them.
+		if d.Header.Settings.Version == d.base.Settings.Version {
+			d.Header.Settings.Version = mapVersion
+		}
 	}
 	for id, record := range d.Nodes {
 		if previous := d.base.nodes[id]; previous == nil || !reflect.DeepEqual(previous.Node, record.Node) {
@@ -97,8 +108,7 @@ func (s *Service) update(ctx context.Context, prepare func(*draft) error) error 
 		return err
 	}
 	defer s.updateSemaphore.Release()
-	base := s.state.Load()
-	d := &draft{base: base, change: change{Header: base.header, Nodes: map[cluster.NodeID]*nodeRecord{}}}
+	d := newDraft(s.state.Load())
 	if err := prepare(d); err != nil || !d.assignVersions() {
 		return err
 	}
@@ -113,7 +123,7 @@ func (s *Service) applyChange(tx *control.Tx, change *change) (*struct{}, error)
 	if err != nil {
 		return nil, err
 	}
-	if err := change.Header.checkFormat(); err != nil {
+	if err := change.Header.checkFormat(s.transport.Release()); err != nil {
 		return nil, err
 	}
 	version := change.Header.RegistryVersion
@@ -174,8 +184,7 @@ func (s *Service) applyChange(tx *control.Tx, change *change) (*struct{}, error)
 			return
 		}
 		next.layout = nextLayout
-		s.state.Store(next)
-		s.changed.Notify()
+		s.publishState(next)
 	})
 	return &struct{}{}, writeValues(tx, values)
 }

@@ -170,7 +170,7 @@ func BenchmarkHeartbeat(b *testing.B) {
 		Replicas:         slices.Repeat([]cluster.ReplicaReport{{Epoch: 1234, Through: 1 << 30, StoredBytes: 1 << 30}}, 5),
 		Leaders:          []cluster.LeaderReport{{Members: make([]cluster.Epoch, 3), Synced: make([]cluster.Epoch, 5), OpenSlots: make([]cluster.SlotRange, 1)}},
 	}
-	encoded, err := transport.AppendEncoded(nil, &HeartbeatRequest{Boot: 1, Report: report, MapVersion: current.MapVersion})
+	encoded, err := transport.AppendEncoded(nil, &HeartbeatRequest{Boot: 1, Report: report, MapVersion: current.MapVersion}, 0)
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -182,7 +182,7 @@ func BenchmarkHeartbeat(b *testing.B) {
 		request.HintVersion = heard.version
 		response, err := l.receiveHeartbeat(b.Context(), 1, request)
 		if err == nil {
-			_, err = transport.AppendEncoded(nil, response)
+			_, err = transport.AppendEncoded(nil, response, 0)
 		}
 		if err != nil {
 			b.Fatal(err)

@@ -36,6 +36,8 @@ func (l *leadership) describeCluster(ctx context.Context, _ cluster.NodeID, _ *s
 		Slots:             []client.SlotRange{},
 		CompletedSequence: l.Completed().Sequence,
 		MapVersion:        current.MapVersion,
+		ClusterVersion:    uint32(current.ClusterVersion),
+		Settings:          describeSettings(current.Settings.Values),
 	}
 	if l.config.LedgerHead != nil {
 		description.ErasureSequence = l.config.LedgerHead()
@@ -56,6 +58,9 @@ func (l *leadership) describeCluster(ctx context.Context, _ cluster.NodeID, _ *s
 	for _, node := range nodes {
 		described := describeNode(&node, statuses[node.ID])
 		described.ControlVoter = slices.Contains(voters, uint64(node.ID))
+		release := current.nodes[node.ID].Release
+		described.Build, described.MinClusterVersion, described.MaxClusterVersion = release.Build, uint32(release.Versions.Min), uint32(release.Versions.Max)
+		described.DifferingSettings = current.listDifferingSettings(node.ID)
 		description.Nodes = append(description.Nodes, described)
 	}
 
@@ -90,6 +95,7 @@ func (l *leadership) describeCluster(ctx context.Context, _ cluster.NodeID, _ *s
 		})
 	}
 	description.Health = assessHealth(description)
+	description.Health.Configuration = assessConfiguration(description.Nodes, l.checkSettingsFinal(current))
 	return description, nil
 }
 
@@ -150,6 +156,7 @@ type collector struct {
 	nodes, underReplicated, withoutLeader *prometheus.Desc
 	windows, linkWindows, shards          *prometheus.Desc
 	underReplicatedBytes                  *prometheus.Desc
+	differingNodes, settingsPending       *prometheus.Desc
 }
 
 func newCollector(service *Service) *collector {
@@ -163,6 +170,9 @@ func newCollector(service *Service) *collector {
 		linkWindows:          prometheus.NewDesc("tombline_controller_link_windows", "Windows whose links have not expired.", nil, nil),
 		shards:               prometheus.NewDesc("tombline_controller_shards", "Shards by state.", []string{"state"}, nil),
 		underReplicatedBytes: prometheus.NewDesc("tombline_controller_under_replicated_shard_bytes", "Size of one copy of the shards that lack a copy.", nil, nil),
+
+		differingNodes:  prometheus.NewDesc("tombline_controller_nodes_with_differing_settings", "Nodes whose configuration file differs from the settings of the cluster.", nil, nil),
+		settingsPending: prometheus.NewDesc("tombline_controller_settings_pending", "1 while nothing expires because the settings wait for a node.", nil, nil),
 	}
 }
 
@@ -174,6 +184,8 @@ func (c *collector) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- c.linkWindows
 	descriptions <- c.shards
 	descriptions <- c.underReplicatedBytes
+	descriptions <- c.differingNodes
+	descriptions <- c.settingsPending
 }
 
 func (c *collector) Collect(metrics chan<- prometheus.Metric) {
@@ -189,6 +201,17 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 	for nodeState, count := range nodeCounts {
 		metrics <- prometheus.MustNewConstMetric(c.nodes, prometheus.GaugeValue, count, nodeState)
 	}
+	var differingCount, pendingValue float64
+	for id := range current.nodes {
+		if len(current.listDifferingSettings(id)) > 0 {
+			differingCount++
+		}
+	}
+	if !current.clusterMap.GetSettings().IsFinal {
+		pendingValue = 1
+	}
+	metrics <- prometheus.MustNewConstMetric(c.differingNodes, prometheus.GaugeValue, differingCount)
+	metrics <- prometheus.MustNewConstMetric(c.settingsPending, prometheus.GaugeValue, pendingValue)
 	input := l.buildInput(current)
 	var underReplicatedCount float64
 	for index := range input.Map.Partitions {

@@ -15,11 +15,6 @@ const (
 	maxDescribedWindowCount = 25
 )
 
-// convertUptime returns the wall time of uptime if the controllers have had a quorum ever since.
-func (s *Service) convertUptime(uptime time.Duration) time.Time {
-	return s.env.Now().Add(uptime - s.config.Clock.GetUptime()).UTC().Round(time.Second)
-}
-
 func (s *Service) describeLayout(input catalog.Input) client.Layout {
 	described := client.Layout{Version: uint64(input.Layout.Version), CommittedRound: uint64(input.Layout.Committed), Windows: []client.Window{}}
 	healths := catalog.CheckHealth(input)
@@ -51,5 +46,6 @@ func (s *Service) describeLayout(input catalog.Input) client.Layout {
 }
 
 func (s *Service) describePeriod(window *layout.Window) client.WindowPeriod {
-	return client.WindowPeriod{ID: uint64(window.ID), OldestArrival: s.convertUptime(window.OldestArrival), NewestArrival: s.convertUptime(window.NewestArrival)}
+	oldest, newest := window.GetPeriod(s.getUptimeOrigin())
+	return client.WindowPeriod{ID: uint64(window.ID), OldestArrival: time.Unix(oldest, 0).UTC(), NewestArrival: time.Unix(newest, 0).UTC()}
 }

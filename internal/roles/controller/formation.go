@@ -55,7 +55,13 @@ func (s *Service) initializeRegistry(ctx context.Context) error {
 		if s.ledger != nil && !s.ledger.HasJoined() && len(d.base.nodes) > 0 {
 			d.Header.MayBeRolledBack = true
 		}
-		return s.initializeHeader(d)
+		if err := s.initializeHeader(d); err != nil {
+			return err
+		}
+		if d.Header.Settings.Version == 0 {
+			d.Header.Settings.Values = s.config.Settings
+		}
+		return s.initializeVersion(d)
 	})
 }
 

@@ -45,6 +45,9 @@ func (l *leadership) receiveHeartbeat(ctx context.Context, from cluster.NodeID, 
 	}
 	if l.mapBandwidth.isExhausted() {
 		response.IsDeferred, response.Hints.Version = true, request.HintVersion
+		if request.MapVersion < current.Settings.Version {
+			response.Uptime = 0
+		}
 		return response, nil
 	}
 	response.Completed, response.Hints = completed, l.liveness.buildHints(request.HintVersion)

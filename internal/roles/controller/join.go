@@ -18,10 +18,13 @@ const joinDelayPerNode = 250 * time.Microsecond
 
 var errNeedsAdoption = errors.New("the controllers were recovered during the boot of the node")
 
-// checkCredential refuses a directory of another cluster.
+// checkCredential refuses a directory of another cluster, and a release that does not support the cluster version.
 func checkCredential(current *state, credential Credential) error {
 	if credential.ClusterID != 0 && credential.ClusterID != current.ClusterID {
 		return status.Errorf(status.PermissionDenied, "the data directory belongs to cluster %016x, but the controllers run cluster %016x", credential.ClusterID, current.ClusterID)
+	}
+	if err := credential.Release.CheckSupport(current.ClusterVersion); err != nil {
+		return status.Errorf(status.PermissionDenied, "%v", err)
 	}
 	return nil
 }
@@ -128,6 +131,7 @@ func (l *leadership) commitJoinBatch(ctx context.Context, batch []*pendingJoin) 
 		for index, join := range batch {
 			refusals[index] = l.prepareJoin(d, join.request, idsByName[join.request.Node.Name])
 		}
+		d.followFiles(l.group.Raft().Status().Voters)
 		return nil
 	})
 	for index, join := range batch {
@@ -168,6 +172,7 @@ func (l *leadership) prepareJoin(d *draft, request *JoinRequest, sameName []clus
 	}
 	record := d.editNode(node.ID)
 	record.Node, record.Boot, record.Replaced = node, request.Boot, false
+	record.Release, record.File = request.Release, &request.File
 	l.liveness.recordJoin(node.ID)
 	for _, id := range sameName {
 		if id != node.ID {

@@ -87,9 +87,11 @@ func (s *Service) updateLayout(ctx context.Context, plan func(catalog.Input) (*c
 
 // buildLayoutInput returns what package catalog needs to know about current.
 func (l *leadership) buildLayoutInput(current *state, conditions placement.Input) catalog.Input {
+	uptime := l.config.Clock.GetUptime()
 	input := catalog.Input{
-		Config: l.config.Layout, Layout: current.layout, Nodes: map[cluster.NodeID]*catalog.Node{},
-		Uptime: l.config.Clock.GetUptime(), RegroupedThrough: time.Duration(l.regroupedThrough.Load()),
+		Config: l.buildLayoutConfig(current, uptime), Layout: current.layout, Nodes: map[cluster.NodeID]*catalog.Node{},
+		Uptime: uptime, RegroupedThrough: time.Duration(l.regroupedThrough.Load()),
+		UptimeOrigin: l.getUptimeOrigin(), PreviousUptimeOrigin: current.UptimeOrigin,
 	}
 	for id, record := range current.nodes {
 		if !record.HasRole(cluster.RoleStorage) {

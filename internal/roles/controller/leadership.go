@@ -48,6 +48,7 @@ type leadership struct {
 	droppedRound  layout.Round
 	awaitedLayout *layout.Layout
 	salvage       salvageState
+	lastOrigin    originChange
 }
 
 // runLeadership serves as the leader until ctx ends.
@@ -120,6 +121,8 @@ func (l *leadership) runPlanner(ctx context.Context, term uint64) {
 			continue
 		}
 		err := l.update(ctx, func(d *draft) error {
+			d.followFiles(l.group.Raft().Status().Voters)
+			l.advanceUptimeOrigin(d)
 			input := l.buildInput(d.base)
 			l.reconcileControlGroup(d, input, term)
 			if d.Header.Adoption.IsOpen {
@@ -142,6 +145,7 @@ func (l *leadership) runPlanner(ctx context.Context, term uint64) {
 				return nil // Too few collectors or storage nodes have joined.
 			}
 			d.setPlan(plan)
+			d.Header.ClusterVersion, _ = d.base.findCommonVersion(l.listControlMembers())
 			return err
 		})
 		if err != nil && ctx.Err() == nil {
@@ -154,8 +158,8 @@ func (l *leadership) runPlanner(ctx context.Context, term uint64) {
 }
 
 func (l *leadership) buildInput(current *state) placement.Input {
-	input := l.liveness.buildInput(current, l.config.RepairDelay)
-	input.Layout, input.StorageCopyCount, input.IsRegrouping = current.layout.Layout, l.config.Layout.CopyCount, l.config.Layout.RoundInterval > 0
+	input := l.liveness.buildInput(current, current.Settings.RepairDelay)
+	input.Layout, input.StorageCopyCount, input.IsRegrouping = current.layout.Layout, current.getCopyCount(), current.Settings.RegroupInterval > 0
 	return input
 }
 
@@ -183,10 +187,9 @@ func (l *leadership) logReplicaChanges(previous, next *cluster.Map) {
 // reconcileControlGroup takes one step towards the expected members of the control
 // group, and keeps ControlMember set from before a node is added until it is removed.
 func (l *leadership) reconcileControlGroup(d *draft, input placement.Input, term uint64) {
-	raftStatus := l.group.Raft().Status()
-	members := slices.Concat(raftStatus.Voters, raftStatus.Learners)
+	members := l.listControlMembers()
 	// An initial voter is a member before it has registered.
-	keepUnregistered := time.Since(l.liveness.start) < l.config.RepairDelay
+	keepUnregistered := time.Since(l.liveness.start) < d.base.Settings.RepairDelay
 	expected := selectControlMembers(d.base, input, members, keepUnregistered)
 	isMapCurrent := true
 	for id, record := range d.base.nodes {

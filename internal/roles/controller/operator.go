@@ -111,7 +111,7 @@ func (l *leadership) prepareDecommission(d *draft, request *DecommissionRequest)
 	case !c.isUp():
 		return status.Errorf(status.Conflict, `node %s is down and cannot wipe its disk: start it, or attest with {"disk_destroyed": true, "attested_by": "..."}, or with disk_fate if it is lost or stolen`, record.Name)
 	default:
-		if err := checkRemainingNodes(d.base, l.liveness.listStatuses(d.base), record, l.config.Layout.CopyCount); err != nil {
+		if err := checkRemainingNodes(d.base, l.liveness.listStatuses(d.base), record, d.base.getCopyCount()); err != nil {
 			return err
 		}
 	}

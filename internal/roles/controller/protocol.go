@@ -6,6 +6,8 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/settings"
+	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/catalog"
@@ -50,7 +52,31 @@ var (
 	DecommissionMethod      = transport.NewMethod[DecommissionRequest, client.Node]("controller.decommission")
 	RecoverMethod           = transport.NewMethod[RecoverRequest, client.Recovery]("controller.recover")
 	SetPartitionCountMethod = transport.NewMethod[client.PartitionCount, client.PartitionCount]("controller.set_partition_count")
+	ChangeSettingsMethod    = transport.NewMethod[SettingsRequest, client.SettingsChange]("controller.change_settings")
+	FinalizeUpgradeMethod   = transport.NewMethod[FinalizeUpgradeRequest, client.ClusterVersion]("controller.finalize_upgrade")
 )
+
+// CountRecordsMethod is served by storage nodes.
+var CountRecordsMethod = transport.NewMethod[CountRecordsRequest, int64]("controller.count_records")
+
+// CountRecordsRequest selects the segments of a storage replica that end after the offset
+// Frontier, and may have a record that arrived at or before the uptime Arrival.
+type CountRecordsRequest struct {
+	Partition cluster.PartitionID `json:"partition"`
+	Frontier  uint64              `json:"frontier"`
+	Arrival   time.Duration       `json:"arrival"`
+}
+
+// SettingsRequest changes the settings in the name of Caller.
+type SettingsRequest struct {
+	client.SettingsRequest
+	Caller string `json:"caller"`
+}
+
+// FinalizeUpgradeRequest raises the cluster version in the name of Caller.
+type FinalizeUpgradeRequest struct {
+	Caller string `json:"caller"`
+}
 
 // Verdict tells a node what to do with its data directory.
 type Verdict string
@@ -77,7 +103,8 @@ type Credential struct {
 	// StoredMapVersion is the version of the map in the directory, or 0.
 	StoredMapVersion uint64 `json:"stored_map_version,omitempty"`
 	// LayoutVersion is the version of the layout that the node has.
-	LayoutVersion layout.Version `json:"layout_version,omitempty"`
+	LayoutVersion layout.Version  `json:"layout_version,omitempty"`
+	Release       version.Release `json:"release"`
 }
 
 // AdoptRequest carries the stored map of a node, which is empty if it has none.
@@ -110,6 +137,8 @@ type JoinRequest struct {
 	Boot uint64 `json:"boot"`
 	// HeldEpochs lists the replicas that have a directory on the node.
 	HeldEpochs []cluster.Epoch `json:"held_epochs,omitempty"`
+	// File holds the values of the configuration file.
+	File settings.Values `json:"file"`
 }
 
 // JoinResponse confirms a committed boot, unless Verdict is not VerdictRun.
@@ -156,7 +185,7 @@ type HeartbeatResponse struct {
 	Completed     watermark.Stamp `json:"completed"`
 	LayoutVersion layout.Version  `json:"layout_version,omitempty"`
 	Hints         Hints           `json:"hints"`
-	// Uptime is the uptime of the cluster; see package clusterclock.
+	// Uptime is the uptime of the cluster; see package clusterclock. It is 0 while the node lacks the current settings.
 	Uptime time.Duration `json:"uptime"`
 	// RevocationVersion changes with each revocation of a token.
 	RevocationVersion uint64 `json:"revocation_version,omitempty"`

@@ -10,6 +10,7 @@
 //   - A node stays a consumer until its successor confirms the wipe of its
 //     directory, or an operator attests that its disk is destroyed (I8).
 //   - After a recovery, a node receives no map whose placement is older than its own.
+//   - The file of one node among several controllers changes no setting, and no file lowers one that keeps data.
 //   - Heartbeats are never committed, and liveness uses the monotonic clock only.
 package controller
 
@@ -17,23 +18,19 @@ import (
 	"cmp"
 	"context"
 	"sync/atomic"
-	"time"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/security"
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/clusterclock"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/catalog"
-	"github.com/torvik/tombline/internal/roles/placement"
 )
-
-// DefaultRepairDelay outlasts a reboot, so that a reboot copies no data.
-const DefaultRepairDelay = 5 * time.Minute
 
 // Config configures a Service.
 type Config struct {
@@ -43,10 +40,10 @@ type Config struct {
 	// ExpectedNodeCount delays the first placement until that many nodes have
 	// joined. By default it is made when joins pause.
 	ExpectedNodeCount int
-	// RepairDelay is how long a node is down before its replicas are replaced.
-	// The default is DefaultRepairDelay.
-	RepairDelay time.Duration
-	Secret      security.Secret
+	// Settings, from the configuration file, applies to a cluster without settings until a controller has joined.
+	// Its zero value stands for the defaults.
+	Settings settings.Values
+	Secret   security.Secret
 	// LedgerHead returns the sequence of the newest entry of the erasure ledger.
 	LedgerHead func() uint64
 	// DescribeLedger sets the fields of a cluster status that the ledger decides. It may be nil.
@@ -58,8 +55,8 @@ type Config struct {
 	ReadRevocationVersion func(control.Reader) (uint64, error)
 	// Clock is the clock of retention on this node. The default starts at 0.
 	Clock *clusterclock.Clock
-	// Layout.CopyCount also applies to the storage replicas of partitions. Its default is 2.
-	Layout catalog.Config
+	// MinRunRowCount is that of catalog.Config.
+	MinRunRowCount int64
 	// ReadExportPin returns the minimum of the pins of the live exports. It may be nil.
 	ReadExportPin func(control.Reader, *cluster.Map) (catalog.LinkPin, error)
 }
@@ -87,9 +84,8 @@ type Service struct {
 // NewService registers the commands and handlers of the controller. Call it
 // before group.Start. The Service stops when group is closed.
 func NewService(env platform.Env, group *control.Group, t *transport.Transport, config Config) *Service {
-	config.RepairDelay = cmp.Or(config.RepairDelay, DefaultRepairDelay)
+	config.Settings = cmp.Or(config.Settings, settings.GetDefaults())
 	config.Clock = cmp.Or(config.Clock, clusterclock.New(0))
-	config.Layout.CopyCount = cmp.Or(config.Layout.CopyCount, placement.StorageReplicaCount)
 	s := &Service{env: env, config: config, group: group, transport: t, localID: t.LocalID(), updateSemaphore: platform.NewSemaphore(1)}
 	s.state.Store(newEmptyState())
 	s.completed.Store(&watermark.Stamp{})
@@ -107,6 +103,8 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	handle(s, DecommissionMethod, (*leadership).decommissionNode)
 	handle(s, RecoverMethod, (*leadership).recoverPartition)
 	handle(s, SetPartitionCountMethod, (*leadership).setPartitionCount)
+	handle(s, ChangeSettingsMethod, (*leadership).changeSettings)
+	handle(s, FinalizeUpgradeMethod, (*leadership).finalizeUpgrade)
 	handle(s, catalog.ReadDeltaMethod, (*leadership).readLayoutDelta)
 	reachMethod.Handle(t, s.handleReach)
 	env.Metrics.MustRegister(newCollector(s))
@@ -126,7 +124,7 @@ func handle[Request, Response any](s *Service, method transport.Method[Request, 
 
 func (s *Service) reloadState() error {
 	return s.group.View(func(reader control.Reader) error {
-		loaded, err := readState(reader)
+		loaded, err := readState(reader, s.transport.Release())
 		if err != nil {
 			return err
 		}
@@ -134,11 +132,16 @@ func (s *Service) reloadState() error {
 		if err != nil {
 			return err
 		}
-		s.state.Store(loaded)
+		s.publishState(loaded)
 		s.completed.Store(&completed)
-		s.changed.Notify()
 		return nil
 	})
+}
+
+func (s *Service) publishState(next *state) {
+	s.transport.RaiseClusterVersion(next.ClusterVersion)
+	s.state.Store(next)
+	s.changed.Notify()
 }
 
 // Map returns the applied map. It is never nil.

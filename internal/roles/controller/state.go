@@ -8,6 +8,8 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/settings"
+	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/catalog"
@@ -23,7 +25,7 @@ const (
 	attestationPrefix = "m/attestation/"
 	recoveryPrefix    = "m/recovery/"
 
-	formatVersion = 2
+	formatVersion = 3
 )
 
 // header holds the counters and constants of the cluster.
@@ -47,13 +49,28 @@ type header struct {
 	MayBeRolledBack bool `json:"may_be_rolled_back,omitempty"`
 	// LossAdoptedAt is when a map or layout last showed a recovery of a partition whose report only lost controllers had.
 	LossAdoptedAt time.Time `json:"loss_adopted_at,omitzero"`
+	// ClusterVersion and Settings are zero until a leader has raised the format version to 3.
+	ClusterVersion version.Version    `json:"cluster_version,omitempty"`
+	Settings       settings.Committed `json:"settings,omitzero"`
+	// UptimeOrigin is the result of getUptimeOrigin before the arrival of every record that is not regrouped.
+	UptimeOrigin time.Time `json:"uptime_origin,omitzero"`
 }
 
-func (h *header) checkFormat() error {
+// checkFormat fails if a node with release cannot continue from h.
+func (h *header) checkFormat(release version.Release) error {
 	if h.FormatVersion > formatVersion {
 		return fmt.Errorf("the registry has format version %d, expected at most %d", h.FormatVersion, formatVersion)
 	}
+	// A lower version is not refused here, because later entries of the log may raise it.
+	if h.ClusterVersion > release.Versions.Max {
+		return release.CheckSupport(h.ClusterVersion)
+	}
 	return nil
+}
+
+// newDelta returns the part of every delta that h decides.
+func (h *header) newDelta() cluster.Delta {
+	return cluster.Delta{Version: h.MapVersion, ProvisionalVersion: h.Adoption.getProvisionalVersion(), ClusterVersion: h.ClusterVersion, Settings: h.Settings}
 }
 
 // nodeRecord is the committed state of one data directory.
@@ -62,6 +79,9 @@ type nodeRecord struct {
 	// Version is the map version in which Node last changed.
 	Version uint64 `json:"version"`
 	Boot    uint64 `json:"boot"`
+	// Release and File are those of Boot. They are absent if an earlier release or lost controllers have committed it.
+	Release version.Release  `json:"release,omitzero"`
+	File    *settings.Values `json:"file,omitempty"`
 	// Replaced is set when another directory has booted under the same name since Boot.
 	Replaced bool `json:"replaced,omitempty"`
 	// Dismissed is set once an operator has decommissioned the node. It drains
@@ -121,7 +141,8 @@ func newEmptyState() *state { return &state{clusterMap: &cluster.Map{}, layout: 
 // apply returns the state that follows s after change, except for its layout.
 func (s *state) apply(change *change) (*state, error) {
 	next := &state{header: change.Header, nodes: s.nodes, layout: s.layout}
-	delta := cluster.Delta{Version: next.MapVersion, ProvisionalVersion: next.Adoption.getProvisionalVersion(), Partitions: change.Partitions, Slots: change.Slots}
+	delta := next.newDelta()
+	delta.Partitions, delta.Slots = change.Partitions, change.Slots
 	if len(change.Nodes) > 0 {
 		next.nodes = make(map[cluster.NodeID]*nodeRecord, len(s.nodes)+len(change.Nodes))
 		maps.Copy(next.nodes, s.nodes)
@@ -137,7 +158,7 @@ func (s *state) apply(change *change) (*state, error) {
 
 // buildDelta returns what has changed since the map with version.
 func (s *state) buildDelta(version uint64) cluster.Delta {
-	delta := cluster.Delta{Version: s.MapVersion, ProvisionalVersion: s.clusterMap.ProvisionalVersion}
+	delta := s.newDelta()
 	for _, node := range s.clusterMap.Nodes {
 		if s.nodes[node.ID].Version > version {
 			delta.Nodes = append(delta.Nodes, node)
@@ -155,13 +176,13 @@ func (s *state) buildDelta(version uint64) cluster.Delta {
 }
 
 // readState reads the whole registry.
-func readState(reader control.Reader) (*state, error) {
+func readState(reader control.Reader, release version.Release) (*state, error) {
 	loaded := change{Nodes: map[cluster.NodeID]*nodeRecord{}}
 	var err error
 	if loaded.Header, err = readValue[header](reader, headerKey); err != nil {
 		return nil, err
 	}
-	if err := loaded.Header.checkFormat(); err != nil {
+	if err := loaded.Header.checkFormat(release); err != nil {
 		return nil, err
 	}
 	if loaded.Slots, err = readValue[[]cluster.SlotAssignment](reader, slotsKey); err != nil {

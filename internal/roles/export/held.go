@@ -40,7 +40,7 @@ type heldExport struct {
 	// of discovery.OwnerResolver.LoadHistory. Both are set before the first part exists.
 	ownerRules    uint64
 	oldestArrival *time.Duration
-	// minRetention is the lowest Config.Retention since the creation.
+	// minRetention, unless 0, is the lowest retention under which release 0.3.0 has held the export.
 	minRetention time.Duration
 
 	// ctx ends when the export is stopped; every use of its files then ends too.
@@ -102,7 +102,7 @@ func decodeManifest(data []byte) (*manifest, error) {
 func (m *Manager) newHeldExport(id string, signal record.Signal, format string) *heldExport {
 	e := &heldExport{
 		manager: m, id: id, directory: m.env.FS.PathJoin(m.config.Directory, id), signal: signal, format: format, matcherVersion: subject.MatcherVersion,
-		minRetention: m.config.Retention, written: make(chan struct{}), manifestLock: platform.NewSemaphore(1), destroyLock: platform.NewSemaphore(1),
+		written: make(chan struct{}), manifestLock: platform.NewSemaphore(1), destroyLock: platform.NewSemaphore(1),
 	}
 	e.ctx, e.stop = context.WithCancelCause(m.ctx)
 	return e
@@ -128,7 +128,7 @@ func (m *Manager) loadExport(id string) (*heldExport, error) {
 		e.parts = append(e.parts, newPart(v))
 		isListed[v.ID+sourceSuffix], isListed[v.ID+client.GetFileSuffix(e.format)] = true, true
 	}
-	e.restoreMinRetention(content.MinRetention)
+	e.minRetention = content.MinRetention
 	return e, m.removeUnlistedFiles(e.directory, isListed)
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/diskspace"
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
@@ -55,7 +56,7 @@ type Config struct {
 	// GetUptime returns the last confirmed uptime of the cluster.
 	GetUptime func() time.Duration
 	// Retention is that of the stored records; 0 is unlimited.
-	Retention  time.Duration
+	Retention  settings.Duration
 	Transport  *transport.Transport
 	Control    *control.Client
 	Tombstones *tombstone.Set

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"time"
+
+	"github.com/torvik/tombline/internal/base/settings"
 )
 
 // The rows of an export lack the owners that a later rule gives them. Only a stored naming record then links
@@ -17,7 +19,7 @@ var errOlderRules = errors.New("the export precedes a change of the matching rul
 // checkOwnerRulesLocked returns errOlderRules if retention may remove the only evidence of a
 // link of a row of p. The caller holds the lock of p, which is examined.
 func (e *heldExport) checkOwnerRulesLocked(p *part) error {
-	retention := e.minRetention
+	retention := min(e.manager.config.Retention.Get(), cmp.Or(e.minRetention, settings.Unlimited))
 	if p.stamp.Rules <= e.ownerRules || e.oldestArrival == nil || retention == 0 ||
 		e.manager.config.GetUptime() < *e.oldestArrival+retention-min(retention/10, maxExpiryMargin) {
 		return nil
@@ -26,15 +28,4 @@ func (e *heldExport) checkOwnerRulesLocked(p *part) error {
 		return nil
 	}
 	return errOlderRules
-}
-
-// restoreMinRetention combines stored, that of the manifest, with the current retention. A later raise restores no record.
-func (e *heldExport) restoreMinRetention(stored time.Duration) {
-	if stored != 0 && stored <= cmp.Or(e.minRetention, stored) {
-		e.minRetention = stored
-	} else if e.oldestArrival != nil && e.minRetention != 0 {
-		if err := e.writeManifest(e.ctx, false); err != nil {
-			e.manager.env.Logger.Warn("the manifest of an export lacks the lowered retention", "export", e.id, "error", err)
-		}
-	}
 }

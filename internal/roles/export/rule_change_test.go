@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
@@ -20,17 +21,18 @@ import (
 func TestExportBeforeARuleChangeFailsByItsLowestRetention(t *testing.T) {
 	examined := &part{stamp: watermark.Stamp{Sequence: 1, Rules: 1}, filter: &subjectFilter{}}
 	examined.filter.anonymousTraces.add(1)
-	config := Config{Directory: "/exports", Retention: 720 * time.Hour, GetUptime: func() time.Duration { return 48 * time.Hour }}
+	config := Config{Directory: "/exports", GetUptime: func() time.Duration { return 48 * time.Hour }}
 	manager := &Manager{env: platform.NewSystemEnv(), config: config, ctx: t.Context()}
 	manager.env.FS = vfs.NewMem()
 	created := manager.newHeldExport("x-1", record.Logs, "parquet")
 	created.oldestArrival = new(time.Hour)
 	require.NoError(t, errors.Join(platform.CreateDirectory(manager.env.FS, created.directory), created.writeManifest(t.Context(), true)))
 	for index, restart := range []struct {
-		retention time.Duration
-		expected  error
-	}{{720 * time.Hour, nil}, {24 * time.Hour, errOlderRules}, {720 * time.Hour, errOlderRules}} {
-		manager.config.Retention = restart.retention
+		retention, storedRetention time.Duration
+		expected                   error
+	}{{720 * time.Hour, 0, nil}, {24 * time.Hour, 0, errOlderRules}, {24 * time.Hour, 720 * time.Hour, errOlderRules}, {720 * time.Hour, 24 * time.Hour, errOlderRules}} {
+		manager.config.Retention, created.minRetention = settings.Fixed(restart.retention), restart.storedRetention
+		require.NoError(t, created.writeManifest(t.Context(), true))
 		loaded, err := manager.loadExport(created.id)
 		require.NoError(t, err)
 		if err := loaded.checkOwnerRulesLocked(examined); !errors.Is(err, restart.expected) {

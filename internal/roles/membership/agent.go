@@ -13,6 +13,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,7 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/security"
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -49,6 +51,8 @@ type Config struct {
 	// controller that forms a cluster alone.
 	Join   []string
 	Secret security.Secret
+	// Settings is the content of the configuration file. Its zero value stands for the defaults.
+	Settings settings.Values
 	// RestoreLedger, unless it is nil, runs in Join before the node registers. A cluster
 	// that this controller helps to form then waits for a restore.
 	RestoreLedger func(context.Context) error
@@ -111,7 +115,7 @@ var _ cluster.View = (*Agent)(nil)
 
 // NewAgent returns an Agent that has not joined yet.
 func NewAgent(env platform.Env, identity *Identity, config Config) (*Agent, error) {
-	config.Node.ID = identity.ID()
+	config.Node.ID, config.Settings = identity.ID(), cmp.Or(config.Settings, settings.GetDefaults())
 	if config.Node.Name == "" {
 		return nil, errors.New("the node has no name")
 	}
@@ -267,7 +271,9 @@ func (a *Agent) setPeers(peers []cluster.Peer) {
 }
 
 func (a *Agent) getCredential() controller.Credential {
-	return controller.Credential{ClusterID: a.GetClusterID(), StoredMapVersion: a.storedMap.Version, LayoutVersion: a.Layouts().Layout().Version}
+	return controller.Credential{
+		ClusterID: a.GetClusterID(), StoredMapVersion: a.storedMap.Version, LayoutVersion: a.Layouts().Layout().Version, Release: a.transport.Release(),
+	}
 }
 
 // applyVerdict returns ErrRestart unless verdict is VerdictRun. It durably records a quarantine or wipe.

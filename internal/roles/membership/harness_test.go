@@ -20,6 +20,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/security"
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/interfaces/clusterapi"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -98,7 +99,8 @@ func runEmptyCluster(t *testing.T, test func(*testCluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{t: t, network: simnet.New(1), secret: security.GenerateSecret(), start: time.Now(), nodes: map[string]*testNode{}}
-		c.config = controller.Config{RepairDelay: repairDelay, Secret: c.secret, LedgerHead: func() uint64 { return 42 }}
+		c.config = controller.Config{Settings: settings.GetDefaults(), Secret: c.secret, LedgerHead: func() uint64 { return 42 }}
+		c.config.Settings.RepairDelay, c.config.Settings.RegroupInterval = repairDelay, 0
 		c.config.ReadRevocationVersion = func(control.Reader) (uint64, error) { return c.revocationVersion.Load(), nil }
 		defer func() {
 			for name := range c.nodes {
@@ -147,6 +149,7 @@ func (c *testCluster) runBoot(ctx context.Context, node *testNode) error {
 	defer identity.Close()
 	agent, err := membership.NewAgent(env, identity, membership.Config{
 		Node: cluster.Node{Name: node.name, Roles: node.roles}, Join: []string{"n1:7000", "n2:7000", "n3:7000"}, Secret: c.secret,
+		Settings: c.config.Settings,
 	})
 	if err != nil {
 		return err

@@ -142,7 +142,6 @@ func (a *Agent) applyHeartbeatResponse(response *controller.HeartbeatResponse) e
 	if err := a.applyVerdict(response.Verdict); err != nil {
 		return err
 	}
-	a.identity.Clock().ConfirmUptime(response.Uptime)
 	a.recoveredMapVersion.Store(response.RecoveredMapVersion)
 	a.applyHints(response.Hints)
 	a.config.Layouts.Announce(response.LayoutVersion)
@@ -156,13 +155,23 @@ func (a *Agent) applyHeartbeatResponse(response *controller.HeartbeatResponse) e
 		a.completed.Store(&completed)
 		a.ledgerChanged.Notify()
 	}
-	if len(response.MapDelta) == 0 {
+	if err := a.applyEncodedDelta(response.MapDelta); err != nil {
+		return err
+	}
+	// Records expire by the uptime, so the map with a longer retention comes first.
+	a.identity.Clock().ConfirmUptime(response.Uptime)
+	return nil
+}
+
+// applyEncodedDelta applies encoded, which is empty if the map is unchanged.
+func (a *Agent) applyEncodedDelta(encoded []byte) error {
+	if len(encoded) == 0 {
 		if a.isMapUnstored {
 			a.storeMap(a.Map())
 		}
 		return nil
 	}
-	delta, err := cluster.DecodeDelta(response.MapDelta)
+	delta, err := cluster.DecodeDelta(encoded)
 	if err != nil {
 		return err
 	}
@@ -183,6 +192,7 @@ func (a *Agent) applyMapDelta(delta cluster.Delta) error {
 	// The witnesses of a new group are stored before the node starts that group.
 	a.setPeers(next.ListPeers(a.LocalID()))
 	a.identity.generation.removeObsoleteEntries(next)
+	a.transport.RaiseClusterVersion(next.ClusterVersion)
 	a.clusterMap.Store(next)
 	a.mapChanged.Notify()
 	return nil

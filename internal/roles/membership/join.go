@@ -227,7 +227,8 @@ func (a *Agent) commitBoot(ctx context.Context) error {
 	if a.boot, err = a.identity.generation.advance(); err != nil {
 		return err
 	}
-	response, err := callController(ctx, a, controller.JoinMethod, &controller.JoinRequest{Credential: a.getCredential(), Node: a.config.Node, Boot: a.boot, HeldEpochs: heldEpochs})
+	request := &controller.JoinRequest{Credential: a.getCredential(), Node: a.config.Node, Boot: a.boot, HeldEpochs: heldEpochs, File: a.config.Settings}
+	response, err := callController(ctx, a, controller.JoinMethod, request)
 	if err != nil {
 		return err
 	}

@@ -74,16 +74,17 @@ func (a *Agent) receiveGeneration(from cluster.NodeID, payload []byte) {
 	}
 }
 
-// probeTargets probes targets in parallel. It returns the answers and the targets
-// that gave none.
-func (a *Agent) probeTargets(ctx context.Context, targets []transport.Target) (replies []*probeResponse, silent []transport.Target) {
+// probeTargets probes targets in parallel. It returns the responses and the targets that gave
+// none. The error is set if one has a cluster version that this node does not support, and no other node responds.
+func (a *Agent) probeTargets(ctx context.Context, targets []transport.Target) (replies []*probeResponse, silent []transport.Target, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	responses := make([]*probeResponse, len(targets))
+	responses, errs := make([]*probeResponse, len(targets)), make([]error, len(targets))
 	var calls sync.WaitGroup
 	for index, target := range targets {
 		calls.Go(func() {
-			if response, err := probeMethod.Call(ctx, a.transport, target, &probeRequest{Address: a.config.Node.PeerAddress}); err == nil {
+			response, err := probeMethod.Call(ctx, a.transport, target, &probeRequest{Address: a.config.Node.PeerAddress})
+			if errs[index] = err; err == nil {
 				a.setAddress(response.ID, response.Address)
 				responses[index] = response
 			}
@@ -97,7 +98,11 @@ func (a *Agent) probeTargets(ctx context.Context, targets []transport.Target) (r
 			replies = append(replies, response)
 		}
 	}
-	return replies, silent
+	hasPeer := slices.ContainsFunc(replies, func(reply *probeResponse) bool { return reply.ID != a.LocalID() })
+	if index := slices.IndexFunc(errs, transport.IsUnsupportedVersion); index >= 0 && !hasPeer {
+		return replies, silent, errs[index]
+	}
+	return replies, silent, nil
 }
 
 func (a *Agent) listJoinTargets() []transport.Target {
@@ -115,7 +120,10 @@ func (a *Agent) listJoinTargets() []transport.Target {
 func (a *Agent) findInitialVoters(ctx context.Context) (voters []cluster.NodeID, awaitsRestore bool, err error) {
 	lastLog, awaitsRestore := time.Now(), a.AwaitsRestore()
 	for {
-		replies, silent := a.probeTargets(ctx, a.listJoinTargets())
+		replies, silent, err := a.probeTargets(ctx, a.listJoinTargets())
+		if err != nil {
+			return nil, false, err
+		}
 		awaitsRestore = awaitsRestore || slices.ContainsFunc(replies, func(reply *probeResponse) bool { return reply.AwaitsRestore })
 		proposal := []cluster.NodeID{a.LocalID()}
 		clusterExists := false
@@ -165,8 +173,9 @@ func (a *Agent) probeWitnesses(ctx context.Context, targets []transport.Target, 
 	var result probeResult
 	controllers := map[cluster.NodeID]bool{}
 	for start := time.Now(); ; {
-		var replies []*probeResponse
-		replies, targets = a.probeTargets(ctx, targets)
+		// A node of another cluster may have the address of a witness, so only the controllers refuse a release.
+		replies, silent, _ := a.probeTargets(ctx, targets)
+		targets = silent
 		for _, reply := range replies {
 			result.generation = max(result.generation, reply.CallerGeneration)
 			result.isDecommissioned = result.isDecommissioned || reply.IsCallerDecommissioned

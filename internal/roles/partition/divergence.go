@@ -26,7 +26,7 @@ const (
 
 // isMissingOn reports whether the log replica on node has another entry at the offset of logged.
 func (r *replica) isMissingOn(ctx context.Context, node cluster.NodeID, logged idempotency.LoggedRecord) (bool, error) {
-	if time.Unix(int64(logged.ArrivalSeconds), 0).Before(r.host.Clock.Now().Add(-r.host.Retention)) {
+	if time.Unix(int64(logged.ArrivalSeconds), 0).Before(r.host.Clock.Now().Add(-r.host.Retention.Get())) {
 		return false, nil // Its data has expired, and the other replica may have deleted the record.
 	}
 	isMissing := true

@@ -23,6 +23,7 @@ import (
 	"github.com/torvik/tombline/internal/base/diskspace"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/clusterclock"
@@ -45,7 +46,7 @@ type Config struct {
 	// CutInterval is the time from the first batch of a segment to its cut.
 	CutInterval time.Duration
 	// Retention is how long storage keeps a record.
-	Retention time.Duration
+	Retention settings.Duration
 	// SpillQuotaBytes is the size of all spills of the node at which it refuses batches.
 	SpillQuotaBytes int64
 

@@ -250,7 +250,7 @@ func (r *replica) releaseUnwritten(offset uint64) {
 // runExpiry deletes the idempotency records whose data has left retention.
 func (r *replica) runExpiry() {
 	for platform.Sleep(r.ctx, platform.AddJitter(expiryInterval)) == nil {
-		cutoff := r.host.Clock.GetExpiryTime().Add(-r.host.Retention - expiryMargin).Unix()
+		cutoff := r.host.Clock.GetExpiryTime().Add(-r.host.Retention.Get() - expiryMargin).Unix()
 		if err := r.table.Expire(uint64(max(cutoff, 0))); err != nil {
 			r.logger.Error("expiry of idempotency records failed", "error", err)
 		}

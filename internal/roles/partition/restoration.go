@@ -9,6 +9,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
@@ -30,9 +31,9 @@ type Restorer struct {
 	Router    *routing.Router
 	Transport *transport.Transport
 	Clock     *clusterclock.Clock
-	Retention time.Duration
+	Retention settings.Duration
 	// MaxLinkedAge is the time after its arrival for which no link row or later link tombstone of a record expires.
-	MaxLinkedAge time.Duration
+	MaxLinkedAge settings.Duration
 	// ReadTombstones returns a view with every erasure that was filed before the call, and with needsLinks their link tombstones too.
 	ReadTombstones func(ctx context.Context, needsLinks bool) (*tombstone.View, error)
 	// ScanRows visits each stored row of selection once, or fails. It calls visit concurrently.
@@ -135,7 +136,7 @@ func (r *Restorer) getAge(first *AppendResponse) time.Duration {
 
 // mayHaveExpired allows for the clocks of the nodes that apply the retention.
 func (r *Restorer) mayHaveExpired(first *AppendResponse) bool {
-	return r.getAge(first) >= r.Retention-min(r.Retention/10, time.Minute)
+	return r.getAge(first) >= r.Retention.Get()-min(r.Retention.Get()/10, time.Minute)
 }
 
 // findLostRows returns the rows of request that none of parts has, and that neither an erasure nor the retention can have removed.
@@ -175,7 +176,7 @@ func (r *Restorer) findLostRows(ctx context.Context, request *AppendRequest, par
 
 // hasUnexpiredLinks is false if first has drops, because a link tombstone from before the batch may have expired since.
 func (r *Restorer) hasUnexpiredLinks(first *AppendResponse) bool {
-	return first.ErasedCount == 0 && r.getAge(first) < r.MaxLinkedAge
+	return first.ErasedCount == 0 && r.getAge(first) < r.MaxLinkedAge.Get()
 }
 
 // mayBeErasedByLink reports whether an erasure may have removed row, which view passes, as a linked record.

@@ -18,6 +18,7 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/security"
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/clusterclock"
@@ -134,7 +135,7 @@ func runWithCluster(t *testing.T, seed uint64, test func(t *testing.T, c *testCl
 			}
 			c.term = NewDriver(env, DriverConfig{
 				Transport: c.openTransport(env, driverID), Registry: c, Clock: c.clock, FlushPartition: c.cutPartition,
-				Interval: 30 * time.Second, Delay: 30 * time.Second, Window: time.Hour, LinkHorizon: 12 * time.Hour,
+				Interval: settings.Fixed(30 * time.Second), Delay: settings.Fixed(30 * time.Second), Window: settings.Fixed(time.Hour), LinkHorizon: settings.Fixed(12 * time.Hour),
 			}).startTerm()
 			test(t, c)
 		})

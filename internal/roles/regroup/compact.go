@@ -32,7 +32,7 @@ func (d *Driver) RequestCompaction(ctx context.Context, _ cluster.NodeID, _ *str
 			targets[partition] = max(targets[partition], offset)
 		}
 	}
-	if d.Interval > 0 {
+	if d.Interval.Get() > 0 {
 		d.compaction = &compaction{targets}
 		d.requested.Notify()
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/replication/clusterclock"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/catalog"
@@ -63,8 +64,8 @@ type DriverConfig struct {
 	// GetLinkRules, unless nil, is erasure.Service.GetLinkRules.
 	GetLinkRules func() (version uint64, isLogged bool)
 	// A round starts each Interval, or never if that is 0, and takes the rows that are older than Delay.
-	Interval, Delay     time.Duration
-	Window, LinkHorizon time.Duration
+	Interval, Delay     settings.Duration
+	Window, LinkHorizon settings.Duration
 }
 
 // Driver runs the rounds while its node leads the control group. It moves no rows.
@@ -127,9 +128,6 @@ func (d *Driver) startTerm() *term {
 
 // Run drives rounds until ctx, that of a leadership, ends.
 func (d *Driver) Run(ctx context.Context) {
-	if d.Interval == 0 {
-		return
-	}
 	t := d.startTerm()
 	// A new leader does not know how fast the nodes are, and may find a backlog.
 	t.limitDivisor = maxSlowDivisor
@@ -137,28 +135,41 @@ func (d *Driver) Run(ctx context.Context) {
 	backoff := platform.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
 	for ctx.Err() == nil {
 		requested, startedAt := d.requested.Changed(), time.Now()
+		interval := d.Interval.Get()
+		if interval == 0 {
+			d.waitForNextStep(ctx, settings.Unlimited, interval, nil)
+			continue
+		}
 		hasBacklog, err := t.runStep(ctx)
-		delay := d.Interval - time.Since(startedAt)
+		delay := interval - time.Since(startedAt)
 		switch {
 		case err != nil && ctx.Err() == nil:
 			// One line for each run of failures, once it is more than a passing race.
 			if backoff.IsLastBelowMax() {
 				d.logger.Warn("rounds of regrouping fail", "error", err)
 			}
-			delay = min(backoff.Next(), max(d.Interval, time.Second))
+			delay = min(backoff.Next(), max(interval, time.Second))
 		case hasBacklog:
 			delay = 0
 			backoff.Reset()
 		default:
 			backoff.Reset()
 		}
-		timer := time.NewTimer(delay)
+		d.waitForNextStep(ctx, delay, interval, requested)
+	}
+}
+
+// waitForNextStep returns after delay, or once requested is closed or d.Interval differs from interval.
+func (d *Driver) waitForNextStep(ctx context.Context, delay, interval time.Duration, requested <-chan struct{}) {
+	const pollInterval = time.Second
+	for deadline := time.Now().Add(delay); time.Now().Before(deadline) && d.Interval.Get() == interval; {
 		select {
-		case <-timer.C:
+		case <-time.After(min(time.Until(deadline), pollInterval)):
 		case <-requested:
+			return
 		case <-ctx.Done():
+			return
 		}
-		timer.Stop()
 	}
 }
 
@@ -172,7 +183,7 @@ func (t *term) runStep(ctx context.Context) (hasBacklog bool, err error) {
 	request, current := t.getCompaction(), t.Registry.Layout()
 	input := &planInput{
 		limitDivisor: t.limitDivisor, suspects: t.listSuspects(), excesses: t.speeds.listExcesses(),
-		dueOrder: t.Clock.GetUptime() - t.Delay, maxSpan: t.Window, failedNodes: slices.Sorted(maps.Keys(t.suspects)),
+		dueOrder: t.Clock.GetUptime() - t.Delay.Get(), maxSpan: t.Window.Get(), failedNodes: slices.Sorted(maps.Keys(t.suspects)),
 	}
 	if request != nil {
 		input.targets = request.targets
@@ -203,7 +214,7 @@ func (t *term) runIdleStep(ctx context.Context, current *layout.Layout, idle *pl
 		}
 	}
 	if !slices.ContainsFunc(current.Windows, func(w *layout.Window) bool {
-		return w.IsClosed && !w.IsEmpty() && !w.HasExpiredLinks && (w.NewestArrival+t.LinkHorizon < now || w.ID <= current.RowsExpiredThrough)
+		return w.IsClosed && !w.IsEmpty() && !w.HasExpiredLinks && (w.NewestArrival+t.LinkHorizon.Get() < now || w.ID <= current.RowsExpiredThrough)
 	}) {
 		return nil
 	}
@@ -254,7 +265,7 @@ func (t *term) noteFailure(err error) {
 	}
 }
 
-func (d *Driver) isBehind(next *plan) bool { return next.lag > d.Interval+maxLag }
+func (d *Driver) isBehind(next *plan) bool { return next.lag > d.Interval.Get()+maxLag }
 
 // adjustLimit follows the round committed, which took duration.
 func (t *term) adjustLimit(committed *plan, duration time.Duration, isNearLimit bool) {

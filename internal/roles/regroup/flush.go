@@ -59,7 +59,7 @@ func (d *Driver) getMaxCutDelay() time.Duration {
 	if d.getCompaction() != nil {
 		return 0
 	}
-	return min(maxCutDelay, d.Interval/10)
+	return min(maxCutDelay, d.Interval.Get()/10)
 }
 
 // waitForFlush starts a flush, and returns the oldest that started after the rows of next were

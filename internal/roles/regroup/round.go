@@ -79,7 +79,7 @@ func (d *Driver) setLookaheads(ctx context.Context, next *plan, flushed []uint64
 	newestOrder := slices.Max(next.orders)
 	_, err := callConcurrently(ctx, len(next.ranges), func(ctx context.Context, partition int) (*uint64, error) {
 		input := &next.ranges[partition]
-		request := &lookaheadRequest{replicaRequest{input.Partition, input.Offsets.After, max(flushed[partition], input.Offsets.Through)}, newestOrder, d.Delay}
+		request := &lookaheadRequest{replicaRequest{input.Partition, input.Offsets.After, max(flushed[partition], input.Offsets.Through)}, newestOrder, d.Delay.Get()}
 		lookahead, err := callNode(ctx, d.Transport, next.sources[partition], lookaheadMethod, request)
 		if err == nil {
 			input.Lookahead = max(*lookahead, input.Offsets.Through)
@@ -110,7 +110,7 @@ func (t *term) runRound(ctx context.Context, current *layout.Layout, next *plan,
 	isOutdated, reachedRules := t.checkOutdatedRows(current, next, flushed)
 	next.omitsOwners = next.omitsOwners || isOutdated
 	// The rows of a window expire with the newest.
-	if open := current.FindOpenWindow(); open != nil && !open.IsEmpty() && next.newestArrival-open.OldestArrival > t.Window {
+	if open := current.FindOpenWindow(); open != nil && !open.IsEmpty() && next.newestArrival-open.OldestArrival > t.Window.Get() {
 		if _, err := t.Registry.CloseWindow(ctx); err != nil {
 			return err
 		}
@@ -155,7 +155,7 @@ func (t *term) executeRound(ctx context.Context, registered *layout.Layout, next
 	// No window from MinLinkArrival on can lose its links during the round, so discovery finds whatever the join copies.
 	template := prepareRequest{
 		Round: registered.Attempt, Version: registered.Version, Sources: slices.Sorted(maps.Keys(ranges)), IsSmallest: t.limitDivisor == maxLimitDivisor,
-		OldestArrival: next.oldestArrival, NewestArrival: next.newestArrival, MinLinkArrival: catalog.ComputeLinkExpiry(t.notedUptime, t.LinkHorizon) + 1,
+		OldestArrival: next.oldestArrival, NewestArrival: next.newestArrival, MinLinkArrival: catalog.ComputeLinkExpiry(t.notedUptime, t.LinkHorizon.Get()) + 1,
 	}
 	template.IsBehind, template.OmitsOwners = t.isBehind(next), next.omitsOwners
 	// A lost link row may have had the ninth value of any trace. Discovery counts those from the records.

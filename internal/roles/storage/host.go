@@ -18,6 +18,7 @@ import (
 	"github.com/torvik/tombline/internal/base/diskspace"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/clusterclock"
 	"github.com/torvik/tombline/internal/replication/replicaset"
@@ -32,7 +33,7 @@ import (
 type Config struct {
 	Directory string
 	// Retention is how long a record is kept after its arrival.
-	Retention time.Duration
+	Retention settings.Duration
 	// ReleaseLinks, unless nil, must succeed before offsets expire with their link rows. See export.Client.ReleaseLinks.
 	ReleaseLinks func(ctx context.Context, partition cluster.PartitionID, through uint64, arrival time.Duration) error
 	// RebuildLimiter limits the copying from other storage replicas. Its burst is transfer.LimiterBurstBytes.

@@ -290,7 +290,7 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 			return replicaset.CauseDiskFull, errDiskLow
 		}
 		if spill.Outcomes != nil {
-			expired := r.outcomeExpiry.findExpiredOffset(r.outcomes, r.host.Clock.GetExpiryTime().Add(-min(outcomeRetention, r.host.Retention)))
+			expired := r.outcomeExpiry.findExpiredOffset(r.outcomes, r.host.Clock.GetExpiryTime().Add(-min(outcomeRetention, r.host.Retention.Get())))
 			if err := errors.Join(r.outcomes.dropThrough(min(spill.Replicated, expired), minOutcomeFileCount), r.outcomes.appendOutcomes(spill.Outcomes)); err != nil {
 				return replicaset.ClassifyError(err), err
 			}

@@ -49,7 +49,7 @@ func (c *Chain) RetainExpiringLinks(ctx context.Context, through uint64, dueTime
 		return err
 	}
 	defer end()
-	limited, cancel := context.WithDeadline(ctx, dueTime.Add(config.MaxExpiryDelay))
+	limited, cancel := context.WithDeadline(ctx, dueTime.Add(config.MaxExpiryDelay.Get()))
 	defer cancel()
 	if err := errors.Join(c.queueExpiringLinks(limited, through), s.storeDerivedLinks()); err != nil && ctx.Err() == nil {
 		s.env.Logger.Error("records from before a rule change expire without all of their links", "directory", s.directory.Path, "shard", c.name, "error", err)

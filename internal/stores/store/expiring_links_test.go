@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
@@ -44,8 +45,8 @@ const testExpiryDelay = 5 * time.Minute
 
 // runAfterAliasedExpiry calls check a minute after the retention of traceCount traces that precede their alias, and of others with link rows.
 func runAfterAliasedExpiry(t *testing.T, counter *countingExpiryLedger, traceCount int, check func(*testing.T, *fixture)) {
-	config := Config{Links: counter, ExpiryLookup: counter, MaxExpiryDelay: testExpiryDelay, LinkHorizon: time.Hour}
-	runWithStore(t, config, Options{Retention: time.Hour, GetExpiryTime: time.Now}, func(t *testing.T, f *fixture) {
+	config := Config{Links: counter, ExpiryLookup: counter, MaxExpiryDelay: settings.Fixed(testExpiryDelay), LinkHorizon: settings.Fixed(time.Hour)}
+	runWithStore(t, config, Options{Retention: settings.Fixed(time.Hour), GetExpiryTime: time.Now}, func(t *testing.T, f *fixture) {
 		rows, linkRows := f.ledger.listTraceRows(1)
 		rows = slices.DeleteFunc(rows, func(row record.Row) bool { return len(row.Resource) > 0 }) // Their subject has no link row.
 		for number := range traceCount {

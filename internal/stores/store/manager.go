@@ -30,6 +30,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/stores/derivedlink"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -53,12 +54,12 @@ type Config struct {
 	// less than a tenth of the retention. Default 1 hour.
 	MergeWindow time.Duration
 	// LinkHorizon is the time within which two records of a trace link. With 0, link rows expire with their records.
-	LinkHorizon time.Duration
+	LinkHorizon settings.Duration
 	// Links, unless nil, gets the links of erased records that may have no link row.
 	Links derivedlink.Ledger
 	// ExpiryLookup, unless nil, extends that to expiring records, which may stay for MaxExpiryDelay longer.
 	ExpiryLookup   ExpiryLookup
-	MaxExpiryDelay time.Duration
+	MaxExpiryDelay settings.Duration
 	// IdleMergeDelay is the time without a new segment after which the newest
 	// segments are merged although they are fewer than FanIn. Default 10 s.
 	IdleMergeDelay time.Duration

@@ -56,8 +56,8 @@ func (c *compactor) getMergeRowLimitLocked() int64 {
 func (c *compactor) newMergePolicyLocked(isIdle bool) *mergePolicy {
 	config := &c.store.manager.config
 	window := config.MergeWindow
-	if c.store.options.Retention > 0 {
-		window = max(min(window, c.store.options.Retention/10), 1)
+	if c.store.options.Retention.Get() > 0 {
+		window = max(min(window, c.store.options.Retention.Get()/10), 1)
 	}
 	minSegmentCount := 0
 	if c.store.options.DefersMerges {

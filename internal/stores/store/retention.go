@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/storedir"
@@ -76,12 +77,12 @@ func (x *expirer) runRetention(ctx context.Context) (time.Duration, error) {
 func (x *expirer) expireRows(ctx context.Context) (time.Duration, error) {
 	x.store.mutex.Lock()
 	expiredThrough, delay := x.findExpiredLocked(x.store.options.Retention)
-	linksExpiredThrough, linkDelay := x.findExpiredLocked(x.getLinkRetention())
+	linksExpiredThrough, linkDelay := x.findExpiredLocked(x.getLinkRetention)
 	// The records of a corrupt segment are removed with its link rows.
 	hasExpiredRecords := x.findRecordsLocked(expiredThrough) >= 0 || slices.ContainsFunc(x.store.published.Corrupt, Range{Through: linksExpiredThrough}.Overlaps)
 	x.store.mutex.Unlock()
 	if x.store.options.MayExpire != nil && hasExpiredRecords &&
-		!x.store.options.MayExpire(ctx, expiredThrough, x.store.options.GetExpiryTime().Add(-x.store.options.Retention)) {
+		!x.store.options.MayExpire(ctx, expiredThrough, x.store.options.GetExpiryTime().Add(-x.store.options.Retention.Get())) {
 		return retryDelay, nil
 	}
 	if hasExpiredRecords && expiredThrough > x.linksRetainedThrough {
@@ -99,10 +100,10 @@ func (x *expirer) expireRows(ctx context.Context) (time.Duration, error) {
 
 // getLinkRetention returns the age at which link rows expire.
 func (x *expirer) getLinkRetention() time.Duration {
-	if horizon := x.store.manager.config.LinkHorizon; horizon > 0 {
-		return link.ComputeRetention(x.store.options.Retention, horizon)
+	if horizon := x.store.manager.config.LinkHorizon.Get(); horizon > 0 {
+		return link.ComputeRetention(x.store.options.Retention.Get(), horizon)
 	}
-	return x.store.options.Retention
+	return x.store.options.Retention.Get()
 }
 
 // findRecordsLocked returns the index of the first intact segment through offset that still has its records, or -1.
@@ -156,15 +157,15 @@ func (s *Snapshot) FindLastExpiredOffset() uint64 {
 
 // findExpiredLocked returns the end of the prefix of the chain that is older than retention,
 // and the time until the next check.
-func (x *expirer) findExpiredLocked(retention time.Duration) (through uint64, delay time.Duration) {
-	if x.store.options.Retention <= 0 {
+func (x *expirer) findExpiredLocked(getRetention settings.Duration) (through uint64, delay time.Duration) {
+	if x.store.options.Retention.Get() <= 0 {
 		return 0, never
 	}
 	now := x.store.options.GetExpiryTime()
 	if now.IsZero() {
 		return 0, retryDelay
 	}
-	delay = never
+	retention, delay := getRetention(), never
 	for _, e := range x.store.entries {
 		if e.file == nil {
 			continue // It expires with the next segment whose arrival is known.
@@ -180,4 +181,24 @@ func (x *expirer) findExpiredLocked(retention time.Duration) (through uint64, de
 		through = e.offsets.Through
 	}
 	return through, delay
+}
+
+// CountRecordsThrough returns the number of records in the segments that end after offset, and
+// that may have a record which arrived at or before the uptime arrival.
+func (s *Snapshot) CountRecordsThrough(offset uint64, arrival time.Duration) (recordCount int64) {
+	for _, e := range s.entries {
+		if e.file == nil || e.offsets.Through <= offset {
+			continue
+		}
+		// A header has only the newest arrival, and a merged segment spans a longer time.
+		header := e.file.Header()
+		isNewer := time.Duration(header.Arrival) > arrival
+		if !isNewer || header.Level > 0 && arrival >= 0 {
+			recordCount += header.RowCount() - int64(header.Signals[record.Links-1].RowCount)
+		}
+		if isNewer {
+			break
+		}
+	}
+	return recordCount
 }

@@ -31,7 +31,7 @@ func (x *expirer) computeReserveLocked() (sizeBytes int64) {
 
 // resizeReserve grows or replaces the reserve, or deletes it if no segment needs one.
 func (x *expirer) resizeReserve() {
-	if x.store.options.Retention <= 0 || x.store.manager.config.LinkHorizon <= 0 {
+	if x.store.options.Retention.Get() <= 0 || x.store.manager.config.LinkHorizon.Get() <= 0 {
 		return
 	}
 	x.store.mutex.Lock()

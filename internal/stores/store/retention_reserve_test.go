@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -64,7 +65,7 @@ func (f limitedFile) WriteAt(data []byte, offset int64) (int, error) {
 
 // expireOnFullDisk sets the capacity of a disk when its records have the age fillAge, and returns an error if any outlives the retention.
 func expireOnFullDisk(t *testing.T, fillAge time.Duration, computeCapacity func(usedBytes int64) int64) (violation error) {
-	config, options := Config{LinkHorizon: 30 * time.Minute}, Options{Retention: time.Hour, GetExpiryTime: time.Now}
+	config, options := Config{LinkHorizon: settings.Fixed(30 * time.Minute)}, Options{Retention: settings.Fixed(time.Hour), GetExpiryTime: time.Now}
 	runWithStore(t, config, options, func(t *testing.T, f *fixture) {
 		fs, linkCount := &limitedFS{FS: f.fs}, 0
 		reopen := func(capacityBytes int64) {
@@ -80,7 +81,7 @@ func expireOnFullDisk(t *testing.T, fillAge time.Duration, computeCapacity func(
 		}
 		time.Sleep(fillAge)
 		reopen(computeCapacity(fs.sumUsedBytes()))
-		time.Sleep(options.Retention - fillAge + time.Minute)
+		time.Sleep(options.Retention.Get() - fillAge + time.Minute)
 		synctest.Wait()
 		spanCount, ownerCount := f.countStoredRows(storeDirectory)
 		if ownerCount != linkCount {
@@ -89,7 +90,7 @@ func expireOnFullDisk(t *testing.T, fillAge time.Duration, computeCapacity func(
 		if spanCount > 0 {
 			violation = fmt.Errorf("%d spans remain after the retention, expected 0", spanCount)
 		}
-		time.Sleep(config.LinkHorizon + options.Retention/10)
+		time.Sleep(config.LinkHorizon.Get() + options.Retention.Get()/10)
 		if usedBytes := fs.sumUsedBytes(); len(listSegmentPaths(t, f.fs)) > 0 || usedBytes > 1<<10 {
 			t.Errorf("%d bytes remain after the link horizon, expected no segment and no reserve", usedBytes)
 		}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/stores/segment"
@@ -18,7 +19,7 @@ type Options struct {
 	Floor     watermark.Stamp
 	IsDiskLow func() bool
 	// Retention is the time after its arrival at which a row is dropped; 0 is never.
-	Retention time.Duration
+	Retention settings.Duration
 	// GetExpiryTime is the clock of Retention. It returns the zero time while it is unknown.
 	GetExpiryTime func() time.Time
 	// MayExpire, unless nil, is asked before the offsets through an offset expire, none of which arrived after arrival.

@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/loadtools/workload"
@@ -430,7 +431,7 @@ func TestChooseChainResolvesInterruptedReplacements(t *testing.T) {
 }
 
 func TestRetentionDropsSegmentsByArrival(t *testing.T) {
-	runWithStore(t, Config{}, Options{Retention: time.Hour, GetExpiryTime: time.Now}, func(t *testing.T, f *fixture) {
+	runWithStore(t, Config{}, Options{Retention: settings.Fixed(time.Hour), GetExpiryTime: time.Now}, func(t *testing.T, f *fixture) {
 		f.append(2, 2)
 		time.Sleep(30 * time.Minute)
 		recent := appendSegments(t, f.Store, f.source, 2, 2)
@@ -453,7 +454,7 @@ func TestRetentionIgnoresUnknownTimes(t *testing.T) {
 		}
 		return time.Time{}
 	}
-	runWithStore(t, Config{}, Options{Retention: time.Hour, GetExpiryTime: getExpiryTime}, func(t *testing.T, f *fixture) {
+	runWithStore(t, Config{}, Options{Retention: settings.Fixed(time.Hour), GetExpiryTime: getExpiryTime}, func(t *testing.T, f *fixture) {
 		for index, arrival := range []time.Time{time.Now().AddDate(1, 0, 0), time.Now()} {
 			if err := f.Build(t.Context(), nil, Range{After: uint64(index), Through: uint64(index + 1)}, f.Floor(), arrival); err != nil {
 				t.Fatal(err)

@@ -1,0 +1,62 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/settings"
+	"github.com/torvik/tombline/internal/base/status"
+)
+
+const (
+	rulesRetryDelay = time.Second
+	// rulesDecisionTimeout bounds the wait of a starting node for others that start with the same rules.
+	rulesDecisionTimeout = 10 * time.Second
+)
+
+// addConfiguredRules adds the matching rules of the file once a majority has started with the same.
+// Rules that keep records are added before it returns, if that is so already: no replica may filter a batch,
+// and no erasure be filed, before them. Otherwise they are added in the background.
+func (n *node) addConfiguredRules(ctx context.Context, stop func(error)) error {
+	digest := n.Config.GetSettings().MatchingDigest
+	isAgreed := func(current settings.Committed) bool { return current.MatchingDigest == digest }
+	keepsRecords := len(n.Config.Matching.ExemptKeys)+len(n.Config.Matching.OtherPartyKeys) > 0
+	if keepsRecords {
+		limited, cancel := context.WithTimeout(ctx, rulesDecisionTimeout)
+		defer cancel()
+		// After the timeout, the node starts as one whose file differs.
+		if n.waitForSettings(limited, isAgreed) == nil {
+			n.ensureRules(ctx, stop)
+			return ctx.Err()
+		}
+	}
+	if keepsRecords || digest != "" && n.hasRole(cluster.RoleController) {
+		n.workers.Go(func() {
+			if n.waitForSettings(ctx, isAgreed) == nil {
+				n.ensureRules(ctx, stop)
+			}
+		})
+	}
+	return ctx.Err()
+}
+
+// ensureRules adds the matching rules of the configuration file to the ledger. It calls stop
+// if they contradict the default rules and the ledger refuses them too.
+func (n *node) ensureRules(ctx context.Context, stop func(error)) {
+	for {
+		err := n.erasures.EnsureRules(ctx, n.Config.Matching)
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		if configError := n.Config.CheckMatchingOfNewCluster(); configError != nil && status.Is(err, status.InvalidArgument) {
+			stop(configError)
+			return
+		}
+		n.env.Logger.Error("the matching rules of the configuration are not in effect", "error", err)
+		if status.Is(err, status.InvalidArgument) || platform.Sleep(ctx, rulesRetryDelay) != nil {
+			return
+		}
+	}
+}
