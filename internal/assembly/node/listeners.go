@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 	"slices"
@@ -67,7 +66,7 @@ func (n *node) loadCertificate() (*tls.Config, error) {
 func (n *node) newHTTPServer(handler http.Handler) *http.Server {
 	return &http.Server{
 		Handler: handler, ReadHeaderTimeout: readHeaderTimeout, ReadTimeout: readTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog: slog.NewLogLogger(n.env.Logger.Handler(), slog.LevelWarn),
+		ErrorLog: newServerLog(n.env.Logger),
 	}
 }
 
@@ -188,7 +187,7 @@ func (g *handlerGroup) close() {
 
 // serveClients serves HTTP and gRPC until stop is called. It calls fail if a listener fails.
 func (n *node) serveClients(ctx context.Context, port *httpPort, tlsConfig *tls.Config, fail func(error)) (stop func(), err error) {
-	mux, ingestService, err := n.newMux()
+	mux, ingestService, err := n.newMux(ctx)
 	if err != nil {
 		return nil, err
 	}

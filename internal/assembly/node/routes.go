@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"net/http"
 	"net/http/pprof"
 
@@ -10,7 +11,6 @@ import (
 	"github.com/torvik/tombline/internal/base/api"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/datadir"
-	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/interfaces/clusterapi"
 	"github.com/torvik/tombline/internal/interfaces/compat"
 	"github.com/torvik/tombline/internal/interfaces/console"
@@ -29,7 +29,7 @@ import (
 )
 
 // newMux returns the routes of a node that has joined, and its ingest service.
-func (n *node) newMux() (*api.Mux, *ingest.Service, error) {
+func (n *node) newMux(ctx context.Context) (*api.Mux, *ingest.Service, error) {
 	ingestService, err := ingest.New(n.env, ingest.Config{
 		ClusterKey: n.agent.ClusterKey(), View: n.agent, Router: n.router, Transport: n.transport, SettlePendingMarkers: n.erasures.SettlePendingMarkers,
 		Clock: n.identity.Clock(), Restorer: n.newRestorer(),
@@ -42,19 +42,11 @@ func (n *node) newMux() (*api.Mux, *ingest.Service, error) {
 	if n.hasRole(cluster.RoleController) && !n.Dev {
 		authorizer.WatchListedTokens()
 	}
-	mux := api.NewMux(api.Config{Authorizer: authorizer, RecordRefusal: authorizer.RecordRefusal, CheckIngest: authorizer.CheckIngest, Dev: n.Dev})
-
-	n.registerOperations(mux, func() error {
-		switch {
-		case !n.isServing.Load():
-			return status.Errorf(status.Unavailable, "node %s is catching up with completed erasures", n.Name)
-		case len(n.agent.Map().Partitions) == 0:
-			return status.Errorf(status.Unavailable, "the cluster has no partitions yet: it needs 3 collectors and 2 storage nodes")
-		case !authorizer.IsReady():
-			return status.Errorf(status.Unavailable, "node %s has not read the token revocations yet", n.Name)
-		}
-		return nil
+	mux := api.NewMux(api.Config{
+		Authorizer: authorizer, RecordRefusal: authorizer.RecordRefusal, CheckIngest: authorizer.CheckIngest, Dev: n.Dev,
+		CheckReady: n.startReadinessCheck(ctx, authorizer),
 	})
+	n.registerOperations(mux, mux.CheckReady)
 	mux.Handle("GET /debug/pprof/{profile}", api.ScopeAdmin, serveProfile)
 	console.Register(mux)
 	ingestService.Register(mux)

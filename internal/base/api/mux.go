@@ -13,6 +13,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/torvik/tombline/internal/base/status"
 )
@@ -53,6 +54,8 @@ type Config struct {
 	RecordRefusal func(Scope, error)
 	// CheckIngest, unless it is nil, can refuse an authorized request for ScopeIngest, also with Dev.
 	CheckIngest func() error
+	// CheckReady, unless it is nil, returns the reason why clients should use another node, or nil.
+	CheckReady func() error
 	// TenantID, unless it is empty, is a further value that X-Scope-OrgID may have.
 	TenantID string
 	// Dev serves without tokens, but refuses cross-site browser requests and any
@@ -113,6 +116,13 @@ func (m *Mux) addRoute(route Route, writeError ErrorWriter, handler Handler) {
 	m.routes = append(m.routes, route)
 	scope := route.Scope
 	m.mux.HandleFunc(route.Pattern, func(w http.ResponseWriter, r *http.Request) {
+		startedAt := time.Now()
+		writeFailure := func(err error) {
+			if ConvertError(err).Code == status.Unavailable {
+				m.CloseFailingConnection(w.Header(), startedAt)
+			}
+			writeError(w, r, err)
+		}
 		if scope != ScopeIngest { // Senders are not browsers, and pay for each header byte.
 			setSecurityHeaders(w.Header())
 		}
@@ -121,7 +131,7 @@ func (m *Mux) addRoute(route Route, writeError ErrorWriter, handler Handler) {
 			err = m.CheckTenant(r.Header)
 		}
 		if err != nil {
-			writeError(w, r, err)
+			writeFailure(err)
 			return
 		}
 		if scope != ScopeIngest && scope != ScopeNone {
@@ -132,7 +142,7 @@ func (m *Mux) addRoute(route Route, writeError ErrorWriter, handler Handler) {
 			if tracked.hasStarted {
 				panic(http.ErrAbortHandler)
 			}
-			writeError(w, r, err)
+			writeFailure(err)
 		}
 	})
 }

@@ -123,7 +123,7 @@ func (c *connection) respond(request *http.Request) bool {
 	if c.body.remainingBytes > 0 && c.body.remainingBytes <= maxDrainBytes {
 		_, _ = io.Copy(io.Discard, &c.body) // After a failure, bytes remain.
 	}
-	staysOpen := c.body.remainingBytes == 0 && !request.Close && c.state.Load() != stateClosing
+	staysOpen := c.body.remainingBytes == 0 && !request.Close && !httpguts.HeaderValuesContainsToken(c.header["Connection"], "close") && c.state.Load() != stateClosing
 	c.frame = c.appendResponse(c.frame[:0], now, staysOpen)
 	_, err := c.socket.Write(c.frame)
 	if err == nil && c.body.remainingBytes > 0 {
@@ -144,7 +144,7 @@ func (c *connection) appendResponse(dst []byte, now time.Time, staysOpen bool) [
 	}
 	for name, values := range c.header {
 		for _, value := range values {
-			if name != "Content-Length" && httpguts.ValidHeaderFieldValue(value) {
+			if name != "Content-Length" && name != "Connection" && httpguts.ValidHeaderFieldValue(value) {
 				dst = append(append(append(append(dst, lineEnd...), name...), ": "...), value...)
 			}
 		}

@@ -34,6 +34,7 @@ const acceptRetryDelay = 50 * time.Millisecond
 // Server serves HTTP/2 with prior knowledge, or over TLS. Its fields must not change after Serve is called.
 type Server struct {
 	// Handler has its response buffered. A header with http.TrailerPrefix is a trailer.
+	// As in net/http, "Connection: close" sends GOAWAY, also if the client has canceled the request.
 	// Of http.ResponseController it can use SetReadDeadline.
 	Handler http.Handler
 	// TLSConfig is nil for plaintext.

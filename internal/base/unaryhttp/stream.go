@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
@@ -204,6 +205,10 @@ func (s *stream) runHandler() {
 		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
+		if httpguts.HeaderValuesContainsToken(s.header["Connection"], "close") {
+			delete(s.header, "Connection")
+			c.drainLocked() // GOAWAY precedes the response, so that the retry takes a new connection.
+		}
 		switch isSent := cause == nil && s.sendResponse(); {
 		case !isSent && !s.hasFailed():
 			c.resetStream(s.id, http2.ErrCodeCancel)

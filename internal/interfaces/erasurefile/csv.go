@@ -40,17 +40,20 @@ func (r *fileReader) isHeader(fields []string) bool {
 
 func isBlank(fields []string) bool { return strings.TrimSpace(strings.Join(fields, "")) == "" }
 
+// isHeaderlessRow reports whether the line with fields would be a valid value of DefaultKey, and so is no title above a header.
+func (r *fileReader) isHeaderlessRow(fields []string, delimiter rune) bool {
+	value, _, _ := strings.Cut(strings.TrimSpace(strings.Join(fields, string(delimiter))), "\t")
+	return !isBlank(fields) && (r.Literal || r.checkValue(client.Subject{Key: r.DefaultKey, Value: r.unquoteText(strings.TrimSpace(value))}, "") == nil)
+}
+
 // findHeader returns a reader that has consumed the header. The delimiter is the
 // one that yields the earliest header, then the one that yields the most columns.
 func (r *fileReader) findHeader(text string) (input *csv.Reader, header []string, titleRows []titleRow) {
-	headerLine, maxSkippedCount := 0, maxTitleRowCount
-	if r.DefaultKey != "" {
-		maxSkippedCount = 0 // Without a header, each line is a row.
-	}
+	headerLine := 0
 	for _, delimiter := range csvDelimiters {
 		candidate := newCSVReader(text, delimiter)
 		var skipped []titleRow
-		for len(skipped) <= maxSkippedCount {
+		for len(skipped) <= maxTitleRowCount {
 			fields, err := candidate.Read()
 			if errors.Is(err, io.EOF) {
 				break
@@ -59,6 +62,9 @@ func (r *fileReader) findHeader(text string) (input *csv.Reader, header []string
 				if line, _ := candidate.FieldPos(0); input == nil || line < headerLine || (line == headerLine && len(fields) > len(header)) {
 					input, header, titleRows, headerLine = candidate, fields, skipped, line
 				}
+				break
+			}
+			if r.DefaultKey != "" && (err != nil || r.isHeaderlessRow(fields, delimiter)) {
 				break
 			}
 			if err != nil {

@@ -89,6 +89,8 @@ func TestReadFile(t *testing.T) {
 		{name: "pasted with a one-word title", content: "Riders\tCase\nr-1\tC-1\n", options: pasted, expected: "2 user.id=r-1 [C-1]"},
 		{name: "pasted with a title beside a key", content: "Rider ID,Email\nr-1,a@x.org\n", options: pasted, expected: "2 email=a@x.org user.id=r-1"},
 		{name: "pasted addresses with a title", content: "Rider e-mail address\na@x.org\n", options: client.ErasureFileRequest{DefaultKey: "user.email"}, expected: "2 user.email=a@x.org"},
+		{name: "pasted with rows above the title", content: "sep=;\nRequests of May;\nRider ID;Case\nr-1;C-1\n", options: pasted, expected: "4 user.id=r-1 [C-1]"},
+		{name: "title below that of another party", content: "Drivers\nID\n48213007\n", options: pasted, expected: "1 refused; 2 refused; 3 user.id=48213007"},
 		{name: "title of another party", content: "Driver ID\n48213007\n", options: pasted, expected: "1 refused; 2 user.id=48213007"},
 		{name: "title of another key", content: "Rider ID\nd-1\n", options: client.ErasureFileRequest{DefaultKey: "device.id"}, expected: "1 refused; 2 device.id=d-1"},
 		{name: "row numbers beside a key", content: "ID,Email\n1,a@x.org\n", options: pasted, expected: `error: line 1: the columns ["ID"]`},

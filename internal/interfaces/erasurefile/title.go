@@ -2,6 +2,7 @@ package erasurefile
 
 import (
 	"fmt"
+	"iter"
 	"regexp"
 	"slices"
 	"strings"
@@ -41,41 +42,52 @@ func (r *fileReader) isSameKey(first, second string) bool {
 	return isKnown && resolvedFirst == resolvedSecond
 }
 
-// mapDefaultKeyTitle makes the first row of text a header if exactly one of its columns has a title for DefaultKey.
+// mapDefaultKeyTitle makes one of the first rows of text a header if exactly one of its columns has a title for DefaultKey.
 func (r *fileReader) mapDefaultKeyTitle(text string) {
-	for _, delimiter := range csvDelimiters {
-		fields := readFirstRow(text, delimiter)
+	for rowIndex, fields := range iterateFirstRows(text) {
+		// "ID" can be a row number beside another identifier, or that of a driver below a title. With Literal it can be a value.
+		mayBeImplicit := rowIndex == 0 && !r.Literal && !r.isHeader(fields)
 		var titles []string
 		for _, field := range fields {
-			// Beside another identifier, "ID" can be a row number and "Rider" a name. With Literal, either can be a value.
 			isTitle, isExplicit := r.matchKeyTitle(field, r.DefaultKey)
-			if r.isSameKey(r.findMeaning(field), r.DefaultKey) || isExplicit || isTitle && !r.Literal && !r.isHeader(fields) {
+			if r.isSameKey(r.findMeaning(field), r.DefaultKey) || isExplicit || isTitle && mayBeImplicit {
 				titles = append(titles, strings.TrimSpace(field))
 			}
 		}
 		if len(titles) == 1 && r.findMeaning(titles[0]) == "" {
 			r.meanings[foldName(titles[0])] = r.DefaultKey
 			r.notes = append(r.notes, fmt.Sprintf("read the column %q as %s", titles[0], r.DefaultKey))
+		}
+		if len(titles) > 0 {
 			return
 		}
 	}
 }
 
-// readFirstRow returns the fields of the first row of text that is not blank, or nil if it is not valid CSV.
-func readFirstRow(text string, delimiter rune) []string {
-	for input := newCSVReader(text, delimiter); ; {
-		if fields, err := input.Read(); err != nil {
-			return nil
-		} else if !isBlank(fields) {
-			return fields
+// iterateFirstRows yields, for each of csvDelimiters, the index and the fields of each row of text that can be its header. It skips blank rows.
+func iterateFirstRows(text string) iter.Seq2[int, []string] {
+	return func(yield func(int, []string) bool) {
+		for _, delimiter := range csvDelimiters {
+			input := newCSVReader(text, delimiter)
+			for rowIndex := 0; rowIndex <= maxTitleRowCount; {
+				fields, err := input.Read()
+				if err != nil {
+					break
+				} else if isBlank(fields) {
+					continue
+				} else if !yield(rowIndex, fields) {
+					return
+				}
+				rowIndex++
+			}
 		}
 	}
 }
 
 // newMissingHeaderError is the error for a text that has no header, if DefaultKey is empty.
 func (r *fileReader) newMissingHeaderError(text string) error {
-	for _, delimiter := range csvDelimiters {
-		for _, field := range readFirstRow(text, delimiter) {
+	for _, fields := range iterateFirstRows(text) {
+		for _, field := range fields {
 			if isTitle, _ := r.matchKeyTitle(field, personKey); isTitle {
 				return fmt.Errorf("found no header row with a subject key: if the column %q holds values of %s, pass --key %[2]s", strings.TrimSpace(field), personKey)
 			}

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"crypto/tls"
 	"encoding/base64"
 	"encoding/binary"
@@ -64,29 +65,42 @@ func (s *Service) serveGRPC(w http.ResponseWriter, r *http.Request, mux *api.Mux
 	if r.Header["Grpc-Encoding"] != nil {
 		header["Grpc-Accept-Encoding"] = []string{grpcAcceptedEncodings}
 	}
-	caller, err := mux.Authorize(r.Header.Get("Authorization"), api.ScopeIngest)
-	signal, isKnown := signalByGRPCPath[r.URL.Path]
-	if err != nil {
-		setGRPCError(header, err)
-		return
-	}
-	if !isKnown {
-		setGRPCError(header, status.Errorf(status.NotFound, "this port serves only the Export methods of OTLP traces, logs and metrics"))
-		return
-	}
 	start := time.Now()
+	var err error
+	if signal, isExport := signalByGRPCPath[r.URL.Path]; isExport {
+		err = s.serveGRPCExport(w, r, mux, signal, start)
+	} else {
+		err = serveGRPCProbe(w, r, mux.CheckReady())
+	}
+	if err == nil {
+		return
+	}
+	if setGRPCError(header, r, err); api.ConvertError(err).Code == status.Unavailable {
+		mux.CloseFailingConnection(header, start)
+	}
+}
+
+func (s *Service) serveGRPCExport(w http.ResponseWriter, r *http.Request, mux *api.Mux, signal record.Signal, start time.Time) error {
+	caller, err := mux.Authorize(r.Header.Get("Authorization"), api.ScopeIngest)
+	if err = cmp.Or(err, mux.CheckTenant(r.Header)); err != nil {
+		return err
+	}
 	response, err := s.receiveGRPC(newRequestBody(w, r, start), caller, signal)
 	s.metrics.recordRequest(signal, protocolGRPC, start, response, err)
 	if err != nil {
-		setGRPCError(header, err)
-		setRejectionHeader(header, err)
-		return
+		setRejectionHeader(w.Header(), err)
+		return err
 	}
-	setResultHeaders(header, response)
-	header[http.TrailerPrefix+"Grpc-Status"] = []string{"0"}
-	message := appendProtobufResponse(make([]byte, grpcPrefixBytes), response)
+	setResultHeaders(w.Header(), response)
+	writeGRPCMessage(w, appendProtobufResponse(make([]byte, grpcPrefixBytes), response))
+	return nil
+}
+
+// writeGRPCMessage sends a success. It sets the first grpcPrefixBytes of message, which must be zero.
+func writeGRPCMessage(w http.ResponseWriter, message []byte) {
+	w.Header()[http.TrailerPrefix+"Grpc-Status"] = []string{"0"}
 	binary.BigEndian.PutUint32(message[1:], uint32(len(message)-grpcPrefixBytes))
-	_, _ = w.Write(message) // A sender that misses the answer retries.
+	_, _ = w.Write(message) // A sender that misses the response retries.
 }
 
 func (s *Service) receiveGRPC(source *requestBody, caller string, signal record.Signal) (*partition.AppendResponse, error) {
@@ -113,16 +127,18 @@ func (s *Service) receiveGRPC(source *requestBody, caller string, signal record.
 	return s.receive(source, length, encoding, submission{caller: caller, signal: signal, ingestID: header.Get(ingestIDHeader)})
 }
 
-// setGRPCError makes header a trailers-only response.
-func setGRPCError(header http.Header, err error) {
+// setGRPCError makes header a trailers-only response to r.
+func setGRPCError(header http.Header, r *http.Request, err error) {
 	failure := api.ConvertError(err)
 	code := getGRPCCode(failure.Code)
 	if errors.Is(err, errCompressionFlag) {
 		code = codes.Internal
+	} else if errors.Is(err, errUnknownService) {
+		code = codes.NotFound
 	}
 	header.Set("Grpc-Status", strconv.Itoa(int(code)))
 	header.Set("Grpc-Message", escapeGRPCMessage(failure.Message))
-	header.Set("Grpc-Status-Details-Bin", base64.RawStdEncoding.EncodeToString(encodeProtobufStatus(code, failure.Message, getRetrySeconds(err))))
+	header.Set("Grpc-Status-Details-Bin", base64.RawStdEncoding.EncodeToString(encodeProtobufStatus(code, failure.Message, getRetrySeconds(r, err))))
 }
 
 // escapeGRPCMessage percent-encodes what a header value cannot hold.

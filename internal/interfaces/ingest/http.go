@@ -85,7 +85,7 @@ func isProtobuf(mediaType string) bool {
 
 // WriteHTTPError answers with a google.rpc.Status, in JSON unless the request was protobuf.
 func WriteHTTPError(w http.ResponseWriter, r *http.Request, err error) {
-	failure, retrySeconds := api.ConvertError(err), getRetrySeconds(err)
+	failure, retrySeconds := api.ConvertError(err), getRetrySeconds(r, err)
 	if api.SetErrorHeaders(w.Header(), failure.Code); failure.Code.HTTPStatus() == http.StatusServiceUnavailable {
 		w.Header().Set("Retry-After", strconv.Itoa(retrySeconds))
 	}

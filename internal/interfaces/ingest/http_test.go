@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -288,6 +289,31 @@ func TestRecordsUnderTheRetiredFieldAreCounted(t *testing.T) {
 		f.requireStatus(200, "/v1/logs", []byte(strings.Replace(jsonLogs, "scopeLogs", "instrumentationLibraryLogs", 1)), "Content-Type", jsonContentType)
 		if recordCount := f.getLastRequest().RecordCount; recordCount != 1 {
 			t.Errorf("RecordCount = %d, expected 1", recordCount)
+		}
+	})
+}
+
+func TestFastRefusalKeepsItsConnectionAndOutlastsTheBackoffOfAnSDK(t *testing.T) {
+	runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
+		dialCount, transport := 0, f.client.Transport.(*http.Transport)
+		dial := transport.DialContext
+		transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			dialCount++
+			return dial(ctx, network, address)
+		}
+		for _, failureDelay := range []time.Duration{0, 4 * time.Second} {
+			f.reply = func(context.Context, *partition.AppendRequest) (*partition.AppendResponse, error) {
+				time.Sleep(failureDelay)
+				return nil, status.Errorf(status.Unavailable, "no quorum")
+			}
+			for ingestID, expectedSeconds := range map[string]string{"": "2", "key": "1"} {
+				if actual := f.requireStatus(503, "/v1/traces", generateBody(record.Traces, 1), ingestIDHeader, ingestID).header.Get("Retry-After"); actual != expectedSeconds {
+					t.Errorf("Retry-After is %q for the ingest ID %q, expected %s", actual, ingestID, expectedSeconds)
+				}
+			}
+			if hasRedialed := dialCount > 1; hasRedialed != (failureDelay > 0) {
+				t.Errorf("%d connections after failures that took %v, expected a second one only after a slow failure", dialCount, failureDelay)
+			}
 		}
 	})
 }

@@ -99,10 +99,17 @@ func getGRPCCode(code status.Code) codes.Code {
 	return codes.Unavailable
 }
 
-// getRetrySeconds returns the delay that a sender should leave after the transient err.
-func getRetrySeconds(err error) int {
+// stockRetrySeconds is the retry delay of a request without an ingest ID, which no stock exporter sends. Some exporters
+// use the delay instead of their backoff, and their five retries must still cover the 10 s of an export.
+const stockRetrySeconds = 2
+
+// getRetrySeconds returns the delay that the sender of r should leave after the transient err.
+func getRetrySeconds(r *http.Request, err error) int {
 	if errors.Is(err, errQueueFull) {
 		return minQueueRetrySeconds + int(platform.RandomUint64()%(maxQueueRetrySeconds-minQueueRetrySeconds+1))
+	}
+	if r.Header.Get(ingestIDHeader) == "" {
+		return stockRetrySeconds
 	}
 	return int(api.RetryDelay.Seconds())
 }
