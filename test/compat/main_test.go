@@ -34,7 +34,7 @@ type fixture struct {
 }
 
 func TestCompatibleAPIs(t *testing.T) {
-	f := &fixture{cluster: harness.StartCluster(t, harness.Options{PartitionCount: 3}), start: time.Now().Add(-30 * time.Minute).Truncate(time.Minute)}
+	f := &fixture{cluster: harness.StartCluster(t, harness.Options{PartitionCount: 3, Config: "tenant_id: torvik\n"}), start: time.Now().Add(-30 * time.Minute).Truncate(time.Minute)}
 	f.url = f.cluster.Nodes[0].HTTPURL
 	f.sendSpans(t)
 	f.sendLogs(t)

@@ -22,6 +22,9 @@ func (f *fixture) testParameters(t *testing.T) {
 	if metadata := selectJSON(t, getBody(t, f.url+"/prometheus/api/v1/metadata?limit=1"), "data").(map[string]any); len(metadata) != 1 {
 		t.Errorf("the metadata has %d metrics, expected 1", len(metadata))
 	}
+	if httpStatus, reply := sendRequest(t, http.MethodGet, f.url+"/loki/api/v1/labels", "", http.Header{"X-Scope-Orgid": {"torvik"}}); httpStatus != 200 {
+		t.Errorf("a listing as the configured tenant = %d %s, expected 200", httpStatus, reply)
+	}
 	for _, request := range []string{"GET /jaeger/api/services", "GET /prometheus/api/v1/labels", "GET /loki/api/v1/labels", "POST /api/v1/count", "POST /v1/logs"} {
 		method, path, _ := strings.Cut(request, " ")
 		if httpStatus, reply := sendRequest(t, method, f.url+path, "", http.Header{"X-Scope-Orgid": {"maps"}}); httpStatus != 400 || !strings.Contains(reply, "X-Scope-OrgID") {

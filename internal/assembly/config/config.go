@@ -57,6 +57,8 @@ type Config struct {
 	ExpectedNodes int `yaml:"expected_nodes"`
 	// TLSNames are further DNS names and IP addresses of the default certificate, such as a load balancer's.
 	TLSNames []string `yaml:"tls_names"`
+	// TenantID is a value of X-Scope-OrgID that the node accepts.
+	TenantID string `yaml:"tenant_id"`
 
 	Retention   time.Duration `yaml:"retention"`
 	CutInterval time.Duration `yaml:"cut_interval"`

@@ -44,7 +44,7 @@ func (n *node) newMux(ctx context.Context) (*api.Mux, *ingest.Service, error) {
 	}
 	mux := api.NewMux(api.Config{
 		Authorizer: authorizer, RecordRefusal: authorizer.RecordRefusal, CheckIngest: authorizer.CheckIngest, Dev: n.Dev,
-		CheckReady: n.startReadinessCheck(ctx, authorizer),
+		CheckReady: n.startReadinessCheck(ctx, authorizer), TenantID: n.Config.TenantID,
 	})
 	n.registerOperations(mux, mux.CheckReady)
 	mux.Handle("GET /debug/pprof/{profile}", api.ScopeAdmin, serveProfile)

@@ -104,7 +104,9 @@ func TestRecordsExpireOnAFullDiskAndKeepTheirLinks(t *testing.T) {
 	}
 }
 
-// journal/expiry-on-a-full-disk.md has the cause.
-func TestRecordsExpireWhileAnotherWriterTakesAllFreedSpace(t *testing.T) {
-	require.ExpectFailure(t, "expired records stay until their link rows expire", expireOnFullDisk(t, 15*time.Minute, func(int64) int64 { return 0 }))
+// expireOnFullDisk checks that no link row is lost, and that the records are gone after the link horizon.
+func TestRecordsExpireWithTheirLinksIfAnotherWriterTakesAllFreedSpace(t *testing.T) {
+	if expireOnFullDisk(t, 15*time.Minute, func(int64) int64 { return 0 }) == nil {
+		t.Error("the records expire without any free space, expected the delay that docs/guarantees.md states")
+	}
 }
