@@ -157,6 +157,11 @@ type Plan struct {
 // is status.Unavailable if selection needs offsets that are missing. In a Shard,
 // selection.Offsets is rounds, and selects the whole segments that it overlaps.
 func (s *Snapshot) Plan(selection Selection, view *tombstone.View) (*Plan, error) {
+	return s.PlanTraces(selection, view, nil)
+}
+
+// PlanTraces is Plan for the rows that traces selects, or for all if that is nil.
+func (s *Snapshot) PlanTraces(selection Selection, view *tombstone.View, traces *TraceFilter) (*Plan, error) {
 	entries, err := s.locateEntries(&selection)
 	if err != nil {
 		return nil, err
@@ -170,7 +175,7 @@ func (s *Snapshot) Plan(selection Selection, view *tombstone.View) (*Plan, error
 	}
 	s.chain.set.mutex.Unlock()
 
-	scans := make([]plannedScan, len(entries))
+	scans := make([]plannedScan, 0, len(entries))
 	scopes := map[uint64]*erasureScope{}
 	var indexedSubject *segment.Predicate
 	if selection.Subject != nil {
@@ -191,7 +196,9 @@ func (s *Snapshot) Plan(selection Selection, view *tombstone.View) (*Plan, error
 				subject = extendPredicate(subject, change, subject.MatchSubjects)
 			}
 		}
-		scans[index].scan = e.file.NewScan(&selection, subject, mask)
+		if subject, mask, canMatch := traces.restrict(e, subject, mask); canMatch {
+			scans = append(scans, plannedScan{entry: e, scan: e.file.NewScan(&selection, subject, mask)})
+		}
 	}
 	plan, started := &Plan{set: s.chain.set}, time.Now()
 	for first, end := 0, 1; first < len(scans); first, end = end, end+1 {
@@ -200,7 +207,7 @@ func (s *Snapshot) Plan(selection Selection, view *tombstone.View) (*Plan, error
 		}
 		runConcurrently(end-first, func(index int) { scans[first+index].listPages() })
 		for index := first; index < end; index++ {
-			if err := plan.addScan(entries[index], &scans[index]); err != nil {
+			if err := plan.addScan(&scans[index]); err != nil {
 				return nil, err
 			}
 		}
@@ -209,6 +216,7 @@ func (s *Snapshot) Plan(selection Selection, view *tombstone.View) (*Plan, error
 }
 
 type plannedScan struct {
+	entry *entry
 	scan  *segment.Scan
 	pages []PageRef
 	err   error
@@ -218,12 +226,12 @@ func (s *plannedScan) listPages() {
 	s.err = s.scan.ForEachPage(func(page segment.PageSummary) { s.pages = append(s.pages, PageRef{PageSummary: page}) })
 }
 
-func (p *Plan) addScan(e *entry, s *plannedScan) error {
+func (p *Plan) addScan(s *plannedScan) error {
 	for index := range s.pages {
 		s.pages[index].scanIndex = uint32(len(p.scans))
 	}
 	if len(s.pages) > 0 || s.scan.HasTallied() {
-		p.entries, p.scans = append(p.entries, e), append(p.scans, s.scan)
+		p.entries, p.scans = append(p.entries, s.entry), append(p.scans, s.scan)
 	}
 	if p.UsedPageTimes = p.UsedPageTimes || s.scan.UsedPageTimes(); p.Pages == nil {
 		p.Pages = s.pages
@@ -233,7 +241,7 @@ func (p *Plan) addScan(e *entry, s *plannedScan) error {
 	if s.pages = nil; len(p.Pages) > maxPlanPageCount {
 		return status.Errorf(status.LimitExceeded, "query covers more than %d pages of one partition; narrow its time range", maxPlanPageCount)
 	}
-	return p.set.checkReadError(e, s.err)
+	return p.set.checkReadError(s.entry, s.err)
 }
 
 // PrefetchPage starts to read page from the disk, unless it is in the page cache.
