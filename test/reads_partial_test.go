@@ -82,7 +82,7 @@ func expectSpilledSpans(t *testing.T, node *harness.Node, expectedCount int) {
 	}
 }
 
-func TestReadBarrierStopsNeitherMetricsNorPartialAnswers(t *testing.T) {
+func TestUnresolvedLateLinkHidesOnlyItsTraceFromPartialReads(t *testing.T) {
 	t.Parallel()
 	const rider, trace = "erased-rider", "offline-trace"
 	cluster := harness.StartCluster(t, harness.Options{StorageNodeCount: 2, PartitionCount: 1, Config: "cut_interval: 300ms\n"})
@@ -115,10 +115,11 @@ func TestReadBarrierStopsNeitherMetricsNorPartialAnswers(t *testing.T) {
 
 	sendTraceBatch(t, node, "root", trace, rider)
 	sendTraceBatch(t, node, "later-child", trace, "")
+	sendTraceBatch(t, node, "bystander", "bystander-trace", "")
 	sendBatch(t, node, newBatch(t, "later", client.SignalMetrics, "r-2"))
 	waitForPartialCount("metrics", 2)
-	if count := countPartially("traces"); count != 0 {
-		t.Errorf("the partial count has %d spans of the erased trace, expected 0", count)
+	if count := countPartially("traces"); count != 1 {
+		t.Errorf("the partial count has %d spans, expected only the one outside the erased trace", count)
 	}
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, node.HTTPURL+"/prometheus/api/v1/query?query=1", nil)
 	require.NoError(t, err)

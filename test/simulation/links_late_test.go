@@ -146,7 +146,8 @@ func replayTracesOfErasedSubject(i simulator.Injector) {
 	unordered.requireChildCount(0, observationPeriod)
 }
 
-// replayWhileBuildsLag sends roots of an erased subject while no segment can be built. They must get a 503, and cause no read barrier.
+// replayWhileBuildsLag sends roots of an erased subject while no segment can be built. They must get
+// their 200 without the search, hide the trace at once, and cause no read barrier.
 func replayWhileBuildsLag(i simulator.Injector) {
 	const barrierStep = "erasure.append_barrier"
 	i.WaitUntilRepaired()
@@ -158,10 +159,11 @@ func replayWhileBuildsLag(i simulator.Injector) {
 	trace.sendChild("earlier")
 	i.Sleep(6 * time.Second)
 	for range 5 {
-		trace.sendRoot(http.StatusServiceUnavailable)
+		trace.sendRoot(http.StatusOK)
+		i.Sleep(4 * time.Second)
 	}
 	endStall()
-	i.Sleep(10 * time.Second)
+	trace.requireChildCount(0, 10*time.Second)
 	trace.sendRoot(http.StatusOK)
 	trace.sendChild("later")
 	trace.requireChildCount(0, 6*time.Second)

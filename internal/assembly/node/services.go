@@ -94,8 +94,8 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 		return err
 	}
 	discovery.Serve(n.transport, n.tombstones, n.layouts, discoveryCopies{n})
-	query.NewServer(n.env, n.transport, n.tombstones, n, n.stores.ChargeScan)
-	n.engine = query.NewEngine(n.env, n.transport, n.agent, n.layouts, n.router)
+	query.NewServer(n.env, n.transport, n.tombstones, n.erasures.ProvisionalSet(), n, n.stores.ChargeScan)
+	n.engine = query.NewEngine(n.env, n.transport, n.agent, n.layouts, n.router, n.erasures.ProvisionalSet())
 	n.engine.SetResponseReset(reader.ResetIfSlow)
 	if n.collector != nil {
 		n.engine.SetRelayFinder(n.collector.FindRelay)
@@ -104,7 +104,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 		n.exports, err = export.Open(n.env, export.Config{
 			Directory: n.getPath(datadir.Exports), Transport: n.transport, Control: n.controlClient, Tombstones: n.tombstones,
 			DownloadDirectory: n.getPath(datadir.Downloads), GetUptime: n.identity.Clock().GetUptime,
-			Engine: n.engine, RecordDownload: n.erasures.RecordDownload, DiskSpace: n.disk,
+			Engine: n.engine, Provisional: n.erasures.ProvisionalSet(), RecordDownload: n.erasures.RecordDownload, DiskSpace: n.disk,
 			NewOwnerResolver: finder.NewOwnerResolver, Retention: n.getRetention,
 		})
 		if err != nil {

@@ -20,6 +20,12 @@ type Ledger interface {
 // SetLedger makes ledger take part in formations and joins. Call it before the group starts.
 func (s *Service) SetLedger(ledger Ledger) { s.ledger = ledger }
 
+// OnPossibleRollback registers prepare, which a leader that may run on an older disk calls before
+// WaitForRollbackCheck can return. Call it before the group starts.
+func (s *Service) OnPossibleRollback(prepare func(context.Context) error) {
+	s.prepareRollbackCheck = prepare
+}
+
 func newHeader(clusterID uint64, wrappedKey []byte) header {
 	return header{FormatVersion: formatVersion, ClusterID: clusterID, WrappedKey: wrappedKey, NextEpoch: 1, MatcherVersion: subject.MatcherVersion}
 }
@@ -51,8 +57,14 @@ func (s *Service) initializeRegistry(ctx context.Context) error {
 			return err
 		}
 	}
+	mayBeRolledBack := s.ledger != nil && !s.ledger.HasJoined() && len(s.state.Load().nodes) > 0
+	if mayBeRolledBack && s.prepareRollbackCheck != nil {
+		if err := s.prepareRollbackCheck(ctx); err != nil {
+			return err
+		}
+	}
 	return s.update(ctx, func(d *draft) error {
-		if s.ledger != nil && !s.ledger.HasJoined() && len(d.base.nodes) > 0 {
+		if mayBeRolledBack {
 			d.Header.MayBeRolledBack = true
 		}
 		if err := s.initializeHeader(d); err != nil {

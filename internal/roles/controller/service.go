@@ -70,6 +70,8 @@ type Service struct {
 	localID   cluster.NodeID
 	// ledger may be nil.
 	ledger Ledger
+	// prepareRollbackCheck is the argument of OnPossibleRollback, or nil.
+	prepareRollbackCheck func(context.Context) error
 
 	changeCommand   control.Command[change, struct{}]
 	updateSemaphore platform.Semaphore

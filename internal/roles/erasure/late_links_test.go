@@ -10,6 +10,7 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/roles/links/discovery"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -27,9 +28,44 @@ func (f *fakeFinder) ResolveMarkers(ctx context.Context, request discovery.Marke
 	return err
 }
 
-func (n *testNode) settleTrace(trace int) error {
-	rows := []record.Row{{Signal: record.Links, TraceID: makeTrace(trace), Owners: []record.Owner{link.NewPendingMarker(0, 1)}}}
+// commitTraces commits late links of the traces from first on, as one batch.
+func (n *testNode) commitTraces(first, count int) error {
+	rows := make([]record.Row, count)
+	for index := range rows {
+		rows[index] = record.Row{Signal: record.Links, TraceID: makeTrace(first + index), Owners: []record.Owner{link.NewPendingMarker(0, 1)}}
+	}
 	return n.ledger.Links.CommitLinkTombstones(context.Background(), 0, string(record.AppendBatch(nil, rows)))
+}
+
+// countLateLinks returns the provisional entries and the link tombstones that a read on n sees.
+func (n *testNode) countLateLinks() (provisionalCount, linkCount int) {
+	head := must(n.ledger.ReadHead(context.Background()))
+	return n.ledger.ProvisionalSet().View().CountEntries(), must(n.tombstones.WaitFor(context.Background(), head)).CountLinksAfter(0)
+}
+
+func (n *testNode) waitForResolution(t *testing.T) (linkCount int) {
+	t.Helper()
+	waitUntil(t, "no entry is provisional", func() bool {
+		var provisionalCount int
+		provisionalCount, linkCount = n.countLateLinks()
+		return provisionalCount == 0
+	})
+	return linkCount
+}
+
+func (f *fakeFinder) setUnreadable(isUnreadable bool) {
+	f.update(func() {
+		if f.failure = nil; isUnreadable {
+			f.failure = &discovery.SourceError{Cause: errors.New("connection refused")}
+		}
+	})
+}
+
+func (c *testCluster) restartLeader() {
+	leaderIndex := c.findLeaderIndex()
+	disk := c.crashNode(leaderIndex)
+	c.findLeaderIndex()
+	c.startNode(leaderIndex, disk, "/data")
 }
 
 func TestErasedSenderSharesLinkEntriesAndStallsNoErasure(t *testing.T) {
@@ -41,7 +77,8 @@ func TestErasedSenderSharesLinkEntriesAndStallsNoErasure(t *testing.T) {
 		for sender := range senderCount {
 			senders.Go(func() {
 				for index := range traceCount {
-					require.NoError(t, node.settleTrace(sender*traceCount+index))
+					require.NoError(t, node.commitTraces(sender*traceCount+index, 1))
+					time.Sleep(250 * time.Millisecond)
 				}
 			})
 		}
@@ -51,6 +88,7 @@ func TestErasedSenderSharesLinkEntriesAndStallsNoErasure(t *testing.T) {
 			t.Errorf("the second erasure is completed after %d link tombstones, expected it within the first half", actual)
 		}
 		senders.Wait()
+		node.waitForResolution(t)
 		head := must(node.ledger.ReadHead(t.Context()))
 		if actual := must(node.tombstones.WaitFor(t.Context(), head)).CountLinksAfter(0); actual != senderCount*traceCount || head > 2*traceCount {
 			t.Errorf("%d sequences have %d link tombstones, expected at most %d and %d", head, actual, 2*traceCount, senderCount*traceCount)
@@ -58,29 +96,54 @@ func TestErasedSenderSharesLinkEntriesAndStallsNoErasure(t *testing.T) {
 	})
 }
 
-func TestReadsWaitForUnreadableLinksAcrossFailover(t *testing.T) {
+func TestProvisionalEntriesStayUntilTheirSearchAcrossFailover(t *testing.T) {
+	const traceCount = 20
 	runCluster(t, 4, func(t *testing.T, c *testCluster) {
 		node := c.nodes[3]
 		node.waitForCompletion(node.erase("user.id", "r-1"))
-		c.finder.update(func() { c.finder.failure = &discovery.SourceError{Cause: errors.New("connection refused")} })
-		require.NoError(t, node.settleTrace(1))
+		c.finder.setUnreadable(true)
+		firstHead := must(node.ledger.ReadHead(t.Context()))
+		for trace := range traceCount {
+			require.NoError(t, node.commitTraces(trace, 1))
+			if trace == traceCount/2 {
+				c.restartLeader()
+			}
+			provisionalCount, linkCount := node.countLateLinks()
+			if provisionalCount != trace+1 || linkCount != 0 || !node.ledger.ProvisionalSet().View().Contains(makeTrace(trace).Hash()) {
+				t.Fatalf("a read sees %d provisional entries and %d link tombstones, expected %d and 0", provisionalCount, linkCount, trace+1)
+			}
+		}
+		if head := must(node.ledger.ReadHead(t.Context())); head != firstHead+1 {
+			t.Errorf("the entries have taken %d sequences, expected one for their epoch", head-firstHead)
+		}
+		c.finder.setUnreadable(false)
+		if linkCount := node.waitForResolution(t); linkCount != traceCount {
+			t.Errorf("the entries are replaced by %d link tombstones, expected %d", linkCount, traceCount)
+		}
+	})
+}
+
+func TestReadsWaitForLinksBeyondTheProvisionalLimitAcrossFailover(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		node := c.nodes[3]
+		node.waitForCompletion(node.erase("user.id", "r-1"))
+		c.finder.setUnreadable(true)
+		require.NoError(t, node.commitTraces(3, ledger.MaxProvisionalCount))
+		require.NoError(t, node.commitTraces(1, 1))
 		time.Sleep(time.Second)
 		startedAt := time.Now()
-		if require.NoError(t, node.settleTrace(2)); time.Since(startedAt) > 500*time.Millisecond {
+		if require.NoError(t, node.commitTraces(2, 1)); time.Since(startedAt) > 500*time.Millisecond {
 			t.Errorf("a batch waits %v while the links are known to be unreadable, expected one commit", time.Since(startedAt))
 		}
-		leaderIndex := c.findLeaderIndex()
-		disk := c.crashNode(leaderIndex)
-		c.findLeaderIndex()
-		c.startNode(leaderIndex, disk, "/data")
+		c.restartLeader()
 		if _, err := node.ledger.ReadHead(t.Context()); !status.Is(err, status.Unavailable) {
 			t.Errorf("ReadHead() = %v before the discovery, expected %v", err, status.Unavailable)
 		}
 		c.finder.addLinks(1, 1, 2)
-		c.finder.update(func() { c.finder.failure = nil })
-		head := must(node.ledger.ReadHead(t.Context()))
-		if actual := must(node.tombstones.WaitFor(t.Context(), head)).CountLinksAfter(0); actual != 2 {
-			t.Errorf("the head has %d link tombstones, expected 2", actual)
+		c.finder.setUnreadable(false)
+		view := must(node.tombstones.WaitFor(t.Context(), must(node.ledger.ReadHead(t.Context()))))
+		if actual := len(must(view.FindLinks(makeTrace(1)))) + len(must(view.FindLinks(makeTrace(2)))); actual != 2 {
+			t.Errorf("the head has %d link tombstones of the traces behind the barrier, expected 2", actual)
 		}
 	})
 }
@@ -89,14 +152,14 @@ func TestReadsWaitForDiscoveryAfterLostSequences(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *testCluster) {
 		node := c.nodes[3]
 		node.waitForCompletion(node.erase("user.id", "r-1"))
-		c.finder.update(func() { c.finder.failure = &discovery.SourceError{Cause: errors.New("connection refused")} })
+		c.finder.setUnreadable(true)
 		lostBarrierSequence := must(node.ledger.ReadHead(t.Context())) + 1
 		require.NoError(t, c.nodes[c.findLeaderIndex()].service.Recoverer.SkipLostSequences(t.Context(), lostBarrierSequence))
 		if _, err := node.ledger.ReadHead(t.Context()); !status.Is(err, status.Unavailable) {
 			t.Errorf("ReadHead() = %v before the discovery, expected %v", err, status.Unavailable)
 		}
 		c.finder.addLinks(1, 1, 2)
-		c.finder.update(func() { c.finder.failure = nil })
+		c.finder.setUnreadable(false)
 		head := must(node.ledger.ReadHead(t.Context()))
 		if actual := must(node.tombstones.WaitFor(t.Context(), head)).CountLinksAfter(0); actual != 2 {
 			t.Errorf("the head has %d link tombstones, expected 2", actual)

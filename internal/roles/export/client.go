@@ -244,7 +244,7 @@ func (c *Client) OpenPart(ctx context.Context, exportID, partID, caller string, 
 		Format: stored.Format, ctx: ctx, client: c, holder: stored.Holder,
 		request: partRequest{exportRequest: exportRequest{ID: exportID, Sequence: sequence}, PartID: partID, Caller: caller},
 	}
-	info, err := download.check(ctx, sequence)
+	info, err := download.check(ctx, download.request)
 	if err != nil && !status.Is(err, status.Gone) {
 		if stored, err = c.failIfLost(ctx, stored, nil, err); err == nil {
 			err = stored.newEndedError()
@@ -257,9 +257,7 @@ func (c *Client) OpenPart(ctx context.Context, exportID, partID, caller string, 
 	return download, nil
 }
 
-func (d *Download) check(ctx context.Context, sequence uint64) (*PartInfo, error) {
-	request := d.request
-	request.Sequence = sequence
+func (d *Download) check(ctx context.Context, request partRequest) (*PartInfo, error) {
 	info, err := callHolder(ctx, d.client, d.holder, checkMethod, &request)
 	if status.Is(err, status.NotFound) {
 		return nil, status.Errorf(status.Gone, "the files of the export were destroyed")
@@ -270,7 +268,9 @@ func (d *Download) check(ctx context.Context, sequence uint64) (*PartInfo, error
 // IsUntouched asks the holder whether the part is still free of the erasures up
 // to sequence. It may be called concurrently with Read, and after Close.
 func (d *Download) IsUntouched(ctx context.Context, sequence uint64) (bool, error) {
-	_, err := d.check(ctx, sequence)
+	request := d.request
+	request.Sequence, request.IsRecheck = sequence, true
+	_, err := d.check(ctx, request)
 	if status.Is(err, status.Gone) {
 		return false, nil
 	}

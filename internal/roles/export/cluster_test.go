@@ -37,6 +37,7 @@ import (
 	"github.com/torvik/tombline/internal/roles/erasure"
 	"github.com/torvik/tombline/internal/roles/export"
 	"github.com/torvik/tombline/internal/roles/links/discovery"
+	"github.com/torvik/tombline/internal/roles/links/provisional"
 	"github.com/torvik/tombline/internal/roles/query"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -58,14 +59,15 @@ const (
 
 // testCluster implements cluster.View for the proxy and export.Engine and discovery.OwnerResolver for the holder.
 type testCluster struct {
-	t          testing.TB
-	network    *simnet.Network
-	secret     security.Secret
-	tombstones *tombstone.Set
-	readers    *reader.Registry
-	state      control.Reader
-	url        string
-	client     *client.Client
+	t           testing.TB
+	network     *simnet.Network
+	secret      security.Secret
+	tombstones  *tombstone.Set
+	provisional *provisional.Set
+	readers     *reader.Registry
+	state       control.Reader
+	url         string
+	client      *client.Client
 	// clockOffset is added to the clock of the controller.
 	clockOffset                            atomic.Int64
 	isHolderDown                           atomic.Bool
@@ -173,6 +175,7 @@ func newTestCluster(t testing.TB, rows []record.Row) *testCluster {
 	var err error
 	c.tombstones, err = tombstone.Open(env, "/tombstones", [32]byte{1})
 	require.NoError(t, err)
+	c.provisional = provisional.NewSet(c.tombstones, func(context.Context, cluster.NodeID) error { return nil })
 	endpoint, controllers := c.newEndpoint(env, proxyID)
 	host := multiraft.NewHost(env, endpoint, multiraft.Config{TickInterval: 10 * time.Millisecond})
 	group, err := control.Open(env, host, endpoint, "/control")
@@ -222,7 +225,7 @@ func (c *testCluster) startHolderOnDisk(fs vfs.FS) {
 	endpoint, controllers := c.newEndpoint(env, holderID)
 	manager, err := export.Open(env, export.Config{
 		Directory: exportsDirectory, DownloadDirectory: "/downloads", GetUptime: func() time.Duration { return time.Hour },
-		Transport: endpoint, Control: controllers, Tombstones: c.tombstones, Engine: c,
+		Transport: endpoint, Control: controllers, Tombstones: c.tombstones, Provisional: c.provisional, Engine: c,
 		NewOwnerResolver: func(offsets []uint64) discovery.OwnerResolver {
 			c.ownerOffset.Store(offsets[0])
 			return c

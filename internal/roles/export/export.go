@@ -113,6 +113,8 @@ type exportRequest struct {
 type partRequest struct {
 	exportRequest
 	PartID string `json:"part_id"`
+	// IsRecheck is set for a download in progress, which no later provisional entry delays.
+	IsRecheck bool `json:"is_recheck"`
 	// IsDownload makes the holder record durably that the part leaves the cluster.
 	IsDownload bool `json:"is_download"`
 	// Caller is the name of the token that downloads.

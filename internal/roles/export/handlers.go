@@ -23,7 +23,10 @@ func (m *Manager) waitForView(ctx context.Context, sequence uint64) (*tombstone.
 
 var errClosed = status.Errorf(status.Unavailable, "the holder of the export is stopping")
 
-func (m *Manager) handleStart(ctx context.Context, _ cluster.NodeID, request *Request) (*entry, error) {
+func (m *Manager) handleStart(ctx context.Context, caller cluster.NodeID, request *Request) (*entry, error) {
+	if err := m.config.Provisional.Refresh(ctx, caller); err != nil {
+		return nil, err
+	}
 	view, err := m.waitForView(ctx, request.Sequence)
 	if err != nil {
 		return nil, err
@@ -153,9 +156,9 @@ func (m *Manager) useExport(ctx context.Context, request *exportRequest, use fun
 	return err
 }
 
-func (m *Manager) handleDescribe(ctx context.Context, _ cluster.NodeID, request *exportRequest) (result *progress, err error) {
-	err = m.useExport(ctx, request, func(e *heldExport, view *tombstone.View) error {
-		result = e.describe(ctx, view)
+func (m *Manager) handleDescribe(ctx context.Context, caller cluster.NodeID, request *exportRequest) (result *progress, err error) {
+	err = m.useExport(ctx, request, func(e *heldExport, _ *tombstone.View) error {
+		result = e.describeWithLinks(ctx, caller)
 		return nil
 	})
 	return result, err
@@ -168,9 +171,14 @@ func (m *Manager) handleDestroy(ctx context.Context, _ cluster.NodeID, request *
 	})
 }
 
-func (m *Manager) handleCheck(ctx context.Context, _ cluster.NodeID, request *partRequest) (info *PartInfo, err error) {
-	err = m.useExport(ctx, &request.exportRequest, func(e *heldExport, view *tombstone.View) (err error) {
-		info, err = e.admitPart(ctx, request, view)
+func (m *Manager) handleCheck(ctx context.Context, caller cluster.NodeID, request *partRequest) (info *PartInfo, err error) {
+	err = m.useExport(ctx, &request.exportRequest, func(e *heldExport, _ *tombstone.View) (err error) {
+		if !request.IsRecheck {
+			err = e.waitForLinksOfPart(ctx, caller, request.PartID)
+		}
+		if err == nil {
+			info, err = e.admitPart(ctx, request, m.config.Tombstones.View())
+		}
 		return err
 	})
 	return info, err

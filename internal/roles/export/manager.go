@@ -26,6 +26,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/erasure"
 	"github.com/torvik/tombline/internal/roles/links/discovery"
+	"github.com/torvik/tombline/internal/roles/links/provisional"
 	"github.com/torvik/tombline/internal/roles/query"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -56,11 +57,12 @@ type Config struct {
 	// GetUptime returns the last confirmed uptime of the cluster.
 	GetUptime func() time.Duration
 	// Retention is that of the stored records; 0 is unlimited.
-	Retention  settings.Duration
-	Transport  *transport.Transport
-	Control    *control.Client
-	Tombstones *tombstone.Set
-	Engine     Engine
+	Retention   settings.Duration
+	Transport   *transport.Transport
+	Control     *control.Client
+	Tombstones  *tombstone.Set
+	Provisional *provisional.Set
+	Engine      Engine
 	// NewOwnerResolver is discovery.Finder.NewOwnerResolver.
 	NewOwnerResolver func(offsets []uint64) discovery.OwnerResolver
 	// RecordDownload is erasure.Client.RecordDownload.

@@ -20,7 +20,7 @@ const (
 // Coverage states what a result lacks. It is empty unless the read may be partial.
 type Coverage struct {
 	// MissingPartitions is sorted, and lists each partition of which a row may be missing.
-	// A shard has rows of every partition.
+	// A shard, or an omitted trace, can have rows of every partition.
 	MissingPartitions []cluster.PartitionID
 	// MissingShards lists the unreadable shards, newest window first, up to maxMissingShardCount.
 	MissingShards []layout.ShardID
@@ -49,7 +49,7 @@ func checkCoverage(report Report, partitionCount int, allowsPartial bool) (Cover
 		return cmp.Or(cmp.Compare(b.Window, a.Window), cmp.Compare(a.Index, b.Index))
 	})
 	if shards = slices.Compact(shards); first.Error == nil || allowsPartial {
-		if len(shards) > 0 {
+		if len(shards) > 0 || report.OmitsRows {
 			partitions = make([]cluster.PartitionID, partitionCount)
 			for index := range partitions {
 				partitions[index] = cluster.PartitionID(index)

@@ -82,6 +82,8 @@ type TargetResult struct {
 // Report states which targets of a read have succeeded.
 type Report struct {
 	Targets []TargetResult `json:"targets"`
+	// OmitsRows is set if a node has left out rows of a target that it has read. Only a partial read may do so.
+	OmitsRows bool `json:"omits_rows,omitempty"`
 }
 
 // NewFailedReport returns a report in which every target has failed with err.
@@ -93,7 +95,7 @@ func NewFailedReport(targets []Target, err error) (report Report) {
 }
 
 func (r *Report) merge(other Report) {
-	r.Targets = append(r.Targets, other.Targets...)
+	r.Targets, r.OmitsRows = append(r.Targets, other.Targets...), r.OmitsRows || other.OmitsRows
 }
 
 // FindFailure returns the error of the first failed target, or nil.

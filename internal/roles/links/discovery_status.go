@@ -41,12 +41,13 @@ func (d *discoverer) recordFailure(ctx context.Context, err error) {
 // MeasureLateLinkAge returns how long a late link may have waited for the removal of its records.
 func (s *Searcher) MeasureLateLinkAge() (time.Duration, error) {
 	state, uptime := s.Ledger.State(), s.config.Clock.GetUptime()
-	oldest := cmp.Or(state.Links.UnscannedSince, uptime)
+	provisionalArrival, provisionalError := s.findOldestProvisionalArrival()
+	oldest := min(cmp.Or(state.Links.UnscannedSince, uptime), cmp.Or(provisionalArrival, uptime))
 	err := ledger.ScanLinkBatches(s.Group, state.GetAcknowledged().Sequence, func(batch *ledger.LinkBatch) bool {
 		oldest = min(oldest, cmp.Or(batch.OldestPending, uptime))
 		return batch.OldestPending == 0
 	})
-	return max(uptime-oldest, 0), err
+	return max(uptime-oldest, 0), cmp.Or(provisionalError, err)
 }
 
 // DiscoveryStatus returns nil on a follower, and before the first pass of a term has ended.

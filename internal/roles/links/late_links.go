@@ -3,7 +3,6 @@ package links
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -24,11 +23,9 @@ const (
 	// Searches for a group of markers are repeated for searchRetryPeriod before a read barrier replaces them.
 	searchRetryPeriod = time.Second
 	searchRetryDelay  = 100 * time.Millisecond
-	// Each group adds a ledger entry for every node, so groups are searchInterval apart after a burst of searchBurstCount.
+	// Each search adds a ledger entry for every node, so searches are searchInterval apart after a burst of searchBurstCount.
 	searchInterval   = 250 * time.Millisecond
 	searchBurstCount = 32
-	// A group that has maxGroupRowCount link rows takes no further batch.
-	maxGroupRowCount = 1 << 16
 )
 
 var resolveMarkersMethod = transport.NewMethod[markersRequest, ledger.SequenceRequest]("erasure.settle_markers")
@@ -40,52 +37,18 @@ type markersRequest struct {
 	IsResent bool `json:"is_resent,omitempty"`
 }
 
-// lateLinkResolver turns the pending markers of arriving batches into link tombstones (I14).
+// lateLinkResolver commits the pending markers of arriving batches (I14). A batch waits for a
+// search only if it is resent, or if the provisional entries are at their limit.
 type lateLinkResolver struct {
 	*Searcher
-	markers markerQueue
+	provisional   *provisionalQueue
+	searchLimiter *rate.Limiter
+	markers       markerQueue
 }
 
-// markerGroup is the pending markers of batches that share one search. err is set before done is closed.
-type markerGroup struct {
-	rows []record.Row
-	done chan struct{}
-	err  error
-}
-
-// markerQueue holds the group whose search has not started.
-type markerQueue struct {
-	mutex   sync.Mutex
-	next    *markerGroup
-	changed platform.Notifier
-}
-
-func (q *markerQueue) addRows(rows []record.Row) (*markerGroup, error) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.next == nil {
-		q.next = &markerGroup{done: make(chan struct{})}
-		q.changed.Notify()
-	}
-	if len(q.next.rows) >= maxGroupRowCount {
-		return nil, status.Errorf(status.Overloaded, "%d traces of erased subjects are waiting already", len(q.next.rows))
-	}
-	q.next.rows = append(q.next.rows, rows...)
-	return q.next, nil
-}
-
-func (q *markerQueue) hasGroup() bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return q.next != nil
-}
-
-func (q *markerQueue) takeGroup() *markerGroup {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	group := q.next
-	q.next = nil
-	return group
+func newLateLinkResolver(searcher *Searcher) *lateLinkResolver {
+	limiter := rate.NewLimiter(rate.Every(searchInterval), searchBurstCount)
+	return &lateLinkResolver{Searcher: searcher, searchLimiter: limiter, provisional: &provisionalQueue{Searcher: searcher, searchLimiter: limiter}}
 }
 
 // CommitLinkTombstones returns nil once no read can return a record that the pending markers of encodedRows link (I14).
@@ -109,42 +72,47 @@ func (c *Client) resolveMarkers(ctx context.Context, partition cluster.Partition
 		err = c.syncer.WaitForWitnesses(ctx, partition, head.Sequence)
 	}
 	if err != nil {
-		return status.Errorf(status.Unavailable, "the batch names an erased subject in a new trace, and the controllers have not erased that trace yet; send it again: %v", err)
+		return status.Errorf(status.Unavailable, "the batch names an erased subject in a new trace, and the controllers have not recorded that trace yet; send it again: %v", err)
 	}
 	return nil
 }
 
-// handleResolveMarkers returns the head. The search continues if the caller gives up, so its retry need not wait.
+// handleResolveMarkers returns markerGroup.sequence. It accepts the rows of any number of batches.
 func (r *lateLinkResolver) handleResolveMarkers(ctx context.Context, _ cluster.NodeID, request *markersRequest) (*ledger.SequenceRequest, error) {
 	var markers record.Batch
 	if err := record.DecodeBatch(&markers, request.Rows); err != nil {
 		return nil, status.Errorf(status.InvalidArgument, "decode the pending markers: %v", err)
+	} else if len(markers.Rows) == 0 {
+		return nil, status.Errorf(status.InvalidArgument, "the request has no pending marker")
 	}
-	group, err := r.markers.addRows(markers.Rows)
-	if err != nil {
-		return nil, err
+	sequence, err := r.commitMarkers(ctx, markers.Rows, request.IsResent)
+	if err != nil && !status.Is(err, status.Overloaded) {
+		err = status.Errorf(status.Unavailable, "commit the late links: %v", err)
 	}
-	select {
-	case <-group.done:
-		if err = group.err; err == nil && request.IsResent {
-			err = ledger.Propose(ctx, r.Ledger.Commands.HoldCompletions, &ledger.BlockRequest{})
-		}
-		return &ledger.SequenceRequest{Sequence: r.Ledger.Head()}, err
-	case <-ctx.Done():
-		return nil, status.Errorf(status.Unavailable, "wait for the link tombstones: %v", ctx.Err())
-	}
+	return &ledger.SequenceRequest{Sequence: sequence}, err
 }
 
-// runSearches settles the markers of one group after another while this controller leads.
-func (r *lateLinkResolver) runSearches(ctx context.Context) {
-	limiter := rate.NewLimiter(rate.Every(searchInterval), searchBurstCount)
-	var failedAt time.Time
-	for r.markers.changed.WaitUntil(ctx, r.markers.hasGroup) == nil && limiter.Wait(ctx) == nil {
-		group := r.markers.takeGroup()
-		if err := r.resolveRows(ctx, group.rows, &failedAt); err != nil {
-			group.err = status.Errorf(status.Unavailable, "append link tombstones: %v", err)
+func (r *lateLinkResolver) commitMarkers(ctx context.Context, rows []record.Row, isResent bool) (sequence uint64, err error) {
+	if !isResent {
+		if sequence, err = r.provisional.markers.submitRows(ctx, rows); !status.Is(err, status.LimitExceeded) {
+			return sequence, err
 		}
-		close(group.done)
+	}
+	if sequence, err = r.markers.submitRows(ctx, rows); err == nil && isResent {
+		err = ledger.Propose(ctx, r.Ledger.Commands.HoldCompletions, &ledger.BlockRequest{})
+		sequence = r.Ledger.Head()
+	}
+	return sequence, err
+}
+
+// runSearches resolves one group of r.markers after another while this controller leads.
+func (r *lateLinkResolver) runSearches(ctx context.Context) {
+	var failedAt time.Time
+	for r.markers.waitForGroup(ctx) == nil && r.searchLimiter.Wait(ctx) == nil {
+		r.markers.completeGroup(func(rows []record.Row) (uint64, error) {
+			err := r.resolveRows(ctx, rows, &failedAt)
+			return r.Ledger.Head(), err
+		})
 	}
 }
 

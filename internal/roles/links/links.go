@@ -2,7 +2,7 @@
 // each new erasure (discoverer), for batches that name an erased subject (lateLinkResolver), and for links that have
 // no link row (evidenceStore). Package discovery reads the link rows and records for all of them.
 //
-// A link outlives its evidence (I13), and is in the ledger before its batch is acknowledged (I14).
+// A link outlives its evidence (I13), and is in the control log before its batch is acknowledged (I14).
 package links
 
 import (
@@ -44,10 +44,12 @@ func Register(components ledger.Components, config Config) *Searcher {
 	searcher.registerMetrics()
 	group.RunWhileLeader(searcher.runDiscovery)
 
-	lateLinks := &lateLinkResolver{Searcher: searcher}
+	lateLinks := newLateLinkResolver(searcher)
 	control.HandleOnLeader(group, resolveMarkersMethod, lateLinks.handleResolveMarkers)
 	control.HandleOnLeader(group, reportErasedLinksMethod, lateLinks.handleReportErasedLinks)
 	group.RunWhileLeader(lateLinks.runSearches)
+	group.RunWhileLeader(lateLinks.provisional.runCommits)
+	group.RunWhileLeader(lateLinks.provisional.runResolution)
 
 	evidence := &evidenceStore{Searcher: searcher}
 	control.HandleOnLeader(group, waitForDiscoveryMethod, evidence.handleWaitForDiscovery)

@@ -3,6 +3,8 @@ package links
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 )
 
 type linkMetrics struct {
@@ -20,6 +22,12 @@ func (s *Searcher) registerMetrics() {
 		}
 		age, _ := s.MeasureLateLinkAge() // The cluster status reports the error.
 		return age.Seconds()
+	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tombline_erasure_provisional_entries", Help: "Acknowledged late links whose search has not ended. Reads of their traces wait.",
+	}, func() float64 {
+		state, _ := ledger.ReadProvisionalState(s.Group) // The cluster status reports the error.
+		return float64(state.CountEntries())
 	})
 	s.metrics = linkMetrics{
 		passDuration: factory.NewHistogram(prometheus.HistogramOpts{

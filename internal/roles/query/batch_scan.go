@@ -17,7 +17,7 @@ func (e *Engine) ScanBatch(ctx context.Context, view *tombstone.View, query Quer
 	if err != nil {
 		return err
 	}
-	_, err = e.coordinate(ctx, task, false, func(ctx context.Context, pinned *layout.Layout, _ []fanout.Target) (fanout.Report, error) {
+	_, err = e.coordinate(ctx, task, 0, func(ctx context.Context, pinned *layout.Layout, _ []fanout.Target) (fanout.Report, error) {
 		return e.coordinator.RunStream(ctx, e.newStream(task, visit), pinned, []fanout.Target{fanout.NewOffsetTarget(partition, offset-1, offset)})
 	})
 	return err

@@ -5,12 +5,14 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"io"
 	"slices"
 
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/fanout"
+	"github.com/torvik/tombline/internal/roles/links/provisional"
 )
 
 // mergedResult is the result of a task over some targets.
@@ -53,6 +55,15 @@ func (c *scanClient) streamRows(ctx context.Context, call *fanout.Call, receiver
 	response := &responseReader{receiver: receiver, result: mergedResult{Value: c.NewValue()}}
 	err := c.send(ctx, call, response, streamWriteBytes/2)
 	return response.result.Report, err
+}
+
+// streamAllRows is streamRows for an export, which waits for provisional entries as it does through an outage.
+func (c *scanClient) streamAllRows(ctx context.Context, call *fanout.Call, receiver *fanout.Receiver) (fanout.Report, error) {
+	report, err := c.streamRows(ctx, call, receiver)
+	if errors.Is(err, provisional.ErrUnresolved) {
+		return fanout.NewFailedReport(call.Targets, provisional.ErrUnresolved), nil
+	}
+	return report, err
 }
 
 // send makes call, and passes the frames of the response to response.
@@ -106,6 +117,8 @@ func (r *responseReader) handleFrame(ctx context.Context, frameType byte) (err e
 		err = r.result.Value.groups.addBinary(r.payload)
 	case frameOverload:
 		err = fanout.MarkFatal(errMemoryExhausted)
+	case frameUnresolved:
+		err = fanout.MarkFatal(provisional.ErrUnresolved)
 	case frameSummary:
 		return r.receiveSummary()
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/links/provisional"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/roles/shard"
 	"github.com/torvik/tombline/internal/stores/segment"
@@ -34,18 +35,19 @@ import (
 
 // testNode implements Replicas and cluster.View.
 type testNode struct {
-	id         cluster.NodeID
-	cluster    *testCluster
-	host       *simnet.Host
-	tombstones *tombstone.Set
-	stores     *store.Manager
-	server     *Server
-	engine     *Engine
-	storage    map[cluster.PartitionID]*store.Store
-	spills     map[cluster.PartitionID]*store.Store
-	layouts    layout.Publisher
-	shards     *shard.Host
-	isLagging  atomic.Bool
+	id          cluster.NodeID
+	cluster     *testCluster
+	host        *simnet.Host
+	tombstones  *tombstone.Set
+	provisional *provisional.Set
+	stores      *store.Manager
+	server      *Server
+	engine      *Engine
+	storage     map[cluster.PartitionID]*store.Store
+	spills      map[cluster.PartitionID]*store.Store
+	layouts     layout.Publisher
+	shards      *shard.Host
+	isLagging   atomic.Bool
 	// history, unless nil, is that of every copy.
 	history atomic.Pointer[partitionrpc.History]
 	// isSlow makes each file read take 4 seconds.
@@ -176,7 +178,8 @@ func (c *testCluster) addNode(id cluster.NodeID, secret security.Secret, storeCo
 		require.NoError(c.t, n.stores.Close())
 		require.NoError(c.t, n.tombstones.Close())
 	})
-	n.server, n.engine = NewServer(env, endpoint, n.tombstones, n, nil), NewEngine(env, endpoint, n, &n.layouts, routing.NewRouter(n))
+	n.provisional = provisional.NewSet(n.tombstones, n.refreshEntries)
+	n.server, n.engine = NewServer(env, endpoint, n.tombstones, n.provisional, n, nil), NewEngine(env, endpoint, n, &n.layouts, routing.NewRouter(n), n.provisional)
 	partitionrpc.FlushMethod.Handle(endpoint, func(_ context.Context, _ cluster.NodeID, request *partitionrpc.FlushRequest) (*partitionrpc.FlushResponse, error) {
 		return &partitionrpc.FlushResponse{Offset: n.spills[request.Partition].Status().Through}, nil
 	})

@@ -5,12 +5,12 @@ import (
 	"sync"
 
 	"github.com/torvik/tombline/internal/base/cluster"
-	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/links/provisional"
 )
 
-// confirmedRows describes the rows that this node had before a read of the ledger head whose
-// tombstones it has. A scan of other rows needs another read: a record that was sent after the
-// query had read the head can belong to a trace whose link tombstone was committed in between (I9).
+// confirmedRows describes the rows that this node had before a read of the ledger head whose tombstones
+// and provisional entries it has. A scan of other rows needs another read: a record that was sent after
+// the query had read the head can belong to a trace whose late link was committed in between (I9).
 type confirmedRows struct {
 	mutex   sync.Mutex
 	offsets map[cluster.PartitionID]uint64
@@ -47,22 +47,26 @@ func (c *confirmedRows) addSources(sources []source) {
 	}
 }
 
-// confirmSources makes s mask with every ledger entry that precedes a span or log record of its sources.
-// caller reads the head, so a node that is cut off from the controllers can still answer.
-func (s *scan) confirmSources(ctx context.Context, caller cluster.NodeID) (err error) {
-	server := s.server
-	if s.program.task.Signal != record.Metrics && !server.confirmed.coversSources(s.sources) {
-		head, err := server.replicas.ReadHeadOnNode(ctx, caller)
+// confirmSources returns provisional entries, and makes s mask with tombstones. Together they cover every late link that precedes
+// the query or a row of its sources. s.caller reads the head, so a node that is cut off from the controllers can still respond.
+func (s *scan) confirmSources(ctx context.Context) (*provisional.View, error) {
+	server, policy := s.server, s.program.task.Links
+	if policy != nil && !server.confirmed.coversSources(s.sources) {
+		head, err := server.replicas.ReadHeadOnNode(ctx, s.caller)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if _, err := server.waitForView(ctx, head); err != nil {
-			return err
+			return nil, err
 		}
 		server.confirmed.addSources(s.sources)
+	} else if policy != nil {
+		catchUpContext, cancel := context.WithTimeout(ctx, catchUpTimeout)
+		defer cancel()
+		if err := server.provisional.CatchUp(catchUpContext, s.caller, policy.Required); err != nil {
+			return nil, err
+		}
 	}
-	if view := server.tombstones.View(); view != s.program.view {
-		s.program, err = compileTask(s.program.task, view)
-	}
-	return err
+	entries := server.provisional.View()
+	return entries, s.updateView()
 }

@@ -13,8 +13,13 @@ import (
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
-func (n *testNode) ReadHeadOnNode(_ context.Context, node cluster.NodeID) (uint64, error) {
-	return n.cluster.nodes[node].tombstones.View().Stamp().Sequence, nil
+func (n *testNode) ReadHeadOnNode(ctx context.Context, node cluster.NodeID) (uint64, error) {
+	return n.cluster.nodes[node].tombstones.View().Stamp().Sequence, n.refreshEntries(ctx, node)
+}
+
+// refreshEntries copies the provisional entries of the coordinator, which stand for those of the controllers.
+func (n *testNode) refreshEntries(ctx context.Context, _ cluster.NodeID) error {
+	return n.provisional.Apply(ctx, n.cluster.nodes[coordinatorID].provisional.View().ComputeDelta(n.provisional.View().Version))
 }
 
 // A query reads the head, a link tombstone is committed, and the trace gets a record before the query reaches storage.

@@ -21,6 +21,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/fanout"
+	"github.com/torvik/tombline/internal/roles/links/provisional"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -56,6 +57,7 @@ type Engine struct {
 	layouts                layout.View
 	coordinator            *fanout.Coordinator
 	router                 *routing.Router
+	provisional            *provisional.Set
 	lookupSlots, scanSlots platform.Semaphore
 	// partialSlots keeps the scans that may be partial from waiting behind those that wait for storage.
 	partialSlots platform.Semaphore
@@ -68,13 +70,14 @@ type Engine struct {
 }
 
 // NewEngine returns the Engine of a node and registers its second-tier handler.
-func NewEngine(env platform.Env, t *transport.Transport, view cluster.View, layouts layout.View, router *routing.Router) *Engine {
+func NewEngine(env platform.Env, t *transport.Transport, view cluster.View, layouts layout.View, router *routing.Router, entries *provisional.Set) *Engine {
 	metrics, cpuCount := promauto.With(env.Metrics), min(platform.GetCoreCount(), maxScaledCPUCount)
 	engine := &Engine{
 		transport:    t,
 		cluster:      view,
 		layouts:      layouts,
 		router:       router,
+		provisional:  entries,
 		lookupSlots:  platform.NewSemaphore(lookupsPerCPU * cpuCount),
 		scanSlots:    platform.NewSemaphore(scansPerCPU * cpuCount),
 		partialSlots: platform.NewSemaphore(scansPerCPU * cpuCount),
@@ -296,6 +299,14 @@ func (e *Engine) ListKeys(ctx context.Context, view *tombstone.View, query Query
 	return keys, nil
 }
 
+// getPartialTimeout returns 0 unless q.AllowPartial is set.
+func (q *Query) getPartialTimeout() time.Duration {
+	if !q.AllowPartial {
+		return 0
+	}
+	return cmp.Or(q.PartialTimeout, DefaultPartialTimeout)
+}
+
 // run executes task under the AllowPartial and PartialTimeout of query.
 func (e *Engine) run(ctx context.Context, task *task, query Query) (mergedResult, Coverage, error) {
 	memory := e.newReservation(ctx, task)
@@ -309,11 +320,8 @@ func (e *Engine) newReservation(ctx context.Context, task *task) *reservation {
 
 // runWithReservation is run with the result charged to memory, which the caller releases.
 func (e *Engine) runWithReservation(ctx context.Context, task *task, query Query, memory *reservation) (result mergedResult, coverage Coverage, err error) {
-	var partialTimeout time.Duration
-	if query.AllowPartial {
-		partialTimeout = cmp.Or(query.PartialTimeout, DefaultPartialTimeout)
-	}
-	coverage, err = e.coordinate(ctx, task, query.AllowPartial, func(ctx context.Context, pinned *layout.Layout, partitions []fanout.Target) (_ fanout.Report, err error) {
+	partialTimeout := query.getPartialTimeout()
+	coverage, err = e.coordinate(ctx, task, partialTimeout, func(ctx context.Context, pinned *layout.Layout, partitions []fanout.Target) (_ fanout.Report, err error) {
 		partitions = fanout.NewPass(pinned, partitions).Partitions
 		targets := append(partitions, e.coordinator.ListRowShards(pinned)...)
 		if cause := findOpenBarrier(ctx); cause != nil {
@@ -339,8 +347,8 @@ func (e *Engine) runWithReservation(ctx context.Context, task *task, query Query
 	return result, coverage, err
 }
 
-// coordinate is fanout.Coordinator.ReadNewest within the limits of a query.
-func (e *Engine) coordinate(ctx context.Context, task *task, allowPartial bool,
+// coordinate is fanout.Coordinator.ReadNewest within the limits of a query. It sets task.Links.
+func (e *Engine) coordinate(ctx context.Context, task *task, partialTimeout time.Duration,
 	read func(context.Context, *layout.Layout, []fanout.Target) (fanout.Report, error),
 ) (coverage Coverage, err error) {
 	defer func(started time.Time) {
@@ -352,6 +360,8 @@ func (e *Engine) coordinate(ctx context.Context, task *task, allowPartial bool,
 	}(time.Now())
 	ctx, cancel := context.WithTimeoutCause(ctx, Timeout, errTimeout)
 	defer cancel()
+	allowPartial := partialTimeout > 0
+	task.Links = e.newLinkPolicy(task.Signal, partialTimeout)
 	slots, err := e.admit(ctx, task, allowPartial)
 	if err != nil {
 		return Coverage{}, err

@@ -15,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/fanout"
+	"github.com/torvik/tombline/internal/roles/links/provisional"
 	"github.com/torvik/tombline/internal/stores/segment"
 )
 
@@ -51,6 +52,8 @@ type task struct {
 	// TraceIDs, if not empty, has no duplicates and selects the rows of any of them.
 	TraceIDs [][16]byte `json:"trace_ids,omitempty"`
 
+	// Links is nil if the response holds nothing of a span or a log record.
+	Links *linkPolicy `json:"links,omitempty"`
 	// UnneededOffsets, unless nil, has for each partition the offset through which a copy may have dropped
 	// its rows. A copy that has dropped more then fails, as does a shard that has expired or is lost.
 	UnneededOffsets []uint64 `json:"unneeded_offsets,omitempty"`
@@ -124,6 +127,8 @@ const (
 	// frameOverload replaces the result of a node that has no memory for it. The query
 	// then fails, because asking the other replicas would add to the overload.
 	frameOverload
+	// frameUnresolved replaces a result that would have rows of provisional traces. So would that of any other replica.
+	frameUnresolved
 
 	frameHeaderBytes = 5
 	// maxFrameBytes leaves room for the largest record that ingest accepts.
@@ -186,6 +191,8 @@ func respond(ctx context.Context, output io.Writer, handle func(*frameWriter) er
 	}
 	if errors.Is(err, errMemoryExhausted) {
 		return writer.writeFrame(ctx, beginFrame(nil, frameOverload))
+	} else if errors.Is(err, provisional.ErrUnresolved) {
+		return writer.writeFrame(ctx, beginFrame(nil, frameUnresolved))
 	}
 	return err
 }

@@ -8,10 +8,12 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/stores/store"
+	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
 // These bound the segments whose page lists are in memory at once. A single segment may have more pages.
@@ -27,7 +29,11 @@ const prefetchPageCount = 32
 // scan runs one request on the sources of one node.
 type scan struct {
 	server  *Server
+	caller  cluster.NodeID
 	program *program
+	monitor *regexMonitor
+	// traces, unless nil, restricts the rows.
+	traces  *store.TraceFilter
 	writer  *frameWriter
 	pin     fanout.Pin
 	sources []source
@@ -56,6 +62,24 @@ type page struct {
 	ref *store.PageRef
 }
 
+// compile sets s.program.
+func (s *scan) compile(task *task, view *tombstone.View) error {
+	program, err := compileTask(task, view)
+	if err == nil {
+		monitorRegexes(program.conditions, s.monitor)
+		s.program, program.monitor = program, s.monitor
+	}
+	return err
+}
+
+// updateView makes s mask with the newest tombstones of the node.
+func (s *scan) updateView() error {
+	if view := s.server.tombstones.View(); view != s.program.view {
+		return s.compile(s.program.task, view)
+	}
+	return nil
+}
+
 func (s *scan) release() {
 	s.memory.release()
 	for _, source := range s.sources {
@@ -81,14 +105,25 @@ func (s *scan) run(ctx context.Context) error {
 	default:
 		return status.Errorf(status.InvalidArgument, "operation %q is unknown", task.Operation)
 	}
-	parts, err := s.splitSources()
-	if err != nil {
-		return err
-	}
 	maxPartCount := maxPartsPerPlan
 	if task.Operation == operationCount && s.program.selection.NeedsOnlyServiceName {
 		// The count index answers for a run in less time than a worker takes to start and finish a batch.
 		maxPartCount *= min(cap(s.server.workers.buffers), maxCountPlanFactor)
+	}
+	if err := s.readParts(ctx, maxPartCount, read); err != nil {
+		return err
+	}
+	if task.Operation == operationCount {
+		return s.countServices()
+	}
+	return nil
+}
+
+// readParts calls read with the plans of all sources, up to maxPartCount at a time.
+func (s *scan) readParts(ctx context.Context, maxPartCount int, read func(context.Context, []plannedPart) error) error {
+	parts, err := s.splitSources()
+	if err != nil {
+		return err
 	}
 	for len(parts) > 0 {
 		batchSize := limitBatchSize(parts, maxPartCount)
@@ -100,9 +135,6 @@ func (s *scan) run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-	}
-	if task.Operation == operationCount {
-		return s.countServices()
 	}
 	return nil
 }
@@ -181,7 +213,7 @@ func (s *scan) planParts(ctx context.Context, parts []sourcePart) ([]plannedPart
 			if part.slice != nil {
 				selection.PageTimes = &part.slice.times
 			}
-			plan, err := part.source.snapshot.Plan(selection, s.program.view)
+			plan, err := part.source.snapshot.PlanTraces(selection, s.program.view, s.traces)
 			if err != nil {
 				return fmt.Errorf("plan %v: %w", part.source, err)
 			}

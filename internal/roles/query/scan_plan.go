@@ -60,7 +60,7 @@ func (e *Engine) PlanScan(ctx context.Context, view *tombstone.View, request Off
 	}
 	plan := &ScanPlan{OffsetScanRequest: request, task: streamTask, pinned: pinned}
 	listing, targets := new(*streamTask), slices.Clone(e.coordinator.ListRowShards(pinned))
-	listing.Operation = operationWindows
+	listing.Operation, streamTask.Links = operationWindows, e.newLinkPolicy(request.Signal, 0)
 	for _, partition := range plan.listPartitions() {
 		if partition.After, partition.MinThrough = pinned.GetFrontier(partition.Partition), 0; partition.Through > partition.After {
 			targets = append(targets, partition)

@@ -15,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/links/provisional"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -37,7 +38,7 @@ type Replicas interface {
 	// OpenShards calls visit for each of ids that is unreadable or can hold a row of
 	// selection, under the layout with version.
 	OpenShards(ctx context.Context, ids iter.Seq[layout.ShardID], version layout.Version, selection *store.ShardSelection, visit ShardVisitor)
-	// ReadHeadOnNode has node read the ledger head linearizably.
+	// ReadHeadOnNode has node read the ledger head linearizably, and advances the provisional.Set of this node to that read.
 	ReadHeadOnNode(ctx context.Context, node cluster.NodeID) (uint64, error)
 }
 
@@ -53,25 +54,27 @@ const (
 
 // Server scans the replicas of one node. The transport owns its goroutines.
 type Server struct {
-	tombstones *tombstone.Set
-	replicas   Replicas
-	scans      chan struct{}
-	workers    *workerPool
-	memory     memoryBudget
-	pageCount  prometheus.Counter
-	confirmed  confirmedRows
+	tombstones  *tombstone.Set
+	provisional *provisional.Set
+	replicas    Replicas
+	scans       chan struct{}
+	workers     *workerPool
+	memory      memoryBudget
+	pageCount   prometheus.Counter
+	confirmed   confirmedRows
 }
 
 // NewServer registers the scan handler of a node. Its scans use at most three
 // quarters of the CPUs, and at least one, which leaves the rest to ingest.
 // chargeScan, unless nil, follows each turn of a worker except in a lookup, and may sleep.
-func NewServer(env platform.Env, t *transport.Transport, tombstones *tombstone.Set, replicas Replicas, chargeScan func(work time.Duration)) *Server {
+func NewServer(env platform.Env, t *transport.Transport, tombstones *tombstone.Set, entries *provisional.Set, replicas Replicas, chargeScan func(work time.Duration)) *Server {
 	server := &Server{
-		tombstones: tombstones,
-		replicas:   replicas,
-		memory:     memoryBudget{availableBytes: scanBudgetBytes},
-		scans:      make(chan struct{}, maxScanCount),
-		workers:    newWorkerPool(max(1, (3*platform.GetCoreCount()+2)/4)),
+		tombstones:  tombstones,
+		provisional: entries,
+		replicas:    replicas,
+		memory:      memoryBudget{availableBytes: scanBudgetBytes},
+		scans:       make(chan struct{}, maxScanCount),
+		workers:     newWorkerPool(max(1, (3*platform.GetCoreCount()+2)/4)),
 		pageCount: promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "tombline_query_read_pages_total", Help: "Pages that queries and exports have read on this node.",
 		}),
@@ -97,21 +100,23 @@ func (s *Server) handleScan(ctx context.Context, caller cluster.NodeID, request 
 		if err != nil {
 			return err
 		}
-		program, err := compileTask(request.Task, view)
-		if err != nil {
+		scan := &scan{
+			server: s, caller: caller, monitor: &regexMonitor{ctx: ctx, workers: s.workers, writer: writer}, writer: writer,
+			pin: request.Pin, result: newPartialResult(request.Task),
+		}
+		if err := scan.compile(request.Task, view); err != nil {
 			return err
 		}
-		program.monitor = &regexMonitor{ctx: ctx, workers: s.workers, writer: writer}
-		monitorRegexes(program.conditions, program.monitor)
-		scan := &scan{server: s, program: program, writer: writer, pin: request.Pin, memory: reservation{budget: &s.memory, isLookup: program.isLookup()}, result: newPartialResult(request.Task)}
+		scan.memory = reservation{budget: &s.memory, isLookup: scan.program.isLookup()}
 		defer scan.release()
 		if err := scan.openSources(ctx, request); err != nil {
 			return err
 		}
-		if err := scan.confirmSources(ctx, caller); err != nil {
+		entries, err := scan.confirmSources(ctx)
+		if err != nil {
 			return err
 		}
-		if err := cmp.Or(scan.run(ctx), program.monitor.checkResults()); err != nil {
+		if err := cmp.Or(scan.runWithoutProvisionalRows(ctx, entries), scan.monitor.checkResults()); err != nil {
 			return err
 		}
 		return writer.writeResult(ctx, scan.report, scan.result)

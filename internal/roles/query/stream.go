@@ -69,7 +69,7 @@ func (e *Engine) Scan(ctx context.Context, view *tombstone.View, request ScanReq
 		}
 		return visitErr
 	}
-	return e.coordinate(ctx, task, request.AllowPartial, func(ctx context.Context, pinned *layout.Layout, partitions []fanout.Target) (fanout.Report, error) {
+	return e.coordinate(ctx, task, request.getPartialTimeout(), func(ctx context.Context, pinned *layout.Layout, partitions []fanout.Target) (fanout.Report, error) {
 		return e.coordinator.RunStream(ctx, e.newStream(task, visitSerially), pinned, partitions)
 	})
 }
@@ -126,6 +126,7 @@ func (e *Engine) FlushPartitions(ctx context.Context) ([]uint64, error) {
 // masked by the view of plan, and not necessarily by later erasures.
 func (e *Engine) ScanOffsets(ctx context.Context, plan *ScanPlan, reportOutage OutageFunc, visit func([]record.Row) error) error {
 	stream := e.newStream(plan.task, visit)
+	stream.Call = (&scanClient{transport: e.transport, task: plan.task}).streamAllRows
 	stream.LargeFrameSlot, stream.Bulk = e.largeExportFrameSlot, &fanout.BulkOptions{Windows: plan.windows, ReportOutage: reportOutage}
 	_, err := e.coordinator.RunStream(ctx, stream, plan.pinned, plan.listPartitions())
 	return err

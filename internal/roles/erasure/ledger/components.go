@@ -11,6 +11,8 @@
 package ledger
 
 import (
+	"context"
+
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/controller"
@@ -34,6 +36,10 @@ func Register(env platform.Env, group *control.Group, controllerService *control
 		if err == nil {
 			replica.publishState(state)
 		}
+		return err
+	})
+	controllerService.OnPossibleRollback(func(ctx context.Context) error {
+		_, err := replica.Commands.Provisional.Invalidate.Propose(ctx, &struct{}{})
 		return err
 	})
 	sequencer := &Sequencer{env: env, group: group, controller: controllerService, ledger: replica, upgradeLock: platform.NewSemaphore(1)}

@@ -104,6 +104,8 @@ type SkipRequest struct {
 	RespectsRestore bool `json:"respects_restore,omitempty"`
 	// FollowsClock is Writer.FollowsClock.
 	FollowsClock bool `json:"follows_clock,omitempty"`
+	// StartsEpoch supersedes the provisional entries that nodes have from the lost controllers. It is false in a command of an earlier release.
+	StartsEpoch bool `json:"starts_epoch,omitempty"`
 }
 
 // ApplySkip applies Commands.Skip.
@@ -124,6 +126,12 @@ func (r *Replica) ApplySkip(tx *control.Tx, request *SkipRequest) (*struct{}, er
 	// The gap may have had read barriers, which no node can offer, and link tombstones that are not adopted yet (I14).
 	if !request.IsUnconfirmed || request.LacksWitnesses {
 		w.State.Links.BarrierSequence = w.State.Head.Sequence
+	}
+	if err == nil && request.StartsEpoch {
+		_, err = r.updateProvisional(tx, func(queue *provisionalWriter) error {
+			queue.startEpoch(w)
+			return nil
+		})
 	}
 	return &struct{}{}, errors.Join(err, r.Commit(w))
 }

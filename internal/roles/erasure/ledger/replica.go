@@ -78,6 +78,8 @@ type Commands struct {
 	AddDeposit          control.Command[store.LinkDeposit, struct{}]
 	DeleteDeposits      control.Command[[][]byte, struct{}]
 
+	Provisional ProvisionalCommands
+
 	RecordDownload   control.Command[DownloadReport, struct{}]
 	ApplyTraceLookup control.Command[TraceLookupResult, struct{}]
 }
@@ -108,6 +110,8 @@ func (r *Replica) registerCommands(group *control.Group) {
 		UpdateRetainedLinks: registerLinkCommand(r, group, "erasure.update_retained_links", (*Writer).updateRetainedLinks),
 		AddDeposit:          registerLinkCommand(r, group, "erasure.deposit_links", (*Writer).addReplicatedLinks),
 		DeleteDeposits:      registerLinkCommand(r, group, "erasure.delete_deposits", (*Writer).deleteReplicatedLinks),
+
+		Provisional: r.registerProvisionalCommands(group),
 
 		RecordDownload:   control.RegisterCommand(group, "erasure.record_download", ApplyRecordDownload),
 		ApplyTraceLookup: registerLinkCommand(r, group, "erasure.apply_trace_lookup", (*Writer).applyTraceLookup),

@@ -52,7 +52,7 @@ func (s *Sequencer) PrepareSequences(ctx context.Context) error {
 		return nil
 	}
 	return s.controller.EndRollbackCheck(ctx, func() error {
-		return Propose(ctx, s.ledger.Commands.Skip, &SkipRequest{IsUnconfirmed: true, LacksWitnesses: lacksWitnesses, RespectsRestore: true, FollowsClock: true})
+		return Propose(ctx, s.ledger.Commands.Skip, &SkipRequest{IsUnconfirmed: true, LacksWitnesses: lacksWitnesses, RespectsRestore: true, FollowsClock: true, StartsEpoch: true})
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
+	"github.com/torvik/tombline/internal/roles/links/provisional"
 	"github.com/torvik/tombline/internal/roles/membership"
 )
 
@@ -19,7 +20,13 @@ import (
 const barrierPollInterval = 100 * time.Millisecond
 
 // readPeerHeadMethod is served by every node with ReadHead.
-var readPeerHeadMethod = transport.NewMethod[struct{}, ledger.SequenceRequest]("erasure.read_peer_head")
+var readPeerHeadMethod = transport.NewMethod[provisional.Version, peerHead]("erasure.read_peer_head")
+
+// peerHead has those fields of a Head that matter behind its read barrier.
+type peerHead struct {
+	Sequence    uint64            `json:"sequence"`
+	Provisional provisional.Delta `json:"provisional,omitzero"`
+}
 
 // HeadReader reads the ledger head linearizably. Concurrent reads of one node share a round trip.
 type HeadReader struct {
@@ -28,6 +35,7 @@ type HeadReader struct {
 	transport *transport.Transport
 	syncer    *Syncer
 	headReads headReads
+	entries   *provisional.Set
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -40,10 +48,17 @@ func NewHeadReader(syncer *Syncer) *HeadReader {
 		control: syncer.control, agent: syncer.agent, transport: syncer.transport, syncer: syncer,
 		headReads: headReads{requested: make(chan struct{}, 1), closed: ctx.Done()}, cancel: cancel,
 	}
+	r.entries = provisional.NewSet(syncer.tombstones, func(ctx context.Context, peer cluster.NodeID) error {
+		_, err := r.ReadHeadOnNode(ctx, peer)
+		return err
+	})
 	readPeerHeadMethod.Handle(r.transport, r.handleReadPeerHead)
 	r.goroutines.Go(func() { r.runHeadReads(ctx) })
 	return r
 }
+
+// ProvisionalSet returns the set of this node, which each read of the head advances.
+func (r *HeadReader) ProvisionalSet() *provisional.Set { return r.entries }
 
 // Close stops the goroutine of r. Later reads fail.
 func (r *HeadReader) Close() {
@@ -86,8 +101,8 @@ func (h *headReads) takeNext() *headRead {
 
 // ReadHead returns a sequence that is at least that of every erasure filed before
 // the call. On return the map of this node has every partition that existed at the
-// call (I11), and its layout every commit (I12). It also covers the link tombstones of every
-// acknowledged batch (I14). Without a controller quorum the error is status.Unavailable.
+// call (I11), and its layout every commit (I12). The late links of every acknowledged batch have their link
+// tombstones through it, or are in ProvisionalSet (I14). Without a controller quorum the error is status.Unavailable.
 func (r *HeadReader) ReadHead(ctx context.Context) (uint64, error) {
 	head, err := r.ReadLedgerHead(ctx)
 	if err != nil {
@@ -126,12 +141,13 @@ func WithBarrierWait(ctx context.Context, wait *BarrierWait) context.Context {
 	return context.WithValue(ctx, barrierWaitKey{}, wait)
 }
 
-// waitForBarrier returns the head sequence once discovery has passed the read barrier of head.
+// waitForBarrier returns the head sequence once discovery has passed the read barrier of head. Only then does it apply
+// the provisional entries: the barrier may stand for entries which this node has and the controllers have lost.
 func (r *HeadReader) waitForBarrier(ctx context.Context, head *Head, timeout time.Duration) (_ uint64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for barrier := head.BarrierSequence; head.Discovered < barrier || head.LacksWitnesses; {
-		mayLackBarrier := head.LacksWitnesses
+	for barrier := head.BarrierSequence; head.Discovered < barrier || head.MayLackLinks; {
+		previous := head
 		if err = platform.Sleep(ctx, barrierPollInterval); err == nil {
 			head, err = r.ReadLedgerHead(ctx)
 		}
@@ -139,25 +155,27 @@ func (r *HeadReader) waitForBarrier(ctx context.Context, head *Head, timeout tim
 			return 0, status.Errorf(status.Unavailable, "a batch has named an erased subject in a new trace, or the controllers were restarted or recovered, "+
 				"and the search for links has not ended: it needs a leader for every partition and a copy of every link shard")
 		}
-		if mayLackBarrier {
+		if previous.MayLackLinks || previous.Provisional.Epoch != head.Provisional.Epoch {
 			barrier = head.BarrierSequence
 		}
 	}
-	return head.Sequence, nil
+	return head.Sequence, r.entries.Apply(ctx, head.Provisional)
 }
 
-// ReadHeadOnNode is ReadHead on peer, which may be this node.
+// ReadHeadOnNode is ReadHead on peer, which may be this node. It advances the ProvisionalSet of both.
 func (r *HeadReader) ReadHeadOnNode(ctx context.Context, peer cluster.NodeID) (uint64, error) {
-	head, err := readPeerHeadMethod.Call(transport.WithFailover(ctx), r.transport, transport.To(peer), &struct{}{})
+	head, err := readPeerHeadMethod.Call(transport.WithFailover(ctx), r.transport, transport.To(peer), new(r.entries.View().Version))
 	if err != nil {
 		return 0, status.Errorf(status.Unavailable, "read the erasure ledger through node %v: %v", peer, err)
 	}
-	return head.Sequence, nil
+	ctx, cancel := context.WithTimeout(ctx, ledger.ReadTimeout)
+	defer cancel()
+	return head.Sequence, r.entries.Apply(ctx, head.Provisional)
 }
 
-func (r *HeadReader) handleReadPeerHead(ctx context.Context, _ cluster.NodeID, _ *struct{}) (*ledger.SequenceRequest, error) {
+func (r *HeadReader) handleReadPeerHead(ctx context.Context, _ cluster.NodeID, known *provisional.Version) (*peerHead, error) {
 	head, err := r.ReadHead(ctx)
-	return &ledger.SequenceRequest{Sequence: head}, err
+	return &peerHead{head, r.entries.View().ComputeDelta(*known)}, err
 }
 
 // ReadLedgerHead is ReadHead without the wait for a read barrier.
@@ -195,7 +213,7 @@ func (r *HeadReader) runHeadReads(ctx context.Context) {
 func (r *HeadReader) fetchHead(ctx context.Context) (*Head, error) {
 	ctx, cancel := context.WithTimeout(ctx, ledger.ReadTimeout)
 	defer cancel()
-	response, err := control.Call(ctx, r.control, readHeadMethod, &struct{}{})
+	response, err := control.Call(ctx, r.control, readHeadMethod, new(r.entries.View().Version))
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/roles/links/provisional"
 	"github.com/torvik/tombline/internal/roles/membership"
 	"github.com/torvik/tombline/internal/testsupport/controltest"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -22,7 +23,7 @@ func TestReadHeadWaitsForTheLayout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, versions := simnet.New(1), make(chan layout.Version, 1)
 		controllers := controltest.Start(t, network, func(group *control.Group) {
-			control.HandleOnLeader(group, readHeadMethod, func(context.Context, cluster.NodeID, *struct{}) (*Head, error) {
+			control.HandleOnLeader(group, readHeadMethod, func(context.Context, cluster.NodeID, *provisional.Version) (*Head, error) {
 				return &Head{LayoutVersion: <-versions}, nil
 			})
 		})
@@ -34,7 +35,7 @@ func TestReadHeadWaitsForTheLayout(t *testing.T) {
 			Node: cluster.Node{ID: identity.ID(), Name: "reader", Roles: cluster.AllRoles[1:], PeerAddress: "reader:1"}, Join: []string{"controller:1"}, Secret: security.GenerateSecret(),
 		})
 		require.NoError(t, err)
-		reader := &HeadReader{control: controllers, agent: agent, syncer: &Syncer{}}
+		reader := &HeadReader{control: controllers, agent: agent, syncer: &Syncer{}, entries: provisional.NewSet(nil, nil)}
 		versions <- 0
 		_, err = reader.fetchHead(t.Context())
 		require.NoError(t, err)

@@ -9,12 +9,13 @@ import (
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
+	"github.com/torvik/tombline/internal/roles/links/provisional"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
 // The methods of the controller leader. Each is idempotent, because control.Call retries.
 var (
-	readHeadMethod  = transport.NewMethod[struct{}, Head]("erasure.read_head")
+	readHeadMethod  = transport.NewMethod[provisional.Version, Head]("erasure.read_head")
 	readDeltaMethod = transport.NewMethod[deltaRequest, tombstone.Delta]("erasure.read_delta")
 )
 
@@ -29,8 +30,10 @@ type Head struct {
 	// A read waits until Discovered has reached BarrierSequence.
 	BarrierSequence uint64 `json:"barrier_sequence,omitempty"`
 	Discovered      uint64 `json:"discovered,omitempty"`
-	// LacksWitnesses is that of WaitForRollbackCheck. It acts as an open read barrier.
-	LacksWitnesses bool `json:"lacks_witnesses,omitempty"`
+	// MayLackLinks is set while the controllers may have lost an acknowledged late link. It acts as an open read barrier.
+	MayLackLinks bool `json:"may_lack_links,omitempty"`
+	// Provisional continues the version in the request.
+	Provisional provisional.Delta `json:"provisional,omitzero"`
 }
 
 func readLinkedHead(reader control.Reader, _ *struct{}) (*uint64, error) {
@@ -50,12 +53,12 @@ func Register(components ledger.Components) {
 	control.HandleOnLeader(group, readDeltaMethod, func(_ context.Context, _ cluster.NodeID, request *deltaRequest) (*tombstone.Delta, error) {
 		return ledger.ReadDelta(group, request.After)
 	})
-	control.HandleOnLeader(group, readHeadMethod, func(ctx context.Context, _ cluster.NodeID, _ *struct{}) (*Head, error) {
-		return readHeadOnLeader(ctx, components)
+	control.HandleOnLeader(group, readHeadMethod, func(ctx context.Context, _ cluster.NodeID, known *provisional.Version) (*Head, error) {
+		return readHeadOnLeader(ctx, components, *known)
 	})
 }
 
-func readHeadOnLeader(ctx context.Context, components ledger.Components) (*Head, error) {
+func readHeadOnLeader(ctx context.Context, components ledger.Components, known provisional.Version) (*Head, error) {
 	if err := components.Sequencer.EnsureUpgraded(ctx); err != nil {
 		return nil, err
 	}
@@ -75,9 +78,14 @@ func readHeadOnLeader(ctx context.Context, components ledger.Components) (*Head,
 	if err != nil {
 		return nil, err
 	}
-	state, err := ledger.ReadState(components.Group)
-	return &Head{
-		Sequence: state.Head.Sequence, PartitionCount: partitionCount, LayoutVersion: layoutVersion,
-		BarrierSequence: state.Links.BarrierSequence, Discovered: state.GetLastDiscovered(), LacksWitnesses: lacksWitnesses,
-	}, err
+	head := &Head{PartitionCount: partitionCount, LayoutVersion: layoutVersion}
+	err = components.Group.View(func(reader control.Reader) error {
+		state, stateError := ledger.ReadState(reader)
+		queue, queueError := ledger.ReadProvisionalState(reader)
+		head.Sequence, head.BarrierSequence, head.Discovered = state.Head.Sequence, state.Links.BarrierSequence, state.GetLastDiscovered()
+		head.MayLackLinks = lacksWitnesses || queue.MayLackEntries
+		head.Provisional, err = queue.ReadDelta(reader, known)
+		return errors.Join(stateError, queueError, err)
+	})
+	return head, err
 }

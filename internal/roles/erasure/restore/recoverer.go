@@ -49,7 +49,7 @@ func (r *Recoverer) RecoverLedger(ctx context.Context, tombstones *tombstone.Set
 		}
 		if delta.Through <= r.Ledger.Head() {
 			// A restore that the survivor has not finished cannot continue without a quorum, so it does not defer the skip.
-			return keptSequence, ledger.Propose(ctx, r.Ledger.Commands.Skip, &ledger.SkipRequest{FollowsClock: true})
+			return keptSequence, ledger.Propose(ctx, r.Ledger.Commands.Skip, &ledger.SkipRequest{FollowsClock: true, StartsEpoch: true})
 		}
 		if err := r.AdoptDelta(ctx, &delta); err != nil {
 			return 0, err
@@ -61,7 +61,7 @@ func (r *Recoverer) RecoverLedger(ctx context.Context, tombstones *tombstone.Set
 // controllers may have issued. Nodes may know those as scrubbed, so a new erasure under one
 // would complete early. During a restore the error is status.Unavailable.
 func (r *Recoverer) SkipLostSequences(ctx context.Context, seenSequence uint64) error {
-	return ledger.Propose(ctx, r.Ledger.Commands.Skip, &ledger.SkipRequest{Sequence: seenSequence, RespectsRestore: true, FollowsClock: true})
+	return ledger.Propose(ctx, r.Ledger.Commands.Skip, &ledger.SkipRequest{Sequence: seenSequence, RespectsRestore: true, FollowsClock: true, StartsEpoch: true})
 }
 
 // applyAdopt appends sequences that have tombstones or rules but no request.

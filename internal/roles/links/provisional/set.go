@@ -1,0 +1,104 @@
+package provisional
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+const (
+	// ReadTimeout is how long a read that must be complete waits for the search. It outlasts an election and a slow segment build.
+	ReadTimeout = 10 * time.Second
+	// A waiting read polls the ledger head with a delay that doubles within these bounds.
+	minPollDelay = 10 * time.Millisecond
+	maxPollDelay = 100 * time.Millisecond
+)
+
+// ErrUnresolved is the error of a read whose rows are still provisional at its timeout.
+var ErrUnresolved = status.Errorf(status.Unavailable, "some of the records are in a trace in which a batch has named an erased subject, "+
+	"and the search for its links has not ended: it needs a leader for every partition and a copy of every link shard")
+
+// RefreshFunc has peer read the ledger head linearizably, and applies the Delta of that read to the Set.
+type RefreshFunc func(ctx context.Context, peer cluster.NodeID) error
+
+// Set is the provisional entries that one node knows. It is safe for concurrent use.
+type Set struct {
+	tombstones *tombstone.Set
+	refresh    RefreshFunc
+
+	// mutex serializes the changes of view.
+	mutex sync.Mutex
+	view  atomic.Pointer[View]
+}
+
+// NewSet returns the empty set of the node with tombstones.
+func NewSet(tombstones *tombstone.Set, refresh RefreshFunc) *Set {
+	s := &Set{tombstones: tombstones, refresh: refresh}
+	s.view.Store(new(View))
+	return s
+}
+
+// View returns the current entries. A reader takes it before its tombstone view.
+func (s *Set) View() *View { return s.view.Load() }
+
+// Apply waits for the tombstones through delta.Sequence, and then advances s. It
+// ignores a delta that is not after s, or that lacks entries which s needs.
+func (s *Set) Apply(ctx context.Context, delta Delta) error {
+	if !delta.IsAfter(s.View().Version) {
+		return nil
+	}
+	if _, err := s.tombstones.WaitFor(ctx, delta.Sequence); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if current := s.View(); delta.IsAfter(current.Version) {
+		if next := current.apply(delta); next != nil {
+			s.view.Store(next)
+		}
+	}
+	return nil
+}
+
+// Refresh makes s cover every batch that was acknowledged before the call. peer contacts the controllers.
+func (s *Set) Refresh(ctx context.Context, peer cluster.NodeID) error { return s.refresh(ctx, peer) }
+
+// CatchUp advances s at least to required, a result of View.Summarize that peer has sent.
+func (s *Set) CatchUp(ctx context.Context, peer cluster.NodeID, required Delta) error {
+	if err := s.Apply(ctx, required); err != nil || !required.IsAfter(s.View().Version) {
+		return err
+	}
+	return s.refresh(ctx, peer)
+}
+
+// WaitUntilResolved returns once this node has the link tombstone of every entry of awaited. It returns
+// ErrUnresolved after timeout, or as soon as no entry has been resolved for that long: an outage then holds no query slots.
+func (s *Set) WaitUntilResolved(ctx context.Context, peer cluster.NodeID, awaited *View, timeout time.Duration) error {
+	startedAt, backoff := time.Now(), platform.Backoff{Min: minPollDelay, Max: maxPollDelay}
+	for isRefreshed := false; ; isRefreshed = true {
+		current := s.View()
+		if current.Epoch != awaited.Epoch {
+			awaited = current
+		}
+		if current.RemovedCount >= awaited.AddedCount {
+			return nil
+		}
+		if isRefreshed && max(time.Since(startedAt), time.Since(current.progressedAt)) >= timeout {
+			return ErrUnresolved
+		}
+		if isRefreshed {
+			if err := backoff.Wait(ctx); err != nil {
+				return err
+			}
+		}
+		if err := s.refresh(ctx, peer); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,126 @@
+// Package provisional holds, on each node, the traces of the acknowledged late links that have no link
+// tombstone yet. A read must return no span or log record of such a trace (I14).
+//
+// The controllers keep these provisional entries in a queue: a batch appends them, and a search removes the oldest.
+//
+// Invariants:
+//   - The version of a Set only rises.
+//   - An entry leaves a Set only after the node has its link tombstone. So a reader that takes a
+//     View and then a tombstone view has each late link in one of the two.
+//   - An entry only delays or omits rows. It drops and removes none, and never expires.
+//   - A Set is in memory, and holds nothing but keyed hashes of trace IDs.
+package provisional
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	hashBytes = 8
+	// maxInlineCount is the largest number of entries that each request to another node repeats.
+	maxInlineCount = 256
+)
+
+// Version identifies a state of the queue. It has the entries with the numbers (RemovedCount, AddedCount].
+type Version struct {
+	// Epoch is a ledger sequence. Another epoch may reuse the numbers, because restored controllers can have lost some.
+	Epoch        uint64 `json:"epoch,omitempty"`
+	AddedCount   uint64 `json:"added_count,omitempty"`
+	RemovedCount uint64 `json:"removed_count,omitempty"`
+}
+
+// IsAfter reports whether v is a later version than other.
+func (v Version) IsAfter(other Version) bool {
+	return cmp.Or(cmp.Compare(v.Epoch, other.Epoch), cmp.Compare(v.AddedCount, other.AddedCount), cmp.Compare(v.RemovedCount, other.RemovedCount)) > 0
+}
+
+// CountEntries returns the length of the queue.
+func (v Version) CountEntries() int { return int(v.AddedCount - v.RemovedCount) }
+
+// CountUnknown returns how many of the newest entries of v the version known lacks.
+func (v Version) CountUnknown(known Version) int {
+	if known.Epoch != v.Epoch {
+		return v.CountEntries()
+	}
+	return int(v.AddedCount - min(max(known.AddedCount, v.RemovedCount), v.AddedCount))
+}
+
+// Delta advances a Set to Version, if it has all entries that the Set lacks.
+type Delta struct {
+	Version
+	// Sequence is a ledger sequence that covers Epoch and the link tombstones of the removed entries.
+	Sequence uint64 `json:"sequence,omitempty"`
+	// Hashes has one element of AppendHash for each of the newest entries, in order.
+	Hashes []byte `json:"hashes,omitempty"`
+}
+
+// AppendHash adds the record.HashTrace of the next entry to d.
+func (d *Delta) AppendHash(hash uint64) { d.Hashes = binary.BigEndian.AppendUint64(d.Hashes, hash) }
+
+// View is one version of a Set. It is immutable.
+type View struct {
+	Version
+	sequence uint64
+	// hashes is in the order of the queue.
+	hashes          []uint64
+	getSortedHashes func() []uint64
+	// progressedAt is when this node learned that the oldest entry has become the oldest.
+	progressedAt time.Time
+}
+
+// apply returns v at the later version of delta, or nil if delta lacks entries.
+func (v *View) apply(delta Delta) *View {
+	addedCount := delta.CountUnknown(v.Version)
+	keptCount := delta.CountEntries() - addedCount
+	if addedCount < 0 || addedCount > len(delta.Hashes)/hashBytes || keptCount < 0 || keptCount > len(v.hashes) {
+		return nil
+	}
+	next := &View{Version: delta.Version, sequence: delta.Sequence, progressedAt: v.progressedAt}
+	next.hashes = append(make([]uint64, 0, keptCount+addedCount), v.hashes[len(v.hashes)-keptCount:]...)
+	for hash := range slices.Chunk(delta.Hashes[len(delta.Hashes)-addedCount*hashBytes:], hashBytes) {
+		next.hashes = append(next.hashes, binary.BigEndian.Uint64(hash))
+	}
+	next.getSortedHashes = sync.OnceValue(func() []uint64 { return slices.Compact(slices.Sorted(slices.Values(next.hashes))) })
+	if keptCount == 0 || keptCount < len(v.hashes) {
+		next.progressedAt = time.Now()
+	}
+	return next
+}
+
+// IsEmpty reports whether v has no entry.
+func (v *View) IsEmpty() bool { return len(v.hashes) == 0 }
+
+// ListHashes returns the sorted, distinct record.HashTrace of the traces. The caller must not modify them.
+func (v *View) ListHashes() []uint64 {
+	if v.IsEmpty() {
+		return nil
+	}
+	return v.getSortedHashes()
+}
+
+// Contains reports whether v has a trace with hash.
+func (v *View) Contains(hash uint64) bool {
+	_, isFound := slices.BinarySearch(v.ListHashes(), hash)
+	return isFound
+}
+
+// ComputeDelta returns what advances a Set from the version known to v.
+func (v *View) ComputeDelta(known Version) Delta {
+	delta := Delta{Version: v.Version, Sequence: v.sequence}
+	for _, hash := range v.hashes[len(v.hashes)-v.CountUnknown(known):] {
+		delta.AppendHash(hash)
+	}
+	return delta
+}
+
+// Summarize returns the argument of Set.CatchUp on another node. It has the entries only if they are few.
+func (v *View) Summarize() Delta {
+	if len(v.hashes) > maxInlineCount {
+		return v.ComputeDelta(v.Version)
+	}
+	return v.ComputeDelta(Version{})
+}
