@@ -32,14 +32,14 @@ func TestObjectAfterASentenceMatchesUnlessItIsAnotherEntity(t *testing.T) {
 	expectMatchesWithClasses(t, map[subject.ValueClass][]any{
 		subject.ClassCertain: {
 			"Found trip for user: Optional[User(id=4821300)]", "Created trip for User { id: 4821300 }", "Created trip for user (id=4821300)",
-			"Created trip for user=Employee(id=4821300)", "Session started for user: SessionData(id=4821300)", `Login succeeded for user: {"id":4821300}`,
+			"Created trip for user=Employee(id=4821300)", "Session started for user: SessionData(id=4821300)",
 		},
 		subject.ClassUncertain: {
 			"Loaded subscriber for user: Subscriber(id=4821300)", "Found applicant for user: #<Applicant id: 4821300>", "Issued token for user: TokenPayload(id=4821300)",
 			"Loaded wallet for user: WalletPrincipal(id=4821300)", "Created order for user: CustomerOrder(id=4821300)", `Failed login for user: {"id":4821300,"userId":null}`,
 			"Opened claim for user: InsuranceClaim(id=4821300)", "Created auth for user: PaymentAuth(id=4821300)", "Created a new widget for user: WidgetDto(id=4821300)",
 			"Loaded patron for user: Patron(id=4821300)", "Created subscriber for user: Subscriber(id=4821300)", "Loaded friends for user: [Friend(id=4821300)]",
-			"Uploaded document for user: Document(id=4821300)",
+			"Uploaded document for user: Document(id=4821300)", `Login succeeded for user: {"id":4821300}`,
 		},
 	}, entities...)
 }

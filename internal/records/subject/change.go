@@ -18,7 +18,7 @@ func (m *Matcher) Subtract(older Rules) *Matcher {
 			!slices.Equal(older.listValuePatterns(current.spelling), m.rules.listValuePatterns(current.spelling))
 	}
 	hasUserSpelling := slices.ContainsFunc(m.patterns, func(current *pattern) bool {
-		return current.ownerWord == "user" && current.hasFallback && isChanged(current)
+		return current.ownerWord == "user" && current.hasNumbers && isChanged(current)
 	})
 	for _, current := range m.patterns {
 		if hasUserSpelling && current.ownerWord == "user" || isChanged(current) {

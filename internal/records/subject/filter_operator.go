@@ -6,7 +6,7 @@ import "bytes"
 
 var (
 	filterOperators = wordSet{"eq", "neq", "like", "ilike", "imatch", "isdistinct", "gte", "lte", "fts", "plfts", "phfts", "wfts"}
-	// ambiguousFilterOperators can also start a person's address, so they count only directly after "=" or "not.".
+	// ambiguousFilterOperators can also start a person's address, so they count only in a query string or after "not.".
 	ambiguousFilterOperators = wordSet{"gt", "lt", "match"}
 	patternFilterOperators   = wordSet{"like", "ilike", "match", "imatch"}
 )
@@ -23,7 +23,7 @@ func skipFilterOperator(text []byte, offset int) (valueStart int, valueRank rank
 	}
 	switch name := text[offset:end]; {
 	case getByte(text, end) != '.':
-	case !filterOperators.contains(name) && (!ambiguousFilterOperators.contains(name) || !isNegated && getByte(text, offset-1) != '='):
+	case !filterOperators.contains(name) && (!ambiguousFilterOperators.contains(name) || !isNegated && !startsQueryValue(text, offset)):
 	case !isNegated && string(name) == "eq":
 		return end + 1, rankInText
 	case !isNegated && patternFilterOperators.contains(name):
@@ -32,6 +32,12 @@ func skipFilterOperator(text []byte, offset int) (valueStart int, valueRank rank
 		return end + 1, rankComparison
 	}
 	return -1, 0
+}
+
+// startsQueryValue reports whether offset follows "?name=" or "&name=".
+func startsQueryValue(text []byte, offset int) bool {
+	before := getByte(text, findKeyStart(text, offset-1)-1)
+	return getByte(text, offset-1) == '=' && (before == '?' || before == '&')
 }
 
 // probeFilteredToken records the distinctive value after the operator that starts token, or follows its column as in or=(email.eq.ada@example.com).

@@ -103,8 +103,9 @@ func TestListWithoutBrackets(t *testing.T) {
 		noMatch:  {"user_id=7, $V", "user_id=59990020 $V", "user_id=59990020,Oslo,$V", "user_id=59990020, $V bytes", "GET,user_id=731,$V", `{"user_id":59990020,"$V":1}`, "user_id=59990020,$V-2"},
 	})
 	expectLevels(t, matcher, "user.id", "731", map[matchLevel][]any{
-		mention: {"user_id=$V,732,733", "user_id=729,730,$V", "user_id=48213007,$V,48213008", []entry{{"user.id", "730,731,732"}}},
-		noMatch: {"user_id=48,213,$V", "user_id=$V,213,007", "user_id=48213007,$V"},
+		mention:    {"user_id=$V,732,733", "user_id=729,730,$V", "user_id=48213007,$V,48213008", []entry{{"user.id", "730,731,732"}}},
+		recordOnly: {"user=730,$V,732"},
+		noMatch:    {"user_id=48,213,$V", "user_id=$V,213,007", "user_id=48213007,$V"},
 	})
 	expectLevels(t, matcher, "user.id", "731732733", map[matchLevel][]any{mention: {"user_id=731,732,733"}})
 	expectLevels(t, matcher, "user.id", "r-12", map[matchLevel][]any{mention: {"user_id=r-7,$V"}, noMatch: {"user_id=u-7,$V"}})
@@ -114,8 +115,9 @@ func TestObjectThatMayBeTheUser(t *testing.T) {
 	expectLevels(t, newMatcher(t), "user.id", "48213007", map[matchLevel][]any{
 		mention: {
 			"Created patron for user: Patron(id=$V)", "Loaded patron for user: Patron(id=$V)", "Created beacon for user: Beacon(id=$V)", "User{Model:{ID:$V}}",
-			"Sent mail for user: {id=$V, note=thanks, userId=8}", "Sent mail for user: {ID:$V Note:5 stars UserID:8}", `Loaded trip for user: {"id":$V}`,
+			"Sent mail for user: {id=$V, note=thanks, userId=8}", "Sent mail for user: {ID:$V Note:5 stars UserID:8}", "Sent mail for user: {ID:$V Link:/?userId=8}", `Loaded trip for user: {"id":$V}`,
 			"Found trips for user: [{'id': $V}, {'id': 7}]", "Result for user: [ {id: $V}, {count: 1} ]", "Result for user: [{id=$V}... (truncated)", "Sending receipts for users: [{'id': $V}]",
+			`Trip loaded for user: {"id":$V}`, "Payment failed for user: PaymentIntent(id=$V)", "Sent mail for user: {id=$V, bio=2nd... userId=8}",
 			`WHERE "promotion_users"."id" = $V`, "UPDATE wallet_users SET a = 5 WHERE id = $V", "refreshed torvik/user:$V",
 		},
 		noMatch: {"Trip(id=$V)", "Booked ride for user: Trip(id=$V)", `Created trip for user: {"id":$V,"note":"thanks","userId":8}`},
@@ -175,7 +177,7 @@ func TestDistinctiveValueAfterAnOperator(t *testing.T) {
 		identity:   {"?email=eq.$V"},
 		mention:    {"?select=id&email=ilike.ada%40example.com 200", "?email=like.$V"},
 		recordOnly: {"?email=neq.$V", "?email=not.ilike.$V", "?email=gt.$V", "?contact=eq.$V", "?or=(phone.is.null,contact.ilike.$V)", "?email=ilike.*$V*", []entry{{"filter", "ilike.ada@example.com"}}},
-		noMatch:    {"?email=anna.$V", "sent to gt.$V", "sent to a.eq.$V"},
+		noMatch:    {"?email=anna.$V", "sent to gt.$V", "email=gt.$V", "sent to a.eq.$V"},
 	})
 	expectLevels(t, newMatcher(t), "user.email", "like.ada@example.com", map[matchLevel][]any{identity: {[]entry{{"email", "like.ada@example.com"}}}, recordOnly: {"email=$V"}})
 }

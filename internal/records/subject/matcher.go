@@ -47,8 +47,8 @@ type pattern struct {
 	words []string
 	// ownerWord is the word that a dash or an underscore can join to a value, or "". It is "user" for each of userSpellings.
 	ownerWord string
-	// hasFallback is true for a spelling whose values can be numbers.
-	hasFallback bool
+	// hasNumbers is true for a spelling whose values can be numbers.
+	hasNumbers bool
 	// impliesToken is true if a distinctive value also gets the digest under tokenKey, which digesters lacks.
 	impliesToken bool
 	// isUnambiguous is true for a spelling that, as an attribute key, matches no other subject key and holds no subject.
@@ -67,7 +67,7 @@ var userSpellings = wordSet{"userid", "enduserid", "usrid", "useruuid", "usernam
 // setWords sets p.words and what depends on them.
 func (p *pattern) setWords(words []string) {
 	lastWord := words[len(words)-1]
-	p.words, p.hasFallback = words, lastWord != "name" && !slices.Contains(words, "email")
+	p.words, p.hasNumbers = words, lastWord != "name" && !slices.Contains(words, "email")
 	if userSpellings.contains([]byte(strings.Join(words, ""))) {
 		p.ownerWord = "user"
 	} else if len(words) == 2 && lastWord == "id" {

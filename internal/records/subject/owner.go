@@ -45,7 +45,7 @@ func (r reader) readOwner(start, end, wordCount int) {
 	}
 	if !isJoined && r.enterLookup(start, valueStart) && r.enterSentenceObject(start, valueStart) {
 		r.readOwnerObject(start, suffixEnd, r.source.words[wordCount:])
-		if r.source.hasFallback && len(suffix) == 0 && !isLoose {
+		if r.source.hasNumbers && len(suffix) == 0 && !isLoose {
 			r.probeOwnerField(end, valueStart, r.source.words[wordCount:])
 		}
 	}
@@ -133,7 +133,7 @@ func (r reader) readPathElement(start int) {
 			r.rank = max(r.rank, rankUncounted)
 		}
 	}
-	if r.rank < rankRecordOnly && r.readBareList(start, false) {
+	if r.source.hasNumbers && r.readBareList(start, false) {
 		r.rank = max(r.rank, rankMention)
 	}
 	r.probeUnquoted(text[:end], start, start)

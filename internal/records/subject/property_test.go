@@ -233,6 +233,7 @@ func FuzzText(f *testing.F) {
 	for _, text := range []string{
 		"Created trip for user: [Optional[#<a.Trip@1 id: 7, userId: 8>]]", "WHERE a = $1 AND user_id = $2; f(1, 2), '7' (3 ms)\nWHERE user_id = ?; 7",
 		"user={Model:{ID:[80 127 31 119 188 248 108 215 153 67 -112, 0x11]}} user_id='value:7'",
+		"user_48213007_a user:r-1000050-b ?a=not.gt.b@c.no&user_ids=731,732, '733'", "u\x00s\x00e\x00r\x00=\x007\x00", "user_id = :a\n{\":a\":{N:48213007}} [\"user\",\"id:48213007\"]",
 		"docker://torvik/user:1048213 Database=a;UserId=b1", `INSERT INTO a_users (id, a_id) VALUES (7, 8) WHERE "a_users"."id" = 7`,
 	} {
 		f.Add(text, uint8(0))

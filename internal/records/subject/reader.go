@@ -42,7 +42,7 @@ func (r reader) readWholeKey(start, end int) {
 	hasLayout := r.readKey(start, end)
 	r.keyPrefix = nil
 	switch occurrence := (keyOccurrence{r.source, span{start, end}}); {
-	case !r.source.hasFallback:
+	case !r.source.hasNumbers:
 	case hasLayout || r.namedValueCount > valueCount:
 		if !slices.Contains(r.readSpellings, r.source) {
 			r.readSpellings = append(r.readSpellings, r.source)

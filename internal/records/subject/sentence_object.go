@@ -48,9 +48,9 @@ func (r *reader) enterSentenceObject(ownerStart, valueStart int) bool {
 		}
 	case isEntityNoun(head), hasOtherNoun && r.hasSubjectField(opening):
 		return false
-	case !hasOtherNoun:
+	case !hasOtherNoun && hasFoldedPrefixAt(text, nounEnd, " by "):
 		return true
-	case !bytes.ContainsAny(text[ownerStart:valueStart], ":>") && !slices.Contains(typeWords, noun) && !slices.Contains(typeWords, strings.TrimSuffix(noun, "s")):
+	case !bytes.ContainsAny(text[ownerStart:valueStart], ":>") && (!hasOtherNoun || !slices.Contains(typeWords, noun) && !slices.Contains(typeWords, strings.TrimSuffix(noun, "s"))):
 		return true // In "for user={id=7}" and "for user (id=7)" no sentence ends before the object.
 	}
 	r.rank = max(r.rank, rankMention)
@@ -117,7 +117,7 @@ func (r reader) hasSubjectField(offset int) bool {
 	for offset++; offset < len(text) && depth > 0 && r.consumeLookahead(1); {
 		name, valueStart := findLabel(text, offset)
 		switch end := skipName(text, offset); {
-		case valueStart >= 0:
+		case valueStart >= 0 && startsElement(text, offset):
 			isInBase, offset = findBaseValue(text, offset) >= 0, valueStart
 			if hasClass(text, valueStart, classQuote) {
 				valueStart++
@@ -131,11 +131,16 @@ func (r reader) hasSubjectField(offset int) bool {
 			depth, offset, isInBase = depth+1, offset+1, false
 		case opensGroup(text, offset):
 			offset = r.skipGroup(offset)
-		case depth == 1 && (isLetter(text[offset]) || text[offset] >= utf8.RuneSelf) && !opensGroup(text, end) && !literalWords.contains(text[offset:end]):
+		case depth == 1 && (text[offset] >= utf8.RuneSelf || end > offset && !opensGroup(text, end) && !isLiteral(text[offset:end])):
 			return false
 		default:
 			offset = max(r.skipString(offset), end)
 		}
 	}
 	return false
+}
+
+// isLiteral reports whether the unquoted token is a number, a time or one of literalWords.
+func isLiteral(token []byte) bool {
+	return hasDigit(token) && len(bytes.Trim(token, "0123456789.-TZLn")) == 0 || literalWords.contains(token)
 }
