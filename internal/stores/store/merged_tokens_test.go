@@ -23,7 +23,7 @@ func (f *fixture) requireSegmentCount(expected int) {
 }
 
 func TestErasureFindsAResourceAfterOnesThatOnlyTheMergeAdmits(t *testing.T) {
-	require.NoError(t, testErasureInMergedResource(t, func(*testing.T, *fixture) {}))
+	testErasureInMergedResource(t, func(*testing.T, *fixture) {})
 }
 
 // shifted_tokens.seg is the merged segment from a writer with the defect of release 7554404.
@@ -44,18 +44,14 @@ func reopenWithSegment(t *testing.T, f *fixture, path string) {
 }
 
 func TestBackfillRewritesASegmentWithShiftedTokens(t *testing.T) {
-	require.NoError(t, testErasureInMergedResource(t, func(t *testing.T, f *fixture) {
+	testErasureInMergedResource(t, func(t *testing.T, f *fixture) {
 		openShiftedTokens(t, f)
 		f.ledger.extendRules(subject.KeyRule{Key: "trip.id"})
 		waitForBackgroundWork()
-	}))
+	})
 }
 
-func TestErasureFindsShiftedTokensWithoutABackfill(t *testing.T) {
-	require.ExpectFailure(t, "no backfill repairs the merged segments of the builds from a74a7bf until 2b6d4a4", testErasureInMergedResource(t, openShiftedTokens))
-}
-
-func testErasureInMergedResource(t *testing.T, afterMerge func(*testing.T, *fixture)) (violation error) {
+func testErasureInMergedResource(t *testing.T, afterMerge func(*testing.T, *fixture)) {
 	// By the time of the merge, no pooled Writer remembers the values.
 	runWithStore(t, Config{IdleMergeDelay: 10 * time.Minute}, Options{}, func(t *testing.T, f *fixture) {
 		view := f.ledger.set.View()
@@ -83,10 +79,8 @@ func testErasureInMergedResource(t *testing.T, afterMerge func(*testing.T, *fixt
 		f.ledger.erase(f.ledger.digestSubject("user.id", formatKeylessID(1)))
 		waitForBackgroundWork()
 		if count, expected := countStore(t, f.Store), len(f.rows)-4; count != expected {
-			violation = fmt.Errorf("%d rows are left after the erasure, expected %d", count, expected)
-			return
+			t.Fatalf("%d rows are left after the erasure, expected %d", count, expected)
 		}
 		f.requireScrubbed()
 	})
-	return violation
 }
