@@ -610,6 +610,10 @@ components:
         match_count: {type: integer, format: int64}
         linked_count: {type: integer, format: int64, description: "The other records that the erasure would remove with their traces."}
         linked_count_is_lower_bound: {type: boolean}
+        mention_count: {type: integer, format: int64, description: "The matching records in which no subject is an identity. A lower bound if linked_count is one."}
+        kept_shared_trace_count: {type: integer, format: int64, description: "The traces that would keep records because they name more than 8 people. A lower bound if linked_count is one."}
+        undeclared_keys: {type: array, items: {type: string}, description: "Up to 32 attribute keys that hold the value of a subject and are no subject key."}
+        undeclared_keys_are_partial: {type: boolean, description: "The search has read only the traces of the subjects and a sample."}
         erased_by: {type: string, description: "In a dry run, the erasure since which all subjects of the row are erased."}
         related: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/RelatedIdentifier"}, description: "The other identifiers in the attributes of the matching records, most frequent first."}
         omitted_related_count: {type: integer, format: int64}
@@ -675,6 +679,7 @@ components:
         completed_at: {type: string, format: date-time, nullable: true}
         removed_record_count: {type: integer, format: int64, description: "The stored records, matching and linked, that the erasure had removed at its completion. Absent until then, and if the number is unknown. 0 is always exact."}
         removed_record_count_is_lower_bound: {type: boolean}
+        kept_shared_trace_count: {type: integer, format: int64, description: "The traces that named a subject and kept records because they name more than 8 people. Absent if 0."}
         reason: {type: string}
         needs_operator: {type: boolean}
         blockers: {type: array, items: {$ref: "#/components/schemas/Blocker"}, description: "The most urgent of the blocker_count consumers that have not acknowledged."}
@@ -751,6 +756,7 @@ components:
         subject_count: {type: integer, format: int64}
         removed_record_count: {type: integer, format: int64, description: "The stored records, matching and linked, that the erasure had removed at its completion. Absent until then, and if the number is unknown. 0 is always exact."}
         removed_record_count_is_lower_bound: {type: boolean}
+        kept_shared_trace_count: {type: integer, format: int64, description: "The traces that named a subject and kept records because they name more than 8 people. Absent if 0."}
         rule_version: {type: integer, format: int64}
         consumers: {type: object, additionalProperties: {type: integer, format: int64}}
         attested_disks: {type: array, items: {$ref: "#/components/schemas/AttestedDisk"}}

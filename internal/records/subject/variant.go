@@ -2,52 +2,17 @@ package subject
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"slices"
 	"strings"
 
-	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
 // A variant is an ID with an affix, or a list with that ID. By itself it can be the ID of someone
 // else, so it does not match. In a trace that names that ID, it is no evidence of another person.
 
-// Variant holds the digests of a certain value and of an ID of which it may be a variant.
-type Variant struct {
-	Value, Stem record.SubjectDigest
-	isList      bool
-}
-
-// The results of Variant.ComputeOwner have variantKeyCount key IDs, because an owner list holds few values of each.
-const variantKeyCount = 32
-
-// FirstVariantKey is the lowest of those IDs. It is that of no subject key.
-var FirstVariantKey = ComputeKeyID("\x00variant")
-
-// ComputeOwner returns an element for an owner list that states v. It is the subject of no erasure.
-func (v Variant) ComputeOwner() record.Owner {
-	hash := sha256.Sum256(slices.Concat(v.Value[:], v.Stem[:]))
-	return record.Owner{Key: FirstVariantKey + record.KeyID(hash[0]%variantKeyCount), Digest: record.SubjectDigest(hash[1:])}
-}
-
-// IsVariantOwner reports whether owner has the key of a result of Variant.ComputeOwner.
-func IsVariantOwner(owner record.Owner) bool { return owner.Key-FirstVariantKey < variantKeyCount }
-
-// AddVariantOwners adds the variants in row to the owner list owners, except lists, which can name other people too. Only
-// the count of the people in a trace of the first release needs them, so it adds none unless that has erased someone.
-func (m *Matcher) AddVariantOwners(owners []record.Owner, row *record.Row) []record.Owner {
-	if upgrade := m.rules.Upgrade; upgrade == nil || len(upgrade.ErasedKeys) == 0 {
-		return owners
-	}
-	m.appendNamedSubjects(nil, row, func(variant Variant) bool {
-		if !variant.isList {
-			owners = link.AddOwner(owners, variant.ComputeOwner())
-		}
-		return false
-	})
-	return owners
-}
+// Variant holds the digest of an ID of which an identity may be a variant.
+type Variant struct{ Stem record.SubjectDigest }
 
 // maxStemCount bounds the digests of one value.
 const maxStemCount = 16
@@ -93,7 +58,7 @@ func (s *scanner) isAcceptedVariant(source *pattern, value []byte) (isAccepted b
 		s.hasVariant = true
 		for index := range source.digesters {
 			digester := &source.digesters[index]
-			if s.acceptVariant(Variant{digester.digestValue(value), digester.digestValue(normalizeValue(stem, &normalized)), bytes.IndexByte(value, ',') >= 0}) {
+			if s.acceptVariant(Variant{digester.digestValue(normalizeValue(stem, &normalized))}) {
 				isAccepted = true
 			}
 		}

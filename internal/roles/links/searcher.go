@@ -21,6 +21,10 @@ func (s *Searcher) proposeLinks(ctx context.Context, links []tombstone.Link, req
 	if request.Links, request.EntryCount, err = ledger.EncodeLinks(links); err != nil {
 		return err
 	}
+	// The erasures of queued links may be those of another ledger.
+	if request.QueueID == nil {
+		request.KeptTraces = tombstone.ListKeptTraces(links)
+	}
 	request.MatchedHead = s.Ledger.Head()
 	sets, err := ledger.ListTraceSets(s.Group, 0)
 	if err != nil {

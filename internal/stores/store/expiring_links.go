@@ -92,10 +92,9 @@ func (c *Chain) queueExpiringLinks(ctx context.Context, through uint64) error {
 				return ctx.Err()
 			}
 			named = view.Matcher().AppendNamedSubjects(named[:0], row)
-			// An owner is a copy of a link row.
-			if slices.ContainsFunc(named, func(owner record.Owner) bool { return !slices.Contains(row.Owners, owner) }) {
+			if slices.ContainsFunc(named, func(owner record.Owner) bool { return !view.Matcher().KeyGroups().IsResolved(row.Owners, owner) }) {
 				trace := view.Digester().DigestTrace(&row.TraceID)
-				expiring.namedByTrace[trace] = view.Matcher().AddVariantOwners(link.MergeOwners(expiring.namedByTrace[trace], named), row)
+				expiring.namedByTrace[trace] = link.MergeOwners(expiring.namedByTrace[trace], named)
 			}
 			if len(expiring.namedByTrace) < maxExpiringTraceCount {
 				return ctx.Err()
