@@ -1,6 +1,6 @@
 # A count includes restored records twice
 
-**Found by** the independent check `restored_rows_counted_twice`. It is a regression of [restoration](retry-of-a-partly-lost-batch.md), and is **open**.
+**Found by** the independent check `restored_rows_counted_twice`. It is a regression of [restoration](retry-of-a-partly-lost-batch.md), and the last section has its fix.
 
 **Symptom.** A page was damaged in both copies of a shard, `recover` gave it up, and its batches were retried. For 0.4 to 2 s, a count returned 2,284 for 2,000 records. The final search had no duplicate.
 
@@ -15,3 +15,13 @@ A second version compared with `AcceptedDamage` as of the first report of unacce
 **Test.** `TestUnrepairedCopyCountsNoDiscardedRows` is the expected failure. It shows the different counts of the two copies, without a restoration.
 
 **Cost.** None: the product is unchanged.
+
+## The fix: the restoration waits
+
+Before it stores a missing row, a restoration asks the active replicas of the partition, or every holder of a row shard, whether they still have a corrupt segment. It does so only after a recovery has accepted damage, and responds 503 until none has. Queries are unchanged. A holder that was consulted for the recovery knows of its damage, so its layout may be stale.
+
+The heartbeats were not used instead: they can be older than the recovery, and a new controller leader has none of a node that is down.
+
+**Cost.** One call to each storage node for a batch that has lost rows. Such a retry also waits for a holder that is down, and for unrelated damage until the next `recover`.
+
+**Tests.** `TestRowShardsAreNotIntactWhileACopyCountsDiscardedRows` replaces the expected failure. The scenarios `count-during-the-retry-of-a-partly-lost-*` count through every node while the batch is restored.

@@ -2,7 +2,9 @@ package simulation
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -28,6 +30,9 @@ func retryAfterLossOfAllLogs(i simulator.Injector) {
 	// The second new log gets what the first has imported.
 	for range 2 {
 		loseAllLogs(i)
+		if !isStatedAsDeduplicated(i, series.positions[0]) {
+			i.Failf("the recovery states that the batch at %s is no longer deduplicated", series.positions[0])
+		}
 		series.checkRetries()
 		i.Sleep(6 * time.Second)
 		requireCount(i, newSeriesCount(), seriesBatchCount)
@@ -63,7 +68,21 @@ func retryAfterLossOfAllOutcomes(i simulator.Injector) {
 	loseAllLogs(i)
 	series.sendBatch(0)
 	i.Sleep(6 * time.Second)
-	expectCount(i, newSeriesCount(), 1)
+	requireCount(i, newSeriesCount(), 2)
+	if isStatedAsDeduplicated(i, series.positions[0]) {
+		i.Failf("the recovery omits that the batch at %s is no longer deduplicated", series.positions[0])
+	}
+}
+
+// isStatedAsDeduplicated reports whether position is above the offset that the first recovery states for lost idempotency records.
+func isStatedAsDeduplicated(i simulator.Injector, position string) bool {
+	description := i.WaitUntilRepaired().Partitions[0].Recoveries[0].Description
+	_, statement, _ := strings.Cut(description, "at or below offset ")
+	var offset, statedOffset uint64
+	if _, err := fmt.Sscanf(position+" "+statement, "0:%d %d", &offset, &statedOffset); err != nil {
+		i.Failf("parse the position %q and the description %q: %v", position, description, err)
+	}
+	return offset > statedOffset
 }
 
 // retryBesideRebuiltStorage loses all logs after one storage replica was rebuilt without the outcomes. The new log cannot reach the other at first.
@@ -203,9 +222,9 @@ func (b *batchSeries) checkRetriesAfterSlotMove() {
 
 func init() {
 	for name, run := range map[string]func(simulator.Injector){
-		"retry-beside-rebuilt-storage":                     retryBesideRebuiltStorage,
-		"retry-after-the-loss-of-all-logs":                 retryAfterLossOfAllLogs,
-		"known-issue-retry-after-the-loss-of-all-outcomes": retryAfterLossOfAllOutcomes,
+		"retry-beside-rebuilt-storage":         retryBesideRebuiltStorage,
+		"retry-after-the-loss-of-all-logs":     retryAfterLossOfAllLogs,
+		"retry-after-the-loss-of-all-outcomes": retryAfterLossOfAllOutcomes,
 	} {
 		scenarios[name] = simulator.Scenario{HasDedicatedControllers: true, HasDedicatedCollectors: true, Run: run, Configure: func(c *config.Config) {
 			configureShortWindows(c)

@@ -75,6 +75,25 @@ func retryPartlyLostBatch(i simulator.Injector, directory string, delay time.Dur
 	requireCount(i, withoutTrace, largeBatchRowCount/2)
 }
 
+// countDuringRestoration counts from the indexes, which a copy that is not repaired yet can still read.
+func countDuringRestoration(i simulator.Injector, directory string) {
+	deliverMixedBatch(i)
+	i.Sleep(20 * time.Second)
+	declarePagesLost(i, directory, 20, 50, 70)
+	deliverMixedBatch(i)
+	var request client.CountRequest
+	request.Signal, request.End = "logs", time.Unix(3600, 0)
+	for range 60 {
+		for _, machine := range i.ListMachines() {
+			if response, err := machine.NewClient().Count(context.Background(), request); err == nil && response.Count >= largeBatchRowCount {
+				i.Failf("node %s counts %d records, expected at most %d", machine.Name, response.Count, largeBatchRowCount-1)
+			}
+		}
+		i.Sleep(100 * time.Millisecond)
+	}
+	requireCount(i, request, largeBatchRowCount-1)
+}
+
 // retryResentBatch repeats an intact batch whose rows are not at the position of its answer, after a recovery has given up others.
 // importRecords, unless nil, brings its idempotency record into another log first.
 func retryResentBatch(i simulator.Injector, importRecords func()) {
@@ -177,6 +196,7 @@ func init() {
 		if directory == datadir.Storage {
 			regroupInterval = 0
 		}
+		addScenario("count-during-the-"+name, regroupInterval, config.Default().LinkHorizon, func(i simulator.Injector) { countDuringRestoration(i, directory) })
 		addScenario(name, regroupInterval, config.Default().LinkHorizon, func(i simulator.Injector) {
 			retryPartlyLostBatch(i, directory, 10*time.Second)
 			requireCount(i, newLargeBatchCount(), largeBatchRowCount-1)

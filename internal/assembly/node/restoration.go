@@ -8,6 +8,7 @@ import (
 	"github.com/torvik/tombline/internal/roles/catalog"
 	"github.com/torvik/tombline/internal/roles/partition"
 	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/shard"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -30,6 +31,9 @@ func (n *node) newRestorer() *partition.Restorer {
 				return nil, err
 			}
 			return n.tombstones.WaitFor(ctx, head)
+		},
+		CheckShardsIntact: func(ctx context.Context) error {
+			return shard.CheckRowShardsIntact(ctx, n.transport, n.layouts.Layout())
 		},
 		ScanRows: func(ctx context.Context, view *tombstone.View, selection partition.BatchSelection, visit func([]record.Row) error) error {
 			// After an overflow, EndTime is 0, which is unbounded.

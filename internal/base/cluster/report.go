@@ -95,6 +95,10 @@ type ReplicaReport struct {
 	// SeedStart replaces SpillStart if the replica becomes the seed of a recovery, which revokes the
 	// durable offsets that it has not acted on.
 	SeedStart uint64 `json:"seed_start,omitempty"`
+	// OverwrittenOffset, unless 0, is the lowest offset of an overwritten entry that a log replica has yet to resend.
+	OverwrittenOffset uint64 `json:"overwritten_offset,omitempty"`
+	// OutcomesAfter is the offset after which a storage replica has the idempotency records.
+	OutcomesAfter uint64 `json:"outcomes_after,omitempty"`
 	// StoredBytes is the size of the spill or of the stored segments.
 	StoredBytes int64 `json:"stored_bytes"`
 	// CaughtUp is set by a storage replica that its leader has confirmed as current.

@@ -226,7 +226,8 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 		if loss.IsLogLost {
 			recovery.IdempotencyRecordsLost, recovery.MayBeLostAfter = true, &loss.MayBeLostAfter
 			descriptions = append(descriptions, fmt.Sprintf("no log replica survives; batches that were acknowledged above offset %d may be lost; "+
-				"the idempotency records and drop counts that storage does not keep are lost, so the retry of an old batch is stored again", loss.MayBeLostAfter))
+				"storage keeps the idempotency records and drop counts of at most the last 7 hours, so the retry of a batch at or below offset %d may be stored again",
+				loss.MayBeLostAfter, loss.DeduplicatedAfter))
 		}
 		if loss.LostThrough != 0 {
 			recovery.LostAfter, recovery.LostThrough = loss.LostAfter, &loss.LostThrough

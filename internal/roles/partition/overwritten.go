@@ -129,6 +129,16 @@ func (r *replica) handleFirstTerm(context.Context, *cluster.PartitionID) (*uint6
 	return new(r.group.Status().FirstLeaderTerm), nil
 }
 
+// findOverwrittenOffset returns cluster.ReplicaReport.OverwrittenOffset for a log with the applied terms.
+func (r *replica) findOverwrittenOffset(terms partitionrpc.Terms) (lowestOffset uint64) {
+	for _, logEntry := range r.uncommitted.listEntries() {
+		if offset := r.getOffset(logEntry.Index); terms.FindTerm(offset).Number != logEntry.Term {
+			lowestOffset = min(cmp.Or(lowestOffset, offset), offset)
+		}
+	}
+	return lowestOffset
+}
+
 // runOverwriteRepair empties r.uncommitted whenever it has entries.
 func (r *replica) runOverwriteRepair() {
 	for r.uncommitted.changed.WaitUntil(r.ctx, func() bool { return len(r.uncommitted.listEntries()) > 0 }) == nil {

@@ -348,6 +348,7 @@ func (r *replica) AddToReport(report *cluster.Report) {
 		LastTerm: raftStatus.LastTerm, LastIndex: raftStatus.LastIndex, Voters: convertIDs[cluster.Epoch](raftStatus.Voters),
 		RecoveryCount: r.recoveryCount, SpillStart: max(current.Durable, spillStatus.Start), SeedStart: seedStart, StoredBytes: spillStatus.StoredBytes,
 		NeedsPeer: !isTableUsable, UnreachableStorage: r.listUnreachableStorage(), DroppedThrough: spillStatus.Start, IsRedundant: r.isRedundant.Load(),
+		OverwrittenOffset: r.findOverwrittenOffset(current.Terms),
 	}
 	// The empty spill of a follower is not updated.
 	if spillStatus.Start == spillStatus.Through {

@@ -3,6 +3,7 @@ package partition
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -15,13 +16,17 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/clusterclock"
 	"github.com/torvik/tombline/internal/replication/routing"
+	"github.com/torvik/tombline/internal/replication/transfer"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/idempotency"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
-const restorationTimeout = time.Minute
+const (
+	restorationTimeout = time.Minute
+	repairCheckTimeout = 5 * time.Second
+)
 
 // Restorer stores those records of a retry that a recovery has given up, if others of its batch may survive. They
 // become a batch of their own, a restoration, whose ID follows from the first position and the number of the loss.
@@ -36,6 +41,8 @@ type Restorer struct {
 	MaxLinkedAge settings.Duration
 	// ReadTombstones returns a view with every erasure that was filed before the call, and with needsLinks their link tombstones too.
 	ReadTombstones func(ctx context.Context, needsLinks bool) (*tombstone.View, error)
+	// CheckShardsIntact fails unless every holder of a row shard confirms that it has no corrupt segment.
+	CheckShardsIntact func(ctx context.Context) error
 	// ScanRows visits each stored row of selection once, or fails. It calls visit concurrently.
 	ScanRows func(ctx context.Context, view *tombstone.View, selection BatchSelection, visit func([]record.Row) error) error
 }
@@ -103,6 +110,9 @@ func (r *Restorer) RestoreBatch(ctx context.Context, request *AppendRequest, fir
 	// Concurrent retries take the IDs in the same order, so each reads what the winner has stored.
 	for _, id := range unusedIDs {
 		rows, err := r.findLostRows(ctx, request, parts)
+		if err == nil && len(rows) > 0 {
+			err = r.checkCopiesRepaired(ctx, parts)
+		}
 		if err != nil {
 			return err
 		}
@@ -128,6 +138,42 @@ func (r *Restorer) sendRequest(ctx context.Context, request *AppendRequest) (*Ap
 	defer cancel()
 	request.Partition, _ = r.View.Map().RouteSlot(idempotency.GetSlot(request.ID)) // A map with a partition routes every slot.
 	return Append(ctx, r.Router, r.Transport, request)
+}
+
+// checkCopiesRepaired fails while a copy of parts may still have the damaged pages that a recovery has declared
+// lost. A count reads their indexes without an error, so it would include a restored row twice.
+func (r *Restorer) checkCopiesRepaired(ctx context.Context, parts []*AppendResponse) error {
+	ctx, cancel := context.WithTimeout(transport.WithFailover(ctx), repairCheckTimeout)
+	defer cancel()
+	for _, part := range parts {
+		placement := r.View.Map().FindPartition(part.Partition)
+		if placement == nil || len(placement.AcceptedDamage) == 0 || part.Offset <= r.Layouts.Layout().GetFrontier(part.Partition) {
+			continue
+		}
+		if err := errors.Join(r.checkReplicasIntact(ctx, transfer.Storage, placement.Storage, part), r.checkReplicasIntact(ctx, transfer.Spill, placement.Log, part)); err != nil {
+			return err
+		}
+	}
+	if len(r.Layouts.Layout().AcceptedDamage) == 0 {
+		return nil
+	}
+	return r.CheckShardsIntact(ctx)
+}
+
+func (r *Restorer) checkReplicasIntact(ctx context.Context, kind transfer.Kind, replicas []cluster.Replica, part *AppendResponse) error {
+	for _, member := range replicas {
+		if member.State != cluster.ReplicaActive {
+			continue
+		}
+		description, err := transfer.Donor{Transport: r.Transport, Kind: kind, Node: member.Node, Partition: part.Partition}.Describe(ctx)
+		if err != nil {
+			return err
+		}
+		if _, isCorrupt := description.FindCorrupt(part.Offset); isCorrupt {
+			return status.Errorf(status.Unavailable, "node %s has not repaired offset %d of partition %d yet", member.Node, part.Offset, part.Partition)
+		}
+	}
+	return nil
 }
 
 func (r *Restorer) getAge(first *AppendResponse) time.Duration {

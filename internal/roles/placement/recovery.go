@@ -22,8 +22,11 @@ type Loss struct {
 	IsSeedRolledBack bool
 	// IsLogLost is set if no log replica survives, and so no idempotency record.
 	IsLogLost bool
-	// MayBeLostAfter is the offset that Seed has applied or, with IsLogLost, that storage holds.
+	// MayBeLostAfter is the offset that Seed has applied or, with IsLogLost, that storage holds. It is
+	// lower if a replica has overwritten entries, which it discards at a recovery.
 	MayBeLostAfter uint64
+	// DeduplicatedAfter is, with IsLogLost, the offset after which storage supplies the idempotency records.
+	DeduplicatedAfter uint64
 	// Diverged lists the nodes whose logs are discarded with batches of another history.
 	Diverged []cluster.NodeID
 	// TailAfter is the last offset that Seed or a storage replica holds, if the log is re-formed.
@@ -100,6 +103,12 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 	}
 	if loss.IsLogLost {
 		addInitialTails(partition, loss.MayBeLostAfter, storageThrough)
+		loss.DeduplicatedAfter = p.findDeduplicatedOffset(storageSurvivors, loss.MayBeLostAfter)
+	}
+	for _, replica := range partition.Log {
+		if offset := p.Replicas[replica.Epoch].OverwrittenOffset; offset > 0 && loss.IsLogReformed() {
+			loss.MayBeLostAfter = min(loss.MayBeLostAfter, offset-1)
+		}
 	}
 	loss.TailAfter = max(loss.TailAfter, storageThrough)
 	// The shards hold the salvaged records, so no replica may supply them again.
@@ -137,6 +146,15 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 		return Plan{}, Loss{}, err
 	}
 	return p.buildPlan(), loss, nil
+}
+
+// findDeduplicatedOffset returns Loss.DeduplicatedAfter for a new log that starts after logStart.
+func (p *planner) findDeduplicatedOffset(storageSurvivors []cluster.Replica, logStart uint64) uint64 {
+	offset := logStart
+	for _, replica := range filter(storageSurvivors, p.isWorking) {
+		offset = min(offset, p.Replicas[replica.Epoch].OutcomesAfter)
+	}
+	return max(offset, partitionrpc.GetRecoveryOffset(logStart))
 }
 
 // addInitialTails lets the new log of partition, which starts after logStart, import the outcomes that storage has. Those

@@ -52,6 +52,7 @@ var (
 
 // serveDonations lets other nodes copy the segments of this one.
 func (h *Host) serveDonations() {
+	checkIntactMethod.Handle(h.config.Transport, h.checkIntact)
 	describeMethod.Handle(h.config.Transport, func(_ context.Context, _ cluster.NodeID, id *layout.ShardID) (*description, error) {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()

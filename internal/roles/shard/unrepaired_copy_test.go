@@ -2,7 +2,6 @@ package shard
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -76,8 +75,7 @@ func (n *testNode) delayRepair(delay time.Duration) {
 }
 
 // A retry restores the rows that the rewritten copy lacks, so a count of the other copy would include them twice.
-func TestUnrepairedCopyCountsNoDiscardedRows(t *testing.T) {
-	var violation error
+func TestRowShardsAreNotIntactWhileACopyCountsDiscardedRows(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		damageID, lostRowCount := c.damageBothCopies()
 		expected := len(c.committed[rowShard]) - lostRowCount
@@ -85,14 +83,12 @@ func TestUnrepairedCopyCountsNoDiscardedRows(t *testing.T) {
 		c.changeLayout(func(l *layout.Layout, _ *layout.Window) { l.AcceptedDamage = []uint64{damageID} })
 		finishBackgroundWork()
 		c.nodes[1].requireIndexedRowCount(expected)
-		if rowCount, err := c.nodes[2].countIndexedRows(); !status.Is(err, status.Unavailable) {
-			require.NoError(t, err)
-			if rowCount != expected {
-				violation = fmt.Errorf("node 2 counts %d rows, expected %d or status.Unavailable", rowCount, expected)
-			}
+		c.nodes[2].requireIndexedRowCount(expected + lostRowCount)
+		if err := CheckRowShardsIntact(t.Context(), c.nodes[1].config.Transport, c.layout); !status.Is(err, status.Unavailable) {
+			t.Fatalf("CheckRowShardsIntact() = %v before the repair of node 2, expected status.Unavailable", err)
 		}
 		finishBackgroundWork()
 		c.nodes[2].requireIndexedRowCount(expected)
+		require.NoError(t, CheckRowShardsIntact(t.Context(), c.nodes[1].config.Transport, c.layout))
 	})
-	require.ExpectFailure(t, "a count can include restored records twice", violation)
 }

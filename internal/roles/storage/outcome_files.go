@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"sync"
 
@@ -26,7 +27,7 @@ const (
 )
 
 // outcomeFiles holds the partitionrpc.Outcomes of a storage replica in append-only files.
-// Only readPage and getHistory may run concurrently with the other methods.
+// Only readPage, getFirstOffset and getHistory may run concurrently with the other methods.
 type outcomeFiles struct {
 	filesystem vfs.FS
 	directory  string
@@ -39,6 +40,8 @@ type outcomeFiles struct {
 	mutex sync.Mutex
 	// starts holds, in order, the offset after which each file starts. It is replaced, never modified.
 	starts []uint64
+	// gapThrough is the end of the last known gap, such as the offsets before the replica has joined.
+	gapThrough uint64
 }
 
 func openOutcomeFiles(filesystem vfs.FS, directory string) (*outcomeFiles, error) {
@@ -52,6 +55,12 @@ func openOutcomeFiles(filesystem vfs.FS, directory string) (*outcomeFiles, error
 		if _, err := fmt.Sscanf(name, outcomeFileNameFormat, &start); err == nil {
 			o.starts = append(o.starts, start)
 		}
+	}
+	// A read error only understates what the files hold.
+	if first, _ := o.readPage(0); len(first) > 0 {
+		o.gapThrough = first[0].After
+	} else if len(o.starts) > 0 {
+		o.gapThrough = o.starts[len(o.starts)-1]
 	}
 	for _, start := range slices.Backward(o.starts) {
 		stored, err := o.readFile(start)
@@ -122,8 +131,23 @@ func (o *outcomeFiles) getHistory() partitionrpc.History {
 	return o.history
 }
 
+// getFirstOffset returns the offset after which o has every Outcomes, or math.MaxUint64 if it has none.
+func (o *outcomeFiles) getFirstOffset() uint64 {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if len(o.starts) == 0 {
+		return math.MaxUint64
+	}
+	return max(o.starts[0], o.gapThrough)
+}
+
 // appendOutcomes durably stores outcomes, which end after o.history.
 func (o *outcomeFiles) appendOutcomes(outcomes *partitionrpc.Outcomes) (err error) {
+	if outcomes.After > o.history.Through || o.history.Through == 0 {
+		o.mutex.Lock()
+		o.gapThrough = outcomes.After
+		o.mutex.Unlock()
+	}
 	isNewFile := o.file == nil
 	if isNewFile {
 		// A file with this name has no intact content.

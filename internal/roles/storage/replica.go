@@ -155,7 +155,7 @@ func (r *replica) AddToReport(report *cluster.Report) {
 	spillStart, storeStatus := r.spillStart.Load(), r.store.Status()
 	replicaReport := cluster.ReplicaReport{
 		Partition: r.partition, Epoch: r.epoch, Through: storeStatus.Through, StoredBytes: storeStatus.StoredBytes, CaughtUp: r.isCurrent(),
-		NeedsPeer: storeStatus.Through < spillStart, DroppedThrough: storeStatus.Start,
+		NeedsPeer: storeStatus.Through < spillStart, DroppedThrough: storeStatus.Start, OutcomesAfter: min(r.outcomes.getFirstOffset(), storeStatus.Through),
 	}
 	report.AddWriteError(r.epoch, &r.writeErrors)
 	r.repairer.AddToReport(&replicaReport)
