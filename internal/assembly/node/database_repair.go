@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,7 +14,9 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/multiraft"
+	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/membership"
 	"github.com/torvik/tombline/internal/stores/keystore"
 )
@@ -24,7 +27,7 @@ const (
 	maxRepairRetryDelay = 15 * time.Second
 )
 
-var errDatabaseReset = fmt.Errorf("a damaged database is reset: %w", membership.ErrRestart)
+var errDatabaseReset = fmt.Errorf("a damaged database is reset or opened again: %w", membership.ErrRestart)
 
 // databaseOwner is a role that refills its database from other nodes at startup.
 type databaseOwner interface {
@@ -49,6 +52,9 @@ func (n *node) watchDatabase(ctx context.Context, directory string, owner databa
 			return
 		}
 		if n.retryRepair(ctx, func() error {
+			if owner.Database().HasReadError() && owner.Database().VerifyAllKeys(ctx) == nil {
+				return nil // The errors have ended, so the node restarts on the same files.
+			}
 			if err := owner.VerifyOtherCopies(ctx); err != nil {
 				return err
 			}
@@ -63,6 +69,9 @@ func (n *node) watchDatabase(ctx context.Context, directory string, owner databa
 func (n *node) startAndRepairControl(ctx context.Context, initialVoters []cluster.NodeID) error {
 	err := n.startControl(initialVoters)
 	group := n.controlGroup
+	if errors.Is(err, keystore.ErrUnreadable) || err != nil && group != nil && group.Database().HasReadError() {
+		return n.restartAfterReadErrors(err, control.ResetUnreadableState(ctx, n.env, n.transport, n.getPath(datadir.Control), n.agent.ListControllers()))
+	}
 	if group == nil {
 		return err
 	}
@@ -78,6 +87,40 @@ func (n *node) startAndRepairControl(ctx context.Context, initialVoters []cluste
 		return errDatabaseReset
 	}
 	return err
+}
+
+// restartAfterReadErrors returns the error that ends a start which has failed with readError. resetError is nil if a reset is requested.
+func (n *node) restartAfterReadErrors(readError, resetError error) error {
+	if resetError != nil {
+		n.env.Logger.Error("an unreadable database is kept, because no other copy is known", "error", resetError)
+	}
+	return fmt.Errorf("%w: %w", readError, membership.ErrRestart)
+}
+
+// verifyIdempotencyMethod succeeds on a collector whose whole idempotency database is readable.
+var verifyIdempotencyMethod = transport.NewMethod[struct{}, struct{}]("node.verify_idempotency")
+
+func (n *node) verifyIdempotency(ctx context.Context, _ cluster.NodeID, _ *struct{}) (*struct{}, error) {
+	return &struct{}{}, n.collector.Database().VerifyAllKeys(ctx)
+}
+
+// resetUnreadableIdempotency requests a reset if each local log replica has an active peer with a readable database.
+func (n *node) resetUnreadableIdempotency(ctx context.Context) error {
+	isReadable := map[cluster.NodeID]bool{}
+	isSource := func(replica cluster.Replica) bool {
+		if _, isKnown := isReadable[replica.Node]; !isKnown {
+			_, err := verifyIdempotencyMethod.Call(transport.WithFailover(ctx), n.transport, transport.To(replica.Node), &struct{}{})
+			isReadable[replica.Node] = err == nil
+		}
+		return replica.State == cluster.ReplicaActive && isReadable[replica.Node]
+	}
+	for _, placement := range n.agent.Map().Partitions {
+		isLocal := slices.ContainsFunc(placement.Log, func(replica cluster.Replica) bool { return replica.Node == n.agent.LocalID() })
+		if isLocal && !slices.ContainsFunc(placement.Log, isSource) {
+			return fmt.Errorf("no other log replica of partition %d has a readable idempotency database", placement.ID)
+		}
+	}
+	return keystore.RequestReset(n.env.FS, n.getPath(datadir.Idempotency))
 }
 
 // retryRepair calls attempt until it succeeds, the control group is superseded or ctx ends.

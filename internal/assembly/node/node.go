@@ -30,6 +30,7 @@ import (
 	"github.com/torvik/tombline/internal/roles/controller"
 	"github.com/torvik/tombline/internal/roles/membership"
 	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/stores/keystore"
 )
 
 // Options describes one node.
@@ -198,6 +199,9 @@ func (n *node) run(ctx context.Context) error {
 	if err = n.layouts.WaitForAnnounced(runCtx); err == nil {
 		err = n.startServices(runCtx, cancel)
 	}
+	if errors.Is(err, keystore.ErrUnreadable) {
+		err = n.restartAfterReadErrors(err, n.resetUnreadableIdempotency(runCtx))
+	}
 	stopWatching()
 	if err != nil {
 		return cmp.Or(context.Cause(runCtx), err)
@@ -210,6 +214,7 @@ func (n *node) run(ctx context.Context) error {
 	n.workers.Go(func() { n.offerLateTombstones(runCtx) })
 	if n.collector != nil {
 		n.watchDatabase(ctx, datadir.Idempotency, n.collector)
+		verifyIdempotencyMethod.Handle(n.transport, n.verifyIdempotency)
 	}
 	stopServing, err := n.serveClients(runCtx, port, tlsConfig, cancel)
 	if err != nil {

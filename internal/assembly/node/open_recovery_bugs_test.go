@@ -3,11 +3,11 @@ package node
 import (
 	"context"
 	"errors"
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/assembly/config"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/base/platform"
@@ -44,11 +44,15 @@ func (c *restorableCluster) loseMostControlLogs() (intact *separateNode) {
 
 func TestRecoveryAfterMostControllersLoseTheirLogsKeepsWhatTheirDisksHold(t *testing.T) {
 	runSeparateNodes(t, func(t *testing.T, c *restorableCluster) {
-		disk, name := c.loseMostControlLogs().stop(), restorableHosts[0]
-		options := Options{Name: name, Roles: cluster.AllRoles, DataDirectory: "/data", Secret: c.secret, Config: config.Default(), PeerListen: name + ":4319", PeerAdvertise: name + ":4319"}
-		_, err := RecoverControllers(t.Context(), c.network.AddHost(name).NewEnv(disk), options)
-		require.NoError(t, err)
-		c.startNode(name, cluster.AllRoles, disk, restorableHosts...)
+		intact := c.loseMostControlLogs()
+		// The intact controller lacks an accepted erasure, so only an operator may continue from it.
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		_, err := c.admin.GetRules(ctx)
+		if !client.HasStatus(err, http.StatusServiceUnavailable) {
+			t.Fatalf("a read before the recovery returns %v, expected 503", err)
+		}
+		c.recoverController(restorableHosts[0], cluster.AllRoles, intact.stop(), restorableHosts...)
 		var response *client.CountResponse
 		for deadline := time.Now().Add(3 * time.Minute); response == nil && time.Now().Before(deadline); time.Sleep(time.Second) {
 			_, recoveryError := c.admin.RecoverPartition(t.Context(), 0)
@@ -62,15 +66,4 @@ func TestRecoveryAfterMostControllersLoseTheirLogsKeepsWhatTheirDisksHold(t *tes
 		}
 		c.requireIngest(c.adminToken, "user.id", "r-1", false)
 	})
-}
-
-func TestControllersRecoverAfterMostLoseTheirLogs(t *testing.T) {
-	var violation error
-	runSeparateNodes(t, func(t *testing.T, c *restorableCluster) {
-		c.loseMostControlLogs()
-		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-		defer cancel()
-		_, violation = c.admin.GetRules(ctx)
-	})
-	require.ExpectFailure(t, "controllers stay without a quorum after most have lost fsynced data", violation)
 }

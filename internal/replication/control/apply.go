@@ -33,7 +33,7 @@ func (g stateMachine) Apply(entries []multiraft.Entry) {
 	g.applyLock.AcquireUninterruptibly()
 	defer g.applyLock.Release()
 	for position, entry := range entries {
-		if g.isHalted {
+		if g.isHalted.Load() {
 			return
 		}
 		// An entry without data is recorded only if no other entry follows it.
@@ -51,7 +51,7 @@ func (g stateMachine) Apply(entries []multiraft.Entry) {
 
 // haltLocked stops the node, unless that resets a damaged database. The caller holds applyLock.
 func (g *Group) haltLocked(err error) {
-	g.isHalted = true
+	g.isHalted.Store(true)
 	g.endLeadership()
 	if !g.database.IsDamaged() {
 		g.env.Fail(err)
@@ -131,7 +131,7 @@ func (g stateMachine) PrepareSnapshot(ctx context.Context, from cluster.NodeID, 
 func (g stateMachine) SetLeadership(term uint64, isLeader bool) {
 	g.applyLock.AcquireUninterruptibly()
 	defer g.applyLock.Release()
-	if isLeader && !g.isHalted {
+	if isLeader && !g.isHalted.Load() {
 		g.beginLeadership(term)
 	} else {
 		g.endLeadership()

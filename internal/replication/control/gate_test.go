@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/version"
@@ -34,7 +35,10 @@ func (c *testCluster) upgradeNode(id uint64) (extended, added Command[newerAddRe
 
 func (c *testCluster) transferLeadership(id uint64) {
 	waitUntil(c.t, "the upgraded node leads", func() bool {
-		c.nodes[c.waitForLeader()].group.Raft().TransferLeadership(id)
+		if leaderID := c.waitForLeader(); leaderID != id {
+			c.nodes[leaderID].group.Raft().TransferLeadership(id)
+		}
+		time.Sleep(5 * time.Second)
 		return c.nodes[id].leaderTaskCount.Load() == 1
 	})
 }

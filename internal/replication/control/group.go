@@ -29,6 +29,12 @@ import (
 // groupID is the control group's ID on the Raft host.
 const groupID = 0
 
+// The subdirectories of a replica.
+const (
+	stateDirectoryName = "state"
+	logDirectoryName   = "wal"
+)
+
 var errClosed = status.Errorf(status.Unavailable, "control group is closed")
 
 // Group is the local replica of the control group. RegisterCommand, OnRestore
@@ -62,7 +68,7 @@ type Group struct {
 	// applyLock is held while the database changes, and guards the fields below it.
 	applyLock    platform.Semaphore
 	appliedIndex uint64
-	isHalted     bool
+	isHalted     atomic.Bool
 	checkpoints  checkpointList
 	// compactionRequests holds the newest list of checkpoints that is not handled yet.
 	compactionRequests chan []uint64
@@ -90,7 +96,7 @@ func Open(env platform.Env, host *multiraft.Host, t *transport.Transport, direct
 	// Larger memtables take more heap and file erasures no faster.
 	const memTableBytes = 8 << 20
 	var appliedIndex uint64
-	database, err := keystore.Open(env, env.FS.PathJoin(directory, "state"), memTableBytes, func(database *keystore.Database) (err error) {
+	database, err := keystore.Open(env, env.FS.PathJoin(directory, stateDirectoryName), memTableBytes, func(database *keystore.Database) (err error) {
 		appliedIndex, err = readAppliedIndex(database)
 		return err
 	})
@@ -107,7 +113,6 @@ func Open(env platform.Env, host *multiraft.Host, t *transport.Transport, direct
 		return nil, errors.Join(fmt.Errorf("open control state %s: %w", directory, err), database.Close())
 	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
-	g.RunWhileLeader(g.handOverOnWriteError)
 	stateMethod.Handle(t, g.sendState)
 	verifyMethod.Handle(t, g.verifyState)
 	progressMethod.Handle(t, g.handleProgress)
@@ -146,7 +151,7 @@ func (g *Group) Recover() error {
 	return g.startReplica(multiraft.GroupConfig{IsForcedRecovery: true, MinRecoveryIndex: g.appliedIndex})
 }
 
-func (g *Group) getLogDirectory() string { return g.env.FS.PathJoin(g.directory, "wal") }
+func (g *Group) getLogDirectory() string { return g.env.FS.PathJoin(g.directory, logDirectoryName) }
 
 func (g *Group) startReplica(config multiraft.GroupConfig) error {
 	if err := g.runRestoreHooks(); err != nil {
@@ -163,6 +168,7 @@ func (g *Group) startReplica(config multiraft.GroupConfig) error {
 	g.raft.Store(replica)
 	close(g.started)
 	g.goroutines.Go(g.runCompactor)
+	g.goroutines.Go(g.handOverOnDiskErrors)
 	if current := replica.Status(); current.LastIndex == multiraft.BootstrapIndex && current.Voters[0] == config.ReplicaID {
 		replica.Campaign()
 	}

@@ -26,6 +26,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -73,6 +74,7 @@ type testNode struct {
 	host      *multiraft.Host
 	group     *Group
 
+	failsReads atomic.Bool
 	addCommand Command[addRequest, uint64]
 	// cachedCount mirrors the stored count through AfterCommit and OnRestore.
 	cachedCount, restoreCount, leaderTaskCount atomic.Uint64
@@ -110,6 +112,7 @@ func getHostName(id uint64) string { return fmt.Sprintf("host%d", id) }
 func (c *testCluster) newTransport(env platform.Env, id uint64) *transport.Transport {
 	created, err := transport.New(env, transport.Config{
 		LocalID: cluster.NodeID(id), ListenAddress: getHostName(id) + ":1", Secret: c.secret,
+		Release:        version.Release{Versions: version.Range{Min: version.Baseline, Max: version.Baseline + 1}},
 		ResolveAddress: func(id cluster.NodeID) (string, bool) { return getHostName(uint64(id)) + ":1", true },
 	})
 	require.NoError(c.t, err)
@@ -139,7 +142,7 @@ func runCluster(t *testing.T, seed uint64, test func(*testCluster)) {
 
 func (c *testCluster) openNode(id uint64, memory *vfs.MemFS) *Group {
 	node := &testNode{memory: memory, network: c.network.AddHost(getHostName(id))}
-	env := node.network.NewEnv(memory)
+	env := node.network.NewEnv(wrapReadErrors(memory, &node.failsReads))
 	node.transport = c.newTransport(env, id)
 	node.host = multiraft.NewHost(env, node.transport, multiraft.Config{})
 	g, err := Open(env, node.host, node.transport, "/control")

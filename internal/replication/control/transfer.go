@@ -193,7 +193,7 @@ func (g *Group) writeTable(path string, pairs *pairReader) (isLast bool, err err
 func (g *Group) installTables(ctx context.Context, index uint64, paths []string) error {
 	g.applyLock.AcquireUninterruptibly()
 	defer g.applyLock.Release()
-	if g.isHalted {
+	if g.isHalted.Load() {
 		return errClosed
 	}
 	if index <= g.appliedIndex {

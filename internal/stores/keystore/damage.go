@@ -40,6 +40,21 @@ func (d *Database) Damaged() <-chan struct{} { return d.damaged }
 // IsDamaged reports whether the channel of Damaged is closed.
 func (d *Database) IsDamaged() bool { return d.corruptionCount.Load() > 0 }
 
+// IsRetryingReads reports whether a read has failed and waits for its next attempt.
+func (d *Database) IsRetryingReads() bool { return d.readErrors.waitingCount.Load() > 0 }
+
+// HasReadError reports whether a read error has outlasted its retries. The files of a damaged database may then be intact.
+func (d *Database) HasReadError() bool { return d.readErrors.hasFailed.Load() }
+
+// VerifyAllKeys reads every key and value.
+func (d *Database) VerifyAllKeys(ctx context.Context) error {
+	nextKey, err := d.verifyKeys(nil)
+	for nextKey != nil && err == nil && ctx.Err() == nil {
+		nextKey, err = d.verifyKeys(nextKey)
+	}
+	return errors.Join(err, ctx.Err())
+}
+
 func (d *Database) recordCorruption(info pebble.DataCorruptionInfo) {
 	switch count := d.corruptionCount.Add(1); {
 	case count == 1:
@@ -100,10 +115,16 @@ func (d *Database) verifyKeys(firstKey []byte) (nextKey []byte, err error) {
 // readErrorFS makes Pebble treat an unreadable sector like a wrong checksum.
 type readErrorFS struct {
 	vfs.FS
-	// hasFailed is set at such a read, because Pebble does not wrap every error.
-	hasFailed *atomic.Bool
+	state *readErrorState
+}
+
+type readErrorState struct {
+	// hasFailed is set once a read has returned EIO to Pebble, which does not wrap every error.
+	hasFailed atomic.Bool
 	// retriesReads is set from the end of Open, which has its own retries, until an error has outlasted them.
-	retriesReads *atomic.Bool
+	retriesReads atomic.Bool
+	// waitingCount is the number of reads that wait for a retry.
+	waitingCount atomic.Int32
 }
 
 func (f readErrorFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -111,14 +132,14 @@ func (f readErrorFS) Open(path string, options ...vfs.OpenOption) (vfs.File, err
 	if err != nil {
 		return nil, err
 	}
-	return readErrorFile{file, f.hasFailed, f.retriesReads}, nil
+	return readErrorFile{file, f.state}, nil
 }
 
 func (f readErrorFS) Unwrap() vfs.FS { return f.FS }
 
 type readErrorFile struct {
 	vfs.File
-	hasFailed, retriesReads *atomic.Bool
+	*readErrorState
 }
 
 func (f readErrorFile) Read(buffer []byte) (int, error) { return f.markReadError(f.File.Read(buffer)) }
@@ -135,7 +156,9 @@ func (f readErrorFile) ReadAt(buffer []byte, offset int64) (int, error) {
 		if !f.retriesReads.Load() {
 			return f.markReadError(byteCount, err)
 		}
+		f.waitingCount.Add(1)
 		time.Sleep(readRetryDelay)
+		f.waitingCount.Add(-1)
 	}
 }
 

@@ -208,33 +208,12 @@ func TestReadErrorOfAnOpenDatabaseIsDamageOnlyIfItLasts(t *testing.T) {
 	}
 }
 
-func TestReadErrorsOfOverAMinuteResetNothing(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		disk, _ := newFilledDisk(t)
-		env, start := platform.NewSystemEnv(), time.Now()
-		env.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpFileRead && strings.Contains(operation.Path, "MANIFEST") && time.Since(start) < 2*time.Minute {
-				return syscall.EIO
-			}
-			return nil
-		}))
-		database, err := Open(env, "/state", 64<<10, func(*Database) error { return nil })
-		require.NoError(t, err)
-		names, err := disk.List("/state")
-		if require.NoError(t, errors.Join(err, database.Close())); strings.Contains(strings.Join(names, " "), damagedPrefix) {
-			violation = errors.New("an intact database was reset")
-		}
-	})
-	require.ExpectFailure(t, "read errors of over a minute reset a database without a check of its other copies", violation)
-}
-
-func TestOnlyAnUnreadableSectorAmongSystemErrorsResetsTheDatabase(t *testing.T) {
+func TestLastingSystemErrorsResetNothing(t *testing.T) {
 	synctest.Test(t, checkLastingSystemErrors)
 }
 
 func checkLastingSystemErrors(t *testing.T) {
-	for errno, expectsReset := range map[syscall.Errno]bool{syscall.EIO: true, syscall.ENOMEM: false} {
+	for errno, expectsUnreadable := range map[syscall.Errno]bool{syscall.EIO: true, syscall.ENOMEM: false} {
 		disk, _ := newFilledDisk(t)
 		env := platform.NewSystemEnv()
 		env.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -249,8 +228,8 @@ func checkLastingSystemErrors(t *testing.T) {
 		}
 		names, listError := disk.List("/state")
 		require.NoError(t, listError)
-		if strings.Contains(strings.Join(names, " "), damagedPrefix) != expectsReset || (err == nil) != expectsReset {
-			t.Errorf("%v: Open() = %v and leaves %q, expected a reset: %t", errno, err, names, expectsReset)
+		if strings.Contains(strings.Join(names, " "), damagedPrefix) || err == nil || errors.Is(err, ErrUnreadable) != expectsUnreadable {
+			t.Errorf("%v: Open() = %v and leaves %q, expected an error, no reset, and ErrUnreadable: %t", errno, err, names, expectsUnreadable)
 		}
 	}
 }

@@ -27,6 +27,10 @@ const (
 	maxOpenFileCount = 500
 )
 
+// ErrUnreadable is wrapped by the error of Open if reads fail for longer than its retries. The files may be
+// intact, and other nodes may share the fault, so the owner calls RequestReset only if it has another copy.
+var ErrUnreadable = errors.New("the database is unreadable")
+
 // Database is a Pebble database that holds the result of a prefix of the calls of
 // Commit and Ingest, through which every write must go. Damage can shorten that
 // prefix even if it was synced, so the owner must compare its end with its own log.
@@ -42,6 +46,7 @@ type Database struct {
 	// damaged is closed when corruptionCount reaches 1.
 	damaged         chan struct{}
 	corruptionCount atomic.Uint64
+	readErrors      *readErrorState
 
 	// waitsForSpace is set if the files are opened through retryingFS.
 	waitsForSpace bool
@@ -61,17 +66,20 @@ func Open(env platform.Env, directory string, memTableBytes uint64, load func(*D
 	if err := platform.CreateDirectory(env.FS, directory); err != nil {
 		return nil, err
 	}
-	hasReadError := new(atomic.Bool)
-	database, isDamaged, err := openDatabase(env, directory, memTableBytes, load, hasReadError)
-	for retryCount := 0; isDamaged && hasReadError.Swap(false) && retryCount < readRetryCount; retryCount++ {
+	readErrors := new(readErrorState)
+	database, isDamaged, err := openDatabase(env, directory, memTableBytes, load, readErrors)
+	for retryCount := 0; isDamaged && readErrors.hasFailed.Swap(false); retryCount++ {
+		if retryCount == readRetryCount {
+			return nil, fmt.Errorf("open database %s: %w: %w", directory, ErrUnreadable, err)
+		}
 		env.Logger.Warn("a read of the database failed; retrying", "directory", directory, "error", err.Error())
 		time.Sleep(readRetryDelay)
-		database, isDamaged, err = openDatabase(env, directory, memTableBytes, load, hasReadError)
+		database, isDamaged, err = openDatabase(env, directory, memTableBytes, load, readErrors)
 	}
 	if isDamaged {
 		env.Logger.Error("the database is damaged and is reset", "directory", directory, "error", err.Error())
-		if err = writeResetMarker(env.FS, directory); err == nil {
-			database, _, err = openDatabase(env, directory, memTableBytes, load, hasReadError)
+		if err = RequestReset(env.FS, directory); err == nil {
+			database, _, err = openDatabase(env, directory, memTableBytes, load, readErrors)
 		}
 	}
 	if err != nil {
@@ -83,14 +91,13 @@ func Open(env platform.Env, directory string, memTableBytes uint64, load func(*D
 	return database, nil
 }
 
-func openDatabase(env platform.Env, directory string, memTableBytes uint64, load func(*Database) error, hasReadError *atomic.Bool) (_ *Database, isDamaged bool, err error) {
+func openDatabase(env platform.Env, directory string, memTableBytes uint64, load func(*Database) error, readErrors *readErrorState) (_ *Database, isDamaged bool, err error) {
 	if err := prepareDirectory(env.FS, directory); err != nil {
 		return nil, false, err
 	}
-	d := &Database{env: env, directory: directory, damaged: make(chan struct{}), writeLock: platform.NewSemaphore(1)}
-	retriesReads := new(atomic.Bool)
+	d := &Database{env: env, directory: directory, damaged: make(chan struct{}), writeLock: platform.NewSemaphore(1), readErrors: readErrors}
 	options := &pebble.Options{
-		FS:                 &markerSyncingFS{readErrorFS{env.FS, hasReadError, retriesReads}, logger{env}},
+		FS:                 &markerSyncingFS{readErrorFS{env.FS, readErrors}, logger{env}},
 		CacheSize:          blockCacheBytes + 2*int64(memTableBytes),
 		MemTableSize:       memTableBytes,
 		MaxOpenFiles:       maxOpenFileCount,
@@ -113,7 +120,7 @@ func openDatabase(env platform.Env, directory string, memTableBytes uint64, load
 	if err != nil {
 		return nil, d.IsDamaged() || pebble.IsCorruptionError(err), errors.Join(err, d.DB.Close())
 	}
-	retriesReads.Store(true)
+	readErrors.retriesReads.Store(true)
 	return d, false, nil
 }
 

@@ -17,14 +17,15 @@ const (
 )
 
 // RequestReset durably makes the next Open start with an empty database.
-func (d *Database) RequestReset() error { return writeResetMarker(d.env.FS, d.directory) }
+func (d *Database) RequestReset() error { return RequestReset(d.env.FS, d.directory) }
 
 // RemoveDamagedFiles deletes the files from before a reset, if there are any.
 func (d *Database) RemoveDamagedFiles() error {
 	return removeFiles(d.env.FS, d.directory, damagedPrefix)
 }
 
-func writeResetMarker(fs vfs.FS, directory string) error {
+// RequestReset is Database.RequestReset for a database that is not open.
+func RequestReset(fs vfs.FS, directory string) error {
 	return platform.WriteFileAtomically(fs, fs.PathJoin(directory, resetMarkerName), nil)
 }
 
