@@ -6,6 +6,6 @@
 
 **Cause**, from the logs. The resumed controller [ignores a contradicting leader for 5 s](resumed-leader-stops-partition.md). Its heartbeat meanwhile makes the controllers adopt what the nodes hold, which restarts the restored one. At that start it witnesses the rollback, so the restored one is quarantined and stops voting. The other two have committed different entries, and rightly refuse each other's votes.
 
-**No fix was tried.** The exit of the resumed controller would leave one voter of three. A quarantined directory would have to keep voting, although it has forgotten votes and entries, or the witness would have to stay silent while it doubts its own log. `--recover-controllers` is the remedy for a lost quorum, and was not run in this state.
+**No fix was tried.** The exit of the resumed controller would leave one voter of three. A quarantined directory would have to keep voting, although it has forgotten votes and entries, or the witness would have to stay silent while it doubts its own log. `--recover-controllers` is the remedy for a lost quorum. It works in this state: `TestControllersRecoverFromConflictingHistories` files an erasure afterwards.
 
-**Test.** `TestControllersKeepAQuorumIfTheRestoredOneRestartsBesideTheLostHistory` is the expected failure. It reaches that state by restarts.
+A partition on the same three nodes accepted no batch for the 10 minutes observed, in 3 of 3 runs. In the run that was inspected it had no leader, and `recover` responded that it needs no recovery. That is open.

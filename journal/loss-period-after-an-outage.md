@@ -1,4 +1,4 @@
-# The reported period of a loss is late after an outage (open)
+# The reported period of a loss is late after an outage
 
 **Found by** the independent check of the final code (`loss_period_shifts_after_outage`). 7554404 does the same.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Windows have their arrivals in cluster uptime, which stops during an outage of the controllers. `describePeriod` subtracts it from the current wall time.
 
-**A fix** must store the wall time of each window, or every outage. It was not attempted.
+**Fix.** Each round stores wall times in its window. Converting at the round alone would still be late for records that arrived before or during the outage. So the registry keeps the earlier origin of the uptime until those are regrouped, and the period covers both origins. It can be wider by the outage. Windows of earlier releases still shift.
 
-**Test.** `TestPeriodOfAWindowIncludesItsArrivalsAfterAnOutage` is the expected failure.
+**Test.** `TestPeriodOfAWindowIncludesItsArrivalsAfterAnOutage`, with records before, during and after an outage.

@@ -8,10 +8,10 @@
 
 **Fix.** An open database repeats a failed read for a minute. Once an error has outlasted that, later ones fail at once.
 
-**What is left.** Longer errors on every controller still reset them all. Opening the `damaged.*` files again while no donor exists would cover that, and was not tried.
+**Longer errors** still reset every controller at first. Now a read error causes a reset only once the log or another node can supply the content. Otherwise the node restarts on the same files. A leader hands over at its first failed read, which ends the stall described below.
 
 **Result.** The script holds, with two failed reads on each node.
 
-**Tests.** `TestReadErrorOfAnOpenDatabaseIsDamageOnlyIfItLasts`. `TestReadErrorsOfOverAMinuteResetNothing` is the expected failure, on one database.
+**Tests.** `TestReadErrorOfAnOpenDatabaseIsDamageOnlyIfItLasts`. `TestReadErrorsOfOverAMinuteResetNothing` covers longer errors on three controllers.
 
 **Cost.** A bad sector blocks its reader, and a shutdown, for a minute before the repair starts. On the controller leader, which does not step down meanwhile, that stopped all reads and erasure requests for 41 to 57 s in an independent check. The fix stays, because the bug discarded the ledger.

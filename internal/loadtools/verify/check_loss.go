@@ -9,8 +9,10 @@ import (
 // LedgerLoss declares that the controllers lost the end of their log. Its times are by the
 // wall clock of the recorders.
 type LedgerLoss struct {
-	// KeptUntil is a time before the surviving controller fell behind, or before the backup began.
+	// KeptUntil is a time before the most recent of the running survivors fell behind, or before the backup began.
 	KeptUntil time.Time
+	// KeptSequence is the last sequence that the recovery has named, or 0. No request through it may be lost.
+	KeptSequence uint64
 	// LostAt is a time at which the old controllers had stopped and the new ones did not answer yet.
 	LostAt time.Time
 	// IsRestore is set if every disk was lost, and a new cluster formed from a ledger backup.
@@ -37,6 +39,12 @@ func (l LedgerLoss) split(history *History) (before, after *History) {
 		subject := known.getSubject(subjectIndex)
 		return subject.requestedAt != never && subject.acceptedAt >= keptUntil
 	}
+	hasKeptRequest := map[int]bool{}
+	for _, operation := range before.Operations {
+		if operation.Kind == KindErase && len(operation.Erasures) > 0 && operation.Erasures[0].Sequence <= l.KeptSequence {
+			hasKeptRequest[operation.Subject] = true
+		}
+	}
 	isKept, isOldExport := map[string]bool{}, map[string]bool{}
 	for _, operation := range history.Operations {
 		for _, state := range operation.Erasures {
@@ -61,7 +69,7 @@ func (l LedgerLoss) split(history *History) (before, after *History) {
 			operation.Export = ""
 		case !isOld && isAboutErasure && mayBeLost(operation.Subject):
 			// Its key may be free or taken by a KindEraseConflict, and the adopted tombstone has its counts.
-			if operation.Status == http.StatusNotFound || operation.Kind == KindEraseConflict || operation.Kind == KindDrops ||
+			if operation.Status == http.StatusNotFound && !hasKeptRequest[operation.Subject] || operation.Kind == KindEraseConflict || operation.Kind == KindDrops ||
 				operation.Kind == KindErase && operation.Status == http.StatusConflict {
 				continue
 			}

@@ -129,3 +129,11 @@ func TestLossExcusesOnlyWhatTheManualAllows(t *testing.T) {
 		}
 	}
 }
+
+func TestLossExcusesNoRequestThroughTheKeptSequence(t *testing.T) {
+	for keptSequence, expected := range map[uint64]Rule{1: "", 2: RuleStatus} {
+		history := newTimedHistory([]Batch{{Signal: signalLogs, Subjects: []int{1, 2, 3, 4}}}, newLossOperations(false))
+		loss := LedgerLoss{KeptUntil: time.Unix(10, 0), KeptSequence: keptSequence, LostAt: time.Unix(50, 0)}
+		expectOnlyRule(t, CheckAcrossLosses([]LedgerLoss{loss}, history), expected)
+	}
+}

@@ -170,13 +170,15 @@ func (i Injector) downloadLostExport(attribute string) {
 }
 
 // RecoverControllers runs the offline recovery on survivor, which must be held down.
-func (i Injector) RecoverControllers(survivor *Machine) {
+func (i Injector) RecoverControllers(survivor *Machine) (keptSequence uint64) {
 	i.Logf("operation: recover the controllers on %s", survivor.Name)
 	host := i.Network.AddHost(survivor.Name)
 	defer host.Kill()
-	if _, err := node.RecoverControllers(i.Ctx, host.NewEnv(survivor.Disk), survivor.getOptions()); err != nil {
+	keptSequence, err := node.RecoverControllers(i.Ctx, host.NewEnv(survivor.Disk), survivor.getOptions())
+	if err != nil {
 		i.Failf("recover the controllers on %s: %v", survivor.Name, err)
 	}
+	return keptSequence
 }
 
 // RecoverFromStaleSurvivor stops one controller, which then misses a new node, new partitions,
@@ -225,9 +227,9 @@ func (i Injector) LoseControllerMajority(hasActiveRecorder bool) {
 		if i.faultSlots.Acquire(i.Ctx, maxInjectorCount) != nil {
 			return
 		}
-		i.RecoverControllers(survivor)
+		keptSequence := i.RecoverControllers(survivor)
 		if hasActiveRecorder {
-			i.ledgerLosses = append(i.ledgerLosses, verify.LedgerLoss{KeptUntil: keptUntil, LostAt: time.Now()})
+			i.ledgerLosses = append(i.ledgerLosses, verify.LedgerLoss{KeptUntil: keptUntil, KeptSequence: keptSequence, LostAt: time.Now()})
 		}
 		i.faultSlots.Release(maxInjectorCount)
 		i.LedgerReservation.Store(nil)
