@@ -77,7 +77,7 @@ func (s *scanner) scanKeyValue(keyValue []byte) {
 		if hasProbedToken && s.exemptSince == 0 && (isPlainID(text) || isAmbiguousAddress(text)) && s.matcher.prefilter.findCandidate(text, 0) == len(text) {
 			break
 		}
-		if s.scanText(text); (isMatched || len(s.path) > 0) && (mayBeWrapped(text) || hasFoldedPrefixAt(text, 0, "id") && startsLabel(text, 0)) {
+		if s.scanText(text); (isMatched || len(s.path) > 0) && (mayBeWrapped(text) || hasFoldedPrefixAt(text, 0, "id:") || hasFoldedPrefixAt(text, 0, "id=")) {
 			s.path = append(s.path, key)
 			s.scanAssignment(text)
 			s.path = s.path[:len(s.path)-1]

@@ -77,6 +77,8 @@ var (
 // only definition of "identifies a person": matching, links and erasure requests all use it.
 func ClassifyValue(value []byte, syntax ValueSyntax) ValueClass {
 	switch {
+	case isUsualID(value, syntax == SyntaxWhole):
+		return ClassCertain
 	case isPlaceholder(value):
 		return ClassNone
 	case mayStandForAnyone(value), describesField(value):
@@ -103,6 +105,45 @@ func ClassifyValue(value []byte, syntax ValueSyntax) ValueClass {
 	}
 	return ClassCertain
 }
+
+// isUsualID reports whether value is a long number after at most two letters and a separator. With allowsHex
+// the number can be hexadecimal and have dashes, as a UUID does. No recognizer accepts such a value, so it skips them.
+func isUsualID(value []byte, allowsHex bool) bool {
+	start := 0
+	for start < 2 && isLetter(getByte(value, start)) {
+		start++
+	}
+	if separator := getByte(value, start); start > 0 && (separator == '-' || separator == '_') {
+		start++
+	}
+	var kinds uint8
+	for _, character := range value[start:] {
+		kinds |= digitKinds[character]
+	}
+	return len(value)-start >= minProseDigitCount && (kinds == kindSignificant || allowsHex && kinds == kindSignificant|kindHex)
+}
+
+// The bits of digitKinds. The digit 0 has none.
+const (
+	kindSignificant = 1 << iota
+	kindHex
+	kindOther
+)
+
+var digitKinds = func() (kinds [256]uint8) {
+	for index := range kinds {
+		switch character := byte(index); {
+		case character == '0':
+		case isDigit(character):
+			kinds[index] = kindSignificant
+		case character == '-' || decodeHexDigit(character) >= 0:
+			kinds[index] = kindHex
+		default:
+			kinds[index] = kindOther
+		}
+	}
+	return kinds
+}()
 
 // isPlaceholder reports whether value stands for many people or for none.
 func isPlaceholder(value []byte) bool {

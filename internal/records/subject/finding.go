@@ -197,7 +197,7 @@ func (s *scanner) probeNormalized(source *pattern, value []byte, valueRank rank)
 	var counter uint8
 	switch {
 	case valueRank >= rankMention:
-	case isSecondForm || s.hasWordSuffix(value):
+	case isSecondForm || isLower(value[len(value)-1]) && s.hasWordSuffix(value):
 		counter = link.SecondFormCounter
 	case len(s.keyPrefix) > 0:
 		counter = s.matcher.selectCounter(s.keyPrefix, source)

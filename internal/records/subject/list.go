@@ -2,6 +2,7 @@ package subject
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 )
 
@@ -12,12 +13,20 @@ import (
 func skipListSeparator(text []byte, offset int, allowsSpace bool) int {
 	switch separator := getByte(text, offset); {
 	case separator == ' ' && allowsSpace:
-	case separator != ',' && separator != ';' && separator != '|':
+	case !isListSeparator(separator):
 		return -1
 	case getByte(text, offset+1) == ' ':
 		offset++
 	}
 	return offset + 1
+}
+
+func hasListSeparator(value []byte) bool {
+	return slices.ContainsFunc(value, isListSeparator)
+}
+
+func isListSeparator(character byte) bool {
+	return character == ',' || character == ';' || character == '|'
 }
 
 // findListElement returns the quoted or unquoted token at start, and the offset after it. It is empty if a field starts there.
@@ -93,7 +102,7 @@ func (r reader) readBareList(start int, allowsSpace bool) (hasCommas bool) {
 
 // probeWholeList records the elements of value, a string with valueRank, if all of it is a list. It returns the rank of value itself.
 func (s *scanner) probeWholeList(source *pattern, value []byte, valueRank rank) rank {
-	if s.findListEnd(value, 0, false, false) != len(value) || isOneNumber(value, 0) {
+	if !hasListSeparator(value) || s.findListEnd(value, 0, false, false) != len(value) || isOneNumber(value, 0) {
 		return valueRank
 	}
 	s.probeListElements(source, value, 0, valueRank)

@@ -23,7 +23,7 @@ func toLower(character byte) byte {
 
 // isKeyByte reports whether character can be inside an unquoted key.
 func isKeyByte(character byte) bool {
-	return isAlphanumeric(character) || character == '_' || character == '-' || character == '.'
+	return characterClasses[character]&classWord != 0 || character == '-' || character == '.'
 }
 
 // getByte returns the byte of text at offset, or 0 outside of text.

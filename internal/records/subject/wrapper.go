@@ -94,7 +94,7 @@ func (r reader) readWrapped(start int) int {
 	if valueStart, valueRank := skipFilterOperator(text, start); valueStart >= 0 {
 		r.rank = max(r.rank, valueRank)
 		r.probe(r.source, text[start:r.skipScalar(start)], rankRecordOnly)
-		return r.readValue(valueStart)
+		return r.readValue(skipSpace(text, valueStart))
 	}
 	first, second := text[start], getByte(text, start+1)
 	switch {
