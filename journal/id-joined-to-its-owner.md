@@ -11,3 +11,5 @@
 **What works.** In a trace that names the rider, [the record goes](variants-of-an-erased-id.md). Elsewhere only the operator knows the convention: `tombline rules add --after user.id=user_` describes it, and applies to earlier erasures.
 
 **Test.** `TestNumberThatAnUnderscoreJoinsToItsOwner`, an expected failure. It first asserts that the same bytes match the other rider.
+
+**Later.** The open cases are now [mentions](mentions-in-text.md), and `level_test.go` replaces their expected failures.

@@ -15,3 +15,5 @@
 **Cost.** A second digest for each such value. The change is part of matcher version 3.
 
 **Test.** `TestReformattedIDMatches`. `FuzzText` then failed on `uid 1'000`, because its naive matcher expects the first group. It still does for erasures before an upgrade, and no longer for later ones.
+
+**Later.** The open cases are now [mentions](mentions-in-text.md), and `level_test.go` replaces their expected failures.

@@ -36,3 +36,5 @@
 **Cost.** In an erased rider's trace that is not shared, another rider loses a record that names them only as `trip for user: {"id":7}`, in `acme_users` or as `torvik/user:48213007`. Two tests had asserted that objects such as the first are certain, and now assert that they are not. At first [a job of such records](job-of-probable-riders.md) was not shared either.
 
 **Tests.** `TestObjectAfterASentenceMatchesUnlessItIsAnotherEntity`, `TestBuildNumberOrDatabaseLoginIsNoOtherRider` and `TestIDOfATableThatMayJoinUsersKeepsNoRecord`. The expected failures are `TestObjectWithAnUnlistedNoun`, `TestRowOfAJoinTableIsNoUser` and `TestRiderInAKeyWithTheFormOfAnImageIsCertain`.
+
+**Later.** The open cases are now [mentions](mentions-in-text.md), and `level_test.go` replaces their expected failures.
