@@ -21,7 +21,7 @@ import (
 // periodicMethods are called by time, for each segment or after an election, whatever the records name.
 var periodicMethods = []string{
 	"controller.heartbeat", "membership.probe", "token.revocations", "partition.poll", "partition.probe_storage", "spill.fetch", "storage.wait_for_merge", "storage.fetch",
-	"storage.confirm_history", "partition.history", "partition.first_term",
+	"storage.confirm_history", "partition.history", "partition.first_term", "routing.probe",
 }
 
 // maxPeriodicCallRate is the calls a second that the cluster may make of each of them.

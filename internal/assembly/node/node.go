@@ -29,7 +29,6 @@ import (
 	"github.com/torvik/tombline/internal/roles/catalog"
 	"github.com/torvik/tombline/internal/roles/controller"
 	"github.com/torvik/tombline/internal/roles/membership"
-	"github.com/torvik/tombline/internal/roles/partition"
 	"github.com/torvik/tombline/internal/stores/keystore"
 )
 
@@ -88,8 +87,6 @@ type node struct {
 	services
 	// mux holds the routes once the node serves clients.
 	mux *api.Mux
-	// bursts precedes the ingest service, because the node refuses requests while it joins.
-	bursts partition.BurstTracker
 
 	// closers run in reverse order, after the transport has ended every handler.
 	closers []func() error

@@ -1,4 +1,0 @@
-package partition
-
-// BurstTracker has no function. It goes with its last reference.
-type BurstTracker struct{}
