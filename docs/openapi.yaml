@@ -764,7 +764,8 @@ components:
         unchecked_exports: {type: array, items: {$ref: "#/components/schemas/DownloadedExport"}}
         linked_since: {type: string, format: date-time, description: "Linked records that arrived after this time were erased too."}
         downloads_lost_at: {type: string, format: date-time, description: "Follows a loss of the records of downloads. Both lists of exports may lack a download before it."}
-        links_lost_at: {type: string, format: date-time, description: "The last recovery that may have lost links. Linked records that arrived before it may have stayed."}
+        links_lost_at: {type: string, format: date-time, description: "The last event that may have lost links. Linked records that arrived before it may have stayed."}
+        controllers_recovered_at: {type: string, format: date-time, description: "Follows the last recovery or rollback of the controllers, or restore of a backup. A node that only the earlier controllers knew may have kept records."}
         late_links: {type: string, description: "What happens to records that are linked after the completion."}
     AttestedDisk:
       type: object

@@ -5,14 +5,14 @@
 | Option | Verdict |
 |---|---|
 | A package for each feature, with its own keys and commands | The commands are not separable. A completion reads the link batches, the link queue and the replicated derived links; a link command records downloads; a restore rewrites all of them. It needs callbacks between the packages, in code that must replay exactly. |
-| All commands in `ledger`, and the loops above it | Chosen. The imports have one direction, which a test checks. |
+| All commands in `ledger`, and the loops above it | Chosen. The imports have one direction. |
 | The same, with the commands of a restore in `ledger` too | It would export fewer keys, but add 900 lines that nothing else calls. `restore` wraps `ledger.Writer` instead. |
 
 The types are now `ledger.Replica` (the state machine), `ledger.Sequencer` (when a leader may issue sequences), `completion.Monitor`, `restore.Restorer`, `restore.Recoverer`, `links.Searcher` with its loops, and on each node `ledgersync.Syncer`, `ledgersync.HeadReader`, `links.Client` and `receipt.Client`. `ledgersync` was not planned. The client of `links` needs the head and the witnesses, and `erasure` imports `links`.
 
 **Method.** The types were separated within the old package first. A program then moved each declaration by a table, using the type checker to export and qualify what crossed a boundary. Its list of crossings showed two cycles, each through one constant. Command names and stored values are unchanged.
 
-**The cycle with the store.** A scrub called the ledger, and the leader called `store.Manager` to commit replicated derived links. That call needed no file, only the tombstone set. The node now gives the leader a `derivedlink.Committer` directly.
+**The cycle with the store remains.** A scrub calls the ledger through `derivedlink`, and the leader calls `store.Manager` to commit replicated derived links. That call needs no file, only the tombstone set, so the node could give the leader a `derivedlink.Committer` directly.
 
 **Cost.** `ledger` exports its keys and values, because `restore` merges them one by one.
 

@@ -47,7 +47,7 @@ type restorableCluster struct {
 	batchCount int
 	// journalDelay is the duration of each write of tombstones, from the next start.
 	journalDelay time.Duration
-	// matching is the configured rules of the nodes that startNode starts.
+	// matching is the configured rules of the nodes, from the next start.
 	matching subject.Rules
 	// wrapDisk, unless it is nil, returns the filesystem of a node that startNode starts.
 	wrapDisk func(vfs.FS) vfs.FS
@@ -131,6 +131,7 @@ func (c *restorableCluster) start(disks []*vfs.MemFS, encodedBackup []byte, rest
 			GRPCAdvertise: name + ":4317", HTTPAdvertise: name + ":4318", PeerAdvertise: name + ":4319",
 		}
 		options.Config.Join, options.Config.ExpectedNodes, options.Config.Partitions = []string{"a:4319", "b:4319", "c:4319"}, len(disks), 1
+		options.Config.Matching = c.matching
 		if encodedBackup != nil && slices.Contains(restoringHosts, name) {
 			backupDisk := vfs.NewMem()
 			c.backupDisks = append(c.backupDisks, backupDisk)

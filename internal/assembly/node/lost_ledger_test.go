@@ -7,6 +7,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/assembly/config"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -62,5 +63,19 @@ func TestReceiptStatesARecoveryThatHasMissedANode(t *testing.T) {
 		if receipt := decodeJSON[client.Receipt](t, signed.Receipt); receipt.ControllersRecoveredAt.IsZero() {
 			t.Errorf("the receipt %s lacks controllers_recovered_at", signed.Receipt)
 		}
+	})
+}
+
+func TestConfiguredExemptionPrecedesTheErasuresThatAreFiledAgainAfterARestore(t *testing.T) {
+	const savedID, refiledID = "0c9f1a52-7b1e-4d57-9a35-5f2e8c41d6b0", "7d3b9e10-52ac-4f68-b1d4-93e07a6c25f8"
+	runRestorableCluster(t, func(_ *testing.T, c *restorableCluster) {
+		c.eraseSubject("user.id", savedID, "CASE-A")
+		encodedBackup := c.exportLedger()
+		c.matching = subject.Rules{ExemptKeys: []string{"trip.id"}}
+		c.restart(newEmptyDisks(), encodedBackup)
+		c.eraseSubject("user.id", refiledID, "CASE-B")
+		c.requireIngest(c.adminToken, "trip.id", refiledID, true)
+		c.requireIngest(c.adminToken, "order.id", refiledID, false)
+		c.requireIngest(c.adminToken, "trip.id", savedID, false)
 	})
 }

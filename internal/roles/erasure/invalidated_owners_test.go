@@ -12,8 +12,10 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/roles/links/discovery"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -109,5 +111,22 @@ func TestFilingRepeatsASearchWhoseInvalidationsHaveExpired(t *testing.T) {
 		if countBefore != 0 || node.countLinks() != 1 {
 			t.Errorf("the node has %d link tombstones before the retry and %d after it, expected 0 and 1", countBefore, node.countLinks())
 		}
+	})
+}
+
+func TestInvalidationOutlivesTheOutageOfAConsumerThatLacksItsErasure(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		const invalidationSequence = 2
+		node := c.nodes[3]
+		node.addAlias(t)
+		node.holdBack(cluster.ConsumerReader, watermark.Stamp{Sequence: invalidationSequence, Rules: 1})
+		c.finder.setOwnerSearch(fakeOwnerSearch{links: makeInvalidation()})
+		filed := node.erase("user.id", "r-1")
+		time.Sleep(5 * linkHorizon)
+		if filed.Sequence != invalidationSequence+1 || node.countLinks() != 1 {
+			t.Fatalf("a consumer that has not applied erasure %d has %d link tombstones, expected erasure 3 and 1", filed.Sequence, node.countLinks())
+		}
+		node.setAdjustment(nil)
+		waitUntil(t, "the invalidation expires", func() bool { return node.countLinks() == 0 })
 	})
 }

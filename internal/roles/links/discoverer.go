@@ -46,6 +46,14 @@ type discoverer struct {
 	nextPassAt, nextScanAt time.Time
 	// scannedAt is the uptime at the start of the last complete pass, or of the term.
 	scannedAt time.Duration
+	// dueExpiry is nil unless link entries are due to expire.
+	dueExpiry *linkExpiry
+}
+
+// linkExpiry states that the ledger ended at the sequence head when the link entries through uptime were due to expire.
+type linkExpiry struct {
+	uptime time.Duration
+	head   uint64
 }
 
 // runDiscovery appends and expires link entries while this controller leads.
@@ -253,12 +261,22 @@ func (d *discoverer) appendQueuedLinks(ctx context.Context, queueID uint64) erro
 	return err
 }
 
+// expireLinksIfDue waits until every consumer has acknowledged the head of the due time. A consumer that has
+// applied an invalidation may lack the erasure that follows it, and still needs the invalidation for that.
 func (d *discoverer) expireLinksIfDue(ctx context.Context, state ledger.State) error {
-	uptime := d.config.Clock.GetUptime()
-	oldest, err := ledger.FindLinkBatch(d.Group, 0)
-	if oldest == nil || !oldest.CanExpire(state, uptime-d.config.Horizon/expiryCountPerHorizon) {
-		return err
+	if d.dueExpiry == nil {
+		uptime := d.config.Clock.GetUptime()
+		oldest, err := ledger.FindLinkBatch(d.Group, 0)
+		if oldest == nil || !oldest.CanExpire(state, uptime-d.config.Horizon/expiryCountPerHorizon) {
+			return err
+		}
+		d.dueExpiry = &linkExpiry{uptime: uptime, head: d.Ledger.Head()}
 	}
+	if state.GetAcknowledged().Sequence < d.dueExpiry.head {
+		return nil
+	}
+	uptime := d.dueExpiry.uptime
+	d.dueExpiry = nil
 	if err := d.Sequencer.PrepareSequences(ctx); err != nil {
 		return err
 	}

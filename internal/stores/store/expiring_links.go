@@ -38,7 +38,8 @@ type ExpiryLookup interface {
 }
 
 // RetainExpiringLinks must precede the expiry of the segments through an offset or round, which became due at dueTime. A failure
-// must not stop retention, so it gives up Config.MaxExpiryDelay after dueTime. It fails only if ctx ends or the set closes.
+// must not stop retention, so Config.MaxExpiryDelay after dueTime it has later receipts state a loss instead.
+// It fails only if ctx ends or the set closes.
 func (c *Chain) RetainExpiringLinks(ctx context.Context, through uint64, dueTime time.Time) error {
 	s, config := c.set, &c.set.manager.config
 	if config.ExpiryLookup == nil || s.manager.tombstones.View().Stamp().Rules == 0 {
@@ -51,7 +52,11 @@ func (c *Chain) RetainExpiringLinks(ctx context.Context, through uint64, dueTime
 	defer end()
 	limited, cancel := context.WithDeadline(ctx, dueTime.Add(config.MaxExpiryDelay.Get()))
 	defer cancel()
-	if err := errors.Join(c.queueExpiringLinks(limited, through), s.storeDerivedLinks()); err != nil && ctx.Err() == nil {
+	lookupError := c.queueExpiringLinks(limited, through)
+	if lookupError != nil && ctx.Err() == nil {
+		s.derivedLinks.AddLoss()
+	}
+	if err := errors.Join(lookupError, s.storeDerivedLinks()); err != nil && ctx.Err() == nil {
 		s.env.Logger.Error("records from before a rule change expire without all of their links", "directory", s.directory.Path, "shard", c.name, "error", err)
 	}
 	return ctx.Err()

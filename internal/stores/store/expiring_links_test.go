@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
@@ -102,14 +104,34 @@ func TestExceededBudgetDoesNotDelayExpiry(t *testing.T) {
 	})
 }
 
-func TestExpiryKeepsLinksDuringALongOutage(t *testing.T) {
-	counter := &countingExpiryLedger{lookupError: errors.New("a partition has no leader")}
-	var violation error
-	runAfterAliasedExpiry(t, counter, 1, func(_ *testing.T, f *fixture) {
-		time.Sleep(testExpiryDelay)
-		if spanCount, _ := f.countStoredRows(storeDirectory); spanCount == 0 && counter.retainedCount.Load() == 0 {
-			violation = errors.New("the naming record is deleted, and its link is not retained")
+func TestExpiryWithoutALookupReportsALinkLoss(t *testing.T) {
+	for _, lookupError := range []error{nil, errors.New("a partition has no leader"), ErrExpiryBudgetExceeded} {
+		counter := &countingExpiryLedger{lookupError: lookupError}
+		runAfterAliasedExpiry(t, counter, 1, func(t *testing.T, f *fixture) {
+			time.Sleep(testExpiryDelay)
+			if spanCount, _ := f.countStoredRows(storeDirectory); spanCount != 0 || (counter.lossCount.Load() > 0) != (lookupError != nil) {
+				t.Errorf("%d spans are stored and %d losses reported after the lookup error %v, expected no span and a loss only after an error",
+					spanCount, counter.lossCount.Load(), lookupError)
+			}
+		})
+	}
+}
+
+func TestUnreportedLinkLossLimitsTheWatermarkAndSurvivesAPowerLoss(t *testing.T) {
+	counter := &countingExpiryLedger{lookupError: ErrExpiryBudgetExceeded}
+	counter.isUnavailable = true
+	runAfterAliasedExpiry(t, counter, 1, func(t *testing.T, f *fixture) {
+		f.ledger.erase(f.ledger.digestSubject("user.id", "aliased-0"))
+		waitForBackgroundWork()
+		erased := f.ledger.set.View().Stamp()
+		if f.Acknowledge(watermark.Unbounded).Covers(erased) {
+			t.Error("the store acknowledges an erasure before the ledger has the loss")
+		}
+		available := new(recordingLinkLedger)
+		restarted := openStore(t, f.fs.CrashClone(vfs.CrashCloneCfg{}), f.ledger, Config{Links: available}, Options{})
+		waitForBackgroundWork()
+		if isAcknowledged := restarted.Acknowledge(watermark.Unbounded).Covers(erased); available.lossCount.Load() != 1 || !isAcknowledged {
+			t.Errorf("the ledger has %d losses and the erasure is acknowledged: %t, expected 1 and true", available.lossCount.Load(), isAcknowledged)
 		}
 	})
-	require.ExpectFailure(t, "a link under a later alias expires with its record if the lookup of its trace keeps failing", violation)
 }
