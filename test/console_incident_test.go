@@ -72,6 +72,7 @@ func sendIncident(t *testing.T, node *harness.Node) {
 	gauge.SetName("queue.depth")
 	histogram.SetName("charge.duration")
 	gaugePoints, histogramPoints := gauge.SetEmptyGauge().DataPoints(), histogram.SetEmptyHistogram().DataPoints()
+	histogram.Histogram().SetAggregationTemporality(pmetric.AggregationTemporalityDelta)
 	for index := range 100 {
 		point, histogramPoint := gaugePoints.AppendEmpty(), histogramPoints.AppendEmpty()
 		point.SetTimestamp(getTime(6 * index))

@@ -210,6 +210,9 @@ func (s *storeRun) measureErasuresWithoutLinks(ctx context.Context) error {
 	if err := s.recordPeakMemory(); err != nil {
 		return err
 	}
+	if err := s.changeSettings(ctx, client.SettingsRequest{LinkHorizon: "1s"}); err != nil {
+		return err
+	}
 	if err := s.restart(ctx, "regroup_interval: 1s", "link_horizon: 1s"); err != nil {
 		return err
 	}

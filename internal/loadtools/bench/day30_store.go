@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"syscall"
 	"time"
@@ -64,6 +65,15 @@ func (s *storeRun) run(ctx context.Context, options clusterOptions, results **st
 
 func (s *storeRun) restart(ctx context.Context, settings ...string) error {
 	return s.startCluster(ctx, s.cluster, s.column.newClusterOptions(settings...))
+}
+
+// changeSettings commits request. A release without that command reads the settings from its files at the next restart.
+func (s *storeRun) changeSettings(ctx context.Context, request client.SettingsRequest) error {
+	request.Confirm = true
+	if _, err := s.client.ChangeSettings(ctx, request); !client.HasStatus(err, http.StatusNotFound) {
+		return err
+	}
+	return nil
 }
 
 // waitForStatus polls the cluster until isReached accepts its status, which it returns.
@@ -191,6 +201,9 @@ func (s *storeRun) loadMonth(ctx context.Context) error {
 	if err := s.sendHistory(ctx, func() error { return nil }, func(hour int) error {
 		return errors.Join(s.closeWindow(ctx), platform.Sleep(ctx, time.Until(start.Add(time.Duration(hour+1)*period))))
 	}); err != nil {
+		return err
+	}
+	if err := s.changeSettings(ctx, client.SettingsRequest{Retention: "720h"}); err != nil {
 		return err
 	}
 	if err := s.restart(ctx, "regroup_interval: 0s", fmt.Sprint("link_horizon: ", s.column.getMonthHorizon())); err != nil {
