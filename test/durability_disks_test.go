@@ -19,6 +19,7 @@ import (
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/audit"
 	"github.com/torvik/tombline/test/harness"
 )
 
@@ -192,7 +193,7 @@ func TestRecordsExpireOnFullDisks(t *testing.T) {
 			counts := map[record.Signal]int{}
 			paths, _ := filepath.Glob(filepath.Join(node.DataDirectory, "storage", "*", "*"+segment.FileSuffix))
 			for _, path := range paths {
-				if err := segment.AuditFile(vfs.Default, path, segment.AuditVisitor{Row: func(row *record.Row) { counts[row.Signal]++ }}); err != nil {
+				if err := audit.VisitFile(vfs.Default, path, audit.Visitor{Row: func(row *record.Row) { counts[row.Signal]++ }}); err != nil {
 					return err
 				}
 			}

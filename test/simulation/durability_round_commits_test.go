@@ -17,7 +17,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/catalog"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/audit"
 	"github.com/torvik/tombline/internal/testsupport/simdisk"
 	"github.com/torvik/tombline/internal/testsupport/simulator"
 )
@@ -66,7 +66,7 @@ func countShardRecords(i simulator.Injector, start time.Time, count uint64) int 
 				continue
 			}
 			scratch := new(simdisk.Group).NewDisk()
-			if err := errors.Join(platform.WriteFileAtomically(scratch, "/run", file.Data), segment.AuditFile(scratch, "/run", segment.AuditVisitor{Row: func(row *record.Row) {
+			if err := errors.Join(platform.WriteFileAtomically(scratch, "/run", file.Data), audit.VisitFile(scratch, "/run", audit.Visitor{Row: func(row *record.Row) {
 				if index := row.Time - uint64(start.UnixNano()); index < count {
 					isFound[index] = true
 				}

@@ -17,7 +17,7 @@ import (
 	"github.com/torvik/tombline/internal/commands/inspect"
 	"github.com/torvik/tombline/internal/loadtools/verify"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/audit"
 	"github.com/torvik/tombline/internal/testsupport/simulator"
 )
 
@@ -46,7 +46,7 @@ func listLinkedRecordPaths(i simulator.Injector) (paths []string) {
 			if !simulator.IsRecordPath(file.Path) || !simulator.IsSegmentPath(file.Path) {
 				continue
 			}
-			err := segment.AuditFile(audited.Disk, file.Path, segment.AuditVisitor{Row: func(row *record.Row) {
+			err := audit.VisitFile(audited.Disk, file.Path, audit.Visitor{Row: func(row *record.Row) {
 				if row.Time == uint64(linkedRecordTime.UnixNano()) {
 					paths = append(paths, file.Path)
 				}

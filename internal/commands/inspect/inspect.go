@@ -25,7 +25,7 @@ import (
 	"github.com/torvik/tombline/internal/roles/export"
 	"github.com/torvik/tombline/internal/roles/partition"
 	"github.com/torvik/tombline/internal/stores/locator"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/audit"
 	"github.com/torvik/tombline/internal/stores/wal"
 )
 
@@ -222,7 +222,7 @@ func (a *auditor) auditFile(path string, elements []string) error {
 					}
 				}
 			}),
-			segment.AuditFile(a.FS, path, segment.AuditVisitor{
+			audit.VisitFile(a.FS, path, audit.Visitor{
 				Row:                visitRow,
 				DictionaryEntry:    func(row *record.Row) { matches.DictionaryCount += countMatch(row) },
 				Service:            func(row *record.Row) { matches.DictionaryCount += countMatch(row) },

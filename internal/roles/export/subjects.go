@@ -8,7 +8,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/erasure"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/encoding"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -55,7 +55,7 @@ func (l *fingerprintList) compactIfDoubled() {
 // compact returns the distinct values in order.
 func (l *fingerprintList) compact() []uint64 {
 	if len(l.values) > l.sortedCount {
-		l.values = slices.Clone(slices.Compact(segment.SortHashes(l.values)))
+		l.values = slices.Clone(slices.Compact(encoding.SortHashes(l.values)))
 		l.sortedCount = len(l.values)
 	}
 	return l.values

@@ -13,7 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/idempotency"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 )
 
 const (
@@ -388,7 +388,7 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 		return nil, err
 	}
 	data := inspected.encodeEntry(request, outcome)
-	largeValueBytes := segment.MeasureLargeValues(inspected.batch.Rows)
+	largeValueBytes := build.MeasureLargeValues(inspected.batch.Rows)
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -16,7 +16,7 @@ import (
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/records/wire"
 	"github.com/torvik/tombline/internal/stores/idempotency"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -38,7 +38,7 @@ func describeRow(row *record.Row) string {
 }
 
 func describeBuiltRows(t *testing.T, batch *linkedBatch) (descriptions []string) {
-	builder := segment.NewBuilder()
+	builder := build.NewBuilder()
 	batch.addToBuilder(builder, 1)
 	require.NoError(t, builder.ForEachRow(func(row *record.Row) error {
 		descriptions = append(descriptions, describeRow(row))

@@ -8,7 +8,7 @@ import (
 
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/otlp"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -27,7 +27,7 @@ func BenchmarkLinkCost(b *testing.B) {
 	time.Sleep(5 * time.Second) // The set merges its tables in the background.
 	for _, profile := range []workload.Profile{workload.Lean, workload.Rich} {
 		b.Run(string(profile), func(b *testing.B) {
-			generator, view, builder := workload.New(workload.Config{Seed: 1, Profile: profile}).NewGenerator(0), set.View(), segment.NewBuilder()
+			generator, view, builder := workload.New(workload.Config{Seed: 1, Profile: profile}).NewGenerator(0), set.View(), build.NewBuilder()
 			var request workload.Batch
 			var inspected inspection
 			var durations [2]time.Duration

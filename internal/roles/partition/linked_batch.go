@@ -7,7 +7,7 @@ import (
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 )
 
 const (
@@ -59,7 +59,7 @@ func (b *linkedBatch) fillLinkRows(digester link.Digester, arrivalSeconds uint64
 }
 
 // addToBuilder adds the rows and the link rows of b as those of the entry at offset.
-func (b *linkedBatch) addToBuilder(builder *segment.Builder, offset uint64) {
+func (b *linkedBatch) addToBuilder(builder *build.Builder, offset uint64) {
 	for ordinal := range b.batch.Rows {
 		b.batch.Rows[ordinal].Position = record.Position{Offset: offset, Ordinal: uint32(ordinal)}
 	}

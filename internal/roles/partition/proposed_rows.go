@@ -7,19 +7,19 @@ import (
 
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 )
 
 // proposedRows collects the rows that one leader proposes between two cuts, while
 // they are in the CPU cache. That spares the build their decoding and matching.
 type proposedRows struct {
-	// sizeBytes is the size of builder plus largeValueBytes, the sum of segment.MeasureLargeValues.
+	// sizeBytes is the size of builder plus largeValueBytes, the sum of build.MeasureLargeValues.
 	// Both are read without mutex.
 	sizeBytes, largeValueBytes atomic.Int64
 
 	mutex sync.Mutex
 	// Until takeBuilder, the offset of a row of builder is the index of its proposal.
-	builder   *segment.Builder
+	builder   *build.Builder
 	proposals []*proposal
 	isSealed  bool
 	// namedTraces has the trace hash of each link row that can make its trace shared or veto a mention. It only grows.
@@ -27,7 +27,7 @@ type proposedRows struct {
 }
 
 // addBatch copies the rows of proposed, which need not be committed yet.
-func (p *proposedRows) addBatch(pool *segment.Pool, proposed *proposal, batch *linkedBatch) {
+func (p *proposedRows) addBatch(pool *build.Pool, proposed *proposal, batch *linkedBatch) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isSealed {
@@ -38,7 +38,7 @@ func (p *proposedRows) addBatch(pool *segment.Pool, proposed *proposal, batch *l
 	}
 	batch.addToBuilder(p.builder, uint64(len(p.proposals)))
 	p.proposals = append(p.proposals, proposed)
-	p.sizeBytes.Store(int64(p.builder.SizeBytes()) + p.largeValueBytes.Add(int64(segment.MeasureLargeValues(batch.batch.Rows))))
+	p.sizeBytes.Store(int64(p.builder.SizeBytes()) + p.largeValueBytes.Add(int64(build.MeasureLargeValues(batch.batch.Rows))))
 	for index := range batch.linkRows {
 		if row := &batch.linkRows[index]; !namesOnlyErasedPerson(row.Owners) {
 			p.namedTraces = append(p.namedTraces, record.TraceDigest(row.TraceID).Hash())
@@ -75,7 +75,7 @@ func (p *proposedRows) namesSubjectInTraces(hashes []uint64) bool {
 // takeBuilder returns a builder with the batches at addedOffsets. The cut after them must be
 // applied, so that every proposal has ended. The builder is empty if p is nil, in a
 // second call, and if leadership ended before a proposal was applied: the log may lack that batch.
-func (p *proposedRows) takeBuilder(pool *segment.Pool) (builder *segment.Builder, addedOffsets map[uint64]struct{}) {
+func (p *proposedRows) takeBuilder(pool *build.Pool) (builder *build.Builder, addedOffsets map[uint64]struct{}) {
 	var proposals []*proposal
 	if p != nil {
 		p.mutex.Lock()

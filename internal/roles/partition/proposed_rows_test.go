@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -17,7 +17,7 @@ func TestOnlyAppliedProposalsReachTheBuilder(t *testing.T) {
 		{offsets: map[string]uint64{"first": 7, "second": 9}, expected: map[string]uint64{"first": 7, "second": 9}},
 		{offsets: map[string]uint64{"first": 7, "not applied": 0}},
 	} {
-		var pool segment.Pool
+		var pool build.Pool
 		var rows proposedRows
 		for name, offset := range testCase.offsets {
 			rows.addBatch(&pool, &proposal{offset: offset}, makeBatch(name))

@@ -11,7 +11,7 @@ import (
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -155,7 +155,7 @@ func (r *replica) buildSegment(ctx context.Context, cutRange *segmentRange) erro
 			return fmt.Errorf("decode the batch at offset %d: %w", logged.offset, err)
 		}
 		batch.addToBuilder(builder, logged.offset)
-		largeValueBytes += segment.MeasureLargeValues(batch.batch.Rows)
+		largeValueBytes += build.MeasureLargeValues(batch.batch.Rows)
 	}
 	if !hasLargeSlot && largeValueBytes > largeBatchBytes {
 		if err := acquireLargeSlot(); err != nil {

@@ -26,7 +26,7 @@ import (
 	"github.com/torvik/tombline/internal/roles/links/provisional"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/roles/shard"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -235,7 +235,7 @@ func (c *testCluster) storeRows(id cluster.PartitionID, rows []record.Row, repli
 		require.NoError(c.t, spill.DropThrough(c.offsets[id]))
 	}
 	for _, target := range stores {
-		builder := segment.NewBuilder()
+		builder := build.NewBuilder()
 		builder.Add(rows)
 		offsets := store.Range{After: target.Status().Through, Through: c.offsets[id]}
 		require.NoError(c.t, target.Build(context.Background(), builder, offsets, watermark.Stamp{}, time.Now()))

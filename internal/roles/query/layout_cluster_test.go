@@ -13,6 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/roles/storage"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -86,7 +87,7 @@ func (c *testCluster) commitRound(uninformed ...cluster.NodeID) {
 	}
 	for id, placement := range window.AllShards() {
 		for _, holder := range placement.Holders {
-			builder := segment.NewBuilder()
+			builder := build.NewBuilder()
 			builder.Add(rowsByShard[id.Index])
 			rounds := store.Range{After: uint64(c.layout.Committed), Through: uint64(c.layout.Attempt)}
 			_, err := c.nodes[holder].shards.BuildRun(context.Background(), id, rounds, builder, watermark.Stamp{}, time.Now())

@@ -23,6 +23,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -77,7 +78,7 @@ func (n *benchmarkNode) loadPartition(b *testing.B, id cluster.PartitionID) {
 	for seed := range uint64(*nodeWorkloadCount) {
 		generators = append(generators, workload.New(workload.Config{Seed: 1 + seed, ReplayFraction: 0.02}).NewGenerator(uint64(id)))
 	}
-	builder, random := segment.NewBuilder(), rand.New(rand.NewPCG(1, uint64(id)))
+	builder, random := build.NewBuilder(), rand.New(rand.NewPCG(1, uint64(id)))
 	var offsets store.Range
 	for index := range *nodeSegmentCount {
 		for builder.Reset(); builder.RowCount() < nodeSegmentRowCount; {

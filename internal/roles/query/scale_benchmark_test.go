@@ -14,6 +14,7 @@ import (
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -31,7 +32,7 @@ func (c *testCluster) addSingleCopyWindows(windowCount, shardCount int, fillWind
 		c.publishLayout()
 		rowsByShard, rounds := fillWindow(window), store.Range{After: uint64(c.layout.Committed), Through: uint64(c.layout.Attempt)}
 		for id, placement := range window.AllShards() {
-			builder := segment.NewBuilder()
+			builder := build.NewBuilder()
 			builder.Add(rowsByShard[id.Index])
 			_, err := c.nodes[placement.Holders[0]].shards.BuildRun(context.Background(), id, rounds, builder, watermark.Stamp{}, time.Now())
 			require.NoError(c.t, err)

@@ -12,7 +12,8 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/roles/catalog"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
+	"github.com/torvik/tombline/internal/stores/segment/split"
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
@@ -42,12 +43,12 @@ func (a *attempt) buildRowShards() error {
 		defer stream.Close()
 		streams[index], readers[index] = stream, stream
 	}
-	maxLargeBytes := min(segment.MaxLargeValueBytes, int(a.host.maxWeight))
+	maxLargeBytes := min(build.MaxLargeValueBytes, int(a.host.maxWeight))
 	if a.IsSmallest {
 		maxLargeBytes = math.MaxInt
 	}
-	reader, err := segment.NewSliceReader(readers, maxLargeBytes)
-	if errors.Is(err, segment.ErrTooManyLargeValues) {
+	reader, err := split.NewSliceReader(readers, maxLargeBytes)
+	if errors.Is(err, build.ErrTooManyLargeValues) {
 		return fmt.Errorf("%w: its resources, scopes and names above 4 KiB exceed %d bytes", errTooLarge, maxLargeBytes)
 	} else if err != nil {
 		return err
@@ -60,7 +61,7 @@ func (a *attempt) buildRowShards() error {
 		isRead := make(chan struct{})
 		a.startTask(func() error {
 			defer slots.Release()
-			return a.buildRun(layout.RowShard, index, func(builder *segment.Builder) (isComplete bool, err error) {
+			return a.buildRun(layout.RowShard, index, func(builder *build.Builder) (isComplete bool, err error) {
 				if isComplete, err = reader.Fill(builder, a.host.maxBuilderBytes); isComplete {
 					close(isRead)
 				}
@@ -79,7 +80,7 @@ func (a *attempt) buildRowShards() error {
 }
 
 // buildRun writes the run of a shard and starts its copies. fill adds the next rows to an empty builder.
-func (a *attempt) buildRun(kind layout.ShardKind, index uint32, fill func(*segment.Builder) (isComplete bool, err error)) error {
+func (a *attempt) buildRun(kind layout.ShardKind, index uint32, fill func(*build.Builder) (isComplete bool, err error)) error {
 	pacer, pool := a.startPacer(), a.host.Stores.GetPool()
 	defer pacer.stop()
 	builder := pool.AcquireBuilder()

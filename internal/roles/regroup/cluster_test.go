@@ -26,7 +26,7 @@ import (
 	"github.com/torvik/tombline/internal/roles/catalog"
 	"github.com/torvik/tombline/internal/roles/placement"
 	"github.com/torvik/tombline/internal/roles/shard"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -131,7 +131,7 @@ func runWithCluster(t *testing.T, seed uint64, test func(t *testing.T, c *testCl
 				c.clusterMap.Partitions = append(c.clusterMap.Partitions, cluster.Partition{ID: id})
 			}
 			for id := range cluster.NodeID(nodeCount) {
-				c.startNode(id+1, [...]int{1024, segment.DefaultPageBytes}[seed/2%2])
+				c.startNode(id+1, [...]int{1024, build.DefaultPageBytes}[seed/2%2])
 			}
 			c.term = NewDriver(env, DriverConfig{
 				Transport: c.openTransport(env, driverID), Registry: c, Clock: c.clock, FlushPartition: c.cutPartition,
@@ -228,7 +228,7 @@ func (c *testCluster) cutPartition(ctx context.Context, id cluster.PartitionID, 
 	uncut := c.partitions[id]
 	c.partitions[id].rows, c.partitions[id].offsets.After = nil, uncut.offsets.Through
 	c.cutMutex.Unlock()
-	builder := segment.NewBuilder()
+	builder := build.NewBuilder()
 	builder.Add(uncut.rows)
 	for _, n := range c.nodes {
 		if replica := n.replicas[id]; replica != nil && uncut.offsets.Through > uncut.offsets.After {

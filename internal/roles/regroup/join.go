@@ -10,7 +10,7 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 )
 
 const (
@@ -135,7 +135,7 @@ func (a *attempt) runJoin(linkShard uint32, j *join) error {
 	pacer.stop()
 	close(j.isJoined)
 	rows := make([]record.Row, probeBatchSize)
-	return a.buildRun(layout.LinkShard, linkShard, func(builder *segment.Builder) (isComplete bool, err error) {
+	return a.buildRun(layout.LinkShard, linkShard, func(builder *build.Builder) (isComplete bool, err error) {
 		count := min(len(digests), linkPartRowCount)
 		for batch := range slices.Chunk(digests[:count], probeBatchSize) {
 			j.table.prefetch(batch)

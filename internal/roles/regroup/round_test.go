@@ -18,7 +18,7 @@ import (
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/records/wire"
 	"github.com/torvik/tombline/internal/roles/catalog"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/split"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -199,7 +199,7 @@ func TestRoundWithALostOrRepeatedStreamDoesNotCommit(t *testing.T) {
 		for name, injectFault := range map[string]func(){
 			"lost slices": func() {
 				host.serveStream(slicesMethod, "", func(a *attempt, to cluster.NodeID, _ uint32, w io.Writer) error {
-					return segment.NewSplitter(segment.SplitterOptions{ShardCount: 8}).WriteSlices(w, a.listBuiltShards(layout.RowShard, to))
+					return split.NewSplitter(split.Options{ShardCount: 8}).WriteSlices(w, a.listBuiltShards(layout.RowShard, to))
 				})
 			},
 			"a repeated slice": func() {

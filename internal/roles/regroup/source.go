@@ -15,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/split"
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
@@ -53,7 +54,7 @@ type source struct {
 	owners    []record.Owner
 	sent      counts
 
-	splitter *segment.Splitter
+	splitter *split.Splitter
 	// isSplit is closed once splitter has all rows.
 	isSplit chan struct{}
 }
@@ -242,7 +243,7 @@ func (s *source) receiveOwners(linkShard int) error {
 	return stream.readEnd()
 }
 
-// findOwners implements segment.SplitInput.FindOwners. It skips the fragments that a mask or a scrub has removed.
+// findOwners implements split.Input.FindOwners. It skips the fragments that a mask or a scrub has removed.
 func (s *source) findOwners(traceID *[16]byte) ([]record.Owner, error) {
 	for s.traceID != *traceID {
 		if len(s.fragments) == 0 {
@@ -264,7 +265,7 @@ func (s *source) splitRows(snapshots []*store.Snapshot, rowCount int64) error {
 		// The round cannot shrink. Its distinct values are bounded by its batches, and their copies are not.
 		sharedBytes = math.MaxInt
 	}
-	s.splitter = segment.NewSplitter(segment.SplitterOptions{
+	s.splitter = split.NewSplitter(split.Options{
 		ShardCount: len(s.window.Shards[layout.RowShard]), ExpectedRowCount: rowCount, MaxSharedBytes: sharedBytes,
 		RouteKey: func(key uint64) uint32 { return s.window.RouteKey(layout.RowShard, key) },
 		Pace: func() error {

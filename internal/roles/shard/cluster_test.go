@@ -25,6 +25,7 @@ import (
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/records/wire"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/peertest"
@@ -178,7 +179,7 @@ func (c *testCluster) runAttempt() store.Range {
 	c.attempted = map[layout.ShardID][]record.Row{}
 	for id, placement := range c.layout.Windows[0].AllShards() {
 		c.attempted[id] = c.generateRows(id.Kind, c.layout.Attempt)
-		builder := segment.NewBuilder()
+		builder := build.NewBuilder()
 		builder.Add(c.attempted[id])
 		_, err := c.nodes[placement.Holders[0]].BuildRun(c.t.Context(), id, rounds, builder, watermark.Stamp{}, time.Now())
 		require.NoError(c.t, err)

@@ -25,7 +25,7 @@ import (
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/catalog"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -127,7 +127,7 @@ func (h *Host) HoldStamp(stamp watermark.Stamp) (held watermark.Stamp, release f
 // (the last committed round, the registered attempt]. The run is durable on return, and replaces
 // that of an earlier attempt. stamp and arrival are those of store.Store.Build. The error is
 // status.OutOfRange if the attempt can no longer commit or has a run here already.
-func (h *Host) BuildRun(ctx context.Context, id layout.ShardID, rounds store.Range, builder *segment.Builder, stamp watermark.Stamp, arrival time.Time) (store.SegmentInfo, error) {
+func (h *Host) BuildRun(ctx context.Context, id layout.ShardID, rounds store.Range, builder *build.Builder, stamp watermark.Stamp, arrival time.Time) (store.SegmentInfo, error) {
 	chain, err := h.admitRun(ctx, id, rounds)
 	if err != nil {
 		return store.SegmentInfo{}, err

@@ -20,6 +20,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record/recordtest"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/audit"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -293,7 +294,7 @@ func TestAcknowledgementCoversAttemptsAndHeldStamps(t *testing.T) {
 		n.crash()
 		rowCount := 0
 		for _, path := range n.listPaths(rowShard) {
-			require.NoError(t, segment.AuditFile(n.disk, path, segment.AuditVisitor{Row: func(row *record.Row) {
+			require.NoError(t, audit.VisitFile(n.disk, path, audit.Visitor{Row: func(row *record.Row) {
 				rowCount++
 				if bytes.Contains(row.Attributes, []byte("rider-3")) {
 					t.Errorf("%s holds an erased row", path)

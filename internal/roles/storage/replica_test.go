@@ -21,7 +21,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/transfer"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -87,7 +87,7 @@ func TestLogRecoveryIsCrossedWithTheRecordsOfAJoiningPeer(t *testing.T) {
 	for kind, through := range map[*transfer.Kind]uint64{&transfer.Storage: lostOffset, &transfer.Spill: recoveredOffset} {
 		donor, err := peer.Stores.Open(fmt.Sprint("/", through), store.Options{})
 		require.NoError(t, err)
-		builder := segment.NewBuilder()
+		builder := build.NewBuilder()
 		builder.Add([]record.Row{{Signal: record.Logs, Time: 1, Position: record.Position{Offset: through}}})
 		require.NoError(t, donor.Build(t.Context(), builder, store.Range{Through: through}, watermark.Stamp{}, time.Now()))
 		kind.Serve(peer.Transport, peer.Layouts, nil, func(cluster.PartitionID) (*store.Store, error) { return donor, nil })

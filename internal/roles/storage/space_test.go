@@ -9,7 +9,7 @@ import (
 	"github.com/torvik/tombline/internal/base/diskspace"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -36,7 +36,7 @@ func TestBacklogLeavesSpaceForRounds(t *testing.T) {
 	segments, err := stores.Open("/storage", store.Options{DefersMerges: true})
 	require.NoError(t, err)
 	for offset := range uint64(4) {
-		builder := segment.NewBuilder()
+		builder := build.NewBuilder()
 		builder.Add([]record.Row{{Signal: record.Logs, Time: 1, Position: record.Position{Offset: offset + 1}}})
 		require.NoError(t, segments.Build(t.Context(), builder, store.Range{After: offset, Through: offset + 1}, watermark.Stamp{}, time.Unix(60*int64(offset+1), 0)))
 	}

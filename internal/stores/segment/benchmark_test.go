@@ -1,4 +1,4 @@
-package segment
+package segment_test
 
 import (
 	"bytes"
@@ -15,6 +15,11 @@ import (
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
+	"github.com/torvik/tombline/internal/stores/segment/encoding"
+	"github.com/torvik/tombline/internal/stores/segment/segmenttest"
+	"github.com/torvik/tombline/internal/stores/segment/split"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -55,15 +60,15 @@ var stageNames = [stageCount]string{"add", "cut", "split", "fill", "run", "merge
 type pipeline struct {
 	b       *testing.B
 	matcher *subject.Matcher
-	options WriterOptions
+	options build.WriterOptions
 	// requests holds the batches of each cut segment.
 	requests      [roundCount * roundSegmentCount][]workload.Batch
 	ownersByTrace map[[16]byte][]record.Owner
 	// The first pass records its lookups in ownerLists, which later ones repeat without the map.
-	ownerLists    []span
+	ownerLists    []encoding.Span
 	owners        []record.Owner
 	nextOwnerList int
-	output        memoryFile
+	output        segmenttest.MemoryFile
 	stream        bytes.Buffer
 	durations     [stageCount]time.Duration
 	sizeBytes     [stageCount]int
@@ -73,7 +78,7 @@ func newPipeline(b *testing.B) *pipeline {
 	matcher, err := subject.NewMatcher([32]byte{1}, subject.DefaultRules())
 	require.NoError(b, err)
 	p := &pipeline{b: b, matcher: matcher, ownersByTrace: map[[16]byte][]record.Owner{}}
-	p.options = WriterOptions{Pool: new(Pool), FindTokens: matcher.SetSubjects, IndexKey: testIndexKey, PageBytes: *benchmarkPageBytes}
+	p.options = build.WriterOptions{Pool: new(build.Pool), FindTokens: matcher.SetSubjects, IndexKey: segmenttest.IndexKey, PageBytes: *benchmarkPageBytes}
 	config := workload.Config{Seed: 1, Profile: workload.Profile(*benchmarkProfile), Traits: workload.Traits{NamesRootOnly: true}, ReplayFraction: 0.02}
 	if *benchmarkLogs {
 		config.Mix = workload.Mix{Spans: 10, Logs: 90, Points: 10}
@@ -111,20 +116,20 @@ func (p *pipeline) measureStage(stage int, work func() error) {
 	p.durations[stage] += time.Since(startedAt)
 }
 
-func (p *pipeline) writeSegment(stage int, addRows func(*Writer) error) *File {
-	p.output.data = p.output.data[:0]
+func (p *pipeline) writeSegment(stage int, addRows func(*build.Writer) error) *segment.File {
+	p.output.Data = p.output.Data[:0]
 	p.measureStage(stage, func() error {
 		options := p.options
-		options.Lifetime = [stageCount]Lifetime{stageCut: UntilRound, stageRun: UntilMerge}[stage]
-		writer := NewWriter(p.b.Context(), &p.output, options)
+		options.Lifetime = [stageCount]build.Lifetime{stageCut: build.UntilRound, stageRun: build.UntilMerge}[stage]
+		writer := build.NewWriter(p.b.Context(), &p.output, options)
 		defer writer.Release()
-		return errors.Join(addRows(writer), writer.Finish(testMetadata))
+		return errors.Join(addRows(writer), writer.Finish(segmenttest.Metadata))
 	})
-	p.sizeBytes[stage] += len(p.output.data)
-	return mustOpenBytes(p.b, p.output.data)
+	p.sizeBytes[stage] += len(p.output.Data)
+	return segmenttest.MustOpenBytes(p.b, p.output.Data)
 }
 
-func (p *pipeline) buildCutSegment(index int) *File {
+func (p *pipeline) buildCutSegment(index int) *segment.File {
 	var batch record.Batch
 	builder := p.options.Pool.AcquireBuilder()
 	defer p.options.Pool.ReleaseBuilder(builder)
@@ -135,52 +140,52 @@ func (p *pipeline) buildCutSegment(index int) *File {
 		}
 		p.measureStage(stageAdd, func() error { builder.Add(rows); return nil })
 	}
-	return p.writeSegment(stageCut, func(w *Writer) error { return w.AddBuilder(builder, nil) })
+	return p.writeSegment(stageCut, func(w *build.Writer) error { return w.AddBuilder(builder, nil) })
 }
 
 func (p *pipeline) findOwners(traceID *[16]byte) ([]record.Owner, bool, error) {
 	if p.nextOwnerList++; p.nextOwnerList > len(p.ownerLists) {
 		start := len(p.owners)
 		p.owners = append(p.owners, p.ownersByTrace[*traceID]...)
-		p.ownerLists = append(p.ownerLists, span{uint32(start), uint32(len(p.owners))})
+		p.ownerLists = append(p.ownerLists, encoding.Span{Start: uint32(start), End: uint32(len(p.owners))})
 	}
 	list := p.ownerLists[p.nextOwnerList-1]
-	return p.owners[list.start:list.end], false, nil
+	return p.owners[list.Start:list.End], false, nil
 }
 
-func (p *pipeline) runRound(round int, runs *[pipelineShardCount][]*File) {
-	splitter, shardIndexes := newTestSplitter(pipelineShardCount, roundSegmentCount*segmentRowCount), []uint32{0, 1}
+func (p *pipeline) runRound(round int, runs *[pipelineShardCount][]*segment.File) {
+	splitter, shardIndexes := segmenttest.NewSplitter(pipelineShardCount, roundSegmentCount*segmentRowCount), []uint32{0, 1}
 	defer splitter.Release()
 	for index := range roundSegmentCount {
 		file := p.buildCutSegment(round*roundSegmentCount + index)
 		p.measureStage(stageSplit, func() error {
-			return splitter.AddFile(&SplitInput{File: file, Partition: uint32(index % 3), FindOwners: p.findOwners})
+			return splitter.AddFile(&split.Input{File: file, Partition: uint32(index % 3), FindOwners: p.findOwners})
 		})
 	}
 	p.stream.Reset()
 	p.measureStage(stageSplit, func() error { splitter.Finish(); return splitter.WriteSlices(&p.stream, shardIndexes) })
 	p.sizeBytes[stageSplit] += p.stream.Len()
-	var reader *SliceReader
+	var reader *split.SliceReader
 	p.measureStage(stageFill, func() (err error) {
-		reader, err = NewSliceReader([]io.Reader{&p.stream}, MaxLargeValueBytes)
+		reader, err = split.NewSliceReader([]io.Reader{&p.stream}, build.MaxLargeValueBytes)
 		return err
 	})
 	for shard := range runs {
 		builder := p.options.Pool.AcquireBuilder()
 		p.measureStage(stageFill, func() error { _, err := reader.Fill(builder, 1<<30); return err })
-		runs[shard] = append(runs[shard], p.writeSegment(stageRun, func(w *Writer) error { return w.AddBuilder(builder, nil) }))
+		runs[shard] = append(runs[shard], p.writeSegment(stageRun, func(w *build.Writer) error { return w.AddBuilder(builder, nil) }))
 		p.options.Pool.ReleaseBuilder(builder)
 	}
 }
 
 func (p *pipeline) runWindow() {
-	var runs [pipelineShardCount][]*File
+	var runs [pipelineShardCount][]*segment.File
 	p.nextOwnerList = 0
 	for round := range roundCount {
 		p.runRound(round, &runs)
 	}
 	for _, files := range runs {
-		p.writeSegment(stageMerge, func(w *Writer) error { return w.AddFiles(files) })
+		p.writeSegment(stageMerge, func(w *build.Writer) error { return w.AddFiles(files) })
 	}
 }
 

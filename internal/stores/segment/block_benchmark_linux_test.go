@@ -1,4 +1,4 @@
-package segment
+package segment_test
 
 import (
 	"bytes"
@@ -26,6 +26,14 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/records/wire"
+	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
+	"github.com/torvik/tombline/internal/stores/segment/encoding"
+	"github.com/torvik/tombline/internal/stores/segment/match"
+	"github.com/torvik/tombline/internal/stores/segment/page"
+	"github.com/torvik/tombline/internal/stores/segment/scan"
+	"github.com/torvik/tombline/internal/stores/segment/scrub"
+	"github.com/torvik/tombline/internal/stores/segment/segmenttest"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -61,7 +69,7 @@ func newShardWorkload(b *testing.B) *shardWorkload {
 	require.NoError(b, err)
 	s := &shardWorkload{Workload: workload.New(workload.Config{Seed: 1, Profile: workload.Profile(*benchmarkProfile), Traits: workload.RealisticTraits, ReplayFraction: 0.02}), matcher: matcher}
 	for rider := range workload.Rider(shardRiderCount) {
-		row := record.Row{Signal: record.Traces, Attributes: encodeAttribute(workload.RiderKey, s.RiderID(rider))}
+		row := record.Row{Signal: record.Traces, Attributes: segmenttest.EncodeAttribute(workload.RiderKey, s.RiderID(rider))}
 		matcher.SetSubjects(&row)
 		s.owners = append(s.owners, record.Owner{Digest: row.Subjects[0], Key: 0x9E3779B9})
 	}
@@ -69,7 +77,7 @@ func newShardWorkload(b *testing.B) *shardWorkload {
 }
 
 func hashPair(first, second uint64) uint64 {
-	return mixWords(mixWords(first+1, 0x9E3779B97F4A7C15)^second, 0xD6E8FEB86659FD93)
+	return encoding.MixWords(encoding.MixWords(first+1, 0x9E3779B97F4A7C15)^second, 0xD6E8FEB86659FD93)
 }
 
 // pickRider returns the rider of the trace with traceKey.
@@ -85,7 +93,7 @@ func pickRider(traceKey uint64, now time.Time) workload.Rider {
 	return workload.Rider(zipfOffset*math.Pow(1+shardRiderCount/zipfOffset, fraction) - zipfOffset)
 }
 
-func (s *shardWorkload) fillRun(builder *Builder, run int) error {
+func (s *shardWorkload) fillRun(builder *build.Builder, run int) error {
 	generator, start := s.NewGenerator(uint64(run)), time.Unix(1_800_000_000, 0).Add(time.Duration(run)*roundDuration)
 	var request workload.Batch
 	var batch record.Batch
@@ -123,16 +131,16 @@ func (s *shardWorkload) replaceRider(row *record.Row, original, rider workload.R
 		*field = bytes.ReplaceAll(*field, originalID, []byte(id))
 	}
 	if *benchmarkPhones {
-		row.Resource = wire.AppendBytes(nil, 1, slices.Concat(encodeAttribute("service.name", "rider-app"), encodeAttribute(workload.RiderKey, id),
-			encodeAttribute("device.id", s.DeviceID(rider)), encodeAttribute("app.state", fmt.Sprintf("%300d", run))))
+		row.Resource = wire.AppendBytes(nil, 1, slices.Concat(segmenttest.EncodeAttribute("service.name", "rider-app"), segmenttest.EncodeAttribute(workload.RiderKey, id),
+			segmenttest.EncodeAttribute("device.id", s.DeviceID(rider)), segmenttest.EncodeAttribute("app.state", fmt.Sprintf("%300d", run))))
 	}
 }
 
 // newPredicate erases the rider with rank, as a store does.
-func (s *shardWorkload) newPredicate(rank int) *Predicate {
+func (s *shardWorkload) newPredicate(rank int) *match.Predicate {
 	erased := s.owners[rank]
-	return &Predicate{
-		Fingerprints: []uint64{FingerprintSubject(erased.Digest)},
+	return &match.Predicate{
+		Fingerprints: []uint64{page.FingerprintSubject(erased.Digest)},
 		MatchOwner:   func(owner record.Owner) (bool, error) { return owner == erased, nil },
 		Confirm: func(row *record.Row) (bool, error) {
 			s.matcher.SetSubjects(row)
@@ -143,25 +151,25 @@ func (s *shardWorkload) newPredicate(rank int) *Predicate {
 	}
 }
 
-func writeSegmentFile(path string, options WriterOptions, addRows func(*Writer) error) (*File, error) {
+func writeSegmentFile(path string, options build.WriterOptions, addRows func(*build.Writer) error) (*segment.File, error) {
 	file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	writer := NewWriter(context.Background(), file, options)
+	writer := build.NewWriter(context.Background(), file, options)
 	defer writer.Release()
 	if err = addRows(writer); err == nil {
-		err = writer.Finish(testMetadata)
+		err = writer.Finish(segmenttest.Metadata)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return Open(file, NewCache(64<<20), options.IndexKey, options.FindTokens)
+	return segment.Open(file, segment.NewCache(64<<20), options.IndexKey, options.FindTokens)
 }
 
 // writeRuns writes a segment for each of the runs that fill supplies.
-func writeRuns(b *testing.B, options WriterOptions, fill func(builder *Builder, run int) error) (runs []*File, bytesPerRow float64) {
-	directory, runs := b.TempDir(), make([]*File, *benchmarkRunCount)
+func writeRuns(b *testing.B, options build.WriterOptions, fill func(builder *build.Builder, run int) error) (runs []*segment.File, bytesPerRow float64) {
+	directory, runs := b.TempDir(), make([]*segment.File, *benchmarkRunCount)
 	var group errgroup.Group
 	group.SetLimit(6)
 	for run := range runs {
@@ -170,7 +178,7 @@ func writeRuns(b *testing.B, options WriterOptions, fill func(builder *Builder, 
 			defer options.Pool.ReleaseBuilder(builder)
 			err := fill(builder, run)
 			if err == nil {
-				runs[run], err = writeSegmentFile(filepath.Join(directory, fmt.Sprint(run)), options, func(w *Writer) error { return w.AddBuilder(builder, nil) })
+				runs[run], err = writeSegmentFile(filepath.Join(directory, fmt.Sprint(run)), options, func(w *build.Writer) error { return w.AddBuilder(builder, nil) })
 			}
 			return err
 		})
@@ -209,14 +217,14 @@ func measurePeakHeap(work func()) (peakBytes uint64) {
 }
 
 // mergeRuns returns the block of runs, and logs the cost of merging them under a merge mask.
-func mergeRuns(b *testing.B, options WriterOptions, runs []*File) (block *File) {
+func mergeRuns(b *testing.B, options build.WriterOptions, runs []*segment.File) (block *segment.File) {
 	var cpuTime time.Duration
-	var contents []PageContent
+	var contents []build.PageContent
 	var err error
 	peakBytes := measurePeakHeap(func() {
 		cpuTime = measureCPU(b, func() {
-			block, err = writeSegmentFile(filepath.Join(b.TempDir(), "block"), options, func(w *Writer) error {
-				w.OnPage = func(_ int64, _ int, content PageContent) error {
+			block, err = writeSegmentFile(filepath.Join(b.TempDir(), "block"), options, func(w *build.Writer) error {
+				w.OnPage = func(_ int64, _ int, content build.PageContent) error {
 					contents = append(contents, slices.Clone(content))
 					return nil
 				}
@@ -232,16 +240,16 @@ func mergeRuns(b *testing.B, options WriterOptions, runs []*File) (block *File) 
 }
 
 // logColumnSizes logs the bytes a row of each stored column, from a sample of the pages.
-func logColumnSizes(b *testing.B, f *File) {
-	var p page
-	var sizes [storedColumnCount]float64
+func logColumnSizes(b *testing.B, f *segment.File) {
+	var p page.Page
+	var sizes [page.StoredColumnCount]float64
 	rowCount := 0
 	for number := uint32(0); number < f.Header().Pages.Count; number += 7 {
-		require.NoError(b, f.loadPage(&p, number, everyColumn))
-		for column, stored := range p.columns {
+		require.NoError(b, f.LoadPage(&p, number, page.EveryColumn))
+		for column, stored := range p.Columns {
 			sizes[column] += float64(len(stored))
 		}
-		rowCount += len(p.rows)
+		rowCount += len(p.Rows)
 	}
 	for column := range sizes {
 		sizes[column] /= float64(rowCount)
@@ -250,27 +258,29 @@ func logColumnSizes(b *testing.B, f *File) {
 }
 
 // logScrubCost erases count uniformly chosen riders from f, each with nothing of f decoded.
-func logScrubCost(b *testing.B, name string, f *File, count int, newPredicate func(rank int) *Predicate) {
+func logScrubCost(b *testing.B, name string, f *segment.File, count int, newPredicate func(rank int) *match.Predicate) {
 	var times []time.Duration
 	var total time.Duration
 	var rowCount, pageCount, writeCount, patchBytes, indexWriteCount, indexBytes int
 	for _, rank := range rand.New(rand.NewPCG(1, 1)).Perm(shardRiderCount)[:count] {
-		f.cache.removeFile(f)
+		f.Cache.RemoveFile(f)
 		sync := func(vfs.File) error { return nil }
 		if *benchmarkCold {
 			sync = vfs.File.SyncData
-			require.NoError(b, errors.Join(f.file.SyncData(), unix.Fadvise(int(f.file.Fd()), 0, 0, unix.FADV_DONTNEED)))
+			require.NoError(b, f.Frames.SyncWith(func(file vfs.File) error {
+				return errors.Join(file.SyncData(), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+			}))
 		}
 		pageCountBefore := pageCount
 		cpuTime := measureCPU(b, func() {
-			scrub, err := f.NewScrub(newPredicate(rank))
+			scrub, err := scrub.New(f, newPredicate(rank))
 			require.NoError(b, err)
 			for pageCount += scrub.CountPages(); !scrub.IsDone(); {
 				patch, err := scrub.PlanPatch(256)
 				if require.NoError(b, err); patch != nil {
 					require.NoError(b, f.Apply(patch, sync))
-					rowCount, writeCount, patchBytes = rowCount+patch.RemovedRowCount, writeCount+len(patch.overwrites), patchBytes+patch.SizeBytes()
-					count, sizeBytes := measureCountWrites(f.Header(), patch.overwrites)
+					rowCount, writeCount, patchBytes = rowCount+patch.RemovedRowCount, writeCount+len(patch.Overwrites), patchBytes+patch.SizeBytes()
+					count, sizeBytes := segmenttest.MeasureCountWrites(f.Header(), patch.Overwrites)
 					indexWriteCount, indexBytes = indexWriteCount+count, indexBytes+sizeBytes
 				}
 			}
@@ -290,7 +300,7 @@ func logScrubCost(b *testing.B, name string, f *File, count int, newPredicate fu
 // BenchmarkBlock builds, merges and scrubs one row shard of an hour. Run it with -benchtime 1x -v.
 func BenchmarkBlock(b *testing.B) {
 	shard := newShardWorkload(b)
-	options := WriterOptions{FindTokens: shard.matcher.SetSubjects, Pool: new(Pool)}
+	options := build.WriterOptions{FindTokens: shard.matcher.SetSubjects, Pool: new(build.Pool)}
 	runs, bytesPerRow := writeRuns(b, options, shard.fillRun)
 	b.Logf("run: %.1f B/row", bytesPerRow)
 	logColumnSizes(b, runs[0])
@@ -298,8 +308,8 @@ func BenchmarkBlock(b *testing.B) {
 	block := mergeRuns(b, options, runs)
 	logColumnSizes(b, block)
 	if !*benchmarkScrubsCounts {
-		for _, f := range []*File{runs[0], block} {
-			f.Header().Counts, f.Header().Times = countIndex{}, timeIndex{}
+		for _, f := range []*segment.File{runs[0], block} {
+			f.Header().Counts, f.Header().Times = segment.CountIndex{}, segment.TimeIndex{}
 		}
 	}
 	logScrubCost(b, "a run", runs[0], 3000, shard.newPredicate)
@@ -310,7 +320,7 @@ func BenchmarkBlock(b *testing.B) {
 func BenchmarkLinks(b *testing.B) {
 	const cutLinkCount, runLinkCount = 25_000, 340_000
 	generateDigest := func(random *rand.Rand) (digest [16]byte) {
-		storeTraceID(&digest, [2]uint64{random.Uint64(), random.Uint64()})
+		page.StoreTraceID(&digest, [2]uint64{random.Uint64(), random.Uint64()})
 		return digest
 	}
 	generateLinks := func(run, count int, ownedFraction float64) []record.Row {
@@ -328,22 +338,22 @@ func BenchmarkLinks(b *testing.B) {
 	}
 	const repeatCount = 200
 	var output discardingOutput
-	options, builder, cut := WriterOptions{Pool: new(Pool)}, NewBuilder(), generateLinks(0, cutLinkCount, 1)
+	options, builder, cut := build.WriterOptions{Pool: new(build.Pool)}, build.NewBuilder(), generateLinks(0, cutLinkCount, 1)
 	cpuTime := measureCPU(b, func() {
 		for range repeatCount {
 			builder.Reset()
 			for rows := range slices.Chunk(cut, 125) {
 				builder.Add(rows)
 			}
-			writer := NewWriter(context.Background(), &output, options)
+			writer := build.NewWriter(context.Background(), &output, options)
 			require.NoError(b, writer.AddBuilder(builder, nil))
-			require.NoError(b, writer.Finish(testMetadata))
+			require.NoError(b, writer.Finish(segmenttest.Metadata))
 			writer.Release()
 		}
 	})
 	b.Logf("cut segment: %.1f B/row, %d ns/row", float64(output.sizeBytes)/repeatCount/cutLinkCount, cpuTime/repeatCount/cutLinkCount)
 
-	runs, bytesPerRow := writeRuns(b, options, func(builder *Builder, run int) error {
+	runs, bytesPerRow := writeRuns(b, options, func(builder *build.Builder, run int) error {
 		builder.Add(generateLinks(run, runLinkCount, 0.75))
 		return nil
 	})
@@ -352,16 +362,16 @@ func BenchmarkLinks(b *testing.B) {
 	block := mergeRuns(b, options, runs)
 	cpuTime = measureCPU(b, func() { require.NoError(b, block.ForEachRow(func(*record.Row) error { return nil })) })
 	b.Logf("decoding: %d ns/row", int64(cpuTime)/block.Header().RowCount())
-	selection := Selection{Signal: record.Links}
+	selection := scan.Selection{Signal: record.Links}
 	for _, row := range generateLinks(len(runs), runLinkCount, 0) {
 		selection.TraceDigests = append(selection.TraceDigests, row.TraceID)
 	}
-	slices.SortFunc(selection.TraceDigests, compareTraceDigests)
+	slices.SortFunc(selection.TraceDigests, segmenttest.CompareTraceDigests)
 	// The first lookup fills the filter.
-	for _, f := range []*File{runs[0], runs[0], block, block} {
+	for _, f := range []*segment.File{runs[0], runs[0], block, block} {
 		pageCount := 0
 		cpuTime = measureCPU(b, func() {
-			require.NoError(b, f.NewScan(&selection, nil, nil).ForEachPage(func(PageSummary) { pageCount++ }))
+			require.NoError(b, scan.New(f, &selection, nil, nil).ForEachPage(func(scan.PageSummary) { pageCount++ }))
 		})
 		b.Logf("%d absent traces among %d rows: %d pages, %v", runLinkCount, f.Header().RowCount(), pageCount, cpuTime)
 	}

@@ -11,77 +11,82 @@ import (
 // discards all of it for its file.
 type Cache struct {
 	// Each has a budget of its own, because one scan can replace all dictionaries or all services.
-	dictionaries, services, cells lruCache
+	Dictionaries, Services, Cells LRUCache
 	// No patch invalidates these.
-	linkFilters linkFilters
+	LinkFilters linkFilters
 }
 
 // NewCache returns a Cache that holds at most capacityBytes of dictionaries, as much
 // of service tables and counts, and a quarter of it of cells of count indexes.
 func NewCache(capacityBytes int64) *Cache {
 	return &Cache{
-		dictionaries: lruCache{capacityBytes: capacityBytes},
-		services:     lruCache{capacityBytes: capacityBytes},
-		cells:        lruCache{capacityBytes: capacityBytes / 4},
+		Dictionaries: LRUCache{capacityBytes: capacityBytes},
+		Services:     LRUCache{capacityBytes: capacityBytes},
+		Cells:        LRUCache{capacityBytes: capacityBytes / 4},
 	}
 }
 
-func (c *Cache) removeFile(file *File) {
-	c.dictionaries.removeFile(file)
-	c.services.removeFile(file)
-	c.cells.removeFile(file)
+// RemoveFile discards what c holds of file, except its link filter.
+func (c *Cache) RemoveFile(file *File) {
+	c.Dictionaries.removeFile(file)
+	c.Services.removeFile(file)
+	c.Cells.removeFile(file)
 }
 
-// cacheEntryOverheadBytes approximates the fixed size of an entry and its value.
-const cacheEntryOverheadBytes = 256
+// CacheEntryOverheadBytes approximates the fixed size of an entry and its value.
+const CacheEntryOverheadBytes = 256
 
-// The kinds of the slots of Cache.services and Cache.cells. The slot of a dictionary is its symbol column.
+// The kinds of the slots of Cache.Services and Cache.Cells. The slot of a dictionary is its symbol column.
 const (
-	slotServiceTable = iota
-	slotServiceBlock
-	slotCounts
-	slotTotals
-	slotServiceCells
+	SlotServiceTable = iota
+	SlotServiceBlock
+	SlotCounts
+	SlotTotals
+	SlotServiceCells
 )
 
-func getSlot(kind int, signal record.Signal, index uint32) int {
+// GetSlot returns the CacheKey.Slot of the value of kind with signal and index.
+func GetSlot(kind int, signal record.Signal, index uint32) int {
 	return int(index)<<6 | int(signal)<<3 | kind
 }
 
-// getCached returns the value under key, which it loads if c lacks it. It requires the read lock of key.file.
-func getCached[Value any](c *lruCache, key cacheKey, load func() (_ *Value, sizeBytes int, _ error)) (*Value, error) {
-	if cached := c.get(key); cached != nil {
+// GetCached returns the value under key, which it loads if c lacks it. It requires the read lock of key.file.
+func GetCached[Value any](c *LRUCache, key CacheKey, load func() (_ *Value, sizeBytes int, _ error)) (*Value, error) {
+	if cached := c.Get(key); cached != nil {
 		return cached.(*Value), nil
 	}
 	value, sizeBytes, err := load()
 	if err != nil {
 		return nil, err
 	}
-	return c.add(key, value, int64(sizeBytes+cacheEntryOverheadBytes)).(*Value), nil
+	return c.Add(key, value, int64(sizeBytes+CacheEntryOverheadBytes)).(*Value), nil
 }
 
-type cacheKey struct {
-	file *File
-	slot int
+// CacheKey identifies one value of one file in an LRUCache.
+type CacheKey struct {
+	File *File
+	Slot int
 }
 
 type cacheEntry struct {
-	key       cacheKey
+	key       CacheKey
 	value     any
 	sizeBytes int64
 }
 
-type lruCache struct {
+// LRUCache holds values up to a total size, and evicts the least recently used. It is safe for concurrent use.
+type LRUCache struct {
 	mutex                    sync.Mutex
 	capacityBytes, sizeBytes int64
 	elements                 map[*File]map[int]*list.Element
 	recency                  list.List
 }
 
-func (c *lruCache) get(key cacheKey) any {
+// Get returns the value under key, or nil.
+func (c *LRUCache) Get(key CacheKey) any {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	element := c.elements[key.file][key.slot]
+	element := c.elements[key.File][key.Slot]
 	if element == nil {
 		return nil
 	}
@@ -89,60 +94,60 @@ func (c *lruCache) get(key cacheKey) any {
 	return element.Value.(cacheEntry).value
 }
 
-// add stores value and returns it, or the value that another caller stored first.
+// Add stores value and returns it, or the value that another caller stored first.
 // The caller holds the read lock of key.file.
-func (c *lruCache) add(key cacheKey, value any, sizeBytes int64) any {
+func (c *LRUCache) Add(key CacheKey, value any, sizeBytes int64) any {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if element := c.elements[key.file][key.slot]; element != nil {
+	if element := c.elements[key.File][key.Slot]; element != nil {
 		return element.Value.(cacheEntry).value
 	}
 	if c.elements == nil {
 		c.elements = map[*File]map[int]*list.Element{}
 	}
-	if c.elements[key.file] == nil {
-		c.elements[key.file] = map[int]*list.Element{}
+	if c.elements[key.File] == nil {
+		c.elements[key.File] = map[int]*list.Element{}
 	}
-	c.elements[key.file][key.slot] = c.recency.PushFront(cacheEntry{key, value, sizeBytes})
+	c.elements[key.File][key.Slot] = c.recency.PushFront(cacheEntry{key, value, sizeBytes})
 	c.addBytesLocked(sizeBytes)
 	return value
 }
 
 // grow adds sizeBytes to the entry of key, if that still holds value.
-func (c *lruCache) grow(key cacheKey, value any, sizeBytes int64) {
+func (c *LRUCache) grow(key CacheKey, value any, sizeBytes int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if element := c.elements[key.file][key.slot]; element != nil && element.Value.(cacheEntry).value == value {
+	if element := c.elements[key.File][key.Slot]; element != nil && element.Value.(cacheEntry).value == value {
 		element.Value = cacheEntry{key, value, element.Value.(cacheEntry).sizeBytes + sizeBytes}
 		c.addBytesLocked(sizeBytes)
 	}
 }
 
-func (c *lruCache) addBytesLocked(sizeBytes int64) {
+func (c *LRUCache) addBytesLocked(sizeBytes int64) {
 	for c.sizeBytes += sizeBytes; c.sizeBytes > c.capacityBytes; {
 		c.removeElement(c.recency.Back())
 	}
 }
 
-// replace is add, except that value takes the place of an older one.
-func (c *lruCache) replace(key cacheKey, value any, sizeBytes int64) {
+// Replace is add, except that value takes the place of an older one.
+func (c *LRUCache) Replace(key CacheKey, value any, sizeBytes int64) {
 	c.mutex.Lock()
-	if element := c.elements[key.file][key.slot]; element != nil {
+	if element := c.elements[key.File][key.Slot]; element != nil {
 		c.removeElement(element)
 	}
 	c.mutex.Unlock()
-	c.add(key, value, sizeBytes)
+	c.Add(key, value, sizeBytes)
 }
 
-func (c *lruCache) removeElement(element *list.Element) {
+func (c *LRUCache) removeElement(element *list.Element) {
 	entry := c.recency.Remove(element).(cacheEntry)
 	c.sizeBytes -= entry.sizeBytes
-	if delete(c.elements[entry.key.file], entry.key.slot); len(c.elements[entry.key.file]) == 0 {
-		delete(c.elements, entry.key.file)
+	if delete(c.elements[entry.key.File], entry.key.Slot); len(c.elements[entry.key.File]) == 0 {
+		delete(c.elements, entry.key.File)
 	}
 }
 
-func (c *lruCache) removeFile(file *File) {
+func (c *LRUCache) removeFile(file *File) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, element := range c.elements[file] {

@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/stores/segment/encoding"
+	"github.com/torvik/tombline/internal/stores/segment/page"
 )
 
 const (
@@ -25,9 +27,9 @@ const (
 	maxFilterIdleTime = 10 * time.Minute
 )
 
-// linkFilter is a Bloom filter of the link index of one file, so that a join, which looks up
+// LinkFilter is a Bloom filter of the link index of one file, so that a join, which looks up
 // mostly new traces, reads no index block twice. Each block adds its entries when it is first read.
-type linkFilter struct {
+type LinkFilter struct {
 	// lastUseTime is guarded by linkFilters.mutex.
 	lastUseTime time.Time
 
@@ -38,21 +40,21 @@ type linkFilter struct {
 }
 
 // locate returns the line of fingerprint, and 6 bits for each of its words.
-func (l *linkFilter) locate(fingerprint uint64) (line *[8]uint64, selectors uint64) {
-	index, _ := bits.Mul64(fingerprint<<pageNumberBits, uint64(len(l.lines)))
-	return &l.lines[index], mixWords(fingerprint^0x9E3779B97F4A7C15, fingerprint^0xD6E8FEB86659FD93)
+func (l *LinkFilter) locate(fingerprint uint64) (line *[8]uint64, selectors uint64) {
+	index, _ := bits.Mul64(fingerprint<<page.NumberBits, uint64(len(l.lines)))
+	return &l.lines[index], encoding.MixWords(fingerprint^0x9E3779B97F4A7C15, fingerprint^0xD6E8FEB86659FD93)
 }
 
-// retainPossible returns those of hashes that an index with shift can list.
-func (l *linkFilter) retainPossible(hashes []uint64, shift uint32) (retained []uint64) {
+// RetainPossible returns those of hashes that an index with shift can list.
+func (l *LinkFilter) RetainPossible(hashes []uint64, shift uint32) (retained []uint64) {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	for index, hash := range hashes {
-		if ahead := index + 2*prefetchDistance; ahead < len(hashes) && len(l.lines) > len(hashes) {
-			line, _ := l.locate(fingerprintTrace(hashes[ahead], shift))
-			prefetch(unsafe.Slice((*byte)(unsafe.Pointer(line)), 1))
+		if ahead := index + 2*encoding.PrefetchDistance; ahead < len(hashes) && len(l.lines) > len(hashes) {
+			line, _ := l.locate(page.FingerprintTrace(hashes[ahead], shift))
+			encoding.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(line)), 1))
 		}
-		line, s := l.locate(fingerprintTrace(hash, shift))
+		line, s := l.locate(page.FingerprintTrace(hash, shift))
 		absent := line[0]>>(s&63) | line[1]>>(s>>8&63) | line[2]>>(s>>16&63) | line[3]>>(s>>24&63) |
 			line[4]>>(s>>32&63) | line[5]>>(s>>40&63) | line[6]>>(s>>48&63) | line[7]>>(s>>56&63)
 		if absent&1 == 0 {
@@ -62,8 +64,8 @@ func (l *linkFilter) retainPossible(hashes []uint64, shift uint32) (retained []u
 	return retained
 }
 
-// addBlock records the entries of an index block, unless an earlier read has. No patch adds an entry.
-func (l *linkFilter) addBlock(block uint32, entryCount int, getFingerprint func(index int) uint64) {
+// AddBlock records the entries of an index block, unless an earlier read has. No patch adds an entry.
+func (l *LinkFilter) AddBlock(block uint32, entryCount int, getFingerprint func(index int) uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	lines := l.lines[int(block)*filterLinesPerBlock:][:filterLinesPerBlock]
@@ -87,12 +89,12 @@ func (l *linkFilter) addBlock(block uint32, entryCount int, getFingerprint func(
 // same order, so evicting the least recently used one would keep none of them.
 type linkFilters struct {
 	mutex     sync.Mutex
-	byFile    map[*File]*linkFilter
+	byFile    map[*File]*LinkFilter
 	sizeBytes int
 }
 
-// getFilter returns the filter of file for a lookup of hashCount traces, or nil.
-func (c *linkFilters) getFilter(file *File, hashCount int) *linkFilter {
+// GetFilter returns the filter of file for a lookup of hashCount traces, or nil.
+func (c *linkFilters) GetFilter(file *File, hashCount int) *LinkFilter {
 	lineCount := int(file.Header().LinkIndex.Count) * filterLinesPerBlock
 	if lineCount < minFilterBlockCount*filterLinesPerBlock {
 		return nil
@@ -103,7 +105,7 @@ func (c *linkFilters) getFilter(file *File, hashCount int) *linkFilter {
 		if hashCount < minFilterHashCount || !c.reserveLocked(lineCount*filterLineBytes) {
 			return nil
 		}
-		c.byFile[file] = &linkFilter{lines: make([][8]uint64, lineCount)}
+		c.byFile[file] = &LinkFilter{lines: make([][8]uint64, lineCount)}
 	}
 	c.byFile[file].lastUseTime = time.Now()
 	return c.byFile[file]
@@ -119,7 +121,7 @@ func (c *linkFilters) reserveLocked(sizeBytes int) bool {
 		return false
 	}
 	if c.sizeBytes += sizeBytes; c.byFile == nil {
-		c.byFile = map[*File]*linkFilter{}
+		c.byFile = map[*File]*LinkFilter{}
 	}
 	return true
 }

@@ -1,13 +1,12 @@
 package segment
 
 import (
-	"math"
-	"slices"
 	"sort"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/stores/segment/celltable"
+	"github.com/torvik/tombline/internal/stores/segment/frame"
+	"github.com/torvik/tombline/internal/stores/segment/page"
 )
 
 // A key of the stored time summary is kind<<32 | value. The last two kinds are followed
@@ -18,109 +17,84 @@ const (
 	// The value is a result of hashFutureGroup.
 	summaryKindGroup = 1
 	// The value is 2 × period, plus 1 for the future rows.
-	summaryKindPeriod = summaryKindGroup + uint64(len(record.Signals))
+	SummaryKindPeriod = summaryKindGroup + uint64(len(record.Signals))
 
-	// maxIntervalCount bounds the memory of a timeSummary, approximately.
-	maxIntervalCount = 1024
+	// MaxIntervalCount bounds the memory of a timeSummary, approximately.
+	MaxIntervalCount = 1024
 )
 
-func getSubjectSummaryKey(fingerprint uint64) uint64 { return uint64(uint16(fingerprint)) }
+// GetSubjectSummaryKey returns the key of the time summary for a fingerprint of a future row.
+func GetSubjectSummaryKey(fingerprint uint64) uint64 { return uint64(uint16(fingerprint)) }
 
-// hashFutureGroup returns 14 bits of the hash of a result of getServiceValue, followed by statusClass.
-func hashFutureGroup(serviceValue []byte, statusClass uint32, indexKey uint64) uint16 {
-	return uint16(xxh3.HashSeed(serviceValue, indexKey)>>48)&^statusMask | uint16(statusClass)
-}
-
-func getGroupSummaryKey(signalIndex int, hash uint16) uint64 {
+// GetGroupSummaryKey returns the key of the time summary for the hash of the service and status of a future row.
+func GetGroupSummaryKey(signalIndex int, hash uint16) uint64 {
 	return (summaryKindGroup+uint64(signalIndex))<<32 | uint64(hash)
 }
 
-func (t *timeIndex) getPeriodSummaryKey(signalIndex int, second uint64) uint64 {
-	key := (summaryKindPeriod+uint64(signalIndex))<<32 | second/periodSeconds<<1
-	if t.Tables[signalIndex].isFuture(second) {
+func (t *timeIndex) GetPeriodSummaryKey(signalIndex int, second uint64) uint64 {
+	key := (SummaryKindPeriod+uint64(signalIndex))<<32 | second/PeriodSeconds<<1
+	if t.Tables[signalIndex].IsFuture(second) {
 		key++
 	}
 	return key
 }
 
-// TimeRange is the times from MinTime through MaxTime.
-type TimeRange struct{ MinTime, MaxTime uint64 }
+// Interval is the regular or the future rows of consecutive periods. first and last are values of SummaryKindPeriod.
+type Interval struct{ first, last, RowCount uint32 }
 
-var (
-	allTimes = TimeRange{0, math.MaxUint64}
-	noTimes  = TimeRange{math.MaxUint64, 0}
-)
-
-// IsEmpty reports whether r has no time.
-func (r TimeRange) IsEmpty() bool { return r.MinTime > r.MaxTime }
-
-func (r TimeRange) intersect(other TimeRange) TimeRange {
-	return TimeRange{max(r.MinTime, other.MinTime), min(r.MaxTime, other.MaxTime)}
-}
-
-// getSeconds returns the seconds that r overlaps.
-func (r TimeRange) getSeconds() secondRange {
-	if r.IsEmpty() {
-		return secondRange{}
-	}
-	return secondRange{r.MinTime / nanosecondsPerSecond, r.MaxTime/nanosecondsPerSecond + 1}
-}
-
-// interval is the regular or the future rows of consecutive periods. first and last are values of summaryKindPeriod.
-type interval struct{ first, last, rowCount uint32 }
-
-func (i interval) isFuture() bool { return i.first&1 != 0 }
+// IsFuture reports whether i has future rows.
+func (i Interval) IsFuture() bool { return i.first&1 != 0 }
 
 // timeSummary is the part of the count index that stays in memory. It tells in which periods a segment
 // has rows, and whose the future rows are, so that outlying times do not make every query read it.
 type timeSummary struct {
 	// Each list is sorted.
-	intervals      [len(record.Signals)][]interval
-	futureGroups   [len(record.Signals)][]uint16
-	futureSubjects []uint16
-	indexKey       uint64
+	Intervals      [len(record.Signals)][]Interval
+	FutureGroups   [len(record.Signals)][]uint16
+	FutureSubjects []uint16
+	IndexKey       uint64
 }
 
 // readTimeSummary returns nil if table is empty or unreadable. Queries then rule out
 // fewer segments, and Verify reports any damage.
-func (f *File) readTimeSummary(table blockTable) *timeSummary {
-	reader := f.acquireCountReader()
-	defer reader.release()
-	cells, err := reader.appendAllCells(reader.fences, table)
-	if reader.fences = cells[:0]; err != nil || table.Count == 0 {
+func (f *File) readTimeSummary(table frame.BlockTable) *timeSummary {
+	var reader celltable.Reader
+	reader.Reset(f.Frames)
+	cells, err := reader.AppendAllCells(nil, table)
+	if err != nil || table.Count == 0 {
 		return nil
 	}
-	summary := &timeSummary{indexKey: f.indexKey}
-	cutKind := func(kind uint64) (ofKind []countCell) {
-		count := sort.Search(len(cells), func(index int) bool { return cells[index].key>>32 > kind })
+	summary := &timeSummary{IndexKey: f.IndexKey}
+	cutKind := func(kind uint64) (ofKind []celltable.Cell) {
+		count := sort.Search(len(cells), func(index int) bool { return cells[index].Key>>32 > kind })
 		ofKind, cells = cells[:count], cells[count:]
 		return ofKind
 	}
-	summary.futureSubjects = listHashes(cutKind(summaryKindSubject))
-	for index := range summary.futureGroups {
-		summary.futureGroups[index] = listHashes(cutKind(summaryKindGroup + uint64(index)))
+	summary.FutureSubjects = listHashes(cutKind(summaryKindSubject))
+	for index := range summary.FutureGroups {
+		summary.FutureGroups[index] = listHashes(cutKind(summaryKindGroup + uint64(index)))
 	}
-	for index := range summary.intervals {
-		summary.intervals[index] = listIntervals(cutKind(summaryKindPeriod + uint64(index)))
+	for index := range summary.Intervals {
+		summary.Intervals[index] = listIntervals(cutKind(SummaryKindPeriod + uint64(index)))
 	}
 	return summary
 }
 
-func listHashes(cells []countCell) []uint16 {
+func listHashes(cells []celltable.Cell) []uint16 {
 	hashes := make([]uint16, len(cells))
 	for index, cell := range cells {
-		hashes[index] = uint16(cell.key)
+		hashes[index] = uint16(cell.Key)
 	}
 	return hashes
 }
 
-func listIntervals(cells []countCell) []interval {
-	cellsPerInterval := len(cells)/maxIntervalCount + 1
-	intervals := make([]interval, 0, len(cells)/cellsPerInterval)
+func listIntervals(cells []celltable.Cell) []Interval {
+	cellsPerInterval := len(cells)/MaxIntervalCount + 1
+	intervals := make([]Interval, 0, len(cells)/cellsPerInterval)
 	for index, cell := range cells {
-		next := interval{uint32(cell.key), uint32(cell.key), cell.count}
-		if last := len(intervals) - 1; index%cellsPerInterval != 0 && intervals[last].isFuture() == next.isFuture() {
-			intervals[last].last, intervals[last].rowCount = next.last, intervals[last].rowCount+next.rowCount
+		next := Interval{uint32(cell.Key), uint32(cell.Key), cell.Count}
+		if last := len(intervals) - 1; index%cellsPerInterval != 0 && intervals[last].IsFuture() == next.IsFuture() {
+			intervals[last].last, intervals[last].RowCount = next.last, intervals[last].RowCount+next.RowCount
 		} else {
 			intervals = append(intervals, next)
 		}
@@ -128,139 +102,59 @@ func listIntervals(cells []countCell) []interval {
 	return intervals
 }
 
-// getIntervalTimes bounds the times of the rows of signal in i.
-func (h *Header) getIntervalTimes(signal record.Signal, i interval) TimeRange {
-	seconds := secondRange{uint64(i.first>>1) * periodSeconds, uint64(i.last>>1+1) * periodSeconds}
-	if futureSecond := h.Times.Tables[signal-1].FutureSecond; i.isFuture() {
-		seconds.first = max(seconds.first, futureSecond)
+// GetIntervalTimes bounds the times of the rows of signal in i.
+func (h *Header) GetIntervalTimes(signal record.Signal, i Interval) TimeRange {
+	seconds := SecondRange{uint64(i.first>>1) * PeriodSeconds, uint64(i.last>>1+1) * PeriodSeconds}
+	if futureSecond := h.Times.Tables[signal-1].FutureSecond; i.IsFuture() {
+		seconds.First = max(seconds.First, futureSecond)
 	} else if futureSecond != 0 {
-		seconds.end = min(seconds.end, futureSecond)
+		seconds.End = min(seconds.End, futureSecond)
 	}
-	return seconds.getTimes().intersect(h.Signals[signal-1].getTimes())
+	return seconds.GetTimes().Intersect(h.Signals[signal-1].getTimes())
 }
 
-// findIntervals returns the intervals of signal that overlap times. It requires hasTimeSummary.
-func (h *Header) findIntervals(signal record.Signal, times TimeRange) []interval {
-	intervals, firstValue := h.summary.intervals[signal-1], uint32(times.MinTime/nanosecondsPerSecond/periodSeconds<<1)
+// FindIntervals returns the intervals of signal that overlap times. It requires HasTimeSummary.
+func (h *Header) FindIntervals(signal record.Signal, times TimeRange) []Interval {
+	intervals, firstValue := h.Summary.Intervals[signal-1], uint32(times.MinTime/page.NanosecondsPerSecond/PeriodSeconds<<1)
 	intervals = intervals[sort.Search(len(intervals), func(index int) bool { return intervals[index].last >= firstValue }):]
-	for len(intervals) > 0 && h.getIntervalTimes(signal, intervals[0]).MaxTime < times.MinTime {
+	for len(intervals) > 0 && h.GetIntervalTimes(signal, intervals[0]).MaxTime < times.MinTime {
 		intervals = intervals[1:]
 	}
-	isAfter := func(index int) bool { return h.getIntervalTimes(signal, intervals[index]).MinTime > times.MaxTime }
+	isAfter := func(index int) bool { return h.GetIntervalTimes(signal, intervals[index]).MinTime > times.MaxTime }
 	if times.IsEmpty() || len(intervals) == 0 || isAfter(0) {
 		return nil
 	}
 	return intervals[:sort.Search(len(intervals), isAfter)]
 }
 
-func (h *Header) hasTimeSummary(signal record.Signal) bool {
-	return h.summary != nil && signal != record.Links
+// HasTimeSummary reports whether the time summary is loaded and covers signal.
+func (h *Header) HasTimeSummary(signal record.Signal) bool {
+	return h.Summary != nil && signal != record.Links
 }
 
-// narrowTimes returns bounds of the times of the rows of signal within times.
-func (h *Header) narrowTimes(signal record.Signal, times TimeRange) TimeRange {
-	if times = times.intersect(h.Signals[signal-1].getTimes()); times.IsEmpty() || !h.hasTimeSummary(signal) {
+// NarrowTimes returns bounds of the times of the rows of signal within times.
+func (h *Header) NarrowTimes(signal record.Signal, times TimeRange) TimeRange {
+	if times = times.Intersect(h.Signals[signal-1].getTimes()); times.IsEmpty() || !h.HasTimeSummary(signal) {
 		return times
 	}
-	intervals := h.findIntervals(signal, times)
+	intervals := h.FindIntervals(signal, times)
 	if len(intervals) == 0 {
-		return noTimes
+		return NoTimes
 	}
-	return times.intersect(TimeRange{h.getIntervalTimes(signal, intervals[0]).MinTime, h.getIntervalTimes(signal, intervals[len(intervals)-1]).MaxTime})
+	return times.Intersect(TimeRange{h.GetIntervalTimes(signal, intervals[0]).MinTime, h.GetIntervalTimes(signal, intervals[len(intervals)-1]).MaxTime})
 }
 
-// isSelectiveRange reports whether the time table finds the pages of times with less work than
+// IsSelectiveRange reports whether the time table finds the pages of times with less work than
 // reading all that the page table admits: whether a tenth of the rows can be outside.
-func (h *Header) isSelectiveRange(signal record.Signal, times TimeRange) bool {
-	if !h.hasTimeSummary(signal) {
+func (h *Header) IsSelectiveRange(signal record.Signal, times TimeRange) bool {
+	if !h.HasTimeSummary(signal) {
 		return false
 	}
 	var insideCount uint64
-	for _, i := range h.findIntervals(signal, times) {
-		if bounds := h.getIntervalTimes(signal, i); bounds.intersect(times) == bounds {
-			insideCount += uint64(i.rowCount)
+	for _, i := range h.FindIntervals(signal, times) {
+		if bounds := h.GetIntervalTimes(signal, i); bounds.Intersect(times) == bounds {
+			insideCount += uint64(i.RowCount)
 		}
 	}
 	return 10*insideCount < 9*h.Signals[signal-1].RowCount
-}
-
-// canMatchFuture reports whether a future row can pass the hints of s. It requires hasTimeSummary.
-func (s *Selection) canMatchFuture(header *Header, isSubjectIndexed bool) bool {
-	summary := header.summary
-	if s.Subject != nil && isSubjectIndexed && header.Times.HasFutureSubjects {
-		if _, isFound := slices.BinarySearch(summary.futureSubjects, uint16(FingerprintSubject(*s.Subject))); !isFound {
-			return false
-		}
-	}
-	if len(s.ServiceNames) == 0 || header.Counts.ServiceAttributePageCounts[s.Signal-1] > 0 {
-		return true
-	}
-	return slices.ContainsFunc(listServiceValues(s.ServiceNames), func(value []byte) bool {
-		first, count := hashFutureGroup(value, 0, summary.indexKey), uint16(1<<statusBits)
-		if s.Status != nil {
-			first, count = first|uint16(getStatusClass(*s.Status)), 1
-		}
-		hashes := summary.futureGroups[s.Signal-1]
-		index, _ := slices.BinarySearch(hashes, first)
-		return index < len(hashes) && hashes[index]-first < count
-	})
-}
-
-// TimeCursor bounds the times of the selected rows of one segment that CutSlice has not returned.
-type TimeCursor struct {
-	TimeRange
-	// header is nil if a slice takes as long to plan as the whole segment.
-	header *Header
-	signal record.Signal
-	// cutRowCount estimates the rows in the slices so far.
-	cutRowCount uint64
-}
-
-// NewTimeCursor returns the cursor for a header that CanMatch. It reads no file. isSubjectIndexed
-// states that the subject index of the segment lists every row that matches s.Subject.
-func (s *Selection) NewTimeCursor(header *Header, isSubjectIndexed bool) TimeCursor {
-	s = s.resolveServiceLabel(header)
-	cursor := TimeCursor{TimeRange: s.getTimes(), signal: s.Signal}
-	if header.hasTimeSummary(s.Signal) {
-		if regular := (secondRange{0, header.Times.Tables[s.Signal-1].FutureSecond}); !regular.isEmpty() && !s.canMatchFuture(header, isSubjectIndexed) {
-			cursor.TimeRange = cursor.intersect(regular.getTimes())
-		}
-		if s.Subject == nil && s.TraceID == nil {
-			cursor.header = header
-		}
-	}
-	cursor.TimeRange = header.narrowTimes(s.Signal, cursor.TimeRange)
-	return cursor
-}
-
-// CutSlice removes the newest times from c, or with oldestFirst the oldest, and returns them for
-// Selection.PageTimes. A slice has about three times the rows of those before it, or minRowCount.
-func (c *TimeCursor) CutSlice(minRowCount uint64, oldestFirst bool) TimeRange {
-	slice := c.TimeRange
-	if c.TimeRange = noTimes; c.header == nil {
-		return slice
-	}
-	intervals, endRowCount := c.header.findIntervals(c.signal, slice), c.cutRowCount+max(minRowCount, 3*c.cutRowCount)
-	for position := range intervals {
-		index := position
-		if !oldestFirst {
-			index = len(intervals) - 1 - position
-		}
-		bounds, rowCount := c.header.getIntervalTimes(c.signal, intervals[index]), uint64(intervals[index].rowCount)
-		seconds, totalSeconds := bounds.intersect(slice).getSeconds(), max(bounds.getSeconds().countSeconds(), 1)
-		cutSeconds := min(seconds.countSeconds(), min(endRowCount-c.cutRowCount, rowCount)*totalSeconds/rowCount+1)
-		c.cutRowCount += cutSeconds * rowCount / totalSeconds
-		// The regular rows of most segments come after the last row of a search.
-		isLastFuture := !oldestFirst && index > 0 && intervals[index].isFuture() && !intervals[index-1].isFuture()
-		if cutSeconds == seconds.countSeconds() && c.cutRowCount < endRowCount && !isLastFuture {
-			continue
-		}
-		cut, rest := secondRange{seconds.end - cutSeconds, secondLimit}, secondRange{0, seconds.end - cutSeconds}
-		if oldestFirst {
-			cut, rest = secondRange{0, seconds.first + cutSeconds}, secondRange{seconds.first + cutSeconds, secondLimit}
-		}
-		c.TimeRange = c.header.narrowTimes(c.signal, slice.intersect(rest.getTimes()))
-		return slice.intersect(cut.getTimes())
-	}
-	return slice
 }

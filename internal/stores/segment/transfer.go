@@ -3,70 +3,26 @@ package segment
 import (
 	"fmt"
 	"io"
-	"math"
 	"slices"
-	"sync"
 
 	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/stores/segment/frame"
 )
 
-// A transfer stream is a frame with the Metadata, then chunks: an 8-byte file
-// offset, a 4-byte length and that many bytes. The header, at offset 0, is last.
-// A chunk with the length sequenceMarker has no bytes, and in place of its offset
-// the erasure sequence that the content so far and all later chunks are scrubbed to.
 const (
-	sequenceMarker     = math.MaxUint32
-	transferFrameBytes = frameHeaderBytes + 44
-	chunkHeaderBytes   = 12
-	maxChunkBytes      = 256 << 10
+	transferFrameBytes = frame.HeaderBytes + 44
 )
-
-var chunkPool = sync.Pool{New: func() any { return new([chunkHeaderBytes + maxChunkBytes]byte) }}
-
-// StreamWriter is the output of a Writer that goes to a transfer stream.
-type StreamWriter struct{ stream io.Writer }
 
 // NewStreamWriter starts a transfer stream for a segment with metadata.
-func NewStreamWriter(stream io.Writer, metadata Metadata) (*StreamWriter, error) {
-	_, err := stream.Write(encodeFixedFrame(frameTransfer, &metadata))
-	return &StreamWriter{stream: stream}, err
-}
-
-// WriteAt implements io.WriterAt.
-func (s *StreamWriter) WriteAt(data []byte, offset int64) (int, error) {
-	err := s.writeChunks(offset, int64(len(data)), func(chunk []byte, chunkOffset int64) error {
-		copy(chunk, data[chunkOffset-offset:])
-		return nil
-	})
-	if err != nil {
-		return 0, err
-	}
-	return len(data), nil
-}
-
-// writeChunks sends length bytes at offset, which fill supplies.
-func (s *StreamWriter) writeChunks(offset, length int64, fill func(chunk []byte, offset int64) error) error {
-	buffer := chunkPool.Get().(*[chunkHeaderBytes + maxChunkBytes]byte)
-	defer chunkPool.Put(buffer)
-	// Aligned chunks become aligned writes at the receiver.
-	for end := offset + length; offset < end; offset += maxChunkBytes - offset%maxChunkBytes {
-		chunk := buffer[:chunkHeaderBytes+min(end-offset, maxChunkBytes-offset%maxChunkBytes)]
-		littleEndian.PutUint64(chunk, uint64(offset))
-		littleEndian.PutUint32(chunk[8:], uint32(len(chunk)-chunkHeaderBytes))
-		if err := fill(chunk[chunkHeaderBytes:], offset); err != nil {
-			return err
-		}
-		if _, err := s.stream.Write(chunk); err != nil {
-			return err
-		}
-	}
-	return nil
+func NewStreamWriter(stream io.Writer, metadata Metadata) (*frame.StreamWriter, error) {
+	_, err := stream.Write(frame.EncodeFixed(frame.KindTransfer, &metadata))
+	return frame.NewStreamWriter(stream), err
 }
 
 // transfer is a Send in progress.
 type transfer struct {
 	// changed holds the extents that patches have written since Send last looked.
-	changed []extent
+	changed []frame.Extent
 }
 
 // recordPatch tells each transfer to send the bytes of patch again.
@@ -74,9 +30,9 @@ func (f *File) recordPatch(patch *Patch) {
 	f.transferMutex.Lock()
 	defer f.transferMutex.Unlock()
 	for t := range f.transfers {
-		for _, w := range slices.Concat(patch.appends, patch.overwrites) {
-			if w.offset > 0 {
-				t.changed = append(t.changed, extent{offset: w.offset, length: uint32(w.getLength())})
+		for _, w := range slices.Concat(patch.appends, patch.Overwrites) {
+			if w.Offset > 0 {
+				t.changed = append(t.changed, frame.Extent{Offset: w.Offset, Length: uint32(w.GetLength())})
 			}
 		}
 	}
@@ -106,18 +62,18 @@ func (f *File) Send(stream io.Writer, stamp watermark.Stamp, getSequence func() 
 		return err
 	}
 	read := func(chunk []byte, offset int64) error {
-		return f.withSharedLock(func() error { return f.readAt(chunk, offset) })
+		return f.WithSharedLock(func() error { return f.Frames.ReadAt(chunk, offset) })
 	}
-	sentBytes, sentSequence := header.getFrameBytes(), stamp.Sequence
+	sentBytes, sentSequence := header.GetFrameBytes(), stamp.Sequence
 	for {
 		// The sequence is read first, so changed holds every patch that it covers.
 		sequence := sentSequence
 		if getSequence != nil {
 			sequence = getSequence()
 		}
-		var changed []extent
+		var changed []frame.Extent
 		// recordPatch runs under the exclusive lock, so header and changed agree.
-		if err := f.withSharedLock(func() error {
+		if err := f.WithSharedLock(func() error {
 			header, changed, t.changed = *f.Header(), t.changed, nil
 			return nil
 		}); err != nil {
@@ -125,22 +81,22 @@ func (f *File) Send(stream io.Writer, stamp watermark.Stamp, getSequence func() 
 		}
 		if len(changed) == 0 && sentBytes == header.SizeBytes {
 			header.Stamp = stamp
-			_, err := output.WriteAt(header.encodeFrame(), 0)
+			_, err := output.WriteAt(header.EncodeFrame(), 0)
 			return err
 		}
 		for _, location := range changed {
-			if err := output.writeChunks(location.offset, min(int64(location.length), sentBytes-location.offset), read); err != nil {
+			if err := output.WriteChunks(location.Offset, min(int64(location.Length), sentBytes-location.Offset), read); err != nil {
 				return err
 			}
 		}
 		if sequence > sentSequence {
-			if _, err := stream.Write(littleEndian.AppendUint32(littleEndian.AppendUint64(nil, sequence), sequenceMarker)); err != nil {
+			if err := output.WriteSequence(sequence); err != nil {
 				return err
 			}
 			sentSequence = sequence
 		}
-		length := min(header.SizeBytes-sentBytes, maxChunkBytes-sentBytes%maxChunkBytes)
-		if err := output.writeChunks(sentBytes, length, read); err != nil {
+		length := min(header.SizeBytes-sentBytes, frame.MaxChunkBytes-sentBytes%frame.MaxChunkBytes)
+		if err := output.WriteChunks(sentBytes, length, read); err != nil {
 			return err
 		}
 		sentBytes += length
@@ -150,11 +106,11 @@ func (f *File) Send(stream io.Writer, stamp watermark.Stamp, getSequence func() 
 // ReadTransferMetadata reads the start of a transfer stream.
 func ReadTransferMetadata(stream io.Reader) (Metadata, error) {
 	var metadata Metadata
-	frame := make([]byte, transferFrameBytes)
-	if _, err := io.ReadFull(stream, frame); err != nil {
+	encoded := make([]byte, transferFrameBytes)
+	if _, err := io.ReadFull(stream, encoded); err != nil {
 		return metadata, fmt.Errorf("read segment metadata: %w", err)
 	}
-	err := decodeFixedFrame(frame, frameTransfer, &metadata)
+	err := frame.DecodeFixed(encoded, frame.KindTransfer, &metadata)
 	return metadata, err
 }
 
@@ -162,28 +118,5 @@ func ReadTransferMetadata(stream io.Reader) (Metadata, error) {
 // then open the file, compare its Metadata and call Verify. advance, unless nil,
 // receives each newer sequence that the written and the remaining bytes are scrubbed to.
 func ReceiveContent(stream io.Reader, file io.WriterAt, advance func(sequence uint64) error) error {
-	buffer := chunkPool.Get().(*[chunkHeaderBytes + maxChunkBytes]byte)
-	defer chunkPool.Put(buffer)
-	for end := uint64(headerBytes); ; {
-		if _, err := io.ReadFull(stream, buffer[:chunkHeaderBytes]); err != nil {
-			return fmt.Errorf("read segment chunk header: %w", err)
-		}
-		offset, length := littleEndian.Uint64(buffer[:]), littleEndian.Uint32(buffer[8:])
-		if length == sequenceMarker && advance != nil {
-			if err := advance(offset); err != nil {
-				return err
-			}
-			continue
-		}
-		if offset > end || length > maxChunkBytes {
-			return newCorruptionError("chunk of %d bytes at byte %d follows %d bytes", length, offset, end)
-		}
-		if _, err := io.ReadFull(stream, buffer[:length]); err != nil {
-			return fmt.Errorf("read segment chunk: %w", err)
-		}
-		if _, err := file.WriteAt(buffer[:length], int64(offset)); err != nil || offset == 0 {
-			return err
-		}
-		end = max(end, offset+uint64(length))
-	}
+	return frame.ReceiveChunks(stream, file, HeaderBytes, advance)
 }

@@ -10,6 +10,10 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
+	"github.com/torvik/tombline/internal/stores/segment/index/hashindex"
+	"github.com/torvik/tombline/internal/stores/segment/match"
+	"github.com/torvik/tombline/internal/stores/segment/scrub"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -21,7 +25,7 @@ type backfiller struct{ set *Set }
 
 // ruleChange is what the rules of version rules add to the subjects of an entry.
 type ruleChange struct {
-	*segment.RuleChange
+	*match.RuleChange
 	added *subject.Matcher
 	rules uint64
 }
@@ -37,7 +41,7 @@ func (e *entry) getRuleChangeLocked(view *tombstone.View) ruleChange {
 		return e.change
 	}
 	added := view.MatcherAfter(e.stamp.Rules)
-	change := ruleChange{e.file.NewRuleChange(added.AppendSubjects), added, rules}
+	change := ruleChange{match.NewRuleChange(e.file, added.AppendSubjects), added, rules}
 	if rules > e.change.rules {
 		e.change = change
 	}
@@ -131,8 +135,8 @@ func (b *backfiller) examineEntry(ctx context.Context, e *entry) (change ruleCha
 		scheduler.yieldIfDue()
 		return ctx.Err()
 	}
-	if canPatch, err = e.file.HasCompleteTokenIndex(pace); canPatch && err == nil {
-		canPatch, err = e.file.CanPatch(change.RuleChange, maxGrowthBytes, pace)
+	if canPatch, err = hashindex.HasCompleteTokenIndex(e.file, pace); canPatch && err == nil {
+		canPatch, err = scrub.CanPatch(e.file, change.RuleChange, maxGrowthBytes, pace)
 	}
 	return change, canPatch, b.set.checkReadError(e, err)
 }
@@ -211,7 +215,7 @@ func (c *Chain) rewriteRows(ctx context.Context, inputs []*entry, operation stri
 		}
 		return nil
 	}
-	if err := s.pending.encodeMaskedFile(ctx, d, operation, metadata, func(writer *segment.Writer) error {
+	if err := s.pending.encodeMaskedFile(ctx, d, operation, metadata, func(writer *build.Writer) error {
 		return c.addReindexedRows(ctx, writer, view, metadata.Offsets, forEachRow, nil)
 	}); err != nil {
 		return err

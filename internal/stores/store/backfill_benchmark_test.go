@@ -11,6 +11,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -23,7 +24,7 @@ func loadAliasStore(b *testing.B, aliasInterval int) *benchmarkStore {
 	var err error
 	s.Store, err = manager.Open(directory, Options{})
 	require.NoError(b, err)
-	for view, builder := s.ledger.set.View(), segment.NewBuilder(); s.rowCount < *benchmarkRowCount; builder.Reset() {
+	for view, builder := s.ledger.set.View(), build.NewBuilder(); s.rowCount < *benchmarkRowCount; builder.Reset() {
 		for builder.RowCount() < *benchmarkSegmentRows {
 			rows := s.source.nextBatch(view)
 			for index := range rows {

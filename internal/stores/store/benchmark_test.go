@@ -15,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -84,7 +85,7 @@ func loadBenchmarkStore(b *testing.B) *benchmarkStore {
 	}
 	spill := open(Options{Spill: true})
 	s.Store = open(Options{})
-	view, builder, random := s.ledger.set.View(), segment.NewBuilder(), rand.New(rand.NewPCG(1, 1))
+	view, builder, random := s.ledger.set.View(), build.NewBuilder(), rand.New(rand.NewPCG(1, 1))
 	subjects := map[record.SubjectDigest]bool{}
 	var addTime, buildTime, transferTime, mergeTime time.Duration
 	measure := func(total *time.Duration, step func()) {

@@ -8,6 +8,7 @@ import (
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -18,7 +19,7 @@ const (
 )
 
 // buildPendingFile writes the rows of builder to a pending file, as Store.Build describes. pace may be nil.
-func (c *Chain) buildPendingFile(ctx context.Context, builder *segment.Builder, offsets Range, stamp watermark.Stamp, arrival time.Time, lifetime segment.Lifetime, pace *pacer) (d *pendingFile, err error) {
+func (c *Chain) buildPendingFile(ctx context.Context, builder *build.Builder, offsets Range, stamp watermark.Stamp, arrival time.Time, lifetime build.Lifetime, pace *pacer) (d *pendingFile, err error) {
 	s := c.set
 	var view *tombstone.View
 	var result watermark.Stamp
@@ -41,7 +42,7 @@ func (c *Chain) buildPendingFile(ctx context.Context, builder *segment.Builder, 
 		arrival = s.env.Now()
 	}
 	metadata := segment.Metadata{Offsets: offsets, Stamp: result, Arrival: arrival.UnixNano()}
-	err = s.pending.encodeFile(ctx, d, lifetime, pace, metadata, func(writer *segment.Writer) error {
+	err = s.pending.encodeFile(ctx, d, lifetime, pace, metadata, func(writer *build.Writer) error {
 		for hasRows := builder != nil; hasRows; {
 			err := c.addBuilder(ctx, writer, builder, offsets, stamp, view)
 			if hasRows = false; err == nil && builder.Refill != nil {
@@ -61,7 +62,7 @@ func (c *Chain) buildPendingFile(ctx context.Context, builder *segment.Builder, 
 }
 
 // addBuilder writes the rows of builder, which have stamp, at the stamp of view.
-func (c *Chain) addBuilder(ctx context.Context, writer *segment.Writer, builder *segment.Builder, offsets Range, stamp watermark.Stamp, view *tombstone.View) error {
+func (c *Chain) addBuilder(ctx context.Context, writer *build.Writer, builder *build.Builder, offsets Range, stamp watermark.Stamp, view *tombstone.View) error {
 	if stamp.Rules < view.Stamp().Rules {
 		view = view.LimitToStoredRecords(stamp.Sequence)
 		return c.addReindexedRows(ctx, writer, view, offsets, builder.ForEachRow, builder.Pace)
@@ -83,10 +84,10 @@ func (s *Set) waitForStamp(ctx context.Context, stamp watermark.Stamp) (*tombsto
 }
 
 // addReindexedRows writes the rows of forEachRow that are in offsets and that view
-// does not erase, with their subjects under the rules of view. pace is segment.Builder.Pace.
-func (c *Chain) addReindexedRows(ctx context.Context, writer *segment.Writer, view *tombstone.View, offsets Range, forEachRow func(func(*record.Row) error) error, pace func()) error {
+// does not erase, with their subjects under the rules of view. pace is build.Builder.Pace.
+func (c *Chain) addReindexedRows(ctx context.Context, writer *build.Writer, view *tombstone.View, offsets Range, forEachRow func(func(*record.Row) error) error, pace func()) error {
 	view = c.set.limitView(view, offsets)
-	builder, attempt, offsets := segment.NewBuilder(), c.findAttempt(offsets), c.getRowOffsets(offsets)
+	builder, attempt, offsets := build.NewBuilder(), c.findAttempt(offsets), c.getRowOffsets(offsets)
 	builder.Pace = pace
 	rows, rowCount := make([]record.Row, 1), 0
 	err := forEachRow(func(row *record.Row) error {

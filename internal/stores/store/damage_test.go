@@ -12,7 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/record/recordtest"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/audit"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -50,7 +50,7 @@ func listUnreadableRows(t *testing.T, fs vfs.FS, path string, rows []record.Row)
 		return string(slices.Concat(row.Resource, row.Scope, row.Name, row.Attributes, row.Body, row.Rest, row.SpanID[:]))
 	}
 	found := map[record.Position]string{}
-	require.NoError(t, segment.AuditFile(fs, path, segment.AuditVisitor{Row: func(row *record.Row) { found[row.Position] = encodeFields(row) }}))
+	require.NoError(t, audit.VisitFile(fs, path, audit.Visitor{Row: func(row *record.Row) { found[row.Position] = encodeFields(row) }}))
 	return filterRows(rows, func(row *record.Row) bool { return found[row.Position] != encodeFields(row) })
 }
 

@@ -19,7 +19,7 @@ import (
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -44,7 +44,7 @@ type benchmarkNode struct {
 type partitionLoader struct {
 	mutex   sync.Mutex
 	store   *Store
-	builder segment.Builder
+	builder build.Builder
 	offset  uint64
 	riders  map[record.SubjectDigest]bool
 }

@@ -21,6 +21,8 @@ import (
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/stores/locator"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/audit"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -143,7 +145,7 @@ func openStore(t testing.TB, fs vfs.FS, l *ledger, config Config, options Option
 }
 
 func buildRows(s *Store, rows []record.Row, through uint64, stamp watermark.Stamp) error {
-	builder := segment.NewBuilder()
+	builder := build.NewBuilder()
 	builder.Add(rows)
 	return s.Build(context.Background(), builder, Range{After: s.Status().Through, Through: through}, stamp, time.Now())
 }
@@ -255,7 +257,7 @@ func (l *ledger) auditDirectory(fs vfs.FS, view *tombstone.View, allRows []recor
 			}
 		}
 		require.NoError(t, locator.AuditFile(fs, fs.PathJoin(storeDirectory, name), checkFingerprint))
-		require.NoError(t, segment.AuditFile(fs, fs.PathJoin(storeDirectory, name), segment.AuditVisitor{
+		require.NoError(t, audit.VisitFile(fs, fs.PathJoin(storeDirectory, name), audit.Visitor{
 			Row: func(row *record.Row) {
 				// The detail frame of a torn page has no positions.
 				isErased, _ := hasErasedSubject(view, view.Matcher().AppendSubjects(nil, row))

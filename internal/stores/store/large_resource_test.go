@@ -8,7 +8,7 @@ import (
 
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -48,7 +48,7 @@ func TestLargeResourcesAreStoredOnceAndErased(t *testing.T) {
 func TestMergeEndsWhereItsLargeValuesExceedTheLimit(t *testing.T) {
 	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
 		for _, letter := range "aabcd" {
-			name := []byte(strings.Repeat(string(letter), segment.MaxLargeValueBytes/3))
+			name := []byte(strings.Repeat(string(letter), build.MaxLargeValueBytes/3))
 			f.appendRows(slices.Repeat([]record.Row{{Name: name}}, 3), false)
 		}
 		waitForBackgroundWork()

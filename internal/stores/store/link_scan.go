@@ -5,6 +5,8 @@ import (
 
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/match"
+	"github.com/torvik/tombline/internal/stores/segment/scan"
 )
 
 // linkPrefetchPageCount disk reads of one ScanLinks call can be in flight.
@@ -17,7 +19,7 @@ type LinkSelection struct {
 	// Traces, unless nil, is sorted.
 	Traces []record.TraceDigest
 	// Owners, unless nil, must confirm a row.
-	Owners *segment.Predicate
+	Owners *match.Predicate
 }
 
 // ScanLinks calls visit with the selected link rows of each page and the offsets of its segment. The
@@ -32,7 +34,7 @@ func (s *Snapshot) ScanLinks(ctx context.Context, links LinkSelection, buffer *P
 
 // ScanTraceRecords is ScanLinks for the complete spans and log records of links.Traces, with their owners. It compares only the hashes of the traces.
 func (s *Snapshot) ScanTraceRecords(ctx context.Context, links LinkSelection, buffer *PageBuffer, visit func(rows []record.Row, offsets Range) error) error {
-	traces := &segment.Predicate{Confirm: func(*record.Row) (bool, error) { return true, nil }}
+	traces := &match.Predicate{Confirm: func(*record.Row) (bool, error) { return true, nil }}
 	for _, trace := range links.Traces {
 		traces.TraceHashes = append(traces.TraceHashes, trace.Hash())
 	}
@@ -50,27 +52,27 @@ func (s *Snapshot) ScanOwnerRecords(ctx context.Context, links LinkSelection, bu
 }
 
 // scanPages calls visit with the rows of selection that owners, unless nil, confirms.
-func (s *Snapshot) scanPages(ctx context.Context, selection Selection, owners *segment.Predicate, buffer *PageBuffer, visit func(rows []record.Row, offsets Range) error) error {
+func (s *Snapshot) scanPages(ctx context.Context, selection Selection, owners *match.Predicate, buffer *PageBuffer, visit func(rows []record.Row, offsets Range) error) error {
 	entries, err := s.findEntries(&selection)
 	if err != nil {
 		return err
 	}
-	if owners != nil && owners.Candidates == segment.ListedSubjects && len(owners.Fingerprints)+len(owners.TraceHashes) == 0 {
+	if owners != nil && owners.Candidates == match.ListedSubjects && len(owners.Fingerprints)+len(owners.TraceHashes) == 0 {
 		return nil
 	}
 	selection.Offsets = s.chain.getRowOffsets(selection.Offsets)
-	var pages []segment.PageSummary
+	var pages []scan.PageSummary
 	for _, e := range entries {
-		scan := e.file.NewScan(&selection, owners, nil)
+		fileScan := scan.New(e.file, &selection, owners, nil)
 		pages = pages[:0]
-		if err := scan.ForEachPage(func(page segment.PageSummary) { pages = append(pages, page) }); err != nil {
+		if err := fileScan.ForEachPage(func(page scan.PageSummary) { pages = append(pages, page) }); err != nil {
 			return s.chain.set.checkReadError(e, err)
 		}
 		for index, prefetchedCount := 0, 1; index < len(pages) && ctx.Err() == nil; index++ {
 			for ; prefetchedCount < min(index+linkPrefetchPageCount, len(pages)); prefetchedCount++ {
-				scan.PrefetchPage(pages[prefetchedCount])
+				fileScan.PrefetchPage(pages[prefetchedCount])
 			}
-			rows, err := scan.ReadPage(pages[index].Number, buffer)
+			rows, err := fileScan.ReadPage(pages[index].Number, buffer)
 			if err != nil {
 				return s.chain.set.checkReadError(e, err)
 			}

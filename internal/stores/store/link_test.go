@@ -12,6 +12,9 @@ import (
 	"github.com/torvik/tombline/internal/records/record/recordtest"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/audit"
+	"github.com/torvik/tombline/internal/stores/segment/build"
+	"github.com/torvik/tombline/internal/stores/segment/match"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -51,7 +54,7 @@ func (f *fixture) countStoredRows(directory string) (spanCount, ownerCount int) 
 	names, err := f.fs.List(directory)
 	require.NoError(f.t, err)
 	for _, name := range names {
-		require.NoError(f.t, segment.AuditFile(f.fs, f.fs.PathJoin(directory, name), segment.AuditVisitor{Row: func(row *record.Row) {
+		require.NoError(f.t, audit.VisitFile(f.fs, f.fs.PathJoin(directory, name), audit.Visitor{Row: func(row *record.Row) {
 			if ownerCount += len(row.Owners); row.Signal == record.Traces {
 				spanCount++
 			}
@@ -108,7 +111,7 @@ func TestSubjectLinkLeavesAnIndexedMarkerInALaterRow(t *testing.T) {
 
 		marker, snapshot := link.NewPendingMarker(0, sequence), f.Snapshot()
 		defer snapshot.Release()
-		selection := LinkSelection{Owners: &segment.Predicate{
+		selection := LinkSelection{Owners: &match.Predicate{
 			Fingerprints: []uint64{segment.FingerprintSubject(marker.Digest)}, Confirm: func(*record.Row) (bool, error) { return true, nil },
 		}}
 		selection.Owners = new(LinkNarrower).NarrowOwners(snapshot, selection.Owners)
@@ -131,7 +134,7 @@ func TestLinkTombstoneProbesOnlyTheRunsOfItsRounds(t *testing.T) {
 		shard := set.GetShard("1.rows.0")
 		spans, _ := f.ledger.listTraceRows(1)
 		for round := range uint64(6) {
-			builder := segment.NewBuilder()
+			builder := build.NewBuilder()
 			builder.Add(spans[1:2])
 			_, err := shard.BuildRun(context.Background(), builder, Range{After: round, Through: round + 1}, f.ledger.set.View().Stamp(), time.Now())
 			require.NoError(t, err)

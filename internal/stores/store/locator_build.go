@@ -15,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/locator"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/index/hashindex"
 )
 
 const (
@@ -221,7 +222,7 @@ func (l *segmentLocator) buildRun(ctx context.Context, kind locator.Kind, rules 
 
 func (l *segmentLocator) addSubjectSources(content *runContent) {
 	for index, e := range content.members {
-		content.entryCount += e.file.Header().BoundSubjectCount()
+		content.entryCount += hashindex.BoundSubjectCount(e.file.Header())
 		content.sources = append(content.sources, func(dst []locator.Entry, first, end uint64) ([]locator.Entry, error) {
 			err := l.forEachSubject(e, first, end, func(fingerprint uint64) { dst = append(dst, locator.NewEntry(fingerprint, index)) })
 			return dst, err

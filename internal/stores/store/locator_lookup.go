@@ -7,6 +7,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/locator"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/match"
 )
 
 // findRunLocked returns the index of e in a run that lists all of its keys of kind. After a
@@ -113,8 +114,8 @@ type predicateFilter struct {
 }
 
 // narrowPredicate returns erased with only the fingerprints and traces that e can have, or nil if there is none.
-func (p *predicateFilter) narrowPredicate(e *entry, erased *segment.Predicate) *segment.Predicate {
-	if erased == nil || erased.Candidates != segment.ListedSubjects {
+func (p *predicateFilter) narrowPredicate(e *entry, erased *match.Predicate) *match.Predicate {
+	if erased == nil || erased.Candidates != match.ListedSubjects {
 		return erased
 	}
 	fingerprints, hashes := p.narrowList(e, locator.Subjects, erased.Fingerprints), p.narrowList(e, locator.Traces, erased.TraceHashes)
@@ -185,8 +186,8 @@ func (n *LinkNarrower) prepare(snapshot *Snapshot) {
 
 // NarrowOwners returns owners, which may be nil, with only the fingerprints that snapshot can have.
 // Calls with the same owners share their lookups.
-func (n *LinkNarrower) NarrowOwners(snapshot *Snapshot, owners *segment.Predicate) *segment.Predicate {
-	if owners == nil || owners.Candidates != segment.ListedSubjects {
+func (n *LinkNarrower) NarrowOwners(snapshot *Snapshot, owners *match.Predicate) *match.Predicate {
+	if owners == nil || owners.Candidates != match.ListedSubjects {
 		return owners
 	}
 	n.prepare(snapshot)

@@ -12,6 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/stores/locator"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/index/hashindex"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -105,9 +106,9 @@ func (l *segmentLocator) scrubRun(r *locatorRun, byID map[SegmentID][]uint64, al
 	return r.Remove(obsolete, sweepConcurrency/2)
 }
 
-// forEachSubject is segment.File.ForEachSubject for e, which has none once its file is closed.
+// forEachSubject is hashindex.ForEachSubject for e, which has none once its file is closed.
 func (l *segmentLocator) forEachSubject(e *entry, first, end uint64, visit func(fingerprint uint64)) error {
-	if err := e.file.ForEachSubject(first, end, visit); !errors.Is(err, os.ErrClosed) {
+	if err := hashindex.ForEachSubject(e.file, first, end, visit); !errors.Is(err, os.ErrClosed) {
 		return l.set.checkReadError(e, err)
 	}
 	return nil

@@ -22,6 +22,7 @@ import (
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/stores/locator"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -317,7 +318,7 @@ func TestShardSelectorOpensOnlyTheShardsOfATrace(t *testing.T) {
 		require.NoError(t, err)
 		shards := make([]Shard, 4)
 		for index := range shards {
-			builder := segment.NewBuilder()
+			builder := build.NewBuilder()
 			builder.Add([]record.Row{{Signal: record.Logs, TraceID: [16]byte{1, byte(index)}}})
 			shards[index] = set.GetShard(fmt.Sprint(index))
 			_, err := shards[index].BuildRun(t.Context(), builder, Range{Through: 1}, watermark.Stamp{}, time.Now())
@@ -343,7 +344,7 @@ func TestTracesAreNarrowedForFilteredLinkShards(t *testing.T) {
 		traces := []record.TraceDigest{{1}, {1, 15: 1}, {2}, {3}, {4}}
 		expected := [][]record.TraceDigest{traces[:2], traces[:2], traces[2:3], {}, traces}
 		for index, trace := range traces {
-			builder, shard := segment.NewBuilder(), set.GetShard(fmt.Sprint(index))
+			builder, shard := build.NewBuilder(), set.GetShard(fmt.Sprint(index))
 			builder.Add([]record.Row{{Signal: record.Links, TraceID: trace, Position: record.Position{Offset: 1}}})
 			_, err := shard.BuildRun(t.Context(), builder, Range{Through: 1}, watermark.Stamp{}, time.Now())
 			require.NoError(t, err)

@@ -33,6 +33,7 @@ import (
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/stores/derivedlink"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -100,7 +101,7 @@ type Config struct {
 }
 
 func (c Config) withDefaults() Config {
-	c.PageBytes = cmp.Or(c.PageBytes, segment.DefaultPageBytes)
+	c.PageBytes = cmp.Or(c.PageBytes, build.DefaultPageBytes)
 	c.FanIn = max(cmp.Or(c.FanIn, 128), 2)
 	c.MaxSegmentRowCount = cmp.Or(c.MaxSegmentRowCount, 8<<20)
 	c.MaxSegmentBytes = cmp.Or(c.MaxSegmentBytes, 512<<20)
@@ -127,7 +128,7 @@ type Manager struct {
 	env           platform.Env
 	tombstones    *tombstone.Set
 	config        Config
-	writerOptions segment.WriterOptions
+	writerOptions build.WriterOptions
 	cache         *segment.Cache
 	fingerprints  fingerprintCache
 	metrics       metrics
@@ -162,8 +163,8 @@ func NewManager(env platform.Env, tombstones *tombstone.Set, config Config) *Man
 	planSlotCount := int64(max(platform.GetCoreCount()*3/4, 2))
 	m := &Manager{
 		env: env, tombstones: tombstones, config: config,
-		writerOptions: segment.WriterOptions{
-			PageBytes: config.PageBytes, IndexKey: binary.LittleEndian.Uint64(config.IndexKey[:]), Pool: new(segment.Pool),
+		writerOptions: build.WriterOptions{
+			PageBytes: config.PageBytes, IndexKey: binary.LittleEndian.Uint64(config.IndexKey[:]), Pool: new(build.Pool),
 			FindTokens: tombstones.BaseMatcher().SetSubjects,
 		},
 		cache:         segment.NewCache(config.CacheBytes),
@@ -207,7 +208,7 @@ func (m *Manager) Close() error {
 func (m *Manager) Changed() <-chan struct{} { return m.changed.Changed() }
 
 // GetPool returns the pool of the node's segment builders.
-func (m *Manager) GetPool() *segment.Pool { return m.writerOptions.Pool }
+func (m *Manager) GetPool() *build.Pool { return m.writerOptions.Pool }
 
 // The values of the label "operation".
 const (

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 )
 
 // ErrMergeTooSlow is the error of a merge that was abandoned. One with fewer inputs may succeed.
@@ -64,15 +65,15 @@ func (c *Chain) merge(ctx context.Context, inputs []*entry) error {
 	for index, e := range inputs {
 		files[index] = e.file
 	}
-	err := s.pending.encodeMaskedFile(mergeCtx, d, operationMerge, metadata, func(writer *segment.Writer) error { return writer.AddFiles(files) })
+	err := s.pending.encodeMaskedFile(mergeCtx, d, operationMerge, metadata, func(writer *build.Writer) error { return writer.AddFiles(files) })
 	if err == nil {
 		return c.commitFiles(ctx, []*pendingFile{d}, func() bool { return areLiveLocked(inputs) })
 	}
 	if errors.Is(err, ErrMergeTooSlow) {
 		s.manager.metrics.restartedMerges.Inc()
 	}
-	if inputErr, isInputErr := errors.AsType[*segment.InputError](err); isInputErr {
-		if errors.Is(err, segment.ErrTooManyLargeValues) {
+	if inputErr, isInputErr := errors.AsType[*build.InputError](err); isInputErr {
+		if errors.Is(err, build.ErrTooManyLargeValues) {
 			s.update(func() { inputs[inputErr.Index].isMergeBoundary = true })
 			return nil
 		}

@@ -10,6 +10,9 @@ import (
 
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
+	"github.com/torvik/tombline/internal/stores/segment/match"
+	"github.com/torvik/tombline/internal/stores/segment/scrub"
 )
 
 const (
@@ -23,7 +26,7 @@ const (
 type writtenPage struct {
 	offset  int64
 	length  int
-	content segment.PageContent
+	content build.PageContent
 }
 
 // mergeMask lets erasures complete while a merge or a backfill runs. It keeps each page with a
@@ -34,12 +37,12 @@ type mergeMask struct {
 	set         *Set
 	pendingFile *pendingFile
 	file        *maskedFile
-	writer      *segment.Writer
+	writer      *build.Writer
 	pages       []writtenPage
 	// offsets is that of the output.
 	offsets Range
 	// erased, unless nil, matches the tombstones after inputStamp through sequence.
-	erased     *segment.Predicate
+	erased     *match.Predicate
 	inputStamp watermark.Stamp
 	sequence   uint64
 
@@ -48,14 +51,14 @@ type mergeMask struct {
 }
 
 // encodeMaskedFile is pendingFileSet.encodeFile for a merge or a backfill, which erasures must not wait for.
-func (p *pendingFileSet) encodeMaskedFile(ctx context.Context, d *pendingFile, operation string, metadata segment.Metadata, addRows func(*segment.Writer) error) error {
+func (p *pendingFileSet) encodeMaskedFile(ctx context.Context, d *pendingFile, operation string, metadata segment.Metadata, addRows func(*build.Writer) error) error {
 	return p.writeFile(d, operation, func(output *pendingOutput) error {
 		file := &maskedFile{File: output.file, blocks: map[int64]*[maskBlockBytes]byte{}}
 		mask := &mergeMask{set: p.set, pendingFile: d, file: file, offsets: metadata.Offsets, inputStamp: metadata.Stamp, sequence: metadata.Stamp.Sequence}
 		if operation == operationMerge && p.set.partition == nil {
 			mask.scheduler.manager = p.set.manager
 		}
-		writer := segment.NewWriter(ctx, &pendingOutput{file: file, writtenBytes: output.writtenBytes}, p.set.manager.writerOptions)
+		writer := build.NewWriter(ctx, &pendingOutput{file: file, writtenBytes: output.writtenBytes}, p.set.manager.writerOptions)
 		defer writer.Release()
 		mask.writer, writer.OnPage = writer, mask.addPage
 		if err := addRows(writer); err != nil {
@@ -73,7 +76,7 @@ func (p *pendingFileSet) encodeMaskedFile(ctx context.Context, d *pendingFile, o
 }
 
 // addPage is the Writer.OnPage of the merge.
-func (m *mergeMask) addPage(offset int64, length int, content segment.PageContent) error {
+func (m *mergeMask) addPage(offset int64, length int, content build.PageContent) error {
 	if len(content) > 0 {
 		m.pages = append(m.pages, writtenPage{offset, length, slices.Clone(content)})
 		if err := m.maskCandidates(m.pages[len(m.pages)-1:]); err != nil {
@@ -114,7 +117,7 @@ func (m *mergeMask) followTombstones() error {
 	}
 	defer func() { m.nextMaskTime = time.Now().Add(maskInterval) }()
 	erased, err := s.removals.newRemovalPredicate(s.limitView(view, m.offsets), m.inputStamp.Sequence, 0)
-	if err != nil || erased.Candidates != segment.ListedSubjects {
+	if err != nil || erased.Candidates != match.ListedSubjects {
 		return err
 	}
 	m.erased, m.sequence = erased, view.Stamp().Sequence
@@ -134,10 +137,10 @@ func (m *mergeMask) scrub() error {
 	if err != nil {
 		return err
 	}
-	scrub, err := file.NewScrub(m.erased)
-	for err == nil && !scrub.IsDone() {
+	fileScrub, err := scrub.New(file, m.erased)
+	for err == nil && !fileScrub.IsDone() {
 		var patch *segment.Patch
-		if patch, err = scrub.PlanPatch(patchPageCount); patch != nil {
+		if patch, err = fileScrub.PlanPatch(patchPageCount); patch != nil {
 			err = file.Apply(patch, func(vfs.File) error { return nil })
 		}
 	}

@@ -16,7 +16,7 @@ const (
 func getDefaultMergeConcurrency() int { return min(max(platform.GetCoreCount()/4, 1), 2) }
 
 // GetMergeMemoryLimit returns the limit on the indexes that one merge holds until its end, as
-// segment.Header.EstimateMergeBytes counts them. Rows that need more stay in several segments.
+// build.EstimateMergeBytes counts them. Rows that need more stay in several segments.
 func GetMergeMemoryLimit() int64 {
 	return min(maxMergeMemoryBytes, debug.SetMemoryLimit(-1)/mergeMemoryDivisor/int64(getDefaultMergeConcurrency()))
 }

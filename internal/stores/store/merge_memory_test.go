@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 )
 
 func TestMergesOfManyTokensFitTheMemoryLimit(t *testing.T) {
@@ -22,7 +23,7 @@ func TestMergesOfManyTokensFitTheMemoryLimit(t *testing.T) {
 			t.Errorf("the store has %d rows in %d segments, expected %d in at most %d", count, len(f.entries), segmentCount, segmentCount/2)
 		}
 		for _, e := range f.entries {
-			if memoryBytes := e.file.Header().EstimateMergeBytes(); memoryBytes > maxMemoryBytes {
+			if memoryBytes := build.EstimateMergeBytes(e.file.Header()); memoryBytes > maxMemoryBytes {
 				t.Errorf("the indexes of segment %v take %d bytes, expected at most %d", e.offsets, memoryBytes, maxMemoryBytes)
 			}
 		}

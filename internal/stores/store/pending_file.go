@@ -12,6 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 )
 
 // writebackBytes of a pending file are written between two starts of writeback, so that
@@ -138,11 +139,11 @@ func (p *pendingFileSet) writeFile(d *pendingFile, operation string, write func(
 }
 
 // encodeFile is pendingFileSet.writeFile for the rows that addRows gives to a segment writer. pace may be nil.
-func (p *pendingFileSet) encodeFile(ctx context.Context, d *pendingFile, lifetime segment.Lifetime, pace *pacer, metadata segment.Metadata, addRows func(*segment.Writer) error) error {
+func (p *pendingFileSet) encodeFile(ctx context.Context, d *pendingFile, lifetime build.Lifetime, pace *pacer, metadata segment.Metadata, addRows func(*build.Writer) error) error {
 	return p.writeFile(d, operationBuild, func(output *pendingOutput) error {
 		options := p.set.manager.writerOptions
 		output.pacer, options.Lifetime = pace, lifetime
-		writer := segment.NewWriter(ctx, output, options)
+		writer := build.NewWriter(ctx, output, options)
 		defer writer.Release()
 		if err := addRows(writer); err != nil {
 			return err

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/torvik/tombline/internal/stores/segment/build"
 )
 
 const (
@@ -99,7 +101,7 @@ func (p *mergePolicy) isMergeable(e *entry) bool {
 		return false
 	}
 	header := e.file.Header()
-	return header.RowCount() <= p.maxRowCount/4 && header.SizeBytes <= p.maxBytes/4 && header.EstimateMergeBytes() <= p.maxMemoryBytes/4
+	return header.RowCount() <= p.maxRowCount/4 && header.SizeBytes <= p.maxBytes/4 && build.EstimateMergeBytes(header) <= p.maxMemoryBytes/4
 }
 
 func (p *mergePolicy) getWindow(e *entry) int64 {
@@ -140,7 +142,7 @@ func (p *mergePolicy) countFitting(run []*entry) int {
 	var rowCount, sizeBytes, memoryBytes int64
 	for count, e := range run {
 		header := e.file.Header()
-		rowCount, sizeBytes, memoryBytes = rowCount+header.RowCount(), sizeBytes+header.SizeBytes, memoryBytes+header.EstimateMergeBytes()
+		rowCount, sizeBytes, memoryBytes = rowCount+header.RowCount(), sizeBytes+header.SizeBytes, memoryBytes+build.EstimateMergeBytes(header)
 		if count == min(4*p.fanIn, maxMergeInputCount) || rowCount > p.maxRowCount || sizeBytes > p.maxBytes || memoryBytes > p.maxMemoryBytes {
 			return count
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/match"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -40,7 +41,7 @@ func hasErasedSubject(view *tombstone.View, subjects []record.SubjectDigest) (bo
 type erasureScope struct {
 	view       *tombstone.View
 	list       *tombstoneList
-	predicates map[*hashList]*segment.Predicate
+	predicates map[*hashList]*match.Predicate
 }
 
 // noTraces is the selection for a file in which no row has to be found by its trace.
@@ -54,12 +55,12 @@ func (m *Manager) newErasureScope(view *tombstone.View, sequence uint64) (*erasu
 	if err != nil {
 		return nil, err
 	}
-	return &erasureScope{view: view.LimitToStoredRecords(sequence), list: list, predicates: map[*hashList]*segment.Predicate{}}, nil
+	return &erasureScope{view: view.LimitToStoredRecords(sequence), list: list, predicates: map[*hashList]*match.Predicate{}}, nil
 }
 
 // getEntryPredicate returns the predicate for the file of e, or nil if s is nil. Link
 // rows are found by their owners, and so is a regrouped row unless its link was late.
-func (s *erasureScope) getEntryPredicate(e *entry) *segment.Predicate {
+func (s *erasureScope) getEntryPredicate(e *entry) *match.Predicate {
 	switch {
 	case s == nil:
 		return nil
@@ -73,14 +74,14 @@ func (s *erasureScope) getEntryPredicate(e *entry) *segment.Predicate {
 	return &limited
 }
 
-func (s *erasureScope) getPredicate(traces *hashList) *segment.Predicate {
+func (s *erasureScope) getPredicate(traces *hashList) *match.Predicate {
 	if len(traces.hashes) == 0 && !traces.isOverflowed {
 		traces = &noTraces
 	}
 	if predicate := s.predicates[traces]; predicate != nil {
 		return predicate
 	}
-	predicate := &segment.Predicate{
+	predicate := &match.Predicate{
 		Fingerprints: s.list.subjects.hashes, TraceHashes: traces.hashes, Rules: s.view.Stamp().Rules,
 		Confirm: func(row *record.Row) (bool, error) { return checkErased(s.view, row) },
 		MatchOwner: func(owner record.Owner) (bool, error) {
@@ -91,9 +92,9 @@ func (s *erasureScope) getPredicate(traces *hashList) *segment.Predicate {
 		predicate.MatchOwner = nil // The trace of a row decides about its owners.
 	}
 	if traces.isOverflowed {
-		predicate.Candidates = segment.AnySubjectOrTrace
+		predicate.Candidates = match.AnySubjectOrTrace
 	} else if s.list.subjects.isOverflowed {
-		predicate.Candidates = segment.AnySubject
+		predicate.Candidates = match.AnySubject
 	}
 	s.predicates[traces] = predicate
 	return predicate
@@ -101,7 +102,7 @@ func (s *erasureScope) getPredicate(traces *hashList) *segment.Predicate {
 
 // newErasurePredicate returns a predicate for the rows of any file that are indexed under a
 // tombstone or link tombstone of view after sequence, or nil if view has no later sequence.
-func (m *Manager) newErasurePredicate(view *tombstone.View, sequence uint64) (*segment.Predicate, error) {
+func (m *Manager) newErasurePredicate(view *tombstone.View, sequence uint64) (*match.Predicate, error) {
 	scope, err := m.newErasureScope(view, sequence)
 	if scope == nil {
 		return nil, err
@@ -110,19 +111,19 @@ func (m *Manager) newErasurePredicate(view *tombstone.View, sequence uint64) (*s
 }
 
 // extendPredicate returns a predicate for the rows of indexed, which may be nil, and
-// those to which change adds subjects that match accepts.
-func extendPredicate(indexed *segment.Predicate, change ruleChange, match func([]record.SubjectDigest) (bool, error)) *segment.Predicate {
-	var extended segment.Predicate
+// those to which change adds subjects that matchSubjects accepts.
+func extendPredicate(indexed *match.Predicate, change ruleChange, matchSubjects func([]record.SubjectDigest) (bool, error)) *match.Predicate {
+	var extended match.Predicate
 	if indexed != nil {
 		extended = *indexed
 	}
-	extended.Change, extended.MatchSubjects = change.RuleChange, match
+	extended.Change, extended.MatchSubjects = change.RuleChange, matchSubjects
 	return &extended
 }
 
 // extendErasurePredicate is extendPredicate for a result of newErasurePredicate. An added
 // subject has met no tombstone yet.
-func extendErasurePredicate(view *tombstone.View, indexed *segment.Predicate, change ruleChange) *segment.Predicate {
+func extendErasurePredicate(view *tombstone.View, indexed *match.Predicate, change ruleChange) *match.Predicate {
 	extended := extendPredicate(indexed, change, func(added []record.SubjectDigest) (bool, error) { return hasErasedSubject(view, added) })
 	extended.Confirm = func(row *record.Row) (bool, error) { return checkErased(view, row) }
 	return extended
@@ -130,8 +131,8 @@ func extendErasurePredicate(view *tombstone.View, indexed *segment.Predicate, ch
 
 // newSubjectPredicate returns a predicate for the rows that name the subject with
 // digest outside their exemplars, under the rules of view, and are indexed under it.
-func newSubjectPredicate(view *tombstone.View, digest record.SubjectDigest) *segment.Predicate {
-	return &segment.Predicate{
+func newSubjectPredicate(view *tombstone.View, digest record.SubjectDigest) *match.Predicate {
+	return &match.Predicate{
 		Fingerprints:  []uint64{segment.FingerprintSubject(digest)},
 		IgnoresOwners: true,
 		Confirm: func(row *record.Row) (bool, error) {

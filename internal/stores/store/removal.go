@@ -2,7 +2,7 @@ package store
 
 import (
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/match"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -71,7 +71,7 @@ func (r *removalRecorder) checkRemoval(view *tombstone.View, row *record.Row, at
 }
 
 // trackRemovals returns erased, an erasure predicate of view or nil, for a caller that removes its matches.
-func (r *removalRecorder) trackRemovals(view *tombstone.View, erased *segment.Predicate, attempt uint64) *segment.Predicate {
+func (r *removalRecorder) trackRemovals(view *tombstone.View, erased *match.Predicate, attempt uint64) *match.Predicate {
 	if erased == nil {
 		return nil
 	}
@@ -89,7 +89,7 @@ func (r *removalRecorder) trackRemovals(view *tombstone.View, erased *segment.Pr
 }
 
 // newRemovalPredicate is Manager.newErasurePredicate with trackRemovals.
-func (r *removalRecorder) newRemovalPredicate(view *tombstone.View, sequence, attempt uint64) (*segment.Predicate, error) {
+func (r *removalRecorder) newRemovalPredicate(view *tombstone.View, sequence, attempt uint64) (*match.Predicate, error) {
 	erased, err := r.set.manager.newErasurePredicate(view, sequence)
 	return r.trackRemovals(view, erased, attempt), err
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -71,7 +71,7 @@ func TestRemovalFromARunCountsOnceItsRoundHasCommitted(t *testing.T) {
 		for index := range rows {
 			rows[index].Owners = []record.Owner{{Digest: owner}}
 		}
-		builder := segment.NewBuilder()
+		builder := build.NewBuilder()
 		builder.Add(rows)
 		_, err = set.GetShard("1.rows.0").BuildRun(t.Context(), builder, Range{Through: 5}, watermark.Stamp{}, time.Now())
 		require.NoError(t, err)

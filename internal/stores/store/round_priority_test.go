@@ -6,14 +6,14 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/records/subject"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
 // A round takes a build without progress for a stalled disk.
 func TestBuildUnderNewerRulesReportsProgress(t *testing.T) {
 	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
-		view, builder, callCount := f.ledger.set.View(), segment.NewBuilder(), 0
+		view, builder, callCount := f.ledger.set.View(), build.NewBuilder(), 0
 		rows := f.source.nextRows(view, 20)
 		builder.Add(rows)
 		builder.Pace = func() { callCount++ }

@@ -12,9 +12,11 @@ import (
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
+	"github.com/torvik/tombline/internal/stores/segment/salvage"
 )
 
-// maxDamageReportBytes bounds an encoded segment.DamageReport, which holds three dictionaries.
+// maxDamageReportBytes bounds an encoded salvage.DamageReport, which holds three dictionaries.
 const maxDamageReportBytes = 64 << 20
 
 // ErrLossRefused is the error of a Salvage whose loss was not accepted.
@@ -57,7 +59,7 @@ func findNewestArrival(entries []*entry) (arrival int64) {
 }
 
 // SendReadable writes to w one segment for offsets, scrubbed to at least minimum, with the
-// rows that the chain can read. They may be none. A segment.DamageReport in JSON follows it.
+// rows that the chain can read. They may be none. A salvage.DamageReport in JSON follows it.
 func (c *Chain) SendReadable(ctx context.Context, w io.Writer, offsets Range, minimum watermark.Stamp) error {
 	entries, highest := c.pinOverlapping(offsets)
 	defer c.set.unpin(entries)
@@ -68,7 +70,7 @@ func (c *Chain) SendReadable(ctx context.Context, w io.Writer, offsets Range, mi
 	if err != nil {
 		return err
 	}
-	var report segment.DamageReport
+	var report salvage.DamageReport
 	metadata := segment.Metadata{Offsets: offsets, Arrival: findNewestArrival(entries)}
 	err = c.sendRows(ctx, w, view, metadata, func(visit func(*record.Row) error) error {
 		for _, e := range entries {
@@ -76,7 +78,7 @@ func (c *Chain) SendReadable(ctx context.Context, w io.Writer, offsets Range, mi
 			if err != nil {
 				return err
 			}
-			report, err = file.Salvage(nil, visit)
+			report, err = salvage.ForEachRow(file, nil, visit)
 			release()
 			if err != nil {
 				return err
@@ -88,14 +90,14 @@ func (c *Chain) SendReadable(ctx context.Context, w io.Writer, offsets Range, mi
 		return err
 	}
 	if len(entries) != 1 {
-		report = segment.DamageReport{}
+		report = salvage.DamageReport{}
 	}
 	return json.NewEncoder(w).Encode(report)
 }
 
 // SalvageResult is the outcome of combining the copies of a corrupt range.
 type SalvageResult struct {
-	// LostRowCount is an upper bound of the rows that no copy has supplied, or segment.UnknownRowCount.
+	// LostRowCount is an upper bound of the rows that no copy has supplied, or salvage.UnknownRowCount.
 	LostRowCount int64
 	// SourceErrors has one element for each source, which is nil if that source was read.
 	SourceErrors []error
@@ -123,7 +125,7 @@ func (c *Chain) Salvage(ctx context.Context, corrupt Range, sources []OpenStream
 	}
 	metadata := segment.Metadata{Offsets: corrupt, Arrival: findNewestArrival(entries)}
 	result := SalvageResult{SourceErrors: make([]error, len(sources))}
-	var copies []segment.SalvagedCopy
+	var copies []salvage.Copy
 	for index, open := range sources {
 		d, report, err := c.set.pending.receiveReadable(ctx, corrupt, open)
 		if result.SourceErrors[index] = err; err != nil {
@@ -131,7 +133,7 @@ func (c *Chain) Salvage(ctx context.Context, corrupt Range, sources []OpenStream
 		}
 		defer c.set.pending.finishFile(d)
 		header := d.file.Header()
-		copies = append(copies, segment.SalvagedCopy{Rows: d.file, Report: report})
+		copies = append(copies, salvage.Copy{Rows: d.file, Report: report})
 		minimum, metadata.Arrival = minimum.Max(header.Stamp), max(metadata.Arrival, header.Arrival)
 	}
 	linkArrival := time.Duration(metadata.Arrival)
@@ -152,11 +154,11 @@ func (c *Chain) Salvage(ctx context.Context, corrupt Range, sources []OpenStream
 	isErased := func(row *record.Row) (bool, error) {
 		return c.set.removals.checkRemoval(c.set.limitView(c.set.manager.tombstones.View(), corrupt), row, 0)
 	}
-	err = c.set.pending.encodeMaskedFile(ctx, d, operationSalvage, metadata, func(writer *segment.Writer) error {
+	err = c.set.pending.encodeMaskedFile(ctx, d, operationSalvage, metadata, func(writer *build.Writer) error {
 		return c.addReindexedRows(ctx, writer, view, corrupt, func(visit func(*record.Row) error) (err error) {
-			result.LostRowCount, err = segment.CombineCopies(damaged, copies, isErased, visit)
+			result.LostRowCount, err = salvage.CombineCopies(damaged, copies, isErased, visit)
 			if err == nil && result.LostRowCount > 0 && c.set.partition != nil {
-				_, err = segment.CombineCopies(damaged, copies, isErased, newLinkVisitor(view, linkArrival, visit))
+				_, err = salvage.CombineCopies(damaged, copies, isErased, newLinkVisitor(view, linkArrival, visit))
 			}
 			return err
 		}, nil)
@@ -171,7 +173,7 @@ func (c *Chain) Salvage(ctx context.Context, corrupt Range, sources []OpenStream
 }
 
 // receiveReadable receives the stream of SendReadable for offsets.
-func (p *pendingFileSet) receiveReadable(ctx context.Context, offsets Range, open OpenStream) (d *pendingFile, report segment.DamageReport, err error) {
+func (p *pendingFileSet) receiveReadable(ctx context.Context, offsets Range, open OpenStream) (d *pendingFile, report salvage.DamageReport, err error) {
 	stream, err := open(ctx, offsets, p.set.Floor())
 	if err != nil {
 		return nil, report, err

@@ -7,7 +7,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/audit"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -32,7 +32,7 @@ func salvageLinkPage(t *testing.T, hasNamingRecords bool, erasedRiders ...string
 		waitForBackgroundWork()
 
 		owners := map[[16]byte][]record.SubjectDigest{}
-		require.NoError(t, segment.AuditFile(f.fs, listSegmentPaths(t, f.fs)[0], segment.AuditVisitor{Row: func(row *record.Row) {
+		require.NoError(t, audit.VisitFile(f.fs, listSegmentPaths(t, f.fs)[0], audit.Visitor{Row: func(row *record.Row) {
 			for _, owner := range row.Owners {
 				owners[row.TraceID] = append(owners[row.TraceID], owner.Digest)
 			}

@@ -18,7 +18,7 @@ import (
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/record/recordtest"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/salvage"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -156,7 +156,7 @@ func TestSeparatelyMergedCopiesWithErasedRowsRepairEachOther(t *testing.T) {
 // other copy has erased then give the same counts, so only the operator can accept the result, which lacks no row.
 func TestSeparatelyMergedCopiesWithDamagedSummariesNeedAnAcceptedLoss(t *testing.T) {
 	const kindPageSummary = 2
-	if lostRowCount := salvageSeparatelyMergedCopies(t, kindPageSummary); lostRowCount <= 0 || lostRowCount == segment.UnknownRowCount {
+	if lostRowCount := salvageSeparatelyMergedCopies(t, kindPageSummary); lostRowCount <= 0 || lostRowCount == salvage.UnknownRowCount {
 		t.Errorf("Salvage() reports a possible loss of %d rows, expected a known, positive bound", lostRowCount)
 	}
 }
@@ -196,7 +196,7 @@ func TestSalvageOfTheOnlyCopyReportsItsExactLoss(t *testing.T) {
 			unreadable := listUnreadableRows(t, only.fs, only.getSegmentPath(), rows)
 			expectedCount := int64(len(unreadable))
 			if offset < 494 {
-				expectedCount = segment.UnknownRowCount
+				expectedCount = salvage.UnknownRowCount
 			}
 			only.restart()
 			if lostRowCount := only.salvageFrom(false); lostRowCount != expectedCount || (lostRowCount > 0) != (len(only.Status().Corrupt) > 0) {

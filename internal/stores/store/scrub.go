@@ -13,6 +13,8 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/match"
+	"github.com/torvik/tombline/internal/stores/segment/scrub"
 )
 
 const (
@@ -43,12 +45,12 @@ type scrubber struct {
 // fileScrub is the scrub of one file.
 type fileScrub struct {
 	entry  *entry
-	erased *segment.Predicate
+	erased *match.Predicate
 	// stamp is what the scrub raises that of entry to. storesStamp also puts it in the header.
 	stamp       watermark.Stamp
 	storesStamp bool
 	// scrub is nil until the candidate pages are listed.
-	scrub *segment.Scrub
+	scrub *scrub.Scrub
 	// patch, unless nil, is planned and not in the redo batch yet.
 	patch      *segment.Patch
 	hasPatched bool
@@ -148,7 +150,7 @@ func (s *scrubber) applyNextPatches(ctx context.Context, run *scrubRun) error {
 // planPatch examines pages of f until it has a patch, none is left or isBatchFull returns true.
 func (s *scrubber) planPatch(ctx context.Context, f *fileScrub, isPaced bool, isBatchFull func() bool) (err error) {
 	if f.scrub == nil {
-		if f.scrub, err = f.entry.file.NewScrub(f.erased); err == nil && f.storesStamp {
+		if f.scrub, err = scrub.New(f.entry.file, f.erased); err == nil && f.storesStamp {
 			f.scrub.RecordStamp(f.stamp)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/locator"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -32,7 +32,7 @@ func BenchmarkLargeSet(b *testing.B) {
 		require.NoError(b, err)
 		return set
 	}
-	set, builder := openSet(), segment.NewBuilder()
+	set, builder := openSet(), build.NewBuilder()
 	templates := filterRows(newSource(b, workload.Config{Seed: 1}).nextRows(l.set.View(), 100), func(row *record.Row) bool { return len(row.NamedSubjects()) == 0 })
 	for group := range groupCount {
 		rows := slices.Clone(templates[:rowsPerRider*ridersPerFile])
@@ -89,7 +89,7 @@ func BenchmarkLargeSet(b *testing.B) {
 
 // BenchmarkLocator covers 32 runs of 400,000 rows one at a time, and reports the CPU time of that and of the merges.
 func BenchmarkLocator(b *testing.B) {
-	l, rows, builder := newLedger(b), newSource(b, workload.Config{Seed: 1, Profile: workload.Profile(*benchmarkProfile)}), segment.NewBuilder()
+	l, rows, builder := newLedger(b), newSource(b, workload.Config{Seed: 1, Profile: workload.Profile(*benchmarkProfile)}), build.NewBuilder()
 	// The set runs no task.
 	set, err := NewManager(platform.NewSystemEnv(), l.set, Config{MinLocatorSegmentCount: 1}).loadSet(b.TempDir(), SetOptions{})
 	require.NoError(b, err)

@@ -10,7 +10,7 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 )
 
 // FilteredLevel is the SegmentInfo.Level of the output of Shard.Filter.
@@ -86,9 +86,9 @@ func (c *Chain) installLocked(entries ...*entry) {
 // BuildRun is Store.Build for the run of an attempt. rounds.After must be the last committed
 // round. The run replaces that of a lower attempt. The error is status.OutOfRange if the
 // shard has a later committed round, or the run of this attempt or a higher one.
-func (c Shard) BuildRun(ctx context.Context, builder *segment.Builder, rounds Range, stamp watermark.Stamp, arrival time.Time) (SegmentInfo, error) {
+func (c Shard) BuildRun(ctx context.Context, builder *build.Builder, rounds Range, stamp watermark.Stamp, arrival time.Time) (SegmentInfo, error) {
 	return c.addRun(ctx, rounds, func(ctx context.Context) (*pendingFile, error) {
-		return c.buildPendingFile(ctx, builder, rounds, stamp, arrival, segment.UntilMerge, nil)
+		return c.buildPendingFile(ctx, builder, rounds, stamp, arrival, build.UntilMerge, nil)
 	})
 }
 
@@ -200,7 +200,7 @@ type SegmentInfo struct {
 	RowCount  int64           `json:"row_count"`
 	Stamp     watermark.Stamp `json:"stamp"`
 	IsCorrupt bool            `json:"is_corrupt,omitempty"`
-	// MergeMemoryBytes is segment.Header.EstimateMergeBytes.
+	// MergeMemoryBytes is build.EstimateMergeBytes.
 	MergeMemoryBytes int64 `json:"-"`
 	// IsMergeBoundary is set if the segment can only be the first input of a merge.
 	IsMergeBoundary bool `json:"-"`
@@ -210,7 +210,7 @@ func (e *entry) describeLocked() SegmentInfo {
 	info := SegmentInfo{Offsets: e.offsets, SizeBytes: e.sizeBytes, Stamp: e.stamp, IsCorrupt: e.isCorrupt, IsMergeBoundary: e.isMergeBoundary}
 	if e.file != nil {
 		info.Level, info.RowCount = e.file.Header().Level, e.file.Header().RowCount()
-		info.MergeMemoryBytes = e.file.Header().EstimateMergeBytes()
+		info.MergeMemoryBytes = build.EstimateMergeBytes(e.file.Header())
 	}
 	return info
 }

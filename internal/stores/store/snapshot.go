@@ -7,7 +7,8 @@ import (
 
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/match"
+	"github.com/torvik/tombline/internal/stores/segment/scan"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -18,13 +19,13 @@ const maxPlanPageCount = 4 << 20
 const slowLookupDuration = 100 * time.Microsecond
 
 // Selection states which rows and fields a scan needs.
-type Selection = segment.Selection
+type Selection = scan.Selection
 
 // PageBuffer holds decoded rows. The zero value is ready for use.
-type PageBuffer = segment.PageBuffer
+type PageBuffer = scan.PageBuffer
 
 // Tally holds the counts of one goroutine for Plan.TallyPage.
-type Tally = segment.Tally
+type Tally = scan.Tally
 
 // Snapshot pins the segments of a Chain at one time. It never holds back an
 // erasure: its files are still scrubbed. It is safe for concurrent use.
@@ -71,7 +72,7 @@ func (s *Snapshot) Release() {
 // SegmentRef describes the rows of one signal in one segment.
 type SegmentRef struct {
 	Offsets Range
-	segment.TimeCursor
+	scan.TimeCursor
 	PageCount int
 	// MaxRowCount bounds the selected rows.
 	MaxRowCount int
@@ -83,7 +84,7 @@ func (s *Snapshot) ListSegments(selection Selection, view *tombstone.View) ([]Se
 	entries, err := s.locateEntries(&selection)
 	segments := make([]SegmentRef, 0, len(entries))
 	for _, e := range entries {
-		maxRowCount := e.file.BoundServiceRows(&selection)
+		maxRowCount := selection.BoundServiceRows(e.file)
 		if maxRowCount == 0 {
 			continue
 		}
@@ -137,7 +138,7 @@ func (s *Snapshot) findEntries(selection *Selection) ([]*entry, error) {
 
 // PageRef names one page of a Plan.
 type PageRef struct {
-	segment.PageSummary
+	scan.PageSummary
 	scanIndex uint32
 }
 
@@ -150,7 +151,7 @@ type Plan struct {
 
 	set     *Set
 	entries []*entry
-	scans   []*segment.Scan
+	scans   []*scan.Scan
 }
 
 // Plan finds the pages for selection. Their rows are masked by view (I9). The error
@@ -177,7 +178,7 @@ func (s *Snapshot) PlanTraces(selection Selection, view *tombstone.View, traces 
 
 	scans := make([]plannedScan, 0, len(entries))
 	scopes := map[uint64]*erasureScope{}
-	var indexedSubject *segment.Predicate
+	var indexedSubject *match.Predicate
 	if selection.Subject != nil {
 		indexedSubject = newSubjectPredicate(view, *selection.Subject)
 	}
@@ -197,7 +198,7 @@ func (s *Snapshot) PlanTraces(selection Selection, view *tombstone.View, traces 
 			}
 		}
 		if subject, mask, canMatch := traces.restrict(e, subject, mask); canMatch {
-			scans = append(scans, plannedScan{entry: e, scan: e.file.NewScan(&selection, subject, mask)})
+			scans = append(scans, plannedScan{entry: e, scan: scan.New(e.file, &selection, subject, mask)})
 		}
 	}
 	plan, started := &Plan{set: s.chain.set}, time.Now()
@@ -217,13 +218,13 @@ func (s *Snapshot) PlanTraces(selection Selection, view *tombstone.View, traces 
 
 type plannedScan struct {
 	entry *entry
-	scan  *segment.Scan
+	scan  *scan.Scan
 	pages []PageRef
 	err   error
 }
 
 func (s *plannedScan) listPages() {
-	s.err = s.scan.ForEachPage(func(page segment.PageSummary) { s.pages = append(s.pages, PageRef{PageSummary: page}) })
+	s.err = s.scan.ForEachPage(func(page scan.PageSummary) { s.pages = append(s.pages, PageRef{PageSummary: page}) })
 }
 
 func (p *Plan) addScan(s *plannedScan) error {

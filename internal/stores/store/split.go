@@ -5,7 +5,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/split"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -107,15 +107,15 @@ func (s *Snapshot) ForEachTraceID(offsets Range, visit func(ids [][16]byte) erro
 }
 
 // SplitRows adds the rows in offsets to splitter, for the round attempt, with their owners and at the stamp of view.
-// findOwners is segment.SplitInput.FindOwners for the IDs of ForEachTraceID.
-func (s *Snapshot) SplitRows(splitter *segment.Splitter, attempt uint64, partition uint32, offsets Range, view *tombstone.View, findOwners func(*[16]byte) ([]record.Owner, error)) error {
+// findOwners is split.Input.FindOwners for the IDs of ForEachTraceID.
+func (s *Snapshot) SplitRows(splitter *split.Splitter, attempt uint64, partition uint32, offsets Range, view *tombstone.View, findOwners func(*[16]byte) ([]record.Owner, error)) error {
 	return s.forEachEntry(offsets, func(e *entry, offsets Range) (err error) {
 		stamp, _ := s.chain.set.getEntryState(e)
 		if stamp.Rules > view.Stamp().Rules {
 			return status.Errorf(status.Unavailable, "a segment has rules version %d, expected at most %d", stamp.Rules, view.Stamp().Rules)
 		}
 		view := view.LimitToStoredRecords(stamp.Sequence)
-		input := &segment.SplitInput{
+		input := &split.Input{
 			File: e.file, Offsets: offsets, Partition: partition, ChecksAllRows: stamp.Rules < view.Stamp().Rules || e.file.Header().HasOutdatedNamings,
 			Check: func(row *record.Row) (bool, error) { return s.chain.set.removals.checkRemoval(view, row, attempt) },
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 )
 
 // Options are the parameters of one store.
@@ -84,7 +84,7 @@ func (s *Store) Status() Status {
 // are filtered, and their Subjects computed, at least to stamp; Build drops those
 // that the tombstone set matches now. arrival is the newest arrival time of a row.
 // builder may be nil, and keeps its rows.
-func (s *Store) Build(ctx context.Context, builder *segment.Builder, offsets Range, stamp watermark.Stamp, arrival time.Time) error {
+func (s *Store) Build(ctx context.Context, builder *build.Builder, offsets Range, stamp watermark.Stamp, arrival time.Time) error {
 	if err := s.checkAppend(offsets); err != nil {
 		return err
 	}
@@ -97,14 +97,14 @@ func (s *Store) Build(ctx context.Context, builder *segment.Builder, offsets Ran
 }
 
 // predictLifetime returns the lifetime of the next built segment. One that joins a backlog may stay for hours, and be merged.
-func (s *Store) predictLifetime() segment.Lifetime {
+func (s *Store) predictLifetime() build.Lifetime {
 	const minBacklogSegmentCount = 16
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.manager.config.IsRegrouping && len(s.entries) < minBacklogSegmentCount {
-		return segment.UntilRound
+		return build.UntilRound
 	}
-	return segment.UntilMerge
+	return build.UntilMerge
 }
 
 // Receive appends the segment that Send wrote to r, durably on return. It must

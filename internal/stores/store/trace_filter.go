@@ -6,7 +6,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/locator"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/match"
 )
 
 // TraceFilter restricts the plans of one read to some traces, or to all others. It compares only their hashes,
@@ -41,7 +41,7 @@ func (l *traceLookup) listHashes(e *entry) []uint64 {
 }
 
 // restrict applies f, which may be nil, to the predicates of a scan of e. Either may be nil. canMatch is false if e has no selected row.
-func (f *TraceFilter) restrict(e *entry, subject, mask *segment.Predicate) (_, _ *segment.Predicate, canMatch bool) {
+func (f *TraceFilter) restrict(e *entry, subject, mask *match.Predicate) (_, _ *match.Predicate, canMatch bool) {
 	if f == nil {
 		return subject, mask, true
 	}
@@ -50,13 +50,13 @@ func (f *TraceFilter) restrict(e *entry, subject, mask *segment.Predicate) (_, _
 		return subject, mask, f.isExclusion
 	}
 	if !f.isExclusion {
-		selected := &segment.Predicate{TraceHashes: hashes, Confirm: func(*record.Row) (bool, error) { return true, nil }}
+		selected := &match.Predicate{TraceHashes: hashes, Confirm: func(*record.Row) (bool, error) { return true, nil }}
 		if subject != nil {
 			selected.Confirm = subject.Confirm
 		}
 		return selected, mask, true
 	}
-	var extended segment.Predicate
+	var extended match.Predicate
 	if mask != nil {
 		extended = *mask
 	}

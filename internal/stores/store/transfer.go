@@ -11,6 +11,7 @@ import (
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -68,7 +69,7 @@ func (c *Chain) sendRows(ctx context.Context, w io.Writer, view *tombstone.View,
 	if err != nil {
 		return err
 	}
-	writer := segment.NewWriter(ctx, output, c.set.manager.writerOptions)
+	writer := build.NewWriter(ctx, output, c.set.manager.writerOptions)
 	defer writer.Release()
 	if err := c.addReindexedRows(ctx, writer, view, metadata.Offsets, forEachRow, nil); err != nil {
 		return err

@@ -19,7 +19,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/export"
 	"github.com/torvik/tombline/internal/roles/partition"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/audit"
 	"github.com/torvik/tombline/internal/stores/wal"
 	"github.com/torvik/tombline/internal/testsupport/simdisk"
 )
@@ -203,7 +203,7 @@ func (s *simulation) ListRecordIDs(file simdisk.DurableFile) []int64 {
 	} else if err == nil && !IsRecordPath(file.Path) {
 		_ = export.AuditFile(scratch, path, visit) // A part may be unfinished, which inspectDisk checks.
 	} else if err == nil {
-		err = segment.AuditFile(scratch, path, segment.AuditVisitor{Row: visit})
+		err = audit.VisitFile(scratch, path, audit.Visitor{Row: visit})
 	}
 	if err != nil {
 		s.Failf("decode %s: %v", file.Path, err)

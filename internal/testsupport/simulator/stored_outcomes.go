@@ -17,7 +17,7 @@ import (
 	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/audit"
 )
 
 // outcomeAudit is what the surviving disks have of the idempotency records that a log recovery has declared lost.
@@ -49,7 +49,7 @@ func listOutcomePositions(data []byte, recoveryCount uint64) (positions []string
 func (s *simulation) auditOutcomes(recovery client.Recovery, description *client.Cluster) {
 	s.AuditMutex.Lock()
 	defer s.AuditMutex.Unlock()
-	audit, batchIndexes := outcomeAudit{map[string]bool{}, map[int]bool{}}, map[string][]int{}
+	result, batchIndexes := outcomeAudit{map[string]bool{}, map[int]bool{}}, map[string][]int{}
 	for _, audited := range s.CloneIntactDisks() {
 		isMember := slices.ContainsFunc(description.Partitions[recovery.Partition].Storage, func(replica client.Replica) bool {
 			return replica.Node == audited.Name && replica.State != string(cluster.ReplicaDestroying) && replica.Failure == "" &&
@@ -61,13 +61,13 @@ func (s *simulation) auditOutcomes(recovery client.Recovery, description *client
 			}
 			if isMember && isUnder(datadir.Storage) && strings.HasPrefix(path.Base(file.Path), "outcomes-") {
 				for _, position := range listOutcomePositions(file.Data, partitionrpc.GetRecoveryCount(*recovery.MayBeLostAfter)) {
-					audit.inOutcomes[position] = true
+					result.inOutcomes[position] = true
 				}
 			}
 			if !IsSegmentPath(file.Path) || !isUnder(datadir.Storage) && !isUnder(datadir.Log) && !IsShardPath(file.Path) {
 				continue
 			}
-			if err := segment.AuditFile(audited.Disk, file.Path, segment.AuditVisitor{Row: func(row *record.Row) {
+			if err := audit.VisitFile(audited.Disk, file.Path, audit.Visitor{Row: func(row *record.Row) {
 				if id, found := findRecordID(row); found && (!IsShardPath(file.Path) || row.Position.Partition == recovery.Partition) {
 					position := fmt.Sprint(recovery.Partition, ":", row.Position.Offset)
 					batchIndexes[position] = append(batchIndexes[position], int(id)/recordIDsPerBatch)
@@ -78,13 +78,13 @@ func (s *simulation) auditOutcomes(recovery client.Recovery, description *client
 		}
 	}
 	for position, indexes := range batchIndexes {
-		if !audit.inOutcomes[position] && (lossList{Recoveries: []client.Recovery{recovery}}).hasLostAnswer(position) {
+		if !result.inOutcomes[position] && (lossList{Recoveries: []client.Recovery{recovery}}).hasLostAnswer(position) {
 			for _, batchIndex := range indexes {
-				audit.hasRowsWithoutOutcome[batchIndex] = true
+				result.hasRowsWithoutOutcome[batchIndex] = true
 			}
 		}
 	}
 	readable := s.recoveryAudit.readable[getRecoveryKey(recovery)]
-	readable.outcomeAudit = audit
+	readable.outcomeAudit = result
 	s.recoveryAudit.readable[getRecoveryKey(recovery)] = readable
 }

@@ -22,7 +22,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/roles/storage"
-	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -164,7 +164,7 @@ func (c *testCluster) appendSegment(id copyID, through uint64, rows []record.Row
 		c.copies[id] = opened
 		c.mutex.Unlock()
 	}
-	builder := segment.NewBuilder()
+	builder := build.NewBuilder()
 	for index := range rows {
 		rows[index].Position = record.Position{Offset: through, Ordinal: uint32(index)}
 	}

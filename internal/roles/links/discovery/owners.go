@@ -169,7 +169,7 @@ func (f *Finder) FindSubjects(ctx context.Context, request SubjectRequest) (map[
 	}
 	subjectsByHash := map[uint64][]record.Owner{}
 	for hashes := range slices.Chunk(request.TraceHashes, maxRequestTraceCount) {
-		// The second half of each digest is zero. See segment.Selection.TraceDigests.
+		// The second half of each digest is zero. See scan.Selection.TraceDigests.
 		traces, ownersByTrace := make([]byte, len(hashes)*traceBytes), map[record.TraceDigest][]record.Owner{}
 		for index, hash := range hashes {
 			binary.BigEndian.PutUint64(traces[index*traceBytes:], hash)

@@ -21,6 +21,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/match"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -172,7 +173,7 @@ func (s *scan) prepareSelection() error {
 	})
 	slices.Sort(fingerprints)
 	// worker.addRows compares the full digests.
-	s.selection.Owners = &segment.Predicate{Fingerprints: slices.Compact(fingerprints), Confirm: func(*record.Row) (bool, error) { return true, nil }}
+	s.selection.Owners = &match.Predicate{Fingerprints: slices.Compact(fingerprints), Confirm: func(*record.Row) (bool, error) { return true, nil }}
 	return err
 }
 

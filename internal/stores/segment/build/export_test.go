@@ -1,0 +1,7 @@
+package build
+
+const (
+	MaxSymbolLoadCount = maxSymbolLoadCount
+	MinDictionaryBytes = minDictionaryBytes
+	WriterLifetime     = writerLifetime
+)

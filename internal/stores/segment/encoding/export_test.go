@@ -1,0 +1,5 @@
+package encoding
+
+type (
+	TextCodec = textCodec
+)

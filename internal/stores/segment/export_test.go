@@ -1,0 +1,11 @@
+package segment
+
+const (
+	MinFilterBlockCount = minFilterBlockCount
+	MinFilterHashCount  = minFilterHashCount
+)
+
+type (
+	CountIndex = countIndex
+	TimeIndex  = timeIndex
+)

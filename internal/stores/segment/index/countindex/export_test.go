@@ -1,0 +1,11 @@
+package countindex
+
+const (
+	MaxServiceTextBytes   = maxServiceTextBytes
+	MaxUnorderedPageCount = maxUnorderedPageCount
+)
+
+var (
+	EncodeServiceName = encodeServiceName
+	GetServiceValue   = getServiceValue
+)

@@ -1,0 +1,241 @@
+package scan
+
+import (
+	"math/bits"
+	"slices"
+	"sync"
+
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/encoding"
+	"github.com/torvik/tombline/internal/stores/segment/index/countindex"
+	"github.com/torvik/tombline/internal/stores/segment/page"
+)
+
+// A tally counts rows by dictionary ID, so that a count builds one record.Row for
+// each distinct value of a segment instead of one for each row.
+
+// Tally holds the counts of one goroutine until it moves to another Scan or calls
+// Flush. The zero value is ready for use.
+type Tally struct {
+	scan   *Scan
+	counts []uint32
+	countindex.ServiceCounts
+}
+
+// Flush hands the counts of t to their Scan.
+func (t *Tally) Flush() {
+	if t.scan == nil {
+		return
+	}
+	total := &t.scan.tally
+	total.mutex.Lock()
+	defer total.mutex.Unlock()
+	if total.counts == nil {
+		total.counts = make([]uint32, len(t.counts))
+	}
+	for id, count := range t.counts {
+		total.counts[id] += count
+	}
+	t.scan = nil
+}
+
+// segmentCounts is the result of a tally by resource of all rows of one signal.
+type segmentCounts struct {
+	// counts is indexed by dictionary ID.
+	counts []uint32
+	// uncountedPages holds the pages with a row that is not in counts: one whose
+	// resource is stored in the page, that may have one of attributeKeys, or that needs fallbackColumns.
+	uncountedPages            []uint32
+	attributeKeys, nestedKeys []string
+	fallbackColumns           page.Columns
+}
+
+// scanTally is the state of the tally of one Scan.
+type scanTally struct {
+	// isCached is set if segmentCounts came from the Cache, and so is complete.
+	isCached bool
+	// isCacheable is set if segmentCounts will hold the whole file at generation,
+	// once no page is left to read.
+	isCacheable bool
+	generation  uint64
+
+	mutex sync.Mutex
+	segmentCounts
+	unreadPageCount int
+}
+
+// isWholeCount reports whether s tallies all rows of its signal, by resource or by nothing.
+func (s *Scan) isWholeCount() bool {
+	selection, header := s.selection, s.file.Header()
+	if columns, isPossible := s.getTallyColumns(); !isPossible || columns&^page.ColumnResource != 0 || !selection.CanMatch(header) {
+		return false
+	}
+	summary := &header.Signals[selection.Signal-1]
+	return s.subject == nil && s.erased == nil && s.service.match == nil && s.resource.match == nil && s.name.match == nil &&
+		selection.TraceID == nil && selection.Status == nil && selection.MinDuration == 0 && selection.MaxDuration == 0 &&
+		selection.OverlapsTime(summary.MinTime, summary.MinTime) && selection.OverlapsTime(summary.MaxTime, summary.MaxTime) && s.coversOffsets()
+}
+
+// forEachUncountedPage is ForEachPage if isWholeCount. It takes the counts from the
+// header or from the Cache where it can.
+func (s *Scan) forEachUncountedPage(visit func(PageSummary), visitEntry func(number uint32, entry *page.Entry)) error {
+	f, selection, tally := s.file, s.selection, &s.tally
+	return f.WithSharedLock(func() error {
+		summary := &f.Header().Signals[selection.Signal-1]
+		if selection.Columns == 0 {
+			tally.counts = []uint32{uint32(summary.RowCount)}
+			return nil
+		}
+		cached, _ := f.Cache.Services.Get(segment.CacheKey{File: f, Slot: segment.GetSlot(segment.SlotCounts, selection.Signal, 0)}).(*segmentCounts)
+		if cached != nil && slices.Equal(cached.attributeKeys, selection.AttributeKeys) &&
+			slices.Equal(cached.nestedKeys, selection.NestedKeys) && cached.fallbackColumns == selection.FallbackColumns {
+			tally.isCached, tally.counts = true, slices.Clone(cached.counts)
+			for _, number := range cached.uncountedPages {
+				visit(PageSummary{Number: number, MinTime: summary.MinTime, MaxTime: summary.MaxTime})
+			}
+			return nil
+		}
+		tally.isCacheable, tally.generation, tally.attributeKeys = selection.Columns&page.ColumnResource != 0, f.Generation(), selection.AttributeKeys
+		return f.ForEachPageEntry(summary.FirstPage, summary.EndPage, func(number uint32, entry *page.Entry) {
+			tally.unreadPageCount++
+			visitEntry(number, entry)
+		})
+	})
+}
+
+// HasTallied reports whether ForEachPage has left out rows that ForEachTallied reports.
+func (s *Scan) HasTallied() bool { return s.tally.counts != nil || s.indexedCount != nil }
+
+// cacheCounts requires the read lock.
+func (s *Scan) cacheCounts() {
+	f, tally := s.file, &s.tally
+	if tally.isCacheable && tally.unreadPageCount == 0 && tally.generation == f.Generation() {
+		slices.Sort(tally.uncountedPages)
+		cached := &segmentCounts{slices.Clone(tally.counts), tally.uncountedPages, tally.attributeKeys, s.selection.NestedKeys, s.selection.FallbackColumns}
+		f.Cache.Services.Replace(segment.CacheKey{File: f, Slot: segment.GetSlot(segment.SlotCounts, s.selection.Signal, 0)}, cached, int64(4*(len(cached.counts)+cap(cached.uncountedPages))+segment.CacheEntryOverheadBytes))
+	}
+}
+
+// getTallyColumns returns the symbol column that rows are counted by, or 0 for none.
+// isPossible is false if the rows of the selection can differ in another column
+// than that one and the attributes.
+func (s *Scan) getTallyColumns() (columns page.Columns, isPossible bool) {
+	selection := s.selection
+	columns = selection.Columns & page.AllColumns
+	if selection.Status != nil {
+		columns &^= page.ColumnStatus
+	}
+	if selection.AttributeKeys != nil {
+		columns &^= page.ColumnAttributes
+	}
+	return columns, selection.UsesTally && selection.OmitTime && selection.OmitPosition && columns&^page.SymbolColumns == 0 && columns&(columns-1) == 0
+}
+
+// TallyPage is ReadPage, except that it adds to tally the rows that it can count
+// without building them. ForEachTallied reports those.
+func (s *Scan) TallyPage(number uint32, buffer *PageBuffer, tally *Tally) ([]record.Row, error) {
+	if _, isPossible := s.getTallyColumns(); !isPossible {
+		tally = nil
+	}
+	rows, err := s.readPage(number, s.getColumns(), s.selection.AttributeKeys, buffer, tally)
+	if err == nil && s.tally.isCacheable {
+		s.tally.mutex.Lock()
+		defer s.tally.mutex.Unlock()
+		if s.tally.unreadPageCount--; len(rows) > 0 {
+			s.tally.uncountedPages = append(s.tally.uncountedPages, number)
+		}
+	}
+	return rows, err
+}
+
+// tallyRows returns those of selected that it has not counted. It requires the read lock.
+func (s *Scan) tallyRows(p *page.Page, selected []uint16, tally *Tally) ([]uint16, error) {
+	columns, _ := s.getTallyColumns()
+	if err := s.file.DecodePage(p, columns); err != nil {
+		return nil, err
+	}
+	column, idLimit := bits.TrailingZeros16(uint16(columns)), 1
+	if columns != 0 {
+		idLimit = p.Dictionaries[column].GetIDLimit()
+	}
+	if s.tally.isCached {
+		return slices.DeleteFunc(selected, func(index uint16) bool { return p.Rows[index].Symbols[column]&page.InlineSymbol == 0 }), nil
+	}
+	if tally.scan != s {
+		tally.Flush()
+		tally.scan, tally.counts = s, encoding.Resize(tally.counts, idLimit)
+		clear(tally.counts)
+	}
+	counts, remaining := tally.counts, selected[:0]
+	if columns == 0 {
+		counts[0] += uint32(len(selected))
+		return remaining, nil
+	}
+	for _, index := range selected {
+		if symbol := p.Rows[index].Symbols[column]; symbol&page.InlineSymbol == 0 {
+			counts[symbol]++
+		} else {
+			remaining = append(remaining, index)
+		}
+	}
+	return remaining, nil
+}
+
+// ForEachTallied calls visit with each distinct row that TallyPage has counted,
+// after every Tally is flushed, and at most once. The row is valid during the call, its slices for
+// ever. It may leave out rows that were scrubbed after they were counted. It adds some rows to
+// tally instead, whose ForEachService reports them.
+func (s *Scan) ForEachTallied(buffer *PageBuffer, tally *Tally, visit func(row *record.Row, count uint64) error) error {
+	counts, f := s.tally.counts, s.file
+	if s.indexedCount != nil {
+		if err := f.WithSharedLock(func() error {
+			return s.indexedCount.Report(&buffer.Page, &buffer.Evaluator, &tally.ServiceCounts, visit)
+		}); err != nil {
+			return err
+		}
+	}
+	if counts == nil {
+		return nil
+	}
+	row := record.Row{Signal: s.selection.Signal}
+	if s.selection.Status != nil {
+		row.Status = *s.selection.Status
+	}
+	columns, _ := s.getTallyColumns()
+	if columns == 0 && counts[0] == 0 {
+		return nil
+	}
+	if columns == 0 {
+		return visit(&row, uint64(counts[0]))
+	}
+	column := bits.TrailingZeros16(uint16(columns))
+	field := page.GetSymbolField(&row, column)
+	visitValue := func(value []byte, count uint32) error {
+		if count == 0 || len(value) == 0 {
+			return nil
+		}
+		*field = value
+		return visit(&row, uint64(count))
+	}
+	return f.WithSharedLock(func() error {
+		s.cacheCounts()
+		dictionary := f.GetDictionary(column)
+		for id, count := range counts {
+			if count == 0 {
+				continue
+			}
+			block, err := f.LoadDictionaryBlock(dictionary, column, uint32(id/page.DictionaryBlockSize))
+			if err == nil {
+				err = visitValue(block.Get(uint32(id)), count)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// TakeServices moves the counts by service of other into t.
+func (t *Tally) TakeServices(other *Tally) { t.TakeCounts(&other.ServiceCounts) }

@@ -1,0 +1,135 @@
+package scan
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"sync"
+
+	"github.com/torvik/tombline/internal/stores/segment/encoding"
+	"github.com/torvik/tombline/internal/stores/segment/match"
+	"github.com/torvik/tombline/internal/stores/segment/page"
+)
+
+// selectServiceRows sets buffer.selected to the rows that s.serviceByTable, if there is one, retains.
+func (s *Scan) selectServiceRows(buffer *PageBuffer) (err error) {
+	p := &buffer.Page
+	if buffer.selected = page.SelectAll(buffer.selected, p); s.serviceByTable != nil && len(p.Rows) > 0 && !p.Entry.CanHaveAttribute(s.service.overridingKeys) {
+		buffer.selected, err = s.serviceByTable.RetainRows(s.file, p, buffer.selected)
+	}
+	return err
+}
+
+// selectRows narrows buffer.selected by each condition, and decodes the column
+// of a condition only while a row is left.
+func (s *Scan) selectRows(buffer *PageBuffer, resourceFilter *symbolFilter) (selected []uint16, err error) {
+	f, p, selection := s.file, &buffer.Page, s.selection
+	selected = buffer.selected
+	isDecoded := func(column page.Columns) bool {
+		if err == nil && len(selected) > 0 {
+			err = f.DecodeRows(p, column, selected)
+		}
+		return err == nil && len(selected) > 0
+	}
+	retain := func(column page.Columns, test func(r *page.Row) bool) {
+		if !isDecoded(column) {
+			return
+		}
+		retained := selected[:0]
+		for _, index := range selected {
+			if test(&p.Rows[index]) {
+				retained = append(retained, index)
+			}
+		}
+		selected = retained
+	}
+	if selection.TraceID != nil {
+		traceID := page.SplitTraceID(selection.TraceID)
+		retain(page.ColumnTraceID, func(r *page.Row) bool { return r.TraceID == traceID })
+	}
+	if selection.TraceDigests != nil && isDecoded(page.ColumnTraceID) {
+		selected = p.RetainListedLinks(selected, selection.TraceDigests)
+	}
+	if selection.Status != nil {
+		retain(page.ColumnStatus, func(r *page.Row) bool { return r.Status == *selection.Status })
+	}
+	for _, filter := range [...]*symbolFilter{&s.service, resourceFilter, &s.name} {
+		isApplied := filter == &s.service && s.serviceByTable != nil
+		if filter.match != nil && !isApplied && !p.Entry.CanHaveAttribute(filter.overridingKeys) && isDecoded(1<<filter.column) {
+			selected = filter.retainRows(p, selected)
+		}
+	}
+	if selection.MinDuration > 0 || selection.MaxDuration > 0 {
+		maxDuration := cmp.Or(selection.MaxDuration, math.MaxUint64)
+		retain(page.ColumnDuration, func(r *page.Row) bool { return r.Duration >= selection.MinDuration && r.Duration <= maxDuration })
+	}
+	if len(selection.BodyText) > 0 && isDecoded(page.ColumnBody) {
+		// One search of the text of the page is far cheaper than one for each row.
+		hasText := bytes.Contains(p.Text, selection.BodyText)
+		retain(page.ColumnBody, func(r *page.Row) bool {
+			body := p.GetText(r.Body)
+			return len(body) == 0 || body[0] != page.StringValueTag || hasText && bytes.Contains(body, selection.BodyText)
+		})
+	}
+	if p.Entry.MinTime < selection.StartTime || selection.EndTime != 0 && p.Entry.MaxTime >= selection.EndTime {
+		retain(page.ColumnTime, func(r *page.Row) bool { return selection.OverlapsTime(r.Time, r.Time) })
+	}
+	if s.indexedCount != nil {
+		retain(page.ColumnTime, func(r *page.Row) bool { return !s.indexedCount.CoversTime(r.Time) })
+	}
+	if offsets := selection.GetOffsets(); !s.coversOffsets() {
+		byPartition := selection.PartitionOffsets
+		retain(page.ColumnPosition, func(r *page.Row) bool {
+			return offsets.Contains(r.Offset) && (byPartition == nil || int(r.Partition) < len(byPartition) && byPartition[r.Partition].Contains(r.Offset))
+		})
+	}
+	if s.subject != nil && isDecoded(0) {
+		selected, err = match.FilterRows(f, &buffer.Evaluator, p, selected, s.subject, true)
+	}
+	if s.erased != nil && isDecoded(0) {
+		selected, err = match.FilterRows(f, &buffer.Evaluator, p, selected, s.erased, false)
+	}
+	return selected, err
+}
+
+// symbolFilter evaluates match once for each dictionary ID of a symbol column.
+type symbolFilter struct {
+	column int
+	match  func(value []byte) bool
+	// overridingKeys disable the filter for a page with such a record attribute.
+	overridingKeys page.KeySet
+	allocate       sync.Once
+	results        encoding.ResultSet
+}
+
+func (filter *symbolFilter) retainRows(p *page.Page, selected []uint16) []uint16 {
+	column := filter.column
+	filter.allocate.Do(func() { filter.results = encoding.NewResultSet(p.Dictionaries[column].GetIDLimit()) })
+	retained := selected[:0]
+	for _, index := range selected {
+		symbol := p.Rows[index].Symbols[column]
+		var isMatch bool
+		if symbol&page.InlineSymbol != 0 {
+			isMatch = filter.match(p.GetSymbol(column, symbol))
+		} else if result := filter.results.Get(symbol); result != 0 {
+			isMatch = result&encoding.ResultMatch != 0
+		} else {
+			isMatch = filter.match(p.GetSymbol(column, symbol))
+			filter.results.Set(symbol, isMatch)
+		}
+		if isMatch {
+			retained = append(retained, index)
+		}
+	}
+	return retained
+}
+
+// SelectPageRows loads both frames of a page into buffer.Page, and returns the indexes of its selected rows
+// without building them. It requires the read lock, and a selection without ServiceNames.
+func (s *Scan) SelectPageRows(number uint32, buffer *PageBuffer) ([]uint16, error) {
+	if err := s.file.LoadPage(&buffer.Page, number, page.EveryColumn); err != nil {
+		return nil, err
+	}
+	buffer.selected = page.SelectAll(buffer.selected, &buffer.Page)
+	return s.selectRows(buffer, &s.resource)
+}
