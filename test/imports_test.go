@@ -4,18 +4,23 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
-// readLayers returns the row index of each layer in the table of docs/architecture.md.
-func readLayers(t *testing.T) map[string]int {
+func readPackagesSection(t *testing.T) string {
 	document, err := os.ReadFile("../docs/architecture.md")
 	require.NoError(t, err)
 	_, section, _ := strings.Cut(string(document), "## Packages")
-	layers := map[string]int{}
+	return section
+}
+
+// readLayers returns the row index of each layer in the table of docs/architecture.md.
+func readLayers(t *testing.T) map[string]int {
+	section, layers := readPackagesSection(t), map[string]int{}
 	for rowIndex, row := range regexp.MustCompile(`(?m)^\|.*`).FindAllString(section, -1) {
 		for _, match := range regexp.MustCompile("^\\| `(.+?)`").FindAllStringSubmatch(row, -1) {
 			layers[match[1]] = rowIndex
@@ -44,6 +49,27 @@ func TestImportsFollowTheDocumentedLayers(t *testing.T) {
 			if strings.HasPrefix(imported, modulePrefix) && findLayer(imported) < layer {
 				t.Errorf("%s imports %s, which is in a higher layer", paths[0], imported)
 			}
+		}
+	}
+}
+
+func TestImportsFollowTheDocumentedOrders(t *testing.T) {
+	const internalPrefix = "github.com/torvik/tombline/internal/"
+	_, table, _ := strings.Cut(readPackagesSection(t), "| Area | Order |\n|---|---|\n")
+	if table, _, _ = strings.Cut(table, "\n\n"); table == "" {
+		t.Fatal("docs/architecture.md has no table of package orders")
+	}
+	for row := range strings.Lines(table) {
+		var higherPaths []string
+		for _, match := range regexp.MustCompile("`(.+?)`").FindAllStringSubmatch(row, -1) {
+			output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", internalPrefix+match[1]).Output()
+			require.NoError(t, err)
+			for imported := range strings.FieldsSeq(string(output)) {
+				if slices.Contains(higherPaths, imported) {
+					t.Errorf("%s depends on %s, which precedes it in docs/architecture.md", match[1], imported)
+				}
+			}
+			higherPaths = append(higherPaths, internalPrefix+match[1])
 		}
 	}
 }

@@ -7,17 +7,17 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/status"
-	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/execute"
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
-// CheckFrontier implements query.Replicas.
+// CheckFrontier implements execute.Replicas.
 func (n *node) CheckFrontier(snapshot *store.Snapshot, id cluster.PartitionID, frontier uint64) error {
 	return n.storage.CheckFrontier(snapshot, id, frontier)
 }
 
-// OpenShards implements query.Replicas.
-func (n *node) OpenShards(ctx context.Context, ids iter.Seq[layout.ShardID], version layout.Version, selection *store.ShardSelection, visit query.ShardVisitor) {
+// OpenShards implements execute.Replicas.
+func (n *node) OpenShards(ctx context.Context, ids iter.Seq[layout.ShardID], version layout.Version, selection *store.ShardSelection, visit execute.ShardVisitor) {
 	if n.shards != nil {
 		n.shards.OpenShards(ctx, ids, version, selection, visit)
 		return

@@ -23,7 +23,7 @@ import (
 	"github.com/torvik/tombline/internal/roles/links/discovery"
 	"github.com/torvik/tombline/internal/roles/membership"
 	"github.com/torvik/tombline/internal/roles/partition"
-	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/execute"
 	"github.com/torvik/tombline/internal/roles/shard"
 	"github.com/torvik/tombline/internal/roles/storage"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -40,7 +40,7 @@ type services struct {
 	erasures   *erasure.Client
 	readers    *reader.Registry
 	stores     *store.Manager
-	engine     *query.Engine
+	engine     *execute.Engine
 	// These are nil without their role.
 	collector *partition.Host
 	storage   *storage.Host
@@ -94,8 +94,8 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 		return err
 	}
 	discovery.Serve(n.transport, n.tombstones, n.layouts, discoveryCopies{n})
-	query.NewServer(n.env, n.transport, n.tombstones, n.erasures.ProvisionalSet(), n, n.stores.ChargeScan)
-	n.engine = query.NewEngine(n.env, n.transport, n.agent, n.layouts, n.router, n.erasures.ProvisionalSet())
+	execute.NewServer(n.env, n.transport, n.tombstones, n.erasures.ProvisionalSet(), n, n.stores.ChargeScan)
+	n.engine = execute.NewEngine(n.env, n.transport, n.agent, n.layouts, n.router, n.erasures.ProvisionalSet())
 	n.engine.SetResponseReset(reader.ResetIfSlow)
 	if n.collector != nil {
 		n.engine.SetRelayFinder(n.collector.FindRelay)
@@ -178,7 +178,7 @@ func (n *node) handOver(ctx context.Context) {
 	}
 }
 
-// OpenStorage implements query.Replicas.
+// OpenStorage implements execute.Replicas.
 func (n *node) OpenStorage(ctx context.Context, id cluster.PartitionID, minThrough uint64) (*store.Snapshot, bool, error) {
 	if n.storage == nil {
 		return nil, false, status.Errorf(status.Unavailable, "node %s has no storage role", n.Name)
@@ -194,7 +194,7 @@ func (n *node) OpenShard(ctx context.Context, id layout.ShardID, through layout.
 	return n.shards.OpenShard(ctx, id, through)
 }
 
-// OpenSpill implements query.Replicas.
+// OpenSpill implements execute.Replicas.
 func (n *node) OpenSpill(ctx context.Context, id cluster.PartitionID) (*store.Snapshot, error) {
 	if n.collector == nil {
 		return nil, status.Errorf(status.NotLeader, "node %s has no collector role", n.Name)

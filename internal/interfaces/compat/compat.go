@@ -20,6 +20,8 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/erasure/ledgersync"
 	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/execute"
+	"github.com/torvik/tombline/internal/roles/query/expression"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -32,7 +34,7 @@ const (
 
 // Backend is what the compatible APIs read from.
 type Backend struct {
-	Engine  *query.Engine
+	Engine  *execute.Engine
 	Readers *reader.Registry
 	Now     func() time.Time
 	// ReadsOnlyMetrics lets requests ignore read barriers.
@@ -46,11 +48,11 @@ type Request struct {
 	HTTP *http.Request
 	// Form holds the parameters of the URL and of a form body.
 	Form   url.Values
-	Engine *query.Engine
+	Engine *execute.Engine
 	// View masks everything that the response holds.
 	View *tombstone.View
 	// Memory holds its charges until the answer is sent.
-	Memory *query.ResponseMemory
+	Memory *execute.ResponseMemory
 	// Now is when the request arrived.
 	Now time.Time
 }
@@ -95,7 +97,7 @@ func (b Backend) Handle(mux *api.Mux, pattern string, formatError func(*status.E
 		}
 		// One timeout covers all the engine calls of a request.
 		errTimeout := status.Errorf(status.Unavailable, "the request exceeded its timeout of %s: narrow the time range or add filters", query.Timeout)
-		ctx, cancel := context.WithTimeoutCause(query.WithMemoryOwner(r.Context()), query.Timeout, errTimeout)
+		ctx, cancel := context.WithTimeoutCause(execute.WithMemoryOwner(r.Context()), query.Timeout, errTimeout)
 		defer cancel()
 		memory := b.Engine.NewResponseMemory(ctx)
 		defer memory.Release()
@@ -124,11 +126,11 @@ func (r *Request) BoundListing(ctx context.Context, selection *query.Query) erro
 }
 
 // ListGroups returns the distinct combinations of the values of keys in selection.
-func (r *Request) ListGroups(ctx context.Context, selection query.Query, keys ...query.Key) ([]query.Group, error) {
+func (r *Request) ListGroups(ctx context.Context, selection query.Query, keys ...expression.Key) ([]expression.Group, error) {
 	result, err := r.Engine.Count(ctx, r.View, query.CountRequest{Query: selection, GroupBy: keys})
 	if status.Is(err, status.LimitExceeded) {
 		return nil, status.Errorf(status.LimitExceeded, "the listing has more than %d values or %d bytes: narrow the time range or add a selector",
-			query.MaxGroupCount, query.MaxResultBytes)
+			expression.MaxGroupCount, expression.MaxResultBytes)
 	} else if err != nil {
 		return nil, err
 	}
@@ -140,7 +142,7 @@ func FormatValue(value record.Value) string {
 	if value.Kind == record.StringValue {
 		return string(value.Bytes())
 	}
-	return string(query.AppendText(nil, value))
+	return string(expression.AppendText(nil, value))
 }
 
 // NewSuccess returns the envelope of a successful answer of Prometheus and Loki. data may be an Encoder.

@@ -5,23 +5,23 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/expression"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
 // GetLabelKey returns the key of the attributes whose label form is label.
-func GetLabelKey(label string) query.Key {
+func GetLabelKey(label string) expression.Key {
 	// A label without an underscore has one spelling, which the store can prune by.
-	return query.Key{Name: label, IsLabel: strings.Contains(label, "_"), AttributesOnly: true}
+	return expression.Key{Name: label, IsLabel: strings.Contains(label, "_"), Scope: expression.ScopeAttributes}
 }
 
 // AppendSubjectFilter appends, if key is a subject key or an alias, the filter
 // that finds key=value through the subject index.
-func AppendSubjectFilter(filters []query.Filter, view *tombstone.View, key, value string) []query.Filter {
+func AppendSubjectFilter(filters []expression.Filter, view *tombstone.View, key, value string) []expression.Filter {
 	if _, err := view.Matcher().DigestSubject(key, value); err != nil {
 		return filters
 	}
-	return append(filters, query.Filter{Key: query.Key{Name: key}, Operator: query.Equal, Value: value})
+	return append(filters, expression.Filter{Key: expression.Key{Name: key}, Operator: expression.Equal, Value: value})
 }
 
 // StringSet is a set of strings that are not empty.

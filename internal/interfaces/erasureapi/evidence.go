@@ -14,6 +14,8 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/erasure"
 	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/execute"
+	"github.com/torvik/tombline/internal/roles/query/expression"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -93,12 +95,12 @@ func (h *handlers) lookUpSubjects(w http.ResponseWriter, r *http.Request) error 
 }
 
 // NewServiceLister returns a lister that reads the count indexes through engine.
-func NewServiceLister(engine *query.Engine) erasure.ServiceLister {
+func NewServiceLister(engine *execute.Engine) erasure.ServiceLister {
 	return func(ctx context.Context, view *tombstone.View) (names []string) {
 		ctx, cancel := context.WithTimeout(ctx, serviceListTimeout)
 		defer cancel()
 		for _, signal := range record.Signals {
-			request := query.CountRequest{Query: query.Query{Signal: signal, AllowPartial: true}, GroupBy: []query.Key{{Name: "service.name", ResourceOnly: true}}}
+			request := query.CountRequest{Query: query.Query{Signal: signal, AllowPartial: true}, GroupBy: []expression.Key{{Name: "service.name", Scope: expression.ScopeResource}}}
 			// After an error the services stay without a name.
 			if result, err := engine.Count(ctx, view, request); err == nil {
 				for _, group := range result.Groups {

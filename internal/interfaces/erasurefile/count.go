@@ -11,6 +11,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/expression"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -68,19 +69,19 @@ func (h *handler) countRows(r *http.Request, rows []acceptedRow, findsRelated bo
 func (h *handler) countMatches(ctx context.Context, view *tombstone.View, subjects []client.Subject) (uint64, error) {
 	var total uint64
 	for _, signal := range record.Signals {
-		var exclusions []query.Filter
+		var exclusions []expression.Filter
 		for _, item := range subjects {
 			if err := ctx.Err(); err != nil {
 				return 0, err
 			}
-			filter := newSubjectFilter(item, query.Equal)
-			result, err := h.engine.Count(ctx, view, query.CountRequest{Query: query.Query{Signal: signal, Filters: append([]query.Filter{filter}, exclusions...)}})
+			filter := newSubjectFilter(item, expression.Equal)
+			result, err := h.engine.Count(ctx, view, query.CountRequest{Query: query.Query{Signal: signal, Filters: append([]expression.Filter{filter}, exclusions...)}})
 			if err != nil {
 				return 0, err
 			}
 			total += result.Count
-			if result.Count > 0 && len(exclusions) < query.MaxFilterCount-1 {
-				filter.Operator = query.NotEqual
+			if result.Count > 0 && len(exclusions) < expression.MaxFilterCount-1 {
+				filter.Operator = expression.NotEqual
 				exclusions = append(exclusions, filter)
 			}
 		}

@@ -14,7 +14,7 @@ import (
 	"github.com/torvik/tombline/internal/interfaces/reader"
 	"github.com/torvik/tombline/internal/interfaces/riderservice"
 	"github.com/torvik/tombline/internal/roles/erasure"
-	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/execute"
 )
 
 const (
@@ -27,7 +27,7 @@ const (
 type handler struct {
 	mux           *api.Mux
 	ledger        *erasure.Client
-	engine        *query.Engine
+	engine        *execute.Engine
 	readers       *reader.Registry
 	riderServices *riderservice.Client
 	// A large request holds one of largeFileSlots from before its upload. A small one
@@ -36,7 +36,7 @@ type handler struct {
 }
 
 // Register adds the route to mux.
-func Register(mux *api.Mux, ledger *erasure.Client, engine *query.Engine, readers *reader.Registry, riderServices *riderservice.Client) {
+func Register(mux *api.Mux, ledger *erasure.Client, engine *execute.Engine, readers *reader.Registry, riderServices *riderservice.Client) {
 	h := &handler{mux: mux, ledger: ledger, engine: engine, readers: readers, riderServices: riderServices}
 	h.largeFileSlots, h.smallFileSlots = platform.NewSemaphore(maxConcurrentFileCount), platform.NewSemaphore(maxConcurrentFileCount)
 	mux.Handle("POST /api/v1/erasures/file", api.ScopeErase, func(w http.ResponseWriter, r *http.Request) error {

@@ -12,6 +12,8 @@ import (
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/execute"
+	"github.com/torvik/tombline/internal/roles/query/expression"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -29,7 +31,7 @@ var linkingSignals = [...]record.Signal{record.Traces, record.Logs}
 
 // linkedCounter counts the records that the erasure of one row would remove without an identity, and the traces that it would keep.
 type linkedCounter struct {
-	engine *query.Engine
+	engine *execute.Engine
 	view   *tombstone.View
 	// isErased holds the digests of the tombstones of that erasure.
 	isErased map[record.SubjectDigest]bool
@@ -99,7 +101,7 @@ func (c *linkedCounter) scanMatches(ctx context.Context, subjects []client.Subje
 		if digestError != nil {
 			continue // AllowNewKey has not added that key yet.
 		}
-		request := query.ScanRequest{Query: query.Query{Filters: []query.Filter{newSubjectFilter(subjects[index], query.Equal)}}}
+		request := query.ScanRequest{Query: query.Query{Filters: []expression.Filter{newSubjectFilter(subjects[index], expression.Equal)}}}
 		err = c.forEachRecord(ctx, record.Signals[:], request, func(row *record.Row) error {
 			if isTruncated = len(c.erasedKeys) == maxLinkedTraceCount; isTruncated {
 				return errScanStopped

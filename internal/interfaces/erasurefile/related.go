@@ -15,6 +15,8 @@ import (
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/roles/erasure"
 	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/execute"
+	"github.com/torvik/tombline/internal/roles/query/expression"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -73,7 +75,7 @@ func (s *tyingServices) addUndeclaredName(name string) {
 // relatedFinder finds the identifiers that occur beside the subjects of one row. A tombstone is permanent,
 // so one gets client.SharingNone only if a record of a rider service ties it to the person and no record contradicts that.
 type relatedFinder struct {
-	engine   *query.Engine
+	engine   *execute.Engine
 	view     *tombstone.View
 	reader   *attributeReader
 	subjects []client.Subject
@@ -92,11 +94,11 @@ type relatedFinder struct {
 	candidates                 map[record.SubjectDigest]*candidate
 }
 
-func newSubjectFilter(item client.Subject, operator query.Operator) query.Filter {
-	return query.Filter{Key: query.Key{Name: item.Key}, Operator: operator, Value: item.Value}
+func newSubjectFilter(item client.Subject, operator expression.Operator) expression.Filter {
+	return expression.Filter{Key: expression.Key{Name: item.Key}, Operator: operator, Value: item.Value}
 }
 
-func newRelatedFinder(engine *query.Engine, view *tombstone.View, subjects []client.Subject) *relatedFinder {
+func newRelatedFinder(engine *execute.Engine, view *tombstone.View, subjects []client.Subject) *relatedFinder {
 	f := &relatedFinder{
 		engine: engine, view: view, reader: newAttributeReader(view.Matcher()), keyIDs: []record.KeyID{link.PersonKey},
 		isOwn: map[record.SubjectDigest]bool{}, isTied: map[record.SubjectDigest]bool{}, candidates: map[record.SubjectDigest]*candidate{},
@@ -202,7 +204,7 @@ func (f *relatedFinder) scanRecords(ctx context.Context, selection query.Query, 
 // scanSubjectRecords is scanRecords for the records of item in every signal.
 func (f *relatedFinder) scanSubjectRecords(ctx context.Context, item client.Subject, visit func(*recordIdentifiers) bool) error {
 	for _, signal := range record.Signals {
-		if err := f.scanRecords(ctx, query.Query{Signal: signal, Filters: []query.Filter{newSubjectFilter(item, query.Equal)}}, visit); err != nil {
+		if err := f.scanRecords(ctx, query.Query{Signal: signal, Filters: []expression.Filter{newSubjectFilter(item, expression.Equal)}}, visit); err != nil {
 			return err
 		}
 	}
@@ -383,9 +385,9 @@ func (f *relatedFinder) listCandidates(inferred *candidate) []*candidate {
 
 // examineOtherRecords counts the records of item that name no subject, and looks for someone else in them.
 func (f *relatedFinder) examineOtherRecords(ctx context.Context, item *candidate) error {
-	filters := []query.Filter{newSubjectFilter(item.Subject, query.Equal)}
-	for _, own := range f.subjects[:min(len(f.subjects), query.MaxFilterCount-1)] {
-		filters = append(filters, newSubjectFilter(own, query.NotEqual))
+	filters := []expression.Filter{newSubjectFilter(item.Subject, expression.Equal)}
+	for _, own := range f.subjects[:min(len(f.subjects), expression.MaxFilterCount-1)] {
+		filters = append(filters, newSubjectFilter(own, expression.NotEqual))
 	}
 	itemDigests, err := f.view.Matcher().ListCoveringDigests(item.Key, item.Value)
 	if err != nil {

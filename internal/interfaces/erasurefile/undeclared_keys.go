@@ -13,6 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/records/wire"
 	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/execute"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -48,7 +49,7 @@ func newUndeclaredKeyFinder(matcher *subject.Matcher, rows []acceptedRow) *undec
 }
 
 // sampleRecords searches arbitrary records of signal, and reports whether those were all.
-func (f *undeclaredKeyFinder) sampleRecords(ctx context.Context, engine *query.Engine, view *tombstone.View, signal record.Signal) (isComplete bool, _ error) {
+func (f *undeclaredKeyFinder) sampleRecords(ctx context.Context, engine *execute.Engine, view *tombstone.View, signal record.Signal) (isComplete bool, _ error) {
 	sampleContext, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
 	rowCount := 0

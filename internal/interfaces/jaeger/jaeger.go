@@ -13,6 +13,8 @@ import (
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/execute"
+	"github.com/torvik/tombline/internal/roles/query/expression"
 )
 
 // unnamedService is what Jaeger calls a resource without service.name.
@@ -83,7 +85,7 @@ func formatV3Traces(r *compat.Request, traces [][]record.Row, err error) (any, e
 		return nil, status.Errorf(status.NotFound, "No traces found")
 	}
 	rows := slices.Concat(traces...)
-	query.GroupSharedResources(rows)
+	execute.GroupSharedResources(rows)
 	capacity, err := r.Memory.ChargeJSON(rows)
 	return compat.Encoder(func(s *api.JSONStream) {
 		s.AddText(`{"result":`)
@@ -94,13 +96,15 @@ func formatV3Traces(r *compat.Request, traces [][]record.Row, err error) (any, e
 	}), err
 }
 
-func getServiceKey() query.Key { return query.Key{Name: "service.name", ResourceOnly: true} }
+func getServiceKey() expression.Key {
+	return expression.Key{Name: "service.name", Scope: expression.ScopeResource}
+}
 
-func newServiceFilter(service string) query.Filter {
+func newServiceFilter(service string) expression.Filter {
 	if service == unnamedService {
 		service = ""
 	}
-	return query.Filter{Key: getServiceKey(), Operator: query.Equal, Value: service, CompareText: true}
+	return expression.Filter{Key: getServiceKey(), Operator: expression.Equal, Value: service, CompareText: true}
 }
 
 func getServiceName(resource []byte) string {
@@ -131,14 +135,14 @@ func listOperations(ctx context.Context, r *compat.Request, service, spanKind st
 	if service == "" {
 		return nil, status.Errorf(status.InvalidArgument, "the parameter service is required")
 	}
-	selection := query.Query{Signal: record.Traces, Filters: []query.Filter{newServiceFilter(service)}}
+	selection := query.Query{Signal: record.Traces, Filters: []expression.Filter{newServiceFilter(service)}}
 	if spanKind != "" {
-		selection.Filters = append(selection.Filters, query.Filter{Key: query.Key{Name: "kind"}, Operator: query.Equal, Value: spanKind})
+		selection.Filters = append(selection.Filters, expression.Filter{Key: expression.Key{Name: "kind"}, Operator: expression.Equal, Value: spanKind})
 	}
 	if err := r.BoundListing(ctx, &selection); err != nil {
 		return nil, err
 	}
-	groups, err := r.ListGroups(ctx, selection, query.Key{Name: "name"}, query.Key{Name: "kind"})
+	groups, err := r.ListGroups(ctx, selection, expression.Key{Name: "name"}, expression.Key{Name: "kind"})
 	operations := []operation{}
 	for _, group := range groups {
 		operations = append(operations, operation{group.Values[0].Text, group.Values[1].Text})

@@ -11,7 +11,7 @@ import (
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
-	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/expression"
 )
 
 // The tags that stand for fields of a span and that a search understands.
@@ -158,8 +158,8 @@ func convertSpan(row *record.Row, traceID, processID string) span {
 			converted.Logs = append(converted.Logs, convertEvent(field.Payload))
 		case spanLinks:
 			link := reference{
-				"FOLLOWS_FROM", string(query.AppendID(nil, wire.FindPayload(field.Payload, linkTraceID))),
-				string(query.AppendID(nil, wire.FindPayload(field.Payload, linkSpanID))),
+				"FOLLOWS_FROM", string(expression.AppendID(nil, wire.FindPayload(field.Payload, linkTraceID))),
+				string(expression.AppendID(nil, wire.FindPayload(field.Payload, linkSpanID))),
 			}
 			if link.TraceID != "" && link.SpanID != "" {
 				converted.References = append(converted.References, link)

@@ -13,6 +13,8 @@ import (
 	"github.com/torvik/tombline/internal/interfaces/compat"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/execute"
+	"github.com/torvik/tombline/internal/roles/query/expression"
 )
 
 const (
@@ -81,7 +83,7 @@ func searchTraces(ctx context.Context, r *compat.Request, names searchParameters
 	for spanCount := 0; spanCount < maxSearchedSpanCount; request.Limit = min(4*request.Limit, query.MaxLimit) {
 		// Only the trace IDs of a page are kept.
 		pageContext, cancel := context.WithCancel(ctx)
-		result, err := r.Engine.Search(query.WithMemoryOwner(pageContext), r.View, request)
+		result, err := r.Engine.Search(execute.WithMemoryOwner(pageContext), r.View, request)
 		if cancel(); err != nil {
 			return nil, err
 		}
@@ -109,21 +111,21 @@ func parseSearch(r *compat.Request, names searchParameters) (query.Query, error)
 	}
 	// The end is inclusive, at the resolution of Jaeger.
 	selection := query.Query{Signal: record.Traces, StartTime: uint64(start), EndTime: uint64(end) + uint64(time.Microsecond)}
-	addFieldFilter := func(field string, operator query.Operator, value string) {
-		selection.Filters = append(selection.Filters, query.Filter{Key: query.Key{Name: field}, Operator: operator, Value: value})
+	addFieldFilter := func(field string, operator expression.Operator, value string) {
+		selection.Filters = append(selection.Filters, expression.Filter{Key: expression.Key{Name: field}, Operator: operator, Value: value})
 	}
 	formatMilliseconds := func(duration time.Duration) string { return strconv.FormatFloat(float64(duration)/1e6, 'f', -1, 64) }
 	if service := r.Form.Get(names.service); service != "" {
 		selection.Filters = append(selection.Filters, newServiceFilter(service))
 	}
 	if operation := r.Form.Get(names.operation); operation != "" {
-		addFieldFilter("name", query.Equal, operation)
+		addFieldFilter("name", expression.Equal, operation)
 	}
 	if minDuration > 0 {
-		addFieldFilter("duration_ms", query.GreaterOrEqual, formatMilliseconds(minDuration))
+		addFieldFilter("duration_ms", expression.GreaterOrEqual, formatMilliseconds(minDuration))
 	}
 	if maxDuration > 0 {
-		addFieldFilter("duration_ms", query.LessOrEqual, formatMilliseconds(maxDuration))
+		addFieldFilter("duration_ms", expression.LessOrEqual, formatMilliseconds(maxDuration))
 	}
 	for _, tag := range tags {
 		selection.Filters = append(selection.Filters, newTagFilter(r, tag[0], tag[1]))
@@ -132,26 +134,26 @@ func parseSearch(r *compat.Request, names searchParameters) (query.Query, error)
 }
 
 // newTagFilter returns the filter for the spans that display key with value, as a tag, a process tag or a log field.
-func newTagFilter(r *compat.Request, key, value string) query.Filter {
-	tagKey := query.Key{Name: key, AttributesOnly: true, IncludesNested: true, FallbackPath: pathsByTag[key], MatchesAnySource: true}
-	attribute := query.Filter{Key: tagKey, Operator: query.Equal, Value: value}
-	field := query.Filter{Key: query.Key{Name: "status"}, Operator: query.Equal, Value: strings.ToLower(value), CompareText: true}
+func newTagFilter(r *compat.Request, key, value string) expression.Filter {
+	tagKey := expression.Key{Name: key, Scope: expression.ScopeTag, FallbackPath: pathsByTag[key]}
+	attribute := expression.Filter{Key: tagKey, Operator: expression.Equal, Value: value}
+	field := expression.Filter{Key: expression.Key{Name: "status"}, Operator: expression.Equal, Value: strings.ToLower(value), CompareText: true}
 	switch {
 	case key == tagError && value == "true":
 		field.Value = "error"
 	case key == tagError && value == "false":
-		field.Operator, field.Value = query.NotEqual, "error"
+		field.Operator, field.Value = expression.NotEqual, "error"
 	case key == tagSpanKind:
 		field.Key.Name = "kind"
 	case key != tagStatusCode:
 		// The engine uses the subject index, except in alternatives. It lacks the values that name no subject, such as "".
 		_, isSubjectKey := r.View.Matcher().ResolveKey(key)
 		if _, err := r.View.Matcher().DigestLookup(key, value); isSubjectKey && err != nil {
-			return query.Filter{Alternatives: [][]query.Filter{{attribute}}}
+			return expression.Filter{Alternatives: [][]expression.Filter{{attribute}}}
 		}
 		return attribute
 	}
-	return query.Filter{Alternatives: [][]query.Filter{{field}, {attribute}}}
+	return expression.Filter{Alternatives: [][]expression.Filter{{field}, {attribute}}}
 }
 
 // parseTags returns the keys and values of the JSON objects in the parameter
@@ -196,7 +198,7 @@ func getTracesByText(ctx context.Context, r *compat.Request, texts []string) ([]
 	traceIDs := make([][16]byte, len(texts))
 	for index, text := range texts {
 		var ok bool
-		if traceIDs[index], ok = query.ParseTraceID(strings.Repeat("0", max(0, 32-len(text))) + text); !ok {
+		if traceIDs[index], ok = expression.ParseTraceID(strings.Repeat("0", max(0, 32-len(text))) + text); !ok {
 			return nil, status.Errorf(status.InvalidArgument, "a trace ID must be at most 32 hexadecimal digits")
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
 	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/expression"
 )
 
 // The labels that do not come from an attribute of the record.
@@ -42,19 +43,19 @@ var displacingLabels = []string{labelService, labelLevel, labelSeverityText, lab
 const maxSelectorCount = 16
 
 // getKey returns the key that holds the value of label.
-func getKey(label string) query.Key {
+func getKey(label string) expression.Key {
 	switch label {
 	case labelService:
-		return query.Key{Name: label, IsLabel: true, ResourceOnly: true}
+		return expression.Key{Name: label, IsLabel: true, Scope: expression.ScopeResource}
 	case labelLevel:
-		return query.Key{Name: query.DerivedLevel, IsDerived: true}
+		return expression.Key{Name: expression.DerivedLevel, Scope: expression.ScopeDerived}
 	case labelSeverityText:
-		return query.Key{Name: query.DerivedSeverityText, IsDerived: true}
+		return expression.Key{Name: expression.DerivedSeverityText, Scope: expression.ScopeDerived}
 	case labelTraceID, labelSpanID, labelSeverityNumber:
-		return query.Key{Name: label}
+		return expression.Key{Name: label}
 	}
 	key := compat.GetLabelKey(label)
-	key.IsLogLabel = true
+	key.Scope = expression.ScopeLogLabel
 	key.FallbackPath = map[string]string{labelEventName: "event_name", labelScopeName: "scope.name", labelScopeVersion: "scope.version"}[label]
 	if displaced, hasSuffix := strings.CutSuffix(label, displacedSuffix); hasSuffix && displaced != "" {
 		return getDisplacedKey(key, displaced)
@@ -64,17 +65,19 @@ func getKey(label string) query.Key {
 
 // getDisplacedKey extends key, whose label is displaced with displacedSuffix, to the
 // record attribute displaced if that label has another source.
-func getDisplacedKey(key query.Key, displaced string) query.Key {
+func getDisplacedKey(key expression.Key, displaced string) expression.Key {
 	extended, resourceKey := key, compat.GetLabelKey(displaced)
-	extended.FallbackPath, resourceKey.ResourceOnly = "attributes."+displaced, true
+	extended.FallbackPath, resourceKey.Scope = "attributes."+displaced, expression.ScopeResource
 	if slices.Contains(displacingLabels, displaced) {
 		return extended
 	}
-	return query.NewComputedKey(query.FunctionFirst, "", key, query.NewComputedKey(query.FunctionLast, "", resourceKey, extended))
+	return expression.NewComputedKey(expression.FunctionFirst, "", key, expression.NewComputedKey(expression.FunctionLast, "", resourceKey, extended))
 }
 
 // getStreamKey returns the key whose value getStreamLabels takes.
-func getStreamKey() query.Key { return query.Key{Name: query.DerivedResource, IsDerived: true} }
+func getStreamKey() expression.Key {
+	return expression.Key{Name: expression.DerivedResource, Scope: expression.ScopeDerived}
+}
 
 // newSelection returns the query for conditions in [start, end).
 func newSelection(r *compat.Request, conditions []condition, start, end int64) query.Query {
@@ -82,35 +85,35 @@ func newSelection(r *compat.Request, conditions []condition, start, end int64) q
 	selection := query.Query{Signal: record.Logs, StartTime: uint64(max(start, 0)), EndTime: uint64(max(end, 1))}
 	for _, c := range conditions {
 		selection.Filters = append(selection.Filters, c.convertToFilter())
-		if c.label != "" && c.operator == query.Equal && !c.isNumber && !c.stages.overwrites(c.label) {
+		if c.label != "" && c.operator == expression.Equal && !c.isNumber && !c.stages.overwrites(c.label) {
 			selection.Filters = compat.AppendSubjectFilter(selection.Filters, r.View, c.label, c.value)
 		}
 	}
 	return selection
 }
 
-func (c condition) convertToFilter() query.Filter {
-	if c.isNumber && c.operator == query.NotEqual {
+func (c condition) convertToFilter() expression.Filter {
+	if c.isNumber && c.operator == expression.NotEqual {
 		// Unlike a negated filter of the engine, it needs the label.
 		less, greater := c, c
-		less.operator, greater.operator = query.Less, query.Greater
+		less.operator, greater.operator = expression.Less, expression.Greater
 		c.alternatives = [][]condition{{less}, {greater}}
 	}
 	if len(c.alternatives) > 0 {
-		alternatives := make([][]query.Filter, len(c.alternatives))
+		alternatives := make([][]expression.Filter, len(c.alternatives))
 		for index, alternative := range c.alternatives {
 			for _, nested := range alternative {
 				alternatives[index] = append(alternatives[index], nested.convertToFilter())
 			}
 		}
-		return query.Filter{Alternatives: alternatives}
+		return expression.Filter{Alternatives: alternatives}
 	}
-	filter := query.Filter{Key: query.Key{Name: "body"}, Operator: c.operator, Value: c.value, IsNumber: c.isNumber, CompareText: !c.isNumber}
+	filter := expression.Filter{Key: expression.Key{Name: "body"}, Operator: c.operator, Value: c.value, IsNumber: c.isNumber, CompareText: !c.isNumber}
 	if c.label != "" {
 		filter.Key = c.stages.resolveKey(c.label)
 	}
 	if c.isDuration {
-		filter.Key = query.NewComputedKey(query.FunctionSeconds, "", filter.Key)
+		filter.Key = expression.NewComputedKey(expression.FunctionSeconds, "", filter.Key)
 	}
 	return filter
 }
@@ -171,16 +174,16 @@ func getRecordLabels(row *record.Row, resourceLabels labelSet) labelSet {
 		}
 	}
 	setLabel(labelService, "")
-	setLabel(labelLevel, query.GetLevel(row))
-	setLabel(labelSeverityText, string(query.GetSeverityText(row)))
-	setLabel(labelTraceID, string(query.AppendID(nil, row.TraceID[:])))
-	setLabel(labelSpanID, string(query.AppendID(nil, row.SpanID[:])))
+	setLabel(labelLevel, expression.GetLevel(row))
+	setLabel(labelSeverityText, string(expression.GetSeverityText(row)))
+	setLabel(labelTraceID, string(expression.AppendID(nil, row.TraceID[:])))
+	setLabel(labelSpanID, string(expression.AppendID(nil, row.SpanID[:])))
 	return labels.removeEmpty()
 }
 
 // parseListing returns the query of a listing for selector, which may be empty.
 func parseListing(ctx context.Context, r *compat.Request, selector string) (query.Query, error) {
-	var parsed expression
+	var parsed parsedQuery
 	start, end, err := parseTimeRange(r, 0)
 	if err == nil && selector != "" {
 		parsed, err = parseQuery(selector)
@@ -238,10 +241,10 @@ func handleLabelNames(ctx context.Context, r *compat.Request) (any, error) {
 
 // addPresentLabels adds to names each of candidates that a record of selection has.
 func addPresentLabels(ctx context.Context, r *compat.Request, selection query.Query, candidates []string, names compat.StringSet) error {
-	for chunk := range slices.Chunk(candidates, query.MaxGroupKeyCount) {
-		var keys []query.Key
+	for chunk := range slices.Chunk(candidates, expression.MaxGroupKeyCount) {
+		var keys []expression.Key
 		for _, label := range chunk {
-			keys = append(keys, query.NewComputedKey(query.FunctionPresence, "", getKey(label)))
+			keys = append(keys, expression.NewComputedKey(expression.FunctionPresence, "", getKey(label)))
 		}
 		groups, err := r.ListGroups(ctx, selection, keys...)
 		if err != nil {
@@ -292,8 +295,8 @@ func handleSeries(ctx context.Context, r *compat.Request) (any, error) {
 			labels := getStreamLabels([]byte(group.Values[0].Text))
 			streams[labels.format()] = labels
 		}
-		if len(streams) > query.MaxGroupCount {
-			return nil, status.Errorf(status.LimitExceeded, "the selectors match more than %d streams", query.MaxGroupCount)
+		if len(streams) > expression.MaxGroupCount {
+			return nil, status.Errorf(status.LimitExceeded, "the selectors match more than %d streams", expression.MaxGroupCount)
 		}
 	}
 	return listByKey(streams), nil

@@ -10,6 +10,7 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/interfaces/compat"
 	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/expression"
 )
 
 // maxPointCount bounds the number of series times the number of steps.
@@ -39,12 +40,12 @@ type series struct {
 	Metric labelSet
 	Values []point
 	// buckets is in time order.
-	buckets []query.Group
+	buckets []expression.Group
 }
 
 // evaluateMetric returns the series that have at least one point. The point at
 // time T counts the records in (T - window, T].
-func evaluateMetric(ctx context.Context, r *compat.Request, parsed expression, times steps) ([]*series, error) {
+func evaluateMetric(ctx context.Context, r *compat.Request, parsed parsedQuery, times steps) ([]*series, error) {
 	if parsed.kind == kindConstant {
 		constant := &series{Metric: labelSet{}}
 		for index := range times.count {
@@ -62,7 +63,7 @@ func evaluateMetric(ctx context.Context, r *compat.Request, parsed expression, t
 		request.GroupBy = append(request.GroupBy, parsed.stages.resolveKey(label))
 	}
 	if parsed.kind == kindRange {
-		request.GroupBy = []query.Key{getStreamKey()}
+		request.GroupBy = []expression.Key{getStreamKey()}
 	}
 	result, err := r.Engine.Count(ctx, r.View, request)
 	if err != nil {
@@ -94,7 +95,7 @@ func evaluateMetric(ctx context.Context, r *compat.Request, parsed expression, t
 	return listByKey(seriesByLabels), nil
 }
 
-func getGroupLabels(parsed expression, group query.Group) labelSet {
+func getGroupLabels(parsed parsedQuery, group expression.Group) labelSet {
 	if parsed.kind == kindRange {
 		labels := getStreamLabels([]byte(group.Values[0].Text))
 		maps.DeleteFunc(labels, func(name, _ string) bool { return slices.Contains(parsed.stages, stage{kind: stageDrop, label: name}) })
@@ -108,7 +109,7 @@ func getGroupLabels(parsed expression, group query.Group) labelSet {
 }
 
 // appendWindowSums appends a point for each of times whose window holds one of buckets.
-func appendWindowSums(points []point, buckets []query.Group, parsed expression, times steps) []point {
+func appendWindowSums(points []point, buckets []expression.Group, parsed parsedQuery, times steps) []point {
 	var sum uint64
 	first, end := 0, 0
 	for index := range times.count {

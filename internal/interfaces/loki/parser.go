@@ -12,7 +12,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/interfaces/compat"
-	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/expression"
 )
 
 // The words of LogQL that are not supported. An error repeats a word of the
@@ -33,7 +33,7 @@ const maxNestingDepth = 64
 type condition struct {
 	// label is empty for a line filter.
 	label    string
-	operator query.Operator
+	operator expression.Operator
 	// value is ready for the engine: the regular expression of a label is anchored.
 	value    string
 	isNumber bool
@@ -58,8 +58,8 @@ const (
 	kindConstant
 )
 
-// expression is a parsed query.
-type expression struct {
+// parsedQuery is a parsed query.
+type parsedQuery struct {
 	kind       expressionKind
 	conditions []condition
 	stages     pipeline
@@ -73,21 +73,21 @@ type expression struct {
 
 // parser keeps its first error. After it, every token is tokenInvalid, which ends each loop.
 type parser struct {
-	lexer      lexer
-	current    token
-	err        error
-	expression expression
+	lexer       lexer
+	current     token
+	err         error
+	parsedQuery parsedQuery
 }
 
 // parseQuery parses the supported subset of LogQL, whose grammar is in docs/compatible-apis.md.
-func parseQuery(source string) (expression, error) {
+func parseQuery(source string) (parsedQuery, error) {
 	p := &parser{lexer: lexer{source: source}}
 	p.advance()
 	p.parseExpression(0)
 	if p.current.kind != tokenEnd {
 		p.failUnexpected("the end of the query")
 	}
-	return p.expression, p.err
+	return p.parsedQuery, p.err
 }
 
 func (p *parser) advance() token {
@@ -152,7 +152,7 @@ func (p *parser) checkDepth(depth int) {
 
 func (p *parser) parseExpression(depth int) {
 	p.checkDepth(depth)
-	switch e := &p.expression; {
+	switch e := &p.parsedQuery; {
 	case p.accept("("):
 		p.parseExpression(depth + 1)
 		p.expect(")")
@@ -201,7 +201,7 @@ func (p *parser) parseGrouping() []string {
 }
 
 func (p *parser) parseRange() {
-	e := &p.expression
+	e := &p.parsedQuery
 	e.kind, e.isRate = kindRange, strings.EqualFold(p.advance().text, "rate")
 	p.expect("(")
 	isParenthesized := p.accept("(")
@@ -225,7 +225,7 @@ func (p *parser) parseRange() {
 func (p *parser) parseSelector() {
 	p.expect("{")
 	for hasMatcher := !p.isAt("}"); hasMatcher; hasMatcher = p.accept(",") {
-		p.expression.conditions = append(p.expression.conditions, p.parseLabelCondition())
+		p.parsedQuery.conditions = append(p.parsedQuery.conditions, p.parseLabelCondition())
 	}
 	p.expect("}")
 }
@@ -242,17 +242,17 @@ func (p *parser) parseLineFilter() {
 		value := p.expectKind(tokenString, "a string")
 		values, alternatives = append(values, value), append(alternatives, regexp.QuoteMeta(value))
 	}
-	filter := condition{operator: pickOperator(isNegated, query.Regex, query.NotRegex), value: strings.Join(alternatives, "|")}
+	filter := condition{operator: pickOperator(isNegated, expression.Regex, expression.NotRegex), value: strings.Join(alternatives, "|")}
 	if len(values) == 1 {
-		filter = condition{operator: pickOperator(isNegated, query.Contains, query.NotContains), value: values[0]}
+		filter = condition{operator: pickOperator(isNegated, expression.Contains, expression.NotContains), value: values[0]}
 	}
 	// Grafana's query builder always sends an empty filter, which matches every line.
 	if filter.value != "" || isNegated {
-		p.expression.conditions = append(p.expression.conditions, filter)
+		p.parsedQuery.conditions = append(p.parsedQuery.conditions, filter)
 	}
 }
 
-func pickOperator(isNegated bool, positive, negated query.Operator) query.Operator {
+func pickOperator(isNegated bool, positive, negated expression.Operator) expression.Operator {
 	if isNegated {
 		return negated
 	}

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/torvik/tombline/internal/interfaces/compat"
-	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/expression"
 )
 
 // The stages of a query have at most maxStageCount changes of labels, of which
@@ -47,19 +47,19 @@ func (p *parser) parsePipeline() {
 				p.parseLabelFormat()
 			}
 		default:
-			p.expression.conditions = append(p.expression.conditions, p.parseAlternatives(0)...)
+			p.parsedQuery.conditions = append(p.parsedQuery.conditions, p.parseAlternatives(0)...)
 		}
 	}
 }
 
 func (p *parser) addStage(added stage) {
-	stages, renameCount := append(p.expression.stages, added), 0
+	stages, renameCount := append(p.parsedQuery.stages, added), 0
 	for _, s := range stages {
 		if s.kind == stageRename {
 			renameCount++
 		}
 	}
-	if p.expression.stages = stages; len(stages) > maxStageCount || renameCount > maxRenameCount {
+	if p.parsedQuery.stages = stages; len(stages) > maxStageCount || renameCount > maxRenameCount {
 		p.fail("the query has more than " + strconv.Itoa(maxStageCount) + " parsers and changed labels, or " + strconv.Itoa(maxRenameCount) + " renamed ones")
 	}
 }
@@ -115,14 +115,14 @@ func (p *parser) isBeforeComparison() bool {
 }
 
 func (p *parser) parseLabelCondition() condition {
-	filter := condition{label: p.expectKind(tokenIdentifier, "a label name"), stages: slices.Clip(p.expression.stages)}
+	filter := condition{label: p.expectKind(tokenIdentifier, "a label name"), stages: slices.Clip(p.parsedQuery.stages)}
 	if !p.isAt(labelOperators) {
 		p.fail("expected one of " + labelOperators)
 	}
 	symbol := p.advance().text
-	filter.operator = map[string]query.Operator{
-		"=": query.Equal, "==": query.Equal, "!=": query.NotEqual, "=~": query.Regex, "!~": query.NotRegex,
-		">": query.Greater, ">=": query.GreaterOrEqual, "<": query.Less, "<=": query.LessOrEqual,
+	filter.operator = map[string]expression.Operator{
+		"=": expression.Equal, "==": expression.Equal, "!=": expression.NotEqual, "=~": expression.Regex, "!~": expression.NotRegex,
+		">": expression.Greater, ">=": expression.GreaterOrEqual, "<": expression.Less, "<=": expression.LessOrEqual,
 	}[symbol]
 	switch {
 	case symbol == "=~" || symbol == "!~":

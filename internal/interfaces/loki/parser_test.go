@@ -8,24 +8,24 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/status"
-	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/expression"
 )
 
-var selectsApp = condition{label: "app", operator: query.Equal, value: "a"}
+var selectsApp = condition{label: "app", operator: expression.Equal, value: "a"}
 
-var validQueries = map[string]expression{
+var validQueries = map[string]parsedQuery{
 	`{app="a"}`:                    {conditions: []condition{selectsApp}},
 	"# comment\n({app=`a`} |= ``)": {conditions: []condition{selectsApp}},
 	`{a!="\"", b=~"x|y", c!~""}`: {conditions: []condition{
-		{label: "a", operator: query.NotEqual, value: `"`}, {label: "b", operator: query.Regex, value: "^(?s:x|y)$"}, {label: "c", operator: query.NotRegex, value: "^(?s:)$"},
+		{label: "a", operator: expression.NotEqual, value: `"`}, {label: "b", operator: expression.Regex, value: "^(?s:x|y)$"}, {label: "c", operator: expression.NotRegex, value: "^(?s:)$"},
 	}},
 	`{app="a"} |= "x" != "a.b" or "c" |~ "(?i)d" or "e" !~ "f"`: {conditions: []condition{
-		selectsApp, {operator: query.Contains, value: "x"}, {operator: query.NotRegex, value: `a\.b|c`}, {operator: query.Regex, value: "(?:(?i)d)|(?:e)"}, {operator: query.NotRegex, value: "(?:f)"},
+		selectsApp, {operator: expression.Contains, value: "x"}, {operator: expression.NotRegex, value: `a\.b|c`}, {operator: expression.Regex, value: "(?:(?i)d)|(?:e)"}, {operator: expression.NotRegex, value: "(?:f)"},
 	}},
 	`{app="a"} | code >= 500, delay < -1.5 and json = "x" | __error__=""`: {conditions: []condition{
-		selectsApp, {label: "code", operator: query.GreaterOrEqual, value: "500", isNumber: true}, {label: "delay", operator: query.Less, value: "-1.5", isNumber: true}, {label: "json", operator: query.Equal, value: "x"}, {label: "__error__", operator: query.Equal, value: ""},
+		selectsApp, {label: "code", operator: expression.GreaterOrEqual, value: "500", isNumber: true}, {label: "delay", operator: expression.Less, value: "-1.5", isNumber: true}, {label: "json", operator: expression.Equal, value: "x"}, {label: "__error__", operator: expression.Equal, value: ""},
 	}},
-	`rate({app="a"}[1h30m] |= "x")`: {kind: kindRange, isRate: true, window: 90 * time.Minute, conditions: []condition{selectsApp, {operator: query.Contains, value: "x"}}},
+	`rate({app="a"}[1h30m] |= "x")`: {kind: kindRange, isRate: true, window: 90 * time.Minute, conditions: []condition{selectsApp, {operator: expression.Contains, value: "x"}}},
 	`sum by (level, detected_level) (count_over_time({app="a"} | drop __error__[1d]))`: {
 		kind: kindSum, window: 24 * time.Hour, groupBy: []string{"level", "detected_level"}, stages: pipeline{{kind: stageDrop, label: "__error__"}}, conditions: []condition{selectsApp},
 	},
@@ -36,8 +36,8 @@ var validQueries = map[string]expression{
 	`{} | logfmt != "x" | took > 1.5ms | json | label_format a=b, c="{{ contains \"d\" __line__ }}"`: {
 		stages: pipeline{{kind: stageLogfmt}, {kind: stageJSON}, {stageRename, "a", "b"}, {stageContains, "c", "d"}},
 		conditions: []condition{
-			{operator: query.NotContains, value: "x"},
-			{label: "took", operator: query.Greater, value: "0.0015", isNumber: true, isDuration: true, stages: pipeline{{kind: stageLogfmt}}},
+			{operator: expression.NotContains, value: "x"},
+			{label: "took", operator: expression.Greater, value: "0.0015", isNumber: true, isDuration: true, stages: pipeline{{kind: stageLogfmt}}},
 		},
 	},
 	`vector(1)+vector(1)`: {kind: kindConstant, constant: 2},
@@ -111,7 +111,7 @@ func FuzzParseQuery(f *testing.F) {
 				t.Fatalf("parseQuery(%q) has a condition without an operator", source)
 			}
 			// An unterminated \Q swallows the group around it, which the engine then refuses.
-			if (c.operator == query.Regex || c.operator == query.NotRegex) && !strings.Contains(c.value, `\Q`) && len(c.value) < 100 {
+			if (c.operator == expression.Regex || c.operator == expression.NotRegex) && !strings.Contains(c.value, `\Q`) && len(c.value) < 100 {
 				if _, err := regexp.Compile(c.value); err != nil {
 					t.Fatalf("parseQuery(%q) has an invalid regular expression: %v", source, err)
 				}

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/torvik/tombline/internal/base/status"
-	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/expression"
 )
 
 const (
@@ -47,30 +47,30 @@ type stage struct {
 type pipeline []stage
 
 // resolveKey returns the key that holds the value of label after p.
-func (p pipeline) resolveKey(label string) query.Key {
+func (p pipeline) resolveKey(label string) expression.Key {
 	if len(p) == 0 {
 		return getKey(label)
 	}
 	earlier, last := p[:len(p)-1], p[len(p)-1]
 	switch {
 	case last.kind == stageJSON && label == labelError:
-		return query.NewComputedKey(query.FunctionFirst, "", earlier.resolveKey(label), query.NewComputedKey(query.FunctionJSONError, jsonError))
+		return expression.NewComputedKey(expression.FunctionFirst, "", earlier.resolveKey(label), expression.NewComputedKey(expression.FunctionJSONError, jsonError))
 	case (last.kind == stageJSON || last.kind == stageLogfmt) && label != labelError:
-		function := query.FunctionJSON
+		function := expression.FunctionJSON
 		if last.kind == stageLogfmt {
-			function = query.FunctionLogfmt
+			function = expression.FunctionLogfmt
 		}
-		sources := []query.Key{earlier.resolveKey(label), query.NewComputedKey(function, label)}
+		sources := []expression.Key{earlier.resolveKey(label), expression.NewComputedKey(function, label)}
 		if displaced, hasSuffix := strings.CutSuffix(label, displacedSuffix); hasSuffix && displaced != "" {
-			sources = append(sources, query.NewComputedKey(query.FunctionLast, "", getKey(displaced), query.NewComputedKey(function, displaced)))
+			sources = append(sources, expression.NewComputedKey(expression.FunctionLast, "", getKey(displaced), expression.NewComputedKey(function, displaced)))
 		}
-		return query.NewComputedKey(query.FunctionFirst, "", sources...)
+		return expression.NewComputedKey(expression.FunctionFirst, "", sources...)
 	case last.kind == stageDrop && label == last.label, last.kind == stageRename && label == last.argument:
-		return query.NewComputedKey(query.FunctionFirst, "")
+		return expression.NewComputedKey(expression.FunctionFirst, "")
 	case last.kind == stageRename && label == last.label:
-		return query.NewComputedKey(query.FunctionFirst, "", earlier.resolveKey(last.argument), earlier.resolveKey(label))
+		return expression.NewComputedKey(expression.FunctionFirst, "", earlier.resolveKey(last.argument), earlier.resolveKey(label))
 	case last.kind == stageContains && label == last.label:
-		return query.NewComputedKey(query.FunctionContains, last.argument)
+		return expression.NewComputedKey(expression.FunctionContains, last.argument)
 	}
 	return earlier.resolveKey(label)
 }
@@ -86,9 +86,9 @@ func (p pipeline) apply(line string, original labelSet) (labelSet, error) {
 	for _, s := range p {
 		switch s.kind {
 		case stageJSON, stageLogfmt:
-			forEachField, fields, sizeBytes := query.ForEachJSONField, labelSet{}, 0
+			forEachField, fields, sizeBytes := expression.ForEachJSONField, labelSet{}, 0
 			if s.kind == stageLogfmt {
-				forEachField = query.ForEachLogfmtField
+				forEachField = expression.ForEachLogfmtField
 			}
 			if !forEachField(line, func(name []byte, value string) bool {
 				fields.addIfAbsent(string(name), value)

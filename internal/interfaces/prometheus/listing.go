@@ -16,6 +16,7 @@ import (
 	"github.com/torvik/tombline/internal/interfaces/compat"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/expression"
 	"github.com/torvik/tombline/internal/stores/segment"
 )
 
@@ -88,7 +89,7 @@ func forEachTarget(ctx context.Context, s selector, visit func(labels.Labels) er
 	if len(s.matchers) > 0 {
 		return forEachSeries(ctx, s, segment.ColumnAttributes, visit)
 	}
-	groups, err := s.request.ListGroups(ctx, s.selection, query.Key{Name: query.DerivedResource, IsDerived: true})
+	groups, err := s.request.ListGroups(ctx, s.selection, expression.Key{Name: expression.DerivedResource, Scope: expression.ScopeDerived})
 	for index := 0; err == nil && index < len(groups); index++ {
 		err = visit(translateResource([]byte(groups[index].Values[0].Text)).labels)
 	}

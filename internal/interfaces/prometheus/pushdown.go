@@ -10,20 +10,20 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/torvik/tombline/internal/interfaces/compat"
-	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/expression"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
-// maxPatternBytes keeps a pushed regular expression within query.MaxRegexInstructions.
+// maxPatternBytes keeps a pushed regular expression within expression.MaxRegexInstructions.
 const maxPatternBytes = 2048
 
 // buildFilters returns filters that every data point passes whose series matchers
 // select. They may pass others too, so the matchers still apply afterwards.
 // isTargetInfo selects the points whose resource gives such a target_info series.
-func buildFilters(view *tombstone.View, matchers []*labels.Matcher, isTargetInfo bool) (filters []query.Filter) {
-	addPattern := func(key query.Key, pattern string) {
+func buildFilters(view *tombstone.View, matchers []*labels.Matcher, isTargetInfo bool) (filters []expression.Filter) {
+	addPattern := func(key expression.Key, pattern string) {
 		if len(pattern) <= maxPatternBytes {
-			filters = append(filters, query.Filter{Key: key, Operator: query.Regex, Value: "^(?s:" + pattern + ")$", CompareText: true})
+			filters = append(filters, expression.Filter{Key: key, Operator: expression.Regex, Value: "^(?s:" + pattern + ")$", CompareText: true})
 		}
 	}
 	for _, matcher := range matchers {
@@ -32,21 +32,23 @@ func buildFilters(view *tombstone.View, matchers []*labels.Matcher, isTargetInfo
 		switch label := matcher.Name; {
 		// A filter travels as JSON, which carries only UTF-8.
 		case len(values) == 0 || !utf8.ValidString(pattern+label) || slices.ContainsFunc(values, hasOwnText):
-		case label == "" || len(label) > query.MaxValueBytes || len(filters)+2 > query.MaxFilterCount:
+		case label == "" || len(label) > expression.MaxValueBytes || len(filters)+2 > expression.MaxFilterCount:
 		case label == model.MetricNameLabel:
 			if !isTargetInfo {
-				addPattern(query.Key{Name: "name"}, joinPatterns(values, buildNamePattern))
+				addPattern(expression.Key{Name: "name"}, joinPatterns(values, buildNamePattern))
 			}
 		case label == model.JobLabel:
 			// Without service.name, the label comes from an attribute "job".
-			addPattern(query.Key{Name: keyServiceName, ResourceOnly: true}, "|"+joinPatterns(values, buildServicePattern))
+			addPattern(expression.Key{Name: keyServiceName, Scope: expression.ScopeResource}, "|"+joinPatterns(values, buildServicePattern))
 		case label == model.InstanceLabel:
-			addPattern(query.Key{Name: keyServiceInstance, ResourceOnly: true}, "|"+pattern)
+			addPattern(expression.Key{Name: keyServiceInstance, Scope: expression.ScopeResource}, "|"+pattern)
 		case label == model.BucketLabel || label == model.QuantileLabel || strings.HasPrefix(label, renamedLabelPrefix) || translateKey(label) != label:
 		// The engine sees one of the attributes that share a label, and not their joined values.
 		case !strings.Contains(pattern, collisionSeparator):
 			key := compat.GetLabelKey(label)
-			key.ResourceOnly = isTargetInfo
+			if isTargetInfo {
+				key.Scope = expression.ScopeResource
+			}
 			if addPattern(key, pattern); matcher.Type == labels.MatchEqual && matcher.Value != "" {
 				filters = compat.AppendSubjectFilter(filters, view, label, matcher.Value)
 			}

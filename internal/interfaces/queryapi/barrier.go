@@ -9,6 +9,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/erasure/ledgersync"
 	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/execute"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -31,7 +32,7 @@ func (h *handlers) beginQuery(r *http.Request, selected query.Query) (context.Co
 		return nil, nil, err
 	}
 	if isLinked && wait.Err != nil {
-		ctx = query.WithOpenBarrier(ctx, wait.Err)
+		ctx = execute.WithOpenBarrier(ctx, wait.Err)
 	}
 	return ctx, response.View(), nil
 }

@@ -18,18 +18,20 @@ import (
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/execute"
+	"github.com/torvik/tombline/internal/roles/query/expression"
 )
 
 // MaxRequestBytes bounds a request body that holds a client.Selection.
 const MaxRequestBytes = 1 << 20
 
 type handlers struct {
-	engine  *query.Engine
+	engine  *execute.Engine
 	readers *reader.Registry
 }
 
 // Register adds the routes to mux.
-func Register(mux *api.Mux, engine *query.Engine, readers *reader.Registry) {
+func Register(mux *api.Mux, engine *execute.Engine, readers *reader.Registry) {
 	h := &handlers{engine: engine, readers: readers}
 	mux.Handle("POST /api/v1/query", api.ScopeQuery, h.handleQuery)
 	mux.Handle("POST /api/v1/count", api.ScopeQuery, h.handleCount)
@@ -54,20 +56,20 @@ func ConvertSelection(selection client.Selection) (query.Query, error) {
 		}
 	}
 	for index, filter := range selection.Filters {
-		result := query.Filter{Key: query.Key{Name: filter.Key}, Operator: query.Operator(filter.Op)}
+		result := expression.Filter{Key: expression.Key{Name: filter.Key}, Operator: expression.Operator(filter.Op)}
 		switch value := filter.Value.(type) {
 		case string:
 			result.Value = value
 		case json.Number:
 			result.Value, result.IsNumber = value.String(), true
 		case bool:
-			if result.Operator == query.Exists && !value {
-				result.Operator = query.NotExists
+			if result.Operator == expression.Exists && !value {
+				result.Operator = expression.NotExists
 			} else {
 				result.Value = strconv.FormatBool(value)
 			}
 		default:
-			if value != nil || (result.Operator != query.Exists && result.Operator != query.NotExists) {
+			if value != nil || (result.Operator != expression.Exists && result.Operator != expression.NotExists) {
 				return query.Query{}, status.Errorf(status.InvalidArgument, "filters[%d]: value must be a string, a number or a Boolean", index)
 			}
 		}
@@ -143,7 +145,7 @@ func (h *handlers) handleQuery(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	result, err := h.engine.Search(query.WithMemoryOwner(ctx), view, request)
+	result, err := h.engine.Search(execute.WithMemoryOwner(ctx), view, request)
 	if err != nil {
 		return err
 	}
@@ -190,13 +192,13 @@ func (h *handlers) handleCount(w http.ResponseWriter, r *http.Request) error {
 	}
 	request := query.CountRequest{Query: selected}
 	for _, key := range body.GroupBy {
-		request.GroupBy = append(request.GroupBy, query.Key{Name: key})
+		request.GroupBy = append(request.GroupBy, expression.Key{Name: key})
 	}
 	if request.Step, err = parseOptionalDuration("step", body.Step); err != nil {
 		return err
 	}
 	if body.Measure != "" {
-		request.Measure = &query.Key{Name: body.Measure}
+		request.Measure = &expression.Key{Name: body.Measure}
 	}
 	ctx, view, err := h.beginQuery(r, selected)
 	if err != nil {
@@ -237,9 +239,9 @@ func encodeCount(result *query.CountResult, keys []string, hasTime bool) ([]byte
 			}
 			output = append(append(output, encodedKeys[index]...), ':')
 			switch value.Type {
-			case query.TypeString:
+			case expression.TypeString:
 				output = otlp.AppendStringJSON(output, value.Text)
-			case query.TypeJSON:
+			case expression.TypeJSON:
 				output = append(output, value.Text...)
 			default:
 				output = append(output, "null"...)
@@ -266,7 +268,7 @@ func encodeCount(result *query.CountResult, keys []string, hasTime bool) ([]byte
 	return append(append(output, "],"...), trailer[1:]...), nil
 }
 
-func convertStatistics(s *query.Statistics) client.Statistics {
+func convertStatistics(s *expression.Statistics) client.Statistics {
 	converted := client.Statistics{
 		Count: s.Count, Min: s.Min, Max: s.Max,
 		P50: s.EstimatePercentile(50), P90: s.EstimatePercentile(90), P95: s.EstimatePercentile(95), P99: s.EstimatePercentile(99),
@@ -297,7 +299,7 @@ func (h *handlers) handleKeys(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (h *handlers) handleTrace(w http.ResponseWriter, r *http.Request) error {
-	traceID, ok := query.ParseTraceID(r.PathValue("trace_id"))
+	traceID, ok := expression.ParseTraceID(r.PathValue("trace_id"))
 	if !ok {
 		return status.Errorf(status.InvalidArgument, "trace_id must be 32 hexadecimal digits")
 	}

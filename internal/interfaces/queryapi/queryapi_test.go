@@ -11,6 +11,7 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/expression"
 )
 
 func convertBody(t *testing.T, body string) (query.Query, error) {
@@ -24,15 +25,15 @@ func convertBody(t *testing.T, body string) (query.Query, error) {
 }
 
 func TestConvertSelection(t *testing.T) {
-	key := query.Key{Name: "k"}
+	key := expression.Key{Name: "k"}
 	for body, expected := range map[string]query.Query{
 		`{"signal":"logs","start":null,"end":null}`:                                      {Signal: record.Logs},
 		`{"signal":"logs","start":"1970-01-01T01:00:01.5+01:00"}`:                        {Signal: record.Logs, StartTime: 1_500_000_000},
 		`{"signal":"logs","start":"1900-01-01T00:00:00Z","end":"9999-01-01T00:00:00Z"}`:  {Signal: record.Logs, EndTime: math.MaxUint64},
 		`{"signal":"logs","end":"1970-01-01T00:00:00Z"}`:                                 {Signal: record.Logs, StartTime: 1, EndTime: 1},
-		`{"signal":"traces","filters":[{"key":"k","op":"eq","value":9007199254740993}]}`: {Signal: record.Traces, Filters: []query.Filter{{Key: key, Operator: query.Equal, Value: "9007199254740993", IsNumber: true}}},
-		`{"signal":"traces","filters":[{"key":"k","op":"exists"}]}`:                      {Signal: record.Traces, Filters: []query.Filter{{Key: key, Operator: query.Exists}}},
-		`{"signal":"traces","filters":[{"key":"k","op":"exists","value":false}]}`:        {Signal: record.Traces, Filters: []query.Filter{{Key: key, Operator: query.NotExists}}},
+		`{"signal":"traces","filters":[{"key":"k","op":"eq","value":9007199254740993}]}`: {Signal: record.Traces, Filters: []expression.Filter{{Key: key, Operator: expression.Equal, Value: "9007199254740993", IsNumber: true}}},
+		`{"signal":"traces","filters":[{"key":"k","op":"exists"}]}`:                      {Signal: record.Traces, Filters: []expression.Filter{{Key: key, Operator: expression.Exists}}},
+		`{"signal":"traces","filters":[{"key":"k","op":"exists","value":false}]}`:        {Signal: record.Traces, Filters: []expression.Filter{{Key: key, Operator: expression.NotExists}}},
 	} {
 		if actual, err := convertBody(t, body); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("%s: %+v and %v, expected %+v", body, actual, err, expected)
@@ -49,10 +50,10 @@ func TestConvertSelection(t *testing.T) {
 }
 
 func TestEncodeCount(t *testing.T) {
-	text := query.Value{Type: query.TypeString, Text: `a"b`}
-	result := &query.CountResult{Count: 3, Groups: []query.Group{
-		{Time: 1_500_000_000, Count: 2, Values: []query.Value{text, {Type: query.TypeJSON, Text: "[1]"}, text}},
-		{Count: 1, Values: make([]query.Value, 3)},
+	text := expression.Value{Type: expression.TypeString, Text: `a"b`}
+	result := &query.CountResult{Count: 3, Groups: []expression.Group{
+		{Time: 1_500_000_000, Count: 2, Values: []expression.Value{text, {Type: expression.TypeJSON, Text: "[1]"}, text}},
+		{Count: 1, Values: make([]expression.Value, 3)},
 	}}
 	const expected = `{"count":3,"groups":[{"keys":{"k\n":"a\"b","list":[1]},"time":"1970-01-01T00:00:01.5Z","count":2},` +
 		`{"keys":{"k\n":null,"list":null},"time":"1970-01-01T00:00:00Z","count":1}],"partial":false}`

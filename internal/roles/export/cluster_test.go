@@ -39,6 +39,7 @@ import (
 	"github.com/torvik/tombline/internal/roles/links/discovery"
 	"github.com/torvik/tombline/internal/roles/links/provisional"
 	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/execute"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/internal/testsupport/simnet"
@@ -123,11 +124,11 @@ func (c *testCluster) Count(_ context.Context, _ *tombstone.View, request query.
 	return &query.CountResult{Count: uint64(len(c.selectRows(request.Signal)))}, nil
 }
 
-func (c *testCluster) PlanScan(_ context.Context, _ *tombstone.View, request query.OffsetScanRequest) (*query.ScanPlan, error) {
-	return &query.ScanPlan{OffsetScanRequest: request}, nil
+func (c *testCluster) PlanScan(_ context.Context, _ *tombstone.View, request query.OffsetScanRequest) (*execute.ScanPlan, error) {
+	return &execute.ScanPlan{OffsetScanRequest: request}, nil
 }
 
-func (c *testCluster) ScanOffsets(ctx context.Context, selected *query.ScanPlan, reportOutage query.OutageFunc, visit func([]record.Row) error) error {
+func (c *testCluster) ScanOffsets(ctx context.Context, selected *execute.ScanPlan, reportOutage execute.OutageFunc, visit func([]record.Row) error) error {
 	if expectedCount := int(c.partitionCount.Load()); len(selected.Offsets) < expectedCount {
 		return fmt.Errorf("the export reads %d partitions, expected %d", len(selected.Offsets), expectedCount)
 	}

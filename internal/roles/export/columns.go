@@ -14,7 +14,7 @@ import (
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
-	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/expression"
 )
 
 // rowGroupBytes is the memory at which a Parquet row group ends.
@@ -131,7 +131,7 @@ func (r *parquetRenderer) addSignalColumns(row *record.Row) {
 	case record.Logs:
 		r.addEnum(r.kind, otlp.SeverityName(row.Kind))
 		r.severityNumber.values = binary.LittleEndian.AppendUint32(r.severityNumber.values, uint32(row.Kind))
-		r.scratch = query.AppendText(r.scratch[:0], record.ParseValue(row.Body))
+		r.scratch = expression.AppendText(r.scratch[:0], record.ParseValue(row.Body))
 		r.body.endText(append(r.body.beginText(), repairUTF8(r.scratch)...))
 	case record.Metrics:
 		r.addEnum(r.kind, otlp.MetricTypeName(row.Kind))
@@ -165,7 +165,7 @@ func (c *column) addDouble(value float64) {
 // addID does nothing if c is nil.
 func (c *column) addID(id []byte) {
 	if c != nil {
-		c.endText(query.AppendID(c.beginText(), id))
+		c.endText(expression.AppendID(c.beginText(), id))
 	}
 }
 

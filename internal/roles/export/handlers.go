@@ -12,6 +12,8 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/links/discovery"
 	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/execute"
+	"github.com/torvik/tombline/internal/roles/query/plan"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -31,7 +33,7 @@ func (m *Manager) handleStart(ctx context.Context, caller cluster.NodeID, reques
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(request.validate(), request.Query.Validate(view)); err != nil {
+	if err := errors.Join(request.validate(), plan.Validate(request.Query, view)); err != nil {
 		return nil, err
 	}
 	e := m.newHeldExport(newExportID(m.env.Now()), request.Query.Signal, request.Format)
@@ -62,7 +64,7 @@ func (m *Manager) handleStart(ctx context.Context, caller cluster.NodeID, reques
 
 // scanInput fixes the rows of an export and the link rows that give them their owners.
 type scanInput struct {
-	plan     *query.ScanPlan
+	plan     *execute.ScanPlan
 	resolver discovery.OwnerResolver
 }
 

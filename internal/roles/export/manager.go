@@ -28,6 +28,7 @@ import (
 	"github.com/torvik/tombline/internal/roles/links/discovery"
 	"github.com/torvik/tombline/internal/roles/links/provisional"
 	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/execute"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -40,12 +41,12 @@ const (
 	creationTimeout = 10 * time.Second
 )
 
-// Engine is the part of query.Engine that exports use.
+// Engine is the part of execute.Engine that exports use.
 type Engine interface {
 	FlushPartitions(ctx context.Context) ([]uint64, error)
 	Count(ctx context.Context, view *tombstone.View, request query.CountRequest) (*query.CountResult, error)
-	PlanScan(ctx context.Context, view *tombstone.View, request query.OffsetScanRequest) (*query.ScanPlan, error)
-	ScanOffsets(ctx context.Context, plan *query.ScanPlan, reportOutage query.OutageFunc, visit func([]record.Row) error) error
+	PlanScan(ctx context.Context, view *tombstone.View, request query.OffsetScanRequest) (*execute.ScanPlan, error)
+	ScanOffsets(ctx context.Context, plan *execute.ScanPlan, reportOutage execute.OutageFunc, visit func([]record.Row) error) error
 }
 
 // Config holds the dependencies of a Manager.

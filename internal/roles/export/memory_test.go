@@ -12,7 +12,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
-	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/execute"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -51,7 +51,7 @@ func TestLargeRecordIsWrittenBeforeTheScanContinues(t *testing.T) {
 	for index := range rows {
 		rows[index] = makeTraceLog(1, "address")
 	}
-	rows[0] = makeTraceLog(1, strings.Repeat(" ", 2*query.LargeFrameBytes))
+	rows[0] = makeTraceLog(1, strings.Repeat(" ", 2*execute.LargeFrameBytes))
 	c := newTestCluster(t, rows)
 	c.pauseScan = make(chan struct{})
 	id := c.createExport("logs", client.FormatOTLPJSON, 0)

@@ -13,7 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/execute"
 )
 
 // renderer writes rows in the format of an export.
@@ -52,7 +52,7 @@ func (e *heldExport) render(ctx context.Context, v *version) error {
 		}
 	}()
 	err = readSource(ctx, fs, e.getSourcePath(v), v.RowCount, func(batch *record.Batch, _ []byte) error {
-		if !hasLargeSlot && len(batch.Buffer) > query.LargeFrameBytes {
+		if !hasLargeSlot && len(batch.Buffer) > execute.LargeFrameBytes {
 			if err := e.manager.largeRenderSlot.Acquire(ctx); err != nil {
 				return err
 			}

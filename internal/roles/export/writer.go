@@ -16,6 +16,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/execute"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -157,7 +158,7 @@ func (w *writer) copyRows(input scanInput) error {
 		defer close(scanned)
 		return manager.config.Engine.ScanOffsets(ctx, input.plan, w.export.noteOutage, func(rows []record.Row) error {
 			addChunk := func(chunk []record.Row) error { return sendChunk(ctx, scanned, chunk) }
-			if measureChunk(rows) > query.LargeFrameBytes {
+			if measureChunk(rows) > execute.LargeFrameBytes {
 				// The queues are bounded in chunks, not in bytes. The engine decodes no other large record meanwhile.
 				addChunk = func(chunk []record.Row) error {
 					if stage.needsLookup(chunk) {

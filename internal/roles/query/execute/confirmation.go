@@ -1,0 +1,72 @@
+package execute
+
+import (
+	"context"
+	"sync"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/roles/links/provisional"
+)
+
+// confirmedRows describes the rows that this node had before a read of the ledger head whose tombstones
+// and provisional entries it has. A scan of other rows needs another read: a record that was sent after
+// the query had read the head can belong to a trace whose late link was committed in between (I9).
+type confirmedRows struct {
+	mutex   sync.Mutex
+	offsets map[cluster.PartitionID]uint64
+	round   uint64
+}
+
+func (c *confirmedRows) coversSources(sources []source) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, opened := range sources {
+		through := c.round
+		if opened.isPartition() {
+			through = c.offsets[opened.partition]
+		}
+		if opened.offsets.Through > max(through, opened.offsets.After) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *confirmedRows) addSources(sources []source) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.offsets == nil {
+		c.offsets = map[cluster.PartitionID]uint64{}
+	}
+	for _, opened := range sources {
+		if opened.isPartition() {
+			c.offsets[opened.partition] = max(c.offsets[opened.partition], opened.offsets.Through)
+		} else {
+			c.round = max(c.round, opened.offsets.Through)
+		}
+	}
+}
+
+// confirmSources returns provisional entries, and makes s mask with tombstones. Together they cover every late link that precedes
+// the query or a row of its sources. s.caller reads the head, so a node that is cut off from the controllers can still respond.
+func (s *scan) confirmSources(ctx context.Context) (*provisional.View, error) {
+	server, policy := s.server, s.program.Task.Links
+	if policy != nil && !server.confirmed.coversSources(s.sources) {
+		head, err := server.replicas.ReadHeadOnNode(ctx, s.caller)
+		if err != nil {
+			return nil, err
+		}
+		if _, err := server.waitForView(ctx, head); err != nil {
+			return nil, err
+		}
+		server.confirmed.addSources(s.sources)
+	} else if policy != nil {
+		catchUpContext, cancel := context.WithTimeout(ctx, catchUpTimeout)
+		defer cancel()
+		if err := server.provisional.CatchUp(catchUpContext, s.caller, policy.Required); err != nil {
+			return nil, err
+		}
+	}
+	entries := server.provisional.View()
+	return entries, s.updateView()
+}

@@ -1,0 +1,114 @@
+package execute
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/query/expression"
+	"github.com/torvik/tombline/internal/stores/store"
+)
+
+// rowCounter filters and groups rows for one worker of a count.
+type rowCounter struct {
+	evaluator *expression.Evaluator
+	grouper   *expression.Grouper
+	isGrouped bool
+	count     uint64
+}
+
+func (s *scan) newRowCounter() *rowCounter {
+	task := s.program.Task
+	return &rowCounter{evaluator: s.program.NewEvaluator(), grouper: expression.NewGrouper(task.Signal, task.Count), isGrouped: len(task.Count.GroupBy) > 0 || task.Count.Step > 0 || task.Count.Measure != nil}
+}
+
+func (c *rowCounter) beginPage() {
+	c.evaluator.BeginPage()
+	c.grouper.BeginPage()
+}
+
+// addRows adds count rows that equal row, if it matches.
+func (c *rowCounter) addRows(row *record.Row, count uint64) error {
+	if !c.evaluator.MatchRow(row) {
+		return nil
+	}
+	if c.count += count; c.isGrouped {
+		return c.grouper.AddRows(row, count)
+	}
+	return nil
+}
+
+func (c *rowCounter) addTo(s *scan) error {
+	s.result.count += c.count
+	return s.takeGroupsLocked(&c.grouper.Groups)
+}
+
+// tallyPool holds empty tallies. Growing a new one to 4,000 services costs more than counting ten runs.
+var tallyPool = sync.Pool{New: func() any { return new(store.Tally) }}
+
+// count lets the store tally rows from the count index or by dictionary ID where it
+// can, and then evaluates each distinct value once.
+func (s *scan) count(ctx context.Context, plans []plannedPart) error {
+	pages := listPages(plans)
+	err := s.runWorkers(ctx, len(pages), func() worker {
+		counter, tally := s.newRowCounter(), new(store.Tally)
+		return worker{
+			process: func(index int, buffer *store.PageBuffer) error {
+				rows, err := s.readPage(pages, index, buffer, func(ref store.PageRef, buffer *store.PageBuffer) ([]record.Row, error) {
+					return pages[index].plan.TallyPage(ref, buffer, tally)
+				})
+				counter.beginPage()
+				return s.collectGroups(&counter.grouper.Groups, func() error {
+					for rowIndex := 0; err == nil && rowIndex < len(rows); rowIndex++ {
+						err = counter.addRows(&rows[rowIndex], 1)
+					}
+					return err
+				})
+			},
+			finish: func() error {
+				tally.Flush()
+				return counter.addTo(s)
+			},
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return s.runWorkers(ctx, len(plans), func() worker {
+		counter, tally := s.newRowCounter(), tallyPool.Get().(*store.Tally)
+		return worker{
+			process: func(index int, buffer *store.PageBuffer) error {
+				counter.beginPage()
+				return s.collectGroups(&counter.grouper.Groups, func() error {
+					if err := plans[index].plan.ForEachTallied(buffer, tally, counter.addRows); err != nil {
+						return fmt.Errorf("count %v: %w", plans[index].source, err)
+					}
+					return nil
+				})
+			},
+			finish: func() error {
+				s.services.TakeServices(tally)
+				tallyPool.Put(tally)
+				if s.services.MeasureServices() >= maxWorkerGroupBytes {
+					if err := s.countServices(); err != nil {
+						return err
+					}
+				}
+				return counter.addTo(s)
+			},
+		}
+	})
+}
+
+// countServices moves s.services into the result. The caller holds s.mutex if workers run.
+func (s *scan) countServices() error {
+	counter := s.newRowCounter()
+	if counter.beginPage(); len(s.program.Task.Count.GroupBy) > 0 {
+		counter.grouper.Groups.Reserve(s.services.CountServices())
+	}
+	if err := s.chargeGroups(&counter.grouper.Groups, func() error { return s.services.ForEachService(counter.addRows) }); err != nil {
+		return err
+	}
+	return counter.addTo(s)
+}

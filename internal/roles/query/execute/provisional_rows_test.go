@@ -1,0 +1,151 @@
+package execute
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/torvik/tombline/internal/loadtools/workload"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/links/provisional"
+	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/expression"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+// addProvisionalTraces makes the traces of a regrouped and of a recent span with a rider provisional. Only the coordinator knows them.
+func (c *testCluster) addProvisionalTraces() (spans []storedRow) {
+	c.addWindows(2, 4)
+	c.addSegments(1, 2)
+	c.checkAllSpans() // The storage nodes have now confirmed their rows.
+	named := c.selectRows(record.Traces, func(row *storedRow) bool {
+		_, isNamed := record.FindAttribute(row.Attributes, workload.RiderKey)
+		return isNamed
+	})
+	delta := provisional.Delta{Version: provisional.Version{AddedCount: 2}}
+	for _, isRegrouped := range []bool{true, false} {
+		span := named[slices.IndexFunc(named, func(row storedRow) bool {
+			return row.Position.Offset <= c.layout.GetFrontier(row.partition) == isRegrouped
+		})]
+		spans = append(spans, span)
+		delta.AppendHash(c.getView().Digester().HashTrace(&span.TraceID))
+	}
+	require.NoError(c.t, c.nodes[coordinatorID].provisional.Apply(c.t.Context(), delta))
+	return spans
+}
+
+// resolveAfter erases the rider and the trace of erased after delay, and releases the other one. It updates the model at once.
+func (c *testCluster) resolveAfter(delay time.Duration, erased storedRow) {
+	value, _ := record.FindAttribute(erased.Attributes, workload.RiderKey)
+	rider, err := c.getView().Matcher().DigestSubject(workload.RiderKey, string(value.Bytes()))
+	require.NoError(c.t, err)
+	c.rows = slices.DeleteFunc(c.rows, func(row storedRow) bool { return row.TraceID == erased.TraceID || slices.Contains(row.Subjects, rider) })
+	time.AfterFunc(delay, func() {
+		after := c.getView().Stamp().Sequence
+		link := tombstone.Link{Sequence: after + 2, Erasure: 1, Trace: c.getView().Digester().DigestTrace(&erased.TraceID)}
+		delta := tombstone.Delta{After: after, Through: after + 2, Tombstones: []tombstone.Tombstone{{Sequence: after + 1, Digest: rider}}, Links: []tombstone.Link{link}}
+		for _, node := range c.nodes {
+			require.NoError(c.t, node.tombstones.Apply(delta))
+		}
+		resolved := provisional.Delta{Version: provisional.Version{AddedCount: 2, RemovedCount: 2}, Sequence: after + 2}
+		require.NoError(c.t, c.nodes[coordinatorID].provisional.Apply(context.Background(), resolved))
+	})
+}
+
+func TestReadWaitsOnlyForTheProvisionalTracesOfItsRows(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		ctx, spans := c.t.Context(), c.addProvisionalTraces()
+		others := query.Query{Signal: record.Traces}
+		for _, span := range spans {
+			others.Filters = append(others.Filters, newFilter("trace_id", expression.NotEqual, string(expression.AppendID(nil, span.TraceID[:]))))
+			rider, _ := record.FindAttribute(span.Attributes, workload.RiderKey)
+			for _, matching := range []query.Query{
+				{Signal: record.Traces, StartTime: span.Time, EndTime: span.Time + 1},
+				{Signal: record.Traces, Filters: []expression.Filter{newFilter(workload.RiderKey, expression.Equal, string(rider.Bytes()))}},
+			} {
+				_, countError := c.engine.Count(ctx, c.getView(), query.CountRequest{Query: matching})
+				_, searchError := c.engine.Search(ctx, c.getView(), query.SearchRequest{Query: matching, Limit: query.MaxLimit})
+				_, keysError := c.engine.ListKeys(ctx, c.getView(), matching)
+				_, scanError := c.engine.Scan(ctx, c.getView(), query.ScanRequest{Query: matching}, func([]record.Row) error { return nil })
+				_, traceError := c.engine.GetTraces(ctx, c.getView(), [][16]byte{span.TraceID})
+				for index, err := range []error{countError, searchError, keysError, scanError, traceError} {
+					if !errors.Is(err, provisional.ErrUnresolved) {
+						c.t.Errorf("read %d of %+v returns %v, expected provisional.ErrUnresolved", index, matching, err)
+					}
+				}
+			}
+			c.engine.coordinator.MaxDirectNodeCount = 1
+		}
+		c.checkQuery(others, c.selectRows(record.Traces, func(row *storedRow) bool { return row.TraceID != spans[0].TraceID && row.TraceID != spans[1].TraceID }))
+		c.checkQuery(query.Query{Signal: record.Metrics}, c.selectRows(record.Metrics, nil))
+	})
+}
+
+func TestWaitingReadGetsTheResultOfTheSearch(t *testing.T) {
+	for erasedIndex := range 2 {
+		runCluster(t, 3, func(c *testCluster) {
+			c.resolveAfter(provisional.ReadTimeout/2, c.addProvisionalTraces()[erasedIndex])
+			var readers sync.WaitGroup
+			defer readers.Wait()
+			readers.Go(c.checkAllSpans)
+			c.requireLines("Search", c.searchAll(query.SearchRequest{Query: query.Query{Signal: record.Traces}, Limit: 500}), formatModel(c.selectRows(record.Traces, nil)))
+		})
+	}
+}
+
+func TestPartialReadOmitsExactlyTheProvisionalRowsAndSaysSo(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		ctx, spans, partial := c.t.Context(), c.addProvisionalTraces(), query.Query{Signal: record.Traces, AllowPartial: true}
+		isProvisional := func(row storedRow) bool { return row.TraceID == spans[0].TraceID || row.TraceID == spans[1].TraceID }
+		remaining := c.selectRows(record.Traces, nil)
+		counted, err := c.engine.Count(ctx, c.getView(), query.CountRequest{Query: partial})
+		require.NoError(c.t, err)
+		if expectedCount := len(slices.DeleteFunc(slices.Clone(remaining), isProvisional)); int(counted.Count) != expectedCount || len(counted.MissingPartitions) != 3 {
+			c.t.Errorf("the count is %+v, expected %d and every partition as incomplete", counted, expectedCount)
+		}
+		for request := (query.SearchRequest{Query: partial, Limit: 200}); len(remaining) > 0; {
+			page, err := c.engine.Search(ctx, c.getView(), request)
+			require.NoError(c.t, err)
+			passedCount := len(remaining)
+			if request.From = page.Next; page.Next != nil {
+				passedCount = slices.IndexFunc(remaining, func(row storedRow) bool { return !page.Next.IsLess(row.getKey()) })
+			}
+			expected := slices.DeleteFunc(slices.Clone(remaining[:passedCount]), isProvisional)
+			if c.requireLines("page", formatRows(page.Rows), formatModel(expected)); len(expected) < passedCount && len(page.MissingPartitions) == 0 {
+				c.t.Fatal("a page that is not partial has passed an omitted row")
+			}
+			remaining = remaining[passedCount:]
+		}
+	})
+}
+
+func TestExportScanOutlastsProvisionalTracesAndOmitsNoRow(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.resolveAfter(2*provisional.ReadTimeout, c.addProvisionalTraces()[0])
+		plan, err := c.engine.PlanScan(c.t.Context(), c.getView(), query.OffsetScanRequest{Query: query.Query{Signal: record.Traces}, Offsets: c.offsets})
+		require.NoError(c.t, err)
+		var (
+			mutex     sync.Mutex
+			lines     []string
+			hasOutage bool
+		)
+		require.NoError(c.t, c.engine.ScanOffsets(c.t.Context(), plan, func(string, error) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			hasOutage = true
+		}, func(rows []record.Row) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			lines = append(lines, formatRows(rows)...)
+			return nil
+		}))
+		c.requireLines("ScanOffsets", slices.Sorted(slices.Values(lines)), slices.Sorted(slices.Values(formatModel(c.selectRows(record.Traces, nil)))))
+		if !hasOutage {
+			c.t.Error("the scan has reported no outage")
+		}
+	})
+}

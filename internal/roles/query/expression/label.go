@@ -1,0 +1,32 @@
+package expression
+
+import (
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/wire"
+	"github.com/torvik/tombline/internal/stores/segment"
+)
+
+// The names of the keys of ScopeDerived.
+const (
+	// DerivedResource is the bytes of Row.Resource.
+	DerivedResource = "resource"
+	// DerivedLevel is GetLevel of a log record.
+	DerivedLevel = "level"
+	// DerivedSeverityText is GetSeverityText of a log record.
+	DerivedSeverityText = "severity_text"
+)
+
+func findDerivedField(name string) *field {
+	switch name {
+	case DerivedResource:
+		return &field{columns: segment.ColumnResource, appendText: func(dst []byte, row *record.Row) []byte { return append(dst, row.Resource...) }}
+	case DerivedLevel:
+		return &field{columns: levelColumns, appendText: func(dst []byte, row *record.Row) []byte { return append(dst, GetLevel(row)...) }}
+	case DerivedSeverityText:
+		return &field{columns: segment.ColumnRest, appendText: func(dst []byte, row *record.Row) []byte { return append(dst, GetSeverityText(row)...) }}
+	}
+	return nil
+}
+
+// GetSeverityText returns the severity text of the log record row.
+func GetSeverityText(row *record.Row) []byte { return wire.FindPayload(row.Rest, 3) }

@@ -1,0 +1,100 @@
+package expression
+
+import (
+	"strings"
+
+	"github.com/parquet-go/jsonlite"
+
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+// maxLineDepth bounds the nested objects whose members ForEachJSONField visits.
+const maxLineDepth = 32
+
+// appendFieldName appends the label form of key to prefix, which may be empty.
+func appendFieldName(prefix []byte, key string) []byte {
+	if key = strings.TrimSpace(key); key != "" && (len(prefix) > 0 || key[0] >= '0' && key[0] <= '9') {
+		prefix = append(prefix, '_')
+	}
+	return record.AppendLabelName(prefix, []byte(key))
+}
+
+// ForEachJSONField calls visit for each string, number and Boolean of the JSON object line
+// that is in no array, until it returns false or line is malformed. name is the label form
+// of the path, and is valid during the call. It reports false if line is no object or is malformed.
+func ForEachJSONField(line string, visit func(name []byte, value string) bool) bool {
+	if !strings.HasPrefix(strings.TrimLeft(line, " \t\r\n"), "{") {
+		return false
+	}
+	iterator, isDone, isValid := jsonlite.Iterate(line), false, true
+	var visitObject func(prefix []byte)
+	visitObject = func(prefix []byte) {
+		for key, err := range iterator.Object {
+			// The next token clears the error of the iterator.
+			if isValid = isValid && err == nil && iterator.Err() == nil; !isValid {
+				return
+			}
+			switch name := appendFieldName(prefix, key); iterator.Kind() {
+			case jsonlite.Array, jsonlite.Null:
+			case jsonlite.Object:
+				if iterator.Depth() <= maxLineDepth {
+					visitObject(name)
+				}
+			default:
+				value, err := iterator.Value()
+				if isValid = err == nil; isValid {
+					isDone = !visit(name, value.String())
+				}
+			}
+			if isDone || !isValid {
+				return
+			}
+		}
+	}
+	if iterator.Next() {
+		visitObject(make([]byte, 0, 64))
+	}
+	return isValid && iterator.Err() == nil
+}
+
+// ForEachLogfmtField is ForEachJSONField for the pairs key=value and key="value" of line.
+// It skips everything else, and always reports true.
+func ForEachLogfmtField(line string, visit func(name []byte, value string) bool) bool {
+	cutToken := func(text string) (token, rest string) {
+		if end := strings.IndexFunc(text, func(character rune) bool { return character <= ' ' }); end >= 0 {
+			return text[:end], text[end+1:]
+		}
+		return text, ""
+	}
+	for name := make([]byte, 0, 64); line != ""; {
+		token, rest := cutToken(line)
+		key, value, isPair := strings.Cut(token, "=")
+		if isPair = isPair && key != "" && !strings.Contains(key, `"`); isPair && strings.HasPrefix(value, `"`) {
+			value, rest, isPair = cutQuotedValue(line[len(key)+1:])
+		} else if strings.ContainsAny(value, `="`) {
+			isPair = false
+		}
+		if line = rest; isPair && !visit(appendFieldName(name, key), value) {
+			break
+		}
+	}
+	return true
+}
+
+// cutQuotedValue splits text, which starts with a quote, after the closing one. The value
+// has the escapes of JSON, and may hold line breaks. Without a closing quote, rest is empty.
+func cutQuotedValue(text string) (value, rest string, isValid bool) {
+	for index := 1; index < len(text); index++ {
+		switch text[index] {
+		case '\\':
+			index++
+		case '"':
+			if value, rest = text[1:index], text[index+1:]; !strings.Contains(value, `\`) {
+				return value, rest, true
+			}
+			value, err := jsonlite.Unquote(text[:index+1])
+			return value, rest, err == nil
+		}
+	}
+	return "", "", false
+}

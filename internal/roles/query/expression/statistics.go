@@ -1,0 +1,117 @@
+package expression
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+)
+
+// A bucket of a Statistics is one uint64. Its high bits are those of the order-preserving form
+// of a double: the sign, the exponent and 5 bits of the mantissa. The others are the count.
+// The middle of a bucket is thus within 1/64 of each of its values.
+const (
+	bucketCountBits       = 64 - 1 - 11 - 5
+	bucketCountMask       = 1<<bucketCountBits - 1
+	statisticsHeaderBytes = 4 * 8
+)
+
+// Statistics describes the finite numbers under one key.
+type Statistics struct {
+	// Count is at least 1.
+	Count uint64
+	// Sum is infinite or NaN after an overflow.
+	Sum, Min, Max float64
+	// buckets is sorted.
+	buckets []uint64
+}
+
+func getBucketKey(value float64) uint64 {
+	bits := math.Float64bits(value)
+	if value == 0 {
+		bits = 0 // -0 shares the bucket of 0.
+	}
+	return (bits ^ (uint64(int64(bits)>>63) | 1<<63)) &^ bucketCountMask
+}
+
+func getBucketValue(bucket uint64) float64 {
+	if bucket&^bucketCountMask == getBucketKey(0) {
+		return 0
+	}
+	middle := bucket&^bucketCountMask | 1<<(bucketCountBits-1)
+	return math.Float64frombits(middle ^ (uint64(int64(^middle)>>63) | 1<<63))
+}
+
+func newStatistics() *Statistics { return &Statistics{Min: math.Inf(1), Max: math.Inf(-1)} }
+
+// measure returns the size of s, which may be nil, in bytes.
+func (s *Statistics) measure() int {
+	if s == nil {
+		return 0
+	}
+	return statisticsHeaderBytes + 8*len(s.buckets)
+}
+
+// add adds count occurrences of value, which is finite.
+func (s *Statistics) add(value float64, count uint64) {
+	s.Count, s.Sum, s.Min, s.Max = s.Count+count, s.Sum+value*float64(count), min(s.Min, value), max(s.Max, value)
+	key := getBucketKey(value)
+	if index, _ := slices.BinarySearch(s.buckets, key); index < len(s.buckets) && s.buckets[index]&^bucketCountMask == key {
+		s.buckets[index] += count
+	} else {
+		s.buckets = slices.Insert(s.buckets, index, key+count)
+	}
+}
+
+func (s *Statistics) merge(other *Statistics) {
+	s.Count, s.Sum, s.Min, s.Max = s.Count+other.Count, s.Sum+other.Sum, min(s.Min, other.Min), max(s.Max, other.Max)
+	index := 0
+	for _, bucket := range other.buckets {
+		key := bucket &^ bucketCountMask
+		for index < len(s.buckets) && s.buckets[index] < key {
+			index++
+		}
+		if index < len(s.buckets) && s.buckets[index]&^bucketCountMask == key {
+			s.buckets[index] += bucket - key
+		} else {
+			s.buckets = slices.Insert(s.buckets, index, bucket)
+		}
+	}
+}
+
+// EstimatePercentile returns, within 1.6%, the least value that percent of the values do not exceed.
+func (s *Statistics) EstimatePercentile(percent uint64) float64 {
+	rank, passedCount := (s.Count*percent+99)/100, uint64(0)
+	for _, bucket := range s.buckets {
+		if passedCount += bucket & bucketCountMask; passedCount >= rank && rank < s.Count {
+			return min(max(getBucketValue(bucket), s.Min), s.Max)
+		}
+	}
+	return s.Max
+}
+
+// appendBinary appends measure() bytes: Count, Sum, Min, Max and the buckets, in 8 little-endian bytes each.
+func (s *Statistics) appendBinary(buffer []byte) []byte {
+	if s == nil {
+		return buffer
+	}
+	for _, words := range [][]uint64{{s.Count, math.Float64bits(s.Sum), math.Float64bits(s.Min), math.Float64bits(s.Max)}, s.buckets} {
+		for _, word := range words {
+			buffer = binary.LittleEndian.AppendUint64(buffer, word)
+		}
+	}
+	return buffer
+}
+
+// decodeStatistics is the inverse of appendBinary.
+func decodeStatistics(data []byte) (*Statistics, error) {
+	if len(data) == 0 {
+		return nil, nil
+	} else if len(data) < statisticsHeaderBytes || len(data)%8 != 0 {
+		return nil, errMalformedGroups
+	}
+	words := make([]uint64, len(data)/8)
+	for index := range words {
+		words[index] = binary.LittleEndian.Uint64(data[8*index:])
+	}
+	return &Statistics{words[0], math.Float64frombits(words[1]), math.Float64frombits(words[2]), math.Float64frombits(words[3]), words[4:]}, nil
+}

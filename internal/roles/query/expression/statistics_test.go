@@ -1,0 +1,48 @@
+package expression
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+func expectStatistics(t testing.TB, actual *Statistics, values []float64) {
+	t.Helper()
+	slices.Sort(values)
+	var sum, magnitude float64
+	for _, value := range values {
+		sum, magnitude = sum+value, magnitude+math.Abs(value)
+	}
+	if actual.Count != uint64(len(values)) || actual.Min != values[0] || actual.Max != values[len(values)-1] || math.Abs(actual.Sum-sum) > 1e-9*magnitude {
+		t.Fatalf("the statistics are %+v, expected those of %v", actual, values)
+	}
+	for _, percent := range []int{1, 50, 90, 99, 100} {
+		expected := values[(len(values)*percent+99)/100-1]
+		if estimate := actual.EstimatePercentile(uint64(percent)); math.Abs(estimate-expected) > math.Abs(expected)/64 {
+			t.Fatalf("EstimatePercentile(%d) = %g, expected %g", percent, estimate, expected)
+		}
+	}
+}
+
+func TestMergedStatisticsMatchSortedValues(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 200 {
+		var values []float64
+		merged := newStatistics()
+		for range 1 + random.IntN(4) {
+			part := newStatistics()
+			for range 1 + random.IntN(100) {
+				value, count := float64(random.IntN(4)-1)*math.Exp(20*random.NormFloat64()), 1+random.IntN(3)
+				part.add(value, uint64(count))
+				values = append(values, slices.Repeat([]float64{value}, count)...)
+			}
+			decoded, err := decodeStatistics(part.appendBinary(nil))
+			require.NoError(t, err)
+			merged.merge(decoded)
+		}
+		expectStatistics(t, merged, values)
+	}
+}
