@@ -53,6 +53,7 @@ func newServicesCommand() *cobra.Command {
 	flags.Float64Var(&common.workload.ReplayFraction, "replay-fraction", 0.02, "share of the records whose event time is up to six hours old")
 	flags.Float64Var(&config.RetryFraction, "retry-fraction", 0.05, "share of the requests that repeat an acknowledged batch")
 	flags.IntVar(&config.TombstoneCount, "tombstones", 0, "tombstones to load before the run")
+	flags.Float64Var(&config.ErasedFraction, "erased-fraction", workload.DefaultErasedFraction, "share of the records that name a rider who is erased before the run; 0 by default with --verify=false")
 	flags.Float64Var(&config.ErasureRate, "erasure-rate", 0, "erasures a second, of riders of this run; 20,000 a day is 0.23")
 	flags.Float64Var(&config.ProbeRate, "probe-rate", 0.5, "freshness probes a second; 0 by default with --verify=false")
 	flags.Float64Var(&config.LookupRate, "lookup-rate", 0, "trace and rider lookups a second")
@@ -79,6 +80,9 @@ func newServicesCommand() *cobra.Command {
 		}
 		if !config.Verify && !flags.Changed("probe-rate") {
 			config.ProbeRate = 0
+		}
+		if !config.Verify && !flags.Changed("erased-fraction") {
+			config.ErasedFraction = 0
 		}
 		if !flags.Changed("concurrency") {
 			config.Concurrency = closedLoopConcurrency

@@ -26,10 +26,11 @@ func selectSignal(config load.ServicesConfig, signal record.Signal) load.Service
 	return config
 }
 
-// newStockLoad is newLoad as an unmodified exporter sends it: gRPC with gzip, to any node.
+// newStockLoad is newLoad as an unmodified exporter sends it: gRPC with gzip, to any node, while erased riders still send.
 func newStockLoad(duration time.Duration) load.ServicesConfig {
 	config := newLoad(platform.RandomUint64(), duration)
 	config.Target.GRPCAddresses, config.Target.Gzip = []string{}, true
+	config.ErasedFraction = workload.DefaultErasedFraction
 	return config
 }
 
@@ -58,8 +59,6 @@ func (r *runner) compareIngest(ctx context.Context, description string, config l
 	r.addValue(efficiency, report.RecordsPerCPUSecond)
 	r.addValue(size, computeBytesPerRecord(report))
 	if r.config.Baseline != "" {
-		// A build without links would keep linked records, which fails the check of the counts.
-		config.ErasureRate = 0
 		earlier, err := r.measureEmptyCluster(ctx, clusterOptions{isBaseline: true}, config)
 		if err != nil {
 			return nil, fmt.Errorf("baseline: %w", err)

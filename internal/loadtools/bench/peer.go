@@ -79,7 +79,7 @@ func (p *peer) applyLoad(ctx context.Context, config load.ServicesConfig) (*load
 	if p.streamField != "" {
 		config.Target.Headers = map[string]string{"VL-Stream-Fields": p.streamField}
 	}
-	config.RetryFraction, config.ErasureRate, config.ProbeRate = 0, 0, 0
+	config.RetryFraction, config.ErasedFraction, config.ErasureRate, config.ProbeRate = 0, 0, 0, 0
 	return load.RunServices(ctx, config)
 }
 

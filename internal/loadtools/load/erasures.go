@@ -60,10 +60,17 @@ func (c *connection) waitUntilErased(ctx context.Context, erasureID string) erro
 	return nil
 }
 
-// preloadTombstones erases tombstoneCount people beyond the riders of w and
+// preloadTombstones erases senders, and silentCount people beyond the riders of w, and
 // waits for completion, so that the work is not charged to the run.
-func preloadTombstones(ctx context.Context, c *connection, w *workload.Workload, tombstoneCount int, progress io.Writer) error {
-	if tombstoneCount <= 0 {
+func preloadTombstones(ctx context.Context, c *connection, w *workload.Workload, senders []workload.Rider, silentCount int, progress io.Writer) error {
+	tombstoneCount := len(senders) + max(silentCount, 0)
+	getRider := func(index int) workload.Rider {
+		if index < len(senders) {
+			return senders[index]
+		}
+		return workload.Rider(w.Config().RiderCount + index - len(senders))
+	}
+	if tombstoneCount == 0 {
 		return nil
 	}
 	printProgress(progress, "loading %d tombstones", tombstoneCount)
@@ -75,9 +82,9 @@ func preloadTombstones(ctx context.Context, c *connection, w *workload.Workload,
 		group.Go(func() error {
 			requests := make([]client.ErasureRequest, min(client.MaxErasureBatchSize, tombstoneCount-first))
 			for index := range requests {
-				requests[index] = newErasureRequest(w, workload.RiderKey, w.RiderID(workload.Rider(w.Config().RiderCount+first+index)))
+				requests[index] = newErasureRequest(w, workload.RiderKey, w.RiderID(getRider(first+index)))
 			}
-			erasures, err := c.fileErasures(groupContext, fmt.Sprintf("%s-preload-%d-%d", w.RunID(), first, len(requests)), requests)
+			erasures, err := c.fileErasures(groupContext, fmt.Sprintf("%s-preload-%d-%d-%d", w.RunID(), len(senders), first, len(requests)), requests)
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, erasure := range erasures {

@@ -117,7 +117,7 @@ func RunPhones(ctx context.Context, config PhonesConfig) (*PhonesReport, error) 
 		return nil, err
 	}
 	printProgress(config.Progress, "sending with %s=%s; buffers and journals are in %s", workload.RunKey, r.workload.RunID(), r.config.Directory)
-	if err := preloadTombstones(ctx, connection, r.workload, config.TombstoneCount, config.Progress); err != nil {
+	if err := preloadTombstones(ctx, connection, r.workload, nil, config.TombstoneCount, config.Progress); err != nil {
 		return nil, err
 	}
 	for current := range stage(config.RoundCount) * stagesPerRound {

@@ -24,6 +24,8 @@ type riderTable struct {
 	stride workload.Rider
 	// states has an element for each erasable rider.
 	states []atomic.Uint32
+	// isErasedSender is indexed by rider, and marks those who were erased before the run.
+	isErasedSender []bool
 
 	mutex  sync.Mutex
 	tally  *workload.Tally
@@ -41,19 +43,30 @@ type erasableRecord struct {
 	signal      record.Signal
 }
 
-func newRiderTable(riderCount int, hasPeriods bool) *riderTable {
+// newRiderTable requires that erasedSenders is sorted.
+func newRiderTable(riderCount int, erasedSenders []workload.Rider, hasPeriods bool) *riderTable {
 	stride := max(riderCount/minErasableRiderCount, 1)
 	t := &riderTable{stride: workload.Rider(stride), states: make([]atomic.Uint32, riderCount/stride+1), hasPeriods: hasPeriods}
+	if len(erasedSenders) > 0 {
+		t.isErasedSender = make([]bool, erasedSenders[len(erasedSenders)-1]+1)
+	}
+	for _, rider := range erasedSenders {
+		t.isErasedSender[rider] = true
+	}
 	t.tally = workload.NewTally(t.isErasable)
 	return t
 }
 
+func (t *riderTable) wasErasedBeforeRun(rider workload.Rider) bool {
+	return rider < workload.Rider(len(t.isErasedSender)) && t.isErasedSender[rider]
+}
+
 func (t *riderTable) isErasable(rider workload.Rider) bool {
-	return rider != workload.NoRider && rider%t.stride == t.stride/2
+	return t.wasErasedBeforeRun(rider) || rider != workload.NoRider && rider%t.stride == t.stride/2
 }
 
 func (t *riderTable) hasReached(rider workload.Rider, state uint32) bool {
-	return t.isErasable(rider) && t.states[rider/t.stride].Load() >= state
+	return t.wasErasedBeforeRun(rider) || t.isErasable(rider) && t.states[rider/t.stride].Load() >= state
 }
 
 func (t *riderTable) isRequested(rider workload.Rider) bool {
@@ -63,7 +76,7 @@ func (t *riderTable) isRequested(rider workload.Rider) bool {
 func (t *riderTable) addBatch(batch *workload.Batch) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.active = append(t.active, t.tally.AddBatch(batch)...)
+	t.active = append(t.active, slices.DeleteFunc(t.tally.AddBatch(batch), t.wasErasedBeforeRun)...)
 	for index := 0; t.hasPeriods && index < len(batch.Riders); index++ {
 		if rider, trace := batch.Riders[index], &batch.Traces[index]; t.isErasable(rider) || rider == workload.NoRider && slices.ContainsFunc(trace.Riders[:], t.isErasable) {
 			t.erasableRecords = append(t.erasableRecords, erasableRecord{trace.Key, getPeriodStart(batch.Times[index]), rider, batch.Signal})

@@ -39,6 +39,8 @@ type ServicesConfig struct {
 	RetryFraction float64
 	// TombstoneCount erasures of people who send nothing are completed before the run.
 	TombstoneCount int
+	// ErasedFraction of the spans and log records name, in new traces, a rider who was erased before the run.
+	ErasedFraction float64
 	// ErasureRate, ProbeRate, LookupRate and SearchRate are per second.
 	ErasureRate float64
 	ProbeRate   float64
@@ -103,10 +105,14 @@ func RunServices(ctx context.Context, config ServicesConfig) (*ServicesReport, e
 	defer connection.close()
 	r := &servicesRun{config: config, workload: workload.New(config.Workload), connection: connection, report: newServicesReport()}
 	r.report.RunIDs = []string{r.workload.RunID()}
-	if config.ErasureRate > 0 {
-		r.riders = newRiderTable(r.workload.Config().RiderCount, config.Retention > 0)
+	erasedSenders, err := r.workload.SelectErasedSenders(config.ErasedFraction)
+	if err != nil {
+		return nil, err
 	}
-	if err := r.prepare(ctx); err != nil {
+	if config.ErasureRate > 0 || len(erasedSenders) > 0 {
+		r.riders = newRiderTable(r.workload.Config().RiderCount, erasedSenders, config.Retention > 0)
+	}
+	if err := r.prepare(ctx, erasedSenders); err != nil {
 		return nil, err
 	}
 	apply := r.applyLoad
@@ -138,7 +144,7 @@ func RunServices(ctx context.Context, config ServicesConfig) (*ServicesReport, e
 }
 
 // prepare detects whether the target is a Tombline cluster and loads the tombstones.
-func (r *servicesRun) prepare(ctx context.Context) error {
+func (r *servicesRun) prepare(ctx context.Context, erasedSenders []workload.Rider) error {
 	// The status of a large cluster is too big for hundreds of generators to read at once.
 	if !r.config.SkipUsage {
 		_, err := r.connection.getCluster(ctx)
@@ -147,7 +153,7 @@ func (r *servicesRun) prepare(ctx context.Context) error {
 			return fmt.Errorf("read the cluster status: %w", err)
 		}
 	}
-	if err := preloadTombstones(ctx, r.connection, r.workload, r.config.TombstoneCount, r.config.Progress); err != nil {
+	if err := preloadTombstones(ctx, r.connection, r.workload, erasedSenders, r.config.TombstoneCount, r.config.Progress); err != nil {
 		return err
 	}
 	if err := r.addMergedKeyRule(ctx, client.KeyRule{Key: workload.MergedRiderKey}); err != nil {
