@@ -50,6 +50,18 @@ func (b *ByteCount) UnmarshalText(text []byte) error {
 // Config is the content of the file. docs/configuration.md describes each field.
 // The fields of GetSettings are only reported: the roles use what the controllers have committed.
 type Config struct {
+	Local `yaml:",inline"`
+
+	// These fields only seed the settings of a new or upgraded cluster.
+	Retention   time.Duration `yaml:"retention"`
+	LinkHorizon time.Duration `yaml:"link_horizon"`
+	// StorageCopies of 3 keeps every stored record through the loss of any two disks. The default is 2
+	// because 3 takes half as much disk again (journal/shard-placement.md). Use 3 if disks can fail together.
+	StorageCopies int `yaml:"storage_copies"`
+}
+
+// Local is the part of Config that a running node can read.
+type Local struct {
 	// Join lists the peer addresses of the controllers.
 	Join []string `yaml:"join"`
 	// Partitions and ExpectedNodes apply to the first placement. 0 is automatic.
@@ -60,7 +72,6 @@ type Config struct {
 	// TenantID is a value of X-Scope-OrgID that the node accepts.
 	TenantID string `yaml:"tenant_id"`
 
-	Retention   time.Duration `yaml:"retention"`
 	CutInterval time.Duration `yaml:"cut_interval"`
 	RepairDelay time.Duration `yaml:"repair_delay"`
 	// CommitDelay of 0 is the default of package multiraft.
@@ -72,10 +83,6 @@ type Config struct {
 	RegroupInterval time.Duration `yaml:"regroup_interval"`
 	RegroupDelay    time.Duration `yaml:"regroup_delay"`
 	Window          time.Duration `yaml:"window"`
-	LinkHorizon     time.Duration `yaml:"link_horizon"`
-	// StorageCopies of 3 keeps every stored record through the loss of any two disks. The default is 2
-	// because 3 takes half as much disk again (journal/shard-placement.md). Use 3 if disks can fail together.
-	StorageCopies int `yaml:"storage_copies"`
 
 	SpillQuota ByteCount `yaml:"spill_quota"`
 	// DiskReserve of 0 is a tenth of the disk, at most 4 GiB.
@@ -90,8 +97,7 @@ type Config struct {
 // Default returns the configuration of a node without a file.
 func Default() Config {
 	defaults := settings.GetDefaults()
-	return Config{
-		Retention:   defaults.Retention,
+	local := Local{
 		CutInterval: 2 * time.Second,
 		RepairDelay: defaults.RepairDelay,
 		StandbyRate: 256 << 10,
@@ -101,9 +107,8 @@ func Default() Config {
 		RegroupInterval: defaults.RegroupInterval,
 		RegroupDelay:    defaults.RegroupDelay,
 		Window:          defaults.Window,
-		LinkHorizon:     defaults.LinkHorizon,
-		StorageCopies:   defaults.StorageCopies,
 	}
+	return Config{Local: local, Retention: defaults.Retention, LinkHorizon: defaults.LinkHorizon, StorageCopies: defaults.StorageCopies}
 }
 
 // GetSettings returns the fields that concern the whole cluster.
@@ -209,7 +214,7 @@ func (c *Config) validate() error {
 }
 
 // CheckMatchingOfNewCluster returns an error if c.Matching contradicts the default rules.
-func (c *Config) CheckMatchingOfNewCluster() error {
+func (c *Local) CheckMatchingOfNewCluster() error {
 	if _, _, err := subject.DefaultRules().Extend(c.Matching); err != nil {
 		return fmt.Errorf("matching: %w", err)
 	}

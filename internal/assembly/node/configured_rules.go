@@ -20,7 +20,7 @@ const (
 // Rules that keep records are added before it returns, if that is so already: no replica may filter a batch,
 // and no erasure be filed, before them. Otherwise they are added in the background.
 func (n *node) addConfiguredRules(ctx context.Context, stop func(error)) error {
-	digest := n.Config.GetSettings().MatchingDigest
+	digest := n.fileSettings.MatchingDigest
 	isAgreed := func(current settings.Committed) bool { return current.MatchingDigest == digest }
 	keepsRecords := len(n.Config.Matching.ExemptKeys)+len(n.Config.Matching.OtherPartyKeys) > 0
 	if keepsRecords {

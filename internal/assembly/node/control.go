@@ -37,7 +37,7 @@ func (n *node) openControl() (*controllerRole, error) {
 	n.onClose(group.Close)
 	role := &controllerRole{group: group}
 	role.registry = controller.NewService(n.env, group, n.transport, controller.Config{
-		PartitionCount: n.Config.Partitions, ExpectedNodeCount: n.Config.ExpectedNodes, Settings: n.Config.GetSettings(),
+		PartitionCount: n.Config.Partitions, ExpectedNodeCount: n.Config.ExpectedNodes, Settings: n.fileSettings,
 		Secret: n.Secret, Clock: n.identity.Clock(), LedgerHead: func() uint64 { return role.ledger.Head() },
 		MinRunRowCount: n.MinRunRowCount, ReadExportPin: export.ReadOldestPin, ReadRevocationVersion: token.ReadRevocationVersion,
 		DescribeLedger: func(description *client.Cluster) error {

@@ -100,7 +100,7 @@ func TestDefaultCertificateNamesTheLoadBalancer(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("tls_names: [telemetry.example, 192.0.2.7]"), 0o600))
 	settings, err := config.Load(path)
 	require.NoError(t, err)
-	n := &node{Options: Options{Secret: security.GenerateSecret(), Config: settings, HTTPAdvertise: "a:4318", GRPCAdvertise: "a:4317"}}
+	n := newNode(platform.Env{}, Options{Secret: security.GenerateSecret(), Config: settings, HTTPAdvertise: "a:4318", GRPCAdvertise: "a:4317"})
 	tlsConfig, err := n.newClientTLSConfig()
 	require.NoError(t, err)
 	certificate, err := x509.ParseCertificate(tlsConfig.Certificates[0].Certificate[0])

@@ -7,9 +7,9 @@ import (
 )
 
 func (n *node) newLinkConfig(registry *controller.Service) erasure.LinkConfig {
-	clock, horizon := n.identity.Clock(), n.Config.LinkHorizon
+	clock, horizon := n.identity.Clock(), n.getLinkHorizon
 	finder := discovery.NewFinder(discovery.Config{
-		Transport: n.transport, View: n.agent, GetLayout: registry.Layout, FindSpillBelow: registry.FindSpillBelow, Clock: clock, Horizon: horizon, Retention: n.Config.Retention,
+		Transport: n.transport, View: n.agent, GetLayout: registry.Layout, FindSpillBelow: registry.FindSpillBelow, Clock: clock, Horizon: horizon, Retention: n.getRetention,
 	})
-	return erasure.LinkConfig{Finder: finder, Clock: clock, Horizon: horizon, Retention: n.Config.Retention, SettleDeposits: n.settleDeposits}
+	return erasure.LinkConfig{Finder: finder, Clock: clock, Horizon: horizon, Retention: n.getRetention, SettleDeposits: n.settleDeposits}
 }

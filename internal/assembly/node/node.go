@@ -21,6 +21,7 @@ import (
 	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/security"
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/interfaces/backup"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -70,6 +71,10 @@ type Options struct {
 // node is one run of a node, from joining to closing.
 type node struct {
 	Options
+	// Config hides Options.Config, which is cleared. fileSettings is only reported to the controllers, and compared.
+	Config       config.Local
+	fileSettings settings.Values
+
 	env      platform.Env
 	registry *prometheus.Registry
 
@@ -129,7 +134,9 @@ func decideExit(isShuttingDown bool, runError, closeError error) (bool, error) {
 func newNode(env platform.Env, options Options) *node {
 	registry := newRegistry()
 	env.Metrics = registry
-	return &node{Options: options, env: env, registry: registry, closed: make(chan struct{})}
+	file := options.Config
+	options.Config = config.Config{}
+	return &node{Options: options, Config: file.Local, fileSettings: file.GetSettings(), env: env, registry: registry, closed: make(chan struct{})}
 }
 
 func (n *node) onClose(closer func() error) { n.closers = append(n.closers, closer) }
@@ -249,7 +256,7 @@ func (n *node) openMembership() error {
 		},
 		Layouts: n.layouts, ReportShards: n.reportShards,
 		OfferLedger: n.offerLedger, GetTombstoneSequence: n.getTombstoneSequence,
-		Join: n.Config.Join, Settings: n.Config.GetSettings(), Secret: n.Secret, RestoreLedger: n.getLedgerRestorer(),
+		Join: n.Config.Join, Settings: n.fileSettings, Secret: n.Secret, RestoreLedger: n.getLedgerRestorer(),
 	})
 	if err != nil {
 		return err

@@ -31,12 +31,11 @@ var publicRoutes = []string{"GET /healthz", "GET /readyz", "GET /metrics", "GET 
 func startSecuredNode(t *testing.T, network *simnet.Network, name string, roles []cluster.Role, secret security.Secret) *node {
 	settings := config.Default()
 	settings.Join = []string{"a:4319", "b:4319", "c:4319"}
-	n := &node{env: network.AddHost(name).NewEnv(vfs.NewMem()), registry: newRegistry(), Options: Options{
+	n := newNode(network.AddHost(name).NewEnv(vfs.NewMem()), Options{
 		Name: name, Roles: roles, DataDirectory: "/data", Secret: secret, Config: settings,
 		GRPCListen: name + ":4317", HTTPListen: name + ":4318", PeerListen: name + ":4319",
 		GRPCAdvertise: name + ":4317", HTTPAdvertise: name + ":4318", PeerAdvertise: name + ":4319",
-	}}
-	n.env.Metrics = n.registry
+	})
 	stopped := make(chan error)
 	go func() {
 		if err := n.run(t.Context()); t.Context().Err() == nil {

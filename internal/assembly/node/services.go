@@ -82,7 +82,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	n.consumers = append(n.consumers, watermarkConsumer{n.agent, cluster.ConsumerReader, n.readers.Watermark})
 	finder := discovery.NewFinder(discovery.Config{
 		Transport: n.transport, View: n.agent, GetLayout: n.layouts.Layout, ReadHistory: n.erasures.ReadLinkHistory,
-		Clock: n.identity.Clock(), Horizon: n.Config.LinkHorizon, Retention: n.Config.Retention,
+		Clock: n.identity.Clock(), Horizon: n.getLinkHorizon, Retention: n.getRetention,
 	})
 	n.stores = store.NewManager(n.env, n.tombstones, store.Config{
 		IndexKey: datadir.DeriveIndexKey(clusterKey), MinLocatorSegmentCount: n.MinLocatorSegmentCount, IsRegrouping: n.Config.RegroupInterval > 0,

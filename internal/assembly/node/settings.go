@@ -48,7 +48,7 @@ func (n *node) logSettingDifferences(ctx context.Context) {
 	var logged settings.Values
 	for n.waitForSettings(ctx, func(current settings.Committed) bool { return current.IsFinal && current.Values != logged }) == nil {
 		logged = n.agent.Map().Settings.Values
-		for _, difference := range logged.ListDifferences(n.Config.GetSettings()) {
+		for _, difference := range logged.ListDifferences(n.fileSettings) {
 			n.env.Logger.Warn("the configuration file differs from the cluster, whose value applies",
 				"setting", difference.Name, "file_value", difference.FileValue, "cluster_value", difference.ClusterValue)
 		}

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/replication/control"
 )
@@ -48,6 +49,12 @@ func (s *Service) FormCluster(tx *control.Tx, clusterID uint64, wrappedKey []byt
 func ReadWrappedKey(reader control.Reader) ([]byte, error) {
 	current, err := readValue[header](reader, headerKey)
 	return current.WrappedKey, err
+}
+
+// ReadSettings returns the committed settings.
+func ReadSettings(reader control.Reader) (settings.Committed, error) {
+	current, err := readValue[header](reader, headerKey)
+	return current.Settings, err
 }
 
 // initializeRegistry is the first change of a leadership.

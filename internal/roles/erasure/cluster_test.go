@@ -21,6 +21,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/security"
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/interfaces/erasureapi"
 	"github.com/torvik/tombline/internal/replication/clusterclock"
@@ -129,7 +130,9 @@ func (c *testCluster) startNode(index int, fs vfs.FS, directory string) *testNod
 	} else if c.controllerRoles != nil {
 		description.Roles = c.controllerRoles
 	}
-	n.agent = must(membership.NewAgent(n.env, identity, membership.Config{Node: description, Join: []string{"n1:7000", "n2:7000", "n3:7000"}, Secret: c.secret}))
+	file := settings.GetDefaults()
+	file.LinkHorizon = linkHorizon
+	n.agent = must(membership.NewAgent(n.env, identity, membership.Config{Node: description, Join: []string{"n1:7000", "n2:7000", "n3:7000"}, Secret: c.secret, Settings: file}))
 	n.transport = must(transport.New(n.env, transport.Config{
 		LocalID: identity.ID(), ListenAddress: description.PeerAddress, AdvertiseAddress: description.PeerAddress,
 		Secret: c.secret, ResolveAddress: n.agent.ResolveAddress,
@@ -146,7 +149,7 @@ func (c *testCluster) startNode(index int, fs vfs.FS, directory string) *testNod
 			n.service = erasure.NewService(n.env, n.group, n.transport, controller.NewService(n.env, n.group, n.transport, controller.Config{
 				PartitionCount: partitionCount, ExpectedNodeCount: len(c.nodes), Secret: c.secret, LedgerHead: func() uint64 { return n.service.Ledger.Head() },
 				Clock: identity.Clock(),
-			}), links.Config{Finder: &c.finder, Clock: identity.Clock(), Horizon: linkHorizon, Retention: retention + c.addedRetention})
+			}), links.Config{Finder: &c.finder, Clock: identity.Clock(), Horizon: settings.Fixed(linkHorizon), Retention: settings.Fixed(retention + c.addedRetention)})
 			return n.group.Start(initialVoters)
 		}
 	}

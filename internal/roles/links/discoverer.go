@@ -132,7 +132,8 @@ func (d *discoverer) runStep(ctx context.Context) (delay time.Duration, err erro
 		}
 	}
 	if discovered.Uptime = d.config.Clock.GetUptime(); !d.cursor.PrecedesEveryRecord() {
-		discovered.LinkDelay = d.config.Horizon + ledger.MaxKeyTimeError
+		discovered.Horizon = d.config.Horizon.Get()
+		discovered.LinkDelay = discovered.Horizon + ledger.MaxKeyTimeError
 	}
 	return 0, ledger.Propose(ctx, d.Ledger.Commands.AdvanceDiscovered, discovered)
 }
@@ -250,7 +251,7 @@ func (d *discoverer) appendQueuedLinks(ctx context.Context, queueID uint64) erro
 			return err
 		}
 	}
-	settledThrough := link.ComputeSettledThrough(d.config.Clock.GetUptime(), d.config.Horizon)
+	settledThrough := link.ComputeSettledThrough(d.config.Clock.GetUptime(), d.config.Horizon.Get())
 	for index := range queued.Links {
 		current := &queued.Links[index]
 		current.SettledThrough, current.CommittedRound, current.FirstRound, current.LastRound = settledThrough, 0, 0, 0
@@ -264,10 +265,13 @@ func (d *discoverer) appendQueuedLinks(ctx context.Context, queueID uint64) erro
 // expireLinksIfDue waits until every consumer has acknowledged the head of the due time. A consumer that has
 // applied an invalidation may lack the erasure that follows it, and still needs the invalidation for that.
 func (d *discoverer) expireLinksIfDue(ctx context.Context, state ledger.State) error {
+	if !d.Controller.Map().GetSettings().IsFinal {
+		return nil
+	}
 	if d.dueExpiry == nil {
-		uptime := d.config.Clock.GetUptime()
+		uptime, horizon := d.config.Clock.GetUptime(), d.config.Horizon.Get()
 		oldest, err := ledger.FindLinkBatch(d.Group, 0)
-		if oldest == nil || !oldest.CanExpire(state, uptime-d.config.Horizon/expiryCountPerHorizon) {
+		if oldest == nil || !oldest.CanExpire(state, uptime-horizon/expiryCountPerHorizon, horizon) {
 			return err
 		}
 		d.dueExpiry = &linkExpiry{uptime: uptime, head: d.Ledger.Head()}
@@ -280,5 +284,7 @@ func (d *discoverer) expireLinksIfDue(ctx context.Context, state ledger.State) e
 	if err := d.Sequencer.PrepareSequences(ctx); err != nil {
 		return err
 	}
-	return ledger.Propose(ctx, d.Ledger.Commands.ExpireLinks, &ledger.UptimeRequest{Uptime: uptime, EvidenceCutoff: d.config.computeEvidenceCutoff()})
+	return ledger.Propose(ctx, d.Ledger.Commands.ExpireLinks, &ledger.UptimeRequest{
+		Uptime: uptime, Horizon: d.config.Horizon.Get(), EvidenceCutoff: d.config.computeEvidenceCutoff(),
+	})
 }

@@ -72,7 +72,7 @@ func (s *Searcher) getOutdatedThrough() time.Duration {
 		return 0
 	default:
 		// The uptime of a collector may be ahead.
-		return link.ComputeSettledThrough(state.Links.OutdatedThrough, s.config.Horizon)
+		return link.ComputeSettledThrough(state.Links.OutdatedThrough, s.config.Horizon.Get())
 	}
 }
 

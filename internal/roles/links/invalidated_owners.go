@@ -128,7 +128,7 @@ func (i *OwnerInvalidator) InvalidateOwners(ctx context.Context, request *ledger
 		}
 		i.removeSearch(key, search)
 		// The erasure must precede the time at which its invalidations are due to expire.
-		if search.firstCommitAt == nil || i.config.Clock.GetUptime()-*search.firstCommitAt < i.config.Horizon {
+		if search.firstCommitAt == nil || i.config.Clock.GetUptime()-*search.firstCommitAt < i.config.Horizon.Get() {
 			return nil
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/clusterclock"
@@ -31,9 +32,9 @@ type Finder interface {
 type Config struct {
 	Finder  Finder
 	Clock   *clusterclock.Clock
-	Horizon time.Duration
-	// Retention is that of the records; 0 is unlimited.
-	Retention time.Duration
+	Horizon settings.Duration
+	// Retention is that of the records; nil is unlimited.
+	Retention settings.Duration
 	// SettleDeposits is store.Manager.SettleDeposits of this node.
 	SettleDeposits func(ctx context.Context, deposits []store.LinkDeposit) error
 }
@@ -63,8 +64,8 @@ func Register(components ledger.Components, config Config) *Searcher {
 
 // computeEvidenceCutoff returns the uptime before which no record arrived that can link a stored one.
 func (c Config) computeEvidenceCutoff() time.Duration {
-	if c.Retention == 0 {
+	if c.Retention.Get() == 0 {
 		return 0
 	}
-	return max(c.Clock.GetUptime()-link.ComputeRetention(c.Retention, c.Horizon), 0)
+	return max(c.Clock.GetUptime()-link.ComputeRetention(c.Retention.Get(), c.Horizon.Get()), 0)
 }

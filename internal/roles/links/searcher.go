@@ -17,7 +17,8 @@ func (s *Searcher) proposeLinks(ctx context.Context, links []tombstone.Link, req
 	if err := s.Sequencer.PrepareSequences(ctx); err != nil {
 		return err
 	}
-	request.Batch.ExpiresAt = max(links[0].SettledThrough, s.config.Clock.GetUptime()) + s.config.Horizon
+	request.Batch.Horizon = s.config.Horizon.Get()
+	request.Batch.ExpiresAt = max(links[0].SettledThrough, s.config.Clock.GetUptime()) + request.Batch.Horizon
 	if request.Links, request.EntryCount, err = ledger.EncodeLinks(links); err != nil {
 		return err
 	}

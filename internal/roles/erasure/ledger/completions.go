@@ -64,7 +64,10 @@ func (r *Replica) ApplyComplete(tx *control.Tx, request *CompleteRequest) (*bool
 	added := Completion{Stamp: request.Stamp, CompletedAt: tx.Time().UnixNano(), Consumers: request.Consumers, DownloadsLostAt: writer.State.DownloadsLostAt}
 	added.ControllersRecoveredAt = writer.State.ControllersRecoveredAt
 	if request.LogsHash != 0 {
-		added.LinkedSince, added.KeyTimes = writer.State.Links.Since, writer.Rules.KeyTimes
+		added.LinkedSince = writer.State.Links.Since
+		if added.KeyTimes, err = writer.readKeyTimes(); err != nil {
+			return nil, err
+		}
 		if added.Stamp, err = ComputeCompleted(tx, writer.State, request.Stamp, request.LogsHash); err != nil {
 			return nil, err
 		}

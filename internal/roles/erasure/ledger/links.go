@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/roles/controller"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -37,6 +39,8 @@ type LinkBatch struct {
 	// ExpiresAt and OldestPending are cluster uptimes. See discovery.Findings.
 	ExpiresAt     time.Duration `json:"expires_at"`
 	OldestPending time.Duration `json:"oldest_pending,omitempty"`
+	// Horizon is the link horizon that ExpiresAt includes. It is 0 in a batch of release 0.3.0 or earlier.
+	Horizon time.Duration `json:"horizon,omitempty"`
 	// Limit is set for derived links, which follow their discovery. Nothing beyond it completes before they are acknowledged.
 	Limit *watermark.Stamp `json:"limit,omitempty"`
 }
@@ -68,12 +72,15 @@ type DiscoveredRequest struct {
 	// naming record precedes a rule change, and so has no link row under the new rules.
 	Uptime    time.Duration `json:"uptime,omitempty"`
 	LinkDelay time.Duration `json:"link_delay,omitempty"`
+	// Horizon is the link horizon that LinkDelay includes.
+	Horizon time.Duration `json:"horizon,omitempty"`
 }
 
 // UptimeRequest is the request of a command that depends on the cluster uptime.
 type UptimeRequest struct {
 	Uptime time.Duration `json:"uptime"`
-	// EvidenceCutoff is links.Config.computeEvidenceCutoff in a command that expires links.
+	// A command that expires links has the current link horizon, and the result of links.Config.computeEvidenceCutoff.
+	Horizon        time.Duration `json:"horizon,omitempty"`
 	EvidenceCutoff time.Duration `json:"evidence_cutoff,omitempty"`
 }
 
@@ -194,10 +201,13 @@ func (w *Writer) updateKeyTimes(request *DiscoveredRequest) error {
 		if w.Rules.KeyUptimes == nil {
 			w.Rules.KeyUptimes = map[string]time.Duration{}
 		}
+		if w.Rules.KeyHorizons == nil {
+			w.Rules.KeyHorizons = map[string]time.Duration{}
+		}
 		for key, version := range w.Rules.KeyVersions {
 			if version > w.State.Links.Discovered {
 				w.Rules.KeyTimes[key], w.Rules.KeyUptimes[key] = 0, request.Uptime+request.LinkDelay
-				if request.LinkDelay > 0 {
+				if w.Rules.KeyHorizons[key] = request.Horizon; request.LinkDelay > 0 {
 					w.State.Links.OutdatedThrough = max(w.State.Links.OutdatedThrough, request.Uptime)
 				}
 			}
@@ -223,16 +233,31 @@ func (w *Writer) setUnscannedSince(request *UptimeRequest) error {
 	return nil
 }
 
-// CanExpire reports whether every consumer has applied b and its time has passed at uptime.
-func (b *LinkBatch) CanExpire(state State, uptime time.Duration) bool {
-	return b.Through <= state.GetAcknowledged().Sequence && b.ExpiresAt <= uptime
+// CanExpire reports whether every consumer has applied b and its time has passed at uptime, under the link horizon of that time.
+func (b *LinkBatch) CanExpire(state State, uptime, horizon time.Duration) bool {
+	return b.Through <= state.GetAcknowledged().Sequence && b.ExpiresAt+computeHorizonIncrease(b.Horizon, horizon) <= uptime
+}
+
+// computeHorizonIncrease returns by how much the link horizon has risen from earlier, which is 0 if unknown, to current.
+func computeHorizonIncrease(earlier, current time.Duration) time.Duration {
+	return max(current-cmp.Or(earlier, current), 0)
+}
+
+// readKeyTimes returns RuleState.KeyTimes under the committed link horizon.
+func (w *Writer) readKeyTimes() (map[string]int64, error) {
+	committed, err := controller.ReadSettings(w.Tx)
+	keyTimes := maps.Clone(w.Rules.KeyTimes)
+	for key := range keyTimes {
+		keyTimes[key] += int64(computeHorizonIncrease(w.Rules.KeyHorizons[key], committed.GetLinkHorizon()))
+	}
+	return keyTimes, err
 }
 
 // expireLinks deletes the oldest link entries. An empty entry carries the decision to the nodes.
 func (w *Writer) expireLinks(request *UptimeRequest) error {
 	var expired []uint64
 	err := ScanLinkBatches(w.Tx, 0, func(batch *LinkBatch) bool {
-		canExpire := batch.CanExpire(w.State, request.Uptime)
+		canExpire := batch.CanExpire(w.State, request.Uptime, request.Horizon)
 		if canExpire {
 			expired = append(expired, batch.Through)
 		}

@@ -79,6 +79,8 @@ type RuleState struct {
 	// each key through linkState.Discovered. KeyUptimes holds that instant as an uptime until a discovery has passed it.
 	KeyTimes   map[string]int64         `json:"key_times,omitempty"`
 	KeyUptimes map[string]time.Duration `json:"key_uptimes,omitempty"`
+	// KeyHorizons holds the link horizon that each of those times includes, or 0.
+	KeyHorizons map[string]time.Duration `json:"key_horizons,omitempty"`
 }
 
 // ReadRuleState returns the value of RulesKey, or the initial rules before the first change.

@@ -55,7 +55,7 @@ func (r *traceResolver) lookUpDueTraceSets(ctx context.Context) (hasBacklog bool
 	if err != nil {
 		return false, err
 	}
-	now, horizon, retention := r.config.Clock.GetUptime(), r.config.Horizon, r.config.Retention
+	now, horizon, retention := r.config.Clock.GetUptime(), r.config.Horizon.Get(), r.config.Retention.Get()
 	early, final := traceLookup{}, traceLookup{isFinal: true}
 	for _, set := range sets {
 		// A restored set can have the uptimes of another cluster.

@@ -15,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/security"
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -138,7 +139,7 @@ func startCluster(t testing.TB) *testCluster {
 		t.Cleanup(func() { require.NoError(t, endpoint.Close()) })
 		Serve(endpoint, c.tombstones, &c.layouts, testNode{c, id})
 		if id == leaderID {
-			c.finder = NewFinder(Config{Transport: endpoint, View: c, GetLayout: c.layouts.Layout, Clock: clusterclock.New(time.Hour), Horizon: link.DefaultHorizon})
+			c.finder = NewFinder(Config{Transport: endpoint, View: c, GetLayout: c.layouts.Layout, Clock: clusterclock.New(time.Hour), Horizon: settings.Fixed(link.DefaultHorizon)})
 			partitionrpc.FlushMethod.Handle(endpoint, func(_ context.Context, _ cluster.NodeID, request *partitionrpc.FlushRequest) (*partitionrpc.FlushResponse, error) {
 				return &partitionrpc.FlushResponse{Offset: c.offsets[request.Partition]}, nil
 			})

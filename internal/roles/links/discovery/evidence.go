@@ -155,8 +155,8 @@ func (f *Finder) GetUnreadThrough() (arrival time.Duration, mayHaveUnreadRows bo
 		}
 	}
 	// Without rounds, each storage replica expires its segments by itself.
-	if f.Retention > 0 {
-		arrival = max(arrival, f.Clock.GetUptime()-f.Retention)
+	if f.Retention.Get() > 0 {
+		arrival = max(arrival, f.Clock.GetUptime()-f.Retention.Get())
 	}
 	isRecovered := func(placement cluster.Partition) bool {
 		return placement.LogRecoveryCount > 0 || placement.GetLastLostOffset() > 0 || len(placement.AcceptedDamage) > 0

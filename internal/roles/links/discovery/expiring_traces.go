@@ -34,7 +34,7 @@ func (f *Finder) NewExpiryLookup() store.ExpiryLookup { return &expiryLookup{fin
 func (l *expiryLookup) MayExpireOutdatedRecords(ctx context.Context) (bool, error) {
 	f := l.finder
 	history, err := f.ReadHistory(ctx, nil)
-	if err != nil || history.OutdatedThrough == 0 || f.Clock.GetUptime()-link.ComputeRetention(f.Retention, f.Horizon) > history.OutdatedThrough {
+	if err != nil || history.OutdatedThrough == 0 || f.Clock.GetUptime()-link.ComputeRetention(f.Retention.Get(), f.Horizon.Get()) > history.OutdatedThrough {
 		return false, err
 	}
 	return true, l.checkBudget()
@@ -43,7 +43,7 @@ func (l *expiryLookup) MayExpireOutdatedRecords(ctx context.Context) (bool, erro
 func (l *expiryLookup) MayLinkStoredRecords(arrival time.Duration) bool {
 	f := l.finder
 	// A window spans at most a tenth of the retention.
-	return f.Clock.GetUptime()-arrival <= link.ComputeRetention(f.Retention, f.Horizon)+f.Retention/10
+	return f.Clock.GetUptime()-arrival <= link.ComputeRetention(f.Retention.Get(), f.Horizon.Get())+f.Retention.Get()/10
 }
 
 func (l *expiryLookup) SelectStoredTraces(ctx context.Context, traces []record.TraceDigest, expiring record.Position) ([]record.TraceDigest, error) {
@@ -62,7 +62,7 @@ func (l *expiryLookup) SelectStoredTraces(ctx context.Context, traces []record.T
 func (l *expiryLookup) checkBudget() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if time.Until(l.refillTime) > link.ComputeMaxExpiryDelay(l.finder.Retention) {
+	if time.Until(l.refillTime) > link.ComputeMaxExpiryDelay(l.finder.Retention.Get()) {
 		return store.ErrExpiryBudgetExceeded
 	}
 	return nil
@@ -75,7 +75,7 @@ func (l *expiryLookup) chargeBudget(lookupTime time.Duration, foundCount int) {
 			nodeCount++
 		}
 	}
-	cost := time.Duration(float64(lookupTime)/maxLookupTimeShare) + link.ComputeMaxExpiryDelay(l.finder.Retention)/maxFoundTraceCount*time.Duration(foundCount)
+	cost := time.Duration(float64(lookupTime)/maxLookupTimeShare) + link.ComputeMaxExpiryDelay(l.finder.Retention.Get())/maxFoundTraceCount*time.Duration(foundCount)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.refillTime = time.Now().Add(max(time.Until(l.refillTime), 0) + cost*time.Duration(nodeCount))
@@ -84,7 +84,7 @@ func (l *expiryLookup) chargeBudget(lookupTime time.Duration, foundCount int) {
 func (f *Finder) selectStoredTraces(ctx context.Context, traces []record.TraceDigest, expiring record.Position) ([]record.TraceDigest, error) {
 	p := &pass{Finder: f, Request: Request{Map: f.View.Map()}, traces: traces}
 	// No later window is within a horizon of an expired record.
-	p.recordArrivals = &arrivalRange{-AnyArrival, link.ComputeSettledThrough(f.Clock.GetUptime()-f.Retention+f.Horizon, f.Horizon)}
+	p.recordArrivals = &arrivalRange{-AnyArrival, link.ComputeSettledThrough(f.Clock.GetUptime()-f.Retention.Get()+f.Horizon.Get(), f.Horizon.Get())}
 	if err := p.flushTraces(ctx); err != nil {
 		return nil, err
 	}

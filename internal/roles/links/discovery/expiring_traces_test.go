@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -14,7 +15,7 @@ import (
 func TestExpiryLookupFailsUntilItsBudgetIsRefilled(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		c.clusterMap.Nodes = []cluster.Node{{ID: 2, Roles: []cluster.Role{cluster.RoleStorage}}, {ID: 3, Roles: []cluster.Role{cluster.RoleStorage}}}
-		c.finder.Retention = 720 * time.Hour
+		c.finder.Retention = settings.Fixed(720 * time.Hour)
 		span := record.Row{Signal: record.Traces, Time: 1, TraceID: [16]byte{1}}
 		c.cutSegment(1, []record.Row{span}, 2, 3)
 		lookup, traces := &expiryLookup{finder: c.finder}, []record.TraceDigest{c.tombstones.View().Digester().DigestTrace(&span.TraceID)}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/clusterclock"
@@ -43,9 +44,9 @@ type Config struct {
 	// GetLayout returns a layout with every committed round.
 	GetLayout func() *layout.Layout
 	Clock     *clusterclock.Clock
-	Horizon   time.Duration
-	// Retention is that of the storage replicas; 0 is unlimited.
-	Retention time.Duration
+	Horizon   settings.Duration
+	// Retention is that of the storage replicas; nil is unlimited.
+	Retention settings.Duration
 	// FindSpillBelow, unless nil, returns a node whose spill may have rows at or below the offset of a partition, or 0.
 	FindSpillBelow func(offsets map[cluster.PartitionID]uint64) (cluster.NodeID, cluster.PartitionID)
 	// ReadHistory, which only an OwnerResolver needs, takes a concatenation of trace digests.
@@ -254,7 +255,7 @@ func (p *pass) resolveTraces(ctx context.Context, traces []record.TraceDigest) (
 	if err != nil {
 		return found, err
 	}
-	missing, now := findMissingLinks(pinned, p.Horizon), p.Clock.GetUptime()
+	missing, now := findMissingLinks(pinned, p.Horizon.Get()), p.Clock.GetUptime()
 	for index, trace := range traces {
 		summary := &summaries[index]
 		if written := p.writtenMarkers[trace]; written != nil {
@@ -271,7 +272,7 @@ func (p *pass) resolveTraces(ctx context.Context, traces []record.TraceDigest) (
 		}
 	}
 	for index := range found.Links {
-		found.Links[index].SettledThrough, found.Links[index].CommittedRound = link.ComputeSettledThrough(now, p.Horizon), pinned.Committed
+		found.Links[index].SettledThrough, found.Links[index].CommittedRound = link.ComputeSettledThrough(now, p.Horizon.Get()), pinned.Committed
 	}
 	slices.SortFunc(found.Links, func(first, second tombstone.Link) int {
 		return cmp.Or(cmp.Compare(first.Erasure, second.Erasure), cmp.Compare(first.Owner.Key, second.Owner.Key),

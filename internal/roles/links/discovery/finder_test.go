@@ -14,6 +14,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -201,7 +202,7 @@ func TestRetentionLeavesUnreadRowsWithoutAnyWindow(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		// The uptime is one hour.
 		for retention, expected := range map[time.Duration]time.Duration{2 * time.Hour: 0, 20 * time.Minute: 40 * time.Minute} {
-			c.finder.Retention = retention
+			c.finder.Retention = settings.Fixed(retention)
 			if arrival, mayHaveUnreadRows := c.finder.GetUnreadThrough(); arrival != expected || mayHaveUnreadRows != (expected > 0) {
 				t.Errorf("GetUnreadThrough() = %v, %t with retention %v, expected %v, %t", arrival, mayHaveUnreadRows, retention, expected, expected > 0)
 			}

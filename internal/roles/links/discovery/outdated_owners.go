@@ -47,7 +47,7 @@ func findOldestArrival(pinned *layout.Layout) (_ time.Duration, hasWindow bool) 
 // mayStoreOutdatedRecords reports whether a record that arrived by outdatedThrough may be stored under the layout pinned.
 func (f *Finder) mayStoreOutdatedRecords(pinned *layout.Layout, outdatedThrough time.Duration) bool {
 	oldestArrival, hasWindow := findOldestArrival(pinned)
-	return f.Retention == 0 || hasWindow && oldestArrival <= outdatedThrough || f.Clock.GetUptime()-link.ComputeRetention(f.Retention, f.Horizon) <= outdatedThrough
+	return f.Retention.Get() == 0 || hasWindow && oldestArrival <= outdatedThrough || f.Clock.GetUptime()-link.ComputeRetention(f.Retention.Get(), f.Horizon.Get()) <= outdatedThrough
 }
 
 // addOutdatedOwners adds to ownersByTrace, which has the link rows of the sorted traces, the values that those

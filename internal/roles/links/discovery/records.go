@@ -86,7 +86,7 @@ func (p *pass) selectErasedTraces(traces []record.TraceDigest, summariesByTrace 
 		return selected, &arrivalRange{-AnyArrival, AnyArrival}
 	}
 	// A link reaches back one horizon, and the values that keep those records one more.
-	return selected, &arrivalRange{oldestArrival - 2*p.Horizon, p.History.OutdatedThrough}
+	return selected, &arrivalRange{oldestArrival - 2*p.Horizon.Get(), p.History.OutdatedThrough}
 }
 
 // listValues returns the subjects of key among e.owners.
