@@ -178,6 +178,40 @@ func TestKeyMergeRemovesTheOtherDigestOfAnErasedSubject(t *testing.T) {
 	}
 }
 
+// journal/digest-after-a-key-merge.md shows that no node can relate the two digests without the value.
+func TestKeyMergeKeepsTheDigestOfARemovedRecordUntilASecondErasure(t *testing.T) {
+	t.Parallel()
+	const rider, otherRider = "48213007", "59990001"
+	cluster := harness.StartCluster(t, harness.Options{Config: "cut_interval: 100ms\nregroup_interval: 200ms\nregroup_delay: 0s\n"})
+	entry := cluster.Nodes[0]
+	addKey := func(rule client.KeyRule) {
+		harness.Retry(t, func(ctx context.Context) (*client.RuleSet, error) {
+			return entry.Client.AddRules(ctx, client.Rules{Keys: []client.KeyRule{rule}})
+		})
+		eraseTogether(t, entry, client.Subject{Key: "user.id", Value: fmt.Sprint(11110000 + len(rule.Aliases))})
+	}
+	countMatches := func() (sum int) {
+		for _, node := range cluster.Nodes {
+			matchCount, _ := node.Inspect("user.id", rider)
+			sum += matchCount
+		}
+		return sum
+	}
+	addKey(client.KeyRule{Key: laterAlias})
+	sendTraceLogs(t, entry, "ride", "user.id="+otherRider+" "+laterAlias+"="+rider, "user.id=59990002")
+	eraseTogether(t, entry, client.Subject{Key: "user.id", Value: otherRider}, client.Subject{Key: "user.id", Value: rider})
+	addKey(client.KeyRule{Key: "user.id", Aliases: []string{laterAlias}})
+	expectTraceLogCounts(t, entry, map[string]int{"ride": 1})
+	if countMatches() == 0 {
+		t.Error("inspect finds no digest after the merge, expected the limit of docs/guarantees.md")
+	}
+	eraseTogether(t, entry, client.Subject{Key: "user.id", Value: rider})
+	if matchCount := countMatches(); matchCount > 0 {
+		t.Errorf("inspect finds %d matches after the second erasure, expected 0", matchCount)
+	}
+	expectTraceLogCounts(t, entry, map[string]int{"ride": 1})
+}
+
 // journal/own-address-in-a-job.md shows that the address of the previous test cannot be told from that of this one.
 func TestErasureOfAnOperatorKeepsTheRiderBesideTheirID(t *testing.T) {
 	t.Parallel()
