@@ -72,10 +72,31 @@ func (t lateTrace) sendChild(name string) {
 	t.requireStatus(http.StatusOK, name, record.Row{Time: uint64(t.getChildTime().UnixNano())})
 }
 
+// requireHiddenChildren makes one count with allow_partial and one without, which may fail with 503. Neither may find a child.
+func (t lateTrace) requireHiddenChildren() {
+	for _, allowsPartial := range []bool{false, true} {
+		var request client.CountRequest
+		request.Selection, request.AllowPartial = t.selectChildren(), allowsPartial
+		t.RetryUntilSuccess("the count", func(ctx context.Context, c *client.Client) error {
+			response, err := c.Count(ctx, request)
+			if err == nil && response.Count != 0 {
+				t.Failf("the count with allow_partial %t is %d, expected 0", allowsPartial, response.Count)
+			} else if !allowsPartial && client.HasStatus(err, http.StatusServiceUnavailable) {
+				return nil
+			}
+			return err
+		})
+	}
+}
+
+func (t lateTrace) selectChildren() client.Selection {
+	return client.Selection{Signal: "logs", Start: t.getChildTime(), End: t.getChildTime().Add(time.Second)}
+}
+
 // requireChildCount counts the children of t for duration, and at least once.
 func (t lateTrace) requireChildCount(expected int64, duration time.Duration) {
 	var request client.CountRequest
-	request.Selection = client.Selection{Signal: "logs", Start: t.getChildTime(), End: t.getChildTime().Add(time.Second)}
+	request.Selection = t.selectChildren()
 	for end := time.Now().Add(duration); t.Ctx.Err() == nil; t.Sleep(200 * time.Millisecond) {
 		if requireCount(t.Injector, request, expected); !time.Now().Before(end) {
 			return
@@ -152,14 +173,20 @@ func replayWhileBuildsLag(i simulator.Injector) {
 	const barrierStep = "erasure.append_barrier"
 	i.WaitUntilRepaired()
 	waitForReceipt(i, simulator.RuleChange{Injector: i}.FileErasure(linkedSubject))
+	// A read can return only a child that was built before the stall.
+	trace := lateTrace{i, 1}
+	trace.sendChild("built")
+	i.Sleep(15 * time.Second)
+	trace.requireChildCount(1, 0)
 	for _, m := range i.ListMachines() {
 		defer simulator.SetFault(m, &m.Faults.StalledSuffix, segment.FileSuffix+platform.TemporarySuffix)()
 	}
-	trace, barrierCount, endStall := lateTrace{i, 1}, i.CountSteps(barrierStep), i.StallEverywhere(datadir.Log)
+	barrierCount, endStall := i.CountSteps(barrierStep), i.StallEverywhere(datadir.Log)
 	trace.sendChild("earlier")
 	i.Sleep(6 * time.Second)
 	for range 5 {
 		trace.sendRoot(http.StatusOK)
+		trace.requireHiddenChildren()
 		i.Sleep(4 * time.Second)
 	}
 	endStall()
