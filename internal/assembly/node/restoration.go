@@ -6,19 +6,26 @@ import (
 
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/catalog"
-	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partition/recovery"
 	"github.com/torvik/tombline/internal/roles/query"
 	"github.com/torvik/tombline/internal/roles/shard"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
-func (n *node) newRestorer() *partition.Restorer {
+func (n *node) newResender() recovery.Resender {
+	return recovery.Resender{
+		View: n.agent, Router: n.router, Transport: n.transport,
+		CommitLinkTombstones: n.erasures.SettleResentMarkers, ReportErasedLinks: n.erasures.ReportErasedLinks,
+	}
+}
+
+func (n *node) newRestorer() *recovery.Restorer {
 	// The oldest link row of a record precedes it by one horizon.
 	getMaxLinkedAge := func() time.Duration {
 		horizon := n.getLinkHorizon()
 		return min(-catalog.ComputeLinkExpiry(horizon, horizon), horizon)
 	}
-	return &partition.Restorer{
+	return &recovery.Restorer{
 		View: n.agent, Layouts: n.layouts, Router: n.router, Transport: n.transport, Clock: n.identity.Clock(),
 		Retention: n.getRetention, MaxLinkedAge: getMaxLinkedAge,
 		ReadTombstones: func(ctx context.Context, needsLinks bool) (*tombstone.View, error) {
@@ -35,7 +42,7 @@ func (n *node) newRestorer() *partition.Restorer {
 		CheckShardsIntact: func(ctx context.Context) error {
 			return shard.CheckRowShardsIntact(ctx, n.transport, n.layouts.Layout())
 		},
-		ScanRows: func(ctx context.Context, view *tombstone.View, selection partition.BatchSelection, visit func([]record.Row) error) error {
+		ScanRows: func(ctx context.Context, view *tombstone.View, selection recovery.BatchSelection, visit func([]record.Row) error) error {
 			// After an overflow, EndTime is 0, which is unbounded.
 			period := query.Query{Signal: selection.Signal, StartTime: selection.FirstTime, EndTime: selection.LastTime + 1}
 			return n.engine.ScanBatch(ctx, view, period, selection.Partition, selection.Offset, visit)

@@ -127,8 +127,7 @@ func (n *node) startReplicas() (err error) {
 			CutInterval: n.Config.CutInterval, Retention: n.getRetention, SpillQuotaBytes: int64(n.Config.SpillQuota),
 			View: n.agent, Transport: n.transport, Router: n.router, Raft: n.raft, Stores: n.stores, RequestQuarantine: n.agent.RequestQuarantine,
 			Tombstones: n.tombstones, Disk: n.disk, Clock: n.identity.Clock(), ReportSoon: n.agent.ReportSoon,
-			DigestPayload: ingest.NewPayloadDigester(n.agent.ClusterKey()), Layouts: n.layouts, SettlePendingMarkers: n.erasures.SettleResentMarkers,
-			ReportErasedLinks: n.erasures.ReportErasedLinks,
+			DigestPayload: ingest.NewPayloadDigester(n.agent.ClusterKey()), Layouts: n.layouts, Resender: n.newResender(),
 		})
 		if err != nil {
 			return err
@@ -142,10 +141,8 @@ func (n *node) startReplicas() (err error) {
 		n.storage, err = storage.Start(n.env, storage.Config{
 			Directory: n.getPath(datadir.Storage), Retention: n.getRetention, RebuildLimiter: rebuildLimiter, Layouts: n.layouts, ReleaseLinks: n.releaseLinks,
 			IsRegrouping: n.Config.RegroupInterval > 0, HasDiverged: hasDiverged, MayHaveDiverged: mayHaveDiverged,
-			ResendBatch: partition.Resender{
-				View: n.agent, Router: n.router, Transport: n.transport, SettlePendingMarkers: n.erasures.SettleResentMarkers, ReportErasedLinks: n.erasures.ReportErasedLinks,
-			}.ResendBatch,
-			View: n.agent, Transport: n.transport, Router: n.router, Stores: n.stores, Disk: n.disk, Clock: n.identity.Clock(), ReportSoon: n.agent.ReportSoon,
+			ResendBatch: n.newResender().Resend,
+			View:        n.agent, Transport: n.transport, Router: n.router, Stores: n.stores, Disk: n.disk, Clock: n.identity.Clock(), ReportSoon: n.agent.ReportSoon,
 		})
 		if err != nil {
 			return err

@@ -23,7 +23,7 @@ import (
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/export"
-	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partition/logentry"
 	"github.com/torvik/tombline/internal/stores/locator"
 	"github.com/torvik/tombline/internal/stores/segment/audit"
 	"github.com/torvik/tombline/internal/stores/wal"
@@ -216,7 +216,7 @@ func (a *auditor) auditFile(path string, elements []string) error {
 		err := errors.Join(
 			wal.AuditFile(a.FS, path, func(entryData []byte) {
 				// An entry that does not decode is torn or belongs to the control group.
-				if partition.DecodeEntryRows(&batch, entryData) == nil {
+				if logentry.DecodeRows(&batch, entryData) == nil {
 					for index := range batch.Rows {
 						visitRow(&batch.Rows[index])
 					}

@@ -8,7 +8,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
 )
 
 // ingestIDDomain differs from every record.Signal, the domains of payloads.
@@ -41,28 +41,28 @@ func newDigester(clusterKey [32]byte) *digester {
 	return &digester{hash: hash, final: newBlock("tombline ingest digest final v1")}
 }
 
-func (d *digester) digest(domain byte, data []byte) partition.Digest {
+func (d *digester) digest(domain byte, data []byte) protocol.Digest {
 	// One array holds the tag and the nonce, because both escape to the heap.
 	var scratch [16 + 12]byte
 	nonce := scratch[16:]
 	nonce[0] = domain
 	tag := d.hash.Seal(scratch[:0:16], nonce, nil, data)
 	d.final.Encrypt(tag, tag)
-	return partition.Digest(tag)
+	return protocol.Digest(tag)
 }
 
-func (d *digester) digestPayload(signal record.Signal, body []byte) partition.Digest {
+func (d *digester) digestPayload(signal record.Signal, body []byte) protocol.Digest {
 	return d.digest(byte(signal), body)
 }
 
 // NewPayloadDigester returns partition.Config.DigestPayload.
-func NewPayloadDigester(clusterKey [32]byte) func(record.Signal, []byte) partition.Digest {
+func NewPayloadDigester(clusterKey [32]byte) func(record.Signal, []byte) protocol.Digest {
 	return newDigester(clusterKey).digestPayload
 }
 
 // digestIngestID returns the digest of an Idempotency-Key, with the slot that
 // clients can compute in its first two bytes.
-func (d *digester) digestIngestID(ingestID string) partition.Digest {
+func (d *digester) digestIngestID(ingestID string) protocol.Digest {
 	digest := d.digest(ingestIDDomain, []byte(ingestID))
 	binary.BigEndian.PutUint16(digest[:], uint16(cluster.HashIngestID(ingestID)))
 	return digest

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
 )
 
 // Idempotency records hold these digests, so they must never change.
@@ -20,8 +20,8 @@ func TestDigestsAreStable(t *testing.T) {
 }
 
 func TestDigestsDiffer(t *testing.T) {
-	d, seen := newDigester([32]byte{1}), make(map[partition.Digest]bool)
-	add := func(digest partition.Digest) {
+	d, seen := newDigester([32]byte{1}), make(map[protocol.Digest]bool)
+	add := func(digest protocol.Digest) {
 		if seen[digest] {
 			t.Fatalf("digest %x repeats after %d others", digest, len(seen))
 		}

@@ -14,7 +14,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -71,11 +71,11 @@ func TestStalledUploadsOfSeveralCallersLeaveMemoryForOthers(t *testing.T) {
 func TestFloodAtALeaderSparesAnotherCaller(t *testing.T) {
 	runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
 		flood, quiet := generateBody(record.Logs, 500), generateBody(record.Logs, 1)
-		f.reply = func(_ context.Context, request *partition.AppendRequest) (*partition.AppendResponse, error) {
+		f.reply = func(_ context.Context, request *protocol.AppendRequest) (*protocol.AppendResponse, error) {
 			if slices.Equal(request.Body, flood) {
 				return nil, status.Errorf(status.Overloaded, "the partition is overloaded")
 			}
-			return &partition.AppendResponse{}, nil
+			return &protocol.AppendResponse{}, nil
 		}
 		_ = f.receiveFrom("flood", strings.NewReader(string(flood)), -1) // The leader refuses it.
 		if err := f.receiveFrom("quiet", strings.NewReader(string(quiet)), -1); err != nil {

@@ -26,7 +26,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/clusterclock"
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transport"
-	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/internal/testsupport/simnet"
 )
@@ -64,12 +64,14 @@ type fixture struct {
 
 	// acceptsGzip is set if the leader needs no decompressed body.
 	acceptsGzip bool
+	// storedDigest, unless nil, is the payload digest for which a lookup finds a batch.
+	storedDigest *protocol.Digest
 
 	mutex sync.Mutex
 	// requests holds what the leader received.
-	requests []partition.AppendRequest
+	requests []protocol.AppendRequest
 	// answer replaces the default answer of the leader, offset 7.
-	reply func(context.Context, *partition.AppendRequest) (*partition.AppendResponse, error)
+	reply func(context.Context, *protocol.AppendRequest) (*protocol.AppendResponse, error)
 }
 
 func startFixture(t testing.TB, env platform.Env, config Config) *fixture {
@@ -78,7 +80,8 @@ func startFixture(t testing.TB, env platform.Env, config Config) *fixture {
 	node, err := transport.New(env, transport.Config{LocalID: 1, ListenAddress: "127.0.0.1:0", Secret: f.secret})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = node.Close() })
-	partition.AppendMethod.Handle(node, f.serveAppend)
+	protocol.AppendMethod.Handle(node, f.serveAppend)
+	protocol.LookupMethod.Handle(node, f.serveLookup)
 
 	config.View = &testView{clusterMap: cluster.Map{
 		Version:    5,
@@ -137,37 +140,41 @@ func runSimulated(t *testing.T, config Config, test func(t *testing.T, f *fixtur
 	})
 }
 
-func (f *fixture) serveAppend(ctx context.Context, _ cluster.NodeID, request *partition.AppendRequest) (*partition.AppendResponse, error) {
+func (f *fixture) serveAppend(ctx context.Context, _ cluster.NodeID, request *protocol.AppendRequest) (*protocol.AppendResponse, error) {
 	f.mutex.Lock()
 	reply := f.reply
 	_, isBenchmark := f.t.(*testing.B)
-	if !isBenchmark && !request.IsLookup {
+	if !isBenchmark {
 		received := *request
 		received.Body, received.Gzip = bytes.Clone(request.Body), bytes.Clone(request.Gzip)
 		f.requests = append(f.requests, received)
 	}
 	f.mutex.Unlock()
 	if request.Gzip != nil && request.Body == nil && !isBenchmark && !f.acceptsGzip {
-		return nil, partition.ErrNeedsBody
+		return nil, protocol.ErrNeedsBody
 	}
 	if reply != nil {
 		return reply(ctx, request)
 	}
-	if request.IsLookup {
-		return nil, status.Errorf(status.NotFound, "the ingest ID is unused")
-	}
-	return &partition.AppendResponse{Partition: request.Partition, Offset: 7}, nil
+	return &protocol.AppendResponse{Partition: request.Partition, Offset: 7}, nil
 }
 
-func (f *fixture) setReply(response *partition.AppendResponse, err error) {
+func (f *fixture) serveLookup(_ context.Context, _ cluster.NodeID, request *protocol.LookupRequest) (*protocol.AppendResponse, error) {
+	if f.storedDigest == nil || request.PayloadDigest != *f.storedDigest {
+		return nil, status.Errorf(status.NotFound, "the ingest ID is unused")
+	}
+	return &protocol.AppendResponse{Offset: 7, Replayed: true}, nil
+}
+
+func (f *fixture) setReply(response *protocol.AppendResponse, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.reply = func(context.Context, *partition.AppendRequest) (*partition.AppendResponse, error) {
+	f.reply = func(context.Context, *protocol.AppendRequest) (*protocol.AppendResponse, error) {
 		return response, err
 	}
 }
 
-func (f *fixture) getLastRequest() partition.AppendRequest {
+func (f *fixture) getLastRequest() protocol.AppendRequest {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.requests[len(f.requests)-1]

@@ -19,7 +19,7 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/unaryhttp"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
 )
 
 const (
@@ -103,7 +103,7 @@ func writeGRPCMessage(w http.ResponseWriter, message []byte) {
 	_, _ = w.Write(message) // A sender that misses the response retries.
 }
 
-func (s *Service) receiveGRPC(source *requestBody, caller string, signal record.Signal) (*partition.AppendResponse, error) {
+func (s *Service) receiveGRPC(source *requestBody, caller string, signal record.Signal) (*protocol.AppendResponse, error) {
 	if source.request.Context().Err() != nil {
 		return nil, errCallEnded
 	}

@@ -26,7 +26,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -58,7 +58,7 @@ func TestGRPCExport(t *testing.T) {
 		f.requireStatus(200, "/v1/traces", body, ingestIDHeader, "key")
 		expected := f.getLastRequest()
 
-		f.setReply(&partition.AppendResponse{Partition: 1, Offset: 9, Replayed: true, ErasedCount: 2}, nil)
+		f.setReply(&protocol.AppendResponse{Partition: 1, Offset: 9, Replayed: true, ErasedCount: 2}, nil)
 		for _, compressor := range []string{"identity", "gzip"} {
 			var header metadata.MD
 			response, err := ptraceotlp.NewGRPCClient(connection).Export(f.newGRPCContext("idempotency-key", "key"), request, grpc.Header(&header), grpc.UseCompressor(compressor))
@@ -147,13 +147,13 @@ func TestGRPCShutdownAnswersRequestInFlight(t *testing.T) {
 		listener, server := f.listen(), f.service.NewGRPCServer(f.mux, nil)
 		go func() { _ = server.Serve(listener) }()
 		connection, stopped := f.dialGRPC(listener.Addr().String(), insecure.NewCredentials()), make(chan error, 1)
-		f.reply = func(context.Context, *partition.AppendRequest) (*partition.AppendResponse, error) {
+		f.reply = func(context.Context, *protocol.AppendRequest) (*protocol.AppendResponse, error) {
 			go func() { stopped <- server.Shutdown(t.Context()) }()
 			time.Sleep(time.Second)
 			if connection.GetState() == connectivity.Ready {
 				t.Error("the client has received no GOAWAY")
 			}
-			return &partition.AppendResponse{}, nil
+			return &protocol.AppendResponse{}, nil
 		}
 		_, err := ptraceotlp.NewGRPCClient(connection).Export(f.newGRPCContext(), newTraceRequest(t, 1))
 		require.NoError(t, err)

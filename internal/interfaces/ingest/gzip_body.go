@@ -4,17 +4,17 @@ import (
 	"context"
 
 	"github.com/torvik/tombline/internal/base/inflate"
-	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
 )
 
 // submitGzip is submit for a protobuf body that input compresses, and that is stated to have bodyBytes.
-// It forwards input as it came. After partition.ErrNeedsBody nothing was stored.
-func (s *Service) submitGzip(ctx context.Context, memory *reservation, request submission, input []byte, bodyBytes int) (*partition.AppendResponse, error) {
+// It forwards input as it came. After protocol.ErrNeedsBody nothing was stored.
+func (s *Service) submitGzip(ctx context.Context, memory *reservation, request submission, input []byte, bodyBytes int) (*protocol.AppendResponse, error) {
 	if request.ingestID != "" {
-		forwarded := &partition.AppendRequest{Signal: request.signal, ID: s.digester.digestIngestID(request.ingestID), Gzip: input, CallerHash: request.hashCaller()}
+		forwarded := &protocol.AppendRequest{Signal: request.signal, ID: s.digester.digestIngestID(request.ingestID), Gzip: input, CallerHash: request.hashCaller()}
 		response, err := s.appendRequest(ctx, memory, request.passage, forwarded, bodyBytes)
 		if isDefectOfPayload(err) {
-			return nil, partition.ErrNeedsBody // The lookup of the ID needs the digest of the body.
+			return nil, protocol.ErrNeedsBody // The lookup of the ID needs the digest of the body.
 		}
 		return response, err
 	}
@@ -26,7 +26,7 @@ func (s *Service) submitGzip(ctx context.Context, memory *reservation, request s
 		return nil, err
 	}
 	if request.body, err = inflate.AppendPlainGzip(body.getBytes(), input); err != nil {
-		return nil, partition.ErrNeedsBody
+		return nil, protocol.ErrNeedsBody
 	}
 	request.gzip = input
 	return s.submit(ctx, memory, request)

@@ -10,7 +10,7 @@ import (
 	"github.com/torvik/tombline/internal/base/api"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
 )
 
 const (
@@ -61,7 +61,7 @@ func (s *Service) serveHTTP(w http.ResponseWriter, r *http.Request, signal recor
 	return nil
 }
 
-func (s *Service) receiveHTTP(source *requestBody, caller string, signal record.Signal, mediaType string) (*partition.AppendResponse, error) {
+func (s *Service) receiveHTTP(source *requestBody, caller string, signal record.Signal, mediaType string) (*protocol.AppendResponse, error) {
 	r := source.request
 	if !isProtobuf(mediaType) && mediaType != jsonContentType {
 		return nil, status.Errorf(status.UnsupportedMediaType, "the Content-Type is not supported, expected %s or %s", protobufContentType, jsonContentType)

@@ -29,7 +29,7 @@ import (
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/transport"
-	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -92,7 +92,7 @@ func TestPartialSuccessIsIdenticalOnReplay(t *testing.T) {
 			for contentType, decode := range map[string]func([]byte) error{protobufContentType: response.UnmarshalProto, jsonContentType: response.UnmarshalJSON} {
 				var responses [2]httpReply
 				for index := range responses {
-					f.setReply(&partition.AppendResponse{Offset: 9, Replayed: index == 1, ErasedCount: 2, MalformedCount: 1, MalformedCause: `bad "ID"`}, nil)
+					f.setReply(&protocol.AppendResponse{Offset: 9, Replayed: index == 1, ErasedCount: 2, MalformedCount: 1, MalformedCause: `bad "ID"`}, nil)
 					responses[index] = f.requireStatus(200, path, nil, "Content-Type", contentType, ingestIDHeader, "key")
 				}
 				if !bytes.Equal(responses[0].body, responses[1].body) || responses[1].header.Get("Idempotent-Replayed") != "true" || responses[1].header.Get("Tombline-Position") != "0:9" {
@@ -148,7 +148,7 @@ func TestLeaderFailuresOverHTTP(t *testing.T) {
 func TestMovingSlotIsRetried(t *testing.T) {
 	runSimulated(t, Config{}, func(_ *testing.T, f *fixture) {
 		f.setReply(nil, status.Errorf(status.OutOfRange, "slot is sealed"))
-		time.AfterFunc(time.Second, func() { f.setReply(&partition.AppendResponse{}, nil) })
+		time.AfterFunc(time.Second, func() { f.setReply(&protocol.AppendResponse{}, nil) })
 		f.requireStatus(200, "/v1/logs", generateBody(record.Logs, 1))
 	})
 }
@@ -162,12 +162,12 @@ func TestRequestWithUnknownOutcomeIsNotRepeated(t *testing.T) {
 		require.NoError(t, err)
 		// The call announces the address of node 2.
 		_, _ = partitionrpc.FlushMethod.Call(t.Context(), leader, transport.Target{Address: f.service.config.Transport.Address()}, nil)
-		partition.AppendMethod.Handle(leader, func(ctx context.Context, _ cluster.NodeID, _ *partition.AppendRequest) (*partition.AppendResponse, error) {
+		protocol.AppendMethod.Handle(leader, func(ctx context.Context, _ cluster.NodeID, _ *protocol.AppendRequest) (*protocol.AppendResponse, error) {
 			return nil, platform.Sleep(ctx, time.Hour)
 		})
 		f.setReply(nil, &status.Error{Code: status.NotLeader, Leader: 2})
 		time.AfterFunc(time.Second, func() {
-			f.setReply(&partition.AppendResponse{}, nil)
+			f.setReply(&protocol.AppendResponse{}, nil)
 			_ = leader.Close()
 		})
 		body := generateBody(record.Logs, 1)
@@ -201,7 +201,7 @@ func TestBodiesOfInvalidRequestsReachNoLeader(t *testing.T) {
 func TestOverloadIsRefusedBeforeDecompression(t *testing.T) {
 	const budgetBytes, senderCount, commitTime = 8 << 20, 40, 3 * time.Second
 	runSimulated(t, Config{MaxBodyBytes: 4 << 20, BudgetBytes: budgetBytes}, func(t *testing.T, f *fixture) {
-		f.reply = func(ctx context.Context, _ *partition.AppendRequest) (*partition.AppendResponse, error) {
+		f.reply = func(ctx context.Context, _ *protocol.AppendRequest) (*protocol.AppendResponse, error) {
 			return nil, platform.Sleep(ctx, commitTime)
 		}
 		body := generateBody(record.Traces, 2000)
@@ -302,7 +302,7 @@ func TestFastRefusalKeepsItsConnectionAndOutlastsTheBackoffOfAnSDK(t *testing.T)
 			return dial(ctx, network, address)
 		}
 		for _, failureDelay := range []time.Duration{0, 4 * time.Second} {
-			f.reply = func(context.Context, *partition.AppendRequest) (*partition.AppendResponse, error) {
+			f.reply = func(context.Context, *protocol.AppendRequest) (*protocol.AppendResponse, error) {
 				time.Sleep(failureDelay)
 				return nil, status.Errorf(status.Unavailable, "no quorum")
 			}

@@ -9,13 +9,13 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
 )
 
-type protocol int
+type wireProtocol int
 
 const (
-	protocolHTTP protocol = iota
+	protocolHTTP wireProtocol = iota
 	protocolGRPC
 )
 
@@ -74,7 +74,7 @@ func newMetrics(env platform.Env, b *budget, a *admission) *metrics {
 	return m
 }
 
-func (m *metrics) recordRequest(signal record.Signal, carrier protocol, start time.Time, response *partition.AppendResponse, err error) {
+func (m *metrics) recordRequest(signal record.Signal, carrier wireProtocol, start time.Time, response *protocol.AppendResponse, err error) {
 	switch {
 	case err != nil:
 		m.requests.WithLabelValues(signal.String(), protocolNames[carrier], string(status.FromError(err).Code)).Inc()
@@ -87,7 +87,7 @@ func (m *metrics) recordRequest(signal record.Signal, carrier protocol, start ti
 	m.bySignal[signal].duration.Observe(time.Since(start).Seconds())
 }
 
-func (m *metrics) recordResponse(signal record.Signal, bodyBytes int, response *partition.AppendResponse) {
+func (m *metrics) recordResponse(signal record.Signal, bodyBytes int, response *protocol.AppendResponse) {
 	if !response.Replayed {
 		m.bySignal[signal].acceptedRecords.Add(float64(response.StoredCount))
 		m.bySignal[signal].acceptedBytes.Add(float64(bodyBytes))

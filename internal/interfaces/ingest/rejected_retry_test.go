@@ -3,13 +3,11 @@ package ingest
 import (
 	"bytes"
 	"compress/gzip"
-	"context"
 	"net/http"
 	"testing"
 
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/roles/partition"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -25,14 +23,9 @@ func TestRetryOfABatchThatIsNowRejectedGetsItsFirstResponse(t *testing.T) {
 		f.acceptsGzip = true
 		for _, code := range []status.Code{status.InvalidArgument, status.TooLarge} {
 			for _, expectedStatus := range []int{http.StatusOK, code.HTTPStatus()} {
-				f.reply = func(_ context.Context, request *partition.AppendRequest) (*partition.AppendResponse, error) {
-					switch {
-					case !request.IsLookup:
-						return nil, status.Errorf(code, "the batch is rejected")
-					case expectedStatus != http.StatusOK || request.PayloadDigest != f.service.digester.digestPayload(record.Traces, body):
-						return nil, status.Errorf(status.NotFound, "the ID is unused")
-					}
-					return &partition.AppendResponse{Offset: 7, Replayed: true}, nil
+				f.setReply(nil, status.Errorf(code, "the batch is rejected"))
+				if f.storedDigest = nil; expectedStatus == http.StatusOK {
+					f.storedDigest = new(f.service.digester.digestPayload(record.Traces, body))
 				}
 				for _, ingestID := range []string{"", "batch"} {
 					f.requireStatus(expectedStatus, "/v1/traces", body, ingestIDHeader, ingestID)

@@ -15,11 +15,11 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
-	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
 )
 
 // setResultHeaders sets the headers, or gRPC metadata, of a success.
-func setResultHeaders(header http.Header, response *partition.AppendResponse) {
+func setResultHeaders(header http.Header, response *protocol.AppendResponse) {
 	if response == nil {
 		return
 	}
@@ -40,7 +40,7 @@ func setRejectionHeader(header http.Header, err error) {
 
 // describeRejections returns the partial success of response. It depends only on
 // what the idempotency record holds, so a replay gets the same bytes.
-func describeRejections(response *partition.AppendResponse) (rejectedCount uint64, message string) {
+func describeRejections(response *protocol.AppendResponse) (rejectedCount uint64, message string) {
 	if response == nil {
 		return 0, ""
 	}
@@ -58,7 +58,7 @@ func describeRejections(response *partition.AppendResponse) (rejectedCount uint6
 }
 
 // appendProtobufResponse appends an Export*ServiceResponse, which is empty after a full success.
-func appendProtobufResponse(dst []byte, response *partition.AppendResponse) []byte {
+func appendProtobufResponse(dst []byte, response *protocol.AppendResponse) []byte {
 	rejectedCount, message := describeRejections(response)
 	if rejectedCount == 0 {
 		return dst
@@ -67,7 +67,7 @@ func appendProtobufResponse(dst []byte, response *partition.AppendResponse) []by
 	return wire.AppendBytes(dst, 1, partialSuccess)
 }
 
-func encodeJSONResponse(signal record.Signal, response *partition.AppendResponse) []byte {
+func encodeJSONResponse(signal record.Signal, response *protocol.AppendResponse) []byte {
 	rejectedCount, message := describeRejections(response)
 	if rejectedCount == 0 {
 		return []byte("{}")

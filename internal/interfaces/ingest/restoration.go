@@ -10,7 +10,8 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
+	"github.com/torvik/tombline/internal/roles/partition/recovery"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -53,9 +54,9 @@ func (l *restorationLimiter) releaseBytes(byteCount int64) {
 }
 
 // limitScans returns a copy of restorer for one batch, whose scans take one of l.scanSlots.
-func (l *restorationLimiter) limitScans(restorer *partition.Restorer) *partition.Restorer {
+func (l *restorationLimiter) limitScans(restorer *recovery.Restorer) *recovery.Restorer {
 	limited, hasScanned := *restorer, false
-	limited.ScanRows = func(ctx context.Context, view *tombstone.View, selection partition.BatchSelection, visit func([]record.Row) error) error {
+	limited.ScanRows = func(ctx context.Context, view *tombstone.View, selection recovery.BatchSelection, visit func([]record.Row) error) error {
 		waitContext, cancel := context.WithTimeout(ctx, firstScanTimeout)
 		defer cancel()
 		if hasScanned {
@@ -72,7 +73,7 @@ func (l *restorationLimiter) limitScans(restorer *partition.Restorer) *partition
 }
 
 // measureRestoration returns the bytes that the restoration of forwarded needs beyond memory.
-func measureRestoration(memory *reservation, forwarded *partition.AppendRequest, bodyBytes int) (int, error) {
+func measureRestoration(memory *reservation, forwarded *protocol.AppendRequest, bodyBytes int) (int, error) {
 	if forwarded.Body != nil || forwarded.Gzip == nil {
 		return parseExpansionFactor * (bodyBytes + forwarded.ScopeCopyBytes), nil
 	}
@@ -89,7 +90,7 @@ func measureRestoration(memory *reservation, forwarded *partition.AppendRequest,
 
 // restoreBatch stores the records of forwarded that a recovery has given up. first is its replayed answer.
 // If that needs a scan, it finishes passage first, so that the wait holds back no new batch.
-func (s *Service) restoreBatch(ctx context.Context, memory *reservation, passage *ticket, forwarded *partition.AppendRequest, first *partition.AppendResponse, bodyBytes int) error {
+func (s *Service) restoreBatch(ctx context.Context, memory *reservation, passage *ticket, forwarded *protocol.AppendRequest, first *protocol.AppendResponse, bodyBytes int) error {
 	var reservedBytes int64
 	defer func() { s.restorations.releaseBytes(reservedBytes) }()
 	err := s.restorations.limitScans(s.config.Restorer).RestoreBatch(ctx, forwarded, first, func() error {

@@ -14,9 +14,9 @@ import (
 
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/settings"
-	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
+	"github.com/torvik/tombline/internal/roles/partition/recovery"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -25,15 +25,12 @@ func TestRestorationOfTheLargestBatchFitsTheBudget(t *testing.T) {
 	body, errRead := generateBody(record.Traces, 4000), errors.New("the restoration has started to read")
 	runSimulated(t, Config{MaxBodyBytes: len(body), BudgetBytes: 4 * int64(len(body))}, func(t *testing.T, f *fixture) {
 		config := &f.service.config
-		config.Restorer = &partition.Restorer{
+		config.Restorer = &recovery.Restorer{
 			View: config.View, Router: config.Router, Transport: config.Transport, Clock: config.Clock, Retention: settings.Fixed(time.Hour),
 			ReadTombstones: func(context.Context, bool) (*tombstone.View, error) { return nil, errRead },
 		}
-		f.reply = func(_ context.Context, request *partition.AppendRequest) (*partition.AppendResponse, error) {
-			if request.IsLookup {
-				return nil, status.Errorf(status.NotFound, "the ID is unused")
-			}
-			return &partition.AppendResponse{Offset: 7, PartialLossCount: 1, ArrivalSeconds: uint64(config.Clock.Now().Unix())}, nil
+		f.reply = func(_ context.Context, _ *protocol.AppendRequest) (*protocol.AppendResponse, error) {
+			return &protocol.AppendResponse{Offset: 7, PartialLossCount: 1, ArrivalSeconds: uint64(config.Clock.Now().Unix())}, nil
 		}
 		if reply := f.requireStatus(http.StatusServiceUnavailable, "/v1/traces", body); !strings.Contains(string(reply.body), errRead.Error()) {
 			t.Errorf("the answer is %q, expected %q", reply.body, errRead)
@@ -53,7 +50,7 @@ func (f *fixture) loseAllRows(scanDuration, discoveryDelay time.Duration) (resto
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { require.NoError(f.t, tombstones.Close()) })
 	config, view := &f.service.config, tombstones.View()
-	config.Restorer = &partition.Restorer{
+	config.Restorer = &recovery.Restorer{
 		View: config.View, Layouts: regroupedView{}, Router: config.Router, Transport: config.Transport, Clock: config.Clock, Retention: settings.Fixed(time.Hour), MaxLinkedAge: settings.Fixed(time.Hour),
 		ReadTombstones: func(_ context.Context, needsLinks bool) (*tombstone.View, error) {
 			if needsLinks {
@@ -61,7 +58,7 @@ func (f *fixture) loseAllRows(scanDuration, discoveryDelay time.Duration) (resto
 			}
 			return view, nil
 		},
-		ScanRows: func(context.Context, *tombstone.View, partition.BatchSelection, func([]record.Row) error) error {
+		ScanRows: func(context.Context, *tombstone.View, recovery.BatchSelection, func([]record.Row) error) error {
 			if count := scanCount.Add(1); count > maxRestorationScanCount {
 				f.t.Errorf("%d scans run at once, expected at most %d", count, maxRestorationScanCount)
 			}
@@ -71,15 +68,12 @@ func (f *fixture) loseAllRows(scanDuration, discoveryDelay time.Duration) (resto
 		},
 	}
 	restorationCount = new(atomic.Int32)
-	f.reply = func(_ context.Context, request *partition.AppendRequest) (*partition.AppendResponse, error) {
-		switch {
-		case request.IsLookup:
-			return nil, status.Errorf(status.NotFound, "the ID is unused")
-		case request.PayloadDigest == partition.Digest{}:
+	f.reply = func(_ context.Context, request *protocol.AppendRequest) (*protocol.AppendResponse, error) {
+		if request.PayloadDigest == (protocol.Digest{}) {
 			restorationCount.Add(1)
-			return &partition.AppendResponse{Offset: 8}, nil
+			return &protocol.AppendResponse{Offset: 8}, nil
 		}
-		return &partition.AppendResponse{Offset: 7, Replayed: true, PartialLossCount: 1, ArrivalSeconds: uint64(config.Clock.Now().Unix())}, nil
+		return &protocol.AppendResponse{Offset: 7, Replayed: true, PartialLossCount: 1, ArrivalSeconds: uint64(config.Clock.Now().Unix())}, nil
 	}
 	return restorationCount
 }

@@ -29,7 +29,9 @@ import (
 	"github.com/torvik/tombline/internal/replication/clusterclock"
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transport"
-	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partition/logentry"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
+	"github.com/torvik/tombline/internal/roles/partition/recovery"
 	"github.com/torvik/tombline/internal/stores/idempotency"
 )
 
@@ -55,9 +57,9 @@ type Config struct {
 	Router     *routing.Router
 	Transport  *transport.Transport
 	Clock      *clusterclock.Clock
-	Restorer   *partition.Restorer
+	Restorer   *recovery.Restorer
 	// SettlePendingMarkers returns nil once no read can return a record that
-	// partition.AppendResponse.PendingMarkers links, and otherwise status.Unavailable.
+	// protocol.AppendResponse.PendingMarkers links, and otherwise status.Unavailable.
 	SettlePendingMarkers func(ctx context.Context, id cluster.PartitionID, markers string) error
 	// MaxBodyBytes bounds a body, both before and after decompression.
 	MaxBodyBytes int
@@ -71,7 +73,7 @@ type Service struct {
 	logger        *slog.Logger
 	digester      *digester
 	admission     *admission
-	forwarder     *partition.Forwarder
+	forwarder     *protocol.Forwarder
 	budget        budget
 	decompressors *decompressors
 	metrics       *metrics
@@ -94,7 +96,7 @@ func New(env platform.Env, config Config) (*Service, error) {
 	}
 	s := &Service{config: config, logger: env.Logger, digester: newDigester(config.ClusterKey), decompressors: decompressors}
 	s.budget.limitBytes = config.BudgetBytes
-	s.forwarder = partition.NewForwarder(config.Router, config.Transport)
+	s.forwarder = protocol.NewForwarder(config.Router, config.Transport)
 	s.admission = newAdmission(config.BudgetBytes, platform.GetCoreCount())
 	s.restorations = newRestorationLimiter(config.BudgetBytes)
 	s.metrics = newMetrics(env, &s.budget, s.admission)
@@ -111,7 +113,7 @@ type submission struct {
 	ingestID string
 	// body is decompressed.
 	body []byte
-	// gzip, unless nil, is partition.AppendRequest.Gzip.
+	// gzip, unless nil, is protocol.AppendRequest.Gzip.
 	gzip    []byte
 	passage *ticket
 }
@@ -120,7 +122,7 @@ func (s submission) hashCaller() uint32 { return crc32.ChecksumIEEE([]byte(s.cal
 
 // receive reads the body of request from source and submits it. A batch that has left pending markers
 // then waits until they are settled (I14), outside the admission window and without its buffers.
-func (s *Service) receive(source *requestBody, declaredBytes int64, encoding compression, request submission) (response *partition.AppendResponse, err error) {
+func (s *Service) receive(source *requestBody, declaredBytes int64, encoding compression, request submission) (response *protocol.AppendResponse, err error) {
 	response, err = s.receiveBatch(source, declaredBytes, encoding, request)
 	if err != nil || response == nil || response.PendingMarkers == "" {
 		return response, err
@@ -136,7 +138,7 @@ func (s *Service) receive(source *requestBody, declaredBytes int64, encoding com
 	return response, nil
 }
 
-func (s *Service) receiveBatch(source *requestBody, declaredBytes int64, encoding compression, request submission) (response *partition.AppendResponse, err error) {
+func (s *Service) receiveBatch(source *requestBody, declaredBytes int64, encoding compression, request submission) (response *protocol.AppendResponse, err error) {
 	if declaredBytes > int64(s.config.MaxBodyBytes) {
 		return nil, s.newTooLargeError("the body")
 	}
@@ -169,8 +171,8 @@ func (s *Service) receiveBatch(source *requestBody, declaredBytes int64, encodin
 		return nil, err
 	}
 	if encoding == compressionGzip && !request.isJSON {
-		if bodyBytes = partition.MeasureGzip(body.getBytes()); bodyBytes > 0 && bodyBytes <= s.config.MaxBodyBytes {
-			if response, err := s.submitGzip(ctx, memory, request, body.getBytes(), bodyBytes); !status.Is(err, partition.ErrNeedsBody.Code) {
+		if bodyBytes = logentry.MeasureGzip(body.getBytes()); bodyBytes > 0 && bodyBytes <= s.config.MaxBodyBytes {
+			if response, err := s.submitGzip(ctx, memory, request, body.getBytes(), bodyBytes); !status.Is(err, protocol.ErrNeedsBody.Code) {
 				return response, err
 			}
 		}
@@ -184,11 +186,11 @@ func (s *Service) receiveBatch(source *requestBody, declaredBytes int64, encodin
 
 // submit stores the records of request. The response is nil for an empty
 // request without an ingest ID.
-func (s *Service) submit(ctx context.Context, memory *reservation, request submission) (*partition.AppendResponse, error) {
+func (s *Service) submit(ctx context.Context, memory *reservation, request submission) (*protocol.AppendResponse, error) {
 	if len(request.body) == 0 && request.ingestID == "" {
 		return nil, nil
 	}
-	forwarded := &partition.AppendRequest{
+	forwarded := &protocol.AppendRequest{
 		Signal:        request.signal,
 		CallerHash:    request.hashCaller(),
 		IDIsDerived:   request.ingestID == "",
@@ -205,8 +207,11 @@ func (s *Service) submit(ctx context.Context, memory *reservation, request submi
 		return response, err
 	}
 	// The ID decides first, whichever node has found the defect: an earlier release may have stored the batch (I1).
-	lookup := &partition.AppendRequest{Signal: forwarded.Signal, ID: forwarded.ID, PayloadDigest: forwarded.PayloadDigest, IsLookup: true, CallerHash: forwarded.CallerHash}
-	response, lookupErr := s.forward(ctx, lookup, 0)
+	response, lookupErr := s.callPartition(ctx, forwarded.ID, 0, func(id cluster.PartitionID, deadline time.Time) (*protocol.AppendResponse, error) {
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		return protocol.Lookup(ctx, s.config.Router, s.config.Transport, &protocol.LookupRequest{Partition: id, ID: forwarded.ID, PayloadDigest: forwarded.PayloadDigest})
+	})
 	if status.Is(lookupErr, status.NotFound) {
 		return nil, err
 	} else if lookupErr != nil {
@@ -216,7 +221,7 @@ func (s *Service) submit(ctx context.Context, memory *reservation, request submi
 }
 
 // convertAndAppend completes forwarded, which has the digests and the body of request, and returns the answer of its leader.
-func (s *Service) convertAndAppend(ctx context.Context, memory *reservation, request submission, forwarded *partition.AppendRequest) (*partition.AppendResponse, error) {
+func (s *Service) convertAndAppend(ctx context.Context, memory *reservation, request submission, forwarded *protocol.AppendRequest) (*protocol.AppendResponse, error) {
 	if request.isJSON && len(request.body) > 0 {
 		err := memory.grow(jsonExpansionFactor * len(request.body))
 		if err != nil {
@@ -244,8 +249,11 @@ func (s *Service) convertAndAppend(ctx context.Context, memory *reservation, req
 }
 
 // appendRequest returns the answer of the leader to forwarded, whose sender's body has bodyBytes.
-func (s *Service) appendRequest(ctx context.Context, memory *reservation, passage *ticket, forwarded *partition.AppendRequest, bodyBytes int) (*partition.AppendResponse, error) {
-	response, err := s.forward(ctx, forwarded, bodyBytes+forwarded.ScopeCopyBytes)
+func (s *Service) appendRequest(ctx context.Context, memory *reservation, passage *ticket, forwarded *protocol.AppendRequest, bodyBytes int) (*protocol.AppendResponse, error) {
+	response, err := s.callPartition(ctx, forwarded.ID, bodyBytes+forwarded.ScopeCopyBytes, func(id cluster.PartitionID, deadline time.Time) (*protocol.AppendResponse, error) {
+		forwarded.Partition = id
+		return s.forwarder.Append(ctx, forwarded, deadline)
+	})
 	if err != nil {
 		return nil, convertAppendError(err, forwarded.IDIsDerived)
 	}
@@ -258,16 +266,18 @@ func (s *Service) appendRequest(ctx context.Context, memory *reservation, passag
 	return response, nil
 }
 
-// forward calls the leader of the partition that holds the slot of request.ID. Its timeout grows with sizeBytes.
-func (s *Service) forward(ctx context.Context, request *partition.AppendRequest, sizeBytes int) (response *partition.AppendResponse, err error) {
-	slot := idempotency.GetSlot(request.ID)
+// callPartition runs call for the partition that holds the slot of ingestID. Its timeout grows with sizeBytes.
+func (s *Service) callPartition(ctx context.Context, ingestID protocol.Digest, sizeBytes int,
+	call func(id cluster.PartitionID, deadline time.Time) (*protocol.AppendResponse, error),
+) (response *protocol.AppendResponse, err error) {
+	slot := idempotency.GetSlot(ingestID)
 	deadline := time.Now().Add(appendTimeout + time.Duration(sizeBytes/appendBytesPerSecond)*time.Second)
 	for {
-		var isPlaced bool
-		if request.Partition, isPlaced = s.config.View.Map().RouteSlot(slot); !isPlaced {
+		id, isPlaced := s.config.View.Map().RouteSlot(slot)
+		if !isPlaced {
 			return nil, status.Errorf(status.Unavailable, "the cluster has no partitions yet: it is waiting for nodes to join")
 		}
-		response, err = s.forwarder.Append(ctx, request, deadline)
+		response, err = call(id, deadline)
 		if !status.Is(err, status.OutOfRange) || time.Until(deadline) <= rerouteDelay || platform.Sleep(ctx, rerouteDelay) != nil {
 			return response, err
 		}
@@ -281,7 +291,7 @@ func isDefectOfPayload(err error) bool {
 // convertAppendError lets through only the codes that blame the request.
 func convertAppendError(err error, isIDDerived bool) error {
 	switch converted := status.FromError(err); {
-	case isDefectOfPayload(converted) || converted.Code == partition.ErrNeedsBody.Code:
+	case isDefectOfPayload(converted) || converted.Code == protocol.ErrNeedsBody.Code:
 		return converted
 	case converted.Code == status.Conflict && !isIDDerived:
 		return status.Errorf(status.Conflict, "this Idempotency-Key was already used for another payload, so nothing was stored. "+

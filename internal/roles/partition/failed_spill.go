@@ -10,6 +10,8 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/replication/transfer"
+	"github.com/torvik/tombline/internal/roles/partition/raftlog"
+	"github.com/torvik/tombline/internal/roles/partition/state"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/idempotency"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -59,6 +61,15 @@ func (f *failedSpills) closeSpills(isReleased func(cluster.Epoch) bool) (err err
 	return err
 }
 
+// addToReports completes the reports of the replicas that cannot be opened.
+func (f *failedSpills) addToReports(reports []cluster.ReplicaReport) {
+	for index := range reports {
+		if spill := f.findSpill(reports[index].Epoch); spill != nil {
+			reports[index].IntactSpill = transfer.ListIntactOffsets(spill)
+		}
+	}
+}
+
 // leavesUsableSpill reports whether failure has ended a log replica whose spill is of the history of its partition.
 func leavesUsableSpill(failure error) bool {
 	return failure != nil && !errors.Is(failure, multiraft.ErrDiverged) && !errors.Is(failure, multiraft.ErrSuperseded)
@@ -67,11 +78,11 @@ func leavesUsableSpill(failure error) bool {
 // findFailedSpill returns the spill of the local log replica of partition, if that has failed.
 func (h *Host) findFailedSpill(partition cluster.PartitionID) (*store.Store, error) {
 	if r, isRunning := h.replicas.Find(partition); isRunning {
-		raftFailure := r.group.Status().Failure
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		if leavesUsableSpill(errors.Join(r.failure, raftFailure)) {
-			return r.spill, nil
+		raftFailure := r.log.Group.Status().Failure
+		r.log.Mutex.Lock()
+		defer r.log.Mutex.Unlock()
+		if leavesUsableSpill(errors.Join(r.log.Failure, raftFailure)) {
+			return r.spill.Store, nil
 		}
 	} else if placement := h.View.Map().FindPartition(partition); placement != nil {
 		for _, registration := range placement.Log {
@@ -84,24 +95,17 @@ func (h *Host) findFailedSpill(partition cluster.PartitionID) (*store.Store, err
 }
 
 func (h *Host) readFailedOutcomes(_ context.Context, _ cluster.NodeID, request *partitionrpc.FailedOutcomesRequest) (*partitionrpc.Outcomes, error) {
-	r, isRunning := h.replicas.Find(request.Partition)
-	if !isRunning {
+	var table *raftlog.Table
+	if r, isRunning := h.replicas.Find(request.Partition); isRunning {
+		table = r.table
+	} else {
 		// Without its log, the replica has nothing but its table.
-		r = &replica{
-			logger: h.env.Logger, partition: request.Partition, table: idempotency.NewTable(h.database, request.Epoch),
-			copiedThrough: math.MaxUint64, releasedThrough: math.MaxUint64, dropsListedAfter: math.MaxUint64,
-		}
+		log := &raftlog.Log{Node: h.node, Logger: h.env.Logger}
+		log.Partition = request.Partition
+		log.Unwritten = state.Unwritten{CopiedThrough: math.MaxUint64, ReleasedThrough: math.MaxUint64, DropsListedAfter: math.MaxUint64}
+		table = raftlog.NewTable(log, idempotency.NewTable(h.node.Database, request.Epoch))
 	}
-	outcomes := r.readOutcomes(request.Offsets.After, request.Offsets.Through)
+	outcomes := table.ReadOutcomes(request.Offsets.After, request.Offsets.Through)
 	outcomes.Terms = nil // The spill can be ahead of what the replica has applied.
 	return outcomes, nil
-}
-
-// addToReports completes the reports of the replicas that cannot be opened.
-func (f *failedSpills) addToReports(reports []cluster.ReplicaReport) {
-	for index := range reports {
-		if spill := f.findSpill(reports[index].Epoch); spill != nil {
-			reports[index].IntactSpill = transfer.ListIntactOffsets(spill)
-		}
-	}
 }

@@ -25,8 +25,10 @@ type leaderlessView struct {
 }
 
 func (v leaderlessView) Completed() watermark.Stamp { return v.completed }
-func (leaderlessView) Map() *cluster.Map            { return &cluster.Map{Partitions: []cluster.Partition{{}}} }
-func (leaderlessView) MapChanged() <-chan struct{}  { return nil }
+
+func (leaderlessView) Map() *cluster.Map { return &cluster.Map{Partitions: []cluster.Partition{{}}} }
+
+func (leaderlessView) MapChanged() <-chan struct{} { return nil }
 
 func TestSpillFloorCoversRegistrationAndCompletedStamp(t *testing.T) {
 	env := simnet.New(1).AddHost("n1").NewEnv(vfs.NewMem())
@@ -45,13 +47,13 @@ func TestSpillFloorCoversRegistrationAndCompletedStamp(t *testing.T) {
 	defer raftHost.Close()
 
 	view := leaderlessView{completed: watermark.Stamp{Sequence: 5, Rules: 3}}
-	host := &Host{env: env, database: database, Config: Config{
+	host := newHost(env, Config{
 		View: view, Raft: raftHost, Stores: stores, Tombstones: tombstones, Clock: clusterclock.New(0), ReportSoon: func() {},
-	}}
+	}, database)
 	r, err := host.openReplica(&cluster.Partition{}, cluster.Replica{Epoch: 1, Floor: watermark.Stamp{Sequence: 7}}, "/replica")
 	require.NoError(t, err)
 	defer r.Close()
-	if actual, expected := r.spill.Floor(), (watermark.Stamp{Sequence: 7, Rules: 3}); actual != expected {
+	if actual, expected := r.spill.Store.Floor(), (watermark.Stamp{Sequence: 7, Rules: 3}); actual != expected {
 		t.Fatalf("Floor() = %+v, expected %+v", actual, expected)
 	}
 }

@@ -1,23 +1,13 @@
-// Package partition is the state machine of the partitioned log, and the
-// collector role that runs its replicas.
-//
-// The leader alone inspects a batch. It appends one entry for each ingest ID
-// (I1), and none that was filtered at an older stamp than the last erasure
-// entry (I2). A cut ends a segment range and a log file. A replica deletes its
-// log through a cut only when its own spill or every active storage replica
-// holds the records (I4), and that deletion is its acknowledgement of the
-// erasure entries before the cut.
+// Package partition is the collector role. It runs the log replicas that the cluster map assigns to a node,
+// and assembles each from the packages below this one, which docs/architecture.md lists.
 package partition
 
 import (
 	"context"
 	"errors"
-	"io"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/diskspace"
@@ -32,6 +22,11 @@ import (
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transfer"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/partition/leader"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
+	"github.com/torvik/tombline/internal/roles/partition/raftlog"
+	"github.com/torvik/tombline/internal/roles/partition/recovery"
+	"github.com/torvik/tombline/internal/roles/partition/spill"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/idempotency"
 	"github.com/torvik/tombline/internal/stores/keystore"
@@ -60,12 +55,10 @@ type Config struct {
 	Disk       *diskspace.Monitor
 	Clock      *clusterclock.Clock
 	// DigestPayload returns AppendRequest.PayloadDigest for a body.
-	DigestPayload func(signal record.Signal, body []byte) Digest
+	DigestPayload func(signal record.Signal, body []byte) protocol.Digest
 	// ReportSoon asks for an early heartbeat.
 	ReportSoon func()
-	// SettlePendingMarkers and ReportErasedLinks are those of Resender.
-	SettlePendingMarkers func(ctx context.Context, id cluster.PartitionID, markers string) error
-	ReportErasedLinks    func(ctx context.Context, links string) error
+	Resender   recovery.Resender
 	// RequestQuarantine has the whole data directory replaced.
 	RequestQuarantine func(cause error)
 }
@@ -73,27 +66,13 @@ type Config struct {
 // Host runs the log replicas that the cluster map assigns to this node.
 type Host struct {
 	Config
-	env      platform.Env
-	database *keystore.Database
-	replicas *replicaset.Set[*replica]
-	metrics  metrics
+	env         platform.Env
+	node        *raftlog.Node
+	leaders     *leader.Node
+	spillLimits *spill.Limits
+	replicas    *replicaset.Set[*replica]
 	// failedSpills belongs to the replicas that are not in replicas.
 	failedSpills failedSpills
-	// forwardedBudget counts the bytes of the bodies from other nodes that are in flight.
-	forwardedBudget *semaphore.Weighted
-	memoryWaiters   waiterLimiter
-	lightWaiters    waiterLimiter
-	callerShares    callerShares
-	// decoderSlots has one slot for each core.
-	decoderSlots *semaphore.Weighted
-	// largeAppendSlot and largeBuildSlot each admit one batch above largeBatchBytes.
-	largeAppendSlot, largeBuildSlot *semaphore.Weighted
-	// unbuiltBytes is the sum of replica.unbuiltBytes.
-	unbuiltBytes atomic.Int64
-	// isOverQuota is refreshed with each heartbeat, about once a second.
-	isOverQuota atomic.Bool
-	// isResetting is set while VerifyOtherCopies runs, and after it has succeeded.
-	isResetting  atomic.Bool
 	failedProbes atomic.Pointer[failedProbeCounts]
 	stopProbes   context.CancelFunc
 	prober       sync.WaitGroup
@@ -106,9 +85,7 @@ func Start(env platform.Env, config Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{Config: config, env: env, database: database, forwardedBudget: semaphore.NewWeighted(maxForwardedBytes)}
-	h.largeAppendSlot, h.largeBuildSlot = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
-	h.decoderSlots = semaphore.NewWeighted(int64(platform.GetCoreCount()))
+	h := newHost(env, config, database)
 	h.failedProbes.Store(&failedProbeCounts{})
 	h.load.readCPUTimes = env.ReadCPUTimes
 	h.replicas, err = replicaset.Start(env, config.View, replicaset.Config[*replica]{
@@ -129,11 +106,23 @@ func Start(env platform.Env, config Config) (*Host, error) {
 	return h, nil
 }
 
+func newHost(env platform.Env, config Config, database *keystore.Database) *Host {
+	h := &Host{Config: config, env: env, node: &raftlog.Node{
+		Env: env, View: config.View, Layouts: config.Layouts, Transport: config.Transport, Router: config.Router, Stores: config.Stores,
+		Tombstones: config.Tombstones, Disk: config.Disk, Clock: config.Clock, Retention: config.Retention, Database: database, ReportSoon: config.ReportSoon,
+	}}
+	h.spillLimits = spill.NewLimits(config.Disk, config.SpillQuotaBytes, h.countSpillBytes)
+	h.leaders = leader.NewNode(env.Metrics, leader.Config{
+		CutInterval: config.CutInterval, DigestPayload: config.DigestPayload, Limits: h.spillLimits, Raft: config.Raft, IsCutOffFromStorage: h.isCutOffFromStorage,
+	})
+	return h
+}
+
 // Close stops the replicas. The transport must be closed first, so that no method is running.
 func (h *Host) Close() error {
 	h.stopProbes()
 	h.prober.Wait()
-	return errors.Join(h.replicas.Close(), h.database.Close())
+	return errors.Join(h.replicas.Close(), h.node.Database.Close())
 }
 
 func (h *Host) findReplica(partition cluster.PartitionID) (*replica, error) {
@@ -142,6 +131,17 @@ func (h *Host) findReplica(partition cluster.PartitionID) (*replica, error) {
 		return nil, status.Errorf(status.NotLeader, "partition %d has no log replica on this node", partition)
 	}
 	return r, nil
+}
+
+func (h *Host) findLeader(partition cluster.PartitionID) (*leader.Leader, error) {
+	r, err := h.findReplica(partition)
+	if err != nil {
+		return nil, err
+	}
+	if current := r.leader.Load(); current != nil {
+		return current, nil
+	}
+	return nil, r.log.NewNotLeaderError()
 }
 
 // handleOnReplica serves method with the replica of the partition that a request names.
@@ -157,52 +157,17 @@ func handleOnReplica[Request, Response any](h *Host, method transport.Method[Req
 	})
 }
 
-// handleAppend appends request. If mayForward, it passes the batch of a closed slot to another partition.
-func (r *replica) handleAppend(ctx context.Context, request *AppendRequest, mayForward bool) (*AppendResponse, error) {
-	r.host.callerShares.addRequest(request)
-	if request.forwarded != nil {
-		reservedBytes, err := r.reserveAsLeader(ctx, request)
+func (h *Host) registerMethods() {
+	leader.Serve(h.Transport, h.findLeader)
+	raftlog.ServeTables(h.Transport, func(partition cluster.PartitionID) (*raftlog.Table, error) {
+		r, err := h.findReplica(partition)
 		if err != nil {
 			return nil, err
 		}
-		defer r.host.forwardedBudget.Release(reservedBytes)
-	}
-	response, err := r.appendBatch(ctx, request)
-	if err != nil && mayForward && status.Is(err, status.OutOfRange) {
-		return r.forwardMoving(ctx, request, err)
-	}
-	return response, err
-}
-
-func (h *Host) registerMethods() {
-	getAppendPartition := func(request *AppendRequest) cluster.PartitionID { return request.Partition }
-	handleOnReplica(h, AppendMethod, getAppendPartition, func(r *replica, ctx context.Context, request *AppendRequest) (*AppendResponse, error) {
-		return r.handleAppend(ctx, request, true)
+		return r.table, nil
 	})
-	handleOnReplica(h, appendMovedMethod, getAppendPartition, func(r *replica, ctx context.Context, request *AppendRequest) (*AppendResponse, error) {
-		return r.handleAppend(ctx, request, false)
-	})
-	handleOnReplica(h, partitionrpc.FlushMethod, func(request *partitionrpc.FlushRequest) cluster.PartitionID { return request.Partition },
-		(*replica).flush)
-	handleOnReplica(h, partitionrpc.WaitForErasureMethod, func(request *partitionrpc.WaitForErasureRequest) cluster.PartitionID { return request.Partition }, (*replica).waitForErasure)
-	handleOnReplica(h, partitionrpc.DropCountMethod, func(request *partitionrpc.DropCountRequest) cluster.PartitionID { return request.Partition }, (*replica).handleDropCount)
-	handleOnReplica(h, partitionrpc.PollMethod, func(request *partitionrpc.PollRequest) cluster.PartitionID { return request.Partition }, (*replica).handlePoll)
-	handleOnReplica(h, releaseMethod, func(request *releaseRequest) cluster.PartitionID { return request.Partition }, (*replica).releaseSlots)
-	handleOnReplica(h, isKeptMethod, func(request *keptRequest) cluster.PartitionID { return request.Partition }, (*replica).handleIsKept)
 	handleOnReplica(h, handoverMethod, func(request *handoverRequest) cluster.PartitionID { return request.Partition }, (*replica).handleHandover)
-	getPartition := func(partition *cluster.PartitionID) cluster.PartitionID { return *partition }
-	handleOnReplica(h, historyMethod, getPartition, (*replica).handleHistory)
-	handleOnReplica(h, firstTermMethod, getPartition, (*replica).handleFirstTerm)
-	appendGroupMethod.Handle(h.Transport, h.appendGroup)
-	repairMethod.Handle(h.Transport, h.handleRepair)
-	fullSpillMethod.Handle(h.Transport, h.handleFullSpill)
-	tableMethod.Handle(h.Transport, func(_ context.Context, _ cluster.NodeID, request *tableRequest, destination io.Writer) error {
-		r, err := h.findReplica(request.Partition)
-		if err != nil {
-			return err
-		}
-		return r.sendTable(request.Selection, destination)
-	})
+	handleOnReplica(h, protocol.FirstTermMethod, func(partition *cluster.PartitionID) cluster.PartitionID { return *partition }, (*replica).handleFirstTerm)
 	partitionrpc.FailedOutcomesMethod.Handle(h.Transport, h.readFailedOutcomes)
 	partitionrpc.LogHistoryMethod.Handle(h.Transport, func(_ context.Context, _ cluster.NodeID, partition *cluster.PartitionID) (*partitionrpc.History, error) {
 		return new(h.GetHistory(*partition)), nil
@@ -213,24 +178,41 @@ func (h *Host) registerMethods() {
 		if err != nil {
 			return nil, err
 		}
-		return r.spill, nil
+		return r.spill.Store, nil
 	})
+}
+
+// getUnspilledRange is spill.Writer.GetUnspilledRange, or the zero Range without a replica of partition.
+func (h *Host) getUnspilledRange(partition cluster.PartitionID) store.Range {
+	if r, found := h.replicas.Find(partition); found {
+		return r.spill.GetUnspilledRange()
+	}
+	return store.Range{}
 }
 
 // OpenSpill returns a snapshot of the spill of partition if this node leads it.
 // Together with storage through its start, it holds every record that was
 // acknowledged more than a few seconds ago.
 func (h *Host) OpenSpill(ctx context.Context, partition cluster.PartitionID) (*store.Snapshot, error) {
-	r, err := h.findReplica(partition)
+	current, err := h.findLeader(partition)
 	if err != nil {
 		return nil, err
 	}
-	return r.openSpill(ctx)
+	return current.OpenSpill(ctx)
+}
+
+// OpenSpillThrough is OpenSpill for a reader that needs no offset above through. It succeeds while later builds lag.
+func (h *Host) OpenSpillThrough(ctx context.Context, partition cluster.PartitionID, through uint64) (*store.Snapshot, error) {
+	current, err := h.findLeader(partition)
+	if err != nil {
+		return nil, err
+	}
+	return current.OpenSpillThrough(ctx, through)
 }
 
 // Acknowledge implements replicaset.Consumer. It also applies the spill quota.
 func (h *Host) Acknowledge() []cluster.Acknowledgement {
-	h.isOverQuota.Store(h.countSpillBytes() >= h.SpillQuotaBytes)
+	h.spillLimits.RefreshQuota()
 	return h.replicas.Acknowledge()
 }
 
@@ -239,25 +221,22 @@ func (h *Host) AddToReport(report *cluster.Report) {
 	h.replicas.AddToReport(report)
 	h.failedSpills.addToReports(report.Replicas)
 	report.Load = h.load.getLoad()
-	report.AddWriteError(0, h.database.WriteErrors())
+	report.AddWriteError(0, h.node.Database.WriteErrors())
 }
 
 func (h *Host) countSpillBytes() (byteCount int64) {
 	for _, r := range h.replicas.List() {
-		byteCount += r.spill.Status().StoredBytes
+		byteCount += r.spill.Store.Status().StoredBytes
 	}
 	return byteCount
 }
 
-// checkSpace refuses a new batch while the node has no room for its segment.
-func (h *Host) checkSpace() error {
-	if h.isOverQuota.Load() {
-		return status.Errorf(status.Unavailable, "the spill quota of %d bytes is reached, because storage lags", h.SpillQuotaBytes)
+// DescribeRefusal returns why the node has no space for a batch, or "" if it has.
+func (h *Host) DescribeRefusal() string {
+	if err := h.spillLimits.CheckSpace(); err != nil {
+		return status.FromError(err).Message
 	}
-	if h.Disk.IsLow() {
-		return status.Errorf(status.Unavailable, "the disk of the partition leader is full")
-	}
-	return nil
+	return ""
 }
 
 // HandOver passes the leadership of each partition to another replica, so that
@@ -265,12 +244,12 @@ func (h *Host) checkSpace() error {
 func (h *Host) HandOver(ctx context.Context) {
 	var transferring []*replica
 	for _, r := range h.replicas.List() {
-		raftStatus := r.group.Status()
-		if raftStatus.IsLeader && r.transferToAnyVoter(raftStatus) {
+		raftStatus := r.log.Group.Status()
+		if raftStatus.IsLeader && r.log.TransferToAnyVoter(raftStatus) {
 			transferring = append(transferring, r)
 		}
 	}
 	for _, r := range transferring {
-		_ = r.changed.WaitUntil(ctx, func() bool { return !r.group.Status().IsLeader })
+		_ = r.log.Changed.WaitUntil(ctx, func() bool { return !r.log.Group.Status().IsLeader })
 	}
 }

@@ -27,7 +27,7 @@ type loadMeter struct {
 	probeDelays []time.Duration
 }
 
-// addSample covers the time since the last call. probeDelay is 0 if no probe was answered.
+// addSample covers the time since the last call. probeDelay is 0 if no probe has succeeded.
 func (m *loadMeter) addSample(leaderCount int, probeDelay time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

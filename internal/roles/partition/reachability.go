@@ -48,12 +48,12 @@ func (h *Host) probeOnce(ctx context.Context, dueAt time.Time) {
 	var nodes []cluster.NodeID
 	var leaderCount int
 	for _, r := range h.replicas.List() {
-		if r.group.Status().IsLeader {
+		if r.log.Group.Status().IsLeader {
 			leaderCount++
 		}
 		nodes = append(nodes, r.listStorageNodes()...)
 		calls.Go(func() { r.requestHandover(ctx) })
-		calls.Go(func() { r.reportFullSpill(ctx) })
+		calls.Go(func() { r.spill.ReportFullSpill(ctx, r.divergence.MayHaveDiverged) })
 	}
 	nodes = slices.Compact(slices.Sorted(slices.Values(nodes)))
 	errs := make([]error, len(nodes))
@@ -82,8 +82,8 @@ func (h *Host) probeOnce(ctx context.Context, dueAt time.Time) {
 
 // listStorageNodes returns the nodes of the active storage replicas that the controller has not declared down.
 func (r *replica) listStorageNodes() (nodes []cluster.NodeID) {
-	for _, storage := range r.getPlacement().Storage {
-		if storage.State == cluster.ReplicaActive && !r.host.View.IsDown(storage.Node) {
+	for _, storage := range r.log.GetPlacement().Storage {
+		if storage.State == cluster.ReplicaActive && !r.log.View.IsDown(storage.Node) {
 			nodes = append(nodes, storage.Node)
 		}
 	}
@@ -93,6 +93,11 @@ func (r *replica) listStorageNodes() (nodes []cluster.NodeID) {
 func (r *replica) listUnreachableStorage() []cluster.NodeID {
 	counts := *r.host.failedProbes.Load()
 	return slices.DeleteFunc(r.listStorageNodes(), func(node cluster.NodeID) bool { return counts[node] < unreachableProbeCount })
+}
+
+func (h *Host) isCutOffFromStorage(partition cluster.PartitionID) bool {
+	r, found := h.replicas.Find(partition)
+	return found && len(r.listUnreachableStorage()) > 0
 }
 
 // FindRelay returns 0, or, if this node reaches no storage replica of one of
@@ -106,9 +111,9 @@ func (h *Host) FindRelay() (relay cluster.NodeID) {
 		if unreachableCount := len(r.listUnreachableStorage()); unreachableCount == 0 || unreachableCount < len(r.listStorageNodes()) {
 			continue
 		}
-		placement := r.getPlacement()
+		placement := r.log.GetPlacement()
 		for _, peer := range placement.Log {
-			isUsable := peer.Epoch != r.epoch && counts[peer.Node] == 0 && !h.View.IsDown(peer.Node)
+			isUsable := peer.Epoch != r.log.Epoch && counts[peer.Node] == 0 && !h.View.IsDown(peer.Node)
 			// The controller prefers a leader that reaches storage.
 			if isUsable && (relay == 0 || peer.Epoch == placement.PreferredLeader) {
 				relay = peer.Node
@@ -121,17 +126,17 @@ func (h *Host) FindRelay() (relay cluster.NodeID) {
 // requestHandover takes the leadership from a leader that is cut off from the
 // controllers, and so does not learn that another is preferred. That one may not reach it either.
 func (r *replica) requestHandover(ctx context.Context) {
-	clusterMap := r.host.View.Map()
-	leader, isKnown := r.resolveNode(r.group.Status().Leader)
-	if isKnown && r.host.View.IsDown(leader) && clusterMap.FindPartition(r.partition).GetPreferredNode() != leader {
-		request := &handoverRequest{Partition: r.partition, Epoch: r.epoch, MapVersion: clusterMap.GetPlacementVersion()}
-		_, _ = handoverMethod.Call(ctx, r.host.Transport, transport.To(leader), request) // The next probe repeats it.
+	clusterMap := r.log.View.Map()
+	leader, isKnown := r.log.ResolveNode(r.log.Group.Status().Leader)
+	if isKnown && r.log.View.IsDown(leader) && clusterMap.FindPartition(r.log.Partition).GetPreferredNode() != leader {
+		request := &handoverRequest{Partition: r.log.Partition, Epoch: r.log.Epoch, MapVersion: clusterMap.GetPlacementVersion()}
+		_, _ = handoverMethod.Call(ctx, r.log.Transport, transport.To(leader), request) // The next probe repeats it.
 	}
 }
 
 func (r *replica) handleHandover(_ context.Context, request *handoverRequest) (*struct{}, error) {
-	if request.MapVersion > r.host.View.Map().GetPlacementVersion() {
-		r.group.TransferLeadership(uint64(request.Epoch))
+	if request.MapVersion > r.log.View.Map().GetPlacementVersion() {
+		r.log.Group.TransferLeadership(uint64(request.Epoch))
 	}
 	return &struct{}{}, nil
 }

@@ -1,22 +1,23 @@
 package partition
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
-	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/multiraft"
-	"github.com/torvik/tombline/internal/replication/replicaset"
 	"github.com/torvik/tombline/internal/replication/transfer"
+	"github.com/torvik/tombline/internal/roles/partition/leader"
+	"github.com/torvik/tombline/internal/roles/partition/logentry"
+	"github.com/torvik/tombline/internal/roles/partition/raftlog"
+	"github.com/torvik/tombline/internal/roles/partition/recovery"
+	"github.com/torvik/tombline/internal/roles/partition/spill"
+	"github.com/torvik/tombline/internal/roles/partition/state"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/idempotency"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -28,98 +29,33 @@ const (
 	spillDirectoryName = "spill"
 )
 
-// replica is one log replica with its spill.
-//
-// The lock order is spillSemaphore, mutex, then the locks inside group, spill and table.
-// A function whose name ends in Locked requires mutex.
+// replica assembles the parts of one log replica, and owns their goroutines.
 type replica struct {
-	admissionWaiters waiterLimiter
-
-	host      *Host
-	logger    *slog.Logger
-	partition cluster.PartitionID
-	epoch     cluster.Epoch
-	// recoveryCount is the LogRecoveryCount of the partition at open.
-	recoveryCount uint64
-	// storedTails is the StoredTails of the partition, which change only with that count.
-	storedTails []cluster.OffsetRange
-	group       *multiraft.Group
-	spill       *store.Store
-	repairer    *transfer.Repairer
-	table       *idempotency.Table
-	// openedTableThrough is the result of table.ReadThrough at open.
+	host       *Host
+	log        *raftlog.Log
+	table      *raftlog.Table
+	spill      *spill.Writer
+	repairer   *transfer.Repairer
+	comparer   *recovery.Comparer
+	divergence *recovery.DivergenceRepair
+	overwrites *recovery.OverwriteRepair
+	// leader is nil unless log.IsLeader. It changes under log.Mutex.
+	leader  atomic.Pointer[leader.Leader]
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+	// openedTableThrough is the offset through which the idempotency table was complete at open.
 	openedTableThrough uint64
-	// replacedOffsets is the result of findReplacedOffsets at open.
-	replacedOffsets cluster.OffsetRange
-	// spillSemaphore admits one writer to the end of the spill.
-	spillSemaphore platform.Semaphore
-	ctx            context.Context
-	cancel         context.CancelFunc
-	workers        sync.WaitGroup
-	// changed is notified for every change of the fields below except a batch.
-	changed platform.Notifier
-	// isResent is set once the leader has every batch of a replica that has diverged,
-	// and isReplaceable once runDivergenceRepair has finished too.
-	isResent, isReplaceable atomic.Bool
-	// hasCommonTag is set if term tags show where the log has diverged. A storage replica then repairs itself.
-	hasCommonTag atomic.Bool
-	// These belong to runDivergenceRepair.
-	spillResentThrough, dropsResentThrough uint64
-	// isRedundant is set once a released replica has found that the leader has its batches.
-	isRedundant atomic.Bool
-	uncommitted uncommittedEntries
-	// appliedDurable follows state.Durable, for the Raft loop.
+	// appliedDurable follows state.State.Durable, for the Raft loop.
 	appliedDurable atomic.Uint64
-	// unspilledThrough, unless 0, is the end of the range that a follower has no space to spill.
-	unspilledThrough atomic.Uint64
-	// leaderDurable, unless 0, is a durable offset for runSpillRelease.
-	leaderDurable atomic.Uint64
-
-	mutex sync.Mutex
-	state state
-	// checkpoint is the state that the log starts from. No byte of an earlier entry is on disk.
-	checkpoint state
-	// strippedThrough is the end of the last range that has a batch without its rows.
-	strippedThrough uint64
-	// boundaries lists the applied cuts after checkpoint.
-	boundaries []boundary
-	// uncut collects the batches after the last cut; it is nil while there are none.
-	uncut *segmentRange
-	// unbuilt lists the cut ranges that neither the spill nor storage holds yet.
-	unbuilt []*segmentRange
-	// erasures lists the recent erasure entries, which storage replicas have to pass.
-	erasures []erasurePosition
-	// unbuiltBytes is the memory of uncut and unbuilt. hasUnbuilt is read without the mutex.
-	unbuiltBytes int64
-	hasUnbuilt   atomic.Bool
-	// The idempotency records and drops that table may lack, in log order.
-	unwrittenRecords []idempotency.LoggedRecord
-	unwrittenDrops   []idempotency.Drop
-	// lastDropOffsets has, by erasure sequence, the offset of each last drop after dropsListedAfter and state.Replicated.
-	lastDropOffsets  map[uint64]uint64
-	dropsListedAfter uint64
-	// releasedRecordCount is the number of unwrittenRecords[0] among the records applied since open.
-	releasedRecordCount int
-	// copiedThrough is an offset through which table holds every record.
-	copiedThrough uint64
-	// releasedThrough is the offset through which the records have left memory. It
-	// exceeds copiedThrough only after table has lost writes; see isTableCompleteLocked.
-	releasedThrough uint64
-	// reportedStamp is checkpoint.Erased as of the last report at which uncommitted was empty.
+	// reportedStamp is the erased stamp of the checkpoint at the last report without overwritten entries. log.Mutex guards it.
 	reportedStamp watermark.Stamp
-	// leaderSeenAt is when MayHaveDiverged first saw a leader.
-	leaderSeenAt time.Time
-	// leadership is nil unless this replica leads and has applied all earlier terms.
-	leadership *leadership
-	// failure is an error that ends the replica; diskError one that may pass.
-	failure, diskError error
 }
 
 func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Replica, directory string) (*replica, error) {
-	fs, table := h.env.FS, idempotency.NewTable(h.database, registration.Epoch)
+	table := idempotency.NewTable(h.node.Database, registration.Epoch)
 	isBootstrapped, markerError := table.IsBootstrapped()
 	tableThrough, err := table.ReadThrough()
-	if err = errors.Join(markerError, err, table.Migrate()); err != nil && h.database.IsDamaged() {
+	if err = errors.Join(markerError, err, table.Migrate()); err != nil && h.node.Database.IsDamaged() {
 		// The log is intact, so the replica runs with a table that counts as lost.
 		isBootstrapped, tableThrough = true, 0
 	} else if err != nil {
@@ -129,248 +65,167 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 	// for a replica that lacks committed entries (I5).
 	var initialVoters []uint64
 	if !isBootstrapped && slices.Contains(partition.InitialVoters, registration.Epoch) {
-		initialVoters = convertIDs[uint64](partition.InitialVoters)
+		initialVoters = raftlog.ConvertIDs[uint64](partition.InitialVoters)
 	}
-	spill, err := h.openSpillStore(partition.ID, registration, directory)
+	segments, err := h.openSpillStore(partition.ID, registration, directory)
 	if err != nil {
 		return nil, err
 	}
-	r := &replica{
-		host:               h,
-		logger:             h.env.Logger.With("partition", partition.ID, "epoch", registration.Epoch),
-		partition:          partition.ID,
-		epoch:              registration.Epoch,
-		recoveryCount:      partition.LogRecoveryCount,
-		storedTails:        partition.StoredTails,
-		spill:              spill,
-		table:              table,
-		openedTableThrough: tableThrough,
-		replacedOffsets:    findReplacedOffsets(partition, registration.Epoch, spill.Status().Through, tableThrough),
-		spillSemaphore:     platform.NewSemaphore(1),
-	}
-	r.ctx, r.cancel = context.WithCancel(context.Background())
-	initial := newInitialState(partition)
+	r := h.newReplica(partition, registration.Epoch, table, tableThrough, segments)
+	r.overwrites, err = recovery.OpenOverwriteRepair(r.log, directory, h.Resender)
+	r.comparer = recovery.NewComparer(r.log, r.table, r.overwrites)
+	r.divergence = recovery.NewDivergenceRepair(r.comparer, segments, h.Resender)
+	initial := state.NewInitial(partition)
 	groupConfig := multiraft.GroupConfig{
 		GroupID:        uint64(partition.ID) + 1,
 		ReplicaID:      uint64(registration.Epoch),
-		Directory:      fs.PathJoin(directory, LogDirectoryName),
+		Directory:      h.env.FS.PathJoin(directory, LogDirectoryName),
 		InitialVoters:  initialVoters,
-		InitialData:    initial.encode(),
-		ResolveNode:    r.resolveNode,
+		InitialData:    initial.Encode(),
+		ResolveNode:    r.log.ResolveNode,
 		ListWitnesses:  r.listWitnesses,
 		IsRolledBack:   registration.IsRolledBack,
-		IsBoundary:     isBoundary,
-		IsBacklogged:   func() bool { return r.isBacklogged(followerHeadroomBytes) },
+		IsBoundary:     logentry.IsBoundary,
+		IsBacklogged:   func() bool { return r.spill.IsBacklogged(spill.FollowerHeadroomBytes) },
 		Standby:        r.getStandbyConfig(),
 		RecoveryCount:  partition.LogRecoveryCount,
 		IsRecoverySeed: partition.LogRecoverySeed == registration.Epoch,
 		StateMachine:   r,
 
 		GetCommittedIndex: r.getRegroupedIndex,
-		OnUncommitted:     r.uncommitted.addEntries,
-		StoreUncommitted:  r.uncommitted.storeEntries,
+		OnUncommitted:     r.overwrites.Uncommitted.AddEntries,
+		StoreUncommitted:  r.overwrites.Uncommitted.StoreEntries,
 	}
-	err = r.uncommitted.loadEntries(overwrittenFile{fs: fs, logger: r.logger, directory: directory, recoveryCount: r.recoveryCount})
-	hasOverwrittenEntries := len(r.uncommitted.listEntries()) > 0
+	hasOverwrittenEntries := r.overwrites.HasEntries()
 	if err == nil {
-		r.group, err = h.Raft.StartGroup(groupConfig)
+		r.log.Group, err = h.Raft.StartGroup(groupConfig)
 	}
 	if err != nil {
 		r.cancel()
-		if leavesUsableSpill(err) && len(transfer.ListIntactOffsets(spill)) > 0 {
-			h.failedSpills.addSpill(registration.Epoch, spill)
+		if leavesUsableSpill(err) && len(transfer.ListIntactOffsets(segments)) > 0 {
+			h.failedSpills.addSpill(registration.Epoch, segments)
 			return nil, err
 		}
-		return nil, errors.Join(err, spill.Close())
+		return nil, errors.Join(err, segments.Close())
 	}
-	h.failedSpills.removeSpills(func(epoch cluster.Epoch) bool { return epoch == r.epoch })
-	if err = r.markLostSpill(); err == nil && initialVoters != nil {
+	h.failedSpills.removeSpills(func(epoch cluster.Epoch) bool { return epoch == r.log.Epoch })
+	if err = r.spill.MarkLostOffsets(); err == nil && initialVoters != nil {
 		err = table.MarkBootstrapped()
 	}
-	if err == nil && partition.LogRecoverySeed == r.epoch {
-		err = r.deleteRecordsWithoutRows()
+	if err == nil && partition.LogRecoverySeed == r.log.Epoch {
+		err = r.table.DeleteRecordsWithoutRows(segments.Status().Through)
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
-	if partition.PreferredLeader == r.epoch && r.group.Status().LastIndex == multiraft.BootstrapIndex {
-		r.group.Campaign()
+	if partition.PreferredLeader == r.log.Epoch && r.log.Group.Status().LastIndex == multiraft.BootstrapIndex {
+		r.log.Group.Campaign()
 	}
-	r.mutex.Lock()
-	if r.reportedStamp = r.checkpoint.Erased; hasOverwrittenEntries {
+	r.log.Mutex.Lock()
+	if r.reportedStamp = r.log.Checkpoint.Erased; hasOverwrittenEntries {
 		// The checkpoint may have passed erasures that were waiting for those entries before the restart.
 		r.reportedStamp = r.reportedStamp.Min(registration.Floor.Max(h.View.Completed()))
 	}
-	r.mutex.Unlock()
-	r.workers.Go(r.runMaintenance)
-	r.workers.Go(r.runSpillRelease)
-	r.workers.Go(r.runLeadership)
-	r.workers.Go(r.runExpiry)
-	r.workers.Go(func() { table.RunIndexer(r.ctx) })
-	r.workers.Go(r.refillTable)
-	r.workers.Go(r.runDivergenceRepair)
-	r.workers.Go(r.runFinalComparison)
-	r.workers.Go(r.runOverwriteRepair)
-	r.repairer = &transfer.Repairer{
-		Logger: r.logger, Transport: h.Transport, View: h.View, Kind: transfer.Spill, Partition: r.partition, Epoch: r.epoch,
-		Store: spill, GetRecoveryCount: partitionrpc.GetRecoveryCount, HasOtherHistory: partitionrpc.NewHistoryCheck(r.getHistory),
-	}
-	r.workers.Go(func() { r.repairer.Run(r.ctx) })
+	r.log.Mutex.Unlock()
+	r.startWorkers()
 	return r, nil
+}
+
+func (h *Host) newReplica(partition *cluster.Partition, epoch cluster.Epoch, table *idempotency.Table, tableThrough uint64, segments *store.Store) *replica {
+	log := &raftlog.Log{Node: h.node, Logger: h.env.Logger.With("partition", partition.ID, "epoch", epoch), Epoch: epoch}
+	log.Config = state.Config{
+		Partition: partition.ID, RecoveryCount: partition.LogRecoveryCount, StorageSuffixes: partition.StoredTails,
+		ReplacedOffsets: state.FindReplacedOffsets(partition, epoch, segments.Status().Through, tableThrough),
+	}
+	r := &replica{host: h, log: log, table: raftlog.NewTable(log, table), openedTableThrough: tableThrough}
+	r.spill = spill.NewWriter(log, r.table, segments, h.spillLimits)
+	log.Context, r.cancel = context.WithCancel(context.Background())
+	return r
+}
+
+func (r *replica) startWorkers() {
+	log := r.log
+	r.repairer = &transfer.Repairer{
+		Logger: log.Logger, Transport: log.Transport, View: log.View, Kind: transfer.Spill, Partition: log.Partition, Epoch: log.Epoch,
+		Store: r.spill.Store, GetRecoveryCount: partitionrpc.GetRecoveryCount, HasOtherHistory: partitionrpc.NewHistoryCheck(log.ReadHistory),
+	}
+	for _, run := range []func(){
+		r.runLeaders,
+		r.spill.RunMaintenance,
+		r.spill.RunRelease,
+		func() { r.repairer.Run(log.Context) },
+		r.table.RunExpiry,
+		func() { r.table.Stored.RunIndexer(log.Context) },
+		func() { r.table.Refill(r.failIfStored) },
+		r.comparer.RunFinalComparison,
+		func() { r.divergence.Run(r.host.quarantineWhenRedundant) },
+		r.overwrites.Run,
+	} {
+		r.workers.Go(run)
+	}
+}
+
+// runLeaders starts the periodic work of each term that the replica leads.
+func (r *replica) runLeaders() {
+	var started, current *leader.Leader
+	for r.log.Changed.WaitUntil(r.log.Context, func() bool {
+		current = r.leader.Load()
+		return current != nil && current != started
+	}) == nil {
+		started = current
+		r.workers.Go(current.Run)
+	}
 }
 
 // openSpillStore opens the spill of the replica in directory, unless a failed openReplica has left it open.
 func (h *Host) openSpillStore(partition cluster.PartitionID, registration cluster.Replica, directory string) (*store.Store, error) {
-	if spill := h.failedSpills.findSpill(registration.Epoch); spill != nil {
-		return spill, nil
+	if segments := h.failedSpills.findSpill(registration.Epoch); segments != nil {
+		return segments, nil
 	}
 	return h.Stores.Open(h.env.FS.PathJoin(directory, spillDirectoryName),
 		store.Options{Partition: uint32(partition), Floor: registration.Floor.Max(h.View.Completed()), IsDiskLow: h.Disk.IsLow, Spill: true})
 }
 
-// markLostSpill marks the offsets as corrupt that the log has dropped for the sake of the spill, and
-// that the spill lacks (I4). A repair copies them, and the segments that remain stay in use.
-func (r *replica) markLostSpill() error {
-	r.mutex.Lock()
-	checkpoint := r.checkpoint
-	r.mutex.Unlock()
-	through := r.spill.Status().Through
-	if checkpoint.CutOffset <= max(through, checkpoint.Durable) {
-		return nil
-	}
-	r.logger.Error("files of the spill are lost", "through", through, "expected_through", checkpoint.CutOffset)
-	return errors.Join(r.spill.DropThrough(checkpoint.Durable), r.spill.SkipThrough(r.ctx, checkpoint.CutOffset))
-}
-
-func convertIDs[To, From ~uint64](ids []From) []To {
-	converted := make([]To, len(ids))
-	for index, id := range ids {
-		converted[index] = To(id)
-	}
-	return converted
-}
-
-func (r *replica) getPlacement() *cluster.Partition {
-	return r.host.View.Map().FindPartition(r.partition)
-}
-
 // getRegroupedIndex returns the index through which the shards hold the log. A leader
 // with a shorter log would use offsets again that no query or round reads any more.
 func (r *replica) getRegroupedIndex() uint64 {
-	return partitionrpc.GetIndex(r.recoveryCount, r.host.Layouts.Layout().GetFrontier(r.partition))
+	return partitionrpc.GetIndex(r.log.RecoveryCount, r.log.Layouts.Layout().GetFrontier(r.log.Partition))
 }
 
-func (r *replica) resolveNode(replicaID uint64) (cluster.NodeID, bool) {
-	replicas := r.getPlacement().Log
-	index := slices.IndexFunc(replicas, func(candidate cluster.Replica) bool { return uint64(candidate.Epoch) == replicaID })
-	if index < 0 {
-		return 0, false
+// listWitnesses returns the storage nodes of the partition that have no log replica of it.
+func (r *replica) listWitnesses() (nodes []cluster.NodeID) {
+	placement := r.log.GetPlacement()
+	for _, storage := range placement.Storage {
+		if !slices.ContainsFunc(placement.Log, func(member cluster.Replica) bool { return member.Node == storage.Node }) {
+			nodes = append(nodes, storage.Node)
+		}
 	}
-	return replicas[index].Node, true
+	return nodes
+}
+
+func (r *replica) handleFirstTerm(context.Context, *cluster.PartitionID) (*uint64, error) {
+	return new(r.log.Group.Status().FirstLeaderTerm), nil
 }
 
 // IsOutdated implements replicaset.Instance.
 func (r *replica) IsOutdated(partition *cluster.Partition) bool {
-	return partition.LogRecoveryCount != r.recoveryCount
+	return partition.LogRecoveryCount != r.log.RecoveryCount
 }
 
 // Close implements replicaset.Instance.
 func (r *replica) Close() error {
 	r.cancel()
-	r.group.Stop()
+	r.log.Group.Stop()
 	r.workers.Wait()
-	r.mutex.Lock()
-	r.uncut, r.unbuilt = nil, nil
-	r.measureUnbuiltLocked()
-	r.mutex.Unlock()
-	if errors.Is(r.group.Status().Failure, multiraft.ErrDiverged) {
-		defer r.spill.DiscardRemovals()
+	r.log.Mutex.Lock()
+	r.log.Uncut, r.log.Unbuilt = nil, nil
+	r.spill.MeasureUnbuiltLocked()
+	r.log.Mutex.Unlock()
+	if errors.Is(r.log.Group.Status().Failure, multiraft.ErrDiverged) {
+		defer r.spill.Store.DiscardRemovals()
 	}
-	if err := r.spill.Close(); err != nil {
-		return fmt.Errorf("close spill of partition %d: %w", r.partition, err)
+	if err := r.spill.Store.Close(); err != nil {
+		return fmt.Errorf("close spill of partition %d: %w", r.log.Partition, err)
 	}
 	return nil
-}
-
-// mustBeKept reports whether failure is a divergence of a replica that must not be destroyed yet.
-func (r *replica) mustBeKept(failure error) bool {
-	return errors.Is(failure, multiraft.ErrDiverged) && !r.isReplaceable.Load()
-}
-
-// Acknowledge implements replicaset.Consumer.
-func (r *replica) Acknowledge() []cluster.Acknowledgement {
-	raftStatus := r.group.Status()
-	r.mutex.Lock()
-	// An overwritten batch may be acknowledged, and an erasure must find its links (I13).
-	if len(r.uncommitted.listEntries()) == 0 {
-		r.reportedStamp = r.checkpoint.Erased
-	}
-	logWatermark, failure, diskError := r.reportedStamp, errors.Join(r.failure, raftStatus.Failure), r.diskError
-	r.mutex.Unlock()
-	_, writeError := r.group.WriteErrors().GetLastingError()
-	diskError = cmp.Or(diskError, writeError)
-	logCause := replicaset.CauseLagging
-	switch {
-	case r.mustBeKept(failure):
-		logCause = replicaset.CauseDiverged
-	case failure != nil:
-		logCause = replicaset.CauseCorrupt
-	case diskError != nil:
-		logCause = replicaset.ClassifyError(diskError)
-	case r.host.Disk.IsLow():
-		logCause = replicaset.CauseDiskFull
-	case raftStatus.Leader == 0:
-		logCause = replicaset.CauseNoLeader
-	}
-	// Every range before the checkpoint is in the spill already or never will be.
-	spillWatermark := r.spill.Acknowledge(logWatermark)
-	spillCause := replicaset.ExplainStore(r.spill.Set.Status(), !spillWatermark.Covers(logWatermark), logCause)
-	return []cluster.Acknowledgement{
-		{Kind: cluster.ConsumerLog, Epoch: r.epoch, Watermark: logWatermark, Cause: logCause},
-		{Kind: cluster.ConsumerSpill, Epoch: r.epoch, Watermark: spillWatermark, Cause: spillCause},
-	}
-}
-
-// AddToReport implements replicaset.Consumer.
-func (r *replica) AddToReport(report *cluster.Report) {
-	raftStatus, spillStatus := r.group.Status(), r.spill.Status()
-	r.mutex.Lock()
-	current, failure := r.state, errors.Join(r.failure, raftStatus.Failure)
-	seedStart := max(r.checkpoint.Durable, r.strippedThrough, spillStatus.Start)
-	isTableUsable := r.isTableCompleteLocked() && !r.host.database.IsDamaged()
-	if r.leadership != nil {
-		report.Leaders = append(report.Leaders, r.describeLeadershipLocked(raftStatus))
-	}
-	r.mutex.Unlock()
-
-	replicaReport := cluster.ReplicaReport{
-		Partition: r.partition, Epoch: r.epoch, Through: current.Offset,
-		LastTerm: raftStatus.LastTerm, LastIndex: raftStatus.LastIndex, Voters: convertIDs[cluster.Epoch](raftStatus.Voters),
-		RecoveryCount: r.recoveryCount, SpillStart: max(current.Durable, spillStatus.Start), SeedStart: seedStart, StoredBytes: spillStatus.StoredBytes,
-		NeedsPeer: !isTableUsable, UnreachableStorage: r.listUnreachableStorage(), DroppedThrough: spillStatus.Start, IsRedundant: r.isRedundant.Load(),
-		OverwrittenOffset: r.findOverwrittenOffset(current.Terms),
-	}
-	// The empty spill of a follower is not updated.
-	if spillStatus.Start == spillStatus.Through {
-		replicaReport.DroppedThrough = replicaReport.SpillStart
-	}
-	if failure != nil {
-		replicaReport.Failure, replicaReport.HoldsOnlyCopy = failure.Error(), r.mustBeKept(failure)
-		replicaReport.IsRolledBack = errors.Is(failure, multiraft.ErrLogLost) && raftStatus.LastIndex > multiraft.BootstrapIndex
-	}
-	if leavesUsableSpill(failure) {
-		replicaReport.IntactSpill = transfer.ListIntactOffsets(r.spill)
-	}
-	report.AddWriteError(r.epoch, r.group.WriteErrors())
-	r.repairer.AddToReport(&replicaReport)
-	report.Replicas = append(report.Replicas, replicaReport)
-	report.SpillBytes += spillStatus.StoredBytes
-	report.PendingCompactionBytes += spillStatus.PendingCompactionBytes
-	report.Serving = report.Serving && spillStatus.IntactScrubbed.Covers(r.host.View.Completed())
-}
-
-// erasurePosition states that every record above cutOffset was filtered to stamp.
-type erasurePosition struct {
-	cutOffset uint64
-	stamp     watermark.Stamp
 }

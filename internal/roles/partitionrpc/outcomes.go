@@ -5,7 +5,6 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/codec"
-	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/stores/idempotency"
 )
@@ -64,16 +63,4 @@ type FailedOutcomesRequest struct {
 	Partition cluster.PartitionID `json:"partition"`
 	Epoch     cluster.Epoch       `json:"epoch"`
 	Offsets   cluster.OffsetRange `json:"offsets"`
-}
-
-// DivergedBatch is a batch of a history that the log has lost.
-type DivergedBatch struct {
-	Partition          cluster.PartitionID
-	Offset, TermNumber uint64
-	// Outcome is nil if the batch has no idempotency record.
-	Outcome *idempotency.Record
-	// IsFromLog is set unless the batch is read from a segment.
-	IsFromLog bool
-	// Rows includes the link rows.
-	Rows []record.Row
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/transfer"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/idempotency"
 )
@@ -107,8 +108,8 @@ func (r *replica) repairDivergence(ctx context.Context, commonOffset uint64) err
 	r.mutex.Unlock()
 	records := recordFinder{files: r.outcomes}
 	if err := r.store.ForEachBatch(ctx, r.resentThrough, func(offset uint64, rows []record.Row) (err error) {
-		batch := &partitionrpc.DivergedBatch{Partition: r.partition, Offset: offset, TermNumber: r.outcomes.history.Terms.FindTerm(offset).Number, Rows: rows}
-		if batch.Outcome, err = records.findRecord(offset); err == nil {
+		batch := &protocol.LostBatch{Partition: r.partition, Offset: offset, TermNumber: r.outcomes.history.Terms.FindTerm(offset).Number, Rows: rows}
+		if batch.Record, err = records.findRecord(offset); err == nil {
 			err = r.host.ResendBatch(ctx, batch)
 		}
 		if err == nil {

@@ -25,6 +25,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transfer"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/store"
 )
@@ -54,7 +55,7 @@ type Config struct {
 	// node. The storage replica beside a diverged one may hold segments of its history.
 	HasDiverged, MayHaveDiverged func(partition cluster.PartitionID) bool
 	// ResendBatch appends batch to the log once, however often it is called.
-	ResendBatch func(ctx context.Context, batch *partitionrpc.DivergedBatch) error
+	ResendBatch func(ctx context.Context, batch *protocol.LostBatch) error
 }
 
 // Host runs the storage replicas that the cluster map assigns to this node.

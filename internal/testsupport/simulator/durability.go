@@ -18,7 +18,7 @@ import (
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/export"
-	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partition/logentry"
 	"github.com/torvik/tombline/internal/stores/segment/audit"
 	"github.com/torvik/tombline/internal/stores/wal"
 	"github.com/torvik/tombline/internal/testsupport/simdisk"
@@ -194,7 +194,7 @@ func (s *simulation) ListRecordIDs(file simdisk.DurableFile) []int64 {
 	if err == nil && (strings.HasSuffix(file.Path, wal.FileSuffix) || filepath.Base(file.Path) == OverwrittenFileName) {
 		var batch record.Batch
 		err = wal.AuditFile(scratch, path, func(entryData []byte) {
-			if partition.DecodeEntryRows(&batch, entryData) == nil {
+			if logentry.DecodeRows(&batch, entryData) == nil {
 				for index := range batch.Rows {
 					visit(&batch.Rows[index])
 				}

@@ -1,0 +1,100 @@
+// Package batches holds the rows of batches in memory: decoded from a request and filtered against the
+// tombstones, decoded from a log entry, or collected for the next segment. It makes no remote call (I3).
+package batches
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/otlp"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/partition/logentry"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
+	"github.com/torvik/tombline/internal/stores/idempotency"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+// Decoded is one batch on its way into the log.
+type Decoded struct {
+	Linked
+	Parsed otlp.ParseResult
+	// View is the tombstones that the rows were filtered against.
+	View        *tombstone.View
+	Drops       []logentry.DropCount
+	ErasedCount int
+	// IsRepeatable is set for a batch without an ingest ID whose payload can also be that of another batch.
+	IsRepeatable bool
+	// IsDuplicate is set for a retry, whose rows are counted and not stored.
+	IsDuplicate bool
+	// IsModified is true if Filter has removed a row or an exemplar.
+	IsModified bool
+	// DroppedLinks is the encoded link rows of the removed rows, or nil. It includes resentLinks.
+	DroppedLinks []byte
+
+	// isResent is set for a batch of a lost history, which gets erasedLinks.
+	isResent    bool
+	resentLinks []byte
+	resentDrops []logentry.DropCount
+	erasedLinks []erasedLink
+	sequences   []uint64
+	buffer      []byte
+}
+
+var decodedPool = sync.Pool{New: func() any { return new(Decoded) }}
+
+// AcquireDecoded returns an empty Decoded, which the caller must release.
+func AcquireDecoded() *Decoded { return decodedPool.Get().(*Decoded) }
+
+func (d *Decoded) reset() {
+	d.Batch.Reset()
+	d.View, d.Drops, d.ErasedCount, d.IsModified, d.DroppedLinks = nil, d.Drops[:0], 0, false, nil
+	d.isResent, d.resentLinks, d.resentDrops, d.erasedLinks = false, nil, nil, nil
+}
+
+// Release recycles the buffers of d. The next request finds them in the CPU cache.
+func (d *Decoded) Release() {
+	if protocol.IsPoolable(&d.Batch) && cap(d.namings) <= link.MaxValueCount*protocol.MaxPooledRowCount {
+		d.reset()
+		d.ProbeLimit, d.IsDuplicate = 0, false
+		decodedPool.Put(d)
+	}
+}
+
+// Load replaces the rows of d with those of request. resend is nil, or the ResendRequest that request is a part of.
+func (d *Decoded) Load(request *protocol.AppendRequest, resend *protocol.ResendRequest) (err error) {
+	if d.reset(); resend != nil {
+		d.isResent, d.resentLinks, d.resentDrops = true, resend.DroppedLinks, resend.Drops
+	}
+	d.Parsed, err = request.DecodeRows(&d.Batch)
+	d.IsRepeatable = request.IDIsDerived && mayBeEmittedTwice(d.Batch.Rows)
+	return err
+}
+
+// HasContent reports whether the entry of d adds a row or a link row to a segment.
+func (d *Decoded) HasContent() bool { return len(d.Batch.Rows)+len(d.DroppedLinks) > 0 }
+
+// EncodeEntry returns the log entry of the rows that are left. It aliases neither d nor request.
+func (d *Decoded) EncodeEntry(request *protocol.AppendRequest, idempotencyRecord *idempotency.Record) []byte {
+	drops := d.Drops
+	if len(d.resentDrops) > 0 {
+		drops = logentry.CombineDrops(slices.Concat(d.resentDrops, drops))
+	}
+	d.buffer = logentry.AppendBatchHeader(d.buffer[:0], idempotencyRecord, !d.IsRepeatable, drops, d.DroppedLinks, len(d.Batch.Rows))
+	switch {
+	case len(d.Batch.Rows) == 0:
+	case request.Gzip != nil && d.Parsed.IsLossless && !d.IsModified:
+		return logentry.EncodeGzipBatch(d.buffer, request.Signal, request.Gzip)
+	case request.Rows != nil && !d.IsModified:
+		return bytes.Join([][]byte{d.buffer, request.Rows.Payload}, nil)
+	default:
+		d.buffer = record.AppendBatch(d.buffer, d.Batch.Rows)
+	}
+	data := d.buffer
+	if len(data) > logentry.LargeBatchBytes {
+		d.buffer = nil
+		return data
+	}
+	return bytes.Clone(data)
+}

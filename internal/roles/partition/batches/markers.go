@@ -1,0 +1,55 @@
+package batches
+
+import (
+	"slices"
+
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+// EncodePendingMarkers returns AppendResponse.PendingMarkers for the filtered batch of d.
+func (d *Decoded) EncodePendingMarkers() (string, error) {
+	if len(d.DroppedLinks) == 0 {
+		return "", nil
+	}
+	var dropped record.Batch
+	if err := record.DecodeBatch(&dropped, d.DroppedLinks); err != nil {
+		return "", err
+	}
+	var rows []record.Row
+	for _, row := range dropped.Rows {
+		row.Owners = slices.DeleteFunc(slices.Clone(row.Owners), func(owner record.Owner) bool { return link.GetKind(owner) != link.Pending })
+		if len(row.Owners) > 0 {
+			rows = append(rows, row)
+		}
+	}
+	if len(rows) == 0 {
+		return "", nil
+	}
+	return string(record.AppendBatch(nil, rows)), nil
+}
+
+// erasedLink states that trace names a subject of the erasure with sequence.
+type erasedLink struct {
+	trace    record.TraceDigest
+	sequence uint64
+}
+
+// EncodeErasedLinks returns AppendResponse.ErasedLinks for the filtered batch of d.
+func (d *Decoded) EncodeErasedLinks() string {
+	if !d.isResent || len(d.erasedLinks)+len(d.Drops) == 0 {
+		return ""
+	}
+	distinct := map[erasedLink]bool{}
+	for _, erased := range d.erasedLinks {
+		distinct[erased] = true
+	}
+	for _, drop := range d.Drops {
+		distinct[erasedLink{sequence: drop.Sequence}] = true
+	}
+	var rows []record.Row
+	for erased := range distinct {
+		rows = append(rows, record.Row{Signal: record.Links, TraceID: erased.trace, Owners: []record.Owner{link.NewPendingMarker(0, erased.sequence)}})
+	}
+	return string(record.AppendBatch(nil, rows))
+}

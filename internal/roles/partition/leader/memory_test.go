@@ -1,0 +1,92 @@
+package leader
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
+	"github.com/torvik/tombline/internal/roles/partition/state"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+func TestForwardedRequestReservesItsBodyAndRows(t *testing.T) {
+	local := newSampleRequest()
+	remote, expectedBytes := forwardRequest(t, local), int64(forwardedCopyCount*len(local.Body)+20*record.RowBytes)
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := reserveFromBudget(canceled, remote, semaphore.NewWeighted(expectedBytes-1), new(waiterLimiter), forwardedWaitTimeout); !status.Is(err, status.Unavailable) {
+		t.Fatalf("reserveMemory() over budget = %v, expected Unavailable", err)
+	}
+	if byteCount, err := reserveFromBudget(t.Context(), remote, semaphore.NewWeighted(expectedBytes), new(waiterLimiter), forwardedWaitTimeout); err != nil || byteCount != expectedBytes {
+		t.Fatalf("reserveMemory() = %d, %v, expected %d", byteCount, err, expectedBytes)
+	}
+}
+
+func TestLeaderBoundsItsWaitersOnlyAfterATimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount = 4 * maxOverloadedWaiterCount
+		budget, waiters, request := semaphore.NewWeighted(0), new(waiterLimiter), newSampleRequest()
+		checkImmediateRefusals := func(expectedCount int32, callerTimeout time.Duration) {
+			t.Helper()
+			ctx, cancel := context.WithTimeout(t.Context(), callerTimeout)
+			defer cancel()
+			var refusedCount atomic.Int32
+			for range requestCount {
+				go func() {
+					if _, err := reserveFromBudget(ctx, request, budget, waiters, forwardedWaitTimeout); status.Is(err, status.Overloaded) {
+						refusedCount.Add(1)
+					}
+				}()
+			}
+			if synctest.Wait(); refusedCount.Load() != expectedCount {
+				t.Errorf("%d requests were refused without waiting, expected %d", refusedCount.Load(), expectedCount)
+			}
+			time.Sleep(2 * forwardedWaitTimeout)
+		}
+		checkImmediateRefusals(0, time.Millisecond) // A canceled request is no sign of overload.
+		checkImmediateRefusals(0, time.Minute)
+		checkImmediateRefusals(requestCount-maxOverloadedWaiterCount, time.Minute)
+		time.Sleep(protocol.OverloadDuration)
+		checkImmediateRefusals(0, time.Minute)
+	})
+}
+
+func TestLightCallerOutlastsAFloodAtItsLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := startLeader(t, nil, state.Machine{})
+		require.NoError(t, l.node.forwardedBudget.Acquire(t.Context(), maxForwardedBytes))
+		reserveForCaller := func(callerHash uint32) error {
+			sent, received := newSampleRequest(), new(protocol.AppendRequest)
+			sent.CallerHash = callerHash
+			encoded, err := sent.AppendBinary(nil)
+			require.NoError(t, err)
+			require.NoError(t, received.UnmarshalBinary(encoded))
+			l.node.callerShares.addRequest(received)
+			_, err = l.reserveAsLeader(t.Context(), received)
+			return err
+		}
+		for range 2 {
+			time.Sleep(time.Second)
+			for range 2 * maxOverloadedWaiterCount {
+				go func() {
+					if err := reserveForCaller(1); !status.Is(err, status.Overloaded) {
+						t.Errorf("the flood got %v, expected Overloaded", err)
+					}
+				}()
+			}
+		}
+		synctest.Wait()
+		time.AfterFunc(2*time.Second, func() { l.node.forwardedBudget.Release(maxForwardedBytes) })
+		if err := reserveForCaller(2); err != nil {
+			t.Errorf("the light caller got %v", err)
+		}
+		time.Sleep(time.Minute)
+	})
+}

@@ -1,0 +1,42 @@
+package leader
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+type metrics struct {
+	storedBySignal               [len(record.Signals) + 1]prometheus.Counter
+	erased, malformed, duplicate prometheus.Counter
+}
+
+func newMetrics(registry prometheus.Registerer) (m metrics) {
+	factory := promauto.With(registry)
+	stored := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "tombline_log_appended_records_total", Help: "Records that the partitions led by this node have committed.",
+	}, []string{"signal"})
+	for _, signal := range record.Signals {
+		m.storedBySignal[signal] = stored.WithLabelValues(signal.String())
+	}
+	dropped := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "tombline_ingest_dropped_records_total", Help: "Arriving records that the partitions led by this node have dropped.",
+	}, []string{"reason"})
+	m.erased, m.malformed = dropped.WithLabelValues("erased"), dropped.WithLabelValues("malformed")
+	m.duplicate = factory.NewCounter(prometheus.CounterOpts{
+		Name: "tombline_ingest_duplicate_batches_total", Help: "Retries that got their first answer again.",
+	})
+	return m
+}
+
+func (m *metrics) countBatch(signal record.Signal, storedCount, erasedCount, malformedCount int) {
+	m.storedBySignal[signal].Add(float64(storedCount))
+	m.erased.Add(float64(erasedCount))
+	m.malformed.Add(float64(malformedCount))
+}
+
+func (m *metrics) countDuplicate(erasedCount int) {
+	m.duplicate.Inc()
+	m.erased.Add(float64(erasedCount))
+}

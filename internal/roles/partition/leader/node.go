@@ -1,0 +1,49 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/replication/multiraft"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
+	"github.com/torvik/tombline/internal/roles/partition/spill"
+)
+
+// Config is what the leaders of a node need besides their logs.
+type Config struct {
+	// CutInterval is the time from the first batch of a segment to its cut.
+	CutInterval time.Duration
+	// DigestPayload returns protocol.AppendRequest.PayloadDigest for a body.
+	DigestPayload func(signal record.Signal, body []byte) protocol.Digest
+	Limits        *spill.Limits
+	Raft          *multiraft.Host
+	// IsCutOffFromStorage reports whether the probes of a storage replica of partition fail.
+	IsCutOffFromStorage func(partition cluster.PartitionID) bool
+}
+
+// Node is the memory, the cores and the metrics that the leaders of a node share.
+type Node struct {
+	Config
+	metrics metrics
+	// forwardedBudget counts the bytes of the bodies from other nodes that are in flight.
+	forwardedBudget             *semaphore.Weighted
+	memoryWaiters, lightWaiters waiterLimiter
+	callerShares                callerShares
+	// decoderSemaphore admits one decoder for each core.
+	decoderSemaphore *semaphore.Weighted
+	// largeAppendLock admits one batch above logentry.LargeBatchBytes.
+	largeAppendLock *semaphore.Weighted
+}
+
+// NewNode returns a Node, and registers its metrics.
+func NewNode(registry prometheus.Registerer, config Config) *Node {
+	return &Node{
+		Config: config, metrics: newMetrics(registry), forwardedBudget: semaphore.NewWeighted(maxForwardedBytes),
+		decoderSemaphore: semaphore.NewWeighted(int64(platform.GetCoreCount())), largeAppendLock: semaphore.NewWeighted(1),
+	}
+}

@@ -1,0 +1,65 @@
+package raftlog
+
+import (
+	"slices"
+
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
+	"github.com/torvik/tombline/internal/stores/idempotency"
+)
+
+// maxOutcomeBytes of idempotency records end the Outcomes of one poll at the next entry.
+const maxOutcomeBytes = 512 << 10
+
+// ReadOutcomes returns the outcomes after the offset after, through
+// at most through. It omits what a damaged table cannot supply, because storage must still advance.
+func (t *Table) ReadOutcomes(after, through uint64) *partitionrpc.Outcomes {
+	t.log.Mutex.Lock()
+	// A replica that has followed the log gets no gap, because a seed that was rolled back can lack replicated entries too.
+	if after < t.log.State.Durable {
+		after = max(after, min(t.log.State.Replicated, through-1))
+	}
+	outcomes := &partitionrpc.Outcomes{After: after, History: partitionrpc.History{Terms: t.log.State.Terms, Through: through}}
+	unwritten, releasedThrough, isListed := t.log.Unwritten.Records, t.log.Unwritten.ReleasedThrough, after >= t.log.Unwritten.DropsListedAfter
+	var sequences []uint64
+	for sequence, offset := range t.log.Unwritten.LastDropOffsets {
+		if offset > after {
+			sequences = append(sequences, sequence)
+		}
+	}
+	t.log.Mutex.Unlock()
+
+	lastOffset := after
+	addRecord := func(logged *idempotency.LoggedRecord) bool {
+		if len(outcomes.Records) >= maxOutcomeBytes && logged.LogOffset > lastOffset {
+			outcomes.Through = lastOffset
+		}
+		// A recovered log imports the records of other partitions from those again.
+		if after < logged.LogOffset && logged.LogOffset <= outcomes.Through && logged.Partition == t.log.Partition {
+			outcomes.AddRecord(logged)
+			lastOffset = logged.LogOffset
+		}
+		return logged.LogOffset <= outcomes.Through
+	}
+	err := t.Stored.ForEachRecord(after, min(releasedThrough, through), addRecord)
+	for index := range unwritten {
+		addRecord(&unwritten[index])
+	}
+	if err == nil && !isListed {
+		var written []uint64
+		written, err = t.Stored.ListChangedSequences(after)
+		sequences = append(sequences, written...)
+	}
+	slices.Sort(sequences)
+	for _, sequence := range slices.Compact(sequences) {
+		if err == nil && sequence != partitionrpc.AllErasures {
+			var totals []idempotency.Drop
+			if totals, err = t.ReadDropTotals(sequence); err == nil {
+				outcomes.DropTotals = append(outcomes.DropTotals, totals...)
+			}
+		}
+	}
+	if err != nil {
+		t.log.Logger.Warn("storage gets a segment without all of its idempotency records and drop counts", "error", err)
+	}
+	return outcomes
+}

@@ -1,0 +1,106 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/replication/multiraft"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/partition/logentry"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
+	"github.com/torvik/tombline/internal/roles/partition/raftlog"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
+)
+
+// voterTimeout is the time after which a silent log replica counts as possibly rolled back.
+const voterTimeout = 2 * time.Second
+
+// OverwriteRepair resends the entries of a log replica that a later leader has overwritten.
+type OverwriteRepair struct {
+	Uncommitted UncommittedEntries
+	log         *raftlog.Log
+	resender    Resender
+}
+
+// OpenOverwriteRepair loads the overwritten entries of the replica in directory.
+func OpenOverwriteRepair(log *raftlog.Log, directory string, resender Resender) (*OverwriteRepair, error) {
+	o := &OverwriteRepair{log: log, resender: resender}
+	return o, o.Uncommitted.loadEntries(overwrittenFile{fs: log.Env.FS, logger: log.Logger, directory: directory, recoveryCount: log.RecoveryCount})
+}
+
+// HasEntries reports whether an entry may still have to be resent.
+func (o *OverwriteRepair) HasEntries() bool { return len(o.Uncommitted.listEntries()) > 0 }
+
+// FindOverwrittenOffset returns cluster.ReplicaReport.OverwrittenOffset for a log with the applied terms.
+func (o *OverwriteRepair) FindOverwrittenOffset(terms partitionrpc.Terms) (lowestOffset uint64) {
+	for _, logEntry := range o.Uncommitted.listEntries() {
+		if offset := o.log.GetOffset(logEntry.Index); terms.FindTerm(offset).Number != logEntry.Term {
+			lowestOffset = min(cmp.Or(lowestOffset, offset), offset)
+		}
+	}
+	return lowestOffset
+}
+
+// Run empties o.uncommitted whenever it has entries.
+func (o *OverwriteRepair) Run() {
+	for o.Uncommitted.changed.WaitUntil(o.log.Context, o.HasEntries) == nil {
+		entries := o.Uncommitted.listEntries()
+		finishedCount, err := o.resendOverwritten(entries)
+		removalError := o.Uncommitted.removeEntries(entries[:finishedCount])
+		o.log.Group.WriteErrors().RecordResult("removal of overwritten entries", removalError)
+		if cmp.Or(err, removalError) != nil && platform.Sleep(o.log.Context, resendRetryDelay) != nil {
+			return
+		}
+	}
+}
+
+// resendOverwritten resends each batch of entries that the leader lacks, unless it cannot have been acknowledged.
+func (o *OverwriteRepair) resendOverwritten(entries []multiraft.Entry) (finishedCount int, err error) {
+	ctx, cancel := context.WithTimeout(o.log.Context, callTimeout)
+	defer cancel()
+	history, err := o.log.ReadLeaderHistory(ctx)
+	if err != nil {
+		return 0, err
+	}
+	getIntactTerm := sync.OnceValues(func() (uint64, bool) { return o.findIntactTerm(ctx) })
+	for index, logEntry := range entries {
+		offset := o.log.GetOffset(logEntry.Index)
+		term := history.Terms.FindTerm(offset)
+		// A recovery reports its own loss, and a log that has forgotten the term has been without the replica for long.
+		if partitionrpc.GetRecoveryCount(history.Through) != o.log.RecoveryCount || term.Number == 0 || term.Number == logEntry.Term && offset <= history.Through {
+			continue
+		}
+		if intactTerm, isKnown := getIntactTerm(); isKnown && intactTerm <= logEntry.Term {
+			continue
+		}
+		decoded, err := logentry.Decode(logEntry.Data)
+		if err == nil {
+			err = o.resender.resendEntry(ctx, o.log, logEntry, &decoded, protocol.FromOverwrittenEntry)
+		}
+		if err != nil {
+			return index, err
+		}
+	}
+	return len(entries), nil
+}
+
+// findIntactTerm returns a term since which every other log replica has been running, so that none has lost an entry of it.
+func (o *OverwriteRepair) findIntactTerm(ctx context.Context) (term uint64, isKnown bool) {
+	ctx, cancel := context.WithTimeout(ctx, voterTimeout)
+	defer cancel()
+	for _, other := range o.log.GetPlacement().Log {
+		if other.Epoch == o.log.Epoch || other.State != cluster.ReplicaActive {
+			continue
+		}
+		firstTerm, err := protocol.FirstTermMethod.Call(ctx, o.log.Transport, transport.To(other.Node), &o.log.Partition)
+		if err != nil || *firstTerm == 0 {
+			return 0, false
+		}
+		term = max(term, *firstTerm)
+	}
+	return term, true
+}

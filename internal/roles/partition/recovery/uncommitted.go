@@ -1,0 +1,83 @@
+package recovery
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/replication/multiraft"
+)
+
+// UncommittedEntries holds the entries that a later leader may overwrite. A replica learns of a commit after the
+// response, so any of them may be acknowledged, and lost by the other replica that had it in a rollback.
+type UncommittedEntries struct {
+	// fileMutex guards file, and is acquired before mutex.
+	fileMutex platform.Semaphore
+	// file exists only while entries is not empty.
+	file overwrittenFile
+
+	mutex sync.Mutex
+	// entries is replaced, never modified.
+	entries []multiraft.Entry
+	changed platform.Notifier
+}
+
+func compareEntries(first, second multiraft.Entry) int {
+	return cmp.Or(cmp.Compare(first.Term, second.Term), cmp.Compare(first.Index, second.Index))
+}
+
+// AddEntries implements multiraft.GroupConfig.OnUncommitted.
+func (u *UncommittedEntries) AddEntries(added []multiraft.Entry) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	entries := slices.Concat(u.entries, added)
+	slices.SortFunc(entries, compareEntries)
+	u.entries = slices.CompactFunc(entries, func(first, second multiraft.Entry) bool { return compareEntries(first, second) == 0 })
+	u.changed.Notify()
+}
+
+// StoreEntries implements multiraft.GroupConfig.StoreUncommitted.
+func (u *UncommittedEntries) StoreEntries() error {
+	u.fileMutex.AcquireUninterruptibly()
+	defer u.fileMutex.Release()
+	if entries := u.listEntries(); len(entries) > 0 {
+		return u.file.writeEntries(entries)
+	}
+	return nil
+}
+
+// loadEntries initializes u with the entries of file.
+func (u *UncommittedEntries) loadEntries(file overwrittenFile) (err error) {
+	u.fileMutex, u.file = platform.NewSemaphore(1), file
+	if u.entries, err = u.file.readEntries(); err != nil || len(u.entries) > 0 {
+		return err
+	}
+	return u.file.removeFile()
+}
+
+// removeEntries removes finished, a part of the last result of listEntries. The file has records,
+// so it is deleted before the last entry, whose removal lets the watermark rise.
+func (u *UncommittedEntries) removeEntries(finished []multiraft.Entry) error {
+	u.fileMutex.AcquireUninterruptibly()
+	defer u.fileMutex.Release()
+	if len(finished) == len(u.listEntries()) {
+		if err := u.file.removeFile(); err != nil {
+			return err
+		}
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.entries = slices.DeleteFunc(slices.Clone(u.entries), func(logEntry multiraft.Entry) bool {
+		_, isFinished := slices.BinarySearchFunc(finished, logEntry, compareEntries)
+		return isFinished
+	})
+	u.changed.Notify()
+	return nil
+}
+
+func (u *UncommittedEntries) listEntries() []multiraft.Entry {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.entries
+}
