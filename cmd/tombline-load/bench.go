@@ -37,6 +37,8 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&config.SkipErasures, "skip-erasures", false, "file no erasures in the phone and overload scenarios, for a --tombline that keeps linked records")
 	flags.StringVar(&config.VictoriaTraces, "victoria-traces", "", "the VictoriaTraces program")
 	flags.StringVar(&config.VictoriaLogs, "victoria-logs", "", "the VictoriaLogs program")
+	flags.StringVar(&config.Prometheus, "prometheus", "", "the Prometheus program, version 3")
+	flags.StringVar(&config.QueryPattern, "queries", "", "regular expression that selects the queries of the scenarios \"reads...\" by name")
 	flags.StringVar(&config.PeerDatasetDirectory, "peer-dataset-dir", "", "directory that keeps the peers' copy of the queried records for later runs")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if isQuick {

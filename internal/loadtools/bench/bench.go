@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -25,10 +26,10 @@ import (
 // Config configures Run.
 type Config struct {
 	// Tombline is the path of the program under test. The other programs are optional.
-	Tombline, Baseline, VictoriaTraces, VictoriaLogs string
+	Tombline, Baseline, VictoriaTraces, VictoriaLogs, Prometheus string
 	// Directory holds the temporary data directories.
 	Directory string
-	// PeerDatasetDirectory, if set, keeps the peers' copy of the query data set for later runs.
+	// PeerDatasetDirectory, if set, keeps the peers' copy of the query data sets for later runs, and Tombline's copy of the on-call data set.
 	PeerDatasetDirectory string
 	// Each element of CPUSets is a CPU list for taskset, on which one scenario runs
 	// at a time. Without any, one scenario runs at a time and is not pinned.
@@ -45,6 +46,8 @@ type Config struct {
 	// RecordCount is the spans and log records of the query data set.
 	RecordCount    int
 	TombstoneCount int
+	// QueryPattern is a regular expression that selects the on-call queries by name.
+	QueryPattern string
 	// SkipErasures leaves the erasures out of the phone and overload scenarios, so that Tombline may be a release without links.
 	SkipErasures bool
 	// Progress receives a line for each measurement.
@@ -63,6 +66,10 @@ func listScenarios() []scenario {
 		newIngestScenario("ingest", "lean", workload.Lean, workload.DefaultMix),
 		{"queries", (*runner).measureQueries},
 		{"last-hour", (*runner).measureLastHour},
+		newReadsScenario("reads", readState{}),
+		newReadsScenario("reads-cold", readState{suffix: ", cold", isCold: true}),
+		newReadsScenario("reads-open", readState{suffix: ", open window", isOpen: true}),
+		newReadsScenario("reads-ingest", readState{suffix: ", under ingest", hasIngest: true}),
 		{"tombstones", (*runner).measureTombstones},
 		newIngestScenario("rich", "rich", workload.Rich, workload.DefaultMix),
 		newIngestScenario("logs", "mostly logs", workload.Lean, workload.Mix{Spans: 19, Logs: 81, Points: 10}),
@@ -95,6 +102,9 @@ func (c *Config) validate() error {
 		if !slices.Contains(ListScenarios(), name) {
 			return fmt.Errorf("scenario %q is unknown, expected one of %v", name, ListScenarios())
 		}
+	}
+	if _, err := regexp.Compile(c.QueryPattern); err != nil {
+		return fmt.Errorf("the query pattern is invalid: %w", err)
 	}
 	switch {
 	case (c.VictoriaTraces == "") != (c.VictoriaLogs == ""):

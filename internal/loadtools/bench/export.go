@@ -19,8 +19,9 @@ import (
 // measureExports erases riders of the data set in its last export, after which o is out of date.
 func (r *runner) measureExports(ctx context.Context, c *cluster, o *oracle) error {
 	name := "Export of " + formatNumber(float64(o.exportRowCount)) + " spans as Parquet, downloaded"
+	selection := client.Selection{Signal: record.Traces.String(), End: o.exportEnd}
 	for range r.config.RepeatCount {
-		rowCount, duration, err := r.exportSpans(ctx, c, o.exportEnd)
+		rowCount, duration, err := r.exportRecords(ctx, c, selection)
 		if err != nil {
 			return err
 		}
@@ -43,7 +44,7 @@ func (r *runner) measureExports(ctx context.Context, c *cluster, o *oracle) erro
 	})
 	group.Go(func() error {
 		defer stopErasing()
-		_, duration, err := r.exportSpans(groupContext, c, o.exportEnd)
+		_, duration, err := r.exportRecords(groupContext, c, selection)
 		if err == nil {
 			r.addValue(metric{name: name + " during an erasure a second", unit: "s", limit: 20}, duration.Seconds())
 		}
@@ -52,13 +53,13 @@ func (r *runner) measureExports(ctx context.Context, c *cluster, o *oracle) erro
 	return group.Wait()
 }
 
-// exportSpans returns the time from the request until every part is downloaded and
+// exportRecords returns the time from the request until every part is downloaded and
 // has its checksum.
-func (r *runner) exportSpans(ctx context.Context, c *cluster, end time.Time) (rowCount int64, duration time.Duration, err error) {
+func (r *runner) exportRecords(ctx context.Context, c *cluster, selection client.Selection) (rowCount int64, duration time.Duration, err error) {
 	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
 	defer cancel()
 	start, directory := time.Now(), filepath.Join(r.directory, "export")
-	export, err := c.client.CreateExport(ctx, client.ExportRequest{Selection: client.Selection{Signal: record.Traces.String(), End: end}})
+	export, err := c.client.CreateExport(ctx, client.ExportRequest{Selection: selection})
 	if err == nil {
 		export, err = c.client.DownloadExport(ctx, export.ID, directory, client.DownloadOptions{})
 	}

@@ -81,34 +81,50 @@ func (c *cluster) measureUsage(action func() error) (usage, error) {
 	return after.subtract(before, 1), err
 }
 
-// walkStoredFiles calls visit for each file of the storage nodes. It ignores those that are removed meanwhile.
+func sumCPUSeconds(pids []int) (total float64, _ error) {
+	for _, pid := range pids {
+		seconds, err := readPreciseCPUSeconds(pid)
+		if err != nil {
+			return 0, err
+		}
+		total += seconds
+	}
+	return total, nil
+}
+
+// walkFiles calls visit for each file below directory. It ignores those that are removed meanwhile.
+func walkFiles(directory string, visit func(path string) error) error {
+	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			err = visit(path)
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+}
+
+// walkStoredFiles is walkFiles for the storage nodes.
 func (c *cluster) walkStoredFiles(visit func(path string) error) error {
 	for _, node := range c.nodes[collectorCount:] {
-		if err := filepath.WalkDir(node.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
-			if err == nil && entry.Type().IsRegular() {
-				err = visit(path)
-			}
-			if errors.Is(err, fs.ErrNotExist) {
-				return nil
-			}
-			return err
-		}); err != nil {
+		if err := walkFiles(node.DataDirectory, visit); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// evictStoredFiles makes the next reads of the storage nodes go to the disk.
-func (c *cluster) evictStoredFiles() error {
-	return c.walkStoredFiles(func(path string) error {
-		file, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		return errors.Join(evictFile(file), file.Close())
-	})
+// evictPath makes the next reads of a file go to the disk, except for the pages that a process has mapped.
+func evictPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(evictFile(file), file.Close())
 }
+
+func (c *cluster) evictStoredFiles() error { return c.walkStoredFiles(evictPath) }
 
 // measureFiles returns the number of segments of the storage nodes, and the size of all their files.
 func (c *cluster) measureFiles() (segmentCount, sizeBytes float64, err error) {
