@@ -241,10 +241,7 @@ func appendCanonicalField(dst []byte, descriptor *wire.Descriptor, scalar uint64
 	case descriptor.Tag.Type() != wire.Bytes:
 		return wire.AppendScalar(dst, descriptor.Number, descriptor.Tag.Type(), scalar), nil
 	case !hasValidLength(descriptor.Kind, len(payload)):
-		if descriptor.IsOptionalID {
-			return dst, nil
-		}
-		return dst, errMalformedID
+		return appendConvertedID(dst, descriptor, payload)
 	case descriptor.Message == nil, depth == 0 && isCanonical(descriptor.Message, payload, depth):
 		// Checking at every depth would take time proportional to size times depth.
 		return wire.AppendBytes(dst, descriptor.Number, payload), nil

@@ -2,9 +2,9 @@ package otlp
 
 import (
 	"bytes"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"math"
 
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
@@ -220,15 +220,21 @@ func (c *converter) beginMessage(descriptor *wire.Descriptor) (field wire.OpenFi
 	return field
 }
 
-// convertID converts a hex ID. Anything else becomes an ID of one byte, which Parse rejects.
+// convertID converts an ID. A placeholder becomes one zero byte, and an unreadable ID one other byte, on which Parse decides.
 func (c *converter) convertID(descriptor *wire.Descriptor) {
-	var buffer [16]byte
-	id := buffer[:1]
-	if c.peekToken() != '"' {
-		c.skipValue()
-	} else if text := c.readText(); len(text) <= 2*len(buffer) {
-		if size, err := hex.Decode(buffer[:], text); err == nil {
-			id = buffer[:size]
+	var buffer [traceIDBytes]byte
+	var text, id []byte
+	if first := c.peekToken(); first == '[' || first == '{' {
+		text = c.readValue()
+		if decoded, isValid := decodeByteList(text); isValid {
+			id = padID(descriptor.Kind, decoded)
+		}
+	} else if text = c.readText(); first == '"' {
+		id = decodeIDText(buffer[:0], descriptor.Kind, text)
+	}
+	if id == nil && len(text) > 0 {
+		if id = append(buffer[:0], math.MaxUint8); isPlaceholderID(text) {
+			id[0] = 0
 		}
 	}
 	c.output = wire.AppendBytes(c.output, descriptor.Number, id)

@@ -34,7 +34,7 @@ func parseJSON(t *testing.T, signal record.Signal, body string) ([]record.Row, o
 func TestJSONDefectRejectsOnlyItsRecord(t *testing.T) {
 	const depth = 10 * otlp.MaxNestingDepth
 	for _, defect := range []string{
-		`"traceId":"W47/95gDgQPSabYzgT/GDA=="`, `"traceId":"abc"`, `"traceId":"` + strings.Repeat("ab", 17) + `"`,
+		`"traceId":"W47/95gDgQPSabYzgT/G"`, `"traceId":"abc"`, `"traceId":"` + strings.Repeat("ab", 17) + `"`,
 		`"spanId":"eee19b7ec3c1b17g"`, `"spanId":1234567812345678`, `"parentSpanId":{"a":[1]}`, `"links":[{"spanId":"ab"}]`,
 		`"attributes":[{"value":` + strings.Repeat(`{"arrayValue":{"values":[`, depth) + strings.Repeat(`]}}`, depth) + `}]`,
 	} {

@@ -103,10 +103,11 @@ func TestInvalidOptionalIDIsAbsent(t *testing.T) {
 		signal         record.Signal
 		body, expected []byte
 	}{
-		"short trace ID": {record.Logs, encodeLog("48213007", validSpanID), encodeLog("", validSpanID)},
-		"long span ID":   {record.Logs, encodeLog(validTraceID, validTraceID), encodeLog(validTraceID, "")},
-		"JSON":           {record.Logs, convertedLog, encodeLog("", "")},
-		"exemplar":       {record.Metrics, encodeExemplar(encodeString(4, "x"), encodeString(5, "x")), encodeExemplar()},
+		"placeholder":  {record.Logs, encodeLog("undefined", validSpanID), encodeLog("", validSpanID)},
+		"zeros":        {record.Logs, encodeLog("\x00\x00", validSpanID), encodeLog("", validSpanID)},
+		"long span ID": {record.Logs, encodeLog(validTraceID, validSpanID+"9"), encodeLog(validTraceID, "")},
+		"JSON":         {record.Logs, convertedLog, encodeLog("", "")},
+		"exemplar":     {record.Metrics, encodeExemplar(encodeString(4, "x"), encodeString(5, "x")), encodeExemplar()},
 	} {
 		actual, result := parseRows(t, test.signal, test.body)
 		expected, _ := parseRows(t, test.signal, test.expected)

@@ -76,7 +76,7 @@ type Descriptor struct {
 	// Conflicts is a bit set that two fields of a canonical message never have
 	// in common. It is 0 for a Repeated field.
 	Conflicts uint32
-	// IsOptionalID is set for an ID that counts as absent if its length is invalid.
+	// IsOptionalID is set for an ID that a record need not have.
 	IsOptionalID bool
 }
 

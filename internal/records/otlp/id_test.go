@@ -1,0 +1,57 @@
+package otlp_test
+
+import (
+	"encoding/base64"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+// A log record outside its trace would survive the erasure of that trace.
+func TestTraceIDInAnotherFormIsConvertedOrRejected(t *testing.T) {
+	const digits, shortDigits, rejected = "5b8efff798038103d269b633813fc60c", "0000000000000000d269b633813fc60c", ""
+	expectID := func(form string, rows []record.Row, rejectedCount int, expected string) {
+		t.Helper()
+		actual := rejected
+		if len(rows) > 0 {
+			actual = hex.EncodeToString(rows[0].TraceID[:])
+		}
+		if actual != expected || len(rows)+rejectedCount != 1 {
+			t.Errorf("%s: trace ID %q and %d rejections, expected %q", form, actual, rejectedCount, expected)
+		}
+	}
+	id, _ := hex.DecodeString(digits)
+	for value, expected := range map[string]string{
+		`"W47/95gDgQPSabYzgT/GDA=="`: digits, `"W47_95gDgQPSabYzgT_GDA"`: digits, `"0x` + digits + `"`: digits, `"5b8efff7-9803-8103-d269-b633813fc60c"`: digits,
+		strings.ReplaceAll(fmt.Sprint(id), " ", ","): digits, `"d269b633813fc60c"`: shortDigits, `"0mm2M4E/xgw="`: shortDigits,
+		`"` + digits[1:] + `"`: rejected, `"` + digits[10:] + `"`: rejected, `"00-` + digits + `-d269b633813fc60c-01"`: rejected, `"request-7"`: rejected, `1234567812345678`: rejected, `{"a":1}`: rejected,
+	} {
+		for signal, format := range map[record.Signal]string{
+			record.Logs:   `{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"traceId":%s,"spanId":"0mm2M4E/xgw="}]}]}]}`,
+			record.Traces: wrapSpans(`{"traceId":%s,"spanId":"0mm2M4E/xgw="}`),
+		} {
+			rows, result := parseJSON(t, signal, fmt.Sprintf(format, value))
+			if expectID(value, rows, result.RejectedCount, expected); len(rows) > 0 && rows[0].SpanID != [8]byte(id[8:]) {
+				t.Errorf("%s: span ID %x, expected %x", value, rows[0].SpanID, id[8:])
+			}
+		}
+	}
+	misread, _ := base64.StdEncoding.DecodeString(digits)
+	for payload, expected := range map[string]string{
+		digits: digits, string(misread): digits, "W47/95gDgQPSabYzgT/GDA==": digits, string(id[8:]): shortDigits,
+		string(id[1:]): rejected, string(id) + string(id[:8]): rejected, "a7": rejected,
+	} {
+		for signal, data := range map[record.Signal][]byte{
+			record.Logs: slices.Concat(encodeFixed(1, 5), encodeString(9, payload)), record.Traces: slices.Concat(encodeString(1, payload), encodeFixed(7, 5)),
+		} {
+			rows, result := parseRows(t, signal, encodeRequest(nil, nil, data))
+			if expectID(fmt.Sprintf("%q", payload), rows, result.RejectedCount, expected); result.IsLossless {
+				t.Errorf("%q: the request is lossless, expected a conversion", payload)
+			}
+		}
+	}
+}
