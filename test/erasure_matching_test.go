@@ -232,8 +232,20 @@ func TestErasureRemovesATraceWithEightVariantsOfItsRider(t *testing.T) {
 		bodies = append(bodies, "GET user:48213007_"+suffix)
 	}
 	sendTraceLogs(t, entry, "trip", bodies...)
+	// As identities, the suffixed forms of one ID count as one person, and those of nine IDs as nine.
+	identities, job := []string{"user.id=48213007", "address"}, []string{"summary"}
+	for index := range 9 {
+		identities = append(identities, fmt.Sprintf("user.id=48213007_%c", 'a'+index))
+		job = append(job, fmt.Sprintf("user.id=%d-no", 59990020+index))
+	}
+	sendTraceLogs(t, entry, "eight", identities[:10]...)
+	sendTraceLogs(t, entry, "nine", identities...)
+	sendTraceLogs(t, entry, "job", job...)
+	sendTraceLogs(t, entry, "suffixed", "user.id=59990020-no", "address", "sent user_77120034")
+	sendTraceLogs(t, entry, "vetoed", "user.id=59990021-no", "address", "sent user_48213007")
 	waitUntilErased(t, entry, fileErasure(t, entry, "48213007"))
-	expectTraceLogCounts(t, entry, map[string]int{"trip": 0})
+	waitUntilErased(t, entry, fileErasure(t, entry, "59990020-no"))
+	expectTraceLogCounts(t, entry, map[string]int{"trip": 0, "eight": 0, "nine": 0, "job": 9, "suffixed": 0, "vetoed": 2})
 }
 
 func TestCountsAreExactWithEveryWayToNameARider(t *testing.T) {

@@ -156,8 +156,8 @@ func (s *scanner) probeAttribute(key []byte, value record.Value) (hasProbedToken
 		switch isMatched = true; {
 		case match == matchWhole, match == matchPlural && value.Kind == record.ArrayValue:
 			s.probePrefixedValue(key[:offset], spelling, value, rankAttribute)
-		case match == matchPlural && value.Kind == record.StringValue:
-			s.probeList(spelling, value.Bytes())
+		case match == matchPlural:
+			s.probeList(spelling, value)
 		case match == matchOwner && value.Kind != record.MapValue && value.Kind != record.ArrayValue:
 			s.probeOwnerValue(spelling, value)
 		}
@@ -261,9 +261,16 @@ func (s *scanner) forEachPathSpelling(path [][]byte, key []byte, visit func(*pat
 	})
 }
 
-// probeList records the elements of list, the value of a plural key, if commas separate them. A single value may be a count.
-func (s *scanner) probeList(spelling *pattern, list []byte) {
-	if bytes.IndexByte(list, ',') < 0 || mayBeWrapped(list) {
+// probeList records the IDs in value, the scalar under a plural key. They are identities if commas separate them. A single one may be a count.
+func (s *scanner) probeList(spelling *pattern, value record.Value) {
+	list := value.Bytes()
+	if value.Kind == record.IntValue {
+		s.converted = appendScalarText(s.converted[:0], value)
+		list = s.converted
+	} else if value.Kind != record.StringValue {
+		return
+	}
+	if s.probeSeries(spelling, list, 0, afterPlural); bytes.IndexByte(list, ',') < 0 || mayBeWrapped(list) {
 		return
 	}
 	for element := range bytes.SplitSeq(list, []byte(",")) {
@@ -297,6 +304,7 @@ func (s *scanner) probeValue(spelling *pattern, value record.Value, valueRank ra
 			valueRank = max(valueRank, rankUncounted) // The ID is more likely within the wrapper.
 		}
 		s.probe(spelling, value.Bytes(), s.probeWholeList(spelling, bytes.TrimSpace(value.Bytes()), valueRank))
+		s.probeSeries(spelling, value.Bytes(), 0, afterValue)
 	case record.BoolValue, record.IntValue, record.DoubleValue:
 		if s.converted = appendScalarText(s.converted[:0], value); len(s.path) > 0 && string(s.converted) == "1" {
 			valueRank = limitRank(valueRank, s.converted, SyntaxArgument) // In MongoDB it is also a sort order or a projection.

@@ -83,7 +83,7 @@ func TestAttributeMatchesLikeItsText(t *testing.T) {
 			{{"user", []entry{{"id", "Optional[48213007]"}}}}, {{header, []any{"Some(48213007)"}}}, {{header, []any{`"48213007"`}}}, {{"users", []any{"User(id=48213007)"}}},
 			{{"userId", []entry{{"low", int64(48213007)}, {"high", 0.0}}}},
 		},
-		false: {{{"user_ids", value}}, {{"user", `{"trip":{"id":48213007,"a`}}, {{"user", []entry{{"trip", "Optional[48213007]"}}}}, {{"trip.id", []any{"Some(48213007)"}}}},
+		false: {{{"user_ids", "count=" + value}}, {{"user", `{"trip":{"id":48213007,"a`}}, {{"user", []entry{{"trip", "Optional[48213007]"}}}}, {{"trip.id", []any{"Some(48213007)"}}}},
 	} {
 		for _, body := range bodies {
 			if actual := matchesBody(t, matcher, "user.id", value, body); actual != expected {

@@ -162,7 +162,8 @@ func isQuantity(text []byte, offset int) bool {
 	}
 	end := skipName(text, offset+1)
 	word := bytes.TrimRight(text[offset+1:end], ".")
-	return getByte(word, len(word)-1) == 's' && !wordOperators.contains(word) && string(word) != "has" && strings.IndexByte("=:", getByte(text, end)) < 0
+	isPlural := getByte(word, len(word)-1) == 's' && getByte(word, len(word)-2) != 's' && (len(word) <= 2 || word[len(word)-2] != 'u') // Unlike "success" and "status".
+	return isPlural && !wordOperators.contains(word) && string(word) != "has" && strings.IndexByte("=:", getByte(text, end)) < 0
 }
 
 // probeOwnerField is the fallback for an owner that ends at offset, whose value is the field with words, as in sentry.user="id:48213007".

@@ -93,7 +93,7 @@ var unrelatedFormats = []string{
 	`FROM users u JOIN trips t ON t.id = $V WHERE id = $V`, `FROM trips t JOIN users u ON t.id = $V`, `FROM users WHERE a IN (SELECT a FROM trips WHERE id = $V)`,
 	`{"user_id":{"low":$V,"high":1}}`, `{"user_id":{"low":$V}}`, "select 1 where user_id = $1; select 1 where fare = $1\nDETAIL:  parameters: $1 = '$V'",
 	`sent $V bytes`, `trip_id=$V`, `user_id=7 trip_id=$V`, `user_id=7 $V`, `user_id=7, $V bytes`, `$V user_id=7`, `user_id= bytes=$V`, `user_id="" bytes=$V`, `user_id=null count($V)`, `user_id=(none) $V`,
-	`user_id=7 [$V]`, `user_id=ada ($V)`, `missing user_id, $V retries left`, `invalid user_id in trip $V`, `invalid user_id Trip($V)`, `user_id_count=$V`, `user_ids=$V`, `superuser_id=$V`, `user_idle=$V`, `user.trip.id=$V`,
+	`user_id=7 [$V]`, `user_id=ada ($V)`, `missing user_id, $V retries left`, `invalid user_id in trip $V`, `invalid user_id Trip($V)`, `user_id_count=$V`, `user_ids=7 trip $V`, `superuser_id=$V`, `user_idle=$V`, `user.trip.id=$V`,
 	`count(user_id) = $V`, `len(user_id)=$V`, `role=user id=$V`, `{Role:user ID:$V}`, `GET /users id=$V`, `Unknown user. ID: $V`, `users: $V`, `active_users:$V|g`, `cpu.user=$V`, `superuser:$V`, `user_count=$V`,
 	`/users/7/trips/$V`, `/trips/$V`, `/users?limit=$V`, `/superusers/$V`, `"GET /users/7 HTTP/1.1" 200 $V`, `GET /users $V`, `user:7:trip:$V`, `/users/$V.5`, `findByUserId(7, $V)`, `User(7, $V)`,
 	`user={trip={id=$V}}`, `user={name:a} id=$V`, `user={trip_id:$V}`, `User(id=7, trip=Trip(id=$V))`, `user { trip { id: $V } }`, `{:user {:trip {:id $V}}}`, `user={note:"id=$V"}`, `user=ada Trip(id=$V)`,

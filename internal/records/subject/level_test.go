@@ -100,7 +100,7 @@ func TestListWithoutBrackets(t *testing.T) {
 			`{"userIds":"59990020,$V"}`, "/users/59990020,$V/trips", []entry{{"x-user-id", "59990020, 48213007"}},
 		},
 		identity: {"user_id=$V,200,512", "user_ids=7,$V", "user_id=$V, trip=77120034", "user_id=$V, 77120034 bytes"},
-		noMatch:  {"user_id=7, $V", "user_id=59990020 $V", "user_id=59990020,Oslo,$V", "user_id=59990020, $V bytes", "GET,user_id=731,$V", `{"user_id":59990020,"$V":1}`, "user_id=59990020,$V-2"},
+		noMatch:  {"user_id=7, $V", "user_id=59990020,Bergen,$V", "user_id=59990020, $V bytes", "GET,user_id=731,$V", `{"user_id":59990020,"$V":1}`, "user_id=59990020,$V-2"},
 	})
 	expectLevels(t, matcher, "user.id", "731", map[matchLevel][]any{
 		mention:    {"user_id=$V,732,733", "user_id=729,730,$V", "user_id=48213007,$V,48213008", []entry{{"user.id", "730,731,732"}}},
@@ -218,4 +218,38 @@ func TestFallbackForAKeyWithoutAReadableValue(t *testing.T) {
 			expectLevels(t, matcher, "user.id", "4821", map[matchLevel][]any{noMatch: {text}})
 		}
 	}
+}
+
+func TestSeriesOfValues(t *testing.T) {
+	matcher := newMatcher(t)
+	for _, value := range []string{"48213007", "r-12"} {
+		other := map[string]string{"48213007": "59990020", "r-12": "r-7"}[value]
+		for _, format := range []string{
+			"user_ids=%s and %s", "user_ids=%s,\n%s", "user_ids=%s,,%s", "user_ids=%s\n%s", "user_ids=%s,null,%s", "user_id=%s | %s", "user_id=%s , %s", "user_id: %s -> %s", "user_id:%s->%s success",
+			"user_id: %s => %s", "userId: '%s' → '%s'", "user_id=%s or %s.", "user_id changed from %s to %s", "merged user_id %s into %s", "user_id=%s (was %s)", "user_id=%s og %s", "user_id=%s и %s",
+			"?user_ids=%s+%s", "user_id%%3D%s%%20and%%20%s", `{"userIds":"%s & %s"}`, "notified users %s, %s", "user %s was merged with %s", "user_ids=[%s] -> [%s]",
+		} {
+			for _, text := range []string{fmt.Sprintf(format, value, other), fmt.Sprintf(format, other, value)} {
+				for _, form := range []string{text, formatJSON([]entry{{"log", text}})} {
+					if !isErasedFromText(t, matcher, "user.id", value, form) {
+						t.Errorf("%s does not match in %q", value, form)
+					}
+				}
+			}
+		}
+	}
+	expectLevels(t, matcher, "user.id", "48213007", map[matchLevel][]any{
+		identity: {"user_id=$V and 59990020"},
+		recordOnly: {
+			"user_ids=59990020, 59990021 and $V", "user_ids=731, $V", "user_ids=$V", "user_id=59990020 $V", "user_id=59990020 ,$V", "user_id=5999002 -> $V",
+			[]entry{{"user.id", "59990020 -> 48213007"}}, []entry{{"user_ids", "59990020 and 48213007"}}, []entry{{"user_ids", "48213007"}}, []entry{{"user_ids", int64(48213007)}},
+		},
+		noMatch: {
+			"user_id=59990020 booked trip $V", "user_id=59990020, request $V", "user_id=59990020 trips 77120034 and $V", "user_id=59990020 and id $V", "user_id=59990020 pid=$V", "user_id=59990020 pid: $V",
+			"user_id=59990020 and $V bytes", "user_id=59990020 200 $V", "user_id=59990 to $V", "user_id=59990020\n$V", "user_id=59990020. $V", "[user_id=59990020] $V", "/users/59990020/$V", "user:59990020:$V",
+			"user_id = 59990020 AND fare > $V", "user_id = 59990020 AND trip_id IN ($V)", "user_id = ? AND a IN (77120034, $V)", "findByUserId(59990020, $V)", "no user_ids for job $V", "users: $V",
+			"user_ids=7\n$V INFO", "user_id=59990020 to $V@example.com",
+		},
+	})
+	expectLevels(t, matcher, "user.id", "200", map[matchLevel][]any{noMatch: {"user_ids=$V", "user_id=731 got $V"}})
 }

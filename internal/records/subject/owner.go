@@ -41,6 +41,7 @@ func (r reader) readOwner(start, end, wordCount int) {
 			r.joinedOwners = append(r.joinedOwners, keyOccurrence{r.source, span{start, end}})
 		} else if !isJoined && (!isLongerKey(text, start) || isQualifiedClass(text, start) && (text[suffixEnd] == '#' || text[suffixEnd] == '.')) {
 			direct.readOwnerValue(start, suffixEnd, valueStart, isLoose, isPlural)
+			r.noteSeries(valueStart, afterValue)
 		}
 	}
 	if !isJoined && r.enterLookup(start, valueStart) && r.enterSentenceObject(start, valueStart) {

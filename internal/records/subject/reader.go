@@ -69,6 +69,7 @@ func (r reader) readKey(start, end int) (hasLayout bool) {
 			r.readPickle(end+1, nil)
 		}
 		if valueStart, _ := r.skipOperator(skipIndex(text, end+1)); valueStart >= 0 {
+			r.noteSeries(valueStart, afterPlural)
 			r.readPlural(valueStart, skipIndex(text, end+1) > end+1)
 		}
 		return false
@@ -102,6 +103,11 @@ func (r reader) readKey(start, end int) (hasLayout bool) {
 	// After the last name of a header, that value is the first cell of the next row.
 	if isHeader && isLoose && valueStart >= skipLine(text, end) && startsCell(text, findKeyStart(text, start)) {
 		r.restrictToEarlierErasures(findingCount)
+	}
+	if !isHeader && isLoose && !isInStatement(text, start) {
+		r.noteSeries(valueStart, afterWords)
+	} else if !isHeader {
+		r.noteSeries(valueStart, afterValue)
 	}
 	return hasLayout || isHeader
 }

@@ -64,9 +64,10 @@ type scanner struct {
 	layers     [2]layer
 	lookahead  lookahead
 	parameters parameters
-	// readSpellings have had a value in the text. unreadKeys and joinedOwners wait for its last layer.
+	// readSpellings have had a value in the text. unreadKeys, joinedOwners and series wait for its last layer.
 	readSpellings            []*pattern
 	unreadKeys, joinedOwners []keyOccurrence
+	series                   []seriesStart
 	// namedValueCount counts the values that syntax has assigned to a key.
 	namedValueCount int
 	// prefixedIdentities holds the hashes of the values of recordPrefixedIdentity.
@@ -95,7 +96,7 @@ func acquireScanner(matcher *Matcher, probeLimit int) *scanner {
 // release returns s to the pool, unless an unusual record has grown its buffers.
 func (s *scanner) release() {
 	const maxPooledElements = 1 << 17
-	if cap(s.findings)+cap(s.normalized)+cap(s.composed)+cap(s.layers[0].text)+cap(s.assignment)+cap(s.tokens)+cap(s.unreadKeys)+cap(s.joinedOwners)+cap(s.parameters.positional)+cap(s.parameters.bindings) > maxPooledElements {
+	if cap(s.findings)+cap(s.normalized)+cap(s.composed)+cap(s.layers[0].text)+cap(s.assignment)+cap(s.tokens)+cap(s.unreadKeys)+cap(s.joinedOwners)+cap(s.series)+cap(s.parameters.positional)+cap(s.parameters.bindings) > maxPooledElements {
 		return
 	}
 	s.resource.reset()

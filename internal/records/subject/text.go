@@ -158,6 +158,9 @@ func (s *scanner) scanEscapedText(text []byte, maxFormBytes int) (formValues [][
 		s.probeFallback(current)
 		s.resetLookahead()
 	}
+	for _, start := range s.series {
+		s.probeSeries(start.source, current.text, start.offset, start.kind)
+	}
 	if s.hasLegacyPickle {
 		s.scanLegacyPickles()
 	}
@@ -169,7 +172,7 @@ func (s *scanner) scanEscapedText(text []byte, maxFormBytes int) (formValues [][
 func (s *scanner) scanPatterns(l *layer) (mayHavePath bool) {
 	text, patterns, filter := l.text, &s.matcher.patternsByFirstByte, &s.matcher.prefilter
 	mayHavePickle := false
-	s.unreadKeys, s.joinedOwners = s.unreadKeys[:0], s.joinedOwners[:0]
+	s.unreadKeys, s.joinedOwners, s.series = s.unreadKeys[:0], s.joinedOwners[:0], s.series[:0]
 	for offset := filter.findCandidate(text, 0); offset < len(text); offset = filter.findCandidate(text, offset+1) {
 		mayHavePickle = mayHavePickle || mayStartLegacyPickleString(text, offset)
 		for _, candidate := range patterns[text[offset]] {

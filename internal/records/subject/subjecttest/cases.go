@@ -162,7 +162,7 @@ func (b *builder) addKeys() {
 		b.addAttributes("spelling/"+key, erased, "user.id", "$N", key, "$N")
 	}
 	b.addAttributes("spelling_in_erasure", erased, "SessionId", "$N", "session.previous_id", "$N")
-	for _, key := range []string{"device.id", "trip.id", "id", "user.ids", "superuser_id", "user.id.length", "cpu.user", "users", "use_rid"} {
+	for _, key := range []string{"device.id", "trip.id", "id", "user.ids.count", "superuser_id", "user.id.length", "cpu.user", "users", "use_rid"} {
 		b.addAttributes("other_key/"+key, survives, "user.id", "$N", key, "$N")
 		b.addAttributes("other_key/"+key, erased, "user.id", "$V", key, "$V")
 	}
@@ -245,7 +245,7 @@ func (b *builder) addTexts() {
 	}
 	for index, text := range []string{
 		`$N`, `rider $N arrived`, `user_id=$N0`, `user_id=x$N`, `user_id=$N-2`, `user_id=$N_2`, `user_id=$N@x`, `user_id=$N.2`, `user_id=$N!2`,
-		`user_id=R-$N`, `device.id=$N`, `xuser.id=$N`, `user_ids=$N`, `user_id$N`, `user_id=other $N`,
+		`user_id=R-$N`, `device.id=$N`, `xuser.id=$N`, `user_ids_count=$N`, `user_id$N`, `user_id=other $N`,
 		`user_id=other&trip=$N`, `user_id="$N x"`, `user_id="$N,x"`, `"userId":"$N\"x"`, `user_id=$N%30`, `{"trip": {"id": "$N"}, "user": {}}`,
 	} {
 		b.addBody(fmt.Sprintf("text/%d", index), survives, "user.id", "$N", text)
