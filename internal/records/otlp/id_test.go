@@ -27,7 +27,7 @@ func TestTraceIDInAnotherFormIsConvertedOrRejected(t *testing.T) {
 	id, _ := hex.DecodeString(digits)
 	for value, expected := range map[string]string{
 		`"W47/95gDgQPSabYzgT/GDA=="`: digits, `"W47_95gDgQPSabYzgT_GDA"`: digits, `"0x` + digits + `"`: digits, `"5b8efff7-9803-8103-d269-b633813fc60c"`: digits,
-		strings.ReplaceAll(fmt.Sprint(id), " ", ","): digits, `"d269b633813fc60c"`: shortDigits, `"0mm2M4E/xgw="`: shortDigits,
+		strings.ReplaceAll(fmt.Sprintf("%d", id), " ", ","): digits, `"d269b633813fc60c"`: shortDigits, `"0mm2M4E/xgw="`: shortDigits,
 		`"` + digits[1:] + `"`: rejected, `"` + digits[10:] + `"`: rejected, `"00-` + digits + `-d269b633813fc60c-01"`: rejected, `"request-7"`: rejected, `1234567812345678`: rejected, `{"a":1}`: rejected,
 	} {
 		for signal, format := range map[record.Signal]string{

@@ -54,7 +54,7 @@ func (s *scanner) probeSeries(source *pattern, text []byte, offset int, kind ser
 			return
 		case len(token) > 0 && isDigit(token[len(token)-1]):
 			isValue, isRepeated := isSeriesValue(text, offset, token), first != nil && s.hasSameForm(first, token)
-			if followsName || !isRepeated && (startsLine || first != nil && !(isList && isNumber(token))) {
+			if followsName || !isRepeated && (startsLine || first != nil && (!isList || !isNumber(token))) {
 				return
 			}
 			if first == nil {
