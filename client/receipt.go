@@ -66,6 +66,8 @@ type AttestedDisk struct {
 	Fate string `json:"fate,omitempty"`
 	// WasEncrypted is nil unless the operator has stated it.
 	WasEncrypted *bool `json:"was_encrypted,omitempty"`
+	// Confirmation is the response of the machine check that has made the attestation. It is empty if a person has.
+	Confirmation string `json:"confirmation,omitempty"`
 }
 
 // DownloadedExport is an export of which a part had left the cluster.

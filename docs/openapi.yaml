@@ -777,6 +777,7 @@ components:
         attested_at: {type: string, format: date-time}
         fate: {type: string, enum: [destroyed, lost, stolen], description: "Absent in an attestation of the first release, which means destroyed."}
         was_encrypted: {type: boolean}
+        confirmation: {type: string, description: "The response of the machine check that made the attestation. Absent if a person made it."}
     DownloadedExport:
       type: object
       required: [export_id, downloaded_at, caller]

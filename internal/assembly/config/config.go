@@ -23,6 +23,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/roles/machinecheck"
 )
 
 // maxCutInterval leaves room for building and copying a segment within the 30
@@ -92,6 +93,9 @@ type Local struct {
 
 	// Matching is added to the matching rules of the cluster once most controllers have started with it.
 	Matching subject.Rules `yaml:"matching"`
+
+	// MachineCheck is that of the controller leader.
+	MachineCheck machinecheck.Config `yaml:"machine_check"`
 }
 
 // Default returns the configuration of a node without a file.
@@ -107,6 +111,8 @@ func Default() Config {
 		RegroupInterval: defaults.RegroupInterval,
 		RegroupDelay:    defaults.RegroupDelay,
 		Window:          defaults.Window,
+
+		MachineCheck: machinecheck.GetDefaults(),
 	}
 	return Config{Local: local, Retention: defaults.Retention, LinkHorizon: defaults.LinkHorizon, StorageCopies: defaults.StorageCopies}
 }
@@ -196,6 +202,9 @@ func (c *Config) validate() error {
 		return fmt.Errorf("storage_copies is %d, expected 2 or 3", c.StorageCopies)
 	case c.SpillQuota <= 0 || c.RebuildRate <= 0:
 		return fmt.Errorf("spill_quota is %d and rebuild_rate is %d, expected positive sizes", c.SpillQuota, c.RebuildRate)
+	}
+	if err := c.MachineCheck.Validate(); err != nil {
+		return fmt.Errorf("machine_check: %w", err)
 	}
 	for _, name := range c.TLSNames {
 		if net.ParseIP(name) == nil && !dnsName.MatchString(name) {

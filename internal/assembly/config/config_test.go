@@ -30,17 +30,24 @@ func TestLoadOverridesOnlyGivenFields(t *testing.T) {
 
 func TestLoadNamesCauseOfError(t *testing.T) {
 	for text, expectedCause := range map[string]string{
-		"matching: {keys: [{key: traceId}]}":                       "keys[0].key is the name of a record field",
-		"matching: {keys: [{key: user.id, aliases: [host.name]}]}": "keys[0].aliases[0] identifies no single person",
-		"---\nretention: 1h\n---\npartitions: 3":                   "several YAML documents",
-		"---\n---\n---\nretention: 1h":                             "several YAML documents",
-		`{"retention": "1h"} {"partitions": 3}`:                    "document start",
-		"retension: 1h":                                            "retension",
-		"retention: 30":                                            "time.Duration",
-		"retention: 0s":                                            "retention is 0s",
-		"cut_interval: 1m":                                         "cut_interval is 1m0s",
-		"spill_quota: large":                                       `size "large"`,
-		"matching: {keys: [{key: ''}]}":                            "matching",
+		"matching: {keys: [{key: traceId}]}":                           "keys[0].key is the name of a record field",
+		"matching: {keys: [{key: user.id, aliases: [host.name]}]}":     "keys[0].aliases[0] identifies no single person",
+		"---\nretention: 1h\n---\npartitions: 3":                       "several YAML documents",
+		"---\n---\n---\nretention: 1h":                                 "several YAML documents",
+		`{"retention": "1h"} {"partitions": 3}`:                        "document start",
+		"machine_check: {command: check.sh --all}":                     "cannot unmarshal",
+		"machine_check: {command: [check.sh]}":                         "machine_check: command[0]",
+		"machine_check: {command: [/check], url: 'https://a.example'}": "both set",
+		"machine_check: {url: 'http://a.example/check'}":               "url is invalid",
+		"machine_check: {url: 'a.example/check'}":                      "url is invalid",
+		"machine_check: {token_file: /token}":                          "without url",
+		"machine_check: {url: 'https://a.example', timeout: 0s}":       "timeout is 0s",
+		"retension: 1h":                 "retension",
+		"retention: 30":                 "time.Duration",
+		"retention: 0s":                 "retention is 0s",
+		"cut_interval: 1m":              "cut_interval is 1m0s",
+		"spill_quota: large":            `size "large"`,
+		"matching: {keys: [{key: ''}]}": "matching",
 	} {
 		if _, err := loadText(t, text); err == nil || !strings.Contains(err.Error(), expectedCause) {
 			t.Errorf("Load(%q) = %v, expected an error with %q", text, err, expectedCause)

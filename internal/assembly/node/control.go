@@ -36,10 +36,15 @@ func (n *node) openControl() (*controllerRole, error) {
 	}
 	n.onClose(group.Close)
 	role := &controllerRole{group: group}
+	var machineChecker controller.MachineChecker
+	if n.Config.MachineCheck.IsEnabled() {
+		machineChecker = &n.Config.MachineCheck
+	}
 	role.registry = controller.NewService(n.env, group, n.transport, controller.Config{
 		PartitionCount: n.Config.Partitions, ExpectedNodeCount: n.Config.ExpectedNodes, Settings: n.fileSettings,
 		Secret: n.Secret, Clock: n.identity.Clock(), LedgerHead: func() uint64 { return role.ledger.Head() },
 		MinRunRowCount: n.MinRunRowCount, ReadExportPin: export.ReadOldestPin, ReadRevocationVersion: token.ReadRevocationVersion,
+		MachineChecker: machineChecker, MachineCheckInterval: n.Config.MachineCheck.Interval,
 		DescribeLedger: func(description *client.Cluster) error {
 			role.rounds.AddPendingWork(description)
 			origin, err := token.ReadOrigin(group)

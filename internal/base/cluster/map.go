@@ -85,6 +85,7 @@ type Node struct {
 type DiskStatement struct {
 	Fate         string `json:"fate"`
 	WasEncrypted *bool  `json:"was_encrypted,omitempty"`
+	Confirmation string `json:"confirmation,omitempty"`
 }
 
 // HasRole reports whether n has role.

@@ -177,6 +177,9 @@ func printReceipt(output io.Writer, receipt *client.Receipt) error {
 	fields.addRow("Consumers:", strings.Join(consumers, ", "))
 	for _, disk := range receipt.AttestedDisks {
 		fields.addRow("Attested disk:", fmt.Sprintf("%s (%s), %s, by %s at %s", disk.Node, disk.NodeID, describeDisk(disk), disk.AttestedBy, disk.AttestedAt.Format(time.RFC3339)))
+		if disk.Confirmation != "" {
+			fields.addRow("Confirmation:", disk.Confirmation)
+		}
 	}
 	addExports := func(label string, exports []client.DownloadedExport) {
 		for _, export := range exports {

@@ -72,6 +72,9 @@ func (s *Service) runLeadership(ctx context.Context) {
 	var workers sync.WaitGroup
 	workers.Go(func() { l.commitJoins(ctx) })
 	workers.Go(func() { l.handOverForReach(ctx) })
+	if s.config.MachineChecker != nil {
+		workers.Go(func() { l.runMachineChecks(ctx) })
+	}
 	l.runPlanner(ctx, term)
 	workers.Wait()
 	l.salvage.worker.Wait()

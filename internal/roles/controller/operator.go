@@ -80,7 +80,7 @@ func (l *leadership) decommissionNode(ctx context.Context, _ cluster.NodeID, req
 	if err := l.waitForLiveness(ctx, ids...); err != nil {
 		return nil, err
 	}
-	if err := l.update(ctx, func(d *draft) error { return l.prepareDecommission(d, request) }); err != nil {
+	if err := l.update(ctx, func(d *draft) error { return l.prepareDecommission(d, request, "") }); err != nil {
 		return nil, err
 	}
 	l.requestPlan()
@@ -88,11 +88,12 @@ func (l *leadership) decommissionNode(ctx context.Context, _ cluster.NodeID, req
 	return new(describeNode(&current.nodes[request.Node].Node, l.liveness.listStatuses(current)[request.Node])), nil
 }
 
-func (l *leadership) prepareDecommission(d *draft, request *DecommissionRequest) error {
+// prepareDecommission adds request to d. confirmation is the response of the machine check that has made it, or "".
+func (l *leadership) prepareDecommission(d *draft, request *DecommissionRequest, confirmation string) error {
 	record := d.findNode(request.Node)
 	c := l.liveness.getContactCopy(request.Node)
 	event := &audit.Event{Action: audit.ActionDecommission, Caller: request.Caller, Target: record.ID.String(), Details: map[string]string{"name": record.Name}}
-	switch disk := (cluster.DiskStatement{Fate: request.getFate(), WasEncrypted: request.DiskEncrypted}); {
+	switch disk := (cluster.DiskStatement{Fate: request.getFate(), WasEncrypted: request.DiskEncrypted, Confirmation: confirmation}); {
 	case record.Decommissioned:
 		return checkRepeatedAttestation(record, disk)
 	case disk.Fate != "" && c.isUp() && !record.Quarantined:
@@ -103,6 +104,9 @@ func (l *leadership) prepareDecommission(d *draft, request *DecommissionRequest)
 		attested := d.editNode(request.Node)
 		attested.AttestedBy, attested.AttestedAt, attested.AttestedDisk = request.AttestedBy, d.Attestation.Time, disk
 		event.Action, event.Details["attested_by"], event.Details["disk_fate"] = audit.ActionAttest, request.AttestedBy, disk.Fate
+		if confirmation != "" {
+			event.Details["confirmation"] = confirmation
+		}
 		if disk.WasEncrypted != nil {
 			event.Details["disk_encrypted"] = fmt.Sprint(*disk.WasEncrypted)
 		}

@@ -18,6 +18,9 @@ import (
 	"cmp"
 	"context"
 	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -59,6 +62,9 @@ type Config struct {
 	MinRunRowCount int64
 	// ReadExportPin returns the minimum of the pins of the live exports. It may be nil.
 	ReadExportPin func(control.Reader, *cluster.Map) (catalog.LinkPin, error)
+	// MachineChecker, unless nil, is asked every MachineCheckInterval about each node that has been silent for that long.
+	MachineChecker       MachineChecker
+	MachineCheckInterval time.Duration
 }
 
 // Service is the controller on one node. Its methods are safe for concurrent use.
@@ -81,6 +87,8 @@ type Service struct {
 	// leadership is nil unless this node leads the control group.
 	leadership atomic.Pointer[leadership]
 	changed    platform.Notifier
+
+	machineCheckCount *prometheus.CounterVec
 }
 
 // NewService registers the commands and handlers of the controller. Call it
@@ -89,6 +97,7 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	config.Settings = cmp.Or(config.Settings, settings.GetDefaults())
 	config.Clock = cmp.Or(config.Clock, clusterclock.New(0))
 	s := &Service{env: env, config: config, group: group, transport: t, localID: t.LocalID(), updateSemaphore: platform.NewSemaphore(1)}
+	s.machineCheckCount = newMachineCheckCounter()
 	s.state.Store(newEmptyState())
 	s.completed.Store(&watermark.Stamp{})
 	s.changeCommand = control.RegisterCommand(group, "controller.change", s.applyChange)
@@ -109,7 +118,7 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	handle(s, FinalizeUpgradeMethod, (*leadership).finalizeUpgrade)
 	handle(s, catalog.ReadDeltaMethod, (*leadership).readLayoutDelta)
 	reachMethod.Handle(t, s.handleReach)
-	env.Metrics.MustRegister(newCollector(s))
+	env.Metrics.MustRegister(newCollector(s), s.machineCheckCount)
 	return s
 }
 

@@ -4,7 +4,8 @@ import { formatTime } from "./format.js";
 
 export function describeAttestedDisk(disk) {
   const encryption = { true: ", encrypted", false: ", not encrypted" }[disk.was_encrypted] ?? "";
-  return `${disk.node} (${disk.node_id}): ${disk.fate ?? "destroyed"}${encryption}. Attested by ${disk.attested_by} at ${formatTime(disk.attested_at)}`;
+  const confirmation = disk.confirmation ? `. Response: ${disk.confirmation}` : "";
+  return `${disk.node} (${disk.node_id}): ${disk.fate ?? "destroyed"}${encryption}. Attested by ${disk.attested_by} at ${formatTime(disk.attested_at)}${confirmation}`;
 }
 
 // Asks for the statement about the disk of blocker, and sends it. No field has a default, because receipts cite each.

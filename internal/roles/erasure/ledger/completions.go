@@ -111,7 +111,7 @@ func recordAttestations(tx *control.Tx, stamp watermark.Stamp) error {
 // CiteAttestation returns attestation as the receipts of the completions from stamp on list it.
 func CiteAttestation(attestation controller.Attestation, stamp watermark.Stamp) CitedAttestation {
 	disk := client.AttestedDisk{NodeID: attestation.NodeID.String(), Node: attestation.NodeName, AttestedBy: attestation.AttestedBy, AttestedAt: attestation.Time.UTC()}
-	disk.Fate, disk.WasEncrypted = attestation.Disk.Fate, attestation.Disk.WasEncrypted
+	disk.Fate, disk.WasEncrypted, disk.Confirmation = attestation.Disk.Fate, attestation.Disk.WasEncrypted, attestation.Disk.Confirmation
 	return CitedAttestation{Disk: disk, Stamp: stamp}
 }
 
