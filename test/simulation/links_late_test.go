@@ -37,7 +37,7 @@ func (t lateTrace) getChildTime() time.Time {
 // postBatch makes one attempt to send rows through a collector, and returns the status code.
 func (t lateTrace) postBatch(name string, rows ...record.Row) int {
 	for index := range rows {
-		rows[index].Signal, rows[index].TraceID = record.Logs, [16]byte{9, t.number}
+		rows[index].Signal, rows[index].TraceID[0], rows[index].TraceID[1] = record.Logs, 9, t.number
 	}
 	entry := t.ListMachinesWithRole(cluster.RoleCollector)[0]
 	ctx, cancel := context.WithTimeout(t.Ctx, exporterTimeout)

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"net/http"
 	"strings"
@@ -11,6 +12,8 @@ import (
 	"github.com/torvik/tombline/internal/assembly/config"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/testsupport/simulator"
 )
 
@@ -217,12 +220,46 @@ func restartAfterAnIdleEpoch(i simulator.Injector) {
 	p.requireTraceCount(1, true)
 }
 
+// overflowProvisionalEntries fills the queue while no search can end. A read barrier then stands for the roots, also for a later leader.
+func overflowProvisionalEntries(i simulator.Injector) {
+	const barrierStep, batchTraceCount = "erasure.append_barrier", 8192
+	p := prepareProvisionalTraces(i)
+	barrierCount, releaseStorage := i.CountSteps(barrierStep), holdRoleDown(i, cluster.RoleStorage)
+	for first := 0; first < ledger.MaxProvisionalCount; first += batchTraceCount {
+		rows := make([]record.Row, batchTraceCount)
+		for index := range rows {
+			rows[index] = makeNamingRow(linkedSubject.Value)
+			binary.BigEndian.PutUint64(rows[index].TraceID[8:], uint64(first+index+1))
+		}
+		lateTrace{i, 4}.requireStatus(http.StatusOK, fmt.Sprint("filler-", first), rows...)
+	}
+	if count := i.CountSteps(barrierStep); count != barrierCount {
+		i.Failf("the step %s has the count %d within the limit, expected %d", barrierStep, count, barrierCount)
+	}
+	startStorage := p.sendRootsWithoutStorage()
+	if i.CountSteps(barrierStep) == barrierCount {
+		i.Failf("the step %s has not run beyond the limit", barrierStep)
+	}
+	for _, controller := range i.ListMachinesWithRole(cluster.RoleController) {
+		p.erased.requireHiddenChildren()
+		start := controller.HoldDown(simulator.StopKill)
+		i.Sleep(4 * time.Second)
+		start()
+		i.Sleep(4 * time.Second)
+	}
+	releaseStorage()
+	startStorage()
+	p.erased.requireHiddenChildren()
+	p.requireTraceCount(2, false)
+}
+
 func init() {
 	for name, finish := range map[string]func(simulator.Injector){
 		"provisional-entries-without-quorums": pageWithoutPartitionQuorums,
 		"provisional-entries-in-exports":      exportProvisionalTraces,
 		"provisional-entries-across-failover": failOverWithProvisionalEntries,
 		"provisional-entries-before-restart":  restartAfterAnIdleEpoch,
+		"provisional-entries-overflow":        overflowProvisionalEntries,
 		"provisional-entries-rolled-back":     loseProvisionalEntries,
 	} {
 		scenarios[name] = simulator.Scenario{
