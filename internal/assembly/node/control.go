@@ -42,7 +42,7 @@ func (n *node) openControl() (*controllerRole, error) {
 	}
 	role.registry = controller.NewService(n.env, group, n.transport, controller.Config{
 		PartitionCount: n.Config.Partitions, ExpectedNodeCount: n.Config.ExpectedNodes, Settings: n.fileSettings,
-		Secret: n.Secret, Clock: n.identity.Clock(), LedgerHead: func() uint64 { return role.ledger.Head() },
+		Secret: n.Secret, Clock: n.identity.Clock(), LedgerHead: func() uint64 { return role.ledger.Ledger.Head() },
 		MinRunRowCount: n.MinRunRowCount, ReadExportPin: export.ReadOldestPin, ReadRevocationVersion: token.ReadRevocationVersion,
 		MachineChecker: machineChecker, MachineCheckInterval: n.Config.MachineCheck.Interval,
 		DescribeLedger: func(description *client.Cluster) error {
@@ -55,7 +55,7 @@ func (n *node) openControl() (*controllerRole, error) {
 			return role.ledger.DescribeLedger(description)
 		},
 		RecoverLedger: func(ctx context.Context, seenSequence uint64) error {
-			return role.ledger.SkipLostSequences(ctx, seenSequence)
+			return role.ledger.Recoverer.SkipLostSequences(ctx, seenSequence)
 		},
 	})
 	n.controllerService.Store(role.registry)

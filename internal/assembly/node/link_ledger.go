@@ -35,7 +35,7 @@ func (l *linkLedger) HasLostLinks(after, through layout.Round) bool {
 	return false
 }
 
-// settleDeposits implements erasure.LinkConfig.SettleDeposits.
+// settleDeposits implements links.Config.SettleDeposits.
 func (n *node) settleDeposits(ctx context.Context, deposits []store.LinkDeposit) error {
 	if !n.isStarted.Load() {
 		return status.Errorf(status.Unavailable, "node %s is starting", n.Name)

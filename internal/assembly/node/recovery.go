@@ -64,5 +64,5 @@ func RecoverControllers(ctx context.Context, env platform.Env, options Options) 
 	if err = cmp.Or(err, role.registry.RecoverRegistry(ctx)); err != nil {
 		return 0, err
 	}
-	return role.ledger.RecoverLedger(ctx, tombstones)
+	return role.ledger.Recoverer.RecoverLedger(ctx, tombstones)
 }

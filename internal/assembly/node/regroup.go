@@ -14,7 +14,7 @@ import (
 func (n *node) registerRegroupDriver(role *controllerRole) {
 	router := routing.NewRouter(n.agent)
 	role.rounds = regroup.NewDriver(n.env, regroup.DriverConfig{
-		Transport: n.transport, Registry: role.registry, Clock: n.identity.Clock(), GetLinkRules: role.ledger.GetLinkRules,
+		Transport: n.transport, Registry: role.registry, Clock: n.identity.Clock(), GetLinkRules: role.ledger.Links.GetLinkRules,
 		Interval:    func() time.Duration { return n.getSettings().RegroupInterval },
 		Delay:       func() time.Duration { return n.getSettings().RegroupDelay },
 		Window:      func() time.Duration { return n.getSettings().GetWindow() },

@@ -15,7 +15,7 @@ import (
 func (n *node) newResender() recovery.Resender {
 	return recovery.Resender{
 		View: n.agent, Router: n.router, Transport: n.transport,
-		CommitLinkTombstones: n.erasures.SettleResentMarkers, ReportErasedLinks: n.erasures.ReportErasedLinks,
+		CommitLinkTombstones: n.erasures.CommitResentLinkTombstones, ReportErasedLinks: n.erasures.ReportErasedLinks,
 	}
 }
 

@@ -31,7 +31,7 @@ import (
 // newMux returns the routes of a node that has joined, and its ingest service.
 func (n *node) newMux(ctx context.Context) (*api.Mux, *ingest.Service, error) {
 	ingestService, err := ingest.New(n.env, ingest.Config{
-		ClusterKey: n.agent.ClusterKey(), View: n.agent, Router: n.router, Transport: n.transport, SettlePendingMarkers: n.erasures.SettlePendingMarkers,
+		ClusterKey: n.agent.ClusterKey(), View: n.agent, Router: n.router, Transport: n.transport, SettlePendingMarkers: n.erasures.CommitLinkTombstones,
 		Clock: n.identity.Clock(), Restorer: n.newRestorer(),
 	})
 	if err != nil {

@@ -71,7 +71,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	n.erasures = erasure.NewClient(n.env, n.controlClient, n.agent, n.transport, n.tombstones, n.router)
 	n.onClose(func() error { n.erasures.Close(); return nil })
 	// No partition log has the restored tombstones yet, so nothing else would make ingest wait for them.
-	if err := n.erasures.WaitForRestoredTombstones(ctx); err != nil {
+	if err := n.erasures.Syncer.WaitForRestoredTombstones(ctx); err != nil {
 		return err
 	}
 	if err := n.addConfiguredRules(ctx, stop); err != nil {

@@ -34,6 +34,12 @@ const (
 // quorumCheckTimeout outlasts an election.
 const quorumCheckTimeout = 5 * time.Second
 
+// These names let Client embed two types called Client.
+type (
+	linkClient    = links.Client
+	receiptClient = receipt.Client
+)
+
 // Client is the erasure ledger as one node sees it. It keeps the node's tombstone
 // set in sync, and is safe for concurrent use.
 type Client struct {

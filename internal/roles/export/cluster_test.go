@@ -34,7 +34,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/audit"
-	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/roles/export"
 	"github.com/torvik/tombline/internal/roles/links/discovery"
 	"github.com/torvik/tombline/internal/roles/links/provisional"
@@ -88,7 +88,7 @@ type testCluster struct {
 	// pauseScan, unless nil, holds the scan after half of the rows until it is closed.
 	pauseScan chan struct{}
 	// onRecordDownload, unless nil, runs before a report is committed.
-	onRecordDownload func(erasure.DownloadReport)
+	onRecordDownload func(ledger.DownloadReport)
 
 	mutex sync.Mutex
 	// downloads maps an erasure sequence to the export that was reported for it.
@@ -231,7 +231,7 @@ func (c *testCluster) startHolderOnDisk(fs vfs.FS) {
 			c.ownerOffset.Store(offsets[0])
 			return c
 		},
-		RecordDownload: func(_ context.Context, report erasure.DownloadReport) error {
+		RecordDownload: func(_ context.Context, report ledger.DownloadReport) error {
 			if c.onRecordDownload != nil {
 				c.onRecordDownload(report)
 			}

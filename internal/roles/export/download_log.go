@@ -14,7 +14,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
-	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 )
 
 const (
@@ -150,7 +150,7 @@ func (l *downloadLog) reportLostDownloadsLocked(ctx context.Context) error {
 	}
 	for _, download := range l.downloadsByName {
 		if download.Number > stored.Number {
-			if err := config.RecordDownload(ctx, erasure.DownloadReport{Export: download.DownloadedExport, Rules: erasure.UnknownRules}); err != nil {
+			if err := config.RecordDownload(ctx, ledger.DownloadReport{Export: download.DownloadedExport, Rules: ledger.UnknownRules}); err != nil {
 				return err
 			}
 		}

@@ -5,7 +5,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -19,8 +19,8 @@ func TestHolderReportsTheDownloadsThatControllersHaveMissed(t *testing.T) {
 	for expectedCount, controllers := range []*testCluster{c, newTestCluster(t, nil)} {
 		controllers.crashHolder()
 		lostCount := 0
-		controllers.onRecordDownload = func(report erasure.DownloadReport) {
-			if report.Export.ExportID == id && report.Rules == erasure.UnknownRules {
+		controllers.onRecordDownload = func(report ledger.DownloadReport) {
+			if report.Export.ExportID == id && report.Rules == ledger.UnknownRules {
 				lostCount++
 			}
 		}

@@ -16,7 +16,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
-	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -345,7 +345,7 @@ func (e *heldExport) admitPart(ctx context.Context, request *partRequest, view *
 	defer p.downloadLock.Release()
 	// The ledger can take a minute for a report, so that is committed without the lock of p, which each
 	// sweep needs. The download counts only once p is still current afterwards, under the same rules.
-	for report := (*erasure.DownloadReport)(nil); ; {
+	for report := (*ledger.DownloadReport)(nil); ; {
 		err := checkVersion(func() (err error) {
 			switch {
 			case slices.ContainsFunc(p.Downloads, func(download client.DownloadedExport) bool { return download.Caller == request.Caller }):
@@ -371,7 +371,7 @@ func (e *heldExport) admitPart(ctx context.Context, request *partRequest, view *
 }
 
 // addDownloadLocked durably adds the download of report, which the ledger has, to p. The caller holds the lock of p.
-func (e *heldExport) addDownloadLocked(p *part, report *erasure.DownloadReport) error {
+func (e *heldExport) addDownloadLocked(p *part, report *ledger.DownloadReport) error {
 	e.mutex.Lock()
 	if p.Downloads = append(p.Downloads, report.Export); len(p.Downloads) == 1 {
 		p.RecordedRules = report.Rules

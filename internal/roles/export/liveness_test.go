@@ -8,7 +8,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
-	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -42,7 +42,7 @@ func TestRecordingOfADownloadDelaysNoErasure(t *testing.T) {
 			started, resumed, reportCount := make(chan struct{}), make(chan struct{}), 0
 			resume := sync.OnceFunc(func() { close(resumed) })
 			defer resume()
-			c.onRecordDownload = func(erasure.DownloadReport) {
+			c.onRecordDownload = func(ledger.DownloadReport) {
 				if reportCount++; reportCount == 1 {
 					close(started)
 				}

@@ -24,7 +24,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
-	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/roles/links/discovery"
 	"github.com/torvik/tombline/internal/roles/links/provisional"
 	"github.com/torvik/tombline/internal/roles/query"
@@ -67,7 +67,7 @@ type Config struct {
 	// NewOwnerResolver is discovery.Finder.NewOwnerResolver.
 	NewOwnerResolver func(offsets []uint64) discovery.OwnerResolver
 	// RecordDownload is erasure.Client.RecordDownload.
-	RecordDownload func(context.Context, erasure.DownloadReport) error
+	RecordDownload func(context.Context, ledger.DownloadReport) error
 	// DiskSpace, unless nil, fails a running export when the disk is low.
 	DiskSpace *diskspace.Monitor
 }

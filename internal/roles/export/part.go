@@ -12,7 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
-	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -209,7 +209,7 @@ func (e *heldExport) filterSourceLocked(ctx context.Context, p *part, view *tomb
 	if err != nil || len(sequences) == 0 {
 		return err
 	}
-	return e.reportDownloads(ctx, p, erasure.DownloadReport{Sequences: slices.Sorted(maps.Keys(sequences)), Rules: view.Stamp().Rules})
+	return e.reportDownloads(ctx, p, ledger.DownloadReport{Sequences: slices.Sorted(maps.Keys(sequences)), Rules: view.Stamp().Rules})
 }
 
 // replaceLocked filters the withdrawn part p into a new version and removes the files

@@ -13,7 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/catalog"
-	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 )
 
 const (
@@ -39,7 +39,7 @@ func ReadOldestPin(reader control.Reader, clusterMap *cluster.Map) (catalog.Link
 		return err
 	})
 	// This read follows the scan, because a download is recorded before its export ends.
-	unresolvedIDs, listError := erasure.ListUnresolvedExports(reader)
+	unresolvedIDs, listError := ledger.ListUnresolvedExports(reader)
 	for _, id := range unresolvedIDs {
 		if pin, hasEnded := endedPins[id]; hasEnded {
 			oldest = oldest.Min(pin)

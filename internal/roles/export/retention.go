@@ -14,7 +14,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/catalog"
-	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 )
 
 // A segment that no round has taken expires together with its link rows, which no pin can keep.
@@ -63,7 +63,7 @@ func listLinkUsers(reader control.Reader, request *linkUsersRequest) (*linkUsers
 		return err
 	})
 	// This read follows the scan, because a download is recorded before its export ends.
-	unresolvedIDs, listError := erasure.ListUnresolvedExports(reader)
+	unresolvedIDs, listError := ledger.ListUnresolvedExports(reader)
 	response.HasDownloads = slices.ContainsFunc(unresolvedIDs, func(id string) bool { return !isUnaffected[id] })
 	return response, errors.Join(err, listError)
 }

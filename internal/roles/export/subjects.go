@@ -7,7 +7,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/stores/segment/encoding"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -68,7 +68,7 @@ type subjectFilter struct {
 	// has outgrown the first layer of bloomFilter.
 	fingerprints *fingerprintList
 	// The lists of traces are exact, because one erasure probes them with thousands of link
-	// tombstones. erasure.DownloadReport defines the two.
+	// tombstones. ledger.DownloadReport defines the two.
 	anonymousTraces, identifiedTraces fingerprintList
 }
 
@@ -114,12 +114,12 @@ func (e *heldExport) listFingerprintsLocked(ctx context.Context, p *part, view *
 
 // buildReportLocked returns what the ledger needs to know of download, for the receipts of erasures that come
 // after the files are gone. It shares no memory with p. The caller holds the lock of p, which is examined.
-func (e *heldExport) buildReportLocked(ctx context.Context, p *part, view *tombstone.View, download client.DownloadedExport) (*erasure.DownloadReport, error) {
+func (e *heldExport) buildReportLocked(ctx context.Context, p *part, view *tombstone.View, download client.DownloadedExport) (*ledger.DownloadReport, error) {
 	fingerprints, err := e.listFingerprintsLocked(ctx, p, view)
-	report := &erasure.DownloadReport{
+	report := &ledger.DownloadReport{
 		Export: download, Fingerprints: slices.Clone(fingerprints), Rules: view.Stamp().Rules, CheckedSequence: p.stamp.Sequence,
-		AnonymousTraces:  erasure.EncodeTraceHashes(p.filter.anonymousTraces.compact()),
-		IdentifiedTraces: erasure.EncodeTraceHashes(p.filter.identifiedTraces.compact()),
+		AnonymousTraces:  ledger.EncodeTraceHashes(p.filter.anonymousTraces.compact()),
+		IdentifiedTraces: ledger.EncodeTraceHashes(p.filter.identifiedTraces.compact()),
 	}
 	if e.ownerRules < report.Rules && len(report.AnonymousTraces)+len(report.IdentifiedTraces) > 0 {
 		report.OwnerRules = &e.ownerRules
@@ -135,7 +135,7 @@ func (e *heldExport) recordNewSubjectsLocked(ctx context.Context, p *part, view 
 	}
 	fingerprints, err := e.listFingerprintsLocked(ctx, p, view)
 	if err == nil {
-		err = e.reportDownloads(ctx, p, erasure.DownloadReport{Fingerprints: fingerprints, Rules: view.Stamp().Rules})
+		err = e.reportDownloads(ctx, p, ledger.DownloadReport{Fingerprints: fingerprints, Rules: view.Stamp().Rules})
 	}
 	if err == nil {
 		e.mutex.Lock()
@@ -146,7 +146,7 @@ func (e *heldExport) recordNewSubjectsLocked(ctx context.Context, p *part, view 
 }
 
 // reportDownloads calls Config.RecordDownload with report for each download of p until it succeeds.
-func (e *heldExport) reportDownloads(ctx context.Context, p *part, report erasure.DownloadReport) error {
+func (e *heldExport) reportDownloads(ctx context.Context, p *part, report ledger.DownloadReport) error {
 	return e.manager.retryUntilDone(ctx, "report a downloaded export", func(ctx context.Context) error {
 		for _, download := range p.Downloads {
 			report.Export = download
