@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 	"github.com/torvik/tombline/internal/records/subject"
 )
 
-// sample is one request of the standard workload in each of its forms.
+// sample is one request in each of its forms.
 type sample struct {
 	signal                          record.Signal
 	body, pdataBody, json, logEntry []byte
@@ -26,27 +27,47 @@ type sample struct {
 	batch                           record.Batch
 }
 
-func generateSamples(t testing.TB, profile workload.Profile, count int) []sample {
-	generator := workload.New(workload.Config{Seed: 1, Profile: profile}).NewGenerator(0)
-	samples := make([]sample, count)
-	for index := range samples {
+func newSample(t testing.TB, signal record.Signal, body []byte) sample {
+	s := sample{signal: signal, body: slices.Clone(body)}
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	_, _ = writer.Write(s.body)
+	_ = writer.Close()
+	s.gzipBody = compressed.Bytes()
+	request := newPdataRequest(s.signal)
+	if err := request.UnmarshalProto(s.body); err != nil {
+		t.Fatal(err)
+	}
+	s.pdataBody, _ = request.MarshalProto()
+	s.json, _ = request.MarshalJSON()
+	s.batch.Rows, _ = parseRows(t, s.signal, s.body)
+	s.logEntry = record.AppendBatch(nil, s.batch.Rows)
+	return s
+}
+
+func generateSamples(t testing.TB, profile workload.Profile, count int) (samples []sample) {
+	generator := workload.New(workload.Config{Seed: 1, Profile: profile, Traits: workload.RealisticTraits}).NewGenerator(0)
+	for range count {
 		var generated workload.Batch
 		generator.Next(&generated, time.Unix(1.8e9, 0))
-		s := &samples[index]
-		s.signal, s.body = generated.Signal, slices.Clone(generated.Body)
-		var compressed bytes.Buffer
-		writer := gzip.NewWriter(&compressed)
-		_, _ = writer.Write(s.body)
-		_ = writer.Close()
-		s.gzipBody = compressed.Bytes()
-		request := newPdataRequest(s.signal)
-		if err := request.UnmarshalProto(s.body); err != nil {
-			t.Fatal(err)
-		}
-		s.pdataBody, _ = request.MarshalProto()
-		s.json, _ = request.MarshalJSON()
-		s.batch.Rows, _ = parseRows(t, s.signal, s.body)
-		s.logEntry = record.AppendBatch(nil, s.batch.Rows)
+		samples = append(samples, newSample(t, generated.Signal, generated.Body))
+	}
+	return samples
+}
+
+func generatePhoneSamples(t testing.TB, count int) (samples []sample) {
+	generator := workload.New(workload.Config{Seed: 1, BatchSize: 10}).NewGenerator(0)
+	for index := range count {
+		var generated workload.Batch
+		generator.NextFromPhone(&generated, workload.Rider(index), time.Unix(1.8e9, 0))
+		samples = append(samples, newSample(t, generated.Signal, generated.Body))
+	}
+	return samples
+}
+
+func generateInstrumentedSamples(t testing.TB, signal record.Signal, count int) (samples []sample) {
+	for seed := range uint64(count) {
+		samples = append(samples, newSample(t, signal, generateInstrumentedBody(t, signal, seed)))
 	}
 	return samples
 }
@@ -66,13 +87,14 @@ func TestParseDoesNotAllocate(t *testing.T) {
 	}
 }
 
-// BenchmarkRecord times each step of the ingest path and of the encoders on the standard workload.
+// BenchmarkRecord times each step of the ingest path and of the encoders on each kind of traffic.
 func BenchmarkRecord(b *testing.B) {
 	matcher, err := subject.NewMatcher([32]byte{1}, subject.DefaultRules())
 	if err != nil {
 		b.Fatal(err)
 	}
 	var batch record.Batch
+	var namings []record.Naming
 	var received, output []byte
 	var gzipReader streaminggzip.Reader
 	// The copy puts the body in the CPU cache, as receiving it does.
@@ -100,12 +122,16 @@ func BenchmarkRecord(b *testing.B) {
 		{"parse", func(s *sample) (int, error) { return len(s.body), parse(s.signal, s.body) }},
 		{"parse_pdata_order", func(s *sample) (int, error) { return len(s.pdataBody), parse(s.signal, s.pdataBody) }},
 		{"parse_match", func(s *sample) (int, error) {
-			return len(s.body), errors.Join(parse(s.signal, s.body), matcher.FillNamings(&batch, nil, subject.MaxProbeCount))
+			return len(s.body), errors.Join(parse(s.signal, s.body), matcher.FillNamings(&batch, &namings, subject.MaxProbeCount))
 		}},
 		{"parse_match_encode", func(s *sample) (int, error) {
-			err := errors.Join(parse(s.signal, s.body), matcher.FillNamings(&batch, nil, subject.MaxProbeCount))
+			err := errors.Join(parse(s.signal, s.body), matcher.FillNamings(&batch, &namings, subject.MaxProbeCount))
 			output = record.AppendBatch(output[:0], batch.Rows)
 			return len(output), err
+		}},
+		{"count", func(s *sample) (int, error) {
+			received = append(received[:0], s.body...)
+			return otlp.CountRecords(s.signal, received), nil
 		}},
 		{"decode", func(s *sample) (int, error) { return len(s.logEntry), record.DecodeBatch(&batch, s.logEntry) }},
 		{"pdata_unmarshal", func(s *sample) (int, error) { return len(s.body), newPdataRequest(s.signal).UnmarshalProto(s.body) }},
@@ -130,10 +156,20 @@ func BenchmarkRecord(b *testing.B) {
 			return len(output), nil
 		}},
 	}
-	for _, profile := range []workload.Profile{workload.Lean, workload.Rich} {
-		samples := generateSamples(b, profile, 110)
+	for _, traffic := range []struct {
+		name     string
+		generate func() []sample
+	}{
+		{"lean", func() []sample { return generateSamples(b, workload.Lean, 330) }},
+		{"rich", func() []sample { return generateSamples(b, workload.Rich, 220) }},
+		{"phones", func() []sample { return generatePhoneSamples(b, 10_000) }},
+		{"instrumented_spans", func() []sample { return generateInstrumentedSamples(b, record.Traces, 200) }},
+		{"instrumented_logs", func() []sample { return generateInstrumentedSamples(b, record.Logs, 200) }},
+	} {
+		getSamples := sync.OnceValue(traffic.generate)
 		for _, step := range steps {
-			b.Run(string(profile)+"/"+step.name, func(b *testing.B) {
+			b.Run(traffic.name+"/"+step.name, func(b *testing.B) {
+				samples := getSamples()
 				b.ReportAllocs()
 				var rowCount, totalBytes int
 				for index := 0; b.Loop(); index++ {
