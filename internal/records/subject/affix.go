@@ -53,7 +53,7 @@ func (s *scanner) recordPrefixedIdentity(source *pattern, value []byte) {
 	if word := source.ownerWord; word == "" || !hasFoldedPrefixAt(value, 0, word) || !isAffixSeparator(getByte(value, len(word))) {
 		return
 	}
-	if s.prefixedIdentities == nil {
+	if s.dependencies |= dependsOnRecord; s.prefixedIdentities == nil {
 		s.prefixedIdentities = map[uint64]bool{}
 	}
 	s.prefixedIdentities[xxh3.Hash(value)] = true
@@ -73,7 +73,7 @@ func (s *scanner) resetPrefixedIdentities() {
 func (r reader) readJoinedOwner(start, end int) {
 	text, tokenEnd := r.text, skipName(r.text, end)
 	token := bytes.TrimRight(text[start:tokenEnd], ".")
-	if getByte(text, tokenEnd) == '@' || r.prefixedIdentities[xxh3.Hash(token)] {
+	if getByte(text, tokenEnd) == '@' {
 		return
 	}
 	id := token[end+1-start:]
@@ -81,7 +81,10 @@ func (r reader) readJoinedOwner(start, end int) {
 		id = shorter
 	}
 	// In user_table_2027 and user-service-7d9f8b6c5 another word follows the owner.
-	if word := id[:max(bytes.IndexAny(id, "_-."), 0)]; (len(word) <= len("usr") || hasDigit(word)) && r.isLongID(id) {
+	if word := id[:max(bytes.IndexAny(id, "_-."), 0)]; len(word) > len("usr") && !hasDigit(word) || !r.isLongID(id) {
+		return
+	}
+	if r.dependencies |= dependsOnRecord; !r.prefixedIdentities[xxh3.Hash(token)] {
 		r.probe(r.source, id, rankMention)
 	}
 }

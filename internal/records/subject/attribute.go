@@ -162,10 +162,12 @@ func (s *scanner) probeAttribute(key []byte, value record.Value) (hasProbedToken
 			s.probeOwnerValue(spelling, value)
 		}
 	})
-	remainingProbes := s.remainingProbes
-	if s.scanText(key); !isMatched && s.remainingProbes == remainingProbes && remainingProbes >= 0 && len(s.path) == 0 && !s.matcher.isExemptKey(key) {
+	remainingProbes, outerDependencies := s.remainingProbes, s.dependencies
+	s.dependencies = 0
+	if s.scanText(key); !isMatched && s.dependencies == 0 && s.remainingProbes == remainingProbes && remainingProbes >= 0 && len(s.path) == 0 && !s.matcher.isExemptKey(key) {
 		s.inertKeys.addKey(key)
 	}
+	s.dependencies |= outerDependencies
 	return false, isMatched
 }
 

@@ -193,7 +193,7 @@ func (s *scanner) probeNormalized(source *pattern, value []byte, valueRank rank)
 		isSecondForm = true
 	}
 	// An erasure from before the value pattern still removes the traces of its subject.
-	if valueRank < rankRecordOnly && !source.acceptsValue(value) && !s.matcher.isErased(source, value) {
+	if valueRank < rankRecordOnly && !source.acceptsValue(value) && !s.isErased(source, value) {
 		valueRank = rankRecordOnly
 	}
 	var counter uint8
@@ -264,7 +264,7 @@ func (s *scanner) probeNormalizedToken(token []byte) {
 		digester := &m.upgradeDigesters[index]
 		through := min(cmp.Or(s.exemptSince, math.MaxUint64), cmp.Or(m.history.ExemptSince[m.rules.Keys[digester.keyIndex].Key], math.MaxUint64))
 		// No index lists these digests: a record with one is erased as soon as it is matched.
-		if digest := digester.digestValue(token); m.history.wasErased(digest, through) {
+		if digest := digester.digestValue(token); s.wasErased(digest, through) {
 			s.findings = append(s.findings, finding{digest: digest, rank: rankRecordOnly})
 		}
 	}

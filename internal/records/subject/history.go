@@ -67,8 +67,10 @@ type History struct {
 	HasTombstone func(digest record.SubjectDigest, sequence uint64) bool
 }
 
-func (h *History) wasErased(digest record.SubjectDigest, sequence uint64) bool {
-	return h.HasTombstone != nil && h.HasTombstone(digest, sequence)
+// wasErased reports whether digest may have a tombstone with at most sequence.
+func (s *scanner) wasErased(digest record.SubjectDigest, sequence uint64) bool {
+	s.dependencies |= dependsOnHistory
+	return s.matcher.history.HasTombstone != nil && s.matcher.history.HasTombstone(digest, sequence)
 }
 
 // WithHistory returns a copy of m that also finds the digests which only the erasures of history need.
@@ -83,7 +85,7 @@ func (m *Matcher) WithHistory(history History) *Matcher {
 func (s *scanner) restrictToEarlierErasures(first int) {
 	legacyEnd := s.matcher.rules.GetLegacyEnd()
 	retained := slices.DeleteFunc(s.findings[first:], func(found finding) bool {
-		return legacyEnd == 0 || !s.matcher.history.wasErased(found.digest, legacyEnd)
+		return legacyEnd == 0 || !s.wasErased(found.digest, legacyEnd)
 	})
 	s.findings = s.findings[:first+len(retained)]
 }
@@ -98,8 +100,7 @@ func DigestBeforeExemption(digest record.SubjectDigest, key []byte) record.Subje
 
 // precedesExemption reports whether digest has an erasure that the exemption of the current attribute does not apply to.
 func (s *scanner) precedesExemption(digest record.SubjectDigest) bool {
-	history := &s.matcher.history
-	return history.wasErased(digest, s.exemptSince) || history.wasErased(DigestBeforeExemption(digest, s.exemptKey), math.MaxUint64)
+	return s.wasErased(digest, s.exemptSince) || s.wasErased(DigestBeforeExemption(digest, s.exemptKey), math.MaxUint64)
 }
 
 func (m *Matcher) isExemptKey(key []byte) bool {

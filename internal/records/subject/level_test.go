@@ -253,3 +253,23 @@ func TestSeriesOfValues(t *testing.T) {
 	})
 	expectLevels(t, matcher, "user.id", "200", map[matchLevel][]any{noMatch: {"user_ids=$V", "user_id=731 got $V"}})
 }
+
+// A scanner remembers the attribute keys that hold no subject. In the first row of each pair, only another attribute prevents the match.
+func TestEarlierRowDoesNotHideAMatchInAKey(t *testing.T) {
+	for _, test := range []struct{ otherKey, otherValue, key, value string }{
+		{"user.id", "user_48213007", "user_48213007", "48213007"},
+		{"http.route", "/users/ada", "/users/ada", "ada"},
+	} {
+		matcher, attribute := newMatcher(t), encodeAttribute(test.key, encodeString("on"))
+		batch := record.Batch{Rows: []record.Row{
+			{Signal: record.Logs, Attributes: slices.Concat(encodeAttribute(test.otherKey, encodeString(test.otherValue)), attribute)},
+			{Signal: record.Logs, Attributes: attribute},
+		}}
+		matcher.FillSubjects(&batch)
+		for index, row := range batch.Rows {
+			if actual, expected := slices.Contains(row.Subjects, digestSubject(t, matcher, "user.id", test.value)), index == 1; actual != expected {
+				t.Errorf("match of %s in row %d with the key %s = %t, expected %t", test.value, index, test.key, actual, expected)
+			}
+		}
+	}
+}

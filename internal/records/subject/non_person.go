@@ -134,6 +134,7 @@ func (r reader) isRouteElement(start, end int) bool {
 	if routeWords.contains(word) {
 		return true
 	}
+	r.dependencies |= dependsOnRecord
 	elements := r.text[findKeyStart(r.text, start-1) : start+len(word)]
 	_, rest, isFound := bytes.Cut(r.getRoute(), elements)
 	return isFound && (len(rest) == 0 || rest[0] == '/')

@@ -28,6 +28,16 @@ func (f *sharedField) isFor(content []byte) bool {
 	return len(content) == len(f.content) && (len(content) == 0 || &content[0] == &f.content[0])
 }
 
+// dependencies has a bit for each input, other than the rules and its own bytes, that the findings of a field have depended on.
+type dependencies uint8
+
+const (
+	// dependsOnRecord stands for the other fields of the record, resource or scope.
+	dependsOnRecord dependencies = 1 << iota
+	// dependsOnHistory stands for Matcher.history, which grows.
+	dependsOnHistory
+)
+
 // scanner holds the state of one call of a Matcher.
 type scanner struct {
 	// acceptVariant is the argument of appendNamedSubjects. Each call of it sets hasVariant.
@@ -47,6 +57,8 @@ type scanner struct {
 	path [][]byte
 	// minRank and tokenRank are the best rank of a finding and the rank of a keyless one in the current field.
 	minRank, tokenRank rank
+	// dependencies accumulates. A cache clears it before a scan, and keeps no result that has one.
+	dependencies dependencies
 	// keyPrefix precedes the spelling in the key whose values are being read, as "has_" does in has_user_id.
 	keyPrefix []byte
 	// exemptSince, unless 0, is the rule version from which the current attribute is exempt.

@@ -80,6 +80,6 @@ func (m *Matcher) AcceptsValue(key, value string) bool {
 }
 
 // isErased reports whether the normalized value may have a tombstone under a key of source.
-func (m *Matcher) isErased(source *pattern, value []byte) bool {
-	return slices.ContainsFunc(source.digesters, func(d digester) bool { return m.history.wasErased(d.digestValue(value), math.MaxUint64) })
+func (s *scanner) isErased(source *pattern, value []byte) bool {
+	return slices.ContainsFunc(source.digesters, func(d digester) bool { return s.wasErased(d.digestValue(value), math.MaxUint64) })
 }
