@@ -213,6 +213,71 @@ paths:
       responses:
         "200": {description: "All declarations.", content: {application/json: {schema: {$ref: "#/components/schemas/RiderServiceList"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/ingest/traffic:
+    get:
+      operationId: getIngestTraffic
+      tags: [Ingest]
+      summary: List the services and tokens that send most
+      description: The rates are those of the whole cluster in the last 5 to 10 seconds.
+      x-scope: admin
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}, description: "How many services, and how many tokens."}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/IngestTraffic"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/ingest/rules:
+    get:
+      operationId: getIngestRules
+      tags: [Ingest]
+      summary: List the limits of tokens and the dropped services
+      x-scope: admin
+      responses:
+        "200": {description: "All rules.", content: {application/json: {schema: {$ref: "#/components/schemas/IngestRules"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/ingest/token-limits:
+    post:
+      operationId: limitToken
+      tags: [Ingest]
+      summary: Set or replace the rate limit of the tokens with one name
+      description: The limit is that of the whole cluster. The excess gets a retryable 503. It is a 409 below cluster version 2.
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TokenLimitRequest"}}}}
+      responses:
+        "200": {description: "All rules.", content: {application/json: {schema: {$ref: "#/components/schemas/IngestRules"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/ingest/token-limits/{digest}:
+    delete:
+      operationId: liftTokenLimit
+      tags: [Ingest]
+      summary: Remove the limit of a token name, if it has one
+      x-scope: admin
+      parameters:
+        - {name: digest, in: path, required: true, schema: {$ref: "#/components/schemas/NameDigest"}}
+      responses:
+        "200": {description: "All rules.", content: {application/json: {schema: {$ref: "#/components/schemas/IngestRules"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/ingest/service-drops:
+    post:
+      operationId: dropService
+      tags: [Ingest]
+      summary: Drop the arriving records of a service
+      description: They are lost, because their senders get a partial success. It is a 409 below cluster version 2.
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ServiceDropRequest"}}}}
+      responses:
+        "200": {description: "All rules.", content: {application/json: {schema: {$ref: "#/components/schemas/IngestRules"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/ingest/service-drops/{digest}:
+    delete:
+      operationId: liftServiceDrop
+      tags: [Ingest]
+      summary: Remove the drop of a service, if it has one
+      x-scope: admin
+      parameters:
+        - {name: digest, in: path, required: true, schema: {$ref: "#/components/schemas/NameDigest"}}
+      responses:
+        "200": {description: "All rules.", content: {application/json: {schema: {$ref: "#/components/schemas/IngestRules"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/query:
     post:
       operationId: queryRecords
@@ -639,6 +704,88 @@ components:
       required: [services]
       properties:
         services: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/RiderService"}}
+    NameDigest:
+      type: string
+      pattern: "^[0-9a-f]{16}$"
+      description: The keyed digest of a service name or token name, as in metric labels. It is all zeros for the records without a service.name.
+    RecordRates:
+      type: object
+      required: [stored, duplicate, erased, dropped, malformed]
+      properties:
+        stored: {type: number}
+        duplicate: {type: number, description: "In retries of stored batches."}
+        erased: {type: number}
+        dropped: {type: number, description: "By a service drop."}
+        malformed: {type: number, description: "Always 0 for a service."}
+    RequestRates:
+      type: object
+      required: [accepted, limited, unavailable, invalid]
+      properties:
+        accepted: {type: number}
+        limited: {type: number, description: "503 because of a token limit."}
+        unavailable: {type: number, description: "503 for any other cause."}
+        invalid: {type: number, description: "400, 409, 413 or 415."}
+    ServiceTraffic:
+      type: object
+      required: [name, records_per_second]
+      properties:
+        digest: {$ref: "#/components/schemas/NameDigest"}
+        name: {type: string, description: "Empty if it is longer than 256 bytes or may hold an erased subject."}
+        records_per_second: {$ref: "#/components/schemas/RecordRates"}
+    TokenTraffic:
+      type: object
+      required: [name, records_per_second, requests_per_second, bytes_per_second]
+      properties:
+        digest: {$ref: "#/components/schemas/NameDigest"}
+        name: {type: string}
+        records_per_second: {$ref: "#/components/schemas/RecordRates"}
+        requests_per_second: {$ref: "#/components/schemas/RequestRates"}
+        bytes_per_second: {type: number, description: "Of the accepted requests, decompressed."}
+    IngestTraffic:
+      type: object
+      description: The heaviest come first. other_services and other_tokens are the sums of those that are not listed, and have no digest.
+      required: [services, tokens, other_services, other_tokens, missing_node_count]
+      properties:
+        services: {type: array, items: {$ref: "#/components/schemas/ServiceTraffic"}}
+        tokens: {type: array, items: {$ref: "#/components/schemas/TokenTraffic"}}
+        other_services: {$ref: "#/components/schemas/ServiceTraffic"}
+        other_tokens: {$ref: "#/components/schemas/TokenTraffic"}
+        missing_node_count: {type: integer, description: "Nodes that are down or have not responded. The rates lack theirs."}
+    TokenLimitRequest:
+      type: object
+      required: [name, records_per_second]
+      properties:
+        name: {type: string, maxLength: 64}
+        records_per_second: {type: integer, minimum: 1, maximum: 1000000000}
+    TokenLimit:
+      type: object
+      required: [digest, name, records_per_second, set_by, set_at]
+      properties:
+        digest: {$ref: "#/components/schemas/NameDigest"}
+        name: {type: string}
+        records_per_second: {type: integer}
+        set_by: {type: string}
+        set_at: {type: string, format: date-time}
+    ServiceDropRequest:
+      type: object
+      description: It has exactly one member.
+      properties:
+        name: {type: string, description: "An exact value of service.name."}
+        digest: {$ref: "#/components/schemas/NameDigest"}
+    ServiceDrop:
+      type: object
+      required: [digest, name, set_by, set_at]
+      properties:
+        digest: {$ref: "#/components/schemas/NameDigest"}
+        name: {type: string, description: "It is never stored. Empty if no running node knows it, or if it may hold an erased subject."}
+        set_by: {type: string}
+        set_at: {type: string, format: date-time}
+    IngestRules:
+      type: object
+      required: [token_limits, service_drops]
+      properties:
+        token_limits: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/TokenLimit"}}
+        service_drops: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/ServiceDrop"}}
     LookupRequest:
       type: object
       required: [subjects]

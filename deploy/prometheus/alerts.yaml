@@ -163,7 +163,7 @@ groups:
           runbook: docs/runbook.md#tomblinesendertokenrefused
 
       - alert: TomblineBatchesRejected
-        expr: sum by (result) (increase(tombline_ingest_requests_total{result!~"stored|replayed|unavailable"}[15m])) > 0
+        expr: sum by (result) (increase(tombline_ingest_requests_total{result!~"stored|replayed|limited|unavailable"}[15m])) > 0
         labels: {severity: warning}
         annotations:
           summary: "Batches are rejected as {{ $labels.result }}, and their senders discard them."

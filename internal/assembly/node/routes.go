@@ -24,6 +24,7 @@ import (
 	"github.com/torvik/tombline/internal/interfaces/queryapi"
 	"github.com/torvik/tombline/internal/interfaces/riderservice"
 	"github.com/torvik/tombline/internal/interfaces/token"
+	"github.com/torvik/tombline/internal/interfaces/trafficapi"
 	"github.com/torvik/tombline/internal/roles/audit"
 	"github.com/torvik/tombline/internal/roles/export"
 )
@@ -32,7 +33,7 @@ import (
 func (n *node) newMux(ctx context.Context) (*api.Mux, *ingest.Service, error) {
 	ingestService, err := ingest.New(n.env, ingest.Config{
 		ClusterKey: n.agent.ClusterKey(), View: n.agent, Router: n.router, Transport: n.transport, SettlePendingMarkers: n.erasures.CommitLinkTombstones,
-		Clock: n.identity.Clock(), Restorer: n.newRestorer(),
+		Meter: n.meter, Restorer: n.newRestorer(),
 	})
 	if err != nil {
 		return nil, nil, err
@@ -55,6 +56,9 @@ func (n *node) newMux(ctx context.Context) (*api.Mux, *ingest.Service, error) {
 	auditClient := audit.NewClient(n.controlClient)
 	auditClient.Register(mux)
 	clusterapi.Register(mux, n.controlClient)
+	trafficapi.Register(mux, trafficapi.Backend{
+		View: n.agent, Transport: n.transport, Control: n.controlClient, Meter: n.meter, Tombstones: n.tombstones, ReadHead: n.erasures.ReadHead,
+	})
 	erasureapi.Register(mux, n.erasures, erasureapi.NewServiceLister(n.engine))
 	riderServices := riderservice.NewClient(n.controlClient)
 	riderServices.Register(mux)

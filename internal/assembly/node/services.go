@@ -12,6 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/base/diskspace"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/interfaces/ingest"
 	"github.com/torvik/tombline/internal/interfaces/reader"
@@ -26,6 +27,7 @@ import (
 	"github.com/torvik/tombline/internal/roles/query/execute"
 	"github.com/torvik/tombline/internal/roles/shard"
 	"github.com/torvik/tombline/internal/roles/storage"
+	"github.com/torvik/tombline/internal/roles/traffic"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -37,6 +39,7 @@ type services struct {
 	disk       *diskspace.Monitor
 	tombstones *tombstone.Set
 	router     *routing.Router
+	meter      *traffic.Meter
 	erasures   *erasure.Client
 	readers    *reader.Registry
 	stores     *store.Manager
@@ -68,6 +71,10 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 		return err
 	}
 	n.onClose(n.tombstones.Close)
+	n.meter = traffic.NewMeter(n.env, clusterKey)
+	n.meter.Serve(n.transport, func(service settings.NameDigest) string {
+		return n.tombstones.View().FindServiceName(tombstone.ServiceID(service))
+	})
 	n.erasures = erasure.NewClient(n.env, n.controlClient, n.agent, n.transport, n.tombstones, n.router)
 	n.onClose(func() error { n.erasures.Close(); return nil })
 	// No partition log has the restored tombstones yet, so nothing else would make ingest wait for them.
@@ -127,7 +134,7 @@ func (n *node) startReplicas() (err error) {
 			CutInterval: n.Config.CutInterval, Retention: n.getRetention, SpillQuotaBytes: int64(n.Config.SpillQuota),
 			View: n.agent, Transport: n.transport, Router: n.router, Raft: n.raft, Stores: n.stores, RequestQuarantine: n.agent.RequestQuarantine,
 			Tombstones: n.tombstones, Disk: n.disk, Clock: n.identity.Clock(), ReportSoon: n.agent.ReportSoon,
-			DigestPayload: ingest.NewPayloadDigester(n.agent.ClusterKey()), Layouts: n.layouts, Resender: n.newResender(),
+			Meter: n.meter, DigestPayload: ingest.NewPayloadDigester(n.agent.ClusterKey()), Layouts: n.layouts, Resender: n.newResender(),
 		})
 		if err != nil {
 			return err

@@ -276,7 +276,8 @@ type Map struct {
 	// ClusterVersion is 0 in a map that an earlier release has stored.
 	ClusterVersion version.Version `json:"cluster_version,omitempty"`
 	// Settings is read with GetSettings.
-	Settings settings.Committed `json:"settings,omitzero"`
+	Settings    settings.Committed   `json:"settings,omitzero"`
+	IngestRules settings.IngestRules `json:"ingest_rules,omitzero"`
 	// Nodes is sorted by ID.
 	Nodes []Node `json:"nodes"`
 	// Partitions is empty until enough nodes have joined.

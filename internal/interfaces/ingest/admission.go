@@ -58,15 +58,15 @@ type admission struct {
 type callerQueue struct {
 	name        string
 	queuedBytes int
-	// waiters holds *ticket values, oldest first.
+	// waiters holds *admissionPermit values, oldest first.
 	waiters list.List
 	// turn is the element of admission.turns, or nil.
 	turn        *list.Element
 	creditBytes int
 }
 
-// ticket is the passage of one request through an admission.
-type ticket struct {
+// admissionPermit is the state of one request in an admission.
+type admissionPermit struct {
 	// caller is nil once the request has left the queue.
 	caller                 *callerQueue
 	queuedBytes, costBytes int
@@ -90,7 +90,7 @@ func newAdmission(budgetBytes int64, coreCount int) *admission {
 
 // enqueue admits the reading of a body of declaredBytes, or -1 if that is unknown.
 // Unless it fails, the caller must call finish.
-func (a *admission) enqueue(callerName string, declaredBytes int64) (*ticket, error) {
+func (a *admission) enqueue(callerName string, declaredBytes int64) (*admissionPermit, error) {
 	if declaredBytes < 0 {
 		declaredBytes = defaultInitialBytes
 	}
@@ -103,14 +103,14 @@ func (a *admission) enqueue(callerName string, declaredBytes int64) (*ticket, er
 	} else if a.isFull(caller) {
 		return nil, errQueueFull
 	}
-	t := &ticket{caller: caller, queuedBytes: requestOverheadBytes + int(min(declaredBytes, maxInitialBytes))}
-	caller.queuedBytes += t.queuedBytes
-	a.queuedBytes += t.queuedBytes
-	return t, nil
+	permit := &admissionPermit{caller: caller, queuedBytes: requestOverheadBytes + int(min(declaredBytes, maxInitialBytes))}
+	caller.queuedBytes += permit.queuedBytes
+	a.queuedBytes += permit.queuedBytes
+	return permit, nil
 }
 
 func (a *admission) isFull(caller *callerQueue) bool {
-	if oldest := caller.waiters.Front(); oldest != nil && time.Since(oldest.Value.(*ticket).queuedAt) > maxQueueDelay {
+	if oldest := caller.waiters.Front(); oldest != nil && time.Since(oldest.Value.(*admissionPermit).queuedAt) > maxQueueDelay {
 		return true
 	}
 	return a.fillsShare(caller)
@@ -126,35 +126,35 @@ func (a *admission) fillsShare(caller *callerQueue) bool {
 	return a.queuedBytes >= limitBytes && caller.queuedBytes >= min(limitBytes/len(a.callers), remainingBytes)
 }
 
-// growBuffer charges t for a buffer of bufferBytes, unless it grows while its caller fills its share.
-func (a *admission) growBuffer(t *ticket, bufferBytes int, isFirst bool) error {
+// growBuffer charges permit for a buffer of bufferBytes, unless it grows while its caller fills its share.
+func (a *admission) growBuffer(permit *admissionPermit, bufferBytes int, isFirst bool) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if !isFirst && a.fillsShare(t.caller) && t.caller.queuedBytes > t.queuedBytes {
+	if !isFirst && a.fillsShare(permit.caller) && permit.caller.queuedBytes > permit.queuedBytes {
 		return errQueueFull
 	}
-	a.setBodyBytes(t, bufferBytes)
+	a.setBodyBytes(permit, bufferBytes)
 	return nil
 }
 
-func (a *admission) setBodyBytes(t *ticket, bodyBytes int) {
-	addedBytes := requestOverheadBytes + bodyBytes - t.queuedBytes
-	t.queuedBytes, t.caller.queuedBytes, a.queuedBytes = t.queuedBytes+addedBytes, t.caller.queuedBytes+addedBytes, a.queuedBytes+addedBytes
+func (a *admission) setBodyBytes(permit *admissionPermit, bodyBytes int) {
+	addedBytes := requestOverheadBytes + bodyBytes - permit.queuedBytes
+	permit.queuedBytes, permit.caller.queuedBytes, a.queuedBytes = permit.queuedBytes+addedBytes, permit.caller.queuedBytes+addedBytes, a.queuedBytes+addedBytes
 }
 
-// waitForWindow returns nil when the request of t, whose body has receivedBytes
+// waitForWindow returns nil when the request of permit, whose body has receivedBytes
 // and is estimated to expand to bodyBytes, may proceed.
-func (a *admission) waitForWindow(ctx context.Context, t *ticket, receivedBytes, bodyBytes int) error {
+func (a *admission) waitForWindow(ctx context.Context, permit *admissionPermit, receivedBytes, bodyBytes int) error {
 	a.mutex.Lock()
-	t.costBytes = min(baseCostBytes+bodyBytes, maxCostBytes)
+	permit.costBytes = min(baseCostBytes+bodyBytes, maxCostBytes)
 	if a.turns.Len() == 0 && a.window.hasSpace() {
-		a.admit(t)
+		a.admit(permit)
 		a.mutex.Unlock()
 		return nil
 	}
-	caller := t.caller
-	a.setBodyBytes(t, receivedBytes)
-	t.waiter, t.admitted, t.queuedAt = caller.waiters.PushBack(t), make(chan struct{}), time.Now()
+	caller := permit.caller
+	a.setBodyBytes(permit, receivedBytes)
+	permit.waiter, permit.admitted, permit.queuedAt = caller.waiters.PushBack(permit), make(chan struct{}), time.Now()
 	if caller.turn == nil {
 		caller.turn = a.turns.PushBack(caller)
 	}
@@ -163,7 +163,7 @@ func (a *admission) waitForWindow(ctx context.Context, t *ticket, receivedBytes,
 	timer := time.NewTimer(queueTimeout)
 	defer timer.Stop()
 	select {
-	case <-t.admitted:
+	case <-permit.admitted:
 		return nil
 	case <-timer.C:
 		return errQueueTimeout
@@ -172,19 +172,19 @@ func (a *admission) waitForWindow(ctx context.Context, t *ticket, receivedBytes,
 	}
 }
 
-// finish ends the passage of t, once. bodyBytes is the decompressed size, and isStored is set after a commit.
-func (a *admission) finish(t *ticket, bodyBytes int, isStored bool) {
+// finish releases permit, once. bodyBytes is the decompressed size, and isStored is set after a commit.
+func (a *admission) finish(permit *admissionPermit, bodyBytes int, isStored bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if t.isFinished {
+	if permit.isFinished {
 		return
 	}
-	if t.isFinished = true; t.admittedAt.IsZero() {
-		a.dequeue(t)
+	if permit.isFinished = true; permit.admittedAt.IsZero() {
+		a.dequeue(permit)
 		return
 	}
-	a.window.recordLatency(time.Since(t.admittedAt), bodyBytes, isStored)
-	a.window.usedBytes -= t.costBytes
+	a.window.recordLatency(time.Since(permit.admittedAt), bodyBytes, isStored)
+	a.window.usedBytes -= permit.costBytes
 	for a.turns.Len() > 0 && a.window.hasSpace() {
 		caller := a.turns.Front().Value.(*callerQueue)
 		if caller.creditBytes < 0 {
@@ -192,32 +192,32 @@ func (a *admission) finish(t *ticket, bodyBytes int, isStored bool) {
 			a.turns.MoveToBack(caller.turn)
 			continue
 		}
-		next := caller.waiters.Front().Value.(*ticket)
+		next := caller.waiters.Front().Value.(*admissionPermit)
 		caller.creditBytes -= next.costBytes
 		a.admit(next)
 		close(next.admitted)
 	}
 }
 
-func (a *admission) admit(t *ticket) {
-	a.dequeue(t)
-	a.window.usedBytes += t.costBytes
-	t.admittedAt = time.Now()
+func (a *admission) admit(permit *admissionPermit) {
+	a.dequeue(permit)
+	a.window.usedBytes += permit.costBytes
+	permit.admittedAt = time.Now()
 }
 
-func (a *admission) dequeue(t *ticket) {
-	caller := t.caller
-	if t.waiter != nil {
-		if caller.waiters.Remove(t.waiter); caller.waiters.Len() == 0 {
+func (a *admission) dequeue(permit *admissionPermit) {
+	caller := permit.caller
+	if permit.waiter != nil {
+		if caller.waiters.Remove(permit.waiter); caller.waiters.Len() == 0 {
 			a.turns.Remove(caller.turn)
 			caller.turn = nil
 		}
 	}
-	a.queuedBytes -= t.queuedBytes
-	if caller.queuedBytes -= t.queuedBytes; caller.queuedBytes == 0 {
+	a.queuedBytes -= permit.queuedBytes
+	if caller.queuedBytes -= permit.queuedBytes; caller.queuedBytes == 0 {
 		delete(a.callers, caller.name)
 	}
-	t.caller, t.waiter = nil, nil
+	permit.caller, permit.waiter = nil, nil
 }
 
 func (a *admission) getSizes() (queuedBytes, windowBytes int) {

@@ -24,12 +24,12 @@ func requireDrained(t *testing.T, a *admission) {
 
 // passRequest runs serve for one request of callerName, unless a refuses it.
 func passRequest(ctx context.Context, a *admission, callerName string, serve func()) error {
-	passage, err := a.enqueue(callerName, testBodyBytes)
+	permit, err := a.enqueue(callerName, testBodyBytes)
 	if err != nil {
 		return err
 	}
-	defer func() { a.finish(passage, testBodyBytes, err == nil) }()
-	if err = a.waitForWindow(ctx, passage, testBodyBytes, testBodyBytes); err == nil {
+	defer func() { a.finish(permit, testBodyBytes, err == nil) }()
+	if err = a.waitForWindow(ctx, permit, testBodyBytes, testBodyBytes); err == nil {
 		serve()
 	}
 	return err

@@ -104,10 +104,12 @@ func (b *bodyBuffer) readAll(source io.Reader, initialBytes, limitBytes int) err
 
 // requestBody reads the body of a request and times out a slow sender.
 type requestBody struct {
-	request    *http.Request
-	controller *http.ResponseController
-	start      time.Time
-	readBytes  int
+	// decompressedBytes is set once the body is submitted.
+	decompressedBytes int
+	request           *http.Request
+	controller        *http.ResponseController
+	start             time.Time
+	readBytes         int
 	// err is the first error of the body, io.EOF included.
 	err error
 }

@@ -23,10 +23,10 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/replication/clusterclock"
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
+	"github.com/torvik/tombline/internal/roles/traffic"
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/internal/testsupport/simnet"
 )
@@ -50,6 +50,7 @@ type testView struct {
 
 func (v *testView) Map() *cluster.Map                            { return &v.clusterMap }
 func (*testView) GuessLeader(cluster.PartitionID) cluster.NodeID { return 1 }
+func (*testView) LocalID() cluster.NodeID                        { return 1 }
 func (*testView) IsDown(cluster.NodeID) bool                     { return false }
 
 // fixture is a node with a mock partition leader.
@@ -92,7 +93,7 @@ func startFixture(t testing.TB, env platform.Env, config Config) *fixture {
 			{SlotRange: cluster.SlotRange{First: 32768, Last: 65535}, Partition: 1},
 		},
 	}}
-	config.Router, config.Transport, config.Clock = routing.NewRouter(config.View), node, clusterclock.New(0)
+	config.Router, config.Transport, config.Meter = routing.NewRouter(config.View), node, traffic.NewMeter(env, config.ClusterKey)
 	f.service, err = New(env, config)
 	require.NoError(t, err)
 	f.service.Register(f.mux)

@@ -85,7 +85,9 @@ func (s *Service) serveGRPCExport(w http.ResponseWriter, r *http.Request, mux *a
 	if err = cmp.Or(err, mux.CheckTenant(r.Header)); err != nil {
 		return err
 	}
-	response, err := s.receiveGRPC(newRequestBody(w, r, start), caller, signal)
+	source := newRequestBody(w, r, start)
+	response, err := s.receiveGRPC(source, caller, signal)
+	s.countForToken(caller, source, response, err)
 	s.metrics.recordRequest(signal, protocolGRPC, start, response, err)
 	if err != nil {
 		setRejectionHeader(w.Header(), err)

@@ -12,7 +12,7 @@ import (
 func (s *Service) submitGzip(ctx context.Context, memory *reservation, request submission, input []byte, bodyBytes int) (*protocol.AppendResponse, error) {
 	if request.ingestID != "" {
 		forwarded := &protocol.AppendRequest{Signal: request.signal, ID: s.digester.digestIngestID(request.ingestID), Gzip: input, CallerHash: request.hashCaller()}
-		response, err := s.appendRequest(ctx, memory, request.passage, forwarded, bodyBytes)
+		response, err := s.appendRequest(ctx, memory, request.permit, forwarded, bodyBytes)
 		if isDefectOfPayload(err) {
 			return nil, protocol.ErrNeedsBody // The lookup of the ID needs the digest of the body.
 		}

@@ -43,7 +43,9 @@ func (s *Service) serveHTTP(w http.ResponseWriter, r *http.Request, signal recor
 	start := time.Now()
 	source := newRequestBody(w, r, start)
 	mediaType := getMediaType(r)
-	response, err := s.receiveHTTP(source, api.GetIngestCaller(w), signal, mediaType)
+	caller := api.GetIngestCaller(w)
+	response, err := s.receiveHTTP(source, caller, signal, mediaType)
+	s.countForToken(caller, source, response, err)
 	s.metrics.recordRequest(signal, protocolHTTP, start, response, err)
 	if err != nil {
 		source.discard()

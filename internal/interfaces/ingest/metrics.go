@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"errors"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -10,6 +11,7 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
+	"github.com/torvik/tombline/internal/roles/traffic"
 )
 
 type wireProtocol int
@@ -40,7 +42,7 @@ func newMetrics(env platform.Env, b *budget, a *admission) *metrics {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, labels)
 	}
 	m := &metrics{requests: newCounters("tombline_ingest_requests_total",
-		"Authorized OTLP requests that this node received, by result: stored, replayed or an error code.", "signal", "protocol", "result")}
+		"Authorized OTLP requests that this node received, by result: stored, replayed, limited or an error code.", "signal", "protocol", "result")}
 	acceptedRecords := newCounters("tombline_ingest_accepted_records_total", "Records stored for requests that this node received, without replays.", "signal")
 	acceptedBytes := newCounters("tombline_ingest_accepted_bytes_total", "Decompressed bytes of stored requests that this node received, without replays.", "signal")
 	durations := factory.NewHistogramVec(prometheus.HistogramOpts{
@@ -76,6 +78,9 @@ func newMetrics(env platform.Env, b *budget, a *admission) *metrics {
 
 func (m *metrics) recordRequest(signal record.Signal, carrier wireProtocol, start time.Time, response *protocol.AppendResponse, err error) {
 	switch {
+	case isLimited(err):
+		m.requests.WithLabelValues(signal.String(), protocolNames[carrier], "limited").Inc()
+		return
 	case err != nil:
 		m.requests.WithLabelValues(signal.String(), protocolNames[carrier], string(status.FromError(err).Code)).Inc()
 		return
@@ -92,4 +97,33 @@ func (m *metrics) recordResponse(signal record.Signal, bodyBytes int, response *
 		m.bySignal[signal].acceptedRecords.Add(float64(response.StoredCount))
 		m.bySignal[signal].acceptedBytes.Add(float64(bodyBytes))
 	}
+}
+
+func isLimited(err error) bool {
+	_, isLimitError := errors.AsType[*traffic.LimitError](err)
+	return isLimitError
+}
+
+// countForToken counts the request of caller with source, which has ended with response or err.
+func (s *Service) countForToken(caller string, source *requestBody, response *protocol.AppendResponse, err error) {
+	var counts traffic.Counts
+	switch {
+	case isLimited(err):
+		counts[traffic.LimitedRequests] = 1
+	case err != nil && isTransient(err):
+		counts[traffic.UnavailableRequests] = 1
+	case err != nil:
+		counts[traffic.InvalidRequests] = 1
+	case response != nil && response.Replayed:
+		counts[traffic.DuplicateRecords] = uint64(response.RecordCount)
+	case response != nil:
+		counts = traffic.Counts{
+			traffic.StoredRecords: uint64(response.StoredCount), traffic.ErasedRecords: uint64(response.ErasedCount),
+			traffic.DroppedRecords: uint64(response.DroppedCount), traffic.MalformedRecords: uint64(response.MalformedCount),
+		}
+	}
+	if err == nil {
+		counts[traffic.AcceptedRequests], counts[traffic.AcceptedBytes] = 1, uint64(source.decompressedBytes)
+	}
+	s.config.Meter.CountToken(s.config.Meter.DigestToken(caller), caller, &counts)
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"strconv"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
+	"github.com/torvik/tombline/internal/roles/traffic"
 )
 
 // setResultHeaders sets the headers, or gRPC metadata, of a success.
@@ -48,13 +50,16 @@ func describeRejections(response *protocol.AppendResponse) (rejectedCount uint64
 	if response.ErasedCount > 0 {
 		causes = append(causes, fmt.Sprintf("%d dropped because they match an erased subject", response.ErasedCount))
 	}
+	if response.DroppedCount > 0 {
+		causes = append(causes, fmt.Sprintf("%d dropped because an operator has stopped the ingest of their service", response.DroppedCount))
+	}
 	if response.MalformedCount > 0 {
 		causes = append(causes, fmt.Sprintf("%d rejected as malformed (%s)", response.MalformedCount, response.MalformedCause))
 	}
 	if len(causes) == 0 {
 		return 0, ""
 	}
-	return uint64(response.ErasedCount) + uint64(response.MalformedCount), "some records were not stored: " + strings.Join(causes, "; ")
+	return uint64(response.ErasedCount) + uint64(response.DroppedCount) + uint64(response.MalformedCount), "some records were not stored: " + strings.Join(causes, "; ")
 }
 
 // appendProtobufResponse appends an Export*ServiceResponse, which is empty after a full success.
@@ -103,15 +108,22 @@ func getGRPCCode(code status.Code) codes.Code {
 // use the delay instead of their backoff, and their five retries must still cover the 10 s of an export.
 const stockRetrySeconds = 2
 
+// maxLimitRetrySeconds lets a sender notice soon that the limit of its token is lifted.
+const maxLimitRetrySeconds = 30
+
 // getRetrySeconds returns the delay that the sender of r should leave after the transient err.
 func getRetrySeconds(r *http.Request, err error) int {
 	if errors.Is(err, errQueueFull) {
 		return minQueueRetrySeconds + int(platform.RandomUint64()%(maxQueueRetrySeconds-minQueueRetrySeconds+1))
 	}
+	seconds := int(api.RetryDelay.Seconds())
 	if r.Header.Get(ingestIDHeader) == "" {
-		return stockRetrySeconds
+		seconds = stockRetrySeconds
 	}
-	return int(api.RetryDelay.Seconds())
+	if limited, isLimitError := errors.AsType[*traffic.LimitError](err); isLimitError {
+		return min(max(seconds, int(math.Ceil(limited.Delay.Seconds()))), maxLimitRetrySeconds)
+	}
+	return seconds
 }
 
 const retryInfoType = "type.googleapis.com/google.rpc.RetryInfo"

@@ -89,8 +89,8 @@ func measureRestoration(memory *reservation, forwarded *protocol.AppendRequest, 
 }
 
 // restoreBatch stores the records of forwarded that a recovery has given up. first is its replayed answer.
-// If that needs a scan, it finishes passage first, so that the wait holds back no new batch.
-func (s *Service) restoreBatch(ctx context.Context, memory *reservation, passage *ticket, forwarded *protocol.AppendRequest, first *protocol.AppendResponse, bodyBytes int) error {
+// If that needs a scan, it finishes permit first, so that the wait holds back no new batch.
+func (s *Service) restoreBatch(ctx context.Context, memory *reservation, permit *admissionPermit, forwarded *protocol.AppendRequest, first *protocol.AppendResponse, bodyBytes int) error {
 	var reservedBytes int64
 	defer func() { s.restorations.releaseBytes(reservedBytes) }()
 	err := s.restorations.limitScans(s.config.Restorer).RestoreBatch(ctx, forwarded, first, func() error {
@@ -103,7 +103,7 @@ func (s *Service) restoreBatch(ctx context.Context, memory *reservation, passage
 			return err
 		}
 		reservedBytes = totalBytes
-		s.admission.finish(passage, bodyBytes, false)
+		s.admission.finish(permit, bodyBytes, false)
 		return memory.grow(addedBytes)
 	})
 	if err != nil {

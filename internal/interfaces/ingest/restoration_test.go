@@ -15,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/replication/clusterclock"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
 	"github.com/torvik/tombline/internal/roles/partition/recovery"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -26,11 +27,11 @@ func TestRestorationOfTheLargestBatchFitsTheBudget(t *testing.T) {
 	runSimulated(t, Config{MaxBodyBytes: len(body), BudgetBytes: 4 * int64(len(body))}, func(t *testing.T, f *fixture) {
 		config := &f.service.config
 		config.Restorer = &recovery.Restorer{
-			View: config.View, Router: config.Router, Transport: config.Transport, Clock: config.Clock, Retention: settings.Fixed(time.Hour),
+			View: config.View, Router: config.Router, Transport: config.Transport, Clock: clusterclock.New(0), Retention: settings.Fixed(time.Hour),
 			ReadTombstones: func(context.Context, bool) (*tombstone.View, error) { return nil, errRead },
 		}
 		f.reply = func(_ context.Context, _ *protocol.AppendRequest) (*protocol.AppendResponse, error) {
-			return &protocol.AppendResponse{Offset: 7, PartialLossCount: 1, ArrivalSeconds: uint64(config.Clock.Now().Unix())}, nil
+			return &protocol.AppendResponse{Offset: 7, PartialLossCount: 1, ArrivalSeconds: uint64(clusterclock.New(0).Now().Unix())}, nil
 		}
 		if reply := f.requireStatus(http.StatusServiceUnavailable, "/v1/traces", body); !strings.Contains(string(reply.body), errRead.Error()) {
 			t.Errorf("the answer is %q, expected %q", reply.body, errRead)
@@ -51,7 +52,7 @@ func (f *fixture) loseAllRows(scanDuration, discoveryDelay time.Duration) (resto
 	f.t.Cleanup(func() { require.NoError(f.t, tombstones.Close()) })
 	config, view := &f.service.config, tombstones.View()
 	config.Restorer = &recovery.Restorer{
-		View: config.View, Layouts: regroupedView{}, Router: config.Router, Transport: config.Transport, Clock: config.Clock, Retention: settings.Fixed(time.Hour), MaxLinkedAge: settings.Fixed(time.Hour),
+		View: config.View, Layouts: regroupedView{}, Router: config.Router, Transport: config.Transport, Clock: clusterclock.New(0), Retention: settings.Fixed(time.Hour), MaxLinkedAge: settings.Fixed(time.Hour),
 		ReadTombstones: func(_ context.Context, needsLinks bool) (*tombstone.View, error) {
 			if needsLinks {
 				time.Sleep(discoveryDelay)
@@ -73,7 +74,7 @@ func (f *fixture) loseAllRows(scanDuration, discoveryDelay time.Duration) (resto
 			restorationCount.Add(1)
 			return &protocol.AppendResponse{Offset: 8}, nil
 		}
-		return &protocol.AppendResponse{Offset: 7, Replayed: true, PartialLossCount: 1, ArrivalSeconds: uint64(config.Clock.Now().Unix())}, nil
+		return &protocol.AppendResponse{Offset: 7, Replayed: true, PartialLossCount: 1, ArrivalSeconds: uint64(clusterclock.New(0).Now().Unix())}, nil
 	}
 	return restorationCount
 }

@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"log/slog"
+	"net/http"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -26,12 +27,12 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/replication/clusterclock"
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
 	"github.com/torvik/tombline/internal/roles/partition/recovery"
+	"github.com/torvik/tombline/internal/roles/traffic"
 	"github.com/torvik/tombline/internal/stores/idempotency"
 )
 
@@ -56,7 +57,7 @@ type Config struct {
 	View       cluster.View
 	Router     *routing.Router
 	Transport  *transport.Transport
-	Clock      *clusterclock.Clock
+	Meter      *traffic.Meter
 	Restorer   *recovery.Restorer
 	// SettlePendingMarkers returns nil once no read can return a record that
 	// protocol.AppendResponse.PendingMarkers links, and otherwise status.Unavailable.
@@ -72,6 +73,7 @@ type Service struct {
 	config        Config
 	logger        *slog.Logger
 	digester      *digester
+	limiter       *traffic.Limiter
 	admission     *admission
 	forwarder     *protocol.Forwarder
 	budget        budget
@@ -97,6 +99,7 @@ func New(env platform.Env, config Config) (*Service, error) {
 	s := &Service{config: config, logger: env.Logger, digester: newDigester(config.ClusterKey), decompressors: decompressors}
 	s.budget.limitBytes = config.BudgetBytes
 	s.forwarder = protocol.NewForwarder(config.Router, config.Transport)
+	s.limiter = traffic.NewLimiter(config.View, config.Transport)
 	s.admission = newAdmission(config.BudgetBytes, platform.GetCoreCount())
 	s.restorations = newRestorationLimiter(config.BudgetBytes)
 	s.metrics = newMetrics(env, &s.budget, s.admission)
@@ -114,8 +117,8 @@ type submission struct {
 	// body is decompressed.
 	body []byte
 	// gzip, unless nil, is protocol.AppendRequest.Gzip.
-	gzip    []byte
-	passage *ticket
+	gzip   []byte
+	permit *admissionPermit
 }
 
 func (s submission) hashCaller() uint32 { return crc32.ChecksumIEEE([]byte(s.caller)) }
@@ -123,7 +126,18 @@ func (s submission) hashCaller() uint32 { return crc32.ChecksumIEEE([]byte(s.cal
 // receive reads the body of request from source and submits it. A batch that has left pending markers
 // then waits until they are settled (I14), outside the admission window and without its buffers.
 func (s *Service) receive(source *requestBody, declaredBytes int64, encoding compression, request submission) (response *protocol.AppendResponse, err error) {
-	response, err = s.receiveBatch(source, declaredBytes, encoding, request)
+	if declaredBytes > int64(s.config.MaxBodyBytes) {
+		return nil, s.newTooLargeError("the body")
+	}
+	charge, err := s.limiter.Admit(s.config.Meter.DigestToken(request.caller), estimateBodyBytes(int(declaredBytes), encoding))
+	if err != nil {
+		return nil, err
+	}
+	if response, err = s.receiveBatch(source, declaredBytes, encoding, request); response != nil {
+		charge.Correct(int(response.RecordCount))
+	} else if err != nil && isTransient(err) {
+		charge.Refund()
+	}
 	if err != nil || response == nil || response.PendingMarkers == "" {
 		return response, err
 	}
@@ -138,24 +152,35 @@ func (s *Service) receive(source *requestBody, declaredBytes int64, encoding com
 	return response, nil
 }
 
-func (s *Service) receiveBatch(source *requestBody, declaredBytes int64, encoding compression, request submission) (response *protocol.AppendResponse, err error) {
-	if declaredBytes > int64(s.config.MaxBodyBytes) {
-		return nil, s.newTooLargeError("the body")
+// estimateBodyBytes returns the likely decompressed size of a body of wireBytes, which is -1 if it is unknown.
+func estimateBodyBytes(wireBytes int, encoding compression) int {
+	if wireBytes < 0 {
+		wireBytes = defaultInitialBytes
 	}
-	passage, err := s.admission.enqueue(request.caller, declaredBytes)
+	if encoding != compressionNone {
+		return typicalRatio * wireBytes
+	}
+	return wireBytes
+}
+
+func (s *Service) receiveBatch(source *requestBody, declaredBytes int64, encoding compression, request submission) (response *protocol.AppendResponse, err error) {
+	permit, err := s.admission.enqueue(request.caller, declaredBytes)
 	if err != nil {
 		return nil, err
 	}
-	request.passage = passage
+	request.permit = permit
 	bodyBytes := 0
-	defer func() { s.admission.finish(passage, bodyBytes, response != nil && !response.Replayed) }()
+	defer func() {
+		source.decompressedBytes = bodyBytes
+		s.admission.finish(permit, bodyBytes, response != nil && !response.Replayed)
+	}()
 	memory := &reservation{budget: &s.budget}
 	defer memory.release()
 	if err := memory.grow(requestOverheadBytes); err != nil {
 		return nil, err
 	}
 	body := &bodyBuffer{memory: memory, admitGrowth: func(bufferBytes int, isFirst bool) error {
-		return s.admission.growBuffer(passage, bufferBytes, isFirst)
+		return s.admission.growBuffer(permit, bufferBytes, isFirst)
 	}}
 	defer body.release()
 	// A waiting request has read its body: unread, it would hold the flow-control window of its HTTP/2 connection.
@@ -163,11 +188,7 @@ func (s *Service) receiveBatch(source *requestBody, declaredBytes int64, encodin
 		return nil, err
 	}
 	ctx, receivedBytes := source.request.Context(), len(body.getBytes())
-	estimatedBytes := receivedBytes
-	if encoding != compressionNone {
-		estimatedBytes *= typicalRatio
-	}
-	if err := s.admission.waitForWindow(ctx, passage, receivedBytes, estimatedBytes); err != nil {
+	if err := s.admission.waitForWindow(ctx, permit, receivedBytes, estimateBodyBytes(receivedBytes, encoding)); err != nil {
 		return nil, err
 	}
 	if encoding == compressionGzip && !request.isJSON {
@@ -245,11 +266,11 @@ func (s *Service) convertAndAppend(ctx context.Context, memory *reservation, req
 	if err := memory.grow(parseExpansionFactor*(len(forwarded.Body)+forwarded.ScopeCopyBytes) + record.RowBytes*recordCount); err != nil {
 		return nil, err
 	}
-	return s.appendRequest(ctx, memory, request.passage, forwarded, len(request.body))
+	return s.appendRequest(ctx, memory, request.permit, forwarded, len(request.body))
 }
 
 // appendRequest returns the answer of the leader to forwarded, whose sender's body has bodyBytes.
-func (s *Service) appendRequest(ctx context.Context, memory *reservation, passage *ticket, forwarded *protocol.AppendRequest, bodyBytes int) (*protocol.AppendResponse, error) {
+func (s *Service) appendRequest(ctx context.Context, memory *reservation, permit *admissionPermit, forwarded *protocol.AppendRequest, bodyBytes int) (*protocol.AppendResponse, error) {
 	response, err := s.callPartition(ctx, forwarded.ID, bodyBytes+forwarded.ScopeCopyBytes, func(id cluster.PartitionID, deadline time.Time) (*protocol.AppendResponse, error) {
 		forwarded.Partition = id
 		return s.forwarder.Append(ctx, forwarded, deadline)
@@ -258,7 +279,7 @@ func (s *Service) appendRequest(ctx context.Context, memory *reservation, passag
 		return nil, convertAppendError(err, forwarded.IDIsDerived)
 	}
 	if response.PartialLossCount > 0 {
-		if err := s.restoreBatch(ctx, memory, passage, forwarded, response, bodyBytes); err != nil {
+		if err := s.restoreBatch(ctx, memory, permit, forwarded, response, bodyBytes); err != nil {
 			return nil, err
 		}
 	}
@@ -282,6 +303,10 @@ func (s *Service) callPartition(ctx context.Context, ingestID protocol.Digest, s
 			return response, err
 		}
 	}
+}
+
+func isTransient(err error) bool {
+	return status.FromError(err).Code.HTTPStatus() == http.StatusServiceUnavailable
 }
 
 func isDefectOfPayload(err error) bool {

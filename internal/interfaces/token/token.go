@@ -79,11 +79,19 @@ func (c Claims) isExpired(now time.Time) bool {
 	return !c.ExpiresAt.IsZero() && !now.Before(c.ExpiresAt)
 }
 
+// CheckName fails unless a token can have name.
+func CheckName(name string) error {
+	if name == "" || len(name) > maxNameBytes || strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsPrint(r) }) {
+		return status.Errorf(status.InvalidArgument, "the name of a token must have 1 to %d bytes of printable text", maxNameBytes)
+	}
+	return nil
+}
+
 // NewClaims validates its arguments and returns claims with a new ID. A lifetime
 // of 0 is unlimited.
 func NewClaims(name string, scopes []api.Scope, now time.Time, lifetime time.Duration) (Claims, error) {
-	if name == "" || len(name) > maxNameBytes || strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsPrint(r) }) {
-		return Claims{}, status.Errorf(status.InvalidArgument, "the name of a token must have 1 to %d bytes of printable text", maxNameBytes)
+	if err := CheckName(name); err != nil {
+		return Claims{}, err
 	}
 	if len(scopes) == 0 || slices.ContainsFunc(scopes, func(scope api.Scope) bool { return !slices.Contains(scopeBits[:], scope) }) {
 		return Claims{}, status.Errorf(status.InvalidArgument, "a token needs one or more of the scopes %v", scopeBits)

@@ -34,6 +34,10 @@ const (
 	ActionFinalizeUpgrade     Action = "upgrade.finalize"
 	ActionCreateToken         Action = "token.create"
 	ActionRevokeToken         Action = "token.revoke"
+	ActionLimitToken          Action = "token.limit"
+	ActionLiftTokenLimit      Action = "token.lift_limit"
+	ActionDropService         Action = "service.drop"
+	ActionLiftServiceDrop     Action = "service.lift_drop"
 	ActionExportLedger        Action = "ledger.export"
 	ActionRestoreLedger       Action = "ledger.restore"
 	ActionDeclareFreshStart   Action = "ledger.fresh_start"
@@ -47,7 +51,7 @@ type Event struct {
 	Action   Action    `json:"action"`
 	// Caller is the name of the token, from api.GetCaller.
 	Caller string `json:"caller"`
-	// Target is the ID of the erasure, export, node, partition or token, or the name of the rider service.
+	// Target is the ID of the erasure, export, node, partition or token, the name of the rider service, or the digest of an ingest rule.
 	Target  string            `json:"target"`
 	Details map[string]string `json:"details,omitempty"`
 }

@@ -175,6 +175,9 @@ func (d *draft) mergeMap(offered *cluster.Map) {
 	if known := d.Header.Settings; offered.Settings.IsFinal && (!known.IsFinal || offered.Settings.Version > known.Version) {
 		d.Header.Settings = offered.Settings
 	}
+	if offered.IngestRules.Version > d.Header.IngestRules.Version {
+		d.Header.IngestRules = offered.IngestRules
+	}
 	adoption := &d.Header.Adoption
 	if offered.GetPlacementVersion() <= adoption.MapVersion {
 		return

@@ -77,7 +77,8 @@ func (d *draft) assignVersions() bool {
 	d.Header.RegistryVersion++
 	mapVersion := d.Header.MapVersion + 1
 	d.closeAdoptionIfComplete()
-	if d.Header.Adoption.getProvisionalVersion() != d.base.Adoption.getProvisionalVersion() || d.Header.ClusterVersion != d.base.ClusterVersion {
+	if d.Header.Adoption.getProvisionalVersion() != d.base.Adoption.getProvisionalVersion() || d.Header.ClusterVersion != d.base.ClusterVersion ||
+		d.Header.IngestRules.Version != d.base.IngestRules.Version {
 		d.Header.MapVersion = mapVersion
 	}
 	if d.Header.Settings != d.base.Settings {

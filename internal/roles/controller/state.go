@@ -52,6 +52,8 @@ type header struct {
 	// ClusterVersion and Settings are zero until a leader has raised the format version to 3.
 	ClusterVersion version.Version    `json:"cluster_version,omitempty"`
 	Settings       settings.Committed `json:"settings,omitzero"`
+	// IngestRules is zero below the cluster version of settings.IngestRulesGate.
+	IngestRules settings.IngestRules `json:"ingest_rules,omitzero"`
 	// UptimeOrigin is the result of getUptimeOrigin before the arrival of every record that is not regrouped.
 	UptimeOrigin time.Time `json:"uptime_origin,omitzero"`
 }
@@ -70,7 +72,9 @@ func (h *header) checkFormat(release version.Release) error {
 
 // newDelta returns the part of every delta that h decides.
 func (h *header) newDelta() cluster.Delta {
-	return cluster.Delta{Version: h.MapVersion, ProvisionalVersion: h.Adoption.getProvisionalVersion(), ClusterVersion: h.ClusterVersion, Settings: h.Settings}
+	return cluster.Delta{
+		Version: h.MapVersion, ProvisionalVersion: h.Adoption.getProvisionalVersion(), ClusterVersion: h.ClusterVersion, Settings: h.Settings, IngestRules: h.IngestRules,
+	}
 }
 
 // nodeRecord is the committed state of one data directory.

@@ -65,9 +65,9 @@ func (a *Agent) storeMap(clusterMap *cluster.Map) {
 	a.storedMap, a.isMapUnstored = clusterMap, err != nil
 }
 
-// isAffectedBy reports whether delta changes the settings, the cluster version, a node, or a partition with a replica on this node.
+// isAffectedBy reports whether delta changes the settings, the ingest rules, the cluster version, a node, or a partition with a replica on this node.
 func (a *Agent) isAffectedBy(delta cluster.Delta) bool {
-	if delta.Settings != a.storedMap.Settings || delta.ClusterVersion != a.storedMap.ClusterVersion {
+	if delta.Settings != a.storedMap.Settings || delta.IngestRules.Version != a.storedMap.IngestRules.Version || delta.ClusterVersion != a.storedMap.ClusterVersion {
 		return true
 	}
 	return len(delta.Nodes) > 0 || slices.ContainsFunc(delta.Partitions, func(partition cluster.Partition) bool {

@@ -28,6 +28,7 @@ import (
 	"github.com/torvik/tombline/internal/roles/partition/recovery"
 	"github.com/torvik/tombline/internal/roles/partition/spill"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
+	"github.com/torvik/tombline/internal/roles/traffic"
 	"github.com/torvik/tombline/internal/stores/idempotency"
 	"github.com/torvik/tombline/internal/stores/keystore"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -54,6 +55,7 @@ type Config struct {
 	Tombstones *tombstone.Set
 	Disk       *diskspace.Monitor
 	Clock      *clusterclock.Clock
+	Meter      *traffic.Meter
 	// DigestPayload returns AppendRequest.PayloadDigest for a body.
 	DigestPayload func(signal record.Signal, body []byte) protocol.Digest
 	// ReportSoon asks for an early heartbeat.
@@ -113,7 +115,8 @@ func newHost(env platform.Env, config Config, database *keystore.Database) *Host
 	}}
 	h.spillLimits = spill.NewLimits(config.Disk, config.SpillQuotaBytes, h.countSpillBytes)
 	h.leaders = leader.NewNode(env.Metrics, leader.Config{
-		CutInterval: config.CutInterval, DigestPayload: config.DigestPayload, Limits: h.spillLimits, Raft: config.Raft, IsCutOffFromStorage: h.isCutOffFromStorage,
+		CutInterval: config.CutInterval, DigestPayload: config.DigestPayload, Limits: h.spillLimits, Raft: config.Raft,
+		Meter: config.Meter, IsCutOffFromStorage: h.isCutOffFromStorage,
 	})
 	return h
 }

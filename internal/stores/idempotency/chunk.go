@@ -62,7 +62,7 @@ func appendChunk(dst []byte, id chunkID, records []LoggedRecord) []byte {
 		header := (record.LogOffset - previous.LogOffset) << flagCount
 		for bit, isSet := range [flagCount]bool{
 			record.ID == record.PayloadDigest, record.ArrivalSeconds != previous.ArrivalSeconds, record.Partition != previous.Partition,
-			record.ErasedCount != 0 || record.MalformedCount != 0 || record.MalformedCause != "",
+			record.ErasedCount != 0 || record.packCounts() != 0 || record.MalformedCause != "",
 		} {
 			header |= uint64(codec.EncodeBool(isSet)) << bit
 		}
@@ -80,7 +80,7 @@ func appendChunk(dst []byte, id chunkID, records []LoggedRecord) []byte {
 			dst = binary.AppendUvarint(dst, record.Offset-previous.Offset)
 		}
 		if header&flagRejections != 0 {
-			dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(record.ErasedCount)), uint64(record.MalformedCount))
+			dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(record.ErasedCount)), record.packCounts())
 			dst = codec.AppendSized(dst, []byte(record.MalformedCause))
 		}
 		previous = record
@@ -109,8 +109,9 @@ func decodeChunk(dst []LoggedRecord, id chunkID, data []byte) ([]LoggedRecord, e
 		} else {
 			record.Offset = record.LogOffset
 		}
-		if record.ErasedCount, record.MalformedCount, record.MalformedCause = 0, 0, ""; header&flagRejections != 0 {
-			record.ErasedCount, record.MalformedCount = uint32(input.ReadUvarint()), uint32(input.ReadUvarint())
+		if record.ErasedCount, record.MalformedCount, record.DroppedCount, record.MalformedCause = 0, 0, 0, ""; header&flagRejections != 0 {
+			record.ErasedCount = uint32(input.ReadUvarint())
+			record.unpackCounts(input.ReadUvarint())
 			record.MalformedCause = string(input.ReadSized())
 		}
 		if input.Failed {

@@ -33,6 +33,15 @@ type Record struct {
 	ErasedCount    uint32
 	MalformedCount uint32
 	MalformedCause string
+	// DroppedCount is the records of services that an operator has dropped.
+	DroppedCount uint32
+}
+
+// packCounts returns the stored form of MalformedCount and DroppedCount. Earlier releases wrote only the low half.
+func (r *Record) packCounts() uint64 { return uint64(r.DroppedCount)<<32 | uint64(r.MalformedCount) }
+
+func (r *Record) unpackCounts(packed uint64) {
+	r.DroppedCount, r.MalformedCount = uint32(packed>>32), uint32(packed)
 }
 
 // LoggedRecord is a Record with the offset of the entry that brought it into
@@ -54,7 +63,7 @@ func AppendRecord(dst []byte, record *Record) []byte {
 	dst = append(dst, record.PayloadDigest[:]...)
 	for _, number := range [...]uint64{
 		record.ArrivalSeconds, uint64(record.Partition), record.Offset,
-		uint64(record.ErasedCount), uint64(record.MalformedCount), uint64(len(record.MalformedCause)),
+		uint64(record.ErasedCount), record.packCounts(), uint64(len(record.MalformedCause)),
 	} {
 		dst = binary.AppendUvarint(dst, number)
 	}
@@ -69,7 +78,8 @@ func DecodeRecord(data []byte) (Record, []byte, error) {
 	record := Record{ID: [16]byte(data), PayloadDigest: [16]byte(data[16:])}
 	input := codec.Decoder{Data: data[32:]}
 	record.ArrivalSeconds, record.Partition, record.Offset = input.ReadUvarint(), cluster.PartitionID(input.ReadUvarint()), input.ReadUvarint()
-	record.ErasedCount, record.MalformedCount = uint32(input.ReadUvarint()), uint32(input.ReadUvarint())
+	record.ErasedCount = uint32(input.ReadUvarint())
+	record.unpackCounts(input.ReadUvarint())
 	if record.MalformedCause = string(input.ReadSized()); input.Failed {
 		return Record{}, nil, ErrMalformed
 	}

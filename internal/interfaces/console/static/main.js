@@ -8,6 +8,7 @@ import { renderErasureList } from "./erasure_list.js";
 import { renderErasureLookup } from "./erasure_lookup.js";
 import { renderExport, renderExportList } from "./exports.js";
 import { renderFiling } from "./filing.js";
+import { renderIngest } from "./ingest.js";
 import { renderRiderServices } from "./rider_services.js";
 import { renderSearch } from "./search.js";
 import { renderTrace } from "./trace.js";
@@ -23,6 +24,7 @@ const routes = [
   [/^#\/traces\/([0-9a-f]{32})$/i, "search", renderTrace],
   [/^#\/exports$/, "exports", renderExportList],
   [/^#\/exports\/([\w-]+)$/, "exports", renderExport],
+  [/^#\/ingest$/, "ingest", renderIngest],
   [/^#\/cluster$/, "cluster", renderCluster],
   [/^#\/erasures$/, "erasures", renderErasureList],
   [/^(#\/?)?$/, null, renderStart],

@@ -7,11 +7,13 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
+	"github.com/torvik/tombline/internal/roles/traffic"
 	"github.com/torvik/tombline/internal/stores/idempotency"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -24,6 +26,11 @@ type Decoded struct {
 	View        *tombstone.View
 	Drops       []logentry.DropCount
 	ErasedCount int
+	// Rules, unless nil, makes Filter remove the rows of its dropped services too, and count them in DroppedCount.
+	Rules        *settings.IngestRules
+	DroppedCount int
+	// Services is set by Filter, with a sample for each run of rows that share a resource. Its names alias the rows.
+	Services []traffic.ServiceSample
 	// IsRepeatable is set for a batch without an ingest ID whose payload can also be that of another batch.
 	IsRepeatable bool
 	// IsDuplicate is set for a retry, whose rows are counted and not stored.
@@ -50,6 +57,8 @@ func AcquireDecoded() *Decoded { return decodedPool.Get().(*Decoded) }
 func (d *Decoded) reset() {
 	d.Batch.Reset()
 	d.View, d.Drops, d.ErasedCount, d.IsModified, d.DroppedLinks = nil, d.Drops[:0], 0, false, nil
+	clear(d.Services)
+	d.Services, d.DroppedCount = d.Services[:0], 0
 	d.isResent, d.resentLinks, d.resentDrops, d.erasedLinks = false, nil, nil, nil
 }
 
@@ -57,7 +66,7 @@ func (d *Decoded) reset() {
 func (d *Decoded) Release() {
 	if protocol.IsPoolable(&d.Batch) && cap(d.namings) <= link.MaxValueCount*protocol.MaxPooledRowCount {
 		d.reset()
-		d.ProbeLimit, d.IsDuplicate = 0, false
+		d.ProbeLimit, d.IsDuplicate, d.Rules = 0, false, nil
 		decodedPool.Put(d)
 	}
 }

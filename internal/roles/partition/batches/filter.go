@@ -17,6 +17,7 @@ import (
 // links, and counts the rows for their erasures. It makes no remote call (I3). It must not
 // be repeated once d.isModified, because it needs every naming row of the batch.
 func (d *Decoded) Filter(view *tombstone.View, arrival time.Duration) (err error) {
+	hasDroppedService := d.listServices(view)
 	var lookupErr error
 	d.TokenCount, err = view.Matcher().FillLoggedNamings(&d.Batch, &d.namings, cmp.Or(d.ProbeLimit, subject.MaxProbeCount), func(token record.SubjectDigest) uint64 {
 		sequence, _, err := view.Lookup(token)
@@ -27,12 +28,13 @@ func (d *Decoded) Filter(view *tombstone.View, arrival time.Duration) (err error
 		return err
 	}
 	d.View = view
-	if d.sequences, d.IsModified, err = view.CheckRows(d.sequences, d.Batch.Rows); err != nil || !d.IsModified && len(d.resentLinks) == 0 {
+	if d.sequences, d.IsModified, err = view.CheckRows(d.sequences, d.Batch.Rows); err != nil || !d.IsModified && len(d.resentLinks) == 0 && !hasDroppedService {
 		return err
 	}
 	if err := d.markLinkedRows(); err != nil {
 		return err
 	}
+	d.markDroppedRows()
 	if err := d.encodeDroppedLinks(arrival); err != nil {
 		return err
 	}
@@ -207,7 +209,7 @@ func (d *Decoded) removeMarkedRows() {
 		}
 		if sequence == 0 {
 			d.Batch.Rows = append(d.Batch.Rows, rows[index])
-		} else {
+		} else if sequence != droppedSequence {
 			d.Drops = append(d.Drops, logentry.DropCount{Sequence: sequence, Count: 1, Service: services.findService(d.View, rows[index].Resource)})
 		}
 	}

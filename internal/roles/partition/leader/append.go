@@ -42,7 +42,8 @@ type appendAttempt struct {
 
 	// proposed stays nil for a duplicate.
 	proposed *proposal
-	rowCount int
+	// rowCount of the recordCount records of the request are stored.
+	rowCount, recordCount int
 	// These are the fields of protocol.AppendResponse.
 	pendingMarkers, erasedLinks string
 }
@@ -75,11 +76,11 @@ func (a *appendAttempt) finish(ctx context.Context) (response protocol.AppendRes
 	if a.proposed == nil {
 		response, err = l.replayResponse(ctx, &a.record)
 	} else if err = convertCommitError(l.waitForProposal(ctx, a.proposed)); err == nil {
-		l.node.metrics.countBatch(a.request.Signal, a.rowCount, int(a.record.ErasedCount), int(a.record.MalformedCount))
+		l.node.metrics.countBatch(a.request.Signal, a.rowCount, &a.record)
 		response = newResponse(&a.record)
 		response.Partition, response.Offset, response.StoredCount = l.log.Partition, a.proposed.Offset, uint32(a.rowCount)
 	}
-	response.PendingMarkers, response.ErasedLinks = a.pendingMarkers, a.erasedLinks
+	response.RecordCount, response.PendingMarkers, response.ErasedLinks = uint32(a.recordCount), a.pendingMarkers, a.erasedLinks
 	return response, err
 }
 
@@ -149,10 +150,18 @@ func (a *appendAttempt) processRows(ctx context.Context, decoded *batches.Decode
 		a.releaseClaim()
 		a.isDuplicate = false
 	}
+	a.recordCount = len(decoded.Batch.Rows) + decoded.Parsed.RejectedCount
+	isFromSender := a.resend == nil && !a.request.IsRestoration
+	if isFromSender && !a.isDuplicate {
+		decoded.Rules = &a.leader.log.View.Map().IngestRules
+	}
 	if a.isDuplicate {
 		err = a.countDuplicate(ctx, decoded)
 	} else {
 		err = a.filterAndPropose(ctx, decoded)
+	}
+	if err == nil && isFromSender {
+		a.leader.node.Meter.CountServices(decoded.Services, a.isDuplicate)
 	}
 	a.erasedLinks = decoded.EncodeErasedLinks()
 	return err
@@ -223,7 +232,7 @@ func (a *appendAttempt) filterAndPropose(ctx context.Context, decoded *batches.D
 func (a *appendAttempt) tryToPropose(decoded *batches.Decoded) (err error) {
 	l, request := a.leader, a.request
 	a.record = idempotency.Record{
-		ID: request.ID, PayloadDigest: request.PayloadDigest, ArrivalSeconds: l.log.GetArrivalSeconds(),
+		ID: request.ID, PayloadDigest: request.PayloadDigest, ArrivalSeconds: l.log.GetArrivalSeconds(), DroppedCount: uint32(decoded.DroppedCount),
 		ErasedCount: uint32(decoded.ErasedCount), MalformedCount: uint32(decoded.Parsed.RejectedCount), MalformedCause: decoded.Parsed.RejectedCause,
 	}
 	if a.resend != nil && a.resend.Record != nil {

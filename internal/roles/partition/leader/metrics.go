@@ -5,11 +5,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/stores/idempotency"
 )
 
 type metrics struct {
-	storedBySignal               [len(record.Signals) + 1]prometheus.Counter
-	erased, malformed, duplicate prometheus.Counter
+	storedBySignal                        [len(record.Signals) + 1]prometheus.Counter
+	erased, malformed, dropped, duplicate prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer) (m metrics) {
@@ -23,17 +24,18 @@ func newMetrics(registry prometheus.Registerer) (m metrics) {
 	dropped := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "tombline_ingest_dropped_records_total", Help: "Arriving records that the partitions led by this node have dropped.",
 	}, []string{"reason"})
-	m.erased, m.malformed = dropped.WithLabelValues("erased"), dropped.WithLabelValues("malformed")
+	m.erased, m.malformed, m.dropped = dropped.WithLabelValues("erased"), dropped.WithLabelValues("malformed"), dropped.WithLabelValues("service")
 	m.duplicate = factory.NewCounter(prometheus.CounterOpts{
 		Name: "tombline_ingest_duplicate_batches_total", Help: "Retries that got their first answer again.",
 	})
 	return m
 }
 
-func (m *metrics) countBatch(signal record.Signal, storedCount, erasedCount, malformedCount int) {
+func (m *metrics) countBatch(signal record.Signal, storedCount int, response *idempotency.Record) {
 	m.storedBySignal[signal].Add(float64(storedCount))
-	m.erased.Add(float64(erasedCount))
-	m.malformed.Add(float64(malformedCount))
+	m.erased.Add(float64(response.ErasedCount))
+	m.malformed.Add(float64(response.MalformedCount))
+	m.dropped.Add(float64(response.DroppedCount))
 }
 
 func (m *metrics) countDuplicate(erasedCount int) {

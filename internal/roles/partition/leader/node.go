@@ -12,6 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
 	"github.com/torvik/tombline/internal/roles/partition/spill"
+	"github.com/torvik/tombline/internal/roles/traffic"
 )
 
 // Config is what the leaders of a node need besides their logs.
@@ -22,6 +23,7 @@ type Config struct {
 	DigestPayload func(signal record.Signal, body []byte) protocol.Digest
 	Limits        *spill.Limits
 	Raft          *multiraft.Host
+	Meter         *traffic.Meter
 	// IsCutOffFromStorage reports whether the probes of a storage replica of partition fail.
 	IsCutOffFromStorage func(partition cluster.PartitionID) bool
 }

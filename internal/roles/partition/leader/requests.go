@@ -142,7 +142,7 @@ func (l *Leader) observeCommitLatency(arrivedAt time.Time) {
 
 func newResponse(first *idempotency.Record) protocol.AppendResponse {
 	return protocol.AppendResponse{
-		Partition: first.Partition, Offset: first.Offset,
+		Partition: first.Partition, Offset: first.Offset, DroppedCount: first.DroppedCount,
 		ErasedCount: first.ErasedCount, MalformedCount: first.MalformedCount, MalformedCause: first.MalformedCause,
 	}
 }

@@ -44,7 +44,9 @@ type AppendRequest struct {
 	// IsRedirected is set by a leader in whose partition the slot of ID is closed. It can be closed in
 	// both partitions of a move, so the next leader does not redirect the request again.
 	IsRedirected bool
-	Signal       record.Signal
+	// IsRestoration marks records that were acknowledged before. No settings.ServiceDrop applies to them.
+	IsRestoration bool
+	Signal        record.Signal
 	// ID is the digest of the ingest ID. Its first two bytes are the slot, big-endian.
 	ID Digest
 	// IDIsDerived is set when the client sent no ID, so that ID stands for the payload.
@@ -72,7 +74,7 @@ type EncodedRows struct {
 }
 
 // AppendResponse is the response to an AppendRequest. A replayed one repeats the
-// first response, apart from Replayed, StoredCount, PendingMarkers, ErasedLinks and PartialLossCount.
+// first response, apart from Replayed, RecordCount, StoredCount, PendingMarkers, ErasedLinks and PartialLossCount.
 type AppendResponse struct {
 	Partition      cluster.PartitionID
 	Offset         uint64
@@ -80,8 +82,10 @@ type AppendResponse struct {
 	ErasedCount    uint32
 	MalformedCount uint32
 	MalformedCause string
-	// StoredCount is the number of records that this arrival added.
-	StoredCount uint32
+	// DroppedCount is the records that a settings.ServiceDrop has removed.
+	DroppedCount uint32
+	// RecordCount is the number of records that this arrival had, and StoredCount the number that it added.
+	RecordCount, StoredCount uint32
 	// PendingMarkers, unless empty, is the encoded link rows with the pending markers that this arrival
 	// has logged. The sender must not get a success before they are committed as link tombstones (I14).
 	PendingMarkers string

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	appendRequestHeaderBytes  = 4 + 1 + 1 + 1 + 16 + 16 + 4
+	appendRequestHeaderBytes  = 4 + 1 + 1 + 1 + 1 + 16 + 16 + 4
 	appendResponseHeaderBytes = 4 + 8 + 1 + 4 + 4 + 4
 	// MaxPooledRowCount keeps the buffers of unusually large batches out of pools.
 	MaxPooledRowCount = 20_000
@@ -31,7 +31,7 @@ func IsPoolable(batch *record.Batch) bool {
 // AppendBinary appends r to dst. It fails with a status error if Body does not parse.
 func (r *AppendRequest) AppendBinary(dst []byte) ([]byte, error) {
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(r.Partition))
-	dst = append(dst, byte(r.Signal), codec.EncodeBool(r.IDIsDerived), codec.EncodeBool(r.IsRedirected))
+	dst = append(dst, byte(r.Signal), codec.EncodeBool(r.IDIsDerived), codec.EncodeBool(r.IsRedirected), codec.EncodeBool(r.IsRestoration))
 	dst = append(append(dst, r.ID[:]...), r.PayloadDigest[:]...)
 	dst = binary.LittleEndian.AppendUint32(dst, r.CallerHash)
 	if r.Gzip != nil {
@@ -69,8 +69,8 @@ func (r *AppendRequest) UnmarshalBinary(data []byte) error {
 		return errTruncatedMessage
 	}
 	r.Partition = cluster.PartitionID(binary.LittleEndian.Uint32(data))
-	r.Signal, r.IDIsDerived, r.IsRedirected = record.Signal(data[4]), data[5] != 0, data[6] != 0
-	r.ID, r.PayloadDigest, r.CallerHash = Digest(data[7:]), Digest(data[23:]), binary.LittleEndian.Uint32(data[39:])
+	r.Signal, r.IDIsDerived, r.IsRedirected, r.IsRestoration = record.Signal(data[4]), data[5] != 0, data[6] != 0, data[7] != 0
+	r.ID, r.PayloadDigest, r.CallerHash = Digest(data[8:]), Digest(data[24:]), binary.LittleEndian.Uint32(data[40:])
 	decoder := codec.Decoder{Data: data[appendRequestHeaderBytes:]}
 	r.RecordCount = uint32(decoder.ReadUvarint())
 	r.Rows = &EncodedRows{
@@ -100,6 +100,7 @@ func (r *AppendResponse) AppendBinary(dst []byte) ([]byte, error) {
 	dst = binary.LittleEndian.AppendUint32(dst, r.StoredCount)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.PartialLossCount)), r.ArrivalSeconds)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.LogPartition)), r.LogOffset)
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.RecordCount)), uint64(r.DroppedCount))
 	dst = codec.AppendSized(dst, []byte(r.PendingMarkers))
 	return append(codec.AppendSized(dst, []byte(r.ErasedLinks)), r.MalformedCause...), nil
 }
@@ -111,6 +112,7 @@ func (r *AppendResponse) UnmarshalBinary(data []byte) error {
 	}
 	trailer := codec.Decoder{Data: data[appendResponseHeaderBytes:]}
 	partialLossCount, arrivalSeconds, logPartition, logOffset := trailer.ReadUvarint(), trailer.ReadUvarint(), trailer.ReadUvarint(), trailer.ReadUvarint()
+	recordCount, droppedCount := trailer.ReadUvarint(), trailer.ReadUvarint()
 	pendingMarkers := trailer.ReadSized()
 	erasedLinks := trailer.ReadSized()
 	if trailer.Failed {
@@ -123,6 +125,8 @@ func (r *AppendResponse) UnmarshalBinary(data []byte) error {
 		ErasedCount:      binary.LittleEndian.Uint32(data[13:]),
 		MalformedCount:   binary.LittleEndian.Uint32(data[17:]),
 		StoredCount:      binary.LittleEndian.Uint32(data[21:]),
+		RecordCount:      uint32(recordCount),
+		DroppedCount:     uint32(droppedCount),
 		MalformedCause:   string(trailer.Data),
 		PendingMarkers:   string(pendingMarkers),
 		ErasedLinks:      string(erasedLinks),

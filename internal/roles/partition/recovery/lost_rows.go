@@ -32,6 +32,10 @@ func (r *Restorer) findLostRows(ctx context.Context, request *protocol.AppendReq
 	if len(missing) == 0 || hasOtherRows {
 		return nil, nil
 	}
+	// Nothing tells the rows of a dropped service from lost ones, so both are restored if any may be lost.
+	if first := parts[0]; first.DroppedCount > 0 && len(parts) == 1 && len(missing) == int(first.DroppedCount+first.ErasedCount) {
+		return nil, nil
+	}
 	// This follows the scan, so it covers each erasure that has removed one of missing.
 	view, err := r.ReadTombstones(ctx, slices.ContainsFunc(missing, func(row record.Row) bool { return row.CanLink() }) && r.hasUnexpiredLinks(parts[0]))
 	if err == nil {

@@ -86,7 +86,7 @@ func (r *Restorer) RestoreBatch(ctx context.Context, request *protocol.AppendReq
 		if err != nil {
 			return err
 		}
-		restoration := &protocol.AppendRequest{Signal: request.Signal, ID: id, CallerHash: request.CallerHash, RecordCount: uint32(len(rows))}
+		restoration := &protocol.AppendRequest{Signal: request.Signal, ID: id, IsRestoration: true, CallerHash: request.CallerHash, RecordCount: uint32(len(rows))}
 		if len(rows) > 0 {
 			restoration.Rows = &protocol.EncodedRows{BodyBytes: request.GetBodyBytes(), Payload: record.AppendBatch(nil, rows)}
 		}
