@@ -81,6 +81,7 @@ func listScenarios() []scenario {
 		{"overload-http", (*runner).measureHTTPOverload},
 		{"overload-grpc", (*runner).measureGRPCOverload},
 		{"fairness", (*runner).measureFairness},
+		{"replay-storm", (*runner).measureReplayStorm},
 		{"latency", (*runner).measureLatency},
 		{"scrub", (*runner).measureScrub},
 		{"spill", (*runner).measureSpill},

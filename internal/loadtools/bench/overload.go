@@ -92,7 +92,7 @@ func (r *runner) measureOverload(ctx context.Context, protocol string, grpcAddre
 // measureFairness compares the latency of a token on an idle cluster with that while another token floods it.
 func (r *runner) measureFairness(ctx context.Context) error {
 	for range r.config.RepeatCount {
-		if err := r.useSecureCluster(ctx, func(c *cluster) (err error) {
+		if err := r.useSecureCluster(ctx, r.config.Tombline, func(c *cluster) (err error) {
 			flood := r.newOverloadLoad()
 			flood.Concurrency = overloadConcurrency
 			if flood.Target.Token, err = r.createToken(ctx, c, "flood"); err != nil {

@@ -36,7 +36,7 @@ func newTLSPhoneScenario(name, description string, mode load.ConnectionMode) sce
 		for range r.config.RepeatCount {
 			config := r.newPhoneLoad(15)
 			config.Target.ConnectionMode = mode
-			if err := r.useSecureCluster(ctx, func(c *cluster) error {
+			if err := r.useSecureCluster(ctx, r.config.Tombline, func(c *cluster) error {
 				report, err := c.measureLoad(ctx, config)
 				if err != nil {
 					return err

@@ -14,8 +14,8 @@ import (
 	"github.com/torvik/tombline/internal/loadtools/devcluster"
 )
 
-// useSecureCluster is useCluster for three nodes that require TLS and tokens.
-func (r *runner) useSecureCluster(ctx context.Context, use func(*cluster) error) (err error) {
+// useSecureCluster is useCluster for three nodes of program that require TLS and tokens.
+func (r *runner) useSecureCluster(ctx context.Context, program string, use func(*cluster) error) (err error) {
 	if err := checkPortsFree(r.basePort, portsPerNode*collectorCount); err != nil {
 		return err
 	}
@@ -41,7 +41,7 @@ func (r *runner) useSecureCluster(ctx context.Context, use func(*cluster) error)
 	var processes []*process
 	for index, peerAddress := range peerAddresses {
 		name := fmt.Sprint("n", index+1)
-		node, err := r.startProcess([]string{r.config.Tombline, "node", "--name", name, "--data-dir", filepath.Join(c.directory, name),
+		node, err := r.startProcess([]string{program, "node", "--name", name, "--data-dir", filepath.Join(c.directory, name),
 			"--secret-file", c.getSecretPath(), "--join", strings.Join(peerAddresses, ","),
 			"--grpc-listen", getAddress(index, 0), "--http-listen", getAddress(index, 1), "--peer-listen", peerAddress})
 		if err != nil {
