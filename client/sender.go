@@ -67,7 +67,7 @@ type Ack struct {
 	Position string
 	// Replayed reports that the cluster had the batch already and repeated its first answer.
 	Replayed bool
-	// RejectedCount records were erased or malformed. Message names the cause.
+	// RejectedCount records were erased, malformed or of a dropped service. Message names the cause.
 	RejectedCount int64
 	Message       string
 	// AttemptCount is the number of requests that Send made. It is set on error too.

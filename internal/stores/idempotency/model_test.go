@@ -54,6 +54,7 @@ func (g *recordGenerator) generateEntry(earlier []LoggedRecord) []LoggedRecord {
 		record.PayloadDigest = record.ID
 	case kind < 40:
 		record.ErasedCount, record.MalformedCount, record.MalformedCause = g.Uint32N(3), g.Uint32(), "cause"[:g.IntN(6)]
+		record.DroppedCount = g.Uint32N(2) * g.Uint32()
 	case kind < 43 && len(earlier) > 0:
 		record.ID = earlier[g.IntN(len(earlier))].ID
 	case kind < 60 && len(earlier) > 0:
