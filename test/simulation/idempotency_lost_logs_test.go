@@ -36,14 +36,18 @@ func retryAfterLossOfAllLogs(i simulator.Injector) {
 		series.checkRetries()
 		i.Sleep(6 * time.Second)
 		requireCount(i, newSeriesCount(), seriesBatchCount)
-		i.RetryUntilSuccess("the drop count", func(ctx context.Context, c *client.Client) error {
-			drops, err := c.GetDrops(ctx, erasure)
-			if err == nil && drops.DroppedRecordCount != 1 {
-				i.Failf("the erasure has dropped %d records, expected 1", drops.DroppedRecordCount)
-			}
-			return err
-		})
+		requireDropCount(i, erasure, 1)
 	}
+}
+
+func requireDropCount(i simulator.Injector, erasureID string, expected uint64) {
+	i.RetryUntilSuccess("the drop count", func(ctx context.Context, c *client.Client) error {
+		drops, err := c.GetDrops(ctx, erasureID)
+		if err == nil && drops.DroppedRecordCount != expected {
+			i.Failf("the erasure has dropped %d records, expected %d", drops.DroppedRecordCount, expected)
+		}
+		return err
+	})
 }
 
 // retryAfterLossOfAllOutcomes also removes the copies of storage, as their expiry or a rebuild of its replicas does.

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/assembly/config"
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -123,12 +125,48 @@ func damageManifests(i simulator.Injector) {
 	series.checkRetries()
 }
 
+// loseAllTablesBeforePull removes every table while only the logs have the last batch and drop. Storage returns
+// after the replicas have asked each other for a repair, and after a truncation has become due.
+func loseAllTablesBeforePull(i simulator.Injector) {
+	i.WaitUntilRepaired()
+	erasure, series := simulator.RuleChange{Injector: i}.FileErasure(linkedSubject), newBatchSeries(i)
+	sendBatchAndDrop := func() {
+		body := protowire.AppendString(protowire.AppendTag(nil, 1, protowire.BytesType), linkedSubject.Key+"="+linkedSubject.Value)
+		deliverLogs(i, []record.Row{{Signal: record.Logs, Time: uint64(1 + len(series.positions)), Body: body}})
+		series.sendNewBatches(1)
+	}
+	i.Sleep(5 * time.Second) // The log gets the erasure entry.
+	sendBatchAndDrop()
+	i.Sleep(15 * time.Second)
+	collectors := i.ListMachinesWithRole(cluster.RoleCollector)
+	startStorage := simulator.CutPower(i.ListMachinesWithRole(cluster.RoleStorage))
+	sendBatchAndDrop()
+	startCollectors := simulator.CutPower(collectors)
+	for _, target := range collectors {
+		removeFiles(i, target, datadir.Idempotency)
+	}
+	startCollectors()
+	i.Sleep(12 * time.Second)
+	// The second start reads the records from the logs again.
+	simulator.CutPower(collectors)()
+	i.Sleep(5 * time.Second)
+	startStorage()
+	i.Sleep(10 * time.Second)
+	i.RecoverPartitions(len(collectors))
+	series.checkRetries()
+	requireDropCount(i, erasure, 2)
+}
+
 func init() {
 	maps.Copy(scenarios, map[string]simulator.Scenario{
 		// A collector exited at each read of the damaged block.
 		"damaged-idempotency-tables": {Configure: configureOnePartition, Run: damageIdempotencyTables},
 		// Pebble dropped the oldest records without an error, and retries were stored again.
 		"damaged-manifests": {Configure: configureOnePartition, Run: damageManifests},
+		// A replica without its table discarded the records of its log, and storage got no drop counts.
+		"lost-all-tables-before-a-pull": {
+			Configure: configureOnePartition, HasDedicatedControllers: true, HasDedicatedCollectors: true, Run: loseAllTablesBeforePull,
+		},
 		// No collector started, and no recovery was possible.
 		"lost-all-idempotency-directories": {
 			Configure: configureOnePartition,

@@ -24,6 +24,8 @@ type Outcomes struct {
 	Records []byte `json:"records,omitempty"`
 	// DropTotals holds the totals that changed after After.
 	DropTotals []idempotency.Drop `json:"drop_totals,omitempty"`
+	// DropIncrements replaces DropTotals, in log order, if the log replica has lost its totals. Storage adds them to its own.
+	DropIncrements []idempotency.Drop `json:"drop_increments,omitempty"`
 }
 
 // AddRecord appends logged to o.Records.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
+	"github.com/torvik/tombline/internal/stores/idempotency"
 )
 
 // docs/format/store.md has the layout.
@@ -141,8 +143,40 @@ func (o *outcomeFiles) getFirstOffset() uint64 {
 	return max(o.starts[0], o.gapThrough)
 }
 
+// resolveDropIncrements replaces outcomes.DropIncrements with the totals that result from the newest ones in o.
+func (o *outcomeFiles) resolveDropIncrements(outcomes *partitionrpc.Outcomes) error {
+	type totalKey struct{ sequence, service uint64 }
+	totals, unresolved := map[totalKey]idempotency.Drop{}, map[totalKey]bool{}
+	for _, increment := range outcomes.DropIncrements {
+		unresolved[totalKey{increment.Sequence, increment.Service}] = true
+	}
+	for index := len(o.starts) - 1; index >= 0 && len(unresolved) > 0; index-- {
+		stored, err := o.readFile(o.starts[index])
+		if err != nil {
+			return err
+		}
+		for _, earlier := range slices.Backward(stored) {
+			for _, total := range earlier.DropTotals {
+				if key := (totalKey{total.Sequence, total.Service}); unresolved[key] {
+					totals[key] = total
+					delete(unresolved, key)
+				}
+			}
+		}
+	}
+	for _, increment := range outcomes.DropIncrements {
+		key := totalKey{increment.Sequence, increment.Service}
+		totals[key] = totals[key].Add(increment)
+	}
+	outcomes.DropTotals, outcomes.DropIncrements = slices.AppendSeq(outcomes.DropTotals, maps.Values(totals)), nil
+	return nil
+}
+
 // appendOutcomes durably stores outcomes, which end after o.history.
 func (o *outcomeFiles) appendOutcomes(outcomes *partitionrpc.Outcomes) (err error) {
+	if err := o.resolveDropIncrements(outcomes); err != nil {
+		return err
+	}
 	if outcomes.After > o.history.Through || o.history.Through == 0 {
 		o.mutex.Lock()
 		o.gapThrough = outcomes.After

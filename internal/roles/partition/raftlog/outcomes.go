@@ -21,10 +21,18 @@ func (t *Table) ReadOutcomes(after, through uint64) *partitionrpc.Outcomes {
 	outcomes := &partitionrpc.Outcomes{After: after, History: partitionrpc.History{Terms: t.log.State.Terms, Through: through}}
 	unwritten, releasedThrough, isListed := t.log.Unwritten.Records, t.log.Unwritten.ReleasedThrough, after >= t.log.Unwritten.DropsListedAfter
 	var sequences []uint64
-	for sequence, offset := range t.log.Unwritten.LastDropOffsets {
-		if offset > after {
-			sequences = append(sequences, sequence)
+	if t.log.Unwritten.IsTableComplete() {
+		for sequence, offset := range t.log.Unwritten.LastDropOffsets {
+			if offset > after {
+				sequences = append(sequences, sequence)
+			}
 		}
+	} else {
+		// The table has lost the totals, and the records that the log had dropped at open.
+		outcomes.After, isListed = max(after, min(t.log.Unwritten.DropsListedAfter, through-1)), true
+		outcomes.DropIncrements = slices.DeleteFunc(slices.Clone(t.log.Unwritten.Drops), func(drop idempotency.Drop) bool {
+			return drop.LogOffset <= after || drop.Sequence == partitionrpc.AllErasures
+		})
 	}
 	t.log.Mutex.Unlock()
 

@@ -33,14 +33,14 @@ func NewTable(log *Log, stored *idempotency.Table) *Table { return &Table{log: l
 
 // Write makes every applied idempotency record and drop durable in the
 // table, and returns the offset through which it holds them. If the table is
-// incomplete, it discards them and returns ErrTableIncomplete.
+// incomplete, it discards those that storage has and returns ErrTableIncomplete.
 func (t *Table) Write() (through uint64, err error) {
 	t.log.Mutex.Lock()
 	// Apply only appends to these slices, and releaseUnwritten only shortens them.
 	records, drops, through := t.log.Unwritten.Records, t.log.Unwritten.Drops, t.log.State.Offset
 	if !t.log.Unwritten.IsTableComplete() {
 		defer t.log.Mutex.Unlock()
-		t.log.ReleaseUnwritten(through)
+		t.log.ReleaseUnwritten(min(through, t.log.State.Durable))
 		return 0, ErrTableIncomplete
 	}
 	t.log.Mutex.Unlock()

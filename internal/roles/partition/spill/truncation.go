@@ -2,9 +2,11 @@ package spill
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/torvik/tombline/internal/roles/partition/raftlog"
+	"github.com/torvik/tombline/internal/roles/partition/state"
 )
 
 const (
@@ -16,6 +18,16 @@ const (
 	maxRetainedLogBytes = 64 << 20
 )
 
+// mustKeepOutcomesLocked reports whether the entries after State.Durable stay in the log although the spill has their
+// rows. They may be the last copy of their idempotency records and drops if the table is incomplete. A leader also
+// keeps them until storage lags, as its followers do, because it may lead again after the loss of all tables (I1).
+func (w *Writer) mustKeepOutcomesLocked() bool {
+	durable := w.log.State.Durable
+	index := slices.IndexFunc(w.log.Boundaries, func(boundary state.Boundary) bool { return boundary.State.CutOffset > durable })
+	isPullExpected := index >= 0 && w.log.Checkpoint.CutOffset <= durable && time.Since(w.log.Boundaries[index].AppliedAt) < followerSpillDelay
+	return !w.log.Unwritten.IsTableComplete() || w.log.IsLeader && isPullExpected && !w.log.Disk.IsLow()
+}
+
 // truncateLog deletes the log through the newest cut whose records the spill or
 // every storage replica holds (I4), if that is due.
 func (w *Writer) truncateLog() error {
@@ -24,6 +36,9 @@ func (w *Writer) truncateLog() error {
 	maxIndex, hasReplacedEntries := raftStatus.Applied, w.log.HasReplacedEntries()
 	if raftStatus.LogBytes < maxRetainedLogBytes && !hasReplacedEntries {
 		maxIndex = min(maxIndex, raftStatus.MinActiveMatch)
+	}
+	if w.mustKeepOutcomesLocked() {
+		spillThrough = 0
 	}
 	target, isEligible := w.log.FindCheckpoint(spillThrough, maxIndex)
 	if !isEligible || w.log.MayBecomeSeed() {
@@ -37,7 +52,7 @@ func (w *Writer) truncateLog() error {
 		return nil
 	}
 
-	// While the table is refilled, the other replicas supply these records too, so erasures need not wait.
+	// While the table is refilled, storage has these records, so erasures need not wait.
 	if _, err := w.table.Write(); err != nil && !errors.Is(err, raftlog.ErrTableIncomplete) {
 		return err
 	}
