@@ -23,6 +23,8 @@ Only the partition leader parses a gzip body with an ingest ID, so services are 
 
 The record count is known only after the leader has parsed the batch. So a request is charged an estimate from its declared size and the token's recent ratio, and the next lease pays the difference. A lease is granted up to 2 s ahead, so that nodes queue instead of polling. A node leases what it has used in the last half second, which makes about two calls a second for each node and limited token. At 1,000 nodes that all receive one limited token, that is 2,000 small calls a second on the owner; it has not been measured.
 
+**A mistake.** An unused balance first expired whole after 10 s. A node that sees a request less often was granted a delayed lease, refused the request, and lost the lease before the next one: the token got 1% of its limit. One request of the balance now stays.
+
 The refusal is a 503 and not a 429, because senders and the client already treat that one code as transient.
 
 `TestAdmittedRateIsTheLimitForAnyNodesAndBatches` admits 95 to 110% of the limit over a minute, through 1 or 12 nodes, with records of 20 to 700 bytes and batches of up to three times the limit. At 90% of the limit it refuses nothing.

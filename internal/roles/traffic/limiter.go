@@ -16,7 +16,8 @@ import (
 const (
 	// A node leases, beyond what it needs now, the records that it has admitted in one usageInterval.
 	usageInterval = 500 * time.Millisecond
-	// A balance that is unused for balanceLifetime expires, so that a sender cannot save it up on many nodes.
+	// A balance that is unused for balanceLifetime expires, so that a sender cannot save it up on many nodes. One
+	// request of it stays: a node with rare requests uses a delayed lease only at the next one.
 	balanceLifetime = 10 * time.Second
 	// typicalRecordBytes converts the first request of a token on a node into records. Later ones use the measured ratio.
 	typicalRecordBytes = 150
@@ -104,7 +105,7 @@ func (l *Limiter) Admit(token settings.NameDigest, bodyBytes int) (Charge, error
 		if now.Before(a.refusedUntil) {
 			return Charge{}, &LimitError{RecordsPerSecond: a.key.recordsPerSecond, Delay: a.retryAt.Sub(now)}
 		}
-		if a.rotateUsage(now); a.balance >= charge.recordCount {
+		if a.rotateUsage(now, charge.recordCount); a.balance >= charge.recordCount {
 			a.balance, a.usage[0] = a.balance-charge.recordCount, a.usage[0]+charge.recordCount
 			return charge, nil
 		}
@@ -137,10 +138,10 @@ func (l *Limiter) findAccount(token settings.NameDigest) *account {
 	return l.accounts[key]
 }
 
-func (a *account) rotateUsage(now time.Time) {
+func (a *account) rotateUsage(now time.Time, keptRecordCount float64) {
 	switch elapsed := now.Sub(a.usageStart); {
 	case elapsed > balanceLifetime:
-		a.usage, a.usageStart, a.balance = [2]float64{}, now, min(a.balance, 0)
+		a.usage, a.usageStart, a.balance = [2]float64{}, now, min(a.balance, keptRecordCount)
 	case elapsed > 2*usageInterval:
 		a.usage, a.usageStart = [2]float64{}, now
 	case elapsed > usageInterval:

@@ -20,9 +20,8 @@ import (
 )
 
 const (
-	testToken    = 7
-	testLimit    = 10_000
-	testDuration = time.Minute
+	testToken = 7
+	testLimit = 10_000
 )
 
 type testView struct {
@@ -50,11 +49,12 @@ func startLimiters(t *testing.T, network *simnet.Network, nodeCount int) (limite
 	return limiters
 }
 
-// offerLoad offers offeredRate records a second for testDuration, in batches that go to limiters in turn.
+// offerLoad offers offeredRate records a second in batches that go to limiters in turn, for a minute or 600 batches.
 func offerLoad(t *testing.T, limiters []*Limiter, offeredRate, batchSize, recordBytes int) (admittedRate float64) {
+	duration := max(time.Minute, 600*time.Duration(batchSize)*time.Second/time.Duration(offeredRate))
 	var admittedCount atomic.Int64
 	var requests sync.WaitGroup
-	for index := range offeredRate * int(testDuration.Seconds()) / batchSize {
+	for index := range offeredRate * int(duration.Seconds()) / batchSize {
 		requests.Go(func() {
 			charge, err := limiters[index%len(limiters)].Admit(testToken, batchSize*recordBytes)
 			if limited, isLimitError := errors.AsType[*LimitError](err); err == nil {
@@ -68,12 +68,14 @@ func offerLoad(t *testing.T, limiters []*Limiter, offeredRate, batchSize, record
 		time.Sleep(time.Duration(batchSize) * time.Second / time.Duration(offeredRate))
 	}
 	requests.Wait()
-	return float64(admittedCount.Load()) / testDuration.Seconds()
+	return float64(admittedCount.Load()) / duration.Seconds()
 }
 
 func TestAdmittedRateIsTheLimitForAnyNodesAndBatches(t *testing.T) {
 	for _, load := range []struct{ usedNodeCount, offeredRate, batchSize, recordBytes int }{
 		{1, 3 * testLimit, 100, 150}, {12, 3 * testLimit, 100, 150}, {12, 10 * testLimit, 2000, 20}, {12, 3 * testLimit, 2000, 700}, {3, 3 * testLimit, 30_000, 150},
+		// Each node sees one request in 12 s, so it uses a delayed lease long after its grant.
+		{12, 2 * testLimit, 20_000, 150},
 		{1, testLimit * 9 / 10, 500, 150}, {12, testLimit * 9 / 10, 50, 600},
 	} {
 		t.Run(fmt.Sprintf("%+v", load), func(t *testing.T) {
