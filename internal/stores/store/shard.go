@@ -126,6 +126,16 @@ func (c Shard) addRun(ctx context.Context, rounds Range, write func(context.Cont
 	return run, err
 }
 
+// FindAttempt returns the intact run of the attempt with rounds, if the shard has it.
+func (c Shard) FindAttempt(rounds Range) (run SegmentInfo, isFound bool) {
+	c.set.mutex.Lock()
+	defer c.set.mutex.Unlock()
+	if c.attempt == nil || c.attempt.offsets != rounds || c.attempt.isCorrupt {
+		return run, false
+	}
+	return c.attempt.describeLocked(), true
+}
+
 // DropAttempt removes the run of an attempt through round lastFailed, if the shard has one.
 func (c Shard) DropAttempt(ctx context.Context, lastFailed uint64) error {
 	return c.changeBetweenCommits(ctx, func() {

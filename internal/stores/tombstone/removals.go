@@ -32,6 +32,8 @@ type RemovedRows struct {
 	IsTruncated bool
 	// distinctCount is the length of IDs after the last Compact.
 	distinctCount int
+	// isRejected is set by RejectRound.
+	isRejected bool
 }
 
 // Compact sorts r.IDs and removes the duplicates.
@@ -67,6 +69,16 @@ func (r *Removals) ConfirmRound(round uint64) {
 	defer r.mutex.Unlock()
 	if count := len(r.committedRounds); count == 0 || r.committedRounds[count-1] < round {
 		r.committedRounds = append(r.committedRounds[max(count+1-maxCommittedRoundCount, 0):], round)
+	}
+}
+
+// RejectRound keeps the rows that were removed from the output of round unconfirmed, even
+// if it commits. It follows a round that may have committed without the rows of this node.
+func (r *Removals) RejectRound(round uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for key, rows := range r.rowsByKey {
+		rows.isRejected = rows.isRejected || key.attempt == round
 	}
 }
 
@@ -161,7 +173,7 @@ func (r *Removals) Collect(after, through uint64, maxIDCount int) (result map[ui
 		} else if key.sequence <= through {
 			r.compactLocked(rows)
 			merged := result[key.sequence]
-			if _, isCommitted := slices.BinarySearch(r.committedRounds, key.attempt); isCommitted || key.attempt == 0 {
+			if _, isCommitted := slices.BinarySearch(r.committedRounds, key.attempt); isCommitted && !rows.isRejected || key.attempt == 0 {
 				merged.IDs = append(merged.IDs, rows.IDs...)
 			} else {
 				merged.UnconfirmedIDs = append(merged.UnconfirmedIDs, rows.IDs...)

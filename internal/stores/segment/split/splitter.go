@@ -330,13 +330,25 @@ func (s *Splitter) Finish() {
 
 // WriteSlices writes the stream of a SliceReader: the symbols that the listed shards use, and then their slices.
 func (s *Splitter) WriteSlices(w io.Writer, shardIndexes []uint32) error {
+	if err := s.WriteSymbols(w, shardIndexes); err != nil {
+		return err
+	}
+	return s.WriteBlocks(w, shardIndexes)
+}
+
+// WriteSymbols writes the first part of WriteSlices, in messages that are not empty. The slice of any one of the shards can follow it.
+func (s *Splitter) WriteSymbols(w io.Writer, shardIndexes []uint32) error {
 	for column := range s.symbols {
-		if err := s.writeSymbols(w, column, shardIndexes); err != nil {
+		if err := s.writeColumnSymbols(w, column, shardIndexes); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+// WriteBlocks writes the second part of WriteSlices. An empty message ends the slice of each shard.
+func (s *Splitter) WriteBlocks(w io.Writer, shardIndexes []uint32) error {
 	for _, index := range shardIndexes {
-		// An empty message ends a slice.
 		for _, block := range append(slices.Clip(s.shards[index].blocks), nil) {
 			if err := codec.WriteMessage(w, block); err != nil {
 				return err
@@ -346,8 +358,8 @@ func (s *Splitter) WriteSlices(w io.Writer, shardIndexes []uint32) error {
 	return nil
 }
 
-// writeSymbols writes the bitmap of the used IDs of column, and then their values in order.
-func (s *Splitter) writeSymbols(w io.Writer, column int, shardIndexes []uint32) error {
+// writeColumnSymbols writes the bitmap of the used IDs of column, and then their values in order.
+func (s *Splitter) writeColumnSymbols(w io.Writer, column int, shardIndexes []uint32) error {
 	used := make([]uint64, len(s.symbols[column].Spans)/64+1)
 	for _, index := range shardIndexes {
 		for position, word := range s.shards[index].usedSymbols[column] {
