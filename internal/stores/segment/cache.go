@@ -14,19 +14,21 @@ type Cache struct {
 	Dictionaries, Services, Cells LRUCache
 	// No patch invalidates these.
 	LinkFilters linkFilters
+	Masks       LRUCache
 }
 
 // NewCache returns a Cache that holds at most capacityBytes of dictionaries, as much
-// of service tables and counts, and a quarter of it of cells of count indexes.
+// of service tables and counts, a quarter of it of cells of count indexes, and half of it of masks.
 func NewCache(capacityBytes int64) *Cache {
 	return &Cache{
 		Dictionaries: LRUCache{capacityBytes: capacityBytes},
 		Services:     LRUCache{capacityBytes: capacityBytes},
 		Cells:        LRUCache{capacityBytes: capacityBytes / 4},
+		Masks:        LRUCache{capacityBytes: capacityBytes / 2},
 	}
 }
 
-// RemoveFile discards what c holds of file, except its link filter.
+// RemoveFile discards what c holds of file, except its link filter and its masks.
 func (c *Cache) RemoveFile(file *File) {
 	c.Dictionaries.removeFile(file)
 	c.Services.removeFile(file)
@@ -113,8 +115,8 @@ func (c *LRUCache) Add(key CacheKey, value any, sizeBytes int64) any {
 	return value
 }
 
-// grow adds sizeBytes to the entry of key, if that still holds value.
-func (c *LRUCache) grow(key CacheKey, value any, sizeBytes int64) {
+// Grow adds sizeBytes to the entry of key, if that still holds value.
+func (c *LRUCache) Grow(key CacheKey, value any, sizeBytes int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if element := c.elements[key.File][key.Slot]; element != nil && element.Value.(cacheEntry).value == value {

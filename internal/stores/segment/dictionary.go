@@ -23,7 +23,7 @@ func (f *File) GetDictionary(column int) *page.Dictionary {
 	}
 	d := f.NewDictionary(column)
 	// A search reads a few blocks of each of hundreds of runs, so only those count.
-	d.ChargeBytes = func(sizeBytes int64) { f.Cache.Dictionaries.grow(key, d, sizeBytes) }
+	d.ChargeBytes = func(sizeBytes int64) { f.Cache.Dictionaries.Grow(key, d, sizeBytes) }
 	return f.Cache.Dictionaries.Add(key, d, int64(8*len(d.Blocks)+CacheEntryOverheadBytes)).(*page.Dictionary)
 }
 

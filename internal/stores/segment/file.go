@@ -79,6 +79,7 @@ func (f *File) Close() error {
 	f.err = fmt.Errorf("segment was removed: %w", os.ErrClosed)
 	f.Cache.RemoveFile(f)
 	f.Cache.LinkFilters.removeFile(f)
+	f.Cache.Masks.removeFile(f)
 	return f.Frames.Close()
 }
 

@@ -17,6 +17,9 @@ const (
 	// a sweep continues at full speed, so that slow commits cannot hold erasures back.
 	pacedPlanWeight   = 3
 	maxPacedSweepTime = 10 * time.Second
+	// A read is masking until maxMaskGap after its last page. A patch then waits up to maskPauseFactor times as long as it has computed.
+	maxMaskGap      = 20 * time.Millisecond
+	maskPauseFactor = 4
 )
 
 // NoteSlowCommit states that a batch has waited for the CPU or the disk longer than usual.
@@ -29,12 +32,20 @@ func (m *Manager) YieldToCommits(work time.Duration) {
 	}
 }
 
+func (m *Manager) recordMaskWork() { m.lastMaskTime.Store(time.Now().UnixNano()) }
+
+// isMasking reports whether a read is finding the rows that a sweep will remove.
+func (m *Manager) isMasking() bool {
+	return time.Since(time.Unix(0, m.lastMaskTime.Load())).Abs() < maxMaskGap
+}
+
 // planNextPatch sets the patch of f, once it has its planSlots.
 func (m *Manager) planNextPatch(ctx context.Context, f *fileScrub, isPaced bool) (err error) {
 	// A longer time was spent waiting for the CPU or the disk.
 	const maxChargedWork = 30 * time.Millisecond
 	weight := int64(1)
-	if isPaced {
+	isIngesting := m.IsIngesting()
+	if isPaced && (isIngesting || m.isMasking()) {
 		weight = min(pacedPlanWeight, m.planSlotCount)
 	}
 	if err := m.planSlots.Acquire(ctx, weight); err != nil {
@@ -42,8 +53,16 @@ func (m *Manager) planNextPatch(ctx context.Context, f *fileScrub, isPaced bool)
 	}
 	defer m.planSlots.Release(weight)
 	start := time.Now()
-	if f.patch, err = f.scrub.PlanPatch(patchPageCount); isPaced {
-		m.YieldToCommits(min(time.Since(start), maxChargedWork))
+	if f.patch, err = f.scrub.PlanPatch(patchPageCount); !isPaced {
+		return err
+	}
+	work := min(time.Since(start), maxChargedWork)
+	if isIngesting {
+		m.YieldToCommits(work)
+	}
+	// A read that masks a burst of erasures has a fraction of the work of their sweep, and a client waits for it.
+	for pauseEnd := time.Now().Add(maskPauseFactor * work); m.isMasking() && time.Now().Before(pauseEnd); {
+		time.Sleep(maxMaskGap / 2)
 	}
 	return err
 }

@@ -130,7 +130,7 @@ type Manager struct {
 	config        Config
 	writerOptions build.WriterOptions
 	cache         *segment.Cache
-	fingerprints  fingerprintCache
+	fingerprints  tombstoneListCache
 	metrics       metrics
 	linkCommitter *derivedlink.Committer
 	descriptors   *descriptorCache
@@ -143,6 +143,8 @@ type Manager struct {
 	applySlots  *semaphore.Weighted
 	scrubBudget *rate.Limiter
 	changed     platform.Notifier
+	// lastMaskTime is when a read has last examined rows for a mask, in Unix nanoseconds.
+	lastMaskTime atomic.Int64
 	// These belong to IsIngesting, NoteRoundWork, ChargeScan and the yielders.
 	lastRoundWork atomic.Pointer[roundWork]
 	scanThrottle  platform.Throttle
@@ -168,7 +170,7 @@ func NewManager(env platform.Env, tombstones *tombstone.Set, config Config) *Man
 			FindTokens: tombstones.BaseMatcher().SetSubjects,
 		},
 		cache:         segment.NewCache(config.CacheBytes),
-		fingerprints:  fingerprintCache{maxCount: maxListedTombstoneCount},
+		fingerprints:  tombstoneListCache{maxCount: maxListedTombstoneCount, buildLock: platform.NewSemaphore(1)},
 		metrics:       newMetrics(env.Metrics),
 		linkCommitter: &derivedlink.Committer{Ledger: config.Links, Tombstones: tombstones},
 		descriptors:   &descriptorCache{filesystem: env.FS, maxCount: config.MaxOpenFileCount},

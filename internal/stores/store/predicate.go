@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/segment/match"
@@ -41,7 +42,7 @@ func hasErasedSubject(view *tombstone.View, subjects []record.SubjectDigest) (bo
 type erasureScope struct {
 	view       *tombstone.View
 	list       *tombstoneList
-	predicates map[*hashList]*match.Predicate
+	predicates map[[2]*hashList]*match.Predicate
 }
 
 // noTraces is the selection for a file in which no row has to be found by its trace.
@@ -55,35 +56,49 @@ func (m *Manager) newErasureScope(view *tombstone.View, sequence uint64) (*erasu
 	if err != nil {
 		return nil, err
 	}
-	return &erasureScope{view: view.LimitToStoredRecords(sequence), list: list, predicates: map[*hashList]*match.Predicate{}}, nil
+	return &erasureScope{view: view.LimitToStoredRecords(sequence), list: list, predicates: map[[2]*hashList]*match.Predicate{}}, nil
 }
 
 // getEntryPredicate returns the predicate for the file of e, or nil if s is nil. Link
 // rows are found by their owners, and so is a regrouped row unless its link was late.
 func (s *erasureScope) getEntryPredicate(e *entry) *match.Predicate {
-	switch {
-	case s == nil:
+	if s == nil {
 		return nil
-	case e.chain.name == "":
-		return s.getPredicate(&s.list.traces)
-	case int64(e.file.Header().Signals[record.Links-1].RowCount) == e.file.Header().RowCount():
-		return s.getPredicate(&noTraces)
+	} else if e.file.Header().Signals[record.Links-1].RowCount == 0 {
+		return s.getRecordPredicate(e)
 	}
-	limited, view := *s.getPredicate(s.list.selectTraces(e.offsets)), e.chain.set.limitView(s.view, e.offsets)
+	return s.selectPredicate(e, &s.list.subjects)
+}
+
+// getRecordPredicate is getEntryPredicate for all but the link rows. s must not be nil.
+func (s *erasureScope) getRecordPredicate(e *entry) *match.Predicate {
+	return s.selectPredicate(e, &s.list.recordSubjects)
+}
+
+func (s *erasureScope) selectPredicate(e *entry, subjects *hashList) *match.Predicate {
+	switch {
+	case e.chain.name == "":
+		return s.getPredicate(subjects, &s.list.traces)
+	case int64(e.file.Header().Signals[record.Links-1].RowCount) == e.file.Header().RowCount():
+		return s.getPredicate(subjects, &noTraces)
+	}
+	limited, view := *s.getPredicate(subjects, s.list.selectTraces(e.offsets)), e.chain.set.limitView(s.view, e.offsets)
 	limited.Confirm = func(row *record.Row) (bool, error) { return checkErased(view, row) }
+	limited.ClassifyTrace = newTraceClassifier(view)
 	return &limited
 }
 
-func (s *erasureScope) getPredicate(traces *hashList) *match.Predicate {
+func (s *erasureScope) getPredicate(subjects, traces *hashList) *match.Predicate {
 	if len(traces.hashes) == 0 && !traces.isOverflowed {
 		traces = &noTraces
 	}
-	if predicate := s.predicates[traces]; predicate != nil {
+	if predicate := s.predicates[[2]*hashList{subjects, traces}]; predicate != nil {
 		return predicate
 	}
 	predicate := &match.Predicate{
-		Fingerprints: s.list.subjects.hashes, TraceHashes: traces.hashes, Rules: s.view.Stamp().Rules,
-		Confirm: func(row *record.Row) (bool, error) { return checkErased(s.view, row) },
+		Fingerprints: subjects.hashes, TraceHashes: traces.hashes, Rules: s.view.Stamp().Rules,
+		Confirm:       func(row *record.Row) (bool, error) { return checkErased(s.view, row) },
+		ClassifyTrace: newTraceClassifier(s.view),
 		MatchOwner: func(owner record.Owner) (bool, error) {
 			return hasErasedSubject(s.view, []record.SubjectDigest{owner.Digest})
 		},
@@ -92,12 +107,38 @@ func (s *erasureScope) getPredicate(traces *hashList) *match.Predicate {
 		predicate.MatchOwner = nil // The trace of a row decides about its owners.
 	}
 	if traces.isOverflowed {
-		predicate.Candidates = match.AnySubjectOrTrace
-	} else if s.list.subjects.isOverflowed {
-		predicate.Candidates = match.AnySubject
+		predicate.Candidates |= match.AnyTrace
 	}
-	s.predicates[traces] = predicate
+	if subjects.isOverflowed {
+		predicate.Candidates |= match.AnySubject
+	}
+	s.predicates[[2]*hashList{subjects, traces}] = predicate
 	return predicate
+}
+
+// getSharedMask is getRecordPredicate for a read that shares its results with others. stamp is that of e, and view that of s.
+func (s *erasureScope) getSharedMask(e *entry, stamp watermark.Stamp, view *tombstone.View) *match.Predicate {
+	erased := new(*s.getRecordPredicate(e))
+	erased.TrustsOwnerFingerprints = true
+	shared := *erased
+	shared.Mask = &match.Mask{FileStamp: stamp, ViewStamp: view.Stamp(), OnWork: e.chain.set.manager.recordMaskWork, GetLaterPredicate: func(sequence uint64) (*match.Predicate, error) {
+		if sequence <= stamp.Sequence {
+			return erased, nil
+		}
+		scope, err := e.chain.set.manager.newErasureScope(view, sequence)
+		if err != nil {
+			return nil, err
+		}
+		narrowed, later := *erased, scope.getRecordPredicate(e)
+		narrowed.Candidates, narrowed.Fingerprints, narrowed.TraceHashes = later.Candidates, later.Fingerprints, later.TraceHashes
+		return &narrowed, nil
+	}}
+	return &shared
+}
+
+// newTraceClassifier returns the Predicate.ClassifyTrace for view.
+func newTraceClassifier(view *tombstone.View) func([16]byte) (isCandidate, matchesUnnamed bool, _ error) {
+	return func(traceID [16]byte) (bool, bool, error) { return view.CheckTrace(&traceID) }
 }
 
 // newErasurePredicate returns a predicate for the rows of any file that are indexed under a
@@ -107,7 +148,7 @@ func (m *Manager) newErasurePredicate(view *tombstone.View, sequence uint64) (*m
 	if scope == nil {
 		return nil, err
 	}
-	return scope.getPredicate(&scope.list.traces), nil
+	return scope.getPredicate(&scope.list.subjects, &scope.list.traces), nil
 }
 
 // extendPredicate returns a predicate for the rows of indexed, which may be nil, and

@@ -62,7 +62,7 @@ type scrubRun struct {
 	pending []*fileScrub
 	// firstErr is the first error that has ended one scrub only.
 	firstErr error
-	// Before pacedUntil, the planning yields to ingest.
+	// Before pacedUntil, the planning yields to ingest and to the masks of reads.
 	pacedUntil time.Time
 }
 
@@ -116,7 +116,7 @@ func (s *scrubber) applyNextPatches(ctx context.Context, run *scrubRun) error {
 			next = append(next, f)
 		}
 	}
-	isPaced := s.set.manager.IsIngesting() && time.Now().Before(run.pacedUntil)
+	isPaced := time.Now().Before(run.pacedUntil)
 	runConcurrently(len(next), func(index int) {
 		if f := next[index]; index == 0 || !isFull() {
 			if f.err = s.planPatch(ctx, f, isPaced, isFull); f.patch != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment/match"
 	"github.com/torvik/tombline/internal/stores/segment/scan"
@@ -168,11 +169,15 @@ func (s *Snapshot) PlanTraces(selection Selection, view *tombstone.View, traces 
 		return nil, err
 	}
 	selection.Offsets = s.chain.getRowOffsets(selection.Offsets)
+	// A scrub may apply later tombstones too. With them, one pass over a page serves all the reads that have been waiting.
+	if newest := s.chain.set.manager.tombstones.View(); newest.Stamp().Rules == view.Stamp().Rules && selection.Signal != record.Links {
+		view = newest
+	}
 	// The stamps are read before the pages, so a page is at least as scrubbed.
-	sequences, changes := make([]uint64, len(entries)), make([]ruleChange, len(entries))
+	stamps, changes := make([]watermark.Stamp, len(entries)), make([]ruleChange, len(entries))
 	s.chain.set.mutex.Lock()
 	for index, e := range entries {
-		sequences[index], changes[index] = e.stamp.Sequence, e.getRuleChangeLocked(view)
+		stamps[index], changes[index] = e.stamp, e.getRuleChangeLocked(view)
 	}
 	s.chain.set.mutex.Unlock()
 
@@ -183,19 +188,22 @@ func (s *Snapshot) PlanTraces(selection Selection, view *tombstone.View, traces 
 		indexedSubject = newSubjectPredicate(view, *selection.Subject)
 	}
 	for index, e := range entries {
-		scope, isKnown := scopes[sequences[index]]
+		sequence := stamps[index].Sequence
+		scope, isKnown := scopes[sequence]
 		if !isKnown {
-			if scope, err = s.chain.set.manager.newErasureScope(view, sequences[index]); err != nil {
+			if scope, err = s.chain.set.manager.newErasureScope(view, sequence); err != nil {
 				return nil, err
 			}
-			scopes[sequences[index]] = scope
+			scopes[sequence] = scope
 		}
 		subject, mask := indexedSubject, scope.getEntryPredicate(e)
 		if change := changes[index]; change.RuleChange != nil {
-			mask = extendErasurePredicate(s.chain.set.limitView(view.LimitToStoredRecords(sequences[index]), e.offsets), mask, change)
+			mask = extendErasurePredicate(s.chain.set.limitView(view.LimitToStoredRecords(sequence), e.offsets), mask, change)
 			if subject != nil && (selection.SubjectKey == "" || change.added.ProbesKey(selection.SubjectKey)) {
 				subject = extendPredicate(subject, change, subject.MatchSubjects)
 			}
+		} else if scope != nil && selection.Signal != record.Links {
+			mask = scope.getSharedMask(e, stamps[index], view)
 		}
 		if subject, mask, canMatch := traces.restrict(e, subject, mask); canMatch {
 			scans = append(scans, plannedScan{entry: e, scan: scan.New(e.file, &selection, subject, mask)})

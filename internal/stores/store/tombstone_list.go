@@ -1,23 +1,23 @@
 package store
 
 import (
+	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/encoding"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
-const (
-	// maxListedTombstoneCount bounds a list of fingerprints or trace hashes at 8 MiB.
-	// Beyond it, each row with a subject or a trace is checked against the tombstone set.
-	maxListedTombstoneCount    = 1 << 20
-	cachedFingerprintListCount = 4
-)
+// maxListedTombstoneCount bounds a list of fingerprints or trace hashes at 8 MiB.
+// Beyond it, each row with a subject or a trace is checked against the tombstone set.
+const maxListedTombstoneCount = 1 << 20
 
 // hashList is a set of at most a limit of hashes.
 type hashList struct {
@@ -34,9 +34,30 @@ func (l *hashList) add(hash uint64, limit int) {
 	}
 }
 
-func (l *hashList) sortDistinct() {
-	slices.Sort(l.hashes)
-	l.hashes = slices.Compact(l.hashes)
+// mergeSorted sorts l and adds earlier, which is sorted and stays unchanged.
+func (l *hashList) mergeSorted(earlier hashList, limit int) {
+	if l.isOverflowed = l.isOverflowed || earlier.isOverflowed; !l.isOverflowed {
+		l.hashes = mergeSorted(earlier.hashes, slices.Compact(encoding.SortHashes(l.hashes)), func(hash uint64) uint64 { return hash })
+	}
+	if l.isOverflowed = l.isOverflowed || len(l.hashes) > limit; l.isOverflowed {
+		l.hashes = nil
+	}
+}
+
+// mergeSorted returns the elements of earlier and added, which are sorted by getHash and stay unchanged.
+// It omits an added element that equals the last earlier one with its hash.
+func mergeSorted[Element comparable](earlier, added []Element, getHash func(Element) uint64) []Element {
+	if len(added) == 0 {
+		return earlier
+	}
+	merged := make([]Element, 0, len(earlier)+len(added))
+	for _, element := range added {
+		count := sort.Search(len(earlier), func(index int) bool { return getHash(earlier[index]) > getHash(element) })
+		if merged, earlier = append(merged, earlier[:count]...), earlier[count:]; len(merged) == 0 || merged[len(merged)-1] != element {
+			merged = append(merged, element)
+		}
+	}
+	return append(merged, earlier...)
 }
 
 // regroupedTrace is a trace whose rows without an owner lie in the rounds [first, last].
@@ -53,14 +74,17 @@ func (t *regroupedTrace) extend(erased *tombstone.Link) {
 	t.first, t.last = min(t.first, erased.FirstRound), max(t.last, erased.LastRound)
 }
 
-// tombstoneList holds the index keys of the tombstones and link tombstones in (after, through].
+// tombstoneList holds the index keys of the tombstones and link tombstones in (after, through]. It is immutable.
 type tombstoneList struct {
 	after, through uint64
-	// subjects includes the owners that the link tombstones resolve.
-	subjects, traces hashList
+	// tombstoneCount includes the link tombstones.
+	tombstoneCount int
+	// subjects includes the owners that the link tombstones resolve. Of those, recordSubjects has only the released ones,
+	// since only link rows lose the others.
+	subjects, recordSubjects, traces hashList
 	// hasReleasedOwner is set if one of the link tombstones has ReleasesOwner.
 	hasReleasedOwner bool
-	// Only regrouped can match in the rounds through committedRound. listed spans their rounds, and unlisted those of the traces beyond the limit.
+	// Only regrouped, which is sorted by hash, can match in the rounds through committedRound. listed spans their rounds, and unlisted those of the traces beyond the limit.
 	committedRound   layout.Round
 	regrouped        []regroupedTrace
 	listed, unlisted regroupedTrace
@@ -68,15 +92,28 @@ type tombstoneList struct {
 	tracesByRounds sync.Map
 }
 
-func readTombstoneList(view *tombstone.View, after uint64, limit int) (*tombstoneList, error) {
-	l := &tombstoneList{after: after, through: view.Stamp().Sequence, committedRound: math.MaxUint64}
+// newTombstoneList returns the empty list at sequence.
+func newTombstoneList(sequence uint64) *tombstoneList {
+	l := &tombstoneList{after: sequence, through: sequence, committedRound: math.MaxUint64}
 	l.listed.first, l.unlisted.first = math.MaxUint64, math.MaxUint64
-	addSubject := func(digest record.SubjectDigest) { l.subjects.add(segment.FingerprintSubject(digest), limit) }
-	if l.subjects.isOverflowed = view.CountAfter(after) > limit; !l.subjects.isOverflowed {
-		if err := view.ForEachAfter(after, addSubject); err != nil {
+	return l
+}
+
+// extendTombstoneList returns a new list with those of earlier and the later tombstones of view.
+func extendTombstoneList(earlier *tombstoneList, view *tombstone.View, limit int) (*tombstoneList, error) {
+	after := earlier.through
+	l := &tombstoneList{
+		after: earlier.after, through: view.Stamp().Sequence, tombstoneCount: earlier.tombstoneCount + countTombstones(view, after),
+		hasReleasedOwner: earlier.hasReleasedOwner, committedRound: earlier.committedRound, listed: earlier.listed, unlisted: earlier.unlisted,
+	}
+	addRecordSubject := func(digest record.SubjectDigest) { l.recordSubjects.add(segment.FingerprintSubject(digest), limit) }
+	if l.recordSubjects.isOverflowed = view.CountAfter(after) > limit; !l.recordSubjects.isOverflowed {
+		if err := view.ForEachAfter(after, addRecordSubject); err != nil {
 			return nil, err
 		}
 	}
+	l.subjects = hashList{slices.Clone(l.recordSubjects.hashes), l.recordSubjects.isOverflowed}
+	addSubject := func(digest record.SubjectDigest) { l.subjects.add(segment.FingerprintSubject(digest), limit) }
 	if view.CountLinksAfter(after) > 0 {
 		addSubject(link.NewPendingMarker(0, 0).Digest)
 	}
@@ -86,22 +123,28 @@ func readTombstoneList(view *tombstone.View, after uint64, limit int) (*tombston
 			lastOwner = erased.Owner
 			addSubject(lastOwner.Digest)
 		}
-		l.hasReleasedOwner = l.hasReleasedOwner || erased.ReleasesOwner
+		if erased.ReleasesOwner {
+			l.hasReleasedOwner = true
+			addRecordSubject(erased.Owner.Digest)
+		}
 		if !erased.IsShared {
-			l.addTrace(erased, limit)
+			l.addTrace(erased, limit, limit-len(earlier.regrouped))
 		}
 	})
-	l.subjects.sortDistinct()
-	l.traces.sortDistinct()
+	l.subjects.mergeSorted(earlier.subjects, limit)
+	l.recordSubjects.mergeSorted(earlier.recordSubjects, limit)
+	l.traces.mergeSorted(earlier.traces, limit)
+	slices.SortFunc(l.regrouped, func(first, second regroupedTrace) int { return cmp.Compare(first.hash, second.hash) })
+	l.regrouped = mergeSorted(earlier.regrouped, l.regrouped, func(trace regroupedTrace) uint64 { return trace.hash })
 	return l, err
 }
 
-func (l *tombstoneList) addTrace(erased *tombstone.Link, limit int) {
+func (l *tombstoneList) addTrace(erased *tombstone.Link, limit, regroupedLimit int) {
 	l.traces.add(erased.Trace.Hash(), limit)
 	l.committedRound = min(l.committedRound, erased.CommittedRound)
 	switch {
 	case erased.LastRound == 0:
-	case len(l.regrouped) < limit:
+	case len(l.regrouped) < regroupedLimit:
 		l.regrouped = append(l.regrouped, regroupedTrace{erased.Trace.Hash(), erased.FirstRound, erased.LastRound})
 		l.listed.extend(erased)
 	default:
@@ -126,35 +169,7 @@ func (l *tombstoneList) selectTraces(rounds Range) *hashList {
 			selected.hashes = append(selected.hashes, trace.hash)
 		}
 	}
-	selected.sortDistinct()
+	selected.hashes = slices.Compact(selected.hashes)
 	l.tracesByRounds.Store(rounds, selected)
 	return selected
-}
-
-// fingerprintCache shares the newest lists between the stores and readers of a node.
-type fingerprintCache struct {
-	// maxCount is maxListedTombstoneCount, or less in a test.
-	maxCount int
-
-	mutex sync.Mutex
-	lists []*tombstoneList
-}
-
-func (c *fingerprintCache) getList(view *tombstone.View, after uint64) (*tombstoneList, error) {
-	c.mutex.Lock()
-	for _, list := range c.lists {
-		if list.after == after && list.through == view.Stamp().Sequence {
-			c.mutex.Unlock()
-			return list, nil
-		}
-	}
-	c.mutex.Unlock()
-	list, err := readTombstoneList(view, after, c.maxCount)
-	if err != nil {
-		return nil, err
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.lists = slices.Insert(c.lists[:min(len(c.lists), cachedFingerprintListCount-1)], 0, list)
-	return list, nil
 }

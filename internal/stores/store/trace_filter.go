@@ -60,7 +60,8 @@ func (f *TraceFilter) restrict(e *entry, subject, mask *match.Predicate) (_, _ *
 	if mask != nil {
 		extended = *mask
 	}
-	extended.TraceHashes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(extended.TraceHashes, hashes))))
+	extended.TraceHashes = mergeSorted(extended.TraceHashes, hashes, func(hash uint64) uint64 { return hash })
+	extended.ClassifyTrace, extended.Mask = nil, nil
 	indexKey := e.chain.set.manager.writerOptions.IndexKey
 	extended.Confirm = func(row *record.Row) (bool, error) {
 		_, isListed := slices.BinarySearch(hashes, record.HashTrace(&row.TraceID, indexKey))

@@ -28,6 +28,16 @@ func (v *View) CheckRow(row *record.Row) (sequence uint64, err error) {
 	return v.checkLinks(row, links)
 }
 
+// CheckTrace reports whether the trace with traceID has a link tombstone, and whether
+// CheckRow is sure to erase each of its spans and log records that names no subject.
+func (v *View) CheckTrace(traceID *[16]byte) (hasLinks, erasesUnnamed bool, err error) {
+	links, err := v.findTraceLinks(traceID, v.set.digester.HashTrace(traceID))
+	return len(links) > 0, slices.ContainsFunc(links, func(found Link) bool {
+		// After a gap, rules that a recovery has lost may find a name. See preventsLinkUnderLostRules.
+		return v.scope.isErasedBy(&found) && v.stamp.Rules < found.Sequence+MinSequenceGap
+	}), err
+}
+
 // CheckRows is CheckRow for each row, and faster than calling that in a loop. It returns one
 // sequence for each row, reusing the capacity of buffer, and whether it removed or edited any.
 func (v *View) CheckRows(buffer []uint64, rows []record.Row) (sequences []uint64, isChanged bool, err error) {

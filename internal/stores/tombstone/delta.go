@@ -113,19 +113,34 @@ func (d *Delta) UnmarshalBinary(data []byte) error {
 }
 
 // decode is UnmarshalBinary that reuses the capacity of d.Tombstones and d.Links.
-func (d *Delta) decode(data []byte) error { return d.decodeSelectively(data, nil) }
+func (d *Delta) decode(data []byte) error {
+	input, err := d.decodeUpToLinks(data)
+	if err != nil {
+		return err
+	}
+	if data[0] > 1 {
+		d.Links = readLinks(d.Links, &input)
+		for remaining := input.ReadUvarint(); remaining > 0 && !input.Failed; remaining-- {
+			d.linkEntries = append(d.linkEntries, linkEntrySize{d.After + input.ReadUvarint(), input.ReadCount(MaxEntryLinkCount)})
+		}
+	}
+	if input.Failed || len(input.Data) != 0 {
+		return errMalformedDelta
+	}
+	return d.validate()
+}
 
-// decodeSelectively is decode that, unless trace is nil, ends with the link tombstones of trace and omits the others.
-func (d *Delta) decodeSelectively(data []byte, trace *record.TraceDigest) error {
+// decodeUpToLinks decodes the fields that precede the link tombstones, and returns the remainder.
+func (d *Delta) decodeUpToLinks(data []byte) (codec.Decoder, error) {
 	if len(data) == 0 || data[0] == 0 || data[0] > deltaVersion {
-		return fmt.Errorf("tombstone delta does not have a version from 1 to %d", deltaVersion)
+		return codec.Decoder{}, fmt.Errorf("tombstone delta does not have a version from 1 to %d", deltaVersion)
 	}
 	input := codec.Decoder{Data: data[1:]}
 	d.After = input.ReadUvarint()
 	d.Through = d.After + input.ReadUvarint()
 	tombstoneCount := input.ReadUvarint()
 	if tombstoneCount > uint64(len(input.Data)/(1+digestBytes)) {
-		return errMalformedDelta
+		return input, errMalformedDelta
 	}
 	d.Tombstones = slices.Grow(d.Tombstones[:0], int(tombstoneCount))[:tombstoneCount]
 	sequence := d.After
@@ -138,26 +153,15 @@ func (d *Delta) decodeSelectively(data []byte, trace *record.TraceDigest) error 
 	for remaining := input.ReadUvarint(); remaining > 0; remaining-- {
 		change := RuleChange{Sequence: input.ReadUvarint()}
 		if json.Unmarshal(input.ReadSized(), &change.Rules) != nil {
-			return errMalformedDelta
+			return input, errMalformedDelta
 		}
 		d.RuleChanges = append(d.RuleChanges, change)
 	}
 	d.Links, d.LinksExpiredThrough, d.linkEntries = d.Links[:0], 0, nil
-	if data[0] > 1 && trace != nil {
+	if data[0] > 1 {
 		d.LinksExpiredThrough = input.ReadUvarint()
-		d.Links = readTraceLinks(d.Links, &input, *trace)
-		input.Data = nil
-	} else if data[0] > 1 {
-		d.LinksExpiredThrough = input.ReadUvarint()
-		d.Links = readLinks(d.Links, &input)
-		for remaining := input.ReadUvarint(); remaining > 0 && !input.Failed; remaining-- {
-			d.linkEntries = append(d.linkEntries, linkEntrySize{d.After + input.ReadUvarint(), input.ReadCount(MaxEntryLinkCount)})
-		}
 	}
-	if input.Failed || len(input.Data) != 0 {
-		return errMalformedDelta
-	}
-	return d.validate()
+	return input, nil
 }
 
 func (d Delta) validate() error {

@@ -1,10 +1,8 @@
 package tombstone
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math"
-	"math/bits"
 	"slices"
 	"sort"
 	"time"
@@ -165,53 +163,6 @@ func (l *Link) decode(input *codec.Decoder) {
 		l.LastRound = l.CommittedRound - layout.Round(input.ReadZigzag())
 		l.FirstRound = l.LastRound - layout.Round(input.ReadZigzag())
 	}
-}
-
-// readTraceLinks is readLinks for only the tombstones of trace. A sweep calls it for each erased
-// trace, so it searches for those bytes, and only measures the tombstones that precede them.
-func readTraceLinks(dst []Link, input *codec.Decoder, trace record.TraceDigest) []Link {
-	remainingCount := input.ReadUvarint()
-	data, headerOffset := input.Data, 0
-	for offset, matchOffset := 0, -1; remainingCount > 0 && offset < len(data); remainingCount-- {
-		if matchOffset < offset {
-			index := bytes.Index(data[offset:], trace[:])
-			if index < 0 {
-				break
-			}
-			matchOffset = offset + index
-		}
-		start, flags := offset, data[offset]
-		if offset += 1 + int(flags/linkHasExtension); flags&linkHasHeader != 0 {
-			headerOffset, offset = start, skipVarints(data, offset, headerNumberCount)+digestBytes
-		}
-		if offset += len(trace); flags&linkHasRounds != 0 {
-			offset = skipVarints(data, offset, 2)
-		}
-		if matchOffset < offset {
-			var found Link
-			found.decode(&codec.Decoder{Data: data[headerOffset:]})
-			input.Data = data[start:]
-			if found.decode(input); found.Trace == trace {
-				dst = append(dst, found)
-			}
-		}
-	}
-	return dst
-}
-
-// skipVarints returns the offset after the count varints at offset, or one that is not within data.
-func skipVarints(data []byte, offset, count int) int {
-	for ; offset+8 <= len(data); offset += 8 {
-		for ends := ^binary.LittleEndian.Uint64(data[offset:]) & 0x8080808080808080; ends != 0; ends &= ends - 1 {
-			if count--; count == 0 {
-				return offset + bits.TrailingZeros64(ends)/8 + 1
-			}
-		}
-	}
-	for ; count > 0 && offset < len(data); offset++ {
-		count -= int(^data[offset] >> 7)
-	}
-	return offset
 }
 
 // countLinksThrough returns the number of links with at most sequence.

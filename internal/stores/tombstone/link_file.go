@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/codec"
-	"github.com/torvik/tombline/internal/records/record"
 )
 
 const (
@@ -80,24 +79,31 @@ type entryReader struct {
 
 var entryReaderPool = sync.Pool{New: func() any { return new(entryReader) }}
 
-// readLinks returns the tombstones of entry, valid until the next call: only those
-// of trace, unless that is nil. The error is errClosed if the file is closed.
-func (r *entryReader) readLinks(entry *linkEntry, trace *record.TraceDigest) ([]Link, error) {
-	if !entry.file.tryAcquire() {
-		return nil, errClosed
-	}
-	defer entry.file.release()
-	r.frame, r.delta.Links = slices.Grow(r.frame[:0], int(entry.frameBytes))[:entry.frameBytes], r.delta.Links[:0]
-	length, err := entry.file.file.ReadAt(r.frame, entry.offset)
-	switch payload := r.frame[frameHeaderBytes:]; {
-	case length < len(r.frame):
-	case codec.ComputeChecksum(payload) != binary.LittleEndian.Uint32(r.frame[4:]):
-		err = errCorrupt
-	default:
-		err = r.delta.decodeSelectively(payload, trace)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read link entry %d in %s: %w", entry.sequence, entry.file.path, err)
+// readLinks returns the tombstones of entry, valid until the next call. The error is errClosed if the file is closed.
+func (r *entryReader) readLinks(entry *linkEntry) ([]Link, error) {
+	r.frame = slices.Grow(r.frame[:0], int(entry.frameBytes))[:entry.frameBytes]
+	if err := entry.readPayload(r.frame, r.delta.decode); err != nil {
+		return nil, err
 	}
 	return r.delta.Links, nil
+}
+
+// readPayload reads the frame of e into frame, which has its size, and calls decode. The error is errClosed if the file is closed.
+func (e *linkEntry) readPayload(frame []byte, decode func(payload []byte) error) error {
+	if !e.file.tryAcquire() {
+		return errClosed
+	}
+	defer e.file.release()
+	length, err := e.file.file.ReadAt(frame, e.offset)
+	switch payload := frame[frameHeaderBytes:]; {
+	case length < len(frame):
+	case codec.ComputeChecksum(payload) != binary.LittleEndian.Uint32(frame[4:]):
+		err = errCorrupt
+	default:
+		err = decode(payload)
+	}
+	if err != nil {
+		return fmt.Errorf("read link entry %d in %s: %w", e.sequence, e.file.path, err)
+	}
+	return nil
 }

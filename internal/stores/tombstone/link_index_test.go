@@ -57,10 +57,11 @@ func TestLookupDecodesOnlyTheTombstonesOfItsTrace(t *testing.T) {
 	set, ledger := openTestSet(t, newTestEnv(vfs.NewMem())), makeLinkDelta(0, 1, MaxEntryLinkCount)
 	defer set.Close()
 	require.NoError(t, set.Apply(ledger))
-	var reader entryReader
+	index, err := set.links.entryIndexes.getIndex(0, &set.links.state.Load().entries[0])
+	require.NoError(t, err)
 	expected := ledger.Links[700:701]
-	if actual, err := reader.readLinks(&set.links.state.Load().entries[0], &expected[0].Trace); err != nil || !slices.Equal(actual, expected) {
-		t.Errorf("readLinks() returns %d tombstones and %v, expected %+v", len(actual), err, expected)
+	if actual := index.appendTraceLinks(nil, expected[0].Trace); !slices.Equal(actual, expected) {
+		t.Errorf("appendTraceLinks() returns %d tombstones, expected %+v", len(actual), expected)
 	}
 }
 

@@ -71,7 +71,8 @@ type linkLog struct {
 	directory string
 	state     atomic.Pointer[linkState]
 	// cache keeps the records of one erased trace from reading its entry again.
-	cache [lookupCacheSize]atomic.Pointer[cachedLinks]
+	cache        [lookupCacheSize]atomic.Pointer[cachedLinks]
+	entryIndexes entryIndexCache
 }
 
 // load opens the intact link entries in (expiredThrough, through] that precede the first
@@ -230,7 +231,7 @@ func (l *linkLog) close() {
 func indexEntries(ctx context.Context, target, source *linkState, firstEntry int) error {
 	var reader entryReader
 	for index := max(firstEntry-source.firstEntry, 0); index < len(source.entries); index++ {
-		links, err := reader.readLinks(&source.entries[index], nil)
+		links, err := reader.readLinks(&source.entries[index])
 		if errors.Is(err, errClosed) {
 			continue // The entry has expired.
 		}

@@ -253,19 +253,22 @@ func FuzzLinkFile(f *testing.F) {
 	})
 }
 
-func FuzzReadTraceLinks(f *testing.F) {
+func FuzzEntryIndex(f *testing.F) {
 	links := makeLinkDelta(0, 2, 60).Links
 	// The bytes of a trace also occur as an owner, and as the trace of the last tombstone.
 	links[3].Owner.Digest, links[119].Trace, links[119].LastRound = record.SubjectDigest(links[5].Trace), links[5].Trace, 1<<40
 	f.Add(appendLinks(nil, links))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		readTraceLinks(nil, &codec.Decoder{Data: data}, links[5].Trace)
+		index, err := newEntryIndex(1, data)
+		if err != nil {
+			return
+		}
 		input := codec.Decoder{Data: data}
 		decoded := readLinks(nil, &input)
 		for _, selected := range decoded {
 			expected := slices.DeleteFunc(slices.Clone(decoded), func(other Link) bool { return other.Trace != selected.Trace })
-			if actual := readTraceLinks(nil, &codec.Decoder{Data: data}, selected.Trace); !input.Failed && !slices.Equal(actual, expected) {
-				t.Fatalf("readTraceLinks() = %+v, expected %+v", actual, expected)
+			if actual := index.appendTraceLinks(nil, selected.Trace); !input.Failed && !slices.Equal(actual, expected) {
+				t.Fatalf("appendTraceLinks() = %+v, expected %+v", actual, expected)
 			}
 		}
 	})

@@ -66,20 +66,20 @@ func (v *View) scanLinksAfter(sequence uint64, visit func(entry []Link) bool) er
 	defer entryReaderPool.Put(reader)
 	entries := v.set.links.state.Load().sliceEntries(sequence, v.stamp.Sequence)
 	for index := range entries {
-		if links, err := v.readEntry(reader, &entries[index], nil); err != nil || len(links) > 0 && !visit(links) {
+		links, err := reader.readLinks(&entries[index])
+		if err = v.checkEntryError(&entries[index], err); err != nil || len(links) > 0 && !visit(links) {
 			return err
 		}
 	}
 	return nil
 }
 
-// readEntry is entryReader.readLinks, with no tombstones for an entry that has expired meanwhile.
-func (v *View) readEntry(reader *entryReader, entry *linkEntry, trace *record.TraceDigest) ([]Link, error) {
-	links, err := reader.readLinks(entry, trace)
+// checkEntryError reports err, the result of a read of entry. It returns nil for an entry that has expired meanwhile.
+func (v *View) checkEntryError(entry *linkEntry, err error) error {
 	if errors.Is(err, errClosed) && entry.sequence <= v.ExpiredLinkSequence() {
-		return nil, nil
+		return nil
 	}
-	return links, v.set.reportReadError(err)
+	return v.set.reportReadError(err)
 }
 
 // FindLinks returns the unexpired link tombstones of trace in ledger order. The caller must not modify them.
@@ -136,14 +136,13 @@ func (v *View) readLaterLinks(earlier *cachedLinks, state *linkState) (*cachedLi
 		return number < max(state.firstEntry, earlier.endEntry) || number >= result.endEntry
 	})
 	slices.Sort(entryNumbers)
-	reader := entryReaderPool.Get().(*entryReader)
-	defer entryReaderPool.Put(reader)
 	for _, number := range slices.Compact(entryNumbers) {
-		links, err := v.readEntry(reader, &state.entries[number-state.firstEntry], &result.trace)
-		if err != nil {
+		entry := &state.entries[number-state.firstEntry]
+		if index, err := v.set.links.entryIndexes.getIndex(number, entry); err == nil {
+			result.links = index.appendTraceLinks(result.links, result.trace)
+		} else if err = v.checkEntryError(entry, err); err != nil {
 			return nil, err
 		}
-		result.links = append(result.links, links...)
 	}
 	if len(result.links) > len(earlier.links) {
 		result.links, result.index = result.links[countLinksThrough(result.links, state.expiredThrough):], nil

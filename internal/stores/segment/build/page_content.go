@@ -85,7 +85,7 @@ func (w *Writer) listPageContent() PageContent {
 // HasCandidate reports, until Finish, whether a page of w with content can hold a row that erased matches.
 func (w *Writer) HasCandidate(content PageContent, erased *match.Predicate) bool {
 	entries := w.entriesByPage[content[0]]
-	if erased.Candidates != match.ListedSubjects && len(entries.subjects)+len(content) > 1 || erased.Candidates == match.AnySubjectOrTrace && len(entries.traces) > 0 {
+	if erased.Candidates&match.AnySubject != 0 && len(entries.subjects)+len(content) > 1 || erased.Candidates&match.AnyTrace != 0 && len(entries.traces) > 0 {
 		return true
 	}
 	if w.prefilter.predicate != erased {

@@ -17,6 +17,9 @@ type Evaluator struct {
 	owners []record.Owner
 	// ownerDigests is the buffer of reportOwnerMatch.
 	ownerDigests []record.SubjectDigest
+	// unknown and erased are the buffers of filterMaskedRows, and lastMask is its last result.
+	unknown, erased []uint16
+	lastMask        *pageMask
 	// HasEditedRow is true if the last FilterRows has changed the exemplars or the owners of a row of the loaded page.
 	HasEditedRow bool
 }
@@ -103,7 +106,13 @@ func (e *Evaluator) reportOwnerMatch(predicate *Predicate, f *segment.File, p *p
 // which predicate is expected. It decodes all columns only if p has a candidate.
 // The rows of p get the edits of predicate.
 func FilterRows(f *segment.File, e *Evaluator, p *page.Page, selected []uint16, predicate *FilePredicate, expected bool) ([]uint16, error) {
-	e.HasEditedRow = false
+	if e.HasEditedRow = false; predicate.Mask != nil {
+		return filterMaskedRows(f, e, p, selected, predicate, expected)
+	}
+	return filterRows(f, e, p, selected, predicate, expected)
+}
+
+func filterRows(f *segment.File, e *Evaluator, p *page.Page, selected []uint16, predicate *FilePredicate, expected bool) ([]uint16, error) {
 	if err := e.Added.Find(predicate.Change, f, p); err != nil {
 		return nil, err
 	}
@@ -130,10 +139,11 @@ func FilterRows(f *segment.File, e *Evaluator, p *page.Page, selected []uint16, 
 	if err := f.DecodePage(p, columns); err != nil {
 		return nil, err
 	}
-	// Adjacent rows share their owners and their trace.
-	var owners encoding.Span
+	// Adjacent rows share their owners, their subjects and their trace.
+	var owners, subjects encoding.Span
 	var traceID [2]uint64
-	var hasOwner, hasTrace bool
+	var ownerFingerprint uint64
+	var hasOwner, hasSubject, hasTrace, matchesUnnamed bool
 	hasCurrentNamings := predicate.Change == nil && f.Header().Stamp.Rules >= predicate.Rules && !f.Header().HasOutdatedNamings
 	isOwnerDecisive := predicate.MatchOwner != nil && p.Signal != record.Links && hasCurrentNamings
 	retained := selected[:0]
@@ -141,12 +151,18 @@ func FilterRows(f *segment.File, e *Evaluator, p *page.Page, selected []uint16, 
 		r := &p.Rows[index]
 		if r.Owners != owners {
 			owners = r.Owners
-			if hasOwner, err = predicate.matchOwners(p.Signal, p.GetOwners(r)); err != nil {
+			if ownerFingerprint, hasOwner, err = predicate.matchOwners(p.Signal, p.GetOwners(r)); err != nil {
 				return nil, err
 			}
 		}
+		if r.Subjects != subjects && r.Subjects.Length() > 0 {
+			subjects, hasSubject = r.Subjects, predicate.IsCandidate(p.GetSubjects(r))
+		}
 		if checksTraces && r.TraceID != traceID {
-			traceID, hasTrace = r.TraceID, predicate.IsCandidateTrace(p.Signal, r.TraceID, f.IndexKey)
+			traceID = r.TraceID
+			if hasTrace, matchesUnnamed, err = predicate.classifyTrace(p.Signal, traceID, f.IndexKey); err != nil {
+				return nil, err
+			}
 		}
 		var isMatch, needsConfirmation bool
 		if added := e.Added.Get(index); len(added) > 0 {
@@ -159,8 +175,12 @@ func FilterRows(f *segment.File, e *Evaluator, p *page.Page, selected []uint16, 
 			}
 		case hasOwner && isOwnerDecisive && r.NamedCount == 0 && !predicate.reportsSeveral(p.GetSubjects(r), 1):
 			isMatch, err = true, e.reportOwnerMatch(predicate.Predicate, f, p, r)
-		case predicate.IsCandidate(p.GetSubjects(r)):
-			if predicate.Candidates == ListedSubjects && !predicate.NeedsCompleteRows && !predicate.reportsSeveral(p.GetSubjects(r), 0) {
+		case matchesUnnamed && r.NamedCount == 0 && hasCurrentNamings && predicate.OnUnconfirmedMatch == nil:
+			isMatch = true
+		case hasOwner && isOwnerDecisive && predicate.TrustsOwnerFingerprints && slices.Contains(p.GetSubjects(r), ownerFingerprint):
+			isMatch = true
+		case hasSubject && r.Subjects.Length() > 0:
+			if predicate.Candidates&AnySubject == 0 && !predicate.NeedsCompleteRows && !predicate.reportsSeveral(p.GetSubjects(r), 0) {
 				isMatch, err = e.confirmWithoutSymbols(predicate.Predicate, f, p, r)
 			}
 			needsConfirmation = !isMatch

@@ -13,7 +13,7 @@ import (
 
 const (
 	// Testing the entries of a dictionary block takes as long as reading this many index blocks.
-	indexBlocksPerDictionaryBlock = 16
+	indexBlocksPerDictionaryBlock = 128
 )
 
 type matchingEntries struct {
@@ -46,7 +46,7 @@ func getMatchingEntries(f *segment.File, predicate *FilePredicate) (*matchingEnt
 		return entries, nil
 	}
 	header := f.Header()
-	if predicate.Candidates == ListedSubjects && len(predicate.Fingerprints) <= indexBlocksPerDictionaryBlock*int(header.Dictionaries[page.SymbolResource].Count) {
+	if predicate.Candidates == ListedSubjects && min(len(predicate.Fingerprints), int(header.SubjectIndex.Count)) <= indexBlocksPerDictionaryBlock*int(header.Dictionaries[page.SymbolResource].Count) {
 		numbers, err := hashindex.FindPages(f, header.SubjectIndex, frame.KindSubjectIndex, predicate.Fingerprints)
 		if err != nil {
 			return nil, err

@@ -55,6 +55,13 @@ func FindIndexedPages(f *segment.File, predicate *FilePredicate) ([]uint32, erro
 // ForEachCandidatePage visits the pages that can hold a candidate of predicate,
 // in order. The caller holds the read lock.
 func ForEachCandidatePage(f *segment.File, predicate *FilePredicate, visit func(number uint32, entry *page.Entry)) error {
+	if predicate.Mask != nil {
+		listed, err := listMaskedPages(f, predicate)
+		if err != nil {
+			return err
+		}
+		return f.ForEachListedPage(listed, visit)
+	}
 	header := f.Header()
 	if predicate.Candidates == ListedSubjects {
 		listed, err := FindIndexedPages(f, predicate)
@@ -79,7 +86,7 @@ func ForEachCandidatePage(f *segment.File, predicate *FilePredicate, visit func(
 	}
 	return f.ForEachPageEntry(0, header.Pages.Count, func(number uint32, entry *page.Entry) {
 		_, hasTrace := slices.BinarySearch(tracePages, number)
-		if hasTrace || predicate.Candidates == AnySubjectOrTrace || entry.HasFingerprints() || number >= entries.firstPage || predicate.Change.CanAffect(number) {
+		if hasTrace || predicate.Candidates&AnyTrace != 0 || entry.HasFingerprints() || number >= entries.firstPage || predicate.Change.CanAffect(number) {
 			visit(number, entry)
 		}
 	})
@@ -111,8 +118,11 @@ func getCandidateTracePages(f *segment.File, predicate *FilePredicate) ([]uint32
 // few pages tests all of them, and a longer one searches the index once that is cheaper.
 // It requires the read lock.
 func canHaveCandidateTrace(f *segment.File, predicate *FilePredicate, p *page.Page) (bool, error) {
-	if predicate.Candidates == AnySubjectOrTrace || len(predicate.TraceHashes) == 0 {
-		return predicate.Candidates == AnySubjectOrTrace, nil
+	if predicate.Candidates&AnyTrace != 0 || len(predicate.TraceHashes) == 0 {
+		return predicate.Candidates&AnyTrace != 0, nil
+	}
+	if predicate.testsAllTraces {
+		return true, nil
 	}
 	blockCount := min(len(predicate.TraceHashes), int(f.Header().TraceIndex.Count+f.Header().LinkIndex.Count))
 	if predicate.tracePages.Load() == nil && predicate.detailReadCount.Add(1)*hashindex.IndexBlocksPerDetailFrame < int64(blockCount) {

@@ -1,10 +1,10 @@
 package match
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/stores/segment/encoding"
 	"github.com/torvik/tombline/internal/stores/segment/page"
 )
 
@@ -17,6 +17,9 @@ type FilePredicate struct {
 	// Until then detailReadCount counts the detail frames that were read instead.
 	tracePages      atomic.Pointer[[]uint32]
 	detailReadCount atomic.Int64
+	masking         maskState
+	// testsAllTraces is set if the caller has chosen the pages by the indexes, or will once that is cheaper.
+	testsAllTraces bool
 }
 
 // BindPredicate returns predicate for use with one file, or nil if it is nil.
@@ -37,27 +40,30 @@ func (p *Predicate) HasCandidateOwner(owners []record.Owner) bool {
 	return false
 }
 
-// matchOwners is HasCandidateOwner, narrowed by MatchOwner.
-func (p *Predicate) matchOwners(signal record.Signal, owners []record.Owner) (isMatch bool, err error) {
+// matchOwners is HasCandidateOwner, narrowed by MatchOwner. fingerprint is that of the first match.
+func (p *Predicate) matchOwners(signal record.Signal, owners []record.Owner) (fingerprint uint64, isMatch bool, err error) {
 	for index := 0; index < len(owners) && !isMatch && err == nil; index++ {
 		if isMatch = p.HasCandidateOwner(owners[index : index+1]); isMatch && p.MatchOwner != nil && signal != record.Links {
+			fingerprint = page.FingerprintSubject(owners[index].Digest)
 			isMatch, err = p.MatchOwner(owners[index])
 		}
 	}
-	return isMatch, err
+	return fingerprint, isMatch, err
 }
 
 // Candidates states which rows a Predicate has to examine.
 type Candidates uint8
 
-// The values of Candidates, from the fewest rows to the most.
+// The bits of Candidates.
 const (
-	// ListedSubjects is the rows with a subject or an owner in Predicate.Fingerprints.
-	ListedSubjects Candidates = iota
-	// AnySubject is the rows that had a subject when they were indexed, or have an owner.
-	AnySubject
-	// AnySubjectOrTrace is those of AnySubject and the rows with a TraceID.
-	AnySubjectOrTrace
+	// ListedSubjects, without a bit, is the rows with a subject or an owner in Predicate.Fingerprints.
+	ListedSubjects Candidates = 0
+	// AnySubject adds the rows that had a subject when they were indexed, or have an owner.
+	AnySubject Candidates = 1
+	// AnyTrace adds the rows with a TraceID.
+	AnyTrace Candidates = 2
+	// AnySubjectOrTrace adds both.
+	AnySubjectOrTrace = AnySubject | AnyTrace
 )
 
 // Predicate selects rows by subject, owner or trace: fingerprints find candidates, and Confirm decides.
@@ -78,6 +84,12 @@ type Predicate struct {
 	// MatchOwner, unless nil, narrows the candidate owners of spans and log records, from any goroutine. Confirm
 	// must match each row that has an accepted owner and names no subject, so it may not be called for those.
 	MatchOwner func(owner record.Owner) (bool, error)
+	// TrustsOwnerFingerprints extends that to a row that lists the fingerprint of an accepted owner. Another
+	// subject of that row shares it once in 2^40 cases. That may hide a row until the scrub, so a removal must not set this.
+	TrustsOwnerFingerprints bool
+	// ClassifyTrace, unless nil, narrows the candidate traces of spans and log records, from any goroutine. With matchesUnnamed, Confirm
+	// must match each row of the trace that names no subject. It may then not be called for those, unless OnUnconfirmedMatch is set.
+	ClassifyTrace func(traceID [16]byte) (isCandidate, matchesUnnamed bool, err error)
 	// OnUnconfirmedMatch, unless nil, receives each row that matches without Confirm, from any goroutine.
 	// subjects holds its owners, or the subjects that Change adds to it.
 	OnUnconfirmedMatch func(position record.Position, subjects []record.SubjectDigest) error
@@ -85,6 +97,8 @@ type Predicate struct {
 	NeedsCompleteRows bool
 	// Rules is the version of the rules of Confirm. In a file with older ones, any row may name a subject.
 	Rules uint64
+	// Mask, unless nil, lets the reads of a file share their results. A copy that matches other rows or reports them must not keep it.
+	Mask *Mask
 	// Change is set for a file that is indexed under older matching rules. A row then also
 	// matches if MatchSubjects, from any goroutine, accepts the subjects that Change adds to it.
 	// For a data point, Confirm then decides.
@@ -94,11 +108,11 @@ type Predicate struct {
 
 // IsCandidate reports whether one of the fingerprints in subjects makes a row a candidate.
 func (p *Predicate) IsCandidate(subjects []uint64) bool {
-	if p.Candidates != ListedSubjects {
+	if p.Candidates&AnySubject != 0 {
 		return len(subjects) > 0
 	}
 	for _, fingerprint := range subjects {
-		if _, isListed := slices.BinarySearch(p.Fingerprints, fingerprint); isListed {
+		if encoding.ContainsHash(p.Fingerprints, fingerprint) {
 			return true
 		}
 	}
@@ -121,11 +135,20 @@ func (p *Predicate) reportsSeveral(subjects []uint64, otherCount int) bool {
 
 // IsCandidateTrace reports whether the traceID of a row with signal makes it a candidate.
 func (p *Predicate) IsCandidateTrace(signal record.Signal, traceID [2]uint64, indexKey uint64) bool {
-	if p.Candidates == AnySubjectOrTrace || len(p.TraceHashes) == 0 || traceID == [2]uint64{} {
-		return p.Candidates == AnySubjectOrTrace && traceID != [2]uint64{}
+	if p.Candidates&AnyTrace != 0 || len(p.TraceHashes) == 0 || traceID == [2]uint64{} {
+		return p.Candidates&AnyTrace != 0 && traceID != [2]uint64{}
 	}
 	var id [16]byte
 	page.StoreTraceID(&id, traceID)
-	_, isListed := slices.BinarySearch(p.TraceHashes, page.HashRowTrace(signal, &id, indexKey))
-	return isListed
+	return encoding.ContainsHash(p.TraceHashes, page.HashRowTrace(signal, &id, indexKey))
+}
+
+// classifyTrace is IsCandidateTrace, narrowed by ClassifyTrace.
+func (p *Predicate) classifyTrace(signal record.Signal, traceID [2]uint64, indexKey uint64) (isCandidate, matchesUnnamed bool, err error) {
+	if isCandidate = p.IsCandidateTrace(signal, traceID, indexKey); !isCandidate || p.ClassifyTrace == nil || signal >= record.Metrics {
+		return isCandidate, false, nil
+	}
+	var id [16]byte
+	page.StoreTraceID(&id, traceID)
+	return p.ClassifyTrace(id)
 }

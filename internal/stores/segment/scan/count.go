@@ -189,6 +189,9 @@ func (s *Scan) tallyRows(p *page.Page, selected []uint16, tally *Tally) ([]uint1
 func (s *Scan) ForEachTallied(buffer *PageBuffer, tally *Tally, visit func(row *record.Row, count uint64) error) error {
 	counts, f := s.tally.counts, s.file
 	if s.indexedCount != nil {
+		if err := s.indexedCount.ReadMaskedPages(&buffer.Page, &buffer.Evaluator); err != nil {
+			return err
+		}
 		if err := f.WithSharedLock(func() error {
 			return s.indexedCount.Report(&buffer.Page, &buffer.Evaluator, &tally.ServiceCounts, visit)
 		}); err != nil {

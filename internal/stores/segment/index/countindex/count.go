@@ -3,7 +3,6 @@ package countindex
 import (
 	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"github.com/torvik/tombline/internal/records/record"
@@ -11,14 +10,9 @@ import (
 	"github.com/torvik/tombline/internal/stores/segment/celltable"
 	"github.com/torvik/tombline/internal/stores/segment/encoding"
 	"github.com/torvik/tombline/internal/stores/segment/frame"
-	"github.com/torvik/tombline/internal/stores/segment/index/hashindex"
 	"github.com/torvik/tombline/internal/stores/segment/match"
 	"github.com/torvik/tombline/internal/stores/segment/page"
 )
-
-// maxMaskedPageCount bounds the pages that a count from the index reads under one lock,
-// which a scrub has to wait for.
-const maxMaskedPageCount = 512
 
 // Count is the part of a count that the count index supplies. Only the rows of
 // the two seconds that the time range cuts are read from pages.
@@ -34,10 +28,14 @@ type Count struct {
 	StepSeconds, StepPhaseSeconds uint64
 
 	// seconds is those that the index counts, and cutSeconds those whose rows are read from pages.
-	seconds    segment.SecondRange
-	cutSeconds []segment.SecondRange
-	// maskedPages holds the pages that can have a row that is erased and not yet scrubbed.
-	maskedPages []uint32
+	seconds     segment.SecondRange
+	cutSeconds  []segment.SecondRange
+	maskedPages []maskedPage
+	// generation is that of File when maskedPages were listed.
+	generation uint64
+	// selected and pageRuns are the buffers of readMaskedPage.
+	selected []uint16
+	pageRuns []countedRun
 }
 
 // Plan reports whether the content of the file allows the count. It requires the read lock and a count index.
@@ -48,11 +46,6 @@ func (c *Count) Plan() (isPossible bool, err error) {
 	defer reader.release()
 	if c.IsByStatus {
 		if hasOther, err := c.hasOtherStatus(reader); hasOther || err != nil {
-			return false, err
-		}
-	}
-	if c.Erased != nil {
-		if c.maskedPages, err = c.listMaskedPages(reader); err != nil || len(c.maskedPages) > maxMaskedPageCount {
 			return false, err
 		}
 	}
@@ -70,6 +63,9 @@ func (c *Count) Plan() (isPossible bool, err error) {
 		}
 	}
 	c.cutSeconds = slices.Compact(c.cutSeconds)
+	if c.Erased != nil {
+		return c.planMaskedPages(reader)
+	}
 	return true, nil
 }
 
@@ -95,32 +91,6 @@ func (c *Count) getOnlyService() []byte {
 		return values[0]
 	}
 	return nil
-}
-
-// listMaskedPages returns the pages that can have a counted row of c.Erased. While scrubs lag, searching
-// the indexes for every tombstone costs far more than reading the few pages of a rare service.
-func (c *Count) listMaskedPages(reader *countReader) (pages []uint32, err error) {
-	anyStatus, rowCount := c.Filter, uint64(math.MaxUint64)
-	anyStatus.Status = nil
-	value := c.getOnlyService()
-	if value != nil {
-		_, rowCount, err = reader.selectGroups(&anyStatus, value)
-	}
-	var servicePages []uint32
-	isRare := rowCount <= maxCachedRowCount
-	if err == nil && isRare {
-		err = (&PageFinder{File: c.File, Filter: anyStatus}).forEachServicePage(reader, value, []segment.SecondRange{anyStatus.Times.GetSeconds()},
-			func(number uint32, _ *page.Entry, _ segment.TimeRange) { servicePages = append(servicePages, number) })
-	}
-	if err != nil || isRare && len(servicePages)*hashindex.IndexBlocksPerDetailFrame <= len(c.Erased.TraceHashes) && len(servicePages) <= maxUnorderedPageCount {
-		return servicePages, err
-	}
-	err = match.ForEachCandidatePage(c.File, c.Erased, func(number uint32, entry *page.Entry) {
-		if _, hasService := slices.BinarySearch(servicePages, number); entry.Signal == anyStatus.Signal && (hasService || !isRare) {
-			pages = append(pages, number)
-		}
-	})
-	return pages, err
 }
 
 // hasOtherStatus reports whether a counted row can have a status that OTLP does not define.
@@ -217,34 +187,8 @@ func (r *countReader) sumPart(signal record.Signal, part uint64, partRanges []se
 	return err
 }
 
-// listMaskedRuns returns the rows that the index still counts in c.seconds and
-// that c.Erased matches, in the order of their seconds.
-func (c *Count) listMaskedRuns(reader *countReader, p *page.Page, evaluator *match.Evaluator) ([]countedRun, error) {
-	f := c.File
-	var all []uint16
-	var masked []countedRun
-	for _, number := range c.maskedPages {
-		if err := f.LoadPage(p, number, 0); err != nil {
-			return nil, err
-		}
-		all = page.SelectAll(all, p)
-		selected, err := match.FilterRows(f, evaluator, p, all, c.Erased, true)
-		if err == nil {
-			masked, err = reader.appendCountedRuns(masked, p, selected)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	masked = slices.DeleteFunc(masked, func(run countedRun) bool {
-		return !c.seconds.Contains(run.second) || !reader.isSelected(run.group)
-	})
-	slices.SortFunc(masked, func(first, second countedRun) int { return cmp.Compare(first.second, second.second) })
-	return masked, nil
-}
-
 // Report reports the rows of c: to visit if they are counted by time,
-// else to services. It requires the read lock, so that no scrub comes between reading the
+// else to services. It follows ReadMaskedPages, and requires the read lock, so that no scrub comes between reading the
 // index and subtracting the masked rows.
 func (c *Count) Report(p *page.Page, evaluator *match.Evaluator, services *ServiceCounts, visit func(row *record.Row, count uint64) error) error {
 	reader := acquireCountReader(c.File)
@@ -266,19 +210,19 @@ func (c *Count) Report(p *page.Page, evaluator *match.Evaluator, services *Servi
 		}
 		mask |= groupMask &^ statusMask
 	}
-	masked, err := c.listMaskedRuns(reader, p, evaluator)
-	if err != nil {
+	if err := c.updateMaskedPages(reader, p, evaluator); err != nil {
 		return err
 	}
 	if reader.resetSums(); c.StepSeconds > 0 {
+		var masked []maskedRun
+		c.forEachMaskedRun(reader, func(run maskedRun) { masked = append(masked, run) })
+		slices.Sort(masked)
 		return c.countByStep(reader, mask, masked, visit)
 	}
 	if err := reader.sumRange(c.Filter.Signal, c.seconds, mask); err != nil {
 		return err
 	}
-	for _, run := range masked {
-		reader.sums[run.group&mask] -= run.rowCount
-	}
+	c.forEachMaskedRun(reader, func(run maskedRun) { reader.sums[run.getGroup()&mask] -= run.getRowCount() })
 	services.addServices(c.Filter.Signal, reader)
 	return nil
 }

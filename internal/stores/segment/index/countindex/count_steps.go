@@ -24,14 +24,14 @@ type stepCounter struct {
 	seconds          segment.SecondRange
 	firstBucket      uint64
 	// masked holds the rows that are not subtracted yet.
-	masked []countedRun
+	masked []maskedRun
 	// resources caches the results of EncodeServiceResource.
 	resources [][]byte
 	row       record.Row
 }
 
 // countByStep visits rows for each time bucket and each group within mask.
-func (c *Count) countByStep(reader *countReader, mask uint32, masked []countedRun, visit func(row *record.Row, count uint64) error) error {
+func (c *Count) countByStep(reader *countReader, mask uint32, masked []maskedRun, visit func(row *record.Row, count uint64) error) error {
 	counter := stepCounter{
 		count: c, reader: reader, visit: visit, mask: mask, groupCount: uint32(len(reader.sums)), bucketCount: 1, masked: masked,
 		resources: make([][]byte, len(reader.sums)>>statusBits), row: record.Row{Signal: c.Filter.Signal},
@@ -129,12 +129,12 @@ func (c *stepCounter) addSection(second uint64, _ uint32, cells []byte) error {
 // flushBuckets visits and clears the sums, which are complete before endSecond.
 func (c *stepCounter) flushBuckets(endSecond uint64) error {
 	reader, row := c.reader, &c.row
-	for ; len(c.masked) > 0 && c.masked[0].second < endSecond; c.masked = c.masked[1:] {
+	for ; len(c.masked) > 0 && c.masked[0].getSecond() < endSecond; c.masked = c.masked[1:] {
 		run := c.masked[0]
-		if !c.seconds.Contains(run.second) {
+		if !c.seconds.Contains(run.getSecond()) {
 			return errUnorderedSeconds
 		}
-		reader.sums[c.getFirstIndex(run.second)+run.group&c.mask] -= run.rowCount
+		reader.sums[c.getFirstIndex(run.getSecond())+run.getGroup()&c.mask] -= run.getRowCount()
 	}
 	for _, index := range reader.groups {
 		service, count := index%c.groupCount>>statusBits, reader.sums[index]

@@ -85,12 +85,19 @@ func (c *Codec) DecodeBlock(payload []byte) ([]uint64, error) {
 	return c.entries, nil
 }
 
-// searchBlock appends the pages that a block lists for the sorted fingerprints.
-func (c *Codec) searchBlock(pages []uint32, payload []byte, fingerprints []uint64) ([]uint32, error) {
+// searchBlock appends the pages that a block lists for the sorted keys of searchIndex. It iterates over the shorter of the two lists.
+func (c *Codec) searchBlock(pages []uint32, payload []byte, keys []uint64, keyShift, shift uint32) ([]uint32, error) {
 	entries, err := c.DecodeBlock(payload)
-	for _, fingerprint := range fingerprints {
+	for len(keys) > 0 && len(entries) > 0 {
+		if len(keys) > len(entries) {
+			start, _ := slices.BinarySearch(keys, entries[0]>>page.NumberBits<<(keyShift&63))
+			if keys = keys[start:]; len(keys) == 0 {
+				break
+			}
+		}
+		fingerprint := keys[0] >> (keyShift & 63) &^ (1<<(shift&63) - 1)
 		start, _ := slices.BinarySearch(entries, fingerprint<<page.NumberBits)
-		for entries = entries[start:]; len(entries) > 0 && entries[0]>>page.NumberBits == fingerprint; entries = entries[1:] {
+		for entries, keys = entries[start:], keys[1:]; len(entries) > 0 && entries[0]>>page.NumberBits == fingerprint; entries = entries[1:] {
 			pages = append(pages, uint32(entries[0]%page.MaxCount))
 		}
 	}

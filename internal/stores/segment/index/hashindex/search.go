@@ -2,6 +2,7 @@ package hashindex
 
 import (
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/torvik/tombline/internal/stores/segment"
@@ -55,17 +56,25 @@ func searchIndex(f *segment.File, index frame.BlockTable, kind frame.Kind, keys 
 	defer func() { reader.Buffer = window.Data }()
 	getFingerprint := func(key uint64) uint64 { return key >> (keyShift & 63) &^ (1<<(shift&63) - 1) }
 	findBlock := func(key uint64) uint32 { return findIndexBlock(getFingerprint(key), index.Count) }
+	// countKeys returns the number of the first keys that are in block, which is that of keys[0].
+	countKeys := func(keys []uint64, block uint32) int {
+		limit := 1
+		for limit < len(keys) && findBlock(keys[limit]) == block {
+			limit *= 2
+		}
+		return sort.Search(min(limit, len(keys)), func(index int) bool { return findBlock(keys[index]) > block })
+	}
 	var pages, blocks []uint32
 	var extents []frame.Extent
 	var fingerprints []uint64
 	for len(keys) > 0 {
 		blocks, extents = append(blocks[:0], findBlock(keys[0])), extents[:0]
-		for _, key := range keys {
-			if block, last := findBlock(key), blocks[len(blocks)-1]; block-last > maxGap || block-blocks[0] >= maxBlockCount {
+		for rest := keys[countKeys(keys, blocks[0]):]; len(rest) > 0; {
+			block := findBlock(rest[0])
+			if block-blocks[len(blocks)-1] > maxGap || block-blocks[0] >= maxBlockCount {
 				break
-			} else if block != last {
-				blocks = append(blocks, block)
 			}
+			blocks, rest = append(blocks, block), rest[countKeys(rest, block):]
 		}
 		var err error
 		if extents, err = f.ReadExtents(&window, extents, index, blocks); err != nil {
@@ -76,14 +85,17 @@ func searchIndex(f *segment.File, index frame.BlockTable, kind frame.Kind, keys 
 			if err != nil {
 				return nil, err
 			}
-			for fingerprints = fingerprints[:0]; len(keys) > 0 && findBlock(keys[0]) == block; keys = keys[1:] {
-				fingerprints = append(fingerprints, getFingerprint(keys[0]))
-			}
+			count := countKeys(keys, block)
 			if kind == frame.KindLinkIndex {
+				fingerprints = fingerprints[:0]
+				for _, key := range keys[:count] {
+					fingerprints = append(fingerprints, getFingerprint(key))
+				}
 				pages, err = reader.index.searchLinkBlock(pages, payload, fingerprints, filter, block)
 			} else {
-				pages, err = reader.index.searchBlock(pages, payload, fingerprints)
+				pages, err = reader.index.searchBlock(pages, payload, keys[:count], keyShift, shift)
 			}
+			keys = keys[count:]
 			if err != nil {
 				return nil, err
 			}

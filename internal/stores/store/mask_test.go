@@ -1,0 +1,134 @@
+package store
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/record/recordtest"
+	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+// countBySecond counts the spans of f in [startTime, endTime) from the count indexes. It calls interrupt after it has planned that.
+func (f *fixture) countBySecond(startTime, endTime uint64, interrupt func()) map[uint64]uint64 {
+	snapshot := f.Snapshot()
+	defer snapshot.Release()
+	selection := Selection{Signal: record.Traces, StartTime: startTime, EndTime: endTime, UsesTally: true, OmitPosition: true, StepSeconds: 1}
+	plan, err := snapshot.Plan(selection, f.ledger.set.View())
+	require.NoError(f.t, err)
+	interrupt()
+	var buffer PageBuffer
+	var tally Tally
+	counts := map[uint64]uint64{}
+	for _, page := range plan.Pages {
+		rows, err := plan.TallyPage(page, &buffer, &tally)
+		require.NoError(f.t, err)
+		for _, row := range rows {
+			counts[row.Time/uint64(time.Second)]++
+		}
+	}
+	tally.Flush()
+	require.NoError(f.t, plan.ForEachTallied(&buffer, &tally, func(row *record.Row, count uint64) error {
+		counts[row.Time/uint64(time.Second)] += count
+		return nil
+	}))
+	return counts
+}
+
+func TestSharedMasksFollowTombstonesAndScrubs(t *testing.T) {
+	for seed, maxCount := range []int{maxListedTombstoneCount, maxListedTombstoneCount, 12, 0} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			runWithStore(t, Config{PageBytes: 1024}, Options{}, func(t *testing.T, f *fixture) {
+				f.manager.fingerprints.maxCount = maxCount
+				f.append(2, 4)
+				random := rand.New(rand.NewPCG(uint64(seed), 1))
+				require.NoError(t, f.scrubber.lock.Acquire(t.Context(), 1))
+				defer f.scrubber.lock.Release(1)
+				for step := range 24 {
+					for range 3 {
+						if row := &f.rows[random.IntN(len(f.rows))]; len(row.NamedSubjects()) > 0 {
+							f.ledger.erase(row.NamedSubjects()[0])
+						} else if row.CanLink() {
+							f.ledger.eraseTraces(tombstone.Link{Owner: record.Owner{Digest: record.SubjectDigest{1}}}, row.TraceID)
+						}
+					}
+					survivors := f.listSurvivors()
+					times := []uint64{f.rows[random.IntN(len(f.rows))].Time, f.rows[random.IntN(len(f.rows))].Time + 1}
+					if slices.Sort(times); step%3 == 0 {
+						times = []uint64{0, 1 << 63}
+					}
+					selected := filterRows(survivors, func(row *record.Row) bool { return row.Time >= times[0] && row.Time < times[1] })
+					if step%2 == 0 {
+						recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{StartTime: times[0], EndTime: times[1]}), selected)
+					}
+					expected := map[uint64]uint64{}
+					for _, row := range filterRows(selected, func(row *record.Row) bool { return row.Signal == record.Traces }) {
+						expected[row.Time/uint64(time.Second)]++
+					}
+					scrubSometimes := func() {
+						if step%7 == 6 {
+							f.scrubber.lock.Release(1)
+							waitForBackgroundWork()
+							require.NoError(t, f.scrubber.lock.Acquire(t.Context(), 1))
+						}
+					}
+					// The second count finds the results of the first.
+					for _, interrupt := range []func(){func() {}, scrubSometimes} {
+						if actual := f.countBySecond(times[0], times[1], interrupt); !maps.Equal(actual, expected) {
+							t.Fatalf("the counts of step %d are %v, expected %v", step, actual, expected)
+						}
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestRepeatedReadExaminesNoRowAgain(t *testing.T) {
+	runWithStore(t, Config{PageBytes: 1024}, Options{}, func(t *testing.T, f *fixture) {
+		f.append(1, 4)
+		require.NoError(t, f.scrubber.lock.Acquire(t.Context(), 1))
+		defer f.scrubber.lock.Release(1)
+		f.eraseStoredRider()
+		scanStore(t, f.Store, Selection{})
+		if f.manager.lastMaskTime.Swap(0) == 0 {
+			t.Fatal("the first read has examined no row")
+		}
+		f.ledger.erase(f.ledger.digestSubject("user.id", "absent"))
+		recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{}), f.listSurvivors())
+		if f.manager.lastMaskTime.Load() != 0 {
+			t.Fatal("the second read has examined rows again")
+		}
+	})
+}
+
+func TestTombstoneListsAreSharedAndExtended(t *testing.T) {
+	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
+		var fingerprints []uint64
+		for index := range 200 {
+			digest := f.ledger.digestSubject("user.id", fmt.Sprint("rider-", index))
+			f.ledger.erase(digest)
+			fingerprints = append(fingerprints, segment.FingerprintSubject(digest))
+		}
+		cache, view := &tombstoneListCache{maxCount: 1000, buildLock: f.manager.fingerprints.buildLock}, f.ledger.set.View()
+		for through := uint64(100); through <= 200; through += 10 {
+			for after := range uint64(100) {
+				list, err := cache.getList(view.Truncate(through), after)
+				require.NoError(t, err)
+				expected := slices.Sorted(slices.Values(fingerprints[list.after:list.through]))
+				if list.after > after || list.through < through || !slices.Equal(list.subjects.hashes, expected) || 4*len(expected) > 5*int(through-after) {
+					t.Fatalf("the list for (%d, %d] has %d subjects of (%d, %d]", after, through, len(list.subjects.hashes), list.after, list.through)
+				}
+			}
+		}
+		if len(cache.lists) >= maxCachedListCount {
+			t.Fatalf("100 stamps have %d lists, expected fewer than %d", len(cache.lists), maxCachedListCount)
+		}
+	})
+}
