@@ -40,11 +40,23 @@ func TestImportsFollowTheDocumentedLayers(t *testing.T) {
 		}
 		return layer
 	}
+	// The fixtures of a package, such as segmenttest, may use the assertions of testsupport.
+	isTestSupport := func(importPath string) bool {
+		return strings.HasPrefix(importPath, modulePrefix) && (strings.HasSuffix(importPath, "test") || strings.Contains(importPath, "/testsupport/"))
+	}
 	output, err := exec.CommandContext(t.Context(), "go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "../client", "../internal/...").Output()
 	require.NoError(t, err)
 	for line := range strings.Lines(string(output)) {
 		paths := strings.Fields(line)
 		layer := findLayer(paths[0])
+		for _, imported := range paths[1:] {
+			if isTestSupport(imported) && !isTestSupport(paths[0]) {
+				t.Errorf("%s imports %s, which serves only tests", paths[0], imported)
+			}
+		}
+		if isTestSupport(paths[0]) {
+			paths = slices.DeleteFunc(paths, func(imported string) bool { return imported != paths[0] && isTestSupport(imported) })
+		}
 		for _, imported := range paths[1:] {
 			if strings.HasPrefix(imported, modulePrefix) && findLayer(imported) < layer {
 				t.Errorf("%s imports %s, which is in a higher layer", paths[0], imported)

@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
+	"net/http"
 	"slices"
-	"strings"
-	"testing"
 	"time"
 
 	"github.com/torvik/tombline/client"
@@ -15,31 +13,28 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/loadtools/verify"
-	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/internal/testsupport/simdisk"
 	"github.com/torvik/tombline/internal/testsupport/simulator"
 )
 
-// knownIssuePrefix starts the name of the total with which a scenario shows its known issue.
-const knownIssuePrefix = "known issue: "
-
-// expectKnownIssue ends the test of a scenario that shows an open bug. The interleaving of a seed varies, so it may not show.
-func expectKnownIssue(t *testing.T, scenarioName string, totals map[string]int) {
-	for name := range totals {
-		if violation, found := strings.CutPrefix(name, knownIssuePrefix); found {
-			require.ExpectIntermittentFailure(t, scenarioName, errors.New(violation))
-		}
-	}
-}
-
-// expectCount is requireCount for a count that a known issue makes wrong.
-func expectCount(i simulator.Injector, request client.CountRequest, expected int) {
+// requireCountOrReportedLoss is requireCount, but accepts fewer records if a recovery has reported a loss.
+func requireCountOrReportedLoss(i simulator.Injector, request client.CountRequest, expected uint64) {
 	i.RetryUntilSuccess("the count", func(ctx context.Context, c *client.Client) error {
 		response, err := c.Count(ctx, request)
-		if err == nil && int(response.Count) != expected {
-			i.AddToTotal(fmt.Sprintf("%scount is %d, expected %d", knownIssuePrefix, response.Count, expected), 1)
+		if err != nil || response.Count == expected {
+			return err
 		}
-		return err
+		description, err := c.GetCluster(ctx)
+		if err != nil {
+			return err
+		}
+		isReported := slices.ContainsFunc(description.Partitions[0].Recoveries, func(recovery client.Recovery) bool {
+			return recovery.MayBeLostAfter != nil || recovery.LostThrough != nil || len(recovery.DamagedRanges)+len(recovery.WindowLosses) > 0
+		})
+		if response.Count > expected || !isReported {
+			i.Failf("count is %d after the recoveries %+v, expected %d, or fewer with a reported loss", response.Count, description.Partitions[0].Recoveries, expected)
+		}
+		return nil
 	})
 }
 
@@ -48,11 +43,17 @@ func newSeriesCount() (request client.CountRequest) {
 	return request
 }
 
-// countDuringRollback counts while the only replica with an acknowledged batch is down.
+// countDuringRollback counts while the only replica with an acknowledged batch is down. It may be missing until that returns.
 func countDuringRollback(i simulator.Injector) {
 	series, startLeader := rollBackWithoutWitnesses(i, 1, 300*time.Millisecond)
 	i.Sleep(verify.QueryableDelay)
-	expectCount(i, newSeriesCount(), 1)
+	i.RetryUntilSuccess("the count", func(ctx context.Context, c *client.Client) error {
+		response, err := c.Count(ctx, newSeriesCount())
+		if err == nil && response.Count > 1 {
+			i.Failf("count is %d, expected at most 1", response.Count)
+		}
+		return err
+	})
 	startLeader()
 	series.checkResent()
 }
@@ -66,8 +67,8 @@ func countDuringStorageOutage(i simulator.Injector) {
 	i.Sleep(verify.QueryableDelay)
 	ctx, cancel := context.WithTimeout(i.Ctx, time.Minute)
 	defer cancel()
-	if _, err := i.ListMachines()[0].NewClient().Count(ctx, newSeriesCount()); err != nil {
-		i.AddToTotal(knownIssuePrefix+err.Error(), 1)
+	if response, err := i.ListMachines()[0].NewClient().Count(ctx, newSeriesCount()); !client.HasStatus(err, http.StatusServiceUnavailable) {
+		i.Failf("the count without storage returned %+v (%v), expected a 503", response, err)
 	}
 	partial := newSeriesCount()
 	partial.AllowPartial = true
@@ -91,7 +92,7 @@ func loseBothLogsOfABatch(i simulator.Injector) {
 	i.ReplaceDisks(description, holders[:2])
 	i.RecoverPartitions(2)
 	i.Sleep(6 * time.Second)
-	expectCount(i, newSeriesCount(), 1)
+	requireCountOrReportedLoss(i, newSeriesCount(), 1)
 }
 
 // eraseWithoutLinkShards removes every copy of the link between a record and the later one that names its subject.
@@ -128,14 +129,14 @@ func init() {
 		c.Partitions, c.Window, c.StandbyRate = 1, time.Hour, 1
 	}
 	for name, run := range map[string]func(simulator.Injector){
-		"known-issue-both-logs-of-a-batch": loseBothLogsOfABatch,
-		"lost-link-shards":                 eraseWithoutLinkShards,
+		"lost-logs-of-a-batch": loseBothLogsOfABatch,
+		"lost-link-shards":     eraseWithoutLinkShards,
 	} {
 		scenarios[name] = simulator.Scenario{Configure: configure, HasDedicatedControllers: true, HasDedicatedCollectors: true, Run: run}
 	}
-	scenarios["known-issue-reads-during-a-rollback"] = simulator.Scenario{Configure: configureOnePartition, HasTwoStorageNodes: true, Run: countDuringRollback}
+	scenarios["reads-during-a-rollback"] = simulator.Scenario{Configure: configureOnePartition, HasTwoStorageNodes: true, Run: countDuringRollback}
 	// A late link of the other clients would stop the reads with a barrier.
-	scenarios["known-issue-count-during-a-storage-outage"] = simulator.Scenario{
+	scenarios["count-during-a-storage-outage"] = simulator.Scenario{
 		Configure: configure, ClientDuration: 10 * time.Second, HasDedicatedControllers: true, HasDedicatedCollectors: true, Run: countDuringStorageOutage,
 	}
 }

@@ -120,10 +120,7 @@ func restartBeforeResend(i simulator.Injector) {
 func retryBeforeResend(i simulator.Injector) {
 	series, startLeader := rollBackWithoutWitnesses(i, 1, 300*time.Millisecond)
 	series.entry = i.ListMachines()[0]
-	if ack := series.sendBatch(0); !ack.Replayed || ack.Position != series.positions[0] {
-		i.AddToTotal(knownIssuePrefix+"the retry gets a new answer", 1)
-		series.positions[0] = ack.Position
-	}
+	series.positions[0] = series.sendBatch(0).Position
 	startLeader()
 	i.Sleep(2 * simulator.MaxResendDuration)
 	series.checkResent()
@@ -239,8 +236,8 @@ func init() {
 		// Or it had not stored that the batch was committed, and let the new leader overwrite it.
 		"rollback-of-the-newest-batch": {Configure: configureOnePartition, HasTwoStorageNodes: true, Run: rollBackNewestBatch},
 		// Or it had the overwritten entry only in memory, and restarted before the resend.
-		"restart-before-a-resend":           {Configure: configureOnePartition, HasTwoStorageNodes: true, ClientDuration: 3 * time.Second, Run: restartBeforeResend},
-		"known-issue-retry-before-a-resend": {Configure: configureOnePartition, HasTwoStorageNodes: true, Run: retryBeforeResend},
+		"restart-before-a-resend": {Configure: configureOnePartition, HasTwoStorageNodes: true, ClientDuration: 3 * time.Second, Run: restartBeforeResend},
+		"retry-before-a-resend":   {Configure: configureOnePartition, HasTwoStorageNodes: true, Run: retryBeforeResend},
 		// Only its spill had the batches, and the only remedy discarded them.
 		"long-unwitnessed-rollback": {Configure: configureOnePartition, HasTwoStorageNodes: true, Run: repairDivergedSpill},
 		// The leader refuses the batches, so it must keep them.

@@ -131,4 +131,10 @@ func eraseAfterLedgerRollback(i simulator.Injector) {
 
 func init() {
 	scenarios["stale-survivor-beside-clients"] = simulator.Scenario{Run: func(i simulator.Injector) { i.LoseControllerMajority(true) }}
+	scenarios["stale-survivor-beside-a-current-one"] = simulator.Scenario{Run: func(i simulator.Injector) {
+		for len(i.ListMachinesWithRole(cluster.RoleController)) < 4 {
+			i.AddMachine([]cluster.Role{cluster.RoleController})
+		}
+		i.LoseControllerMajority(true)
+	}}
 }

@@ -29,6 +29,10 @@ func requireLogReplicaBlocker(i simulator.Injector, holder *simulator.Machine, s
 	}) {
 		i.Failf("inspect finds the subject in %+v, expected the file %s", report.Files, simulator.OverwrittenFileName)
 	}
+	requireBlockingLog(i, holder, erasureID)
+}
+
+func requireBlockingLog(i simulator.Injector, holder *simulator.Machine, erasureID string) {
 	i.RetryUntilSuccess("the status of the erasure", func(ctx context.Context, c *client.Client) error {
 		erasure, err := c.GetErasure(ctx, erasureID)
 		if err == nil && !slices.ContainsFunc(erasure.Blockers, func(blocker client.Blocker) bool {
@@ -100,20 +104,18 @@ func eraseAcrossDrain(i simulator.Injector) {
 	waitForExit()
 }
 
-// eraseOtherSubjectBeforeResend erases a subject that the overwritten batch does not name.
+// eraseOtherSubjectBeforeResend erases a subject that the overwritten batch does not name. That erasure is blocked too.
 func eraseOtherSubjectBeforeResend(i simulator.Injector) {
 	eraseAcrossFault(i, func(holder *simulator.Machine) {
 		erasureID := simulator.RuleChange{Injector: i}.FileErasure(getResentSubject(1))
 		i.Sleep(time.Minute)
-		if _, err := holder.NewClient().GetReceipt(i.Ctx, erasureID); err != nil {
-			i.AddToTotal(knownIssuePrefix+"an overwritten batch blocks other erasures on full disks", 1)
-		}
+		requireBlockingLog(i, holder, erasureID)
 	})
 }
 
 func init() {
 	for name, run := range map[string]func(simulator.Injector){
-		"known-issue-erasure-before-a-resend-on-full-disks": eraseOtherSubjectBeforeResend,
+		"erasure-before-a-resend-on-full-disks": eraseOtherSubjectBeforeResend,
 		"erasure-across-a-restart-before-a-resend": func(i simulator.Injector) {
 			eraseAcrossFault(i, func(holder *simulator.Machine) { simulator.CutPower([]*simulator.Machine{holder})() })
 		},

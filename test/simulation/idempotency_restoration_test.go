@@ -203,8 +203,8 @@ func init() {
 		})
 	}
 	addScenario("retry-beside-an-erased-rider", 0, config.Default().LinkHorizon, retryBesideErasedRider)
-	addScenario("known-issue-retry-of-a-partly-lost-old-trace", time.Second, 15*time.Second, func(i simulator.Injector) {
+	addScenario("retry-of-a-partly-lost-old-trace", time.Second, 15*time.Second, func(i simulator.Injector) {
 		retryPartlyLostBatch(i, datadir.Shards, time.Minute)
-		expectCount(i, newLargeBatchCount(), largeBatchRowCount-1)
+		requireCountOrReportedLoss(i, newLargeBatchCount(), largeBatchRowCount-1)
 	})
 }

@@ -323,7 +323,7 @@ func TestRegressions(t *testing.T) {
 	for name, fixed := range scenarios {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			expectKnownIssue(t, name, runSeedProcess(t, fixed.Seed, name))
+			runSeedProcess(t, fixed.Seed, name)
 		})
 	}
 }

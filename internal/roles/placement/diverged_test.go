@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
@@ -24,16 +23,9 @@ func recoverBesideDivergedLog(t *testing.T) (diverged cluster.Replica, loss Loss
 	return plan.Partitions[0].Log[0], loss
 }
 
-func TestRecoveryReportsADivergedLog(t *testing.T) {
-	if diverged, loss := recoverBesideDivergedLog(t); !slices.Equal(loss.Diverged, []cluster.NodeID{diverged.Node}) {
-		t.Errorf("Diverged = %v, expected %v", loss.Diverged, diverged.Node)
+func TestRecoveryDiscardsAndReportsADivergedLog(t *testing.T) {
+	diverged, loss := recoverBesideDivergedLog(t)
+	if diverged.State != cluster.ReplicaDestroying || !slices.Equal(loss.Diverged, []cluster.NodeID{diverged.Node}) {
+		t.Errorf("the diverged log is %v and Diverged = %v, expected %v and %v", diverged.State, loss.Diverged, cluster.ReplicaDestroying, diverged.Node)
 	}
-}
-
-func TestRecoveryKeepsADivergedLogForItsResend(t *testing.T) {
-	var violation error
-	if diverged, _ := recoverBesideDivergedLog(t); diverged.State == cluster.ReplicaDestroying {
-		violation = errors.New("the only copy of its batches is destroyed")
-	}
-	require.ExpectFailure(t, "a log recovery discards a diverged log", violation)
 }

@@ -228,7 +228,8 @@ func (i Injector) LoseControllerMajority(hasActiveRecorder bool) {
 			return
 		}
 		keptSequence := i.RecoverControllers(survivor)
-		if hasActiveRecorder {
+		// If the lost controllers were no quorum, a running one has every commit, and no loss is excused.
+		if hasActiveRecorder && len(lost) > len(controllers)/2 {
 			i.ledgerLosses = append(i.ledgerLosses, verify.LedgerLoss{KeptUntil: keptUntil, KeptSequence: keptSequence, LostAt: time.Now()})
 		}
 		i.faultSlots.Release(maxInjectorCount)
