@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/assembly/config"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/commands/inspect"
@@ -129,9 +130,12 @@ func eraseAfterLedgerRollback(i simulator.Injector) {
 	}
 }
 
+// keepStoppedControllers keeps the control group from replacing a member during a scenario.
+func keepStoppedControllers(c *config.Config) { c.RepairDelay = time.Hour }
+
 func init() {
 	scenarios["stale-survivor-beside-clients"] = simulator.Scenario{Run: func(i simulator.Injector) { i.LoseControllerMajority(true) }}
-	scenarios["stale-survivor-beside-a-current-one"] = simulator.Scenario{Run: func(i simulator.Injector) {
+	scenarios["stale-survivor-beside-a-current-one"] = simulator.Scenario{Configure: keepStoppedControllers, Run: func(i simulator.Injector) {
 		for len(i.ListMachinesWithRole(cluster.RoleController)) < 4 {
 			i.AddMachine([]cluster.Role{cluster.RoleController})
 		}

@@ -229,7 +229,8 @@ func (i Injector) LoseControllerMajority(hasActiveRecorder bool) {
 		}
 		keptSequence := i.RecoverControllers(survivor)
 		// If the lost controllers were no quorum, a running one has every commit, and no loss is excused.
-		if hasActiveRecorder && len(lost) > len(controllers)/2 {
+		voterCount := len(slices.DeleteFunc(slices.Clone(description.Nodes), func(n client.Node) bool { return !n.ControlVoter }))
+		if hasActiveRecorder && len(lost) > voterCount/2 {
 			i.ledgerLosses = append(i.ledgerLosses, verify.LedgerLoss{KeptUntil: keptUntil, KeptSequence: keptSequence, LostAt: time.Now()})
 		}
 		i.faultSlots.Release(maxInjectorCount)
