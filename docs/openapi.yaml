@@ -960,6 +960,7 @@ components:
       properties:
         key: {type: string}
         aliases: {type: array, items: {type: string}}
+        value_pattern: {type: string, description: An RE2 expression for the whole of each ID. A further one is an alternative.}
     Marker:
       type: object
       required: [key, kind, text]
