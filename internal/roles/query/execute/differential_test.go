@@ -28,11 +28,13 @@ type rowGenerator struct{ *rand.Rand }
 var seedCount = flag.Int("seeds", 2, "seeds of TestScansEqualTheEvaluationOfWholeRows")
 
 var (
-	generatedKeys  = []string{"a", "a.b", "a_b", "b", "service.name", "service_name", "name", "other"}
-	generatedTexts = []string{"", "x", "7", "7.0", "true", "Kelvin", "\u212Aelvin", "a x b", "retry 4 of 5", `{"a":"x"}`, "a=7", "\xffx"}
+	generatedKeys  = []string{"a", "a.b", "a_b", "b", "service.name", "service_name", "name", "level", "other"}
+	generatedTexts = []string{"", "x", "7", "7.0", "true", "Kelvin", "\u212Aelvin", "a x b", "retry 4 of 5", `{"a":"x"}`, "a=7", "\xffx", "warn"}
 )
 
-func pick[Element any](g rowGenerator, elements ...Element) Element { return elements[g.IntN(len(elements))] }
+func pick[Element any](g rowGenerator, elements ...Element) Element {
+	return elements[g.IntN(len(elements))]
+}
 
 func (g rowGenerator) generateValue() []byte {
 	if g.IntN(12) == 0 {
@@ -157,7 +159,7 @@ func (c *testCluster) checkAgainstWholeRows(request query.CountRequest) {
 	for index := range rows {
 		grouper.BeginPage()
 		require.NoError(c.t, grouper.AddRows(&rows[index].Row, 1))
-		expectedNames[fmt.Sprint(rows[index].Name, rows[index].Kind)] = true
+		expectedNames[fmt.Sprint(string(rows[index].Name), rows[index].Kind)] = true
 	}
 	expected, err := expression.DecodeGroups(&grouper.Groups, len(request.GroupBy))
 	require.NoError(c.t, err)
@@ -175,7 +177,7 @@ func (c *testCluster) checkAgainstWholeRows(request query.CountRequest) {
 	listing := query.ScanRequest{Query: request.Query, Columns: segment.ColumnName | segment.ColumnKind, Distinct: true}
 	_, err = c.engine.Scan(context.Background(), c.getView(), listing, func(rows []record.Row) error {
 		for index := range rows {
-			actualNames[fmt.Sprint(rows[index].Name, rows[index].Kind)] = true
+			actualNames[fmt.Sprint(string(rows[index].Name), rows[index].Kind)] = true
 		}
 		return nil
 	})

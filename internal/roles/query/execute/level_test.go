@@ -8,6 +8,7 @@ import (
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
+	"github.com/torvik/tombline/internal/roles/query"
 	"github.com/torvik/tombline/internal/roles/query/expression"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -70,5 +71,16 @@ func FuzzLevelOfALine(f *testing.F) {
 		if level := getLineLevel(line); !slices.Contains(expression.LevelNames, level) {
 			t.Errorf("the level is %q, expected one of %q", level, expression.LevelNames)
 		}
+	})
+}
+
+func TestLevelOfAnAttributeIsFoundBesideAnotherKey(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		c.offsets[0]++
+		row := record.Row{Signal: record.Logs, Position: record.Position{Offset: 1}, Attributes: append(encodeAttribute("level", "warn"), encodeAttribute("city", "oslo")...)}
+		c.storeRows(0, []record.Row{row}, 2)
+		level := expression.Filter{Key: expression.Key{Name: expression.DerivedLevel, Scope: expression.ScopeDerived}, Operator: expression.Equal, Value: "warn"}
+		city := expression.Filter{Key: expression.Key{Name: "city", Scope: expression.ScopeLogLabel}, Operator: expression.Equal, Value: "oslo"}
+		c.checkQuery(query.Query{Signal: record.Logs, Filters: []expression.Filter{level, city}}, []storedRow{{Row: row}})
 	})
 }

@@ -77,7 +77,7 @@ func (p *Pushdown) requireKey(accessor *Accessor) {
 		p.requireKey(&accessor.operands[index])
 	}
 	if accessor.field != nil {
-		p.Selection.Columns |= accessor.field.columns
+		p.RequireColumns(accessor.field.columns)
 	}
 	readsResource := accessor.readsAttributes() || accessor.field.columns&segment.ColumnResource != 0
 	if p.isServiceKey(accessor) {
