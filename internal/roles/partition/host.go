@@ -213,6 +213,15 @@ func (h *Host) OpenSpillThrough(ctx context.Context, partition cluster.Partition
 	return current.OpenSpillThrough(ctx, through)
 }
 
+// OpenUnstoredLinks is leader.Leader.OpenUnstoredLinks.
+func (h *Host) OpenUnstoredLinks(ctx context.Context, partition cluster.PartitionID, traceHashes []uint64) ([]record.Row, *store.Snapshot, error) {
+	current, err := h.findLeader(partition)
+	if err != nil {
+		return nil, nil, err
+	}
+	return current.OpenUnstoredLinks(ctx, traceHashes)
+}
+
 // Acknowledge implements replicaset.Consumer. It also applies the spill quota.
 func (h *Host) Acknowledge() []cluster.Acknowledgement {
 	h.spillLimits.RefreshQuota()

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment/build"
 )
@@ -14,7 +13,7 @@ import (
 type ProposedEntry struct {
 	// Offset is set when the entry is applied. It stays 0 if the leadership ends first.
 	Offset uint64
-	// HasUnlistedTraces is set while the entry has link rows that ProposedRows.NamesSubjectInTraces misses.
+	// HasUnlistedTraces is set while the entry has link rows that ProposedRows.FindLinkRows misses.
 	HasUnlistedTraces atomic.Bool
 }
 
@@ -30,8 +29,16 @@ type ProposedRows struct {
 	builder   *build.Builder
 	proposals []*ProposedEntry
 	isSealed  bool
-	// namedTraces has the trace hash of each link row that can make its trace shared or veto a mention. It only grows.
-	namedTraces []uint64
+	// linkRows and their owners only grow, so a reader needs mutex only to copy the slices.
+	linkRows []proposedLinkRow
+	owners   []record.Owner
+}
+
+// proposedLinkRow has the owners from the ownerEnd of its predecessor to its own.
+type proposedLinkRow struct {
+	trace                   record.TraceDigest
+	arrival                 uint64
+	proposalIndex, ownerEnd uint32
 }
 
 // AddBatch copies the rows of proposed, which need not be committed yet.
@@ -48,36 +55,32 @@ func (p *ProposedRows) AddBatch(pool *build.Pool, proposed *ProposedEntry, batch
 	p.proposals = append(p.proposals, proposed)
 	p.SizeBytes.Store(int64(p.builder.SizeBytes()) + p.LargeValueBytes.Add(int64(build.MeasureLargeValues(batch.Batch.Rows))))
 	for index := range batch.linkRows {
-		if row := &batch.linkRows[index]; !namesOnlyErasedPerson(row.Owners) {
-			p.namedTraces = append(p.namedTraces, record.TraceDigest(row.TraceID).Hash())
-		}
+		row := &batch.linkRows[index]
+		p.owners = append(p.owners, row.Owners...)
+		p.linkRows = append(p.linkRows, proposedLinkRow{row.TraceID, row.Time, uint32(len(p.proposals) - 1), uint32(len(p.owners))})
 	}
 	proposed.HasUnlistedTraces.Store(false)
 }
 
-// namesOnlyErasedPerson reports whether the owner list has at most one owner of each key, and either only
-// pending markers or one of link.PersonKey, whose link tombstone removes every record that a veto would keep.
-func namesOnlyErasedPerson(owners []record.Owner) bool {
-	hasValue := false
-	for index, owner := range owners {
-		kind := link.GetKind(owner)
-		if kind == link.Shared || index > 0 && owners[index-1].Key == owner.Key {
-			return false
-		}
-		hasValue = hasValue || !kind.IsMarker()
+// FindLinkRows returns the link rows whose traces have one of the sorted hashes, and the entry of each, which
+// need not be committed. p may be nil. The caller must not modify the elements of their Owners.
+func (p *ProposedRows) FindLinkRows(hashes []uint64) (rows []record.Row, entries []*ProposedEntry) {
+	if p == nil {
+		return nil, nil
 	}
-	return !hasValue || owners[0].Key == link.PersonKey && link.GetKind(owners[0]) == link.Pending
-}
-
-// NamesSubjectInTraces reports whether a batch of p names a subject in a trace with one of the sorted hashes.
-func (p *ProposedRows) NamesSubjectInTraces(hashes []uint64) bool {
 	p.mutex.Lock()
-	namedTraces := p.namedTraces
+	linkRows, owners, proposals := p.linkRows, p.owners, p.proposals
 	p.mutex.Unlock()
-	return slices.ContainsFunc(namedTraces, func(hash uint64) bool {
-		_, isFound := slices.BinarySearch(hashes, hash)
-		return isFound
-	})
+	var ownerStart uint32
+	for index := range linkRows {
+		row := &linkRows[index]
+		if _, isFound := slices.BinarySearch(hashes, row.trace.Hash()); isFound {
+			rows = append(rows, record.Row{Signal: record.Links, Time: row.arrival, TraceID: row.trace, Owners: slices.Clip(owners[ownerStart:row.ownerEnd])})
+			entries = append(entries, proposals[row.proposalIndex])
+		}
+		ownerStart = row.ownerEnd
+	}
+	return rows, entries
 }
 
 // TakeBuilder returns a builder with the batches at addedOffsets. The cut after them must be
@@ -88,7 +91,7 @@ func (p *ProposedRows) TakeBuilder(pool *build.Pool) (builder *build.Builder, ad
 	if p != nil {
 		p.mutex.Lock()
 		builder, proposals = p.builder, p.proposals
-		p.builder, p.proposals, p.isSealed = nil, nil, true
+		p.builder, p.isSealed = nil, true
 		p.mutex.Unlock()
 	}
 	if builder == nil {

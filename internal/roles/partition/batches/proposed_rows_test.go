@@ -2,6 +2,7 @@ package batches
 
 import (
 	"maps"
+	"reflect"
 	"testing"
 
 	"github.com/torvik/tombline/internal/records/record"
@@ -32,5 +33,24 @@ func TestOnlyAppliedProposalsReachTheBuilder(t *testing.T) {
 		if !maps.Equal(actual, testCase.expected) || len(addedOffsets) != len(testCase.expected) {
 			t.Errorf("the builder has the offsets %v and reports %v, expected %v", actual, addedOffsets, testCase.expected)
 		}
+	}
+}
+
+func TestLinkRowsStayReadableDuringTheBuild(t *testing.T) {
+	var pool build.Pool
+	var rows ProposedRows
+	var expected []record.Row
+	for trace := range byte(4) {
+		row := record.Row{Signal: record.Links, Time: uint64(trace), TraceID: [16]byte{7: trace}, Owners: make([]record.Owner, trace+1)}
+		row.Owners[trace].Digest[0] = trace
+		if trace%2 == 1 {
+			expected = append(expected, row)
+		}
+		rows.AddBatch(&pool, &ProposedEntry{Offset: uint64(trace) + 10}, &Linked{linkRows: []record.Row{row}})
+	}
+	rows.TakeBuilder(&pool)
+	actual, entries := rows.FindLinkRows([]uint64{1, 3, 9})
+	if !reflect.DeepEqual(actual, expected) || entries[0].Offset != 11 || entries[1].Offset != 13 {
+		t.Errorf("the link rows are %+v of the entries %+v, expected %+v of the offsets 11 and 13", actual, entries, expected)
 	}
 }

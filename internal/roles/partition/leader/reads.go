@@ -2,10 +2,13 @@ package leader
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/partition/batches"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -67,7 +70,7 @@ func (l *Leader) handleFlush(ctx context.Context, request *partitionrpc.FlushReq
 	if len(request.TraceHashes) > 0 && l.log.Uncut != nil && l.log.Uncut.Proposed != nil {
 		proposed, cutOffset := l.log.Uncut.Proposed, max(l.log.State.CutOffset, l.inheritedOffset, l.log.Uncut.UnlistedOffset)
 		l.log.Mutex.Unlock()
-		if !proposed.NamesSubjectInTraces(request.TraceHashes) {
+		if rows, _ := proposed.FindLinkRows(request.TraceHashes); len(rows) == 0 {
 			lastBatchOffset = cutOffset
 		}
 		l.log.Mutex.Lock()
@@ -78,16 +81,61 @@ func (l *Leader) handleFlush(ctx context.Context, request *partitionrpc.FlushReq
 		l.wakeUp()
 	}
 	l.log.Mutex.Unlock()
+	offset, err := l.waitForSegments(ctx, lastBatchOffset)
+	return &partitionrpc.FlushResponse{Offset: offset}, err
+}
 
-	var response partitionrpc.FlushResponse
-	err := l.log.Changed.WaitUntil(ctx, func() bool {
-		response.Offset = l.spill.Store.Status().Through
-		return response.Offset >= lastBatchOffset || l.ctx.Err() != nil
+// waitForSegments returns the end of the spill once that has reached minOffset.
+func (l *Leader) waitForSegments(ctx context.Context, minOffset uint64) (offset uint64, err error) {
+	err = l.log.Changed.WaitUntil(ctx, func() bool {
+		offset = l.spill.Store.Status().Through
+		return offset >= minOffset || l.ctx.Err() != nil
 	})
-	if err == nil && response.Offset < lastBatchOffset {
+	if err == nil && offset < minOffset {
 		err = l.log.NewNotLeaderError()
 	}
-	return &response, err
+	return offset, err
+}
+
+// OpenUnstoredLinks returns a snapshot of the spill, and the link rows with one of the sorted traceHashes of every
+// acknowledged batch after it. It waits for a build only if a batch has no link rows in memory, or precedes a rule change.
+func (l *Leader) OpenUnstoredLinks(ctx context.Context, traceHashes []uint64) (unbuiltRows []record.Row, spill *store.Snapshot, err error) {
+	if err := l.confirmLeadership(ctx, 0); err != nil {
+		return nil, nil, err
+	}
+	l.log.Mutex.Lock()
+	var unbuilt []*batches.ProposedRows
+	minOffset := max(l.inheritedOffset, l.log.State.Durable)
+	for _, batchRange := range append(slices.Clip(l.log.Unbuilt), l.log.Uncut) {
+		if batchRange == nil {
+			continue
+		}
+		unbuilt, minOffset = append(unbuilt, batchRange.Proposed), max(minOffset, batchRange.UnlistedOffset)
+		// Only the records show which subjects they name under the current rules.
+		if batchRange.Filtered.Rules < l.log.State.Erased.Rules {
+			minOffset = max(minOffset, batchRange.Offsets.Through)
+		}
+	}
+	if minOffset > l.log.State.CutOffset {
+		l.mustCut = true
+		l.wakeUp()
+	}
+	l.log.Mutex.Unlock()
+	for _, proposed := range unbuilt {
+		rows, entries := proposed.FindLinkRows(traceHashes)
+		l.log.Mutex.Lock()
+		for index, entry := range entries {
+			// The values of a batch that never commits must not make a trace shared.
+			if entry.Offset != 0 {
+				unbuiltRows = append(unbuiltRows, rows[index])
+			}
+		}
+		l.log.Mutex.Unlock()
+	}
+	if _, err := l.waitForSegments(ctx, minOffset); err != nil {
+		return nil, nil, err
+	}
+	return unbuiltRows, l.spill.Store.Snapshot(), nil
 }
 
 func (l *Leader) waitForErasure(ctx context.Context, request *partitionrpc.WaitForErasureRequest) (*partitionrpc.WaitForErasureResponse, error) {
