@@ -168,9 +168,9 @@ func replayTracesOfErasedSubject(i simulator.Injector) {
 }
 
 // replayWhileBuildsLag sends roots of an erased subject while no segment can be built. They must get
-// their 200 without the search, hide the trace at once, and cause no read barrier.
+// their 200 without the search, hide the trace at once, and cause no read barrier. The search must not wait for a build.
 func replayWhileBuildsLag(i simulator.Injector) {
-	const barrierStep = "erasure.append_barrier"
+	const barrierStep, linkStep = "erasure.append_barrier", "erasure.append_links"
 	i.WaitUntilRepaired()
 	waitForReceipt(i, simulator.RuleChange{Injector: i}.FileErasure(linkedSubject))
 	// A read can return only a child that was built before the stall.
@@ -184,10 +184,14 @@ func replayWhileBuildsLag(i simulator.Injector) {
 	barrierCount, endStall := i.CountSteps(barrierStep), i.StallEverywhere(datadir.Log)
 	trace.sendChild("earlier")
 	i.Sleep(6 * time.Second)
+	linkCount := i.CountSteps(linkStep)
 	for range 5 {
 		trace.sendRoot(http.StatusOK)
 		trace.requireHiddenChildren()
 		i.Sleep(4 * time.Second)
+	}
+	if i.CountSteps(linkStep) == linkCount {
+		i.Failf("the step %s has not run while the builds are stalled", linkStep)
 	}
 	endStall()
 	trace.requireChildCount(0, 10*time.Second)

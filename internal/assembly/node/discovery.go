@@ -10,6 +10,7 @@ func (n *node) newLinkConfig(registry *controller.Service) links.Config {
 	clock, horizon := n.identity.Clock(), n.getLinkHorizon
 	finder := discovery.NewFinder(discovery.Config{
 		Transport: n.transport, View: n.agent, GetLayout: registry.Layout, FindSpillBelow: registry.FindSpillBelow, Clock: clock, Horizon: horizon, Retention: n.getRetention,
+		MaxDirectCallCount: n.MaxDirectCallCount,
 	})
 	return links.Config{Finder: finder, Clock: clock, Horizon: horizon, Retention: n.getRetention, SettleDeposits: n.settleDeposits}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/store"
 )
@@ -25,4 +26,12 @@ func (c discoveryCopies) OpenStorage(ctx context.Context, id cluster.PartitionID
 		}
 	}
 	return c.node.OpenStorage(ctx, id, minThrough)
+}
+
+// OpenUnstoredLinks implements discovery.Copies.
+func (c discoveryCopies) OpenUnstoredLinks(ctx context.Context, id cluster.PartitionID, traceHashes []uint64) ([]record.Row, *store.Snapshot, error) {
+	if c.collector == nil {
+		return nil, nil, status.Errorf(status.NotLeader, "node %s has no collector role", c.Name)
+	}
+	return c.collector.OpenUnstoredLinks(ctx, id, traceHashes)
 }

@@ -66,6 +66,8 @@ type Options struct {
 	MinRunRowCount         int64
 	MinLocatorSegmentCount int
 	MaxRedoFileCount       int
+	// MaxDirectCallCount is that of cluster.CallDelegates.
+	MaxDirectCallCount int
 }
 
 // node is one run of a node, from joining to closing.

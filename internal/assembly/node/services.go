@@ -89,7 +89,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	n.consumers = append(n.consumers, watermarkConsumer{n.agent, cluster.ConsumerReader, n.readers.Watermark})
 	finder := discovery.NewFinder(discovery.Config{
 		Transport: n.transport, View: n.agent, GetLayout: n.layouts.Layout, ReadHistory: n.erasures.ReadLinkHistory,
-		Clock: n.identity.Clock(), Horizon: n.getLinkHorizon, Retention: n.getRetention,
+		Clock: n.identity.Clock(), Horizon: n.getLinkHorizon, Retention: n.getRetention, MaxDirectCallCount: n.MaxDirectCallCount,
 	})
 	n.stores = store.NewManager(n.env, n.tombstones, store.Config{
 		IndexKey: datadir.DeriveIndexKey(clusterKey), MinLocatorSegmentCount: n.MinLocatorSegmentCount, IsRegrouping: n.Config.RegroupInterval > 0,
@@ -100,7 +100,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	if err := n.startReplicas(); err != nil {
 		return err
 	}
-	discovery.Serve(n.transport, n.tombstones, n.layouts, discoveryCopies{n})
+	discovery.Serve(n.transport, n.router, n.tombstones, n.layouts, discoveryCopies{n})
 	execute.NewServer(n.env, n.transport, n.tombstones, n.erasures.ProvisionalSet(), n, n.stores.ChargeScan)
 	n.engine = execute.NewEngine(n.env, n.transport, n.agent, n.layouts, n.router, n.erasures.ProvisionalSet())
 	n.engine.SetResponseReset(reader.ResetIfSlow)

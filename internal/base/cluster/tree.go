@@ -1,6 +1,11 @@
 package cluster
 
-import "slices"
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+)
 
 // ListUpNodes returns the local node and the others that are not down, sorted by ID.
 func ListUpNodes(view View) []NodeID {
@@ -22,4 +27,28 @@ func ListTreeParent(view View, fanOut int) []NodeID {
 		return nil
 	}
 	return ids[index/fanOut-1:][:1]
+}
+
+const (
+	// DefaultMaxDirectCallCount is the number of nodes above which the controller leader calls them through delegates.
+	DefaultMaxDirectCallCount = 8
+	// maxDelegateCount bounds the calls of the controller leader for one request to all nodes.
+	maxDelegateCount = 16
+)
+
+// CallDelegates divides nodes into groups, and runs call concurrently for each with a member that is to call the others.
+// It does nothing for up to maxDirectCallCount nodes, where 0 means DefaultMaxDirectCallCount, or for a group that is down.
+// The caller then calls the nodes directly for which it has no response.
+func CallDelegates(view View, nodes []NodeID, maxDirectCallCount int, call func(delegate NodeID, members []NodeID)) {
+	if len(nodes) <= cmp.Or(maxDirectCallCount, DefaultMaxDirectCallCount) {
+		return
+	}
+	var calls sync.WaitGroup
+	groupSize := max(int(math.Ceil(math.Sqrt(float64(len(nodes))))), (len(nodes)+maxDelegateCount-1)/maxDelegateCount)
+	for members := range slices.Chunk(nodes, groupSize) {
+		if index := slices.IndexFunc(members, func(node NodeID) bool { return node != view.LocalID() && !view.IsDown(node) }); index >= 0 {
+			calls.Go(func() { call(members[index], members) })
+		}
+	}
+	calls.Wait()
 }

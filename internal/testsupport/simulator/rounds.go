@@ -44,3 +44,6 @@ func (s *simulation) getMinLocatorSegmentCount() int { return [...]int{2, 0}[s.S
 
 // getMaxRedoFileCount makes the sweeps of half of the seeds plan one redo batch while they write another, despite their few rows.
 func (s *simulation) getMaxRedoFileCount() int { return [...]int{2, 0}[s.Seed/5%2] }
+
+// getMaxDirectCallCount makes two of five seeds use delegates, despite their few nodes.
+func (s *simulation) getMaxDirectCallCount() int { return [...]int{0, 1, 0, 1, 0}[s.Seed%5] }

@@ -20,6 +20,7 @@ import (
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/clusterclock"
+	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/roles/storage"
@@ -54,9 +55,13 @@ type testCluster struct {
 	tombstones *tombstone.Set
 	stores     *store.Manager
 	finder     *Finder
+	endpoints  map[cluster.NodeID]*transport.Transport
 	offsets    [testPartitionCount]uint64
-	discovered uint64
-	cursor     Cursor
+	// unbuiltRows is the link rows in the memory of each partition leader, and emptySpill the spill before its first cut.
+	unbuiltRows [testPartitionCount][]record.Row
+	emptySpill  *store.Store
+	discovered  uint64
+	cursor      Cursor
 
 	mutex  sync.Mutex
 	copies map[copyID]*store.Store
@@ -67,6 +72,7 @@ type testCluster struct {
 }
 
 func (c *testCluster) Map() *cluster.Map                            { return new(c.clusterMap) }
+func (*testCluster) LocalID() cluster.NodeID                        { return leaderID }
 func (*testCluster) IsDown(cluster.NodeID) bool                     { return false }
 func (*testCluster) GuessLeader(cluster.PartitionID) cluster.NodeID { return leaderID }
 
@@ -100,6 +106,14 @@ func (n testNode) OpenSpillThrough(_ context.Context, id cluster.PartitionID, _ 
 	return n.openCopy(copyID{node: n.id, partition: id})
 }
 
+func (n testNode) OpenUnstoredLinks(_ context.Context, id cluster.PartitionID, _ []uint64) ([]record.Row, *store.Snapshot, error) {
+	if n.copies[copyID{node: n.id, partition: id}] == nil {
+		return slices.Clone(n.unbuiltRows[id]), n.emptySpill.Snapshot(), nil
+	}
+	spill, err := n.openCopy(copyID{node: n.id, partition: id})
+	return slices.Clone(n.unbuiltRows[id]), spill, err
+}
+
 func (n testNode) OpenShard(_ context.Context, id layout.ShardID, _ layout.Round) (*store.Snapshot, error) {
 	return n.openCopy(copyID{node: n.id, shard: id})
 }
@@ -113,7 +127,7 @@ func (n testNode) ScanDerivedLinks(_ []record.TraceDigest, visit func([]record.R
 }
 
 func startCluster(t testing.TB) *testCluster {
-	c := &testCluster{t: t, copies: map[copyID]*store.Store{}}
+	c := &testCluster{t: t, copies: map[copyID]*store.Store{}, endpoints: map[cluster.NodeID]*transport.Transport{}}
 	network, secret := simnet.New(1), security.GenerateSecret()
 	getAddress := func(id cluster.NodeID) (string, bool) { return fmt.Sprintf("n%d:1", uint64(id)), true }
 	for id := leaderID; id <= 3; id++ {
@@ -126,7 +140,10 @@ func startCluster(t testing.TB) *testCluster {
 			empty, err := tombstone.Open(env, "/empty", [32]byte{1})
 			require.NoError(t, err)
 			c.stores = store.NewManager(env, empty, store.Config{})
+			c.emptySpill, err = c.stores.Open("/empty-spill", store.Options{})
+			require.NoError(t, err)
 			t.Cleanup(func() {
+				require.NoError(t, c.emptySpill.Close())
 				for _, opened := range c.copies {
 					require.NoError(t, opened.Close())
 				}
@@ -137,7 +154,8 @@ func startCluster(t testing.TB) *testCluster {
 		endpoint, err := transport.New(env, transport.Config{LocalID: id, ListenAddress: address, Secret: secret, ResolveAddress: getAddress})
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, endpoint.Close()) })
-		Serve(endpoint, c.tombstones, &c.layouts, testNode{c, id})
+		c.endpoints[id] = endpoint
+		Serve(endpoint, routing.NewRouter(c), c.tombstones, &c.layouts, testNode{c, id})
 		if id == leaderID {
 			c.finder = NewFinder(Config{Transport: endpoint, View: c, GetLayout: c.layouts.Layout, Clock: clusterclock.New(time.Hour), Horizon: settings.Fixed(link.DefaultHorizon)})
 			partitionrpc.FlushMethod.Handle(endpoint, func(_ context.Context, _ cluster.NodeID, request *partitionrpc.FlushRequest) (*partitionrpc.FlushResponse, error) {

@@ -1,6 +1,7 @@
 package discovery
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -63,18 +64,37 @@ func newCopyReader(p *pass, current fanout.Pass, request readRequest, decode fra
 	return r
 }
 
-func (r *copyReader) listSources(call *fanout.Call) (sources []source) {
+// listNodeRequests returns a request for each node that call reads, and the targets of each. Node 0 has the targets without a copy.
+func (r *copyReader) listNodeRequests(call *fanout.Call) (requests []nodeRequest, targetsByNode map[cluster.NodeID][]fanout.Target) {
+	targetsByNode = map[cluster.NodeID][]fanout.Target{}
+	var primaryShards map[cluster.NodeID]fanout.ShardList
+	if call.IsDelegated {
+		primaryShards = r.summaries.summarizeLayout(r.pinned).primaryShards
+		for _, target := range call.Targets {
+			targetsByNode[target.Node] = append(targetsByNode[target.Node], target)
+		}
+	} else {
+		targetsByNode[call.Node] = call.Targets
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, target := range call.Targets {
-		if target.IsPartition() {
-			sources = append(sources, source{Partition: target.Partition, IsSpill: call.FromSpill, After: target.After, Through: r.partitions[target.Partition].Through})
+	for node, targets := range targetsByNode {
+		requested := nodeRequest{Node: node}
+		for _, target := range targets {
+			switch {
+			case target.IsPartition():
+				requested.Partitions = append(requested.Partitions, partitionSource{target.Partition, call.FromSpill, target.After, r.partitions[target.Partition].Through})
+			case bytes.Equal(target.Shards, primaryShards[node]):
+				requested.PrimaryShardsDigest = digestShards(target.Shards)
+			default:
+				requested.Shards = append(requested.Shards, target.Shards...)
+			}
 		}
-		for id := range target.Shards.All() {
-			sources = append(sources, source{Shard: &id, After: call.Rounds.After, Through: uint64(r.pinned.FindWindow(id.Window).Through)})
+		if node != 0 {
+			requests = append(requests, requested)
 		}
 	}
-	return sources
+	return requests, targetsByNode
 }
 
 // needsSpill reports false if every storage replica of partition id has expired the remaining rows, and that suffices.
@@ -90,39 +110,61 @@ func (r *copyReader) readNode(ctx context.Context, call *fanout.Call) (report fa
 		return fanout.NewFailedReport(call.Targets, errTruncated), nil
 	}
 	request := r.request
-	request.Sources = r.listSources(call)
-	results, err := r.readSources(ctx, call, request, r.decode)
+	request.LayoutVersion, request.Rounds = call.LayoutVersion, call.Rounds
+	var targetsByNode map[cluster.NodeID][]fanout.Target
+	request.Nodes, targetsByNode = r.listNodeRequests(call)
+	results, err := r.readNodes(ctx, call, request, r.decode)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for index, requested := range request.Sources {
-		if err != nil {
-			r.recordFailureLocked(requested, copyFailure{call.Node, cmp.Or(context.Cause(ctx), err)})
-			continue
+	if err != nil {
+		if !call.IsDelegated {
+			r.recordFailuresLocked(call.Targets, copyFailure{call.Node, cmp.Or(context.Cause(ctx), err)})
 		}
-		result := fanout.TargetResult{Partition: requested.Partition, Through: requested.Through, Error: results[index].Error}
-		if r.hasDroppedRegroupedRows(requested, results[index]) {
-			r.partitions[requested.Partition].isStale, result.Error = true, nil
-		} else if result.Error != nil {
-			r.coordinator.SuspectNode(call.Node)
-			r.recordFailureLocked(requested, copyFailure{call.Node, result.Error})
-		} else if requested.Shard != nil {
-			continue
-		} else {
-			result.Start, result.Error = r.partitions[requested.Partition].advance(requested, results[index])
-		}
-		if requested.Shard != nil {
-			var failed fanout.ShardListBuilder
-			failed.Add(*requested.Shard)
-			result.Shards = failed.List
-		}
-		report.Targets = append(report.Targets, result)
+		return report, err
 	}
-	return report, err
+	report = fanout.NewFailedReport(targetsByNode[0], errNoCopy)
+	for _, requested := range request.Nodes {
+		result := results[requested.Node]
+		if result.Error == nil {
+			report.Targets = append(report.Targets, r.applyResultLocked(requested, result)...)
+			continue
+		}
+		// The direct call that follows has the list of shards, in case the node has derived another.
+		report.Targets = append(report.Targets, fanout.NewFailedReport(targetsByNode[requested.Node], result.Error).Targets...)
+		if result.Error.Code != status.StaleLayout {
+			r.coordinator.SuspectNode(requested.Node)
+		}
+	}
+	return report, nil
+}
+
+// applyResultLocked returns the result of each partition of requested, and one for its shards if any has failed.
+func (r *copyReader) applyResultLocked(requested nodeRequest, result nodeResult) (targets []fanout.TargetResult) {
+	for index, partition := range requested.Partitions {
+		read := result.Partitions[index]
+		target := fanout.TargetResult{Partition: partition.Partition, Through: partition.Through, Error: read.Error}
+		switch {
+		case r.hasDroppedRegroupedRows(partition, read):
+			r.partitions[partition.Partition].isStale, target.Error = true, nil
+		case read.Error != nil:
+			r.coordinator.SuspectNode(requested.Node)
+			r.recordFailuresLocked([]fanout.Target{{Partition: partition.Partition}}, copyFailure{requested.Node, read.Error})
+		default:
+			target.Start, target.Error = r.partitions[partition.Partition].advance(partition, read)
+		}
+		targets = append(targets, target)
+	}
+	if result.ShardError != nil {
+		r.coordinator.SuspectNode(requested.Node)
+		r.recordFailuresLocked([]fanout.Target{{Shards: result.FailedShards}}, copyFailure{requested.Node, result.ShardError})
+		targets = append(targets, fanout.TargetResult{Shards: result.FailedShards, Error: result.ShardError})
+	}
+	return targets
 }
 
 // hasDroppedRegroupedRows tells a copy that follows a later frontier from one that retention has truncated.
-func (r *copyReader) hasDroppedRegroupedRows(requested source, result outcome) bool {
-	if requested.Shard != nil || requested.IsSpill {
+func (r *copyReader) hasDroppedRegroupedRows(requested partitionSource, result partitionResult) bool {
+	if requested.IsSpill {
 		return false
 	}
 	if result.Error != nil {
@@ -131,21 +173,26 @@ func (r *copyReader) hasDroppedRegroupedRows(requested source, result outcome) b
 	return min(result.Start, r.GetLayout().GetFrontier(requested.Partition)) > requested.After
 }
 
-func (r *copyReader) recordFailureLocked(failed source, failure copyFailure) {
+func (r *copyReader) recordFailuresLocked(failed []fanout.Target, failure copyFailure) {
 	if r.hasFailed == nil {
 		r.hasFailed = map[cluster.NodeID]bool{}
 	}
 	r.hasFailed[failure.node] = true
-	if failed.Shard == nil && r.partitions[failed.Partition].failure.cause == nil {
-		r.partitions[failed.Partition].failure = failure
-	} else if failed.Shard != nil && r.shardFailures[*failed.Shard].cause == nil {
-		r.shardFailures[*failed.Shard] = failure
+	for _, target := range failed {
+		if target.IsPartition() && r.partitions[target.Partition].failure.cause == nil {
+			r.partitions[target.Partition].failure = failure
+		}
+		for id := range target.Shards.All() {
+			if r.shardFailures[id].cause == nil {
+				r.shardFailures[id] = failure
+			}
+		}
 	}
 }
 
 // advance applies the successful read of requested. It returns the offset after which that copy starts, and
 // errTruncated if it is a storage replica that lacks offsets. An unread copy may still hold those rows, and their linked records.
-func (p *partitionRead) advance(requested source, result outcome) (start uint64, _ *status.Error) {
+func (p *partitionRead) advance(requested partitionSource, result partitionResult) (start uint64, _ *status.Error) {
 	start, p.expiredThrough = result.Start, min(p.Through, result.ExpiredThrough)
 	if requested.IsSpill {
 		start, p.failure = max(start, partitionrpc.GetRecoveryOffset(p.Through)), copyFailure{}

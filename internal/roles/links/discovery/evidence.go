@@ -116,29 +116,6 @@ func (e *evidence) appendLinks(dst []tombstone.Link, trace record.TraceDigest, u
 	return dst
 }
 
-// missingLinks lists the windows of a layout that lack link rows.
-type missingLinks struct {
-	horizon time.Duration
-	// expired and damaged are sorted by ID. A damaged window has a lost link shard.
-	expired, damaged []*layout.Window
-}
-
-func findMissingLinks(pinned *layout.Layout, horizon time.Duration) missingLinks {
-	missing := missingLinks{horizon: horizon}
-	for _, window := range pinned.Windows {
-		if window.IsEmpty() {
-			continue
-		}
-		if window.HasExpiredLinks {
-			missing.expired = append(missing.expired, window)
-		}
-		if slices.ContainsFunc(window.Shards[layout.LinkShard], func(shard layout.Shard) bool { return shard.IsLost }) {
-			missing.damaged = append(missing.damaged, window)
-		}
-	}
-	return missing
-}
-
 // GetUnreadThrough reports whether a node may hold link rows that a pass which has ended has not read: copies
 // differ after any expiry, loss or recovery. arrival is the newest one of a row that has expired or is lost, or 0.
 func (f *Finder) GetUnreadThrough() (arrival time.Duration, mayHaveUnreadRows bool) {
@@ -165,15 +142,15 @@ func (f *Finder) GetUnreadThrough() (arrival time.Duration, mayHaveUnreadRows bo
 }
 
 // findUnknownRounds returns the rounds that can hold linked records of trace without a link row.
-func (m *missingLinks) findUnknownRounds(trace record.TraceDigest, known *evidence) (rounds roundRange) {
-	for _, window := range m.damaged {
+func (s *layoutSummary) findUnknownRounds(trace record.TraceDigest, known *evidence, horizon time.Duration) (rounds roundRange) {
+	for _, window := range s.damaged {
 		if window.Shards[layout.LinkShard][window.RouteKey(layout.LinkShard, trace.Hash())].IsLost {
 			rounds.extend(roundRange{window.After + 1, window.Through})
 		}
 	}
 	// A pending marker outlives the ordinary link rows of its trace.
-	for _, window := range slices.Backward(m.expired) {
-		if known.oldestPending == 0 || window.NewestArrival+m.horizon < known.oldestPending {
+	for _, window := range slices.Backward(s.expired) {
+		if known.oldestPending == 0 || window.NewestArrival+horizon < known.oldestPending {
 			break
 		}
 		rounds.extend(roundRange{window.After + 1, window.Through})

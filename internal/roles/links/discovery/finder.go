@@ -1,5 +1,6 @@
 // Package discovery finds the traces that name erased subjects, and computes their link
 // tombstones. A Finder runs on the controller leader, and every node serves its link rows.
+// In a large cluster the Finder calls only delegates, which call the other nodes.
 //
 // Invariants:
 //   - A read covers each partition above the frontier and each link shard under one layout,
@@ -47,6 +48,8 @@ type Config struct {
 	Horizon   settings.Duration
 	// Retention is that of the storage replicas; nil is unlimited.
 	Retention settings.Duration
+	// MaxDirectCallCount is that of cluster.CallDelegates.
+	MaxDirectCallCount int
 	// FindSpillBelow, unless nil, returns a node whose spill may have rows at or below the offset of a partition, or 0.
 	FindSpillBelow func(offsets map[cluster.PartitionID]uint64) (cluster.NodeID, cluster.PartitionID)
 	// ReadHistory, which only an OwnerResolver needs, takes a concatenation of trace digests.
@@ -58,6 +61,7 @@ type Finder struct {
 	Config
 	router             *routing.Router
 	coordinator        *fanout.Coordinator
+	summaries          summaryCache
 	bufferedTraceCount int
 }
 
@@ -65,6 +69,7 @@ type Finder struct {
 func NewFinder(config Config) *Finder {
 	router := routing.NewRouter(config.View)
 	coordinator := fanout.NewCoordinator(fanout.Config{View: config.View, Router: router})
+	coordinator.MaxDirectNodeCount = cmp.Or(config.MaxDirectCallCount, cluster.DefaultMaxDirectCallCount)
 	return &Finder{Config: config, router: router, coordinator: coordinator, bufferedTraceCount: defaultBufferedTraceCount}
 }
 
@@ -117,7 +122,9 @@ type pass struct {
 	// offsets and leaders hold, for each partition, the offset to read through and the node that named it.
 	offsets []uint64
 	leaders []cluster.NodeID
-	traces  []record.TraceDigest
+	// unreadOffsets, unless nil, replaces offsets for link rows, because the leaders have returned the later ones.
+	unreadOffsets []uint64
+	traces        []record.TraceDigest
 	// hasDeferredMarker is set once a pending marker of an erasure after Through was left to a later pass.
 	hasDeferredMarker bool
 	// isOnLeader is set on the controller leader.
@@ -126,8 +133,7 @@ type pass struct {
 	hasFailed map[cluster.NodeID]bool
 	// expiredOffsets, unless nil, gets the offset of each partition through which retention has left nothing to read.
 	expiredOffsets map[cluster.PartitionID]uint64
-	// writtenMarkers, unless nil, has the only owners that get tombstones. Such a pass starts with
-	// the spill of each partition, so that it does not wait for storage.
+	// writtenMarkers, unless nil, has the only owners that get tombstones. Such a pass waits for no build.
 	writtenMarkers map[record.TraceDigest]*row
 	// isDerived is MarkerRequest.IsDerived.
 	isDerived bool
@@ -245,6 +251,11 @@ func (p *pass) resolveTraces(ctx context.Context, traces []record.TraceDigest) (
 			summaries[index].addRow(written)
 		}
 	}
+	if p.writtenMarkers != nil {
+		if err := p.readUnstoredLinks(ctx, request.Traces, collectEvidence(summariesByTrace)); err != nil {
+			return found, err
+		}
+	}
 	pinned, err := p.readEvidence(ctx, request, summariesByTrace)
 	if err == nil {
 		err = p.addRecordEvidence(ctx, traces, summariesByTrace)
@@ -255,7 +266,7 @@ func (p *pass) resolveTraces(ctx context.Context, traces []record.TraceDigest) (
 	if err != nil {
 		return found, err
 	}
-	missing, now := findMissingLinks(pinned, p.Horizon.Get()), p.Clock.GetUptime()
+	windows, now, horizon := p.summaries.summarizeLayout(pinned), p.Clock.GetUptime(), p.Horizon.Get()
 	for index, trace := range traces {
 		summary := &summaries[index]
 		if written := p.writtenMarkers[trace]; written != nil {
@@ -266,13 +277,13 @@ func (p *pass) resolveTraces(ctx context.Context, traces []record.TraceDigest) (
 			p.hasDeferredMarker = p.hasDeferredMarker || len(summary.erased) < erasedCount
 			p.foundMarkers = summary.takePendingMarkers(p.foundMarkers, trace)
 		}
-		found.Links, now = summary.appendLinks(found.Links, trace, missing.findUnknownRounds(trace, summary), p.KeyGroups), max(now, summary.newestArrival)
+		found.Links, now = summary.appendLinks(found.Links, trace, windows.findUnknownRounds(trace, summary, horizon), p.KeyGroups), max(now, summary.newestArrival)
 		if summary.oldestPending != 0 && len(summary.erased) > 0 {
 			found.OldestPending = min(cmp.Or(found.OldestPending, summary.oldestPending), summary.oldestPending)
 		}
 	}
 	for index := range found.Links {
-		found.Links[index].SettledThrough, found.Links[index].CommittedRound = link.ComputeSettledThrough(now, p.Horizon.Get()), pinned.Committed
+		found.Links[index].SettledThrough, found.Links[index].CommittedRound = link.ComputeSettledThrough(now, horizon), pinned.Committed
 	}
 	slices.SortFunc(found.Links, func(first, second tombstone.Link) int {
 		return cmp.Or(cmp.Compare(first.Erasure, second.Erasure), cmp.Compare(first.Owner.Key, second.Owner.Key),

@@ -32,8 +32,17 @@ func injectErrorIf(condition bool) error {
 	return nil
 }
 
+// runWithCluster runs test with direct calls, and with a delegate for each read.
 func runWithCluster(t *testing.T, test func(*testing.T, *testCluster)) {
-	synctest.Test(t, func(t *testing.T) { test(t, startCluster(t)) })
+	for name, maxDirectNodeCount := range map[string]int{"direct": cluster.DefaultMaxDirectCallCount, "delegated": 0} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startCluster(t)
+				c.finder.coordinator.MaxDirectNodeCount = maxDirectNodeCount
+				test(t, c)
+			})
+		})
+	}
 }
 
 func TestPassMatchesModel(t *testing.T) {
@@ -364,12 +373,12 @@ func TestSubjectsAreFoundByTraceHash(t *testing.T) {
 }
 
 func FuzzDecodeFrame(f *testing.F) {
-	f.Add(appendOutcome(appendRow(nil, &row{rounds: roundRange{1, 2}, owners: []owner{{makeRider(1), 3}}}), outcome{Index: 1}))
-	f.Fuzz(func(t *testing.T, frame []byte) {
-		_, _ = decodeFrame(frame, func(decoded *row) error {
-			encoded := appendRow(nil, decoded)
+	f.Add(appendResult(appendRow(nil, &row{rounds: roundRange{1, 2}, owners: []owner{{makeRider(1), 3}}}), &nodeResult{Node: 1}))
+	f.Fuzz(func(t *testing.T, records []byte) {
+		_, _ = decodeFrame(append(newFrame(), records...), func(decoded *row) error {
+			encoded := appendRow(newFrame(), decoded)
 			_, err := decodeFrame(encoded, func(repeated *row) error {
-				if !slices.Equal(appendRow(nil, repeated), encoded) {
+				if !slices.Equal(appendRow(newFrame(), repeated), encoded) {
 					t.Errorf("row %+v decodes as %+v", decoded, repeated)
 				}
 				return nil

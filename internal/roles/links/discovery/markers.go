@@ -10,8 +10,6 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/replication/transport"
-	"github.com/torvik/tombline/internal/roles/partitionrpc"
 )
 
 // MarkerRequest asks for the link tombstones of the pending markers that are in the partition logs.
@@ -52,31 +50,7 @@ func (f *Finder) ResolveMarkers(ctx context.Context, request MarkerRequest) erro
 		}
 	}
 	p.traces, p.writtenMarkers = slices.Collect(maps.Keys(markersByTrace)), markersByTrace
-	if err := p.flushTraces(ctx); err != nil {
-		return err
-	}
 	return p.resolveBufferedTraces(ctx)
-}
-
-// flushTraces sets p.offsets so that they cover every acknowledged record of p.traces.
-func (p *pass) flushTraces(ctx context.Context) error {
-	hashes := make([]uint64, len(p.traces))
-	for index, trace := range p.traces {
-		hashes[index] = trace.Hash()
-	}
-	slices.Sort(hashes)
-	return p.flushLogs(ctx, hashes)
-}
-
-// flushLogs sets p.offsets and p.leaders. hashes is partitionrpc.FlushRequest.TraceHashes.
-func (p *pass) flushLogs(ctx context.Context, hashes []uint64) error {
-	return p.callLeaders(ctx, leaderDelay, "flush the log", func(ctx context.Context, id cluster.PartitionID, leader transport.Target) (uint64, error) {
-		response, err := partitionrpc.FlushMethod.Call(ctx, p.Transport, leader, &partitionrpc.FlushRequest{Partition: id, TraceHashes: hashes})
-		if err != nil {
-			return 0, err
-		}
-		return response.Offset, nil
-	})
 }
 
 // takePendingMarkers removes the pending markers from e.erased, and appends their link row to dst.

@@ -5,10 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -46,13 +44,8 @@ func TestPassCountsTheUncutValuesThatPrecedeAMarker(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		sequence := c.eraseRider(1)
 		c.cutSegment(1, []record.Row{makeLinkRow(1, link.NewPendingMarker(userKey, sequence))}, 2, 3)
-		// Partition 0 has acknowledged 9 values before that marker, and cuts them only for a flush.
-		partitionrpc.FlushMethod.Handle(c.finder.Transport, func(_ context.Context, _ cluster.NodeID, request *partitionrpc.FlushRequest) (*partitionrpc.FlushResponse, error) {
-			if request.Partition == 0 {
-				c.cutSegment(0, []record.Row{makeLinkRow(1, link.NewSharedMarker(userKey))})
-			}
-			return &partitionrpc.FlushResponse{Offset: c.offsets[request.Partition]}, nil
-		})
+		// Partition 0 has acknowledged 9 values before that marker, and has not cut them.
+		c.unbuiltRows[0] = []record.Row{makeLinkRow(1, link.NewSharedMarker(userKey))}
 		if found := c.expectTraces(sequence, 1)[0]; !found.IsShared {
 			t.Errorf("tombstone = %+v, expected that of a shared trace", found)
 		}

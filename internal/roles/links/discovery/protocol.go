@@ -16,16 +16,18 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/fanout"
+	"github.com/torvik/tombline/internal/stores/store"
 )
 
 // readMethod is answered by frames: a 4-byte length and that many bytes of records.
-// An empty frame shows progress.
+// An empty frame shows progress. A node forwards a request for other nodes, as their delegate.
 var readMethod = transport.NewStreamMethod[readRequest]("discovery.read_links")
 
 // The first byte of a record.
 const (
 	rowRecord = iota
-	outcomeRecord
+	resultRecord
 )
 
 const (
@@ -51,30 +53,48 @@ type readRequest struct {
 	// MaxArrival, if positive, excludes the link rows with a later arrival.
 	MaxArrival time.Duration `json:"max_arrival,omitempty"`
 	// Traces is the concatenation of sorted trace digests.
-	Traces  []byte   `json:"traces,omitempty"`
-	Sources []source `json:"sources"`
+	Traces []byte `json:"traces,omitempty"`
+	// Each shard is read at least in Rounds, which ends at the committed round of the layout with LayoutVersion.
+	LayoutVersion layout.Version `json:"layout_version,omitempty"`
+	Rounds        store.Range    `json:"rounds,omitzero"`
+	Nodes         []nodeRequest  `json:"nodes"`
 	// ReadsRecords selects the link rows that the records of Traces would have, in place of the stored ones.
 	ReadsRecords bool `json:"reads_records,omitempty"`
 	// UnlinkedBefore is that of History.
 	UnlinkedBefore uint64 `json:"unlinked_before,omitempty"`
 }
 
-// source is a shard if Shard is set, all derived links of the node if IsDerived is, else the spill or a storage replica of Partition.
-type source struct {
-	IsDerived bool                `json:"is_derived,omitempty"`
-	Shard     *layout.ShardID     `json:"shard,omitempty"`
-	Partition cluster.PartitionID `json:"partition,omitempty"`
-	IsSpill   bool                `json:"is_spill,omitempty"`
-	// The source is read at least in (After, Through]: rounds of a shard, or offsets of a partition.
-	After   uint64 `json:"after,omitempty"`
-	Through uint64 `json:"through"`
+// nodeRequest lists what Node reads.
+type nodeRequest struct {
+	Node       cluster.NodeID    `json:"node"`
+	Partitions []partitionSource `json:"partitions,omitempty"`
+	Shards     fanout.ShardList  `json:"shards,omitempty"`
+	// PrimaryShardsDigest, unless 0, adds the layoutSummary.primaryShards of Node, which it derives from its own layout.
+	// If those have another digest, the request fails with status.StaleLayout.
+	PrimaryShardsDigest uint64 `json:"primary_shards_digest,omitempty"`
+	ReadsDerivedLinks   bool   `json:"reads_derived_links,omitempty"`
 }
 
-func (s *source) isRowShard() bool { return s.Shard != nil && s.Shard.Kind == layout.RowShard }
+// partitionSource is the spill or a storage replica of Partition, which is read at least in the offsets (After, Through].
+type partitionSource struct {
+	Partition cluster.PartitionID `json:"partition,omitempty"`
+	IsSpill   bool                `json:"is_spill,omitempty"`
+	After     uint64              `json:"after,omitempty"`
+	Through   uint64              `json:"through"`
+}
 
-// outcome follows the last row of readRequest.Sources[Index].
-type outcome struct {
-	Index int `json:"index"`
+// nodeResult follows the last row of Node. If Error is set, nothing counts as read.
+type nodeResult struct {
+	Node  cluster.NodeID `json:"node"`
+	Error *status.Error  `json:"error,omitempty"`
+	// Partitions has an element for each of nodeRequest.Partitions.
+	Partitions []partitionResult `json:"partitions,omitempty"`
+	// ShardError is the error of the first of FailedShards.
+	FailedShards fanout.ShardList `json:"failed_shards,omitempty"`
+	ShardError   *status.Error    `json:"shard_error,omitempty"`
+}
+
+type partitionResult struct {
 	// Start is the offset after which the copy starts. Through ExpiredThrough, it may have only the link rows.
 	Start          uint64        `json:"start,omitempty"`
 	ExpiredThrough uint64        `json:"expired_through,omitempty"`
@@ -123,42 +143,49 @@ func (r *row) decode(input *codec.Decoder) {
 	}
 }
 
-func appendOutcome(dst []byte, result outcome) []byte {
-	encoded, _ := json.Marshal(result) // An outcome holds only numbers and strings.
-	return codec.AppendSized(append(dst, outcomeRecord), encoded)
+func appendResult(dst []byte, result *nodeResult) []byte {
+	encoded, _ := json.Marshal(result) // A nodeResult holds only numbers, bytes and strings.
+	return codec.AppendSized(append(dst, resultRecord), encoded)
 }
 
-// readFrame returns the records of the next frame in the memory of buffer, or io.EOF after the last.
+// newFrame returns a frame without records, to which the caller can append.
+func newFrame() []byte { return make([]byte, frameHeaderBytes) }
+
+func finishFrame(frame []byte) {
+	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderBytes))
+}
+
+// readFrame returns the next frame in the memory of buffer, or io.EOF after the last.
 func readFrame(input io.Reader, buffer []byte) ([]byte, error) {
-	var header [frameHeaderBytes]byte
-	if _, err := io.ReadFull(input, header[:]); err != nil {
+	buffer = slices.Grow(buffer[:0], frameHeaderBytes)[:frameHeaderBytes]
+	if _, err := io.ReadFull(input, buffer); err != nil {
 		return nil, err
 	}
-	size := int(binary.LittleEndian.Uint32(header[:]))
+	size := int(binary.LittleEndian.Uint32(buffer))
 	if size > maxFrameBytes {
 		return nil, fmt.Errorf("a frame of link rows has %d bytes, expected at most %d", size, maxFrameBytes)
 	}
-	buffer = slices.Grow(buffer[:0], size)[:size]
-	_, err := io.ReadFull(input, buffer)
+	buffer = slices.Grow(buffer, size)[:frameHeaderBytes+size]
+	_, err := io.ReadFull(input, buffer[frameHeaderBytes:])
 	return buffer, err
 }
 
-// decodeFrame calls visit for each row of frame, which is valid during the call, and returns its outcomes.
-func decodeFrame(frame []byte, visit func(*row) error) (outcomes []outcome, err error) {
+// decodeFrame calls visit for each row of frame, which is valid during the call, and returns its results.
+func decodeFrame(frame []byte, visit func(*row) error) (results []nodeResult, err error) {
 	var current row
-	for input := (codec.Decoder{Data: frame}); len(input.Data) > 0 && err == nil; {
+	for input := (codec.Decoder{Data: frame[frameHeaderBytes:]}); len(input.Data) > 0 && err == nil; {
 		switch input.ReadUint8() {
 		case rowRecord:
 			if current.decode(&input); input.Failed {
 				return nil, errMalformedFrame
 			}
 			err = visit(&current)
-		case outcomeRecord:
-			outcomes = append(outcomes, outcome{})
-			err = json.Unmarshal(input.ReadSized(), &outcomes[len(outcomes)-1])
+		case resultRecord:
+			results = append(results, nodeResult{})
+			err = json.Unmarshal(input.ReadSized(), &results[len(results)-1])
 		default:
 			err = errMalformedFrame
 		}
 	}
-	return outcomes, err
+	return results, err
 }

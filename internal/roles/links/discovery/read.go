@@ -31,10 +31,10 @@ type SourceError struct {
 func (e *SourceError) Error() string { return e.Cause.Error() }
 func (e *SourceError) Unwrap() error { return e.Cause }
 
-// listPartitions returns the offsets after start and through p.offsets.
-func (p *pass) listPartitions(start Cursor) (targets []fanout.Target) {
+// listPartitions returns the offsets after start and through offsets.
+func (p *pass) listPartitions(start Cursor, offsets []uint64) (targets []fanout.Target) {
 	for _, placement := range p.Map.Partitions {
-		if after, through := max(placement.LostThrough, start.getOffset(placement.ID)), p.offsets[placement.ID]; through > after {
+		if after, through := max(placement.LostThrough, start.getOffset(placement.ID)), offsets[placement.ID]; through > after {
 			target := fanout.NewOffsetTarget(placement.ID, after, through)
 			// The blocker of an erasure then names the same replica in every pass.
 			if nodes := placement.ListStorageNodes(); len(nodes) > 0 {
@@ -48,7 +48,12 @@ func (p *pass) listPartitions(start Cursor) (targets []fanout.Target) {
 
 // listShards returns the link shards of pinned that have rounds above after. A read
 // by trace also gets the row shards of the windows that have lost links.
-func (p *pass) listShards(pinned *layout.Layout, after layout.Round, isByTrace bool) fanout.ShardList {
+func (p *pass) listShards(pinned *layout.Layout, after layout.Round, isByTrace bool) []fanout.Target {
+	if after == 0 && p.maxArrival == 0 && p.recordArrivals == nil {
+		if summary := p.summaries.summarizeLayout(pinned); !isByTrace || !summary.hasLostLinks {
+			return summary.listTargets()
+		}
+	}
 	var shards fanout.ShardListBuilder
 	for _, window := range pinned.Windows {
 		if window.Through <= max(window.After, after) || p.maxArrival > 0 && window.NewestArrival > p.maxArrival {
@@ -70,18 +75,21 @@ func (p *pass) listShards(pinned *layout.Layout, after layout.Round, isByTrace b
 			}
 		}
 	}
-	return shards.List
+	if len(shards.List) == 0 {
+		return nil
+	}
+	return []fanout.Target{{Shards: shards.List}}
 }
 
 func (p *pass) isAvoided(node cluster.NodeID) bool { return p.hasFailed[node] || p.View.IsDown(node) }
 
 // frameDecoder is decodeFrame for concurrent callers.
-type frameDecoder func(frame []byte) ([]outcome, error)
+type frameDecoder func(frame []byte) ([]nodeResult, error)
 
 // newFrameDecoder returns a decoder that never calls visit concurrently.
 func newFrameDecoder(visit func(*row) error) frameDecoder {
 	visitMutex := platform.NewSemaphore(1)
-	return func(frame []byte) ([]outcome, error) {
+	return func(frame []byte) ([]nodeResult, error) {
 		visitMutex.AcquireUninterruptibly()
 		defer visitMutex.Release()
 		return decodeFrame(frame, visit)
@@ -89,9 +97,9 @@ func newFrameDecoder(visit func(*row) error) frameDecoder {
 }
 
 // newRead returns the read that makes its calls with call.
-func (p *pass) newRead(current fanout.Pass, call fanout.CallFunc) *fanout.Read[struct{}] {
+func (p *pass) newRead(current fanout.Pass, prefersSpill bool, call fanout.CallFunc) *fanout.Read[struct{}] {
 	return fanout.NewRead(p.coordinator, fanout.Policy{
-		Map: p.Map, Layout: current.Layout, PrefersSpill: p.writtenMarkers != nil, SpillNodes: p.leaders,
+		Map: p.Map, Layout: current.Layout, PrefersSpill: prefersSpill, SpillNodes: p.leaders, UsesDelegates: true,
 		MaxCallCount: maxConcurrentCallCount, SilenceTimeout: frameTimeout,
 	}, current.Pin, call)
 }
@@ -101,14 +109,17 @@ func (p *pass) newRead(current fanout.Pass, call fanout.CallFunc) *fanout.Read[s
 func (p *pass) readRows(ctx context.Context, request readRequest, start Cursor, visit func(*row) error) (*layout.Layout, error) {
 	decode := newFrameDecoder(visit)
 	request.Head, request.After, request.Through, request.Subjects = p.Head, p.After, p.Through, p.subjects
-	current := fanout.NewPass(p.GetLayout(), p.listPartitions(start))
+	// The leaders have returned their newest link rows, but no records. For those, the spill comes first, so that storage may lag.
+	offsets, prefersSpill := p.offsets, p.unreadOffsets != nil && request.ReadsRecords
+	if p.unreadOffsets != nil && !request.ReadsRecords {
+		offsets = p.unreadOffsets
+	}
+	current := fanout.NewPass(p.GetLayout(), p.listPartitions(start, offsets))
 	for current.Pin.Rounds.After = uint64(start.round); ; {
-		pinned, targets := current.Layout, current.Partitions
-		if shards := p.listShards(pinned, layout.Round(current.Pin.Rounds.After), request.Traces != nil); len(shards) > 0 {
-			targets = append(targets, fanout.Target{Shards: shards})
-		}
+		pinned := current.Layout
+		targets := append(p.listShards(pinned, layout.Round(current.Pin.Rounds.After), request.Traces != nil), current.Partitions...)
 		copies := newCopyReader(p, current, request, decode)
-		result, err := p.newRead(current, copies.readNode).ReadAll(ctx, targets)
+		result, err := p.newRead(current, prefersSpill, copies.readNode).ReadAll(ctx, targets)
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
@@ -126,29 +137,30 @@ func (p *pass) readRows(ctx context.Context, request readRequest, start Cursor, 
 	}
 }
 
-// readSources sends request to the node of call, and returns the result of each of its sources. An error of decode is fatal.
-func (p *pass) readSources(ctx context.Context, call *fanout.Call, request readRequest, decode frameDecoder) ([]outcome, error) {
+// readNodes sends request to the node of call, and returns the result of each of request.Nodes. An error of decode is fatal.
+func (p *pass) readNodes(ctx context.Context, call *fanout.Call, request readRequest, decode frameDecoder) (map[cluster.NodeID]nodeResult, error) {
 	stream, err := readMethod.Open(transport.WithFailover(ctx), p.Transport, transport.To(call.Node), &request)
 	if err != nil {
 		return nil, err
 	}
 	defer stream.Close()
-	results, hasResult := make([]outcome, len(request.Sources)), make([]bool, len(request.Sources))
+	results := make(map[cluster.NodeID]nodeResult, len(request.Nodes))
 	var frame []byte
 	handleFrame := func() error {
 		decoded, err := decode(frame)
 		for _, result := range decoded {
-			if uint(result.Index) >= uint(len(results)) {
+			index := slices.IndexFunc(request.Nodes, func(requested nodeRequest) bool { return requested.Node == result.Node })
+			if index < 0 || result.Error == nil && len(result.Partitions) != len(request.Nodes[index].Partitions) {
 				return fanout.MarkFatal(errMalformedFrame)
 			}
-			results[result.Index], hasResult[result.Index] = result, true
+			results[result.Node] = result
 		}
 		return fanout.MarkFatal(err)
 	}
 	for err == nil {
 		if frame, err = readFrame(stream, frame); err == nil {
 			err = call.HandleFrame(true, handleFrame)
-		} else if !slices.Contains(hasResult, false) {
+		} else if len(results) == len(request.Nodes) {
 			return results, nil
 		}
 	}

@@ -36,7 +36,7 @@ type SharedTraceStore interface {
 // addRemovedValues completes the summaries of the sorted traces with the values whose records are removed and have no link row.
 func (p *pass) addRemovedValues(ctx context.Context, pinned *layout.Layout, traces []record.TraceDigest, summariesByTrace map[record.TraceDigest]*evidence) error {
 	selected, arrivals := p.selectErasedTraces(traces, summariesByTrace)
-	if selected != nil && (arrivals.first <= arrivals.last || slices.ContainsFunc(pinned.Windows, pinned.HasLostLinks)) {
+	if selected != nil && (arrivals.first <= arrivals.last || p.summaries.summarizeLayout(pinned).hasLostLinks) {
 		if err := p.readDerivedLinks(ctx, selected, summariesByTrace); err != nil {
 			return err
 		}
@@ -65,23 +65,40 @@ func (p *pass) addRemovedValues(ctx context.Context, pinned *layout.Layout, trac
 // ingest can wait for any pass but one of derived links, so only that fails if a node does not answer.
 func (p *pass) readDerivedLinks(ctx context.Context, selected []byte, summariesByTrace map[record.TraceDigest]*evidence) error {
 	decode := newFrameDecoder(collectEvidence(summariesByTrace))
-	read := p.newRead(fanout.Pass{}, func(ctx context.Context, call *fanout.Call) (fanout.Report, error) {
-		results, err := p.readSources(ctx, call, readRequest{Traces: selected, Sources: []source{{IsDerived: true}}}, decode)
-		if err == nil && results[0].Error != nil {
-			err = results[0].Error
+	var nodes []cluster.NodeID
+	for _, node := range p.Map.Nodes {
+		hasStores := (node.HasRole(cluster.RoleStorage) || node.HasRole(cluster.RoleCollector)) && !node.Decommissioned && !node.Quarantined && node.AttestedBy == ""
+		if hasStores && (p.needsAllNodes || !p.isAvoided(node.ID)) {
+			nodes = append(nodes, node.ID)
 		}
-		return fanout.Report{}, err
+	}
+	var isRead sync.Map
+	readThrough := func(ctx context.Context, callee cluster.NodeID, members []cluster.NodeID) error {
+		request := readRequest{Traces: selected}
+		for _, member := range members {
+			request.Nodes = append(request.Nodes, nodeRequest{Node: member, ReadsDerivedLinks: true})
+		}
+		_, err := p.newRead(fanout.Pass{}, false, func(ctx context.Context, call *fanout.Call) (fanout.Report, error) {
+			results, err := p.readNodes(ctx, call, request, decode)
+			for member, result := range results {
+				isRead.Store(member, result.Error == nil)
+			}
+			return fanout.Report{}, err
+		}).CallNode(ctx, callee)
+		return err
+	}
+	cluster.CallDelegates(p.View, nodes, p.MaxDirectCallCount, func(delegate cluster.NodeID, members []cluster.NodeID) {
+		_ = readThrough(ctx, delegate, members) // The members without a result are called directly.
 	})
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentCallCount)
-	for _, node := range p.Map.Nodes {
-		hasStores := (node.HasRole(cluster.RoleStorage) || node.HasRole(cluster.RoleCollector)) && !node.Decommissioned && !node.Quarantined && node.AttestedBy == ""
-		if !hasStores || !p.needsAllNodes && p.isAvoided(node.ID) {
+	for _, node := range nodes {
+		if value, _ := isRead.Load(node); value == true {
 			continue
 		}
 		group.Go(func() error {
-			if _, err := read.CallNode(groupContext, node.ID); err != nil && p.needsAllNodes {
-				return &SourceError{Consumer: cluster.Consumer{Kind: cluster.ConsumerStorage, Node: node.ID}, Cause: fmt.Errorf("read the derived links of %w", err)}
+			if err := readThrough(groupContext, node, []cluster.NodeID{node}); err != nil && p.needsAllNodes {
+				return &SourceError{Consumer: cluster.Consumer{Kind: cluster.ConsumerStorage, Node: node}, Cause: fmt.Errorf("read the derived links of %w", err)}
 			}
 			return nil
 		})

@@ -3,10 +3,8 @@ package discovery
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -19,7 +17,9 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/segment/match"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -39,27 +39,45 @@ type Copies interface {
 	// CheckFrontier returns status.StaleLayout if a round has taken rows after frontier from snapshot.
 	CheckFrontier(snapshot *store.Snapshot, partition cluster.PartitionID, frontier uint64) error
 	OpenSpillThrough(ctx context.Context, partition cluster.PartitionID, through uint64) (*store.Snapshot, error)
+	// OpenUnstoredLinks is partition.Host.OpenUnstoredLinks.
+	OpenUnstoredLinks(ctx context.Context, partition cluster.PartitionID, traceHashes []uint64) (unbuiltRows []record.Row, spill *store.Snapshot, err error)
 	OpenShard(ctx context.Context, id layout.ShardID, through layout.Round) (*store.Snapshot, error)
 	// ScanDerivedLinks is store.Manager.ScanDerivedLinks.
 	ScanDerivedLinks(traces []record.TraceDigest, visit func(rows []record.Row) error) error
 }
 
 type server struct {
+	transport  *transport.Transport
+	router     *routing.Router
 	tombstones *tombstone.Set
 	layouts    layout.View
 	copies     Copies
+	summaries  summaryCache
 }
 
-// Serve answers the reads of a Finder from copies. The transport owns the goroutines.
-func Serve(t *transport.Transport, tombstones *tombstone.Set, layouts layout.View, copies Copies) {
-	readMethod.Handle(t, (&server{tombstones, layouts, copies}).handleRead)
+// Serve answers the reads of a Finder from copies, and forwards them as a delegate. The transport owns the goroutines.
+func Serve(t *transport.Transport, router *routing.Router, tombstones *tombstone.Set, layouts layout.View, copies Copies) {
+	s := &server{transport: t, router: router, tombstones: tombstones, layouts: layouts, copies: copies}
+	readMethod.Handle(t, s.handleRead)
+	readUnstoredMethod.Handle(t, s.handleReadUnstored)
+	leaderStepMethod.Handle(t, s.handleLeaderStep)
 }
 
-// openedSource has a snapshot or an error.
-type openedSource struct {
+// source is the copy of a shard if isShard is set, and else of a partition. It has a snapshot or an error.
+type source struct {
+	isShard   bool
+	shard     layout.ShardID
 	snapshot  *store.Snapshot
 	selection store.LinkSelection
-	err       error
+	result    partitionResult
+}
+
+func (s *source) isRowShard() bool { return s.isShard && s.shard.Kind == layout.RowShard }
+
+func (s *source) setError(err error) {
+	if err != nil {
+		s.result.Error = status.FromError(err)
+	}
 }
 
 // shardRoute identifies the traces of one link shard, which are the same in each window with shardCount.
@@ -71,83 +89,169 @@ type shardRoute struct {
 // scan runs one readRequest.
 type scan struct {
 	request *readRequest
-	copies  Copies
 	// view settles rows, and erased, which ends at request.Through, decides which owners are erased.
 	view, erased *tombstone.View
 	// subjects is the set of request.Subjects.
 	subjects      map[record.SubjectDigest]bool
 	selection     store.LinkSelection
 	tracesByRoute map[shardRoute][]record.TraceDigest
-	sources       []openedSource
-	startedCount  atomic.Int64
+	// routedCounts has each shardRoute.shardCount whose routes are in tracesByRoute.
+	routedCounts map[int]bool
+	// sources starts with the partitions of the request.
+	sources      []source
+	startedCount atomic.Int64
+	output       *frameWriter
+}
 
-	// outputMutex guards output.
-	outputMutex platform.Semaphore
-	output      io.Writer
+func (*server) newScan(request *readRequest, view *tombstone.View, output *frameWriter) (*scan, error) {
+	current := &scan{
+		request: request, view: view, erased: view.Truncate(request.Through), output: output,
+		tracesByRoute: map[shardRoute][]record.TraceDigest{}, routedCounts: map[int]bool{},
+	}
+	return current, current.prepareSelection()
 }
 
 func (s *server) handleRead(ctx context.Context, _ cluster.NodeID, request *readRequest, output io.Writer) error {
+	if len(request.Nodes) != 1 || request.Nodes[0].Node != s.transport.LocalID() {
+		return s.forwardRead(ctx, request, newFrameWriter(output))
+	}
 	openContext, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
 	view, err := s.tombstones.WaitFor(openContext, request.Head)
 	if err != nil {
 		return err
 	}
-	current := &scan{
-		request: request, copies: s.copies, view: view, erased: view.Truncate(request.Through), tracesByRoute: map[shardRoute][]record.TraceDigest{},
-		sources: make([]openedSource, len(request.Sources)), outputMutex: platform.NewSemaphore(1), output: output,
-	}
-	if err := current.prepareSelection(); err != nil {
+	current, err := s.newScan(request, view, newFrameWriter(output))
+	if err != nil {
 		return err
 	}
 	// Every snapshot is taken first, so that a long scan outlasts later commits of the layout.
-	for index, requested := range request.Sources {
-		if requested.IsDerived {
-			continue
-		}
-		opened := &current.sources[index]
-		if opened.snapshot, opened.err = s.openSource(openContext, requested); opened.err == nil {
-			defer opened.snapshot.Release()
-			opened.selection, opened.err = current.selectRows(requested, s.layouts.Layout())
-		}
+	defer current.releaseSources()
+	if err := s.openSources(openContext, current); err != nil {
+		return current.output.writeFailure(request.Nodes[0].Node, err)
 	}
 	var narrower store.LinkNarrower
-	for index, opened := range current.sources {
-		if opened.snapshot != nil && opened.err == nil && ctx.Err() == nil && !request.Sources[index].isRowShard() {
-			current.sources[index].selection.Traces = narrower.NarrowTraces(opened.snapshot, opened.selection.Traces)
-			current.sources[index].selection.Owners = narrower.NarrowOwners(opened.snapshot, opened.selection.Owners)
+	for index := range current.sources {
+		if opened := &current.sources[index]; opened.result.Error == nil && ctx.Err() == nil && !opened.isRowShard() {
+			opened.selection.Traces = narrower.NarrowTraces(opened.snapshot, opened.selection.Traces)
+			opened.selection.Owners = narrower.NarrowOwners(opened.snapshot, opened.selection.Owners)
 		}
 	}
+	// The first worker runs on this goroutine, and its last frame has the result.
+	first := newWorker(current)
 	group, ctx := errgroup.WithContext(ctx)
-	for range min(len(request.Sources), 1+platform.GetCoreCount()/2) {
-		group.Go(func() error { return (&worker{scan: current}).run(ctx) })
+	for range min(len(current.sources)-1, platform.GetCoreCount()/2) {
+		group.Go(func() error {
+			other := newWorker(current)
+			return cmp.Or(other.readSources(ctx), other.flush())
+		})
 	}
-	return group.Wait()
+	if err := cmp.Or(first.readSources(ctx), group.Wait()); err != nil {
+		return err
+	}
+	if request.Nodes[0].ReadsDerivedLinks {
+		if err := s.copies.ScanDerivedLinks(current.selection.Traces, first.addDerivedLinks); err != nil {
+			return err
+		}
+	}
+	first.frame = appendResult(first.frame, current.collectResult())
+	return first.flush()
 }
 
-func (s *server) openSource(ctx context.Context, requested source) (snapshot *store.Snapshot, err error) {
-	switch {
-	case requested.Shard != nil:
-		snapshot, err = s.copies.OpenShard(ctx, *requested.Shard, layout.Round(requested.Through))
-	case requested.IsSpill:
-		snapshot, err = s.copies.OpenSpillThrough(ctx, requested.Partition, requested.Through)
-	default:
-		snapshot, _, err = s.copies.OpenStorage(ctx, requested.Partition, requested.Through)
+// openSources fills current.sources. It omits a link shard to which no trace of the request is routed.
+func (s *server) openSources(ctx context.Context, current *scan) error {
+	requested, rounds := &current.request.Nodes[0], current.request.Rounds
+	for _, partition := range requested.Partitions {
+		opened := source{selection: current.selection}
+		opened.selection.After = partition.After
+		opened.setError(s.openPartition(ctx, partition, &opened))
+		current.sources = append(current.sources, opened)
+	}
+	shards, known := requested.Shards, s.layouts.Layout()
+	var layoutError error
+	for (len(shards) > 0 && known.Committed < layout.Round(rounds.Through) || requested.PrimaryShardsDigest != 0 && known.Version < current.request.LayoutVersion) && layoutError == nil {
+		_, layoutError = s.layouts.WaitForLayout(ctx, known.Version+1)
+		known = s.layouts.Layout()
+	}
+	if requested.PrimaryShardsDigest != 0 {
+		primary := s.summaries.summarizeLayout(known).primaryShards[requested.Node]
+		if digestShards(primary) != requested.PrimaryShardsDigest {
+			return status.Errorf(status.StaleLayout, "the node has other link shards in layout version %d than in version %d", known.Version, current.request.LayoutVersion)
+		}
+		shards = slices.Concat(primary, shards)
+	}
+	for id := range shards.All() {
+		opened, window := source{isShard: true, shard: id, selection: current.selection}, known.FindWindow(id.Window)
+		opened.selection.After = rounds.After
+		switch {
+		case layoutError != nil:
+			opened.setError(layoutError)
+		case window == nil:
+			opened.setError(status.Errorf(status.StaleLayout, "window %d has expired", id.Window))
+		default:
+			if id.Kind == layout.LinkShard && current.selection.Traces != nil {
+				if opened.selection.Traces = current.routeTraces(window, id.Index); opened.selection.Traces == nil {
+					continue
+				}
+			}
+			through := min(window.Through, layout.Round(rounds.Through))
+			snapshot, err := s.copies.OpenShard(ctx, id, through)
+			if opened.snapshot = snapshot; err == nil {
+				err = checkEnd(snapshot, uint64(through))
+			}
+			opened.setError(err)
+		}
+		current.sources = append(current.sources, opened)
+	}
+	return nil
+}
+
+// openPartition sets opened.snapshot, unless that cannot be opened.
+func (s *server) openPartition(ctx context.Context, requested partitionSource, opened *source) (err error) {
+	if requested.IsSpill {
+		opened.snapshot, err = s.copies.OpenSpillThrough(ctx, requested.Partition, requested.Through)
+	} else {
+		opened.snapshot, _, err = s.copies.OpenStorage(ctx, requested.Partition, requested.Through)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if snapshot.Through() < requested.Through {
-		err = fmt.Errorf("the copy ends at %d, expected at least %d", snapshot.Through(), requested.Through)
-	} else if requested.Shard == nil && !requested.IsSpill {
-		// The layout of the reader may be too old to tell a round from retention.
-		err = s.copies.CheckFrontier(snapshot, requested.Partition, requested.After)
+	if err := checkEnd(opened.snapshot, requested.Through); err != nil || requested.IsSpill {
+		return err
 	}
-	if err != nil {
-		snapshot.Release()
-		return nil, err
+	// The layout of the reader may be too old to tell a round from retention.
+	return s.copies.CheckFrontier(opened.snapshot, requested.Partition, requested.After)
+}
+
+func checkEnd(snapshot *store.Snapshot, minThrough uint64) error {
+	if snapshot.Through() < minThrough {
+		return fmt.Errorf("the copy ends at %d, expected at least %d", snapshot.Through(), minThrough)
 	}
-	return snapshot, nil
+	return nil
+}
+
+func (s *scan) releaseSources() {
+	for _, opened := range s.sources {
+		if opened.snapshot != nil {
+			opened.snapshot.Release()
+		}
+	}
+}
+
+// collectResult requires that every source has been read.
+func (s *scan) collectResult() *nodeResult {
+	result := &nodeResult{Node: s.request.Nodes[0].Node}
+	var failed fanout.ShardListBuilder
+	for _, read := range s.sources {
+		if !read.isShard {
+			result.Partitions = append(result.Partitions, read.result)
+		} else if read.result.Error != nil {
+			failed.Add(read.shard)
+			result.ShardError = cmp.Or(result.ShardError, read.result.Error)
+		}
+	}
+	result.FailedShards = failed.List
+	return result
 }
 
 func (s *scan) prepareSelection() error {
@@ -189,186 +293,15 @@ func (s *scan) forEachSelectedOwner(visit func(record.SubjectDigest)) error {
 	return nil
 }
 
-// selectRows narrows s.selection to the offsets and the traces that requested can hold.
-func (s *scan) selectRows(requested source, current *layout.Layout) (store.LinkSelection, error) {
-	selection := s.selection
-	selection.After = requested.After
-	if requested.Shard == nil || requested.isRowShard() || selection.Traces == nil {
-		return selection, nil
-	}
-	window := current.FindWindow(requested.Shard.Window)
-	if window == nil {
-		return selection, status.Errorf(status.StaleLayout, "window %d has expired", requested.Shard.Window)
-	}
-	route := shardRoute{requested.Shard.Index, len(window.Shards[layout.LinkShard])}
-	if s.tracesByRoute[route] == nil {
-		routed := []record.TraceDigest{}
-		for _, trace := range selection.Traces {
-			if window.RouteKey(layout.LinkShard, trace.Hash()) == route.index {
-				routed = append(routed, trace)
-			}
-		}
-		s.tracesByRoute[route] = routed
-	}
-	selection.Traces = s.tracesByRoute[route]
-	return selection, nil
-}
-
-// worker reads one source of a scan after another.
-type worker struct {
-	*scan
-	buffer    store.PageBuffer
-	row       row
-	frame     []byte
-	flushedAt time.Time
-}
-
-func (w *worker) run(ctx context.Context) error {
-	w.frame, w.flushedAt = make([]byte, frameHeaderBytes), time.Now()
-	for {
-		index := int(w.startedCount.Add(1)) - 1
-		if index >= len(w.sources) {
-			return w.flush()
-		}
-		opened, result := &w.sources[index], outcome{Index: index}
-		err := opened.err
-		if w.request.Sources[index].IsDerived {
-			err = w.copies.ScanDerivedLinks(w.selection.Traces, w.addDerivedLinks)
-		} else if err == nil {
-			result.Start, result.ExpiredThrough = opened.snapshot.Start(), opened.snapshot.FindLastExpiredOffset()
-			scanSource, addRows := opened.snapshot.ScanLinks, w.addRows
-			if w.request.ReadsRecords && w.selection.Traces == nil {
-				scanSource, addRows = opened.snapshot.ScanOwnerRecords, w.addStoredOwners
-			} else if w.request.ReadsRecords || w.request.Sources[index].isRowShard() {
-				scanSource, addRows = opened.snapshot.ScanTraceRecords, w.addRecords
-			}
-			err = scanSource(ctx, opened.selection, &w.buffer, func(rows []record.Row, offsets store.Range) error {
-				var rounds roundRange
-				if w.request.Sources[index].Shard != nil {
-					rounds = roundRange{layout.Round(offsets.After + 1), layout.Round(offsets.Through)}
-				}
-				return addRows(rows, rounds)
-			})
-			opened.snapshot.Release()
-		}
-		if err != nil {
-			result.Error = status.FromError(err)
-		}
-		w.frame = appendOutcome(w.frame, result)
-		if err := w.flushIfDue(); err != nil {
-			return err
+// routeTraces returns the selected traces that the link shard of window with index can hold, or nil.
+func (s *scan) routeTraces(window *layout.Window, index uint32) []record.TraceDigest {
+	shardCount := len(window.Shards[layout.LinkShard])
+	if !s.routedCounts[shardCount] {
+		s.routedCounts[shardCount] = true
+		for _, trace := range s.selection.Traces {
+			route := shardRoute{window.RouteKey(layout.LinkShard, trace.Hash()), shardCount}
+			s.tracesByRoute[route] = append(s.tracesByRoute[route], trace)
 		}
 	}
-}
-
-func (w *worker) addRows(rows []record.Row, rounds roundRange) error {
-	for index := range rows {
-		stored := &rows[index]
-		if w.request.MaxArrival > 0 && time.Duration(stored.Time) > w.request.MaxArrival {
-			continue
-		}
-		if _, err := w.view.CheckRow(stored); err != nil {
-			return err
-		}
-		w.row = row{trace: stored.TraceID, arrival: time.Duration(stored.Time), rounds: rounds, owners: w.row.owners[:0]}
-		hasErasure := false
-		for _, current := range stored.Owners {
-			erasure, err := w.findErasure(current)
-			if err != nil {
-				return err
-			}
-			w.row.owners, hasErasure = append(w.row.owners, owner{current, erasure}), hasErasure || erasure != 0
-		}
-		if w.selection.Traces != nil {
-			w.frame = appendRow(w.frame, &w.row)
-		} else if hasErasure {
-			w.frame = appendRow(w.frame, &row{trace: w.row.trace})
-		}
-	}
-	return w.flushIfDue()
-}
-
-// addRecords sends the link rows that records would have, under the current rules. Their
-// owners have no erasure: the store that removes such a record derives its link.
-func (w *worker) addRecords(records []record.Row, rounds roundRange) error {
-	var namings []record.Naming
-	if err := w.view.Matcher().FillNamings(&record.Batch{Rows: records}, &namings, math.MaxInt); err != nil {
-		return err
-	}
-	var lookupError error
-	isErased := func(digest record.SubjectDigest) bool {
-		_, isFound, err := w.view.Lookup(digest)
-		lookupError = cmp.Or(lookupError, err)
-		return isFound
-	}
-	for index := range records {
-		w.row = row{trace: w.view.Digester().DigestTrace(&records[index].TraceID), rounds: rounds, owners: w.row.owners[:0]}
-		w.row.isUnlinked = records[index].Time < w.request.UnlinkedBefore
-		for ; len(namings) > 0 && int(namings[0].RowIndex) == index; namings = namings[1:] {
-			w.row.owners = append(w.row.owners, owner{Owner: namings[0].Owner})
-		}
-		if w.row.isUnlinked && len(w.row.owners) > 0 {
-			// The affixed ID of an erased subject is no second person for evidence.namesSeveralPeople.
-			w.row.owners = w.row.owners[:0]
-			for _, named := range w.view.Matcher().AppendNamedSubjectsInTrace(nil, &records[index], isErased) {
-				w.row.owners = append(w.row.owners, owner{Owner: named})
-			}
-		}
-		// An owner outlives its link row, and can outlive its naming record.
-		isFirst := index == 0 || records[index].TraceID != records[index-1].TraceID
-		if isFirst || !slices.Equal(records[index].Owners, records[index-1].Owners) {
-			for _, stored := range records[index].Owners {
-				w.row.owners = append(w.row.owners, owner{Owner: stored})
-			}
-		}
-		if len(w.row.owners) > 0 || isFirst {
-			w.frame = appendRow(w.frame, &w.row)
-		}
-	}
-	return cmp.Or(lookupError, w.flushIfDue())
-}
-
-// addDerivedLinks sends the values that removed records have named. As in addRecords, they have no erasure.
-func (w *worker) addDerivedLinks(rows []record.Row) error {
-	for index := range rows {
-		w.row = row{trace: rows[index].TraceID, owners: w.row.owners[:0]}
-		for _, named := range rows[index].Owners {
-			w.row.owners = append(w.row.owners, owner{Owner: named})
-		}
-		w.frame = appendRow(w.frame, &w.row)
-	}
-	return w.flushIfDue()
-}
-
-func (s *scan) findErasure(current record.Owner) (sequence uint64, err error) {
-	if len(s.subjects) > 0 {
-		if _, isErased, err := s.view.Lookup(current.Digest); !s.subjects[current.Digest] || isErased || err != nil {
-			return 0, err
-		}
-		return s.request.Through, nil
-	}
-	switch link.GetKind(current) {
-	case link.Pending:
-		sequence = link.GetMarkerNumber(current)
-	case link.Subject:
-		sequence, _, err = s.erased.Lookup(current.Digest)
-	default:
-	}
-	return sequence, err
-}
-
-func (w *worker) flushIfDue() error {
-	if len(w.frame) < targetFrameBytes && time.Since(w.flushedAt) < progressInterval {
-		return nil
-	}
-	return w.flush()
-}
-
-func (w *worker) flush() error {
-	binary.LittleEndian.PutUint32(w.frame, uint32(len(w.frame)-frameHeaderBytes))
-	w.outputMutex.AcquireUninterruptibly()
-	defer w.outputMutex.Release()
-	_, err := w.output.Write(w.frame)
-	w.frame, w.flushedAt = w.frame[:frameHeaderBytes], time.Now()
-	return err
+	return s.tracesByRoute[shardRoute{index, shardCount}]
 }
