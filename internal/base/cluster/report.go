@@ -180,10 +180,28 @@ type Report struct {
 
 // Load describes the last seconds of a collector. A member is 0 if it is unknown.
 type Load struct {
-	// Utilization is the share of the CPU time of the machine that was not idle,
+	// Utilization is the share of the time of the CPUs of the process that was not idle,
 	// while the node led a mean of LeaderCount partitions.
 	Utilization float32 `json:"utilization,omitempty"`
 	LeaderCount float32 `json:"leader_count,omitempty"`
 	// ProbeDelay is the time from when a probe was due until its first response.
-	ProbeDelay time.Duration `json:"probe_delay,omitempty"`
+	ProbeDelay time.Duration    `json:"probe_delay,omitempty"`
+	Appends    *AppendLatencies `json:"appends,omitempty"`
+}
+
+// AppendLatencies describes the appends that a node has sent to leaders.
+type AppendLatencies struct {
+	CallsPerSecond float32 `json:"calls_per_second"`
+	// Late lists the calls of the last LateCallRetention that took much longer than most.
+	Late []LateCalls `json:"late,omitempty"`
+}
+
+// LateCallRetention covers two heartbeats of the largest cluster.
+const LateCallRetention = 8 * time.Second
+
+// LateCalls counts the late appends at Leader that ended at about the same time.
+type LateCalls struct {
+	Leader          NodeID `json:"leader"`
+	AgeMilliseconds int    `json:"age_ms"`
+	Count           int    `json:"count"`
 }

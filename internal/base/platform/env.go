@@ -33,7 +33,7 @@ type Env struct {
 	// Fail stops the node after an error that makes its durable state unknown,
 	// such as a failed fsync. It may return; the caller then acknowledges nothing.
 	Fail func(error)
-	// ReadCPUTimes, unless nil, returns the busy and the idle seconds of all cores of the machine.
+	// ReadCPUTimes, unless nil, returns the busy and the idle seconds of the cores that the process may run on.
 	ReadCPUTimes func() (busy, idle float64, err error)
 	// ObserveStep, unless nil, is called before and after each peer method and control
 	// command, on its goroutine, so that a simulation can inject a fault there.
@@ -76,8 +76,14 @@ func readCPUTimes() (busy, idle float64, err error) {
 		return 0, 0, err
 	}
 	stat, err := proc.Stat()
-	total := stat.CPUTotal
-	return total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ + total.Steal, total.Idle + total.Iowait, err
+	isAllowed := readCPUAffinity()
+	for index, times := range stat.CPU {
+		if isAllowed(int(index)) {
+			busy += times.User + times.Nice + times.System + times.IRQ + times.SoftIRQ + times.Steal
+			idle += times.Idle + times.Iowait
+		}
+	}
+	return busy, idle, err
 }
 
 type tcpNetwork struct{}

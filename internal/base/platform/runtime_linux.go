@@ -26,3 +26,10 @@ func raiseTimerSlack() {
 		_ = os.WriteFile("/proc/"+thread.Name()+"/timerslack_ns", strconv.AppendInt(nil, int64(timerSlack), 10), 0)
 	}
 }
+
+// readCPUAffinity returns a function that reports whether the process may run on the CPU with an index.
+func readCPUAffinity() func(index int) bool {
+	var allowed unix.CPUSet
+	err := unix.SchedGetaffinity(0, &allowed)
+	return func(index int) bool { return err != nil || allowed.IsSet(index) }
+}

@@ -21,18 +21,20 @@ const (
 	maxRetryDelay = 150 * time.Millisecond
 )
 
-// confirmedLeader is a node that has answered as the leader of a partition.
+// confirmedLeader is a node that has responded as the leader of a partition.
 type confirmedLeader struct {
 	node cluster.NodeID
 	// guess is what the view guessed at that time. A different guess is newer.
 	guess cluster.NodeID
-	// wasDown is set if the view reported node as down although it answered.
+	// wasDown is set if the view reported node as down although it responded.
 	wasDown bool
 }
 
 // Router calls partition leaders. It is safe for concurrent use.
 type Router struct {
 	view cluster.View
+	// Latencies receives the appends of the node.
+	Latencies LatencyMonitor
 
 	mutex   sync.RWMutex
 	leaders map[cluster.PartitionID]confirmedLeader
@@ -66,7 +68,7 @@ func (r *Router) guessFromView(partition cluster.PartitionID) cluster.NodeID {
 	return 0
 }
 
-// CallLeader runs call for one node after another until one neither answers
+// CallLeader runs call for one node after another until one neither returns
 // status.NotLeader nor is unreachable, and returns the result for that node. When
 // ctx ends first, it returns status.Unavailable. call must be safe to repeat,
 // and must pass its context to the transport, which then abandons a paused or

@@ -1,26 +1,161 @@
 package controller
 
 import (
+	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/replication/routing"
+	"github.com/torvik/tombline/internal/roles/placement"
 )
 
-func TestCollectorWithSurplusLeadershipsIsNotDelayed(t *testing.T) {
-	for leaderCount, expected := range map[int]bool{1: true, 3: false} {
-		// No node is known to have a host of its own.
-		current, l := newPlacedState(t, 6)
-		for id := range current.nodes {
-			report := &cluster.Report{Serving: true, Load: cluster.Load{ProbeDelay: time.Millisecond}}
-			if id == 1 {
-				report.Load.ProbeDelay, report.Leaders = time.Second, make([]cluster.LeaderReport, leaderCount)
+// delayModel has six collectors on one host, which each send 20 appends a second to each leader.
+type delayModel struct {
+	current      *state
+	liveness     *liveness
+	monitors     [7]routing.LatencyMonitor
+	leaderCounts [7]int
+	probeDelays  [7]time.Duration
+	utilization  float32
+}
+
+func newDelayModel(t *testing.T) *delayModel {
+	m := &delayModel{leaderCounts: [7]int{0, 1, 1, 1, 1, 1, 1}}
+	m.current, m.liveness = newPlacedState(t, 6)
+	return m
+}
+
+// runFor returns the time until node 1 is delayed or overloaded, or -1. It fails t if another node is.
+// getLatency returns the latency of an append that starts at an elapsed time.
+func (m *delayModel) runFor(t *testing.T, duration time.Duration, getLatency func(leader cluster.NodeID, elapsed time.Duration) time.Duration) time.Duration {
+	const step = 50 * time.Millisecond
+	detectedAfter := time.Duration(-1)
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += step {
+		for id := range m.current.nodes {
+			for leader := range m.current.nodes {
+				if latency := getLatency(leader, elapsed); m.leaderCounts[leader] > 0 {
+					time.AfterFunc(latency, func() { m.monitors[id].RecordCall(leader, latency, 0) })
+				}
 			}
-			l.recordHeartbeat(current.clusterMap, id, &HeartbeatRequest{Boot: 1, Report: report})
+			if (elapsed+time.Duration(id)*3*step)%time.Second == 0 {
+				load := cluster.Load{ProbeDelay: time.Millisecond + m.probeDelays[id], Utilization: m.utilization, Appends: m.monitors[id].BuildReport()}
+				report := &cluster.Report{Serving: true, Load: load, Leaders: make([]cluster.LeaderReport, m.leaderCounts[id])}
+				m.liveness.recordHeartbeat(m.current.clusterMap, id, &HeartbeatRequest{Boot: 1, Report: report})
+			}
 		}
-		l.detectFailures(current)
-		if isDelayed := l.buildInput(current, time.Minute).Nodes[1].Delayed; isDelayed != expected {
-			t.Errorf("with %d leaderships: Delayed = %t, expected %t", leaderCount, isDelayed, expected)
+		if time.Sleep(step); elapsed%planInterval == 0 {
+			m.liveness.detectFailures(m.current)
+			for id := range m.current.nodes {
+				if condition := m.getCondition(id); id != 1 && (condition.Delayed || condition.Overloaded) {
+					t.Fatalf("after %v node %d has %+v", elapsed, id, condition)
+				} else if detectedAfter < 0 && (condition.Delayed || condition.Overloaded) {
+					detectedAfter = elapsed
+				}
+			}
 		}
 	}
+	return detectedAfter
+}
+
+func (m *delayModel) getCondition(id cluster.NodeID) placement.NodeCondition {
+	return m.liveness.buildInput(m.current, time.Minute).Nodes[id]
+}
+
+const usualLatency = 15 * time.Millisecond
+
+func getUsualLatency(cluster.NodeID, time.Duration) time.Duration { return usualLatency }
+
+// newStutter returns the latencies while node 1 is paused at the start of each period.
+func newStutter(pause, period time.Duration) func(cluster.NodeID, time.Duration) time.Duration {
+	return func(leader cluster.NodeID, elapsed time.Duration) time.Duration {
+		if leader != 1 {
+			return usualLatency
+		}
+		return usualLatency + max(pause-elapsed%period, 0)
+	}
+}
+
+func TestStutterOfAnyPeriodDelaysOnlyItsCollector(t *testing.T) {
+	const millisecond = time.Millisecond
+	for _, stutter := range []struct{ pause, period, expectedWithin time.Duration }{
+		{700 * millisecond, time.Second, 4 * time.Second}, {250 * millisecond, 300 * millisecond, 4 * time.Second},
+		{400 * millisecond, 500 * millisecond, 4 * time.Second}, {900 * millisecond, 2 * time.Second, 5 * time.Second},
+		{900 * millisecond, 10 * time.Second, 13 * time.Second}, {500 * millisecond, 40 * time.Second, 43 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newDelayModel(t)
+			m.runFor(t, 5*time.Second, getUsualLatency)
+			if actual := m.runFor(t, stutter.expectedWithin, newStutter(stutter.pause, stutter.period)); actual < 0 {
+				t.Errorf("a pause of %v in each %v is not detected within %v", stutter.pause, stutter.period, stutter.expectedWithin)
+			}
+		})
+	}
+}
+
+func TestCommonLatencyAndSinglePausesDelayNoCollector(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for name, getLatency := range map[string]func(cluster.NodeID, time.Duration) time.Duration{
+		"one pause": newStutter(900*time.Millisecond, time.Hour),
+		"all slow":  func(cluster.NodeID, time.Duration) time.Duration { return 600 * time.Millisecond },
+		"all stutter": func(_ cluster.NodeID, elapsed time.Duration) time.Duration {
+			return newStutter(700*time.Millisecond, time.Second)(1, elapsed)
+		},
+		"long tails": func(cluster.NodeID, time.Duration) time.Duration {
+			return time.Duration(random.ExpFloat64() * float64(60*time.Millisecond))
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newDelayModel(t)
+			m.runFor(t, 5*time.Second, getUsualLatency)
+			if actual := m.runFor(t, time.Minute, getLatency); actual >= 0 {
+				t.Errorf("%s: node 1 is delayed after %v", name, actual)
+			}
+		})
+	}
+}
+
+func TestBacklogOnASaturatedHostDelaysNoCollector(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newDelayModel(t)
+		m.utilization = 0.99
+		if actual := m.runFor(t, 20*time.Second, newStutter(900*time.Millisecond, time.Second)); actual >= 0 {
+			t.Errorf("node 1 is delayed after %v", actual)
+		}
+	})
+}
+
+func TestCollectorWithSurplusLeadershipsIsNotDelayed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newDelayModel(t)
+		m.leaderCounts[1], m.leaderCounts[2] = 2, 0
+		m.runFor(t, 5*time.Second, getUsualLatency)
+		m.probeDelays[1] = time.Second
+		actual := m.runFor(t, 20*time.Second, newStutter(900*time.Millisecond, time.Second))
+		if condition := m.getCondition(1); actual < 8*time.Second || condition.Delayed || !condition.Overloaded {
+			t.Errorf("node 1 has %+v after %v, expected only Overloaded after about 10 s", condition, actual)
+		}
+	})
+}
+
+func TestHoldTimeLastsWhileProbesAreLateAndDoublesWithEachRelapse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newDelayModel(t)
+		m.runFor(t, 5*time.Second, getUsualLatency)
+		for _, holdTime := range []time.Duration{time.Minute, 2 * time.Minute} {
+			m.leaderCounts[1] = 1
+			m.runFor(t, 5*time.Second, newStutter(700*time.Millisecond, time.Second))
+			m.leaderCounts[1], m.probeDelays[1] = 0, time.Second
+			if m.runFor(t, 70*time.Second, getUsualLatency); !m.getCondition(1).Stalled {
+				t.Fatal("a node without leaderships whose probes are late is not stalled")
+			}
+			m.probeDelays[1] = 0
+			m.runFor(t, holdTime-5*time.Second, getUsualLatency)
+			wasDelayed := m.getCondition(1).Delayed
+			if m.runFor(t, 10*time.Second, getUsualLatency); !wasDelayed || m.getCondition(1).Delayed {
+				t.Fatalf("the hold time is not %v", holdTime)
+			}
+		}
+	})
 }

@@ -128,6 +128,7 @@ func (l *leadership) runPlanner(ctx context.Context, term uint64) {
 			l.advanceUptimeOrigin(d)
 			input := l.buildInput(d.base)
 			l.reconcileControlGroup(d, input, term)
+			l.handOverIfStalled(input.Nodes)
 			if d.Header.Adoption.IsOpen {
 				return nil
 			}

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -26,13 +25,6 @@ const (
 	slowSyncLatency = 200 * time.Millisecond
 	slowSyncFactor  = 10
 	slowHoldTime    = 30 * time.Second
-	// A collector is delayed by the same rule for its probes, as with a starved process or a slow network.
-	slowProbeDelay  = 40 * time.Millisecond
-	slowProbeFactor = 8
-	delayedHoldTime = time.Minute
-	// Once a surplus leadership has delayed its node, the load would follow every further move. For overloadHoldTime,
-	// no collector on a shared host, whose utilization is unknown, counts as delayed. So the counts even out.
-	overloadHoldTime = 3 * time.Minute
 )
 
 // The values of NodeStatus.State.
@@ -64,9 +56,10 @@ type contact struct {
 	report                       *cluster.Report
 	shardReport                  *catalog.NodeReport
 	syncLatency                  time.Duration
+	delay                        delayState
 	// lastHeard is zero until the first call; upSince is the end of the last outage.
-	lastHeard, upSince, lastSlow, lastDelayed, lastDiskDefect time.Time
-	isDown, isQuarantined                                     bool
+	lastHeard, upSince, lastSlow, lastDiskDefect time.Time
+	isDown, isQuarantined                        bool
 	// returnedAt is zero unless this leader has counted the node as down.
 	returnedAt time.Time
 	// downCounter is the value of liveness.version.Counter when either last changed.
@@ -92,9 +85,9 @@ type leaderHint struct {
 	lowerSince, lowerUntil time.Time
 }
 
-// noteLowerTerm records a report of term, which is below h.term, and reports whether it has outlasted
+// recordLowerTerm records a report of term, which is below h.term, and reports whether it has outlasted
 // any deposed leader. A voter with an undetected rollback has then elected it.
-func (h *leaderHint) noteLowerTerm(term uint64, maxGap time.Duration) (isLasting bool) {
+func (h *leaderHint) recordLowerTerm(term uint64, maxGap time.Duration) (isLasting bool) {
 	const minDuration = 5 * time.Second
 	if term != h.lowerTerm || time.Since(h.lowerUntil) > maxGap {
 		h.lowerTerm, h.lowerSince = term, time.Now()
@@ -112,8 +105,6 @@ type liveness struct {
 	contacts map[cluster.NodeID]*contact
 	leaders  map[cluster.PartitionID]leaderHint
 	version  HintVersion
-	// lastOverload is when a collector with more than its share of leaderships was last delayed.
-	lastOverload time.Time
 }
 
 func newLiveness() *liveness {
@@ -207,7 +198,7 @@ func (l *liveness) recordHeartbeat(clusterMap *cluster.Map, id cluster.NodeID, r
 		// A recovery can lower the term.
 		hint := l.leaders[partition.ID]
 		if report.Term < hint.term && hint.recoveryCount == partition.LogRecoveryCount {
-			if _, interval := GetHeartbeatTiming(len(clusterMap.Nodes)); !hint.noteLowerTerm(report.Term, 3*interval) {
+			if _, interval := GetHeartbeatTiming(len(clusterMap.Nodes)); !hint.recordLowerTerm(report.Term, 3*interval) {
 				l.leaders[partition.ID] = hint
 				continue
 			}
@@ -277,7 +268,7 @@ func (l *liveness) detectFailures(current *state) bool {
 	defer l.mutex.Unlock()
 	isComplete := true
 	_, interval := GetHeartbeatTiming(len(current.nodes))
-	var latencies, delays []time.Duration
+	var latencies []time.Duration
 	for id, record := range current.nodes {
 		c := l.getContactLocked(id)
 		if record.Decommissioned || l.getSilenceLocked(c) > downIntervalCount*interval {
@@ -286,24 +277,15 @@ func (l *liveness) detectFailures(current *state) bool {
 		if c.isUp() {
 			latencies = append(latencies, c.syncLatency)
 		}
-		if c.getProbeDelay() > 0 {
-			delays = append(delays, c.getProbeDelay())
-		}
 		isComplete = isComplete && (c.isDown || c.isUp())
 	}
-	maxLatency, maxDelay := max(slowSyncLatency, slowSyncFactor*findMedian(latencies)), max(slowProbeDelay, slowProbeFactor*findMedian(delays))
-	maxLeaderCount := (len(current.clusterMap.Partitions) + len(delays) - 1) / max(len(delays), 1)
+	maxLatency := max(slowSyncLatency, slowSyncFactor*findMedian(latencies))
 	for _, c := range l.contacts {
 		if c.isUp() && c.syncLatency > maxLatency {
 			c.lastSlow = time.Now()
 		}
-		if c.getProbeDelay() > maxDelay {
-			c.lastDelayed = time.Now()
-			if len(c.report.Leaders) > maxLeaderCount {
-				l.lastOverload = time.Now()
-			}
-		}
 	}
+	l.detectDelaysLocked(current.clusterMap, time.Now())
 	return isComplete
 }
 
@@ -314,25 +296,6 @@ func findMedian(values []time.Duration) time.Duration {
 	}
 	slices.Sort(values)
 	return values[len(values)/2]
-}
-
-func (c *contact) getProbeDelay() time.Duration {
-	if !c.isUp() || c.report == nil {
-		return 0
-	}
-	return c.report.Load.ProbeDelay
-}
-
-// findDedicatedCollectors returns the collectors whose host has no other.
-func findDedicatedCollectors(clusterMap *cluster.Map) map[cluster.NodeID]bool {
-	byHost, isDedicated := map[string]cluster.NodeID{}, map[cluster.NodeID]bool{}
-	for _, node := range clusterMap.Nodes {
-		if host, _, err := net.SplitHostPort(node.PeerAddress); err == nil && node.HasRole(cluster.RoleCollector) && !node.Decommissioned {
-			other, isShared := byHost[host]
-			byHost[host], isDedicated[node.ID], isDedicated[other] = node.ID, !isShared, false
-		}
-	}
-	return isDedicated
 }
 
 func (l *liveness) listStatuses(current *state) map[cluster.NodeID]NodeStatus {
@@ -379,11 +342,11 @@ func (l *liveness) buildInput(current *state, repairDelay time.Duration) placeme
 			Up:       c.isUp(),
 			Down:     c.isDown,
 			Slow:     !c.lastSlow.IsZero() && time.Since(c.lastSlow) < slowHoldTime,
-			Delayed:  !c.lastDelayed.IsZero() && time.Since(c.lastDelayed) < delayedHoldTime,
 			Draining: record.Dismissed,
 			Lost:     c.isDown && l.getSilenceLocked(c) > repairDelay,
 			Unusable: record.Quarantined || record.Decommissioned || (record.Replaced && !c.isUp()),
 		}
+		c.delay.addToCondition(time.Now(), &condition)
 		if report := c.getReport(record); condition.Up && report != nil {
 			condition.Stable = report.Serving && !condition.Slow && time.Since(c.upSince) > stableDelay
 			condition.HasJustReturned = time.Since(c.returnedAt) < returnSpread
@@ -394,8 +357,6 @@ func (l *liveness) buildInput(current *state, repairDelay time.Duration) placeme
 			}
 			if isDedicated[id] {
 				condition.Load = report.Load
-			} else if !l.lastOverload.IsZero() && time.Since(l.lastOverload) < overloadHoldTime {
-				condition.Delayed = false
 			}
 			for _, replica := range report.Replicas {
 				input.Replicas[replica.Epoch] = replica

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/replication/routing"
 )
 
 const (
@@ -21,6 +22,7 @@ type loadMeter struct {
 	readCPUTimes func() (busy, idle float64, err error)
 
 	mutex       sync.Mutex
+	latencies   *routing.LatencyMonitor
 	load        cluster.Load
 	sampledAt   time.Time
 	busy, idle  float64
@@ -60,5 +62,9 @@ func (m *loadMeter) addSample(leaderCount int, probeDelay time.Duration) {
 func (m *loadMeter) getLoad() cluster.Load {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.load
+	load := m.load
+	if m.latencies != nil {
+		load.Appends = m.latencies.BuildReport()
+	}
+	return load
 }

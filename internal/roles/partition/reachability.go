@@ -8,13 +8,14 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 )
 
 const (
 	// A storage node is unreachable after unreachableProbeCount failed probes in a row.
-	// probeInterval is also the timeout of a probe.
+	// probeInterval is the mean time between two probes, and the timeout of each.
 	probeInterval         = time.Second
 	unreachableProbeCount = 3
 )
@@ -34,16 +35,23 @@ type failedProbeCounts map[cluster.NodeID]int
 // runProbes finds the storage nodes that this node cannot reach, until ctx ends. The
 // controller then prefers other leaders, because storage pulls only from the leader.
 func (h *Host) runProbes(ctx context.Context) {
-	for dueAt := time.Now(); ctx.Err() == nil; {
+	h.Router.Latencies.SetReportSoon(h.ReportSoon)
+	h.load.mutex.Lock()
+	h.load.latencies = &h.Router.Latencies
+	h.load.mutex.Unlock()
+	for dueAt := time.Now(); platform.Sleep(ctx, time.Until(dueAt)) == nil; {
+		// A fixed interval would lock to the phase of a process that is paused periodically, and miss its pauses.
+		nextAt := time.Now().Add(probeInterval/2 + time.Duration(platform.RandomUint64()%uint64(probeInterval)))
 		roundCtx, cancel := context.WithTimeout(ctx, probeInterval)
-		h.probeOnce(roundCtx, dueAt)
-		dueAt, _ = roundCtx.Deadline()
-		<-roundCtx.Done()
+		h.probeStorage(roundCtx, dueAt)
 		cancel()
+		if dueAt = time.Now(); dueAt.Before(nextAt) {
+			dueAt = nextAt
+		}
 	}
 }
 
-func (h *Host) probeOnce(ctx context.Context, dueAt time.Time) {
+func (h *Host) probeStorage(ctx context.Context, dueAt time.Time) {
 	var calls sync.WaitGroup
 	var nodes []cluster.NodeID
 	var leaderCount int

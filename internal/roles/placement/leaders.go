@@ -12,10 +12,10 @@ import (
 const (
 	// leaderWorkShare is the part of the work of a mean collector that follows its leaderships.
 	leaderWorkShare = 0.45
-	// A delayed node passes a leadership only to one that then stays below highUtilization.
+	// HighUtilization is the utilization from which a node takes no leadership of a delayed one.
+	HighUtilization = 0.9
 	// No leadership moves for its count from a node below lowUtilization to one that then exceeds it.
-	highUtilization = 0.9
-	lowUtilization  = 0.7
+	lowUtilization = 0.7
 )
 
 // leaderBalancer assigns preferred leaders.
@@ -61,23 +61,63 @@ func (p *planner) planLeaders(firstNewPartition int) {
 	b.meanLeaderCount = float64(len(p.partitions)) / float64(max(countIf(p.Map.Nodes, func(node cluster.Node) bool {
 		return node.HasRole(cluster.RoleCollector) && p.Nodes[node.ID].Up
 	}), 1))
-	b.shiftWhile(func(_, target cluster.NodeID) bool {
-		// A target whose utilization is unknown takes at most one leadership above its share.
-		isWithinShare := p.Nodes[target].Load.Utilization > 0 || float64(len(b.led[target])) <= math.Ceil(b.meanLeaderCount)
-		return isWithinShare && b.predictUtilization(target) < highUtilization
-	}, func(source cluster.NodeID) bool { return p.Nodes[source].Delayed })
+	b.relieveLateNodes()
 	b.shiftWhile(func(source, target cluster.NodeID) bool {
+		if len(b.led[target])+2 > len(b.led[source]) {
+			return false
+		}
+		// The load has followed the leadership, which then delays one partition instead of two.
+		if p.Nodes[target].Delayed {
+			return p.Nodes[source].Overloaded && !p.Nodes[target].Stalled
+		}
 		// The prediction is too high for a node that is catching up, so it must not keep a busy source overloaded.
-		isSourceBusy := p.Nodes[source].Load.Utilization > lowUtilization && !p.Nodes[target].Delayed
-		return len(b.led[target])+2 <= len(b.led[source]) && (isSourceBusy || b.predictUtilization(target) < lowUtilization)
+		return p.Nodes[source].Load.Utilization > lowUtilization || b.predictUtilization(target) < lowUtilization
 	}, func(source cluster.NodeID) bool { return len(b.led[source]) > 1 })
+}
+
+// relieveLateNodes passes the leaderships of the delayed nodes, and the surplus of the overloaded ones, to other replicas.
+func (b *leaderBalancer) relieveLateNodes() {
+	fairCount := int(math.Ceil(b.meanLeaderCount))
+	punctualCount := countIf(b.Map.Nodes, func(node cluster.Node) bool {
+		return node.HasRole(cluster.RoleCollector) && b.Nodes[node.ID].Up && !b.Nodes[node.ID].Delayed
+	})
+	maxCount := fairCount + 1
+	if 2*punctualCount > int(math.Round(float64(len(b.partitions))/b.meanLeaderCount)) {
+		maxCount = max(maxCount, (len(b.partitions)+punctualCount-1)/punctualCount)
+	}
+	for _, source := range slices.Sorted(maps.Keys(b.led)) {
+		condition := b.Nodes[source]
+		for _, partition := range slices.Clone(b.led[source]) {
+			if !condition.Delayed && (!condition.Overloaded || len(b.led[source]) <= fairCount) {
+				break
+			}
+			// Once a surplus has overloaded a replica, it would overload the next too.
+			limit := maxCount
+			if !condition.Stalled && slices.ContainsFunc(partition.Log, func(replica cluster.Replica) bool { return b.Nodes[replica.Node].Overloaded }) {
+				limit = fairCount
+			}
+			candidates := filter(partition.Log, func(replica cluster.Replica) bool {
+				target := b.Nodes[replica.Node]
+				return replica.Node != source && b.isEligibleLeader(partition, replica) && !target.Delayed &&
+					target.Load.Utilization < HighUtilization && len(b.led[replica.Node]) < limit
+			})
+			if len(candidates) > 0 {
+				b.reassign(source, partition, slices.MinFunc(candidates, func(first, second cluster.Replica) int {
+					return cmp.Or(len(b.led[first.Node])-len(b.led[second.Node]), cmp.Compare(b.Nodes[first.Node].Load.Utilization, b.Nodes[second.Node].Load.Utilization))
+				}))
+			}
+		}
+	}
+}
+
+// isEligibleLeader reports whether the leadership of partition may move to replica for the sake of the load.
+func (b *leaderBalancer) isEligibleLeader(partition *cluster.Partition, replica cluster.Replica) bool {
+	condition := b.Nodes[replica.Node]
+	return b.isBestLeader(partition, replica) && (condition.Stable && !condition.HadDiskDefect || int(partition.ID) >= b.firstNewPartition)
 }
 
 // predictUtilization returns that of node with one more leadership than it is assigned, or 0 if it is unknown.
 func (b *leaderBalancer) predictUtilization(node cluster.NodeID) float64 {
-	if b.Nodes[node].Delayed {
-		return 1
-	}
 	load := b.Nodes[node].Load
 	getWork := func(leaderCount float64) float64 {
 		return 1 - leaderWorkShare + leaderWorkShare*leaderCount/b.meanLeaderCount
@@ -137,6 +177,11 @@ func (b *leaderBalancer) assign(partition *cluster.Partition, replica cluster.Re
 	b.led[replica.Node] = append(b.led[replica.Node], partition)
 }
 
+func (b *leaderBalancer) reassign(source cluster.NodeID, partition *cluster.Partition, replica cluster.Replica) {
+	b.led[source] = slices.DeleteFunc(b.led[source], func(led *cluster.Partition) bool { return led == partition })
+	b.assign(partition, replica)
+}
+
 // leaderStep hands the leadership of partition from source to replica.
 type leaderStep struct {
 	source    cluster.NodeID
@@ -153,9 +198,7 @@ func (b *leaderBalancer) shiftLeadership(start cluster.NodeID, steps map[cluster
 	for queue := []cluster.NodeID{start}; len(queue) > 0; queue = queue[1:] {
 		for _, partition := range b.led[queue[0]] {
 			for _, replica := range partition.Log {
-				_, isReached := steps[replica.Node]
-				isAttractive := b.Nodes[replica.Node].Stable && !b.Nodes[replica.Node].HadDiskDefect
-				if isReached || !b.isBestLeader(partition, replica) || (!isAttractive && int(partition.ID) < b.firstNewPartition) {
+				if _, isReached := steps[replica.Node]; isReached || !b.isEligibleLeader(partition, replica) {
 					continue
 				}
 				steps[replica.Node] = leaderStep{source: queue[0], partition: partition, replica: replica}
@@ -165,8 +208,7 @@ func (b *leaderBalancer) shiftLeadership(start cluster.NodeID, steps map[cluster
 				}
 				for node := replica.Node; node != start; node = steps[node].source {
 					step := steps[node]
-					b.led[step.source] = slices.DeleteFunc(b.led[step.source], func(led *cluster.Partition) bool { return led == step.partition })
-					b.assign(step.partition, step.replica)
+					b.reassign(step.source, step.partition, step.replica)
 				}
 				return true
 			}

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -97,41 +96,6 @@ func TestLeadershipLeavesDownAndSlowNodes(t *testing.T) {
 		m.Nodes[id] = NodeCondition{Up: true, Stable: true}
 		m.converge()
 		m.checkBalance()
-	}
-}
-
-func TestLeadershipLeavesADelayedNodeOnlyForOneWithSpareCPU(t *testing.T) {
-	m := newModel(t, 1, 12, 0)
-	m.addPartitions(12)
-	m.converge()
-	slowID, fastID := m.Map.Nodes[0].ID, m.Map.Partitions[0].Log[0].Node
-	for _, partition := range m.Map.Partitions {
-		if selectPreferred(&partition)[0].Node == slowID {
-			fastID = partition.Log[slices.IndexFunc(partition.Log, func(replica cluster.Replica) bool { return replica.Node != slowID })].Node
-		}
-	}
-	countLeaderships := func(node cluster.NodeID) int {
-		return countIf(m.Map.Partitions, func(partition cluster.Partition) bool { return partition.GetPreferredNode() == node })
-	}
-	// Each utilization is that with one leadership.
-	for _, step := range []struct {
-		isDelayed     bool
-		slow, fast    float32
-		expectedCount int
-	}{{false, 0.95, 0.4, 1}, {true, 0.95, 0.7, 1}, {true, 0.95, 0.4, 0}, {false, 0.75, 0.4, 0}, {false, 0.6, 0.4, 1}, {true, 0.95, 0.4, 0}, {false, 0.95, 0.6, 1}} {
-		// The second plan has the measurements from after the first.
-		for range 2 {
-			for id, condition := range m.Nodes {
-				utilization, count := cmp.Or(map[cluster.NodeID]float32{slowID: step.slow, fastID: step.fast}[id], 0.65), float32(countLeaderships(id))
-				condition.Load = cluster.Load{Utilization: utilization * (0.55 + 0.45*count), LeaderCount: count}
-				condition.Delayed = step.isDelayed && id == slowID
-				m.Nodes[id] = condition
-			}
-			m.converge()
-			if slowCount, fastCount := countLeaderships(slowID), countLeaderships(fastID); slowCount != step.expectedCount || slowCount+fastCount != 2 {
-				t.Fatalf("with %+v: the slow node leads %d partitions and the fast one %d", step, slowCount, fastCount)
-			}
-		}
 	}
 }
 

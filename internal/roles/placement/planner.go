@@ -40,9 +40,12 @@ type NodeCondition struct {
 	HasJustReturned bool
 	// Slow nodes transfer leadership.
 	Slow bool
-	// Delayed nodes transfer leadership to a node that has the CPU time for it.
-	Delayed  bool
-	Draining bool
+	// A Delayed collector has responded late with no more than its share of the leaderships, and passes them all on.
+	// It is also Stalled if it has been late without any, and HasLastingDelay if it has been late for long and still is.
+	Delayed, Stalled, HasLastingDelay bool
+	// An Overloaded collector has responded late for long with more than its share, and passes that surplus on.
+	Overloaded bool
+	Draining   bool
 	// Lost nodes have been down for longer than the repair delay.
 	Lost bool
 	// Unusable nodes are replaced or quarantined: their replicas do not run.
@@ -55,6 +58,8 @@ type NodeCondition struct {
 	// Load has no Utilization if the node shares its machine with another collector.
 	Load cluster.Load
 }
+
+func (c NodeCondition) isLate() bool { return c.Delayed || c.Overloaded }
 
 // Leader is the report of the leader of a partition.
 type Leader struct {
@@ -237,8 +242,8 @@ type planner struct {
 	partitions []cluster.Partition
 	isChanged  map[cluster.PartitionID]bool
 	slots      []cluster.SlotAssignment // nil while unchanged
-	// peers holds the pairs of nodes that share a partition; see sharePartition.
-	peers map[[2]cluster.NodeID]bool
+	// peers holds the pairs of nodes that share a partition; see countPeerConflicts.
+	peers map[[2]cluster.NodeID]peerKind
 }
 
 func newPlanner(input Input) *planner {

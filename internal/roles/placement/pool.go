@@ -66,7 +66,7 @@ func groupByZone(nodes []*cluster.Node) (zones [][]*cluster.Node) {
 }
 
 // selectSurplus returns the replica of retained that is needed least: one that is
-// down or cannot write, else one that shares a zone, else the oldest on the most loaded node.
+// down or cannot write, else one that shares a zone, else a log on a delayed node, else the oldest on the most loaded node.
 // A replica that is catching up is never surplus.
 func (p *planner) selectSurplus(pool *pool, retained []cluster.Replica) (surplus cluster.Replica, found bool) {
 	var highestScore []int
@@ -75,7 +75,10 @@ func (p *planner) selectSurplus(pool *pool, retained []cluster.Replica) (surplus
 		if isUp && replica.State == cluster.ReplicaJoining {
 			continue
 		}
-		score := []int{1, p.countZoneConflicts(replica, retained), pool.load[replica.Node]}
+		score := []int{1, p.countZoneConflicts(replica, retained), 0, pool.load[replica.Node]}
+		if pool.isLog() && p.Nodes[replica.Node].Delayed {
+			score[2] = 1
+		}
 		if isUp && p.WriteErrorAges[replica.Epoch] == 0 {
 			score[0] = 0
 		}
@@ -102,8 +105,7 @@ func (p *planner) countZoneConflicts(replica cluster.Replica, replicas []cluster
 // selectTarget returns the best node for a new replica of partition that stays
 // together with others, or nil if no candidate is accepted. It prefers an unused
 // zone, then a low load, then a zone with a low mean load (or the last free nodes
-// would all be in one zone), then existing peers of the nodes of partition, which
-// keeps the number of connections of a node small.
+// would all be in one zone), then the fewest conflicts by countPeerConflicts.
 func (p *planner) selectTarget(pool *pool, partition *cluster.Partition, others []cluster.Replica, accept func(cluster.NodeID) bool) *cluster.Node {
 	replicas := *pool.selectReplicas(partition)
 	var replicaBytes int64
@@ -115,7 +117,6 @@ func (p *planner) selectTarget(pool *pool, partition *cluster.Partition, others 
 	if pool.isLog() && partition.HasOneRecoveredLog() {
 		occupying = filter(replicas, func(replica cluster.Replica) bool { return replica.State != cluster.ReplicaDestroying })
 	}
-	allReplicas := slices.Concat(partition.Log, partition.Storage)
 	var target *cluster.Node
 	var lowestScore [4]int
 	for _, zone := range pool.zones {
@@ -134,7 +135,7 @@ func (p *planner) selectTarget(pool *pool, partition *cluster.Partition, others 
 				slices.ContainsFunc(occupying, func(replica cluster.Replica) bool { return replica.Node == node.ID }) {
 				continue
 			}
-			score[3] = countIf(allReplicas, func(replica cluster.Replica) bool { return !p.sharePartition(node.ID, replica.Node) })
+			score[3] = p.countPeerConflicts(pool, partition, others, node.ID)
 			if target == nil || slices.Compare(score[:], lowestScore[:]) < 0 {
 				target, lowestScore = node, score
 			}
@@ -145,22 +146,43 @@ func (p *planner) selectTarget(pool *pool, partition *cluster.Partition, others 
 
 func acceptAnyNode(cluster.NodeID) bool { return true }
 
-// sharePartition reports whether first and second hold replicas of one partition.
-func (p *planner) sharePartition(first, second cluster.NodeID) bool {
+// countPeerConflicts rates node for a new replica of partition that stays together with others. A log avoids the nodes that
+// already share one with them, so that the leaderships of a slow node can go to different nodes, and slow nodes rarely
+// make up a whole group. A storage replica prefers existing peers, which keeps the connections of a node few.
+func (p *planner) countPeerConflicts(pool *pool, partition *cluster.Partition, others []cluster.Replica, node cluster.NodeID) int {
 	if p.peers == nil {
-		p.peers = map[[2]cluster.NodeID]bool{}
+		p.peers = map[[2]cluster.NodeID]peerKind{}
 		for index := range p.partitions {
 			p.recordPeers(&p.partitions[index])
 		}
 	}
-	return first == second || p.peers[[2]cluster.NodeID{first, second}]
+	if pool.isLog() {
+		return countIf(others, func(replica cluster.Replica) bool { return p.peers[[2]cluster.NodeID{node, replica.Node}] == logPeer })
+	}
+	isNewPeer := func(replica cluster.Replica) bool {
+		return node != replica.Node && p.peers[[2]cluster.NodeID{node, replica.Node}] == noPeer
+	}
+	return countIf(partition.Log, isNewPeer) + countIf(partition.Storage, isNewPeer)
 }
+
+// peerKind tells which replicas of one partition two nodes hold.
+type peerKind uint8
+
+const (
+	noPeer peerKind = iota
+	storagePeer
+	logPeer
+)
 
 func (p *planner) recordPeers(partition *cluster.Partition) {
 	replicas := slices.Concat(partition.Log, partition.Storage)
-	for _, first := range replicas {
-		for _, second := range replicas {
-			p.peers[[2]cluster.NodeID{first.Node, second.Node}] = true
+	for firstIndex, first := range replicas {
+		for secondIndex, second := range replicas {
+			kind, pair := storagePeer, [2]cluster.NodeID{first.Node, second.Node}
+			if max(firstIndex, secondIndex) < len(partition.Log) {
+				kind = logPeer
+			}
+			p.peers[pair] = max(p.peers[pair], kind)
 		}
 	}
 }

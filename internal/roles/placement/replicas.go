@@ -160,7 +160,7 @@ func (p *planner) releaseReplica(pool *pool, partition *cluster.Partition) {
 }
 
 // rebalanceReplicas adds a replica to each healthy partition for which a move
-// would separate zones or even out the load. selectSurplus completes the move.
+// would separate zones, even out the load or relieve a saturated group. selectSurplus completes the move.
 func (p *planner) rebalanceReplicas(pool *pool) {
 	budget := max(minRebalanceCount, len(pool.candidates)/rebalanceNodeDivisor)
 	lowestLoad, zones := math.MaxInt-2, map[string]bool{}
@@ -171,13 +171,19 @@ func (p *planner) rebalanceReplicas(pool *pool) {
 			zones[node.Zone] = true
 		}
 	}
-	isIdle := func(node cluster.NodeID) bool { return p.Nodes[node].Stable && pool.joiningCount[node] == 0 }
+	isIdle := func(node cluster.NodeID) bool {
+		return p.Nodes[node].Stable && pool.joiningCount[node] == 0 && (!pool.isLog() || !p.Nodes[node].isLate())
+	}
 	for index := 0; index < len(p.partitions) && budget > 0; index++ {
 		partition := &p.partitions[index]
 		// A replica that waits for a dead node to destroy it does not hold the others back.
 		replicas := filter(*pool.selectReplicas(partition), isMember)
 		_, isCurrent := p.findCurrentReport(partition)
 		if !isCurrent || len(replicas) != pool.replicaCount || countIf(replicas, p.isRetained) != len(replicas) || countIf(replicas, p.isWorking) != len(replicas) {
+			continue
+		}
+		if pool.isLog() && p.relieveSaturatedGroup(pool, partition, replicas, isIdle) {
+			budget--
 			continue
 		}
 		if !slices.ContainsFunc(replicas, func(replica cluster.Replica) bool {
@@ -202,4 +208,30 @@ func (p *planner) rebalanceReplicas(pool *pool) {
 			}
 		}
 	}
+}
+
+// relieveSaturatedGroup starts to move the log replica of a leader with a lasting delay, if no other
+// replica can take its leadership. It reports whether it did. The move copies the idempotency table.
+func (p *planner) relieveSaturatedGroup(pool *pool, partition *cluster.Partition, replicas []cluster.Replica, isIdle func(cluster.NodeID) bool) bool {
+	leader := p.Leaders[partition.ID].Node
+	others := filter(replicas, func(replica cluster.Replica) bool { return replica.Node != leader })
+	if !p.Nodes[leader].HasLastingDelay || slices.ContainsFunc(others, func(replica cluster.Replica) bool {
+		return !p.Nodes[replica.Node].isLate() && p.Nodes[replica.Node].Load.Utilization < HighUtilization
+	}) {
+		return false
+	}
+	leaderCounts := map[cluster.NodeID]int{}
+	for index := range p.partitions {
+		leaderCounts[p.partitions[index].GetPreferredNode()]++
+	}
+	fairCount := (len(p.partitions) + len(pool.candidates) - 1) / max(len(pool.candidates), 1)
+	leaderConflictCount := p.countInZone(p.Map.FindNode(leader).Zone, others)
+	target := p.selectTarget(pool, partition, others, func(node cluster.NodeID) bool {
+		return isIdle(node) && leaderCounts[node] <= fairCount && p.Nodes[node].Load.Utilization < HighUtilization &&
+			p.countInZone(p.Map.FindNode(node).Zone, others) <= leaderConflictCount
+	})
+	if target != nil {
+		p.addReplica(pool, partition, target.ID, cluster.ReplicaJoining)
+	}
+	return target != nil
 }

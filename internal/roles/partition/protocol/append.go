@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/status"
@@ -112,7 +113,11 @@ func callLeaderOnce[Request any](ctx context.Context, router *routing.Router, t 
 	method transport.Method[Request, AppendResponse], request *Request,
 ) (response *AppendResponse, err error) {
 	err = router.CallLeader(ctx, partition, func(ctx context.Context, leader cluster.NodeID) (err error) {
+		startedAt := time.Now()
 		response, err = method.Call(ctx, t, transport.To(leader), request)
+		if batch, isAppend := any(request).(*AppendRequest); isAppend {
+			router.Latencies.RecordCall(leader, time.Since(startedAt), batch.GetBodyBytes())
+		}
 		if transport.IsOutcomeUnknown(err) {
 			return NewUnknownOutcomeError(err)
 		}

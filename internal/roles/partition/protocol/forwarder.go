@@ -145,7 +145,9 @@ func (f *Forwarder) callGroup(ctx context.Context, leader cluster.NodeID, group 
 	defer group.request.Release()
 	ctx, cancel := context.WithTimeout(transport.WithFailover(context.WithoutCancel(ctx)), groupTimeout)
 	defer cancel()
+	startedAt := time.Now()
 	response, err := AppendGroupMethod.Call(ctx, f.transport, transport.To(leader), &GroupRequest{group.request.Bytes})
+	f.router.Latencies.RecordCall(leader, time.Since(startedAt), len(group.request.Bytes))
 	switch {
 	case transport.IsOutcomeUnknown(err):
 		return nil, NewUnknownOutcomeError(err)

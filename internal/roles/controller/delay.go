@@ -1,0 +1,193 @@
+package controller
+
+import (
+	"maps"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/roles/placement"
+)
+
+// Time is divided into buckets. A collector is late in a bucket if other nodes report that it acknowledged
+// many of their appends late, or if its own probes are late. journal/late-leaders.md has the measurements.
+const (
+	delayBucketDuration = 500 * time.Millisecond
+	// In a late bucket, the share of late appends exceeds minLateShare plus lateShareFactor times that of the other leaders.
+	minLateCallCount = 2
+	minLateShare     = 0.2
+	lateShareFactor  = 2
+	// A probe is late above both slowProbeDelay and slowProbeFactor times the median of the cluster.
+	slowProbeDelay  = 40 * time.Millisecond
+	slowProbeFactor = 8
+
+	// An episode is late buckets with gaps of at most maxEpisodeGap. One shorter than minEpisodeDuration is a single pause.
+	maxEpisodeGap      = time.Minute
+	minEpisodeDuration = 1500 * time.Millisecond
+	// After lastingBucketCount late buckets, the cause is not the backlog of a handover.
+	lastingBucketCount = 20
+	// The reports of a collector reflect the loss of a leadership after reportLag.
+	reportLag = 6 * time.Second
+
+	// A collector stays delayed for a hold time after its last late bucket. That time doubles with each relapse.
+	minDelayedHoldTime = time.Minute
+	maxDelayedHoldTime = 16 * time.Minute
+	overloadHoldTime   = 3 * time.Minute
+)
+
+// delayState is what the late buckets of one collector have shown.
+type delayState struct {
+	// The current episode has lateCount late buckets, from firstLate to lastLate.
+	firstLate, lastLate time.Time
+	lateCount           int
+	// lastSurplus and lastLeading are when the node last led more than its share of the partitions, and any.
+	lastSurplus, lastLeading                    time.Time
+	delayedUntil, stalledUntil, overloadedUntil time.Time
+	holdTime                                    time.Duration
+}
+
+func (d *delayState) observeLeaderships(now time.Time, leaderCount, fairCount int) {
+	hadSurplus, hasSurplus := now.Sub(d.lastSurplus) < reportLag, leaderCount > fairCount
+	// What a node has shown with a surplus says nothing about it without, and the reverse.
+	if hasSurplus && !hadSurplus || hadSurplus && !hasSurplus {
+		d.lateCount = 0
+	}
+	if hasSurplus {
+		d.lastSurplus = now
+	}
+	if leaderCount > 0 {
+		d.lastLeading = now
+	}
+}
+
+// addLateBucket records the late bucket that starts at start. isProbe is set if the probes of the node are late.
+func (d *delayState) addLateBucket(now, start time.Time, isProbe bool) {
+	if start.After(d.lastLate) {
+		if d.lateCount == 0 || start.Sub(d.lastLate) > maxEpisodeGap {
+			d.firstLate, d.lateCount = start, 0
+		}
+		d.lastLate = start
+		d.lateCount++
+	} else if !isProbe {
+		return
+	}
+	switch {
+	case now.Sub(d.lastSurplus) < reportLag:
+		if d.lateCount >= lastingBucketCount {
+			d.overloadedUntil = now.Add(overloadHoldTime)
+		}
+	case isProbe || d.lastLate.Sub(d.firstLate) >= minEpisodeDuration: // A probe delay is the mean of several seconds.
+		if sinceHold := now.Sub(d.delayedUntil); sinceHold > maxDelayedHoldTime {
+			d.holdTime = minDelayedHoldTime
+		} else if sinceHold > 0 {
+			d.holdTime = min(2*d.holdTime, maxDelayedHoldTime)
+		}
+		if d.delayedUntil = now.Add(d.holdTime); isProbe && now.Sub(d.lastLeading) > reportLag {
+			d.stalledUntil = now.Add(minDelayedHoldTime)
+		}
+	}
+}
+
+func (d *delayState) addToCondition(now time.Time, condition *placement.NodeCondition) {
+	condition.Delayed, condition.Stalled, condition.Overloaded = now.Before(d.delayedUntil), now.Before(d.stalledUntil), now.Before(d.overloadedUntil)
+	condition.HasLastingDelay = condition.Delayed && d.lateCount >= 2*lastingBucketCount && now.Sub(d.lastLate) < reportLag
+}
+
+// lateBucket counts the late appends that have ended in one bucket.
+type lateBucket struct {
+	totalCount    int
+	countByLeader map[cluster.NodeID]int
+}
+
+// loadSummary combines the last reports of the collectors.
+type loadSummary struct {
+	callsPerSecond float64
+	probeDelays    []time.Duration
+	// buckets is keyed by the time since liveness.start.
+	buckets map[time.Duration]*lateBucket
+}
+
+func (l *liveness) summarizeLoadsLocked() loadSummary {
+	summary := loadSummary{buckets: map[time.Duration]*lateBucket{}}
+	for _, c := range l.contacts {
+		if !c.isUp() || c.report == nil {
+			continue
+		}
+		load := &c.report.Load
+		if load.ProbeDelay > 0 {
+			summary.probeDelays = append(summary.probeDelays, load.ProbeDelay)
+		}
+		if load.Appends == nil {
+			continue
+		}
+		summary.callsPerSecond += float64(load.Appends.CallsPerSecond)
+		for _, calls := range load.Appends.Late {
+			offset := (c.lastHeard.Sub(l.start) - time.Duration(calls.AgeMilliseconds)*time.Millisecond).Truncate(delayBucketDuration)
+			if summary.buckets[offset] == nil {
+				summary.buckets[offset] = &lateBucket{countByLeader: map[cluster.NodeID]int{}}
+			}
+			summary.buckets[offset].totalCount += calls.Count
+			summary.buckets[offset].countByLeader[calls.Leader] += calls.Count
+		}
+	}
+	return summary
+}
+
+// isLate reports whether b is late for leader, which gets trafficShare of the callCount calls of a bucket.
+func (b *lateBucket) isLate(leader cluster.NodeID, trafficShare, callCount float64) bool {
+	lateCount := b.countByLeader[leader]
+	otherShare := float64(b.totalCount-lateCount) / max((1-trafficShare)*callCount, 1)
+	return lateCount >= minLateCallCount && float64(lateCount) > (minLateShare+lateShareFactor*otherShare)*trafficShare*callCount
+}
+
+// detectDelaysLocked updates the delayState of each collector.
+func (l *liveness) detectDelaysLocked(clusterMap *cluster.Map, now time.Time) {
+	summary, isDedicated := l.summarizeLoadsLocked(), findDedicatedCollectors(clusterMap)
+	offsets, maxProbeDelay := slices.Sorted(maps.Keys(summary.buckets)), max(slowProbeDelay, slowProbeFactor*findMedian(summary.probeDelays))
+	partitionCount, collectorCount := max(len(clusterMap.Partitions), 1), max(len(summary.probeDelays), 1)
+	for id, c := range l.contacts {
+		if !c.isUp() || c.report == nil {
+			continue
+		}
+		c.delay.observeLeaderships(now, len(c.report.Leaders), (partitionCount+collectorCount-1)/collectorCount)
+		// On a saturated host, the backlog of its collectors gathers at any one of them.
+		if isDedicated[id] || c.report.Load.Utilization < placement.HighUtilization {
+			trafficShare := float64(max(len(c.report.Leaders), 1)) / float64(partitionCount)
+			for _, offset := range offsets {
+				if summary.buckets[offset].isLate(id, trafficShare, summary.callsPerSecond*delayBucketDuration.Seconds()) {
+					c.delay.addLateBucket(now, l.start.Add(offset), false)
+				}
+			}
+		}
+		if c.report.Load.ProbeDelay > maxProbeDelay {
+			c.delay.addLateBucket(now, l.start.Add(now.Sub(l.start).Truncate(delayBucketDuration)), true)
+		}
+	}
+}
+
+// findDedicatedCollectors returns the collectors whose host has no other.
+func findDedicatedCollectors(clusterMap *cluster.Map) map[cluster.NodeID]bool {
+	byHost, isDedicated := map[string]cluster.NodeID{}, map[cluster.NodeID]bool{}
+	for _, node := range clusterMap.Nodes {
+		if host, _, err := net.SplitHostPort(node.PeerAddress); err == nil && node.HasRole(cluster.RoleCollector) && !node.Decommissioned {
+			other, isShared := byHost[host]
+			byHost[host], isDedicated[node.ID], isDedicated[other] = node.ID, !isShared, false
+		}
+	}
+	return isDedicated
+}
+
+// handOverIfStalled passes the leadership of the control group on if this node is stalled. Late links wait for its commits.
+func (l *leadership) handOverIfStalled(nodes map[cluster.NodeID]placement.NodeCondition) {
+	raftStatus := l.group.Raft().Status()
+	if !nodes[cluster.NodeID(raftStatus.Leader)].Stalled {
+		return
+	}
+	for _, voter := range raftStatus.Voters {
+		if condition := nodes[cluster.NodeID(voter)]; condition.Stable && !condition.Delayed && slices.Contains(raftStatus.CaughtUp, voter) {
+			l.group.Raft().TransferLeadership(voter)
+			return
+		}
+	}
+}
