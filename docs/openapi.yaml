@@ -1396,7 +1396,7 @@ components:
         revoked_at: {type: string, format: date-time}
         revoked_by: {type: string}
         signer_id: {type: string, description: "A fingerprint of the key that signed the token."}
-        state: {type: string, enum: [valid, expired, revoked, secret_changed, unverified], description: "Only in a listing."}
+        state: {type: string, enum: [valid, expired, revoked, previous_secret, secret_changed, unverified], description: "Only in a listing."}
         token: {type: string, description: "Only in the answer that creates it."}
     TokenList:
       type: object

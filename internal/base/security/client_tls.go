@@ -30,10 +30,10 @@ func (s Secret) deriveAuthority() (*authority, error) {
 		scalar := s.DeriveKey(fmt.Sprintf("tombline certificate authority v1 %d", attempt))
 		privateKey, _ = ecdsa.ParseRawPrivateKey(elliptic.P256(), scalar[:])
 	}
-	fingerprint := s.DeriveKey("tombline certificate authority name v1")
+	fingerprint, _, _ := s.ComputeFingerprints()
 	template := &x509.Certificate{
 		SerialNumber:          big.NewInt(1),
-		Subject:               pkix.Name{CommonName: fmt.Sprintf("Tombline cluster %x", fingerprint[:4])},
+		Subject:               pkix.Name{CommonName: "Tombline cluster " + fingerprint},
 		NotBefore:             validFrom,
 		NotAfter:              validUntil,
 		KeyUsage:              x509.KeyUsageCertSign,
@@ -49,19 +49,29 @@ func (s Secret) deriveAuthority() (*authority, error) {
 	return &authority{certificate: certificate, privateKey: privateKey}, err
 }
 
-// EncodeAuthority returns, in PEM, the certificate that clients must trust to
-// verify the servers of NewServerTLSConfig. It is not confidential.
-func (s Secret) EncodeAuthority() ([]byte, error) {
-	signer, err := s.deriveAuthority()
-	if err != nil {
-		return nil, err
+// EncodeAuthority returns, in PEM, the certificate that clients must trust to verify the servers
+// of NewServerTLSConfig, or during a rotation both. It is not confidential.
+func (s Secret) EncodeAuthority() (encoded []byte, err error) {
+	if s.key == [32]byte{} {
+		return nil, errSecretNotSet
 	}
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: signer.certificate.Raw}), nil
+	for _, accepted := range s.ListAccepted() {
+		signer, err := accepted.deriveAuthority()
+		if err != nil {
+			return nil, err
+		}
+		encoded = append(encoded, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: signer.certificate.Raw})...)
+	}
+	return encoded, nil
 }
 
 // NewServerTLSConfig returns the configuration of the client-facing ports, with
 // a new certificate for loopback and for hosts: DNS names or IP addresses.
+// The previous secret signs it until it is retired, since clients may know only that authority.
 func (s Secret) NewServerTLSConfig(hosts []string) (*tls.Config, error) {
+	if previous, found := s.GetPrevious(); found {
+		s = previous
+	}
 	signer, err := s.deriveAuthority()
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 	"time"
 )
 
@@ -21,23 +22,30 @@ var (
 
 var errSecretNotSet = errors.New("the cluster secret is not set")
 
+func (s Secret) derivePeerKey() ed25519.PrivateKey {
+	seed := s.DeriveKey("tombline peer certificate v1")
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
 // NewPeerTLSConfig returns the TLS 1.3 configuration for both ends of a
 // connection between nodes. Each end proves that it has the private key that
-// derives from s.
+// derives from s, or from another secret that s accepts.
 func (s Secret) NewPeerTLSConfig() (*tls.Config, error) {
 	if s.key == [32]byte{} {
 		return nil, errSecretNotSet
 	}
-	seed := s.DeriveKey("tombline peer certificate v1")
-	privateKey := ed25519.NewKeyFromSeed(seed[:])
-	publicKey := privateKey.Public().(ed25519.PublicKey)
+	privateKey := s.derivePeerKey()
+	var acceptedKeys []ed25519.PublicKey
+	for _, accepted := range s.ListAccepted() {
+		acceptedKeys = append(acceptedKeys, accepted.derivePeerKey().Public().(ed25519.PublicKey))
+	}
 	template := &x509.Certificate{
 		SerialNumber: big.NewInt(1),
 		Subject:      pkix.Name{CommonName: "Tombline node"},
 		NotBefore:    validFrom,
 		NotAfter:     validUntil,
 	}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
 	if err != nil {
 		return nil, fmt.Errorf("create peer certificate: %w", err)
 	}
@@ -49,7 +57,8 @@ func (s Secret) NewPeerTLSConfig() (*tls.Config, error) {
 		// validity checks. The handshake still verifies the signature of the peer.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if len(state.PeerCertificates) == 0 || !publicKey.Equal(state.PeerCertificates[0].PublicKey) {
+			isPeerKey := func(key ed25519.PublicKey) bool { return key.Equal(state.PeerCertificates[0].PublicKey) }
+			if len(state.PeerCertificates) == 0 || !slices.ContainsFunc(acceptedKeys, isPeerKey) {
 				return errors.New("the peer has another cluster secret")
 			}
 			return nil

@@ -12,18 +12,8 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
-	"encoding/hex"
 	"errors"
-	"fmt"
-	"os"
-	"path/filepath"
-	"strings"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/torvik/tombline/internal/base/codec"
-	"github.com/torvik/tombline/internal/base/platform"
 )
 
 const wrappedKeyVersion = 1
@@ -31,6 +21,8 @@ const wrappedKeyVersion = 1
 // Secret is the shared secret of a cluster.
 type Secret struct {
 	key [32]byte
+	// During a rotation, nextKey or previousKey is set, and is accepted like key.
+	nextKey, previousKey [32]byte
 	// retiredKeys are earlier secrets. They only unwrap keys.
 	retiredKeys [][32]byte
 }
@@ -58,47 +50,8 @@ func (s Secret) IsCreatedBefore(threshold time.Time) bool {
 	return isDated && int64(binary.BigEndian.Uint32(rest)) < threshold.Unix()/60
 }
 
-// HasRetiredKeys reports whether s has replaced an earlier secret.
-func (s Secret) HasRetiredKeys() bool { return len(s.retiredKeys) > 0 }
-
-// LoadSecret reads a file with 64 hexadecimal digits on each line: the current
-// secret, then any retired ones.
-func LoadSecret(path string) (Secret, error) {
-	content, err := codec.ReadTextFile(path)
-	if err != nil {
-		return Secret{}, fmt.Errorf("read secret file: %w", err)
-	}
-	var keys [][32]byte
-	for index, line := range strings.Fields(string(content)) {
-		key, err := hex.DecodeString(line)
-		if err != nil || len(key) != 32 || [32]byte(key) == [32]byte{} {
-			return Secret{}, fmt.Errorf("secret file %s: entry %d is not 64 random hexadecimal digits; create the file with `tombline init`", path, index+1)
-		}
-		keys = append(keys, [32]byte(key))
-	}
-	if len(keys) == 0 {
-		return Secret{}, fmt.Errorf("secret file %s is empty; create it with `tombline init`", path)
-	}
-	return Secret{key: keys[0], retiredKeys: keys[1:]}, nil
-}
-
-// WriteFile durably creates a file with mode 0600 that LoadSecret reads. It
-// fails if path exists, because a lost secret cannot be recovered.
-func (s Secret) WriteFile(path string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return fmt.Errorf("create secret file: %w", err)
-	}
-	var content []byte
-	for _, key := range s.listKeys() {
-		content = append(hex.AppendEncode(content, key[:]), '\n')
-	}
-	_, err = file.Write(content)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return errors.Join(fmt.Errorf("write secret file: %w", err), os.Remove(path))
-	}
-	return platform.SyncDirectory(vfs.Default, filepath.Dir(path))
-}
+// HasOtherKeys reports whether s is from a rotation, finished or not.
+func (s Secret) HasOtherKeys() bool { return len(s.listKeys()) > 1 }
 
 // String hides the value of s from formatted output.
 func (s Secret) String() string { return "security.Secret(redacted)" }
@@ -114,7 +67,7 @@ func (s Secret) WrapKey(key [32]byte) []byte {
 }
 
 // UnwrapKey reverses WrapKey. It fails if wrapped is damaged or was wrapped
-// under neither s nor one of its retired secrets.
+// under none of the secrets of s.
 func (s Secret) UnwrapKey(wrapped []byte) ([32]byte, error) {
 	if len(wrapped) == 0 || wrapped[0] != wrappedKeyVersion {
 		return [32]byte{}, errors.New("unwrap key: unknown format version")
@@ -128,7 +81,12 @@ func (s Secret) UnwrapKey(wrapped []byte) ([32]byte, error) {
 	return [32]byte{}, errors.New("unwrap key: the key is damaged or belongs to a cluster with another secret")
 }
 
-func (s Secret) listKeys() [][32]byte { return append([][32]byte{s.key}, s.retiredKeys...) }
+func (s Secret) listKeys() (keys [][32]byte) {
+	for _, accepted := range s.ListAccepted() {
+		keys = append(keys, accepted.key)
+	}
+	return append(keys, s.retiredKeys...)
+}
 
 // DeriveKey returns an independent key for each purpose: HMAC-SHA-256(key, purpose).
 func DeriveKey(key [32]byte, purpose string) [32]byte {

@@ -16,6 +16,12 @@ import (
 	"github.com/torvik/tombline/internal/interfaces/token"
 )
 
+// The files of "tombline init".
+const (
+	secretFileName     = "cluster.secret"
+	adminTokenFileName = "admin.token"
+)
+
 func newInitCommand() *cobra.Command {
 	var directory string
 	command := &cobra.Command{
@@ -45,7 +51,7 @@ func initializeDirectory(directory string, report func(outcome, path string)) er
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	secretPath := filepath.Join(directory, "cluster.secret")
+	secretPath := filepath.Join(directory, secretFileName)
 	secret, err := security.LoadSecret(secretPath)
 	outcome := "kept"
 	if errors.Is(err, fs.ErrNotExist) {
@@ -67,7 +73,7 @@ func initializeDirectory(directory string, report func(outcome, path string)) er
 	}
 	report("created", authorityPath)
 
-	tokenPath := filepath.Join(directory, "admin.token")
+	tokenPath := filepath.Join(directory, adminTokenFileName)
 	signer := token.NewSigner(secret)
 	if existing, err := client.ReadTokenFile(tokenPath); err == nil {
 		if _, err := signer.Verify(existing); err != nil {

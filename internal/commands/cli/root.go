@@ -61,7 +61,7 @@ Exit codes: 0 success, 1 failure or negative result, 2 invalid usage or request,
 		}
 	}
 	addGroup("Data", newQueryCommand(), newExportCommand(), newEraseCommand(), newReceiptCommand(), newRulesCommand(), newRiderServicesCommand())
-	addGroup("Operation", newDevCommand(), newInitCommand(), newNodeCommand(), newClusterCommand(), newIngestCommand(), newTokenCommand(), newLedgerCommand(), newInspectCommand())
+	addGroup("Operation", newDevCommand(), newInitCommand(), newNodeCommand(), newClusterCommand(), newIngestCommand(), newTokenCommand(), newSecretCommand(), newLedgerCommand(), newInspectCommand())
 	root.AddCommand(newVersionCommand())
 	root.SetVersionTemplate("tombline {{.Version}}\n")
 	return root

@@ -38,10 +38,13 @@ var errNotLoaded = status.Errorf(status.Unavailable, "the node has not loaded th
 
 // Authorizer checks tokens on one node. It implements api.Authorizer.
 type Authorizer struct {
-	env       platform.Env
-	signer    Signer
-	control   *control.Client
-	cachePath string
+	env    platform.Env
+	signer Signer
+	// verifiers starts with signer. During a rotation it also has the next secret or, with hasPreviousSecret, the previous one.
+	verifiers         []Signer
+	hasPreviousSecret bool
+	control           *control.Client
+	cachePath         string
 	// ctx ends with Close.
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -69,6 +72,11 @@ type Authorizer struct {
 // returns a channel that is closed when they next change.
 func NewAuthorizer(env platform.Env, secret security.Secret, client *control.Client, watchRevocations func() <-chan struct{}, cachePath string) *Authorizer {
 	a := &Authorizer{env: env, signer: NewSigner(secret), control: client, cachePath: cachePath, updateLock: platform.NewSemaphore(1), missingLedgerProven: make(chan struct{}, 1)}
+	for _, accepted := range secret.ListAccepted() {
+		a.verifiers = append(a.verifiers, NewSigner(accepted))
+	}
+	_, a.hasPreviousSecret = secret.GetPrevious()
+	registerSecretMetric(env, secret)
 	a.monitor = newMonitor(env, a.isRevoked)
 	if cached, err := readCache(env, cachePath); err == nil {
 		a.revoked.Store(cached)
@@ -93,7 +101,7 @@ func (a *Authorizer) IsReady() bool { return a.getCurrentList() != nil }
 
 // Authorize returns the name of token if it is valid and grants scope.
 func (a *Authorizer) Authorize(token string, scope api.Scope) (string, error) {
-	claims, err := a.signer.Verify(token)
+	claims, state, err := a.verify(token)
 	if err != nil {
 		return "", refusalError{err, reasonInvalid}
 	}
@@ -116,7 +124,20 @@ func (a *Authorizer) Authorize(token string, scope api.Scope) (string, error) {
 		return "", a.countLedgerRefusal(errEarlierLedger)
 	}
 	a.monitor.recordToken(claims)
+	if state == StatePreviousSecret {
+		a.monitor.recordPreviousSecret(claims)
+	}
 	return claims.Name, nil
+}
+
+// verify returns the claims of a token that an accepted secret has signed, and the State that this secret gives it.
+func (a *Authorizer) verify(token string) (claims Claims, state State, err error) {
+	for index, verifier := range a.verifiers {
+		if claims, err = verifier.Verify(token); err == nil {
+			return claims, a.getSignerState(index), nil
+		}
+	}
+	return Claims{}, StateSecretChanged, err
 }
 
 func (a *Authorizer) isRevoked(id ID) (isFound bool) {

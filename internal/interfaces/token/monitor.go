@@ -13,6 +13,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/api"
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/status"
 )
 
@@ -56,9 +57,11 @@ type expiryEntry struct{ expiresAt, seenAt time.Time }
 
 // monitor counts refused requests, and reports when tokens expire.
 type monitor struct {
-	env       platform.Env
-	isRevoked func(ID) bool
-	refusals  *prometheus.CounterVec
+	env                    platform.Env
+	isRevoked              func(ID) bool
+	refusals               *prometheus.CounterVec
+	previousSecretRequests prometheus.Counter
+	previousSecretLog      rate.Sometimes
 	// logLimiters is immutable.
 	logLimiters map[refusalKind]*rate.Sometimes
 
@@ -78,8 +81,25 @@ func newMonitor(env platform.Env, isRevoked func(ID) bool) *monitor {
 			m.logLimiters[refusalKind{scope, reason}] = &rate.Sometimes{Interval: refusalLogInterval}
 		}
 	}
+	m.previousSecretLog.Interval = refusalLogInterval
+	m.previousSecretRequests = promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "tombline_previous_secret_requests_total", Help: "Accepted requests with a token that ends when the previous secret is retired.",
+	})
 	env.Metrics.MustRegister(m)
 	return m
+}
+
+func registerSecretMetric(env platform.Env, secret security.Secret) {
+	current, next, previous := secret.ComputeFingerprints()
+	promauto.With(env.Metrics).NewGauge(prometheus.GaugeOpts{
+		Name: "tombline_secret_info", Help: "Always 1. The labels are fingerprints of the accepted cluster secrets.",
+		ConstLabels: prometheus.Labels{"current": current, "next": next, "previous": previous},
+	}).Set(1)
+}
+
+func (m *monitor) recordPreviousSecret(claims Claims) {
+	m.previousSecretRequests.Inc()
+	m.previousSecretLog.Do(func() { m.env.Logger.Warn("a token of the previous secret is still in use", "id", claims.ID) })
 }
 
 // RecordRefusal counts and logs a request for scope that failed with err, if that is a 401 or 403.
@@ -106,7 +126,7 @@ func (a *Authorizer) listUntilCanceled(ctx context.Context) {
 			a.env.Logger.Debug("listing the tokens failed", "error", err)
 		}
 		for _, info := range tokens {
-			if info.State == StateValid || info.State == StateUnverified {
+			if info.State == StateValid || info.State == StatePreviousSecret || info.State == StateUnverified {
 				a.monitor.recordToken(info.Claims)
 			}
 		}

@@ -73,9 +73,9 @@ func (o Origin) CheckLedger() error {
 }
 
 // IsEarlierSecret reports whether secret is too old to be part of the installation of a cluster that forms at formedAt.
-// A retired secret is kept only to unwrap the key of an existing cluster, so it proves one at any age.
+// Only the secret of an existing cluster is rotated, so a further one proves such a cluster at any age.
 func IsEarlierSecret(secret security.Secret, formedAt time.Time) bool {
-	return secret.HasRetiredKeys() || secret.IsCreatedBefore(formedAt.Add(-maxInstallationTime))
+	return secret.HasOtherKeys() || secret.IsCreatedBefore(formedAt.Add(-maxInstallationTime))
 }
 
 // isEarlierToken reports whether a request for scope must wait for the ledger that claims were issued under.

@@ -3,6 +3,7 @@ package token
 import (
 	"context"
 	"encoding/hex"
+	"slices"
 
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -16,6 +17,8 @@ const (
 	StateValid   State = "valid"
 	StateExpired State = "expired"
 	StateRevoked State = "revoked"
+	// StatePreviousSecret is that of a token that is valid until its secret is retired.
+	StatePreviousSecret State = "previous_secret"
 	// StateSecretChanged is that of a token signed with another cluster secret.
 	StateSecretChanged State = "secret_changed"
 	// StateUnverified is that of a token without Info.SignerID. It is valid unless the secret has changed.
@@ -28,6 +31,17 @@ func (s Signer) computeID() string {
 	return hex.EncodeToString(fingerprint[:8])
 }
 
+// getSignerState returns the State of the tokens of a.verifiers[index], or of another signer if index is negative.
+func (a *Authorizer) getSignerState(index int) State {
+	switch {
+	case index < 0:
+		return StateSecretChanged
+	case index > 0 && a.hasPreviousSecret:
+		return StatePreviousSecret
+	}
+	return StateValid
+}
+
 // fetchTokens returns the tokens that the controllers know, each with its State.
 func (a *Authorizer) fetchTokens(ctx context.Context) ([]Info, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -36,7 +50,11 @@ func (a *Authorizer) fetchTokens(ctx context.Context) ([]Info, error) {
 	if err != nil {
 		return nil, err
 	}
-	signerID, now := a.signer.computeID(), a.env.Now()
+	var signerIDs []string
+	for _, verifier := range a.verifiers {
+		signerIDs = append(signerIDs, verifier.computeID())
+	}
+	now := a.env.Now()
 	for index := range response.Tokens {
 		switch info := &response.Tokens[index]; {
 		case !info.RevokedAt.IsZero():
@@ -45,10 +63,8 @@ func (a *Authorizer) fetchTokens(ctx context.Context) ([]Info, error) {
 			info.State = StateExpired
 		case info.SignerID == "":
 			info.State = StateUnverified
-		case info.SignerID != signerID:
-			info.State = StateSecretChanged
 		default:
-			info.State = StateValid
+			info.State = a.getSignerState(slices.Index(signerIDs, info.SignerID))
 		}
 	}
 	return response.Tokens, nil
