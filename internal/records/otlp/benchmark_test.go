@@ -103,6 +103,11 @@ func BenchmarkRecord(b *testing.B) {
 		_, err := otlp.Parse(&batch, signal, received)
 		return err
 	}
+	parseAndMatch := func(s *sample) error {
+		parseErr := parse(s.signal, s.body)
+		_, err := matcher.FillLoggedNamings(&batch, &namings, subject.MaxProbeCount, func(record.SubjectDigest) uint64 { return 0 })
+		return errors.Join(parseErr, err)
+	}
 	// Each step returns the size of its input or output.
 	steps := []struct {
 		name string
@@ -122,10 +127,10 @@ func BenchmarkRecord(b *testing.B) {
 		{"parse", func(s *sample) (int, error) { return len(s.body), parse(s.signal, s.body) }},
 		{"parse_pdata_order", func(s *sample) (int, error) { return len(s.pdataBody), parse(s.signal, s.pdataBody) }},
 		{"parse_match", func(s *sample) (int, error) {
-			return len(s.body), errors.Join(parse(s.signal, s.body), matcher.FillNamings(&batch, &namings, subject.MaxProbeCount))
+			return len(s.body), parseAndMatch(s)
 		}},
 		{"parse_match_encode", func(s *sample) (int, error) {
-			err := errors.Join(parse(s.signal, s.body), matcher.FillNamings(&batch, &namings, subject.MaxProbeCount))
+			err := parseAndMatch(s)
 			output = record.AppendBatch(output[:0], batch.Rows)
 			return len(output), err
 		}},

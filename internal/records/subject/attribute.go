@@ -64,8 +64,7 @@ func isFlattenedWrapper(suffix []byte) bool {
 	return hasDot && flattenedWrappers.contains(name) && (!hasIndex || isIndex(index))
 }
 
-func (s *scanner) scanKeyValue(keyValue []byte) {
-	key, anyValue := record.SplitKeyValue(keyValue)
+func (s *scanner) scanKeyValue(key, anyValue []byte) {
 	value, outerKey := record.ParseValue(anyValue), s.exemptKey
 	outer := s.enterAttribute(key)
 	hasProbedToken, isMatched := s.probeAttribute(key, value)

@@ -208,21 +208,20 @@ func (s *scanner) scanMessage(message *wire.Message, data []byte) {
 	}
 }
 
-// scanAttribute is scanKeyValue with shortcuts for the usual KeyValue outside a map: a short key, then a short scalar.
+// scanAttribute is scanKeyValue with shortcuts for the usual KeyValue outside a map: a scalar under an inert key, or a plain ID.
 func (s *scanner) scanAttribute(keyValue []byte) {
-	const keyTag, stringTag = 0x0a, 0x0a
-	if len(keyValue) < 2 || len(keyValue) >= 0x80 || keyValue[0] != keyTag || 6+int(keyValue[1]) > len(keyValue) || len(s.path) > 0 {
-		s.scanKeyValue(keyValue)
+	key, anyValue := record.SplitKeyValue(keyValue)
+	if len(anyValue) < 2 || len(s.path) > 0 {
+		s.scanKeyValue(key, anyValue)
 		return
 	}
-	key := keyValue[2 : 2+keyValue[1]]
-	anyValue := keyValue[4+len(key):]
-	kind, text := record.ValueKind(anyValue[0]>>3), anyValue[2:]
 	isInertKey := s.inertKeys.containsKey(key)
-	if isInertKey && kind > record.StringValue && kind < record.ArrayValue {
-		return
-	}
-	if anyValue[0] == stringTag && int(anyValue[1]) == len(text) {
+	switch kind := record.ValueKind(anyValue[0] >> 3); {
+	case kind == record.StringValue:
+		text := anyValue[2:]
+		if anyValue[1] >= 0x80 {
+			text = record.ParseValue(anyValue).Bytes()
+		}
 		if isInertKey {
 			s.scanText(text)
 			return
@@ -230,8 +229,10 @@ func (s *scanner) scanAttribute(keyValue []byte) {
 		if s.probeNormalizedID(key, text) {
 			return
 		}
+	case isInertKey && kind < record.ArrayValue:
+		return
 	}
-	s.scanKeyValue(keyValue)
+	s.scanKeyValue(key, anyValue)
 }
 
 // probeNormalizedID records text and returns true if key is a spelling whose digests of text are all that the attribute holds.
