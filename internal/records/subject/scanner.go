@@ -89,9 +89,11 @@ type scanner struct {
 	dottedPath, normalized, composed, converted, assignment []byte
 	tokens, valueTokens                                     []span
 
-	// inertKeys and largeFields outlive the call.
-	inertKeys   inertKeys
-	largeFields fieldCache
+	// The caches outlive the call.
+	inertKeys         inertKeys
+	cache             *findingCache
+	uncachedScanCount int
+	largeFields       fieldCache
 	// hasLegacyPickle is set if a layer of the text may have a key in a pickle with a protocol below 4.
 	hasLegacyPickle bool
 }
@@ -135,12 +137,12 @@ func (s *scanner) scanRow(row *record.Row) []finding {
 	// Other rows share the findings of the scope and the resource.
 	s.routeAttributes, s.route = nil, nil
 	if scope := s.getScope(row); !scope.isEmptyFor(row.Scope) {
-		s.scanShared(scope, row.Signal.Envelope().ScopeGroup, row.Scope)
+		s.scanShared(scope, scopeField+fieldKind(row.Signal), row.Signal.Envelope().ScopeGroup, row.Scope)
 	}
 	inherited := s.resource.findings
 	if len(s.findings) > 1 || !s.resource.isFor(row.Resource) || len(inherited) > 0 && inherited[0].rank != rankInheritedToken && len(s.findings) > 0 {
 		if !s.resource.isEmptyFor(row.Resource) {
-			s.scanShared(&s.resource, row.Signal.Envelope().ResourceGroup, row.Resource)
+			s.scanShared(&s.resource, resourceField, row.Signal.Envelope().ResourceGroup, row.Resource)
 		}
 		return orderFindings(s.findings)
 	}
@@ -163,7 +165,7 @@ func (s *scanner) getScope(row *record.Row) *sharedField {
 }
 
 // scanShared scans content as a message, unless field has its findings.
-func (s *scanner) scanShared(field *sharedField, message *wire.Message, content []byte) {
+func (s *scanner) scanShared(field *sharedField, kind fieldKind, message *wire.Message, content []byte) {
 	if record.EqualBytes(field.content, content) {
 		field.content = content
 		if len(field.findings) > 0 {
@@ -173,7 +175,7 @@ func (s *scanner) scanShared(field *sharedField, message *wire.Message, content 
 		return
 	}
 	start := len(s.findings)
-	s.scanInherited(message, content)
+	s.scanCached(kind, content, func() { s.scanInherited(message, content) })
 	ordered := s.findings[start:]
 	kept := s.omitTokens(ordered)
 	s.findings = s.findings[:start+len(kept)]
@@ -232,7 +234,7 @@ func (s *scanner) scanAttribute(keyValue []byte) {
 	case isInertKey && kind < record.ArrayValue:
 		return
 	}
-	s.scanKeyValue(key, anyValue)
+	s.scanCached(attributeField, keyValue, func() { s.scanKeyValue(key, anyValue) })
 }
 
 // probeNormalizedID records text and returns true if key is a spelling whose digests of text are all that the attribute holds.

@@ -99,11 +99,13 @@ func (s *scanner) scanText(text []byte) {
 	switch s.matcher.prefilter.summarize(&summary, text); {
 	case summary.isInert():
 	case summary.candidates != 0:
-		s.scanLayers(text)
+		s.scanCached(textField, text, func() { s.scanLayers(text) })
 	case summary.isToken(text):
 		s.probeToken(text)
-	default:
+	case len(text) <= windowBytes:
 		s.scanKeylessText(text)
+	default:
+		s.scanCached(textField, text, func() { s.scanKeylessText(text) })
 	}
 }
 
