@@ -167,7 +167,7 @@ func BenchmarkRecord(b *testing.B) {
 	}{
 		{"lean", func() []sample { return generateSamples(b, workload.Lean, 330) }},
 		{"rich", func() []sample { return generateSamples(b, workload.Rich, 220) }},
-		{"phones", func() []sample { return generatePhoneSamples(b, 10_000) }},
+		{"phones", func() []sample { return generatePhoneSamples(b, 30_000) }},
 		{"instrumented_spans", func() []sample { return generateInstrumentedSamples(b, record.Traces, 200) }},
 		{"instrumented_logs", func() []sample { return generateInstrumentedSamples(b, record.Logs, 200) }},
 	} {

@@ -3,6 +3,7 @@ package subject
 import (
 	"bytes"
 	"html"
+	"math/bits"
 	"strings"
 	"unicode/utf16"
 	"unicode/utf8"
@@ -54,11 +55,37 @@ var escapeKinds = [...]escapeKind{
 	{"\x00", decodeUTF16Padding},
 }
 
+// escapeKindsByByte has bit N set, at index 0 for the first byte of the introducer of escapeKinds[N], and at index 1 for each byte that can follow it.
+var escapeKindsByByte = func() (kinds [2][256]uint16) {
+	for index, kind := range escapeKinds {
+		kinds[0][kind.introducer[0]] |= 1 << index
+		for second := range kinds[1] {
+			if len(kind.introducer) == 1 || int(kind.introducer[1]) == second {
+				kinds[1][second] |= 1 << index
+			}
+		}
+	}
+	return kinds
+}()
+
+// findEscapeKinds returns bit N set if text may have the introducer of escapeKinds[N].
+func findEscapeKinds(text []byte) (kinds uint16) {
+	var w window
+	for start := 0; start < len(text); start += windowBytes {
+		w.classify(text[start:])
+		for remaining := w[setEscape]; remaining != 0; remaining &= remaining - 1 {
+			offset := start + bits.TrailingZeros64(remaining)
+			kinds |= escapeKindsByByte[0][text[offset]] & escapeKindsByByte[1][getByte(text, offset+1)]
+		}
+	}
+	return kinds
+}
+
 // decodeFrom sets l to source with one layer of the first kind of escapes that it
 // has decoded. It reports whether there was any.
 func (l *layer) decodeFrom(source *layer, depth byte) bool {
-	for index := range escapeKinds {
-		if l.decodeEscapes(source, depth, &escapeKinds[index]) {
+	for kinds := findEscapeKinds(source.text); kinds != 0; kinds &= kinds - 1 {
+		if l.decodeEscapes(source, depth, &escapeKinds[bits.TrailingZeros16(kinds)]) {
 			return true
 		}
 	}

@@ -93,13 +93,18 @@ func removeDuplicatesByHash(findings []finding) []finding {
 // sortByRank is a stable sort in linear time.
 func sortByRank(findings []finding) {
 	var buffer [16]finding
-	unsorted, sorted := append(buffer[:0], findings...), findings[:0]
-	for current := range rankInheritedToken + 1 {
-		for index := range unsorted {
-			if unsorted[index].rank == current {
-				sorted = append(sorted, unsorted[index])
-			}
-		}
+	var starts [rankInheritedToken + 2]int
+	unsorted := append(buffer[:0], findings...)
+	for index := range unsorted {
+		starts[unsorted[index].rank+1]++
+	}
+	for current := range rankInheritedToken {
+		starts[current+1] += starts[current]
+	}
+	for index := range unsorted {
+		start := &starts[unsorted[index].rank]
+		findings[*start] = unsorted[index]
+		*start++
 	}
 }
 

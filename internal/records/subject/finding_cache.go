@@ -10,6 +10,8 @@ const (
 	// cachedFindingCount is the size of the ring of findings, of which a field takes at most maxFieldFindingCount.
 	cachedFindingCount   = 1 << 14
 	maxFieldFindingCount = 255
+	// A shorter resource or scope is scanned in the time of the two memory accesses that the cache takes.
+	minCachedMessageBytes = 256
 	// A scanner allocates its cache after minUncachedScanCount scans, so that one for a few rows has none.
 	minUncachedScanCount = 16
 )

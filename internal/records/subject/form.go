@@ -13,7 +13,11 @@ func appendFormValues(values [][]byte, l *layer, remainingBytes *int) [][]byte {
 		return values
 	}
 	for offset := 0; offset < len(text); offset++ {
-		if text[offset] != '=' || !startsFormField(text, offset) {
+		distance := bytes.IndexByte(text[offset:], '=')
+		if distance < 0 {
+			break
+		}
+		if offset += distance; !startsFormField(text, offset) {
 			continue
 		}
 		start, separatorDepth, hasSpace := offset+1, l.getDepth(offset), false

@@ -36,7 +36,7 @@ func splitKeyPrefix(keyPrefix []byte) []string {
 
 // classifyLookup returns the lookupKind of a key in which keyPrefix precedes the subject key.
 func classifyLookup(keyPrefix []byte) lookupKind {
-	if !lookupPrepositions.containsLastWord(bytes.TrimRight(keyPrefix, "_-")) {
+	if len(keyPrefix) == 0 || !lookupPrepositions.containsLastWord(bytes.TrimRight(keyPrefix, "_-")) {
 		return noLookup
 	}
 	words := splitKeyPrefix(keyPrefix)

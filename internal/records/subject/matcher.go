@@ -45,6 +45,8 @@ type pattern struct {
 	digesters []digester
 	// words is nil for a pattern that matches only as it is written: a marker, or a key that CheckKey refuses.
 	words []string
+	// foldedWords has the result of appendFolded for each of words.
+	foldedWords [][]byte
 	// ownerWord is the word that a dash or an underscore can join to a value, or "". It is "user" for each of userSpellings.
 	ownerWord string
 	// hasNumbers is true for a spelling whose values can be numbers.
@@ -68,6 +70,9 @@ var userSpellings = wordSet{"userid", "enduserid", "usrid", "useruuid", "usernam
 func (p *pattern) setWords(words []string) {
 	lastWord := words[len(words)-1]
 	p.words, p.hasNumbers = words, lastWord != "name" && !slices.Contains(words, "email")
+	for _, word := range words {
+		p.foldedWords = append(p.foldedWords, appendFolded(nil, []byte(word)))
+	}
 	if userSpellings.contains([]byte(strings.Join(words, ""))) {
 		p.ownerWord = "user"
 	} else if len(words) == 2 && lastWord == "id" {

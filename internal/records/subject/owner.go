@@ -1,6 +1,9 @@
 package subject
 
-import "bytes"
+import (
+	"bytes"
+	"encoding/binary"
+)
 
 // An owner is the first words of a spelling, such as "user" for user.id.
 
@@ -28,11 +31,16 @@ func (r reader) readOwner(start, end, wordCount int) {
 		return
 	}
 	isJoined := text[suffixEnd] == '-' || text[suffixEnd] == '_'
+	mayHaveValue := r.source.identifiesOwner(wordCount) && (isPlural || len(suffix) == 0)
+	mayHaveField := !isJoined && (text[suffixEnd] == pickleMemoize || r.mayHaveWord(wordCount))
+	if !mayHaveValue && !mayHaveField {
+		return
+	}
 	valueStart, isLoose := -1, false
 	if !isJoined {
 		valueStart, isLoose = r.skipOperator(suffixEnd)
 	}
-	if r.source.identifiesOwner(wordCount) && (isPlural || len(suffix) == 0) {
+	if mayHaveValue {
 		direct := r
 		direct.isAfterOwner = true
 		if uuidEnd := suffixEnd + 1 + uuidBytes; isJoined && uuidEnd <= len(text) && isUUID(text[suffixEnd+1:uuidEnd]) && !isAlphanumeric(getByte(text, uuidEnd)) {
@@ -44,12 +52,36 @@ func (r reader) readOwner(start, end, wordCount int) {
 			r.noteSeries(valueStart, afterValue)
 		}
 	}
-	if !isJoined && r.enterLookup(start, valueStart) && r.enterSentenceObject(start, valueStart) {
+	if mayHaveField && r.enterLookup(start, valueStart) && r.enterSentenceObject(start, valueStart) {
 		r.readOwnerObject(start, suffixEnd, r.source.words[wordCount:])
 		if r.source.hasNumbers && len(suffix) == 0 && !isLoose {
 			r.probeOwnerField(end, valueStart, r.source.words[wordCount:])
 		}
 	}
+}
+
+// mayHaveWord reports whether the word of r.source with index may be in the text, in any letter case.
+// Most spellings share the word "user", and this spares them the search of each object and SQL statement after it.
+func (r reader) mayHaveWord(index int) bool {
+	const maxSearchedBytes = 1024
+	if len(r.text) > maxSearchedBytes {
+		return true
+	}
+	if len(r.folded) == 0 {
+		r.folded = appendFolded(r.folded, r.text)
+	}
+	return bytes.Contains(r.folded, r.source.foldedWords[index])
+}
+
+// appendFolded appends text with bit 5 of each byte set, which makes the ASCII cases equal.
+func appendFolded(dst, text []byte) []byte {
+	for ; len(text) >= 8; text = text[8:] {
+		dst = binary.LittleEndian.AppendUint64(dst, binary.LittleEndian.Uint64(text)|0x20*lowBits)
+	}
+	for _, character := range text {
+		dst = append(dst, character|0x20)
+	}
+	return dst
 }
 
 // isLongerKey reports whether another word precedes the one at offset in its key, as in cpu.user.

@@ -187,7 +187,7 @@ var comparisonOperators = wordSet{"<", "<=", ">", ">=", "!=", "<>", "between", "
 
 // isComparison reports whether one of comparisonOperators lies between the key in [start, end) and valueStart.
 func isComparison(text []byte, start, end, valueStart int) bool {
-	if text[end] == '=' || text[end] == ':' {
+	if text[end] == '=' || text[end] == ':' || hasPrefixAt(text, end, `":`) && valueStart <= end+len(`": `) {
 		return false
 	}
 	// A tag ends in <userId> and in <entry key="user_id">.
@@ -206,6 +206,9 @@ func isComparison(text []byte, start, end, valueStart int) bool {
 // isLoose is true if only white space or words lie between them.
 func (r reader) skipOperator(offset int) (valueStart int, isLoose bool) {
 	text := r.text
+	if operator := getByte(text, offset); operator == '=' && isAlphanumeric(getByte(text, offset+1)) {
+		return offset + 1, false
+	}
 	if start := skipFraming(text, offset); start >= 0 {
 		return start, false
 	}
@@ -216,8 +219,10 @@ func (r reader) skipOperator(offset int) (valueStart int, isLoose bool) {
 	offset = skipKeyClosing(text, offset)
 	start := skipSpace(text, offset)
 	// The type of "userId (Long): 7".
-	if end := skipName(text, start+1); getByte(text, start) == '(' && getByte(text, end) == ')' && isScalarType(text[start+1:end]) {
-		start = skipSpace(text, end+1)
+	if getByte(text, start) == '(' {
+		if end := skipName(text, start+1); getByte(text, end) == ')' && isScalarType(text[start+1:end]) {
+			start = skipSpace(text, end+1)
+		}
 	}
 	if first := getByte(text, start); !isAlphanumeric(first) {
 		for _, operator := range operators {
@@ -267,8 +272,10 @@ func skipKeyClosing(text []byte, offset int) int {
 	}
 	if getByte(text, offset) == ':' {
 		const maxVisibilityBytes = 64
-		if end := skipName(text, offset+2); hasPrefixAt(text, offset, "::") && isScalarType(text[offset+2:end]) {
-			return end
+		if getByte(text, offset+1) == ':' {
+			if end := skipName(text, offset+2); isScalarType(text[offset+2 : end]) {
+				return end
+			}
 		}
 		visibility, _, isClosed := bytes.Cut(text[offset:min(len(text), offset+maxVisibilityBytes)], []byte("]"))
 		if isClosed && (bytes.HasSuffix(visibility, []byte(":private")) || bytes.HasSuffix(visibility, []byte(":protected"))) && bytes.IndexByte(visibility, ' ') < 0 {

@@ -12,7 +12,7 @@ var groupSeparators = [...]string{",", ".", "\u00a0", "\u202f", "’", "'"}
 // skipGroupedNumber returns the offset after the number with group separators at start, such as 48,213,007, or start.
 // mayBeList is set if commas may as well separate two numbers, or with allowsLongList any number of them.
 func skipGroupedNumber(text []byte, start int, allowsLongList bool) (end int, mayBeList bool) {
-	if end = skipDigits(text, start); end == start || end-start > digitsPerGroup || text[start] == '0' {
+	if end = skipDigits(text, start); end == start || end-start > digitsPerGroup || text[start] == '0' || hasClass(text, end, classWord|classSpace) {
 		return start, false
 	}
 	for _, separator := range groupSeparators {

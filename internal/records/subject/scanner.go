@@ -85,6 +85,9 @@ type scanner struct {
 	// prefixedIdentities holds the hashes of the values of recordPrefixedIdentity.
 	prefixedIdentities map[uint64]bool
 
+	// folded is empty, or the result of appendFolded for the current layer.
+	folded []byte
+
 	// Scratch buffers.
 	dottedPath, normalized, composed, converted, assignment []byte
 	tokens, valueTokens                                     []span
@@ -175,7 +178,11 @@ func (s *scanner) scanShared(field *sharedField, kind fieldKind, message *wire.M
 		return
 	}
 	start := len(s.findings)
-	s.scanCached(kind, content, func() { s.scanInherited(message, content) })
+	if len(content) < minCachedMessageBytes {
+		s.scanInherited(message, content)
+	} else {
+		s.scanCached(kind, content, func() { s.scanInherited(message, content) })
+	}
 	ordered := s.findings[start:]
 	kept := s.omitTokens(ordered)
 	s.findings = s.findings[:start+len(kept)]

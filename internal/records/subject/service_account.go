@@ -37,9 +37,12 @@ func isServicePrincipal(value []byte) bool {
 // mayBeOperatorAccount reports whether a value of source with valueRank is an address or a name that may belong to
 // those who run the service. In a resource or a scope, any does whose attribute does not say that it is a person's.
 func (s *scanner) mayBeOperatorAccount(source *pattern, valueRank rank) bool {
-	prefix, isInherited := bytes.TrimRight(s.keyPrefix, "._-"), s.tokenRank == rankInheritedToken
-	switch {
-	case source.digesters[0].isClusteringKey, personNouns.containsLastWord(prefix):
+	isInherited := s.tokenRank == rankInheritedToken
+	if source.digesters[0].isClusteringKey || len(s.keyPrefix) == 0 && !isInherited {
+		return false
+	}
+	switch prefix := bytes.TrimRight(s.keyPrefix, "._-"); {
+	case personNouns.containsLastWord(prefix):
 		return false
 	case operatorWords.containsLastWord(prefix), isInherited && (valueRank == rankInText || len(prefix) > 0 && string(prefix) != "app"):
 		return s.matcher.keyGroups.GetGroup(s.matcher.keyIDs[source.digesters[0].keyIndex].identity).AccountKeys != 0

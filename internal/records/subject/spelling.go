@@ -184,12 +184,17 @@ func (p *pattern) matchKeyAt(text []byte, offset int) (wordCount, end int, isCom
 	if !isWordStart(text, offset) {
 		return 0, offset, false
 	}
-	isExact := hasPrefixAt(text, offset, p.text)
+	return p.matchAtWordStart(text, offset, isSystemAccount(text, offset))
+}
+
+// matchAtWordStart is matchKeyAt after the checks that are the same for all patterns.
+func (p *pattern) matchAtWordStart(text []byte, offset int, isSystemAccount bool) (wordCount, end int, isComplete bool) {
+	isExact := getByte(text, offset+len(p.text)-1) == p.text[len(p.text)-1] && hasPrefixAt(text, offset, p.text)
 	switch {
 	case p.words == nil:
 		isInsideWord := offset > 0 && characterClasses[text[offset]]&characterClasses[text[offset-1]]&classWord != 0
 		return 0, offset + len(p.text), isExact && !isInsideWord
-	case isSystemAccount(text, offset):
+	case isSystemAccount:
 		return 0, offset, false
 	case isExact:
 		return len(p.words), offset + len(p.text), true

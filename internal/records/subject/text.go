@@ -90,6 +90,9 @@ func skipClass(text []byte, offset int, class uint8) int {
 // skipSpace skips at most maxSpaceBytes, because several readers can reach the same white space.
 func skipSpace(text []byte, offset int) int {
 	const maxSpaceBytes = 256
+	if !hasClass(text, offset, classSpace|classNonASCII) {
+		return offset
+	}
 	return skipClass(text[:min(len(text), offset+maxSpaceBytes)], offset, classSpace)
 }
 
@@ -148,7 +151,7 @@ func (s *scanner) scanEscapedText(text []byte, maxFormBytes int) (formValues [][
 			s.remainingProbes -= len(current.text) / 2
 		}
 		next := &s.layers[(depth-1)%2]
-		if depth > maxEscapeDepth || !mayHoldEscape(current.text) || !next.decodeFrom(current, depth) {
+		if depth > maxEscapeDepth || !next.decodeFrom(current, depth) {
 			break
 		}
 		current = next
@@ -174,11 +177,15 @@ func (s *scanner) scanEscapedText(text []byte, maxFormBytes int) (formValues [][
 func (s *scanner) scanPatterns(l *layer) (mayHavePath bool) {
 	text, patterns, filter := l.text, &s.matcher.patternsByFirstByte, &s.matcher.prefilter
 	mayHavePickle := false
-	s.unreadKeys, s.joinedOwners, s.series = s.unreadKeys[:0], s.joinedOwners[:0], s.series[:0]
+	s.unreadKeys, s.joinedOwners, s.series, s.folded = s.unreadKeys[:0], s.joinedOwners[:0], s.series[:0], s.folded[:0]
 	for offset := filter.findCandidate(text, 0); offset < len(text); offset = filter.findCandidate(text, offset+1) {
 		mayHavePickle = mayHavePickle || mayStartLegacyPickleString(text, offset)
+		if !isWordStart(text, offset) {
+			continue
+		}
+		isSystem := isSystemAccount(text, offset)
 		for _, candidate := range patterns[text[offset]] {
-			wordCount, end, isComplete := candidate.matchKeyAt(text, offset)
+			wordCount, end, isComplete := candidate.matchAtWordStart(text, offset, isSystem)
 			// A value needs at least one more byte.
 			if wordCount == 0 && !isComplete || end >= len(text) || s.remainingProbes < 0 || !s.isSelected(candidate) {
 				continue

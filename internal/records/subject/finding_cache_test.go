@@ -1,0 +1,57 @@
+package subject_test
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/records/wire"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+// The caches of a scanner must not let one row change the subjects, the levels or the probe count of another.
+func TestRepeatedFieldsMatchAsInANewMatcher(t *testing.T) {
+	rules := newMatcher(t, subject.Rules{ExemptKeys: []string{"trip.id"}}).Rules().ApplyUpgrade(subject.Upgrade{Version: 1})
+	hasTombstones := false
+	createMatcher := func() *subject.Matcher {
+		matcher, err := subject.NewMatcher([32]byte{}, rules)
+		require.NoError(t, err)
+		return matcher.WithHistory(subject.History{HasTombstone: func(record.SubjectDigest, uint64) bool { return hasTombstones }})
+	}
+	padding := strings.Repeat(" ", 300) // It makes a resource large enough for the cache.
+	texts := []string{"user_48213007", "/users/ada", "user_id=48213007", "fare,user_id\n7,8", "user_id=48,213,007", "charged r-1000050" + padding, "user_id=user_48213007", "email=ada@example.com" + padding}
+	warm := createMatcher()
+	rapid.Check(t, func(t *rapid.T) {
+		values := rapid.OneOf(rapid.SampledFrom(texts), rapid.SampledFrom(texts), rapid.SampledFrom(keyedFormats))
+		attributes := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) []byte {
+			key := wire.AppendBytes(nil, 1, rapid.SampledFrom([]string{"note", "trip.id", "http.route", "user.id", "db.user"}).Draw(t, "key"))
+			value := wire.AppendBytes(nil, 2, encodeString(strings.ReplaceAll(values.Draw(t, "value"), "$V", "48213007")))
+			return wire.AppendBytes(nil, 1, slices.Concat(rapid.Permutation([][]byte{key, value}).Draw(t, "fields")...))
+		}), 0, 3)
+		row := record.Row{
+			Signal: record.Logs, TraceID: [16]byte{1}, Body: encodeString(values.Draw(t, "body")),
+			Attributes: slices.Concat(attributes.Draw(t, "attributes")...), Resource: encodeResource(slices.Concat(attributes.Draw(t, "resource")...)),
+		}
+		hasTombstones = rapid.Bool().Draw(t, "hasTombstones")
+		probeLimit := rapid.OneOf(rapid.Just(math.MaxInt), rapid.IntRange(0, 30)).Draw(t, "probeLimit")
+		fillRow := func(matcher *subject.Matcher) (subjects []record.SubjectDigest, namings []record.Naming, isRefused bool) {
+			batch := record.Batch{Rows: []record.Row{row}}
+			if matcher.FillNamings(&batch, &namings, probeLimit) != nil {
+				return nil, nil, true
+			}
+			return batch.Rows[0].Subjects, namings, false
+		}
+		expectedSubjects, expectedNamings, expectedRefusal := fillRow(createMatcher())
+		// A field is stored at its second occurrence.
+		for range 3 {
+			if subjects, namings, isRefused := fillRow(warm); !slices.Equal(subjects, expectedSubjects) || !slices.Equal(namings, expectedNamings) || isRefused != expectedRefusal {
+				t.Fatalf("subjects %x, namings %v and refusal %t, expected %x, %v and %t", subjects, namings, isRefused, expectedSubjects, expectedNamings, expectedRefusal)
+			}
+		}
+	})
+}
