@@ -12,5 +12,8 @@ func (n *node) newLinkConfig(registry *controller.Service) links.Config {
 		Transport: n.transport, View: n.agent, GetLayout: registry.Layout, FindSpillBelow: registry.FindSpillBelow, Clock: clock, Horizon: horizon, Retention: n.getRetention,
 		MaxDirectCallCount: n.MaxDirectCallCount,
 	})
-	return links.Config{Finder: finder, Clock: clock, Horizon: horizon, Retention: n.getRetention, SettleDeposits: n.settleDeposits}
+	return links.Config{
+		Finder: finder, Clock: clock, Horizon: horizon, Retention: n.getRetention, SettleDeposits: n.settleDeposits,
+		View: n.agent, MaxDirectCallCount: n.MaxDirectCallCount,
+	}
 }

@@ -75,7 +75,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	n.meter.Serve(n.transport, func(service settings.NameDigest) string {
 		return n.tombstones.View().FindServiceName(tombstone.ServiceID(service))
 	})
-	n.erasures = erasure.NewClient(n.env, n.controlClient, n.agent, n.transport, n.tombstones, n.router)
+	n.erasures = erasure.NewClient(n.env, n.controlClient, n.agent, n.transport, n.tombstones, n.router, n.MaxDirectCallCount)
 	n.onClose(func() error { n.erasures.Close(); return nil })
 	// No partition log has the restored tombstones yet, so nothing else would make ingest wait for them.
 	if err := n.erasures.Syncer.WaitForRestoredTombstones(ctx); err != nil {

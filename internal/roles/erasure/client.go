@@ -60,16 +60,17 @@ type Client struct {
 	tokenKey [32]byte
 }
 
-// NewClient starts to keep tombstones in sync. agent must have joined.
-func NewClient(env platform.Env, controlClient *control.Client, agent *membership.Agent, t *transport.Transport, tombstones *tombstone.Set, router *routing.Router) *Client {
+// NewClient starts to keep tombstones in sync. agent must have joined. maxDirectCallCount is that of cluster.CallDelegates.
+func NewClient(env platform.Env, controlClient *control.Client, agent *membership.Agent, t *transport.Transport, tombstones *tombstone.Set, router *routing.Router, maxDirectCallCount int) *Client {
 	clusterKey := agent.ClusterKey()
 	ids := newIDCodec(security.DeriveKey(clusterKey, "erasure id"))
 	completion.ServeRemovals(t, tombstones, agent.LedgerHead())
 	syncer := ledgersync.NewSyncer(env, controlClient, agent, t, tombstones)
 	heads := ledgersync.NewHeadReader(syncer)
 	c := &Client{
-		HeadReader: heads, Syncer: syncer, Links: links.NewClient(controlClient, syncer, heads), Receipts: receipt.NewClient(controlClient, clusterKey, ids.format),
-		control: controlClient, agent: agent, transport: t, tombstones: tombstones, router: router,
+		HeadReader: heads, Syncer: syncer, Links: links.NewClient(controlClient, t, agent, syncer, heads, maxDirectCallCount),
+		Receipts: receipt.NewClient(controlClient, clusterKey, ids.format),
+		control:  controlClient, agent: agent, transport: t, tombstones: tombstones, router: router,
 		ids: ids, tokenKey: security.DeriveKey(clusterKey, "erasure idempotency"),
 	}
 	c.linkClient, c.receiptClient = c.Links, c.Receipts

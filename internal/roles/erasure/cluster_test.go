@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/cryptotest"
 	"testing/synctest"
@@ -41,6 +42,8 @@ import (
 const (
 	controllerCount = 3
 	partitionCount  = 2
+	// maxDirectCallCount makes the removal counts use delegates, and the pending markers from 5 nodes on.
+	maxDirectCallCount = 1
 )
 
 // must returns value, and fails the test by a panic if err is set.
@@ -84,6 +87,8 @@ type testCluster struct {
 	secret  security.Secret
 	nodes   []*testNode
 	finder  fakeFinder
+	// markerCallCount counts the calls with pending markers that the controllers have received.
+	markerCallCount atomic.Int64
 	// controllerRoles, unless nil, replaces cluster.AllRoles.
 	controllerRoles []cluster.Role
 	// addedRetention applies to the nodes that start later.
@@ -122,6 +127,11 @@ func (c *testCluster) startNode(index int, fs vfs.FS, directory string) *testNod
 	c.nodes[index] = n
 	n.host = c.network.AddHost(n.name)
 	n.env = n.host.NewEnv(fs)
+	n.env.ObserveStep = func(name string, isFinished bool) {
+		if name == "erasure.settle_markers" && !isFinished {
+			c.markerCallCount.Add(1)
+		}
+	}
 	identity := must(membership.OpenIdentity(n.env, directory))
 	n.clock = identity.Clock()
 	description := cluster.Node{ID: identity.ID(), Name: n.name, Roles: cluster.AllRoles, PeerAddress: n.name + ":7000"}
@@ -149,14 +159,15 @@ func (c *testCluster) startNode(index int, fs vfs.FS, directory string) *testNod
 			n.service = erasure.NewService(n.env, n.group, n.transport, controller.NewService(n.env, n.group, n.transport, controller.Config{
 				PartitionCount: partitionCount, ExpectedNodeCount: len(c.nodes), Secret: c.secret, LedgerHead: func() uint64 { return n.service.Ledger.Head() },
 				Clock: identity.Clock(),
-			}), links.Config{Finder: &c.finder, Clock: identity.Clock(), Horizon: settings.Fixed(linkHorizon), Retention: settings.Fixed(retention + c.addedRetention)})
+			}), links.Config{View: n.agent, MaxDirectCallCount: maxDirectCallCount,
+				Finder: &c.finder, Clock: identity.Clock(), Horizon: settings.Fixed(linkHorizon), Retention: settings.Fixed(retention + c.addedRetention)})
 			return n.group.Start(initialVoters)
 		}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	must(0, n.agent.Join(ctx, n.transport, n.controlClient, startControl))
 	n.tombstones = must(tombstone.Open(n.env, directory+"/tombstones", n.agent.ClusterKey()))
-	n.ledger = erasure.NewClient(n.env, n.controlClient, n.agent, n.transport, n.tombstones, routing.NewRouter(n.agent))
+	n.ledger = erasure.NewClient(n.env, n.controlClient, n.agent, n.transport, n.tombstones, routing.NewRouter(n.agent), maxDirectCallCount)
 	var heartbeats sync.WaitGroup
 	heartbeats.Go(func() { _ = n.agent.Run(ctx, n.collectReport) })
 	n.closers = append(n.closers, func() { _ = n.tombstones.Close() }, n.ledger.Close, heartbeats.Wait, cancel)

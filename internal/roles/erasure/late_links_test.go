@@ -96,6 +96,34 @@ func TestErasedSenderSharesLinkEntriesAndStallsNoErasure(t *testing.T) {
 	})
 }
 
+func TestDelegateGroupsMarkersAndRespondsAfterTheirCommit(t *testing.T) {
+	const traceCount = 300
+	runCluster(t, 6, func(t *testing.T, c *testCluster) {
+		c.nodes[0].waitForCompletion(c.nodes[0].erase("user.id", "r-1"))
+		c.finder.setUnreadable(true)
+		commitAndRead := func(node *testNode, trace int) {
+			require.NoError(t, node.commitTraces(trace, 1))
+			if must(node.ledger.ReadHead(t.Context())); !node.ledger.ProvisionalSet().View().Contains(makeTrace(trace).Hash()) {
+				t.Errorf("a read after the commit of trace %d lacks its provisional entry", trace)
+			}
+		}
+		var senders sync.WaitGroup
+		for trace := range traceCount {
+			senders.Go(func() { commitAndRead(c.nodes[trace%len(c.nodes)], trace) })
+			time.Sleep(time.Millisecond)
+		}
+		if senders.Wait(); c.markerCallCount.Load() > traceCount/10 {
+			t.Errorf("%d batches have made %d calls to the controllers, expected at most a tenth", traceCount, c.markerCallCount.Load())
+		}
+		// One of these nodes is the delegate.
+		for index := controllerCount; index < len(c.nodes); index++ {
+			disk := c.crashNode(index)
+			commitAndRead(c.nodes[0], traceCount+index)
+			c.startNode(index, disk, "/data")
+		}
+	})
+}
+
 func TestProvisionalEntriesStayUntilTheirSearchAcrossFailover(t *testing.T) {
 	const traceCount = 20
 	runCluster(t, 4, func(t *testing.T, c *testCluster) {

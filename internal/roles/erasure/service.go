@@ -44,7 +44,7 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	searcher := links.Register(components, linkConfig)
 	s := &Service{
 		Components: components, Links: searcher, owners: links.NewOwnerInvalidator(searcher),
-		Completion: completion.NewMonitor(components, t, searcher.DiscoveryStatus),
+		Completion: completion.NewMonitor(components, t, searcher.DiscoveryStatus, linkConfig),
 		Restorer:   restore.NewRestorer(components.Ledger), Recoverer: restore.NewRecoverer(components),
 	}
 	receipt.Register(components, searcher, linkConfig)

@@ -1,7 +1,9 @@
 package links
 
 import (
+	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/erasure/ledgersync"
 )
 
@@ -10,9 +12,13 @@ type Client struct {
 	control *control.Client
 	syncer  *ledgersync.Syncer
 	heads   *ledgersync.HeadReader
+	markers *markerForwarder
 }
 
-// NewClient returns the client of the node to which syncer and heads belong.
-func NewClient(controlClient *control.Client, syncer *ledgersync.Syncer, heads *ledgersync.HeadReader) *Client {
-	return &Client{control: controlClient, syncer: syncer, heads: heads}
+// NewClient returns the client of the node to which syncer and heads belong, and lets that node serve as a delegate.
+// maxDirectCallCount is that of cluster.CallDelegates.
+func NewClient(controlClient *control.Client, t *transport.Transport, view cluster.View, syncer *ledgersync.Syncer, heads *ledgersync.HeadReader, maxDirectCallCount int) *Client {
+	markers := &markerForwarder{control: controlClient, transport: t, view: view, maxDirectCallCount: maxDirectCallCount}
+	forwardMarkersMethod.Handle(t, markers.handleForward)
+	return &Client{control: controlClient, syncer: syncer, heads: heads, markers: markers}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/roles/links/discovery"
@@ -28,13 +27,31 @@ const (
 	searchBurstCount = 32
 )
 
-var resolveMarkersMethod = transport.NewMethod[markersRequest, ledger.SequenceRequest]("erasure.settle_markers")
+var resolveMarkersMethod = transport.NewMethod[markersRequest, markersResponse]("erasure.settle_markers")
 
 type markersRequest struct {
 	// Rows is encoded link rows whose owners are pending markers.
 	Rows []byte `json:"rows"`
 	// IsResent is set if the batch may have been acknowledged before the open erasures were filed.
 	IsResent bool `json:"is_resent,omitempty"`
+}
+
+// decodeRows returns at least one row.
+func (r *markersRequest) decodeRows() ([]record.Row, error) {
+	var markers record.Batch
+	if err := record.DecodeBatch(&markers, r.Rows); err != nil {
+		return nil, status.Errorf(status.InvalidArgument, "decode the pending markers: %v", err)
+	} else if len(markers.Rows) == 0 {
+		return nil, status.Errorf(status.InvalidArgument, "the request has no pending marker")
+	}
+	return markers.Rows, nil
+}
+
+type markersResponse struct {
+	// Witnessed is the ledger sequence that two log replicas must have before a batch is acknowledged.
+	Witnessed uint64 `json:"witnessed"`
+	// Head is that of the ledger. The sooner a collector has a link tombstone, the fewer of its records it writes and then scrubs.
+	Head uint64 `json:"head"`
 }
 
 // lateLinkResolver commits the pending markers of arriving batches (I14). A batch waits for a
@@ -66,10 +83,10 @@ func (c *Client) CommitResentLinkTombstones(ctx context.Context, partition clust
 func (c *Client) resolveMarkers(ctx context.Context, partition cluster.PartitionID, request *markersRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
 	defer cancel()
-	head, err := control.Call(ctx, c.control, resolveMarkersMethod, request)
+	response, err := c.markers.commitMarkers(ctx, request)
 	if err == nil {
-		c.syncer.ObserveHead(head.Sequence)
-		err = c.syncer.WaitForWitnesses(ctx, partition, head.Sequence)
+		c.syncer.ObserveHead(response.Head)
+		err = c.syncer.WaitForWitnesses(ctx, partition, response.Witnessed)
 	}
 	if err != nil {
 		return status.Errorf(status.Unavailable, "the batch names an erased subject in a new trace, and the controllers have not recorded that trace yet; send it again: %v", err)
@@ -77,41 +94,45 @@ func (c *Client) resolveMarkers(ctx context.Context, partition cluster.Partition
 	return nil
 }
 
-// handleResolveMarkers returns markerGroup.sequence. It accepts the rows of any number of batches.
-func (r *lateLinkResolver) handleResolveMarkers(ctx context.Context, _ cluster.NodeID, request *markersRequest) (*ledger.SequenceRequest, error) {
-	var markers record.Batch
-	if err := record.DecodeBatch(&markers, request.Rows); err != nil {
-		return nil, status.Errorf(status.InvalidArgument, "decode the pending markers: %v", err)
-	} else if len(markers.Rows) == 0 {
-		return nil, status.Errorf(status.InvalidArgument, "the request has no pending marker")
+// handleResolveMarkers accepts the rows of any number of batches.
+func (r *lateLinkResolver) handleResolveMarkers(ctx context.Context, _ cluster.NodeID, request *markersRequest) (*markersResponse, error) {
+	rows, err := request.decodeRows()
+	if err != nil {
+		return nil, err
 	}
-	sequence, err := r.commitMarkers(ctx, markers.Rows, request.IsResent)
+	response, err := r.commitMarkers(ctx, rows, request.IsResent)
 	if err != nil && !status.Is(err, status.Overloaded) {
 		err = status.Errorf(status.Unavailable, "commit the late links: %v", err)
 	}
-	return &ledger.SequenceRequest{Sequence: sequence}, err
+	return &response, err
 }
 
-func (r *lateLinkResolver) commitMarkers(ctx context.Context, rows []record.Row, isResent bool) (sequence uint64, err error) {
+func (r *lateLinkResolver) commitMarkers(ctx context.Context, rows []record.Row, isResent bool) (response markersResponse, err error) {
 	if !isResent {
-		if sequence, err = r.provisional.markers.submitRows(ctx, rows); !status.Is(err, status.LimitExceeded) {
-			return sequence, err
+		if response, err = r.provisional.markers.submitRows(ctx, rows); !status.Is(err, status.LimitExceeded) {
+			return response, err
 		}
 	}
-	if sequence, err = r.markers.submitRows(ctx, rows); err == nil && isResent {
+	if response, err = r.markers.submitRows(ctx, rows); err == nil && isResent {
 		err = ledger.Propose(ctx, r.Ledger.Commands.HoldCompletions, &ledger.BlockRequest{})
-		sequence = r.Ledger.Head()
+		response = r.newHeadResponse()
 	}
-	return sequence, err
+	return response, err
+}
+
+// newHeadResponse returns the response for markers whose link tombstones or read barrier the ledger has.
+func (r *lateLinkResolver) newHeadResponse() markersResponse {
+	head := r.Ledger.Head()
+	return markersResponse{Witnessed: head, Head: head}
 }
 
 // runSearches resolves one group of r.markers after another while this controller leads.
 func (r *lateLinkResolver) runSearches(ctx context.Context) {
 	var failedAt time.Time
 	for r.markers.waitForGroup(ctx) == nil && r.searchLimiter.Wait(ctx) == nil {
-		r.markers.completeGroup(func(rows []record.Row) (uint64, error) {
+		r.markers.completeGroup(func(rows []record.Row) (markersResponse, error) {
 			err := r.resolveRows(ctx, rows, &failedAt)
-			return r.Ledger.Head(), err
+			return r.newHeadResponse(), err
 		})
 	}
 }

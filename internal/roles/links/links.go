@@ -9,6 +9,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -35,6 +36,9 @@ type Config struct {
 	Horizon settings.Duration
 	// Retention is that of the records; nil is unlimited.
 	Retention settings.Duration
+	// View is that of this node, and MaxDirectCallCount is that of cluster.CallDelegates.
+	View               cluster.View
+	MaxDirectCallCount int
 	// SettleDeposits is store.Manager.SettleDeposits of this node.
 	SettleDeposits func(ctx context.Context, deposits []store.LinkDeposit) error
 }

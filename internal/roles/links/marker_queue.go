@@ -12,12 +12,11 @@ import (
 // A group that has maxGroupRowCount link rows takes no further batch.
 const maxGroupRowCount = 1 << 16
 
-// markerGroup is the pending markers of batches that share one commit. sequence and err are set before done is closed.
+// markerGroup is the pending markers of batches that share one commit. response and err are set before done is closed.
 type markerGroup struct {
-	rows []record.Row
-	done chan struct{}
-	// sequence is the ledger sequence that two log replicas must have before a batch is acknowledged.
-	sequence uint64
+	rows     []record.Row
+	done     chan struct{}
+	response markersResponse
 	err      error
 }
 
@@ -29,31 +28,36 @@ type markerQueue struct {
 }
 
 // submitRows adds rows to the next group, and returns the result of that group. The group continues if ctx ends.
-func (q *markerQueue) submitRows(ctx context.Context, rows []record.Row) (sequence uint64, _ error) {
-	group, err := q.addRows(rows)
+func (q *markerQueue) submitRows(ctx context.Context, rows []record.Row) (markersResponse, error) {
+	group, _, err := q.addRows(rows)
 	if err != nil {
-		return 0, err
+		return markersResponse{}, err
 	}
+	return group.waitForResponse(ctx)
+}
+
+func (g *markerGroup) waitForResponse(ctx context.Context) (markersResponse, error) {
 	select {
-	case <-group.done:
-		return group.sequence, group.err
+	case <-g.done:
+		return g.response, g.err
 	case <-ctx.Done():
-		return 0, ctx.Err()
+		return markersResponse{}, ctx.Err()
 	}
 }
 
-func (q *markerQueue) addRows(rows []record.Row) (*markerGroup, error) {
+// addRows sets isFirst if rows start the group.
+func (q *markerQueue) addRows(rows []record.Row) (_ *markerGroup, isFirst bool, _ error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.next == nil {
+	if isFirst = q.next == nil; isFirst {
 		q.next = &markerGroup{done: make(chan struct{})}
 		q.changed.Notify()
 	}
 	if len(q.next.rows) >= maxGroupRowCount {
-		return nil, status.Errorf(status.Overloaded, "%d traces of erased subjects are waiting already", len(q.next.rows))
+		return nil, false, status.Errorf(status.Overloaded, "%d traces of erased subjects are waiting already", len(q.next.rows))
 	}
 	q.next.rows = append(q.next.rows, rows...)
-	return q.next, nil
+	return q.next, isFirst, nil
 }
 
 // waitForGroup returns nil once the only consumer of q may call completeGroup, unless ctx has ended.
@@ -67,11 +71,11 @@ func (q *markerQueue) waitForGroup(ctx context.Context) error {
 }
 
 // completeGroup takes the next group, and gives it the result of process.
-func (q *markerQueue) completeGroup(process func(rows []record.Row) (sequence uint64, err error)) {
+func (q *markerQueue) completeGroup(process func(rows []record.Row) (markersResponse, error)) {
 	q.mutex.Lock()
 	group := q.next
 	q.next = nil
 	q.mutex.Unlock()
-	group.sequence, group.err = process(group.rows)
+	group.response, group.err = process(group.rows)
 	close(group.done)
 }

@@ -32,16 +32,16 @@ type provisionalQueue struct {
 // runCommits commits one group after another while this controller leads.
 func (q *provisionalQueue) runCommits(ctx context.Context) {
 	for q.markers.waitForGroup(ctx) == nil {
-		q.markers.completeGroup(func(rows []record.Row) (uint64, error) {
+		q.markers.completeGroup(func(rows []record.Row) (markersResponse, error) {
 			if err := q.prepareEpoch(ctx); err != nil {
-				return 0, err
+				return markersResponse{}, err
 			}
 			state, err := q.Ledger.Commands.Provisional.Add.Propose(ctx, &ledger.AddProvisionalRequest{Rows: record.AppendBatch(nil, rows), RowCount: len(rows)})
 			if err != nil {
-				return 0, err
+				return markersResponse{}, err
 			}
 			q.added.Notify()
-			return state.Epoch, nil
+			return markersResponse{Witnessed: state.Epoch, Head: q.Ledger.Head()}, nil
 		})
 	}
 }

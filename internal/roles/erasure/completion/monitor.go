@@ -8,6 +8,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -23,6 +24,8 @@ const maxSnapshotDelay = time.Second
 type Monitor struct {
 	ledger.Components
 	transport          *transport.Transport
+	view               cluster.View
+	maxDirectCallCount int
 	getDiscoveryStatus func() *links.DiscoveryStatus
 	tracker            *tracker
 	metrics            *monitorMetrics
@@ -31,8 +34,8 @@ type Monitor struct {
 }
 
 // NewMonitor registers the completion loop. Call it before the control group starts.
-func NewMonitor(components ledger.Components, t *transport.Transport, getDiscoveryStatus func() *links.DiscoveryStatus) *Monitor {
-	m := &Monitor{Components: components, transport: t, getDiscoveryStatus: getDiscoveryStatus}
+func NewMonitor(components ledger.Components, t *transport.Transport, getDiscoveryStatus func() *links.DiscoveryStatus, linkConfig links.Config) *Monitor {
+	m := &Monitor{Components: components, transport: t, getDiscoveryStatus: getDiscoveryStatus, view: linkConfig.View, maxDirectCallCount: linkConfig.MaxDirectCallCount}
 	m.tracker, m.metrics = &tracker{registry: m.Controller, now: m.Env.Now}, newMonitorMetrics(m.Env, m.Ledger)
 	m.Group.RunWhileLeader(m.runCompletion)
 	return m

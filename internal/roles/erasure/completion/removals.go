@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -24,6 +25,8 @@ import (
 const (
 	// removalTimeout bounds the delay of a completion. Every node has just acknowledged it.
 	removalTimeout = 3 * time.Second
+	// A delegate waits delegateTimeout for its group. The leader then calls the nodes that have not responded.
+	delegateTimeout = 1500 * time.Millisecond
 	// maxCollectedIDCount bounds the row IDs of all nodes at 64 MiB, and maxNodeIDCount those of one response.
 	maxCollectedIDCount       = 8 << 20
 	maxNodeIDCount            = 1 << 20
@@ -42,11 +45,15 @@ type removalsRequest struct {
 	After      uint64 `json:"after"`
 	Through    uint64 `json:"through"`
 	MaxIDCount int    `json:"max_id_count"`
+	// Nodes, unless empty, makes the callee a delegate, which returns the distinct rows of those nodes.
+	Nodes []cluster.NodeID `json:"nodes,omitempty"`
 }
 
 type removalsResponse struct {
 	Erasures          []encodedRemovals `json:"erasures"`
 	IncompleteThrough uint64            `json:"incomplete_through"`
+	// ListedNodes has those of removalsRequest.Nodes that have responded.
+	ListedNodes []cluster.NodeID `json:"listed_nodes,omitempty"`
 }
 
 type encodedRemovals struct {
@@ -68,8 +75,20 @@ func appendRowIDs(ids []uint64, encoded []byte) []uint64 {
 func ServeRemovals(t *transport.Transport, tombstones *tombstone.Set, head uint64) {
 	// The removals of an earlier process are lost.
 	tombstones.Removals().MarkIncomplete(max(tombstones.View().Stamp().Sequence, head))
-	listRemovalsMethod.Handle(t, func(_ context.Context, _ cluster.NodeID, request *removalsRequest) (*removalsResponse, error) {
-		return listRemovals(tombstones, request), nil
+	listRemovalsMethod.Handle(t, func(ctx context.Context, _ cluster.NodeID, request *removalsRequest) (*removalsResponse, error) {
+		if len(request.Nodes) == 0 {
+			return listRemovals(tombstones, request), nil
+		}
+		ctx, cancel := context.WithTimeout(ctx, delegateTimeout)
+		defer cancel()
+		merged := newRemovalUnion()
+		_ = merged.addNodes(ctx, t, request.Nodes, *request) // The caller sees which nodes are missing.
+		response := &removalsResponse{IncompleteThrough: merged.incompleteThrough, ListedNodes: slices.Collect(maps.Keys(merged.isListed))}
+		for sequence, rows := range merged.rowsBySequence {
+			rows.Compact()
+			response.addErasure(sequence, rows)
+		}
+		return response, nil
 	})
 }
 
@@ -77,11 +96,59 @@ func listRemovals(tombstones *tombstone.Set, request *removalsRequest) *removals
 	collected, incompleteThrough := tombstones.Removals().Collect(request.After, request.Through, request.MaxIDCount)
 	response := &removalsResponse{IncompleteThrough: incompleteThrough}
 	for sequence, rows := range collected {
-		response.Erasures = append(response.Erasures, encodedRemovals{
-			Sequence: sequence, IDs: ledger.MakeKey("", rows.IDs...), UnconfirmedIDs: ledger.MakeKey("", rows.UnconfirmedIDs...), IsTruncated: rows.IsTruncated,
-		})
+		response.addErasure(sequence, &rows)
 	}
 	return response
+}
+
+func (r *removalsResponse) addErasure(sequence uint64, rows *tombstone.RemovedRows) {
+	r.Erasures = append(r.Erasures, encodedRemovals{
+		Sequence: sequence, IDs: ledger.MakeKey("", rows.IDs...), UnconfirmedIDs: ledger.MakeKey("", rows.UnconfirmedIDs...), IsTruncated: rows.IsTruncated,
+	})
+}
+
+// removalUnion merges the responses of several nodes.
+type removalUnion struct {
+	mutex             sync.Mutex
+	rowsBySequence    map[uint64]*tombstone.RemovedRows
+	incompleteThrough uint64
+	isListed          map[cluster.NodeID]bool
+}
+
+func newRemovalUnion() *removalUnion {
+	return &removalUnion{rowsBySequence: map[uint64]*tombstone.RemovedRows{}, isListed: map[cluster.NodeID]bool{}}
+}
+
+// addResponse adds response, which covers nodes.
+func (u *removalUnion) addResponse(response *removalsResponse, nodes ...cluster.NodeID) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.incompleteThrough = max(u.incompleteThrough, response.IncompleteThrough)
+	for _, node := range nodes {
+		u.isListed[node] = true
+	}
+	for _, encoded := range response.Erasures {
+		rows := cmp.Or(u.rowsBySequence[encoded.Sequence], new(tombstone.RemovedRows))
+		u.rowsBySequence[encoded.Sequence], rows.IsTruncated = rows, rows.IsTruncated || encoded.IsTruncated
+		rows.IDs, rows.UnconfirmedIDs = appendRowIDs(rows.IDs, encoded.IDs), appendRowIDs(rows.UnconfirmedIDs, encoded.UnconfirmedIDs)
+	}
+}
+
+// addNodes calls each of nodes directly, and returns the first error.
+func (u *removalUnion) addNodes(ctx context.Context, t *transport.Transport, nodes []cluster.NodeID, request removalsRequest) error {
+	request.Nodes = nil
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentRemovalCalls)
+	for _, node := range nodes {
+		group.Go(func() error {
+			response, err := listRemovalsMethod.Call(ctx, t, transport.To(node), &request)
+			if err == nil {
+				u.addResponse(response, node)
+			}
+			return err
+		})
+	}
+	return group.Wait()
 }
 
 // removalCounter belongs to the completion loop of one term.
@@ -233,31 +300,22 @@ func (c *removalCounter) releaseRemovals(ctx context.Context, counted *ledger.Co
 }
 
 func (c *removalCounter) collectRemovals(ctx context.Context, nodes []cluster.NodeID, request *removalsRequest) (removed map[uint64]*tombstone.RemovedRows, incompleteThrough uint64) {
+	merged := newRemovalUnion()
+	cluster.CallDelegates(c.view, nodes, c.maxDirectCallCount, func(delegate cluster.NodeID, members []cluster.NodeID) {
+		ctx, cancel := context.WithTimeout(transport.WithFailover(ctx), removalTimeout)
+		defer cancel()
+		delegated := *request
+		delegated.Nodes = members
+		if response, err := listRemovalsMethod.Call(ctx, c.transport, transport.To(delegate), &delegated); err == nil {
+			merged.addResponse(response, response.ListedNodes...)
+		}
+	})
 	ctx, cancel := context.WithTimeout(ctx, removalTimeout)
 	defer cancel()
-	removed = map[uint64]*tombstone.RemovedRows{}
-	var mutex sync.Mutex
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentRemovalCalls)
-	for _, node := range nodes {
-		group.Go(func() error {
-			response, err := listRemovalsMethod.Call(ctx, c.transport, transport.To(node), request)
-			if err != nil {
-				response = &removalsResponse{IncompleteThrough: request.Through}
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			incompleteThrough = max(incompleteThrough, response.IncompleteThrough)
-			for _, encoded := range response.Erasures {
-				rows := cmp.Or(removed[encoded.Sequence], new(tombstone.RemovedRows))
-				removed[encoded.Sequence], rows.IsTruncated = rows, rows.IsTruncated || encoded.IsTruncated
-				rows.IDs, rows.UnconfirmedIDs = appendRowIDs(rows.IDs, encoded.IDs), appendRowIDs(rows.UnconfirmedIDs, encoded.UnconfirmedIDs)
-			}
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
+	remaining := slices.DeleteFunc(slices.Clone(nodes), func(node cluster.NodeID) bool { return merged.isListed[node] })
+	if err := merged.addNodes(ctx, c.transport, remaining, *request); err != nil {
 		c.Env.Logger.Warn("a node did not list its removed rows", "after", request.After, "through", request.Through, "error", err)
+		merged.incompleteThrough = max(merged.incompleteThrough, request.Through)
 	}
-	return removed, incompleteThrough
+	return merged.rowsBySequence, merged.incompleteThrough
 }

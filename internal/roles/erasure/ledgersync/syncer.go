@@ -54,6 +54,8 @@ type Syncer struct {
 	// knownHead is the highest sequence that a response has named.
 	knownHead        atomic.Uint64
 	knownHeadChanged platform.Notifier
+	// witnesses maps a cluster.NodeID to its last witnessResponse.
+	witnesses sync.Map
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup

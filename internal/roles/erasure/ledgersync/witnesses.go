@@ -6,11 +6,21 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 )
+
+// witnessValidity is how long the response of a witness counts for later batches. It is shorter than the restore of a node.
+const witnessValidity = 2 * time.Second
+
+// witnessResponse states that a node has had the ledger through sequence at time.
+type witnessResponse struct {
+	sequence uint64
+	time     time.Time
+}
 
 // storeEntriesMethod is served by every node. It returns once the tombstone set has the sequence durably.
 var storeEntriesMethod = transport.NewMethod[ledger.SequenceRequest, struct{}]("erasure.store_entries")
@@ -40,6 +50,9 @@ func (s *Syncer) WaitForWitnesses(ctx context.Context, partition cluster.Partiti
 	}
 	// A joining or leaving replica can be a voter, and the only one beside the leader that is up.
 	replicas := slices.DeleteFunc(slices.Clone(placement.Log), func(replica cluster.Replica) bool { return replica.State == cluster.ReplicaDestroying })
+	if s.countRecentWitnesses(replicas, sequence) >= ledger.WitnessCount {
+		return nil
+	}
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -48,6 +61,9 @@ func (s *Syncer) WaitForWitnesses(ctx context.Context, partition cluster.Partiti
 	for _, replica := range replicas {
 		calls.Go(func() {
 			_, err := storeEntriesMethod.Call(ctx, s.transport, transport.To(replica.Node), &ledger.SequenceRequest{Sequence: sequence})
+			if err == nil {
+				s.witnesses.Store(replica.Node, witnessResponse{sequence, time.Now()})
+			}
 			results <- err
 		})
 	}
@@ -60,4 +76,13 @@ func (s *Syncer) WaitForWitnesses(ctx context.Context, partition cluster.Partiti
 		}
 	}
 	return errors.Join(errs...)
+}
+
+func (s *Syncer) countRecentWitnesses(replicas []cluster.Replica, sequence uint64) (count int) {
+	for _, replica := range replicas {
+		if value, isFound := s.witnesses.Load(replica.Node); isFound && value.(witnessResponse).sequence >= sequence && time.Since(value.(witnessResponse).time) < witnessValidity {
+			count++
+		}
+	}
+	return count
 }
