@@ -37,7 +37,7 @@ type nodeFlags struct {
 	secretPath, configPath, logPath, advertiseHost string
 	partitionCount, expectedNodeCount              int
 	recoversControllers                            bool
-	ledgerBackupPath                               string
+	ledgerBackupPath, decommissionMarkerPath       string
 }
 
 func newNodeCommand() *cobra.Command {
@@ -69,7 +69,7 @@ takes writes once it has 3 collectors and 2 storage nodes. Clients need TLS and 
 				options.LedgerBackup = file
 				printRestoreNotice(command, file.LedgerBackup)
 			}
-			return runNode(command, options, extra.logPath)
+			return runNode(command, options, &extra)
 		},
 	}
 	flags := command.Flags()
@@ -79,6 +79,7 @@ takes writes once it has 3 collectors and 2 storage nodes. Clients need TLS and 
 	flags.StringSliceVar(&extra.join, "join", nil, "peer addresses of the controllers (default: join in the configuration file)")
 	flags.StringVar(&extra.secretPath, "secret-file", "", "cluster secret from \"tombline init\"")
 	flags.StringVar(&options.SecretMarkerPath, "secret-marker-file", "", "file on another disk than --data-dir that records that the secret has formed a cluster (default: SECRET_FILE.used)")
+	flags.StringVar(&extra.decommissionMarkerPath, "decommission-marker-file", "", "file outside --data-dir that a decommission creates and that prevents a start, for a supervisor that always restarts")
 	flags.StringVar(&extra.configPath, "config", "", "configuration file")
 	flags.StringVar(&options.Zone, "zone", "", "failure domain; the replicas of a partition go to different zones")
 	flags.StringVar(&options.GRPCListen, "grpc-listen", ":4317", "listen address for OTLP/gRPC")
@@ -165,11 +166,14 @@ func recoverControllers(command *cobra.Command, options node.Options) error {
 	return err
 }
 
-func runNode(command *cobra.Command, options node.Options, logPath string) error {
+func runNode(command *cobra.Command, options node.Options, extra *nodeFlags) error {
+	if _, err := os.Stat(extra.decommissionMarkerPath); err == nil {
+		return newUsageError("node %s is decommissioned: remove %s to add it as a new node", options.Name, extra.decommissionMarkerPath)
+	}
 	ignoreTerminalSignals()
 	logOutput := command.ErrOrStderr()
-	if logPath != "" {
-		logFile, err := os.OpenFile(logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	if extra.logPath != "" {
+		logFile, err := os.OpenFile(extra.logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 		if err != nil {
 			return newUsageError("--log-file: %w", err)
 		}
@@ -193,7 +197,10 @@ func runNode(command *cobra.Command, options node.Options, logPath string) error
 	err := node.Run(command.Context(), env, options)
 	if errors.Is(err, membership.ErrDecommissioned) {
 		env.Logger.Info("the node is decommissioned and its data directory is wiped")
-		return nil
+		if extra.decommissionMarkerPath == "" {
+			return nil
+		}
+		return platform.WriteFileAtomically(env.FS, extra.decommissionMarkerPath, []byte("Remove this file to add the node again.\n"))
 	}
 	return err
 }
