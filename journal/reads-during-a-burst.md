@@ -31,7 +31,9 @@ Two workloads, on a shared guest at a load of 10 to 30, one run for each row:
 | The cache of rows | | 3.7; 34 |
 | Dictionaries, link owners, newest tombstones | 8.0 (20,000) | 3.1; 32 |
 | The cache of cells, no scan above half of the pages | 3.5 (20,000) | |
-| Owners, and the pause of the sweep | 0.25, 0.38 and 2.95; 0.48 (20,000) | |
+| Owners, and the pause of the sweep | 0.25, 0.38, 0.51, 1.15 and 2.95; 0.48 (20,000) | 1.1; none |
+
+The last row is from a load of 30 to 50, and in its two slow runs the lookups were slow too. **The live workload misses a p99 of 1 s:** it has 5.2 s, and 6.0 s with the hottest riders, on cores that ingest and the sweep already fill.
 
 **Wrong guesses.** The sort was the largest item of the profile, and removing it changed little: the cluster stayed saturated by the next item. I then assumed that a row names its owner and nothing else. Such a row has two fingerprints, so the first form of that shortcut never applied.
 

@@ -183,6 +183,7 @@ func (c *committer) publishFiles(ctx context.Context, chain *Chain, pendingFiles
 	}
 	for _, d := range pendingFiles {
 		d.handle.commit(d.paths[1])
+		c.set.manager.addedRows.addRows(d.file.Header().RowCount())
 	}
 	c.set.update(func() {
 		if len(c.set.segments) == 0 || storedSequence < c.storedSequence {

@@ -44,7 +44,7 @@ type segmentLocator struct {
 	// Set.mutex guards the fields below. Subject runs and their files change only under Set.scrubber.lock.
 	runs       []*locatorRun
 	lastNumber uint64
-	// lastRemovalTime is when a segment was last removed.
+	// lastRemovalTime is when a segment was last removed, or else when the set was opened.
 	lastRemovalTime time.Time
 	// maxRewrittenBytes is maxRewrittenRunBytes, or less in a test.
 	maxRewrittenBytes int64

@@ -143,6 +143,7 @@ type Manager struct {
 	applySlots  *semaphore.Weighted
 	scrubBudget *rate.Limiter
 	changed     platform.Notifier
+	addedRows   rowRate
 	// lastMaskTime is when a read has last examined rows for a mask, in Unix nanoseconds.
 	lastMaskTime atomic.Int64
 	// These belong to IsIngesting, NoteRoundWork, ChargeScan and the yielders.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -123,7 +124,8 @@ func (m *Manager) newSet(directory string, options SetOptions) *Set {
 		scrubber:   scrubber{set: s, lock: semaphore.NewWeighted(1)},
 		backfiller: backfiller{set: s},
 		locator: segmentLocator{
-			set: s, isDisabled: options.isSpill, maxRewrittenBytes: maxRewrittenRunBytes, uncovered: [...]map[*entry]struct{}{{}, {}, {}},
+			lastRemovalTime: time.Now(),
+			set:             s, isDisabled: options.isSpill, maxRewrittenBytes: maxRewrittenRunBytes, uncovered: [...]map[*entry]struct{}{{}, {}, {}},
 			removedSequence: math.MaxUint64, passSequence: math.MaxUint64,
 		},
 		verifier: verifier{set: s},

@@ -16,10 +16,6 @@ import (
 )
 
 const (
-	// After a sweep, newer tombstones wait sweepPauseFactor times as long, up to
-	// maxSweepPause, so that frequent erasures share a sweep. A new segment does not wait.
-	sweepPauseFactor = 3
-	maxSweepPause    = 2 * time.Second
 	// A sweep ends at a weight of minSweepWeight. While more is waiting, that weight grows by up to
 	// maxSweepGrowthFactor until a sweep takes targetSweepTime. It never shrinks below, because each sweep has
 	// a fixed cost. Only sweeps of thousands of erasures find several in a block, whose indexes they share.
@@ -30,9 +26,9 @@ const (
 
 // sweepProgress belongs to the scrub task.
 type sweepProgress struct {
-	// The task takes no newer view than view before nextTime.
-	view     *tombstone.View
-	nextTime time.Time
+	// The task takes no newer view than view during pause.
+	view  *tombstone.View
+	pause sweepPause
 	// weight is that of the next sweep, unless it is below minSweepWeight.
 	weight int
 	// stepCount is the result of CountSweepSteps. Every sweep adds to it.
@@ -64,7 +60,7 @@ func (s *scrubber) findSweptSequenceLocked(view *tombstone.View) uint64 {
 // runSweep scrubs every file against the oldest ledger entries that one of them lacks.
 func (s *scrubber) runSweep(ctx context.Context) (time.Duration, error) {
 	progress, start := &s.sweeps, time.Now()
-	isPaused := start.Before(progress.nextTime)
+	isPaused := progress.pause.getDelay(&s.set.manager.addedRows) > 0
 	if !isPaused {
 		progress.view = s.set.manager.tombstones.View()
 	}
@@ -98,11 +94,11 @@ func (s *scrubber) runSweep(ctx context.Context) (time.Duration, error) {
 		progress.weight = int(time.Duration(weight) * targetSweepTime / max(elapsed, targetSweepTime/maxSweepGrowthFactor))
 		return 0, nil
 	case !isPaused && len(entries) > 0:
-		progress.nextTime = time.Now().Add(min(sweepPauseFactor*elapsed, maxSweepPause))
+		progress.pause = newSweepPause(start)
 	}
 	progress.weight = 0
 	if view.Stamp() != s.set.manager.tombstones.View().Stamp() {
-		delay = min(delay, time.Until(progress.nextTime))
+		delay = min(delay, progress.pause.getDelay(&s.set.manager.addedRows))
 	}
 	return delay, nil
 }

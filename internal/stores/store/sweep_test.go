@@ -91,3 +91,28 @@ func TestSweepCrossesAGapOfSequences(t *testing.T) {
 		f.requireScrubbed()
 	})
 }
+
+func TestBusyNodeSweepsOnceAnIntervalAndIdleNodeAtOnce(t *testing.T) {
+	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
+		f.append(1, 4)
+		sleepWhileBusy := func(duration time.Duration) {
+			for range duration / time.Second {
+				f.manager.addedRows.addRows(8 * busyRowsPerSecond)
+				time.Sleep(time.Second)
+			}
+		}
+		f.eraseStoredRider()
+		sleepWhileBusy(time.Second)
+		f.requireScrubbed()
+		swept := f.Status().Scrubbed
+		f.eraseStoredRider()
+		if sleepWhileBusy(busySweepInterval - 2*time.Second); f.Status().Scrubbed != swept {
+			t.Fatalf("the stamp is %v within the interval, expected %v", f.Status().Scrubbed, swept)
+		}
+		sleepWhileBusy(2 * time.Second)
+		f.requireScrubbed()
+		f.eraseStoredRider()
+		time.Sleep(3 * rowRateDecayTime)
+		f.requireScrubbed()
+	})
+}
