@@ -1,12 +1,13 @@
 package ingest
 
 import (
-	"container/list"
 	"context"
 	"sync"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/fairshare"
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
 )
 
 // The admission of a request has two steps; journal/overload.md has the measurements.
@@ -19,12 +20,9 @@ const (
 	windowBudgetDivisor = 12
 	// minWindowBytesPerCore keeps a core busy while a commit takes 30 ms.
 	minWindowBytesPerCore = 1 << 20
-	// The cost of a request is its estimated decompressed size plus baseCostBytes. The
-	// maximum lets large requests overlap; the memory budget bounds those.
-	baseCostBytes = 4 << 10
-	maxCostBytes  = 512 << 10
-	// quantumBytes is the cost that a caller may start in one turn.
-	quantumBytes = 64 << 10
+	// A request takes its cost of the window, but at most maxOccupiedBytes, so that large
+	// requests overlap; the memory budget bounds those. Its caller is charged the whole cost.
+	maxOccupiedBytes = 512 << 10
 
 	// A caller whose oldest request has waited for maxQueueDelay gets no further one queued.
 	maxQueueDelay = 500 * time.Millisecond
@@ -41,135 +39,112 @@ var (
 )
 
 // admission bounds the work in progress, so that a request is refused before it has
-// cost CPU time, and shares that work among the callers by deficit round robin.
+// cost CPU time, and shares that work among the callers by its cost.
 type admission struct {
 	maxQueuedBytes int
+	// shares holds the requests in the window, and those that wait for it.
+	shares *fairshare.Semaphore[string]
 
-	mutex   sync.Mutex
-	window  window
-	callers map[string]*callerQueue
-	// turns holds each *callerQueue that has a waiter.
-	turns list.List
-	// queuedBytes is the memory of the requests that are being read or are waiting.
-	queuedBytes int
-}
-
-// callerQueue exists while a caller has a request that is being read or is waiting.
-type callerQueue struct {
-	name        string
-	queuedBytes int
-	// waiters holds *admissionPermit values, oldest first.
-	waiters list.List
-	// turn is the element of admission.turns, or nil.
-	turn        *list.Element
-	creditBytes int
+	mutex  sync.Mutex
+	window window
+	// queuedBytes is the memory of the requests that are being read or are waiting. queuedByCaller has no zero.
+	queuedBytes    int
+	queuedByCaller map[string]int
 }
 
 // admissionPermit is the state of one request in an admission.
 type admissionPermit struct {
-	// caller is nil once the request has left the queue.
-	caller                 *callerQueue
-	queuedBytes, costBytes int
-	// waiter is the element of caller.waiters, and admitted is closed when the wait ends.
-	waiter   *list.Element
-	admitted chan struct{}
-	queuedAt time.Time
+	caller      string
+	queuedBytes int
+	// costBytes is what caller was charged.
+	costBytes int64
 	// admittedAt is zero until the request enters the window.
 	admittedAt time.Time
 	isFinished bool
 }
 
 func newAdmission(budgetBytes int64, coreCount int) *admission {
-	maxBytes := int(budgetBytes / windowBudgetDivisor)
-	return &admission{
-		maxQueuedBytes: int(budgetBytes / queueBudgetDivisor),
-		window:         window{minBytes: min(max(coreCount, 2)*minWindowBytesPerCore, maxBytes), maxBytes: maxBytes, limitBytes: maxBytes},
-		callers:        map[string]*callerQueue{},
+	maxBytes := budgetBytes / windowBudgetDivisor
+	a := &admission{
+		maxQueuedBytes: int(budgetBytes / queueBudgetDivisor), queuedByCaller: map[string]int{},
+		window: window{minBytes: min(int64(max(coreCount, 2))*minWindowBytesPerCore, maxBytes), maxBytes: maxBytes, limitBytes: maxBytes},
 	}
+	a.shares = fairshare.NewSemaphore[string](a.window.getLimits())
+	return a
 }
 
 // enqueue admits the reading of a body of declaredBytes, or -1 if that is unknown.
 // Unless it fails, the caller must call finish.
-func (a *admission) enqueue(callerName string, declaredBytes int64) (*admissionPermit, error) {
+func (a *admission) enqueue(caller string, declaredBytes int64) (*admissionPermit, error) {
 	if declaredBytes < 0 {
 		declaredBytes = defaultInitialBytes
 	}
+	waitTime, hasWaiters := a.shares.GetWaitState(caller)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	caller := a.callers[callerName]
-	if caller == nil {
-		caller = &callerQueue{name: callerName}
-		a.callers[callerName] = caller
-	} else if a.isFull(caller) {
+	if waitTime > maxQueueDelay || a.fillsShare(caller, hasWaiters) {
 		return nil, errQueueFull
 	}
-	permit := &admissionPermit{caller: caller, queuedBytes: requestOverheadBytes + int(min(declaredBytes, maxInitialBytes))}
-	caller.queuedBytes += permit.queuedBytes
-	a.queuedBytes += permit.queuedBytes
+	permit := &admissionPermit{caller: caller}
+	a.setQueuedBytes(permit, requestOverheadBytes+int(min(declaredBytes, maxInitialBytes)))
 	return permit, nil
 }
 
-func (a *admission) isFull(caller *callerQueue) bool {
-	if oldest := caller.waiters.Front(); oldest != nil && time.Since(oldest.Value.(*admissionPermit).queuedAt) > maxQueueDelay {
-		return true
-	}
-	return a.fillsShare(caller)
-}
-
-func (a *admission) fillsShare(caller *callerQueue) bool {
-	limitBytes := a.maxQueuedBytes
-	if a.turns.Len() == 0 {
+func (a *admission) fillsShare(caller string, hasWaiters bool) bool {
+	limitBytes, callerBytes := a.maxQueuedBytes, a.queuedByCaller[caller]
+	if !hasWaiters {
 		limitBytes *= queueBudgetDivisor - 1 // Slow uploads may use the memory that the window does not need.
 	}
 	// Earlier callers keep what they have, so a later one must also leave as much of the budget as it takes.
 	remainingBytes := queueBudgetDivisor*a.maxQueuedBytes - a.queuedBytes
-	return a.queuedBytes >= limitBytes && caller.queuedBytes >= min(limitBytes/len(a.callers), remainingBytes)
+	return callerBytes > 0 && a.queuedBytes >= limitBytes && callerBytes >= min(limitBytes/len(a.queuedByCaller), remainingBytes)
 }
 
 // growBuffer charges permit for a buffer of bufferBytes, unless it grows while its caller fills its share.
 func (a *admission) growBuffer(permit *admissionPermit, bufferBytes int, isFirst bool) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if !isFirst && a.fillsShare(permit.caller) && permit.caller.queuedBytes > permit.queuedBytes {
-		return errQueueFull
+	if !isFirst && a.queuedByCaller[permit.caller] > permit.queuedBytes {
+		if _, hasWaiters := a.shares.GetWaitState(permit.caller); a.fillsShare(permit.caller, hasWaiters) {
+			return errQueueFull
+		}
 	}
-	a.setBodyBytes(permit, bufferBytes)
+	a.setQueuedBytes(permit, requestOverheadBytes+bufferBytes)
 	return nil
 }
 
-func (a *admission) setBodyBytes(permit *admissionPermit, bodyBytes int) {
-	addedBytes := requestOverheadBytes + bodyBytes - permit.queuedBytes
-	permit.queuedBytes, permit.caller.queuedBytes, a.queuedBytes = permit.queuedBytes+addedBytes, permit.caller.queuedBytes+addedBytes, a.queuedBytes+addedBytes
+func (a *admission) setQueuedBytes(permit *admissionPermit, queuedBytes int) {
+	addedBytes := queuedBytes - permit.queuedBytes
+	permit.queuedBytes, a.queuedBytes = queuedBytes, a.queuedBytes+addedBytes
+	if a.queuedByCaller[permit.caller] += addedBytes; a.queuedByCaller[permit.caller] == 0 {
+		delete(a.queuedByCaller, permit.caller)
+	}
 }
+
+func (p *admissionPermit) getOccupiedBytes() int64 { return min(p.costBytes, maxOccupiedBytes) }
 
 // waitForWindow returns nil when the request of permit, whose body has receivedBytes
 // and is estimated to expand to bodyBytes, may proceed.
 func (a *admission) waitForWindow(ctx context.Context, permit *admissionPermit, receivedBytes, bodyBytes int) error {
-	a.mutex.Lock()
-	permit.costBytes = min(baseCostBytes+bodyBytes, maxCostBytes)
-	if a.turns.Len() == 0 && a.window.hasSpace() {
-		a.admit(permit)
+	permit.costBytes = protocol.ComputeCost(bodyBytes)
+	if !a.shares.TryAcquire(permit.caller, permit.getOccupiedBytes(), permit.costBytes) {
+		a.mutex.Lock()
+		a.setQueuedBytes(permit, requestOverheadBytes+receivedBytes)
 		a.mutex.Unlock()
-		return nil
+		waitContext, cancel := context.WithTimeout(ctx, queueTimeout)
+		defer cancel()
+		if a.shares.Acquire(waitContext, permit.caller, permit.getOccupiedBytes(), permit.costBytes) != nil {
+			if ctx.Err() != nil {
+				return status.Errorf(status.Unavailable, "the request has ended in the queue: %v", ctx.Err())
+			}
+			return errQueueTimeout
+		}
 	}
-	caller := permit.caller
-	a.setBodyBytes(permit, receivedBytes)
-	permit.waiter, permit.admitted, permit.queuedAt = caller.waiters.PushBack(permit), make(chan struct{}), time.Now()
-	if caller.turn == nil {
-		caller.turn = a.turns.PushBack(caller)
-	}
-	a.mutex.Unlock()
-
-	timer := time.NewTimer(queueTimeout)
-	defer timer.Stop()
-	select {
-	case <-permit.admitted:
-		return nil
-	case <-timer.C:
-		return errQueueTimeout
-	case <-ctx.Done():
-		return status.Errorf(status.Unavailable, "the request has ended in the queue: %v", ctx.Err())
-	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.setQueuedBytes(permit, 0)
+	permit.admittedAt = time.Now()
+	return nil
 }
 
 // finish releases permit, once. bodyBytes is the decompressed size, and isStored is set after a commit.
@@ -180,47 +155,21 @@ func (a *admission) finish(permit *admissionPermit, bodyBytes int, isStored bool
 		return
 	}
 	if permit.isFinished = true; permit.admittedAt.IsZero() {
-		a.dequeue(permit)
+		a.setQueuedBytes(permit, 0)
 		return
 	}
-	a.window.recordLatency(time.Since(permit.admittedAt), bodyBytes, isStored)
-	a.window.usedBytes -= permit.costBytes
-	for a.turns.Len() > 0 && a.window.hasSpace() {
-		caller := a.turns.Front().Value.(*callerQueue)
-		if caller.creditBytes < 0 {
-			caller.creditBytes += quantumBytes
-			a.turns.MoveToBack(caller.turn)
-			continue
-		}
-		next := caller.waiters.Front().Value.(*admissionPermit)
-		caller.creditBytes -= next.costBytes
-		a.admit(next)
-		close(next.admitted)
+	// A body that has failed to decompress keeps its estimate.
+	if excessBytes := protocol.ComputeCost(bodyBytes) - permit.costBytes; bodyBytes > 0 && excessBytes != 0 {
+		a.shares.Charge(permit.caller, excessBytes)
 	}
+	if a.window.recordLatency(time.Since(permit.admittedAt), bodyBytes, isStored) {
+		a.window.adjustLimit(a.shares.GetUsed())
+		a.shares.SetLimits(a.window.getLimits())
+	}
+	a.shares.Release(permit.caller, permit.getOccupiedBytes())
 }
 
-func (a *admission) admit(permit *admissionPermit) {
-	a.dequeue(permit)
-	a.window.usedBytes += permit.costBytes
-	permit.admittedAt = time.Now()
-}
-
-func (a *admission) dequeue(permit *admissionPermit) {
-	caller := permit.caller
-	if permit.waiter != nil {
-		if caller.waiters.Remove(permit.waiter); caller.waiters.Len() == 0 {
-			a.turns.Remove(caller.turn)
-			caller.turn = nil
-		}
-	}
-	a.queuedBytes -= permit.queuedBytes
-	if caller.queuedBytes -= permit.queuedBytes; caller.queuedBytes == 0 {
-		delete(a.callers, caller.name)
-	}
-	permit.caller, permit.waiter = nil, nil
-}
-
-func (a *admission) getSizes() (queuedBytes, windowBytes int) {
+func (a *admission) getSizes() (queuedBytes int, windowBytes int64) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.queuedBytes, a.window.limitBytes

@@ -17,8 +17,8 @@ func requireDrained(t *testing.T, a *admission) {
 	t.Helper()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.queuedBytes != 0 || a.window.usedBytes != 0 || len(a.callers) != 0 || a.turns.Len() != 0 {
-		t.Errorf("%d bytes of %d callers are queued and %d are in the window, expected none", a.queuedBytes, len(a.callers), a.window.usedBytes)
+	if a.queuedBytes != 0 || a.shares.GetUsed() != 0 || len(a.queuedByCaller) != 0 {
+		t.Errorf("%d bytes of %d callers are queued and %d are in the window, expected none", a.queuedBytes, len(a.queuedByCaller), a.shares.GetUsed())
 	}
 }
 
@@ -143,4 +143,49 @@ func TestSlowUploadsOfOneCallerLeaveSpaceForOthers(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+}
+
+// One core serves 50 MB a second, of which the live caller offers 40%.
+func TestLiveCallerGetsItsRateBesideAStormOfLargeBatches(t *testing.T) {
+	const stormBytes, liveBytes, byteTime, duration = 1_200_000, 40_000, 20 * time.Nanosecond, 10 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		a, core := newAdmission(DefaultBudgetBytes, 1), platform.NewSemaphore(1)
+		ctx, cancel := context.WithTimeout(t.Context(), duration)
+		defer cancel()
+		sendBatch := func(caller string, bodyBytes int) error {
+			permit, err := a.enqueue(caller, int64(bodyBytes/4))
+			if err != nil {
+				return err
+			}
+			defer func() { a.finish(permit, bodyBytes, err == nil) }()
+			if err = a.waitForWindow(t.Context(), permit, bodyBytes/4, estimateBodyBytes(bodyBytes/4, compressionGzip)); err == nil {
+				core.AcquireUninterruptibly()
+				time.Sleep(time.Duration(bodyBytes) * byteTime)
+				core.Release()
+			}
+			return err
+		}
+		var senders sync.WaitGroup
+		for range 100 {
+			senders.Go(func() {
+				for ctx.Err() == nil {
+					if sendBatch("storm", stormBytes) != nil {
+						_ = platform.Sleep(ctx, time.Second)
+					}
+				}
+			})
+		}
+		var refusedCount atomic.Int64
+		for time.Sleep(3 * time.Second); ctx.Err() == nil; time.Sleep(liveBytes * byteTime * 10 / 4) {
+			senders.Go(func() {
+				if sendBatch("live", liveBytes) != nil {
+					refusedCount.Add(1)
+				}
+			})
+		}
+		if senders.Wait(); refusedCount.Load() > 0 {
+			t.Errorf("%d live batches were refused, expected none", refusedCount.Load())
+		}
+		requireDrained(t, a)
+	})
 }

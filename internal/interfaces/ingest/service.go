@@ -188,14 +188,15 @@ func (s *Service) receiveBatch(source *requestBody, declaredBytes int64, encodin
 		return nil, err
 	}
 	ctx, receivedBytes := source.request.Context(), len(body.getBytes())
-	if err := s.admission.waitForWindow(ctx, permit, receivedBytes, estimateBodyBytes(receivedBytes, encoding)); err != nil {
+	if encoding == compressionGzip && !request.isJSON {
+		bodyBytes = logentry.MeasureGzip(body.getBytes())
+	}
+	if err := s.admission.waitForWindow(ctx, permit, receivedBytes, cmp.Or(bodyBytes, estimateBodyBytes(receivedBytes, encoding))); err != nil {
 		return nil, err
 	}
-	if encoding == compressionGzip && !request.isJSON {
-		if bodyBytes = logentry.MeasureGzip(body.getBytes()); bodyBytes > 0 && bodyBytes <= s.config.MaxBodyBytes {
-			if response, err := s.submitGzip(ctx, memory, request, body.getBytes(), bodyBytes); !status.Is(err, protocol.ErrNeedsBody.Code) {
-				return response, err
-			}
+	if bodyBytes > 0 && bodyBytes <= s.config.MaxBodyBytes {
+		if response, err := s.submitGzip(ctx, memory, request, body.getBytes(), bodyBytes); !status.Is(err, protocol.ErrNeedsBody.Code) {
+			return response, err
 		}
 	}
 	if err := s.decompressBody(body, encoding); err != nil {

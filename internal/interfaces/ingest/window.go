@@ -19,8 +19,7 @@ const (
 // window bounds the cost of the requests in progress. It shrinks only while most of
 // them are slow, so that one stalled partition does not hold back the others.
 type window struct {
-	minBytes, maxBytes    int
-	limitBytes, usedBytes int
+	minBytes, maxBytes, limitBytes int64
 
 	// ended describes the requests that have ended since adjustedAt.
 	ended      latencyCounts
@@ -42,9 +41,13 @@ type latencyCounts struct {
 	totalLatency                            time.Duration
 }
 
-func (w *window) hasSpace() bool { return w.usedBytes < w.limitBytes }
+// getLimits returns the size of the window, and the further bytes for the callers below their share.
+func (w *window) getLimits() (limitBytes, reserveBytes int64) {
+	return w.limitBytes, min(2*w.minBytes, w.maxBytes/4)
+}
 
-func (w *window) recordLatency(latency time.Duration, bodyBytes int, isStored bool) {
+// recordLatency counts a request that has ended, and reports whether adjustLimit is due.
+func (w *window) recordLatency(latency time.Duration, bodyBytes int, isStored bool) (isDue bool) {
 	now := time.Now()
 	if isStored {
 		if now.Sub(w.baselineStart) > baselineInterval {
@@ -63,13 +66,12 @@ func (w *window) recordLatency(latency time.Duration, bodyBytes int, isStored bo
 			w.ended.excessiveCount++
 		}
 	}
-	if now.Sub(w.adjustedAt) >= adjustmentInterval {
-		w.adjustLimit(now)
-		w.adjustedAt, w.ended = now, latencyCounts{}
-	}
+	return now.Sub(w.adjustedAt) >= adjustmentInterval
 }
 
-func (w *window) adjustLimit(now time.Time) {
+func (w *window) adjustLimit(usedBytes int64) {
+	now := time.Now()
+	defer func() { w.adjustedAt, w.ended = now, latencyCounts{} }()
 	if w.limitBytes > w.minBytes {
 		w.smallestSince = now
 	}
@@ -85,6 +87,6 @@ func (w *window) adjustLimit(now time.Time) {
 		}
 		w.toleratedLatency, w.toleratedUntil = meanLatency*3/2+latencyAllowance, now.Add(toleranceTime)
 	default:
-		w.limitBytes = max(min(w.limitBytes, w.usedBytes)*3/4, w.minBytes)
+		w.limitBytes = max(min(w.limitBytes, usedBytes)*3/4, w.minBytes)
 	}
 }

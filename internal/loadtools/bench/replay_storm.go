@@ -37,7 +37,7 @@ func (r *runner) measureStormOf(ctx context.Context, program string, addValue fu
 	var peak float64
 	if err := r.useSecureCluster(ctx, program, func(c *cluster) error {
 		config := r.newOverloadLoad()
-		config.Duration, config.SkipCounts = r.scaleSeconds(8), true
+		config.SkipCounts = true
 		report, err := c.applyLoad(ctx, config)
 		if err == nil {
 			peak = computeGoodput(report, config)

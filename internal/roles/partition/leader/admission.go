@@ -27,7 +27,7 @@ const (
 // waitForAdmission refuses a new batch if the partition cannot keep its promises for it.
 func (l *Leader) waitForAdmission(ctx context.Context, request *protocol.AppendRequest, resend *protocol.ResendRequest, arrivedAt time.Time) (err error) {
 	l.log.Mutex.Lock()
-	refusal, isOverloaded := l.describeFullFollowerLocked(), l.isOverloadedLocked()
+	refusal, isOverloaded := l.describeFullFollowerLocked(), l.mustWaitLocked(request)
 	l.log.Mutex.Unlock()
 	// A diverged storage replica drains no spill before it has resent its batches, so those may exceed the quota and use the reserve.
 	if resend != nil {
@@ -44,24 +44,35 @@ func (l *Leader) waitForAdmission(ctx context.Context, request *protocol.AppendR
 	}
 	waiters, timeout := l.node.selectWaitLimits(request, &l.admissionWaiters, admissionTimeout)
 	if !waiters.tryAcquire() {
-		return protocol.NewOverloadedError(l.log.Partition)
+		return l.node.refuseBatch(request)
 	}
 	defer func() { waiters.release(status.Is(err, status.Overloaded)) }()
-	for l.isOverloaded() {
+	for l.mustWait(request) {
 		if l.ctx.Err() != nil {
 			return l.log.NewNotLeaderError()
 		}
 		if time.Since(arrivedAt) > timeout || platform.Sleep(ctx, admissionPollInterval+min(time.Since(arrivedAt), admissionTimeout)/4) != nil {
-			return cmp.Or(checkCaller(ctx), protocol.NewOverloadedError(l.log.Partition))
+			return cmp.Or(checkCaller(ctx), l.node.refuseBatch(request))
 		}
 	}
 	return nil
 }
 
-func (l *Leader) isOverloaded() bool {
+func (l *Leader) mustWait(request *protocol.AppendRequest) bool {
 	l.log.Mutex.Lock()
 	defer l.log.Mutex.Unlock()
-	return l.isOverloadedLocked()
+	return l.mustWaitLocked(request)
+}
+
+// mustWaitLocked leaves the second half of each backlog limit to the callers below their share, so that no flood makes them wait for a build.
+func (l *Leader) mustWaitLocked(request *protocol.AppendRequest) bool {
+	return l.isHalfLoadedLocked() && l.node.cores.MustYield(request.CallerHash) || l.isOverloadedLocked()
+}
+
+// isHalfLoadedLocked is false unless the builder or the followers have work, so a wait leaves neither idle.
+func (l *Leader) isHalfLoadedLocked() bool {
+	return l.proposedBytes > maxProposedBytes/2 || len(l.log.Unbuilt) > maxUnbuiltRangeCount/2 || l.spill.IsHalfBacklogged() ||
+		len(l.log.Unbuilt) > 0 && l.log.GetUnbuiltAge(time.Now()) > maxAdmissionLag*2/3
 }
 
 func (l *Leader) isOverloadedLocked() bool {
@@ -88,19 +99,26 @@ func (l *Leader) checkProposable(ctx context.Context) error {
 	return checkCaller(ctx)
 }
 
-// runDecoder calls decode for request if it is still proposable once a core is free. Hundreds
-// of runnable decoders would delay the heartbeats of the node beyond their timeouts.
-func (l *Leader) runDecoder(ctx context.Context, request *protocol.AppendRequest, decode func() error) error {
+// acquireCore returns nil if the batch is still proposable once a core is free. Hundreds of runnable
+// batches would delay the heartbeats of the node beyond their timeouts, and the batches of other callers.
+func (a *appendAttempt) acquireCore(ctx context.Context) error {
+	cores, caller, bodyBytes := a.leader.node.cores, a.request.CallerHash, a.request.GetBodyBytes()
 	// Small batches cost little, and a large one must not block all others.
-	if bodyBytes := request.GetBodyBytes(); bodyBytes <= protocol.MaxGroupedBodyBytes || bodyBytes > logentry.MaxGzipBodyBytes {
-		return decode()
+	if bodyBytes <= protocol.MaxGroupedBodyBytes || bodyBytes > logentry.MaxGzipBodyBytes {
+		cores.Charge(caller, protocol.ComputeCost(bodyBytes))
+		return nil
 	}
-	if l.node.decoderSemaphore.Acquire(ctx, 1) != nil {
+	if cores.Acquire(ctx, caller, 1, protocol.ComputeCost(bodyBytes)) != nil {
 		return checkCaller(ctx)
 	}
-	defer l.node.decoderSemaphore.Release(1)
-	if err := l.checkProposable(ctx); err != nil {
-		return err
+	a.hasCore = true
+	return a.leader.checkProposable(ctx)
+}
+
+// releaseCore must precede every wait of the attempt.
+func (a *appendAttempt) releaseCore() {
+	if a.hasCore {
+		a.hasCore = false
+		a.leader.node.cores.Release(a.request.CallerHash, 1)
 	}
-	return decode()
 }

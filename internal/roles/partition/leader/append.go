@@ -35,6 +35,8 @@ type appendAttempt struct {
 	isAdmitted bool
 	// inflated, unless nil, holds request, which has arrived with only its Gzip.
 	inflated *inflatedRequest
+	// hasCore is set while the attempt holds one of Node.cores.
+	hasCore bool
 	// hasLargeLock is set while the attempt holds Node.largeAppendLock.
 	hasLargeLock bool
 	// reservedBytes of Node.forwardedBudget cover the rows that wait in the builder.
@@ -90,6 +92,7 @@ func (a *appendAttempt) ensureAdmitted(ctx context.Context) error {
 		return nil
 	}
 	a.isAdmitted = true
+	a.releaseCore()
 	return a.leader.waitForAdmission(ctx, a.request, a.resend, a.arrivedAt)
 }
 
@@ -125,7 +128,7 @@ func (a *appendAttempt) acquireLargeLock(sizeBytes int) error {
 
 func (a *appendAttempt) releaseMemory() {
 	if a.reservedBytes > 0 {
-		a.leader.node.forwardedBudget.Release(a.reservedBytes)
+		a.leader.node.forwardedBudget.Release(a.request.CallerHash, a.reservedBytes)
 	}
 	if a.hasLargeLock {
 		a.leader.node.largeAppendLock.Release(1)
@@ -141,7 +144,11 @@ func (a *appendAttempt) releaseClaim() {
 
 // processRows decodes the batch, and proposes it or counts the drops of a duplicate.
 func (a *appendAttempt) processRows(ctx context.Context, decoded *batches.Decoded) (err error) {
-	if err := a.leader.runDecoder(ctx, a.request, func() error { return a.decodeRows(decoded) }); err != nil {
+	defer a.releaseCore()
+	if err := a.acquireCore(ctx); err != nil {
+		return err
+	}
+	if err := a.decodeRows(decoded); err != nil {
 		return err
 	}
 	decoded.ProbeLimit = batches.GetUsualProbeLimit(a.request.GetBodyBytes())
@@ -181,7 +188,7 @@ func (a *appendAttempt) decodeRows(decoded *batches.Decoded) error {
 
 // filterRows filters decoded and sets a.pendingMarkers. Above the usual probe limit, it takes the lock for a large batch.
 func (a *appendAttempt) filterRows(ctx context.Context, decoded *batches.Decoded) error {
-	filter := func(part *batches.Decoded) error { return a.leader.filterAtLogStamp(ctx, part) }
+	filter := func(part *batches.Decoded) error { return a.filterAtLogStamp(ctx, part) }
 	err := filter(decoded)
 	if status.Is(err, status.TooLarge) && decoded.ProbeLimit != subject.MaxProbeCount {
 		if err = a.acquireLargeLock(logentry.LargeBatchBytes); err == nil {
@@ -275,6 +282,7 @@ func (a *appendAttempt) countDuplicate(ctx context.Context, decoded *batches.Dec
 	if err := a.filterRows(ctx, decoded); err != nil {
 		return err
 	}
+	a.releaseCore()
 	l, drops := a.leader, decoded.Drops
 	if a.resend != nil {
 		drops = nil // Each holder resends the one arrival.
@@ -294,12 +302,14 @@ func (a *appendAttempt) countDuplicate(ctx context.Context, decoded *batches.Dec
 }
 
 // filterAtLogStamp filters decoded against at least the tombstones that the log holds.
-func (l *Leader) filterAtLogStamp(ctx context.Context, decoded *batches.Decoded) (err error) {
+func (a *appendAttempt) filterAtLogStamp(ctx context.Context, decoded *batches.Decoded) (err error) {
+	l := a.leader
 	l.log.Mutex.Lock()
 	requiredSequence := l.erased.Sequence
 	l.log.Mutex.Unlock()
 	view := l.log.Tombstones.View()
 	if view.Stamp().Sequence < requiredSequence {
+		a.releaseCore()
 		if view, err = l.log.Tombstones.WaitFor(ctx, requiredSequence); err != nil {
 			return err
 		}

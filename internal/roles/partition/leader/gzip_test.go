@@ -32,12 +32,12 @@ func receiveGzip(t *testing.T, signal record.Signal, input []byte) (*protocol.Ap
 	node.DigestPayload = func(_ record.Signal, body []byte) protocol.Digest { return protocol.Digest(body) }
 	request := &inflatedRequest{AppendRequest: *forwardRequest(t, &protocol.AppendRequest{Signal: signal, Gzip: input})}
 	t.Cleanup(func() {
-		if node.releaseRequest(request, false); !node.forwardedBudget.TryAcquire(maxForwardedBytes) {
+		if node.releaseRequest(request, false); node.forwardedBudget.GetUsed() != 0 {
 			t.Error("the request keeps a part of the budget")
 		}
 	})
 	var err error
-	if request.reservedBytes, err = reserveFromBudget(t.Context(), &request.AppendRequest, node.forwardedBudget, &node.memoryWaiters, forwardedWaitTimeout); err == nil {
+	if request.reservedBytes, err = node.reserveFromBudget(t.Context(), &request.AppendRequest); err == nil {
 		err = node.inflateRequest(request)
 	}
 	return &request.AppendRequest, err

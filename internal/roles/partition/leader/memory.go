@@ -5,8 +5,6 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/torvik/tombline/internal/base/bufferpool"
 	"github.com/torvik/tombline/internal/base/inflate"
 	"github.com/torvik/tombline/internal/records/otlp"
@@ -19,6 +17,10 @@ const (
 	// maxForwardedBytes bounds the batches from other nodes that are in flight,
 	// with their rows. It is the size of the largest body that ingest accepts.
 	maxForwardedBytes = 64 << 20
+	// lightForwardedBytes are further ones for the callers below their share.
+	lightForwardedBytes = 8 << 20
+	// A gzip body reserves a row for each typicalRecordBytes, until its records are counted.
+	typicalRecordBytes = 128
 	// forwardedCopyCount covers the payload, its decoded form, and its log entry before and after cloning.
 	forwardedCopyCount = 4
 	// forwardedWaitTimeout is how long a request waits for space in that budget.
@@ -30,30 +32,39 @@ func (l *Leader) reserveAsLeader(ctx context.Context, request *protocol.AppendRe
 	if err := l.checkProposable(ctx); err != nil {
 		return 0, err
 	}
-	waiters, timeout := l.node.selectWaitLimits(request, &l.node.memoryWaiters, forwardedWaitTimeout)
-	reservedBytes, err := reserveFromBudget(ctx, request, l.node.forwardedBudget, waiters, timeout)
+	reservedBytes, err := l.node.reserveFromBudget(ctx, request)
 	if err = cmp.Or(l.checkProposable(ctx), err); err != nil {
-		l.node.forwardedBudget.Release(reservedBytes)
+		l.node.forwardedBudget.Release(request.CallerHash, reservedBytes)
 		return 0, err
 	}
 	return reservedBytes, nil
 }
 
-// reserveFromBudget takes the memory of the rows of request from budget, and returns the amount.
-func reserveFromBudget(ctx context.Context, request *protocol.AppendRequest, budget *semaphore.Weighted, waiters *waiterLimiter, timeout time.Duration) (int64, error) {
-	byteCount := min(forwardedCopyCount*int64(request.GetBodyBytes())+int64(request.RecordCount)*int64(record.RowBytes), maxForwardedBytes)
-	if budget.TryAcquire(byteCount) {
+// estimateMemory returns the memory of request and its rows.
+func estimateMemory(request *protocol.AppendRequest) int64 {
+	bodyBytes, recordCount := int64(request.GetBodyBytes()), int64(request.RecordCount)
+	if request.Gzip != nil && recordCount == 0 {
+		recordCount = bodyBytes / typicalRecordBytes
+	}
+	return forwardedCopyCount*bodyBytes + recordCount*int64(record.RowBytes)
+}
+
+// reserveFromBudget takes the memory of request from n.forwardedBudget, and returns the amount.
+func (n *Node) reserveFromBudget(ctx context.Context, request *protocol.AppendRequest) (int64, error) {
+	byteCount, cost := min(estimateMemory(request), maxForwardedBytes), protocol.ComputeCost(request.GetBodyBytes())
+	if n.forwardedBudget.TryAcquire(request.CallerHash, byteCount, cost) {
 		return byteCount, nil
 	}
+	waiters, timeout := n.selectWaitLimits(request, &n.memoryWaiters, forwardedWaitTimeout)
 	if !waiters.tryAcquire() {
-		return 0, protocol.NewOverloadedError(request.Partition)
+		return 0, n.refuseBatch(request)
 	}
 	waitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	err := budget.Acquire(waitContext, byteCount)
+	err := n.forwardedBudget.Acquire(waitContext, request.CallerHash, byteCount, cost)
 	waiters.release(err != nil && ctx.Err() == nil)
 	if err != nil {
-		return 0, cmp.Or(checkCaller(ctx), protocol.NewOverloadedError(request.Partition))
+		return 0, cmp.Or(checkCaller(ctx), n.refuseBatch(request))
 	}
 	return byteCount, nil
 }
@@ -75,16 +86,17 @@ func (n *Node) inflateRequest(request *inflatedRequest) (err error) {
 	if request.ScopeCopyBytes = otlp.MeasureScopeCopies(request.Signal, request.Body); !request.CanTravelAsGzip() {
 		return protocol.ErrNeedsBody
 	}
-	rowBytes := int64(forwardedCopyCount * request.ScopeCopyBytes)
 	if !request.IDIsDerived {
 		request.RecordCount, request.PayloadDigest = uint32(otlp.CountRecords(request.Signal, request.Body)), n.DigestPayload(request.Signal, request.Body)
-		rowBytes += int64(request.RecordCount) * int64(record.RowBytes)
 	}
 	// Waiting for more of the budget while holding a part could block every request.
-	if rowBytes > 0 && !n.forwardedBudget.TryAcquire(rowBytes) {
+	neededBytes := estimateMemory(&request.AppendRequest)
+	if missingBytes := neededBytes - request.reservedBytes; missingBytes <= 0 {
+		n.forwardedBudget.Release(request.CallerHash, -missingBytes)
+	} else if !n.forwardedBudget.TryAcquire(request.CallerHash, missingBytes, 0) {
 		return protocol.ErrNeedsBody
 	}
-	request.reservedBytes += rowBytes
+	request.reservedBytes = neededBytes
 	return nil
 }
 
@@ -94,6 +106,6 @@ func (n *Node) releaseRequest(request *inflatedRequest, isStarted bool) (keptByt
 	if request.buffer.Release(); isStarted {
 		keptBytes = request.reservedBytes / 2
 	}
-	n.forwardedBudget.Release(request.reservedBytes - keptBytes)
+	n.forwardedBudget.Release(request.CallerHash, request.reservedBytes-keptBytes)
 	return keptBytes
 }

@@ -7,8 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
@@ -16,15 +14,22 @@ import (
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
+// newNodeWithFreeBytes returns a Node whose forwardedBudget has only freeBytes left.
+func newNodeWithFreeBytes(freeBytes int64) *Node {
+	node := NewNode(nil, Config{})
+	node.forwardedBudget.TryAcquire(0, maxForwardedBytes-freeBytes, 0)
+	return node
+}
+
 func TestForwardedRequestReservesItsBodyAndRows(t *testing.T) {
 	local := newSampleRequest()
 	remote, expectedBytes := forwardRequest(t, local), int64(forwardedCopyCount*len(local.Body)+20*record.RowBytes)
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := reserveFromBudget(canceled, remote, semaphore.NewWeighted(expectedBytes-1), new(waiterLimiter), forwardedWaitTimeout); !status.Is(err, status.Unavailable) {
+	if _, err := newNodeWithFreeBytes(expectedBytes-1).reserveFromBudget(canceled, remote); !status.Is(err, status.Unavailable) {
 		t.Fatalf("reserveMemory() over budget = %v, expected Unavailable", err)
 	}
-	if byteCount, err := reserveFromBudget(t.Context(), remote, semaphore.NewWeighted(expectedBytes), new(waiterLimiter), forwardedWaitTimeout); err != nil || byteCount != expectedBytes {
+	if byteCount, err := newNodeWithFreeBytes(expectedBytes).reserveFromBudget(t.Context(), remote); err != nil || byteCount != expectedBytes {
 		t.Fatalf("reserveMemory() = %d, %v, expected %d", byteCount, err, expectedBytes)
 	}
 }
@@ -32,7 +37,7 @@ func TestForwardedRequestReservesItsBodyAndRows(t *testing.T) {
 func TestLeaderBoundsItsWaitersOnlyAfterATimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const requestCount = 4 * maxOverloadedWaiterCount
-		budget, waiters, request := semaphore.NewWeighted(0), new(waiterLimiter), newSampleRequest()
+		node, request := newNodeWithFreeBytes(0), newSampleRequest()
 		checkImmediateRefusals := func(expectedCount int32, callerTimeout time.Duration) {
 			t.Helper()
 			ctx, cancel := context.WithTimeout(t.Context(), callerTimeout)
@@ -40,7 +45,7 @@ func TestLeaderBoundsItsWaitersOnlyAfterATimeout(t *testing.T) {
 			var refusedCount atomic.Int32
 			for range requestCount {
 				go func() {
-					if _, err := reserveFromBudget(ctx, request, budget, waiters, forwardedWaitTimeout); status.Is(err, status.Overloaded) {
+					if _, err := node.reserveFromBudget(ctx, request); status.Is(err, status.Overloaded) {
 						refusedCount.Add(1)
 					}
 				}()
@@ -61,14 +66,13 @@ func TestLeaderBoundsItsWaitersOnlyAfterATimeout(t *testing.T) {
 func TestLightCallerOutlastsAFloodAtItsLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := startLeader(t, nil, state.Machine{})
-		require.NoError(t, l.node.forwardedBudget.Acquire(t.Context(), maxForwardedBytes))
+		require.NoError(t, l.node.forwardedBudget.Acquire(t.Context(), 1, maxForwardedBytes, 0))
 		reserveForCaller := func(callerHash uint32) error {
 			sent, received := newSampleRequest(), new(protocol.AppendRequest)
 			sent.CallerHash = callerHash
 			encoded, err := sent.AppendBinary(nil)
 			require.NoError(t, err)
 			require.NoError(t, received.UnmarshalBinary(encoded))
-			l.node.callerShares.addRequest(received)
 			_, err = l.reserveAsLeader(t.Context(), received)
 			return err
 		}
@@ -83,7 +87,7 @@ func TestLightCallerOutlastsAFloodAtItsLeader(t *testing.T) {
 			}
 		}
 		synctest.Wait()
-		time.AfterFunc(2*time.Second, func() { l.node.forwardedBudget.Release(maxForwardedBytes) })
+		time.AfterFunc(2*time.Second, func() { l.node.forwardedBudget.Release(1, maxForwardedBytes) })
 		if err := reserveForCaller(2); err != nil {
 			t.Errorf("the light caller got %v", err)
 		}

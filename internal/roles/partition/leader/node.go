@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/fairshare"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/multiraft"
@@ -33,11 +34,10 @@ type Node struct {
 	Config
 	metrics metrics
 	// forwardedBudget counts the bytes of the bodies from other nodes that are in flight.
-	forwardedBudget             *semaphore.Weighted
+	forwardedBudget             *fairshare.Semaphore[uint32]
 	memoryWaiters, lightWaiters waiterLimiter
-	callerShares                callerShares
-	// decoderSemaphore admits one decoder for each core.
-	decoderSemaphore *semaphore.Weighted
+	// cores admits one batch for each core from its decoding to its proposal, and one more of a light caller. It is charged for every batch.
+	cores *fairshare.Semaphore[uint32]
 	// largeAppendLock admits one batch above logentry.LargeBatchBytes.
 	largeAppendLock *semaphore.Weighted
 }
@@ -45,7 +45,7 @@ type Node struct {
 // NewNode returns a Node, and registers its metrics.
 func NewNode(registry prometheus.Registerer, config Config) *Node {
 	return &Node{
-		Config: config, metrics: newMetrics(registry), forwardedBudget: semaphore.NewWeighted(maxForwardedBytes),
-		decoderSemaphore: semaphore.NewWeighted(int64(platform.GetCoreCount())), largeAppendLock: semaphore.NewWeighted(1),
+		Config: config, metrics: newMetrics(registry), forwardedBudget: fairshare.NewSemaphore[uint32](maxForwardedBytes, lightForwardedBytes),
+		cores: fairshare.NewSemaphore[uint32](int64(platform.GetCoreCount()), 1), largeAppendLock: semaphore.NewWeighted(1),
 	}
 }

@@ -78,13 +78,12 @@ func (l *Leader) lookUpID(ctx context.Context, request *protocol.LookupRequest) 
 
 // appendBatch stores the batch of request once, and returns when two disks hold it (I1). resend is as in appendAttempt.
 func (l *Leader) appendBatch(ctx context.Context, request *protocol.AppendRequest, resend *protocol.ResendRequest) (*protocol.AppendResponse, error) {
-	l.node.callerShares.addRequest(request)
 	if request.Rows != nil {
 		reservedBytes, err := l.reserveAsLeader(ctx, request)
 		if err != nil {
 			return nil, err
 		}
-		defer l.node.forwardedBudget.Release(reservedBytes)
+		defer l.node.forwardedBudget.Release(request.CallerHash, reservedBytes)
 	}
 	attempt := appendAttempt{leader: l, request: request, resend: resend, arrivedAt: time.Now()}
 	defer l.observeCommitLatency(attempt.arrivedAt)
@@ -102,7 +101,6 @@ func (l *Leader) appendBatch(ctx context.Context, request *protocol.AppendReques
 func (l *Leader) appendGroup(ctx context.Context, members []protocol.AppendRequest) (*protocol.GroupResponse, error) {
 	total := protocol.AppendRequest{Partition: l.log.Partition, CallerHash: members[0].CallerHash, Rows: new(protocol.EncodedRows)}
 	for index := range members {
-		l.node.callerShares.addRequest(&members[index])
 		if member := &members[index]; member.Rows != nil {
 			total.RecordCount += member.RecordCount
 			total.Rows.BodyBytes += member.GetBodyBytes()
@@ -112,7 +110,7 @@ func (l *Leader) appendGroup(ctx context.Context, members []protocol.AppendReque
 	if err != nil {
 		return nil, err
 	}
-	defer l.node.forwardedBudget.Release(reservedBytes)
+	defer l.node.forwardedBudget.Release(total.CallerHash, reservedBytes)
 
 	attempts, results, arrivedAt := make([]appendAttempt, len(members)), make([]protocol.MemberResult, len(members)), time.Now()
 	defer l.observeCommitLatency(arrivedAt)

@@ -79,6 +79,11 @@ func (w *Writer) IsBacklogged(headroomBytes int64) bool {
 	return w.hasUnbuilt.Load() && (unbuiltBytes > maxHostUnbuiltBytes || unbuiltBytes > maxHostUnbuiltBytes/2 && platform.IsMemoryLow())
 }
 
+// IsHalfBacklogged is IsBacklogged for half of the limit.
+func (w *Writer) IsHalfBacklogged() bool {
+	return w.hasUnbuilt.Load() && w.limits.unbuiltBytes.Load() > maxHostUnbuiltBytes/2
+}
+
 func (w *Writer) countPayloadBytesLocked() (byteCount int) {
 	for _, cutRange := range w.log.Unbuilt {
 		byteCount += cutRange.PayloadBytes

@@ -1,0 +1,37 @@
+# Live traffic beside a replay storm
+
+**Problem.** While gateways replayed batches of 8,000 records under one token, live traffic under another got 42% of its rate. `tombline-load bench --only replay-storm` reproduces it: 46% on 0.3.0, with a median acknowledgement of 4 s.
+
+## Causes
+
+1. The round robin of the receiving node charged a request at most 512 KiB, and six times its gzip size. A replay of 1.2 MB was undercharged 2.3 times, and a live batch overcharged 1.5 times. So shares did count requests more than cost.
+2. A live request waited for a full window like any other, and the storm's requests fill it while their leader stalls.
+3. The leader served its memory and its decoders in arrival order.
+4. The storm drives the backlog of the segment builder to its limit, and there every caller waits for a whole build, a second or more.
+5. Only the decoding was bounded by the cores. After a stall, ten replays were matched and encoded at once, and 76 goroutines were seen at the mutex of the segment builder.
+
+## Design
+
+`base/fairshare` is one semaphore for the window of the receiving node, and the memory and the cores of the leader. It charges the decompressed size plus 4 KiB, and serves the caller with the least recent usage. A *light* caller, below 80% of the highest usage, also has a small reserve. It replaces the round robin and the leader's separate count of offered bytes.
+
+While another caller is active, one that is not light stops at half of each backlog limit. The builder still has a range in hand, and the other half is left to light callers. A single caller keeps the whole limits.
+
+## Steps
+
+Single runs, three nodes on two cores of a machine with a load average of 50 to 120, so only large differences count. The first three rows had a peak from 8 s, which buffers inflate, and so offered more live traffic.
+
+| Change | Live records that pass | Live p50, ms | Failed attempts |
+|---|--:|--:|--:|
+| None | 34% | 4,450 | 3,930 |
+| True cost and a reserve at the receiving node | 66% | 1,620 | 3,470 |
+| And fair memory and decoders at the leader | 60%, 54% | 2,360, 2,550 | 5,460, 5,410 |
+| And half of the backlog, a longer decay, and a reserve that is counted apart | 97% | 307 | 307 |
+| And the core held until the proposal | 98% | 163 | 0 |
+
+**Wrong guess:** that charging the true cost would be enough. The bottleneck is the builder, and no order at the entrance helps while it stops everyone.
+
+**Wrong guess:** one decay time of 1 s. During a build the flood's usage decays, so the live caller became the heaviest and was stopped. A long time alone has the opposite fault: a new flood has priority until it has caught up with the steady usage of live traffic. Usage now decays in 4 s under contention, and otherwise in 0.25 s. The second flood of a contended node still has that advantage, for about a second.
+
+**Wrong guess:** a reserve on top of the limit. The window shrinks below what stalled requests hold, and then nothing is left. The reserve has its own count.
+
+A gzip body now reserves its estimated rows before it is inflated. It used to take them afterwards without waiting, which fails whenever the budget has a waiter, and was then inflated a second time by its forwarder.
