@@ -51,7 +51,7 @@ func TestOperatorFindsAndStopsAFlood(t *testing.T) {
 	browser.TypeKeys("1", harness.KeyEnter)
 	browser.WaitForText("Token limited to 1 record a second")
 	waitForTraffic("requests are limited", func(traffic *client.IngestTraffic) bool { return traffic.Tokens[0].RequestsPerSecond.Limited > 0 })
-	browser.SaveScreenshot("ingest")
+	checkWidths(t, browser, "ingest")
 	expectNoInjectedElement(t, browser)
 
 	expectCommandResult(t, node, "ingest rules", "", 0, "token limit dev 1 ", "service drop ")

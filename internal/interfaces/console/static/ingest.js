@@ -41,7 +41,7 @@ function renderTokens({ tokens, other_tokens: others }, rules) {
       digest && createAction("limit", "Limit", token.name, digest),
     ];
   });
-  const headers = ["Token", ">Stored", ">Duplicate", ">Rejected", ">Bytes", ">Accepted requests", ">Limited", ">Unavailable", ">Invalid", ">"];
+  const headers = ["Token", ">Stored", ">Duplicate", ">Rejected", ">Bytes", ">Requests OK", ">Limited", ">Unavailable", ">Invalid", ">"];
   return rows.length > 0 ? createStackingTable(headers, rows) : createEmptyState("No request has arrived in the last seconds.");
 }
 
