@@ -145,10 +145,9 @@ func (o *outcomeFiles) getFirstOffset() uint64 {
 
 // resolveDropIncrements replaces outcomes.DropIncrements with the totals that result from the newest ones in o.
 func (o *outcomeFiles) resolveDropIncrements(outcomes *partitionrpc.Outcomes) error {
-	type totalKey struct{ sequence, service uint64 }
-	totals, unresolved := map[totalKey]idempotency.Drop{}, map[totalKey]bool{}
+	totals, unresolved := map[idempotency.DropKey]idempotency.Drop{}, map[idempotency.DropKey]bool{}
 	for _, increment := range outcomes.DropIncrements {
-		unresolved[totalKey{increment.Sequence, increment.Service}] = true
+		unresolved[increment.GetKey()] = true
 	}
 	for index := len(o.starts) - 1; index >= 0 && len(unresolved) > 0; index-- {
 		stored, err := o.readFile(o.starts[index])
@@ -157,7 +156,7 @@ func (o *outcomeFiles) resolveDropIncrements(outcomes *partitionrpc.Outcomes) er
 		}
 		for _, earlier := range slices.Backward(stored) {
 			for _, total := range earlier.DropTotals {
-				if key := (totalKey{total.Sequence, total.Service}); unresolved[key] {
+				if key := total.GetKey(); unresolved[key] {
 					totals[key] = total
 					delete(unresolved, key)
 				}
@@ -165,7 +164,7 @@ func (o *outcomeFiles) resolveDropIncrements(outcomes *partitionrpc.Outcomes) er
 		}
 	}
 	for _, increment := range outcomes.DropIncrements {
-		key := totalKey{increment.Sequence, increment.Service}
+		key := increment.GetKey()
 		totals[key] = totals[key].Add(increment)
 	}
 	outcomes.DropTotals, outcomes.DropIncrements = slices.AppendSeq(outcomes.DropTotals, maps.Values(totals)), nil

@@ -96,6 +96,12 @@ type Drop struct {
 	Count            uint64
 }
 
+// DropKey identifies the total that a Drop belongs to.
+type DropKey struct{ Sequence, Service uint64 }
+
+// GetKey returns the key of the total of d.
+func (d Drop) GetKey() DropKey { return DropKey{d.Sequence, d.Service} }
+
 // Add returns total d with increment counted, unless it already is.
 func (d Drop) Add(increment Drop) Drop {
 	if increment.LogOffset <= d.LogOffset {

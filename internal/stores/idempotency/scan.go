@@ -7,14 +7,14 @@ func (t *Table) ForEachRecord(after, through uint64, visit func(*LoggedRecord) b
 	return t.scanRecords(after, through, func(record *LoggedRecord) (bool, error) { return visit(record), nil })
 }
 
-// ListChangedSequences returns the erasure sequence of each drop total that changed after the log offset after. It reads all totals.
-func (t *Table) ListChangedSequences(after uint64) (sequences []uint64, err error) {
+// ListChangedDropKeys returns the key of each drop total that changed after the log offset after. It reads all totals.
+func (t *Table) ListChangedDropKeys(after uint64) (keys []DropKey, err error) {
 	err = t.scan(keyDropTotal, 0, math.MaxUint64, func(sequence uint64, value []byte) (bool, error) {
 		total, err := decodeDropTotal(sequence, value)
 		if total.LogOffset > after {
-			sequences = append(sequences, sequence)
+			keys = append(keys, total.GetKey())
 		}
 		return true, err
 	})
-	return sequences, err
+	return keys, err
 }

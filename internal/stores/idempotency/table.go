@@ -119,13 +119,14 @@ func (t *Table) ReadDropTotals(sequence uint64) (map[uint64]Drop, error) {
 	})
 }
 
-// readDropTotal returns the written total to which drop belongs.
-func (t *Table) readDropTotal(drop Drop) (Drop, error) {
-	value, err := t.get(t.appendDropKey(nil, drop))
+// ReadDropTotal returns the written total with key, whose Count may be 0.
+func (t *Table) ReadDropTotal(key DropKey) (Drop, error) {
+	empty := Drop{Sequence: key.Sequence, Service: key.Service}
+	value, err := t.get(t.appendDropKey(nil, empty))
 	if value == nil {
-		return Drop{Sequence: drop.Sequence, Service: drop.Service}, err
+		return empty, err
 	}
-	return decodeDropTotal(drop.Sequence, value)
+	return decodeDropTotal(key.Sequence, value)
 }
 
 func appendDropTotal(dst []byte, total Drop) []byte {
@@ -174,13 +175,13 @@ func (t *Table) write(batch *pebble.Batch, records []LoggedRecord, drops []Drop,
 		return err
 	}
 	var key, value []byte
-	totals := map[[2]uint64]Drop{}
+	totals := map[DropKey]Drop{}
 	for _, drop := range drops {
-		id := [2]uint64{drop.Sequence, drop.Service}
+		id := drop.GetKey()
 		total, known := totals[id]
 		if !known {
 			var err error
-			if total, err = t.readDropTotal(drop); err != nil {
+			if total, err = t.ReadDropTotal(id); err != nil {
 				return err
 			}
 		}

@@ -20,17 +20,18 @@ func (t *Table) ReadOutcomes(after, through uint64) *partitionrpc.Outcomes {
 	}
 	outcomes := &partitionrpc.Outcomes{After: after, History: partitionrpc.History{Terms: t.log.State.Terms, Through: through}}
 	unwritten, releasedThrough, isListed := t.log.Unwritten.Records, t.log.Unwritten.ReleasedThrough, after >= t.log.Unwritten.DropsListedAfter
-	var sequences []uint64
+	unwrittenDrops := t.log.Unwritten.Drops
+	var changedKeys []idempotency.DropKey
 	if t.log.Unwritten.IsTableComplete() {
-		for sequence, offset := range t.log.Unwritten.LastDropOffsets {
+		for key, offset := range t.log.Unwritten.LastDropOffsets {
 			if offset > after {
-				sequences = append(sequences, sequence)
+				changedKeys = append(changedKeys, key)
 			}
 		}
 	} else {
 		// The table has lost the totals, and the records that the log had dropped at open.
 		outcomes.After, isListed = max(after, min(t.log.Unwritten.DropsListedAfter, through-1)), true
-		outcomes.DropIncrements = slices.DeleteFunc(slices.Clone(t.log.Unwritten.Drops), func(drop idempotency.Drop) bool {
+		outcomes.DropIncrements = slices.DeleteFunc(slices.Clone(unwrittenDrops), func(drop idempotency.Drop) bool {
 			return drop.LogOffset <= after || drop.Sequence == partitionrpc.AllErasures
 		})
 	}
@@ -53,21 +54,37 @@ func (t *Table) ReadOutcomes(after, through uint64) *partitionrpc.Outcomes {
 		addRecord(&unwritten[index])
 	}
 	if err == nil && !isListed {
-		var written []uint64
-		written, err = t.Stored.ListChangedSequences(after)
-		sequences = append(sequences, written...)
+		var writtenKeys []idempotency.DropKey
+		writtenKeys, err = t.Stored.ListChangedDropKeys(after)
+		changedKeys = append(changedKeys, writtenKeys...)
 	}
-	slices.Sort(sequences)
-	for _, sequence := range slices.Compact(sequences) {
-		if err == nil && sequence != partitionrpc.AllErasures {
-			var totals []idempotency.Drop
-			if totals, err = t.ReadDropTotals(sequence); err == nil {
-				outcomes.DropTotals = append(outcomes.DropTotals, totals...)
-			}
-		}
+	if err == nil {
+		outcomes.DropTotals, err = t.readTotalsByKey(changedKeys, unwrittenDrops)
 	}
 	if err != nil {
 		t.log.Logger.Warn("storage gets a segment without all of its idempotency records and drop counts", "error", err)
 	}
 	return outcomes
+}
+
+// readTotalsByKey returns the totals of the single erasures among keys. The caller must
+// have read unwritten before, which misses nothing that moves to the table meanwhile.
+func (t *Table) readTotalsByKey(keys []idempotency.DropKey, unwritten []idempotency.Drop) (totals []idempotency.Drop, err error) {
+	indexes := make(map[idempotency.DropKey]int, len(keys))
+	for _, key := range keys {
+		if _, isRead := indexes[key]; isRead || key.Sequence == partitionrpc.AllErasures {
+			continue
+		}
+		total, err := t.Stored.ReadDropTotal(key)
+		if err != nil {
+			return totals, err
+		}
+		indexes[key], totals = len(totals), append(totals, total)
+	}
+	for _, increment := range unwritten {
+		if index, isChanged := indexes[increment.GetKey()]; isChanged {
+			totals[index] = totals[index].Add(increment)
+		}
+	}
+	return totals, nil
 }

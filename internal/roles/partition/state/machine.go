@@ -150,11 +150,11 @@ func (m *Machine) applyDrops(drops []logentry.DropCount) {
 		return
 	}
 	if m.Unwritten.LastDropOffsets == nil {
-		m.Unwritten.LastDropOffsets = map[uint64]uint64{}
+		m.Unwritten.LastDropOffsets = map[idempotency.DropKey]uint64{}
 	}
 	totals := slices.Clone(drops)
 	for index := range totals {
-		m.Unwritten.LastDropOffsets[totals[index].Sequence] = m.State.Offset
+		m.Unwritten.LastDropOffsets[idempotency.DropKey{Sequence: totals[index].Sequence, Service: uint64(totals[index].Service)}] = m.State.Offset
 		totals[index].Sequence = partitionrpc.AllErasures
 	}
 	m.State.TableOffset = m.State.Offset

@@ -12,8 +12,8 @@ type Unwritten struct {
 	// Records and Drops are in log order. Their elements are never modified, so a copy of either slice stays valid.
 	Records []idempotency.LoggedRecord
 	Drops   []idempotency.Drop
-	// LastDropOffsets has, by erasure sequence, the offset of each last drop after DropsListedAfter and State.Replicated.
-	LastDropOffsets  map[uint64]uint64
+	// LastDropOffsets has the offset of the last drop of each total that changed after DropsListedAfter and State.Replicated.
+	LastDropOffsets  map[idempotency.DropKey]uint64
 	DropsListedAfter uint64
 	// CopiedThrough is an offset through which the table holds every record.
 	CopiedThrough uint64
@@ -61,7 +61,7 @@ func (u *Unwritten) addRecord(logged idempotency.LoggedRecord) {
 // releaseThrough removes the records and drops through offset, and the LastDropOffsets through replicatedOffset.
 func (u *Unwritten) releaseThrough(offset, replicatedOffset uint64) {
 	u.ReleasedThrough = max(u.ReleasedThrough, offset)
-	maps.DeleteFunc(u.LastDropOffsets, func(_, dropOffset uint64) bool { return dropOffset <= replicatedOffset })
+	maps.DeleteFunc(u.LastDropOffsets, func(_ idempotency.DropKey, dropOffset uint64) bool { return dropOffset <= replicatedOffset })
 	for len(u.Records) > 0 && u.Records[0].LogOffset <= offset {
 		// A batch that a recovery may have lost can have a second, newer record.
 		if id := u.Records[0].ID; u.numberByID[id] == u.releasedCount {
