@@ -96,7 +96,7 @@ func (s *erasureScope) getPredicate(subjects, traces *hashList) *match.Predicate
 		return predicate
 	}
 	predicate := &match.Predicate{
-		Fingerprints: subjects.hashes, TraceHashes: traces.hashes, Rules: s.view.Stamp().Rules,
+		Fingerprints: subjects.hashes, TraceHashes: traces.hashes, Filter: s.list.filter, Rules: s.view.Stamp().Rules,
 		Confirm:       func(row *record.Row) (bool, error) { return checkErased(s.view, row) },
 		ClassifyTrace: newTraceClassifier(s.view),
 		MatchOwner: func(owner record.Owner) (bool, error) {
@@ -130,7 +130,7 @@ func (s *erasureScope) getSharedMask(e *entry, stamp watermark.Stamp, view *tomb
 			return nil, err
 		}
 		narrowed, later := *erased, scope.getRecordPredicate(e)
-		narrowed.Candidates, narrowed.Fingerprints, narrowed.TraceHashes = later.Candidates, later.Fingerprints, later.TraceHashes
+		narrowed.Candidates, narrowed.Fingerprints, narrowed.TraceHashes, narrowed.Filter = later.Candidates, later.Fingerprints, later.TraceHashes, later.Filter
 		return &narrowed, nil
 	}}
 	return &shared

@@ -12,6 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/segment/encoding"
+	"github.com/torvik/tombline/internal/stores/segment/match"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -90,6 +91,8 @@ type tombstoneList struct {
 	listed, unlisted regroupedTrace
 	// tracesByRounds caches selectTraces. The files of a window have the same rounds.
 	tracesByRounds sync.Map
+	// filter is nil if a list has overflowed.
+	filter *match.HashFilter
 }
 
 // newTombstoneList returns the empty list at sequence.
@@ -136,6 +139,10 @@ func extendTombstoneList(earlier *tombstoneList, view *tombstone.View, limit int
 	l.traces.mergeSorted(earlier.traces, limit)
 	slices.SortFunc(l.regrouped, func(first, second regroupedTrace) int { return cmp.Compare(first.hash, second.hash) })
 	l.regrouped = mergeSorted(earlier.regrouped, l.regrouped, func(trace regroupedTrace) uint64 { return trace.hash })
+	if !l.subjects.isOverflowed && !l.traces.isOverflowed {
+		// A released owner may be a marker, which subjects lacks.
+		l.filter = match.NewHashFilter(slices.Concat(l.subjects.hashes, l.recordSubjects.hashes), l.traces.hashes)
+	}
 	return l, err
 }
 

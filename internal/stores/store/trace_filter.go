@@ -61,7 +61,7 @@ func (f *TraceFilter) restrict(e *entry, subject, mask *match.Predicate) (_, _ *
 		extended = *mask
 	}
 	extended.TraceHashes = mergeSorted(extended.TraceHashes, hashes, func(hash uint64) uint64 { return hash })
-	extended.ClassifyTrace, extended.Mask = nil, nil
+	extended.Filter, extended.ClassifyTrace, extended.Mask = nil, nil, nil
 	indexKey := e.chain.set.manager.writerOptions.IndexKey
 	extended.Confirm = func(row *record.Row) (bool, error) {
 		_, isListed := slices.BinarySearch(hashes, record.HashTrace(&row.TraceID, indexKey))

@@ -8,10 +8,7 @@ import (
 	"github.com/torvik/tombline/internal/stores/segment/page"
 )
 
-const (
-	prefilterBits         = 20
-	maxRetestedTokenCount = 32
-)
+const maxRetestedTokenCount = 32
 
 // pageIndexEntries holds the entries of one page in the indexBuilders of a Writer.
 type pageIndexEntries struct{ subjects, traces []uint64 }
@@ -20,30 +17,21 @@ type pageIndexEntries struct{ subjects, traces []uint64 }
 // the page number, and then ID*page.TokenColumnCount+column for each dictionary entry that can have an inherited token.
 type PageContent []uint32
 
-// candidatePrefilter has a bit for the high bits of each fingerprint and trace hash of predicate. Each new
+// candidatePrefilter is the filter of predicate. Each new
 // erasure tests all the millions of entries that a merge has written.
 type candidatePrefilter struct {
+	*match.HashFilter
 	predicate *match.Predicate
-	bitmap    *[1 << prefilterBits / 64]uint64
 	// isUnlisted holds the elements of a PageContent with over maxRetestedTokenCount tokens, none of which is a candidate.
 	isUnlisted map[uint32]bool
 }
 
 func newCandidatePrefilter(predicate *match.Predicate) candidatePrefilter {
-	filter := candidatePrefilter{predicate, new([1 << prefilterBits / 64]uint64), map[uint32]bool{}}
-	set := func(bit uint64) { filter.bitmap[bit/64] |= 1 << (bit % 64) }
-	for _, fingerprint := range predicate.Fingerprints {
-		set(fingerprint << page.NumberBits >> (64 - prefilterBits))
+	filter := predicate.Filter
+	if filter == nil {
+		filter = match.NewHashFilter(predicate.Fingerprints, predicate.TraceHashes)
 	}
-	for _, hash := range predicate.TraceHashes {
-		set(hash >> (64 - prefilterBits))
-	}
-	return filter
-}
-
-func (f candidatePrefilter) canContain(entry uint64) bool {
-	bit := entry >> (64 - prefilterBits)
-	return f.bitmap[bit/64]>>(bit%64)&1 != 0
+	return candidatePrefilter{filter, predicate, map[uint32]bool{}}
 }
 
 // indexPage adds the page of w.encoder, with its concatenated traceIDs, to the indexes.
@@ -92,7 +80,7 @@ func (w *Writer) HasCandidate(content PageContent, erased *match.Predicate) bool
 		w.prefilter = newCandidatePrefilter(erased)
 	}
 	isListedSubject := func(entry uint64) bool {
-		return w.prefilter.canContain(entry) && erased.IsCandidate([]uint64{entry >> page.NumberBits})
+		return w.prefilter.CanContain(entry) && erased.IsCandidate([]uint64{entry >> page.NumberBits})
 	}
 	for _, element := range content[1:] {
 		tokens := w.tokens[element%page.TokenColumnCount].byID.get(element / page.TokenColumnCount)
@@ -110,7 +98,7 @@ func (w *Writer) HasCandidate(content PageContent, erased *match.Predicate) bool
 		}
 	}
 	return slices.ContainsFunc(entries.subjects, isListedSubject) || len(erased.TraceHashes) > 0 && slices.ContainsFunc(entries.traces, func(entry uint64) bool {
-		if !w.prefilter.canContain(entry) {
+		if !w.prefilter.CanContain(entry) {
 			return false
 		}
 		index, _ := slices.BinarySearch(erased.TraceHashes, entry&^(page.MaxCount-1))

@@ -249,6 +249,8 @@ func (w *Writer) loadBatch(batch *rowBatch, t *builderTable, rows []sortedRow) {
 func (w *Writer) addSortedRows(b *Builder, signal record.Signal, rows []sortedRow, erased *match.Predicate, hasCandidateToken bool) error {
 	var evaluator match.Evaluator
 	var batch rowBatch
+	var traceID [2]uint64
+	var isCandidateTrace bool
 	candidate := &evaluator.Row
 	t, e := &b.Tables[signal-1], &w.encoder
 	for index := 0; index < len(rows) && w.output.Err == nil; index++ {
@@ -266,8 +268,11 @@ func (w *Writer) addSortedRows(b *Builder, signal record.Signal, rows []sortedRo
 		subjects, owners := packed.getSubjects(), packed.getOwners()
 		attributes, body, rest := packed.getText()
 		isKeyChanged := false
-		if erased != nil && (erased.IsCandidate(subjects.Fingerprints) || erased.HasCandidateOwner(owners) ||
-			erased.IsCandidateTrace(signal, packed.TraceID, w.options.IndexKey) || hasCandidateToken && w.hasCandidateSymbol(erased, symbols)) {
+		if erased != nil && packed.TraceID != traceID {
+			traceID, isCandidateTrace = packed.TraceID, erased.IsCandidateTrace(signal, packed.TraceID, w.options.IndexKey)
+		}
+		if erased != nil && (isCandidateTrace || erased.IsCandidate(subjects.Fingerprints) || erased.HasCandidateOwner(owners) ||
+			hasCandidateToken && w.hasCandidateSymbol(erased, symbols)) {
 			candidate.Signal = signal
 			for column, value := range [...]*[]byte{&candidate.Resource, &candidate.Scope, &candidate.Name} {
 				*value = w.symbols[column].values.Get(symbols[column])

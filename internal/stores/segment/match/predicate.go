@@ -75,6 +75,8 @@ type Predicate struct {
 	IgnoresOwners bool
 	// TraceHashes is sorted. It adds the rows and the link rows of the traces with these record.HashTrace to Candidates.
 	TraceHashes []uint64
+	// Filter, unless nil, includes Fingerprints and TraceHashes.
+	Filter *HashFilter
 	// Confirm receives each candidate, from any goroutine, and may use row.Subjects
 	// as a buffer. It may first receive a part of the row, always without TraceID and Owners,
 	// and must then match only if it matches the complete row. To remove only exemplars,
@@ -112,7 +114,7 @@ func (p *Predicate) IsCandidate(subjects []uint64) bool {
 		return len(subjects) > 0
 	}
 	for _, fingerprint := range subjects {
-		if encoding.ContainsHash(p.Fingerprints, fingerprint) {
+		if p.Filter.CanContain(fingerprint<<page.NumberBits) && encoding.ContainsHash(p.Fingerprints, fingerprint) {
 			return true
 		}
 	}
@@ -140,7 +142,8 @@ func (p *Predicate) IsCandidateTrace(signal record.Signal, traceID [2]uint64, in
 	}
 	var id [16]byte
 	page.StoreTraceID(&id, traceID)
-	return encoding.ContainsHash(p.TraceHashes, page.HashRowTrace(signal, &id, indexKey))
+	hash := page.HashRowTrace(signal, &id, indexKey)
+	return p.Filter.CanContain(hash) && encoding.ContainsHash(p.TraceHashes, hash)
 }
 
 // classifyTrace is IsCandidateTrace, narrowed by ClassifyTrace.
