@@ -4,7 +4,9 @@
 
 ## Counting
 
-Only the partition leader parses a gzip body with an ingest ID, so services are counted there, and tokens on the receiving node. The rows of a resource share its bytes, so finding the runs compares one address a row. A run costs one `service.name` lookup, one SipHash and 46 ns in the table (`BenchmarkCountServices`, 4,000 services). A batch takes the lock once.
+Only the partition leader parses a gzip body with an ingest ID, so services are counted there, and tokens on the receiving node. The rows of a resource share its bytes, so finding the runs compares one address a row. A run costs one `service.name` lookup and one SipHash, and a batch takes the lock once.
+
+In profiles of three nodes under stock traffic, finding the runs takes 0.2% of their CPU time, and counting by token 0.03%. **Wrong guess:** that the table would cost the 46 ns a resource of its microbenchmark. It took 0.74% and 0.84% in two runs, in cache misses. Samples are now buffered and counted 16,384 at a time: 0.37% in one run.
 
 | Question | Rejected | Chosen |
 |---|---|---|

@@ -60,14 +60,13 @@ func (m *Meter) CountServices(samples []ServiceSample, isDuplicate bool) {
 	m.services.lock()
 	defer m.services.mutex.Unlock()
 	for _, sample := range samples {
-		counts := Counts{DuplicateRecords: uint64(sample.RecordCount)}
+		counts := [MalformedRecords]uint32{DuplicateRecords: sample.RecordCount}
 		if !isDuplicate {
-			counts = Counts{
-				StoredRecords: uint64(sample.RecordCount - sample.ErasedCount - sample.DroppedCount),
-				ErasedRecords: uint64(sample.ErasedCount), DroppedRecords: uint64(sample.DroppedCount),
+			counts = [MalformedRecords]uint32{
+				StoredRecords: sample.RecordCount - sample.ErasedCount - sample.DroppedCount, ErasedRecords: sample.ErasedCount, DroppedRecords: sample.DroppedCount,
 			}
 		}
-		m.services.addCounts(sample.Digest, sample.Name, &counts)
+		m.services.addPending(sample.Digest, sample.Name, counts)
 	}
 }
 

@@ -72,6 +72,8 @@ const (
 	// a lighter one at most once in each relabelInterval, after a burst, which bounds the series over time too.
 	maxLabelCount   = 20
 	relabelInterval = time.Minute
+	// Samples are counted maxPendingCount at a time, because between two batches the entries leave the CPU cache.
+	maxPendingCount = 16 << 10
 )
 
 // entry is the recent counts of one name.
@@ -87,6 +89,13 @@ func (e *entry) getWeight() uint64 {
 	return computeWeight((*[counterCount]uint64)(&e.current)) + computeWeight((*[counterCount]uint64)(&e.previous))
 }
 
+// pendingSample has the counters of a service.
+type pendingSample struct {
+	digest    settings.NameDigest
+	counts    [MalformedRecords]uint32
+	nameBytes int
+}
+
 // table counts the traffic of one kind of name on one node.
 type table struct {
 	mutex   sync.Mutex
@@ -97,6 +106,9 @@ type table struct {
 	other                       entry
 	previousStart, currentStart time.Time
 	relabelLimiter              *rate.Limiter
+	// pending is the samples of the current interval that no entry has yet. pendingNames has their names, in that order.
+	pending      []pendingSample
+	pendingNames []byte
 }
 
 func newTable() *table {
@@ -113,6 +125,38 @@ func (t *table) lock() (now time.Time) {
 	t.mutex.Lock()
 	t.rotateIfDue(now)
 	return now
+}
+
+// lockForReading is lock, after which no sample is pending.
+func (t *table) lockForReading() time.Time {
+	now := t.lock()
+	t.flushPending()
+	return now
+}
+
+// addPending is addCounts with a delay. The caller holds the lock.
+func (t *table) addPending(digest settings.NameDigest, name []byte, counts [MalformedRecords]uint32) {
+	if len(name) > MaxNameBytes {
+		name = nil
+	}
+	t.pending, t.pendingNames = append(t.pending, pendingSample{digest, counts, len(name)}), append(t.pendingNames, name...)
+	if len(t.pending) == maxPendingCount {
+		t.flushPending()
+	}
+}
+
+func (t *table) flushPending() {
+	names := t.pendingNames
+	for _, sample := range t.pending {
+		var counts Counts
+		for counter, count := range sample.counts {
+			counts[counter] = uint64(count)
+		}
+		t.addCounts(sample.digest, names[:sample.nameBytes], &counts)
+		names = names[sample.nameBytes:]
+	}
+	clear(t.pendingNames)
+	t.pending, t.pendingNames = t.pending[:0], t.pendingNames[:0]
 }
 
 // addCounts counts one name, which it does not alias. The caller holds the lock.
@@ -168,6 +212,7 @@ func (t *table) rotateIfDue(now time.Time) {
 	if elapsedCount == 0 {
 		return
 	}
+	t.flushPending()
 	t.relabelEntries(now)
 	t.currentStart = t.currentStart.Add(elapsedCount * rotationInterval)
 	t.previousStart = t.currentStart.Add(-rotationInterval)
@@ -211,7 +256,7 @@ func (t *table) relabelEntries(now time.Time) {
 
 // readRanking returns the limit heaviest names with recent traffic.
 func (t *table) readRanking(limit int) (ranking Ranking) {
-	now := t.lock()
+	now := t.lockForReading()
 	defer t.mutex.Unlock()
 	seconds := max(now.Sub(t.previousStart).Seconds(), 1)
 	computeRates := func(e *entry) (rates Rates) {
@@ -233,7 +278,7 @@ func (t *table) readRanking(limit int) (ranking Ranking) {
 
 // findName returns the name with digest if it has recent traffic, or "".
 func (t *table) findName(digest settings.NameDigest) string {
-	t.lock()
+	t.lockForReading()
 	defer t.mutex.Unlock()
 	if found := t.entries[digest]; found != nil {
 		return found.name
@@ -243,7 +288,7 @@ func (t *table) findName(digest settings.NameDigest) string {
 
 // readTotals returns the totals of the metric series by their label.
 func (t *table) readTotals() map[string]Counts {
-	t.lock()
+	t.lockForReading()
 	defer t.mutex.Unlock()
 	totals := map[string]Counts{otherLabel: *t.other.exported}
 	for _, e := range t.labeled {
