@@ -140,6 +140,8 @@ type Status struct {
 	FirstLeaderTerm uint64
 	// IsLeader is Raft's view; it precedes the calls of SetLeadership.
 	IsLeader bool
+	// HasReplacedLeader is set if the replica leads, and has followed another leader that did not hand over.
+	HasReplacedLeader bool
 	// Applied is the last index for which Apply or Restore has returned.
 	Applied uint64
 	// Committed is the last index that the replica knows to be committed.

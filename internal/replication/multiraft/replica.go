@@ -35,7 +35,7 @@ type replica struct {
 	// snapshotIndex starts storage; compactedIndex follows it once the disk has.
 	snapshotIndex, compactedIndex uint64
 	lastIndex, lastTerm           uint64
-	// reportedTerm is the last argument of noteLeaderMessage that had an effect.
+	// reportedTerm is the last argument of observeLeaderMessage that had an effect.
 	reportedTerm uint64
 	// dispatchedIndex is the last index that was given to the apply goroutine.
 	dispatchedIndex uint64
@@ -166,7 +166,7 @@ func (r *replica) receive(received envelope) error {
 		if r.isLeaderIgnored(m.GetTerm()) {
 			return nil
 		}
-		r.noteLeaderMessage(m.GetTerm()) // One of them precedes any snapshot.
+		r.observeLeaderMessage(m.GetTerm()) // One of them precedes any snapshot.
 		if err := r.checkLeaderMessage(m); err != nil {
 			return r.confirmContradiction(m.GetTerm(), err)
 		}
@@ -240,7 +240,7 @@ func (r *replica) tick() {
 	isLeaderSilent := basic.RaftState != raft.StateLeader && r.tickCount-r.leaderMessageTick > 2*electionTicks
 	if r.leaderlessTicks++; basic.Lead != raft.None && !isLeaderSilent {
 		r.leaderlessTicks = 0
-		r.leaders.noteLeader(r.state.Term, r.tickCount)
+		r.leaders.observeLeader(r.state.Term, r.tickCount)
 	}
 	switch basic.RaftState {
 	case raft.StateLeader:
@@ -316,6 +316,7 @@ func (r *replica) publishStatus() {
 		s.CaughtUp, isChanged = append([]uint64(nil), caughtUp...), true
 	}
 	s.Term, s.Leader, s.IsLeader, s.RecoveryCount = r.state.Term, basic.Lead, r.leadership != nil, r.state.RecoveryCount
+	s.HasReplacedLeader = s.IsLeader && !r.isTransferElection && s.FirstLeaderTerm < s.Term
 	s.Committed, s.Compacted, s.LastIndex, s.LastTerm, s.LogBytes = r.state.Commit, r.compactedIndex, r.lastIndex, r.lastTerm, r.logBytes
 	s.Voters, s.Learners, s.MinActiveMatch, s.MinMatch = members.Voters, members.Learners, r.minActiveMatch, r.minMatch
 	r.proposals.backlogBytes, r.proposals.backlogCount = r.backlogBytes, int(r.lastIndex-r.dispatchedIndex)

@@ -25,7 +25,7 @@ type leaderTracker struct {
 	ignoredTerm, ignoredUntilTick uint64
 }
 
-func (t *leaderTracker) noteLeader(term, tick uint64) {
+func (t *leaderTracker) observeLeader(term, tick uint64) {
 	if term != t.lastTerm {
 		t.earlierTick = t.lastTick
 	}
@@ -52,7 +52,7 @@ func (r *replica) isLeaderIgnored(term uint64) bool {
 // another. Its clock may have stopped in a pause, so it is ignored for a while, which only one with a quorum survives.
 func (r *replica) confirmContradiction(term uint64, err error) error {
 	t := &r.leaders
-	if t.noteLeader(term, r.tickCount); term != t.ignoredTerm && t.earlierTick > 0 && r.tickCount-t.earlierTick <= contradictionDelayTicks {
+	if t.observeLeader(term, r.tickCount); term != t.ignoredTerm && t.earlierTick > 0 && r.tickCount-t.earlierTick <= contradictionDelayTicks {
 		r.logger.Warn("ignoring a new leader that contradicts the log", "term", term, "error", err)
 		t.ignoredTerm, t.ignoredUntilTick = term, r.tickCount+contradictionDelayTicks
 	}

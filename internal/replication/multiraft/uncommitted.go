@@ -30,8 +30,8 @@ func (r *replica) reportUncommitted() {
 	}
 }
 
-// noteLeaderMessage precedes each message with which the leader of term may overwrite entries.
-func (r *replica) noteLeaderMessage(term uint64) {
+// observeLeaderMessage precedes each message with which the leader of term may overwrite entries.
+func (r *replica) observeLeaderMessage(term uint64) {
 	if term < r.state.Term {
 		return
 	}

@@ -85,7 +85,7 @@ func (r *Router) CallLeader(ctx context.Context, partition cluster.PartitionID, 
 			var hint cluster.NodeID
 			switch {
 			case err == nil:
-				r.confirmLeader(partition, node)
+				r.ConfirmLeader(partition, node)
 				return nil
 			case status.Is(err, status.NotLeader):
 				hint = cluster.NodeID(status.FromError(err).Leader)
@@ -125,7 +125,8 @@ func (r *Router) selectNode(partition cluster.PartitionID, hint cluster.NodeID, 
 	return downNode
 }
 
-func (r *Router) confirmLeader(partition cluster.PartitionID, node cluster.NodeID) {
+// ConfirmLeader records that node has just acted as the leader of partition.
+func (r *Router) ConfirmLeader(partition cluster.PartitionID, node cluster.NodeID) {
 	confirmed := confirmedLeader{node: node, guess: r.guessFromView(partition), wasDown: r.view.IsDown(node)}
 	r.mutex.RLock()
 	isKnown := r.leaders[partition] == confirmed

@@ -150,12 +150,7 @@ func (c *connection) advanceMonitorLocked() error {
 		return errUnresponsive
 	}
 	if m.silence >= failoverTimeout {
-		for id, call := range c.pending {
-			if call.canFailOver {
-				c.cancelCallLocked(id)
-				call.finish(nil, c.newAbandonedErrorLocked(errUnresponsive))
-			}
-		}
+		c.failOverLocked()
 	}
 
 	var probeDelay time.Duration
@@ -164,6 +159,27 @@ func (c *connection) advanceMonitorLocked() error {
 	}
 	c.scheduleTickLocked(probeDelay)
 	return nil
+}
+
+func (c *connection) failOverLocked() {
+	for id, call := range c.pending {
+		if call.canFailOver {
+			c.cancelCallLocked(id)
+			call.finish(nil, c.newAbandonedErrorLocked(errUnresponsive))
+		}
+	}
+}
+
+// FailOverIfSilent fails the calls of target that were made under WithFailover, if it has left a ping
+// without a response. It is for a caller which has learned otherwise that target has failed.
+func (t *Transport) FailOverIfSilent(target Target) {
+	if c := t.findCallConnection(target); c != nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.monitor.silence > 0 && !c.hasReceived.Load() {
+			c.failOverLocked()
+		}
+	}
 }
 
 // reserveSlowProbe returns the delay of the next probe of a slow peer.

@@ -253,6 +253,21 @@ func (t *Transport) getConnection(key route) (*connection, error) {
 	return created, nil
 }
 
+// findCallConnection returns the connection that a small call of target would use, or nil if it needs a new one.
+func (t *Transport) findCallConnection(target Target) *connection {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if c := t.outgoing[route{target: target, class: classCalls}]; c != nil && !c.isReplaceable.Load() {
+		return c
+	}
+	return nil
+}
+
+// NeedsDial reports whether a small call of target would open a connection.
+func (t *Transport) NeedsDial(target Target) bool {
+	return target != To(t.LocalID()) && t.findCallConnection(target) == nil
+}
+
 func (t *Transport) removeConnection(c *connection) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/multiraft"
@@ -35,6 +36,7 @@ type Leader struct {
 	// wake interrupts the wait of runCuts.
 	wake             chan struct{}
 	admissionWaiters waiterLimiter
+	credits          *creditWindow
 	// inheritedOffset is the offset of the last batch of an earlier term. After a recovery it also exceeds
 	// the offsets of the batches that the log has lost, which storage may have.
 	inheritedOffset uint64
@@ -87,6 +89,7 @@ func (n *Node) StartTermLocked(log *raftlog.Log, table *raftlog.Table, writer *s
 		},
 		openRange:       openRange{uncutRows: new(batches.ProposedRows), mustCut: true},
 		wake:            make(chan struct{}, 1),
+		credits:         newCreditWindow(platform.GetCoreCount()),
 		claims:          map[protocol.Digest]chan struct{}{},
 		inheritedOffset: max(log.GetLastBatchOffset(), log.GetOffset(0)),
 		storageThrough:  map[cluster.Epoch]uint64{},
@@ -100,9 +103,12 @@ func (n *Node) StartTermLocked(log *raftlog.Log, table *raftlog.Table, writer *s
 
 // Run does the periodic work of l until its term ends.
 func (l *Leader) Run() {
-	var importer sync.WaitGroup
-	defer importer.Wait()
-	importer.Go(func() {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	if l.log.Group.Status().HasReplacedLeader {
+		workers.Go(func() { protocol.AnnounceLeadership(l.ctx, l.log.View, l.log.Transport, l.log.Partition) })
+	}
+	workers.Go(func() {
 		recovery.ImportStorageSuffixes(l.ctx, l.log, l.table, l.commitImport)
 		l.runSlotChanges()
 	})

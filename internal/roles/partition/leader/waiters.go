@@ -3,14 +3,15 @@ package leader
 import (
 	"sync"
 	"time"
-
-	"github.com/torvik/tombline/internal/roles/partition/protocol"
 )
 
-// Many forwarders, each within its own window, can overload one leader. The limit on its
-// waiters applies only after a batch has timed out; see journal/overload.md.
-// maxOverloadedWaiterCount is enough to keep a leader busy.
-const maxOverloadedWaiterCount = 32
+// Many forwarders can overload one leader before they reserve credit. The limit on its waiters applies
+// for overloadDuration after a batch has timed out; see journal/overload.md.
+const (
+	overloadDuration = 10 * time.Second
+	// maxOverloadedWaiterCount is enough to keep a leader busy.
+	maxOverloadedWaiterCount = 32
+)
 
 // waiterLimiter bounds the batches that wait for one resource of a leader.
 type waiterLimiter struct {
@@ -23,7 +24,7 @@ type waiterLimiter struct {
 func (w *waiterLimiter) tryAcquire() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.waiterCount >= maxOverloadedWaiterCount && time.Since(w.refusedAt) < protocol.OverloadDuration {
+	if w.waiterCount >= maxOverloadedWaiterCount && time.Since(w.refusedAt) < overloadDuration {
 		w.refusedAt = time.Now()
 		return false
 	}

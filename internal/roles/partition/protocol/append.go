@@ -7,7 +7,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/status"
@@ -55,6 +54,9 @@ type AppendRequest struct {
 	PayloadDigest Digest
 	// CallerHash identifies the name of the sender's token, for its share of an overloaded leader.
 	CallerHash uint32
+	// Credit is set by the Forwarder. HoldObserver, unless nil, is for it, and is not sent.
+	Credit       Credit
+	HoldObserver HoldObserver
 
 	// Body is an OTLP export request in protobuf. The callee does not keep it.
 	Body []byte
@@ -77,9 +79,11 @@ type EncodedRows struct {
 // AppendResponse is the response to an AppendRequest. A replayed one repeats the
 // first response, apart from Replayed, RecordCount, StoredCount, PendingMarkers, ErasedLinks and PartialLossCount.
 type AppendResponse struct {
-	Partition      cluster.PartitionID
-	Offset         uint64
-	Replayed       bool
+	Partition cluster.PartitionID
+	Offset    uint64
+	Replayed  bool
+	// IsCongested asks the forwarder to reserve credit for its next batch.
+	IsCongested    bool
 	ErasedCount    uint32
 	MalformedCount uint32
 	MalformedCause string
@@ -113,11 +117,7 @@ func callLeaderOnce[Request any](ctx context.Context, router *routing.Router, t 
 	method transport.Method[Request, AppendResponse], request *Request,
 ) (response *AppendResponse, err error) {
 	err = router.CallLeader(ctx, partition, func(ctx context.Context, leader cluster.NodeID) (err error) {
-		startedAt := time.Now()
 		response, err = method.Call(ctx, t, transport.To(leader), request)
-		if batch, isAppend := any(request).(*AppendRequest); isAppend {
-			router.Latencies.RecordCall(leader, time.Since(startedAt), batch.GetBodyBytes())
-		}
 		if transport.IsOutcomeUnknown(err) {
 			return NewUnknownOutcomeError(err)
 		}

@@ -56,7 +56,7 @@ func (r *AppendRequest) AppendBinary(dst []byte) ([]byte, error) {
 
 func (r *AppendRequest) appendSummary(dst []byte, parsed otlp.ParseResult) []byte {
 	for _, number := range [...]int{
-		int(r.RecordCount), r.GetBodyBytes(), parsed.RejectedCount, len(parsed.RejectedCause),
+		int(r.Credit.GrantID), int(r.Credit.Bytes), int(r.RecordCount), r.GetBodyBytes(), parsed.RejectedCount, len(parsed.RejectedCause),
 	} {
 		dst = binary.AppendUvarint(dst, uint64(number))
 	}
@@ -72,6 +72,7 @@ func (r *AppendRequest) UnmarshalBinary(data []byte) error {
 	r.Signal, r.IDIsDerived, r.IsRedirected, r.IsRestoration = record.Signal(data[4]), data[5] != 0, data[6] != 0, data[7] != 0
 	r.ID, r.PayloadDigest, r.CallerHash = Digest(data[8:]), Digest(data[24:]), binary.LittleEndian.Uint32(data[40:])
 	decoder := codec.Decoder{Data: data[appendRequestHeaderBytes:]}
+	r.Credit = Credit{GrantID: decoder.ReadUvarint(), Bytes: int64(uint32(decoder.ReadUvarint()))}
 	r.RecordCount = uint32(decoder.ReadUvarint())
 	r.Rows = &EncodedRows{
 		BodyBytes: int(uint32(decoder.ReadUvarint())),
@@ -94,7 +95,7 @@ func (r *AppendRequest) Release() { r.Rows, r.Gzip = nil, nil }
 func (r *AppendResponse) AppendBinary(dst []byte) ([]byte, error) {
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(r.Partition))
 	dst = binary.LittleEndian.AppendUint64(dst, r.Offset)
-	dst = append(dst, codec.EncodeBool(r.Replayed))
+	dst = append(dst, codec.EncodeBool(r.Replayed)|codec.EncodeBool(r.IsCongested)<<1)
 	dst = binary.LittleEndian.AppendUint32(dst, r.ErasedCount)
 	dst = binary.LittleEndian.AppendUint32(dst, r.MalformedCount)
 	dst = binary.LittleEndian.AppendUint32(dst, r.StoredCount)
@@ -121,7 +122,8 @@ func (r *AppendResponse) UnmarshalBinary(data []byte) error {
 	*r = AppendResponse{
 		Partition:        cluster.PartitionID(binary.LittleEndian.Uint32(data)),
 		Offset:           binary.LittleEndian.Uint64(data[4:]),
-		Replayed:         data[12] != 0,
+		Replayed:         data[12]&1 != 0,
+		IsCongested:      data[12]&2 != 0,
 		ErasedCount:      binary.LittleEndian.Uint32(data[13:]),
 		MalformedCount:   binary.LittleEndian.Uint32(data[17:]),
 		StoredCount:      binary.LittleEndian.Uint32(data[21:]),

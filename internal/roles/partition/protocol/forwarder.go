@@ -8,19 +8,45 @@ import (
 	"github.com/torvik/tombline/internal/base/bufferpool"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transport"
 )
 
-// Forwarder is Append for many concurrent callers.
+const (
+	// minSendTimeout keeps a leader from working on held batches that are about to time out.
+	minSendTimeout = 3 * time.Second
+	// A leader does not see the bodies that queue in its network, so a forwarder also
+	// reserves credit after a call that took slowCallTime, or while none has ended for that long.
+	slowCallTime = 400 * time.Millisecond
+	// These bound the delay after a batch was refused in spite of its credit.
+	minResendDelay, maxResendDelay = 10 * time.Millisecond, time.Second
+)
+
+// Forwarder is Append for many concurrent callers. It groups small batches, and holds those of a congested partition.
 type Forwarder struct {
 	router    *routing.Router
 	transport *transport.Transport
-	limiter   forwardLimiter
 
+	// mutex also guards each partitionRoute and what it refers to.
 	mutex  sync.Mutex
-	queues map[callerKey]*forwardQueue
+	routes map[cluster.PartitionID]*partitionRoute
+	// These are sums over the hold queues of all routes.
+	heldBytes, holdQueueCount int64
+	heldPartitionCount        int
+}
+
+// partitionRoute is the state of a Forwarder for one partition.
+type partitionRoute struct {
+	partition cluster.PartitionID
+	// needsCredit follows the last result of a call.
+	needsCredit bool
+	// callCount batches are being sent. progressAt is when one last ended, or callCount left 0.
+	callCount  int
+	progressAt time.Time
+	small      forwardQueue
+	holdQueues map[uint32]*holdQueue
 }
 
 // forwardQueue describes the small batches in flight to one partition.
@@ -39,64 +65,91 @@ type forwardGroup struct {
 	err     error
 }
 
-// NewForwarder returns a Forwarder that calls the leaders that router finds.
+// NewForwarder returns a Forwarder that calls the leaders that router finds, and receives their announcements on t.
 func NewForwarder(router *routing.Router, t *transport.Transport) *Forwarder {
-	return &Forwarder{
-		router: router, transport: t, queues: map[callerKey]*forwardQueue{},
-		limiter: forwardLimiter{limits: map[cluster.PartitionID]forwardLimit{}, callerLimits: map[callerKey]forwardLimit{}},
+	f := &Forwarder{router: router, transport: t, routes: map[cluster.PartitionID]*partitionRoute{}}
+	announceMethod.Handle(t, f.handleAnnouncement)
+	return f
+}
+
+// Append is the function Append, with a wait for credit until deadline. A call can outlast that by minSendTimeout, and
+// a group can outlast ctx by groupTimeout. It fails with status.Overloaded if the leader has granted no credit in time.
+func (f *Forwarder) Append(ctx context.Context, request *AppendRequest, deadline time.Time) (response *AppendResponse, err error) {
+	route, needsCredit := f.findRoute(request.Partition)
+	leader, backoff := f.router.GuessLeader(request.Partition), platform.Backoff{Min: minResendDelay, Max: maxResendDelay}
+	for request.Credit = (Credit{}); ; needsCredit = true {
+		if needsCredit || leader == 0 {
+			if leader, request.Credit, err = f.waitForCredit(ctx, route, request, deadline); err != nil {
+				return nil, err
+			}
+		}
+		if response, err = f.sendBatch(ctx, route, leader, request, deadline); !isResendable(err) {
+			return response, err
+		}
+		if needsCredit && (backoff.Wait(ctx) != nil || time.Now().After(deadline)) {
+			return nil, err
+		}
 	}
 }
 
-// Append is the function Append until deadline. A group can outlast that and ctx by groupTimeout.
-// It fails without sending request if the leader has recently refused batches with status.Overloaded.
-func (f *Forwarder) Append(ctx context.Context, request *AppendRequest, deadline time.Time) (*AppendResponse, error) {
-	key := callerKey{request.Partition, request.CallerHash}
-	isAcquired, isCallerLimited := f.limiter.tryAcquire(key)
-	if !isAcquired {
-		return nil, NewOverloadedError(request.Partition)
+// isResendable reports whether err proves that a batch was not proposed, and may not recur once a leader has granted credit.
+func isResendable(err error) bool {
+	return err != nil && (status.Is(err, status.NotLeader) || status.Is(err, status.Overloaded) || transport.IsUnreachable(err) && !transport.IsOutcomeUnknown(err))
+}
+
+func (f *Forwarder) findRoute(partition cluster.PartitionID) (route *partitionRoute, needsCredit bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if route = f.routes[partition]; route == nil {
+		route = &partitionRoute{partition: partition, holdQueues: map[uint32]*holdQueue{}}
+		f.routes[partition] = route
 	}
-	// A leader can refuse a whole group, so a caller that it has refused shares none with others.
-	queueKey := callerKey{partition: request.Partition}
-	if isCallerLimited {
-		queueKey = key
+	return route, route.needsCredit || route.callCount > 0 && time.Since(route.progressAt) > slowCallTime
+}
+
+// sendBatch passes request to leader, alone or in a group.
+func (f *Forwarder) sendBatch(ctx context.Context, route *partitionRoute, leader cluster.NodeID, request *AppendRequest, deadline time.Time) (response *AppendResponse, err error) {
+	startedAt, bodyBytes := time.Now(), request.GetBodyBytes()
+	isSmall := bodyBytes <= MaxGroupedBodyBytes
+	isGrouped := f.beginCall(route, isSmall, startedAt)
+	if isGrouped {
+		response, err = f.appendInGroup(ctx, &route.small, leader, request)
 	}
-	response, err := f.sendRequest(ctx, queueKey, request, deadline)
-	f.limiter.release(key, err)
+	// A group is not redirected.
+	if !isGrouped || status.Is(err, status.OutOfRange) {
+		ctx, cancel := context.WithTimeout(ctx, max(deadline.Sub(startedAt), minSendTimeout))
+		response, err = AppendMethod.Call(transport.WithFailover(ctx), f.transport, transport.To(leader), request)
+		cancel()
+		f.router.Latencies.RecordCall(leader, time.Since(startedAt), bodyBytes)
+	}
+	f.endCall(route, isSmall, startedAt, isResendable(err) || transport.IsUnreachable(err) || err == nil && response.IsCongested)
+	if transport.IsOutcomeUnknown(err) {
+		return nil, NewUnknownOutcomeError(err)
+	}
 	return response, err
 }
 
-func (f *Forwarder) sendRequest(ctx context.Context, queueKey callerKey, request *AppendRequest, deadline time.Time) (*AppendResponse, error) {
-	if leader := f.router.GuessLeader(request.Partition); leader != 0 && request.GetBodyBytes() <= MaxGroupedBodyBytes {
-		queue, isBusy := f.enter(queueKey)
-		defer f.leave(queue)
-		if isBusy {
-			response, err := f.appendInGroup(ctx, queue, leader, request)
-			// With these errors the batch was not proposed. Alone, it finds its leader.
-			if err == nil || !status.Is(err, status.NotLeader) && !status.Is(err, status.OutOfRange) && !transport.IsUnreachable(err) {
-				return response, err
-			}
-		}
-	}
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	return Append(ctx, f.router, f.transport, request)
-}
-
-func (f *Forwarder) enter(key callerKey) (queue *forwardQueue, isBusy bool) {
+// beginCall reports whether the batch joins a group.
+func (f *Forwarder) beginCall(route *partitionRoute, isSmall bool, now time.Time) (isGrouped bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if queue = f.queues[key]; queue == nil {
-		queue = new(forwardQueue)
-		f.queues[key] = queue
+	if route.callCount++; route.callCount == 1 {
+		route.progressAt = now
 	}
-	queue.inFlightCount++
-	return queue, queue.open != nil || queue.inFlightCount >= minGroupConcurrency
+	if isSmall {
+		route.small.inFlightCount++
+	}
+	return isSmall && (route.small.open != nil || route.small.inFlightCount >= minGroupConcurrency)
 }
 
-func (f *Forwarder) leave(queue *forwardQueue) {
+func (f *Forwarder) endCall(route *partitionRoute, isSmall bool, startedAt time.Time, needsCredit bool) {
+	now := time.Now()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	queue.inFlightCount--
+	if isSmall {
+		route.small.inFlightCount--
+	}
+	route.callCount, route.progressAt, route.needsCredit = route.callCount-1, now, needsCredit || now.Sub(startedAt) > slowCallTime
 }
 
 // appendInGroup adds request to the open group of queue. The first member makes the call.
@@ -149,8 +202,6 @@ func (f *Forwarder) callGroup(ctx context.Context, leader cluster.NodeID, group 
 	response, err := AppendGroupMethod.Call(ctx, f.transport, transport.To(leader), &GroupRequest{group.request.Bytes})
 	f.router.Latencies.RecordCall(leader, time.Since(startedAt), len(group.request.Bytes))
 	switch {
-	case transport.IsOutcomeUnknown(err):
-		return nil, NewUnknownOutcomeError(err)
 	case err != nil:
 		return nil, err
 	case len(response.Results) != group.memberCount:

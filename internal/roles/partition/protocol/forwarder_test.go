@@ -23,20 +23,27 @@ type leaderView struct{ cluster.View }
 func (leaderView) GuessLeader(cluster.PartitionID) cluster.NodeID { return 2 }
 func (leaderView) IsDown(cluster.NodeID) bool                     { return false }
 
+func (leaderView) Map() *cluster.Map { return &cluster.Map{} }
+
 // mockLeader is node 2. It numbers a batch by the first byte of its ID, which is also its offset.
 type mockLeader struct {
-	network   *simnet.Network
-	forwarder *Forwarder
+	network    *simnet.Network
+	forwarder  *Forwarder
+	transports [4]*transport.Transport
+	// grants, unless nil, supplies the credit for each reservation.
+	grants chan struct{}
+	// appendResult, unless nil, decides about a batch that arrives alone.
+	appendResult func(*AppendRequest) (isCongested bool, err error)
 
-	mutex                 sync.Mutex
-	groupCount            int
-	aloneCounts, inGroups [256]int
+	mutex                        sync.Mutex
+	groupCount, reservationCount int
+	aloneCounts, inGroups        [256]int
 }
 
 func startMockLeader(t *testing.T, handleGroup func(*mockLeader, []AppendRequest) ([]MemberResult, error)) *mockLeader {
 	l, secret := &mockLeader{network: simnet.New(1)}, security.GenerateSecret()
-	var transports [3]*transport.Transport
-	for id := cluster.NodeID(1); id <= 2; id++ {
+	transports := &l.transports
+	for id := cluster.NodeID(1); id <= 3; id++ {
 		started, err := transport.New(l.network.AddHost(id.String()).NewEnv(nil), transport.Config{
 			LocalID: id, ListenAddress: id.String() + ":1", Secret: secret,
 			ResolveAddress: func(id cluster.NodeID) (string, bool) { return id.String() + ":1", true },
@@ -45,12 +52,28 @@ func startMockLeader(t *testing.T, handleGroup func(*mockLeader, []AppendRequest
 		t.Cleanup(func() { _ = started.Close() })
 		transports[id] = started
 	}
-	AppendMethod.Handle(transports[2], func(_ context.Context, _ cluster.NodeID, request *AppendRequest) (*AppendResponse, error) {
+	AppendMethod.Handle(transports[2], func(_ context.Context, _ cluster.NodeID, request *AppendRequest) (_ *AppendResponse, err error) {
 		l.mutex.Lock()
 		l.aloneCounts[request.ID[0]]++
+		response, appendResult := &AppendResponse{Offset: uint64(request.ID[0])}, l.appendResult
 		l.mutex.Unlock()
-		time.Sleep(20 * time.Millisecond)
-		return &AppendResponse{Offset: uint64(request.ID[0])}, nil
+		if time.Sleep(20 * time.Millisecond); appendResult != nil {
+			response.IsCongested, err = appendResult(request)
+		}
+		return response, err
+	})
+	ReserveMethod.Handle(transports[2], func(ctx context.Context, _ cluster.NodeID, _ *ReserveRequest) (*ReserveResponse, error) {
+		l.mutex.Lock()
+		l.reservationCount++
+		grants := l.grants
+		l.mutex.Unlock()
+		if grants != nil {
+			select {
+			case <-grants:
+			case <-ctx.Done():
+			}
+		}
+		return &ReserveResponse{GrantID: 1}, ctx.Err()
 	})
 	AppendGroupMethod.Handle(transports[2], func(_ context.Context, _ cluster.NodeID, request *GroupRequest) (*GroupResponse, error) {
 		members, err := request.DecodeMembers()
@@ -96,7 +119,7 @@ func TestMembersOfAGroupGetTheirOwnResponses(t *testing.T) {
 		l := startMockLeader(t, func(_ *mockLeader, members []AppendRequest) (results []MemberResult, _ error) {
 			for _, member := range members {
 				result := MemberResult{Response: AppendResponse{Offset: uint64(member.ID[0])}}
-				if code := codes[int(member.ID[0])%len(codes)]; code != "" {
+				if code := codes[int(member.ID[0])%len(codes)]; code != "" && (code != status.NotLeader || member.Credit.GrantID == 0) {
 					result.Failure = &status.Error{Code: code}
 				}
 				results = append(results, result)
@@ -105,16 +128,16 @@ func TestMembersOfAGroupGetTheirOwnResponses(t *testing.T) {
 		})
 		l.sendBatches(t, minGroupConcurrency-1+2*maxGroupSize, func(number int, response *AppendResponse, err error) {
 			code, isGrouped := codes[number%len(codes)], number >= minGroupConcurrency-1
-			isSentAlone := !isGrouped || code == status.NotLeader || code == status.OutOfRange
-			if isSentAlone != (l.aloneCounts[number] == 1) || isGrouped != (l.inGroups[number] == 1) {
+			isResent := isGrouped && (code == status.NotLeader || code == status.OutOfRange)
+			if arrivalCount := l.aloneCounts[number] + l.inGroups[number]; isResent != (arrivalCount == 2) || arrivalCount > 2 || isGrouped != (l.inGroups[number] > 0) {
 				t.Errorf("batch %d arrived %d times alone and %d times in a group", number, l.aloneCounts[number], l.inGroups[number])
 			}
-			if isStored := isSentAlone || code == ""; isStored && (err != nil || response.Offset != uint64(number)) || !isStored && !status.Is(err, code) {
+			if isStored := !isGrouped || isResent || code == ""; isStored && (err != nil || response.Offset != uint64(number)) || !isStored && !status.Is(err, code) {
 				t.Errorf("batch %d got %+v, %v, expected its offset or the code %q", number, response, err, code)
 			}
 		})
-		if l.groupCount != 2 {
-			t.Errorf("%d groups arrived, expected 2", l.groupCount)
+		if l.groupCount != 3 {
+			t.Errorf("%d groups arrived, expected 2 and one of resent batches", l.groupCount)
 		}
 	})
 }
@@ -145,68 +168,6 @@ func FuzzGroupMessages(f *testing.F) {
 		encoded, _ := response.AppendBinary(nil)
 		if err := again.UnmarshalBinary(encoded); err != nil || !reflect.DeepEqual(again, response) {
 			t.Fatalf("%+v is decoded as %+v, %v", response, again, err)
-		}
-	})
-}
-
-func TestForwarderLimitsOnlyAnOverloadedPartition(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l := startMockLeader(t, func(_ *mockLeader, members []AppendRequest) ([]MemberResult, error) {
-			return nil, NewOverloadedError(members[0].Partition)
-		})
-		sample := newSampleRequest()
-		checkSentCount := func(request AppendRequest, offeredCount, expectedCount int) {
-			t.Helper()
-			for range offeredCount {
-				go func() { _, _ = l.forwarder.Append(t.Context(), &request, time.Now().Add(time.Minute)) }()
-			}
-			time.Sleep(groupDelay + time.Millisecond)
-			l.mutex.Lock()
-			defer l.mutex.Unlock()
-			if sentCount := l.aloneCounts[1] + l.inGroups[1]; sentCount != expectedCount {
-				t.Errorf("%d of %d batches reached partition %d, expected %d", sentCount, offeredCount, request.Partition, expectedCount)
-			}
-			l.aloneCounts[1], l.inGroups[1] = 0, 0
-		}
-		checkSentCount(*sample, 1, 1)
-		time.Sleep(time.Second)
-		// The last batch forms a group, which is refused while the others are in flight.
-		checkSentCount(*sample, minGroupConcurrency, minGroupConcurrency)
-		checkSentCount(*sample, 8, 0)
-		other := *sample
-		other.Partition++
-		checkSentCount(other, 100, 100)
-		time.Sleep(OverloadDuration)
-		checkSentCount(*sample, 100, 100)
-		time.Sleep(time.Second)
-	})
-}
-
-func TestForwarderBacksOffWhileItsLeaderStaysOverloaded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const offerInterval, maxInterval = 10 * time.Millisecond, 4 * time.Second
-		limiter := &NewForwarder(nil, nil).limiter
-		countSent := func(duration time.Duration, result error) (sentCount int) {
-			for range duration / offerInterval {
-				if isAcquired, _ := limiter.tryAcquire(callerKey{}); isAcquired {
-					limiter.release(callerKey{}, result)
-					sentCount++
-				}
-				time.Sleep(offerInterval)
-			}
-			return sentCount
-		}
-		// The second overload starts without the backoff of the first.
-		for range 2 {
-			time.Sleep(OverloadDuration)
-			// The first batches go at 0, 0.25, 0.75, 1.75 and 3.75 s.
-			if first, later := countSent(maxInterval, NewOverloadedError(0)), countSent(10*maxInterval, NewOverloadedError(0)); first != 5 || later != 10 {
-				t.Errorf("an overloaded leader got %d batches and then %d, expected 5 and 10", first, later)
-			}
-		}
-		countSent(maxInterval, nil)
-		if sentCount := countSent(100*offerInterval, nil); sentCount != 100 {
-			t.Errorf("the leader got %d of 100 batches %s after its overload", sentCount, maxInterval)
 		}
 	})
 }
