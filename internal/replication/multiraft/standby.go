@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/torvik/tombline/internal/base/cluster"
 )
 
 const (
@@ -31,6 +33,8 @@ type StandbyConfig struct {
 	// ReduceEntry returns the data that the standby gets for an entry, or nil if it must wait. Any
 	// replica may apply the result in place of data, and pass it on as a leader. It must not block.
 	ReduceEntry func(index uint64, data []byte) []byte
+	// GetZone, if set, returns the zone of a node. It must not block.
+	GetZone func(node cluster.NodeID) string
 }
 
 // standby is the state of a leader for StandbyConfig.
@@ -181,10 +185,14 @@ func (r *replica) startStandby() {
 	if _, isSteady := r.inspectFollowers(raft.None); !isSteady || len(members) != 3 {
 		return
 	}
-	// Three nodes that lead one group each take the next node as the primary, which evens out their load.
+	// The primary is in the next zone, or else on the next node. That evens out the load where
+	// the groups of a node have their leaders in different zones, or where three nodes share all of theirs.
 	slices.SortFunc(members, func(first, second uint64) int {
 		firstNode, _ := r.resolveNode(first)
 		secondNode, _ := r.resolveNode(second)
+		if getZone := r.config.Standby.GetZone; getZone != nil && getZone(firstNode) != getZone(secondNode) {
+			return cmp.Compare(getZone(firstNode), getZone(secondNode))
+		}
 		return cmp.Compare(firstNode, secondNode)
 	})
 	s, leaderIndex := &r.leadership.standby, slices.Index(members, r.config.ReplicaID)

@@ -131,9 +131,16 @@ const standbyDelayMargin = 2 * time.Second
 
 func (r *replica) getStandbyConfig() multiraft.StandbyConfig {
 	maxDelay := r.host.CutInterval*5/4 + r.log.Stores.GetMaxPacingDelay() + standbyDelayMargin
-	return multiraft.StandbyConfig{MaxDelay: maxDelay, ReduceEntry: func(index uint64, data []byte) []byte {
+	return multiraft.StandbyConfig{MaxDelay: maxDelay, GetZone: r.getZone, ReduceEntry: func(index uint64, data []byte) []byte {
 		return state.ReduceEntry(r.log.GetOffset(index), r.appliedDurable.Load(), data)
 	}}
+}
+
+func (r *replica) getZone(id cluster.NodeID) string {
+	if node := r.log.View.Map().FindNode(id); node != nil {
+		return node.Zone
+	}
+	return ""
 }
 
 var _ multiraft.TermLister = (*replica)(nil)
