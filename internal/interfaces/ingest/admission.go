@@ -54,6 +54,7 @@ type admission struct {
 
 // admissionPermit is the state of one request in an admission.
 type admissionPermit struct {
+	admission   *admission
 	caller      string
 	queuedBytes int
 	// costBytes is what caller was charged.
@@ -85,7 +86,7 @@ func (a *admission) enqueue(caller string, declaredBytes int64) (*admissionPermi
 	if waitTime > maxQueueDelay || a.fillsShare(caller, hasWaiters) {
 		return nil, errQueueFull
 	}
-	permit := &admissionPermit{caller: caller}
+	permit := &admissionPermit{admission: a, caller: caller}
 	a.setQueuedBytes(permit, requestOverheadBytes+int(min(declaredBytes, maxInitialBytes)))
 	return permit, nil
 }
@@ -167,6 +168,16 @@ func (a *admission) finish(permit *admissionPermit, bodyBytes int, isStored bool
 		a.shares.SetLimits(a.window.getLimits())
 	}
 	a.shares.Release(permit.caller, permit.getOccupiedBytes())
+}
+
+// ObserveHold implements protocol.HoldObserver. The request leaves the window, which the batches of one congested partition would fill.
+func (p *admissionPermit) ObserveHold() {
+	p.admission.mutex.Lock()
+	defer p.admission.mutex.Unlock()
+	if !p.isFinished && !p.admittedAt.IsZero() {
+		p.isFinished = true
+		p.admission.shares.Release(p.caller, p.getOccupiedBytes())
+	}
 }
 
 func (a *admission) getSizes() (queuedBytes int, windowBytes int64) {

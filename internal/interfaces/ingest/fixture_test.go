@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -65,6 +66,8 @@ type fixture struct {
 
 	// acceptsGzip is set if the leader needs no decompressed body.
 	acceptsGzip bool
+	// notLeaderError, unless nil, is the reply to a reservation too.
+	notLeaderError atomic.Pointer[status.Error]
 	// storedDigest, unless nil, is the payload digest for which a lookup finds a batch.
 	storedDigest *protocol.Digest
 
@@ -82,12 +85,18 @@ func startFixture(t testing.TB, env platform.Env, config Config) *fixture {
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = node.Close() })
 	protocol.AppendMethod.Handle(node, f.serveAppend)
+	protocol.ReserveMethod.Handle(node, func(context.Context, cluster.NodeID, *protocol.ReserveRequest) (*protocol.ReserveResponse, error) {
+		if refusal := f.notLeaderError.Load(); refusal != nil {
+			return nil, refusal
+		}
+		return &protocol.ReserveResponse{}, nil
+	})
 	protocol.LookupMethod.Handle(node, f.serveLookup)
 
 	config.View = &testView{clusterMap: cluster.Map{
 		Version:    5,
 		Nodes:      []cluster.Node{{ID: 1, HTTPURL: "http://n1:4318", GRPCAddress: "n1:4317"}},
-		Partitions: []cluster.Partition{{ID: 0}, {ID: 1}},
+		Partitions: []cluster.Partition{{ID: 0, Log: []cluster.Replica{{Node: 1}}}, {ID: 1, Log: []cluster.Replica{{Node: 1}}}},
 		Slots: []cluster.SlotAssignment{
 			{SlotRange: cluster.SlotRange{First: 0, Last: 32767}, Partition: 0},
 			{SlotRange: cluster.SlotRange{First: 32768, Last: 65535}, Partition: 1},
@@ -168,6 +177,9 @@ func (f *fixture) serveLookup(_ context.Context, _ cluster.NodeID, request *prot
 }
 
 func (f *fixture) setReply(response *protocol.AppendResponse, err error) {
+	if f.notLeaderError.Store(nil); status.Is(err, status.NotLeader) {
+		f.notLeaderError.Store(status.FromError(err))
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.reply = func(context.Context, *protocol.AppendRequest) (*protocol.AppendResponse, error) {

@@ -165,6 +165,9 @@ func TestRequestWithUnknownOutcomeIsNotRepeated(t *testing.T) {
 		protocol.AppendMethod.Handle(leader, func(ctx context.Context, _ cluster.NodeID, _ *protocol.AppendRequest) (*protocol.AppendResponse, error) {
 			return nil, platform.Sleep(ctx, time.Hour)
 		})
+		protocol.ReserveMethod.Handle(leader, func(context.Context, cluster.NodeID, *protocol.ReserveRequest) (*protocol.ReserveResponse, error) {
+			return &protocol.ReserveResponse{}, nil
+		})
 		f.setReply(nil, &status.Error{Code: status.NotLeader, Leader: 2})
 		time.AfterFunc(time.Second, func() {
 			f.setReply(&protocol.AppendResponse{}, nil)
@@ -307,6 +310,9 @@ func TestFastRefusalKeepsItsConnectionAndOutlastsTheBackoffOfAnSDK(t *testing.T)
 				return nil, status.Errorf(status.Unavailable, "no quorum")
 			}
 			for ingestID, expectedSeconds := range map[string]string{"": "2", "key": "1"} {
+				if failureDelay > 0 {
+					expectedSeconds = "1" // The attempt itself has used the time.
+				}
 				if actual := f.requireStatus(503, "/v1/traces", generateBody(record.Traces, 1), ingestIDHeader, ingestID).header.Get("Retry-After"); actual != expectedSeconds {
 					t.Errorf("Retry-After is %q for the ingest ID %q, expected %s", actual, ingestID, expectedSeconds)
 				}

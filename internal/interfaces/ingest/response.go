@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc/codes"
 
@@ -111,10 +112,39 @@ const stockRetrySeconds = 2
 // maxLimitRetrySeconds lets a sender notice soon that the limit of its token is lifted.
 const maxLimitRetrySeconds = 30
 
+// An append that has failed after minFailoverWait has already spent a part of stockRetrySeconds, and its partition has a new leader soon.
+const minFailoverWait = 800 * time.Millisecond
+
+// retryDelayError is a transient error with its own retry delay.
+type retryDelayError struct {
+	error
+	seconds int
+}
+
+func (e retryDelayError) Unwrap() error { return e.error }
+
+// addRetryDelay returns err with the delay that suits cause, the error with which an append has failed after elapsed.
+func addRetryDelay(err, cause error, elapsed time.Duration) error {
+	switch {
+	case status.Is(cause, status.Overloaded):
+		return retryDelayError{err, drawQueueRetrySeconds()}
+	case isTransient(err) && elapsed >= minFailoverWait:
+		return retryDelayError{err, int(api.RetryDelay.Seconds())}
+	}
+	return err
+}
+
+func drawQueueRetrySeconds() int {
+	return minQueueRetrySeconds + int(platform.RandomUint64()%(maxQueueRetrySeconds-minQueueRetrySeconds+1))
+}
+
 // getRetrySeconds returns the delay that the sender of r should leave after the transient err.
 func getRetrySeconds(r *http.Request, err error) int {
 	if errors.Is(err, errQueueFull) {
-		return minQueueRetrySeconds + int(platform.RandomUint64()%(maxQueueRetrySeconds-minQueueRetrySeconds+1))
+		return drawQueueRetrySeconds()
+	}
+	if delayed, hasDelay := errors.AsType[retryDelayError](err); hasDelay {
+		return delayed.seconds
 	}
 	seconds := int(api.RetryDelay.Seconds())
 	if r.Header.Get(ingestIDHeader) == "" {

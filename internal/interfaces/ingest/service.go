@@ -272,12 +272,14 @@ func (s *Service) convertAndAppend(ctx context.Context, memory *reservation, req
 
 // appendRequest returns the answer of the leader to forwarded, whose sender's body has bodyBytes.
 func (s *Service) appendRequest(ctx context.Context, memory *reservation, permit *admissionPermit, forwarded *protocol.AppendRequest, bodyBytes int) (*protocol.AppendResponse, error) {
+	startedAt := time.Now()
+	forwarded.HoldObserver = permit
 	response, err := s.callPartition(ctx, forwarded.ID, bodyBytes+forwarded.ScopeCopyBytes, func(id cluster.PartitionID, deadline time.Time) (*protocol.AppendResponse, error) {
 		forwarded.Partition = id
 		return s.forwarder.Append(ctx, forwarded, deadline)
 	})
 	if err != nil {
-		return nil, convertAppendError(err, forwarded.IDIsDerived)
+		return nil, addRetryDelay(convertAppendError(err, forwarded.IDIsDerived), err, time.Since(startedAt))
 	}
 	if response.PartialLossCount > 0 {
 		if err := s.restoreBatch(ctx, memory, permit, forwarded, response, bodyBytes); err != nil {

@@ -18,14 +18,13 @@ const (
 	// These bound the memory of the ranges that wait for the builder and of the uncommitted log.
 	maxUnbuiltRangeCount = 3
 	maxProposedBytes     = 32 << 20
-	// A batch waits up to admissionTimeout for an overload to pass. A refusal would
-	// stop its sender for a second, although a build ends within a fraction of that.
+	// A batch waits up to admissionTimeout for an overload to pass. A refused one is sent again.
 	admissionTimeout      = 500 * time.Millisecond
 	admissionPollInterval = 10 * time.Millisecond
 )
 
 // waitForAdmission refuses a new batch if the partition cannot keep its promises for it.
-func (l *Leader) waitForAdmission(ctx context.Context, request *protocol.AppendRequest, resend *protocol.ResendRequest, arrivedAt time.Time) (err error) {
+func (l *Leader) waitForAdmission(ctx context.Context, request *protocol.AppendRequest, resend *protocol.ResendRequest, arrivedAt time.Time) error {
 	l.log.Mutex.Lock()
 	refusal, isOverloaded := l.describeFullFollowerLocked(), l.mustWaitLocked(request)
 	l.log.Mutex.Unlock()
@@ -42,11 +41,7 @@ func (l *Leader) waitForAdmission(ctx context.Context, request *protocol.AppendR
 	if !isOverloaded {
 		return nil
 	}
-	waiters, timeout := l.node.selectWaitLimits(request, &l.admissionWaiters, admissionTimeout)
-	if !waiters.tryAcquire() {
-		return l.node.refuseBatch(request)
-	}
-	defer func() { waiters.release(status.Is(err, status.Overloaded)) }()
+	timeout := l.node.selectTimeout(request, admissionTimeout)
 	for l.mustWait(request) {
 		if l.ctx.Err() != nil {
 			return l.log.NewNotLeaderError()

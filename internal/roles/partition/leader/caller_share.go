@@ -13,21 +13,16 @@ const (
 	refusedCostDivisor = 10
 )
 
-// isLight reports whether the caller of request is below its share of the leaders of n.
-func (n *Node) isLight(request *protocol.AppendRequest) bool {
-	return n.cores.IsLight(request.CallerHash)
-}
-
-// refuseBatch returns the error of a batch that has waited in vain, or may not wait.
+// refuseBatch returns the error of a batch that has waited in vain.
 func (n *Node) refuseBatch(request *protocol.AppendRequest) error {
 	n.cores.Charge(request.CallerHash, protocol.ComputeCost(request.GetBodyBytes())/refusedCostDivisor)
 	return protocol.NewOverloadedError(request.Partition)
 }
 
-// selectWaitLimits returns waiters and timeout, or for a light caller a limiter that no flood fills and a longer timeout.
-func (n *Node) selectWaitLimits(request *protocol.AppendRequest, waiters *waiterLimiter, timeout time.Duration) (*waiterLimiter, time.Duration) {
-	if n.isLight(request) && n.lightWaiters.getWaiterCount() < maxOverloadedWaiterCount {
-		return &n.lightWaiters, lightCallerTimeout
+// selectTimeout returns timeout, or a longer one for a light caller.
+func (n *Node) selectTimeout(request *protocol.AppendRequest, timeout time.Duration) time.Duration {
+	if n.cores.IsLight(request.CallerHash) {
+		return lightCallerTimeout
 	}
-	return waiters, timeout
+	return timeout
 }

@@ -35,8 +35,9 @@ type creditWindow struct {
 }
 
 func newCreditWindow(coreCount int) *creditWindow {
+	limitBytes := min(int64(coreCount)*creditWindowBytesPerCore, maxCreditWindowBytes)
 	return &creditWindow{
-		shares: fairshare.NewSemaphore[uint32](min(int64(coreCount)*creditWindowBytesPerCore, maxCreditWindowBytes), protocol.MaxGrantBytes),
+		shares: fairshare.NewSemaphore[uint32](limitBytes, limitBytes/2),
 		// A grant of an earlier term must not match.
 		lastGrantID: platform.RandomUint64() >> 16, unusedBytes: map[uint64]int64{},
 	}

@@ -34,9 +34,8 @@ type Leader struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// wake interrupts the wait of runCuts.
-	wake             chan struct{}
-	admissionWaiters waiterLimiter
-	credits          *creditWindow
+	wake    chan struct{}
+	credits *creditWindow
 	// inheritedOffset is the offset of the last batch of an earlier term. After a recovery it also exceeds
 	// the offsets of the batches that the log has lost, which storage may have.
 	inheritedOffset uint64

@@ -55,15 +55,9 @@ func (n *Node) reserveFromBudget(ctx context.Context, request *protocol.AppendRe
 	if n.forwardedBudget.TryAcquire(request.CallerHash, byteCount, cost) {
 		return byteCount, nil
 	}
-	waiters, timeout := n.selectWaitLimits(request, &n.memoryWaiters, forwardedWaitTimeout)
-	if !waiters.tryAcquire() {
-		return 0, n.refuseBatch(request)
-	}
-	waitContext, cancel := context.WithTimeout(ctx, timeout)
+	waitContext, cancel := context.WithTimeout(ctx, n.selectTimeout(request, forwardedWaitTimeout))
 	defer cancel()
-	err := n.forwardedBudget.Acquire(waitContext, request.CallerHash, byteCount, cost)
-	waiters.release(err != nil && ctx.Err() == nil)
-	if err != nil {
+	if n.forwardedBudget.Acquire(waitContext, request.CallerHash, byteCount, cost) != nil {
 		return 0, cmp.Or(checkCaller(ctx), n.refuseBatch(request))
 	}
 	return byteCount, nil

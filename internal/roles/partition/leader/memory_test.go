@@ -2,7 +2,6 @@ package leader
 
 import (
 	"context"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,35 +33,6 @@ func TestForwardedRequestReservesItsBodyAndRows(t *testing.T) {
 	}
 }
 
-func TestLeaderBoundsItsWaitersOnlyAfterATimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const requestCount = 4 * maxOverloadedWaiterCount
-		node, request := newNodeWithFreeBytes(0), newSampleRequest()
-		checkImmediateRefusals := func(expectedCount int32, callerTimeout time.Duration) {
-			t.Helper()
-			ctx, cancel := context.WithTimeout(t.Context(), callerTimeout)
-			defer cancel()
-			var refusedCount atomic.Int32
-			for range requestCount {
-				go func() {
-					if _, err := node.reserveFromBudget(ctx, request); status.Is(err, status.Overloaded) {
-						refusedCount.Add(1)
-					}
-				}()
-			}
-			if synctest.Wait(); refusedCount.Load() != expectedCount {
-				t.Errorf("%d requests were refused without waiting, expected %d", refusedCount.Load(), expectedCount)
-			}
-			time.Sleep(2 * forwardedWaitTimeout)
-		}
-		checkImmediateRefusals(0, time.Millisecond) // A canceled request is no sign of overload.
-		checkImmediateRefusals(0, time.Minute)
-		checkImmediateRefusals(requestCount-maxOverloadedWaiterCount, time.Minute)
-		time.Sleep(protocol.OverloadDuration)
-		checkImmediateRefusals(0, time.Minute)
-	})
-}
-
 func TestLightCallerOutlastsAFloodAtItsLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := startLeader(t, nil, state.Machine{})
@@ -78,7 +48,7 @@ func TestLightCallerOutlastsAFloodAtItsLeader(t *testing.T) {
 		}
 		for range 2 {
 			time.Sleep(time.Second)
-			for range 2 * maxOverloadedWaiterCount {
+			for range 64 {
 				go func() {
 					if err := reserveForCaller(1); !status.Is(err, status.Overloaded) {
 						t.Errorf("the flood got %v, expected Overloaded", err)

@@ -34,8 +34,7 @@ type Node struct {
 	Config
 	metrics metrics
 	// forwardedBudget counts the bytes of the bodies from other nodes that are in flight.
-	forwardedBudget             *fairshare.Semaphore[uint32]
-	memoryWaiters, lightWaiters waiterLimiter
+	forwardedBudget *fairshare.Semaphore[uint32]
 	// cores admits one batch for each core from its decoding to its proposal, and one more of a light caller. It is charged for every batch.
 	cores *fairshare.Semaphore[uint32]
 	// largeAppendLock admits one batch above logentry.LargeBatchBytes.

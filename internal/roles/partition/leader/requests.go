@@ -18,7 +18,7 @@ func (l *Leader) handleAppend(ctx context.Context, request *protocol.AppendReque
 	response, err := l.appendBatch(ctx, request, nil)
 	if target, isFound := l.findRedirection(request.ID, err); isFound && !request.IsRedirected {
 		redirected := *request
-		redirected.Partition, redirected.IsRedirected = target, true
+		redirected.Partition, redirected.IsRedirected, redirected.Credit = target, true, protocol.Credit{}
 		return protocol.Append(ctx, l.log.Router, l.log.Transport, &redirected)
 	}
 	return response, err
@@ -78,29 +78,42 @@ func (l *Leader) lookUpID(ctx context.Context, request *protocol.LookupRequest) 
 
 // appendBatch stores the batch of request once, and returns when two disks hold it (I1). resend is as in appendAttempt.
 func (l *Leader) appendBatch(ctx context.Context, request *protocol.AppendRequest, resend *protocol.ResendRequest) (*protocol.AppendResponse, error) {
+	creditBytes, receivedAt := l.credits.takeCredit(request.Credit), time.Now()
 	if request.Rows != nil {
 		reservedBytes, err := l.reserveAsLeader(ctx, request)
 		if err != nil {
+			l.credits.releaseCredit(request.CallerHash, creditBytes)
 			return nil, err
 		}
 		defer l.node.forwardedBudget.Release(request.CallerHash, reservedBytes)
 	}
 	attempt := appendAttempt{leader: l, request: request, resend: resend, arrivedAt: time.Now()}
 	defer l.observeCommitLatency(attempt.arrivedAt)
-	if err := attempt.start(ctx); err != nil {
+	err := attempt.start(ctx)
+	l.credits.releaseCredit(request.CallerHash, creditBytes)
+	isCongested := l.credits.finishArrival(request.GetBodyBytes(), receivedAt)
+	if err != nil {
 		return nil, err
 	}
 	response, err := attempt.finish(ctx)
 	if err != nil {
 		return nil, err
 	}
+	response.IsCongested = isCongested
 	return &response, nil
 }
 
 // appendGroup proposes every batch of members before it waits for the first.
 func (l *Leader) appendGroup(ctx context.Context, members []protocol.AppendRequest) (*protocol.GroupResponse, error) {
 	total := protocol.AppendRequest{Partition: l.log.Partition, CallerHash: members[0].CallerHash, Rows: new(protocol.EncodedRows)}
+	receivedAt := time.Now()
+	releaseCredits := func() {
+		for index := range members {
+			l.credits.releaseCredit(members[index].CallerHash, members[index].Credit.Bytes)
+		}
+	}
 	for index := range members {
+		members[index].Credit.Bytes = l.credits.takeCredit(members[index].Credit)
 		if member := &members[index]; member.Rows != nil {
 			total.RecordCount += member.RecordCount
 			total.Rows.BodyBytes += member.GetBodyBytes()
@@ -108,6 +121,7 @@ func (l *Leader) appendGroup(ctx context.Context, members []protocol.AppendReque
 	}
 	reservedBytes, err := l.reserveAsLeader(ctx, &total)
 	if err != nil {
+		releaseCredits()
 		return nil, err
 	}
 	defer l.node.forwardedBudget.Release(total.CallerHash, reservedBytes)
@@ -120,6 +134,8 @@ func (l *Leader) appendGroup(ctx context.Context, members []protocol.AppendReque
 			results[index].Failure = status.FromError(err)
 		}
 	}
+	releaseCredits()
+	isCongested := l.credits.finishArrival(total.GetBodyBytes(), receivedAt)
 	for index := range members {
 		if results[index].Failure != nil {
 			continue
@@ -127,6 +143,7 @@ func (l *Leader) appendGroup(ctx context.Context, members []protocol.AppendReque
 		if results[index].Response, err = attempts[index].finish(ctx); err != nil {
 			results[index].Failure = status.FromError(err)
 		}
+		results[index].Response.IsCongested = isCongested
 	}
 	return &protocol.GroupResponse{Results: results}, nil
 }
