@@ -45,8 +45,12 @@ func newSample(t testing.TB, signal record.Signal, body []byte) sample {
 	return s
 }
 
-func generateSamples(t testing.TB, profile workload.Profile, count int) (samples []sample) {
-	generator := workload.New(workload.Config{Seed: 1, Profile: profile, Traits: workload.RealisticTraits}).NewGenerator(0)
+func generateSamples(t testing.TB, profile workload.Profile, count int) []sample {
+	return generateMixedSamples(t, profile, workload.DefaultMix, count)
+}
+
+func generateMixedSamples(t testing.TB, profile workload.Profile, mix workload.Mix, count int) (samples []sample) {
+	generator := workload.New(workload.Config{Seed: 1, Profile: profile, Mix: mix, Traits: workload.RealisticTraits}).NewGenerator(0)
 	for range count {
 		var generated workload.Batch
 		generator.Next(&generated, time.Unix(1.8e9, 0))
@@ -167,6 +171,9 @@ func BenchmarkRecord(b *testing.B) {
 	}{
 		{"lean", func() []sample { return generateSamples(b, workload.Lean, 330) }},
 		{"rich", func() []sample { return generateSamples(b, workload.Rich, 220) }},
+		{"mostly_logs", func() []sample {
+			return generateMixedSamples(b, workload.Lean, workload.Mix{Spans: 19, Logs: 81, Points: 10}, 330)
+		}},
 		{"phones", func() []sample { return generatePhoneSamples(b, 30_000) }},
 		{"instrumented_spans", func() []sample { return generateInstrumentedSamples(b, record.Traces, 200) }},
 		{"instrumented_logs", func() []sample { return generateInstrumentedSamples(b, record.Logs, 200) }},

@@ -1,6 +1,8 @@
 package otlp
 
 import (
+	"encoding/binary"
+
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/wire"
 )
@@ -60,7 +62,7 @@ func isSimpleKeyValue(data []byte) bool {
 	return data[0] == valueTag && data[second] == keyTag && isSimpleValue(data[2:second])
 }
 
-// isSimpleValue recognizes a canonical AnyValue with a short string, a small integer, a boolean or a double.
+// isSimpleValue recognizes a canonical AnyValue with a short string, an integer that is not negative, a boolean or a double.
 func isSimpleValue(data []byte) bool {
 	const stringTag, boolTag, intTag, doubleTag = 0x0a, 0x10, 0x18, 0x21
 	if len(data) < 2 {
@@ -72,7 +74,14 @@ func isSimpleValue(data []byte) bool {
 	case boolTag:
 		return len(data) == 2 && data[1] <= 1
 	case intTag:
-		return len(data) == 2 && data[1] < 0x80 || len(data) == 3 && data[1] >= 0x80 && data[2]-1 < 0x7f
+		if len(data) == 2 {
+			return data[1] < 0x80
+		}
+		continuations := byte(0x80)
+		for _, character := range data[1 : len(data)-1] {
+			continuations &= character
+		}
+		return continuations != 0 && data[len(data)-1]-1 < 0x7f && len(data) <= binary.MaxVarintLen64
 	case doubleTag:
 		return len(data) == 9
 	}

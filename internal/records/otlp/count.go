@@ -47,12 +47,16 @@ func MeasureScopeCopies(signal record.Signal, body []byte) (copiedBytes int) {
 
 func forEachScopeGroup(body []byte, visit func(group []byte)) {
 	_ = forEachPayload(body, resourceGroupsNumber, func(resource []byte) error {
-		for scope := range wire.Fields(resource) {
-			if scope.Tag == wire.MakeTag(childrenNumber, wire.Bytes) || scope.Tag == wire.MakeTag(retiredChildrenNumber, wire.Bytes) {
-				visit(scope.Payload)
+		// With wire.Fields, visit and its variables would escape to the heap for each resource.
+		for {
+			tag, _, payload, size := wire.ReadField(resource)
+			if size == 0 {
+				return nil
+			}
+			if resource = resource[size:]; tag == wire.MakeTag(childrenNumber, wire.Bytes) || tag == wire.MakeTag(retiredChildrenNumber, wire.Bytes) {
+				visit(payload)
 			}
 		}
-		return nil
 	})
 }
 

@@ -44,6 +44,10 @@ type layout struct {
 	roles   [wire.MaxFieldNumber + 1]role
 	// rolesByTag has the role at the one-byte tag of each field that has one.
 	rolesByTag [256]role
+	// Most SDKs set the fixed32 field "flags" of each span and log record. flagsTag holds the one or two bytes of its tag that flagsTagMask selects.
+	flagsTag, flagsTagMask uint16
+	flagsBytes             int
+	flagsConflicts         uint32
 }
 
 func newLayout(message *wire.Message, numbers [roleCount]int) *layout {
@@ -53,6 +57,12 @@ func newLayout(message *wire.Message, numbers [roleCount]int) *layout {
 			created.roles[number] = role(fieldRole)
 			created.rolesByTag[message.FindDescriptor(number).Tag] = role(fieldRole)
 		}
+	}
+	created.flagsTag = 1 // With the mask 0, no field matches.
+	if flags := findDescriptorByName(message, []byte("flags")); flags.Kind == wire.KindFixed32 {
+		tag := binary.AppendUvarint(nil, uint64(flags.Tag))
+		created.flagsTagMask, created.flagsBytes, created.flagsConflicts = 1<<(8*len(tag))-1, len(tag)+4, flags.Conflicts
+		created.flagsTag = binary.LittleEndian.Uint16(append(tag, 0))
 	}
 	return created
 }
@@ -91,9 +101,13 @@ func (p *parser) splitRecord(row *record.Row, layout *layout, data []byte) bool 
 	var seen uint32
 	var secondTime uint64
 	var statusMessage []byte
-	// data[restStart:restEnd] spans the fields that belong to Rest, and may include others.
-	restStart, restEnd, attributeCount := 0, 0, 0
-	for remaining := data; len(remaining) > 0; {
+	var rangeBuffer [4]byteRange
+	restRanges, attributeCount := rangeBuffer[:0], 0
+	remaining := data
+	if layout == spanLayout {
+		remaining, secondTime, seen = splitUsualSpanFields(row, data)
+	}
+	for len(remaining) > 0 {
 		if len(remaining) < 2 {
 			return p.abandonSplit(buffer)
 		}
@@ -125,6 +139,11 @@ func (p *parser) splitRecord(row *record.Row, layout *layout, data []byte) bool 
 			row.Kind, size = int32(second), 2
 		case second == 0 && emptiableRoles&(1<<fieldRole) != 0:
 			// pdata writes an absent ID, body or status as an empty field.
+		case len(remaining) >= layout.flagsBytes && binary.LittleEndian.Uint16(remaining)&layout.flagsTagMask == layout.flagsTag:
+			size, conflicts = layout.flagsBytes, layout.flagsConflicts
+			if binary.LittleEndian.Uint32(remaining[size-4:]) != 0 {
+				restRanges = appendRange(restRanges, len(data)-len(remaining), size)
+			}
 		default:
 			tag, scalar, payload, fieldSize := wire.ReadField(remaining)
 			descriptor := layout.message.FindDescriptor(tag.Number())
@@ -145,10 +164,9 @@ func (p *parser) splitRecord(row *record.Row, layout *layout, data []byte) bool 
 			case roleStatus:
 				row.Status, statusMessage = splitStatus(payload)
 			default:
-				if restEnd == 0 {
-					restStart = len(data) - len(remaining)
+				if scalar != 0 || len(payload) > 0 || descriptor.Label != wire.Singular {
+					restRanges = appendRange(restRanges, len(data)-len(remaining), size)
 				}
-				restEnd = len(data) - len(remaining) + size
 			}
 		}
 		if seen&conflicts != 0 {
@@ -169,7 +187,9 @@ func (p *parser) splitRecord(row *record.Row, layout *layout, data []byte) bool 
 	if marker := setTimes(row, secondTime); marker != 0 {
 		buffer = wire.AppendScalar(buffer, marker, wire.Fixed64, 0)
 	}
-	buffer = appendRestFields(buffer, layout, data[restStart:restEnd])
+	for _, fields := range restRanges {
+		buffer = append(buffer, data[fields.start:fields.end]...)
+	}
 	if len(statusMessage) > 0 {
 		var statusField wire.OpenField
 		buffer, statusField = wire.BeginField(buffer, layout.numbers[roleStatus], len(statusMessage))
@@ -177,6 +197,30 @@ func (p *parser) splitRecord(row *record.Row, layout *layout, data []byte) bool 
 	}
 	row.Rest, p.buffer = record.SliceFrom(buffer, start), buffer
 	return true
+}
+
+// splitUsualSpanFields reads the IDs, the name, the kind and the times of a span, if data starts with those in the order of their
+// numbers. It returns the rest of data, the end time and a bit for each field that it has read, without the dispatch for each.
+func splitUsualSpanFields(row *record.Row, data []byte) (remaining []byte, endTime uint64, seen uint32) {
+	const traceIDHeader, spanIDHeader, parentHeader = 0x0a | 16<<8, 0x12 | 8<<8, 0x22 | 8<<8
+	const nameTag, kindTag, startTag, endTag, kindAndTimeBytes = 0x2a, 0x30, 0x39, 0x41, 2 + 9 + 9
+	if len(data) < 18+10+10+2 || binary.LittleEndian.Uint16(data) != traceIDHeader || binary.LittleEndian.Uint16(data[18:]) != spanIDHeader {
+		return data, 0, 0
+	}
+	row.TraceID, row.SpanID, remaining, seen = [16]byte(data[2:]), [8]byte(data[20:]), data[28:], 1<<1|1<<2
+	if binary.LittleEndian.Uint16(remaining) == parentHeader {
+		row.ParentSpanID, remaining, seen = [8]byte(remaining[2:]), remaining[10:], seen|1<<4
+	}
+	nameEnd := 2 + int(remaining[1])
+	if remaining[0] != nameTag || remaining[1] >= 0x80 || nameEnd+kindAndTimeBytes > len(remaining) {
+		return remaining, 0, seen
+	}
+	fields := (*[kindAndTimeBytes]byte)(remaining[nameEnd:])
+	if fields[0] != kindTag || fields[1] >= 0x80 || fields[2] != startTag || fields[11] != endTag {
+		return remaining, 0, seen
+	}
+	row.Name, row.Kind, row.Time = record.SliceFrom(remaining[:nameEnd], 2), int32(fields[1]), binary.LittleEndian.Uint64(fields[3:])
+	return remaining[nameEnd+kindAndTimeBytes:], binary.LittleEndian.Uint64(fields[12:]), seen | 1<<5 | 1<<6 | 1<<7 | 1<<8
 }
 
 // abandonSplit returns the result of splitRecord for data that is not canonical.
@@ -221,17 +265,15 @@ func splitStatus(data []byte) (code int32, message []byte) {
 	return code, message
 }
 
-// appendRestFields appends the fields of data that have no role and are not at their default.
-func appendRestFields(dst []byte, layout *layout, data []byte) []byte {
-	for len(data) > 0 {
-		tag, scalar, payload, size := wire.ReadField(data)
-		if layout.roles[tag.Number()] == roleRest &&
-			(scalar != 0 || len(payload) > 0 || layout.message.FindDescriptor(tag.Number()).Label != wire.Singular) {
-			dst = append(dst, data[:size]...)
-		}
-		data = data[size:]
+// byteRange holds adjacent fields of a record that have no role and are not at their default.
+type byteRange struct{ start, end int }
+
+func appendRange(ranges []byteRange, start, size int) []byteRange {
+	if last := len(ranges) - 1; last >= 0 && ranges[last].end == start {
+		ranges[last].end += size
+		return ranges
 	}
-	return dst
+	return append(ranges, byteRange{start, start + size})
 }
 
 // setTimes sets row.Time and row.Duration, and returns the marker that Rest needs, or 0.
