@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 	"unicode/utf8"
 
@@ -71,7 +72,9 @@ type Marker struct {
 const clusteringKey = "user.id"
 
 // DefaultRules returns the rules of a new cluster.
-func DefaultRules() Rules { return BaseRules().addSynonyms() }
+func DefaultRules() Rules { return getDefaultRules().clone() }
+
+var getDefaultRules = sync.OnceValue(func() Rules { return BaseRules().addSynonyms() })
 
 // addSynonyms returns r with each default alias that is not already one of another key.
 func (r Rules) addSynonyms() Rules {

@@ -154,6 +154,9 @@ func (v *View) forEachLinkedErasure(row *record.Row, links []Link, visit func(se
 // of row in its batch, link that row, or 0. row.Subjects must be set. It leaves the marker of a mention to its link
 // tombstone, because an identity in an earlier batch may veto it.
 func (v *View) FindLinkedErasure(row *record.Row, owners []record.Owner) (earliestSequence uint64) {
+	if !slices.ContainsFunc(owners, func(owner record.Owner) bool { return link.GetKind(owner) == link.Pending }) {
+		return 0 // The check below takes an allocation.
+	}
 	groups, check := v.Matcher().KeyGroups(), linkCheck{view: v, row: row}
 	for _, owner := range owners {
 		if link.GetKind(owner) != link.Pending || groups.GetGroup(owner.Key).Level != link.Identity {
