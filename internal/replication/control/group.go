@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
@@ -161,6 +162,8 @@ func (g *Group) startReplica(config multiraft.GroupConfig) error {
 	config.Directory, config.StateMachine = g.getLogDirectory(), stateMachine{g}
 	config.ResolveNode = func(replicaID uint64) (cluster.NodeID, bool) { return cluster.NodeID(replicaID), true }
 	config.ListWitnesses, config.SurvivesCommonRollback = g.ListWitnesses, true
+	// An acknowledgement with a late link waits for a command, after the commit delay of its partition.
+	config.MaxCommitDelay = time.Millisecond
 	replica, err := g.host.StartGroup(config)
 	if err != nil {
 		return err

@@ -58,6 +58,8 @@ type GroupConfig struct {
 	OnUncommitted func(entries []Entry)
 	// StoreUncommitted, if set, makes those entries durable outside the log. A write that replaces stored entries waits until it has succeeded.
 	StoreUncommitted func() error
+	// MaxCommitDelay, unless 0, replaces that of the Config.
+	MaxCommitDelay time.Duration
 	// IsRolledBack makes the replica fail with ErrLogLost before it takes any message. Its Status still describes its log.
 	IsRolledBack bool
 	// SurvivesCommonRollback lets a replica run although it lacks a witnessed entry, if

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -102,7 +103,7 @@ func (r *replica) flushProposals(isForced bool) time.Duration {
 		return 0
 	}
 	now := time.Now()
-	if delay := l.lastFlush.Add(r.host.config.MaxCommitDelay).Sub(now); delay > 0 && !isForced && !q.isBatchFull() {
+	if delay := l.lastFlush.Add(cmp.Or(r.config.MaxCommitDelay, r.host.config.MaxCommitDelay)).Sub(now); delay > 0 && !isForced && !q.isBatchFull() {
 		r.mutex.Unlock()
 		return delay
 	}

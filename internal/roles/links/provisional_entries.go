@@ -12,6 +12,8 @@ import (
 )
 
 const (
+	// commitInterval is the least time between the starts of two commits of entries, and so the longest wait for one.
+	commitInterval = 10 * time.Millisecond
 	// A search takes groups of provisional entries until it has targetSearchRowCount.
 	targetSearchRowCount = 16 << 10
 	// An epoch ends after epochIdleTimeout without an entry. The next one costs a ledger entry, and so a write on every node.
@@ -31,7 +33,9 @@ type provisionalQueue struct {
 
 // runCommits commits one group after another while this controller leads.
 func (q *provisionalQueue) runCommits(ctx context.Context) {
-	for q.markers.waitForGroup(ctx) == nil {
+	var nextCommitAt time.Time
+	for q.markers.waitForGroup(ctx) == nil && platform.Sleep(ctx, time.Until(nextCommitAt)) == nil {
+		nextCommitAt = time.Now().Add(commitInterval)
 		q.markers.completeGroup(func(rows []record.Row) (markersResponse, error) {
 			if err := q.prepareEpoch(ctx); err != nil {
 				return markersResponse{}, err
