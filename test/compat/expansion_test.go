@@ -178,7 +178,7 @@ func (f *fixture) testSlowRegex(t *testing.T) {
 	slowDone := make(chan struct{})
 	go func() {
 		defer close(slowDone)
-		filters := []client.Filter{{Key: "body", Op: "regex", Value: strings.Repeat("[a-z]{1000}", 5) + "=="}}
+		filters := []client.Filter{{Key: "body", Op: "regex", Value: strings.Repeat("[a-z]{1000}", 5) + "[=+]{2}"}}
 		_, _ = f.cluster.Nodes[0].Client.Count(slowContext, client.CountRequest{QueryRequest: client.QueryRequest{Selection: client.Selection{Signal: "logs", Filters: filters}}})
 	}()
 	defer func() { cancelSlow(); <-slowDone }()

@@ -125,12 +125,15 @@ func (r *Request) BoundListing(ctx context.Context, selection *query.Query) erro
 	return err
 }
 
+// ErrListingTooLarge is the error of a listing above the limits of a count.
+var ErrListingTooLarge = status.Errorf(status.LimitExceeded, "the listing has more than %d values or %d bytes: narrow the time range or add a selector",
+	expression.MaxGroupCount, expression.MaxResultBytes)
+
 // ListGroups returns the distinct combinations of the values of keys in selection.
 func (r *Request) ListGroups(ctx context.Context, selection query.Query, keys ...expression.Key) ([]expression.Group, error) {
 	result, err := r.Engine.Count(ctx, r.View, query.CountRequest{Query: selection, GroupBy: keys})
 	if status.Is(err, status.LimitExceeded) {
-		return nil, status.Errorf(status.LimitExceeded, "the listing has more than %d values or %d bytes: narrow the time range or add a selector",
-			expression.MaxGroupCount, expression.MaxResultBytes)
+		return nil, ErrListingTooLarge
 	} else if err != nil {
 		return nil, err
 	}

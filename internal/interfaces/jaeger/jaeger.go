@@ -5,6 +5,7 @@ package jaeger
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/api"
@@ -15,6 +16,7 @@ import (
 	"github.com/torvik/tombline/internal/roles/query"
 	"github.com/torvik/tombline/internal/roles/query/execute"
 	"github.com/torvik/tombline/internal/roles/query/expression"
+	"github.com/torvik/tombline/internal/stores/segment"
 )
 
 // unnamedService is what Jaeger calls a resource without service.name.
@@ -125,6 +127,9 @@ func listServices(ctx context.Context, r *compat.Request) ([]string, error) {
 	return services.ListSorted(), err
 }
 
+// operationBytes approximates the memory of an operation in an answer, without its name.
+const operationBytes = 128
+
 type operation struct {
 	Name     string `json:"name"`
 	SpanKind string `json:"spanKind"`
@@ -142,11 +147,23 @@ func listOperations(ctx context.Context, r *compat.Request, service, spanKind st
 	if err := r.BoundListing(ctx, &selection); err != nil {
 		return nil, err
 	}
-	groups, err := r.ListGroups(ctx, selection, expression.Key{Name: "name"}, expression.Key{Name: "kind"})
-	operations := []operation{}
-	for _, group := range groups {
-		operations = append(operations, operation{group.Values[0].Text, group.Values[1].Text})
+	found, sizeBytes := map[operation]bool{}, 0
+	request := query.ScanRequest{Query: selection, Columns: segment.ColumnName | segment.ColumnKind, Distinct: true}
+	_, err := r.Engine.Scan(ctx, r.View, request, func(rows []record.Row) error {
+		for index := range rows {
+			if next := (operation{string(rows[index].Name), otlp.KindName(rows[index].Kind)}); !found[next] {
+				found[next], sizeBytes = true, sizeBytes+len(next.Name)
+			}
+		}
+		if len(found) > expression.MaxGroupCount || sizeBytes > expression.MaxResultBytes {
+			return compat.ErrListingTooLarge
+		}
+		return nil
+	})
+	if err == nil {
+		err = r.Memory.Charge(sizeBytes + operationBytes*len(found))
 	}
+	operations := slices.AppendSeq([]operation{}, maps.Keys(found))
 	slices.SortFunc(operations, func(first, second operation) int {
 		return cmp.Or(cmp.Compare(first.Name, second.Name), cmp.Compare(first.SpanKind, second.SpanKind))
 	})

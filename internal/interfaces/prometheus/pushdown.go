@@ -49,7 +49,12 @@ func buildFilters(view *tombstone.View, matchers []*labels.Matcher, isTargetInfo
 			if isTargetInfo {
 				key.Scope = expression.ScopeResource
 			}
-			if addPattern(key, pattern); matcher.Type == labels.MatchEqual && matcher.Value != "" {
+			if matcher.Type != labels.MatchEqual || matcher.Value == "" || len(pattern) > maxPatternBytes {
+				addPattern(key, pattern)
+			} else {
+				filters = append(filters, expression.Filter{Key: key, Operator: expression.Equal, Value: matcher.Value, CompareText: true})
+			}
+			if matcher.Type == labels.MatchEqual && matcher.Value != "" {
 				filters = compat.AppendSubjectFilter(filters, view, label, matcher.Value)
 			}
 		}

@@ -123,6 +123,9 @@ type ScanRequest struct {
 	// Distinct lets the scan omit a row if it delivers another with the same
 	// Resource, Scope, Name, Kind, Attributes, bucket bounds and quantiles, as far as Columns has them.
 	Distinct bool
+	// ReadsOnlyKeys lets Distinct compare only those attributes of the Resource and the record that have one of Keys.
+	ReadsOnlyKeys bool
+	Keys          []expression.Key
 	// MaxRowCount, unless 0, is the number of rows above which the scan fails
 	// with status.LimitExceeded.
 	MaxRowCount int

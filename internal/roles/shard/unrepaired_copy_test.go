@@ -27,7 +27,7 @@ func (n *testNode) countIndexedRows() (rowCount int, err error) {
 		require.NoError(c.t, planErr)
 		buffer, tally := new(store.PageBuffer), new(store.Tally)
 		for _, page := range plan.Pages {
-			rows, pageErr := plan.TallyPage(page, buffer, tally)
+			rows, pageErr := plan.TallyPage(page, buffer, tally, nil)
 			require.NoError(c.t, pageErr)
 			rowCount += len(rows)
 		}

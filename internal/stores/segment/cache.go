@@ -45,6 +45,7 @@ const (
 	SlotCounts
 	SlotTotals
 	SlotServiceCells
+	SlotClassCover
 )
 
 // GetSlot returns the CacheKey.Slot of the value of kind with signal and index.

@@ -173,3 +173,12 @@ func (f *File) DecodeSelectedRows(p *page.Page, columns page.Columns, selected [
 	}
 	return f.loadSymbols(p, columns, selected)
 }
+
+// DecodeAttributeValues is page.Page.DecodeAttributeValues, after it has read the detail frame.
+// It requires the read lock.
+func (f *File) DecodeAttributeValues(p *page.Page) error {
+	if err := f.prepareColumns(p, page.ColumnAttributes); err != nil {
+		return err
+	}
+	return p.DecodeAttributeValues()
+}

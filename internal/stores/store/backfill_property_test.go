@@ -91,7 +91,7 @@ func countStore(t *testing.T, s *Store) (rowCount int) {
 		require.NoError(t, err)
 		buffer, tally := new(PageBuffer), new(Tally)
 		for _, page := range plan.Pages {
-			rows, err := plan.TallyPage(page, buffer, tally)
+			rows, err := plan.TallyPage(page, buffer, tally, nil)
 			require.NoError(t, err)
 			rowCount += len(rows)
 		}

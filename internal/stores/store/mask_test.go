@@ -27,7 +27,7 @@ func (f *fixture) countBySecond(startTime, endTime uint64, interrupt func()) map
 	var tally Tally
 	counts := map[uint64]uint64{}
 	for _, page := range plan.Pages {
-		rows, err := plan.TallyPage(page, &buffer, &tally)
+		rows, err := plan.TallyPage(page, &buffer, &tally, nil)
 		require.NoError(f.t, err)
 		for _, row := range rows {
 			counts[row.Time/uint64(time.Second)]++

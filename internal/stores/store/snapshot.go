@@ -28,6 +28,9 @@ type PageBuffer = scan.PageBuffer
 // Tally holds the counts of one goroutine for Plan.TallyPage.
 type Tally = scan.Tally
 
+// Classifier numbers the classes of rows for one goroutine.
+type Classifier = scan.Classifier
+
 // Snapshot pins the segments of a Chain at one time. It never holds back an
 // erasure: its files are still scrubbed. It is safe for concurrent use.
 type Snapshot struct {
@@ -153,6 +156,8 @@ type Plan struct {
 	set     *Set
 	entries []*entry
 	scans   []*scan.Scan
+	// incompleteCount counts the scans without a page that are not known to have every class.
+	incompleteCount int
 }
 
 // Plan finds the pages for selection. Their rows are masked by view (I9). The error
@@ -241,6 +246,8 @@ func (p *Plan) addScan(s *plannedScan) error {
 	}
 	if len(s.pages) > 0 || s.scan.HasTallied() {
 		p.entries, p.scans = append(p.entries, s.entry), append(p.scans, s.scan)
+	} else if !s.scan.HasEveryClass() {
+		p.incompleteCount++
 	}
 	if p.UsedPageTimes = p.UsedPageTimes || s.scan.UsedPageTimes(); p.Pages == nil {
 		p.Pages = s.pages
@@ -271,10 +278,21 @@ func (p *Plan) ReadFullPage(page PageRef, buffer *PageBuffer) ([]record.Row, err
 	return rows, p.set.checkReadError(p.entries[page.scanIndex], err)
 }
 
+// ReadDistinctRows is ReadPage for a Selection with a DistinctKey.
+func (p *Plan) ReadDistinctRows(page PageRef, buffer *PageBuffer, classifier *Classifier) ([]record.Row, error) {
+	rows, err := p.scans[page.scanIndex].ReadDistinctRows(page.Number, buffer, classifier)
+	return rows, p.set.checkReadError(p.entries[page.scanIndex], err)
+}
+
+// HasEveryClass reports whether ReadDistinctRows is known to have returned a row of each class.
+func (p *Plan) HasEveryClass() bool {
+	return p.incompleteCount == 0 && !slices.ContainsFunc(p.scans, func(s *scan.Scan) bool { return !s.HasEveryClass() })
+}
+
 // TallyPage is ReadPage, except that it adds to tally the rows that it can count
-// without building them.
-func (p *Plan) TallyPage(page PageRef, buffer *PageBuffer, tally *Tally) ([]record.Row, error) {
-	rows, err := p.scans[page.scanIndex].TallyPage(page.Number, buffer, tally)
+// without building them. Of the others it returns what classifier, which may be nil, states.
+func (p *Plan) TallyPage(page PageRef, buffer *PageBuffer, tally *Tally, classifier *Classifier) ([]record.Row, error) {
+	rows, err := p.scans[page.scanIndex].TallyPage(page.Number, buffer, tally, classifier)
 	return rows, p.set.checkReadError(p.entries[page.scanIndex], err)
 }
 

@@ -16,11 +16,21 @@ type rowCounter struct {
 	grouper   *expression.Grouper
 	isGrouped bool
 	count     uint64
+
+	classifier store.Classifier
+	// classes has an element for each class of classifier.
+	classes []classResult
 }
 
-func (s *scan) newRowCounter() *rowCounter {
+// classResult is the evaluation of one row of a class.
+type classResult struct {
+	expression.Contribution
+	isMatch bool
+}
+
+func (s *scan) newRowCounter(evaluator *expression.Evaluator) *rowCounter {
 	task := s.program.Task
-	return &rowCounter{evaluator: s.program.NewEvaluator(), grouper: expression.NewGrouper(task.Signal, task.Count), isGrouped: len(task.Count.GroupBy) > 0 || task.Count.Step > 0 || task.Count.Measure != nil}
+	return &rowCounter{evaluator: evaluator, grouper: expression.NewGrouper(task.Signal, task.Count), isGrouped: len(task.Count.GroupBy) > 0 || task.Count.Step > 0 || task.Count.Measure != nil}
 }
 
 func (c *rowCounter) beginPage() {
@@ -39,6 +49,39 @@ func (c *rowCounter) addRows(row *record.Row, count uint64) error {
 	return nil
 }
 
+// addPage adds the result of TallyPage.
+func (c *rowCounter) addPage(rows []record.Row) (err error) {
+	c.beginPage()
+	classifier := &c.classifier
+	if len(classifier.Classes) == 0 {
+		for index := 0; err == nil && index < len(rows); index++ {
+			err = c.addRows(&rows[index], 1)
+		}
+		return err
+	}
+	c.classes = c.classes[:classifier.FirstNewClass]
+	for index := 0; err == nil && index < len(rows); index++ {
+		result := classResult{isMatch: c.evaluator.MatchRow(&rows[index])}
+		if result.isMatch && c.isGrouped {
+			result.Contribution, err = c.grouper.FindContribution(&rows[index])
+		}
+		c.classes = append(c.classes, result)
+	}
+	for index := 0; err == nil && index < len(classifier.Classes); index++ {
+		result := &c.classes[classifier.Classes[index]]
+		if !result.isMatch {
+			continue
+		}
+		if c.count++; len(classifier.Durations) > 0 {
+			result.Number = expression.ConvertToMilliseconds(classifier.Durations[index])
+		}
+		if c.isGrouped {
+			err = c.grouper.Add(result.Contribution, 1)
+		}
+	}
+	return err
+}
+
 func (c *rowCounter) addTo(s *scan) error {
 	s.result.count += c.count
 	return s.takeGroupsLocked(&c.grouper.Groups)
@@ -48,23 +91,27 @@ func (c *rowCounter) addTo(s *scan) error {
 var tallyPool = sync.Pool{New: func() any { return new(store.Tally) }}
 
 // count lets the store tally rows from the count index or by dictionary ID where it
-// can, and then evaluates each distinct value once.
+// can, and otherwise classify them. It evaluates each distinct value or class once.
 func (s *scan) count(ctx context.Context, plans []plannedPart) error {
 	pages := listPages(plans)
 	err := s.runWorkers(ctx, len(pages), func() worker {
-		counter, tally := s.newRowCounter(), new(store.Tally)
+		counter, tally := s.newRowCounter(s.program.NewEvaluator()), new(store.Tally)
 		return worker{
 			process: func(index int, buffer *store.PageBuffer) error {
 				rows, err := s.readPage(pages, index, buffer, func(ref store.PageRef, buffer *store.PageBuffer) ([]record.Row, error) {
-					return pages[index].plan.TallyPage(ref, buffer, tally)
+					return pages[index].plan.TallyPage(ref, buffer, tally, &counter.classifier)
 				})
-				counter.beginPage()
-				return s.collectGroups(&counter.grouper.Groups, func() error {
-					for rowIndex := 0; err == nil && rowIndex < len(rows); rowIndex++ {
-						err = counter.addRows(&rows[rowIndex], 1)
-					}
+				if err != nil {
 					return err
-				})
+				}
+				groups := &counter.grouper.Groups
+				err = s.collectGroups(groups, func() error { return counter.addPage(rows) })
+				// The classes refer to the groups, which may have been moved.
+				if counter.isGrouped && len(groups.Counters) == 0 && len(counter.classes) > 0 {
+					counter.classifier.Reset()
+					counter.classes = counter.classes[:0]
+				}
+				return err
 			},
 			finish: func() error {
 				tally.Flush()
@@ -76,7 +123,7 @@ func (s *scan) count(ctx context.Context, plans []plannedPart) error {
 		return err
 	}
 	return s.runWorkers(ctx, len(plans), func() worker {
-		counter, tally := s.newRowCounter(), tallyPool.Get().(*store.Tally)
+		counter, tally := s.newRowCounter(s.program.NewIndexEvaluator()), tallyPool.Get().(*store.Tally)
 		return worker{
 			process: func(index int, buffer *store.PageBuffer) error {
 				counter.beginPage()
@@ -103,7 +150,7 @@ func (s *scan) count(ctx context.Context, plans []plannedPart) error {
 
 // countServices moves s.services into the result. The caller holds s.mutex if workers run.
 func (s *scan) countServices() error {
-	counter := s.newRowCounter()
+	counter := s.newRowCounter(s.program.NewIndexEvaluator())
 	if counter.beginPage(); len(s.program.Task.Count.GroupBy) > 0 {
 		counter.grouper.Groups.Reserve(s.services.CountServices())
 	}

@@ -1,13 +1,14 @@
 package execute
 
 import (
+	"context"
 	"encoding/binary"
 	"sync"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/records/wire"
+	"github.com/torvik/tombline/internal/roles/query/plan"
 	"github.com/torvik/tombline/internal/stores/segment"
 )
 
@@ -42,7 +43,7 @@ func (s *rowSet) retainNew(rows []record.Row, columns segment.Columns) []record.
 		appendColumn(segment.ColumnName, row.Name)
 		appendColumn(segment.ColumnAttributes, row.Attributes)
 		if columns&segment.ColumnRest != 0 && row.Signal == record.Metrics {
-			key = appendPointLayout(key, row)
+			key = plan.AppendPointLayout(key, row.Kind, row.Rest)
 		}
 		hashes[index] = xxh3.Hash128(key)
 	}
@@ -64,22 +65,30 @@ func (s *rowSet) retainNew(rows []record.Row, columns segment.Columns) []record.
 	return retained
 }
 
-// appendPointLayout appends what decides which series the data point row has.
-func appendPointLayout(key []byte, row *record.Row) []byte {
-	const histogramSum, histogramBounds, summaryQuantiles, quantileRank = 5, 7, 6, 1
-	if row.Kind != record.MetricHistogram && row.Kind != record.MetricSummary {
-		return key
+// streamDistinct first reads the pages that had every class of their segment in an earlier
+// scan. Only where those no longer do, it reads the other pages, until it has every class.
+func (s *scan) streamDistinct(ctx context.Context) error {
+	parts, err := s.splitSources()
+	if err != nil {
+		return err
 	}
-	for field := range wire.Fields(row.Rest) {
-		switch number := field.Tag.Number(); {
-		case row.Kind == record.MetricHistogram && number == histogramSum:
-			key = append(key, histogramSum)
-		case row.Kind == record.MetricHistogram && number == histogramBounds:
-			key = append(append(key, histogramBounds), field.Payload...)
-		case row.Kind == record.MetricSummary && number == summaryQuantiles:
-			rank, _ := wire.FindField(field.Payload, quantileRank)
-			key = binary.LittleEndian.AppendUint64(key, rank.Scalar)
+	defer func() { s.readsOnlyCover = false }()
+	for _, s.readsOnlyCover = range [...]bool{true, false} {
+		var incomplete []sourcePart
+		unread := parts
+		if err := s.readBatches(ctx, parts, maxPartsPerPlan, func(ctx context.Context, plans []plannedPart) error {
+			err := s.stream(ctx, plans)
+			for index, part := range plans {
+				if !part.plan.HasEveryClass() {
+					incomplete = append(incomplete, unread[index])
+				}
+			}
+			unread = unread[len(plans):]
+			return err
+		}); err != nil {
+			return err
 		}
+		parts = incomplete
 	}
-	return key
+	return nil
 }

@@ -77,7 +77,7 @@ func TestFilterSemantics(t *testing.T) {
 		for index, filter := range slices.Concat(test.matching, test.mismatched) {
 			program, err := plan.Compile(&plan.Task{Signal: test.row.Signal, Filters: []expression.Filter{filter}}, nil)
 			require.NoError(t, err)
-			evaluator := program.NewEvaluator()
+			evaluator := program.NewIndexEvaluator()
 			evaluator.BeginPage()
 			if expected := index < len(test.matching); evaluator.MatchRow(test.row) != expected {
 				t.Errorf("%+v on %s: expected %v", filter, test.row.Signal, expected)

@@ -70,7 +70,7 @@ var errMatchFound = errors.New("a row matches")
 // the trace indexes find those rows, so a count that reads only the count index stays cheap.
 func (s *scan) hasMatch(ctx context.Context, traces *store.TraceFilter) (bool, error) {
 	original, probe := s.program, *s.program
-	probe.Selection.UsesTally = false
+	probe.Selection.UsesTally, probe.Selection.DistinctKey = false, nil
 	s.program, s.traces = &probe, traces
 	defer func() {
 		s.releaseAdmission()

@@ -56,6 +56,8 @@ type scan struct {
 	minDuration uint64
 	// sent serves task.Stream.Distinct.
 	sent rowSet
+	// readsOnlyCover is the field of the selection, during the first pass of streamDistinct.
+	readsOnlyCover bool
 }
 
 // page is one page of one source.
@@ -101,6 +103,9 @@ func (s *scan) run(ctx context.Context) error {
 	case plan.OperationKeys:
 		read = s.collectKeys
 	case plan.OperationStream:
+		if s.program.Selection.DistinctKey != nil {
+			return s.streamDistinct(ctx)
+		}
 		read = s.stream
 	case plan.OperationWindows:
 		return s.listWindows()
@@ -127,6 +132,10 @@ func (s *scan) readParts(ctx context.Context, maxPartCount int, read func(contex
 	if err != nil {
 		return err
 	}
+	return s.readBatches(ctx, parts, maxPartCount, read)
+}
+
+func (s *scan) readBatches(ctx context.Context, parts []sourcePart, maxPartCount int, read func(context.Context, []plannedPart) error) error {
 	for len(parts) > 0 {
 		batchSize := limitBatchSize(parts, maxPartCount)
 		plans, err := s.planParts(ctx, parts[:batchSize])
@@ -207,7 +216,7 @@ func (s *scan) planParts(ctx context.Context, parts []sourcePart) ([]plannedPart
 	return plans, s.runWorkers(ctx, len(parts), func() worker {
 		return worker{process: func(index int, _ *store.PageBuffer) error {
 			part, selection := &parts[index], s.program.Selection
-			selection.Offsets, selection.TraceID = part.Offsets, part.traceID
+			selection.Offsets, selection.TraceID, selection.ReadsOnlyCover = part.Offsets, part.traceID, s.readsOnlyCover
 			selection.MinDuration = max(selection.MinDuration, s.minDuration)
 			if !part.source.isPartition() {
 				selection.PartitionOffsets = s.pin.PartitionOffsets
@@ -298,18 +307,28 @@ func (s *scan) stream(ctx context.Context, plans []plannedPart) error {
 	pages := listPages(plans)
 	return s.runWorkers(ctx, len(pages), func() worker {
 		var (
-			evaluator = s.program.NewEvaluator()
-			matches   []record.Row
+			evaluator  = s.program.NewEvaluator()
+			matches    []record.Row
+			classifier store.Classifier
 			// frames holds those of one turn, which share a write.
 			frames []byte
 		)
 		return worker{
 			process: func(index int, buffer *store.PageBuffer) error {
+				read := pages[index].plan.ReadPage
+				if s.program.Selection.DistinctKey != nil {
+					read = func(ref store.PageRef, buffer *store.PageBuffer) ([]record.Row, error) {
+						return pages[index].plan.ReadDistinctRows(ref, buffer, &classifier)
+					}
+				}
+				rows, err := s.readPage(pages, index, buffer, read)
+				evaluator.BeginPage()
 				matches = matches[:0]
-				err := s.readMatches(pages, index, buffer, evaluator, func(row *record.Row) error {
-					matches = append(matches, *row)
-					return nil
-				})
+				for rowIndex := range rows {
+					if evaluator.MatchRow(&rows[rowIndex]) {
+						matches = append(matches, rows[rowIndex])
+					}
+				}
 				if task := s.program.Task; task.Stream.Distinct {
 					matches = s.sent.retainNew(matches, task.Stream.Columns)
 				}

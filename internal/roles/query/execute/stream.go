@@ -37,7 +37,8 @@ func (e *Engine) Scan(ctx context.Context, view *tombstone.View, request query.S
 	if err != nil {
 		return query.Coverage{}, err
 	}
-	task.Stream.Columns, task.Stream.Distinct, task.TraceIDs = request.Columns, request.Distinct, request.TraceIDs
+	task.Stream = plan.StreamOptions{Columns: request.Columns, Distinct: request.Distinct, ReadsOnlyKeys: request.ReadsOnlyKeys, Keys: request.Keys}
+	task.TraceIDs = request.TraceIDs
 	var (
 		visitLock = platform.NewSemaphore(1)
 		rowCount  int

@@ -82,7 +82,7 @@ func TestScanEndsWhenItsCallerIsGone(t *testing.T) {
 }
 
 func TestInterruptedMatchFailsItsScan(t *testing.T) {
-	regex, err := expression.CompileFilter(record.Traces, newFilter("name", expression.Regex, strings.Repeat("[a-z]{1000}", 5)+"=="))
+	regex, err := expression.CompileFilter(record.Traces, newFilter("name", expression.Regex, strings.Repeat("[a-z]{1000}", 5)+"[=+]{2}"))
 	require.NoError(t, err)
 	// The text is one large record, or a page of small ones.
 	for _, textBytes := range []int{16 << 20, 1500} {

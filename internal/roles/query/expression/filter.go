@@ -163,7 +163,8 @@ func compileRegex(expression string) (compiledRegex, error) {
 		return compiledRegex{}, errors.New("the regular expression compiles to more than " + strconv.Itoa(MaxRegexInstructions) + " instructions")
 	}
 	regex, err := regexp.Compile(expression)
-	return compiledRegex{regex, len(program.Inst)}, err
+	literals, isExact := findPrefilter(parsed.Simplify())
+	return compiledRegex{regex, len(program.Inst), literals, isExact}, err
 }
 
 func (c *Condition) acceptsOrder(order int) bool {

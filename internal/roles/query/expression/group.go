@@ -139,19 +139,43 @@ func (g *Grouper) BeginPage() {
 	}
 }
 
+// Contribution is what a row adds to a Grouper. It is valid until the Groups are taken.
+type Contribution struct {
+	groupIndex int
+	// Number is the value under Grouping.Measure, if hasNumber is set.
+	Number    float64
+	hasNumber bool
+}
+
+// FindContribution creates the group of row if necessary.
+func (g *Grouper) FindContribution(row *record.Row) (c Contribution, err error) {
+	if c.groupIndex, err = g.findGroup(row); g.measure != nil {
+		c.Number, c.hasNumber = g.measure.findNumber(row, &g.scratch)
+	}
+	return c, err
+}
+
+// Add adds count rows with the contribution c.
+func (g *Grouper) Add(c Contribution, count uint64) error {
+	counter := &g.Groups.Counters[c.groupIndex]
+	if counter.Count += count; c.hasNumber {
+		return g.Groups.addNumber(counter, c.Number, count)
+	}
+	return nil
+}
+
 // AddRows adds count rows that equal row.
 func (g *Grouper) AddRows(row *record.Row, count uint64) error {
-	index, err := g.findGroup(row)
+	c, err := g.FindContribution(row)
 	if err != nil {
 		return err
 	}
-	counter := &g.Groups.Counters[index]
-	if counter.Count += count; g.measure != nil {
-		if value, isNumber := g.measure.findNumber(row, &g.scratch); isNumber {
-			return g.Groups.addNumber(counter, value, count)
-		}
-	}
-	return nil
+	return g.Add(c, count)
+}
+
+// MeasuresDuration reports whether g.Measure is the field duration_ms.
+func (g Grouping) MeasuresDuration(signal record.Signal) bool {
+	return signal == record.Traces && g.Measure != nil && *g.Measure == Key{Name: fieldDuration}
 }
 
 func (g *Grouper) findGroup(row *record.Row) (int, error) {

@@ -104,6 +104,9 @@ func (g *GroupCounts) addNumber(counter *GroupCounter, value float64, count uint
 		counter.Statistics = newStatistics()
 	}
 	counter.Statistics.add(value, count)
+	if counter.Statistics.measure() == previousBytes {
+		return nil
+	}
 	g.StatisticsBytes += counter.Statistics.measure() - previousBytes
 	return g.checkLimits()
 }

@@ -102,17 +102,8 @@ func (c *valueCollector) searchList(keyValueList []byte, path string) {
 
 func (c *valueCollector) searchKeyValue(keyValue []byte, path string) {
 	key, anyValue := record.SplitKeyValue(keyValue)
-	remainder, hasPrefix, separator := "", false, byte('.')
-	if c.isLabel {
-		remainder, hasPrefix = record.CutLabelPrefix(path, key)
-		separator = '_'
-	} else if hasPrefix = len(key) <= len(path) && path[:len(key)] == string(key); hasPrefix {
-		remainder = path[len(key):]
-	}
-	if hasPrefix && remainder == "" {
-		c.searchValue(anyValue, "")
-	} else if hasPrefix && len(remainder) > 1 && remainder[0] == separator {
-		c.searchValue(anyValue, remainder[1:])
+	if remainder, isPrefix := cutKey(path, key, c.isLabel); isPrefix {
+		c.searchValue(anyValue, remainder)
 	}
 }
 

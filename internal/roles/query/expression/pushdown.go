@@ -25,6 +25,11 @@ type Pushdown struct {
 	NeedsTime bool
 	// nestedKeys holds the keys that need nestedColumns if a resource lacks them.
 	nestedKeys []*Accessor
+	// attributeKeys holds the keys that are looked up among attributes. Other keys can read more of those.
+	attributeKeys                          []*Accessor
+	readsWholeResource, readsAllAttributes bool
+	// applied holds the conditions that the hints decide.
+	applied []*Condition
 }
 
 // AddFilters compiles filters. It is called once.
@@ -40,11 +45,20 @@ func (p *Pushdown) AddFilters(filters []Filter) error {
 	// Fields are the cheapest to test.
 	slices.SortStableFunc(p.Conditions, func(first, second *Condition) int { return estimateCost(first) - estimateCost(second) })
 	p.addHints()
+	p.addContentHints()
 	return nil
 }
 
 // AddKey selects what the value of key needs.
 func (p *Pushdown) AddKey(key Key) { p.requireKey(new(NewAccessor(p.Selection.Signal, key))) }
+
+// RequireKeysOfColumns is RequireColumns for a caller that reads of the resource and the attributes only those with keys.
+func (p *Pushdown) RequireKeysOfColumns(columns segment.Columns, keys []Key) {
+	p.Selection.Columns, p.NeedsAllKeys = p.Selection.Columns|columns, true
+	for _, key := range keys {
+		p.attributeKeys = append(p.attributeKeys, &Accessor{key: key})
+	}
+}
 
 func estimateCost(c *Condition) int {
 	cost := 0
@@ -60,7 +74,10 @@ func estimateCost(c *Condition) int {
 // RequireColumns adds columns to the selection, with all keys if they include the attributes.
 func (p *Pushdown) RequireColumns(columns segment.Columns) {
 	p.Selection.Columns |= columns
-	p.NeedsAllKeys = p.NeedsAllKeys || columns&segment.ColumnAttributes != 0
+	p.readsWholeResource = p.readsWholeResource || columns&segment.ColumnResource != 0
+	if columns&segment.ColumnAttributes != 0 {
+		p.NeedsAllKeys, p.readsAllAttributes = true, true
+	}
 }
 
 func (p *Pushdown) requireCondition(c *Condition) {
@@ -85,6 +102,9 @@ func (p *Pushdown) requireKey(accessor *Accessor) {
 	} else if readsResource {
 		p.Selection.NeedsOnlyServiceName = false
 	}
+	if accessor.readsAttributes() {
+		p.attributeKeys = append(p.attributeKeys, accessor)
+	}
 	if accessor.key.Scope == ScopeResource {
 		p.Selection.Columns |= segment.ColumnResource
 	} else if accessor.readsAttributes() {
@@ -96,7 +116,9 @@ func (p *Pushdown) requireKey(accessor *Accessor) {
 		p.requireNestedKey(accessor)
 	}
 	switch path := accessor.path; {
-	case path == nil || path.member == memberResource:
+	case path == nil:
+	case path.member == memberResource:
+		p.RequireColumns(segment.ColumnResource)
 	case path.member == memberAttributes:
 		p.RequireColumns(segment.ColumnAttributes)
 	default:
@@ -171,8 +193,6 @@ func (p *Pushdown) addHints() {
 			onResource = append(onResource, c)
 			p.Selection.ResourceHintKeys = append(p.Selection.ResourceHintKeys, c.key.Name)
 		case c.readsAttributes():
-		case c.key.Name == fieldBody && c.operator == Contains && !c.isNegated:
-			p.Selection.BodyText = c.text
 		case c.key.Name == fieldName:
 			onName = append(onName, c)
 		case c.key.Name == FieldTraceID && !c.isNegated && c.operator == Equal:
@@ -192,7 +212,12 @@ func (p *Pushdown) addHints() {
 	if len(onResource) > 0 {
 		p.Selection.MatchResource, p.Selection.MatchOnlyResource = newResourceHint(onResource, true), newResourceHint(onResource, false)
 	}
-	if len(onName) > 0 {
+	for _, c := range onResource {
+		if len(p.Selection.ResourceHintKeys) == 0 && !c.hasFallback() {
+			p.applied = append(p.applied, c)
+		}
+	}
+	if p.applied = append(p.applied, onName...); len(onName) > 0 {
 		p.Selection.MatchName = func(name []byte) bool {
 			row := record.Row{Name: name}
 			return !slices.ContainsFunc(onName, func(c *Condition) bool {

@@ -24,6 +24,9 @@ const (
 type compiledRegex struct {
 	*regexp.Regexp
 	instructionCount int
+	prefilter        prefilter
+	// isLiteral is true if prefilter decides the match.
+	isLiteral bool
 }
 
 // RegexMonitor bounds the work that the regular expressions of one scan do without
@@ -79,6 +82,12 @@ func (m *RegexMonitor) runCheckpoint() {
 
 // matchText reports whether regex matches text. m may be nil.
 func (m *RegexMonitor) matchText(regex compiledRegex, text []byte) bool {
+	if work := len(text) * len(regex.prefilter); work > 0 && work <= maxUninterruptedWork {
+		canMatch := (m == nil || work < minCountedWork || m.addWork(work)) && regex.prefilter.canMatch(text)
+		if !canMatch || regex.isLiteral {
+			return canMatch
+		}
+	}
 	switch work := len(text) * regex.instructionCount; {
 	case m == nil || work < minCountedWork:
 		return regex.Match(text)

@@ -23,6 +23,8 @@ type Statistics struct {
 	Sum, Min, Max float64
 	// buckets is sorted.
 	buckets []uint64
+	// denseIndex is the index of a bucket whose neighbors probably exist.
+	denseIndex int
 }
 
 func getBucketKey(value float64) uint64 {
@@ -55,7 +57,16 @@ func (s *Statistics) measure() int {
 func (s *Statistics) add(value float64, count uint64) {
 	s.Count, s.Sum, s.Min, s.Max = s.Count+count, s.Sum+value*float64(count), min(s.Min, value), max(s.Max, value)
 	key := getBucketKey(value)
-	if index, _ := slices.BinarySearch(s.buckets, key); index < len(s.buckets) && s.buckets[index]&^bucketCountMask == key {
+	if len(s.buckets) > 0 {
+		// Most values are in a range without an empty bucket, where the key gives the index.
+		index := s.denseIndex + int(key>>bucketCountBits) - int(s.buckets[s.denseIndex]>>bucketCountBits)
+		if uint(index) < uint(len(s.buckets)) && s.buckets[index]&^bucketCountMask == key {
+			s.buckets[index] += count
+			return
+		}
+	}
+	index, _ := slices.BinarySearch(s.buckets, key)
+	if s.denseIndex = index; index < len(s.buckets) && s.buckets[index]&^bucketCountMask == key {
 		s.buckets[index] += count
 	} else {
 		s.buckets = slices.Insert(s.buckets, index, key+count)
@@ -113,5 +124,5 @@ func decodeStatistics(data []byte) (*Statistics, error) {
 	for index := range words {
 		words[index] = binary.LittleEndian.Uint64(data[8*index:])
 	}
-	return &Statistics{words[0], math.Float64frombits(words[1]), math.Float64frombits(words[2]), math.Float64frombits(words[3]), words[4:]}, nil
+	return &Statistics{Count: words[0], Sum: math.Float64frombits(words[1]), Min: math.Float64frombits(words[2]), Max: math.Float64frombits(words[3]), buckets: words[4:]}, nil
 }

@@ -145,7 +145,12 @@ func AppendID(dst, id []byte) []byte {
 }
 
 // GetDurationMilliseconds returns the field duration_ms of row.
-func GetDurationMilliseconds(row *record.Row) float64 { return float64(row.SpanDuration()) / 1e6 }
+func GetDurationMilliseconds(row *record.Row) float64 {
+	return ConvertToMilliseconds(row.SpanDuration())
+}
+
+// ConvertToMilliseconds returns the field duration_ms of a span that takes nanoseconds.
+func ConvertToMilliseconds(nanoseconds uint64) float64 { return float64(nanoseconds) / 1e6 }
 
 // findField returns the field name of the records of signal, or nil.
 func findField(signal record.Signal, name string) *field {

@@ -1,13 +1,19 @@
 package plan
 
 import (
+	"encoding/binary"
+	"encoding/json"
 	"math"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/wire"
 	"github.com/torvik/tombline/internal/roles/query/expression"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
+	"github.com/zeebo/xxh3"
 )
 
 // Program is a task compiled for one node. It is immutable.
@@ -20,6 +26,8 @@ type Program struct {
 	// subjects holds the subject filters that selection does not apply.
 	subjects         []expression.SubjectFilter
 	HasFullSelection bool
+	// pageConditions holds those that a row from a page can fail.
+	pageConditions []*expression.Condition
 }
 
 // Compile returns the Program of task under view, or status.InvalidArgument.
@@ -41,6 +49,7 @@ func Compile(task *Task, view *tombstone.View) (*Program, error) {
 	for _, key := range task.Count.GroupBy {
 		p.AddKey(key)
 	}
+	listsDurations := task.Count.MeasuresDuration(task.Signal) && p.Selection.Columns&segment.ColumnDuration == 0
 	if task.Count.Measure != nil {
 		p.AddKey(*task.Count.Measure)
 	}
@@ -51,6 +60,8 @@ func Compile(task *Task, view *tombstone.View) (*Program, error) {
 	case len(p.subjects) > 0, task.Operation == OperationSearch && p.IsLookup(), task.Operation == OperationStream && task.Stream.Columns == 0:
 		p.RequireColumns(segment.AllColumns | segment.ColumnOwners)
 		p.HasFullSelection = true
+	case task.Operation == OperationStream && task.Stream.Distinct && task.Stream.ReadsOnlyKeys:
+		p.RequireKeysOfColumns(task.Stream.Columns, task.Stream.Keys)
 	case task.Operation == OperationStream:
 		p.RequireColumns(task.Stream.Columns)
 	case task.Operation == OperationKeys:
@@ -68,7 +79,51 @@ func Compile(task *Task, view *tombstone.View) (*Program, error) {
 	if p.NeedsAllKeys {
 		p.Selection.AttributeKeys = nil
 	}
+	p.pageConditions = p.ListUnappliedConditions()
+	p.addProjection(listsDurations)
 	return p, nil
+}
+
+// addProjection lets the store return one row of each class, if that is all that the task needs.
+func (p *Program) addProjection(listsDurations bool) {
+	switch task := p.Task; {
+	case p.NeedsTime || len(p.subjects) > 0:
+	case task.Operation == OperationCount:
+		projection := p.NewProjection()
+		if projection.Step, projection.ListsDurations = uint64(task.Count.Step), listsDurations; projection.Step > 0 {
+			projection.Phase = task.Count.StepOrigin % projection.Step
+		}
+		p.Selection.Projection = projection
+	case task.Operation == OperationStream && task.Stream.Distinct:
+		if p.Selection.Projection = p.NewProjection(); task.Signal == record.Metrics {
+			p.Selection.Projection.AppendRest = AppendPointLayout
+		}
+		encoded, _ := json.Marshal(&Task{Filters: task.Filters, Stream: task.Stream}) // The task has arrived as JSON.
+		p.Selection.DistinctKey = new(xxh3.Hash128Seed(encoded, distinctKeySeed).Bytes())
+	}
+}
+
+// distinctKeySeed keeps a filter value from being guessed from a key in a cache.
+var distinctKeySeed = platform.RandomUint64()
+
+// AppendPointLayout appends what decides which series a data point with kind and rest has.
+func AppendPointLayout(key []byte, kind int32, rest []byte) []byte {
+	const histogramSum, histogramBounds, summaryQuantiles, quantileRank = 5, 7, 6, 1
+	if kind != record.MetricHistogram && kind != record.MetricSummary {
+		return key
+	}
+	for field := range wire.Fields(rest) {
+		switch number := field.Tag.Number(); {
+		case kind == record.MetricHistogram && number == histogramSum:
+			key = append(key, histogramSum)
+		case kind == record.MetricHistogram && number == histogramBounds:
+			key = append(append(key, histogramBounds), field.Payload...)
+		case kind == record.MetricSummary && number == summaryQuantiles:
+			rank, _ := wire.FindField(field.Payload, quantileRank)
+			key = binary.LittleEndian.AppendUint64(key, rank.Scalar)
+		}
+	}
+	return key
 }
 
 // narrowTimeRange limits the selection to the times from task.Search.From through task.Search.Until.
@@ -93,7 +148,12 @@ func (p *Program) IsLookup() bool {
 	return p.Selection.Subject != nil || p.Selection.TraceID != nil || len(p.Task.TraceIDs) > 0
 }
 
-// NewEvaluator returns the evaluator of one worker.
+// NewEvaluator returns the evaluator of one worker, for the rows that it reads from pages.
 func (p *Program) NewEvaluator() *expression.Evaluator {
+	return expression.NewEvaluator(p.pageConditions, p.subjects, p.View)
+}
+
+// NewIndexEvaluator is NewEvaluator for the rows that an index reports, which have passed no hint.
+func (p *Program) NewIndexEvaluator() *expression.Evaluator {
 	return expression.NewEvaluator(p.Conditions, p.subjects, p.View)
 }

@@ -72,9 +72,11 @@ type SearchOptions struct {
 
 // StreamOptions belongs to OperationStream.
 type StreamOptions struct {
-	// Columns and Distinct are those of a query.ScanRequest.
-	Columns  segment.Columns `json:"columns,omitempty"`
-	Distinct bool            `json:"distinct,omitempty"`
+	// These are those of a query.ScanRequest.
+	Columns       segment.Columns  `json:"columns,omitempty"`
+	Distinct      bool             `json:"distinct,omitempty"`
+	ReadsOnlyKeys bool             `json:"reads_only_keys,omitempty"`
+	Keys          []expression.Key `json:"keys,omitempty"`
 	// UnneededOffsets, unless nil, has for each partition the offset through which a copy may have dropped
 	// its rows. A copy that has dropped more then fails, as does a shard that has expired or is lost.
 	UnneededOffsets []uint64 `json:"unneeded_offsets,omitempty"`

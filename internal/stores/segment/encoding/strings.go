@@ -169,13 +169,7 @@ func (c *ColumnCodec) ReadStringColumn(d *codec.Decoder, text *[]byte, dst []Spa
 	dst = Resize(dst, count)
 	var newCount uint64
 	for index, reference := range c.References {
-		// Branch-free: new and repeated values alternate unpredictably.
-		var isNew uint64
-		if reference == ReferenceNew {
-			isNew = 1
-		}
-		newCount += isNew
-		number := max(reference, 1) - 1 + newCount&-isNew
+		number := ResolveReference(reference, &newCount)
 		if number >= uint64(len(list.Spans)) {
 			d.Fail()
 			number = 0
@@ -183,4 +177,15 @@ func (c *ColumnCodec) ReadStringColumn(d *codec.Decoder, text *[]byte, dst []Spa
 		dst[index] = list.Spans[number]
 	}
 	return dst
+}
+
+// ResolveReference returns the number of the stored value, counted from 1, or 0 for an empty one. newCount counts
+// the earlier ReferenceNew of the column. It has no branch, because new and repeated values alternate unpredictably.
+func ResolveReference(reference uint64, newCount *uint64) uint64 {
+	var isNew uint64
+	if reference == ReferenceNew {
+		isNew = 1
+	}
+	*newCount += isNew
+	return max(reference, 1) - 1 + *newCount&-isNew
 }

@@ -25,6 +25,9 @@ type Page struct {
 	// StoredOwnerCount counts the owners that were decoded. Edits append others.
 	StoredOwnerCount int
 
+	// Stored is set by DecodeAttributeValues and DecodeAttributeIndexes.
+	Stored AttributeValues
+
 	Frames []byte
 	// runStarts holds the first row of each run, and runByRow the inverse. Both are empty until a column needs them.
 	runStarts, runByRow []uint16
@@ -52,6 +55,7 @@ func ReadPreamble(d *codec.Decoder) (record.Signal, int) {
 func (p *Page) Reset(signal record.Signal, rowCount int) {
 	p.Signal, p.Rows = signal, encoding.Resize(p.Rows, rowCount)
 	p.Text, p.runStarts, p.runByRow = p.Text[:0], p.runStarts[:0], p.runByRow[:0]
+	p.Stored.hasValues, p.Stored.hasIndexes = false, false
 	p.Decoded, p.HasDetail, p.Columns = 0, false, [StoredColumnCount][]byte{}
 }
 
@@ -281,6 +285,10 @@ func (p *Page) decodeSubjects(d *codec.Decoder) {
 }
 
 func (p *Page) decodeAttributes(d *codec.Decoder) {
+	if p.Stored.hasValues {
+		p.assignAttributes(d, nil)
+		return
+	}
 	var total uint32
 	for index, count := range p.ReadByRow(d) {
 		if count > MaxAttributeCount {

@@ -177,6 +177,10 @@ func getAccumulatedSpan(ends []uint64, index int) encoding.Span {
 }
 
 func (p *Page) decodeSparseAttributes(d *codec.Decoder, selected []uint16) {
+	if p.Stored.hasValues {
+		p.assignAttributes(d, selected)
+		return
+	}
 	ends := p.ReadByRow(d)
 	cursor := p.newStringCursor(d, int(accumulateValues(d, ends, MaxAttributeCount)))
 	p.Attributes = p.Attributes[:0]

@@ -72,7 +72,7 @@ func (s *Scan) isWholeCount() bool {
 		return false
 	}
 	summary := &header.Signals[selection.Signal-1]
-	return s.subject == nil && s.erased == nil && s.service.match == nil && s.resource.match == nil && s.name.match == nil &&
+	return s.subject == nil && s.erased == nil && s.service.match == nil && s.resource.match == nil && s.name.match == nil && len(s.attributes) == 0 &&
 		selection.TraceID == nil && selection.Status == nil && selection.MinDuration == 0 && selection.MaxDuration == 0 &&
 		selection.OverlapsTime(summary.MinTime, summary.MinTime) && selection.OverlapsTime(summary.MaxTime, summary.MaxTime) && s.coversOffsets()
 }
@@ -133,16 +133,16 @@ func (s *Scan) getTallyColumns() (columns page.Columns, isPossible bool) {
 }
 
 // TallyPage is ReadPage, except that it adds to tally the rows that it can count
-// without building them. ForEachTallied reports those.
-func (s *Scan) TallyPage(number uint32, buffer *PageBuffer, tally *Tally) ([]record.Row, error) {
+// without building them. ForEachTallied reports those. Of the others it returns what classifier, which may be nil, states.
+func (s *Scan) TallyPage(number uint32, buffer *PageBuffer, tally *Tally, classifier *Classifier) ([]record.Row, error) {
 	if _, isPossible := s.getTallyColumns(); !isPossible {
 		tally = nil
 	}
-	rows, err := s.readPage(number, s.getColumns(), s.selection.AttributeKeys, buffer, tally)
+	rows, err := s.readPage(number, s.getColumns(), s.selection.AttributeKeys, buffer, tally, classifier)
 	if err == nil && s.tally.isCacheable {
 		s.tally.mutex.Lock()
 		defer s.tally.mutex.Unlock()
-		if s.tally.unreadPageCount--; len(rows) > 0 {
+		if s.tally.unreadPageCount--; len(rows) > 0 || classifier != nil && len(classifier.Classes) > 0 {
 			s.tally.uncountedPages = append(s.tally.uncountedPages, number)
 		}
 	}

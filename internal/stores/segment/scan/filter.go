@@ -1,7 +1,6 @@
 package scan
 
 import (
-	"bytes"
 	"cmp"
 	"math"
 	"sync"
@@ -22,7 +21,7 @@ func (s *Scan) selectServiceRows(buffer *PageBuffer) (err error) {
 
 // selectRows narrows buffer.selected by each condition, and decodes the column
 // of a condition only while a row is left.
-func (s *Scan) selectRows(buffer *PageBuffer, resourceFilter *symbolFilter) (selected []uint16, err error) {
+func (s *Scan) selectRows(buffer *PageBuffer, resourceFilter *symbolFilter, canHaveNestedKey bool) (selected []uint16, err error) {
 	f, p, selection := s.file, &buffer.Page, s.selection
 	selected = buffer.selected
 	isDecoded := func(column page.Columns) bool {
@@ -63,20 +62,21 @@ func (s *Scan) selectRows(buffer *PageBuffer, resourceFilter *symbolFilter) (sel
 		maxDuration := cmp.Or(selection.MaxDuration, math.MaxUint64)
 		retain(page.ColumnDuration, func(r *page.Row) bool { return r.Duration >= selection.MinDuration && r.Duration <= maxDuration })
 	}
-	if len(selection.BodyText) > 0 && isDecoded(page.ColumnBody) {
-		// One search of the text of the page is far cheaper than one for each row.
-		hasText := bytes.Contains(p.Text, selection.BodyText)
-		retain(page.ColumnBody, func(r *page.Row) bool {
-			body := p.GetText(r.Body)
-			return len(body) == 0 || body[0] != page.StringValueTag || hasText && bytes.Contains(body, selection.BodyText)
-		})
-	}
 	if p.Entry.MinTime < selection.StartTime || selection.EndTime != 0 && p.Entry.MaxTime >= selection.EndTime {
 		retain(page.ColumnTime, func(r *page.Row) bool { return selection.OverlapsTime(r.Time, r.Time) })
+	}
+	for index := range s.attributes {
+		if filter := &s.attributes[index]; !(filter.IsNested && canHaveNestedKey) && isDecoded(0) {
+			selected, err = s.retainByAttribute(buffer, filter, selected)
+		}
+	}
+	if textStart := len(p.Text); selection.FindInBodies != nil && len(selected) > page.MaxSparseRowCount && isDecoded(page.ColumnBody) {
+		selected = retainByBody(buffer, selection.FindInBodies, textStart, selected)
 	}
 	if s.indexedCount != nil {
 		retain(page.ColumnTime, func(r *page.Row) bool { return !s.indexedCount.CoversTime(r.Time) })
 	}
+	contentRowCount := len(selected)
 	if offsets := selection.GetOffsets(); !s.coversOffsets() {
 		byPartition := selection.PartitionOffsets
 		retain(page.ColumnPosition, func(r *page.Row) bool {
@@ -88,6 +88,9 @@ func (s *Scan) selectRows(buffer *PageBuffer, resourceFilter *symbolFilter) (sel
 	}
 	if s.erased != nil && isDecoded(0) {
 		selected, err = match.FilterRows(f, &buffer.Evaluator, p, selected, s.erased, false)
+	}
+	if s.distinct != nil && len(selected) < contentRowCount {
+		s.distinct.hasOmittedRow.Store(true)
 	}
 	return selected, err
 }
@@ -131,5 +134,5 @@ func (s *Scan) SelectPageRows(number uint32, buffer *PageBuffer) ([]uint16, erro
 		return nil, err
 	}
 	buffer.selected = page.SelectAll(buffer.selected, &buffer.Page)
-	return s.selectRows(buffer, &s.resource)
+	return s.selectRows(buffer, &s.resource, true)
 }

@@ -54,14 +54,16 @@ func (v pageVisitor) visitEntryWithin(number uint32, entry *page.Entry, times se
 // must not run at the same time as another method of s.
 func (s *Scan) ForEachPage(visit func(PageSummary)) error {
 	f, selection := s.file, s.selection
-	isTraceLookup := selection.TraceID != nil && *selection.TraceID != [16]byte{} || selection.TraceDigests != nil
-	if len(selection.ServiceNames) > 0 && selection.Signal != record.Links && s.subject == nil && !isTraceLookup {
+	if len(selection.ServiceNames) > 0 && selection.Signal != record.Links && s.subject == nil && !selection.isTraceLookup() {
 		s.serviceByTable = &countindex.ServiceFilter{Names: selection.ServiceNames}
 	}
 	visitor := pageVisitor{selection: selection, readsDetail: s.getEagerColumns(s.getColumns(), selection.AttributeKeys)&page.DetailColumns != 0, visit: visit}
 	if s.listsPagesByService() {
 		// A search fetches most of these pages. Reading a detail frame on demand would start the readahead of the kernel.
 		visitor.readsDetail, visitor.detailKeys = visitor.readsDetail || !selection.UsesTally, s.attributeKeys
+	}
+	if selection.DistinctKey != nil {
+		return s.forEachDistinctPage(visitor)
 	}
 	if selection.Signal != record.Links && s.canUseCountIndex() {
 		if err := f.WithSharedLock(func() error { return s.planIndexedCount(visitor) }); err != nil || s.indexedCount != nil {
@@ -71,6 +73,16 @@ func (s *Scan) ForEachPage(visit func(PageSummary)) error {
 	if s.isWholeCount() {
 		return s.forEachUncountedPage(visit, visitor.visitEntry)
 	}
+	return s.forEachSelectedPage(visitor)
+}
+
+func (s *Selection) isTraceLookup() bool {
+	return s.TraceID != nil && *s.TraceID != [16]byte{} || s.TraceDigests != nil
+}
+
+// forEachSelectedPage visits the pages that the best index lists.
+func (s *Scan) forEachSelectedPage(visitor pageVisitor) error {
+	f, selection := s.file, s.selection
 	return f.WithSharedLock(func() error {
 		header, times := f.Header(), selection.getTimes()
 		if selection.PageTimes != nil {
@@ -79,7 +91,7 @@ func (s *Scan) ForEachPage(visit func(PageSummary)) error {
 		switch {
 		case !selection.CanMatch(header):
 			return nil
-		case isTraceLookup:
+		case selection.isTraceLookup():
 			return s.forEachTracePage(visitor)
 		case s.subject != nil:
 			return s.forEachSubjectPage(visitor)

@@ -11,6 +11,10 @@ import (
 
 // Scan reads the selected rows of one File. It is safe for concurrent use.
 type Scan struct {
+	attributes   []attributeFilter
+	symbolHashes [page.SymbolColumnCount]symbolHashes
+	// distinct is nil without Selection.DistinctKey.
+	distinct        *distinctScan
 	file            *segment.File
 	selection       *Selection
 	subject, erased *match.FilePredicate
@@ -39,6 +43,7 @@ func New(f *segment.File, selection *Selection, subject, erased *match.Predicate
 	s.service.column, s.resource.column, s.name.column = page.SymbolResource, page.SymbolResource, page.SymbolName
 	s.resource.match, s.name.match = selection.MatchResource, selection.MatchName
 	s.resource.overridingKeys, s.attributeKeys = page.NewKeySet(selection.ResourceHintKeys...), page.NewKeySet(selection.AttributeKeys...)
+	s.attributes = newAttributeFilters(selection.AttributeHints)
 	s.fallback.column, s.fallback.match = page.SymbolResource, selection.NeedsFallback
 	if len(selection.NestedKeys) > 0 {
 		s.nested.setKeys(selection.Signal, selection.NestedKeys)
@@ -66,11 +71,13 @@ type PageBuffer struct {
 	// columns holds the fields of rows that may not be zero.
 	columns page.Columns
 	arena   []byte
+	// valueResults holds what a hint or a Classifier has found in the strings of Page.
+	valueResults []uint64
 }
 
 // ReadPage returns the selected rows of a page, valid until the next use of buffer.
 func (s *Scan) ReadPage(number uint32, buffer *PageBuffer) ([]record.Row, error) {
-	return s.readPage(number, s.getColumns(), s.selection.AttributeKeys, buffer, nil)
+	return s.readPage(number, s.getColumns(), s.selection.AttributeKeys, buffer, nil, nil)
 }
 
 func (s *Scan) getColumns() page.Columns {
@@ -99,7 +106,7 @@ func (s *Scan) getEagerColumns(columns page.Columns, attributeKeys []string) pag
 
 // PrefetchPage starts to read page from the disk, unless it is in the page cache.
 func (s *Scan) PrefetchPage(page PageSummary) {
-	if page.length > 0 && !s.canSkipPage(page.Number) {
+	if page.length > 0 && !s.canSkipPage(page.Number) && !s.HasEveryClass() {
 		// ReadPage reports any error.
 		_ = s.file.WithSharedLock(func() error {
 			s.file.Frames.Prefetch(page.offset, int64(page.length))
@@ -110,11 +117,14 @@ func (s *Scan) PrefetchPage(page PageSummary) {
 
 // ReadFullPage is ReadPage with all columns and all attributes.
 func (s *Scan) ReadFullPage(number uint32, buffer *PageBuffer) ([]record.Row, error) {
-	return s.readPage(number, page.RowColumns, nil, buffer, nil)
+	return s.readPage(number, page.RowColumns, nil, buffer, nil, nil)
 }
 
-// readPage counts rows in tally instead of returning them, unless tally is nil.
-func (s *Scan) readPage(number uint32, columns page.Columns, attributeKeys []string, buffer *PageBuffer, tally *Tally) ([]record.Row, error) {
+// readPage counts rows in tally instead of returning them, unless tally is nil. classifier may be nil too.
+func (s *Scan) readPage(number uint32, columns page.Columns, attributeKeys []string, buffer *PageBuffer, tally *Tally, classifier *Classifier) ([]record.Row, error) {
+	if classifier != nil {
+		classifier.Classes = classifier.Classes[:0]
+	}
 	if s.canSkipPage(number) {
 		return nil, nil
 	}
@@ -137,7 +147,7 @@ func (s *Scan) readPage(number uint32, columns page.Columns, attributeKeys []str
 	if !canHaveNestedKey && s.onlyResource.match != nil && !p.Entry.CanHaveAttribute(s.nested.attributeKeys) {
 		resourceFilter = &s.onlyResource
 	}
-	selected, err := s.selectRows(buffer, resourceFilter)
+	selected, err := s.selectRows(buffer, resourceFilter, canHaveNestedKey)
 	if err != nil || len(selected) == 0 {
 		return nil, err
 	}
@@ -149,11 +159,16 @@ func (s *Scan) readPage(number uint32, columns page.Columns, attributeKeys []str
 			return nil, err
 		}
 		if buffer.fallbackRows = s.fallback.retainRows(p, append(buffer.fallbackRows[:0], selected...)); len(buffer.fallbackRows) > 0 {
-			columns, tally = columns|s.selection.FallbackColumns, nil
+			columns, tally, classifier = columns|s.selection.FallbackColumns, nil, nil
 		}
 	}
 	if tally != nil && columns&page.ColumnAttributes == 0 {
 		if selected, err = s.tallyRows(p, selected, tally); err != nil || len(selected) == 0 {
+			return nil, err
+		}
+	}
+	if projection := s.selection.Projection; classifier != nil && projection != nil && projection.canClassify(columns) {
+		if selected, err = s.classifyRows(buffer, classifier, columns, selected); err != nil || len(selected) == 0 {
 			return nil, err
 		}
 	}

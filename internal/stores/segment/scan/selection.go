@@ -56,13 +56,22 @@ type Selection struct {
 	// bucket. Buckets start at StepPhaseSeconds, which is lower, plus a multiple of it.
 	StepSeconds, StepPhaseSeconds uint64
 
+	// Projection, unless nil, lets TallyPage and ReadDistinctRows return one row of each class.
+	Projection *Projection
+	// DistinctKey, unless nil, states that every page is read with ReadDistinctRows. It
+	// is equal only for selections that differ in nothing but their times and offsets.
+	DistinctKey *[16]byte
+	// ReadsOnlyCover makes ForEachPage visit only the pages that had every class in an earlier scan with DistinctKey.
+	ReadsOnlyCover bool
+
 	// The fields below are hints: a scan may omit the rows that fail one.
 
 	// ServiceNames, unless empty, includes the service.name of the resource; "" stands for an
 	// absent one too. A row with a record attribute of that name is never omitted for it.
 	ServiceNames []string
 	// MatchResource and MatchName, unless nil, are predicates on Row.Resource and
-	// Row.Name. They run about once for each distinct value, from any goroutine.
+	// Row.Name. They run about once for each distinct value, from any goroutine. A page returns no
+	// row that fails MatchName, nor without ResourceHintKeys one that fails MatchResource.
 	MatchResource, MatchName func(value []byte) bool
 	// MatchOnlyResource, unless nil, is a stricter MatchResource for the rows that have
 	// none of NestedKeys outside their resource.
@@ -70,8 +79,10 @@ type Selection struct {
 	// ResourceHintKeys lists the attributes that MatchResource tests. A row with a
 	// record attribute of one of these keys is never omitted for MatchResource.
 	ResourceHintKeys []string
-	// BodyText, unless empty, occurs in Row.Body if that is a string.
-	BodyText []byte
+	// AttributeHints must all accept a row.
+	AttributeHints []AttributeHint
+	// FindInBodies, unless nil, gets the bodies of a page in one text, and visits a position in each string that can match.
+	FindInBodies func(text []byte, visit func(position int))
 	// Status, unless nil, equals Row.Status.
 	Status *int32
 	// MinDuration and MaxDuration bound Row.Duration, inclusive; MaxDuration 0 is unbounded.

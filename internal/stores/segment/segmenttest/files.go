@@ -142,7 +142,7 @@ func TallyRows(t testing.TB, rowScan *scan.Scan, getKey func(*record.Row) string
 	require.NoError(t, rowScan.ForEachPage(func(page scan.PageSummary) { numbers = append(numbers, page.Number) }))
 	interrupt()
 	for _, number := range numbers {
-		remaining, err := rowScan.TallyPage(number, &buffer, &tallies[number%2])
+		remaining, err := rowScan.TallyPage(number, &buffer, &tallies[number%2], nil)
 		require.NoError(t, err)
 		for index := range remaining {
 			counts[getKey(&remaining[index])]++
