@@ -11,15 +11,12 @@ import (
 
 // The PromQL engine allocates a slot for every step of a series before it counts
 // a sample, so its own limit does not bound its memory.
-const (
-	// maxSubqueryStepCount bounds the steps of a subquery over the whole time range.
-	maxSubqueryStepCount = 100_000
-	// maxSlotCount bounds the selected series times the slots of each, of 16 bytes.
-	maxSlotCount = 10_000_000
-)
+// baseSlotCount bounds the selected series times the slots of each, of 16 bytes.
+// maxSubqueryStepCount bounds the steps of a subquery over the whole time range.
+const maxSubqueryStepCount = 100_000
 
 var errTooManySlots = status.Errorf(status.LimitExceeded,
-	"the selected series times the steps (squared, with count_values) exceed %d: raise step or add matchers", maxSlotCount)
+	"the selected series times the steps (squared, with count_values) exceed %d, or the limit that the loaded samples raise it to: raise step or add matchers", baseSlotCount)
 
 // countSlotsPerSeries returns the most slots that statement allocates for one selected series.
 func countSlotsPerSeries(statement *parser.EvalStmt) (int64, error) {
@@ -51,7 +48,7 @@ func countSlotsPerSeries(statement *parser.EvalStmt) (int64, error) {
 	if hasCountValues {
 		stepCount *= stepCount
 	}
-	if stepCount > maxSlotCount {
+	if stepCount > baseSlotCount {
 		return 0, errTooManySlots
 	}
 	return int64(stepCount), nil

@@ -14,9 +14,8 @@ import (
 )
 
 // The PromQL engine counts no label bytes, and cannot be interrupted in label_replace.
+// baseLabelBytes bounds the labels that an evaluation holds at once.
 const (
-	// maxLabelBytes bounds the labels that an evaluation holds at once.
-	maxLabelBytes = 128 << 20
 	// maxLabelRegexWork bounds the bytes that label_replace matches times the instructions of its expression.
 	maxLabelRegexWork = 1e9
 	// numberLabelBytes approximates a label that holds a sample value.
@@ -25,7 +24,7 @@ const (
 
 var (
 	errLabelsTooLarge = status.Errorf(status.LimitExceeded,
-		"the labels of the query can exceed %d bytes: add matchers, or copy fewer labels with label_replace, label_join or a group modifier", maxLabelBytes)
+		"the labels of the query can exceed %d bytes, or the limit that the loaded series raise it to: add matchers, or copy fewer labels with label_replace, label_join or a group modifier", baseLabelBytes)
 	errLabelRegexTooSlow = status.Errorf(status.LimitExceeded,
 		"the label bytes that label_replace reads times the instructions of its regular expression can exceed %d: add matchers or shorten the expression", int64(maxLabelRegexWork))
 )
@@ -81,13 +80,14 @@ type labelEstimator struct {
 	// slotsPerSeries is the result of countSlotsPerSeries.
 	slotsPerSeries int64
 	regexWork      float64
+	budget         *budget
 	err            error
 }
 
 // checkLabelCost returns status.LimitExceeded if the labels of expression can exceed a limit.
 // selections is nil, or has the series of each selector.
-func checkLabelCost(expression parser.Expr, selections [][]*series, slotsPerSeries int64) error {
-	estimator := &labelEstimator{selections: selections, slotsPerSeries: slotsPerSeries}
+func checkLabelCost(expression parser.Expr, selections [][]*series, slotsPerSeries int64, loaded *budget) error {
+	estimator := &labelEstimator{selections: selections, slotsPerSeries: slotsPerSeries, budget: loaded}
 	estimator.estimateNode(expression, 0)
 	return estimator.err
 }
@@ -122,18 +122,34 @@ func (e *labelEstimator) estimateNode(node parser.Node, heldBytes float64) (boun
 	case *parser.Call:
 		e.applyCall(node, &bound)
 	}
-	if heldBytes+bound.measure() > maxLabelBytes {
+	if isAdmitted, err := e.budget.admitExpansion(heldBytes+bound.measure(), baseLabelBytes); !isAdmitted {
 		e.err = errLabelsTooLarge
+	} else if err != nil {
+		e.err = err
 	}
 	return bound
 }
 
 func measureSelection(selected []*series) labelBound {
 	bound := labelBound{seriesCount: float64(len(selected))}
+	// Adjacent series mostly have the same names, so the sums are by position until a name changes.
+	var names []string
+	var sizes []labelSize
 	for _, s := range selected {
+		index := 0
 		s.Metric.Range(func(label labels.Label) {
-			bound.addLabel(label.Name, labelSize{float64(len(label.Value)), float64(len(label.Value)), float64(len(label.Name))})
+			if index == len(names) {
+				names, sizes = append(names, label.Name), append(sizes, labelSize{})
+			} else if names[index] != label.Name {
+				bound.addLabel(names[index], sizes[index])
+				names[index], sizes[index] = label.Name, labelSize{}
+			}
+			size, valueBytes := &sizes[index], float64(len(label.Value))
+			*size, index = labelSize{size.valueBytes + valueBytes, max(size.maxValueBytes, valueBytes), size.nameBytes + float64(len(label.Name))}, index+1
 		})
+	}
+	for index, name := range names {
+		bound.addLabel(name, sizes[index])
 	}
 	return bound
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -25,7 +26,7 @@ const maxSelectorCount = 16
 
 const truncationWarning = "results truncated due to limit"
 
-func parseListingRange(ctx context.Context, r *compat.Request) (query.Query, error) {
+func parseListingRange(ctx context.Context, r request) (query.Query, error) {
 	start, startErr := r.GetTime("start", time.Second, 0)
 	end, endErr := r.GetTime("end", time.Second, compat.MaxTime)
 	if err := cmp.Or(startErr, endErr, compat.CheckOrder(start, end)); err != nil {
@@ -40,7 +41,7 @@ func parseListingRange(ctx context.Context, r *compat.Request) (query.Query, err
 }
 
 // parseSelectors returns a selector for each parameter match[], or one for all series.
-func (h *handlers) parseSelectors(ctx context.Context, r *compat.Request) ([]selector, error) {
+func (h *handlers) parseSelectors(ctx context.Context, r request) ([]selector, error) {
 	texts := r.Form["match[]"]
 	if len(texts) > maxSelectorCount {
 		return nil, status.Errorf(status.InvalidArgument, "the request has %d selectors, expected at most %d", len(texts), maxSelectorCount)
@@ -130,7 +131,12 @@ func (l listing) addSelector(ctx context.Context, s selector) error {
 		return forEachSeries(ctx, s, labelColumns, l.addSeries)
 	}
 	ofPoints, ofTargets := listing{compat.StringSet{}, l.budget, l.label}, listing{compat.StringSet{}, l.budget, l.label}
-	if err := forEachSeries(ctx, s, segment.ColumnResource, ofPoints.addSeries); err != nil {
+	ofLabel := s
+	// A label with that prefix can come from a key with another label form.
+	if l.label != "" && !strings.HasPrefix(l.label, renamedLabelPrefix) && utf8.ValidString(l.label) {
+		ofLabel.readsOnlyKeys, ofLabel.keys = true, []expression.Key{compat.GetLabelKey(l.label)}
+	}
+	if err := forEachSeries(ctx, ofLabel, segment.ColumnResource, ofPoints.addSeries); err != nil {
 		return err
 	}
 	if err := forEachTarget(ctx, s, ofTargets.addSeries); err != nil {
@@ -146,7 +152,7 @@ func (l listing) addSelector(ctx context.Context, s selector) error {
 }
 
 // serveListing returns as many of the sorted items as the parameter limit allows.
-func serveListing[Item any](r *compat.Request, items []Item, err error) (any, error) {
+func serveListing[Item any](r request, items []Item, err error) (any, error) {
 	limit, limitErr := r.GetCount("limit", len(items), math.MaxInt32)
 	var warnings []string
 	if limit < len(items) {
@@ -156,8 +162,8 @@ func serveListing[Item any](r *compat.Request, items []Item, err error) (any, er
 }
 
 // handleLabels lists the values of the label in the path, or without one the label names.
-func (h *handlers) handleLabels(ctx context.Context, r *compat.Request) (any, error) {
-	result := listing{compat.StringSet{}, new(budget), r.HTTP.PathValue("name")}
+func (h *handlers) handleLabels(ctx context.Context, r request) (any, error) {
+	result := listing{compat.StringSet{}, &budget{admission: r.admission}, r.HTTP.PathValue("name")}
 	selectors, err := h.parseSelectors(ctx, r)
 	for index := 0; err == nil && index < len(selectors); index++ {
 		err = result.addSelector(ctx, selectors[index])
@@ -165,11 +171,11 @@ func (h *handlers) handleLabels(ctx context.Context, r *compat.Request) (any, er
 	return serveListing(r, result.items.ListSorted(), err)
 }
 
-func (h *handlers) handleSeries(ctx context.Context, r *compat.Request) (any, error) {
+func (h *handlers) handleSeries(ctx context.Context, r request) (any, error) {
 	if len(r.Form["match[]"]) == 0 {
 		return nil, status.Errorf(status.InvalidArgument, "the parameter match[] is required")
 	}
-	sets, isListed, loaded := []labels.Labels{}, map[string]bool{}, new(budget)
+	sets, isListed, loaded := []labels.Labels{}, map[string]bool{}, &budget{admission: r.admission}
 	addSeries := func(set labels.Labels) error {
 		key := string(set.Bytes(nil))
 		if isListed[key] {
@@ -186,14 +192,14 @@ func (h *handlers) handleSeries(ctx context.Context, r *compat.Request) (any, er
 	return serveListing(r, sets, err)
 }
 
-func handleMetadata(ctx context.Context, r *compat.Request) (any, error) {
+func handleMetadata(ctx context.Context, r request) (any, error) {
 	limit, limitErr := r.GetCount("limit", math.MaxInt32, math.MaxInt32)
 	limitPerMetric, limitPerMetricErr := r.GetCount("limit_per_metric", math.MaxInt32, math.MaxInt32)
 	selection, err := parseListingRange(ctx, r)
 	if err := cmp.Or(limitErr, limitPerMetricErr, err); err != nil {
 		return nil, err
 	}
-	name, metadataByName, loaded := r.Form.Get("metric"), map[string][]metadata{}, new(budget)
+	name, metadataByName, loaded := r.Form.Get("metric"), map[string][]metadata{}, &budget{admission: r.admission}
 	s := &selector{request: r, selection: selection, isDistinct: true}
 	err = s.scanRows(ctx, familyColumns, false, func(row *record.Row) error {
 		metric := translateMetric(row)

@@ -92,8 +92,9 @@ func appendSamples(samples []sample, row *record.Row) ([]sample, error) {
 		flagsNumber = histogramFlags
 		samples = append(samples, sample{histogram: convertExponentialHistogram(point)})
 	}
+	isStale := findScalar(point, flagsNumber)&flagNoRecordedValue != 0
 	for index := first; index < len(samples); index++ {
-		if current := &samples[index]; findScalar(point, flagsNumber)&flagNoRecordedValue != 0 {
+		if current := &samples[index]; isStale {
 			current.value, current.histogram = math.Float64frombits(value.StaleNaN), nil
 		} else if current.histogram != nil && current.histogram.Schema < histogram.ExponentialSchemaMin {
 			return samples, status.Errorf(status.LimitExceeded, "an exponential histogram has a scale below %d, which PromQL cannot represent", histogram.ExponentialSchemaMin)

@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"log/slog"
 	"math"
 	"net/http"
 	"strings"
@@ -18,18 +17,11 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/torvik/tombline/internal/base/api"
-	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/interfaces/compat"
-	"github.com/torvik/tombline/internal/roles/query"
 )
 
 const (
-	// maxEvaluatedSampleCount bounds the samples that the PromQL engine holds for one query.
-	maxEvaluatedSampleCount = 2_000_000
-	// maxInFlightCount is the number of requests that a node runs at once. Others wait.
-	// One at its limits takes about 200 MB.
-	maxInFlightCount = 2
 	// maxQueryBytes bounds the recursion of the PromQL engine.
 	maxQueryBytes = 32 << 10
 	// subqueryStep is the step of a subquery that gives none.
@@ -39,52 +31,23 @@ const (
 
 type object = map[string]any
 
-type handlers struct {
-	parser   parser.Parser
-	engine   *promql.Engine
-	inFlight platform.Semaphore
-}
+type handlers struct{ parser parser.Parser }
 
 // Register adds the routes to mux.
 func Register(mux *api.Mux, backend compat.Backend) {
 	backend.ParameterNames = []string{"query", "time", "start", "end", "step", "timeout", "limit", "lookback_delta", "match[]", "metric", "limit_per_metric"}
 	backend.ReadsOnlyMetrics = true
-	h := &handlers{parser: parser.NewParser(parser.Options{}), inFlight: platform.NewSemaphore(maxInFlightCount)}
-	h.engine = promql.NewEngine(promql.EngineOpts{
-		// The engine would log queries, which can name a subject.
-		Logger: slog.New(slog.DiscardHandler), Parser: h.parser, MaxSamples: maxEvaluatedSampleCount, Timeout: 2 * query.Timeout,
-		NoStepSubqueryIntervalFn: func(int64) int64 { return subqueryStep.Milliseconds() }, EnableAtModifier: true, EnableNegativeOffset: true,
-	})
-	for path, handler := range map[string]compat.Handler{
+	h := &handlers{parser: parser.NewParser(parser.Options{})}
+	nodeTiers := newNodeTiers(h.parser)
+	for path, handle := range map[string]handler{
 		"query": h.handleInstantQuery, "query_range": h.handleRangeQuery,
 		"labels": h.handleLabels, "label/{name}/values": h.handleLabels, "series": h.handleSeries, "metadata": handleMetadata,
-		"rules": func(context.Context, *compat.Request) (any, error) {
+		"rules": func(context.Context, request) (any, error) {
 			return compat.NewSuccess(object{"groups": []any{}}), nil
 		},
 	} {
-		backend.Handle(mux, "GET /prometheus/api/v1/"+path, formatError, h.limitConcurrency(handler))
-		backend.Handle(mux, "POST /prometheus/api/v1/"+path, formatError, h.limitConcurrency(handler))
-	}
-}
-
-func (h *handlers) limitConcurrency(handler compat.Handler) compat.Handler {
-	return func(ctx context.Context, r *compat.Request) (any, error) {
-		timeout, err := r.GetDuration("timeout", 0)
-		if err != nil {
-			return nil, err
-		}
-		errTimeout := status.Errorf(status.Unavailable, "the request exceeded its parameter timeout")
-		ctx, cancel := context.WithTimeoutCause(ctx, cmp.Or(timeout, compat.MaxDuration), errTimeout)
-		defer cancel()
-		if err := h.inFlight.Acquire(ctx); err != nil {
-			return nil, context.Cause(ctx)
-		}
-		defer h.inFlight.Release()
-		response, err := handler(ctx, r)
-		if err != nil && ctx.Err() != nil {
-			err = context.Cause(ctx)
-		}
-		return response, err
+		backend.Handle(mux, "GET /prometheus/api/v1/"+path, formatError, nodeTiers.admit(handle))
+		backend.Handle(mux, "POST /prometheus/api/v1/"+path, formatError, nodeTiers.admit(handle))
 	}
 }
 
@@ -119,7 +82,7 @@ func convertParseError(err error) error {
 	return status.Errorf(status.InvalidArgument, "invalid PromQL: %s", redactMessage(err.Error()))
 }
 
-func parseQueryOptions(r *compat.Request) (promql.QueryOpts, error) {
+func parseQueryOptions(r request) (promql.QueryOpts, error) {
 	lookbackDelta, err := r.GetDuration("lookback_delta", 0)
 	return promql.NewPrometheusQueryOpts(false, lookbackDelta, nil), err
 }
@@ -135,18 +98,18 @@ func truncateSeries(value parser.Value, limit int) (parser.Value, bool) {
 	return value, false
 }
 
-func (h *handlers) handleInstantQuery(ctx context.Context, r *compat.Request) (any, error) {
+func (h *handlers) handleInstantQuery(ctx context.Context, r request) (any, error) {
 	instant, timeErr := r.GetTime("time", time.Second, r.Now.UnixNano())
 	options, optionsErr := parseQueryOptions(r)
 	if err := cmp.Or(timeErr, optionsErr); err != nil {
 		return nil, err
 	}
-	return h.evaluate(ctx, r, func(source *queryable, text string) (promql.Query, error) {
-		return h.engine.NewInstantQuery(ctx, source, options, text, time.Unix(0, instant))
+	return h.evaluate(ctx, r, func(engine *promql.Engine, source *queryable, text string) (promql.Query, error) {
+		return engine.NewInstantQuery(ctx, source, options, text, time.Unix(0, instant))
 	})
 }
 
-func (h *handlers) handleRangeQuery(ctx context.Context, r *compat.Request) (any, error) {
+func (h *handlers) handleRangeQuery(ctx context.Context, r request) (any, error) {
 	if r.Form.Get("start") == "" || r.Form.Get("end") == "" {
 		return nil, status.Errorf(status.InvalidArgument, "the parameters start and end are required")
 	}
@@ -157,16 +120,16 @@ func (h *handlers) handleRangeQuery(ctx context.Context, r *compat.Request) (any
 	if err := cmp.Or(startErr, endErr, stepErr, optionsErr, compat.CheckSteps(start, end, step)); err != nil {
 		return nil, err
 	}
-	return h.evaluate(ctx, r, func(source *queryable, text string) (promql.Query, error) {
-		return h.engine.NewRangeQuery(ctx, source, options, text, time.Unix(0, start), time.Unix(0, end), step)
+	return h.evaluate(ctx, r, func(engine *promql.Engine, source *queryable, text string) (promql.Query, error) {
+		return engine.NewRangeQuery(ctx, source, options, text, time.Unix(0, start), time.Unix(0, end), step)
 	})
 }
 
-type queryConstructor = func(source *queryable, text string) (promql.Query, error)
+type queryConstructor = func(engine *promql.Engine, source *queryable, text string) (promql.Query, error)
 
 // evaluate runs the parameter query as it is, and again in the forms of
 // rewriteForDeltas if it selects a delta series. The replicas are read only once.
-func (h *handlers) evaluate(ctx context.Context, r *compat.Request, newQuery queryConstructor) (any, error) {
+func (h *handlers) evaluate(ctx context.Context, r request, newQuery queryConstructor) (any, error) {
 	text := r.Form.Get("query")
 	if len(text) > maxQueryBytes {
 		return nil, status.Errorf(status.InvalidArgument, "query has %d bytes, expected at most %d", len(text), maxQueryBytes)
@@ -190,29 +153,47 @@ func (h *handlers) executeRewritten(ctx context.Context, source *queryable, text
 	return executeQuery(ctx, source, rewriteForDeltas(expression, isMixed).String(), newQuery)
 }
 
+// executeQuery repeats an evaluation that exceeds the small tier.
 func executeQuery(ctx context.Context, source *queryable, text string, newQuery queryConstructor) (any, error) {
+	r := source.request
+	current := r.getTier()
+	response, err := executeInTier(ctx, current, source, text, newQuery)
+	if current == r.large || !errors.Is(err, errTooManySamples) {
+		return response, err
+	}
+	if err := r.promote(); err != nil {
+		return nil, err
+	}
+	return executeInTier(ctx, r.large, source, text, newQuery)
+}
+
+var errTooManySamples = status.Errorf(status.LimitExceeded, "%v", promql.ErrTooManySamples("query execution"))
+
+func executeInTier(ctx context.Context, t *tier, source *queryable, text string, newQuery queryConstructor) (any, error) {
 	limit, err := source.request.GetCount("limit", math.MaxInt32, math.MaxInt32)
 	if err != nil {
 		return nil, err
 	}
-	prepared, err := newQuery(source, text)
+	prepared, err := newQuery(t.engine, source, text)
 	if err != nil {
 		return nil, convertParseError(err)
 	}
 	// Close recycles the samples, so newResultEncoder copies them.
 	defer prepared.Close()
 	statement := prepared.Statement().(*parser.EvalStmt)
-	source.slotCount = 0
+	source.slotCount, source.tier = 0, t
 	if source.slotsPerSeries, err = countSlotsPerSeries(statement); err != nil {
 		return nil, err
 	}
 	if err := source.beginEvaluation(statement.Expr); err != nil {
 		return nil, err
 	}
-	defer monitorRangeFunctions(ctx, statement.Expr)()
+	defer monitorRangeFunctions(ctx, statement.Expr, t.scaleLimit(baseEvaluatedSampleCount))()
 	result := prepared.Exec(ctx)
 	if statusErr, ok := errors.AsType[*status.Error](result.Err); ok {
 		return nil, statusErr
+	} else if errors.As(result.Err, new(promql.ErrTooManySamples)) {
+		return nil, errTooManySamples
 	} else if result.Err != nil {
 		return nil, status.Errorf(status.LimitExceeded, "%s", redactMessage(result.Err.Error()))
 	}

@@ -18,7 +18,8 @@ const minMonitoredFloatCount = 64
 
 // callMonitor is the state of one parser.Call of a running query.
 type callMonitor struct {
-	ctx context.Context
+	ctx            context.Context
+	maxSampleCount int
 	// seriesBytes is the size of the histograms that the call has returned for the current
 	// series, whose latest step has the time stepTime.
 	seriesBytes int
@@ -64,19 +65,19 @@ func (m *callMonitor) checkStep(stepTime int64, result promql.Vector) error {
 	if m.stepTime = stepTime; len(result) > 0 && result[0].H != nil {
 		m.seriesBytes += result[0].H.Size()
 	}
-	if m.seriesBytes > maxEvaluatedSampleCount*floatBytes {
+	if m.seriesBytes > m.maxSampleCount*floatBytes {
 		return promql.ErrTooManySamples("query execution")
 	}
 	return m.ctx.Err()
 }
 
 // monitorRangeFunctions makes the calls of expression end with ctx, until the call of stop.
-func monitorRangeFunctions(ctx context.Context, expression parser.Expr) (stop func()) {
+func monitorRangeFunctions(ctx context.Context, expression parser.Expr, maxSampleCount int) (stop func()) {
 	var keys []*parser.Expr
 	parser.Inspect(expression, func(node parser.Node, _ []parser.Node) error {
 		if call, isCall := node.(*parser.Call); isCall && takesRangeVector(call.Func) {
 			keys = append(keys, &call.Args[0])
-			callMonitors.Store(&call.Args[0], &callMonitor{ctx: ctx})
+			callMonitors.Store(&call.Args[0], &callMonitor{ctx: ctx, maxSampleCount: maxSampleCount})
 		}
 		return nil
 	})

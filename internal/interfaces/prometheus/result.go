@@ -2,6 +2,7 @@ package prometheus
 
 import (
 	"slices"
+	"strconv"
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -64,11 +65,19 @@ func addSeries(s *api.JSONStream, series *promql.Series) {
 	s.AddStringMap(series.Metric.Map())
 	if len(series.Floats) > 0 {
 		s.AddText(`,"values":`)
-		api.AddJSONArray(s, series.Floats, func(point *promql.FPoint) { s.AddValue(point) })
+		api.AddJSONArray(s, series.Floats, func(point *promql.FPoint) {
+			s.AddEncoded(func(dst []byte) []byte { return appendFloatPoint(dst, point) })
+		})
 	}
 	if len(series.Histograms) > 0 {
 		s.AddText(`,"histograms":`)
 		api.AddJSONArray(s, series.Histograms, func(point *promql.HPoint) { s.AddValue(point) })
 	}
 	s.AddText("}")
+}
+
+// appendFloatPoint is promql.FPoint.MarshalJSON without reflection.
+func appendFloatPoint(dst []byte, point *promql.FPoint) []byte {
+	dst = strconv.AppendFloat(append(dst, '['), float64(point.T)/1000, 'f', -1, 64)
+	return append(strconv.AppendFloat(append(dst, `,"`...), point.F, 'f', -1, 64), `"]`...)
 }

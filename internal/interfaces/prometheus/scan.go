@@ -1,7 +1,6 @@
 package prometheus
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -14,12 +13,11 @@ import (
 	"github.com/torvik/tombline/internal/interfaces/compat"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/expression"
 	"github.com/torvik/tombline/internal/stores/segment"
 )
 
 const (
-	// maxPointCount bounds the data points that the replicas send for one selector.
-	maxPointCount = 10_000_000
 	// maxMemoBytes bounds the approximate size of a memo.
 	maxMemoBytes = 32 << 20
 	// memoEntryBytes is the approximate size of an entry without what its value refers to.
@@ -35,6 +33,8 @@ type memo[Value any] struct {
 	values    map[xxh3.Uint128]Value
 	key       []byte
 	sizeBytes int
+	// lastHash is that of the last call of find.
+	lastHash xxh3.Uint128
 }
 
 func (m *memo[Value]) find(compute func() (value Value, sizeBytes int), parts ...[]byte) Value {
@@ -43,6 +43,7 @@ func (m *memo[Value]) find(compute func() (value Value, sizeBytes int), parts ..
 		m.key = append(binary.AppendUvarint(m.key, uint64(len(part))), part...)
 	}
 	hash := xxh3.Hash128(m.key)
+	m.lastHash = hash
 	if value, isKnown := m.values[hash]; isKnown {
 		return value
 	}
@@ -59,6 +60,9 @@ func (m *memo[Value]) find(compute func() (value Value, sizeBytes int), parts ..
 type source struct {
 	// bindings holds the result for each index of dataPoint.samples that has occurred.
 	bindings []binding
+	// pending holds data points that are not in their series yet: the bits of the time, and of a value for each of bindings with a series.
+	// A point then writes to one place in memory, not to one for each of its series.
+	pending []uint64
 }
 
 type binding struct {
@@ -111,7 +115,7 @@ func (p *dataPoint) buildLabels(c component) labels.Labels {
 
 // selector reads the data points whose series may match.
 type selector struct {
-	request  *compat.Request
+	request  request
 	matchers []*labels.Matcher
 	// selection has no filters.
 	selection query.Query
@@ -119,6 +123,9 @@ type selector struct {
 	isDistinct bool
 	// omittedColumns holds the labelColumns whose labels the caller does not read.
 	omittedColumns segment.Columns
+	// readsOnlyKeys and keys are those of a query.ScanRequest. They leave out target_info.
+	readsOnlyKeys bool
+	keys          []expression.Key
 }
 
 // newSelection returns the query for the milliseconds from start to end, inclusive.
@@ -150,41 +157,73 @@ func (s *selector) scan(ctx context.Context, visit func(*dataPoint) error) error
 		point    dataPoint
 	)
 	newSource := func() (*source, int) {
-		return &source{make([]binding, 0, len(point.samples))}, len(point.samples) * bindingBytes
+		return &source{bindings: make([]binding, 0, len(point.samples))}, len(point.samples) * bindingBytes
 	}
-	if s.matchName(targetInfo) {
-		info, samples := &family{name: targetInfo}, []sample{{value: 1}}
-		errFound := errors.New("a target_info series exists")
-		err := s.scanRows(ctx, segment.ColumnResource, true, func(row *record.Row) error {
-			point = dataPoint{family: info, time: row.Time, samples: samples, row: row, targets: &targets, hasShared: true}
-			resource := point.findTarget()
-			if !resource.hasInfo {
-				return nil
-			}
-			if point.source = sources.find(newSource, row.Resource); s.omittedColumns&segment.ColumnResource != 0 {
-				return cmp.Or(visit(&point), errFound)
-			}
-			point.shared = resource.labels
-			return visit(&point)
-		})
-		if err != nil && !errors.Is(err, errFound) {
-			return err
-		}
-	}
-	return s.scanRows(ctx, (familyColumns|labelColumns|segment.ColumnRest)&^s.omittedColumns, false, func(row *record.Row) error {
-		// Scope determines Kind.
-		metric := families.find(func() (*family, int) { return s.matchFamily(row), len(row.Name) + len(row.Scope) }, row.Name, row.Scope)
-		if metric == nil {
+	info, infoSamples := &family{name: targetInfo}, []sample{{value: 1}}
+	// Without the labels of the resource, one data point stands for all of target_info.
+	needsInfo, needsOneInfo := s.matchName(targetInfo) && !s.readsOnlyKeys, s.omittedColumns&segment.ColumnResource != 0
+	visitInfo := func(row *record.Row) error {
+		point = dataPoint{family: info, time: row.Time, samples: infoSamples, row: row, targets: &targets, hasShared: true}
+		resource := point.findTarget()
+		if !resource.hasInfo {
 			return nil
 		}
-		samples, err := appendSamples(point.samples[:0], row)
-		if err != nil && !s.isDistinct {
+		if point.source, needsInfo = sources.find(newSource, row.Resource), !needsOneInfo; !needsOneInfo {
+			point.shared = resource.labels
+		}
+		return visit(&point)
+	}
+	columns, main := familyColumns|labelColumns|segment.ColumnRest, *s
+	// Each data point then has a resource that can prove target_info, but makes no further class.
+	provesInfo := needsInfo && len(s.matchers) == 0 && s.omittedColumns == labelColumns
+	if columns &^= s.omittedColumns; provesInfo {
+		columns, main.readsOnlyKeys = columns|segment.ColumnResource, true
+	}
+	var previous record.Row
+	var metric *family
+	var prefix [32]byte
+	var samples []sample
+	err := main.scanRows(ctx, columns, false, func(row *record.Row) (err error) {
+		if provesInfo && needsInfo {
+			if err := visitInfo(row); err != nil {
+				return err
+			}
+		}
+		if s.omittedColumns&segment.ColumnResource != 0 {
+			row.Resource = nil
+		}
+		// Adjacent rows mostly share these. Scope determines Kind.
+		if !record.EqualBytes(row.Name, previous.Name) || !record.EqualBytes(row.Scope, previous.Scope) || previous.Signal == 0 {
+			metric = families.find(func() (*family, int) { return s.matchFamily(row), len(row.Name) + len(row.Scope) }, row.Name, row.Scope)
+			*(*[16]byte)(prefix[:]) = families.lastHash.Bytes()
+		}
+		if !record.EqualBytes(row.Resource, previous.Resource) || previous.Signal == 0 {
+			*(*[16]byte)(prefix[16:]) = xxh3.Hash128(row.Resource).Bytes()
+		}
+		if previous.Signal, previous.Name, previous.Scope, previous.Resource = row.Signal, row.Name, row.Scope, row.Resource; metric == nil {
+			return nil
+		}
+		if samples, err = appendSamples(samples[:0], row); err != nil && !s.isDistinct {
 			return err
 		}
 		point = dataPoint{family: metric, time: row.Time, samples: samples, row: row, targets: &targets}
-		point.source = sources.find(newSource, row.Name, row.Scope, row.Resource, row.Attributes)
+		point.source = sources.find(newSource, prefix[:], row.Attributes)
 		return visit(&point)
 	})
+	if err != nil || !needsInfo {
+		return err
+	}
+	errFound := errors.New("a target_info series exists")
+	err = s.scanRows(ctx, segment.ColumnResource, true, func(row *record.Row) error {
+		if err := visitInfo(row); err != nil || needsInfo {
+			return err
+		}
+		return errFound
+	})
+	if errors.Is(err, errFound) {
+		return nil
+	}
+	return err
 }
 
 // matchFamily returns the family of row, or nil if none of its series names can match.
@@ -198,7 +237,8 @@ func (s *selector) matchFamily(row *record.Row) *family {
 }
 
 func (s *selector) scanRows(ctx context.Context, columns segment.Columns, isTargetInfo bool, visit func(*record.Row) error) error {
-	request := query.ScanRequest{Query: s.selection, Columns: columns, Distinct: s.isDistinct, MaxRowCount: maxPointCount}
+	request := query.ScanRequest{Query: s.selection, Columns: columns, Distinct: s.isDistinct, MaxRowCount: s.request.large.scaleLimit(basePointCount)}
+	request.ReadsOnlyKeys, request.Keys = s.readsOnlyKeys, s.keys
 	request.Filters = buildFilters(s.request.View, s.matchers, isTargetInfo)
 	_, err := s.request.Engine.Scan(ctx, s.request.View, request, func(rows []record.Row) error {
 		for index := range rows {

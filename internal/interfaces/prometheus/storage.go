@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -16,25 +17,10 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/torvik/tombline/internal/base/status"
-	"github.com/torvik/tombline/internal/interfaces/compat"
 )
 
-const (
-	// maxLoadedBytes bounds the labels and samples that one request holds.
-	maxLoadedBytes = 96 << 20
-	// seriesOverheadBytes and floatBytes approximate the memory of an empty series and of one sample.
-	seriesOverheadBytes, floatBytes = 200, 16
-)
-
-// budget counts the bytes that a request has loaded.
-type budget int
-
-func (b *budget) charge(sizeBytes int) error {
-	if *b += budget(sizeBytes); *b > maxLoadedBytes {
-		return status.Errorf(status.LimitExceeded, "the request loads more than %d bytes of series and samples: narrow the time range or add matchers", maxLoadedBytes)
-	}
-	return nil
-}
+// seriesOverheadBytes and floatBytes approximate the memory of an empty series and of one sample.
+const seriesOverheadBytes, floatBytes = 200, 16
 
 // series has its times in Unix nanoseconds and in any order until normalize.
 type series struct {
@@ -46,8 +32,10 @@ type series struct {
 type queryable struct {
 	// The PromQL engine lists no labels.
 	storage.LabelQuerier
-	request *compat.Request
+	request request
 	budget  budget
+	// tier has the engine of the current evaluation.
+	tier *tier
 	// loaded holds the result of each selector, which rewriteForDeltas repeats.
 	loaded map[string][]*series
 	// slotCount is slotsPerSeries for each series that the current evaluation has selected.
@@ -60,8 +48,8 @@ type queryable struct {
 	labelErr      error
 }
 
-func newQueryable(r *compat.Request) *queryable {
-	return &queryable{LabelQuerier: storage.NoopQuerier(), request: r, loaded: map[string][]*series{}}
+func newQueryable(r request) *queryable {
+	return &queryable{LabelQuerier: storage.NoopQuerier(), request: r, budget: budget{admission: r.admission}, loaded: map[string][]*series{}}
 }
 
 // Querier returns q, whose Select takes its time range from the hints.
@@ -71,7 +59,7 @@ func (q *queryable) Querier(_, _ int64) (storage.Querier, error) { return q, nil
 // the engine can evaluate them before it reads a series.
 func (q *queryable) beginEvaluation(expression parser.Expr) error {
 	q.expression, q.selectorCount, q.selections = expression, len(parser.ExtractSelectors(expression)), nil
-	q.labelErr = checkLabelCost(expression, nil, q.slotsPerSeries)
+	q.labelErr = checkLabelCost(expression, nil, q.slotsPerSeries, &q.budget)
 	return q.labelErr
 }
 
@@ -80,7 +68,7 @@ func (q *queryable) beginEvaluation(expression parser.Expr) error {
 func (q *queryable) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
 	selected, err := q.selectSeries(ctx, hints, matchers)
 	if q.selections = append(q.selections, selected); len(q.selections) == q.selectorCount {
-		q.labelErr = checkLabelCost(q.expression, q.selections, q.slotsPerSeries)
+		q.labelErr = checkLabelCost(q.expression, q.selections, q.slotsPerSeries, &q.budget)
 	}
 	if err != nil {
 		return storage.ErrSeriesSet(err)
@@ -117,10 +105,15 @@ func (q *queryable) selectSeries(ctx context.Context, hints *storage.SelectHints
 			selected = append(selected, s)
 		}
 	}
-	if q.slotCount += int64(len(selected)) * q.slotsPerSeries; q.slotCount > maxSlotCount {
+	q.slotCount += int64(len(selected)) * q.slotsPerSeries
+	isAdmitted, err := q.budget.admitExpansion(float64(q.slotCount), baseSlotCount)
+	if !isAdmitted {
 		return nil, errTooManySlots
+	} else if err == nil && q.tier != q.request.getTier() {
+		// The evaluation would probably exceed its engine. Its series stay loaded.
+		return nil, errTooManySamples
 	}
-	return selected, nil
+	return selected, err
 }
 
 func (q *queryable) load(ctx context.Context, selector *selector) ([]*series, error) {
@@ -143,30 +136,42 @@ func (q *queryable) load(ctx context.Context, selector *selector) ([]*series, er
 		}
 		return found, nil
 	}
-	err := selector.scan(ctx, func(point *dataPoint) (err error) {
-		for index, sample := range point.samples {
-			if !point.source.isBound(index, sample.component) {
+	// pendingSources may repeat one.
+	var pendingSources []*source
+	var order []int
+	err := selector.scan(ctx, func(point *dataPoint) error {
+		source := point.source
+		if !slices.EqualFunc(source.bindings, point.samples, func(b binding, s sample) bool { return b.component == s.component }) {
+			order, source.bindings = source.flushPoints(order), source.bindings[:0]
+			for _, sample := range point.samples {
 				found, err := findSeries(point, sample.component)
 				if err != nil {
 					return err
 				}
-				point.source.bind(index, sample.component, found)
-			}
-			switch target := point.source.bindings[index].series; {
-			case target == nil, target.isDelta && value.IsStaleNaN(sample.value):
-			case sample.histogram != nil:
-				target.Histograms = append(target.Histograms, promql.HPoint{T: int64(point.time), H: sample.histogram})
-				err = q.budget.charge(floatBytes + sample.histogram.Size())
-			default:
-				target.Floats = append(target.Floats, promql.FPoint{T: int64(point.time), F: sample.value})
-				err = q.budget.charge(floatBytes)
-			}
-			if err != nil {
-				return err
+				source.bindings = append(source.bindings, binding{sample.component, found})
 			}
 		}
-		return nil
+		sizeBytes, start := 0, len(source.pending)
+		for index := range point.samples {
+			switch sample, target := &point.samples[index], source.bindings[index].series; {
+			case target == nil:
+			case sample.histogram != nil:
+				target.Histograms = append(target.Histograms, promql.HPoint{T: int64(point.time), H: sample.histogram})
+				sizeBytes += floatBytes + sample.histogram.Size()
+			case len(source.pending) == start:
+				source.pending, sizeBytes = append(source.pending, point.time, math.Float64bits(sample.value)), sizeBytes+floatBytes
+			default:
+				source.pending, sizeBytes = append(source.pending, math.Float64bits(sample.value)), sizeBytes+floatBytes
+			}
+		}
+		if start == 0 && len(source.pending) > 0 {
+			pendingSources, sizeBytes = append(pendingSources, source), sizeBytes+memoEntryBytes+bindingBytes*len(source.bindings)
+		}
+		return q.budget.charge(sizeBytes)
 	})
+	for index := 0; err == nil && index < len(pendingSources); index++ {
+		order = pendingSources[index].flushPoints(order)
+	}
 	for index := 0; err == nil && index < len(loaded); index++ {
 		err = loaded[index].normalize()
 	}
@@ -174,11 +179,44 @@ func (q *queryable) load(ctx context.Context, selector *selector) ([]*series, er
 	return loaded, err
 }
 
+// flushPoints moves s.pending to the series, in the order of time. It returns order, which is a reusable buffer.
+func (s *source) flushPoints(order []int) []int {
+	stride := 1
+	for _, b := range s.bindings {
+		if b.series != nil {
+			stride++
+		}
+	}
+	order = order[:0]
+	for start := 0; start < len(s.pending); start += stride {
+		order = append(order, start)
+	}
+	slices.SortFunc(order, func(first, second int) int { return cmp.Compare(s.pending[first], s.pending[second]) })
+	column := 0
+	for _, b := range s.bindings {
+		if b.series == nil {
+			continue
+		}
+		column++
+		b.series.Floats = slices.Grow(b.series.Floats, len(order))
+		for _, start := range order {
+			if number := math.Float64frombits(s.pending[start+column]); !b.series.isDelta || !value.IsStaleNaN(number) {
+				b.series.Floats = append(b.series.Floats, promql.FPoint{T: int64(s.pending[start]), F: number})
+			}
+		}
+	}
+	s.pending = nil
+	return order
+}
+
 // normalize sorts the samples and leaves one for each millisecond: the sum of
 // deltas, else the latest, else the greatest. The order of arrival plays no part.
 func (s *series) normalize() error {
 	slices.SortFunc(s.Floats, func(first, second promql.FPoint) int {
-		return cmp.Or(cmp.Compare(first.T, second.T), cmp.Compare(first.F, second.F))
+		if first.T != second.T {
+			return cmp.Compare(first.T, second.T)
+		}
+		return cmp.Compare(first.F, second.F)
 	})
 	floats := s.Floats[:0]
 	for _, point := range s.Floats {
