@@ -46,7 +46,7 @@ func Register(mux *api.Mux, backend compat.Backend) {
 	})
 	handleClassic("/traces", func(ctx context.Context, r *compat.Request) (any, error) { return convertTraces(searchClassic(ctx, r)) })
 	handleClassic("/traces/{trace_id}", func(ctx context.Context, r *compat.Request) (any, error) { return convertTraces(getTrace(ctx, r)) })
-	handleClassic("/dependencies", handleDependencies)
+	handleClassic("/dependencies", newGraphHandler().handleDependencies)
 
 	handleV3 := func(path string, handler compat.Handler) {
 		backend.Handle(mux, "GET /jaeger/api/v3"+path, formatV3Error, handler)

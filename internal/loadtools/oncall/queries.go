@@ -53,6 +53,8 @@ const (
 	someTraces
 	// wholeTrace has the number of spans.
 	wholeTrace
+	// calls has the number of spans for each pair of services. No peer computes it on demand.
+	calls
 )
 
 // question selects spans or log records, in each language.
@@ -88,6 +90,7 @@ var groupValues = map[string]func(*event) string{
 	"":         func(*event) string { return "" },
 	serviceKey: (*event).getService,
 	"name":     func(e *event) string { return e.name },
+	"call":     func(e *event) string { return e.caller + " " + e.getService() },
 	"trace_id": func(e *event) string { return hex.EncodeToString(e.traceID[:]) },
 	routeKey:   func(e *event) string { return e.route },
 	cityKey:    func(e *event) string { return e.city },
@@ -196,6 +199,10 @@ func (d *Dataset) listQuestions() []*question {
 	add("traces over 1 s, busiest service", jaeger, someTraces, busy, searchTraces(question{signal: traces, match: func(e *event) bool { return e.duration >= 1e9 }}, "minDuration", "1s"))
 	add("services", jaeger, listing, "", question{signal: traces, groupKey: serviceKey, jaegerPath: "/services"})
 	add("operations of the busiest service", jaeger, listing, busy, question{signal: traces, groupKey: "name", jaegerPath: "/services/" + busy + "/operations"})
+	add("service graph", jaeger, calls, "", question{
+		signal: traces, groupKey: "call", match: func(e *event) bool { return e.caller != "" && e.caller != e.getService() },
+		jaegerPath: fmt.Sprintf("/dependencies?endTs=%d&lookback=%d", d.End.UnixMilli(), duration.Milliseconds()),
+	})
 	return questions
 }
 
@@ -208,7 +215,7 @@ func (q *question) addEvent(e *event) {
 	}
 	group, value := groupValues[q.groupKey](e), e.duration
 	switch q.shape {
-	case counts, wholeTrace:
+	case counts, wholeTrace, calls:
 		q.counts[group]++
 	case listing, someTraces:
 		q.counts[group] = 1
@@ -276,7 +283,9 @@ func (d *Dataset) ListQueries() ([]Query, Export) {
 		if q.isLoki {
 			add("Loki", d.newLokiRequest(q, expected), d.listLogsQLRequests(q, expected)...)
 		}
-		if q.jaegerPath != "" {
+		if q.shape == calls {
+			add("Jaeger", Request{Path: "/jaeger/api" + q.jaegerPath, expected: expected, decode: decodeCalls})
+		} else if q.jaegerPath != "" {
 			add("Jaeger", newJaegerRequest("/jaeger/api", q, expected), newJaegerRequest("/select/jaeger/api", q, expected))
 		}
 	}

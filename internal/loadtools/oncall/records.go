@@ -45,6 +45,8 @@ type event struct {
 	statusCode        int
 	rider, rideID     string
 	paymentID, city   string
+	// caller is the service of the parent span.
+	caller string
 	// requestID occurs in body.
 	requestID string
 }
@@ -106,6 +108,7 @@ func (d *Dataset) appendTrace(events []event, random *rand.Rand, start int64) []
 		rider, rideID = fmt.Sprintf("r-%016x", (d.Seed+uint64(drawZipf(random, riderCount, 100)))*0x9e3779b97f4a7c15), drawUUID(random)
 	}
 	city, requestID, parentID := cities[drawZipf(random, len(cities), 2)], drawUUID(random), uint64(0)
+	var caller string
 	for hop := range 1 + random.IntN(6) {
 		service := drawZipf(random, serviceCount, 0.45)
 		base := event{instance: service + serviceCount*random.IntN(2), traceID: traceID, time: start + int64(hop)*1e6 + random.Int64N(1e6)}
@@ -116,6 +119,7 @@ func (d *Dataset) appendTrace(events []event, random *rand.Rand, start int64) []
 		if hop == 0 || random.IntN(2) == 0 {
 			server.rider, server.rideID = rider, rideID
 		}
+		server.caller, caller = caller, server.getService()
 		events, parentID = append(events, server), server.spanID
 		for range random.IntN(3) {
 			client := base

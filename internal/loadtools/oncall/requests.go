@@ -178,6 +178,17 @@ func (d *Dataset) newLokiRequest(q *question, expected Answer) Request {
 	})}
 }
 
+var decodeCalls = decodeJSON(func(response *struct {
+	Data []struct {
+		Parent, Child string
+		CallCount     float64
+	}
+}, answer Answer) {
+	for _, edge := range response.Data {
+		answer[edge.Parent+" "+edge.Child] += edge.CallCount
+	}
+})
+
 func newJaegerRequest(prefix string, q *question, expected Answer) Request {
 	request := Request{Path: prefix + q.jaegerPath, expected: expected, decode: decodeListing}
 	if q.shape == listing {

@@ -6,6 +6,8 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/fanout"
@@ -126,9 +128,19 @@ type ScanRequest struct {
 	// ReadsOnlyKeys lets Distinct compare only those attributes of the Resource and the record that have one of Keys.
 	ReadsOnlyKeys bool
 	Keys          []expression.Key
+	// TraceClass needs ColumnTraceID.
+	TraceClass TraceClass
 	// MaxRowCount, unless 0, is the number of rows above which the scan fails
 	// with status.LimitExceeded.
 	MaxRowCount int
+}
+
+// TraceClass is one of Count disjoint sets of traces. A Count of 0 selects all traces.
+type TraceClass struct{ Index, Count uint64 }
+
+// Contains reports whether c has the trace with id.
+func (c TraceClass) Contains(id *[16]byte) bool {
+	return c.Count <= 1 || xxh3.Hash(id[:])%c.Count == c.Index
 }
 
 // OffsetScanRequest asks for the rows of Query in a fixed range of offsets.

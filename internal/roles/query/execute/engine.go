@@ -44,6 +44,10 @@ const (
 	scansPerCPU       = 4
 	maxScaledCPUCount = 4
 	admissionTimeout  = 5 * time.Second
+	// After longQueryDuration a scan moves to one of longScansPerCPU further slots if one is
+	// free, so a cheap query does not wait for the end of the expensive ones before it.
+	longQueryDuration = 50 * time.Millisecond
+	longScansPerCPU   = 24
 )
 
 var errTimeout = status.Errorf(status.Unavailable, "the query exceeded its timeout of %s: narrow the time range or add filters", query.Timeout)
@@ -61,10 +65,11 @@ type Engine struct {
 	provisional            *provisional.Set
 	lookupSlots, scanSlots platform.Semaphore
 	// partialSlots keeps the scans that may be partial from waiting behind those that wait for storage.
-	partialSlots platform.Semaphore
-	memory       memoryBudget
-	hedgeCount   prometheus.Counter
-	duration     *prometheus.HistogramVec
+	partialSlots  platform.Semaphore
+	longScanSlots platform.Semaphore
+	memory        memoryBudget
+	hedgeCount    prometheus.Counter
+	duration      *prometheus.HistogramVec
 
 	// These are fanout.Stream.LargeFrameSlot. A query does not wait for an export.
 	largeQueryFrameSlot, largeExportFrameSlot platform.Semaphore
@@ -74,15 +79,16 @@ type Engine struct {
 func NewEngine(env platform.Env, t *transport.Transport, view cluster.View, layouts layout.View, router *routing.Router, entries *provisional.Set) *Engine {
 	metrics, cpuCount := promauto.With(env.Metrics), min(platform.GetCoreCount(), maxScaledCPUCount)
 	engine := &Engine{
-		transport:    t,
-		cluster:      view,
-		layouts:      layouts,
-		router:       router,
-		provisional:  entries,
-		lookupSlots:  platform.NewSemaphore(lookupsPerCPU * cpuCount),
-		scanSlots:    platform.NewSemaphore(scansPerCPU * cpuCount),
-		partialSlots: platform.NewSemaphore(scansPerCPU * cpuCount),
-		memory:       memoryBudget{availableBytes: responseBudgetBytes},
+		transport:     t,
+		cluster:       view,
+		layouts:       layouts,
+		router:        router,
+		provisional:   entries,
+		lookupSlots:   platform.NewSemaphore(lookupsPerCPU * cpuCount),
+		scanSlots:     platform.NewSemaphore(scansPerCPU * cpuCount),
+		partialSlots:  platform.NewSemaphore(scansPerCPU * cpuCount),
+		longScanSlots: platform.NewSemaphore(longScansPerCPU * cpuCount),
+		memory:        memoryBudget{availableBytes: responseBudgetBytes},
 		hedgeCount: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "tombline_query_hedged_requests_total", Help: "Requests that were sent to another replica because the first failed or stalled.",
 		}),
@@ -355,11 +361,11 @@ func (e *Engine) coordinate(ctx context.Context, task *plan.Task, partialTimeout
 	defer cancel()
 	allowPartial := partialTimeout > 0
 	task.Links = e.newLinkPolicy(task.Signal, partialTimeout)
-	slots, err := e.admit(ctx, task, allowPartial)
+	release, err := e.admit(ctx, task, allowPartial)
 	if err != nil {
 		return query.Coverage{}, err
 	}
-	defer slots.Release()
+	defer release()
 
 	// The ledger read of the caller has brought the layout up to date.
 	coverage, err = e.coordinator.ReadNewest(ctx, allowPartial, func(pinned *layout.Layout, partitions []fanout.Target) (fanout.Report, error) {
@@ -371,8 +377,8 @@ func (e *Engine) coordinate(ctx context.Context, task *plan.Task, partialTimeout
 	return coverage, err
 }
 
-// admit returns the semaphore that it has acquired for task.
-func (e *Engine) admit(ctx context.Context, task *plan.Task, allowPartial bool) (platform.Semaphore, error) {
+// admit acquires a slot for task.
+func (e *Engine) admit(ctx context.Context, task *plan.Task, allowPartial bool) (release func(), _ error) {
 	slots := e.scanSlots
 	if task.IsLookup() {
 		slots = e.lookupSlots
@@ -382,7 +388,23 @@ func (e *Engine) admit(ctx context.Context, task *plan.Task, allowPartial bool) 
 	waitContext, cancel := context.WithTimeout(ctx, admissionTimeout)
 	defer cancel()
 	if slots.Acquire(waitContext) != nil {
-		return slots, cmp.Or(ctx.Err(), status.Errorf(status.Unavailable, "this node has been running its limit of queries for %s", admissionTimeout))
+		return nil, cmp.Or(ctx.Err(), status.Errorf(status.Unavailable, "this node has been running its limit of queries for %s", admissionTimeout))
 	}
-	return slots, nil
+	if slots != e.scanSlots {
+		return slots.Release, nil
+	}
+	moved := make(chan struct{})
+	timer := time.AfterFunc(longQueryDuration, func() {
+		defer close(moved)
+		if e.longScanSlots.TryAcquire() {
+			slots.Release()
+			slots = e.longScanSlots
+		}
+	})
+	return func() {
+		if !timer.Stop() {
+			<-moved
+		}
+		slots.Release()
+	}, nil
 }

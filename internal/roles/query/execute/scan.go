@@ -325,7 +325,7 @@ func (s *scan) stream(ctx context.Context, plans []plannedPart) error {
 				evaluator.BeginPage()
 				matches = matches[:0]
 				for rowIndex := range rows {
-					if evaluator.MatchRow(&rows[rowIndex]) {
+					if row := &rows[rowIndex]; s.program.Task.Stream.TraceClass.Contains(&row.TraceID) && evaluator.MatchRow(row) {
 						matches = append(matches, rows[rowIndex])
 					}
 				}

@@ -38,7 +38,7 @@ func (e *Engine) Scan(ctx context.Context, view *tombstone.View, request query.S
 		return query.Coverage{}, err
 	}
 	task.Stream = plan.StreamOptions{Columns: request.Columns, Distinct: request.Distinct, ReadsOnlyKeys: request.ReadsOnlyKeys, Keys: request.Keys}
-	task.TraceIDs = request.TraceIDs
+	task.TraceIDs, task.Stream.TraceClass = request.TraceIDs, request.TraceClass
 	var (
 		visitLock = platform.NewSemaphore(1)
 		rowCount  int

@@ -24,7 +24,9 @@ const (
 	// A scan is long once its turns add up to longScanDuration for each worker of the
 	// node. Few scans of each kind run at a time, oldest first, so that an overload
 	// delays the newest ones instead of making all of them miss the timeout.
-	longScanDuration  = 200 * time.Millisecond
+	longScanDuration = 200 * time.Millisecond
+	// A scan waits for none of them during its first briefScanDuration, so a cheap one passes a burst of others.
+	briefScanDuration = 10 * time.Millisecond
 	maxShortScanCount = 4
 	maxLongScanCount  = 2
 )
@@ -120,7 +122,7 @@ func receiveQueued[Element any](ctx context.Context, s *scan, source <-chan Elem
 // stream needs none, because it can wait for its receiver.
 func (s *scan) chooseAdmission() chan struct{} {
 	switch pool := s.server.workers; {
-	case s.program.IsLookup() || s.program.Task.Operation == plan.OperationStream:
+	case s.program.IsLookup() || s.program.Task.Operation == plan.OperationStream || time.Duration(s.busyNanoseconds.Load()) < briefScanDuration:
 		return nil
 	case time.Duration(s.busyNanoseconds.Load()) < longScanDuration*time.Duration(cap(pool.buffers)):
 		return pool.shortScans

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/roles/query"
@@ -116,4 +117,37 @@ func TestInterruptedMatchFailsItsScan(t *testing.T) {
 			t.Errorf("the pool has %d buffers, %d turns and %d yield slots, expected all of them", len(pool.buffers), len(pool.scanTurns), len(pool.yieldSlots))
 		}
 	}
+}
+
+func TestCheapScanPassesABurstOfExpensiveOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := &Server{workers: newWorkerPool(1)}
+		engine := &Engine{scanSlots: platform.NewSemaphore(scansPerCPU), longScanSlots: platform.NewSemaphore(longScansPerCPU)}
+		// runQuery takes itemCount simulated milliseconds of the only worker.
+		runQuery := func(itemCount int) error {
+			s := &scan{server: server, program: &plan.Program{Task: &plan.Task{}}, writer: new(frameWriter)}
+			release, err := engine.admit(t.Context(), s.program.Task, false)
+			if err != nil {
+				return err
+			}
+			defer release()
+			defer s.releaseAdmission()
+			return s.runWorkers(t.Context(), itemCount, func() worker {
+				return worker{process: func(int, *store.PageBuffer) error {
+					time.Sleep(time.Millisecond)
+					return nil
+				}}
+			})
+		}
+		var group errgroup.Group
+		for range 20 {
+			group.Go(func() error { return runQuery(1000) })
+		}
+		synctest.Wait()
+		started := time.Now()
+		if require.NoError(t, runQuery(5)); time.Since(started) > 500*time.Millisecond {
+			t.Errorf("the cheap query took %v of simulated time, expected at most 500ms", time.Since(started))
+		}
+		require.NoError(t, group.Wait())
+	})
 }

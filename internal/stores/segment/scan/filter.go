@@ -66,7 +66,7 @@ func (s *Scan) selectRows(buffer *PageBuffer, resourceFilter *symbolFilter, canH
 		retain(page.ColumnTime, func(r *page.Row) bool { return selection.OverlapsTime(r.Time, r.Time) })
 	}
 	for index := range s.attributes {
-		if filter := &s.attributes[index]; !(filter.IsNested && canHaveNestedKey) && isDecoded(0) {
+		if filter := &s.attributes[index]; (!filter.IsNested || !canHaveNestedKey) && isDecoded(0) {
 			selected, err = s.retainByAttribute(buffer, filter, selected)
 		}
 	}
