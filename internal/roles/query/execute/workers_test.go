@@ -67,8 +67,8 @@ func TestScanEndsWhenItsCallerIsGone(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		c.addSegments(1, 2)
 		server := c.nodes[firstStorageID].server
-		for range maxShortScanCount {
-			<-server.workers.shortScans
+		for range cap(server.workers.scanTurns) {
+			<-server.workers.scanTurns
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), fanout.HedgeDelay/2)
 		defer cancel()
