@@ -106,7 +106,7 @@ func (e *Evaluator) reportOwnerMatch(predicate *Predicate, f *segment.File, p *p
 // which predicate is expected. It decodes all columns only if p has a candidate.
 // The rows of p get the edits of predicate.
 func FilterRows(f *segment.File, e *Evaluator, p *page.Page, selected []uint16, predicate *FilePredicate, expected bool) ([]uint16, error) {
-	if e.HasEditedRow = false; predicate.Mask != nil {
+	if e.HasEditedRow, e.lastMask = false, nil; predicate.Mask != nil {
 		return filterMaskedRows(f, e, p, selected, predicate, expected)
 	}
 	return filterRows(f, e, p, selected, predicate, expected)

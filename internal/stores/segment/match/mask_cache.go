@@ -227,10 +227,18 @@ func FindMaskSummary(f *segment.File, predicate *FilePredicate, number uint32, e
 	return known.summary
 }
 
+// GetMaskSummary returns the valid summary of the page of the last FilterRows with a Mask, or nil.
+func (e *Evaluator) GetMaskSummary() []uint64 {
+	if e.lastMask == nil {
+		return nil
+	}
+	return e.lastMask.summary
+}
+
 // StoreMaskSummary caches summary, which the caller derives from the matches of the last FilterRows of e. That has examined
 // all rows of the loaded page p. summary is not nil, and must not change. It requires the read lock.
 func StoreMaskSummary(f *segment.File, e *Evaluator, p *page.Page, predicate *FilePredicate, summary []uint64) {
-	if predicate.Mask != nil && e.lastMask != nil {
+	if e.lastMask != nil {
 		result := *e.lastMask
 		result.summary = summary
 		getMaskCache(f, predicate).storePage(f, p.Number, &result)
@@ -250,7 +258,7 @@ func filterMaskedRows(f *segment.File, e *Evaluator, p *page.Page, selected []ui
 		}
 	}
 	known, hitSequence := cache.findPage(p.Number, p.Entry.Extent, sequence)
-	if e.lastMask = nil; hitSequence == 0 && expected {
+	if hitSequence == 0 && expected {
 		return selected[:0], nil
 	} else if hitSequence == 0 {
 		return selected, nil
@@ -274,6 +282,9 @@ func filterMaskedRows(f *segment.File, e *Evaluator, p *page.Page, selected []ui
 		}
 		if err != nil {
 			return nil, err
+		}
+		if slices.Equal(result.erased, known.erased) {
+			result.summary = known.summary
 		}
 		cache.storePage(f, p.Number, result)
 		known = result

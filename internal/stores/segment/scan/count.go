@@ -135,6 +135,12 @@ func (s *Scan) getTallyColumns() (columns page.Columns, isPossible bool) {
 // TallyPage is ReadPage, except that it adds to tally the rows that it can count
 // without building them. ForEachTallied reports those. Of the others it returns what classifier, which may be nil, states.
 func (s *Scan) TallyPage(number uint32, buffer *PageBuffer, tally *Tally, classifier *Classifier) ([]record.Row, error) {
+	if number&maskedPageBit != 0 {
+		if classifier != nil {
+			classifier.Classes = classifier.Classes[:0]
+		}
+		return nil, s.indexedCount.ReadMaskedPage(int(number-maskedPageBit), &buffer.Page, &buffer.Evaluator)
+	}
 	if _, isPossible := s.getTallyColumns(); !isPossible {
 		tally = nil
 	}
@@ -189,9 +195,6 @@ func (s *Scan) tallyRows(p *page.Page, selected []uint16, tally *Tally) ([]uint1
 func (s *Scan) ForEachTallied(buffer *PageBuffer, tally *Tally, visit func(row *record.Row, count uint64) error) error {
 	counts, f := s.tally.counts, s.file
 	if s.indexedCount != nil {
-		if err := s.indexedCount.ReadMaskedPages(&buffer.Page, &buffer.Evaluator); err != nil {
-			return err
-		}
 		if err := f.WithSharedLock(func() error {
 			return s.indexedCount.Report(&buffer.Page, &buffer.Evaluator, &tally.ServiceCounts, visit)
 		}); err != nil {

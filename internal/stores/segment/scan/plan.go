@@ -5,6 +5,7 @@ import (
 
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/segment/frame"
 	"github.com/torvik/tombline/internal/stores/segment/index/countindex"
 	"github.com/torvik/tombline/internal/stores/segment/index/hashindex"
 	"github.com/torvik/tombline/internal/stores/segment/match"
@@ -20,6 +21,10 @@ type PageSummary struct {
 	length uint32
 	Number uint32
 }
+
+// maskedPageBit marks the PageSummary.Number of a page that is read only for the erased rows which the count index
+// still counts. As items of the plan, such pages are shared among the workers, and other reads run between them.
+const maskedPageBit = 1 << 31
 
 // pageVisitor passes on the pages whose entries admit a selected row.
 type pageVisitor struct {
@@ -161,6 +166,9 @@ func (s *Scan) planIndexedCount(visitor pageVisitor) error {
 	if isPossible, err := count.Plan(); !isPossible || err != nil {
 		return err
 	}
+	count.ForEachUnreadPage(func(index int, summaryFrame frame.Extent) {
+		visitor.visit(PageSummary{Number: maskedPageBit | uint32(index), offset: summaryFrame.Offset, length: summaryFrame.Length})
+	})
 	usedSeconds, err := count.ForEachCutPage(visitor.visitEntryWithin)
 	s.indexedCount, s.usedPageTimes = count, s.usedPageTimes || usedSeconds
 	return err

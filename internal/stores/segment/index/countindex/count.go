@@ -33,9 +33,6 @@ type Count struct {
 	maskedPages []maskedPage
 	// generation is that of File when maskedPages were listed.
 	generation uint64
-	// selected and pageRuns are the buffers of readMaskedPage.
-	selected []uint16
-	pageRuns []countedRun
 }
 
 // Plan reports whether the content of the file allows the count. It requires the read lock and a count index.
@@ -188,7 +185,7 @@ func (r *countReader) sumPart(signal record.Signal, part uint64, partRanges []se
 }
 
 // Report reports the rows of c: to visit if they are counted by time,
-// else to services. It follows ReadMaskedPages, and requires the read lock, so that no scrub comes between reading the
+// else to services. It follows each ReadMaskedPage, and requires the read lock, so that no scrub comes between reading the
 // index and subtracting the masked rows.
 func (c *Count) Report(p *page.Page, evaluator *match.Evaluator, services *ServiceCounts, visit func(row *record.Row, count uint64) error) error {
 	reader := acquireCountReader(c.File)

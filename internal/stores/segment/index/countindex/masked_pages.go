@@ -19,7 +19,7 @@ const (
 
 // maskedPage is a page that can have a row that is erased and not yet scrubbed.
 type maskedPage struct {
-	number uint32
+	number, summaryLength uint32
 	// runs, unless nil, holds the maskedRuns of the page when it had extent.
 	extent frame.Extent
 	runs   []uint64
@@ -43,7 +43,7 @@ func (r maskedRun) getRowCount() uint32 { return uint32(r) & maxRunRowCount }
 func (c *Count) planMaskedPages(reader *countReader) (isPossible bool, err error) {
 	c.generation = c.File.Generation()
 	err = c.forEachMaskedPage(reader, func(number uint32, entry *page.Entry) {
-		c.maskedPages = append(c.maskedPages, maskedPage{number, entry.Extent, match.FindMaskSummary(c.File, c.Erased, number, entry.Extent)})
+		c.maskedPages = append(c.maskedPages, maskedPage{number, entry.SummaryLength, entry.Extent, match.FindMaskSummary(c.File, c.Erased, number, entry.Extent)})
 	})
 	return err == nil && len(c.maskedPages) <= maxMaskedPageCount, err
 }
@@ -99,22 +99,27 @@ func (c *Count) listCountedPages(reader *countReader, lookupCount int) (pages []
 	return pages, true, err
 }
 
-// ReadMaskedPages finds the erased rows that Report subtracts. It takes the read lock for one page at a time,
-// so that neither a scrub nor the reads behind it wait for all of them.
-func (c *Count) ReadMaskedPages(p *page.Page, evaluator *match.Evaluator) error {
+// ForEachUnreadPage visits the argument of each ReadMaskedPage that has to precede Report.
+func (c *Count) ForEachUnreadPage(visit func(index int, summaryFrame frame.Extent)) {
 	for index := range c.maskedPages {
-		if c.maskedPages[index].runs != nil {
-			continue
-		}
-		if err := c.File.WithSharedLock(func() error {
-			reader := acquireCountReader(c.File)
-			defer reader.release()
-			return c.readMaskedPage(&c.maskedPages[index], reader, p, evaluator)
-		}); err != nil {
-			return err
+		if masked := &c.maskedPages[index]; masked.runs == nil {
+			visit(index, frame.Extent{Offset: masked.extent.Offset, Length: masked.summaryLength})
 		}
 	}
-	return nil
+}
+
+// ReadMaskedPage finds the erased rows of one page, which Report subtracts. Calls for different pages may overlap.
+func (c *Count) ReadMaskedPage(index int, p *page.Page, evaluator *match.Evaluator) error {
+	return c.File.WithSharedLock(func() error {
+		// Another read may have examined the page since the plan.
+		masked := &c.maskedPages[index]
+		if masked.runs = match.FindMaskSummary(c.File, c.Erased, masked.number, masked.extent); masked.runs != nil {
+			return nil
+		}
+		reader := acquireCountReader(c.File)
+		defer reader.release()
+		return c.readMaskedPage(masked, reader, p, evaluator)
+	})
 }
 
 // readMaskedPage requires the read lock.
@@ -122,14 +127,17 @@ func (c *Count) readMaskedPage(masked *maskedPage, reader *countReader, p *page.
 	if err := c.File.LoadPage(p, masked.number, 0); err != nil {
 		return err
 	}
-	if c.selected, err = match.FilterRows(c.File, evaluator, p, page.SelectAll(c.selected, p), c.Erased, true); err != nil {
+	if reader.erasedRows, err = match.FilterRows(c.File, evaluator, p, page.SelectAll(reader.erasedRows, p), c.Erased, true); err != nil {
 		return err
 	}
-	if c.pageRuns, err = reader.appendCountedRuns(c.pageRuns[:0], p, c.selected); err != nil {
+	if masked.extent, masked.runs = p.Entry.Extent, evaluator.GetMaskSummary(); masked.runs != nil {
+		return nil
+	}
+	if reader.erasedRuns, err = reader.appendCountedRuns(reader.erasedRuns[:0], p, reader.erasedRows); err != nil {
 		return err
 	}
-	masked.extent, masked.runs = p.Entry.Extent, make([]uint64, 0, len(c.pageRuns))
-	for _, run := range c.pageRuns {
+	masked.runs = make([]uint64, 0, len(reader.erasedRuns))
+	for _, run := range reader.erasedRuns {
 		for remaining := run.rowCount; remaining > 0; remaining -= min(remaining, maxRunRowCount) {
 			masked.runs = append(masked.runs, (run.second<<groupBits|uint64(run.group))<<runCountBits|uint64(min(remaining, maxRunRowCount)))
 		}

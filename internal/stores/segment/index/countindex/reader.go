@@ -36,6 +36,9 @@ type countReader struct {
 	blockSpans   []encoding.Span
 	timeChunk    []byte
 	foundIndexes []uint32
+	// erasedRows and erasedRuns are the buffers of Count.readMaskedPage.
+	erasedRows []uint16
+	erasedRuns []countedRun
 }
 
 var countReaderPool = sync.Pool{New: func() any { return new(countReader) }}
