@@ -35,3 +35,18 @@ Single runs, three nodes on two cores of a machine with a load average of 50 to 
 **Wrong guess:** a reserve on top of the limit. The window shrinks below what stalled requests hold, and then nothing is left. The reserve has its own count.
 
 A gzip body now reserves its estimated rows before it is inflated. It used to take them afterwards without waiting, which fails whenever the budget has a waiter, and was then inflated a second time by its forwarder.
+
+## Result
+
+`16d2240f`, which also has the leader's credits, alternately with 0.3.0. Three nodes on two cores that other programs also used, at a load average of 50 to 90; no idle machine was available. Live traffic is 30% of each program's own peak, and all stored counts were exact.
+
+| | 0.3.0 | `16d2240f` |
+|---|---|---|
+| Peak, 1,000 records/s | 378, 419, 368 | 553, 546, 395 |
+| Live records that pass, % | 41, 28, 32 | 99.6, 98.0, 99.6 |
+| Live p50, ms | 5,980; 7,740; 7,150 | 112, 367, 195 |
+| Live p99, ms | 21,700; 19,600; 21,200 | 602; 6,870; 4,910 |
+| Failed live attempts | 3,720; 3,530; 3,720 | 0; 1,140; 214 |
+| Goodput of both, % of peak | 77, 53, 64 | 106, 82, 86 |
+
+**The p99 is not yet low.** In the second and third run, live traffic was refused for a few seconds, mostly for a full queue. It was then about 35% of the goodput. The likely cause, not verified, is that the cores stalled for longer than such a caller stays light: about 1.6 s, and less the nearer it is to its share. Shorter builds would shorten those stalls.
