@@ -52,9 +52,6 @@ func (s Secret) deriveAuthority() (*authority, error) {
 // EncodeAuthority returns, in PEM, the certificate that clients must trust to verify the servers
 // of NewServerTLSConfig, or during a rotation both. It is not confidential.
 func (s Secret) EncodeAuthority() (encoded []byte, err error) {
-	if s.key == [32]byte{} {
-		return nil, errSecretNotSet
-	}
 	for _, accepted := range s.ListAccepted() {
 		signer, err := accepted.deriveAuthority()
 		if err != nil {

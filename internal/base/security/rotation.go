@@ -1,6 +1,7 @@
 package security
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -51,8 +52,10 @@ func (s Secret) GetPrevious() (previous Secret, found bool) {
 
 // ListAccepted returns the secrets whose nodes and tokens are accepted, the current one first.
 func (s Secret) ListAccepted() []Secret {
-	accepted := []Secret{{key: s.key}, {key: s.nextKey}, {key: s.previousKey}}
-	return slices.DeleteFunc(accepted, func(secret Secret) bool { return secret.key == [32]byte{} })
+	if !s.isRotating() {
+		return []Secret{{key: s.key}}
+	}
+	return []Secret{{key: s.key}, {key: cmp.Or(s.nextKey, s.previousKey)}}
 }
 
 // ComputeFingerprints returns public identifiers of the current, next and previous secret. An absent one is empty.
