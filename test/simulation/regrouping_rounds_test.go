@@ -190,6 +190,37 @@ func injectFaultAtEveryStep(i simulator.Injector) {
 	}
 }
 
+func configureLongWindow(c *config.Config) {
+	configureShortWindows(c)
+	c.Partitions, c.Window, c.RegroupInterval = 4, time.Hour, 8*time.Second
+}
+
+// delayAndLoseTasks runs until the rounds have left their plans in every way, among the erasures of the workload. It needs a seed with several shards and a backlog.
+func delayAndLoseTasks(i simulator.Injector) {
+	missing := []string{"moved", "duplicated", "failed", "split_stopped", "source_omitted", "substitution", "overlap"}
+	for range 2 {
+		i.AddMachine([]cluster.Role{cluster.RoleStorage})
+	}
+	for deadline := time.Now().Add(8 * time.Minute); len(missing) > 0 && i.Ctx.Err() == nil; {
+		if time.Now().After(deadline) {
+			i.Failf("no round has had the events %v", missing)
+			return
+		}
+		endDelay := i.DelayTasks(simulator.Pick(i.Random, i.ListMachinesWithRole(cluster.RoleStorage)...))
+		i.Sleep(12 * time.Second)
+		endDelay()
+		for _, m := range i.ListMachines() {
+			metrics, _ := i.ReadMetrics(m) // The next iteration asks a node again that is still starting.
+			counts := simulator.ParseRoundEvents(metrics)
+			missing = slices.DeleteFunc(missing, func(event string) bool { return counts[event] > 0 })
+		}
+		ctx, cancel := context.WithTimeout(i.Ctx, 30*time.Second)
+		// The variants below 2 kill the node of the step, or cut its power.
+		i.InjectStepFault(ctx, simulator.Pick(i.Random, "regroup.split", "regroup.collect", "regroup.build"), i.Random.IntN(2), 4*time.Second)
+		cancel()
+	}
+}
+
 // rollBackAtStepOfSeed covers every step in len(ProtocolSteps)+1 consecutive seeds.
 func rollBackAtStepOfSeed(i simulator.Injector) {
 	step := append(slices.Clone(simulator.ProtocolSteps), simulator.LinkExpiryStep)[int(i.Seed)%(len(simulator.ProtocolSteps)+1)]
@@ -221,8 +252,9 @@ func init() {
 		"lost-shards":    {Configure: configureShortWindows, HasTwoStorageNodes: true, Run: loseBothShardCopies},
 	})
 	maps.Copy(scenarios, map[string]simulator.Scenario{
-		"fault-at-every-step": {Configure: configureShortHorizon, ClientDuration: 10 * time.Minute, Run: injectFaultAtEveryStep},
-		"lost-state-at-a-step": {Configure: configureShortHorizon, Run: func(i simulator.Injector) {
+		"fault-at-every-step": {Configure: configureShortHorizon, ClientDuration: 10 * time.Minute, Run: injectFaultAtEveryStep, HasLargeClusterRounds: true},
+		"slow-and-lost-tasks": {Configure: configureLongWindow, ClientDuration: 10 * time.Minute, Run: delayAndLoseTasks, HasLargeClusterRounds: true},
+		"lost-state-at-a-step": {Configure: configureShortHorizon, HasLargeClusterRounds: true, Run: func(i simulator.Injector) {
 			rollBackAtStepOfSeed(i)
 			i.LoseDiskAtStep()
 			i.RollBackAtStep()

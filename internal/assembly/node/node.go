@@ -68,6 +68,8 @@ type Options struct {
 	MaxRedoFileCount       int
 	// MaxDirectCallCount is that of cluster.CallDelegates.
 	MaxDirectCallCount int
+	// MinLargeNodeCount is that of regroup.DriverConfig, and MaxDescribedPartCount that of regroup.HostConfig.
+	MinLargeNodeCount, MaxDescribedPartCount int
 }
 
 // node is one run of a node, from joining to closing.

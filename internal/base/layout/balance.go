@@ -4,8 +4,10 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/cluster"
-	"github.com/torvik/tombline/internal/base/status"
 )
+
+// SlowExcess is the excess from which a node counts as slow: it takes three times as long as the median.
+const SlowExcess = 2
 
 // BalanceFirstNodes divides equal tasks. Each element of candidates lists the nodes that can do
 // one task, and the first does it. A node takes 1 + excess[node] units of time for a task. The
@@ -48,23 +50,6 @@ func BalanceFirstNodes(candidates [][]cluster.NodeID, excess map[cluster.NodeID]
 			}
 		}
 	}
-}
-
-// WithBuilders returns a copy of l in which builders, which has a holder of each row shard
-// of the open window, are the first holders. It describes one round, and is never stored.
-func (l *Layout) WithBuilders(builders []cluster.NodeID) (*Layout, error) {
-	result, window := *l, *l.FindOpenWindow()
-	shards := slices.Clone(window.Shards[RowShard])
-	for index, builder := range builders {
-		if index >= len(shards) || !slices.Contains(shards[index].Holders, builder) {
-			return nil, status.Errorf(status.Conflict, "node %s does not hold row shard %d of window %d", builder, index, window.ID)
-		}
-		holders := slices.Clone(shards[index].Holders)
-		rank := slices.Index(holders, builder)
-		holders[0], holders[rank], shards[index].Holders = builder, holders[0], holders
-	}
-	window.Shards[RowShard], result.Windows = shards, append(slices.Clone(l.Windows[:len(l.Windows)-1]), &window)
-	return &result, nil
 }
 
 // ListHolders returns the Holders of each of shards, which it does not copy.

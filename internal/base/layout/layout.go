@@ -61,9 +61,9 @@ func (id ShardID) String() string { return fmt.Sprintf("%d.%v.%d", id.Window, id
 type Shard struct {
 	// Version is that of the layout in which Holders or Joining last changed.
 	Version Version
-	// Holders have every committed round durably. The first one builds the next round.
+	// Holders have every committed round durably. The first one merges the runs.
 	Holders []cluster.NodeID
-	// Joining nodes copy the shard from Holders. They answer no read.
+	// Joining nodes copy the rounds that they lack, and can take the run of an attempt. They answer no read.
 	Joining []cluster.NodeID
 	// SizeBytes is the size of one copy.
 	SizeBytes int64
@@ -97,7 +97,12 @@ type Window struct {
 // RouteKey returns the index of the shard of kind for key. A shard is a hash class, not a
 // range of keys: the indexes of its segments need keys whose high bits are uniform.
 func (w *Window) RouteKey(kind ShardKind, key uint64) uint32 {
-	index, _ := bits.Mul64(key*0x9E3779B97F4A7C15, uint64(len(w.Shards[kind])))
+	return RouteKey(key, len(w.Shards[kind]))
+}
+
+// RouteKey is Window.RouteKey for shardCount shards.
+func RouteKey(key uint64, shardCount int) uint32 {
+	index, _ := bits.Mul64(key*0x9E3779B97F4A7C15, uint64(shardCount))
 	return uint32(index)
 }
 
@@ -152,8 +157,10 @@ type Layout struct {
 	Version Version `json:"version"`
 	// Committed is the last committed round, or 0.
 	Committed Round `json:"committed"`
-	// Attempt is the last registered round. It is the only one that can still commit.
+	// Attempt is the last registered round. Only it can have runs that are not committed yet.
 	Attempt Round `json:"attempt"`
+	// Reserved is the last round that has started, or 0. Those above Attempt exist only in memory.
+	Reserved Round `json:"reserved,omitempty"`
 	// AttemptFloor is the completed stamp at the registration of Attempt.
 	AttemptFloor watermark.Stamp `json:"attempt_floor"`
 	// Frontier holds the last regrouped offset of each partition. Later partitions have 0.

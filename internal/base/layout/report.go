@@ -22,6 +22,7 @@ type ShardReport struct {
 	// IsUnlisted is set by a node that the shard does not name. It keeps its intact
 	// copy, because a holder lacks some of it or does not answer.
 	IsUnlisted bool `json:"is_unlisted,omitempty"`
-	// IsPartial is set by a joining or unlisted node that has some rounds, and has failed to complete or release its copy.
+	// IsPartial is set by a joining or unlisted node that has some rounds, and has failed
+	// to complete or release its copy, or whose shard has at most one holder.
 	IsPartial bool `json:"is_partial,omitempty"`
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/torvik/tombline/internal/roles/placement"
 )
 
-// minHolderCount is the number of machines on which a round must be durable.
-const minHolderCount = 2
+// MinCopyCount is the number of machines on which a round must be durable.
+const MinCopyCount = 2
 
 // Config holds the settings of the cluster that concern the layout.
 type Config struct {
@@ -43,7 +43,8 @@ type Node struct {
 	// Report is nil unless the node is up and has opened its shards.
 	Report *NodeReport
 
-	isAvoided bool
+	// isAvoided keeps new shards off the node. With isSuspect, it can stay in the open window.
+	isAvoided, isSuspect bool
 }
 
 // Input is what a change of the layout is computed from. No function modifies it.
@@ -109,16 +110,18 @@ func (i *Input) AvoidProvisionalNodes() {
 	for _, node := range spare {
 		ids = append(ids, node.ID)
 	}
-	i.avoidNodes(ids)
+	i.avoidNodes(ids, false)
 }
 
+func (i *Input) avoidSuspects(ids []cluster.NodeID) { i.avoidNodes(ids, true) }
+
 // avoidNodes replaces i.Nodes with a map in which the first of ids accept no shards, while CopyCount others do.
-func (i *Input) avoidNodes(ids []cluster.NodeID) {
+func (i *Input) avoidNodes(ids []cluster.NodeID, isSuspect bool) {
 	i.Nodes = maps.Clone(i.Nodes)
 	spareCount := i.countAcceptingNodes() - i.CopyCount
 	for _, id := range ids {
 		if node := *i.getNode(id); spareCount > 0 && node.acceptsShards() {
-			node.isAvoided, i.Nodes[id] = true, &node
+			node.isAvoided, node.isSuspect, i.Nodes[id] = true, isSuspect, &node
 			spareCount--
 		}
 	}

@@ -67,6 +67,9 @@ func (m *model) applyDelta(delta *Delta, err error) {
 func (m *model) registerRound(round Registration) *Commit {
 	m.t.Helper()
 	round.After = m.Layout.Committed
+	delta, reservation, err := ReserveRound(m.Input, round)
+	m.applyDelta(delta, err)
+	round.Reservation = reservation
 	m.applyDelta(RegisterRound(m.Input, round, watermark.Stamp{Sequence: 5}))
 	commit := &Commit{
 		Round: m.Layout.Attempt, Frontier: []uint64{m.Layout.GetFrontier(0) + 1}, RowCount: round.RowCount,

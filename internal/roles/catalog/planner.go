@@ -1,10 +1,8 @@
 package catalog
 
 import (
-	"slices"
 	"time"
 
-	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
 )
 
@@ -25,8 +23,7 @@ func PlanStep(input Input, getExportRound func() layout.Round) *Delta {
 	if input.mustCloseWindow() || input.hasOpenWindowLackingZone() && isIdle() {
 		// A round that is slower than a window, or leaves a disk nearly full, must still commit.
 		open := input.Layout.encoded[len(d.Windows)-1]
-		hasLostHolder := slices.ContainsFunc(open.nodes, func(id cluster.NodeID) bool { return !input.getNode(id).isWorking() || !input.getNode(id).isRetained() })
-		if d.Attempt == d.Committed || hasLostHolder || input.Uptime-open.OpenedAt >= input.Window+roundTimeout {
+		if d.Attempt == d.Committed || input.mustAbortAttempt(open) || input.Uptime-open.OpenedAt >= input.Window+roundTimeout {
 			d.closeWindow()
 		}
 	}

@@ -24,7 +24,7 @@ type backlog struct {
 	sizeBytes  int64
 }
 
-// repairer changes the nodes of the shards of closed windows.
+// repairer changes the nodes of the shards.
 type repairer struct {
 	inventory
 	draft    *draft
@@ -76,7 +76,8 @@ func (r *repairer) isSettled(window *encodedWindow) bool {
 func (r *repairer) repairShards() {
 	incomplete := make([][]shardLocation, r.CopyCount+1)
 	for index, window := range r.Layout.encoded {
-		if !r.draft.Windows[index].IsClosed || window.ID <= r.draft.ExpiredThrough || r.isSettled(window) {
+		isClosed := r.draft.Windows[index].IsClosed
+		if !isClosed && window.IsEmpty() || window.ID <= r.draft.ExpiredThrough || r.isSettled(window) {
 			continue
 		}
 		for id, shard := range window.AllShards() {
@@ -91,7 +92,10 @@ func (r *repairer) repairShards() {
 			}
 			r.applyReports(location)
 			r.removeRetiredNodes(location)
-			r.releaseNodes(location)
+			// In the open window, a round may depend on any node.
+			if isClosed || r.draft.Reserved <= r.draft.Committed {
+				r.releaseNodes(location, nil)
+			}
 			shard = r.draft.getShard(location)
 			for _, node := range filterNodes(shard.Joining, r.isWorking) {
 				r.addBacklog(node, location)
@@ -173,8 +177,9 @@ func (i *Input) findSuccessor(id cluster.NodeID) cluster.NodeID {
 	return id
 }
 
-// releaseNodes removes the joining nodes that will not finish, and the holders that others have replaced.
-func (r *repairer) releaseNodes(location shardLocation) {
+// releaseNodes removes the joining nodes that will not finish, and the holders that others
+// have replaced. A suspect, or a node that is slow by excesses, replaces no other.
+func (r *repairer) releaseNodes(location shardLocation, excesses map[cluster.NodeID]float64) {
 	shard := r.draft.getShard(location)
 	intact := r.listIntactHolders(location.ShardID, shard)
 	if len(intact) == 0 {
@@ -183,7 +188,8 @@ func (r *repairer) releaseNodes(location shardLocation) {
 	// The absence of a report means something only if the node has compared its copy with the layout.
 	confirmed := filterNodes(intact, func(id cluster.NodeID) bool {
 		node := r.Nodes[id]
-		return node.isRetained() && node.Stable && !node.Overdue && node.Report.LayoutVersion >= shard.Version
+		return node.isRetained() && node.Stable && !node.Overdue && node.Report.LayoutVersion >= shard.Version &&
+			!node.isSuspect && excesses[id] < layout.SlowExcess
 	})
 	if len(confirmed) >= r.CopyCount {
 		firstIDs, repeatedIDs := r.separateZones(confirmed)
@@ -204,19 +210,24 @@ func (r *repairer) releaseNodes(location shardLocation) {
 	}))
 }
 
+// listRetainedMembers returns the nodes of shard whose copies need no replacement. It creates r.pool.
+func (r *repairer) listRetainedMembers(shard *layout.Shard) (members []*member) {
+	if r.pool == nil {
+		r.pool = newPool(r.Input)
+	}
+	for _, id := range filterNodes(slices.Concat(shard.Holders, shard.Joining), r.isRetained) {
+		members = append(members, r.pool.members[id])
+	}
+	return members
+}
+
 // addJoiningNode starts a further copy of a shard, unless the suitable nodes are busy.
 func (r *repairer) addJoiningNode(location shardLocation) {
 	shard := r.draft.getShard(location)
 	if !slices.ContainsFunc(r.listIntactHolders(location.ShardID, shard), func(id cluster.NodeID) bool { return r.pendingSendBytes[id] < maxSendBytes }) {
 		return
 	}
-	if r.pool == nil {
-		r.pool = newPool(r.Input)
-	}
-	var others []*member
-	for _, id := range filterNodes(slices.Concat(shard.Holders, shard.Joining), r.isRetained) {
-		others = append(others, r.pool.members[id])
-	}
+	others := r.listRetainedMembers(shard)
 	isSuitable := func(node *member) bool {
 		isUseful := len(others) < r.CopyCount || node.Stable && !slices.ContainsFunc(others, node.isInZoneOf)
 		return isUseful && node.getSpareBytes() >= r.backlogs[node.ID].sizeBytes+shard.SizeBytes

@@ -49,7 +49,7 @@ func TestRandomFailuresReleaseNoNeededHolder(t *testing.T) {
 				}
 			}
 			m.Uptime += 10 * time.Minute
-			if len(newPool(&m.Input).candidates) >= minHolderCount {
+			if len(newPool(&m.Input).candidates) >= MinCopyCount {
 				m.runRound(Registration{RowCount: random.Int64N(1e6), SizeBytes: 1e6})
 			}
 			m.reportCopies(func(_ layout.ShardID, shard *layout.Shard, _ cluster.NodeID) bool {

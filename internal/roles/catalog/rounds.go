@@ -10,20 +10,35 @@ import (
 	"github.com/torvik/tombline/internal/base/watermark"
 )
 
-// Registration describes a round that is about to start.
+// Reservation is the number and the shape of a round, which its sources need before it is registered.
+type Reservation struct {
+	Round layout.Round
+	// ShardCounts is indexed by layout.ShardKind.
+	ShardCounts [len(layout.ShardKinds)]int
+	// CopyCount is the number of nodes that should store each run.
+	CopyCount int
+	// OpensWindow is set if the open window does not suit the round.
+	OpensWindow bool
+}
+
+// Registration describes a round.
 type Registration struct {
+	// Reservation is the result of ReserveRound, which ignores it and After.
+	Reservation
 	// After is the Layout.Committed from whose frontier the round was planned.
 	After layout.Round
 	// RowCount and SizeBytes estimate its rows, and their size in segments.
 	RowCount, SizeBytes int64
-	// SuspectNodes have made recent attempts fail, the most suspect one first. The round
-	// avoids as many of them as the cluster can spare.
+	// SuspectNodes have failed recently, the most suspect one first. A new
+	// window avoids as many of them as the cluster can spare.
 	SuspectNodes []cluster.NodeID
+	// Excesses is the argument of layout.BalanceFirstNodes.
+	Excesses map[cluster.NodeID]float64
 }
 
 // Run is what a round has written to one shard.
 type Run struct {
-	// Holders have confirmed that the run is durable.
+	// Holders have confirmed that the run is durable. They may be joining nodes of the shard.
 	Holders   []cluster.NodeID
 	SizeBytes int64
 }
@@ -47,21 +62,44 @@ type Commit struct {
 	HasOmittedOwners bool
 }
 
-// RegisterRound makes the next round the attempt, which no earlier one can commit after. It opens a
+// ReserveRound issues the number of a round that is about to start. It has no effect on the attempt.
+func ReserveRound(input Input, round Registration) (*Delta, Reservation, error) {
+	input.avoidSuspects(round.SuspectNodes)
+	nodeCount := input.countAcceptingNodes()
+	if err := checkNodeCount(nodeCount); err != nil {
+		return nil, Reservation{}, err
+	}
+	d := newDraft(input.Layout)
+	d.Reserved, d.isChanged = max(d.Reserved, d.Attempt)+1, true
+	reservation := Reservation{Round: d.Reserved, ShardCounts: input.countShards(round, nodeCount), CopyCount: min(input.CopyCount, nodeCount), OpensWindow: true}
+	if open := d.FindOpenWindow(); input.canContinueWindow() && !input.isOutgrown(open, round) && !input.hasOutdatedShardCounts(open, reservation.ShardCounts) {
+		reservation.ShardCounts, reservation.OpensWindow = getShardCounts(open), false
+	}
+	return d.buildDelta(), reservation, nil
+}
+
+// RegisterRound makes a reserved round the attempt, which no earlier one can commit after. It opens a
 // window if none is open or the open one does not suit the round. completed is the completed stamp.
 func RegisterRound(input Input, registration Registration, completed watermark.Stamp) (*Delta, error) {
 	d := newDraft(input.Layout)
-	if registration.After != d.Committed {
-		return nil, status.Errorf(status.Conflict, "the round was planned after round %d, but round %d is committed", registration.After, d.Committed)
+	if registration.After != d.Committed || registration.Round <= d.Attempt || registration.Round > d.Reserved {
+		return nil, status.Errorf(status.Conflict, "round %d was planned after round %d, but round %d is committed, %d registered and %d reserved",
+			registration.Round, registration.After, d.Committed, d.Attempt, d.Reserved)
 	}
-	input.avoidNodes(registration.SuspectNodes)
-	if open := d.FindOpenWindow(); open == nil || input.mustCloseWindow() || input.hasOpenWindowLackingZone() || input.isOutgrown(open, registration) {
+	input.avoidSuspects(registration.SuspectNodes)
+	if d.FindOpenWindow() != nil {
+		d.moveMergesOffSlowNodes(registration.Excesses)
+	}
+	if !registration.OpensWindow && input.canContinueWindow() && getShardCounts(d.FindOpenWindow()) == registration.ShardCounts {
+		newRepairer(&input, d).releaseOpenWindowNodes(registration.Excesses)
+	} else {
 		d.closeWindow()
-		if err := d.openWindow(&input, registration); err != nil {
+		if err := d.openWindow(&input, registration.ShardCounts); err != nil {
 			return nil, err
 		}
+		d.moveMergesOffSlowNodes(registration.Excesses)
 	}
-	d.Attempt, d.AttemptFloor, d.isChanged = d.Attempt+1, completed, true
+	d.Attempt, d.AttemptFloor, d.isChanged = registration.Round, completed, true
 	return d.buildDelta(), nil
 }
 
@@ -82,7 +120,14 @@ func CommitRound(input Input, commit *Commit) (*Delta, error) {
 	window.OldestArrival, window.NewestArrival = min(window.OldestArrival, commit.OldestArrival), max(window.NewestArrival, commit.NewestArrival)
 	window.Through, window.RoundCount, window.RowCount = commit.Round, window.RoundCount+1, window.RowCount+commit.RowCount
 	for id, shard := range window.AllShards() {
-		shard.SizeBytes += commit.Runs[id.Kind][id.Index].SizeBytes
+		run := &commit.Runs[id.Kind][id.Index]
+		shard.SizeBytes += run.SizeBytes
+		if lacking := filterNodes(slices.Concat(shard.Holders, shard.Joining), func(node cluster.NodeID) bool { return !input.hasRun(node, run) }); len(lacking) > 0 {
+			isLacking := func(node cluster.NodeID) bool { return slices.Contains(lacking, node) }
+			// The new version also voids the reports of joining nodes that were complete before this round.
+			shard.Joining, shard.Version = slices.Concat(shard.Joining, filterNodes(shard.Holders, isLacking)), d.Version
+			shard.Holders = slices.DeleteFunc(slices.Clone(shard.Holders), isLacking)
+		}
 	}
 	d.Committed, d.Frontier = commit.Round, slices.Clone(commit.Frontier)
 	if commit.Rules != 0 {
@@ -110,15 +155,28 @@ func (i *Input) extendPeriod(window *layout.Window, commit *Commit) {
 	window.OldestUnixTime, window.NewestUnixTime = oldest, newest
 }
 
+func (i *Input) hasRun(node cluster.NodeID, run *Run) bool {
+	return slices.Contains(run.Holders, node) && !i.getNode(node).Unusable
+}
+
+// checkAttempt returns an error unless round can still commit.
+func (i *Input) checkAttempt(round layout.Round) error {
+	switch current := i.Layout; {
+	case round != current.Attempt || round == current.Committed:
+		return status.Errorf(status.Conflict, "round %d cannot commit: round %d is registered and round %d committed", round, current.Attempt, current.Committed)
+	case current.FindOpenWindow() == nil:
+		return status.Errorf(status.Conflict, "round %d cannot commit: its window has closed", round)
+	}
+	return nil
+}
+
 func (i *Input) checkCommit(commit *Commit) error {
+	if err := i.checkAttempt(commit.Round); err != nil {
+		return err
+	}
 	current := i.Layout
 	window := current.FindOpenWindow()
-	switch {
-	case commit.Round != current.Attempt || commit.Round == current.Committed:
-		return status.Errorf(status.Conflict, "round %d cannot commit: round %d is registered and round %d committed", commit.Round, current.Attempt, current.Committed)
-	case window == nil:
-		return status.Errorf(status.Conflict, "round %d cannot commit: its window has closed", commit.Round)
-	case !commit.Stamp.Covers(current.AttemptFloor):
+	if !commit.Stamp.Covers(current.AttemptFloor) {
 		return status.Errorf(status.Conflict, "round %d has the stamp %v, expected at least %v", commit.Round, commit.Stamp, current.AttemptFloor)
 	}
 	for partition, offset := range current.Frontier {
@@ -131,10 +189,10 @@ func (i *Input) checkCommit(commit *Commit) error {
 		if len(runs) != len(window.Shards[id.Kind]) {
 			return status.Errorf(status.InvalidArgument, "round %d has %d runs of %v, expected %d", commit.Round, len(runs), id.Kind, len(window.Shards[id.Kind]))
 		}
-		for _, holder := range shard.Holders {
-			if !slices.Contains(runs[id.Index].Holders, holder) || i.getNode(holder).Unusable {
-				return status.Errorf(status.Conflict, "round %d cannot commit: node %s lacks its run of shard %v", commit.Round, holder, id)
-			}
+		hasRun := func(node cluster.NodeID) bool { return i.hasRun(node, &runs[id.Index]) }
+		if holders := filterNodes(shard.Holders, hasRun); len(holders) == 0 || len(holders)+len(filterNodes(shard.Joining, hasRun)) < MinCopyCount {
+			return status.Errorf(status.Conflict, "round %d cannot commit: the nodes %v have its run of shard %v, expected %d usable ones of %v and %v, with one of the first list",
+				commit.Round, runs[id.Index].Holders, id, MinCopyCount, shard.Holders, shard.Joining)
 		}
 	}
 	return nil
@@ -151,7 +209,7 @@ func CloseWindow(current *Snapshot) *Delta {
 // at the results of skip, which lost controllers have not reached.
 func SkipNumbers(current *Snapshot, skip func(last uint64) uint64) *Delta {
 	d := newDraft(current)
-	d.Version, d.Attempt = layout.Version(skip(uint64(d.Version))), layout.Round(skip(uint64(d.Attempt)))
+	d.Version, d.Attempt = layout.Version(skip(uint64(d.Version))), layout.Round(skip(uint64(max(d.Attempt, d.Reserved))))
 	d.LastWindow, d.isChanged = layout.WindowID(skip(uint64(d.LastWindow))), true
 	d.closeWindow()
 	return d.buildDelta()

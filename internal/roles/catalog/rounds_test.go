@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
@@ -21,6 +22,10 @@ func TestCommitIsRefused(t *testing.T) {
 		},
 		"one copy": func(_ *model, commit *Commit) {
 			commit.Runs[layout.LinkShard][0].Holders = commit.Runs[layout.LinkShard][0].Holders[:1]
+		},
+		"unlisted node": func(_ *model, commit *Commit) {
+			holders := commit.Runs[layout.RowShard][0].Holders
+			commit.Runs[layout.RowShard][0].Holders = []cluster.NodeID{holders[0], 6 - holders[0] - holders[1]}
 		},
 		"missing run":        func(_ *model, commit *Commit) { commit.Runs[layout.RowShard] = nil },
 		"quarantined holder": func(m *model, commit *Commit) { m.Nodes[commit.Runs[layout.RowShard][0].Holders[1]].Unusable = true },
@@ -44,22 +49,28 @@ func TestCommitIsRefused(t *testing.T) {
 func TestRegistrationIsRefused(t *testing.T) {
 	m := newModel(t, 2, 1)
 	m.runRound(smallRound)
-	if _, err := RegisterRound(m.Input, smallRound, watermark.Stamp{}); !status.Is(err, status.Conflict) {
-		t.Errorf("a round that was planned from an old frontier gets %v, expected a conflict", err)
+	delta, reservation, err := ReserveRound(m.Input, smallRound)
+	m.applyDelta(delta, err)
+	for name, registration := range map[string]Registration{
+		"an old frontier": {Reservation: reservation}, "a used number": {After: 1, Reservation: Reservation{Round: 1}}, "no reservation": {After: 1, Reservation: Reservation{Round: 3}},
+	} {
+		if _, err := RegisterRound(m.Input, registration, watermark.Stamp{}); !status.Is(err, status.Conflict) {
+			t.Errorf("a round with %s gets %v, expected a conflict", name, err)
+		}
 	}
 	m.Nodes[1].NodeCondition = placement.NodeCondition{Down: true}
-	if _, err := RegisterRound(m.Input, Registration{After: 1}, watermark.Stamp{}); !status.Is(err, status.Unavailable) {
+	if _, _, err := ReserveRound(m.Input, smallRound); !status.Is(err, status.Unavailable) {
 		t.Errorf("a round on one node gets %v, expected unavailable", err)
 	}
 }
 
 func TestWindowCloses(t *testing.T) {
 	for name, change := range map[string]func(m *model, holder *Node){
-		"age":      func(m *model, _ *Node) { m.Uptime += m.Window },
-		"size":     func(_ *model, holder *Node) { holder.Report.CapacityBytes = smallRound.SizeBytes },
-		"down":     func(_ *model, holder *Node) { holder.NodeCondition = placement.NodeCondition{Down: true} },
-		"draining": func(_ *model, holder *Node) { holder.Draining = true },
-		"full":     func(_ *model, holder *Node) { holder.Report.FreeBytes = 1 << 30 },
+		"age":         func(m *model, _ *Node) { m.Uptime += m.Window },
+		"size":        func(_ *model, holder *Node) { holder.Report.CapacityBytes = smallRound.SizeBytes },
+		"quarantined": func(_ *model, holder *Node) { holder.Quarantined, holder.Unusable = true, true },
+		"draining":    func(_ *model, holder *Node) { holder.Draining = true },
+		"full":        func(_ *model, holder *Node) { holder.Report.FreeBytes = 1 << 30 },
 	} {
 		m := newModel(t, 3, 1)
 		holder := m.Nodes[m.runRound(smallRound).Shards[layout.RowShard][0].Holders[1]]
@@ -77,13 +88,17 @@ func TestWindowCloses(t *testing.T) {
 	}
 }
 
-func TestFailedRoundIsRepeatedOnOtherNodes(t *testing.T) {
-	m := newModel(t, 3, 1)
+func TestSuspectsCloseAWindowOnlyIfAShardHasNoOtherHolder(t *testing.T) {
+	m := newModel(t, 4, 1)
 	round := smallRound
-	round.SuspectNodes = m.runRound(round).Shards[layout.RowShard][0].Holders
+	holders := m.runRound(round).Shards[layout.RowShard][0].Holders
+	if round.SuspectNodes = holders[:1]; m.runRound(round).ID != 1 {
+		t.Fatal("one suspect has closed the window")
+	}
+	round.SuspectNodes = holders
 	window := m.runRound(round)
-	if _, isHolder := sumBytesByNode(window)[round.SuspectNodes[0]]; isHolder || m.runRound(round).ID != window.ID {
-		t.Fatalf("the windows are %+v, expected one more, without the first of %v", m.Layout.Windows, round.SuspectNodes)
+	if sizes := sumBytesByNode(window); sizes[holders[0]]+sizes[holders[1]] > 0 || window.ID != 2 || m.runRound(round).ID != window.ID {
+		t.Fatalf("the windows are %+v, expected one more, without %v", m.Layout.Windows, holders)
 	}
 }
 

@@ -24,7 +24,7 @@ type SalvageResponse struct {
 	RowCounts []int64 `json:"row_counts"`
 }
 
-// ListAttemptShards returns the shards of the open window by usable holder, or nil if no attempt can
+// ListAttemptShards returns the shards of the open window by usable node, or nil if no attempt can
 // have committed unnoticed. hasUnknownRun is set if only quarantined nodes have one of the row shards.
 func ListAttemptShards(input Input) (shardsByNode map[cluster.NodeID][]layout.ShardID, hasUnknownRun bool) {
 	window := input.Layout.FindOpenWindow()
@@ -34,7 +34,7 @@ func ListAttemptShards(input Input) (shardsByNode map[cluster.NodeID][]layout.Sh
 	shardsByNode = map[cluster.NodeID][]layout.ShardID{}
 	for id, shard := range window.AllShards() {
 		hasUsableHolder, hasQuarantinedHolder := false, false
-		for _, holder := range shard.Holders {
+		for _, holder := range slices.Concat(shard.Holders, shard.Joining) {
 			switch node := input.findSuccessor(holder); {
 			case node == 0:
 			case input.getNode(node).Quarantined:

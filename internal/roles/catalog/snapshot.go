@@ -2,9 +2,9 @@
 // distributes them to the nodes. Everything but Follower is pure.
 //
 // Invariants (I12):
-//   - A round commits only if it is the last registered one, its window is still open, and
-//     every holder of every shard, at least two, has its run.
-//   - The nodes of an open window never change: the window closes first.
+//   - A round commits only if it is the last registered one, its window is still open, and at least
+//     two nodes of each shard, a holder among them, have its run. The other holders become joining nodes.
+//   - No node leaves the open window during an attempt, unless it is decommissioned.
 //   - A holder is released only when enough others have an intact copy.
 //   - No round number and no window ID is used twice.
 package catalog

@@ -9,21 +9,32 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 )
 
-// openWindow adds a window that starts with round.
-func (d *draft) openWindow(input *Input, round Registration) error {
-	p := newPool(input)
-	if len(p.candidates) < minHolderCount {
-		return status.Errorf(status.Unavailable, "%d storage nodes are up and have free space, expected at least %d", len(p.candidates), minHolderCount)
+func checkNodeCount(acceptingCount int) error {
+	if acceptingCount < MinCopyCount {
+		return status.Errorf(status.Unavailable, "%d storage nodes are up and have free space, expected at least %d", acceptingCount, MinCopyCount)
 	}
-	var previous *layout.Window
-	var previousLinkShards []layout.Shard
-	for _, window := range slices.Backward(d.Windows) {
+	return nil
+}
+
+// findLastUsedWindow returns the last window with a committed round, or nil.
+func (s *Snapshot) findLastUsedWindow() *layout.Window {
+	for _, window := range slices.Backward(s.Windows) {
 		if !window.IsEmpty() {
-			previous, previousLinkShards = window, window.Shards[layout.LinkShard]
-			break
+			return window
 		}
 	}
-	rowShardCount, linkShardCount := input.countShards(round, previous, len(p.candidates))
+	return nil
+}
+
+func (d *draft) openWindow(input *Input, shardCounts [len(layout.ShardKinds)]int) error {
+	p := newPool(input)
+	if err := checkNodeCount(len(p.candidates)); err != nil {
+		return err
+	}
+	var previousLinkShards []layout.Shard
+	if previous := input.Layout.findLastUsedWindow(); previous != nil {
+		previousLinkShards = previous.Shards[layout.LinkShard]
+	}
 	copyCount := min(input.CopyCount, len(p.candidates))
 
 	for _, candidate := range p.candidates {
@@ -31,8 +42,8 @@ func (d *draft) openWindow(input *Input, round Registration) error {
 	}
 	d.LastWindow++
 	window := &layout.Window{ID: d.LastWindow, Version: d.Version, After: d.Committed, Through: d.Committed, OpenedAt: input.Uptime}
-	window.Shards[layout.RowShard] = p.assignRowShards(rowShardCount, copyCount)
-	window.Shards[layout.LinkShard] = p.assignLinkShards(linkShardCount, copyCount, previousLinkShards)
+	window.Shards[layout.RowShard] = p.assignRowShards(shardCounts[layout.RowShard], copyCount)
+	window.Shards[layout.LinkShard] = p.assignLinkShards(shardCounts[layout.LinkShard], copyCount, previousLinkShards)
 	for _, shards := range window.Shards {
 		layout.BalanceFirstNodes(layout.ListHolders(shards), nil)
 	}

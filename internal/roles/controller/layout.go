@@ -28,7 +28,27 @@ func (s *Service) GetLayoutVersion() (layout.Version, error) {
 	return current.layout.Version, current.checkAwaitedNodes(cluster.RoleStorage)
 }
 
-// RegisterRound starts an attempt. In the result, Attempt is its round and the last window is
+// ReserveRound starts a round. The error is status.Unavailable or status.NotLeader if none can start now.
+func (s *Service) ReserveRound(ctx context.Context, round catalog.Registration) (reserved *layout.Layout, reservation catalog.Reservation, err error) {
+	const step = "layout.reserve_round"
+	s.env.BeginStep(step)
+	defer s.env.EndStep(step)
+	reserved, err = s.updateLayout(ctx, func(input catalog.Input) (delta *catalog.Delta, err error) {
+		delta, reservation, err = catalog.ReserveRound(input, round)
+		return delta, err
+	})
+	return reserved, reservation, err
+}
+
+// AddSubstitutes commits the result of catalog.AddSubstitutes.
+func (s *Service) AddSubstitutes(ctx context.Context, substitution catalog.Substitution) (*layout.Layout, error) {
+	const step = "layout.add_substitutes"
+	s.env.BeginStep(step)
+	defer s.env.EndStep(step)
+	return s.updateLayout(ctx, func(input catalog.Input) (*catalog.Delta, error) { return catalog.AddSubstitutes(input, substitution) })
+}
+
+// RegisterRound lets a reserved round write its runs. In the result, Attempt is its round and the last window is
 // open. The error is status.Conflict if registration.After is outdated, and status.Unavailable
 // or status.NotLeader if no round can start now.
 func (s *Service) RegisterRound(ctx context.Context, registration catalog.Registration) (*layout.Layout, error) {

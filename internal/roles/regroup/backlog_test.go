@@ -15,7 +15,7 @@ func TestRoundWaitsForASlowNode(t *testing.T) {
 	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
 		c.logRandomBatches(20)
 		slow := c.nodes[0]
-		executeMethod.Handle(slow.host.Transport, func(ctx context.Context, from cluster.NodeID, request *executeRequest) (*result, error) {
+		executeMethod.Handle(slow.host.Transport, func(ctx context.Context, from cluster.NodeID, request *executeRequest) (*taskResponse[struct{}], error) {
 			time.AfterFunc(3*time.Second, slow.machine.Resume)
 			slow.machine.Pause()
 			return slow.host.executeAttempt(ctx, from, request)
@@ -39,11 +39,11 @@ func TestRoundWaitsForASlowFlushAndReusesItAfterAFailure(t *testing.T) {
 			return offset, errors.Join(err, ctx.Err())
 		}
 		host := c.nodes[0].host
-		executeMethod.Handle(host.Transport, func(context.Context, cluster.NodeID, *executeRequest) (*result, error) { return nil, errStalled })
-		if _, err := c.term.runStep(t.Context()); err == nil || c.Layout().Attempt != 1 {
-			t.Fatalf("runStep() = %v and has registered round %d, expected a failure of round 1", err, c.Layout().Attempt)
+		serveTask(host, scanMethod, func(*task, *scanRequest) (*counts, error) { return nil, &failure{Message: "test failure"} })
+		if _, err := c.term.runStep(t.Context()); err == nil || c.Layout().Reserved != 1 {
+			t.Fatalf("runStep() = %v and has reserved round %d, expected a failure of round 1", err, c.Layout().Reserved)
 		}
-		executeMethod.Handle(host.Transport, host.executeAttempt)
+		serveTask(host, scanMethod, (*task).scanRanges)
 		c.term.FlushPartition = func(context.Context, cluster.PartitionID, time.Duration) (uint64, error) {
 			return 0, context.DeadlineExceeded
 		}
@@ -70,7 +70,7 @@ func TestPlanFitsALaggingReplicaAndTheFreeSpace(t *testing.T) {
 		input := &planInput{frontier: make([]uint64, 2), descriptions: map[cluster.NodeID]*description{}, suspects: test.suspects, dueOrder: time.Hour, maxSpan: time.Hour}
 		for index := range input.frontier {
 			replica := replicaDescription{Partition: cluster.PartitionID(index), Offsets: store.Range{Through: 6}, Parts: parts, NewestOrder: parts[5].Order, IsCurrent: test.isCurrent}
-			input.descriptions[cluster.NodeID(index+1)] = &description{MaxWeight: 80, SpareBytes: test.spareBytes, Replicas: []replicaDescription{replica}}
+			input.descriptions[cluster.NodeID(index+1)] = &description{MaxWeight: 80, MaxSourceWeight: 80, SpareBytes: test.spareBytes, Replicas: []replicaDescription{replica}}
 		}
 		planned, err := planRound(input)
 		require.NoError(t, err)

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
-	"github.com/torvik/tombline/internal/base/platform"
-	"github.com/torvik/tombline/internal/roles/catalog"
+	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/stores/segment/split"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -23,28 +23,60 @@ const (
 	maxBuilderBytes     = 384 << 20
 	// A node builds one run for each coresPerBuild cores at a time, as far as they fit that size together.
 	coresPerBuild = 3
-	// minCopyBytesPerSecond extends the timeout of a copy.
-	minCopyBytesPerSecond = 8 << 20
 )
 
-// buildRowShards builds the runs of the row shards whose first holder is this node. Their
-// slices arrive one shard after another, so the memory does not depend on how uneven they are.
-func (a *attempt) buildRowShards() error {
-	indexes := a.listBuiltShards(layout.RowShard, a.host.localID)
-	if len(indexes) == 0 {
-		return nil
+// buildRun writes the run of one shard.
+func (t *task) buildRun(request *buildRequest) (*buildResult, error) {
+	if _, err := t.host.Layouts.WaitForLayout(t.ctx, request.Version); err != nil {
+		return nil, err
 	}
-	streams, readers := make([]peerStream, len(a.Sources)), make([]io.Reader, len(a.Sources))
-	for index, node := range a.Sources {
-		stream, err := a.openStream(slicesMethod, node, 0)
+	startedAt, buildOfKind := time.Now(), t.buildRowRun
+	if request.Shard.Kind == layout.LinkShard {
+		buildOfKind = t.buildLinkRun
+	}
+	result := new(buildResult)
+	t.isBuild = true
+	err := buildOfKind(request, result)
+	result.Duration = time.Since(startedAt) - t.yieldedDuration
+	return result, err
+}
+
+func (t *task) buildLinkRun(request *buildRequest, result *buildResult) error {
+	messages, err := t.fetchLinkRows(t.Round, request.Shard.Index, request.LinkNodes)
+	if err != nil {
+		return err
+	}
+	var decoder linkRowDecoder
+	result.Run, err = t.writeRun(request.Shard, func(builder *build.Builder) (isComplete bool, err error) {
+		rows, err := decoder.decodeRows(messages[0], t.Round)
+		builder.Add(rows)
+		builder.Pace()
+		messages = messages[1:]
+		return len(messages) <= 1, err
+	})
+	return err
+}
+
+func (t *task) buildRowRun(request *buildRequest, result *buildResult) error {
+	var readers []io.Reader
+	var streams []peerStream
+	for _, node := range t.Sources {
+		if slices.Contains(request.OmittedSources, node) {
+			continue
+		}
+		if collected, isCollected := t.takeSlice(sliceKey{node, request.Shard.Index}); isCollected {
+			readers = append(readers, collected.newReader())
+			continue
+		}
+		stream, err := t.openStream(slicesMethod, node, &streamRequest{Round: t.Round, RowShards: []uint32{request.Shard.Index}})
 		if err != nil {
 			return err
 		}
 		defer stream.Close()
-		streams[index], readers[index] = stream, stream
+		readers, streams = append(readers, stream), append(streams, stream)
 	}
-	maxLargeBytes := min(build.MaxLargeValueBytes, int(a.host.maxWeight))
-	if a.IsSmallest {
+	maxLargeBytes := min(build.MaxLargeValueBytes, int(t.host.maxWeight))
+	if t.IsSmallest {
 		maxLargeBytes = math.MaxInt
 	}
 	reader, err := split.NewSliceReader(readers, maxLargeBytes)
@@ -53,35 +85,20 @@ func (a *attempt) buildRowShards() error {
 	} else if err != nil {
 		return err
 	}
-	slots := platform.NewSemaphore(max(min(platform.GetCoreCount()/coresPerBuild, int(a.host.maxWeight)*builderWeightFactor/maxBuilderBytes), 1))
-	for _, index := range indexes {
-		if err := slots.Acquire(a.ctx); err != nil {
-			return err
+	result.Run, err = t.writeRun(request.Shard, func(builder *build.Builder) (isComplete bool, err error) {
+		isComplete, err = reader.Fill(builder, t.host.maxBuilderBytes)
+		for index := 0; isComplete && err == nil && index < len(streams); index++ {
+			err = streams[index].readEnd()
 		}
-		isRead := make(chan struct{})
-		a.startTask(func() error {
-			defer slots.Release()
-			return a.buildRun(layout.RowShard, index, func(builder *build.Builder) (isComplete bool, err error) {
-				if isComplete, err = reader.Fill(builder, a.host.maxBuilderBytes); isComplete {
-					close(isRead)
-				}
-				return isComplete, err
-			})
-		})
-		if err := a.waitFor(isRead); err != nil {
-			return err
-		}
-	}
-	a.updateResult(func(r *result) {
-		r.Received.RowCount, r.Build.RowCount = reader.RowCount(), reader.RowCount()
-		r.IsNearLimit = r.IsNearLimit || !a.IsSmallest && reader.GetLargeBytes() > maxLargeBytes/2
+		return isComplete, err
 	})
-	return a.forEachIndex(len(streams), func(index int) error { return streams[index].readEnd() })
+	result.RowCount, result.IsNearLimit = reader.RowCount(), !t.IsSmallest && reader.GetLargeBytes() > maxLargeBytes/2
+	return err
 }
 
-// buildRun writes the run of a shard and starts its copies. fill adds the next rows to an empty builder.
-func (a *attempt) buildRun(kind layout.ShardKind, index uint32, fill func(*build.Builder) (isComplete bool, err error)) error {
-	pacer, pool := a.startPacer(), a.host.Stores.GetPool()
+// writeRun stores the run of shard id, unless an earlier task has. fill adds the next rows to an empty builder.
+func (t *task) writeRun(id layout.ShardID, fill func(*build.Builder) (isComplete bool, err error)) (store.SegmentInfo, error) {
+	pacer, pool := t.startPacer(), t.host.Stores.GetPool()
 	defer pacer.stop()
 	builder := pool.AcquireBuilder()
 	defer pool.ReleaseBuilder(builder)
@@ -97,33 +114,31 @@ func (a *attempt) buildRun(kind layout.ShardKind, index uint32, fill func(*build
 		})
 	}
 	if _, err := builder.Refill(); err != nil {
-		return err
+		return store.SegmentInfo{}, err
 	}
-	request := &copyRequest{
-		Shard: layout.ShardID{Window: a.window.ID, Kind: kind, Index: index}, Rounds: store.Range{After: uint64(a.layout.Committed), Through: uint64(a.Round)},
+	rounds := store.Range{After: uint64(t.After), Through: uint64(t.Round)}
+	built, err := t.host.Shards.BuildRun(t.ctx, id, rounds, builder, t.stamp, time.Unix(0, int64(t.NewestArrival)))
+	if stored, isStored := t.host.Shards.FindRun(id, rounds); err != nil && isStored {
+		// The caller counts the rows.
+		for err = nil; err == nil && !isComplete; {
+			_, err = builder.Refill()
+		}
+		return stored, err
 	}
-	startedAt := time.Now()
-	built, err := a.host.Shards.BuildRun(a.ctx, request.Shard, request.Rounds, builder, a.stamp, time.Unix(0, int64(a.NewestArrival)))
-	if kind == layout.RowShard {
-		a.updateResult(func(r *result) { r.Build.Duration += time.Since(startedAt) })
-	}
-	if err == nil {
-		a.startTask(func() error { return a.copyRun(request, built) })
-	}
-	return err
+	return built, err
 }
 
-// copyRun has the other holders copy the run built, and adds it to the result.
-func (a *attempt) copyRun(request *copyRequest, built store.SegmentInfo) error {
-	run := builtRun{Run: catalog.Run{Holders: []cluster.NodeID{a.host.localID}, SizeBytes: built.SizeBytes}, Shard: request.Shard, Stamp: built.Stamp}
-	for _, holder := range a.layout.FindShard(request.Shard).Holders[1:] {
-		ctx, cancel := context.WithTimeout(a.ctx, stallTimeout+time.Duration(built.SizeBytes/minCopyBytesPerSecond)*time.Second)
-		copied, err := callNode(ctx, a.host.Transport, holder, copyMethod, request)
-		if cancel(); err != nil {
-			return err
-		}
-		run.Holders, run.Stamp = append(run.Holders, holder), run.Stamp.Min(copied.Stamp)
+// copyRun stores the run that another node has, unless this node has it already.
+func (h *Host) copyRun(ctx context.Context, _ cluster.NodeID, request *copyRequest) (*copyResponse, error) {
+	if _, err := h.Layouts.WaitForLayout(ctx, request.Version); err != nil {
+		return nil, err
 	}
-	a.updateResult(func(r *result) { r.Runs = append(r.Runs, run) })
-	return nil
+	run, err := h.Shards.CopyRun(ctx, request.Shard, request.Rounds, request.Source)
+	if stored, isStored := h.Shards.FindRun(request.Shard, request.Rounds); err != nil && isStored {
+		run, err = stored, nil
+	}
+	if transport.IsUnreachable(err) {
+		return &copyResponse{Failure: asFailure(request.Source, err)}, nil
+	}
+	return &copyResponse{Result: &run}, err
 }

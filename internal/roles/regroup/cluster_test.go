@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
@@ -101,10 +103,14 @@ type testCluster struct {
 	clusterMap cluster.Map
 	nodes      []*testNode
 	term       *term
-	snapshot   *catalog.Snapshot
+	// layoutMutex guards snapshot during a step.
+	layoutMutex sync.Mutex
+	snapshot    *catalog.Snapshot
 	// workerCount, from 1 to nodeCount, is the least number of link shards of a new window.
 	workerCount int64
 	model
+	driverLog   strings.Builder
+	notedUptime time.Duration
 	// laggingPartitions is set where the storage replicas are not current.
 	laggingPartitions [partitionCount]atomic.Bool
 
@@ -121,8 +127,10 @@ func runWithCluster(t *testing.T, seed uint64, test func(t *testing.T, c *testCl
 			c := &testCluster{
 				t: t, random: rand.New(rand.NewPCG(seed, 0)), network: simnet.New(seed), secret: security.GenerateSecret(),
 				clock: clusterclock.New(time.Hour), snapshot: new(catalog.Snapshot), workerCount: nodeCount,
+				model: model{visibleCounts: map[layout.Round]int{}},
 			}
 			env := c.network.AddHost(getHostName(driverID)).NewEnv(vfs.NewMem())
+			env.Logger = slog.New(slog.NewTextHandler(&c.driverLog, &slog.HandlerOptions{Level: slog.LevelDebug}))
 			var err error
 			c.tombstones, err = tombstone.Open(env, "/tombstones", [32]byte{1})
 			require.NoError(t, err)
@@ -134,9 +142,9 @@ func runWithCluster(t *testing.T, seed uint64, test func(t *testing.T, c *testCl
 				c.startNode(id+1, [...]int{1024, build.DefaultPageBytes}[seed/2%2])
 			}
 			c.term = NewDriver(env, DriverConfig{
-				Transport: c.openTransport(env, driverID), Registry: c, Clock: c.clock, FlushPartition: c.cutPartition,
+				Transport: c.openTransport(env, driverID), Registry: c, Clock: c.clock, FlushPartition: c.cutPartition, IsDown: c.nodes[0].IsDown,
 				Interval: settings.Fixed(30 * time.Second), Delay: settings.Fixed(30 * time.Second), Window: settings.Fixed(time.Hour), LinkHorizon: settings.Fixed(12 * time.Hour),
-			}).startTerm()
+			}).startTerm(t.Context())
 			test(t, c)
 		})
 	})
@@ -158,7 +166,7 @@ func (c *testCluster) startNode(id cluster.NodeID, pageBytes int) {
 	disk.SetFaults(n)
 	env := n.machine.NewEnv(disk)
 	endpoint, stores := c.openTransport(env, id), store.NewManager(env, c.tombstones, store.Config{PageBytes: pageBytes})
-	c.nodes, c.clusterMap.Nodes = append(c.nodes, n), append(c.clusterMap.Nodes, cluster.Node{ID: id, Epoch: cluster.Epoch(id)})
+	c.nodes, c.clusterMap.Nodes = append(c.nodes, n), append(c.clusterMap.Nodes, cluster.Node{ID: id, Epoch: cluster.Epoch(id), Roles: []cluster.Role{cluster.RoleStorage}})
 	for index := range c.clusterMap.Partitions {
 		if partition := &c.clusterMap.Partitions[index]; (index+2)%nodeCount+1 != int(id) {
 			replica, err := stores.Open(fmt.Sprint("/storage", index), store.Options{DefersMerges: true})
@@ -174,6 +182,7 @@ func (c *testCluster) startNode(id cluster.NodeID, pageBytes int) {
 	n.host = StartHost(env, HostConfig{
 		Transport: endpoint, Layouts: c, Replicas: n, Shards: shards, Stores: stores, Tombstones: c.tombstones, Clock: c.clock, GetSpareBytes: n.getSpareBytes, IsDown: n.IsDown,
 	})
+	n.host.buildConcurrency = 1
 	c.t.Cleanup(func() {
 		n.isDiskStalled.Store(false)
 		n.isStorageStalled.Store(false)
@@ -181,8 +190,8 @@ func (c *testCluster) startNode(id cluster.NodeID, pageBytes int) {
 	})
 }
 
-func (c *testCluster) Map() *cluster.Map         { return &c.clusterMap }
-func (*testCluster) NoteRegrouped(time.Duration) {}
+func (c *testCluster) Map() *cluster.Map                  { return &c.clusterMap }
+func (c *testCluster) NoteRegrouped(uptime time.Duration) { c.notedUptime = uptime }
 
 func (c *testCluster) buildInput() catalog.Input {
 	input := catalog.Input{
@@ -190,7 +199,7 @@ func (c *testCluster) buildInput() catalog.Input {
 		Layout: c.snapshot, Uptime: c.clock.GetUptime(), Nodes: map[cluster.NodeID]*catalog.Node{},
 	}
 	for index, n := range c.nodes {
-		report := &catalog.NodeReport{FreeBytes: 1 << 40, CapacityBytes: 1 << 40}
+		report := &catalog.NodeReport{FreeBytes: 1 << 40, CapacityBytes: 1 << 40, LayoutVersion: c.snapshot.Version, Shards: n.host.Shards.ListReports()}
 		input.Nodes[n.id] = &catalog.Node{Node: &c.clusterMap.Nodes[index], NodeCondition: placement.NodeCondition{Up: true, Stable: true}, Report: report}
 	}
 	return input
@@ -205,12 +214,55 @@ func (c *testCluster) applyDelta(delta *catalog.Delta, err error) (*layout.Layou
 	return c.Layout(), err
 }
 
+// updateLayout applies the result of plan. The exchange of one round and the runs of another can call it at once.
+func (c *testCluster) updateLayout(plan func(catalog.Input) (*catalog.Delta, error)) (*layout.Layout, error) {
+	c.layoutMutex.Lock()
+	defer c.layoutMutex.Unlock()
+	return c.applyDelta(plan(c.buildInput()))
+}
+
+func (c *testCluster) ReserveRound(_ context.Context, round catalog.Registration) (reserved *layout.Layout, reservation catalog.Reservation, err error) {
+	round.RowCount, round.SizeBytes = c.workerCount<<17, c.workerCount*(90<<20)
+	reserved, err = c.updateLayout(func(input catalog.Input) (delta *catalog.Delta, err error) {
+		delta, reservation, err = catalog.ReserveRound(input, round)
+		c.visibleCounts[reservation.Round] = len(c.records)
+		return delta, err
+	})
+	return reserved, reservation, err
+}
+
 func (c *testCluster) RegisterRound(_ context.Context, registration catalog.Registration) (*layout.Layout, error) {
-	registration.RowCount, registration.SizeBytes = c.workerCount<<17, c.workerCount*(90<<20)
-	return c.applyDelta(catalog.RegisterRound(c.buildInput(), registration, watermark.Stamp{}))
+	return c.updateLayout(func(input catalog.Input) (*catalog.Delta, error) {
+		return catalog.RegisterRound(input, registration, watermark.Stamp{})
+	})
+}
+
+func (c *testCluster) AddSubstitutes(_ context.Context, substitution catalog.Substitution) (*layout.Layout, error) {
+	return c.updateLayout(func(input catalog.Input) (*catalog.Delta, error) { return catalog.AddSubstitutes(input, substitution) })
+}
+
+// repairShards lets the joining nodes copy what they lack, and commits their reports.
+func (c *testCluster) repairShards() {
+	c.advanceTime(5 * time.Second)
+	_, err := c.updateLayout(func(input catalog.Input) (*catalog.Delta, error) {
+		input.Retention, input.LinkHorizon = settings.Unlimited, 12*time.Hour
+		return catalog.PlanStep(input, func() layout.Round { return 0 }), nil
+	})
+	require.NoError(c.t, err)
+}
+
+// countEvents returns how often the driver has counted event.
+func (c *testCluster) countEvents(event string) int {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(c.term.events.WithLabelValues(event))
+	families, err := registry.Gather()
+	require.NoError(c.t, err)
+	return int(families[0].GetMetric()[0].GetCounter().GetValue())
 }
 
 func (c *testCluster) CommitRound(_ context.Context, commit *catalog.Commit) (*layout.Layout, error) {
+	c.layoutMutex.Lock()
+	defer c.layoutMutex.Unlock()
 	committed, err := c.applyDelta(catalog.CommitRound(c.buildInput(), commit))
 	if err == nil {
 		c.recordCommit(committed)
@@ -219,7 +271,7 @@ func (c *testCluster) CommitRound(_ context.Context, commit *catalog.Commit) (*l
 }
 
 func (c *testCluster) CloseWindow(context.Context) (*layout.Layout, error) {
-	return c.applyDelta(catalog.CloseWindow(c.snapshot), nil)
+	return c.updateLayout(func(input catalog.Input) (*catalog.Delta, error) { return catalog.CloseWindow(input.Layout), nil })
 }
 
 // cutPartition appends the uncut rows of a partition to its storage replicas.

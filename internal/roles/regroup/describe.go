@@ -1,6 +1,7 @@
 package regroup
 
 import (
+	"cmp"
 	"context"
 	"runtime/debug"
 	"slices"
@@ -17,6 +18,8 @@ const (
 	// A source reads maxCoreWeight for each of at most two cores in a round. Its slices
 	// take about 1.5 times that, and a join or a builder no more.
 	maxCoreWeight = 192 << 20
+	// While the limit is reduced, one source may read this multiple of it. A partition that was left out of a round so catches up.
+	sourceWeightFactor = 3
 	// On a node with little memory it reads this share of the Go memory limit.
 	weightMemoryDivisor = 12
 	// A segment above 1/partsPerRound of the limit is divided.
@@ -77,17 +80,20 @@ func orderParts(listed []store.Part, now time.Duration) []part {
 func (h *Host) getUptime() time.Duration { return time.Duration(h.Clock.Now().UnixNano()) }
 
 func (h *Host) describeReplicas(ctx context.Context, _ cluster.NodeID, request *describeRequest) (*description, error) {
-	response, deadline := &description{MaxWeight: int64(float64(h.maxWeight) / request.LimitDivisor), SpareBytes: h.GetSpareBytes()}, time.Now().Add(catchUpTimeout)
+	maxWeight, deadline := int64(float64(h.maxWeight)/request.LimitDivisor), time.Now().Add(catchUpTimeout)
+	response := &description{
+		MaxWeight: maxWeight, MaxSourceWeight: min(sourceWeightFactor*maxWeight, h.maxWeight), SpareBytes: h.GetSpareBytes(), BuildConcurrency: h.buildConcurrency,
+	}
 	for _, replica := range request.Replicas {
 		// The driver reports a partition without a readable replica.
-		if described, err := h.describeReplica(ctx, replica, response.MaxWeight, deadline); err == nil {
+		if described, err := h.describeReplica(ctx, replica, response, deadline); err == nil {
 			response.Replicas = append(response.Replicas, described)
 		}
 	}
 	return response, nil
 }
 
-func (h *Host) describeReplica(ctx context.Context, request replicaRequest, maxWeight int64, deadline time.Time) (replicaDescription, error) {
+func (h *Host) describeReplica(ctx context.Context, request replicaRequest, limits *description, deadline time.Time) (replicaDescription, error) {
 	snapshot, isCurrent, err := h.openReplica(ctx, request, deadline)
 	if err != nil {
 		return replicaDescription{}, err
@@ -98,12 +104,12 @@ func (h *Host) describeReplica(ctx context.Context, request replicaRequest, maxW
 	intactThrough, weight, wasFull := start, int64(0), false
 	for _, whole := range orderParts(snapshot.ListParts(start), h.getUptime()) {
 		// The planner needs the arrival of the segment after the one that exceeds the limit.
-		if intactThrough, described.NewestOrder = whole.Offsets.Through, whole.Order; wasFull || len(described.Parts) >= maxDescribedPartCount {
+		if intactThrough, described.NewestOrder = whole.Offsets.Through, whole.Order; wasFull || len(described.Parts) >= cmp.Or(h.MaxDescribedPartCount, maxDescribedPartCount) {
 			continue
 		}
 		pieces := []store.Part{whole.Part}
-		if wasFull = weight > maxWeight; !wasFull && whole.getWeight() > maxWeight/partsPerRound {
-			if pieces, err = snapshot.DividePart(whole.Part, int(whole.getWeight()*partsPerRound/maxWeight)+1); err != nil {
+		if wasFull = weight > limits.MaxSourceWeight; !wasFull && whole.getWeight() > limits.MaxWeight/partsPerRound {
+			if pieces, err = snapshot.DividePart(whole.Part, int(whole.getWeight()*partsPerRound/limits.MaxWeight)+1); err != nil {
 				return replicaDescription{}, err
 			}
 		}

@@ -1,11 +1,9 @@
 package regroup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -36,17 +34,14 @@ const (
 	catchUpRoundDuration = 20 * time.Second
 	// Decoding a merged segment can take that long by itself, however few of its rows the round takes.
 	dividingRoundDuration = executionTimeout * 3 / 4
-	// A node is avoided after minSuspectCount failures without a commit that it has held,
-	// for minSuspectPeriod. Each further failure doubles that, at most maxDoublingCount times.
-	minSuspectCount  = 2
-	minSuspectPeriod = 2 * time.Minute
-	maxDoublingCount = 5
 )
 
 // Registry is the state of the control leader, as controller.Service describes it.
 type Registry interface {
 	Map() *cluster.Map
 	Layout() *layout.Layout
+	ReserveRound(ctx context.Context, round catalog.Registration) (*layout.Layout, catalog.Reservation, error)
+	AddSubstitutes(ctx context.Context, substitution catalog.Substitution) (*layout.Layout, error)
 	RegisterRound(ctx context.Context, registration catalog.Registration) (*layout.Layout, error)
 	CommitRound(ctx context.Context, commit *catalog.Commit) (*layout.Layout, error)
 	CloseWindow(ctx context.Context) (*layout.Layout, error)
@@ -58,6 +53,7 @@ type DriverConfig struct {
 	Transport *transport.Transport
 	Registry  Registry
 	Clock     *clusterclock.Clock
+	IsDown    func(cluster.NodeID) bool
 	// FlushPartition returns an offset that covers every acknowledged record of partition, and that segments reach.
 	// It may wait maxCutDelay for a cut.
 	FlushPartition func(ctx context.Context, partition cluster.PartitionID, maxCutDelay time.Duration) (uint64, error)
@@ -66,15 +62,17 @@ type DriverConfig struct {
 	// A round starts each Interval, or never if that is 0, and takes the rows that are older than Delay.
 	Interval, Delay     settings.Duration
 	Window, LinkHorizon settings.Duration
+	// MinLargeNodeCount, unless 0, replaces minLargeNodeCount.
+	MinLargeNodeCount int
 }
 
 // Driver runs the rounds while its node leads the control group. It moves no rows.
 type Driver struct {
 	DriverConfig
-	logger        *slog.Logger
-	rounds        *prometheus.CounterVec
-	rows          prometheus.Counter
-	roundDuration prometheus.Histogram
+	logger                       *slog.Logger
+	rounds, events, phaseSeconds *prometheus.CounterVec
+	rows                         prometheus.Counter
+	roundDuration                prometheus.Histogram
 
 	mutex sync.Mutex
 	// compaction, unless nil, is the last request that is not finished.
@@ -88,25 +86,25 @@ type Driver struct {
 // term is the state of a Driver for one leadership.
 type term struct {
 	*Driver
-	limitDivisor float64
-	suspects     map[cluster.NodeID]suspicion
-	speeds       speeds
-	// Rounds do not grow for targetRoundDuration after lastNodeFailure, so that they fit between frequent failures.
+	// ctx ends with the leadership. flushers and executions count the calls that outlast a step.
+	ctx                  context.Context
+	flushers, executions sync.WaitGroup
+	// exchanged, unless nil, is a round whose exchange has overlapped with its predecessor.
+	exchanged     *round
+	limitDivisor  float64
+	suspects      map[cluster.NodeID]suspicion
+	lastSuspicion time.Time
+	speeds        speeds
+	// Rounds do not grow for targetRoundDuration after lastNodeFailure, which has failed a whole round, so that they fit between frequent failures.
 	lastNodeFailure time.Time
 	// regroupedThrough holds for each partition an uptime before which all its rows are committed.
 	regroupedThrough []time.Duration
-	// notedUptime is the last argument of Registry.NoteRegrouped.
+	// notedUptime is the minimum of regroupedThrough.
 	notedUptime time.Duration
 	// flushes holds those of the last rounds, oldest first. The newest may be in progress.
-	flushes  []*flush
-	flushers sync.WaitGroup
+	flushes []*flush
 	// ruleFlush, unless nil, is the first flush that a round has used with its loggedRules and its recoveryCount.
 	ruleFlush *flush
-}
-
-type suspicion struct {
-	failureCount int
-	lastFailure  time.Time
 }
 
 // NewDriver returns a Driver whose Run is not called yet.
@@ -114,29 +112,35 @@ func NewDriver(env platform.Env, config DriverConfig) *Driver {
 	factory := promauto.With(env.Metrics)
 	return &Driver{
 		DriverConfig: config, logger: env.Logger,
-		rounds: factory.NewCounterVec(prometheus.CounterOpts{Name: "tombline_regroup_rounds_total", Help: "Rounds that this node has driven."}, []string{"outcome"}),
-		rows:   factory.NewCounter(prometheus.CounterOpts{Name: "tombline_regroup_rows_total", Help: "Rows of the rounds that this node has committed."}),
+		rounds:       factory.NewCounterVec(prometheus.CounterOpts{Name: "tombline_regroup_rounds_total", Help: "Rounds that this node has driven."}, []string{"outcome"}),
+		events:       factory.NewCounterVec(prometheus.CounterOpts{Name: "tombline_regroup_task_events_total", Help: "Departures of rounds from their plans."}, []string{"event"}),
+		phaseSeconds: factory.NewCounterVec(prometheus.CounterOpts{Name: "tombline_regroup_phase_seconds_total", Help: "Time that rounds have spent in each phase."}, []string{"phase"}),
+		rows:         factory.NewCounter(prometheus.CounterOpts{Name: "tombline_regroup_rows_total", Help: "Rows of the rounds that this node has committed."}),
 		roundDuration: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: "tombline_regroup_round_seconds", Help: "Time from the registration of a round to its commit.", Buckets: prometheus.ExponentialBuckets(0.125, 2, 10),
+			Name: "tombline_regroup_round_seconds", Help: "Time from the planning of a round to its commit.", Buckets: prometheus.ExponentialBuckets(0.125, 2, 10),
 		}),
 	}
 }
 
-func (d *Driver) startTerm() *term {
-	return &term{Driver: d, limitDivisor: 1, suspects: map[cluster.NodeID]suspicion{}, speeds: speeds{}}
+func (d *Driver) countEvent(event string) { d.events.WithLabelValues(event).Inc() }
+
+func (d *Driver) startTerm(ctx context.Context) *term {
+	return &term{Driver: d, ctx: ctx, limitDivisor: 1, suspects: map[cluster.NodeID]suspicion{}, speeds: speeds{}}
 }
 
 // Run drives rounds until ctx, that of a leadership, ends.
 func (d *Driver) Run(ctx context.Context) {
-	t := d.startTerm()
+	t := d.startTerm(ctx)
 	// A new leader does not know how fast the nodes are, and may find a backlog.
 	t.limitDivisor = maxSlowDivisor
 	defer t.flushers.Wait()
+	defer t.executions.Wait()
 	backoff := platform.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
 	for ctx.Err() == nil {
 		requested, startedAt := d.requested.Changed(), time.Now()
 		interval := d.Interval.Get()
 		if interval == 0 {
+			t.discardExchanged()
 			d.waitForNextStep(ctx, settings.Unlimited, interval, nil)
 			continue
 		}
@@ -173,35 +177,27 @@ func (d *Driver) waitForNextStep(ctx context.Context, delay, interval time.Durat
 	}
 }
 
-// runStep runs at most one round, and reports whether the next is due at once.
+// runStep commits at most one round, and reports whether the next is due at once.
 func (t *term) runStep(ctx context.Context) (hasBacklog bool, err error) {
-	defer func() {
-		if err != nil && ctx.Err() == nil {
-			t.noteFailure(err)
+	r := t.exchanged
+	if t.exchanged = nil; r == nil {
+		if r, err = t.runExchange(ctx, nil); err != nil {
+			return false, err
 		}
-	}()
-	request, current := t.getCompaction(), t.Registry.Layout()
-	input := &planInput{
-		limitDivisor: t.limitDivisor, suspects: t.listSuspects(), excesses: t.speeds.listExcesses(),
-		dueOrder: t.Clock.GetUptime() - t.Delay.Get(), maxSpan: t.Window.Get(), failedNodes: slices.Sorted(maps.Keys(t.suspects)),
 	}
-	if request != nil {
-		input.targets = request.targets
-	}
-	t.describePartitions(ctx, current, input)
-	next, err := planRound(input)
-	if err != nil {
-		return false, err
-	}
-	if next.partCount > 0 {
-		err = t.runRound(ctx, current, next, input.suspects)
+	if r.partCount > 0 {
+		err = t.finishRound(ctx, r)
 	} else {
-		err = t.runIdleStep(ctx, current, next)
+		err = t.runIdleStep(ctx, r.current, r.plan)
 	}
-	if err == nil && request != nil {
-		err = t.finishCompaction(ctx, request, next)
+	if err == nil && r.compaction != nil {
+		err = t.finishCompaction(ctx, r.compaction, r.plan)
 	}
-	return next.hasBacklog, err
+	if err != nil && ctx.Err() == nil {
+		t.noteFailure(err)
+	}
+	request := t.getCompaction()
+	return r.hasBacklog || request != nil && request != r.compaction, err
 }
 
 // runIdleStep closes a large window once no row is waiting, and lets links expire while no round does.
@@ -242,7 +238,11 @@ func (t *term) noteRegrouped(committed *plan, flushed []uint64, flushedAt time.D
 		t.regroupedThrough[partition] = max(t.regroupedThrough[partition], uptime)
 	}
 	t.notedUptime = slices.Min(t.regroupedThrough)
-	t.Registry.NoteRegrouped(t.notedUptime)
+	if t.exchanged != nil {
+		t.Registry.NoteRegrouped(min(t.notedUptime, t.exchanged.notedUptime))
+	} else {
+		t.Registry.NoteRegrouped(t.notedUptime)
+	}
 }
 
 // reaches reports whether partition has no row through offset left after p.
@@ -252,7 +252,11 @@ func (p *plan) reaches(partition int, offset uint64) bool {
 
 func (t *term) noteFailure(err error) {
 	t.rounds.WithLabelValues("failed").Inc()
-	t.logger.Debug("a round of regrouping has failed", "error", err)
+	if errors.Is(err, errInconsistent) {
+		t.logger.Error("a round of regrouping is inconsistent and is repeated", "error", err)
+	} else {
+		t.logger.Debug("a round of regrouping has failed", "error", err)
+	}
 	switch cause, _ := errors.AsType[*failure](err); {
 	case cause == nil:
 	case cause.IsTooLarge:
@@ -261,14 +265,13 @@ func (t *term) noteFailure(err error) {
 		// A large round can also starve a node until it counts as stalled or unreachable.
 		t.limitDivisor = max(t.limitDivisor, min(2*t.limitDivisor, maxSlowDivisor))
 		t.lastNodeFailure = time.Now()
-		t.suspects[cause.Suspect] = suspicion{t.suspects[cause.Suspect].failureCount + 1, t.lastNodeFailure}
 	}
 }
 
 func (d *Driver) isBehind(next *plan) bool { return next.lag > d.Interval.Get()+maxLag }
 
-// adjustLimit follows the round committed, which took duration.
-func (t *term) adjustLimit(committed *plan, duration time.Duration, isNearLimit bool) {
+// adjustLimit follows the round committed, which was planned with limitDivisor and took duration.
+func (t *term) adjustLimit(committed *plan, limitDivisor float64, duration time.Duration, isNearLimit bool) {
 	excess := duration.Seconds() / targetRoundDuration.Seconds()
 	if t.isBehind(committed) && committed.dividesLargeSegment {
 		excess = duration.Seconds() / dividingRoundDuration.Seconds()
@@ -276,28 +279,8 @@ func (t *term) adjustLimit(committed *plan, duration time.Duration, isNearLimit 
 		excess = duration.Seconds() / catchUpRoundDuration.Seconds()
 	}
 	if excess > 1 {
-		t.limitDivisor = max(t.limitDivisor, min(t.limitDivisor*excess/min(committed.limitUsage, 1), maxSlowDivisor))
+		t.limitDivisor = max(t.limitDivisor, min(limitDivisor*excess/min(committed.limitUsage, 1), maxSlowDivisor))
 	} else if !isNearLimit && (committed.hasBacklog || excess < 0.5) && time.Since(t.lastNodeFailure) >= targetRoundDuration {
-		t.limitDivisor = max(t.limitDivisor*max(excess, 0.5), 1)
-	}
-}
-
-// listSuspects returns the nodes that have made recent attempts fail, the most frequent first.
-func (t *term) listSuspects() []cluster.NodeID {
-	nodes := slices.SortedFunc(maps.Keys(t.suspects), func(first, second cluster.NodeID) int {
-		return cmp.Or(t.suspects[second].failureCount-t.suspects[first].failureCount, cmp.Compare(first, second))
-	})
-	return slices.DeleteFunc(nodes, func(node cluster.NodeID) bool {
-		excess := t.suspects[node].failureCount - minSuspectCount
-		return excess < 0 || time.Since(t.suspects[node].lastFailure) > minSuspectPeriod<<min(excess, maxDoublingCount)
-	})
-}
-
-// clearSuspects forgets the failures of the holders of window, which has got a round.
-func (t *term) clearSuspects(window *layout.Window) {
-	for _, placement := range window.AllShards() {
-		for _, holder := range placement.Holders {
-			delete(t.suspects, holder)
-		}
+		t.limitDivisor = max(limitDivisor*max(excess, 0.5), t.limitDivisor/2, 1)
 	}
 }

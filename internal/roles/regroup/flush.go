@@ -81,15 +81,23 @@ func (t *term) waitForFlush(ctx context.Context, next *plan) (*flush, error) {
 	}
 	t.flushers.Go(func() {
 		defer close(started.isDone)
-		started.offsets, started.err = t.flushPartitions(ctx, len(next.ranges), t.getMaxCutDelay(), roundFlushTimeout)
+		started.offsets, started.err = t.flushPartitions(t.ctx, len(next.ranges), t.getMaxCutDelay(), roundFlushTimeout)
 	})
 	for t.flushes = append(t.flushes[:min(len(t.flushes), maxKeptFlushCount-1)], started); len(t.flushes) > 1; t.flushes = t.flushes[1:] {
 		if oldest := t.flushes[0]; oldest.follows(next) {
-			if <-oldest.isDone; oldest.err == nil {
-				return oldest, nil
+			if err := oldest.waitUntilDone(ctx); err == nil || ctx.Err() != nil {
+				return oldest, err
 			}
 		}
 	}
-	<-started.isDone
-	return started, started.err
+	return started, started.waitUntilDone(ctx)
+}
+
+func (f *flush) waitUntilDone(ctx context.Context) error {
+	select {
+	case <-f.isDone:
+		return f.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }

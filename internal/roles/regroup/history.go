@@ -91,13 +91,68 @@ func (r *historyResponse) UnmarshalBinary(data []byte) error {
 	return nil
 }
 
-// addHistory gives each trace of the sorted digests its newest earlier link row. Link rows are
-// cumulative, so the search for a trace ends at the first window that has it.
-func (a *attempt) addHistory(table *traceTable, digests []record.TraceDigest) error {
+// addHistory gives each trace of the sorted digests its newest earlier link row.
+func (t *task) addHistory(table *traceTable, digests []record.TraceDigest, request *joinRequest) error {
+	current := t.host.Layouts.Layout()
+	if current.Committed < t.After {
+		messages, err := t.fetchLinkRows(t.After, request.LinkShard, request.PreviousNodes)
+		if err == nil {
+			err = t.addUncommittedHistory(table, messages)
+		} else {
+			current, err = t.waitForPreviousCommit()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return t.addCommittedHistory(table, digests, current)
+}
+
+// waitForPreviousCommit returns a layout that has round After. Its nodes drop their link rows at that commit.
+func (t *task) waitForPreviousCommit() (current *layout.Layout, err error) {
+	ctx, cancel := context.WithTimeout(t.ctx, prepareTimeout)
+	defer cancel()
+	for current = t.host.Layouts.Layout(); current.Committed < t.After; {
+		if current, err = t.host.Layouts.WaitForLayout(ctx, current.Version+1); err != nil {
+			return nil, &failure{Message: fmt.Sprintf("round %d has not committed, and no node supplies its link rows", t.After)}
+		}
+	}
+	return current, nil
+}
+
+// addUncommittedHistory adds the link rows of round After, which messages holds.
+func (t *task) addUncommittedHistory(table *traceTable, messages [][]byte) error {
+	pacer := t.startPacer()
+	defer pacer.stop()
+	var decoder linkRowDecoder
+	for _, message := range messages {
+		rows, err := decoder.decodeRows(message, t.After)
+		if err != nil {
+			return err
+		}
+		for index := range rows {
+			row := &rows[index]
+			trace := table.findTrace((*record.TraceDigest)(&row.TraceID))
+			if trace == nil || row.Position.Partition != 0 {
+				continue
+			}
+			if _, err := t.view.CheckRow(row); err != nil {
+				return err
+			}
+			table.addHistory(trace, new(parseLinkRow(row, 0, row.Owners)), t.Round)
+		}
+		pacer.yieldIfDue()
+	}
+	return nil
+}
+
+// addCommittedHistory searches the link shards of current. Link rows are cumulative,
+// so the search for a trace ends at the first window that has it.
+func (t *task) addCommittedHistory(table *traceTable, digests []record.TraceDigest, current *layout.Layout) error {
 	// byShard holds the digests that are not found yet, for each link shard of the last window.
 	var byShard [][]record.TraceDigest
-	for _, window := range slices.Backward(a.layout.Windows) {
-		if window.IsEmpty() || window.HasExpiredLinks || window.NewestArrival < a.MinLinkArrival {
+	for _, window := range slices.Backward(current.Windows) {
+		if window.IsEmpty() || window.HasExpiredLinks || window.NewestArrival < t.MinLinkArrival {
 			continue
 		}
 		if len(byShard) != len(window.Shards[layout.LinkShard]) {
@@ -105,19 +160,19 @@ func (a *attempt) addHistory(table *traceTable, digests []record.TraceDigest) er
 		}
 		for index, remaining := range byShard {
 			id := layout.ShardID{Window: window.ID, Kind: layout.LinkShard, Index: uint32(index)}
-			if a.layout.FindShard(id).IsLost {
+			if window.Shards[layout.LinkShard][index].IsLost {
 				continue
 			}
 			byShard[index] = remaining[:0]
 			for batch := range slices.Chunk(remaining, maxLookupDigestCount) {
-				response, err := a.fetchHistory(&historyRequest{shard: id, committed: a.layout.Committed, stamp: a.stamp, digests: batch})
+				response, err := t.fetchHistory(&historyRequest{shard: id, committed: current.Committed, stamp: t.stamp, digests: batch})
 				if err != nil {
 					return err
 				}
 				var next uint32
 				for position := range response.rows {
 					row := &response.rows[position]
-					table.addHistory(table.findTrace(&batch[row.digestIndex]), row, a.Round)
+					table.addHistory(table.findTrace(&batch[row.digestIndex]), row, t.Round)
 					byShard[index], next = append(byShard[index], batch[next:row.digestIndex]...), row.digestIndex+1
 				}
 				byShard[index] = append(byShard[index], batch[next:]...)
@@ -147,22 +202,25 @@ func routeDigests(window *layout.Window, digests []record.TraceDigest, table *tr
 }
 
 // fetchHistory asks one holder of the shard after another, this node first.
-func (a *attempt) fetchHistory(request *historyRequest) (response *historyResponse, err error) {
-	holders := slices.Clone(a.layout.FindShard(request.shard).Holders)
+func (t *task) fetchHistory(request *historyRequest) (response *historyResponse, err error) {
+	var holders []cluster.NodeID
+	if placement := t.host.Layouts.Layout().FindShard(request.shard); placement != nil {
+		holders = slices.Clone(placement.Holders)
+	}
 	getRank := func(node cluster.NodeID) int {
-		return int(codec.EncodeBool(node != a.host.localID) + codec.EncodeBool(a.host.IsDown(node)))
+		return int(codec.EncodeBool(node != t.host.localID) + codec.EncodeBool(t.host.IsDown(node)))
 	}
 	slices.SortStableFunc(holders, func(first, second cluster.NodeID) int { return getRank(first) - getRank(second) })
 	err = &failure{Message: fmt.Sprintf("shard %v has no holder", request.shard)}
 	for index := 0; err != nil && index < len(holders); index++ {
-		ctx, timeout := transport.WithFailover(a.ctx), stallTimeout/2
+		ctx, timeout := transport.WithFailover(t.ctx), stallTimeout/2
 		if index == len(holders)-1 {
 			// This timeout names the holder, so it precedes that of the pacer.
-			ctx, timeout = a.ctx, stallTimeout-time.Second
+			ctx, timeout = t.ctx, stallTimeout-time.Second
 		}
 		ctx, cancel := context.WithTimeout(ctx, timeout)
-		pacer := a.startPacer()
-		response, err = callNode(ctx, a.host.Transport, holders[index], historyMethod, request)
+		pacer := t.startPacer()
+		response, err = callNode(ctx, t.host.Transport, holders[index], historyMethod, request)
 		pacer.yieldIfDue()
 		pacer.stop()
 		cancel()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,8 +22,12 @@ import (
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
-// prepareTimeout bounds each call before an execution. A node that has prepared an attempt waits a second longer for that.
-const prepareTimeout = 4 * time.Second
+const (
+	// prepareTimeout bounds each call before an execution. A node that has prepared an attempt waits a second longer for that.
+	prepareTimeout = 4 * time.Second
+	// A node has the exchange of one round, and the runs of its predecessor.
+	maxAttemptCount = 2
+)
 
 // Replicas is the storage replicas of a node, as storage.Host describes them.
 type Replicas interface {
@@ -42,6 +47,8 @@ type HostConfig struct {
 	IsDown     func(cluster.NodeID) bool
 	// GetSpareBytes is diskspace.Monitor.SpareBytes.
 	GetSpareBytes func() int64
+	// MaxDescribedPartCount, unless 0, replaces maxDescribedPartCount.
+	MaxDescribedPartCount int
 }
 
 // Host does the work of one storage node in each round.
@@ -49,24 +56,31 @@ type Host struct {
 	HostConfig
 	localID   cluster.NodeID
 	sentBytes *prometheus.CounterVec
-	// maxWeight and maxBuilderBytes are lower in a test.
-	maxWeight       int64
-	maxBuilderBytes int
-	ctx             context.Context
-	cancel          context.CancelFunc
-	// slot is held by an attempt until it has freed its memory.
-	slot platform.Semaphore
-	// workPerRow is that of the last large attempt. slot guards it.
-	workPerRow time.Duration
+	// These limits are lower in a test.
+	buildConcurrency int
+	maxWeight        int64
+	maxBuilderBytes  int
+	ctx              context.Context
+	cancel           context.CancelFunc
+	// slots has a unit for each attempt, until it has freed its memory.
+	slots platform.Semaphore
+	// workPerRow is a time.Duration, that of the last large attempt.
+	workPerRow       atomic.Int64
+	lastExchangeWork atomic.Pointer[time.Time]
 
-	mutex   sync.Mutex
-	current *attempt
+	mutex    sync.Mutex
+	attempts map[layout.Round]*attempt
 }
 
 // StartHost serves the calls of the driver and of other hosts.
 func StartHost(env platform.Env, config HostConfig) *Host {
-	h := &Host{HostConfig: config, localID: config.Transport.LocalID(), slot: platform.NewSemaphore(1), maxWeight: getMaxWeight(), workPerRow: initialWorkPerRow}
+	h := &Host{
+		HostConfig: config, localID: config.Transport.LocalID(), slots: platform.NewSemaphore(maxAttemptCount), maxWeight: getMaxWeight(),
+		attempts: map[layout.Round]*attempt{},
+	}
+	h.workPerRow.Store(int64(initialWorkPerRow))
 	h.maxBuilderBytes = min(int(h.maxWeight)*builderWeightFactor, maxBuilderBytes)
+	h.buildConcurrency = max(min(platform.GetCoreCount()/coresPerBuild, int(h.maxWeight)*builderWeightFactor/maxBuilderBytes), 1)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.sentBytes = promauto.With(env.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "tombline_regroup_sent_bytes_total", Help: "Bytes that the node has sent in rounds, also to itself.",
@@ -75,41 +89,35 @@ func StartHost(env platform.Env, config HostConfig) *Host {
 	lookaheadMethod.Handle(h.Transport, h.findLookahead)
 	prepareMethod.Handle(h.Transport, h.prepareAttempt)
 	executeMethod.Handle(h.Transport, h.executeAttempt)
-	historyMethod.Handle(h.Transport, h.readHistory)
-	copyMethod.Handle(h.Transport, func(ctx context.Context, from cluster.NodeID, request *copyRequest) (*store.SegmentInfo, error) {
-		run, err := h.Shards.CopyRun(ctx, request.Shard, request.Rounds, from)
-		return &run, err
-	})
+	serveTask(h, scanMethod, (*task).scanRanges)
+	serveTask(h, splitMethod, (*task).splitRows)
+	serveTask(h, stopSplitMethod, (*task).stopSplit)
 	h.serveStream(tracesMethod, "traces", (*attempt).sendTraces)
-	h.serveStream(ownersMethod, "owners", (*attempt).sendOwners)
 	h.serveStream(slicesMethod, "slices", (*attempt).sendSlices)
+	serveTask(h, joinMethod, (*task).joinTraces)
+	serveTask(h, collectMethod, (*task).collectInputs)
+	serveTask(h, buildMethod, (*task).buildRun)
+	copyMethod.Handle(h.Transport, h.copyRun)
+	historyMethod.Handle(h.Transport, h.readHistory)
+	h.serveStream(ownersMethod, "owners", (*attempt).sendOwners)
+	h.serveStream(linksMethod, "links", (*attempt).sendLinks)
 	return h
 }
 
-// Close ends the current attempt and waits for it.
+// Close ends the attempts and waits for them.
 func (h *Host) Close() error {
 	h.cancel()
-	h.slot.AcquireUninterruptibly()
+	for range maxAttemptCount {
+		h.slots.AcquireUninterruptibly()
+	}
 	return nil
-}
-
-func (h *Host) getCurrent() *attempt {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.current
-}
-
-func (h *Host) setCurrent(a *attempt) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.current = a
 }
 
 // useAttempt calls use with the attempt of round, which keeps its memory until then.
 func (h *Host) useAttempt(round layout.Round, use func(*attempt) error) error {
 	h.mutex.Lock()
-	a := h.current
-	if a == nil || a.Round != round {
+	a := h.attempts[round]
+	if a == nil {
 		h.mutex.Unlock()
 		return status.Errorf(status.Gone, "round %d is not in progress", round)
 	}
@@ -119,50 +127,72 @@ func (h *Host) useAttempt(round layout.Round, use func(*attempt) error) error {
 	return use(a)
 }
 
-// prepareAttempt replaces the current attempt, and returns the stamp that the new one holds.
+// prepareAttempt adds an attempt, ends the earlier ones that it does not continue, and returns the stamp that it holds.
 func (h *Host) prepareAttempt(ctx context.Context, _ cluster.NodeID, request *prepareRequest) (*watermark.Stamp, error) {
-	registered, err := h.Layouts.WaitForLayout(ctx, request.Version)
+	current, err := h.Layouts.WaitForLayout(ctx, request.Version)
 	if err != nil {
 		return nil, err
 	}
-	if !canCommit(registered, request.Round) {
+	if !canCommit(current, request.Round) {
 		return nil, errSuperseded
 	}
-	if registered, err = registered.WithBuilders(request.Builders); err != nil {
-		return nil, err
+	h.mutex.Lock()
+	for round, earlier := range h.attempts {
+		if round < request.Round && round != request.After {
+			earlier.cancel(errSuperseded)
+		}
 	}
-	if previous := h.getCurrent(); previous != nil && previous.Round < request.Round {
-		previous.cancel(errSuperseded)
-	}
-	if err := h.slot.Acquire(ctx); err != nil {
+	h.mutex.Unlock()
+	if err := h.slots.Acquire(ctx); err != nil {
 		return nil, status.Errorf(status.Unavailable, "an attempt before round %d has not ended: %v", request.Round, err)
 	}
 	held, release := h.Shards.HoldStamp(h.Tombstones.View().Stamp())
-	a := newAttempt(h, request, registered)
-	h.setCurrent(a)
+	a := newAttempt(h, request)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.attempts[a.Round] = a
 	go func() {
-		defer h.slot.Release()
+		defer h.slots.Release()
 		defer release()
 		a.waitUntilEnded()
-		h.setCurrent(nil)
+		h.mutex.Lock()
+		delete(h.attempts, a.Round)
+		h.mutex.Unlock()
 		a.users.Wait()
 		a.releaseMemory()
 	}()
 	return &held, nil
 }
 
-// executeAttempt returns when the attempt has ended, without waiting for a stalled disk.
-func (h *Host) executeAttempt(ctx context.Context, _ cluster.NodeID, request *executeRequest) (outcome *result, err error) {
+// executeAttempt lets the tasks of an attempt run, and returns when it has ended. The end of ctx ends it.
+func (h *Host) executeAttempt(ctx context.Context, _ cluster.NodeID, request *executeRequest) (response *taskResponse[struct{}], err error) {
 	err = h.useAttempt(request.Round, func(a *attempt) error {
 		defer context.AfterFunc(ctx, func() { a.cancel(context.Cause(ctx)) })()
 		if a.executionTimer.Stop() {
-			a.users.Go(func() { a.execute(request.Stamp) })
+			a.start(request.Stamp)
 		}
 		<-a.ctx.Done()
-		outcome = a.getResult()
+		response = &taskResponse[struct{}]{Failure: asFailure(h.localID, context.Cause(a.ctx))}
 		return nil
 	})
-	return outcome, err
+	return response, err
+}
+
+// serveTask serves method with run. A call returns once its task is canceled, without waiting for a stalled disk.
+func serveTask[Request interface{ getRound() layout.Round }, Result any](h *Host, method transport.Method[Request, taskResponse[Result]], run func(*task, *Request) (*Result, error)) {
+	method.Handle(h.Transport, func(ctx context.Context, _ cluster.NodeID, request *Request) (*taskResponse[Result], error) {
+		var result *Result
+		err := h.useAttempt((*request).getRound(), func(a *attempt) error {
+			return a.runTask(ctx, func(t *task) (err error) {
+				result, err = run(t, request)
+				return err
+			})
+		})
+		if err != nil {
+			return &taskResponse[Result]{Failure: asFailure(h.localID, err)}, nil
+		}
+		return &taskResponse[Result]{Result: result}, nil
+	})
 }
 
 type countingWriter struct {
@@ -175,21 +205,10 @@ func (w countingWriter) Write(data []byte) (int, error) {
 	return w.writer.Write(data)
 }
 
-// serveStream serves each stream that the attempt expects once. The error is status.Gone if the attempt has ended.
-func (h *Host) serveStream(method transport.StreamMethod[streamRequest], label string, send func(a *attempt, to cluster.NodeID, linkShard uint32, w io.Writer) error) {
+// serveStream serves a result of a finished task.
+func (h *Host) serveStream(method transport.StreamMethod[streamRequest], label string, send func(a *attempt, to cluster.NodeID, request *streamRequest, w io.Writer) error) {
 	counter := h.sentBytes.WithLabelValues(label)
 	method.Handle(h.Transport, func(_ context.Context, from cluster.NodeID, request *streamRequest, w io.Writer) error {
-		return h.useAttempt(request.Round, func(a *attempt) error {
-			key := streamKey{method, from, request.LinkShard}
-			if !a.claimStream(key) {
-				return status.Errorf(status.Conflict, "round %d does not expect the stream %v", request.Round, key)
-			}
-			if err := send(a, from, request.LinkShard, countingWriter{w, counter}); err != nil {
-				a.failAfterPeer(attributeError(from, err))
-				return status.Errorf(status.Gone, "round %d has failed: %v", request.Round, err)
-			}
-			a.finishedStreams <- struct{}{}
-			return nil
-		})
+		return h.useAttempt(request.Round, func(a *attempt) error { return send(a, from, request, countingWriter{w, counter}) })
 	})
 }

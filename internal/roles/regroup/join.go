@@ -10,13 +10,10 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/stores/segment/build"
 )
 
 const (
 	digestBytes = len(record.TraceDigest{})
-	// A link run is written in parts of linkPartRowCount sorted rows, which fit the CPU cache.
-	linkPartRowCount = 1 << 13
 	// A join starts with room for traces of longTraceRowCount rows, which spares it most of its growth.
 	longTraceRowCount = 16
 	// The rows of a trace with a longer owner list than maxStoredOwnerCount get no owners, which bounds their size.
@@ -30,8 +27,6 @@ type join struct {
 	table *traceTable
 	// inputs has an element for each source.
 	inputs []joinInput
-	// isJoined is closed once table is final.
-	isJoined chan struct{}
 }
 
 type joinInput struct {
@@ -43,7 +38,7 @@ type joinInput struct {
 }
 
 func newJoin(sourceCount int) *join {
-	return &join{table: newTraceTable(), inputs: make([]joinInput, sourceCount), isJoined: make(chan struct{})}
+	return &join{table: newTraceTable(), inputs: make([]joinInput, sourceCount)}
 }
 
 // addMessage applies a message of input. A link row of the lookahead adds no trace.
@@ -91,87 +86,75 @@ func (j *join) readSection(input *joinInput, stream io.Reader, isLookahead bool)
 	return err
 }
 
-// receiveTraces reads the lookahead after all traces of the round, so that its length costs no memory.
-func (a *attempt) receiveTraces(linkShard uint32, j *join) (err error) {
-	streams := make([]peerStream, len(a.Sources))
-	for index, node := range a.Sources {
-		if streams[index], err = a.openStream(tracesMethod, node, linkShard); err != nil {
+// receiveTraces reads the lookahead after all traces of the round, so that its length costs the join no memory.
+func (t *task) receiveTraces(linkShard uint32, j *join) (err error) {
+	streams := make([]peerStream, len(t.Sources))
+	for index, node := range t.Sources {
+		if streams[index], err = t.openStream(tracesMethod, node, &streamRequest{Round: t.Round, LinkShard: linkShard}); err != nil {
 			return err
 		}
 		defer streams[index].Close()
 	}
-	if err := a.forEachIndex(len(streams), func(index int) error { return j.readSection(&j.inputs[index], streams[index], false) }); err != nil {
+	if err := t.forEachIndex(len(streams), func(index int) error { return j.readSection(&j.inputs[index], streams[index], false) }); err != nil {
 		return err
 	}
-	return a.forEachIndex(len(streams), func(index int) error {
-		input := &j.inputs[index]
-		if err := j.readSection(input, streams[index], true); err != nil {
+	return t.forEachIndex(len(streams), func(index int) error {
+		if err := j.readSection(&j.inputs[index], streams[index], true); err != nil {
 			return err
 		}
-		a.updateResult(func(r *result) {
-			r.Received.add(counts{TraceCount: int64(len(input.traceIndexes)), LinkCount: input.linkCount})
-		})
 		return streams[index].readEnd()
 	})
 }
 
-func (a *attempt) runJoin(linkShard uint32, j *join) error {
+// joinTraces prepares the streams of ownersMethod and linksMethod for one link shard.
+func (t *task) joinTraces(request *joinRequest) (*joinResult, error) {
+	j, shardCount := newJoin(len(t.Sources)), t.ShardCounts[layout.LinkShard]
 	// The other sources have about as many rows as this node.
-	rowCount := a.countSourceRows() * int64(min(len(a.Sources), len(a.window.Shards[layout.LinkShard]))) / int64(len(a.window.Shards[layout.LinkShard]))
-	j.table.reserve(int(rowCount / longTraceRowCount))
-	if err := a.receiveTraces(linkShard, j); err != nil {
-		return err
+	j.table.reserve(int(t.countSourceRows()) * min(len(t.Sources), shardCount) / shardCount / longTraceRowCount)
+	if err := t.receiveTraces(request.LinkShard, j); err != nil {
+		return nil, err
 	}
-	pacer := a.startPacer()
+	pacer := t.startPacer()
 	digests := j.table.listDigests(pacer.yieldIfDue)
 	pacer.stop()
-	if err := a.addHistory(j.table, digests); err != nil {
-		return err
+	if err := t.addHistory(j.table, digests, request); err != nil {
+		return nil, err
 	}
-	pacer = a.startPacer()
-	if j.table.addLateMarkers(a.Round, a.omitsOwnersOf, pacer.yieldIfDue) {
-		a.updateResult(func(r *result) { r.HasOmittedOwners = true })
+	pacer = t.startPacer()
+	defer pacer.stop()
+	result := &joinResult{HasOmittedOwners: j.table.addLateMarkers(t.Round, t.omitsOwnersOf, pacer.yieldIfDue)}
+	owners := make([][]byte, len(j.inputs))
+	for index := range j.inputs {
+		input := &j.inputs[index]
+		result.Received.add(counts{int64(len(input.traceIndexes)), input.linkCount})
+		owners[index] = j.encodeOwners(input, t.view.Matcher().KeyGroups(), t.omitsOwnersOf, pacer.yieldIfDue)
 	}
-	pacer.stop()
-	close(j.isJoined)
-	rows := make([]record.Row, probeBatchSize)
-	return a.buildRun(layout.LinkShard, linkShard, func(builder *build.Builder) (isComplete bool, err error) {
-		count := min(len(digests), linkPartRowCount)
-		for batch := range slices.Chunk(digests[:count], probeBatchSize) {
-			j.table.prefetch(batch)
-			for index := range batch {
-				j.table.fillLinkRow(&rows[index], j.table.findTrace(&batch[index]), a.Round, a.OldestArrival)
-			}
-			builder.Add(rows[:len(batch)])
-			for index := 0; index < len(batch) && len(j.table.displaced) > 0; index++ {
-				if j.table.displaced[batch[index]] != nil {
-					builder.Add(j.table.appendDisplacedRows(nil, rows[index]))
-				}
-			}
-		}
-		digests = digests[count:]
-		builder.Pace()
-		return len(digests) == 0, nil
-	})
+	links := encodeLinkRows(j.table, digests, t.Round, t.OldestArrival, pacer.yieldIfDue)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	// An abandoned join must not replace the rows that the node has collected from the join which counts.
+	if t.linkRows[request.LinkShard] == nil {
+		t.ownerLists[request.LinkShard], t.linkRows[request.LinkShard] = owners, links
+	}
+	return result, nil
 }
 
 // omitsOwnersOf reports whether the rows of trace, which has the owner list owners, get no owners. A stored owner erases its row at
 // once, so discovery decides, with the rules of the erasure, for a trace that is shared under one key or precedes a rule change.
 func (a *attempt) omitsOwnersOf(trace *traceState, owners []record.Owner) bool {
-	isOutdated := trace.roundSpan > 0 && a.Round-layout.Round(trace.roundSpan) <= a.layout.OutdatedRound
+	isOutdated := trace.roundSpan > 0 && a.Round-layout.Round(trace.roundSpan) <= a.outdatedRound
 	return a.OmitsOwners || isOutdated || len(owners) > maxStoredOwnerCount || len(owners) > 1 && a.view.Matcher().KeyGroups().MayBecomeShared(owners)
 }
 
 // sendOwners writes one message with the subjects of each trace that source to has sent.
-func (a *attempt) sendOwners(to cluster.NodeID, linkShard uint32, w io.Writer) error {
-	j := a.joins[linkShard]
-	if err := a.waitFor(j.isJoined); err != nil {
-		return err
+func (a *attempt) sendOwners(to cluster.NodeID, request *streamRequest, w io.Writer) error {
+	a.mutex.Lock()
+	lists := a.ownerLists[request.LinkShard]
+	a.mutex.Unlock()
+	if lists == nil {
+		return errNoResult
 	}
-	pacer := a.startPacer()
-	message := j.encodeOwners(&j.inputs[slices.Index(a.Sources, to)], a.view.Matcher().KeyGroups(), a.omitsOwnersOf, pacer.yieldIfDue)
-	pacer.stop()
-	return codec.WriteMessage(w, message)
+	return codec.WriteMessage(w, lists[slices.Index(a.Sources, to)])
 }
 
 func (j *join) encodeOwners(input *joinInput, groups link.KeyGroups, omitsOwners func(*traceState, []record.Owner) bool, pace func()) []byte {

@@ -15,7 +15,7 @@ func TestRoundsGrowWhileTheyDivideAMergedSegment(t *testing.T) {
 		committed, err := planRound(&planInput{
 			frontier: []uint64{0}, dueOrder: time.Hour, maxSpan: time.Hour,
 			descriptions: map[cluster.NodeID]*description{1: {
-				MaxWeight: maxWeight, SpareBytes: 1 << 40,
+				MaxWeight: maxWeight, MaxSourceWeight: maxWeight, SpareBytes: 1 << 40,
 				Replicas: []replicaDescription{{Offsets: store.Range{Through: 2}, IsCurrent: true, Parts: []part{piece}}},
 			}},
 		})
@@ -23,7 +23,7 @@ func TestRoundsGrowWhileTheyDivideAMergedSegment(t *testing.T) {
 			t.Fatal(err)
 		}
 		current := &term{Driver: &Driver{}, limitDivisor: maxSlowDivisor}
-		if current.adjustLimit(committed, decodingDuration, false); (current.limitDivisor < maxSlowDivisor) != expectsGrowth {
+		if current.adjustLimit(committed, maxSlowDivisor, decodingDuration, false); (current.limitDivisor < maxSlowDivisor) != expectsGrowth {
 			t.Errorf("after a segment of %d bytes, limitDivisor = %v; growth is expected: %t", segmentWeight, current.limitDivisor, expectsGrowth)
 		}
 	}

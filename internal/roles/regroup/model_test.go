@@ -21,7 +21,7 @@ import (
 type modelRecord struct {
 	position     record.Position
 	trace, rider int
-	// round is 0 until the record is regrouped, when visibleCount records were acknowledged.
+	// round is 0 until the record is regrouped. visibleCount records were acknowledged at the start of that round.
 	round        layout.Round
 	visibleCount int
 }
@@ -30,12 +30,14 @@ type modelRecord struct {
 type model struct {
 	records      []modelRecord
 	erasedRiders []int
+	// visibleCounts has the length of records at the reservation of each round.
+	visibleCounts map[layout.Round]int
 }
 
 func (m *model) recordCommit(committed *layout.Layout) {
 	for index := range m.records {
 		if r := &m.records[index]; r.round == 0 && r.position.Offset <= committed.Frontier[r.position.Partition] {
-			r.round, r.visibleCount = committed.Committed, len(m.records)
+			r.round, r.visibleCount = committed.Committed, m.visibleCounts[committed.Committed]
 		}
 	}
 }
@@ -140,7 +142,7 @@ func (c *testCluster) readShards(rank int, signals ...record.Signal) (rows []rec
 			if window.IsEmpty() {
 				break
 			}
-			snapshot, err := c.nodes[placement.Holders[rank]-1].host.Shards.OpenShard(c.t.Context(), id, c.Layout().Committed)
+			snapshot, err := c.nodes[placement.Holders[rank%len(placement.Holders)]-1].host.Shards.OpenShard(c.t.Context(), id, c.Layout().Committed)
 			require.NoError(c.t, err)
 			for _, signal := range signals {
 				plan, err := snapshot.Plan(store.Selection{Signal: signal, Columns: segment.AllColumns | segment.ColumnOwners}, c.tombstones.View())

@@ -4,15 +4,19 @@ import (
 	"fmt"
 	"runtime"
 	"time"
+
+	"github.com/torvik/tombline/internal/base/platform"
 )
 
 const (
-	// stallTimeout ends an attempt whose disk makes no progress.
+	// stallTimeout ends a task whose disk makes no progress.
 	stallTimeout = 10 * time.Second
 	// A task lets other goroutines run after each workQuantum.
 	workQuantum = time.Millisecond
 	// A longer time between two yields was not spent computing.
 	maxChargedWork = 3 * workQuantum
+	// A build that yields to an exchange checks for its end after each exchangePollInterval.
+	exchangePollInterval = 10 * time.Millisecond
 	// A paced attempt takes at least minPacedCoreCount cores.
 	minPacedCoreCount = 0.25
 	// initialWorkPerRow is used until an attempt with minSampleRowCount rows has measured it.
@@ -51,27 +55,27 @@ func (a *attempt) computePacedCoreCount() float64 {
 	if rowCount == 0 || spreadTime <= 0 {
 		return 0
 	}
-	return max(float64(rowCount)*float64(a.host.workPerRow)/float64(spreadTime), minPacedCoreCount)
+	return max(float64(rowCount)*float64(a.host.workPerRow.Load())/float64(spreadTime), minPacedCoreCount)
 }
 
 // updateWorkPerRow follows a successful attempt.
 func (a *attempt) updateWorkPerRow() {
 	if rowCount := a.countSourceRows(); rowCount >= minSampleRowCount {
-		a.host.workPerRow = time.Duration(a.chargedWork.Load() / rowCount)
+		a.host.workPerRow.Store(a.chargedWork.Load() / rowCount)
 	}
 }
 
 // pacer keeps one goroutine from delaying requests, and detects that it has stalled.
 type pacer struct {
-	attempt   *attempt
+	task      *task
 	watchdog  *time.Timer
 	yieldTime time.Time
 	isWaiting bool
 }
 
 // startPacer returns a pacer whose stop the caller must call.
-func (a *attempt) startPacer() *pacer {
-	return &pacer{attempt: a, watchdog: time.AfterFunc(stallTimeout, func() { a.cancel(errStalled) }), yieldTime: time.Now().Add(workQuantum)}
+func (t *task) startPacer() *pacer {
+	return &pacer{task: t, watchdog: time.AfterFunc(stallTimeout, func() { t.cancel(errStalled) }), yieldTime: time.Now().Add(workQuantum)}
 }
 
 func (p *pacer) stop() { p.watchdog.Stop() }
@@ -85,7 +89,7 @@ func (p *pacer) yieldIfDue() {
 	if !p.isWaiting {
 		p.watchdog.Reset(stallTimeout)
 	}
-	a, work := p.attempt, min(now.Sub(p.yieldTime)+workQuantum, maxChargedWork)
+	a, work := p.task.attempt, min(now.Sub(p.yieldTime)+workQuantum, maxChargedWork)
 	a.chargedWork.Add(int64(work))
 	a.host.Stores.NoteRoundWork(a.IsBehind)
 	if now.Sub(a.startedAt) < a.getPacing().maxPacedTime {
@@ -96,13 +100,34 @@ func (p *pacer) yieldIfDue() {
 			a.host.Stores.YieldToCommits(work)
 		}
 	}
+	p.yieldToExchange()
 	p.yieldTime = time.Now().Add(workQuantum)
 }
 
-// checkProgress is yieldIfDue, and fails once the attempt has ended.
+// yieldToExchange gives the only core of a node to the exchange of the next round while that computes.
+// An exchange has phases that wait for every node, and builds fill those waits or move to other nodes.
+func (p *pacer) yieldToExchange() {
+	t := p.task
+	if !t.isBuild {
+		t.host.lastExchangeWork.Store(new(time.Now()))
+		return
+	}
+	for platform.GetCoreCount() == 1 && t.ctx.Err() == nil {
+		if last := t.host.lastExchangeWork.Load(); last == nil || time.Since(*last) > maxChargedWork {
+			return
+		}
+		startedAt := time.Now()
+		time.Sleep(exchangePollInterval)
+		if t.yieldedDuration += time.Since(startedAt); !p.isWaiting {
+			p.watchdog.Reset(stallTimeout)
+		}
+	}
+}
+
+// checkProgress is yieldIfDue, and fails once the task has ended.
 func (p *pacer) checkProgress() error {
 	p.yieldIfDue()
-	return p.attempt.ctx.Err()
+	return p.task.ctx.Err()
 }
 
 // waitForPeer calls wait, whose duration is no stall of this node.

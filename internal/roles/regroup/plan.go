@@ -46,7 +46,7 @@ type plan struct {
 	oldestArrival, newestArrival time.Duration
 	// omitsOwners is set if the round has no lookahead, or rows before a rule change remain. Its rows then get no owners, and its link rows late markers.
 	omitsOwners bool
-	// limitUsage is the highest weight of a source over its limit.
+	// limitUsage is the weight of the round, or of one source, over its limit.
 	limitUsage float64
 	// dividesLargeSegment is set if a source decodes a segment of over twice its limit for a piece of it.
 	dividesLargeSegment bool
@@ -123,7 +123,7 @@ func planRound(input *planInput) (*plan, error) {
 			return p, nil
 		case isFull[next.partition]:
 			continue
-		case weights[node]+weight > input.descriptions[node].MaxWeight:
+		case weights[node]+weight > input.descriptions[node].MaxSourceWeight:
 			// Other sources continue for the length of one segment, which may be an hour.
 			parts := p.replicas[next.partition].Parts
 			if index := slices.IndexFunc(parts, func(later part) bool { return later.Order > next.Order }); index >= 0 {
@@ -133,7 +133,7 @@ func planRound(input *planInput) (*plan, error) {
 			continue
 		}
 		weights[node], totalWeight = weights[node]+weight, totalWeight+weight
-		p.limitUsage = max(p.limitUsage, float64(weights[node])/float64(input.descriptions[node].MaxWeight))
+		p.limitUsage = max(p.limitUsage, float64(weights[node])/float64(input.descriptions[node].MaxSourceWeight), float64(totalWeight)/float64(max(maxTotalWeight, 1)))
 		p.dividesLargeSegment = p.dividesLargeSegment || next.SegmentWeight > 2*input.descriptions[node].MaxWeight
 		p.addPart(next.partition, next.part)
 	}
@@ -147,6 +147,19 @@ func (p *plan) addPart(partition int, added *part) {
 	p.oldestArrival, p.newestArrival = min(p.oldestArrival, added.Arrival), max(p.newestArrival, added.Arrival)
 	if !added.HasRemainder {
 		p.wholeOrders[partition] = added.Order
+	}
+}
+
+// truncateRange ends the range of partition at through, if its source has split no more. The rest is a backlog.
+func (p *plan) truncateRange(partition cluster.PartitionID, through uint64) {
+	if through >= p.ranges[partition].Offsets.Through {
+		return
+	}
+	p.ranges[partition].Offsets.Through, p.wholeOrders[partition], p.hasBacklog = through, 0, true
+	for _, taken := range p.replicas[partition].Parts {
+		if taken.Offsets.Through <= through && !taken.HasRemainder {
+			p.wholeOrders[partition] = taken.Order
+		}
 	}
 }
 

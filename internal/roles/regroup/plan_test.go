@@ -75,7 +75,7 @@ func TestPlanAdvancesAllPartitionsWithinItsLimits(t *testing.T) {
 		input := &planInput{frontier: make([]uint64, 3), descriptions: map[cluster.NodeID]*description{}, dueOrder: time.Hour, maxSpan: time.Hour}
 		for index, sizeBytes := range []int64{50, 10, 10} {
 			replica := replicaDescription{Partition: cluster.PartitionID(index), Offsets: store.Range{Through: 6}, Parts: listParts(sizeBytes, 10, 1, 2, 3, 4, 5, 6), IsCurrent: true}
-			input.descriptions[cluster.NodeID(index+1)] = &description{MaxWeight: 100, SpareBytes: 1 << 20, Replicas: []replicaDescription{replica}}
+			input.descriptions[cluster.NodeID(index+1)] = &description{MaxWeight: 100, MaxSourceWeight: 100, SpareBytes: 1 << 20, Replicas: []replicaDescription{replica}}
 			if test.isDiskLow && index > 0 {
 				input.descriptions[cluster.NodeID(index+1)].SpareBytes = -1
 			}

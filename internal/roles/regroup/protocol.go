@@ -1,11 +1,13 @@
-// Package regroup moves rows from the storage replicas of the partitions to shards by
-// owner, in rounds. A Driver on the control leader plans, registers and commits each
-// round. A Host on each storage node is a source, joins traces with their link rows, and
-// builds runs. journal/regrouping.md has the design.
+// Package regroup moves rows from the partitions to shards by owner, in rounds. A Driver on the
+// control leader plans each round, gives its tasks to the Hosts and commits it. The exchange of
+// a round (scan, join, split) leaves its results in memory, and may overlap with the writing of the
+// runs of its predecessor (collect, build, copy). journal/round-tasks.md has the design.
 //
 // Invariants (I12, I13):
-//   - A round commits only if its builders have read as many rows, and its joins as many
-//     traces and link rows, as its sources have sent.
+//   - A round commits only if its builds have read as many rows as the sources in the commit have
+//     split, and its joins as many traces and link rows as all sources have scanned.
+//   - The sources and the joins of a round are final before its first build, so every
+//     run of one shard and round has the same rows, whichever node builds it.
 //   - The join of a row sees every link row that was acknowledged before that row was sent.
 //   - The link row of a trace and round lists the owners that the rows of that round got, and
 //     those of the earlier link rows. It has a late marker if an earlier row lacks one of them.
@@ -23,7 +25,6 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/transport"
-	"github.com/torvik/tombline/internal/roles/catalog"
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
@@ -32,16 +33,25 @@ var (
 	describeMethod  = transport.NewMethod[describeRequest, description]("regroup.describe")
 	lookaheadMethod = transport.NewMethod[lookaheadRequest, uint64]("regroup.lookahead")
 	prepareMethod   = transport.NewMethod[prepareRequest, watermark.Stamp]("regroup.prepare")
-	executeMethod   = transport.NewMethod[executeRequest, result]("regroup.execute")
+	// A call of executeMethod lasts as long as the attempt on its node.
+	executeMethod = transport.NewMethod[executeRequest, taskResponse[struct{}]]("regroup.execute")
+
+	scanMethod      = transport.NewMethod[scanRequest, taskResponse[counts]]("regroup.scan")
+	joinMethod      = transport.NewMethod[joinRequest, taskResponse[joinResult]]("regroup.join")
+	splitMethod     = transport.NewMethod[splitRequest, taskResponse[splitResult]]("regroup.split")
+	stopSplitMethod = transport.NewMethod[taskRequest, taskResponse[struct{}]]("regroup.stop_split")
+	collectMethod   = transport.NewMethod[collectRequest, taskResponse[collectResult]]("regroup.collect")
+	buildMethod     = transport.NewMethod[buildRequest, taskResponse[buildResult]]("regroup.build")
+	copyMethod      = transport.NewMethod[copyRequest, copyResponse]("regroup.copy")
 )
 
-// The nodes of an attempt call these.
+// The tasks call these. A stream can be read any number of times.
 var (
 	tracesMethod  = transport.NewStreamMethod[streamRequest]("regroup.traces")
 	ownersMethod  = transport.NewStreamMethod[streamRequest]("regroup.owners")
+	linksMethod   = transport.NewStreamMethod[streamRequest]("regroup.links")
 	slicesMethod  = transport.NewStreamMethod[streamRequest]("regroup.slices")
 	historyMethod = transport.NewMethod[historyRequest, historyResponse]("regroup.history")
-	copyMethod    = transport.NewMethod[copyRequest, store.SegmentInfo]("regroup.copy")
 )
 
 type describeRequest struct {
@@ -58,8 +68,10 @@ type replicaRequest struct {
 }
 
 type description struct {
-	// MaxWeight bounds the parts that the node reads in one round.
-	MaxWeight int64 `json:"max_weight"`
+	// MaxWeight is what the node can join and build in one round. MaxSourceWeight bounds the parts that it reads.
+	MaxWeight        int64 `json:"max_weight"`
+	MaxSourceWeight  int64 `json:"max_source_weight"`
+	BuildConcurrency int   `json:"build_concurrency"`
 	// SpareBytes is what the disk can take before the node gets no further shard.
 	SpareBytes int64 `json:"spare_bytes"`
 	// Replicas lacks those that cannot be read.
@@ -113,11 +125,12 @@ type sourceRange struct {
 }
 
 type prepareRequest struct {
-	Round   layout.Round     `json:"round"`
-	Version layout.Version   `json:"version"`
-	Sources []cluster.NodeID `json:"sources"`
-	// Builders has the holder that builds the run of each row shard.
-	Builders []cluster.NodeID `json:"builders"`
+	Round layout.Round `json:"round"`
+	// After is the round whose frontier this one continues. It may not have committed yet.
+	After       layout.Round                `json:"after"`
+	Version     layout.Version              `json:"version"`
+	ShardCounts [len(layout.ShardKinds)]int `json:"shard_counts"`
+	Sources     []cluster.NodeID            `json:"sources"`
 	// Ranges is the input of the callee.
 	Ranges        []sourceRange `json:"ranges,omitempty"`
 	OldestArrival time.Duration `json:"oldest_arrival"`
@@ -132,41 +145,111 @@ type prepareRequest struct {
 	IsBehind bool `json:"is_behind,omitempty"`
 }
 
-type executeRequest struct {
+// taskRequest is the start of each request that needs a prepared attempt.
+type taskRequest struct {
 	Round layout.Round `json:"round"`
+}
+
+func (r taskRequest) getRound() layout.Round { return r.Round }
+
+// taskResponse has either field.
+type taskResponse[Result any] struct {
+	Result  *Result  `json:"result,omitempty"`
+	Failure *failure `json:"failure,omitempty"`
+}
+
+type executeRequest struct {
+	taskRequest
 	// Stamp is the maximum of the stamps that the nodes hold.
 	Stamp watermark.Stamp `json:"stamp"`
 }
 
-// counts is what the sources have sent, or the other roles have received.
+// counts is what the sources have scanned, or the joins have received.
 type counts struct {
-	RowCount   int64 `json:"row_count"`
 	TraceCount int64 `json:"trace_count"`
 	LinkCount  int64 `json:"link_count"`
 }
 
 func (c *counts) add(other counts) {
-	c.RowCount, c.TraceCount, c.LinkCount = c.RowCount+other.RowCount, c.TraceCount+other.TraceCount, c.LinkCount+other.LinkCount
+	c.TraceCount, c.LinkCount = c.TraceCount+other.TraceCount, c.LinkCount+other.LinkCount
 }
 
-type builtRun struct {
-	catalog.Run
-	Shard layout.ShardID  `json:"shard"`
-	Stamp watermark.Stamp `json:"stamp"`
+type scanRequest = taskRequest
+
+type joinRequest struct {
+	taskRequest
+	LinkShard uint32 `json:"link_shard"`
+	// PreviousNodes have the link rows of prepareRequest.After for LinkShard, until that round has committed.
+	PreviousNodes []cluster.NodeID `json:"previous_nodes,omitempty"`
 }
 
-type result struct {
-	Sent     counts     `json:"sent"`
-	Received counts     `json:"received"`
-	Runs     []builtRun `json:"runs"`
-	Split    work       `json:"split"`
-	Build    work       `json:"build"`
-	// HasOmittedOwners is the result of traceTable.addLateMarkers for any join of the node.
+type joinResult struct {
+	Received counts `json:"received"`
+	// HasOmittedOwners is the result of traceTable.addLateMarkers.
 	HasOmittedOwners bool `json:"has_omitted_owners,omitempty"`
-	// IsNearLimit is set if the slices of a round of twice the size would not fit.
-	IsNearLimit bool     `json:"is_near_limit,omitempty"`
-	Failure     *failure `json:"failure,omitempty"`
 }
+
+type splitRequest struct {
+	taskRequest
+	// Joiners has the node whose join counts, for each link shard.
+	Joiners []cluster.NodeID `json:"joiners"`
+}
+
+type splitResult struct {
+	work
+	// Through has for each of prepareRequest.Ranges the offset through which the slices have its rows.
+	Through []uint64 `json:"through"`
+	// IsNearLimit is set if the slices of a round of twice the size would not fit.
+	IsNearLimit bool `json:"is_near_limit,omitempty"`
+}
+
+// collectRequest copies results of the exchange into the memory of the callee, so that they outlive their nodes.
+type collectRequest struct {
+	taskRequest
+	// Version is a layout that the callee waits for.
+	Version layout.Version `json:"version,omitempty"`
+	// RowShards are copied from every other source but OmittedSources.
+	RowShards      []uint32         `json:"row_shards,omitempty"`
+	OmittedSources []cluster.NodeID `json:"omitted_sources,omitempty"`
+	// ExtraRowShards are copied only from the source that is their key, and LinkShards only from that joiner.
+	ExtraRowShards map[cluster.NodeID][]uint32 `json:"extra_row_shards,omitempty"`
+	LinkShards     map[cluster.NodeID][]uint32 `json:"link_shards,omitempty"`
+}
+
+type collectResult struct {
+	FailedNodes []cluster.NodeID `json:"failed_nodes,omitempty"`
+}
+
+// runRequest names the run of a round on a node that the layout with Version lists for its shard.
+type runRequest struct {
+	Shard   layout.ShardID `json:"shard"`
+	Version layout.Version `json:"version"`
+}
+
+type buildRequest struct {
+	taskRequest
+	runRequest
+	// OmittedSources are not in the commit. LinkNodes have the link rows, if Shard is a link shard.
+	OmittedSources []cluster.NodeID `json:"omitted_sources,omitempty"`
+	LinkNodes      []cluster.NodeID `json:"link_nodes,omitempty"`
+}
+
+type buildResult struct {
+	// The RowCount of a link shard is 0.
+	work
+	Run store.SegmentInfo `json:"run"`
+	// IsNearLimit is set if the large values of a round of twice the size would not fit.
+	IsNearLimit bool `json:"is_near_limit,omitempty"`
+}
+
+// copyRequest needs no prepared attempt, because a copy is scrubbed to the watermark of its receiver.
+type copyRequest struct {
+	runRequest
+	Rounds store.Range    `json:"rounds"`
+	Source cluster.NodeID `json:"source"`
+}
+
+type copyResponse = taskResponse[store.SegmentInfo]
 
 // failure is an error with the node that has probably caused it.
 type failure struct {
@@ -177,6 +260,9 @@ type failure struct {
 }
 
 func (f *failure) Error() string { return fmt.Sprintf("node %s: %s", f.Suspect, f.Message) }
+
+// endsRound reports whether no other node can do better.
+func (f *failure) endsRound() bool { return f.Suspect == 0 || f.IsTooLarge }
 
 var errTooLarge = errors.New("the round is too large")
 
@@ -197,13 +283,11 @@ func asFailure(suspect cluster.NodeID, err error) *failure {
 
 type streamRequest struct {
 	Round layout.Round `json:"round"`
-	// LinkShard is unused by slicesMethod.
-	LinkShard uint32 `json:"link_shard,omitempty"`
-}
-
-type copyRequest struct {
-	Shard  layout.ShardID `json:"shard"`
-	Rounds store.Range    `json:"rounds"`
+	// slicesMethod uses RowShards, and the other methods LinkShard.
+	LinkShard uint32   `json:"link_shard,omitempty"`
+	RowShards []uint32 `json:"row_shards,omitempty"`
+	// IsDelimited adds an empty message after the symbols of the slices.
+	IsDelimited bool `json:"is_delimited,omitempty"`
 }
 
 // callNode is Method.Call, and attributes its error to node. A repeated round costs more than the
@@ -211,4 +295,15 @@ type copyRequest struct {
 func callNode[Request, Response any](ctx context.Context, t *transport.Transport, node cluster.NodeID, method transport.Method[Request, Response], request *Request) (*Response, error) {
 	response, err := method.Call(ctx, t, transport.To(node), request)
 	return response, attributeError(node, err)
+}
+
+// callTask is callNode for a method whose response can attribute a failure to another node.
+func callTask[Request, Result any](ctx context.Context, t *transport.Transport, node cluster.NodeID, method transport.Method[Request, taskResponse[Result]], request *Request) (*Result, error) {
+	response, err := callNode(ctx, t, node, method, request)
+	if err != nil {
+		return nil, err
+	} else if response.Failure != nil {
+		return nil, response.Failure
+	}
+	return response.Result, nil
 }

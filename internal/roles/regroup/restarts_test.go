@@ -2,7 +2,6 @@ package regroup
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 )
 
 func TestRoundsCommitWhileOneNodeAfterAnotherRestarts(t *testing.T) {
-	var violation error
 	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
 		c.logRandomBatches(20)
 		_, err := c.term.RequestCompaction(t.Context(), 0, nil)
@@ -20,7 +18,7 @@ func TestRoundsCommitWhileOneNodeAfterAnotherRestarts(t *testing.T) {
 		// One participant of each attempt restarts while it executes, and is back for the next.
 		restarts := make(chan struct{}, 1)
 		for _, node := range c.nodes {
-			executeMethod.Handle(node.host.Transport, func(ctx context.Context, from cluster.NodeID, request *executeRequest) (*result, error) {
+			executeMethod.Handle(node.host.Transport, func(ctx context.Context, from cluster.NodeID, request *executeRequest) (*taskResponse[struct{}], error) {
 				select {
 				case <-restarts:
 					return nil, status.Errorf(status.Unavailable, "the node restarts")
@@ -29,31 +27,27 @@ func TestRoundsCommitWhileOneNodeAfterAnotherRestarts(t *testing.T) {
 				}
 			})
 		}
-		for attempt := 1; attempt <= 3; attempt++ {
-			restarts <- struct{}{}
-			if _, err := c.term.runStep(t.Context()); err == nil {
-				violation = nil
-				return
-			} else if violation = fmt.Errorf("no round has committed in %d attempts: %w", attempt, err); len(restarts) > 0 {
-				t.Fatalf("runStep() = %v before a node has restarted", err)
-			}
-			c.advanceTime(time.Second)
+		restarts <- struct{}{}
+		if _, err := c.term.runStep(t.Context()); err != nil || len(restarts) > 0 {
+			t.Fatalf("runStep() = %v with %d restarts left, expected a commit after the restart", err, len(restarts))
 		}
+		c.requireAllRegrouped()
 	})
-	require.ExpectFailure(t, "no round commits while a storage node restarts during each attempt", violation)
 }
 
-func TestRestartFailsOneAttemptAndLeavesNoSuspect(t *testing.T) {
+func TestRestartFailsNoStepAndLeavesNoSuspect(t *testing.T) {
 	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
 		for _, node := range c.nodes {
 			c.logRandomBatches(20)
 			_, err := c.term.RequestCompaction(t.Context(), 0, nil)
 			require.NoError(t, err)
 			endpoint, errRestart := node.host.Transport, status.Errorf(status.Unavailable, "the node restarts")
-			describeMethod.Handle(endpoint, func(context.Context, cluster.NodeID, *describeRequest) (*description, error) { return nil, errRestart })
-			executeMethod.Handle(endpoint, func(context.Context, cluster.NodeID, *executeRequest) (*result, error) { return nil, errRestart })
-			if failureCount, suspects := c.compact(), c.term.listSuspects(); failureCount != 1 || len(suspects) > 0 {
-				t.Fatalf("the restart of node %v failed %d attempts and left the suspects %v, expected 1 and none", node.id, failureCount, suspects)
+			executeMethod.Handle(endpoint, func(context.Context, cluster.NodeID, *executeRequest) (*taskResponse[struct{}], error) {
+				describeMethod.Handle(endpoint, func(context.Context, cluster.NodeID, *describeRequest) (*description, error) { return nil, errRestart })
+				return nil, errRestart
+			})
+			if failureCount, suspects := c.compact(), c.term.listSuspects(); failureCount != 0 || len(suspects) > 0 {
+				t.Fatalf("the restart of node %v failed %d steps and left the suspects %v, expected none", node.id, failureCount, suspects)
 			}
 			describeMethod.Handle(endpoint, node.host.describeReplicas)
 			executeMethod.Handle(endpoint, node.host.executeAttempt)
@@ -66,7 +60,7 @@ func TestRoundsDoNotGrowDirectlyAfterANodeFailure(t *testing.T) {
 	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
 		c.term.noteFailure(&failure{Suspect: 1})
 		for _, expected := range []float64{2, 1} {
-			if c.term.adjustLimit(&plan{hasBacklog: true}, time.Second, false); c.term.limitDivisor != expected {
+			if c.term.adjustLimit(&plan{hasBacklog: true}, c.term.limitDivisor, time.Second, false); c.term.limitDivisor != expected {
 				t.Fatalf("limitDivisor = %v, expected %v", c.term.limitDivisor, expected)
 			}
 			time.Sleep(targetRoundDuration)

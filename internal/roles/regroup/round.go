@@ -9,221 +9,192 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
-	"github.com/torvik/tombline/internal/base/watermark"
-	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/catalog"
 )
 
-// executionTimeout bounds the time for which an attempt that makes progress holds erasures back.
-const executionTimeout = time.Minute
+const (
+	// executionTimeout bounds the exchange of a round, and then the writing of its runs. Both hold erasures back.
+	executionTimeout = time.Minute
+	// A node ends its attempt when it learns of the commit. The driver ends it releaseTimeout after that commit.
+	releaseTimeout = 10 * time.Second
+)
 
 var errInconsistent = errors.New("the counts of the senders and the receivers differ")
 
-// callConcurrently returns the result of call for each index below count, or the first error.
-func callConcurrently[Result any](ctx context.Context, count int, call func(ctx context.Context, index int) (Result, error)) ([]Result, error) {
-	results := make([]Result, count)
-	group, ctx := errgroup.WithContext(ctx)
-	for index := range count {
-		group.Go(func() (err error) {
-			results[index], err = call(ctx, index)
-			return err
-		})
-	}
-	return results, group.Wait()
+// round is the state of the driver for one plan.
+type round struct {
+	*plan
+	driver *Driver
+	// input and current are what the plan was made from, and compaction the request at that time, or nil.
+	input                     *planInput
+	current                   *layout.Layout
+	compaction                *compaction
+	startedAt, phaseStartedAt time.Time
+
+	// The remaining fields are unused if the plan has no parts.
+	registration catalog.Registration
+	flushed      *flush
+	// notedUptime decides which windows the joins read. Their links must not expire before the commit.
+	notedUptime time.Duration
+	// With isProtected, the results of the exchange are copied to a second node, so that the round survives the loss of one.
+	isProtected bool
+	// minLateDuration is that constant or minIdleLateDuration.
+	minLateDuration time.Duration
+	// cancel ends the attempts of all nodes. isFinished is closed when the round has committed or failed.
+	cancel     context.CancelFunc
+	isFinished chan struct{}
+	// sourceRanges has the input of each source, and splits the result of each that is in the commit.
+	sourceRanges map[cluster.NodeID][]sourceRange
+	splits       map[cluster.NodeID]*splitResult
+	// linkNodes lists for each link shard the nodes that have its link rows, the joiner first.
+	linkNodes        [][]cluster.NodeID
+	hasOmittedOwners bool
+	exchangeDuration time.Duration
+
+	mutex sync.Mutex
+	// failedNodes run no further task, and suspectedNodes count as having failed the round.
+	failedNodes, suspectedNodes map[cluster.NodeID]bool
 }
 
-// describePartitions sets the frontier of input, and the descriptions of the nodes that respond.
-// It prepends to input.suspects those of input.failedNodes that do not respond.
-func (d *Driver) describePartitions(ctx context.Context, current *layout.Layout, input *planInput) {
-	requests := map[cluster.NodeID][]replicaRequest{}
-	for index, placement := range d.Registry.Map().Partitions {
-		input.frontier = append(input.frontier, current.GetFrontier(placement.ID))
-		for _, replica := range placement.Storage {
-			if node := d.Registry.Map().FindNode(replica.Node); replica.State == cluster.ReplicaActive && node != nil && !node.Quarantined {
-				requests[replica.Node] = append(requests[replica.Node], replicaRequest{placement.ID, input.frontier[index], input.getTarget(index)})
-			}
-		}
-	}
-	ctx, cancel := context.WithTimeout(transport.WithFailover(ctx), prepareTimeout)
-	defer cancel()
-	var mutex sync.Mutex
-	var group sync.WaitGroup
-	input.descriptions = map[cluster.NodeID]*description{}
-	for node, replicas := range requests {
-		group.Go(func() {
-			if described, err := callNode(ctx, d.Transport, node, describeMethod, &describeRequest{replicas, input.limitDivisor}); err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				input.descriptions[node] = described
-			}
-		})
-	}
-	group.Wait()
-	// A node that restarts is so avoided only while it is away, and does not fail a second attempt.
-	for _, node := range input.failedNodes {
-		if requests[node] != nil && input.descriptions[node] == nil && !slices.Contains(input.suspects, node) {
-			input.suspects = slices.Insert(input.suspects, 0, node)
-		}
-	}
+// endPhase counts the time since the previous call.
+func (r *round) endPhase(phase string) {
+	r.driver.phaseSeconds.WithLabelValues(phase).Add(time.Since(r.phaseStartedAt).Seconds())
+	r.phaseStartedAt = time.Now()
 }
 
-// setLookaheads completes the ranges of next. Their rows were logged before the flush that
-// returned flushed, so that covers whatever was acknowledged before one of them was sent.
-func (d *Driver) setLookaheads(ctx context.Context, next *plan, flushed []uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, lookaheadTimeout+prepareTimeout)
+// noteFailure records the error of a call to node, unless that only follows the end of ctx.
+func (r *round) noteFailure(ctx context.Context, node cluster.NodeID, err error) *failure {
+	cause := asFailure(node, err)
+	if ctx.Err() != nil {
+		return cause
+	}
+	r.driver.logger.Debug("a task of a round has failed", "round", r.registration.Round, "node", node, "error", err)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if cause.Suspect == node || cause.Suspect == 0 {
+		r.failedNodes[node] = true
+	}
+	if !cause.endsRound() {
+		r.suspectedNodes[cause.Suspect] = true
+	}
+	return cause
+}
+
+func (r *round) hasFailed(node cluster.NodeID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.failedNodes[node]
+}
+
+func (r *round) listSuspectedNodes() []cluster.NodeID {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Sorted(maps.Keys(r.suspectedNodes))
+}
+
+// isSuspect reports whether node has failed earlier rounds, so that r uses it only if no other will do.
+func (r *round) isSuspect(node cluster.NodeID) bool { return slices.Contains(r.input.suspects, node) }
+
+// getConcurrency returns the number of joins or builds that node can run at once, which may be 0.
+func (r *round) getConcurrency(node cluster.NodeID) int {
+	if described := r.input.descriptions[node]; described != nil && !r.hasFailed(node) {
+		return described.BuildConcurrency
+	}
+	return 0
+}
+
+// isReliable reports whether node can join and build, and is neither a suspect nor slow.
+func (r *round) isReliable(node cluster.NodeID) bool {
+	return r.getConcurrency(node) > 0 && !r.isSuspect(node) && r.input.excesses[node] < layout.SlowExcess
+}
+
+// selectWorkers returns those of nodes that can join and build, without the suspects unless it has no others.
+func (r *round) selectWorkers(nodes []cluster.NodeID) []cluster.NodeID {
+	workers := slices.DeleteFunc(slices.Clone(nodes), func(node cluster.NodeID) bool { return r.getConcurrency(node) == 0 })
+	if others := slices.DeleteFunc(slices.Clone(workers), r.isSuspect); len(others) > 0 || len(workers) == 0 {
+		return others
+	}
+	// All tasks choose the same end of a cut link.
+	return []cluster.NodeID{slices.MaxFunc(workers, func(first, second cluster.NodeID) int {
+		return slices.Index(r.input.suspects, first) - slices.Index(r.input.suspects, second)
+	})}
+}
+
+// runWithTimeout calls run with a context that ends after executionTimeout.
+func runWithTimeout(ctx context.Context, run func(context.Context) error) error {
+	limitedCtx, cancel := context.WithTimeout(ctx, executionTimeout)
 	defer cancel()
-	newestOrder := slices.Max(next.orders)
-	_, err := callConcurrently(ctx, len(next.ranges), func(ctx context.Context, partition int) (*uint64, error) {
-		input := &next.ranges[partition]
-		request := &lookaheadRequest{replicaRequest{input.Partition, input.Offsets.After, max(flushed[partition], input.Offsets.Through)}, newestOrder, d.Delay.Get()}
-		lookahead, err := callNode(ctx, d.Transport, next.sources[partition], lookaheadMethod, request)
-		if err == nil {
-			input.Lookahead = max(*lookahead, input.Offsets.Through)
-		}
-		return lookahead, err
-	})
-	// The rest of one partition may hold the ninth value of any trace.
-	next.omitsOwners = slices.ContainsFunc(next.ranges, func(input sourceRange) bool { return input.Lookahead < flushed[input.Partition] })
-	if next.omitsOwners {
-		for partition, input := range next.ranges {
-			next.ranges[partition].Lookahead = input.Offsets.Through
-		}
+	err := run(limitedCtx)
+	if err != nil && limitedCtx.Err() != nil && ctx.Err() == nil {
+		return &failure{Message: fmt.Sprintf("no result within %v", executionTimeout), IsTooLarge: true}
 	}
 	return err
 }
 
-// runRound makes one attempt at next, which was planned from current.
-func (t *term) runRound(ctx context.Context, current *layout.Layout, next *plan, suspects []cluster.NodeID) error {
-	flushed, err := t.waitForFlush(ctx, next)
-	if err != nil {
-		return err
-	}
-	if err := t.setLookaheads(ctx, next, flushed.offsets); err != nil {
-		// Storage may never reach the offsets of a log that is lost.
-		t.flushes = nil
-		return err
-	}
-	isOutdated, reachedRules := t.checkOutdatedRows(current, next, flushed)
-	next.omitsOwners = next.omitsOwners || isOutdated
-	// The rows of a window expire with the newest.
-	if open := current.FindOpenWindow(); open != nil && !open.IsEmpty() && next.newestArrival-open.OldestArrival > t.Window.Get() {
-		if _, err := t.Registry.CloseWindow(ctx); err != nil {
+// finishRound writes and commits the runs of r. Meanwhile it runs the exchange of the next round, if that is due.
+func (t *term) finishRound(ctx context.Context, r *round) error {
+	startedAt, w := time.Now(), newRunWriter(r)
+	r.endPhase("wait")
+	successorCtx, cancelSuccessor := context.WithCancel(ctx)
+	defer cancelSuccessor()
+	var successor sync.WaitGroup
+	var reachedRules uint64
+	err := runWithTimeout(ctx, func(limitedCtx context.Context) error {
+		if err := w.registerRound(limitedCtx); err != nil {
 			return err
 		}
+		if err := w.collectInputs(limitedCtx); err != nil {
+			return err
+		}
+		r.endPhase("collect")
+		_, reachedRules = t.checkOutdatedRows(r.current, r.plan, r.flushed)
+		if r.hasBacklog && (r.isLarge() || t.isBehind(r.plan)) {
+			t.countEvent("overlap")
+			// The successor owns t until it returns. Its failure is noted, and the next step repeats it.
+			successor.Go(func() { t.exchanged, _ = t.runExchange(successorCtx, r) })
+		}
+		return w.writeRuns(limitedCtx)
+	})
+	if err == nil {
+		err = w.commitRound(ctx, reachedRules)
 	}
-	registration := catalog.Registration{After: current.Committed, RowCount: next.rowCount, SizeBytes: next.sizeBytes, SuspectNodes: suspects}
-	registered, err := t.Registry.RegisterRound(ctx, registration)
+	r.endPhase("build")
+	writeDuration := time.Since(startedAt)
+	if close(r.isFinished); err != nil {
+		cancelSuccessor()
+		r.cancel()
+	} else {
+		time.AfterFunc(releaseTimeout, r.cancel)
+		t.noteCommit(r.sizeBytes)
+		t.roundDuration.Observe(time.Since(r.startedAt).Seconds())
+	}
+	successor.Wait()
+	if t.exchanged != nil && (err != nil || t.exchanged.partCount == 0) {
+		t.discardExchanged()
+	}
+	// Once the window has closed, every node refuses its runs.
+	if current := t.Registry.Layout(); err == nil || current.FindOpenWindow() != nil {
+		t.addSuspects(r)
+	}
+	t.speeds.addRound(listSplitWork(r.splits), w.buildWork)
 	if err != nil {
-		return err
+		return fmt.Errorf("round %d: %w", r.registration.Round, err)
 	}
-	startedAt := time.Now()
-	results, err := t.executeRound(ctx, registered, next)
-	if err != nil {
-		return fmt.Errorf("round %d: %w", registered.Attempt, err)
+	t.clearSuspects(w.listSucceededNodes())
+	t.noteRegrouped(r.plan, r.flushed.offsets, r.flushed.startedAt)
+	duration := r.exchangeDuration + writeDuration
+	if t.exchanged != nil {
+		duration = max(r.exchangeDuration, writeDuration)
 	}
-	commit, err := buildCommit(registered, next, results)
-	if err != nil {
-		t.logger.Error("a round of regrouping is inconsistent and is repeated", "error", err)
-		return err
-	}
-	commit.Rules = reachedRules
-	if _, err := t.Registry.CommitRound(ctx, commit); err != nil {
-		return err
-	}
-	t.clearSuspects(registered.FindOpenWindow())
-	t.noteCommit(next.sizeBytes)
-	t.noteRegrouped(next, flushed.offsets, flushed.startedAt)
-	t.adjustLimit(next, time.Since(startedAt), slices.ContainsFunc(results, func(outcome *result) bool { return outcome.IsNearLimit }))
-	t.rounds.WithLabelValues("committed").Inc()
-	t.rows.Add(float64(commit.RowCount))
-	t.roundDuration.Observe(time.Since(startedAt).Seconds())
+	t.adjustLimit(r.plan, r.input.limitDivisor, duration, w.isNearLimit)
 	return nil
 }
 
-// executeRound returns the results of the sources and the first holders.
-func (t *term) executeRound(ctx context.Context, registered *layout.Layout, next *plan) ([]*result, error) {
-	ranges := map[cluster.NodeID][]sourceRange{}
-	for partition, input := range next.ranges {
-		if input.Lookahead > input.Offsets.After {
-			ranges[next.sources[partition]] = append(ranges[next.sources[partition]], input)
-		}
+func (t *term) discardExchanged() {
+	if t.exchanged != nil && t.exchanged.cancel != nil {
+		t.exchanged.cancel()
 	}
-	// No window from MinLinkArrival on can lose its links during the round, so discovery finds whatever the join copies.
-	template := prepareRequest{
-		Round: registered.Attempt, Version: registered.Version, Sources: slices.Sorted(maps.Keys(ranges)), IsSmallest: t.limitDivisor == maxLimitDivisor,
-		OldestArrival: next.oldestArrival, NewestArrival: next.newestArrival, MinLinkArrival: catalog.ComputeLinkExpiry(t.notedUptime, t.LinkHorizon.Get()) + 1,
-	}
-	template.IsBehind, template.OmitsOwners = t.isBehind(next), next.omitsOwners
-	// A lost link row may have had the ninth value of any trace. Discovery counts those from the records.
-	for _, window := range registered.Windows {
-		if !window.HasExpiredLinks && window.NewestArrival >= template.MinLinkArrival && registered.HasLostLinks(window) {
-			template.OmitsOwners = true
-		}
-	}
-	template.Builders = t.speeds.selectBuilders(registered.FindOpenWindow())
-	nodes := slices.Concat(template.Sources, template.Builders)
-	for _, placement := range registered.FindOpenWindow().Shards[layout.LinkShard] {
-		nodes = append(nodes, placement.Holders[0])
-	}
-	slices.Sort(nodes)
-	nodes = slices.Compact(nodes)
-
-	prepareCtx, cancel := context.WithTimeout(ctx, prepareTimeout)
-	defer cancel()
-	heldStamps, err := callConcurrently(prepareCtx, len(nodes), func(ctx context.Context, index int) (*watermark.Stamp, error) {
-		request := template
-		request.Ranges = ranges[nodes[index]]
-		return callNode(ctx, t.Transport, nodes[index], prepareMethod, &request)
-	})
-	if err != nil {
-		return nil, err
-	}
-	request := &executeRequest{Round: registered.Attempt, Stamp: registered.AttemptFloor}
-	for _, held := range heldStamps {
-		request.Stamp = request.Stamp.Max(*held)
-	}
-	ctx, cancel = context.WithTimeout(ctx, executionTimeout)
-	defer cancel()
-	results, err := callConcurrently(ctx, len(nodes), func(ctx context.Context, index int) (*result, error) {
-		outcome, err := callNode(ctx, t.Transport, nodes[index], executeMethod, request)
-		if err == nil && outcome.Failure != nil {
-			err = outcome.Failure
-		}
-		return outcome, err
-	})
-	if err != nil && ctx.Err() != nil {
-		return nil, &failure{Message: fmt.Sprintf("no result within %v", executionTimeout), IsTooLarge: true}
-	}
-	if err == nil {
-		t.speeds.addRound(nodes, results)
-	}
-	return results, err
-}
-
-// buildCommit checks that everything that the sources have sent has arrived exactly once.
-func buildCommit(registered *layout.Layout, next *plan, results []*result) (*catalog.Commit, error) {
-	commit := &catalog.Commit{Round: registered.Attempt, OldestArrival: next.oldestArrival, NewestArrival: next.newestArrival, Stamp: watermark.Unbounded}
-	for _, input := range next.ranges {
-		commit.Frontier = append(commit.Frontier, input.Offsets.Through)
-	}
-	for kind, shards := range registered.FindOpenWindow().Shards {
-		commit.Runs[kind] = make([]catalog.Run, len(shards))
-	}
-	var sent, received counts
-	for _, outcome := range results {
-		commit.HasOmittedOwners = commit.HasOmittedOwners || outcome.HasOmittedOwners
-		sent.add(outcome.Sent)
-		received.add(outcome.Received)
-		for _, run := range outcome.Runs {
-			commit.Runs[run.Shard.Kind][run.Shard.Index], commit.Stamp = run.Run, commit.Stamp.Min(run.Stamp)
-		}
-	}
-	if commit.RowCount = received.RowCount; received != sent {
-		return nil, fmt.Errorf("%w: round %d has received %+v, expected %+v", errInconsistent, commit.Round, received, sent)
-	}
-	return commit, nil
+	t.exchanged = nil
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -39,7 +40,7 @@ func TestRoundsMatchTheModel(t *testing.T) {
 					_, err := c.CloseWindow(t.Context())
 					require.NoError(t, err)
 				case 2:
-					c.term = c.term.startTerm()
+					c.term = c.term.startTerm(t.Context())
 				}
 				_, err := c.term.runStep(t.Context())
 				require.NoError(t, err)
@@ -70,13 +71,15 @@ func (n *testNode) requireReleased() {
 	c.applyTombstone(record.SubjectDigest{byte(c.tombstones.View().Stamp().Sequence)})
 	c.advanceTime(time.Second)
 	acknowledged, expected := n.host.Shards.Acknowledge()[0].Watermark, c.tombstones.View().Stamp()
-	if n.host.getCurrent() != nil || acknowledged != expected {
-		c.t.Fatalf("node %d has an attempt (%t) and acknowledges %v, expected %v", n.id, n.host.getCurrent() != nil, acknowledged, expected)
+	n.host.mutex.Lock()
+	defer n.host.mutex.Unlock()
+	if len(n.host.attempts) > 0 || acknowledged != expected {
+		c.t.Fatalf("node %d has %d attempts and acknowledges %v, expected 0 and %v", n.id, len(n.host.attempts), acknowledged, expected)
 	}
 }
 
 func TestAttemptSurvivesAFaultAtAnyStep(t *testing.T) {
-	failureCount := 0
+	var failedStepCount, recoveredStepCount int
 	for seed := range uint64(72) {
 		runWithCluster(t, seed, func(t *testing.T, c *testCluster) {
 			c.logRandomBatches(12)
@@ -97,12 +100,15 @@ func TestAttemptSurvivesAFaultAtAnyStep(t *testing.T) {
 			time.AfterFunc(roundDuration*time.Duration(seed)/100, faults[seed%uint64(len(faults))])
 			startedAt = time.Now()
 			if _, err := c.term.runStep(t.Context()); err != nil {
-				failureCount++
+				failedStepCount++
+			} else if strings.Contains(c.driverLog.String(), "has failed") {
+				recoveredStepCount++
 			}
-			if elapsed := time.Since(startedAt); elapsed > 7*time.Second {
-				t.Fatalf("the attempt took %v of simulated time, expected at most 7s", elapsed)
+			// The step goes on after a failure. A cut link can so time out in the exchange, in a build and in a copy.
+			if elapsed := time.Since(startedAt); elapsed > 17*time.Second {
+				t.Fatalf("the step took %v of simulated time, expected at most 17s; log:\n%s", elapsed, &c.driverLog)
 			}
-			c.advanceTime(2*prepareTimeout - time.Since(startedAt))
+			c.advanceTime(max(2*prepareTimeout-time.Since(startedAt), time.Second))
 			for _, n := range c.nodes {
 				n.requireReleased()
 			}
@@ -113,8 +119,8 @@ func TestAttemptSurvivesAFaultAtAnyStep(t *testing.T) {
 			c.requireAllRegrouped()
 		})
 	}
-	if failureCount < 20 {
-		t.Errorf("%d attempts have failed, expected at least 20", failureCount)
+	if failedStepCount+recoveredStepCount < 20 || recoveredStepCount == 0 {
+		t.Errorf("%d steps have failed and %d have committed despite a failure, expected 20 in all and some of the latter", failedStepCount, recoveredStepCount)
 	}
 }
 
@@ -129,7 +135,9 @@ func TestAttemptSurvivesTheRemovalOfItsInputAtAnyStep(t *testing.T) {
 		},
 		"does not hold shard": func(c *testCluster) {
 			// The retention of this input is 0, so every closed window expires.
-			_, _ = c.applyDelta(catalog.PlanStep(c.buildInput(), func() layout.Round { return 0 }), nil)
+			_, _ = c.updateLayout(func(input catalog.Input) (*catalog.Delta, error) {
+				return catalog.PlanStep(input, func() layout.Round { return 0 }), nil
+			})
 		},
 	}
 	for expectedError, injectFault := range faults {
@@ -151,8 +159,17 @@ func TestAttemptSurvivesTheRemovalOfItsInputAtAnyStep(t *testing.T) {
 				_, err := c.term.flushPartitions(t.Context(), partitionCount, 0, flushTimeout)
 				require.NoError(t, err)
 				c.advanceTime(time.Minute)
-				time.AfterFunc(roundDuration*time.Duration(seed)/12+1, func() { injectFault(c) })
-				if _, err := c.term.runStep(t.Context()); err != nil && strings.Contains(err.Error(), expectedError) {
+				injectOnce := sync.OnceFunc(func() { injectFault(c) })
+				time.AfterFunc(roundDuration*time.Duration(seed)/12+1, injectOnce)
+				// A join chooses its windows directly before it reads them, which the timer rarely meets.
+				for _, n := range c.nodes[:seed%2*nodeCount] {
+					historyMethod.Handle(n.host.Transport, func(ctx context.Context, from cluster.NodeID, request *historyRequest) (*historyResponse, error) {
+						injectOnce()
+						return n.host.readHistory(ctx, from, request)
+					})
+				}
+				// The step may repeat the failed task, or its exchange.
+				if _, _ = c.term.runStep(t.Context()); strings.Contains(c.driverLog.String(), expectedError) {
 					failureCount++
 				}
 				if c.advanceTime(2 * prepareTimeout); c.Layout().ExpiredThrough > 0 {
@@ -198,20 +215,19 @@ func TestRoundWithALostOrRepeatedStreamDoesNotCommit(t *testing.T) {
 		host := c.nodes[0].host
 		for name, injectFault := range map[string]func(){
 			"lost slices": func() {
-				host.serveStream(slicesMethod, "", func(a *attempt, to cluster.NodeID, _ uint32, w io.Writer) error {
-					return split.NewSplitter(split.Options{ShardCount: 8}).WriteSlices(w, a.listBuiltShards(layout.RowShard, to))
+				host.serveStream(slicesMethod, "", func(_ *attempt, _ cluster.NodeID, request *streamRequest, w io.Writer) error {
+					return split.NewSplitter(split.Options{ShardCount: 8}).WriteSlices(w, request.RowShards)
 				})
 			},
 			"a repeated slice": func() {
-				host.serveStream(slicesMethod, "", func(a *attempt, to cluster.NodeID, _ uint32, w io.Writer) error {
-					<-a.source.isSplit
-					return a.source.splitter.WriteSlices(w, make([]uint32, len(a.listBuiltShards(layout.RowShard, to))))
+				host.serveStream(slicesMethod, "", func(a *attempt, _ cluster.NodeID, request *streamRequest, w io.Writer) error {
+					return a.source.splitter.WriteSlices(w, make([]uint32, len(request.RowShards)))
 				})
 			},
 			"a repeated link row": func() {
-				host.serveStream(tracesMethod, "", func(a *attempt, to cluster.NodeID, linkShard uint32, w io.Writer) error {
+				host.serveStream(tracesMethod, "", func(a *attempt, to cluster.NodeID, request *streamRequest, w io.Writer) error {
 					require.NoError(t, codec.WriteMessage(w, []byte{0: linksMessage, digestBytes + 2: 0}))
-					return a.sendTraces(to, linkShard, w)
+					return a.sendTraces(to, request, w)
 				})
 			},
 		} {
@@ -231,7 +247,7 @@ func TestAttemptHoldsErasuresBack(t *testing.T) {
 	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
 		c.logRandomBatches(20)
 		host := c.nodes[0].host
-		executeMethod.Handle(host.Transport, func(ctx context.Context, from cluster.NodeID, request *executeRequest) (*result, error) {
+		executeMethod.Handle(host.Transport, func(ctx context.Context, from cluster.NodeID, request *executeRequest) (*taskResponse[struct{}], error) {
 			c.eraseRandomRider()
 			time.Sleep(3 * time.Second)
 			for _, n := range c.nodes {

@@ -20,7 +20,7 @@ func TestOnlyTracesThatPrecedeARuleChangeGetNoOwners(t *testing.T) {
 		regroupTrace(2, 1)
 		isLogged = true
 		regroupTrace(3, 1)
-		c.term = c.term.startTerm()
+		c.term = c.term.startTerm(t.Context())
 		regroupTrace(4, 2)
 		regroupTrace(4, 3)
 		regroupTrace(1, 3)

@@ -1,15 +1,17 @@
 package regroup
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"math"
+	"slices"
+	"sync/atomic"
 	"time"
 
-	"github.com/torvik/tombline/internal/base/bufferpool"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/layout"
@@ -29,9 +31,8 @@ const (
 )
 
 const (
-	// A message is sent at joinMessageBytes. A source waits for a join that is joinQueueLength messages behind.
+	// A message ends at joinMessageBytes.
 	joinMessageBytes = 60 << 10
-	joinQueueLength  = 2
 	// maxSliceExpansion times the weight limit bounds the slices of a source. They exceed it
 	// only if rows repeat large values, which a page stores once.
 	maxSliceExpansion = 3
@@ -41,13 +42,16 @@ const (
 
 var errInvalidMessage = errors.New("invalid message of a join")
 
-// source reads the storage replicas of one node.
+// source reads the partitions of one node, in a scan and then in a split.
 type source struct {
 	*attempt
 	pacer *pacer
+	// snapshots is parallel to Ranges. Both tasks read pieces in order.
+	snapshots []*store.Snapshot
+	pieces    []piece
 	// peers has an element for each link shard.
 	peers []joinPeer
-	// fragments holds a trace for each sequence of its rows, in storage order. Those
+	// fragments holds a trace for each sequence of its rows, in the order of pieces. Those
 	// before it are consumed, and the last of them had traceID and owners.
 	fragments []fragment
 	traceID   [16]byte
@@ -55,8 +59,19 @@ type source struct {
 	sent      counts
 
 	splitter *split.Splitter
-	// isSplit is closed once splitter has all rows.
-	isSplit chan struct{}
+	// through is splitResult.Through. It is nil until the split starts.
+	through []uint64
+	// traces holds the stream of each link shard from the end of the scan until the split starts.
+	traces             atomic.Pointer[[][][]byte]
+	isStopped, isSplit atomic.Bool
+}
+
+// piece is the offsets of one segment in the element of Ranges at rangeIndex.
+type piece struct {
+	rangeIndex int
+	offsets    store.Range
+	// position is the share of the pieces of that range which precede it.
+	position float64
 }
 
 type fragment struct {
@@ -67,122 +82,120 @@ type fragment struct {
 // joinPeer is the state of a source for the join of one link shard.
 type joinPeer struct {
 	// pending is indexed by the kind of message.
-	pending [linksMessage + 1]*bufferpool.Buffer
-	// queue has nil for the end of a section.
-	queue            chan *bufferpool.Buffer
+	pending [linksMessage + 1][]byte
+	// messages has nil for the end of a section.
+	messages         [][]byte
 	encoder, decoder record.OwnerCodec
 	// response holds an owner list for each digest of a tracesMessage.
 	response codec.Decoder
 }
 
-func newSource(a *attempt) *source {
-	s := &source{attempt: a, peers: make([]joinPeer, len(a.window.Shards[layout.LinkShard])), isSplit: make(chan struct{})}
-	for index := range s.peers {
-		s.peers[index].queue = make(chan *bufferpool.Buffer, joinQueueLength)
+func (s *source) releaseSnapshots() {
+	for _, snapshot := range s.snapshots {
+		snapshot.Release()
 	}
-	return s
+	s.snapshots = nil
 }
 
-func (s *source) run() error {
-	s.pacer = s.startPacer()
+// scanRanges prepares the streams of tracesMethod. The driver calls it once.
+func (t *task) scanRanges(*scanRequest) (*counts, error) {
+	s := t.source
+	s.pacer, s.peers = t.startPacer(), make([]joinPeer, t.ShardCounts[layout.LinkShard])
 	defer s.pacer.stop()
-	snapshots, rowCount := make([]*store.Snapshot, len(s.Ranges)), int64(0)
+	if err := s.openSnapshots(t.ctx); err != nil {
+		return nil, err
+	}
+	s.fragments = make([]fragment, 0, s.countSourceRows()/2)
+	if err := s.encodeSections(); err != nil {
+		return nil, err
+	}
+	streams := make([][][]byte, len(s.peers))
+	for index := range s.peers {
+		streams[index], s.peers[index].messages = s.peers[index].messages, nil
+	}
+	s.traces.Store(&streams)
+	return &s.sent, nil
+}
+
+// openSnapshots sets the snapshots and their pieces. Those alternate, so that a split which stops early advances every partition.
+func (s *source) openSnapshots(ctx context.Context) error {
 	for index, input := range s.Ranges {
-		snapshot, _, err := s.host.openReplica(s.ctx, replicaRequest{input.Partition, input.Offsets.After, input.Lookahead}, time.Time{})
+		snapshot, _, err := s.host.openReplica(ctx, replicaRequest{input.Partition, input.Offsets.After, input.Lookahead}, time.Time{})
 		if err != nil {
 			return err
 		}
-		defer snapshot.Release()
-		if snapshot.Through() < input.Lookahead {
+		if s.snapshots = append(s.snapshots, snapshot); snapshot.Through() < input.Lookahead {
 			return fmt.Errorf("the storage replica of partition %d ends at offset %d, expected at least %d", input.Partition, snapshot.Through(), input.Lookahead)
 		}
-		snapshots[index], rowCount = snapshot, rowCount+input.RowCount
+		parts := slices.DeleteFunc(snapshot.ListParts(input.Offsets.After), func(p store.Part) bool { return p.Offsets.Through >= input.Offsets.Through })
+		parts = append(parts, store.Part{Offsets: input.Offsets})
+		after := input.Offsets.After
+		for rank, part := range parts {
+			if part.Offsets.Through > after {
+				s.pieces = append(s.pieces, piece{index, store.Range{After: after, Through: part.Offsets.Through}, float64(rank) / float64(len(parts))})
+			}
+			after = part.Offsets.Through
+		}
 	}
-	s.fragments = make([]fragment, 0, rowCount/2)
-	if err := s.sendSections(snapshots); err != nil {
-		return err
-	}
-	if err := s.pacer.waitForPeer(func() error { return s.forEachIndex(len(s.peers), s.receiveOwners) }); err != nil {
-		return err
-	}
-	return s.splitRows(snapshots, rowCount)
+	slices.SortStableFunc(s.pieces, func(first, second piece) int { return cmp.Compare(first.position, second.position) })
+	return nil
 }
 
-func (s *source) sendSections(snapshots []*store.Snapshot) error {
+func (s *source) encodeSections() error {
 	var buffer store.PageBuffer
-	for index, input := range s.Ranges {
-		if err := snapshots[index].ForEachTraceID(input.Offsets, s.addTraces); err != nil {
+	for _, next := range s.pieces {
+		if err := s.snapshots[next.rangeIndex].ForEachTraceID(next.offsets, s.addTraces); err != nil {
 			return err
 		}
-		if err := s.addLinks(snapshots[index], input.Offsets, &buffer); err != nil {
-			return err
-		}
-	}
-	if err := s.endSection(); err != nil {
-		return err
 	}
 	for index, input := range s.Ranges {
-		if err := s.addLinks(snapshots[index], store.Range{After: input.Offsets.Through, Through: input.Lookahead}, &buffer); err != nil {
+		if err := s.addLinks(s.snapshots[index], input.Offsets, &buffer); err != nil {
 			return err
 		}
 	}
-	return s.endSection()
-}
-
-func (p *joinPeer) getMessage(kind byte) *bufferpool.Buffer {
-	if p.pending[kind] == nil {
-		p.pending[kind] = bufferpool.GetEmpty(joinMessageBytes + 4<<10)
-		p.pending[kind].Bytes = append(p.pending[kind].Bytes, kind)
-	}
-	return p.pending[kind]
-}
-
-func (s *source) enqueueMessage(peer *joinPeer, message *bufferpool.Buffer) error {
-	return s.pacer.waitForPeer(func() error {
-		select {
-		case peer.queue <- message:
-			return nil
-		case <-s.ctx.Done():
-			return context.Cause(s.ctx)
+	s.endSection()
+	for index, input := range s.Ranges {
+		if err := s.addLinks(s.snapshots[index], store.Range{After: input.Offsets.Through, Through: input.Lookahead}, &buffer); err != nil {
+			return err
 		}
-	})
-}
-
-// flushMessage sends the pending message of kind if it has at least minBytes.
-func (s *source) flushMessage(peer *joinPeer, kind byte, minBytes int) error {
-	message := peer.pending[kind]
-	if message == nil || len(message.Bytes) < minBytes {
-		return nil
 	}
-	peer.pending[kind] = nil
-	return s.enqueueMessage(peer, message)
+	s.endSection()
+	return nil
 }
 
-func (s *source) endSection() error {
+// getMessage returns the pending message of kind, to which the caller appends.
+func (p *joinPeer) getMessage(kind byte) *[]byte {
+	message := &p.pending[kind]
+	if len(*message) >= joinMessageBytes {
+		// Only a stream with several messages is worth their full size.
+		p.messages, *message = append(p.messages, *message), make([]byte, 0, joinMessageBytes+4<<10)
+	}
+	if len(*message) == 0 {
+		*message = append(*message, kind)
+	}
+	return message
+}
+
+func (s *source) endSection() {
 	for index := range s.peers {
 		peer := &s.peers[index]
-		if err := errors.Join(s.flushMessage(peer, tracesMessage, 0), s.flushMessage(peer, linksMessage, 0)); err != nil {
-			return err
+		for kind, message := range peer.pending {
+			if message != nil {
+				peer.messages, peer.pending[kind] = append(peer.messages, message), nil
+			}
 		}
-		if err := s.enqueueMessage(peer, nil); err != nil {
-			return err
-		}
+		peer.messages = append(peer.messages, nil)
 	}
-	return nil
 }
 
 func (s *source) addTraces(ids [][16]byte) error {
 	digester := s.view.Digester()
 	for index := range ids {
 		digest := digester.DigestTrace(&ids[index])
-		linkShard := s.window.RouteKey(layout.LinkShard, digest.Hash())
+		linkShard := layout.RouteKey(digest.Hash(), len(s.peers))
 		s.fragments = append(s.fragments, fragment{ids[index], linkShard})
-		peer := &s.peers[linkShard]
-		message := peer.getMessage(tracesMessage)
-		message.Bytes = append(message.Bytes, digest[:]...)
-		if err := s.flushMessage(peer, tracesMessage, joinMessageBytes); err != nil {
-			return err
-		}
+		message := s.peers[linkShard].getMessage(tracesMessage)
+		*message = append(*message, digest[:]...)
 	}
 	s.sent.TraceCount += int64(len(ids))
 	return s.pacer.checkProgress()
@@ -200,11 +213,9 @@ func (s *source) addLinks(snapshot *store.Snapshot, offsets store.Range, buffer 
 		rows, err := plan.ReadPage(page, buffer)
 		for index := 0; err == nil && index < len(rows); index++ {
 			row := &rows[index]
-			peer := &s.peers[s.window.RouteKey(layout.LinkShard, record.TraceDigest(row.TraceID).Hash())]
+			peer := &s.peers[layout.RouteKey(record.TraceDigest(row.TraceID).Hash(), len(s.peers))]
 			message := peer.getMessage(linksMessage)
-			message.Bytes = binary.AppendUvarint(append(message.Bytes, row.TraceID[:]...), row.Time/uint64(time.Second))
-			message.Bytes = peer.encoder.AppendOwners(message.Bytes, row.Owners)
-			err = s.flushMessage(peer, linksMessage, joinMessageBytes)
+			*message = peer.encoder.AppendOwners(binary.AppendUvarint(append(*message, row.TraceID[:]...), row.Time/uint64(time.Second)), row.Owners)
 		}
 		s.sent.LinkCount += int64(len(rows))
 		if err := errors.Join(err, s.pacer.checkProgress()); err != nil {
@@ -214,30 +225,21 @@ func (s *source) addLinks(snapshot *store.Snapshot, offsets store.Range, buffer 
 	return nil
 }
 
-func (a *attempt) sendTraces(_ cluster.NodeID, linkShard uint32, w io.Writer) (err error) {
-	for sectionCount := 0; err == nil && sectionCount < 2; {
-		select {
-		case <-a.ctx.Done():
-			return context.Cause(a.ctx)
-		case message := <-a.source.peers[linkShard].queue:
-			if message == nil {
-				sectionCount, err = sectionCount+1, codec.WriteMessage(w, nil)
-			} else {
-				err = codec.WriteMessage(w, message.Bytes)
-				message.Release()
-			}
-		}
+func (a *attempt) sendTraces(_ cluster.NodeID, request *streamRequest, w io.Writer) error {
+	streams := a.source.traces.Load()
+	if streams == nil {
+		return errNoResult
 	}
-	return err
+	return writeMessages(w, (*streams)[request.LinkShard])
 }
 
-func (s *source) receiveOwners(linkShard int) error {
-	stream, err := s.openStream(ownersMethod, s.window.Shards[layout.LinkShard][linkShard].Holders[0], uint32(linkShard))
+func (t *task) receiveOwners(linkShard int, joiner cluster.NodeID) error {
+	stream, err := t.openStream(ownersMethod, joiner, &streamRequest{Round: t.Round, LinkShard: uint32(linkShard)})
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	if s.peers[linkShard].response.Data, err = codec.ReadMessage(stream, nil); err != nil {
+	if t.source.peers[linkShard].response.Data, err = codec.ReadMessage(stream, nil); err != nil {
 		return err
 	}
 	return stream.readEnd()
@@ -258,16 +260,28 @@ func (s *source) findOwners(traceID *[16]byte) ([]record.Owner, error) {
 	return s.owners, nil
 }
 
-func (s *source) splitRows(snapshots []*store.Snapshot, rowCount int64) error {
+// splitRows prepares the streams of slicesMethod. The driver calls it once, after scanRanges.
+func (t *task) splitRows(request *splitRequest) (*splitResult, error) {
+	s := t.source
+	if s.traces.Swap(nil) == nil {
+		return nil, errNoResult
+	}
+	defer s.releaseSnapshots()
+	if err := t.forEachIndex(len(s.peers), func(index int) error { return t.receiveOwners(index, request.Joiners[index]) }); err != nil {
+		return nil, err
+	}
+	s.pacer = t.startPacer()
+	defer s.pacer.stop()
 	maxBytes, startedAt := maxSliceExpansion*s.host.maxWeight, time.Now()
 	sharedBytes := int(s.host.maxWeight / sharedBytesDivisor)
 	if s.IsSmallest {
 		// The round cannot shrink. Its distinct values are bounded by its batches, and their copies are not.
 		sharedBytes = math.MaxInt
 	}
+	shardCount := s.ShardCounts[layout.RowShard]
 	s.splitter = split.NewSplitter(split.Options{
-		ShardCount: len(s.window.Shards[layout.RowShard]), ExpectedRowCount: rowCount, MaxSharedBytes: sharedBytes,
-		RouteKey: func(key uint64) uint32 { return s.window.RouteKey(layout.RowShard, key) },
+		ShardCount: shardCount, ExpectedRowCount: s.countSourceRows(), MaxSharedBytes: sharedBytes,
+		RouteKey: func(key uint64) uint32 { return layout.RouteKey(key, shardCount) },
 		Pace: func() error {
 			if s.splitter.SizeBytes() > maxBytes && !s.IsSmallest {
 				return fmt.Errorf("%w: its slices exceed %d bytes", errTooLarge, maxBytes)
@@ -275,26 +289,51 @@ func (s *source) splitRows(snapshots []*store.Snapshot, rowCount int64) error {
 			return s.pacer.checkProgress()
 		},
 	})
-	for index, input := range s.Ranges {
-		if err := snapshots[index].SplitRows(s.splitter, uint64(s.Round), uint32(input.Partition), input.Offsets, s.view, s.findOwners); err != nil {
+	for _, input := range s.Ranges {
+		s.through = append(s.through, input.Offsets.After)
+	}
+	for _, next := range s.pieces {
+		if next.position > 0 && s.isStopped.Load() {
+			break
+		}
+		if err := s.snapshots[next.rangeIndex].SplitRows(s.splitter, uint64(s.Round), uint32(s.Ranges[next.rangeIndex].Partition), next.offsets, s.view, s.findOwners); err != nil {
+			return nil, err
+		}
+		s.through[next.rangeIndex] = next.offsets.Through
+	}
+	s.splitter.Finish()
+	s.fragments, s.peers = nil, nil
+	s.isSplit.Store(true)
+	return &splitResult{work{s.splitter.RowCount(), time.Since(startedAt)}, s.through, s.splitter.SizeBytes() > maxBytes/2}, nil
+}
+
+// stopSplit ends the split after its current piece, once each partition has one.
+func (t *task) stopSplit(*taskRequest) (*struct{}, error) {
+	t.source.isStopped.Store(true)
+	return &struct{}{}, nil
+}
+
+// isIn reports whether committed has committed the round with all rows that s has split.
+func (s *source) isIn(committed *layout.Layout) bool {
+	for index, offset := range s.through {
+		if committed.GetFrontier(s.Ranges[index].Partition) < offset {
+			return false
+		}
+	}
+	return committed.Committed == s.Round
+}
+
+func (a *attempt) sendSlices(_ cluster.NodeID, request *streamRequest, w io.Writer) error {
+	if !a.source.isSplit.Load() {
+		return errNoResult
+	}
+	if err := a.source.splitter.WriteSymbols(w, request.RowShards); err != nil {
+		return err
+	}
+	if request.IsDelimited {
+		if err := codec.WriteMessage(w, nil); err != nil {
 			return err
 		}
 	}
-	s.splitter.Finish()
-	s.sent.RowCount, s.fragments = s.splitter.RowCount(), nil
-	for index := range s.peers {
-		s.peers[index].response.Data = nil
-	}
-	s.updateResult(func(r *result) {
-		r.Sent, r.IsNearLimit, r.Split = s.sent, s.splitter.SizeBytes() > maxBytes/2, work{s.sent.RowCount, time.Since(startedAt)}
-	})
-	close(s.isSplit)
-	return nil
-}
-
-func (a *attempt) sendSlices(to cluster.NodeID, _ uint32, w io.Writer) error {
-	if err := a.waitFor(a.source.isSplit); err != nil {
-		return err
-	}
-	return a.source.splitter.WriteSlices(w, a.listBuiltShards(layout.RowShard, to))
+	return a.source.splitter.WriteBlocks(w, request.RowShards)
 }

@@ -1,12 +1,12 @@
 package regroup
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
-	"github.com/torvik/tombline/internal/base/layout"
 )
 
 const (
@@ -26,35 +26,46 @@ type work struct {
 	Duration time.Duration `json:"duration"`
 }
 
+func (w work) add(other work) work {
+	return work{w.RowCount + other.RowCount, w.Duration + other.Duration}
+}
+
 // speeds holds how much longer than the median each node takes for a row, as a share of the
-// median. Each phase of a round lasts as long as its slowest node, so slow nodes get less work.
+// median. A round plans its tasks by it, so that only a node which has just become slow makes one late.
 type speeds map[cluster.NodeID]float64
 
-// addRound takes the results of nodes.
-func (s speeds) addRound(nodes []cluster.NodeID, results []*result) {
-	actual, expected := make([]float64, len(nodes)), make([]float64, len(nodes))
-	for _, getWork := range [...]func(*result) work{func(r *result) work { return r.Split }, func(r *result) work { return r.Build }} {
+// addRound takes the work of the nodes in each phase of a round.
+func (s speeds) addRound(phases ...map[cluster.NodeID]work) {
+	actual, expected := map[cluster.NodeID]float64{}, map[cluster.NodeID]float64{}
+	for _, phase := range phases {
+		maps.DeleteFunc(phase, func(_ cluster.NodeID, done work) bool { return done.RowCount == 0 })
 		var rowDurations []float64
-		for _, outcome := range results {
-			if done := getWork(outcome); done.RowCount > 0 {
-				rowDurations = append(rowDurations, float64(done.Duration)/float64(done.RowCount))
-			}
+		for _, done := range phase {
+			rowDurations = append(rowDurations, float64(done.Duration)/float64(done.RowCount))
 		}
 		slices.Sort(rowDurations)
-		for index, outcome := range results {
-			if done := getWork(outcome); done.RowCount > 0 {
-				actual[index] += float64(done.Duration)
-				expected[index] += float64(done.RowCount) * rowDurations[len(rowDurations)/2]
-			}
+		for node, done := range phase {
+			actual[node] += float64(done.Duration)
+			expected[node] += float64(done.RowCount) * rowDurations[len(rowDurations)/2]
 		}
 	}
-	for index, node := range nodes {
-		if expected[index] < float64(minSampleDuration) {
+	maps.DeleteFunc(expected, func(_ cluster.NodeID, duration float64) bool { return duration < float64(minSampleDuration) })
+	for node := range s {
+		if expected[node] == 0 {
 			s[node] *= idleDecay
-		} else {
-			s[node] += sampleWeight * (actual[index]/expected[index] - 1 - s[node])
 		}
 	}
+	for node, duration := range expected {
+		s[node] += sampleWeight * (actual[node]/duration - 1 - s[node])
+	}
+}
+
+func listSplitWork(splits map[cluster.NodeID]*splitResult) map[cluster.NodeID]work {
+	listed := map[cluster.NodeID]work{}
+	for node, split := range splits {
+		listed[node] = split.work
+	}
+	return listed
 }
 
 // listExcesses returns the argument of layout.BalanceFirstNodes.
@@ -64,18 +75,4 @@ func (s speeds) listExcesses() map[cluster.NodeID]float64 {
 		excesses[node] = max(math.Round(excess/excessStep), -2) * excessStep
 	}
 	return excesses
-}
-
-// selectBuilders returns a holder of each row shard of window.
-func (s speeds) selectBuilders(window *layout.Window) []cluster.NodeID {
-	candidates := layout.ListHolders(window.Shards[layout.RowShard])
-	for index := range candidates {
-		candidates[index] = slices.Clone(candidates[index])
-	}
-	layout.BalanceFirstNodes(candidates, s.listExcesses())
-	builders := make([]cluster.NodeID, len(candidates))
-	for index := range builders {
-		builders[index] = candidates[index][0]
-	}
-	return builders
 }

@@ -24,19 +24,21 @@ func TestSlowNodeBuildsFewerRunsUntilItRecovers(t *testing.T) {
 		var counts map[cluster.NodeID]int64
 		for range 30 {
 			counts = map[cluster.NodeID]int64{}
-			for _, builder := range measured.selectBuilders(window) {
-				counts[builder]++
+			candidates := layout.ListHolders(window.Shards[layout.RowShard])
+			layout.BalanceFirstNodes(candidates, measured.listExcesses())
+			for _, holders := range candidates {
+				counts[holders[0]]++
 			}
 			// Every node is also a source.
-			results := make([]*result, nodeCount)
-			for index, node := range nodes {
+			splits, builds := map[cluster.NodeID]work{}, map[cluster.NodeID]work{}
+			for _, node := range nodes {
 				unit := time.Second
 				if node == 1 {
 					unit *= phase.slowness
 				}
-				results[index] = &result{Split: work{1, unit}, Build: work{counts[node], time.Duration(counts[node]) * unit}}
+				splits[node], builds[node] = work{1, unit}, work{counts[node], time.Duration(counts[node]) * unit}
 			}
-			measured.addRound(nodes, results)
+			measured.addRound(splits, builds)
 		}
 		for count := range maps.Values(counts) {
 			if counts[1] != phase.expectedCount || count > phase.expectedMost {

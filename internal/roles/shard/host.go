@@ -144,6 +144,15 @@ func (h *Host) CopyRun(ctx context.Context, id layout.ShardID, rounds store.Rang
 	return chain.CopyRun(ctx, rounds, h.newOpener(source, fetchRequest{Shard: id}, nil))
 }
 
+// FindRun returns the result of an earlier BuildRun or CopyRun, while its attempt can commit.
+func (h *Host) FindRun(id layout.ShardID, rounds store.Range) (run store.SegmentInfo, isFound bool) {
+	chain, err := h.getAssignedChain(id)
+	if err != nil {
+		return run, false
+	}
+	return chain.FindAttempt(rounds)
+}
+
 var errDiskLow = status.Errorf(status.Unavailable, "the free space of the disk is below the reserve")
 
 func (h *Host) admitRun(ctx context.Context, id layout.ShardID, rounds store.Range) (store.Shard, error) {

@@ -64,7 +64,7 @@ func (h *Host) updateReportLocked(held *heldShard, sizeBytes int64, corrupt []st
 		IsCopied:   planned.role == roleJoining && len(corrupt) == 0,
 		IsCorrupt:  planned.role == roleHolder && len(corrupt) > 0,
 		IsUnlisted: planned.role == roleUnlisted && len(corrupt) == 0 && held.isNeededElsewhere,
-		IsPartial:  planned.role != roleHolder && len(corrupt) > 0 && sizeBytes > 0 && held.retryDelay > 0,
+		IsPartial:  planned.role != roleHolder && len(corrupt) > 0 && sizeBytes > 0 && (held.retryDelay > 0 || len(planned.placement.Holders) <= 1),
 	}
 	for _, rounds := range corrupt {
 		if salvager := held.salvagers[rounds]; salvager != nil {

@@ -35,6 +35,8 @@ var TransientFaults = []transientFault{
 	{"faults at steps", Injector.startStepFaults},
 	{"faults at steps", Injector.startStepFaults},
 	{"faults at steps", Injector.startStepFaults},
+	{"slow tasks", Injector.DelayTasks},
+	{"slow tasks", Injector.DelayTasks},
 	{"pause", Injector.Pause},
 	{"partition", func(i Injector, target *Machine) func() { return i.blockLinks(target, true, true) }},
 	{"outbound partition", func(i Injector, target *Machine) func() { return i.blockLinks(target, true, false) }},

@@ -43,6 +43,8 @@ const (
 // machineFaults is the faults in force on one machine.
 type machineFaults struct {
 	ClockSkew time.Duration
+	// TaskDelay delays the start or the end of each task of a round.
+	TaskDelay time.Duration
 	// MaxSyncDelay is added to the latency of each fsync.
 	MaxSyncDelay time.Duration
 	// StalledDirectory blocks every change under this directory, unless it is empty.
@@ -145,7 +147,7 @@ func (m *Machine) getOptions() node.Options {
 		PeerAdvertise: m.Name + PeerPort, HTTPAdvertise: m.Name + httpPort, GRPCAdvertise: m.Name + grpcPort,
 		MaxDirectCallCount:  m.getMaxDirectCallCount(),
 		TombstoneFlushCount: m.getTombstoneFlushCount(), MinRunRowCount: m.getMinRunRowCount(), MinLocatorSegmentCount: m.getMinLocatorSegmentCount(),
-		MaxRedoFileCount: m.getMaxRedoFileCount(),
+		MaxRedoFileCount: m.getMaxRedoFileCount(), MinLargeNodeCount: m.getMinLargeNodeCount(), MaxDescribedPartCount: m.getMaxDescribedPartCount(),
 	}
 }
 

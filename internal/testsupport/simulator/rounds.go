@@ -2,6 +2,8 @@ package simulator
 
 import (
 	"context"
+	"regexp"
+	"strconv"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/platform"
@@ -38,6 +40,38 @@ func (i Injector) requestCompactions(ctx context.Context) {
 
 // getMinRunRowCount gives the windows of two of three seeds several shards, despite their few rows.
 func (s *simulation) getMinRunRowCount() int64 { return [...]int64{8, 32, 0}[s.Seed/2%3] }
+
+// getMinLargeNodeCount gives two of three random seeds the rounds of a large cluster.
+func (s *simulation) getMinLargeNodeCount() int {
+	if s.scenario.HasLargeClusterRounds || s.scenario.Run == nil && s.Seed/7%3 != 2 {
+		return 1
+	}
+	return 0
+}
+
+// getMaxDescribedPartCount makes half of those rounds leave a backlog, so that they overlap despite their few rows.
+func (s *simulation) getMaxDescribedPartCount() int {
+	return s.getMinLargeNodeCount() * [...]int{2, 0}[s.Seed%2]
+}
+
+// taskSteps are those that DelayTasks delays.
+var taskSteps = []string{"regroup.join", "regroup.split", "regroup.collect", "regroup.build", "regroup.copy"}
+
+// DelayTasks makes target slow in its tasks of rounds, and in nothing else.
+func (i Injector) DelayTasks(target *Machine) (end func()) {
+	return SetFault(target, &target.Faults.TaskDelay, DrawDuration(i.Random, time.Second, 9*time.Second))
+}
+
+var roundEventPattern = regexp.MustCompile(`tombline_regroup_task_events_total\{event="(\w+)"\} (\d+)`)
+
+// ParseRoundEvents returns the number of each event of rounds in the metrics of a node.
+func ParseRoundEvents(metrics []byte) map[string]int {
+	counts := map[string]int{}
+	for _, match := range roundEventPattern.FindAllSubmatch(metrics, -1) {
+		counts[string(match[1])], _ = strconv.Atoi(string(match[2]))
+	}
+	return counts
+}
 
 // getMinLocatorSegmentCount gives the nodes of half of the seeds locator runs, despite their few segments.
 func (s *simulation) getMinLocatorSegmentCount() int { return [...]int{2, 0}[s.Seed/3%2] }

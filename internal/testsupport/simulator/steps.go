@@ -14,8 +14,9 @@ import (
 
 // ProtocolSteps lists the peer methods and the control commands of regrouping and discovery.
 var ProtocolSteps = []string{
-	"regroup.describe", "partition.flush", "regroup.lookahead", "layout.register_round", "regroup.prepare", "regroup.execute",
-	"regroup.traces", "regroup.history", "regroup.owners", "regroup.slices", "regroup.copy", "shard.fetch", CommitStep,
+	"regroup.describe", "partition.flush", "regroup.lookahead", "layout.reserve_round", "regroup.prepare", "regroup.execute",
+	"regroup.scan", "regroup.join", "regroup.traces", "regroup.history", "regroup.split", "regroup.owners",
+	"layout.register_round", "regroup.collect", "regroup.build", "regroup.slices", "regroup.copy", "shard.fetch", CommitStep,
 	"catalog.read_delta", "shard.describe",
 	"partition.wait_for_erasure", "discovery.read_links", "erasure.append_links", "erasure.advance_discovered", "erasure.complete",
 }
@@ -46,9 +47,13 @@ type stepState struct {
 }
 
 func (p *process) observeStep(step string, isFinished bool) {
-	m, isCurrent := p.machine, false
-	if p.updateIfCurrent(func(*Machine) { isCurrent = true }); !isCurrent {
+	m, isCurrent, taskDelay := p.machine, false, time.Duration(0)
+	if p.updateIfCurrent(func(*Machine) { isCurrent, taskDelay = true, m.Faults.TaskDelay }); !isCurrent {
 		return
+	}
+	// A task that is abandoned at its end has stored its result.
+	if taskDelay > 0 && slices.Contains(taskSteps, step) && isFinished == (taskDelay%2 == 1) {
+		time.Sleep(taskDelay)
 	}
 	m.stepMutex.Lock()
 	if m.stepCounts[step]++; strings.HasPrefix(step, "layout.") || step == "erasure.complete" {

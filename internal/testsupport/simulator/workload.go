@@ -213,16 +213,24 @@ func (s *simulation) listRetainedSubjects() (subjects []inspect.Subject) {
 	return subjects
 }
 
+// ReadMetrics returns the response of m to GET /metrics.
+func (s *simulation) ReadMetrics(m *Machine) ([]byte, error) {
+	response, err := s.HTTPClient.Get(m.GetURL() + "/metrics")
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	return io.ReadAll(response.Body)
+}
+
 func (s *simulation) checkMetrics() {
 	for _, m := range s.ListMachines() {
 		s.RetryUntilSuccess("the metrics of "+m.Name, func(context.Context, *client.Client) error {
-			response, err := s.HTTPClient.Get(m.GetURL() + "/metrics")
-			if err != nil {
-				return err
-			}
-			defer response.Body.Close()
-			text, err := io.ReadAll(response.Body)
+			text, err := s.ReadMetrics(m)
 			s.checkNoSubjectValue("the metrics of "+m.Name, text)
+			for event, count := range ParseRoundEvents(text) {
+				s.AddToTotal("events of rounds since the last restart: "+event, count)
+			}
 			return err
 		})
 	}

@@ -1,0 +1,427 @@
+package regroup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/catalog"
+	"github.com/torvik/tombline/internal/stores/store"
+)
+
+const (
+	// Each pass over the shards builds and copies the runs that a failure has left.
+	maxPassCount = 4
+	// A copy has stallTimeout and the time for its bytes at minCopyBytesPerSecond. If another node could
+	// take it, it has only lateCopyFactor times the duration of the build, and at least minCopyTimeout.
+	// That exceeds the time in which the receiver reports a silent sender.
+	minCopyBytesPerSecond = 8 << 20
+	lateCopyFactor        = 3
+	minCopyTimeout        = 7 * time.Second
+)
+
+// runWriter has the runs of one round built and copied.
+type runWriter struct {
+	*round
+	runs []*pendingRun
+	// omittedSources are not in the commit.
+	omittedSources []cluster.NodeID
+
+	// round.mutex guards the remaining fields and the runs during a pass.
+	// refusingNodes have failed to store a copy, and lostSenders to supply one.
+	refusingNodes, lostSenders map[cluster.NodeID]bool
+	lastError                  error
+	buildWork                  map[cluster.NodeID]work
+	isNearLimit                bool
+}
+
+// pendingRun is the run of one shard.
+type pendingRun struct {
+	catalog.Run
+	id       layout.ShardID
+	stamp    watermark.Stamp
+	rowCount int64
+	// plannedBuilder may be 0.
+	plannedBuilder cluster.NodeID
+	buildDuration  time.Duration
+}
+
+func newRunWriter(r *round) *runWriter {
+	return &runWriter{round: r, refusingNodes: map[cluster.NodeID]bool{}, lostSenders: map[cluster.NodeID]bool{}, buildWork: map[cluster.NodeID]work{}}
+}
+
+func (w *runWriter) registerRound(ctx context.Context) error {
+	registry := w.driver.Registry
+	// The rows of a window expire with the newest.
+	if open := registry.Layout().FindOpenWindow(); open != nil && !open.IsEmpty() && w.newestArrival-open.OldestArrival > w.driver.Window.Get() {
+		w.registration.OpensWindow = true
+	}
+	registered, err := registry.RegisterRound(ctx, w.registration)
+	if err != nil {
+		return err
+	}
+	for id := range registered.FindOpenWindow().AllShards() {
+		w.runs = append(w.runs, &pendingRun{id: id, stamp: watermark.Unbounded})
+	}
+	return w.addSubstitutes(ctx)
+}
+
+// findShard returns the current placement of the shard of run, and the request for a node of it.
+func (w *runWriter) findShard(run *pendingRun) (*layout.Shard, runRequest) {
+	current := w.driver.Registry.Layout()
+	return cmp.Or(current.FindShard(run.id), new(layout.Shard)), runRequest{run.id, current.Version}
+}
+
+// findSender returns a node that can supply run, or 0 if it must be built.
+func (w *runWriter) findSender(run *pendingRun) cluster.NodeID {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, node := range run.Holders {
+		if !w.lostSenders[node] {
+			return node
+		}
+	}
+	return 0
+}
+
+func (w *runWriter) isRefusing(node cluster.NodeID) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.refusingNodes[node]
+}
+
+// listBuilders returns the nodes that can build run.
+func (w *runWriter) listBuilders(run *pendingRun) []cluster.NodeID {
+	shard, _ := w.findShard(run)
+	return w.selectWorkers(slices.DeleteFunc(slices.Concat(shard.Holders, shard.Joining), w.isRefusing))
+}
+
+// listReceivers returns the nodes that should copy run: its holders, and as many of the joining nodes and the suspects as it needs.
+func (w *runWriter) listReceivers(run *pendingRun) (receivers []cluster.NodeID) {
+	shard, _ := w.findShard(run)
+	isHolder := func(node cluster.NodeID) bool { return slices.Contains(shard.Holders, node) }
+	hasRun := func(node cluster.NodeID) bool { return slices.Contains(run.Holders, node) }
+	listed := slices.Concat(shard.Holders, shard.Joining)
+	missingCount := w.registration.CopyCount - len(slices.DeleteFunc(slices.Clone(listed), func(node cluster.NodeID) bool { return !hasRun(node) }))
+	hasHolder := slices.ContainsFunc(run.Holders, isHolder)
+	getRank := func(node cluster.NodeID) int {
+		switch {
+		case w.isSuspect(node):
+			return 3
+		case isHolder(node):
+			return 0
+		case w.getConcurrency(node) > 0:
+			return 1
+		}
+		return 2
+	}
+	slices.SortStableFunc(listed, func(first, second cluster.NodeID) int { return getRank(first) - getRank(second) })
+	for _, node := range listed {
+		if !hasRun(node) && !w.isRefusing(node) && (getRank(node) == 0 || len(receivers) < missingCount || isHolder(node) && !hasHolder) {
+			receivers, hasHolder = append(receivers, node), hasHolder || isHolder(node)
+		}
+	}
+	return receivers
+}
+
+// addSubstitutes asks for a further node for each shard that has too few for its copies, or no reliable one for its build.
+func (w *runWriter) addSubstitutes(ctx context.Context) error {
+	substitution := catalog.Substitution{Round: w.registration.Round, AvoidedNodes: map[cluster.NodeID]bool{}}
+	for _, run := range w.runs {
+		shard, _ := w.findShard(run)
+		usable := slices.DeleteFunc(slices.Concat(shard.Holders, shard.Joining), func(node cluster.NodeID) bool {
+			return !slices.Contains(run.Holders, node) && (w.isRefusing(node) || w.isSuspect(node))
+		})
+		// Without a backlog, a slow build costs less than a further copy of the shard.
+		canBuild := func(node cluster.NodeID) bool {
+			return w.isReliable(node) || !w.hasBacklog && w.getConcurrency(node) > 0
+		}
+		if len(usable) < w.registration.CopyCount || w.findSender(run) == 0 && !slices.ContainsFunc(usable, canBuild) {
+			substitution.Shards = append(substitution.Shards, run.id)
+		}
+	}
+	if len(substitution.Shards) == 0 {
+		return nil
+	}
+	for _, node := range w.driver.Registry.Map().Nodes {
+		substitution.AvoidedNodes[node.ID] = !w.isReliable(node.ID) || w.isRefusing(node.ID)
+	}
+	w.driver.countEvent("substitution")
+	_, err := w.driver.Registry.AddSubstitutes(ctx, substitution)
+	return err
+}
+
+// planBuilds returns those of the runs of kind that must be built, and the argument of runTasks for them.
+func (w *runWriter) planBuilds(kind layout.ShardKind) (runs []*pendingRun, candidates [][]cluster.NodeID, err error) {
+	isPlanned := true
+	for _, run := range w.runs {
+		if run.id.Kind != kind || w.findSender(run) != 0 || len(run.Holders) > 0 && len(w.listReceivers(run)) == 0 {
+			continue
+		}
+		builders, preferred := w.listBuilders(run), run.plannedBuilder
+		if len(builders) == 0 {
+			return nil, nil, cmp.Or(w.lastError, errNoWorker)
+		}
+		if kind == layout.LinkShard {
+			preferred = w.linkNodes[run.id.Index][0]
+		}
+		if rank := slices.Index(builders, preferred); rank > 0 {
+			builders[0], builders[rank] = builders[rank], builders[0]
+		}
+		runs, candidates, isPlanned = append(runs, run), append(candidates, builders), isPlanned && preferred != 0 && kind == layout.RowShard
+	}
+	if !isPlanned {
+		layout.BalanceFirstNodes(candidates, w.input.excesses)
+	}
+	return runs, candidates, nil
+}
+
+// collectInputs makes the sources of the round final. In a protected round, the planned builders first copy their slices.
+func (w *runWriter) collectInputs(ctx context.Context) error {
+	w.omitSources(w.hasFailed)
+	if w.isProtected {
+		reportCounts, err := w.collectSlices(ctx)
+		if err != nil {
+			return err
+		}
+		// One report may come from a builder that is cut off.
+		w.omitSources(func(node cluster.NodeID) bool { return w.hasFailed(node) || reportCounts[node] > 1 })
+	}
+	if !w.truncateRanges() {
+		return &failure{Suspect: w.omittedSources[0], Message: "no source with rows is left"}
+	}
+	return ctx.Err()
+}
+
+func (w *runWriter) omitSources(isLost func(cluster.NodeID) bool) {
+	for _, node := range w.listSources() {
+		if !slices.Contains(w.omittedSources, node) && (w.splits[node] == nil || isLost(node)) {
+			delete(w.splits, node)
+			w.omittedSources = append(w.omittedSources, node)
+			w.driver.countEvent("source_omitted")
+		}
+	}
+}
+
+// collectSlices returns for each source the number of builders that have failed to read from it.
+func (w *runWriter) collectSlices(ctx context.Context) (reportCounts map[cluster.NodeID]int, err error) {
+	runs, candidates, err := w.planBuilds(layout.RowShard)
+	requests := map[cluster.NodeID]*collectRequest{}
+	for index, run := range runs {
+		run.plannedBuilder = candidates[index][0]
+		request := w.getCollectRequest(requests, run.plannedBuilder)
+		request.RowShards = append(request.RowShards, run.id.Index)
+		// The slice that a builder has split itself would be lost with it.
+		if len(candidates[index]) > 1 {
+			extra := w.getCollectRequest(requests, candidates[index][1]).ExtraRowShards
+			extra[run.plannedBuilder] = append(extra[run.plannedBuilder], run.id.Index)
+		}
+	}
+	nodes, version := slices.Collect(maps.Keys(requests)), w.driver.Registry.Layout().Version
+	sizes, contexts, cancels := make([]float64, len(nodes)), make([]context.Context, len(nodes)), make([]context.CancelFunc, len(nodes))
+	for index, node := range nodes {
+		requests[node].Version, requests[node].OmittedSources, sizes[index] = version, w.omittedSources, float64(len(requests[node].RowShards))
+		contexts[index], cancels[index] = context.WithCancel(ctx)
+	}
+	reportCounts = map[cluster.NodeID]int{}
+	w.callWithDeadlines(sizes, func(index int) {
+		defer cancels[index]()
+		result, err := callTask(contexts[index], w.driver.Transport, nodes[index], collectMethod, requests[nodes[index]])
+		if err != nil {
+			_ = w.noteFailure(contexts[index], nodes[index], err)
+			return
+		}
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		for _, source := range result.FailedNodes {
+			reportCounts[source]++
+		}
+	}, func(index int) { cancels[index]() })
+	return reportCounts, err
+}
+
+// writeRuns returns once every run is on as many nodes as can take it.
+func (w *runWriter) writeRuns(ctx context.Context) error {
+	for range maxPassCount {
+		if err := w.runPass(ctx); err != nil {
+			return err
+		}
+		if err := w.addSubstitutes(ctx); err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(w.runs, func(run *pendingRun) bool { return len(run.Holders) == 0 || len(w.listReceivers(run)) > 0 }) {
+			break
+		}
+	}
+	if slices.ContainsFunc(w.runs, func(run *pendingRun) bool { return len(run.Holders) < catalog.MinCopyCount }) {
+		return cmp.Or(w.lastError, errNoWorker)
+	}
+	return nil
+}
+
+// runPass builds the runs that no node can supply, and copies all. It fails only if a further pass cannot help.
+func (w *runWriter) runPass(ctx context.Context) error {
+	var runs [len(layout.ShardKinds)][]*pendingRun
+	var candidates [len(layout.ShardKinds)][][]cluster.NodeID
+	for _, kind := range layout.ShardKinds {
+		var err error
+		if runs[kind], candidates[kind], err = w.planBuilds(kind); err != nil {
+			return err
+		}
+	}
+	copiedRuns := slices.DeleteFunc(slices.Clone(w.runs), func(run *pendingRun) bool { return w.findSender(run) == 0 })
+	var copies sync.WaitGroup
+	defer copies.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, run := range copiedRuns {
+		copies.Go(func() { w.copyRun(ctx, run, w.findSender(run)) })
+	}
+	builds, buildCtx := errgroup.WithContext(ctx)
+	for _, kind := range layout.ShardKinds {
+		builds.Go(func() error {
+			return w.buildRuns(buildCtx, runs[kind], candidates[kind], func(run *pendingRun, builder cluster.NodeID) {
+				copies.Go(func() { w.copyRun(ctx, run, builder) })
+			})
+		})
+	}
+	if err := builds.Wait(); err != nil {
+		return err
+	}
+	copies.Wait()
+	return ctx.Err()
+}
+
+// buildRuns calls noteBuilt for each of runs that one of its candidates has built.
+func (w *runWriter) buildRuns(ctx context.Context, runs []*pendingRun, candidates [][]cluster.NodeID, noteBuilt func(*pendingRun, cluster.NodeID)) error {
+	// inputErrors has the last error of each build that a peer has caused.
+	inputErrors := make([]atomic.Pointer[failure], len(runs))
+	errs, err := runTasks(ctx, w.round, candidates, func(ctx context.Context, index int, node cluster.NodeID) (*buildResult, error) {
+		request := &buildRequest{taskRequest: w.newTaskRequest(), OmittedSources: w.omittedSources}
+		if _, request.runRequest = w.findShard(runs[index]); request.Shard.Kind == layout.LinkShard {
+			request.LinkNodes = w.linkNodes[request.Shard.Index]
+		}
+		result, err := callTask(ctx, w.driver.Transport, node, buildMethod, request)
+		if err != nil && asFailure(node, err).Suspect != node {
+			inputErrors[index].Store(asFailure(node, err))
+		}
+		return result, err
+	}, func(finished finishedTask[buildResult]) {
+		run, built := runs[finished.index], finished.result
+		w.addHolder(run, finished.node, built.Run)
+		w.mutex.Lock()
+		run.rowCount, run.buildDuration, w.isNearLimit = built.RowCount, built.Duration, w.isNearLimit || built.IsNearLimit
+		if run.id.Kind == layout.RowShard {
+			w.buildWork[finished.node] = w.buildWork[finished.node].add(built.work)
+			if late := finished.overtaken; late != nil {
+				// Its progress is unknown, and taken as half.
+				w.buildWork[late.node] = w.buildWork[late.node].add(work{built.RowCount / 2, time.Since(late.startedAt)})
+			}
+		}
+		w.mutex.Unlock()
+		noteBuilt(run, finished.node)
+	})
+	for index := 0; err == nil && index < len(errs); index++ {
+		if errs[index] == nil {
+			continue
+		}
+		// A substitute would lack the same input.
+		if cause := inputErrors[index].Load(); cause != nil {
+			err = cause
+		}
+		w.mutex.Lock()
+		w.lastError = errs[index]
+		w.mutex.Unlock()
+	}
+	return err
+}
+
+func (w *runWriter) addHolder(run *pendingRun, node cluster.NodeID, stored store.SegmentInfo) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !slices.Contains(run.Holders, node) {
+		run.Holders = append(run.Holders, node)
+	}
+	run.SizeBytes, run.stamp = stored.SizeBytes, run.stamp.Min(stored.Stamp)
+}
+
+// copyRun has the receivers of run copy it from sender, one after another.
+func (w *runWriter) copyRun(ctx context.Context, run *pendingRun, sender cluster.NodeID) {
+	timeout := stallTimeout + time.Duration(run.SizeBytes/minCopyBytesPerSecond)*time.Second
+	if len(w.input.descriptions) > w.registration.CopyCount {
+		timeout = min(timeout, max(lateCopyFactor*run.buildDuration, minCopyTimeout))
+	}
+	for _, node := range w.listReceivers(run) {
+		request := &copyRequest{Rounds: store.Range{After: uint64(w.registration.After), Through: uint64(w.registration.Round)}, Source: sender}
+		_, request.runRequest = w.findShard(run)
+		callCtx, cancel := context.WithTimeout(ctx, timeout)
+		if w.hasFailed(node) {
+			// It may have restarted, or still be silent.
+			callCtx = transport.WithFailover(callCtx)
+		}
+		copied, err := callTask(callCtx, w.driver.Transport, node, copyMethod, request)
+		if cancel(); err == nil {
+			w.addHolder(run, node, *copied)
+			continue
+		}
+		if w.hasFailed(sender) && !w.hasFailed(node) {
+			err = &failure{Suspect: sender, Message: err.Error()}
+		}
+		cause := w.noteFailure(ctx, node, err)
+		w.mutex.Lock()
+		if w.lastError = cause; cause.Suspect == sender {
+			w.lostSenders[sender], w.failedNodes[sender] = true, true
+		} else {
+			w.refusingNodes[node] = true
+		}
+		w.mutex.Unlock()
+	}
+}
+
+// commitRound checks that every row of the sources is in exactly one run, and moves the frontier.
+func (w *runWriter) commitRound(ctx context.Context, reachedRules uint64) error {
+	commit := &catalog.Commit{
+		Round: w.registration.Round, OldestArrival: w.oldestArrival, NewestArrival: w.newestArrival,
+		Stamp: watermark.Unbounded, Rules: reachedRules, HasOmittedOwners: w.hasOmittedOwners,
+	}
+	for _, input := range w.ranges {
+		commit.Frontier = append(commit.Frontier, input.Offsets.Through)
+	}
+	for _, run := range w.runs {
+		commit.Runs[run.id.Kind] = append(commit.Runs[run.id.Kind], run.Run)
+		commit.Stamp, commit.RowCount = commit.Stamp.Min(run.stamp), commit.RowCount+run.rowCount
+	}
+	var splitCount int64
+	for _, split := range w.splits {
+		splitCount, w.isNearLimit = splitCount+split.RowCount, w.isNearLimit || split.IsNearLimit
+	}
+	if commit.RowCount != splitCount {
+		return fmt.Errorf("%w: the builds have read %d rows, expected %d", errInconsistent, commit.RowCount, splitCount)
+	}
+	if _, err := w.driver.Registry.CommitRound(ctx, commit); err != nil {
+		return err
+	}
+	w.driver.rounds.WithLabelValues("committed").Inc()
+	w.driver.rows.Add(float64(commit.RowCount))
+	return nil
+}
+
+// listSucceededNodes returns the nodes that have stored a run, and have not been suspected in this round.
+func (w *runWriter) listSucceededNodes() (nodes []cluster.NodeID) {
+	suspected := w.listSuspectedNodes()
+	for _, run := range w.runs {
+		nodes = append(nodes, run.Holders...)
+	}
+	return slices.DeleteFunc(nodes, func(node cluster.NodeID) bool { return slices.Contains(suspected, node) })
+}
