@@ -24,7 +24,11 @@ type layoutSummary struct {
 }
 
 // summaryCache keeps the summary of the last layout. It is safe for concurrent use.
-type summaryCache struct{ last atomic.Pointer[layoutSummary] }
+type summaryCache struct {
+	// node, unless 0, is the only key of primaryShards.
+	node cluster.NodeID
+	last atomic.Pointer[layoutSummary]
+}
 
 func (c *summaryCache) summarizeLayout(current *layout.Layout) *layoutSummary {
 	if cached := c.last.Load(); cached != nil && cached.layout == current {
@@ -45,6 +49,9 @@ func (c *summaryCache) summarizeLayout(current *layout.Layout) *layoutSummary {
 			var node cluster.NodeID
 			if len(shard.Holders) > 0 {
 				node = shard.Holders[0]
+			}
+			if c.node != 0 && node != c.node {
+				continue
 			}
 			if builders[node] == nil {
 				builders[node] = new(fanout.ShardListBuilder)

@@ -57,7 +57,7 @@ type server struct {
 
 // Serve answers the reads of a Finder from copies, and forwards them as a delegate. The transport owns the goroutines.
 func Serve(t *transport.Transport, router *routing.Router, tombstones *tombstone.Set, layouts layout.View, copies Copies) {
-	s := &server{transport: t, router: router, tombstones: tombstones, layouts: layouts, copies: copies}
+	s := &server{transport: t, router: router, tombstones: tombstones, layouts: layouts, copies: copies, summaries: summaryCache{node: t.LocalID()}}
 	readMethod.Handle(t, s.handleRead)
 	readUnstoredMethod.Handle(t, s.handleReadUnstored)
 	leaderStepMethod.Handle(t, s.handleLeaderStep)
