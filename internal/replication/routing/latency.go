@@ -12,8 +12,10 @@ const (
 	// A call is late if it takes longer than both minLateLatency and lateMedianFactor times
 	// the median of all calls of the node, plus one second for each lateBytesPerSecond of its body.
 	minLateLatency     = 100 * time.Millisecond
-	lateMedianFactor   = 4
+	lateMedianFactor   = 12
 	lateBytesPerSecond = 10 << 20
+	// Above maxMedianLatency, this node or most leaders are saturated, and no call counts as late.
+	maxMedianLatency = 50 * time.Millisecond
 	// Each call moves the estimate of the median by 1/medianStepDivisor towards its latency.
 	medianStepDivisor = 32
 	// The late calls that end at one leader within lateCallResolution share an entry.
@@ -50,20 +52,21 @@ func (m *LatencyMonitor) SetReportSoon(reportSoon func()) {
 	m.reportSoon = reportSoon
 }
 
-// RecordCall records a call of leader with bodyBytes that has just ended, with any result, after latency.
+// RecordCall records a call of leader with bodyBytes that has just ended, with any result. latency
+// excludes the wait for the commit, which depends on the followers.
 func (m *LatencyMonitor) RecordCall(leader cluster.NodeID, latency time.Duration, bodyBytes int) {
 	latency -= time.Duration(bodyBytes) * time.Second / lateBytesPerSecond
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.callCount++; m.median == 0 {
-		m.median = max(latency, minLateLatency/lateMedianFactor)
+		m.median = maxMedianLatency
 	}
 	if latency > m.median {
-		m.median += m.median / medianStepDivisor
+		m.median = min(m.median+m.median/medianStepDivisor, 2*maxMedianLatency)
 	} else {
 		m.median = max(m.median-m.median/medianStepDivisor, minLateLatency/lateMedianFactor)
 	}
-	if latency > lateMedianFactor*m.median {
+	if latency > lateMedianFactor*m.median && m.median <= maxMedianLatency {
 		m.addLateCallLocked(leader, time.Now())
 	}
 }

@@ -26,7 +26,7 @@ const (
 	maxEpisodeGap      = time.Minute
 	minEpisodeDuration = 1500 * time.Millisecond
 	// After lastingBucketCount late buckets, the cause is not the backlog of a handover.
-	lastingBucketCount = 20
+	lastingBucketCount = 16
 	// The reports of a collector reflect the loss of a leadership after reportLag.
 	reportLag = 6 * time.Second
 
@@ -176,6 +176,16 @@ func findDedicatedCollectors(clusterMap *cluster.Map) map[cluster.NodeID]bool {
 		}
 	}
 	return isDedicated
+}
+
+// logDelays logs each collector whose delay in nodes differs from that in previous.
+func (l *leadership) logDelays(clusterMap *cluster.Map, previous, nodes map[cluster.NodeID]placement.NodeCondition) {
+	for index := range clusterMap.Nodes {
+		node := &clusterMap.Nodes[index]
+		if old, current := previous[node.ID], nodes[node.ID]; old.Delayed != current.Delayed || old.Stalled != current.Stalled || old.Overloaded != current.Overloaded {
+			l.env.Logger.Warn("the latency of a collector has changed", "collector", node.Name, "is_delayed", current.Delayed, "is_stalled", current.Stalled, "is_overloaded", current.Overloaded)
+		}
+	}
 }
 
 // handOverIfStalled passes the leadership of the control group on if this node is stalled. Late links wait for its commits.

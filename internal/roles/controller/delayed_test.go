@@ -63,7 +63,7 @@ func (m *delayModel) getCondition(id cluster.NodeID) placement.NodeCondition {
 	return m.liveness.buildInput(m.current, time.Minute).Nodes[id]
 }
 
-const usualLatency = 15 * time.Millisecond
+const usualLatency = 5 * time.Millisecond
 
 func getUsualLatency(cluster.NodeID, time.Duration) time.Duration { return usualLatency }
 
@@ -133,8 +133,8 @@ func TestCollectorWithSurplusLeadershipsIsNotDelayed(t *testing.T) {
 		m.runFor(t, 5*time.Second, getUsualLatency)
 		m.probeDelays[1] = time.Second
 		actual := m.runFor(t, 20*time.Second, newStutter(900*time.Millisecond, time.Second))
-		if condition := m.getCondition(1); actual < 8*time.Second || condition.Delayed || !condition.Overloaded {
-			t.Errorf("node 1 has %+v after %v, expected only Overloaded after about 10 s", condition, actual)
+		if condition := m.getCondition(1); actual < 6*time.Second || condition.Delayed || !condition.Overloaded {
+			t.Errorf("node 1 has %+v after %v, expected only Overloaded after about 8 s", condition, actual)
 		}
 	})
 }

@@ -107,6 +107,7 @@ func (l *leadership) runPlanner(ctx context.Context, term uint64) {
 	ticker := time.NewTicker(planInterval)
 	defer ticker.Stop()
 	nodeCount, lastJoin := 0, time.Now()
+	var previousNodes map[cluster.NodeID]placement.NodeCondition
 	for {
 		select {
 		case <-ticker.C:
@@ -128,6 +129,8 @@ func (l *leadership) runPlanner(ctx context.Context, term uint64) {
 			l.advanceUptimeOrigin(d)
 			input := l.buildInput(d.base)
 			l.reconcileControlGroup(d, input, term)
+			l.logDelays(input.Map, previousNodes, input.Nodes)
+			previousNodes = input.Nodes
 			l.handOverIfStalled(input.Nodes)
 			if d.Header.Adoption.IsOpen {
 				return nil

@@ -85,15 +85,17 @@ func (b *leaderBalancer) relieveLateNodes() {
 	if 2*punctualCount > int(math.Round(float64(len(b.partitions))/b.meanLeaderCount)) {
 		maxCount = max(maxCount, (len(b.partitions)+punctualCount-1)/punctualCount)
 	}
+	// A surplus that has overloaded most of its nodes would overload the next too, whatever their utilization states.
+	overloadedCount := countIf(b.Map.Nodes, func(node cluster.Node) bool { return b.Nodes[node.ID].Overloaded })
+	isSaturated := overloadedCount > countIf(b.Map.Nodes, func(node cluster.Node) bool { return len(b.led[node.ID]) > fairCount && !b.Nodes[node.ID].Overloaded })
 	for _, source := range slices.Sorted(maps.Keys(b.led)) {
 		condition := b.Nodes[source]
 		for _, partition := range slices.Clone(b.led[source]) {
 			if !condition.Delayed && (!condition.Overloaded || len(b.led[source]) <= fairCount) {
 				break
 			}
-			// Once a surplus has overloaded a replica, it would overload the next too.
 			limit := maxCount
-			if !condition.Stalled && slices.ContainsFunc(partition.Log, func(replica cluster.Replica) bool { return b.Nodes[replica.Node].Overloaded }) {
+			if !condition.Stalled && (isSaturated || slices.ContainsFunc(partition.Log, func(replica cluster.Replica) bool { return b.Nodes[replica.Node].Overloaded })) {
 				limit = fairCount
 			}
 			candidates := filter(partition.Log, func(replica cluster.Replica) bool {

@@ -80,12 +80,13 @@ func (w *creditWindow) releaseCredit(callerHash uint32, takenBytes int64) {
 	}
 }
 
-// finishArrival follows the proposal or the refusal of batches with bodyBytes. It reports whether the partition is congested.
-func (w *creditWindow) finishArrival(bodyBytes int, arrivedAt time.Time) (isCongested bool) {
+// finishArrival follows the proposal or the refusal of batches with bodyBytes, waitTime after their arrival.
+// It reports whether the partition is congested.
+func (w *creditWindow) finishArrival(bodyBytes int, waitTime time.Duration) (isCongested bool) {
 	now := time.Now()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if now.Sub(arrivedAt) > congestionDelay+time.Duration(bodyBytes)*time.Second/decodedBytesPerSecond {
+	if waitTime > congestionDelay+time.Duration(bodyBytes)*time.Second/decodedBytesPerSecond {
 		w.congestedAt = now
 	}
 	return now.Sub(w.congestedAt) < congestionDuration

@@ -33,7 +33,7 @@ func TestCreditReturnsAtTheProposalOrAfterItsTimeout(t *testing.T) {
 			window.releaseCredit(1, window.takeCredit(half))
 			reserve(1, 0, expectedGrantCount)
 		}
-		if !window.finishArrival(0, time.Now()) {
+		if !window.finishArrival(0, 0) {
 			t.Error("the partition is not congested after a reservation has waited")
 		}
 		reserve(2, 1, windowGrantCount+1)
@@ -42,7 +42,7 @@ func TestCreditReturnsAtTheProposalOrAfterItsTimeout(t *testing.T) {
 		if reserve(1, 0, 2*windowGrantCount); window.shares.GetUsed() != 0 || len(window.unusedBytes) != 0 {
 			t.Errorf("%d bytes of %d grants are in use, expected none", window.shares.GetUsed(), len(window.unusedBytes))
 		}
-		if window.finishArrival(0, time.Now()) || !window.finishArrival(0, time.Now().Add(-2*congestionDelay)) {
+		if window.finishArrival(0, 0) || !window.finishArrival(0, 2*congestionDelay) {
 			t.Error("the congestion does not follow the wait of a batch")
 		}
 	})

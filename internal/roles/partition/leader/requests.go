@@ -91,7 +91,8 @@ func (l *Leader) appendBatch(ctx context.Context, request *protocol.AppendReques
 	defer l.observeCommitLatency(attempt.arrivedAt)
 	err := attempt.start(ctx)
 	l.credits.releaseCredit(request.CallerHash, creditBytes)
-	isCongested := l.credits.finishArrival(request.GetBodyBytes(), receivedAt)
+	proposedAt := time.Now()
+	isCongested := l.credits.finishArrival(request.GetBodyBytes(), proposedAt.Sub(receivedAt))
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +100,7 @@ func (l *Leader) appendBatch(ctx context.Context, request *protocol.AppendReques
 	if err != nil {
 		return nil, err
 	}
-	response.IsCongested = isCongested
+	response.IsCongested, response.CommitWait = isCongested, time.Since(proposedAt)
 	return &response, nil
 }
 
@@ -135,7 +136,8 @@ func (l *Leader) appendGroup(ctx context.Context, members []protocol.AppendReque
 		}
 	}
 	releaseCredits()
-	isCongested := l.credits.finishArrival(total.GetBodyBytes(), receivedAt)
+	proposedAt := time.Now()
+	isCongested := l.credits.finishArrival(total.GetBodyBytes(), proposedAt.Sub(receivedAt))
 	for index := range members {
 		if results[index].Failure != nil {
 			continue
@@ -143,7 +145,10 @@ func (l *Leader) appendGroup(ctx context.Context, members []protocol.AppendReque
 		if results[index].Response, err = attempts[index].finish(ctx); err != nil {
 			results[index].Failure = status.FromError(err)
 		}
-		results[index].Response.IsCongested = isCongested
+	}
+	commitWait := time.Since(proposedAt)
+	for index := range results {
+		results[index].Response.IsCongested, results[index].Response.CommitWait = isCongested, commitWait
 	}
 	return &protocol.GroupResponse{Results: results}, nil
 }

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/status"
@@ -83,7 +84,9 @@ type AppendResponse struct {
 	Offset    uint64
 	Replayed  bool
 	// IsCongested asks the forwarder to reserve credit for its next batch.
-	IsCongested    bool
+	IsCongested bool
+	// CommitWait is the time from the proposal of the batch until this response.
+	CommitWait     time.Duration
 	ErasedCount    uint32
 	MalformedCount uint32
 	MalformedCause string

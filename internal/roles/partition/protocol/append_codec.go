@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/codec"
@@ -102,6 +103,7 @@ func (r *AppendResponse) AppendBinary(dst []byte) ([]byte, error) {
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.PartialLossCount)), r.ArrivalSeconds)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.LogPartition)), r.LogOffset)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.RecordCount)), uint64(r.DroppedCount))
+	dst = binary.AppendUvarint(dst, uint64(r.CommitWait))
 	dst = codec.AppendSized(dst, []byte(r.PendingMarkers))
 	return append(codec.AppendSized(dst, []byte(r.ErasedLinks)), r.MalformedCause...), nil
 }
@@ -114,6 +116,7 @@ func (r *AppendResponse) UnmarshalBinary(data []byte) error {
 	trailer := codec.Decoder{Data: data[appendResponseHeaderBytes:]}
 	partialLossCount, arrivalSeconds, logPartition, logOffset := trailer.ReadUvarint(), trailer.ReadUvarint(), trailer.ReadUvarint(), trailer.ReadUvarint()
 	recordCount, droppedCount := trailer.ReadUvarint(), trailer.ReadUvarint()
+	commitWait := time.Duration(trailer.ReadUvarint())
 	pendingMarkers := trailer.ReadSized()
 	erasedLinks := trailer.ReadSized()
 	if trailer.Failed {
@@ -124,6 +127,7 @@ func (r *AppendResponse) UnmarshalBinary(data []byte) error {
 		Offset:           binary.LittleEndian.Uint64(data[4:]),
 		Replayed:         data[12]&1 != 0,
 		IsCongested:      data[12]&2 != 0,
+		CommitWait:       commitWait,
 		ErasedCount:      binary.LittleEndian.Uint32(data[13:]),
 		MalformedCount:   binary.LittleEndian.Uint32(data[17:]),
 		StoredCount:      binary.LittleEndian.Uint32(data[21:]),

@@ -85,7 +85,6 @@ func (f *Forwarder) waitForCredit(ctx context.Context, route *partitionRoute, re
 	if request.HoldObserver != nil && !isCommon {
 		request.HoldObserver.ObserveHold()
 	}
-	heldAt, awaitedLeader := time.Now(), f.router.GuessLeader(route.partition)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	select {
@@ -98,7 +97,6 @@ func (f *Forwarder) waitForCredit(ctx context.Context, route *partitionRoute, re
 		}
 		f.mutex.Unlock()
 	}
-	f.router.Latencies.RecordCall(awaitedLeader, time.Since(heldAt), 0)
 	return batch.leader, batch.credit, batch.err
 }
 

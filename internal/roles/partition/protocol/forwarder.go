@@ -75,8 +75,19 @@ func NewForwarder(router *routing.Router, t *transport.Transport) *Forwarder {
 // Append is the function Append, with a wait for credit until deadline. A call can outlast that by minSendTimeout, and
 // a group can outlast ctx by groupTimeout. It fails with status.Overloaded if the leader has granted no credit in time.
 func (f *Forwarder) Append(ctx context.Context, request *AppendRequest, deadline time.Time) (response *AppendResponse, err error) {
+	startedAt, leader := time.Now(), f.router.GuessLeader(request.Partition)
+	response, err = f.forwardBatch(ctx, leader, request, deadline)
+	latency := time.Since(startedAt)
+	if err == nil {
+		latency -= response.CommitWait
+	}
+	f.router.Latencies.RecordCall(leader, latency, request.GetBodyBytes())
+	return response, err
+}
+
+func (f *Forwarder) forwardBatch(ctx context.Context, leader cluster.NodeID, request *AppendRequest, deadline time.Time) (response *AppendResponse, err error) {
 	route, needsCredit := f.findRoute(request.Partition)
-	leader, backoff := f.router.GuessLeader(request.Partition), platform.Backoff{Min: minResendDelay, Max: maxResendDelay}
+	backoff := platform.Backoff{Min: minResendDelay, Max: maxResendDelay}
 	for request.Credit = (Credit{}); ; needsCredit = true {
 		if needsCredit || leader == 0 {
 			if leader, request.Credit, err = f.waitForCredit(ctx, route, request, deadline); err != nil {
@@ -120,7 +131,6 @@ func (f *Forwarder) sendBatch(ctx context.Context, route *partitionRoute, leader
 		ctx, cancel := context.WithTimeout(ctx, max(deadline.Sub(startedAt), minSendTimeout))
 		response, err = AppendMethod.Call(transport.WithFailover(ctx), f.transport, transport.To(leader), request)
 		cancel()
-		f.router.Latencies.RecordCall(leader, time.Since(startedAt), bodyBytes)
 	}
 	f.endCall(route, isSmall, startedAt, isResendable(err) || transport.IsUnreachable(err) || err == nil && response.IsCongested)
 	if transport.IsOutcomeUnknown(err) {
@@ -198,9 +208,7 @@ func (f *Forwarder) callGroup(ctx context.Context, leader cluster.NodeID, group 
 	defer group.request.Release()
 	ctx, cancel := context.WithTimeout(transport.WithFailover(context.WithoutCancel(ctx)), groupTimeout)
 	defer cancel()
-	startedAt := time.Now()
 	response, err := AppendGroupMethod.Call(ctx, f.transport, transport.To(leader), &GroupRequest{group.request.Bytes})
-	f.router.Latencies.RecordCall(leader, time.Since(startedAt), len(group.request.Bytes))
 	switch {
 	case err != nil:
 		return nil, err
