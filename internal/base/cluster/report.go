@@ -192,6 +192,8 @@ type Load struct {
 // AppendLatencies describes the appends that a node has sent to leaders.
 type AppendLatencies struct {
 	CallsPerSecond float32 `json:"calls_per_second"`
+	// MedianWait is the usual time until a leader has proposed a batch.
+	MedianWait time.Duration `json:"median_wait"`
 	// Late lists the calls of the last LateCallRetention that took much longer than most.
 	Late []LateCalls `json:"late,omitempty"`
 }

@@ -62,7 +62,7 @@ func (m *LatencyMonitor) RecordCall(leader cluster.NodeID, latency time.Duration
 		m.median = maxMedianLatency
 	}
 	if latency > m.median {
-		m.median = min(m.median+m.median/medianStepDivisor, 2*maxMedianLatency)
+		m.median = min(m.median+m.median/medianStepDivisor, 8*maxMedianLatency)
 	} else {
 		m.median = max(m.median-m.median/medianStepDivisor, minLateLatency/lateMedianFactor)
 	}
@@ -97,7 +97,7 @@ func (m *LatencyMonitor) BuildReport() *cluster.AppendLatencies {
 		m.callsPerSecond, m.callCount, m.countedSince = float32(float64(m.callCount)/elapsed.Seconds()), 0, now
 	}
 	m.entries = slices.DeleteFunc(m.entries, func(entry lateEntry) bool { return now.Sub(entry.endedAt) > cluster.LateCallRetention })
-	report := &cluster.AppendLatencies{CallsPerSecond: m.callsPerSecond}
+	report := &cluster.AppendLatencies{CallsPerSecond: m.callsPerSecond, MedianWait: m.median}
 	for _, entry := range m.entries {
 		report.Late = append(report.Late, cluster.LateCalls{Leader: entry.leader, AgeMilliseconds: int(now.Sub(entry.endedAt).Milliseconds()), Count: entry.count})
 	}

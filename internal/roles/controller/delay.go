@@ -18,9 +18,11 @@ const (
 	minLateCallCount = 2
 	minLateShare     = 0.2
 	lateShareFactor  = 2
-	// A probe is late above both slowProbeDelay and slowProbeFactor times the median of the cluster.
-	slowProbeDelay  = 40 * time.Millisecond
-	slowProbeFactor = 8
+	// A probe is late above slowProbeDelay, slowProbeFactor times the median of the cluster, and
+	// slowProbeWaitFactor times the median wait of the appends, which rises when the whole cluster is saturated.
+	slowProbeWaitFactor = 4
+	slowProbeDelay      = 40 * time.Millisecond
+	slowProbeFactor     = 8
 
 	// An episode is late buckets with gaps of at most maxEpisodeGap. One shorter than minEpisodeDuration is a single pause.
 	maxEpisodeGap      = time.Minute
@@ -102,8 +104,8 @@ type lateBucket struct {
 
 // loadSummary combines the last reports of the collectors.
 type loadSummary struct {
-	callsPerSecond float64
-	probeDelays    []time.Duration
+	callsPerSecond           float64
+	probeDelays, appendWaits []time.Duration
 	// buckets is keyed by the time since liveness.start.
 	buckets map[time.Duration]*lateBucket
 }
@@ -121,7 +123,9 @@ func (l *liveness) summarizeLoadsLocked() loadSummary {
 		if load.Appends == nil {
 			continue
 		}
-		summary.callsPerSecond += float64(load.Appends.CallsPerSecond)
+		if summary.callsPerSecond += float64(load.Appends.CallsPerSecond); load.Appends.CallsPerSecond > 0 {
+			summary.appendWaits = append(summary.appendWaits, load.Appends.MedianWait)
+		}
 		for _, calls := range load.Appends.Late {
 			offset := (c.lastHeard.Sub(l.start) - time.Duration(calls.AgeMilliseconds)*time.Millisecond).Truncate(delayBucketDuration)
 			if summary.buckets[offset] == nil {
@@ -144,7 +148,8 @@ func (b *lateBucket) isLate(leader cluster.NodeID, trafficShare, callCount float
 // detectDelaysLocked updates the delayState of each collector.
 func (l *liveness) detectDelaysLocked(clusterMap *cluster.Map, now time.Time) {
 	summary, isDedicated := l.summarizeLoadsLocked(), findDedicatedCollectors(clusterMap)
-	offsets, maxProbeDelay := slices.Sorted(maps.Keys(summary.buckets)), max(slowProbeDelay, slowProbeFactor*findMedian(summary.probeDelays))
+	offsets := slices.Sorted(maps.Keys(summary.buckets))
+	maxProbeDelay := max(slowProbeDelay, slowProbeFactor*findMedian(summary.probeDelays), slowProbeWaitFactor*findMedian(summary.appendWaits))
 	partitionCount, collectorCount := max(len(clusterMap.Partitions), 1), max(len(summary.probeDelays), 1)
 	for id, c := range l.contacts {
 		if !c.isUp() || c.report == nil {

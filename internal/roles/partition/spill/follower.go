@@ -15,9 +15,11 @@ import (
 )
 
 const (
-	// A follower must spill a range that storage has not taken within followerSpillDelay,
-	// or once its unbuilt log passes maxFollowerLogBytes.
-	followerSpillDelay  = 5 * time.Second
+	// A follower copies the segment of a range that storage has not taken within followerCopyDelay. It builds that itself
+	// after followerSpillDelay, or once its unbuilt log passes maxFollowerLogBytes. That delay exceeds the lag of a saturated
+	// leader, whose followers would otherwise pass the overload on to their own partitions.
+	followerCopyDelay   = 5 * time.Second
+	followerSpillDelay  = 15 * time.Second
 	maxFollowerLogBytes = 96 << 20
 	// A follower builds the segment itself if the copy takes longer than
 	// segmentCopyTimeout, and then tries no copy for segmentCopyBackoff.
@@ -36,14 +38,14 @@ const (
 )
 
 // getSpillUrgencyLocked decides about the oldest unbuilt range. While storage lags, a follower does not wait for
-// followerSpillDelay: the ranges that it held would make the node delay batches.
+// followerCopyDelay: the ranges that it held would make the node delay batches.
 func (w *Writer) getSpillUrgencyLocked(spillThrough uint64) spillUrgency {
 	switch {
 	case len(w.log.Unbuilt) == 0:
 		return spillNotDue
 	case w.log.IsLeader || w.IsBacklogged(FollowerHeadroomBytes) || time.Since(w.log.Unbuilt[0].CutAt) > followerSpillDelay || w.countPayloadBytesLocked() > maxFollowerLogBytes:
 		return spillRequired
-	case spillThrough > w.log.State.Durable || w.IsBacklogged(0) || len(w.log.Unbuilt) > 1 && w.limits.unbuiltBytes.Load() > maxHostUnbuiltBytes/2:
+	case spillThrough > w.log.State.Durable || time.Since(w.log.Unbuilt[0].CutAt) > followerCopyDelay || w.IsBacklogged(0) || len(w.log.Unbuilt) > 1 && w.limits.unbuiltBytes.Load() > maxHostUnbuiltBytes/2:
 		return spillIfCopied
 	}
 	return spillNotDue
