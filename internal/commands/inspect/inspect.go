@@ -227,6 +227,7 @@ func (a *auditor) auditFile(path string, elements []string) error {
 				DictionaryEntry:    func(row *record.Row) { matches.DictionaryCount += countMatch(row) },
 				Service:            func(row *record.Row) { matches.DictionaryCount += countMatch(row) },
 				SubjectFingerprint: visitIndexEntry,
+				InexactFilter:      func() { matches.IndexCount++ },
 			}))
 		if err != nil {
 			return err

@@ -99,16 +99,51 @@ func (f *File) ForEachListedPage(numbers []uint32, visit func(number uint32, ent
 // nothing. p has no rows if all of them are erased.
 // It requires the read lock.
 func (f *File) LoadPage(p *page.Page, number uint32, columns page.Columns) error {
+	window := EntryWindow{data: p.Frames}
+	entry, err := f.readPageEntry(&window, number, 1)
+	p.Frames = window.data
+	return f.loadFrames(p, number, entry, err, columns)
+}
+
+// EntryWindow holds adjacent entries of the page table of one file. The zero value is empty.
+type EntryWindow struct {
+	file       *File
+	generation uint64
+	first      uint32
+	data       []byte
+}
+
+// LoadNearbyPage is LoadPage for a caller that reads many pages in about their order. It saves most reads of the page table.
+func (f *File) LoadNearbyPage(p *page.Page, window *EntryWindow, number uint32, columns page.Columns) error {
+	const windowEntryCount = 32
+	entryCount := uint32(1)
+	if window.file == f && number-window.first < 2*windowEntryCount {
+		entryCount = windowEntryCount
+	}
+	entry, err := f.readPageEntry(window, number, entryCount)
+	return f.loadFrames(p, number, entry, err, columns)
+}
+
+// readPageEntry reads up to entryCount entries into window, unless that has the one of the page with number.
+func (f *File) readPageEntry(window *EntryWindow, number, entryCount uint32) (page.Entry, error) {
 	header := f.Header()
 	if number >= header.Pages.Count {
-		return frame.NewCorruptionError("page %d is beyond the %d pages", number, header.Pages.Count)
+		return page.Entry{}, frame.NewCorruptionError("page %d is beyond the %d pages", number, header.Pages.Count)
 	}
 	offset := header.Pages.GetEntryOffset(number, page.EntryBytes)
-	p.Number, p.Frames = number, encoding.Resize(p.Frames, page.EntryBytes)
-	err := f.Frames.ReadAt(p.Frames, offset)
-	if err == nil {
-		p.Entry, err = header.parsePageEntry(p.Frames, offset)
+	if window.file != f || window.generation != f.Generation() || number-window.first >= uint32(len(window.data)/page.EntryBytes) {
+		*window = EntryWindow{data: encoding.Resize(window.data, int(min(entryCount, header.Pages.Count-number))*page.EntryBytes)}
+		if err := f.Frames.ReadAt(window.data, offset); err != nil {
+			return page.Entry{}, err
+		}
+		window.file, window.generation, window.first = f, f.Generation(), number
 	}
+	return header.parsePageEntry(window.data[(number-window.first)*page.EntryBytes:], offset)
+}
+
+// loadFrames continues LoadPage with the results of readPageEntry.
+func (f *File) loadFrames(p *page.Page, number uint32, entry page.Entry, err error, columns page.Columns) error {
+	p.Number, p.Entry = number, entry
 	if err != nil || p.Entry.RowCount == 0 {
 		p.Reset(0, 0)
 		return err

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -29,7 +30,7 @@ var seedCount = flag.Int("seeds", 2, "seeds of TestScansEqualTheEvaluationOfWhol
 
 var (
 	generatedKeys  = []string{"a", "a.b", "a_b", "b", "service.name", "service_name", "name", "level", "other"}
-	generatedTexts = []string{"", "x", "7", "7.0", "true", "Kelvin", "\u212Aelvin", "a x b", "retry 4 of 5", `{"a":"x"}`, "a=7", "\xffx", "warn"}
+	generatedTexts = []string{"", "x", "7", "7.0", "true", "Kelvin", "\u212Aelvin", "a x b", "retry 4 of 5", `{"a":"x"}`, "a=7", "\xffx", "warn", "0a1b2c3d-4e", "1b2c3d-4", "Infinity", "12345678", "MDEyMzQ1Njc4"}
 )
 
 func pick[Element any](g rowGenerator, elements ...Element) Element {
@@ -39,6 +40,9 @@ func pick[Element any](g rowGenerator, elements ...Element) Element {
 func (g rowGenerator) generateValue() []byte {
 	if g.IntN(12) == 0 {
 		return wire.AppendBytes(nil, int(record.MapValue), g.generateAttributes(1, 2))
+	}
+	if g.IntN(30) == 0 {
+		return pick(g, wire.AppendBytes(nil, int(record.BytesValue), "012345678"), encodeValue(math.Inf(1)), encodeValue(12345678))
 	}
 	text := pick(g, generatedTexts...)
 	return encodeValue(pick[any](g, text, text, text, text, text, 7, 7.5, true, []any{text, 7}, nil))
@@ -119,7 +123,7 @@ func (g rowGenerator) generateFilter() expression.Filter {
 	filter.Operator = pick(g, expression.Equal, expression.Equal, expression.Equal, expression.NotEqual, expression.Less, expression.GreaterOrEqual,
 		expression.Contains, expression.NotContains, expression.Regex, expression.Regex, expression.NotRegex, expression.Exists, expression.NotExists)
 	if strings.HasSuffix(string(filter.Operator), "regex") {
-		filter.Value = pick(g, "(?i)kelvin", "(?i:KEL)vin|true", `retry \d`, "^(?s:x|7)$", "^(?s:.+)$", "x?", `\x{FFFD}x`, "a.*b")
+		filter.Value = pick(g, "(?i)kelvin", "(?i:KEL)vin|true", `retry \d`, "^(?s:x|7)$", "^(?s:.+)$", "x?", `\x{FFFD}x`, "a.*b", "0a1b2c3d|12345678")
 	}
 	filter.IsNumber = strings.HasPrefix(filter.Value, "7") && g.IntN(2) == 0
 	return filter

@@ -46,9 +46,20 @@ func (c *Condition) needsAttribute() bool {
 	return c.testValue(record.Value{}, false, new([]byte)) == c.isNegated
 }
 
+// getRequiredString returns the only text that passes c, or nil if others do or it is the text of a number, an array or a map.
+func (c *Condition) getRequiredString() []byte {
+	if c.operator != Equal || c.isNegated || c.hasNumber || c.operandIsNumber || len(c.text) == 0 {
+		return nil
+	}
+	if text := string(c.text); text[0] == '[' || text[0] == '{' || slices.Contains([]string{"true", "false", "NaN", "Infinity", "-Infinity"}, text) {
+		return nil
+	}
+	return c.text
+}
+
 // newAttributeHint requires c.needsAttribute.
 func (c *Condition) newAttributeHint() scan.AttributeHint {
-	return scan.AttributeHint{Keys: c.listPrefixes(), IsNested: c.searchesNested, Match: func(key, anyValue []byte) bool {
+	return scan.AttributeHint{Keys: c.listPrefixes(), Value: c.getRequiredString(), IsNested: c.searchesNested, Match: func(key, anyValue []byte) bool {
 		remainder, isPrefix := cutKey(c.key.Name, key, c.key.IsLabel)
 		if !isPrefix {
 			return false
@@ -92,6 +103,11 @@ func (p *Pushdown) addContentHints() {
 	}
 	if body != nil {
 		p.Selection.FindInBodies = body.forEachPosition
+	}
+	if !slices.ContainsFunc(body, func(l literal) bool { return l.ignoresCase }) {
+		for _, l := range body {
+			p.Selection.BodyTexts = append(p.Selection.BodyTexts, l.text)
+		}
 	}
 }
 

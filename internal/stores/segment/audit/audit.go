@@ -34,6 +34,8 @@ type Visitor struct {
 	// SubjectFingerprint receives each fingerprint in a subject index or a page.
 	// Compare it with page.FingerprintSubject; 1 in 2^40 other subjects is equal by chance.
 	SubjectFingerprint func(fingerprint uint64)
+	// InexactFilter is called for each page whose value filters differ from those of its rows, and so may hold bits of others.
+	InexactFilter func()
 }
 
 // VisitFile decodes every intact frame in the raw bytes of the file at path. It
@@ -111,6 +113,9 @@ func VisitBytes(data []byte, visitor Visitor) {
 		if p.ParseDetail(following) == nil {
 			columns = page.EveryColumn
 			pairedDetails[len(following)-int(frame.GetSize(following))] = true
+			if visitor.InexactFilter != nil && !p.HasExactFilters() {
+				visitor.InexactFilter()
+			}
 		}
 		a.auditPage(columns)
 	})

@@ -286,7 +286,7 @@ func (w *Writer) copyPage(p *page.Page) {
 	e.EncodeColumns(&columns, page.SymbolColumnCount)
 	e.Literals = e.Mentions.AppendColumn(e.Literals[:0])
 	columns[page.StoredMentions] = e.Literals
-	w.writePage(e.AssembleFrames(&columns), p.GetStoredTraceIDs())
+	w.writePage(e.AssembleFrames(&columns, p.ValueFilters), p.GetStoredTraceIDs())
 }
 
 // mergeSubjectPages writes the rows with signal in the order of their keys. No row of another input

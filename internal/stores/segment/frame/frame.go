@@ -20,7 +20,7 @@ func NewCorruptionError(format string, arguments ...any) error {
 const (
 	// Magic starts every frame.
 	Magic         = "TLSG"
-	formatVersion = 2
+	formatVersion = 3
 	// HeaderBytes is the size of the magic, checksum, length, version and kind of a frame.
 	HeaderBytes = 14
 )

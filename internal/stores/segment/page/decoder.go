@@ -25,6 +25,8 @@ type Page struct {
 	// StoredOwnerCount counts the owners that were decoded. Edits append others.
 	StoredOwnerCount int
 
+	// ValueFilters is empty if the summary has none.
+	ValueFilters []byte
 	// Stored is set by DecodeAttributeValues and DecodeAttributeIndexes.
 	Stored AttributeValues
 
@@ -55,7 +57,7 @@ func ReadPreamble(d *codec.Decoder) (record.Signal, int) {
 func (p *Page) Reset(signal record.Signal, rowCount int) {
 	p.Signal, p.Rows = signal, encoding.Resize(p.Rows, rowCount)
 	p.Text, p.runStarts, p.runByRow = p.Text[:0], p.runStarts[:0], p.runByRow[:0]
-	p.Stored.hasValues, p.Stored.hasIndexes = false, false
+	p.Stored.hasValues, p.Stored.hasIndexes, p.ValueFilters = false, false, nil
 	p.Decoded, p.HasDetail, p.Columns = 0, false, [StoredColumnCount][]byte{}
 }
 
@@ -68,6 +70,9 @@ func (p *Page) LoadSummary(payload []byte) error {
 	}
 	for column := StoredMentions; column < storedAttributes && len(d.Data) > 4; column++ { // Version 1 lacks these columns.
 		p.Columns[column] = d.ReadSized()
+	}
+	if len(d.Data) > 4 {
+		p.ValueFilters = d.ReadSized()
 	}
 	if len(d.Data) != 4 {
 		return frame.NewCorruptionError("invalid page summary")
@@ -417,4 +422,14 @@ func SelectAll(dst []uint16, p *Page) []uint16 {
 		dst[index] = uint16(index)
 	}
 	return dst
+}
+
+// ReadSymbolIDs returns the dictionary ID of each row in a symbol column, or 0 for an inline value. They are
+// valid until the next read, and not validated. The result is nil for link rows or a malformed column.
+func (p *Page) ReadSymbolIDs(column int) []uint64 {
+	d := codec.Decoder{Data: p.Columns[column]}
+	if ids := p.ReadByRow(&d); !d.Failed {
+		return ids
+	}
+	return nil
 }

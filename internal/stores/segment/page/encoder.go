@@ -94,6 +94,9 @@ type Encoder struct {
 	Codec              encoding.ColumnCodec
 	Entry              Entry
 	RowCount, runCount int
+	// AddsValueFilters makes Finish compute valueFilters, for spans and log records.
+	AddsValueFilters bool
+	valueFilters     []byte
 
 	Symbols                   [SymbolColumnCount]SymbolEncoder
 	attributes, bodies, rests encoding.StringEncoder
@@ -322,7 +325,10 @@ func (e *Encoder) Finish() []byte {
 	}
 	var columns [StoredColumnCount][]byte
 	e.EncodeColumns(&columns, StoredColumnCount)
-	return e.AssembleFrames(&columns)
+	if e.valueFilters = e.valueFilters[:0]; e.AddsValueFilters && (e.Entry.Signal == record.Traces || e.Entry.Signal == record.Logs) {
+		e.valueFilters, e.heads = appendValueFilters(e.valueFilters, e.heads, &e.attributes.Values, &e.bodies.Values)
+	}
+	return e.AssembleFrames(&columns, e.valueFilters)
 }
 
 // EncodeColumns encodes the first count stored columns into columns.
@@ -439,7 +445,7 @@ func (e *Encoder) appendParentIDs(dst []byte) []byte {
 
 // AssembleFrames returns the summary frame and the detail frame of columns, and
 // completes e.Entry. The summary ends with the checksum of the detail.
-func (e *Encoder) AssembleFrames(columns *[StoredColumnCount][]byte) []byte {
+func (e *Encoder) AssembleFrames(columns *[StoredColumnCount][]byte, valueFilters []byte) []byte {
 	if len(e.Mentions.values) > 0 && e.Entry.Flags&FlagHasSubjects == 0 {
 		e.Entry.Flags |= FlagUnclustered
 	}
@@ -450,7 +456,11 @@ func (e *Encoder) AssembleFrames(columns *[StoredColumnCount][]byte) []byte {
 		}
 		return dst
 	}
-	frames := append(appendPayload(e.frames[:0], frame.KindPageSummary, columns[:storedAttributes]), 0, 0, 0, 0)
+	frames := appendPayload(e.frames[:0], frame.KindPageSummary, columns[:storedAttributes])
+	if len(valueFilters) > 0 {
+		frames = codec.AppendSized(frames, valueFilters)
+	}
+	frames = append(frames, 0, 0, 0, 0)
 	summaryLength := len(frames)
 	frames = appendPayload(frames, frame.KindPageDetail, columns[storedAttributes:])
 	frame.End(frames[summaryLength:])

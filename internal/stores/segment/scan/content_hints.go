@@ -16,6 +16,8 @@ type AttributeHint struct {
 	Match func(key, anyValue []byte) bool
 	// Keys, unless nil, has every key that Match accepts.
 	Keys []string
+	// Value, unless nil, is a text that each attribute which can make a row pass has, at some depth, as a string or as bytes in base64.
+	Value []byte
 	// IsNested restricts the hint to the rows without one of Selection.NestedKeys in their scope, body or rest.
 	IsNested bool
 }
@@ -44,6 +46,9 @@ type attributeFilter struct {
 	*AttributeHint
 	keys     page.KeySet
 	resource symbolFilter
+	// valueHash is valid if hasValue is set.
+	valueHash uint64
+	hasValue  bool
 }
 
 func newAttributeFilters(hints []AttributeHint) []attributeFilter {
@@ -51,15 +56,38 @@ func newAttributeFilters(hints []AttributeHint) []attributeFilter {
 	for index := range hints {
 		filter, hint := &filters[index], &hints[index]
 		filter.AttributeHint, filter.keys, filter.resource.column = hint, page.NewKeySet(hint.Keys...), page.SymbolResource
+		filter.valueHash, filter.hasValue = page.HashValue(hint.Value), len(hint.Value) >= page.MinFilteredBytes
 		filter.resource.match = func(resource []byte) bool { return hint.matchList(record.ResourceAttributes(resource)) }
 	}
 	return filters
 }
 
+// listGrams returns the grams of each of texts, or nil if one has none.
+func listGrams(texts [][]byte) (grams [][]uint64) {
+	for _, text := range texts {
+		hashes := page.AppendGramHashes(nil, text)
+		if len(hashes) == 0 {
+			return nil
+		}
+		grams = append(grams, hashes)
+	}
+	return grams
+}
+
+// usesValueFilters reports whether the summary of a page may show that it has no match.
+func (s *Scan) usesValueFilters() bool {
+	for index := range s.attributes {
+		if s.attributes[index].hasValue {
+			return true
+		}
+	}
+	return s.bodyGrams != nil
+}
+
 // retainByAttribute returns those of selected that filter accepts. It requires the read lock.
 func (s *Scan) retainByAttribute(buffer *PageBuffer, filter *attributeFilter, selected []uint16) ([]uint16, error) {
 	p, hasMatch := &buffer.Page, false
-	if filter.Keys == nil || p.Entry.CanHaveAttribute(filter.keys) {
+	if (filter.Keys == nil || p.Entry.CanHaveAttribute(filter.keys)) && (!filter.hasValue || p.CanHaveValue(filter.valueHash)) {
 		if err := s.file.DecodeAttributeValues(p); err != nil {
 			return nil, err
 		}
@@ -70,16 +98,16 @@ func (s *Scan) retainByAttribute(buffer *PageBuffer, filter *attributeFilter, se
 			}
 		}
 	}
-	if err := s.file.DecodeRows(p, page.ColumnResource, selected); err != nil {
-		return nil, err
-	}
 	if !hasMatch {
-		return filter.resource.retainRows(p, selected), nil
+		return s.retainBySymbol(p, &filter.resource, selected)
+	}
+	var err error
+	if buffer.fallbackRows, err = s.retainBySymbol(p, &filter.resource, append(buffer.fallbackRows[:0], selected...)); err != nil {
+		return nil, err
 	}
 	if err := p.DecodeAttributeIndexes(); err != nil {
 		return nil, err
 	}
-	buffer.fallbackRows = filter.resource.retainRows(p, append(buffer.fallbackRows[:0], selected...))
 	retained, byResource := selected[:0], buffer.fallbackRows
 	p.Stored.SumWeights(buffer.valueResults)
 	for _, row := range selected {

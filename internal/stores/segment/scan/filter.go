@@ -54,8 +54,8 @@ func (s *Scan) selectRows(buffer *PageBuffer, resourceFilter *symbolFilter, canH
 	}
 	for _, filter := range [...]*symbolFilter{&s.service, resourceFilter, &s.name} {
 		isApplied := filter == &s.service && s.serviceByTable != nil
-		if filter.match != nil && !isApplied && !p.Entry.CanHaveAttribute(filter.overridingKeys) && isDecoded(1<<filter.column) {
-			selected = filter.retainRows(p, selected)
+		if filter.match != nil && !isApplied && !p.Entry.CanHaveAttribute(filter.overridingKeys) && err == nil {
+			selected, err = s.retainBySymbol(p, filter, selected)
 		}
 	}
 	if selection.MinDuration > 0 || selection.MaxDuration > 0 {
@@ -105,9 +105,41 @@ type symbolFilter struct {
 	results        encoding.ResultSet
 }
 
+// retainBySymbol returns those of selected that filter accepts. It requires the read lock.
+func (s *Scan) retainBySymbol(p *page.Page, filter *symbolFilter, selected []uint16) ([]uint16, error) {
+	if len(selected) == 0 {
+		return selected, nil
+	}
+	idLimit := uint64(s.file.Header().Dictionaries[filter.column].Count) * page.DictionaryBlockSize
+	filter.allocate.Do(func() { filter.results = encoding.NewResultSet(int(idLimit)) })
+	// If every result is known, the rows need not be decoded.
+	if ids := p.ReadSymbolIDs(filter.column); ids != nil {
+		results, knownCount, retainedCount := filter.results, 0, 0
+		for _, index := range selected {
+			id := ids[index]
+			if id >= idLimit {
+				break
+			}
+			result := results.Get(uint32(id))
+			if result == 0 {
+				break
+			}
+			selected[retainedCount], knownCount = index, knownCount+1
+			retainedCount += int(result / encoding.ResultMatch)
+		}
+		if selected = append(selected[:retainedCount], selected[knownCount:]...); retainedCount == len(selected) {
+			return selected, nil
+		}
+	}
+	if err := s.file.DecodeRows(p, 1<<filter.column, selected); err != nil {
+		return nil, err
+	}
+	return filter.retainRows(p, selected), nil
+}
+
+// retainRows is retainBySymbol for decoded rows. It sets no result for ID 0.
 func (filter *symbolFilter) retainRows(p *page.Page, selected []uint16) []uint16 {
 	column := filter.column
-	filter.allocate.Do(func() { filter.results = encoding.NewResultSet(p.Dictionaries[column].GetIDLimit()) })
 	retained := selected[:0]
 	for _, index := range selected {
 		symbol := p.Rows[index].Symbols[column]

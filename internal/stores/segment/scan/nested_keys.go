@@ -37,9 +37,7 @@ func (s *Scan) canHaveNestedKey(buffer *PageBuffer) (bool, error) {
 	if len(s.nested.hashes) == 0 || len(p.Rows) == 0 || p.Entry.IsVersion1 || slices.ContainsFunc(s.nested.hashes, (*page.NestedKeyFilter)(&p.Entry.Filter).CanContain) {
 		return true, nil
 	}
-	if err := s.file.DecodeRows(p, page.ColumnScope, buffer.selected); err != nil {
-		return false, err
-	}
-	buffer.fallbackRows = s.nested.scope.retainRows(p, append(buffer.fallbackRows[:0], buffer.selected...))
-	return len(buffer.fallbackRows) > 0, nil
+	var err error
+	buffer.fallbackRows, err = s.retainBySymbol(p, &s.nested.scope, append(buffer.fallbackRows[:0], buffer.selected...))
+	return len(buffer.fallbackRows) > 0, err
 }

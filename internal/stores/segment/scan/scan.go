@@ -1,6 +1,8 @@
 package scan
 
 import (
+	"slices"
+
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/segment/encoding"
@@ -11,7 +13,9 @@ import (
 
 // Scan reads the selected rows of one File. It is safe for concurrent use.
 type Scan struct {
-	attributes   []attributeFilter
+	attributes []attributeFilter
+	// bodyGrams is nil, or has those of each of Selection.BodyTexts.
+	bodyGrams    [][]uint64
 	symbolHashes [page.SymbolColumnCount]symbolHashes
 	// distinct is nil without Selection.DistinctKey.
 	distinct        *distinctScan
@@ -43,7 +47,7 @@ func New(f *segment.File, selection *Selection, subject, erased *match.Predicate
 	s.service.column, s.resource.column, s.name.column = page.SymbolResource, page.SymbolResource, page.SymbolName
 	s.resource.match, s.name.match = selection.MatchResource, selection.MatchName
 	s.resource.overridingKeys, s.attributeKeys = page.NewKeySet(selection.ResourceHintKeys...), page.NewKeySet(selection.AttributeKeys...)
-	s.attributes = newAttributeFilters(selection.AttributeHints)
+	s.attributes, s.bodyGrams = newAttributeFilters(selection.AttributeHints), listGrams(selection.BodyTexts)
 	s.fallback.column, s.fallback.match = page.SymbolResource, selection.NeedsFallback
 	if len(selection.NestedKeys) > 0 {
 		s.nested.setKeys(selection.Signal, selection.NestedKeys)
@@ -71,6 +75,7 @@ type PageBuffer struct {
 	// columns holds the fields of rows that may not be zero.
 	columns page.Columns
 	arena   []byte
+	entries segment.EntryWindow
 	// valueResults holds what a hint or a Classifier has found in the strings of Page.
 	valueResults []uint64
 }
@@ -95,6 +100,8 @@ func (s *Scan) getColumns() page.Columns {
 // frame is otherwise read on demand.
 func (s *Scan) getEagerColumns(columns page.Columns, attributeKeys []string) page.Columns {
 	switch {
+	case s.usesValueFilters():
+		return 0
 	case s.listsPagesByService() && attributeKeys == nil:
 	case s.service.match != nil || s.resource.match != nil || s.name.match != nil:
 		return 0
@@ -133,8 +140,11 @@ func (s *Scan) readPage(number uint32, columns page.Columns, attributeKeys []str
 	}
 	defer s.file.UnlockShared()
 	p := &buffer.Page
-	if err := s.file.LoadPage(p, number, s.getEagerColumns(columns, attributeKeys)); err != nil {
+	if err := s.file.LoadNearbyPage(p, &buffer.entries, number, s.getEagerColumns(columns, attributeKeys)); err != nil {
 		return nil, err
+	}
+	if s.bodyGrams != nil && !slices.ContainsFunc(s.bodyGrams, p.CanHaveGrams) {
+		return nil, nil
 	}
 	if err := s.selectServiceRows(buffer); err != nil || len(buffer.selected) == 0 {
 		return nil, err
@@ -155,10 +165,9 @@ func (s *Scan) readPage(number uint32, columns page.Columns, attributeKeys []str
 		columns &^= page.ColumnAttributes
 	}
 	if s.fallback.match != nil && canHaveNestedKey {
-		if err := s.file.DecodeRows(p, page.ColumnResource, selected); err != nil {
+		if buffer.fallbackRows, err = s.retainBySymbol(p, &s.fallback, append(buffer.fallbackRows[:0], selected...)); err != nil {
 			return nil, err
-		}
-		if buffer.fallbackRows = s.fallback.retainRows(p, append(buffer.fallbackRows[:0], selected...)); len(buffer.fallbackRows) > 0 {
+		} else if len(buffer.fallbackRows) > 0 {
 			columns, tally, classifier = columns|s.selection.FallbackColumns, nil, nil
 		}
 	}

@@ -83,6 +83,8 @@ type Selection struct {
 	AttributeHints []AttributeHint
 	// FindInBodies, unless nil, gets the bodies of a page in one text, and visits a position in each string that can match.
 	FindInBodies func(text []byte, visit func(position int))
+	// BodyTexts, unless empty, has one that occurs in the text of Row.Body.
+	BodyTexts [][]byte
 	// Status, unless nil, equals Row.Status.
 	Status *int32
 	// MinDuration and MaxDuration bound Row.Duration, inclusive; MaxDuration 0 is unbounded.

@@ -129,6 +129,7 @@ func (n *patchPlanner) scrubPage(number uint32, erased *match.FilePredicate) err
 	}
 	var frames []byte
 	if e.GetRowCount() > 0 {
+		e.AddsValueFilters = len(p.ValueFilters) > 0
 		frames = e.Finish()
 		replacement.entry = e.Entry
 		replacement.entry.Flags |= p.Entry.Flags & (page.FlagNoFirstUse | page.FlagUnclustered)

@@ -67,6 +67,7 @@ func ListDerivedData(data []byte) (rows []record.Row, values map[string]bool, fi
 
 // RequireZeroDeadBytes checks that every byte outside the live extents is zero.
 func RequireZeroDeadBytes(t *testing.T, f *segment.File) {
+	audit.VisitBytes(ReadFileBytes(t, f), audit.Visitor{InexactFilter: func() { t.Error("a page has value filters that are not those of its rows") }})
 	data, header := ReadFileBytes(t, f), f.Header()
 	clearExtent := func(offset, length int64) { clear(data[offset : offset+length]) }
 	clearExtent(0, header.GetFrameBytes())
