@@ -15,7 +15,7 @@ const (
 	// A group collects batches for groupDelay. With fewer than minGroupConcurrency
 	// in flight to the partition, too few would arrive in that time.
 	groupDelay          = 12 * time.Millisecond
-	minGroupConcurrency = 16
+	minGroupConcurrency = 4
 	// groupTimeout bounds the call, which no single member may cancel.
 	groupTimeout = 5 * time.Second
 )
