@@ -50,3 +50,12 @@ A gzip body now reserves its estimated rows before it is inflated. It used to ta
 | Goodput of both, % of peak | 77, 53, 64 | 106, 82, 86 |
 
 **The p99 is not yet low.** In the second and third run, live traffic was refused for a few seconds, mostly for a full queue. It was then about 35% of the goodput. The likely cause, not verified, is that the cores stalled for longer than such a caller stays light: about 1.6 s, and less the nearer it is to its share. Shorter builds would shorten those stalls.
+
+Goodput of one token at twice the peak (`--only overload-http`), on the same cores at a load average of up to 120. The runs are too few and too noisy to rule out a loss, and need repeating on an idle machine.
+
+| Build | % of its peak |
+|---|---|
+| 0.3.0 | 129 |
+| Before the fair semaphore | 115, 95 |
+| With it | 90, 100 |
+| With it and credits | 100, 84, 82, 97, 90 |
