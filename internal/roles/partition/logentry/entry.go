@@ -164,9 +164,11 @@ func Decode(data []byte) (Entry, error) {
 		decoded.Erased = watermark.Stamp{Sequence: decoder.ReadUvarint(), Rules: decoder.ReadUvarint()}
 		decoded.Payload = decoder.Data
 	case KindCut, KindUpdate:
-		if err := json.Unmarshal(decoder.Data, &decoded.Update); err != nil {
+		var update Update // A pointer into decoded would move every entry to the heap.
+		if err := json.Unmarshal(decoder.Data, &update); err != nil {
 			return Entry{}, err
 		}
+		decoded.Update = update
 	case KindImport:
 		for len(decoder.Data) > 0 {
 			decoded.Imported = append(decoded.Imported, readRecord(&decoder))

@@ -190,12 +190,7 @@ func (f *Forwarder) appendInGroup(ctx context.Context, queue *forwardQueue, lead
 		group.results, group.err = f.callGroup(ctx, leader, group)
 		close(group.done)
 	}
-	select {
-	case <-group.done:
-	case <-ctx.Done():
-		return nil, NewUnknownOutcomeError(ctx.Err())
-	}
-	if group.err != nil {
+	if <-group.done; group.err != nil {
 		return nil, group.err
 	}
 	if failure := group.results[memberIndex].Failure; failure != nil {

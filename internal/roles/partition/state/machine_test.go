@@ -87,3 +87,18 @@ func TestReducedEntriesGiveTheSameState(t *testing.T) {
 		t.Errorf("the standby has %+v, expected %+v", actual, expected)
 	}
 }
+
+func BenchmarkApplyBatch(b *testing.B) {
+	data := record.AppendBatch(logentry.AppendBatchHeader(nil, new(idempotency.Record), true, nil, nil, 1), []record.Row{{Signal: record.Logs}})
+	machine := new(Machine)
+	b.ReportAllocs()
+	for index := uint64(1); b.Loop(); index++ {
+		if _, err := machine.Apply(multiraft.Entry{Index: index, Data: data}, Time{}); err != nil {
+			b.Fatal(err)
+		}
+		if index%10_000 == 0 {
+			machine.Uncut = nil
+			machine.ReleaseUnwritten(index)
+		}
+	}
+}
