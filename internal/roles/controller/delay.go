@@ -63,6 +63,13 @@ func (d *delayState) observeLeaderships(now time.Time, leaderCount, fairCount in
 	}
 }
 
+// observeOutage ends a delay that was only the start of one outage, so that the node takes its share again when it returns.
+func (d *delayState) observeOutage() {
+	if d.lastLate.Sub(d.firstLate) < reportLag && d.holdTime == minDelayedHoldTime {
+		d.delayedUntil, d.holdTime = time.Time{}, 0
+	}
+}
+
 // addLateBucket records the late bucket that starts at start. isProbe is set if the probes of the node are late.
 func (d *delayState) addLateBucket(now, start time.Time, isProbe bool) {
 	if start.After(d.lastLate) {
@@ -150,12 +157,16 @@ func (l *liveness) detectDelaysLocked(clusterMap *cluster.Map, now time.Time) {
 	summary, isDedicated := l.summarizeLoadsLocked(), findDedicatedCollectors(clusterMap)
 	offsets := slices.Sorted(maps.Keys(summary.buckets))
 	maxProbeDelay := max(slowProbeDelay, slowProbeFactor*findMedian(summary.probeDelays), slowProbeWaitFactor*findMedian(summary.appendWaits))
-	partitionCount, collectorCount := max(len(clusterMap.Partitions), 1), max(len(summary.probeDelays), 1)
+	partitionCount := max(len(clusterMap.Partitions), 1)
+	fairCount := placement.ComputeFairLeaderCount(float64(partitionCount) / float64(max(len(summary.probeDelays), 1)))
 	for id, c := range l.contacts {
+		if c.isDown {
+			c.delay.observeOutage()
+		}
 		if !c.isUp() || c.report == nil {
 			continue
 		}
-		c.delay.observeLeaderships(now, len(c.report.Leaders), (partitionCount+collectorCount-1)/collectorCount)
+		c.delay.observeLeaderships(now, len(c.report.Leaders), fairCount)
 		// On a saturated host, the backlog of its collectors gathers at any one of them.
 		if isDedicated[id] || c.report.Load.Utilization < placement.HighUtilization {
 			trafficShare := float64(max(len(c.report.Leaders), 1)) / float64(partitionCount)

@@ -159,3 +159,20 @@ func TestHoldTimeLastsWhileProbesAreLateAndDoublesWithEachRelapse(t *testing.T) 
 		}
 	})
 }
+
+func TestOnlyARepeatedOutageDelaysItsCollector(t *testing.T) {
+	var state delayState
+	var condition placement.NodeCondition
+	now := time.Now()
+	for _, expected := range []bool{false, true} {
+		for range 6 {
+			now = now.Add(delayBucketDuration)
+			state.addLateBucket(now, now, false)
+		}
+		state.observeOutage()
+		now = now.Add(30 * time.Second)
+		if state.addToCondition(now, &condition); condition.Delayed != expected {
+			t.Errorf("Delayed = %t, expected %t", condition.Delayed, expected)
+		}
+	}
+}

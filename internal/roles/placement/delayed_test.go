@@ -121,3 +121,26 @@ func TestLogLeavesAGroupWithALastingDelay(t *testing.T) {
 	}
 	m.checkComplete()
 }
+
+func TestNoNodeTakesAThirdLeadershipWhileAZoneIsDown(t *testing.T) {
+	m := newModel(t, 1, 12, 3)
+	m.addPartitions(12)
+	var survivors []cluster.NodeID
+	for _, node := range m.Map.Nodes {
+		if node.Zone == m.Map.Nodes[0].Zone {
+			m.Nodes[node.ID] = NodeCondition{Down: true}
+		} else {
+			survivors = append(survivors, node.ID)
+		}
+	}
+	for _, delayed := range survivors[:3] {
+		m.converge()
+		m.Nodes[delayed] = NodeCondition{Up: true, Stable: true, Delayed: true}
+		m.converge()
+		for _, id := range survivors {
+			if count := m.countLeaderships(id); count > 2 {
+				t.Fatalf("a node leads %d partitions, expected at most 2", count)
+			}
+		}
+	}
+}

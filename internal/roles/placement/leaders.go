@@ -18,6 +18,9 @@ const (
 	lowUtilization = 0.7
 )
 
+// ComputeFairLeaderCount returns the most leaderships that do not make a collector much busier than one with meanCount.
+func ComputeFairLeaderCount(meanCount float64) int { return max(int(meanCount*5/4), 1) }
+
 // leaderBalancer assigns preferred leaders.
 type leaderBalancer struct {
 	*planner
@@ -58,10 +61,11 @@ func (p *planner) planLeaders(firstNewPartition int) {
 			return len(b.led[first.Node]) - len(b.led[second.Node])
 		}))
 	}
-	b.meanLeaderCount = float64(len(p.partitions)) / float64(max(countIf(p.Map.Nodes, func(node cluster.Node) bool {
+	collectorCount := max(countIf(p.Map.Nodes, func(node cluster.Node) bool {
 		return node.HasRole(cluster.RoleCollector) && p.Nodes[node.ID].Up
-	}), 1))
-	b.relieveLateNodes()
+	}), 1)
+	b.meanLeaderCount = float64(len(p.partitions)) / float64(collectorCount)
+	b.relieveLateNodes(collectorCount)
 	b.shiftWhile(func(source, target cluster.NodeID) bool {
 		if len(b.led[target])+2 > len(b.led[source]) {
 			return false
@@ -76,15 +80,10 @@ func (p *planner) planLeaders(firstNewPartition int) {
 }
 
 // relieveLateNodes passes the leaderships of the delayed nodes, and the surplus of the overloaded ones, to other replicas.
-func (b *leaderBalancer) relieveLateNodes() {
-	fairCount := int(math.Ceil(b.meanLeaderCount))
-	punctualCount := countIf(b.Map.Nodes, func(node cluster.Node) bool {
-		return node.HasRole(cluster.RoleCollector) && b.Nodes[node.ID].Up && !b.Nodes[node.ID].Delayed
-	})
-	maxCount := fairCount + 1
-	if 2*punctualCount > int(math.Round(float64(len(b.partitions))/b.meanLeaderCount)) {
-		maxCount = max(maxCount, (len(b.partitions)+punctualCount-1)/punctualCount)
-	}
+func (b *leaderBalancer) relieveLateNodes(collectorCount int) {
+	fairCount := ComputeFairLeaderCount(b.meanLeaderCount)
+	// In a small cluster, one node can have more leaderships than its peers could take one each.
+	maxCount := max(fairCount+1, (len(b.partitions)+collectorCount-2)/max(collectorCount-1, 1))
 	// A surplus that has overloaded most of its nodes would overload the next too, whatever their utilization states.
 	overloadedCount := countIf(b.Map.Nodes, func(node cluster.Node) bool { return b.Nodes[node.ID].Overloaded })
 	isSaturated := overloadedCount > countIf(b.Map.Nodes, func(node cluster.Node) bool { return len(b.led[node.ID]) > fairCount && !b.Nodes[node.ID].Overloaded })

@@ -224,7 +224,7 @@ func (p *planner) relieveSaturatedGroup(pool *pool, partition *cluster.Partition
 	for index := range p.partitions {
 		leaderCounts[p.partitions[index].GetPreferredNode()]++
 	}
-	fairCount := (len(p.partitions) + len(pool.candidates) - 1) / max(len(pool.candidates), 1)
+	fairCount := ComputeFairLeaderCount(float64(len(p.partitions)) / float64(max(len(pool.candidates), 1)))
 	leaderConflictCount := p.countInZone(p.Map.FindNode(leader).Zone, others)
 	target := p.selectTarget(pool, partition, others, func(node cluster.NodeID) bool {
 		return isIdle(node) && leaderCounts[node] <= fairCount && p.Nodes[node].Load.Utilization < HighUtilization &&
