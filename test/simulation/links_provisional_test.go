@@ -13,11 +13,10 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/testsupport/simulator"
 )
 
-const childrenPerTrace = 3
+const childrenPerTrace, maxProvisionalCount = 3, 2048
 
 // provisionalTraces has three regrouped traces. The roots of erased and shared name an erased subject.
 type provisionalTraces struct {
@@ -222,10 +221,10 @@ func restartAfterAnIdleEpoch(i simulator.Injector) {
 
 // overflowProvisionalEntries fills the queue while no search can end. A read barrier then stands for the roots, also for a later leader.
 func overflowProvisionalEntries(i simulator.Injector) {
-	const barrierStep, batchTraceCount = "erasure.append_barrier", 8192
+	const barrierStep, batchTraceCount = "erasure.append_barrier", maxProvisionalCount / 4
 	p := prepareProvisionalTraces(i)
 	barrierCount, releaseStorage := i.CountSteps(barrierStep), holdRoleDown(i, cluster.RoleStorage)
-	for first := 0; first < ledger.MaxProvisionalCount; first += batchTraceCount {
+	for first := 0; first < maxProvisionalCount; first += batchTraceCount {
 		rows := make([]record.Row, batchTraceCount)
 		for index := range rows {
 			rows[index] = makeNamingRow(linkedSubject.Value)
@@ -267,6 +266,7 @@ func init() {
 				configureShortWindows(c)
 				c.Partitions, c.SpillQuota, c.LinkHorizon = 2, config.Default().SpillQuota, config.Default().LinkHorizon
 			},
+			MaxProvisionalCount:    maxProvisionalCount,
 			HasDedicatedCollectors: true, HasDedicatedControllers: true, Run: func(i simulator.Injector) { i.Sleep(time.Second) }, Finish: finish,
 		}
 	}

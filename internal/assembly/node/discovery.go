@@ -14,6 +14,6 @@ func (n *node) newLinkConfig(registry *controller.Service) links.Config {
 	})
 	return links.Config{
 		Finder: finder, Clock: clock, Horizon: horizon, Retention: n.getRetention, SettleDeposits: n.settleDeposits,
-		View: n.agent, MaxDirectCallCount: n.MaxDirectCallCount,
+		View: n.agent, MaxDirectCallCount: n.MaxDirectCallCount, MaxProvisionalCount: n.MaxProvisionalCount,
 	}
 }

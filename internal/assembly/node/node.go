@@ -66,8 +66,8 @@ type Options struct {
 	MinRunRowCount         int64
 	MinLocatorSegmentCount int
 	MaxRedoFileCount       int
-	// MaxDirectCallCount is that of cluster.CallDelegates.
-	MaxDirectCallCount int
+	// MaxDirectCallCount and MaxProvisionalCount are those of links.Config.
+	MaxDirectCallCount, MaxProvisionalCount int
 	// MinLargeNodeCount is that of regroup.DriverConfig, and MaxDescribedPartCount that of regroup.HostConfig.
 	MinLargeNodeCount, MaxDescribedPartCount int
 }

@@ -40,8 +40,9 @@ import (
 )
 
 const (
-	controllerCount = 3
-	partitionCount  = 2
+	controllerCount     = 3
+	partitionCount      = 2
+	maxProvisionalCount = 4096
 	// maxDirectCallCount makes the removal counts use delegates, and the pending markers from 5 nodes on.
 	maxDirectCallCount = 1
 )
@@ -159,7 +160,7 @@ func (c *testCluster) startNode(index int, fs vfs.FS, directory string) *testNod
 			n.service = erasure.NewService(n.env, n.group, n.transport, controller.NewService(n.env, n.group, n.transport, controller.Config{
 				PartitionCount: partitionCount, ExpectedNodeCount: len(c.nodes), Secret: c.secret, LedgerHead: func() uint64 { return n.service.Ledger.Head() },
 				Clock: identity.Clock(),
-			}), links.Config{View: n.agent, MaxDirectCallCount: maxDirectCallCount,
+			}), links.Config{View: n.agent, MaxDirectCallCount: maxDirectCallCount, MaxProvisionalCount: maxProvisionalCount,
 				Finder: &c.finder, Clock: identity.Clock(), Horizon: settings.Fixed(linkHorizon), Retention: settings.Fixed(retention + c.addedRetention)})
 			return n.group.Start(initialVoters)
 		}

@@ -10,7 +10,6 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/roles/links/discovery"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -156,7 +155,7 @@ func TestReadsWaitForLinksBeyondTheProvisionalLimitAcrossFailover(t *testing.T) 
 		node := c.nodes[3]
 		node.waitForCompletion(node.erase("user.id", "r-1"))
 		c.finder.setUnreadable(true)
-		require.NoError(t, node.commitTraces(3, ledger.MaxProvisionalCount))
+		require.NoError(t, node.commitTraces(3, maxProvisionalCount))
 		require.NoError(t, node.commitTraces(1, 1))
 		time.Sleep(time.Second)
 		startedAt := time.Now()

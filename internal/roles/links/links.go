@@ -39,6 +39,8 @@ type Config struct {
 	// View is that of this node, and MaxDirectCallCount is that of cluster.CallDelegates.
 	View               cluster.View
 	MaxDirectCallCount int
+	// MaxProvisionalCount bounds the provisional entries. 0 is the default.
+	MaxProvisionalCount int
 	// SettleDeposits is store.Manager.SettleDeposits of this node.
 	SettleDeposits func(ctx context.Context, deposits []store.LinkDeposit) error
 }

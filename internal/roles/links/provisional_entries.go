@@ -1,6 +1,7 @@
 package links
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -14,8 +15,11 @@ import (
 const (
 	// commitInterval is the least time between the starts of two commits of entries, and so the longest wait for one.
 	commitInterval = 10 * time.Millisecond
-	// A search takes groups of provisional entries until it has targetSearchRowCount.
-	targetSearchRowCount = 16 << 10
+	// defaultMaxProvisionalCount entries take about 50 MB on a controller, and 16 MiB on each node that reads. At 20 million
+	// records a second, of which 0.25% make a late link, they span 20 s, and so the election of a partition leader.
+	defaultMaxProvisionalCount = 1 << 20
+	// A search takes groups of provisional entries until it has targetSearchRowCount, which usually fit one request.
+	targetSearchRowCount = 30 << 10
 	// An epoch ends after epochIdleTimeout without an entry. The next one costs a ledger entry, and so a write on every node.
 	epochIdleTimeout = 10 * time.Second
 	// maxSearchRetryDelay bounds the time from the end of an outage to the next search.
@@ -40,7 +44,9 @@ func (q *provisionalQueue) runCommits(ctx context.Context) {
 			if err := q.prepareEpoch(ctx); err != nil {
 				return markersResponse{}, err
 			}
-			state, err := q.Ledger.Commands.Provisional.Add.Propose(ctx, &ledger.AddProvisionalRequest{Rows: record.AppendBatch(nil, rows), RowCount: len(rows)})
+			state, err := q.Ledger.Commands.Provisional.Add.Propose(ctx, &ledger.AddProvisionalRequest{
+				Rows: record.AppendBatch(nil, rows), RowCount: len(rows), MaxCount: cmp.Or(q.config.MaxProvisionalCount, defaultMaxProvisionalCount),
+			})
 			if err != nil {
 				return markersResponse{}, err
 			}

@@ -81,3 +81,11 @@ func (s *simulation) getMaxRedoFileCount() int { return [...]int{2, 0}[s.Seed/5%
 
 // getMaxDirectCallCount makes two of five seeds use delegates, despite their few nodes.
 func (s *simulation) getMaxDirectCallCount() int { return [...]int{0, 1, 0, 1, 0}[s.Seed%5] }
+
+// getMaxProvisionalCount makes the provisional entries overflow in one of seven random seeds.
+func (s *simulation) getMaxProvisionalCount() int {
+	if s.scenario.Run == nil && s.Seed%7 == 3 {
+		return 1
+	}
+	return s.scenario.MaxProvisionalCount
+}

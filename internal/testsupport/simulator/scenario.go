@@ -20,6 +20,8 @@ type Scenario struct {
 	Finish func(Injector)
 	// ClientDuration, unless 0, replaces the limit on the time for which clients run.
 	ClientDuration time.Duration
+	// MaxProvisionalCount is that of node.Options.
+	MaxProvisionalCount int
 	// HasLargeClusterRounds makes rounds protect their inputs and overlap, as those of many nodes do.
 	HasLargeClusterRounds bool
 	// HasTwoStorageNodes leaves the storage role to one controller and one collector.

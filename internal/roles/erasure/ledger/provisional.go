@@ -18,9 +18,6 @@ const (
 	provisionalGroupPrefix = "provisional/g/"
 )
 
-// MaxProvisionalCount bounds the provisional entries: about 6 MB on a controller, and 2 MiB on each node.
-const MaxProvisionalCount = 1 << 17
-
 // ProvisionalState describes the queue of provisional entries: the link rows with pending
 // markers whose batches may be acknowledged, and whose search has not ended (I14).
 //
@@ -75,6 +72,8 @@ type AddProvisionalRequest struct {
 	// Rows is RowCount encoded link rows, at least one.
 	Rows     []byte `json:"rows"`
 	RowCount int    `json:"row_count"`
+	// MaxCount bounds the entries of the queue.
+	MaxCount int `json:"max_count"`
 }
 
 // RemoveProvisionalRequest states that the entries through the number Through, which ends a group, have their link tombstones.
@@ -84,7 +83,7 @@ type RemoveProvisionalRequest struct {
 
 // ProvisionalCommands change the queue, and return its new state.
 type ProvisionalCommands struct {
-	// Add fails with status.LimitExceeded beyond MaxProvisionalCount. It and Repair need Sequencer.PrepareSequences.
+	// Add fails with status.LimitExceeded beyond AddProvisionalRequest.MaxCount. It and Repair need Sequencer.PrepareSequences.
 	Add    control.Command[AddProvisionalRequest, ProvisionalState]
 	Remove control.Command[RemoveProvisionalRequest, ProvisionalState]
 	// Close ends the epoch if the queue is empty, so that a restart of the controllers needs no read barrier.
@@ -129,8 +128,8 @@ func (r *Replica) updateProvisional(tx *control.Tx, update func(*provisionalWrit
 }
 
 func (w *provisionalWriter) addGroup(request *AddProvisionalRequest) error {
-	if count := w.CountEntries() + request.RowCount; count > MaxProvisionalCount {
-		return status.Errorf(status.LimitExceeded, "there would be %d provisional entries, expected at most %d", count, MaxProvisionalCount)
+	if count := w.CountEntries() + request.RowCount; count > request.MaxCount {
+		return status.Errorf(status.LimitExceeded, "there would be %d provisional entries, expected at most %d", count, request.MaxCount)
 	}
 	if !w.IsOpen || w.MayLackEntries {
 		if err := w.appendEpochEntry(); err != nil {
