@@ -34,7 +34,7 @@ var ErrBuildsLag = errors.New("the leader has not built the segments of its log 
 // leaderStep is a call to the leader of each partition: readUnstoredMethod if Traces is set,
 // a flush if TraceHashes is, and else the wait for the erasure entry with Sequence.
 type leaderStep struct {
-	Traces      []byte   `json:"traces,omitempty"`
+	Traces      []byte   `json:"-"`
 	TraceHashes []uint64 `json:"trace_hashes,omitempty"`
 	Sequence    uint64   `json:"sequence,omitempty"`
 }

@@ -53,7 +53,7 @@ type readRequest struct {
 	// MaxArrival, if positive, excludes the link rows with a later arrival.
 	MaxArrival time.Duration `json:"max_arrival,omitempty"`
 	// Traces is the concatenation of sorted trace digests.
-	Traces []byte `json:"traces,omitempty"`
+	Traces []byte `json:"-"`
 	// Each shard is read at least in Rounds, which ends at the committed round of the layout with LayoutVersion.
 	LayoutVersion layout.Version `json:"layout_version,omitempty"`
 	Rounds        store.Range    `json:"rounds,omitzero"`

@@ -24,7 +24,7 @@ var errLargeSpillResponse = errors.New("the spill has too many link rows for one
 type unstoredRequest struct {
 	Partition partitionStart `json:"partition"`
 	// Traces is that of readRequest.
-	Traces []byte `json:"traces"`
+	Traces []byte `json:"-"`
 }
 
 func (s *server) handleReadUnstored(ctx context.Context, _ cluster.NodeID, request *unstoredRequest) (*leaderResult, error) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment/build"
+	"github.com/torvik/tombline/internal/stores/segment/match"
 )
 
 // ProposedEntry is what ProposedRows knows of the proposal of a batch.
@@ -72,15 +73,21 @@ func (p *ProposedRows) FindLinkRows(hashes []uint64) (rows []record.Row, entries
 	linkRows, owners, proposals := p.linkRows, p.owners, p.proposals
 	p.mutex.Unlock()
 	var ownerStart uint32
+	filter := match.NewHashFilter(nil, hashes)
 	for index := range linkRows {
 		row := &linkRows[index]
-		if _, isFound := slices.BinarySearch(hashes, row.trace.Hash()); isFound {
+		if hash := row.trace.Hash(); filter.CanContain(hash) && containsHash(hashes, hash) {
 			rows = append(rows, record.Row{Signal: record.Links, Time: row.arrival, TraceID: row.trace, Owners: slices.Clip(owners[ownerStart:row.ownerEnd])})
 			entries = append(entries, proposals[row.proposalIndex])
 		}
 		ownerStart = row.ownerEnd
 	}
 	return rows, entries
+}
+
+func containsHash(sorted []uint64, hash uint64) bool {
+	_, isFound := slices.BinarySearch(sorted, hash)
+	return isFound
 }
 
 // TakeBuilder returns a builder with the batches at addedOffsets. The cut after them must be
