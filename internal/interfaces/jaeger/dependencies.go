@@ -54,8 +54,9 @@ func (h *graphHandler) handleDependencies(ctx context.Context, r *compat.Request
 		return nil, err
 	}
 	request := query.ScanRequest{
-		Query:   query.Query{Signal: record.Traces, StartTime: uint64(max(0, end-int64(lookback)*1e6)), EndTime: uint64(end) + 1},
-		Columns: segment.ColumnResource | segment.ColumnKind | segment.ColumnTraceID | segment.ColumnSpanIDs,
+		Query:       query.Query{Signal: record.Traces, StartTime: uint64(max(0, end-int64(lookback)*1e6)), EndTime: uint64(end) + 1},
+		Columns:     segment.ColumnResource | segment.ColumnKind | segment.ColumnTraceID | segment.ColumnSpanIDs,
+		BorrowsRows: true,
 		// The margin is for large traces and new spans.
 		MaxRowCount: h.passSpanCount * 3 / 2,
 	}

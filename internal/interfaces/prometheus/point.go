@@ -52,17 +52,28 @@ func findSigned(message []byte, number int) int64 {
 	return int64(int32(zigzag>>1) ^ -int32(zigzag&1))
 }
 
+// readNumberPoint returns the value of a NumberDataPoint, or a staleness marker.
+func readNumberPoint(point []byte) (number float64) {
+	for field := range wire.Fields(point) {
+		switch fieldNumber := field.Tag.Number(); {
+		case fieldNumber == numberInteger:
+			number = float64(int64(field.Scalar))
+		case fieldNumber == numberDouble:
+			number = math.Float64frombits(field.Scalar)
+		case fieldNumber == numberFlags && field.Scalar&flagNoRecordedValue != 0:
+			return math.Float64frombits(value.StaleNaN)
+		}
+	}
+	return number
+}
+
 // appendSamples appends the samples of the data point row.
 func appendSamples(samples []sample, row *record.Row) ([]sample, error) {
 	point, first, flagsNumber := row.Rest, len(samples), numberFlags
 	add := func(c component, number float64) { samples = append(samples, sample{component: c, value: number}) }
 	switch row.Kind {
 	case record.MetricGauge, record.MetricSum:
-		if integer, found := wire.FindField(point, numberInteger); found {
-			add(component{}, float64(int64(integer.Scalar)))
-		} else {
-			add(component{}, findDouble(point, numberDouble))
-		}
+		return append(samples, sample{value: readNumberPoint(point)}), nil
 	case record.MetricSummary:
 		add(component{suffix: suffixSum}, findDouble(point, pointSum))
 		add(component{suffix: suffixCount}, float64(findScalar(point, pointCount)))

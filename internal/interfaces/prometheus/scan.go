@@ -1,6 +1,7 @@
 package prometheus
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -33,17 +34,21 @@ type memo[Value any] struct {
 	values    map[xxh3.Uint128]Value
 	key       []byte
 	sizeBytes int
-	// lastHash is that of the last call of find.
-	lastHash xxh3.Uint128
 }
 
-func (m *memo[Value]) find(compute func() (value Value, sizeBytes int), parts ...[]byte) Value {
+func (m *memo[Value]) hashParts(parts ...[]byte) xxh3.Uint128 {
 	m.key = m.key[:0]
 	for _, part := range parts {
 		m.key = append(binary.AppendUvarint(m.key, uint64(len(part))), part...)
 	}
-	hash := xxh3.Hash128(m.key)
-	m.lastHash = hash
+	return xxh3.Hash128(m.key)
+}
+
+func (m *memo[Value]) find(compute func() (value Value, sizeBytes int), parts ...[]byte) Value {
+	return m.findHash(compute, m.hashParts(parts...))
+}
+
+func (m *memo[Value]) findHash(compute func() (value Value, sizeBytes int), hash xxh3.Uint128) Value {
 	if value, isKnown := m.values[hash]; isKnown {
 		return value
 	}
@@ -63,6 +68,9 @@ type source struct {
 	// pending holds data points that are not in their series yet: the bits of the time, and of a value for each of bindings with a series.
 	// A point then writes to one place in memory, not to one for each of its series.
 	pending []uint64
+	// next is the source that followed this one last, under nextHash.
+	next     *source
+	nextHash xxh3.Uint128
 }
 
 type binding struct {
@@ -71,7 +79,7 @@ type binding struct {
 	series *series
 }
 
-const bindingBytes = 48
+const sourceBytes, bindingBytes = 80, 48
 
 // isBound reports whether bind was last called for index with c.
 func (s *source) isBound(index int, c component) bool {
@@ -157,7 +165,7 @@ func (s *selector) scan(ctx context.Context, visit func(*dataPoint) error) error
 		point    dataPoint
 	)
 	newSource := func() (*source, int) {
-		return &source{bindings: make([]binding, 0, len(point.samples))}, len(point.samples) * bindingBytes
+		return &source{bindings: make([]binding, 0, len(point.samples))}, sourceBytes + len(point.samples)*bindingBytes
 	}
 	info, infoSamples := &family{name: targetInfo}, []sample{{value: 1}}
 	// Without the labels of the resource, one data point stands for all of target_info.
@@ -179,10 +187,13 @@ func (s *selector) scan(ctx context.Context, visit func(*dataPoint) error) error
 	if columns &^= s.omittedColumns; provesInfo {
 		columns, main.readsOnlyKeys = columns|segment.ColumnResource, true
 	}
-	var previous record.Row
+	// The rows are borrowed, so these are copies.
+	var name, scope, resource []byte
+	hasPrevious := false
 	var metric *family
 	var prefix [32]byte
 	var samples []sample
+	last := new(source)
 	err := main.scanRows(ctx, columns, false, func(row *record.Row) (err error) {
 		if provesInfo && needsInfo {
 			if err := visitInfo(row); err != nil {
@@ -193,21 +204,29 @@ func (s *selector) scan(ctx context.Context, visit func(*dataPoint) error) error
 			row.Resource = nil
 		}
 		// Adjacent rows mostly share these. Scope determines Kind.
-		if !record.EqualBytes(row.Name, previous.Name) || !record.EqualBytes(row.Scope, previous.Scope) || previous.Signal == 0 {
-			metric = families.find(func() (*family, int) { return s.matchFamily(row), len(row.Name) + len(row.Scope) }, row.Name, row.Scope)
-			*(*[16]byte)(prefix[:]) = families.lastHash.Bytes()
+		if !bytes.Equal(row.Name, name) || !bytes.Equal(row.Scope, scope) || !hasPrevious {
+			name, scope = append(name[:0], row.Name...), append(scope[:0], row.Scope...)
+			hash := families.hashParts(name, scope)
+			metric = families.findHash(func() (*family, int) { return s.matchFamily(row), len(name) + len(scope) }, hash)
+			*(*[16]byte)(prefix[:]) = hash.Bytes()
 		}
-		if !record.EqualBytes(row.Resource, previous.Resource) || previous.Signal == 0 {
+		if !bytes.Equal(row.Resource, resource) || !hasPrevious {
+			resource = append(resource[:0], row.Resource...)
 			*(*[16]byte)(prefix[16:]) = xxh3.Hash128(row.Resource).Bytes()
 		}
-		if previous.Signal, previous.Name, previous.Scope, previous.Resource = row.Signal, row.Name, row.Scope, row.Resource; metric == nil {
+		if hasPrevious = true; metric == nil {
 			return nil
 		}
 		if samples, err = appendSamples(samples[:0], row); err != nil && !s.isDistinct {
 			return err
 		}
 		point = dataPoint{family: metric, time: row.Time, samples: samples, row: row, targets: &targets}
-		point.source = sources.find(newSource, prefix[:], row.Attributes)
+		// A sender reports its series in the same order each time, so the last successor mostly saves the search of a large map.
+		hash := sources.hashParts(prefix[:], row.Attributes)
+		if last.next == nil || last.nextHash != hash {
+			last.next, last.nextHash = sources.findHash(newSource, hash), hash
+		}
+		point.source, last = last.next, last.next
 		return visit(&point)
 	})
 	if err != nil || !needsInfo {
@@ -237,7 +256,7 @@ func (s *selector) matchFamily(row *record.Row) *family {
 }
 
 func (s *selector) scanRows(ctx context.Context, columns segment.Columns, isTargetInfo bool, visit func(*record.Row) error) error {
-	request := query.ScanRequest{Query: s.selection, Columns: columns, Distinct: s.isDistinct, MaxRowCount: s.request.large.scaleLimit(basePointCount)}
+	request := query.ScanRequest{Query: s.selection, Columns: columns, Distinct: s.isDistinct, BorrowsRows: true, MaxRowCount: s.request.large.scaleLimit(basePointCount)}
 	request.ReadsOnlyKeys, request.Keys = s.readsOnlyKeys, s.keys
 	request.Filters = buildFilters(s.request.View, s.matchers, isTargetInfo)
 	_, err := s.request.Engine.Scan(ctx, s.request.View, request, func(rows []record.Row) error {

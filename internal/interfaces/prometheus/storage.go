@@ -165,7 +165,7 @@ func (q *queryable) load(ctx context.Context, selector *selector) ([]*series, er
 			}
 		}
 		if start == 0 && len(source.pending) > 0 {
-			pendingSources, sizeBytes = append(pendingSources, source), sizeBytes+memoEntryBytes+bindingBytes*len(source.bindings)
+			pendingSources, sizeBytes = append(pendingSources, source), sizeBytes+sourceBytes+bindingBytes*len(source.bindings)
 		}
 		return q.budget.charge(sizeBytes)
 	})

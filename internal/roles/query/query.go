@@ -128,6 +128,8 @@ type ScanRequest struct {
 	// ReadsOnlyKeys lets Distinct compare only those attributes of the Resource and the record that have one of Keys.
 	ReadsOnlyKeys bool
 	Keys          []expression.Key
+	// BorrowsRows makes the rows valid only during their visit, which saves their allocation.
+	BorrowsRows bool
 	// TraceClass needs ColumnTraceID.
 	TraceClass TraceClass
 	// MaxRowCount, unless 0, is the number of rows above which the scan fails

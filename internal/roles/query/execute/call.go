@@ -25,6 +25,8 @@ type scanClient struct {
 	task      *plan.Task
 	// memory, unless nil, is charged for the results.
 	memory *reservation
+	// borrowsRows is that of a query.ScanRequest.
+	borrowsRows bool
 }
 
 func (c *scanClient) NewValue() *partialResult { return newPartialResult(c.task) }
@@ -53,7 +55,7 @@ func (c *scanClient) Call(ctx context.Context, call *fanout.Call) (mergedResult,
 
 // streamRows is a fanout.Stream.Call.
 func (c *scanClient) streamRows(ctx context.Context, call *fanout.Call, receiver *fanout.Receiver) (fanout.Report, error) {
-	response := &responseReader{receiver: receiver, result: mergedResult{Value: c.NewValue()}}
+	response := &responseReader{receiver: receiver, borrowsRows: c.borrowsRows, result: mergedResult{Value: c.NewValue()}}
 	err := c.send(ctx, call, response, streamWriteBytes/2)
 	return response.result.Report, err
 }
@@ -104,6 +106,9 @@ type responseReader struct {
 	// receiver, unless nil, gets the rows in place of result. pendingRows are delivered with those of the next frame.
 	receiver    *fanout.Receiver
 	pendingRows []record.Row
+	// With borrowsRows, each frame is decoded into batch and delivered alone.
+	borrowsRows bool
+	batch       record.Batch
 }
 
 func (r *responseReader) handleFrame(ctx context.Context, frameType byte) (err error) {
@@ -153,13 +158,19 @@ func (r *responseReader) receiveLargeFrame(ctx context.Context, contentBytes int
 		defer release()
 	}
 	err := r.receiveRows(false)
-	r.payload = nil
+	r.payload, r.batch = nil, record.Batch{}
 	return err
 }
 
 // receiveRows adds the rows of r.payload to r.result, or delivers them after r.pendingRows.
 // If hasNextFrame, it may instead add them to r.pendingRows.
 func (r *responseReader) receiveRows(hasNextFrame bool) error {
+	if r.borrowsRows {
+		if err := record.DecodePositionedBatch(&r.batch, r.payload); err != nil {
+			return err
+		}
+		return r.receiver.DeliverRows(r.batch.Rows)
+	}
 	var batch record.Batch
 	if err := record.DecodePositionedBatch(&batch, r.payload); err != nil {
 		return err

@@ -121,7 +121,7 @@ func newPolicy(task *plan.Task, partialTimeout time.Duration) fanout.Policy {
 
 // newRead returns the read of a task whose results are merged and charged to memory, which may be nil.
 func (e *Engine) newRead(task *plan.Task, policy fanout.Policy, pin fanout.Pin, memory *reservation) *fanout.Read[*partialResult] {
-	return fanout.NewRead(e.coordinator, policy, pin, &scanClient{e.transport, task, memory})
+	return fanout.NewRead(e.coordinator, policy, pin, &scanClient{transport: e.transport, task: task, memory: memory})
 }
 
 func (e *Engine) handleDelegate(ctx context.Context, _ cluster.NodeID, request *scanRequest, output io.Writer) error {
@@ -329,7 +329,7 @@ func (e *Engine) runWithReservation(ctx context.Context, task *plan.Task, select
 		}
 		// A cancelled request can still read the task of the probe.
 		policy, bounded := newPolicy(task, partialTimeout), *task
-		bounded.Search.Until = e.probeOwnerShards(ctx, &scanClient{e.transport, task, memory}, policy, pinned)
+		bounded.Search.Until = e.probeOwnerShards(ctx, &scanClient{transport: e.transport, task: task, memory: memory}, policy, pinned)
 		read := e.newRead(&bounded, policy, fanout.NewPin(pinned), memory)
 		if result, err = read.ReadAll(ctx, targets); err == nil && selected.AllowPartial {
 			result, err = read.AddSpill(ctx, result, partitions)

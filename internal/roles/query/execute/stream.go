@@ -29,8 +29,8 @@ const (
 	LargeFrameBytes = 8 << 20
 )
 
-// Scan streams every matching row to visit exactly once. visit owns the rows, is
-// called by one goroutine at a time, and ends the scan by returning an error.
+// Scan streams every matching row to visit exactly once. visit owns the rows unless request.BorrowsRows,
+// is called by one goroutine at a time, and ends the scan by returning an error.
 // With AllowPartial, some rows of a missing partition or shard may have been visited.
 func (e *Engine) Scan(ctx context.Context, view *tombstone.View, request query.ScanRequest, visit func([]record.Row) error) (query.Coverage, error) {
 	task, err := plan.NewTask(plan.OperationStream, view, request.Query)
@@ -56,7 +56,9 @@ func (e *Engine) Scan(ctx context.Context, view *tombstone.View, request query.S
 		return visitErr
 	}
 	return e.coordinate(ctx, task, request.GetPartialTimeout(), func(ctx context.Context, pinned *layout.Layout, partitions []fanout.Target) (fanout.Report, error) {
-		return e.coordinator.RunStream(ctx, e.newStream(task, visitSerially), pinned, partitions)
+		stream := e.newStream(task, visitSerially)
+		stream.Call = (&scanClient{transport: e.transport, task: task, borrowsRows: request.BorrowsRows}).streamRows
+		return e.coordinator.RunStream(ctx, stream, pinned, partitions)
 	})
 }
 
