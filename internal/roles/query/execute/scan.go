@@ -14,6 +14,7 @@ import (
 	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/roles/query/expression"
 	"github.com/torvik/tombline/internal/roles/query/plan"
+	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -23,7 +24,12 @@ const (
 	maxPartsPerPlan    = 64
 	maxCountPlanFactor = 8
 	maxPagesPerPlan    = 1 << 20
+	// A scan without an index lists every page, and keeps the list while it waits behind other long scans.
+	maxPagesPerUnindexedPlan = 1 << 16
 )
+
+// indexedColumns are those that a count by service and status selects.
+const indexedColumns = segment.ColumnResource | segment.ColumnAttributes | segment.ColumnStatus
 
 // prefetchPageCount disk reads of a scan can be in flight.
 const prefetchPageCount = 32
@@ -136,8 +142,13 @@ func (s *scan) readParts(ctx context.Context, maxPartCount int, read func(contex
 }
 
 func (s *scan) readBatches(ctx context.Context, parts []sourcePart, maxPartCount int, read func(context.Context, []plannedPart) error) error {
+	maxPageCount, selection := maxPagesPerPlan, &s.program.Selection
+	isCountedByIndex := selection.UsesTally && selection.NeedsOnlyServiceName && selection.Columns&^indexedColumns == 0
+	if !isCountedByIndex && len(selection.ServiceNames) == 0 && s.traces == nil && !s.readsOnlyCover {
+		maxPageCount = maxPagesPerUnindexedPlan
+	}
 	for len(parts) > 0 {
-		batchSize := limitBatchSize(parts, maxPartCount)
+		batchSize := limitBatchSize(parts, maxPartCount, maxPageCount)
 		plans, err := s.planParts(ctx, parts[:batchSize])
 		parts = parts[batchSize:]
 		if err == nil {
@@ -195,10 +206,10 @@ func (s *scan) splitSources() ([]sourcePart, error) {
 }
 
 // limitBatchSize returns how many of the first parts to plan at once: from 1 to maxCount.
-func limitBatchSize(parts []sourcePart, maxCount int) int {
+func limitBatchSize(parts []sourcePart, maxCount, maxPageCount int) int {
 	count, pageCount := 1, parts[0].PageCount
 	for ; count < min(maxCount, len(parts)); count++ {
-		if pageCount += parts[count].PageCount; pageCount > maxPagesPerPlan {
+		if pageCount += parts[count].PageCount; pageCount > maxPageCount {
 			break
 		}
 	}
