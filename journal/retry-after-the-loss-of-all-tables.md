@@ -19,6 +19,6 @@ From these it was concluded that storage had the rows before the loss. That was 
 
 **Fix.** While its table is incomplete, a replica releases records and truncates its log only through the offset that storage holds. An erasure then waits if storage is stalled during a refill. The replica sends the drop increments, which storage adds to its newest totals. A leader keeps its log until storage has a range or lags by 5 s, as its followers always did, so that it has the records if it leads again. That delays no erasure, since those wait for the followers.
 
-**What is left.** If storage lags by more than 5 s and all three tables are lost then, no disk has the records of the truncated entries. The frame of storage now states that gap, and `recover` reports it.
+**What is left.** If storage lags by more than 5 s and all three tables are lost then, no disk has the records of the truncated entries. Each later frame of storage now states that gap, so the offset that `recover` reports includes it, also after a restart.
 
 **Test.** `lost-all-tables-before-a-pull` keeps storage down across both restarts. It failed in 6 of 6 seeds before.

@@ -26,6 +26,8 @@ type Outcomes struct {
 	DropTotals []idempotency.Drop `json:"drop_totals,omitempty"`
 	// DropIncrements replaces DropTotals, in log order, if the log replica has lost its totals. Storage adds them to its own.
 	DropIncrements []idempotency.Drop `json:"drop_increments,omitempty"`
+	// GapThrough is set by storage: the end of the last offsets for which it got no Outcomes.
+	GapThrough uint64 `json:"gap_through,omitempty"`
 }
 
 // AddRecord appends logged to o.Records.

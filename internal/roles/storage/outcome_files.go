@@ -67,7 +67,8 @@ func openOutcomeFiles(filesystem vfs.FS, directory string) (*outcomeFiles, error
 	for _, start := range slices.Backward(o.starts) {
 		stored, err := o.readFile(start)
 		if len(stored) > 0 {
-			o.history = stored[len(stored)-1].History
+			last := stored[len(stored)-1]
+			o.history, o.gapThrough = last.History, max(o.gapThrough, last.GapThrough)
 		}
 		if len(stored) > 0 || err != nil {
 			return o, err
@@ -181,6 +182,7 @@ func (o *outcomeFiles) appendOutcomes(outcomes *partitionrpc.Outcomes) (err erro
 		o.gapThrough = outcomes.After
 		o.mutex.Unlock()
 	}
+	outcomes.GapThrough = o.gapThrough
 	isNewFile := o.file == nil
 	if isNewFile {
 		// A file with this name has no intact content.

@@ -43,6 +43,21 @@ func TestOutcomesSurviveAPowerLossUntilTheyAreReplicated(t *testing.T) {
 	}
 }
 
+func TestGapInOutcomesSurvivesARestart(t *testing.T) {
+	const gapThrough = 7
+	filesystem := vfs.NewMem()
+	files := writeOutcomes(t, filesystem, 3, 10)
+	for after := uint64(gapThrough); after < gapThrough+2; after++ {
+		require.NoError(t, files.appendOutcomes(&partitionrpc.Outcomes{After: after, History: partitionrpc.History{Through: after + 1}}))
+		reopened, err := openOutcomeFiles(filesystem, "/")
+		require.NoError(t, err)
+		if before, actual := files.getFirstOffset(), reopened.getFirstOffset(); before != gapThrough || actual != gapThrough {
+			t.Fatalf("getFirstOffset() is %d, and %d after a restart, expected %d", before, actual, gapThrough)
+		}
+		files = reopened
+	}
+}
+
 func FuzzDamagedOutcomeFile(f *testing.F) {
 	const count = 3
 	files := writeOutcomes(f, vfs.NewMem(), count, 10)

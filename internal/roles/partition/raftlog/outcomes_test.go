@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -15,7 +16,7 @@ import (
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
-func TestOutcomesHoldOnlyTheChangedDropTotals(t *testing.T) {
+func TestOutcomesHoldTheChangedDropTotalsOrElseTheirIncrements(t *testing.T) {
 	env := platform.NewSystemEnv()
 	env.FS = vfs.NewMem()
 	database, err := idempotency.OpenDatabase(env, "/idempotency")
@@ -46,4 +47,16 @@ func TestOutcomesHoldOnlyTheChangedDropTotals(t *testing.T) {
 	requireTotals("after its write")
 	log.Restore(log.State, 30)
 	requireTotals("after a restart")
+
+	// The table is lost, and the log starts after offset 30.
+	log.Unwritten = state.Unwritten{}
+	log.Restore(log.State, 0)
+	applyDrop(40, 2)
+	if _, err = table.Write(); !errors.Is(err, ErrTableIncomplete) {
+		t.Fatalf("Write() = %v, expected %v", err, ErrTableIncomplete)
+	}
+	expected := []idempotency.Drop{{Sequence: 7, Service: 2, LogOffset: 40, Count: 40}}
+	if actual := table.ReadOutcomes(20, 40); actual.After != 30 || len(actual.DropTotals) > 0 || !slices.Equal(actual.DropIncrements, expected) {
+		t.Errorf("ReadOutcomes(20, 40) = %+v, expected a gap through offset 30 and the increments %+v", actual, expected)
+	}
 }
