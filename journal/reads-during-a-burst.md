@@ -26,14 +26,28 @@ Two workloads, on a shared guest at a load of 10 to 30, one run for each row:
 
 | After | Stored: slowest read, s | Hottest: median; failed of 225 |
 |---|--:|--:|
-| Release 0.3.0 | 9.0 | 22 for the three scans; 128 |
+| No change | 9.0 | 128 of the 135 counts and searches failed |
 | Lists, link index, time range, traces | | 5.1; 74 |
 | The cache of rows | | 3.7; 34 |
 | Dictionaries, link owners, newest tombstones | 8.0 (20,000) | 3.1; 32 |
 | The cache of cells, no scan above half of the pages | 3.5 (20,000) | |
 | Owners, and the pause of the sweep | 0.25, 0.38, 0.51, 1.15 and 2.95; 0.48 (20,000) | 1.1; none |
 
-The last row is from a load of 30 to 50, and in its two slow runs the lookups were slow too. **The live workload misses a p99 of 1 s:** it has 5.2 s, and 6.0 s with the hottest riders, on cores that ingest and the sweep already fill.
+The last row is from a load of 30 to 50, and in its two slow runs the lookups were slow too.
+
+On an idle EPYC guest, `f6edeec7` and release 0.3.0 ran side by side three times. The live workload had four cores and 250,000 records/s (`scripts/measure-erasure-burst --rate 250000 --warmup 35 --duration 40`). That commit also reads the masked pages of a count as items of its plan, so that lookups do not wait for a whole segment.
+
+| | Median, s | p99, s | Slowest lookup, s | Failed |
+|---|---|---|---|---|
+| Stored | 0.03, 0.02, 0.04 | at most 0.35, 0.42, 0.53 | | none |
+| Live, 5,000, release 0.3.0 | 10.3, 5.2, 9.8 | 31, 31, 30 | 28, 18, 29 | 96, 101 and 102 of 200 |
+| Live, 5,000 | 0.09, 0.05, 0.09 | 2.8, 0.76, 1.01 | 0.72, 0.46, 0.21 | none |
+| Live, the hottest 5,000 | 0.25, 0.14, 0.24 | 4.0, 1.6, 3.4 | 0.50, 0.35, 0.77 | none |
+| Live, 20,000 | 0.54, 0.26, 1.39 | 11, 3.9, 28 | 0.96, 0.46, 1.39 | none |
+
+The sweeps of a burst took 128 erasures, then 2,048, then the rest. In a store of the last minutes each replaced most pages, and the cache starts again for a replaced page. A busy node therefore sweeps a set of up to 2 GiB once for the whole burst.
+
+**The live workload misses a p99 of 1 s.** The tail is the counts. The erased riders have a tenth to a third of the rows, most of them not regrouped, and the first count has to find them by their traces on the one core that ingest leaves, while discovery keeps adding link tombstones.
 
 **Wrong guesses.** The sort was the largest item of the profile, and removing it changed little: the cluster stayed saturated by the next item. I then assumed that a row names its owner and nothing else. Such a row has two fingerprints, so the first form of that shortcut never applied.
 

@@ -22,6 +22,9 @@ const (
 	minSweepWeight       = 128
 	maxSweepGrowthFactor = 16
 	targetSweepTime      = 20 * time.Minute
+	// A busy node sweeps a set of up to maxSinglePassBytes for a whole burst at once. Each shorter sweep
+	// would replace most of its pages too, and reads would mask each of those again.
+	maxSinglePassBytes = 2 << 30
 )
 
 // sweepProgress belongs to the scrub task.
@@ -67,6 +70,9 @@ func (s *scrubber) runSweep(ctx context.Context) (time.Duration, error) {
 	weight := min(max(progress.weight, minSweepWeight), maxListedTombstoneCount)
 	var entries []*entry
 	s.set.mutex.Lock()
+	if s.set.status.StoredBytes <= maxSinglePassBytes && s.set.manager.addedRows.isBusy() {
+		weight = maxListedTombstoneCount
+	}
 	swept := s.findSweptSequenceLocked(progress.view)
 	view := limitSweep(progress.view, swept, weight).LimitLinks(swept, s.set.manager.fingerprints.maxCount)
 	for class, members := range s.set.classes {

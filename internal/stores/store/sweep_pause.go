@@ -36,6 +36,8 @@ func (r *rowRate) addRows(rowCount int64) (rowsPerSecond float64) {
 	return r.rowsPerSecond
 }
 
+func (r *rowRate) isBusy() bool { return r.addRows(0) >= busyRowsPerSecond }
+
 // sweepPause is the time after a sweep in which the next takes no newer tombstones. The zero value has ended.
 type sweepPause struct{ idleEnd, busyEnd time.Time }
 
@@ -47,7 +49,7 @@ func newSweepPause(start time.Time) sweepPause {
 // getDelay returns 0 if p has ended on a node with rate, and else when to ask again.
 func (p sweepPause) getDelay(rate *rowRate) time.Duration {
 	delay := time.Until(p.idleEnd)
-	if rate.addRows(0) >= busyRowsPerSecond {
+	if rate.isBusy() {
 		delay = max(delay, min(time.Until(p.busyEnd), time.Second))
 	}
 	return max(delay, 0)

@@ -116,3 +116,30 @@ func TestBusyNodeSweepsOnceAnIntervalAndIdleNodeAtOnce(t *testing.T) {
 		f.requireScrubbed()
 	})
 }
+
+func TestBusyNodeSweepsASmallSetOnceForABurst(t *testing.T) {
+	runWithStore(t, Config{}, Options{DefersMerges: true}, func(t *testing.T, f *fixture) {
+		f.append(1, 4)
+		f.manager.addedRows.addRows(100 * busyRowsPerSecond)
+		// The first erasure starts the interval, so the burst is complete when the next sweep starts.
+		f.eraseStoredRider()
+		time.Sleep(time.Second)
+		for index := range 4 * minSweepWeight {
+			if index%32 == 0 {
+				f.eraseStoredRider()
+			} else {
+				f.ledger.erase(f.ledger.digestSubject("user.id", fmt.Sprint("absent-", index)))
+			}
+		}
+		snapshot := f.Snapshot()
+		defer snapshot.Release()
+		file := snapshot.entries[0].file
+		generation := file.Generation()
+		f.manager.addedRows.addRows(1000 * busyRowsPerSecond)
+		waitForBackgroundWork()
+		f.requireScrubbed()
+		if patchCount := file.Generation() - generation; patchCount != 1 {
+			t.Fatalf("the burst took %d patches, expected 1", patchCount)
+		}
+	})
+}

@@ -61,6 +61,8 @@ type maskCache struct {
 	searchedSequence uint64
 	hitSequences     map[uint32]uint64
 	pages            map[uint32]*pageMask
+	// hasErasedEntry is set once those tombstones may erase a dictionary entry.
+	hasErasedEntry bool
 }
 
 // pageMask is the immutable result of a mask for the page at extent.
@@ -120,7 +122,7 @@ func getMaskCache(f *segment.File, predicate *FilePredicate) *maskCache {
 func (c *maskCache) copyUnscrubbedPages(earlier *maskCache) (sizeBytes int) {
 	earlier.mutex.Lock()
 	defer earlier.mutex.Unlock()
-	c.searchedSequence = max(c.searchedSequence, earlier.searchedSequence)
+	c.searchedSequence, c.hasErasedEntry = max(c.searchedSequence, earlier.searchedSequence), earlier.hasErasedEntry
 	for number, sequence := range earlier.hitSequences {
 		if sequence <= c.fileStamp.Sequence {
 			continue
@@ -137,6 +139,13 @@ func (c *maskCache) getSearchedSequence() uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.searchedSequence
+}
+
+// keepsAllEntries reports whether the tombstones through sequence are known to erase no dictionary entry, which spares a search.
+func (c *maskCache) keepsAllEntries(sequence uint64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.searchedSequence >= sequence && !c.hasErasedEntry
 }
 
 // searchIndexes raises searchedSequence to that of predicate.Mask, unless isWorthwhile rejects the predicate of the missing tombstones.
@@ -164,7 +173,8 @@ func (c *maskCache) searchIndexes(f *segment.File, predicate *FilePredicate, isW
 	for _, number := range numbers {
 		c.hitSequences[number] = mask.ViewStamp.Sequence
 	}
-	c.searchedSequence = mask.ViewStamp.Sequence
+	entries := later.entries.Load()
+	c.searchedSequence, c.hasErasedEntry = mask.ViewStamp.Sequence, c.hasErasedEntry || entries == nil || !entries.isEmpty()
 	addedCount := len(c.hitSequences) - earlierCount
 	c.mutex.Unlock()
 	f.Cache.Masks.Grow(segment.CacheKey{File: f}, c, int64(addedCount*hitSequenceBytes))
@@ -302,6 +312,9 @@ func (e *Evaluator) classifyUnknownRows(f *segment.File, p *page.Page, predicate
 	predicate.Mask.OnWork()
 	later, err := predicate.getLaterPredicate(sequence)
 	if err == nil {
+		if later.entries.Load() == nil && getMaskCache(f, predicate).keepsAllEntries(predicate.Mask.ViewStamp.Sequence) {
+			later.entries.Store(&matchingEntries{firstPage: f.Header().Pages.Count})
+		}
 		e.erased, err = filterRows(f, e, p, append(e.erased[:0], e.unknown...), later, true)
 	}
 	if err != nil {
