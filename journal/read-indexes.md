@@ -27,7 +27,7 @@ Closed windows of the on-call data set, in bytes for each page:
 | A quarter of the 8-byte pieces of words with a digit, chosen by hash | 403 pieces | Serves substrings, but hashes at every byte. |
 | The pieces that start with a digit from 0 to 3 and have no space | 373 B with the values, 3.0% | Chosen. Eight bytes are tested at once. A text without such a digit is not served. |
 
-A span page takes 140 B, 1.0%. Computing the filters was 0.06% of the CPU of the nodes for lean traffic and 0.29% for mostly logs, in one profile each. Only pages that will not be encoded again get them, so the scrubs of the first stage pay nothing. The cost for an erasure in a closed block was not measured.
+A span page takes 140 B, 1.0%. Computing the filters is 0.28% of the CPU of the nodes for lean traffic and 0.47% for mostly logs, in one profile each. Leaving them out of the pages of runs that a merge encodes again gave 0.06% and 0.29%, but half of the last hour, which is searched most, had none. The pages that wait for a round get none, so the scrubs of the first stage pay nothing. The cost for an erasure in a closed block was not measured.
 
 They are a column of the summary frame, not a table of their own. A scrub then rebuilds and zeroes them in the write that it makes anyway, a merge copies them, and no key is needed: the same page holds the values in clear. `tombline inspect` rebuilds them and compares.
 

@@ -381,7 +381,7 @@ func (w *Writer) flushPage() {
 		w.counts.AddPage(len(w.pages), e.Entry.Signal, e)
 	}
 	e.Codec.OmitsHuffman = w.options.Lifetime == UntilRound || w.options.Lifetime == UntilMerge && w.firstKey != w.lastKey
-	e.AddsValueFilters = !e.Codec.OmitsHuffman
+	e.AddsValueFilters = w.options.Lifetime != UntilRound
 	w.writePage(e.Finish(), e.TraceIDs)
 }
 
