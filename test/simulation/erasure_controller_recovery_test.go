@@ -130,15 +130,20 @@ func eraseAfterLedgerRollback(i simulator.Injector) {
 	}
 }
 
-// keepStoppedControllers keeps the control group from replacing a member during a scenario.
-func keepStoppedControllers(c *config.Config) { c.RepairDelay = time.Hour }
+func setRepairDelay(delay time.Duration) func(*config.Config) {
+	return func(c *config.Config) { c.RepairDelay = delay }
+}
+
+func loseTwoOfFourControllers(i simulator.Injector) {
+	for len(i.ListMachinesWithRole(cluster.RoleController)) < 4 {
+		i.AddMachine([]cluster.Role{cluster.RoleController})
+	}
+	i.LoseControllerMajority(true)
+}
 
 func init() {
 	scenarios["stale-survivor-beside-clients"] = simulator.Scenario{Run: func(i simulator.Injector) { i.LoseControllerMajority(true) }}
-	scenarios["stale-survivor-beside-a-current-one"] = simulator.Scenario{Configure: keepStoppedControllers, Run: func(i simulator.Injector) {
-		for len(i.ListMachinesWithRole(cluster.RoleController)) < 4 {
-			i.AddMachine([]cluster.Role{cluster.RoleController})
-		}
-		i.LoseControllerMajority(true)
-	}}
+	scenarios["stale-survivor-beside-a-current-one"] = simulator.Scenario{Configure: setRepairDelay(time.Hour), Run: loseTwoOfFourControllers}
+	// With this seed the survivor is the added controller, which is in no join list and leaves the group while it is down.
+	scenarios["survivor-that-the-group-has-replaced"] = simulator.Scenario{Seed: 13, Configure: setRepairDelay(time.Second), Run: loseTwoOfFourControllers}
 }

@@ -103,6 +103,8 @@ type Agent struct {
 
 	mutex sync.RWMutex
 	peers []cluster.Peer
+	// standbyController, unless 0, is asked after the members of the control group.
+	standbyController cluster.NodeID
 	// addresses holds the newest address of each node, from the map or from a probe.
 	addresses map[cluster.NodeID]string
 	leaders   map[cluster.PartitionID]cluster.NodeID
@@ -229,6 +231,9 @@ func (a *Agent) ListControllers() []transport.Target {
 		if !hasMap || !slices.Contains(covered, address) {
 			targets = append(targets, transport.Target{Address: address})
 		}
+	}
+	if a.standbyController != 0 {
+		targets = append(targets, transport.To(a.standbyController))
 	}
 	return targets
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,7 +36,7 @@ func (a *Agent) Run(ctx context.Context, collect func() cluster.Report) error {
 	workers.Go(func() { a.publishGenerations(ctx) })
 	workers.Go(func() { a.config.Layouts.Run(ctx, a, a.transport, a.client) })
 
-	for isConnected := true; ; {
+	for isConnected, failureCount := true, 0; ; {
 		if a.isQuarantineRequested.Load() {
 			return a.applyVerdict(controller.VerdictQuarantine)
 		}
@@ -50,6 +51,12 @@ func (a *Agent) Run(ctx context.Context, collect func() cluster.Report) error {
 			a.env.Logger.Info("heartbeats succeed again")
 		}
 		if isConnected = err == nil; isConnected {
+			failureCount = 0
+		} else {
+			failureCount++
+		}
+		a.selectStandbyController(failureCount)
+		if isConnected {
 			if err := a.applyHeartbeatResponse(response); err != nil {
 				return err
 			}
@@ -62,6 +69,24 @@ func (a *Agent) Run(ctx context.Context, collect func() cluster.Report) error {
 			return nil
 		}
 	}
+}
+
+// selectStandbyController makes calls try one controller outside the group, another after each failed
+// heartbeat: a recovery may have made it the only member. An election ends before the first is tried.
+func (a *Agent) selectStandbyController(failureCount int) {
+	const minFailureCount = 3
+	var selected cluster.NodeID
+	if failureCount >= minFailureCount {
+		standbys := slices.DeleteFunc(slices.Clone(a.Map().Nodes), func(node cluster.Node) bool {
+			return !node.HasRole(cluster.RoleController) || node.ControlMember || node.Decommissioned
+		})
+		if len(standbys) > 0 {
+			selected = standbys[failureCount%len(standbys)].ID
+		}
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.standbyController = selected
 }
 
 // sendHeartbeat calls the controllers. peerDelta is the result of fetchPeerMap if the call
