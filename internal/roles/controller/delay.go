@@ -204,10 +204,12 @@ func (l *leadership) logDelays(clusterMap *cluster.Map, previous, nodes map[clus
 	}
 }
 
-// handOverIfStalled passes the leadership of the control group on if this node is stalled. Late links wait for its commits.
-func (l *leadership) handOverIfStalled(nodes map[cluster.NodeID]placement.NodeCondition) {
+// handOverIfDelayed passes the leadership of the control group on, because late links wait for its commits.
+// It does so once this node is delayed, and clusterMap has moved its partitions.
+func (l *leadership) handOverIfDelayed(clusterMap *cluster.Map, nodes map[cluster.NodeID]placement.NodeCondition) {
 	raftStatus := l.group.Raft().Status()
-	if !nodes[cluster.NodeID(raftStatus.Leader)].Stalled {
+	self := cluster.NodeID(raftStatus.Leader)
+	if !nodes[self].Delayed || slices.ContainsFunc(clusterMap.Partitions, func(partition cluster.Partition) bool { return partition.GetPreferredNode() == self }) {
 		return
 	}
 	for _, voter := range raftStatus.Voters {

@@ -131,7 +131,7 @@ func (l *leadership) runPlanner(ctx context.Context, term uint64) {
 			l.reconcileControlGroup(d, input, term)
 			l.logDelays(input.Map, previousNodes, input.Nodes)
 			previousNodes = input.Nodes
-			l.handOverIfStalled(input.Nodes)
+			l.handOverIfDelayed(input.Map, input.Nodes)
 			if d.Header.Adoption.IsOpen {
 				return nil
 			}
