@@ -53,6 +53,8 @@ type attempt struct {
 	view      *tombstone.View
 	isStarted chan struct{}
 	source    *source
+	// idleReader, unless nil, has decoded the symbols of collectedSlices.
+	idleReader atomic.Pointer[sliceReader]
 
 	mutex sync.Mutex
 	// ownerLists holds a message for each source, and linkRows the result of encodeLinkRows, by link shard.

@@ -2,18 +2,12 @@ package regroup
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io"
-	"math"
-	"slices"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/stores/segment/build"
-	"github.com/torvik/tombline/internal/stores/segment/split"
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
@@ -58,41 +52,14 @@ func (t *task) buildLinkRun(request *buildRequest, result *buildResult) error {
 }
 
 func (t *task) buildRowRun(request *buildRequest, result *buildResult) error {
-	var readers []io.Reader
-	var streams []peerStream
-	for _, node := range t.Sources {
-		if slices.Contains(request.OmittedSources, node) {
-			continue
-		}
-		if collected, isCollected := t.takeSlice(sliceKey{node, request.Shard.Index}); isCollected {
-			readers = append(readers, collected.newReader())
-			continue
-		}
-		stream, err := t.openStream(slicesMethod, node, &streamRequest{Round: t.Round, RowShards: []uint32{request.Shard.Index}})
-		if err != nil {
-			return err
-		}
-		defer stream.Close()
-		readers, streams = append(readers, stream), append(streams, stream)
-	}
-	maxLargeBytes := min(build.MaxLargeValueBytes, int(t.host.maxWeight))
-	if t.IsSmallest {
-		maxLargeBytes = math.MaxInt
-	}
-	reader, err := split.NewSliceReader(readers, maxLargeBytes)
-	if errors.Is(err, build.ErrTooManyLargeValues) {
-		return fmt.Errorf("%w: its resources, scopes and names above 4 KiB exceed %d bytes", errTooLarge, maxLargeBytes)
-	} else if err != nil {
+	input, err := t.openSlices(request)
+	if err != nil {
 		return err
 	}
-	result.Run, err = t.writeRun(request.Shard, func(builder *build.Builder) (isComplete bool, err error) {
-		isComplete, err = reader.Fill(builder, t.host.maxBuilderBytes)
-		for index := 0; isComplete && err == nil && index < len(streams); index++ {
-			err = streams[index].readEnd()
-		}
-		return isComplete, err
-	})
-	result.RowCount, result.IsNearLimit = reader.RowCount(), !t.IsSmallest && reader.GetLargeBytes() > maxLargeBytes/2
+	defer input.close()
+	result.IsNearLimit = !t.IsSmallest && input.reader.GetLargeBytes() > t.getMaxLargeBytes()/2
+	result.Run, err = t.writeRun(request.Shard, func(builder *build.Builder) (bool, error) { return input.fill(builder, t.host.maxBuilderBytes) })
+	result.RowCount = input.rowCount
 	return err
 }
 

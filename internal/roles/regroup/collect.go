@@ -17,13 +17,13 @@ type sliceKey struct {
 	rowShard uint32
 }
 
-// collectedSlice holds the messages of a slice. The slices of one stream share their symbols.
+// collectedSlice holds the messages of a slice. All slices of one source have the same symbols.
 type collectedSlice struct{ symbols, blocks [][]byte }
 
-// newReader returns the stream of slicesMethod for the shard of c.
-func (c collectedSlice) newReader() io.Reader {
+// newMessageReader returns the stream of the messages of sections.
+func newMessageReader(sections ...[][]byte) io.Reader {
 	var buffers net.Buffers
-	for _, message := range slices.Concat(c.symbols, c.blocks, [][]byte{nil}) {
+	for _, message := range slices.Concat(sections...) {
 		buffers = append(buffers, binary.LittleEndian.AppendUint32(nil, uint32(len(message))), message)
 	}
 	return &buffers
@@ -40,7 +40,7 @@ func (t *task) collectInputs(request *collectRequest) (*collectResult, error) {
 	platform.RunConcurrently(len(nodes), len(nodes), func(index int) {
 		node := nodes[index]
 		rowShards := slices.Concat(request.RowShards, request.ExtraRowShards[node])
-		if len(rowShards) > 0 && node != t.host.localID && slices.Contains(t.Sources, node) && !slices.Contains(request.OmittedSources, node) {
+		if len(rowShards) > 0 && slices.Contains(t.Sources, node) && !slices.Contains(request.OmittedSources, node) {
 			errs[index] = t.collectSlices(node, rowShards, &collectedBytes)
 		}
 		for _, linkShard := range request.LinkShards[node] {
@@ -87,7 +87,7 @@ func (t *task) collectSlices(source cluster.NodeID, rowShards []uint32, collecte
 		if err != nil || collectedBytes.Load() > maxSliceExpansion*t.host.maxWeight {
 			return err
 		}
-		if blocks := readSection(); err == nil {
+		if blocks := append(readSection(), nil); err == nil {
 			t.mutex.Lock()
 			t.collectedSlices[sliceKey{source, rowShard}] = collectedSlice{symbols, blocks}
 			t.mutex.Unlock()

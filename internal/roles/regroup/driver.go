@@ -90,11 +90,12 @@ type term struct {
 	ctx                  context.Context
 	flushers, executions sync.WaitGroup
 	// exchanged, unless nil, is a round whose exchange has overlapped with its predecessor.
-	exchanged     *round
-	limitDivisor  float64
-	suspects      map[cluster.NodeID]suspicion
-	lastSuspicion time.Time
-	speeds        speeds
+	exchanged    *round
+	limitDivisor float64
+	suspects     map[cluster.NodeID]suspicion
+	// lastSuspicion and previousSuspicion are the times of the last two failures that suspects counts.
+	lastSuspicion, previousSuspicion time.Time
+	speeds                           speeds
 	// Rounds do not grow for targetRoundDuration after lastNodeFailure, which has failed a whole round, so that they fit between frequent failures.
 	lastNodeFailure time.Time
 	// regroupedThrough holds for each partition an uptime before which all its rows are committed.

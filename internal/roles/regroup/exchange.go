@@ -25,6 +25,8 @@ const (
 	// a round, unless one has failed within protectionPeriod, and overlap their rounds only when those are behind.
 	minLargeNodeCount = 8
 	protectionPeriod  = 10 * time.Minute
+	// Full protection sends each slice twice. It applies while the last two failures of nodes are within fullProtectionPeriod.
+	fullProtectionPeriod = time.Minute
 )
 
 func (r *round) isLarge() bool {
@@ -33,7 +35,7 @@ func (r *round) isLarge() bool {
 
 // runExchange plans the round after previous, which may be nil, and runs its exchange if it has parts. It notes its failures.
 func (t *term) runExchange(ctx context.Context, previous *round) (r *round, err error) {
-	for range maxExchangeCount {
+	for count := 1; ; count++ {
 		if r, err = t.planNextRound(ctx, previous); err == nil && r.partCount > 0 {
 			if err = t.exchangeRows(ctx, r, previous); err != nil {
 				r.cancel()
@@ -43,14 +45,16 @@ func (t *term) runExchange(ctx context.Context, previous *round) (r *round, err 
 		if err == nil {
 			return r, nil
 		} else if ctx.Err() != nil {
-			break
+			return nil, err
 		}
-		t.noteFailure(err)
-		if cause, isAttributed := errors.AsType[*failure](err); !isAttributed || cause.endsRound() {
-			break
+		if cause, isAttributed := errors.AsType[*failure](err); !isAttributed || cause.endsRound() || count == maxExchangeCount {
+			t.noteFailure(err)
+			return nil, err
 		}
+		// One loss says nothing about the size of the round.
+		t.countEvent("exchange_repeated")
+		t.logger.Debug("the exchange of a round has failed and is repeated", "error", err)
 	}
-	return nil, err
 }
 
 func (t *term) planNextRound(ctx context.Context, previous *round) (r *round, err error) {
@@ -77,6 +81,7 @@ func (t *term) planNextRound(ctx context.Context, previous *round) (r *round, er
 	}
 	t.describeNodes(ctx, r.input)
 	r.isProtected = r.isLarge() || time.Since(t.lastSuspicion) < protectionPeriod
+	r.isFullyProtected = time.Since(t.previousSuspicion) < fullProtectionPeriod
 	r.plan, err = planRound(r.input)
 	return r, err
 }

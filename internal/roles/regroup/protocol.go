@@ -208,7 +208,7 @@ type collectRequest struct {
 	taskRequest
 	// Version is a layout that the callee waits for.
 	Version layout.Version `json:"version,omitempty"`
-	// RowShards are copied from every other source but OmittedSources.
+	// RowShards are copied from every source but OmittedSources.
 	RowShards      []uint32         `json:"row_shards,omitempty"`
 	OmittedSources []cluster.NodeID `json:"omitted_sources,omitempty"`
 	// ExtraRowShards are copied only from the source that is their key, and LinkShards only from that joiner.

@@ -39,7 +39,8 @@ type round struct {
 	// notedUptime decides which windows the joins read. Their links must not expire before the commit.
 	notedUptime time.Duration
 	// With isProtected, the results of the exchange are copied to a second node, so that the round survives the loss of one.
-	isProtected bool
+	// With isFullyProtected, two nodes of each shard collect all its slices, so that it survives the loss of several.
+	isProtected, isFullyProtected bool
 	// minLateDuration is that constant or minIdleLateDuration.
 	minLateDuration time.Duration
 	// cancel ends the attempts of all nodes. isFinished is closed when the round has committed or failed.

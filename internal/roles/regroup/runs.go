@@ -222,8 +222,11 @@ func (w *runWriter) collectSlices(ctx context.Context) (reportCounts map[cluster
 		run.plannedBuilder = candidates[index][0]
 		request := w.getCollectRequest(requests, run.plannedBuilder)
 		request.RowShards = append(request.RowShards, run.id.Index)
-		// The slice that a builder has split itself would be lost with it.
-		if len(candidates[index]) > 1 {
+		// At least the slice that a builder has split itself would be lost with it.
+		if len(candidates[index]) > 1 && w.isFullyProtected {
+			request = w.getCollectRequest(requests, candidates[index][1])
+			request.RowShards = append(request.RowShards, run.id.Index)
+		} else if len(candidates[index]) > 1 {
 			extra := w.getCollectRequest(requests, candidates[index][1]).ExtraRowShards
 			extra[run.plannedBuilder] = append(extra[run.plannedBuilder], run.id.Index)
 		}

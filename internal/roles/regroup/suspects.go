@@ -25,7 +25,8 @@ type suspicion struct {
 // addSuspects counts the failures of ended. One that has also hit an overlapping round counts once.
 func (t *term) addSuspects(ended *round) {
 	for _, node := range ended.listSuspectedNodes() {
-		if t.lastSuspicion = time.Now(); !t.suspects[node].lastFailure.After(ended.startedAt) {
+		if !t.suspects[node].lastFailure.After(ended.startedAt) {
+			t.previousSuspicion, t.lastSuspicion = t.lastSuspicion, time.Now()
 			t.suspects[node] = suspicion{t.suspects[node].failureCount + 1, t.lastSuspicion}
 		}
 	}

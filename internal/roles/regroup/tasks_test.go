@@ -2,6 +2,7 @@ package regroup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -127,6 +128,26 @@ func TestRoundCommitsWhenANodeIsLostInAnyTask(t *testing.T) {
 			t.Errorf("no round had the event %s", event)
 		}
 	}
+}
+
+func TestFullyProtectedRoundBuildsWithoutItsSources(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
+		c.prepareRound()
+		c.term.lastSuspicion, c.term.previousSuspicion = time.Now(), time.Now()
+		for _, n := range c.nodes {
+			n.interceptTasks(func(name string, running *task, _ bool) error {
+				if name == "build" {
+					running.source.isSplit.Store(false)
+				}
+				if name == "build" && n.id == 1 {
+					running.attempt.cancel(errors.New("the node restarts"))
+				}
+				return running.attempt.ctx.Err()
+			})
+		}
+		c.requireCommit()
+		c.requireAllRegrouped()
+	})
 }
 
 func TestTasksLeaveASlowNode(t *testing.T) {
