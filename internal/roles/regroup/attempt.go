@@ -126,9 +126,6 @@ type task struct {
 	*attempt
 	ctx    context.Context
 	cancel context.CancelCauseFunc
-	// A build has waited yieldedDuration for the exchange of the next round.
-	isBuild         bool
-	yieldedDuration time.Duration
 }
 
 // runTask returns the error of run, or returns before run once ctx, the task or the attempt has ended.

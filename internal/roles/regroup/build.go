@@ -29,9 +29,8 @@ func (t *task) buildRun(request *buildRequest) (*buildResult, error) {
 		buildOfKind = t.buildLinkRun
 	}
 	result := new(buildResult)
-	t.isBuild = true
 	err := buildOfKind(request, result)
-	result.Duration = time.Since(startedAt) - t.yieldedDuration
+	result.Duration = time.Since(startedAt)
 	return result, err
 }
 

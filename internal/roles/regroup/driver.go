@@ -81,6 +81,8 @@ type Driver struct {
 	// The sources keep the lastRoundBytes for layout.GracePeriod after lastCommitTime.
 	lastRoundBytes int64
 	lastCommitTime time.Time
+	// failureTimes has the last failure of each node in any round.
+	failureTimes map[cluster.NodeID]time.Time
 }
 
 // term is the state of a Driver for one leadership.
@@ -93,10 +95,8 @@ type term struct {
 	exchanged    *round
 	limitDivisor float64
 	suspects     map[cluster.NodeID]suspicion
-	// lastSuspicion and previousSuspicion are the times of the last two failures that suspects counts.
-	lastSuspicion, previousSuspicion time.Time
-	speeds                           speeds
-	// Rounds do not grow for targetRoundDuration after lastNodeFailure, which has failed a whole round, so that they fit between frequent failures.
+	speeds       speeds
+	// Rounds do not grow for targetRoundDuration after lastNodeFailure, a call of halveLimit, so that they fit between frequent failures.
 	lastNodeFailure time.Time
 	// regroupedThrough holds for each partition an uptime before which all its rows are committed.
 	regroupedThrough []time.Duration
@@ -112,7 +112,7 @@ type term struct {
 func NewDriver(env platform.Env, config DriverConfig) *Driver {
 	factory := promauto.With(env.Metrics)
 	return &Driver{
-		DriverConfig: config, logger: env.Logger,
+		DriverConfig: config, logger: env.Logger, failureTimes: map[cluster.NodeID]time.Time{},
 		rounds:       factory.NewCounterVec(prometheus.CounterOpts{Name: "tombline_regroup_rounds_total", Help: "Rounds that this node has driven."}, []string{"outcome"}),
 		events:       factory.NewCounterVec(prometheus.CounterOpts{Name: "tombline_regroup_task_events_total", Help: "Departures of rounds from their plans."}, []string{"event"}),
 		phaseSeconds: factory.NewCounterVec(prometheus.CounterOpts{Name: "tombline_regroup_phase_seconds_total", Help: "Time that rounds have spent in each phase."}, []string{"phase"}),
@@ -264,9 +264,12 @@ func (t *term) noteFailure(err error) {
 		t.limitDivisor = min(4*t.limitDivisor, maxLimitDivisor)
 	case cause.Suspect != 0:
 		// A large round can also starve a node until it counts as stalled or unreachable.
-		t.limitDivisor = max(t.limitDivisor, min(2*t.limitDivisor, maxSlowDivisor))
-		t.lastNodeFailure = time.Now()
+		t.halveLimit()
 	}
+}
+
+func (t *term) halveLimit() {
+	t.limitDivisor, t.lastNodeFailure = max(t.limitDivisor, min(2*t.limitDivisor, maxSlowDivisor)), time.Now()
 }
 
 func (d *Driver) isBehind(next *plan) bool { return next.lag > d.Interval.Get()+maxLag }

@@ -25,8 +25,6 @@ const (
 	// a round, unless one has failed within protectionPeriod, and overlap their rounds only when those are behind.
 	minLargeNodeCount = 8
 	protectionPeriod  = 10 * time.Minute
-	// Full protection sends each slice twice. It applies while the last two failures of nodes are within fullProtectionPeriod.
-	fullProtectionPeriod = time.Minute
 )
 
 func (r *round) isLarge() bool {
@@ -80,8 +78,7 @@ func (t *term) planNextRound(ctx context.Context, previous *round) (r *round, er
 		}
 	}
 	t.describeNodes(ctx, r.input)
-	r.isProtected = r.isLarge() || time.Since(t.lastSuspicion) < protectionPeriod
-	r.isFullyProtected = time.Since(t.previousSuspicion) < fullProtectionPeriod
+	r.isProtected = r.isLarge() || t.countFailedNodes(protectionPeriod) > 0
 	r.plan, err = planRound(r.input)
 	return r, err
 }

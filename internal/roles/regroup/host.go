@@ -65,8 +65,7 @@ type Host struct {
 	// slots has a unit for each attempt, until it has freed its memory.
 	slots platform.Semaphore
 	// workPerRow is a time.Duration, that of the last large attempt.
-	workPerRow       atomic.Int64
-	lastExchangeWork atomic.Pointer[time.Time]
+	workPerRow atomic.Int64
 
 	mutex    sync.Mutex
 	attempts map[layout.Round]*attempt

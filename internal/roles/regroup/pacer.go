@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"runtime"
 	"time"
-
-	"github.com/torvik/tombline/internal/base/platform"
 )
 
 const (
@@ -15,8 +13,6 @@ const (
 	workQuantum = time.Millisecond
 	// A longer time between two yields was not spent computing.
 	maxChargedWork = 3 * workQuantum
-	// A build that yields to an exchange checks for its end after each exchangePollInterval.
-	exchangePollInterval = 10 * time.Millisecond
 	// A paced attempt takes at least minPacedCoreCount cores.
 	minPacedCoreCount = 0.25
 	// initialWorkPerRow is used until an attempt with minSampleRowCount rows has measured it.
@@ -100,28 +96,7 @@ func (p *pacer) yieldIfDue() {
 			a.host.Stores.YieldToCommits(work)
 		}
 	}
-	p.yieldToExchange()
 	p.yieldTime = time.Now().Add(workQuantum)
-}
-
-// yieldToExchange gives the only core of a node to the exchange of the next round while that computes.
-// An exchange has phases that wait for every node, and builds fill those waits or move to other nodes.
-func (p *pacer) yieldToExchange() {
-	t := p.task
-	if !t.isBuild {
-		t.host.lastExchangeWork.Store(new(time.Now()))
-		return
-	}
-	for platform.GetCoreCount() == 1 && t.ctx.Err() == nil {
-		if last := t.host.lastExchangeWork.Load(); last == nil || time.Since(*last) > maxChargedWork {
-			return
-		}
-		startedAt := time.Now()
-		time.Sleep(exchangePollInterval)
-		if t.yieldedDuration += time.Since(startedAt); !p.isWaiting {
-			p.watchdog.Reset(stallTimeout)
-		}
-	}
 }
 
 // checkProgress is yieldIfDue, and fails once the task has ended.

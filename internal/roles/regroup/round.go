@@ -39,8 +39,7 @@ type round struct {
 	// notedUptime decides which windows the joins read. Their links must not expire before the commit.
 	notedUptime time.Duration
 	// With isProtected, the results of the exchange are copied to a second node, so that the round survives the loss of one.
-	// With isFullyProtected, two nodes of each shard collect all its slices, so that it survives the loss of several.
-	isProtected, isFullyProtected bool
+	isProtected bool
 	// minLateDuration is that constant or minIdleLateDuration.
 	minLateDuration time.Duration
 	// cancel ends the attempts of all nodes. isFinished is closed when the round has committed or failed.
@@ -79,6 +78,7 @@ func (r *round) noteFailure(ctx context.Context, node cluster.NodeID, err error)
 	}
 	if !cause.endsRound() {
 		r.suspectedNodes[cause.Suspect] = true
+		r.driver.noteFailureTime(cause.Suspect)
 	}
 	return cause
 }
@@ -188,6 +188,9 @@ func (t *term) finishRound(ctx context.Context, r *round) error {
 	duration := r.exchangeDuration + writeDuration
 	if t.exchanged != nil {
 		duration = max(r.exchangeDuration, writeDuration)
+	}
+	if t.areFailuresFrequent() && len(r.listSuspectedNodes()) > 0 {
+		t.halveLimit()
 	}
 	t.adjustLimit(r.plan, r.input.limitDivisor, duration, w.isNearLimit)
 	return nil

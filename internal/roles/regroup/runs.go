@@ -37,6 +37,8 @@ type runWriter struct {
 	runs []*pendingRun
 	// omittedSources are not in the commit.
 	omittedSources []cluster.NodeID
+	// With isFullyProtected, two nodes of each shard collect all its slices, so that the round survives the loss of several.
+	isFullyProtected bool
 
 	// round.mutex guards the remaining fields and the runs during a pass.
 	// refusingNodes have failed to store a copy, and lostSenders to supply one.
@@ -58,7 +60,10 @@ type pendingRun struct {
 }
 
 func newRunWriter(r *round) *runWriter {
-	return &runWriter{round: r, refusingNodes: map[cluster.NodeID]bool{}, lostSenders: map[cluster.NodeID]bool{}, buildWork: map[cluster.NodeID]work{}}
+	return &runWriter{
+		round: r, isFullyProtected: r.driver.areFailuresFrequent(),
+		refusingNodes: map[cluster.NodeID]bool{}, lostSenders: map[cluster.NodeID]bool{}, buildWork: map[cluster.NodeID]work{},
+	}
 }
 
 func (w *runWriter) registerRound(ctx context.Context) error {
@@ -74,7 +79,11 @@ func (w *runWriter) registerRound(ctx context.Context) error {
 	for id := range registered.FindOpenWindow().AllShards() {
 		w.runs = append(w.runs, &pendingRun{id: id, stamp: watermark.Unbounded})
 	}
-	return w.addSubstitutes(ctx)
+	minBuilderCount := 1
+	if w.isFullyProtected {
+		minBuilderCount = 2
+	}
+	return w.addSubstitutes(ctx, minBuilderCount)
 }
 
 // findShard returns the current placement of the shard of run, and the request for a node of it.
@@ -135,8 +144,8 @@ func (w *runWriter) listReceivers(run *pendingRun) (receivers []cluster.NodeID) 
 	return receivers
 }
 
-// addSubstitutes asks for a further node for each shard that has too few for its copies, or no reliable one for its build.
-func (w *runWriter) addSubstitutes(ctx context.Context) error {
+// addSubstitutes asks for a further node for each shard that has too few for its copies, or fewer than minBuilderCount for its build.
+func (w *runWriter) addSubstitutes(ctx context.Context, minBuilderCount int) error {
 	substitution := catalog.Substitution{Round: w.registration.Round, AvoidedNodes: map[cluster.NodeID]bool{}}
 	for _, run := range w.runs {
 		shard, _ := w.findShard(run)
@@ -144,10 +153,10 @@ func (w *runWriter) addSubstitutes(ctx context.Context) error {
 			return !slices.Contains(run.Holders, node) && (w.isRefusing(node) || w.isSuspect(node))
 		})
 		// Without a backlog, a slow build costs less than a further copy of the shard.
-		canBuild := func(node cluster.NodeID) bool {
-			return w.isReliable(node) || !w.hasBacklog && w.getConcurrency(node) > 0
-		}
-		if len(usable) < w.registration.CopyCount || w.findSender(run) == 0 && !slices.ContainsFunc(usable, canBuild) {
+		builders := slices.DeleteFunc(slices.Clone(usable), func(node cluster.NodeID) bool {
+			return w.getConcurrency(node) == 0 || w.hasBacklog && !w.isReliable(node)
+		})
+		if len(usable) < w.registration.CopyCount || w.findSender(run) == 0 && len(builders) < minBuilderCount {
 			substitution.Shards = append(substitution.Shards, run.id)
 		}
 	}
@@ -260,7 +269,7 @@ func (w *runWriter) writeRuns(ctx context.Context) error {
 		if err := w.runPass(ctx); err != nil {
 			return err
 		}
-		if err := w.addSubstitutes(ctx); err != nil {
+		if err := w.addSubstitutes(ctx, 1); err != nil {
 			return err
 		}
 		if !slices.ContainsFunc(w.runs, func(run *pendingRun) bool { return len(run.Holders) == 0 || len(w.listReceivers(run)) > 0 }) {

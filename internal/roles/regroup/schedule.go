@@ -203,7 +203,6 @@ func (s *schedule) startTasks(start func(*execution)) {
 		start(started)
 		return true
 	}
-	waitingCounts := map[cluster.NodeID]int{}
 	for index, nodes := range s.candidates {
 		if len(nodes) == 0 || len(s.executions[index]) > 0 {
 			continue
@@ -212,7 +211,14 @@ func (s *schedule) startTasks(start func(*execution)) {
 		if rank := slices.IndexFunc(nodes, func(node cluster.NodeID) bool { return !s.lateNodes[node] }); rank > 0 {
 			nodes[0], nodes[rank] = nodes[rank], nodes[0]
 		}
-		if s.candidates[index] = nodes; len(nodes) > 0 && !tryStart(index, nodes[0]) {
+		// A task that only one node can run comes first.
+		if s.candidates[index] = nodes; len(nodes) == 1 {
+			tryStart(index, nodes[0])
+		}
+	}
+	waitingCounts := map[cluster.NodeID]int{}
+	for index, nodes := range s.candidates {
+		if len(nodes) > 0 && len(s.executions[index]) == 0 && !tryStart(index, nodes[0]) {
 			waitingCounts[nodes[0]]++
 		}
 	}

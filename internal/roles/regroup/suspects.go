@@ -15,6 +15,8 @@ const (
 	minSuspectCount  = 2
 	minSuspectPeriod = 2 * time.Minute
 	maxDoublingCount = 5
+	// Failures are frequent while two nodes have had one within frequentFailurePeriod.
+	frequentFailurePeriod = 30 * time.Second
 )
 
 type suspicion struct {
@@ -22,12 +24,34 @@ type suspicion struct {
 	lastFailure  time.Time
 }
 
+func (d *Driver) noteFailureTime(node cluster.NodeID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.failureTimes[node] = time.Now()
+}
+
+// countFailedNodes returns the number of nodes that have failed within period, which is at most protectionPeriod.
+func (d *Driver) countFailedNodes(period time.Duration) (count int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for node, failedAt := range d.failureTimes {
+		if age := time.Since(failedAt); age < period {
+			count++
+		} else if age >= protectionPeriod {
+			delete(d.failureTimes, node)
+		}
+	}
+	return count
+}
+
+// areFailuresFrequent reports whether a round may well lose several nodes.
+func (d *Driver) areFailuresFrequent() bool { return d.countFailedNodes(frequentFailurePeriod) > 1 }
+
 // addSuspects counts the failures of ended. One that has also hit an overlapping round counts once.
 func (t *term) addSuspects(ended *round) {
 	for _, node := range ended.listSuspectedNodes() {
 		if !t.suspects[node].lastFailure.After(ended.startedAt) {
-			t.previousSuspicion, t.lastSuspicion = t.lastSuspicion, time.Now()
-			t.suspects[node] = suspicion{t.suspects[node].failureCount + 1, t.lastSuspicion}
+			t.suspects[node] = suspicion{t.suspects[node].failureCount + 1, time.Now()}
 		}
 	}
 }

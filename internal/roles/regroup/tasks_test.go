@@ -96,7 +96,7 @@ func TestRoundCommitsWhenANodeIsLostInAnyTask(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				runWithCluster(t, seed, func(_ *testing.T, c *testCluster) {
 					c.prepareRound()
-					c.term.lastSuspicion = time.Now()
+					c.term.noteFailureTime(driverID)
 					lost, isRestart, isAfterTask := c.nodes[seed%nodeCount], seed/3%2 == 0, seed/6 == 1
 					var once sync.Once
 					lost.interceptTasks(func(taskName string, running *task, isFinished bool) error {
@@ -133,7 +133,8 @@ func TestRoundCommitsWhenANodeIsLostInAnyTask(t *testing.T) {
 func TestFullyProtectedRoundBuildsWithoutItsSources(t *testing.T) {
 	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
 		c.prepareRound()
-		c.term.lastSuspicion, c.term.previousSuspicion = time.Now(), time.Now()
+		c.term.noteFailureTime(1)
+		c.term.noteFailureTime(2)
 		for _, n := range c.nodes {
 			n.interceptTasks(func(name string, running *task, _ bool) error {
 				if name == "build" {
