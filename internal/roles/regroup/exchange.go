@@ -318,11 +318,7 @@ func (r *round) joinTraces(ctx context.Context, reserved *layout.Layout, previou
 		received.add(finished.result.Received)
 		r.linkNodes[finished.index], r.hasOmittedOwners = []cluster.NodeID{finished.node}, r.hasOmittedOwners || finished.result.HasOmittedOwners
 	})
-	for _, taskErr := range errs {
-		if err == nil {
-			err = taskErr
-		}
-	}
+	err = cmp.Or(err, cmp.Or(errs...))
 	if err == nil && received != scanned {
 		err = fmt.Errorf("%w: the joins of round %d have received %+v, expected %+v", errInconsistent, r.registration.Round, received, scanned)
 	}

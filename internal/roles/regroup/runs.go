@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -317,18 +316,12 @@ func (w *runWriter) runPass(ctx context.Context) error {
 
 // buildRuns calls noteBuilt for each of runs that one of its candidates has built.
 func (w *runWriter) buildRuns(ctx context.Context, runs []*pendingRun, candidates [][]cluster.NodeID, noteBuilt func(*pendingRun, cluster.NodeID)) error {
-	// inputErrors has the last error of each build that a peer has caused.
-	inputErrors := make([]atomic.Pointer[failure], len(runs))
 	errs, err := runTasks(ctx, w.round, candidates, func(ctx context.Context, index int, node cluster.NodeID) (*buildResult, error) {
 		request := &buildRequest{taskRequest: w.newTaskRequest(), OmittedSources: w.omittedSources}
 		if _, request.runRequest = w.findShard(runs[index]); request.Shard.Kind == layout.LinkShard {
 			request.LinkNodes = w.linkNodes[request.Shard.Index]
 		}
-		result, err := callTask(ctx, w.driver.Transport, node, buildMethod, request)
-		if err != nil && asFailure(node, err).Suspect != node {
-			inputErrors[index].Store(asFailure(node, err))
-		}
-		return result, err
+		return callTask(ctx, w.driver.Transport, node, buildMethod, request)
 	}, func(finished finishedTask[buildResult]) {
 		run, built := runs[finished.index], finished.result
 		w.addHolder(run, finished.node, built.Run)
@@ -344,18 +337,9 @@ func (w *runWriter) buildRuns(ctx context.Context, runs []*pendingRun, candidate
 		w.mutex.Unlock()
 		noteBuilt(run, finished.node)
 	})
-	for index := 0; err == nil && index < len(errs); index++ {
-		if errs[index] == nil {
-			continue
-		}
-		// A substitute would lack the same input.
-		if cause := inputErrors[index].Load(); cause != nil {
-			err = cause
-		}
-		w.mutex.Lock()
-		w.lastError = errs[index]
-		w.mutex.Unlock()
-	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.lastError = cmp.Or(cmp.Or(errs...), w.lastError)
 	return err
 }
 

@@ -129,6 +129,8 @@ func runTasks[Result any](ctx context.Context, r *round, candidates [][]cluster.
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	// inputErrors has the error of each unfinished task that a peer has caused.
+	inputErrors := map[int]error{}
 	ended := make(chan finishedTask[Result])
 	ticker := time.NewTicker(lateCheckInterval)
 	defer ticker.Stop()
@@ -145,6 +147,12 @@ func runTasks[Result any](ctx context.Context, r *round, candidates [][]cluster.
 				}
 			})
 		})
+		for index, inputError := range inputErrors {
+			// A further candidate would lack the same input.
+			if len(s.candidates[index]) == 0 && len(s.executions[index]) == 0 {
+				return errs, inputError
+			}
+		}
 		if len(s.runningCounts) == 0 {
 			return errs, nil
 		}
@@ -157,14 +165,18 @@ func runTasks[Result any](ctx context.Context, r *round, candidates [][]cluster.
 			case !slices.Contains(s.executions[task.index], task.execution):
 			case task.err == nil:
 				task.overtaken, errs[task.index] = s.finishTask(task.execution), nil
+				delete(inputErrors, task.index)
 				finish(task)
 			default:
 				s.removeExecution(task.execution)
 				s.candidates[task.index] = slices.DeleteFunc(s.candidates[task.index], func(node cluster.NodeID) bool { return node == task.node })
 				s.restrictedNodes[task.node] = true
 				r.driver.countEvent("failed")
-				if errs[task.index] = task.err; r.noteFailure(ctx, task.node, task.err).endsRound() {
-					return errs, task.err
+				cause := r.noteFailure(ctx, task.node, task.err)
+				if errs[task.index] = cause; cause.endsRound() {
+					return errs, cause
+				} else if cause.Suspect != task.node {
+					inputErrors[task.index] = cause
 				}
 			}
 		}
