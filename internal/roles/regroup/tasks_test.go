@@ -131,7 +131,7 @@ func TestRoundCommitsWhenANodeIsLostInAnyTask(t *testing.T) {
 }
 
 func TestFullyProtectedRoundBuildsWithoutItsSources(t *testing.T) {
-	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
+	runWithCluster(t, 1, func(_ *testing.T, c *testCluster) {
 		c.prepareRound()
 		c.term.noteFailureTime(1)
 		c.term.noteFailureTime(2)
