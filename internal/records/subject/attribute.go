@@ -73,7 +73,8 @@ func (s *scanner) scanKeyValue(key, anyValue []byte) {
 	}
 	switch text := value.Bytes(); value.Kind {
 	case record.StringValue, record.BytesValue:
-		if hasProbedToken && s.exemptSince == 0 && (isPlainID(text) || isAmbiguousAddress(text)) && s.matcher.prefilter.findCandidate(text, 0) == len(text) {
+		// The result of findCandidate also depends on the address of text.
+		if hasProbedToken && s.exemptSince == 0 && (isPlainID(text) || isAmbiguousAddress(text)) && s.matcher.prefilter.findCandidatePortable(text, 0) == len(text) {
 			break
 		}
 		if s.scanText(text); (isMatched || len(s.path) > 0) && (mayBeWrapped(text) || hasFoldedPrefixAt(text, 0, "id:") || hasFoldedPrefixAt(text, 0, "id=")) {

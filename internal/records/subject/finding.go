@@ -230,6 +230,9 @@ func (s *scanner) probeNormalized(source *pattern, value []byte, valueRank rank)
 	if source.impliesToken && isDistinctive(value, &s.valueTokens) {
 		s.findings = append(s.findings, finding{digest: s.matcher.tokenDigester.digestValue(value), rank: rankRecordOnly})
 	}
+	if len(s.matcher.upgradeDigesters) > 0 && source.digestsToken() && isDistinctive(value, &s.valueTokens) {
+		s.probeUpgradedKeys(value)
+	}
 }
 
 // markSecondForms marks the findings from the index first on as another form of a value. Both forms link, and only one counts as a person.
@@ -265,6 +268,12 @@ func (s *scanner) probeNormalizedToken(token []byte) {
 	if digest := m.tokenDigester.digestValue(token); s.exemptSince == 0 || s.precedesExemption(digest) {
 		s.findings = append(s.findings, finding{digest: digest, rank: s.tokenRank})
 	}
+	s.probeUpgradedKeys(token)
+}
+
+// probeUpgradedKeys records the distinctive token under each of Upgrade.ErasedKeys under which it was erased.
+func (s *scanner) probeUpgradedKeys(token []byte) {
+	m := s.matcher
 	for index := range m.upgradeDigesters {
 		digester := &m.upgradeDigesters[index]
 		through := min(cmp.Or(s.exemptSince, math.MaxUint64), cmp.Or(m.history.ExemptSince[m.rules.Keys[digester.keyIndex].Key], math.MaxUint64))

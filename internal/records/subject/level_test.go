@@ -273,3 +273,31 @@ func TestEarlierRowDoesNotHideAMatchInAKey(t *testing.T) {
 		}
 	}
 }
+
+// The vector prefilter reports a candidate wherever it would have to read into the next memory page.
+func TestMatchOfAnAttributeDoesNotDependOnItsAddress(t *testing.T) {
+	upgraded, err := subject.NewMatcher([32]byte{}, subject.DefaultRules().ApplyUpgrade(subject.Upgrade{Version: 1, ErasedKeys: []string{"device.id"}}))
+	require.NoError(t, err)
+	deviceDigest := digestSubject(t, upgraded, "device.id", "d-1000050")
+	upgraded = upgraded.WithHistory(subject.History{HasTombstone: func(digest record.SubjectDigest, _ uint64) bool { return digest == deviceDigest }})
+	const pageBytes = 4096
+	buffer := make([]byte, 2*pageBytes)
+	for _, test := range []struct {
+		key, value string
+		digest     record.SubjectDigest
+		expected   bool
+	}{
+		// An erasure of the first release has a tombstone only under its own key.
+		{"enduser.id", "d-1000050", deviceDigest, true},
+		{"user.email", "ion@example.com.md", digestSubject(t, upgraded, "user.id", "ion@example.com"), false},
+	} {
+		attribute := encodeAttribute(test.key, encodeString(test.value))
+		for offset := range pageBytes {
+			row := record.Row{Signal: record.Logs, Attributes: append(buffer[:offset], attribute...)[offset:]}
+			if actual := slices.Contains(upgraded.WithoutCaches().AppendSubjects(nil, &row), test.digest); actual != test.expected {
+				t.Errorf("match in %s=%s at offset %d = %t, expected %t", test.key, test.value, offset, actual, test.expected)
+				break
+			}
+		}
+	}
+}
