@@ -27,4 +27,5 @@ Eight values such as `user.id=48213007_x` beside that ID made the rider's own tr
 | Option | Result |
 |---|---|
 | Do not count a suffixed value, as for `_profile` | Rejected by reasoning: if real IDs have the form `48213007-no`, no identity vetoes a mention, and a job is not shared under other keys. |
-| Count a 16-bit bound of the stem instead, and keep the value under a key ID of its own | Chosen. All suffixes of one ID are one value, and nine riders are nine. Such a record has two owners instead of one. |
+| Count a 16-bit bound of the stem instead, and keep the value under a key ID of its own (b1da8ddf) | Built and removed. Earlier releases stored such a value under the key itself, so after the upgrade each rider counted twice, and a trace of 5 to 8 riders with IDs such as `48000100-no` kept its records. A history check across an upgrade found that. We had seen the double count and wrongly judged it too rare. No merge can repair it, because a bound cannot be traced to its subject. |
+| State it | Chosen. By its syntax each value is an identity, and can be another person. The receipt counts the trace, and a `value_pattern` prevents it. |

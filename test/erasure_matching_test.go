@@ -232,20 +232,31 @@ func TestErasureRemovesATraceWithEightVariantsOfItsRider(t *testing.T) {
 		bodies = append(bodies, "GET user:48213007_"+suffix)
 	}
 	sendTraceLogs(t, entry, "trip", bodies...)
-	// As identities, the suffixed forms of one ID count as one person, and those of nine IDs as nine.
-	identities, job := []string{"user.id=48213007", "address"}, []string{"summary"}
-	for index := range 9 {
-		identities = append(identities, fmt.Sprintf("user.id=48213007_%c", 'a'+index))
-		job = append(job, fmt.Sprintf("user.id=%d-no", 59990020+index))
-	}
-	sendTraceLogs(t, entry, "eight", identities[:10]...)
-	sendTraceLogs(t, entry, "nine", identities...)
-	sendTraceLogs(t, entry, "job", job...)
-	sendTraceLogs(t, entry, "suffixed", "user.id=59990020-no", "address", "sent user_77120034")
-	sendTraceLogs(t, entry, "vetoed", "user.id=59990021-no", "address", "sent user_48213007")
 	waitUntilErased(t, entry, fileErasure(t, entry, "48213007"))
-	waitUntilErased(t, entry, fileErasure(t, entry, "59990020-no"))
-	expectTraceLogCounts(t, entry, map[string]int{"trip": 0, "eight": 0, "nine": 0, "job": 9, "suffixed": 0, "vetoed": 2})
+	expectTraceLogCounts(t, entry, map[string]int{"trip": 0})
+}
+
+// A link row has only digests, and each suffixed identity can be another person.
+func TestEightSuffixedIdentitiesShareTheTraceOfTheirRider(t *testing.T) {
+	t.Parallel()
+	entry := harness.StartCluster(t, harness.Options{Config: "cut_interval: 100ms\n"}).Nodes[0]
+	bodies := []string{"user.id=48213007", "address"}
+	for index := range 8 {
+		bodies = append(bodies, fmt.Sprintf("user.id=48213007_%c", 'a'+index))
+	}
+	sendTraceLogs(t, entry, "seven", bodies[:9]...)
+	sendTraceLogs(t, entry, "eight", bodies...)
+	harness.Retry(t, func(ctx context.Context) (*client.RuleSet, error) {
+		return entry.Client.AddRules(ctx, client.Rules{Keys: []client.KeyRule{{Key: "user.id", ValuePattern: "[0-9]{8}"}}})
+	})
+	sendTraceLogs(t, entry, "pattern", bodies...)
+	erasureID := fileErasure(t, entry, "48213007")
+	waitUntilErased(t, entry, erasureID)
+	expectTraceLogCounts(t, entry, map[string]int{"seven": 0, "eight": 9, "pattern": 0})
+	erasure := harness.Retry(t, func(ctx context.Context) (*client.Erasure, error) { return entry.Client.GetErasure(ctx, erasureID) })
+	if erasure.KeptSharedTraceCount != 1 {
+		t.Errorf("the erasure counts %d kept traces, expected 1", erasure.KeptSharedTraceCount)
+	}
 }
 
 func TestCountsAreExactWithEveryWayToNameARider(t *testing.T) {

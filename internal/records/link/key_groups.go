@@ -23,8 +23,6 @@ const (
 	OtherPartyCounter = 62
 	// SecondFormCounter is that of a further spelling of an identity, such as a UUID without dashes.
 	SecondFormCounter = 63
-	// SuffixedCounter is that of an ID with a suffix, such as 48213007-b. A Bound of the ID before the suffix counts for it.
-	SuffixedCounter = 64
 	// MentionCounterCount is the most mentions of a key in one record that are owners. The counter of
 	// each is its index among those, so a record adds at most one value to any count.
 	MentionCounterCount = 32
@@ -54,7 +52,7 @@ type KeyGroup struct {
 	// Counter distinguishes the key IDs of one subject key and level.
 	Counter uint8
 	// IsUncounted is set for values that veto no mention, and of which more than MaxValueCount only stop their own links:
-	// those of OtherPartyCounter, SecondFormCounter and SuffixedCounter, and mentions that keep no record, such as service accounts.
+	// those of OtherPartyCounter and SecondFormCounter, and mentions that keep no record, such as service accounts.
 	IsUncounted bool
 	// IsOtherParty is set for the identities of a key in other_party_keys.
 	IsOtherParty bool

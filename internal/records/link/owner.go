@@ -15,7 +15,7 @@ type Kind uint8
 const (
 	// Subject is a value that the trace names.
 	Subject Kind = iota
-	// Bound is the operand of a comparison, or an ID without its suffix. It counts as a value, and is the subject of no erasure.
+	// Bound is the operand of a comparison. It counts as a value, and is the subject of no erasure.
 	Bound
 	// Shared means that the trace names more than MaxValueCount values of the key.
 	Shared

@@ -38,8 +38,6 @@ type finding struct {
 	rank     rank
 	// counter is the result of selectCounter for an identity.
 	counter uint8
-	// stemHash starts the digest of the ID before the suffix, if counter is link.SuffixedCounter.
-	stemHash [2]byte
 }
 
 // orderFindings sorts findings stably by rank, and keeps the first of each digest.
@@ -202,7 +200,6 @@ func (s *scanner) probeNormalized(source *pattern, value []byte, valueRank rank)
 		valueRank = rankRecordOnly
 	}
 	var counter uint8
-	var stem []byte
 	switch {
 	case valueRank >= rankMention:
 	case isSecondForm || isLower(value[len(value)-1]) && s.hasWordSuffix(value):
@@ -210,18 +207,9 @@ func (s *scanner) probeNormalized(source *pattern, value []byte, valueRank rank)
 	case len(s.keyPrefix) > 0:
 		counter = s.matcher.selectCounter(s.keyPrefix, source)
 	}
-	if valueRank < rankMention && counter == 0 && !isDigit(value[len(value)-1]) && source.ownerWord != "" && source.hasNumbers {
-		if stem = s.cutSuffix(value); stem != nil {
-			counter = link.SuffixedCounter
-		}
-	}
 	for index := range source.digesters {
 		digester := &source.digesters[index]
-		found := finding{digest: digester.digestValue(value), keyIndex: digester.keyIndex, rank: valueRank, counter: counter}
-		if stem != nil {
-			stemDigest := digester.digestValue(stem)
-			found.stemHash = [2]byte(stemDigest[:])
-		}
+		found := finding{digester.digestValue(value), digester.keyIndex, valueRank, counter}
 		if !digester.isClusteringKey && found.rank < rankMention {
 			found.rank += rankOtherKey
 		}

@@ -49,7 +49,7 @@ func (r Rules) ComputeKeyGroups() link.KeyGroups {
 		resolvedKey, _ := r.resolveKey(rule.Key)
 		ids, id := computeKeyIDs(rule.Key), ComputeKeyID(resolvedKey)
 		identity := link.KeyGroup{ID: id, IsOtherParty: isOtherParty[resolvedKey], AccountKeys: accountKeys[resolvedKey]}
-		for ; identity.Counter <= link.SuffixedCounter; identity.Counter++ {
+		for ; identity.Counter <= link.SecondFormCounter; identity.Counter++ {
 			if identity.Counter > link.LongerKeyCounterCount {
 				identity.IsUncounted, identity.AccountKeys = true, 0
 			}

@@ -301,3 +301,14 @@ func TestMatchOfAnAttributeDoesNotDependOnItsAddress(t *testing.T) {
 		}
 	}
 }
+
+// The link rows of 0.2.0 and 0.3.0 have this owner. With another one, a rider would count twice in a trace that spans the upgrade.
+func TestIdentityWithASuffixHasOneOwnerUnderItsKey(t *testing.T) {
+	matcher := newMatcher(t)
+	for _, value := range []string{"48213007-no", "48213007_x", "rider-ab12-123-x"} {
+		expected := []record.Owner{{Key: link.PersonKey, Digest: digestSubject(t, matcher, "user.id", value)}}
+		if actual := listBodyOwners(matcher, []entry{{"user.id", value}}); !slices.Equal(actual, expected) {
+			t.Errorf("%s has the owners %v, expected %v", value, actual, expected)
+		}
+	}
+}

@@ -43,10 +43,6 @@ func (s *scanner) forEachOwner(findings []finding, visit func(record.Owner)) {
 		switch ids := &s.matcher.keyIDs[found.keyIndex]; {
 		case found.rank < rankMention:
 			visit(record.Owner{Digest: found.digest, Key: ids.identity + record.KeyID(found.counter)})
-			// All suffixes of one ID count as one person.
-			if found.counter == link.SuffixedCounter {
-				visit(link.NewBound(ids.identity, record.SubjectDigest{found.stemHash[0], found.stemHash[1]}))
-			}
 		case found.rank == rankUncounted:
 			visit(record.Owner{Digest: found.digest, Key: ids.uncountedMention})
 		default:

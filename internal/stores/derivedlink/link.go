@@ -125,7 +125,7 @@ func (q *Queue) AddEditedLinkRow(view *tombstone.View, row *record.Row, storedOw
 		}
 		derived := derivedLink{trace: row.TraceID, marker: owner}
 		derived.named = slices.DeleteFunc(slices.Clone(storedOwners), func(stored record.Owner) bool {
-			return link.GetKind(stored).IsMarker() && link.GetKind(stored) != link.Shared
+			return link.GetKind(stored) != link.Subject && link.GetKind(stored) != link.Shared
 		})
 		derived.afterRound, derived.throughRound = view.GetRounds()
 		if err := q.enqueueUnlessCommitted(derived); err != nil {

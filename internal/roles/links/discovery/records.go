@@ -89,11 +89,9 @@ func (p *pass) selectErasedTraces(traces []record.TraceDigest, summariesByTrace 
 	return selected, &arrivalRange{oldestArrival - 2*p.Horizon.Get(), p.History.OutdatedThrough}
 }
 
-// listValues returns the subjects of key among e.owners, with and without a suffix.
+// listValues returns the subjects of key among e.owners.
 func (e *evidence) listValues(key record.KeyID) []record.Owner {
-	return slices.DeleteFunc(slices.Clone(e.owners), func(known record.Owner) bool {
-		return known.Key != key && known.Key != key+link.SuffixedCounter || link.GetKind(known) != link.Subject
-	})
+	return slices.DeleteFunc(slices.Clone(e.owners), func(known record.Owner) bool { return known.Key != key || link.GetKind(known) != link.Subject })
 }
 
 // mayLackLinkRows reports whether an erased value of a trace may be in no link row under the layout pinned.
