@@ -83,6 +83,8 @@ type PollRequest struct {
 	History History `json:"history"`
 	// Wait allows the leader to delay its response.
 	Wait bool `json:"wait"`
+	// OmitsOutcomes is set by a replica that only compares its history.
+	OmitsOutcomes bool `json:"omits_outcomes,omitempty"`
 }
 
 // PollResponse describes the spill of the leader, which holds (Start, Through].

@@ -43,7 +43,7 @@ func (r *replica) compareHistory(ctx context.Context) (hasDiverged bool, err err
 	defer cancel()
 	// repairDivergence removes the segments before their history, so this order reports none of them without it.
 	history := r.outcomes.getHistory()
-	_, response, err := r.pollLeader(ctx, r.store.Status().Through, history, false)
+	_, response, err := r.pollLeader(ctx, partitionrpc.PollRequest{Through: r.store.Status().Through, History: history, OmitsOutcomes: true})
 	return err == nil && response.DivergedAfter != nil || r.hasDiverged.Load(), err
 }
 

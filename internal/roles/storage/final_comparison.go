@@ -10,6 +10,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
@@ -107,7 +108,7 @@ func (h *Host) prepareRemoval(partition cluster.PartitionID, registration cluste
 
 // compareReleased returns nil once the leader has every batch of r, which is not running.
 func (r *replica) compareReleased(ctx context.Context, registration cluster.Replica, directory string) error {
-	_, response, err := r.pollLeader(ctx, 0, r.outcomes.history, false)
+	_, response, err := r.pollLeader(ctx, partitionrpc.PollRequest{History: r.outcomes.history, OmitsOutcomes: true})
 	if err != nil || response.DivergedAfter == nil {
 		return err
 	}

@@ -262,7 +262,7 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 		return replicaset.ClassifyError(err), err
 	}
 	through, polledAt := r.store.Status().Through, time.Now()
-	leader, spill, err := r.pollLeader(ctx, through, r.outcomes.history, r.isCurrent())
+	leader, spill, err := r.pollLeader(ctx, partitionrpc.PollRequest{Through: through, History: r.outcomes.history, Wait: r.isCurrent()})
 	if err != nil {
 		return replicaset.CauseNoLeader, errors.Join(err, r.copyFailedSpills(ctx))
 	}
@@ -363,11 +363,12 @@ func describeDonor(ctx context.Context, donor transfer.Donor) (*transfer.Descrip
 	return donor.Describe(ctx)
 }
 
-func (r *replica) pollLeader(ctx context.Context, through uint64, history partitionrpc.History, mayWait bool) (leader cluster.NodeID, response *partitionrpc.PollResponse, err error) {
+// pollLeader completes request with the identity and the stamp of r, and sends it.
+func (r *replica) pollLeader(ctx context.Context, request partitionrpc.PollRequest) (leader cluster.NodeID, response *partitionrpc.PollResponse, err error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	err = r.host.Router.CallLeader(ctx, r.partition, func(ctx context.Context, candidate cluster.NodeID) (err error) {
-		request := partitionrpc.PollRequest{Partition: r.partition, Epoch: r.epoch, Through: through, Passed: r.getPassed(), History: history, Wait: mayWait}
+		request.Partition, request.Epoch, request.Passed = r.partition, r.epoch, r.getPassed()
 		leader = candidate
 		response, err = partitionrpc.PollMethod.Call(ctx, r.host.Transport, transport.To(candidate), &request)
 		return err

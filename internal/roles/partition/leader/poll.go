@@ -37,7 +37,7 @@ func (l *Leader) handlePoll(ctx context.Context, request *partitionrpc.PollReque
 		}
 		return !request.Wait || response.Through > request.Through || !request.Passed.Covers(response.Passed) || l.hasEnded
 	})
-	if response.Through > max(request.Through, request.History.Through) {
+	if !request.OmitsOutcomes && response.Through > max(request.Through, request.History.Through) {
 		response.Outcomes = l.table.ReadOutcomes(request.History.Through, response.Through)
 	}
 	return &response, nil
