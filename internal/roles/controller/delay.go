@@ -32,6 +32,14 @@ const (
 	// The reports of a collector reflect the loss of a leadership after reportLag.
 	reportLag = 6 * time.Second
 
+	// At saturation, the backlog of the senders gathers at one leader after another, whose peers would do no better. The CPU
+	// time of such a collector over cpuRatePeriod is within equalCPUFactor of the median. It also has a standing queue, or
+	// more than one in commonLatenessDivisor of the others have been late within commonLatenessPeriod.
+	cpuRatePeriod         = 2 * time.Second
+	equalCPUFactor        = 1.33
+	commonLatenessDivisor = 16
+	commonLatenessPeriod  = 15 * time.Second
+
 	// A collector stays delayed for a hold time after its last late bucket. That time doubles with each relapse.
 	minDelayedHoldTime = time.Minute
 	maxDelayedHoldTime = 16 * time.Minute
@@ -40,6 +48,11 @@ const (
 
 // delayState is what the late buckets of one collector have shown.
 type delayState struct {
+	// The process had used cpuSeconds at cpuSampledAt, and cpuRate cores in the period before.
+	cpuSeconds, cpuRate float64
+	cpuSampledAt        time.Time
+	// Until saturatedUntil, the lateness of the node counts as that of a saturated cluster.
+	saturatedUntil time.Time
 	// The current episode has lateCount late buckets, from firstLate to lastLate.
 	firstLate, lastLate time.Time
 	lateCount           int
@@ -47,6 +60,26 @@ type delayState struct {
 	lastSurplus, lastLeading                    time.Time
 	delayedUntil, stalledUntil, overloadedUntil time.Time
 	holdTime                                    time.Duration
+}
+
+func (d *delayState) observeCPUTime(reportedAt time.Time, cpuSeconds float64) {
+	if elapsed := reportedAt.Sub(d.cpuSampledAt); elapsed >= cpuRatePeriod {
+		d.cpuRate, d.cpuSeconds, d.cpuSampledAt = (cpuSeconds-d.cpuSeconds)/elapsed.Seconds(), cpuSeconds, reportedAt
+	}
+}
+
+// observeSaturation takes the evidence that the cluster is saturated, unless the node uses unusually many or few cores.
+func (d *delayState) observeSaturation(now time.Time, hasEvidence bool, medianCPURate float64) {
+	if d.cpuRate >= medianCPURate*equalCPUFactor || medianCPURate >= d.cpuRate*equalCPUFactor {
+		d.saturatedUntil = time.Time{}
+	} else if hasEvidence {
+		d.saturatedUntil = now.Add(reportLag)
+	}
+}
+
+// isUnexplained reports whether the node has recently been late, without being delayed or having a surplus.
+func (d *delayState) isUnexplained(now time.Time) bool {
+	return now.Sub(d.lastLate) < commonLatenessPeriod && now.After(d.delayedUntil) && now.Sub(d.lastSurplus) >= commonLatenessPeriod
 }
 
 func (d *delayState) observeLeaderships(now time.Time, leaderCount, fairCount int) {
@@ -81,18 +114,21 @@ func (d *delayState) addLateBucket(now, start time.Time, isProbe bool) {
 	} else if !isProbe {
 		return
 	}
+	isStalled := isProbe && now.Sub(d.lastLeading) > reportLag
 	switch {
 	case now.Sub(d.lastSurplus) < reportLag:
 		if d.lateCount >= lastingBucketCount {
 			d.overloadedUntil = now.Add(overloadHoldTime)
 		}
+	case now.Before(d.saturatedUntil) && now.After(d.delayedUntil) && !isStalled:
+		d.lateCount = 0
 	case isProbe || d.lastLate.Sub(d.firstLate) >= minEpisodeDuration: // A probe delay is the mean of several seconds.
 		if sinceHold := now.Sub(d.delayedUntil); sinceHold > maxDelayedHoldTime {
 			d.holdTime = minDelayedHoldTime
 		} else if sinceHold > 0 {
 			d.holdTime = min(2*d.holdTime, maxDelayedHoldTime)
 		}
-		if d.delayedUntil = now.Add(d.holdTime); isProbe && now.Sub(d.lastLeading) > reportLag {
+		if d.delayedUntil = now.Add(d.holdTime); isStalled {
 			d.stalledUntil = now.Add(minDelayedHoldTime)
 		}
 	}
@@ -111,13 +147,15 @@ type lateBucket struct {
 
 // loadSummary combines the last reports of the collectors.
 type loadSummary struct {
+	unexplainedCount         int
+	cpuRates                 []float64
 	callsPerSecond           float64
 	probeDelays, appendWaits []time.Duration
 	// buckets is keyed by the time since liveness.start.
 	buckets map[time.Duration]*lateBucket
 }
 
-func (l *liveness) summarizeLoadsLocked() loadSummary {
+func (l *liveness) summarizeLoadsLocked(now time.Time) loadSummary {
 	summary := loadSummary{buckets: map[time.Duration]*lateBucket{}}
 	for _, c := range l.contacts {
 		if !c.isUp() || c.report == nil {
@@ -130,6 +168,11 @@ func (l *liveness) summarizeLoadsLocked() loadSummary {
 		if load.Appends == nil {
 			continue
 		}
+		if c.delay.isUnexplained(now) {
+			summary.unexplainedCount++
+		}
+		c.delay.observeCPUTime(c.lastHeard, c.report.CPUSeconds)
+		summary.cpuRates = append(summary.cpuRates, c.delay.cpuRate)
 		if summary.callsPerSecond += float64(load.Appends.CallsPerSecond); load.Appends.CallsPerSecond > 0 {
 			summary.appendWaits = append(summary.appendWaits, load.Appends.MedianWait)
 		}
@@ -154,9 +197,10 @@ func (b *lateBucket) isLate(leader cluster.NodeID, trafficShare, callCount float
 
 // detectDelaysLocked updates the delayState of each collector.
 func (l *liveness) detectDelaysLocked(clusterMap *cluster.Map, now time.Time) {
-	summary, isDedicated := l.summarizeLoadsLocked(), findDedicatedCollectors(clusterMap)
+	summary, isDedicated := l.summarizeLoadsLocked(now), findDedicatedCollectors(clusterMap)
 	offsets := slices.Sorted(maps.Keys(summary.buckets))
 	maxProbeDelay := max(slowProbeDelay, slowProbeFactor*findMedian(summary.probeDelays), slowProbeWaitFactor*findMedian(summary.appendWaits))
+	medianCPURate := findMedian(summary.cpuRates)
 	partitionCount := max(len(clusterMap.Partitions), 1)
 	fairCount := placement.ComputeFairLeaderCount(float64(partitionCount) / float64(max(len(summary.probeDelays), 1)))
 	for id, c := range l.contacts {
@@ -167,6 +211,12 @@ func (l *liveness) detectDelaysLocked(clusterMap *cluster.Map, now time.Time) {
 			continue
 		}
 		c.delay.observeLeaderships(now, len(c.report.Leaders), fairCount)
+		otherLateCount := summary.unexplainedCount
+		if c.delay.isUnexplained(now) {
+			otherLateCount--
+		}
+		hasStandingQueue := slices.ContainsFunc(c.report.Leaders, func(report cluster.LeaderReport) bool { return report.HasStandingQueue })
+		c.delay.observeSaturation(now, hasStandingQueue || otherLateCount > len(summary.cpuRates)/commonLatenessDivisor, medianCPURate)
 		// On a saturated host, the backlog of its collectors gathers at any one of them.
 		if isDedicated[id] || c.report.Load.Utilization < placement.HighUtilization {
 			trafficShare := float64(max(len(c.report.Leaders), 1)) / float64(partitionCount)

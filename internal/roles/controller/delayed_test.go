@@ -19,6 +19,8 @@ type delayModel struct {
 	leaderCounts [7]int
 	probeDelays  [7]time.Duration
 	utilization  float32
+	// Node 1 has a standing queue unless cpuRatio, its CPU time over that of the others, is 0.
+	cpuRatio float64
 }
 
 func newDelayModel(t *testing.T) *delayModel {
@@ -42,6 +44,9 @@ func (m *delayModel) runFor(t *testing.T, duration time.Duration, getLatency fun
 			if (elapsed+time.Duration(id)*3*step)%time.Second == 0 {
 				load := cluster.Load{ProbeDelay: time.Millisecond + m.probeDelays[id], Utilization: m.utilization, Appends: m.monitors[id].BuildReport()}
 				report := &cluster.Report{Serving: true, Load: load, Leaders: make([]cluster.LeaderReport, m.leaderCounts[id])}
+				if report.CPUSeconds = elapsed.Seconds(); id == 1 && m.cpuRatio > 0 {
+					report.CPUSeconds, report.Leaders[0].HasStandingQueue = m.cpuRatio*elapsed.Seconds(), elapsed > 3*time.Second
+				}
 				m.liveness.recordHeartbeat(m.current.clusterMap, id, &HeartbeatRequest{Boot: 1, Report: report})
 			}
 		}
@@ -175,4 +180,36 @@ func TestOnlyARepeatedOutageDelaysItsCollector(t *testing.T) {
 			t.Errorf("Delayed = %t, expected %t", condition.Delayed, expected)
 		}
 	}
+}
+
+func TestStandingQueueDelaysOnlyACollectorWithUnusualCPUTime(t *testing.T) {
+	for cpuRatio, expected := range map[float64]bool{0.4: true, 0.9: false, 1.15: false, 1.8: true} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newDelayModel(t)
+			m.cpuRatio = cpuRatio
+			detectedAfter := m.runFor(t, 30*time.Second, func(leader cluster.NodeID, elapsed time.Duration) time.Duration {
+				if leader == 1 && elapsed > 3*time.Second {
+					return time.Second
+				}
+				return usualLatency
+			})
+			if (detectedAfter >= 0) != expected {
+				t.Errorf("with a CPU ratio of %v the delay is detected after %v, expected a detection: %t", cpuRatio, detectedAfter, expected)
+			}
+		})
+	}
+}
+
+func TestBacklogThatMovesAmongLeadersDelaysNoCollector(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newDelayModel(t)
+		if actual := m.runFor(t, time.Minute, func(leader cluster.NodeID, elapsed time.Duration) time.Duration {
+			if elapsed > 5*time.Second && leader == cluster.NodeID(elapsed/time.Second%6+1) {
+				return 400 * time.Millisecond
+			}
+			return usualLatency
+		}); actual >= 0 {
+			t.Errorf("node 1 is delayed after %v", actual)
+		}
+	})
 }

@@ -290,7 +290,7 @@ func (l *liveness) detectFailures(current *state) bool {
 }
 
 // findMedian sorts values, and returns 0 if there is none.
-func findMedian(values []time.Duration) time.Duration {
+func findMedian[Value time.Duration | float64](values []Value) Value {
 	if len(values) == 0 {
 		return 0
 	}

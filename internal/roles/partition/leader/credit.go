@@ -21,6 +21,9 @@ const (
 	congestionDelay       = 100 * time.Millisecond
 	decodedBytesPerSecond = 10 << 20
 	congestionDuration    = 500 * time.Millisecond
+	// The queue of a congested partition is standing if every batch of the last standingDuration has waited for standingDelay.
+	standingDelay    = 25 * time.Millisecond
+	standingDuration = 300 * time.Millisecond
 )
 
 // creditWindow bounds the batches of one partition from their grant until their proposal, and shares them among the callers.
@@ -30,8 +33,8 @@ type creditWindow struct {
 	mutex       sync.Mutex
 	lastGrantID uint64
 	// unusedBytes has the credit of each grant whose batches have not all arrived.
-	unusedBytes map[uint64]int64
-	congestedAt time.Time
+	unusedBytes              map[uint64]int64
+	congestedAt, shortWaitAt time.Time
 }
 
 func newCreditWindow(coreCount int) *creditWindow {
@@ -88,8 +91,16 @@ func (w *creditWindow) finishArrival(bodyBytes int, waitTime time.Duration) (isC
 	defer w.mutex.Unlock()
 	if waitTime > congestionDelay+time.Duration(bodyBytes)*time.Second/decodedBytesPerSecond {
 		w.congestedAt = now
+	} else if waitTime < standingDelay {
+		w.shortWaitAt = now
 	}
 	return now.Sub(w.congestedAt) < congestionDuration
+}
+
+func (w *creditWindow) hasStandingQueue() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return time.Since(w.congestedAt) < congestionDuration && time.Since(w.shortWaitAt) > standingDuration
 }
 
 func (w *creditWindow) markCongested() {

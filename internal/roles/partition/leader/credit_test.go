@@ -45,5 +45,9 @@ func TestCreditReturnsAtTheProposalOrAfterItsTimeout(t *testing.T) {
 		if window.finishArrival(0, 0) || !window.finishArrival(0, 2*congestionDelay) {
 			t.Error("the congestion does not follow the wait of a batch")
 		}
+		wasStanding := window.hasStandingQueue()
+		if time.Sleep(standingDuration + time.Millisecond); wasStanding || !window.hasStandingQueue() {
+			t.Error("the queue is not standing exactly when no recent batch has had a short wait")
+		}
 	})
 }

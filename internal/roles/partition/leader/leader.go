@@ -157,6 +157,7 @@ func (l *Leader) DescribeLocked(raftStatus multiraft.Status) cluster.LeaderRepor
 	report := cluster.LeaderReport{
 		Partition: l.log.Partition, Term: l.term, MapVersion: l.log.State.MapVersion, OpenSlots: l.log.State.OpenSlots,
 		Members: raftlog.ConvertIDs[cluster.Epoch](slices.Concat(raftStatus.Voters, raftStatus.Learners)), IngestRefusal: l.describeFullFollowerLocked(),
+		HasStandingQueue: l.credits.hasStandingQueue(),
 	}
 	for _, voter := range raftStatus.Voters {
 		if slices.Contains(raftStatus.CaughtUp, voter) {
