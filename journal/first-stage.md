@@ -80,3 +80,9 @@ If the 18 of 32 µs that a one-core machine spends outside the process follow it
 A poll carried the totals of all services of each erasure with a new drop, as JSON, so its size grew for as long as an erased rider kept sending. It now carries the totals that changed. The pull loop and the poll fell from 2.7% of the profile to 1.8%.
 
 Truncating a busy log every 10 s, not at each erasure entry, took the writes of the idempotency table from 1.8% to 1.5%. It was not kept.
+
+## Open: reads while storage lags
+
+With both storage nodes paused 98% of the time, at 150,000 records a second on a host at a load of 70 to 180, the queryable p99 was 5.3 s at 52f0016 and 9.4 s now, in one run each without erased senders. With them it was 13 to 23 s in six runs. The target is 10 s. The cause was not shown. Late links move the ledger head four times a second, so each scan probably waits for the paused node to fetch tombstones first.
+
+Scrubs took 37% of that node's CPU time. One planning slot while it lags gave 23 and 13 s against 18, and was not kept. Polls that only compare histories took 5%, and no longer carry outcomes.
