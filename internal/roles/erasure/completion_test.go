@@ -201,6 +201,8 @@ func TestOnlyAffectedErasuresWaitForBackfill(t *testing.T) {
 		node.waitForCompletion(before)
 		node.waitForCompletion(unaffected)
 		expectBlocker(t, node.getStatus(affected), node.name, "rule_backfill", false)
+		// Before that heartbeat, AddRules would ask the partition leaders, which this cluster lacks.
+		waitUntil(t, "the node knows that the rule change is completed", func() bool { return node.agent.Completed().Sequence >= 2 })
 		if rules := must(node.api.AddRules(t.Context(), addition)); rules.Version != 2 || rules.BackfilledVersion != 0 || affected.Sequence != 3 {
 			t.Errorf("rules = %+v and the next sequence is %d, expected version 2, not backfilled, and 3", rules, affected.Sequence)
 		}
