@@ -19,7 +19,7 @@ A forwarder holds the batches of a partition whose leader states congestion, has
 
 Followers now build the segment of a late leader after 15 s instead of 5, as there. With overlapping groups that loop would spread an overload to the neighbors. It is from the code, and was not measured alone.
 
-In a profile at 8,192 requests in flight on three nodes, reservations were 0.15% of the CPU time at the forwarders.
+[The fault runs](late-leaders.md#results) measure credits only together with the moves of leaderships. At 95% busy with a stuttering node there was no failed attempt, against 271 to 6,691. In a profile at 8,192 requests in flight on three nodes, reservations were 0.15% of the CPU time at the forwarders. That run had 94% of the records a CPU-second of one with 64 in flight, and 85% of its rate, including the retries after the end. Goodput at twice the peak has not been measured on an idle machine.
 
 ## A frozen leader
 
@@ -30,3 +30,5 @@ A batch that was sent to it fails after 1.5 s with an unknown outcome. A stock c
 - After a failure that has taken 0.8 s, `Retry-After` is 1 s.
 
 **Designed and not built: repeating the batch inside the cluster,** with a tag of its arrival in the log entry, so that the client sees no error. The old leader may [resend its overwritten entry](../docs/format/partition-log.md#overwritten-entries) at any later time. One arrival would then count its drops twice, or store twice a batch that is not deduplicated, unless the tags were durable.
+
+With twelve collectors, the slowest batch after a freeze took 2.8, 3.0 and 3.2 s in single runs on a busy machine, against 3.6 s before. So 3 s is about met, not held.
