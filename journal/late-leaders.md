@@ -26,7 +26,7 @@ A delayed node that leads the controllers passes that on too, because late links
 
 ## False alarms
 
-**Wrong guess:** that a median and the shares of the other leaders would tell a slow node from a busy cluster. The first form (f2c8caf6) ran alternately with 224221f1 on an idle machine, with twelve collectors that were about 95% busy. It moved leaderships before any fault in 8 of 12 runs, which raised the p99 from 80 to 90 ms to 750 to 1,500. One frozen node caused 10 to 12 moves instead of 3.
+**Wrong guess:** that a median and the shares of the other leaders would tell a slow node from a busy cluster. The first form (f2c8caf6) ran alternately with 224221f1 on an idle machine, with twelve collectors that were about 95% busy. It moved leaderships before any fault in 9 of 12 runs, which raised the p99 from 80 to 90 ms to 750 to 1,500. One frozen node caused 10 to 12 moves instead of 3.
 
 | Cause | Change |
 |---|---|
