@@ -45,7 +45,7 @@ On an idle EPYC guest, `f6edeec7` and release 0.3.0 ran side by side three times
 | Live, the hottest 5,000 | 0.25, 0.14, 0.24 | 4.0, 1.6, 3.4 | 0.50, 0.35, 0.77 | none |
 | Live, 20,000 | 0.54, 0.26, 1.39 | 11, 3.9, 28 | 0.96, 0.46, 1.39 | none |
 
-The sweeps of a burst took 128 erasures, then 2,048, then the rest. In a store of the last minutes each replaced most pages, and the cache starts again for a replaced page. A busy node therefore sweeps a set of up to 2 GiB once for the whole burst.
+The sweeps of a burst took 128 erasures, then 2,048, then the rest. In a store of the last minutes each replaced most pages, and the cache starts again for a replaced page. A busy node therefore sweeps a set of up to 2 GiB once for the whole burst. With that, 20,000 erasures had a p99 of 4.2 and 4.6 s at 150,000 records/s on three cores of the shared guest. It was not timed on the idle one.
 
 **The live workload misses a p99 of 1 s.** The tail is the counts. The erased riders have a tenth to a third of the rows, most of them not regrouped, and the first count has to find them by their traces on the one core that ingest leaves, while discovery keeps adding link tombstones.
 
