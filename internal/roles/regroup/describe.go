@@ -27,6 +27,7 @@ const (
 	// maxDescribedPartCount bounds the segments of one partition in a round.
 	maxDescribedPartCount = 512
 	catchUpTimeout        = 2 * time.Second
+	startPeriod           = 20 * time.Second
 	// No stamp is held while a source waits lookaheadTimeout for the segments of a flush.
 	lookaheadTimeout = 20 * time.Second
 	// A lookahead ends at its flush and its delay if more than minSkippedWeight follows. It reaches the flush unless
@@ -83,6 +84,7 @@ func (h *Host) describeReplicas(ctx context.Context, _ cluster.NodeID, request *
 	maxWeight, deadline := int64(float64(h.maxWeight)/request.LimitDivisor), time.Now().Add(catchUpTimeout)
 	response := &description{
 		MaxWeight: maxWeight, MaxSourceWeight: min(sourceWeightFactor*maxWeight, h.maxWeight), SpareBytes: h.GetSpareBytes(), BuildConcurrency: h.buildConcurrency,
+		IsStarting: time.Since(h.startedAt) < startPeriod,
 	}
 	for _, replica := range request.Replicas {
 		// The driver reports a partition without a readable replica.

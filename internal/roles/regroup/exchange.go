@@ -78,6 +78,11 @@ func (t *term) planNextRound(ctx context.Context, previous *round) (r *round, er
 		}
 	}
 	t.describeNodes(ctx, r.input)
+	for node, described := range r.input.descriptions {
+		if described.IsStarting {
+			r.input.excesses[node] = max(r.input.excesses[node], startingExcess)
+		}
+	}
 	r.isProtected = r.isLarge() || t.countFailedNodes(protectionPeriod) > 0
 	r.plan, err = planRound(r.input)
 	return r, err
@@ -185,19 +190,24 @@ func (t *term) exchangeRows(ctx context.Context, r, previous *round) (err error)
 		if err != nil {
 			return err
 		}
+		// Every join needs every source, so the loss of one makes the other scans useless.
+		scanCtx, cancelScans := context.WithCancelCause(ctx)
+		defer cancelScans(nil)
 		for node := range r.input.descriptions {
 			if !r.hasFailed(node) {
 				t.executions.Go(func() {
 					// The commit ends the call with an error that has no suspect.
 					if _, err := callTask(attemptCtx, t.Transport, node, executeMethod, &executeRequest{r.newTaskRequest(), stamp}); !asFailure(node, err).endsRound() {
-						_ = r.noteFailure(attemptCtx, node, err)
+						if cause := r.noteFailure(attemptCtx, node, err); r.sourceRanges[node] != nil {
+							cancelScans(cause)
+						}
 					}
 				})
 			}
 		}
-		scanned, err := r.scanSources(ctx)
+		scanned, err := r.scanSources(scanCtx)
 		if err != nil {
-			return err
+			return cmp.Or(context.Cause(scanCtx), err)
 		}
 		r.endPhase("scan")
 		if err := r.joinTraces(ctx, reserved, previous, scanned); err != nil {

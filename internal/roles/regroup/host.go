@@ -55,6 +55,7 @@ type HostConfig struct {
 type Host struct {
 	HostConfig
 	localID   cluster.NodeID
+	startedAt time.Time
 	sentBytes *prometheus.CounterVec
 	// These limits are lower in a test.
 	buildConcurrency int
@@ -75,7 +76,7 @@ type Host struct {
 func StartHost(env platform.Env, config HostConfig) *Host {
 	h := &Host{
 		HostConfig: config, localID: config.Transport.LocalID(), slots: platform.NewSemaphore(maxAttemptCount), maxWeight: getMaxWeight(),
-		attempts: map[layout.Round]*attempt{},
+		attempts: map[layout.Round]*attempt{}, startedAt: time.Now(),
 	}
 	h.workPerRow.Store(int64(initialWorkPerRow))
 	h.maxBuilderBytes = min(int(h.maxWeight)*builderWeightFactor, maxBuilderBytes)

@@ -74,6 +74,8 @@ type description struct {
 	BuildConcurrency int   `json:"build_concurrency"`
 	// SpareBytes is what the disk can take before the node gets no further shard.
 	SpareBytes int64 `json:"spare_bytes"`
+	// IsStarting is set for startPeriod after the start of the node, in which it catches up and has cold caches.
+	IsStarting bool `json:"is_starting,omitempty"`
 	// Replicas lacks those that cannot be read.
 	Replicas []replicaDescription `json:"replicas"`
 }

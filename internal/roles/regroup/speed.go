@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	idleDecay    = 0.9
 	// excessStep is the resolution of an excess, which keeps noise from moving work.
 	excessStep = 0.25
+	// A node that is starting counts as nearly slow, so that it is no source while another replica has at most one more partition.
+	startingExcess = layout.SlowExcess - excessStep
 )
 
 // work is what one node has done in one phase of a round, without the time that it has waited for others.
