@@ -195,28 +195,21 @@ func configureLongWindow(c *config.Config) {
 	c.Partitions, c.Window, c.RegroupInterval = 4, time.Hour, 8*time.Second
 }
 
-// delayAndLoseTasks runs until the rounds have left their plans in every way, among the erasures of the workload. It needs a seed with several shards and a backlog.
+// delayAndLoseTasks slows one storage node after another, and kills a node in each kind of task, among the
+// erasures of the workload. The tests of package regroup provoke each event of a round by itself.
 func delayAndLoseTasks(i simulator.Injector) {
-	missing := []string{"moved", "duplicated", "failed", "split_stopped", "source_omitted", "substitution", "overlap"}
 	for range 2 {
 		i.AddMachine([]cluster.Role{cluster.RoleStorage})
 	}
-	for deadline := time.Now().Add(8 * time.Minute); len(missing) > 0 && i.Ctx.Err() == nil; {
-		if time.Now().After(deadline) {
-			i.Failf("no round has had the events %v", missing)
-			return
-		}
+	for _, step := range []string{"regroup.split", "regroup.collect", "regroup.build"} {
 		endDelay := i.DelayTasks(simulator.Pick(i.Random, i.ListMachinesWithRole(cluster.RoleStorage)...))
 		i.Sleep(12 * time.Second)
 		endDelay()
-		for _, m := range i.ListMachines() {
-			metrics, _ := i.ReadMetrics(m) // The next iteration asks a node again that is still starting.
-			counts := simulator.ParseRoundEvents(metrics)
-			missing = slices.DeleteFunc(missing, func(event string) bool { return counts[event] > 0 })
-		}
-		ctx, cancel := context.WithTimeout(i.Ctx, 30*time.Second)
+		ctx, cancel := context.WithTimeout(i.Ctx, simulator.LivenessTimeout)
 		// The variants below 2 kill the node of the step, or cut its power.
-		i.InjectStepFault(ctx, simulator.Pick(i.Random, "regroup.split", "regroup.collect", "regroup.build"), i.Random.IntN(2), 4*time.Second)
+		if !i.InjectStepFault(ctx, step, i.Random.IntN(2), 4*time.Second) {
+			i.Failf("liveness: no node reaches the step %s", step)
+		}
 		cancel()
 	}
 }
