@@ -26,6 +26,6 @@ The rejected change rested on a wrong guess. A round of 10,000 rows took 2 to 5 
 
 **A second attempt, rejected.** With a restart every 3 s, and every 2 s, no round committed in 120 s. The attempt shrank rounds down to 1/512 of their limit, but only after three different nodes had failed without a commit, and retried without a backoff. At 3 s, 23 rounds then committed, with 2% of the arriving rows. A round of 8,000 rows still took 2 s, and each adds a run to every shard. That would report progress without making any.
 
-**Open.** If the restarts are closer together than a round of an eighth of the limit lasts, 4 s on those nodes, no round commits until they end. A fix has to repeat only the failed node's part of an attempt, which changes invariant I12, and was not built. `TestRoundsCommitWhileOneNodeAfterAnotherRestarts` is expected to fail.
+**Open.** If the restarts are closer together than a round of an eighth of the limit lasts, 4 s on those nodes, no round commits until they end. A fix has to repeat only the failed node's part of an attempt, which changes invariant I12, and was not built. [A later entry](round-tasks.md#restarts) builds it for the second half of a round.
 
 At c7cbd92 the script failed once, beside 16 simulations and five other scripts: rounds regrouped 45% of the rows, and it requires half.

@@ -45,6 +45,71 @@ The plan was to delete these, and none became needless.
 | The list of flushes | It keeps the lookahead of a backlog short, which no task affects. |
 | Sizing by duration | A round still holds erasures back. |
 
+## A slow node
+
+`scripts/measure-regrouping --cpu-percent 12 --rate 620000 --warm-up-seconds 35 --seconds 80 --collector-count 4`, with and without `--slow-count 1`: 20 storage processes with CPU limits, one of them at a quarter. The four clusters ran side by side on a dedicated machine, three times. A figure covers only 2 to 7 rounds, and the first run waited 44 s for the CPUs of its host.
+
+| | 1,000 rows/s | Share of the CPU limits used, % | Of the equal nodes of that run × 0.9625, % |
+|---|--:|--:|--:|
+| c7d407cf, equal nodes | 465, 490, 541 | 88, 86, 88 | |
+| c7d407cf, one slow | 85, 335, 249 | 54, 68, 60 | 19, 71, 48 |
+| 309fa982, equal nodes | 406, 548, 494 | 89, 90, 87 | |
+| 309fa982, one slow | 229, 413, 449 | 80, 81, 78 | 59, 78, 94 |
+
+**The target of 85% is not shown.** The ratio of the medians is 87%, but two of three runs are below it, and the nodes use only 80% of their limits. With equal nodes nothing is gained: pulls and merges already filled the waits. The parts of the design were not measured apart.
+
+The exchange is the critical path: its phases sum to 79 to 93 s beside 59 s of builds. `plan` and `scan` still wait for every node, and take about 1.5 times as long beside the slow one. That node has 3% of a core, of which an idle node needs about 1, and must still pull its storage replicas.
+
+Letting builds yield to the exchange on one core (0be969a7 has it) showed no gain in one run each on a busy machine: 79% of the limits against 80, and the first of them lacked load. It delays the builds, in which a loss is most costly, and was removed.
+
+Three nodes with all roles, `scripts/compare-ingest --duration 70s` at 150,000 records/s on a busy machine, alternately: 96.3k, 101.2k and 103.6k records a CPU-second before, and 99.5k, 99.8k and 100.7k with the first version. That is equal within the noise.
+
+## Restarts
+
+Nine storage nodes at 12% of a core, 130,000 records/s, and a restart every 7 s. The check requires that half of the arriving rows are regrouped.
+
+| Share regrouped, dedicated machine | c7d407cf | Now |
+|---|--:|--:|
+| With erased senders, which the load tool now has by default | 0% | 24, 21% |
+| Without them, as when the check was written | 14% | 52, 36% |
+
+**That check still fails.** On the busy machine five intermediate versions reached 29, 25, 24, 8 and 10%. `measure-regrouping --restart-seconds 7`, which has no lookups, no erased senders and a delay of 5 s, regrouped 122,000 of 143,000 rows/s in one run.
+
+The builds now mostly survive. What fails is the start of the exchange. On these nodes `plan`, `scan` and `join` take about 7 s, the time between two restarts, and every join needs every source. Found on the way, none measured by itself:
+
+| Finding | Change |
+|---|---|
+| A lost source and then a lost builder end a round | While two nodes have failed within 30 s, both nodes of a shard collect its slices, and rounds shrink. |
+| Some scans took 5 to 15 s instead of 1, directly after the start of their node | A starting node counts as nearly slow for 20 s. The longest scan was then 7 s. |
+| The other scans went on after the loss of a source | They end at once. |
+
+The next step is to scan only the link rows of a lost source again, on the other replica, and to keep the other scans and the finished joins. The owner lists of a join also need a second copy.
+
+## The split among 400 nodes
+
+`BenchmarkExchange`, one million rows, two runs on a busy machine, in ns a row.
+
+| Nodes, shards | Split | Write symbols and slices | Decode symbols | Fill | Bytes a row |
+|---|--:|--:|--:|--:|--:|
+| 3, 3 | 456, 329 | 87, 62 | 19, 15 | 217, 148 | 39.2 |
+| 400, 400 | 789, 754 | 238, 232 | 122, 113 | 163, 181 | 49.4 |
+| 400, 1,200 | 905, 821 | 276, 201 | 408, 334 | 226, 198 | 49.6 |
+
+A split by builder first would save about 90 ns, less the second split on the builder, and a single shard could no longer move. It was not built. My first version decoded the symbols for each build, which is the 370 ns above; the builds of a node now share one reader, which should bring that to the 120 of the second row.
+
+## Not built
+
+A merge moves only while its window is open, by making another holder the first. A node that becomes slow later keeps its merges, for which no round waits.
+
+## Questions that only separate machines can answer
+
+1. How busy are the storage machines in a backlog, with 100 or more of them? CPU limits have no stolen time, no slow network and no slow disk. `tombline_regroup_phase_seconds_total` shows which phase waits.
+2. Does `collect` leave them idle? Each node then receives and sends about 50 MB at once, at about 110 MB/s, and nothing overlaps with that.
+3. Is twice the median the right threshold? Count `duplicated` and `moved` against the builds. Each reads its slices again from all sources.
+4. Does the loss of a machine a minute cost only its own share? A silent machine is noticed after 5 s, which a killed process does not show. Count `exchange_repeated`, failed rounds and windows.
+5. Do two rounds and the collected slices fit 4 GiB?
+6. Does the driver stay within its half core? A round has about 10 calls for each storage node and three versions of the layout.
+
 ## Wrong guesses
 
 - **A source that is left out only costs its own rows.** On paper, its partitions are the oldest in the next round and fill its limit first, after which the others stop. That round would have been nearly empty. A source may now read three times its share.
