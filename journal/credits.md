@@ -19,7 +19,9 @@ A forwarder holds the batches of a partition whose leader states congestion, has
 
 Followers now build the segment of a late leader after 15 s instead of 5, as there. With overlapping groups that loop would spread an overload to the neighbors. It is from the code, and was not measured alone.
 
-[The fault runs](late-leaders.md#results) measure credits only together with the moves of leaderships. At 95% busy with a stuttering node there was no failed attempt, against 271 to 6,691. In a profile at 8,192 requests in flight on three nodes, reservations were 0.15% of the CPU time at the forwarders. That run had 94% of the records a CPU-second of one with 64 in flight, and 85% of its rate, including the retries after the end. Goodput at twice the peak has not been measured on an idle machine.
+[The fault runs](late-leaders.md#results) measure credits only together with the moves of leaderships. At 95% busy with a stuttering node there was no failed attempt, against 271 to 6,691. In a profile at 8,192 requests in flight on three nodes, reservations were 0.15% of the CPU time at the forwarders. That run had 94% of the records a CPU-second of one with 64 in flight, and 85% of its rate, including the retries after the end.
+
+`tombline-load bench --only overload-http,overload-grpc` on three cores of a busy machine, twice each and not alternately: goodput at twice the peak was 98 and 105% over HTTP, and 79 and 90% over gRPC, which misses the target of 90%. A build from before credits and fair shares had 70 and 94% over gRPC. So a regression is neither shown nor excluded.
 
 ## A frozen leader
 

@@ -103,6 +103,8 @@ func TestHeldBatchesAreBoundedForEachCallerAndTimeOut(t *testing.T) {
 				t.Fatalf("error = %v, expected overloaded", err)
 			}
 		}
+		l.forwarder.mutex.Lock()
+		defer l.forwarder.mutex.Unlock()
 		if l.checkCounts(t, 0, 2); l.forwarder.heldBytes != 0 || l.forwarder.holdQueueCount != 0 || l.forwarder.heldPartitionCount != 0 {
 			t.Errorf("%d bytes are held in %d queues, expected none", l.forwarder.heldBytes, l.forwarder.holdQueueCount)
 		}
