@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -99,6 +100,9 @@ func (s *scrubber) runSweep(ctx context.Context) (time.Duration, error) {
 		return 0, nil
 	case !isPaused && len(entries) > 0:
 		progress.nextTime = time.Now().Add(min(sweepPauseFactor*elapsed, maxSweepPause))
+		if platform.SweepPause > 0 && s.set.partition != nil && s.set.manager.IsIngesting() {
+			progress.nextTime = time.Now().Add(platform.SweepPause)
+		}
 	}
 	progress.weight = 0
 	if view.Stamp() != s.set.manager.tombstones.View().Stamp() {
