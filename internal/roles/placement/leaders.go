@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
 )
 
 const (
@@ -31,6 +32,9 @@ type leaderBalancer struct {
 // planLeaders takes preferred leadership off the replicas that cannot lead, then off
 // the delayed nodes, and then evens out the number of partitions that each node leads.
 func (p *planner) planLeaders(firstNewPartition int) {
+	if platform.Stage != "" {
+		return
+	}
 	b := &leaderBalancer{planner: p, led: map[cluster.NodeID][]*cluster.Partition{}, firstNewPartition: firstNewPartition}
 	var unassigned []*cluster.Partition
 	for index := range p.partitions {

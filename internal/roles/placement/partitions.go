@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 )
 
@@ -34,10 +35,19 @@ func AddPartitions(input Input, count int) (Plan, error) {
 		p.partitions = append(p.partitions, cluster.Partition{ID: cluster.PartitionID(index)})
 		partition := &p.partitions[index]
 		for _, pool := range pools {
-			for range pool.replicaCount {
+			for rank := range pool.replicaCount {
 				target := p.selectTarget(pool, partition, *pool.selectReplicas(partition), acceptAnyNode)
+				if platform.Stage == "one-copy" && !pool.isLog() {
+					rank++
+				}
+				if platform.Stage != "" {
+					target = pool.candidates[(index+rank)%len(pool.candidates)]
+				}
 				p.addReplica(pool, partition, target.ID, cluster.ReplicaActive)
 			}
+		}
+		if platform.Stage != "" {
+			partition.PreferredLeader = partition.Log[0].Epoch
 		}
 		for _, replica := range partition.Log {
 			partition.InitialVoters = append(partition.InitialVoters, replica.Epoch)

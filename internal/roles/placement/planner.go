@@ -19,6 +19,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/platform"
 )
 
 // The default number of replicas of a partition.
@@ -191,6 +192,9 @@ type kind struct {
 }
 
 func (i Input) listKinds() []kind {
+	if platform.HasOneStorageReplica() {
+		return []kind{{cluster.RoleCollector, LogReplicaCount}, {cluster.RoleStorage, 1}}
+	}
 	return []kind{{cluster.RoleCollector, LogReplicaCount}, {cluster.RoleStorage, cmp.Or(i.StorageCopyCount, StorageReplicaCount)}}
 }
 

@@ -210,6 +210,7 @@ func (r *replica) listPeers(crossesRecovery bool) []transfer.Donor {
 // followFrontier drops the rows that the shards hold, until ctx ends.
 func (r *replica) followFrontier(ctx context.Context) {
 	layout.FollowAfterGrace(ctx, r.host.Layouts, func(settled *layout.Layout) {
+		store.ReleaseHeld(uint32(r.partition), settled.GetFrontier(r.partition))
 		for !r.isCompared() || r.store.DropThrough(settled.GetFrontier(r.partition)) != nil {
 			if platform.Sleep(ctx, maxRetryDelay) != nil {
 				return

@@ -38,6 +38,10 @@ func (s *Snapshot) ListParts(offset uint64) (parts []Part) {
 		for _, size := range header.DictionaryBytes {
 			part.SizeBytes += int64(size)
 		}
+		if rows := s.chain.set.findHeld(e); rows != nil {
+			part.RowCount = int64(rows.Builder.RowCount())
+			part.SizeBytes = 47 * part.RowCount
+		}
 		parts, offset = append(parts, part), offsets.Through
 	}
 	return parts
@@ -102,6 +106,9 @@ func (s *Snapshot) ForEachTraceID(offsets Range, visit func(ids [][16]byte) erro
 		if e.file.Header().PrecedesLinks() {
 			return nil
 		}
+		if rows := s.chain.set.findHeld(e); rows != nil {
+			return visit(rows.TraceIDs)
+		}
 		return e.file.ForEachTraceID(offsets, visit)
 	})
 }
@@ -111,6 +118,10 @@ func (s *Snapshot) ForEachTraceID(offsets Range, visit func(ids [][16]byte) erro
 func (s *Snapshot) SplitRows(splitter *split.Splitter, attempt uint64, partition uint32, offsets Range, view *tombstone.View, findOwners func(*[16]byte) ([]record.Owner, error)) error {
 	return s.forEachEntry(offsets, func(e *entry, offsets Range) (err error) {
 		stamp, _ := s.chain.set.getEntryState(e)
+		rows := s.chain.set.findHeld(e)
+		if rows != nil {
+			stamp = rows.stamp
+		}
 		if stamp.Rules > view.Stamp().Rules {
 			return status.Errorf(status.Unavailable, "a segment has rules version %d, expected at most %d", stamp.Rules, view.Stamp().Rules)
 		}
@@ -134,7 +145,12 @@ func (s *Snapshot) SplitRows(splitter *split.Splitter, attempt uint64, partition
 				return err
 			}
 		}
-		if err := splitter.AddFile(input); err != nil {
+		if rows != nil {
+			err = splitter.AddHeld(input, rows.Held)
+		} else {
+			err = splitter.AddFile(input)
+		}
+		if err != nil {
 			return err
 		}
 		return s.chain.set.storeDerivedLinks()

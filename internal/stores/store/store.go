@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
@@ -90,6 +91,11 @@ func (s *Store) Build(ctx context.Context, builder *build.Builder, offsets Range
 	}
 	if s.options.Spill && builder != nil && builder.RowCount() >= minIngestRowCount {
 		s.manager.lastBuildTime.Store(new(time.Now()))
+	}
+	if platform.Stage == "memory" && builder != nil {
+		rows := &heldRows{stamp: stamp}
+		rows.Held, builder = build.Hold(builder)
+		held.Store(heldKey{s.options.Partition, offsets.Through}, rows)
 	}
 	return s.appendPendingFile(ctx, func(ctx context.Context) (*pendingFile, error) {
 		return s.buildPendingFile(ctx, builder, offsets, stamp, arrival, s.predictLifetime(), s.newBuildPacer())

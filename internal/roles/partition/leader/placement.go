@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
@@ -28,7 +29,7 @@ func (l *Leader) publishProgress(clusterMap *cluster.Map) (isMapCurrent bool) {
 		}
 	}
 	// An offset from before a recovery may be no cut of this log.
-	if copyCount < minStorageCopyCount || durable < l.durable || partitionrpc.GetRecoveryCount(durable) < l.log.RecoveryCount {
+	if copyCount < minStorageCopyCount && !platform.HasOneStorageReplica() || durable < l.durable || partitionrpc.GetRecoveryCount(durable) < l.log.RecoveryCount {
 		durable = l.durable
 	}
 	if durable > l.durable || min(placement.Version, mapVersion) > l.mapVersion {

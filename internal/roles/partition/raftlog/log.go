@@ -143,3 +143,13 @@ func ConvertIDs[To, From ~uint64](ids []From) []To {
 	}
 	return converted
 }
+
+// GetRegroupedLimit returns the index of the last cut whose rows the shards hold. It requires Mutex.
+func (l *Log) GetRegroupedLimit() (index uint64) {
+	for _, boundary := range l.Boundaries {
+		if boundary.State.CutOffset <= l.Layouts.Layout().GetFrontier(l.Partition) {
+			index = boundary.Index
+		}
+	}
+	return index
+}

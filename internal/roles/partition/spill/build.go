@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/roles/partition/batches"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
@@ -38,7 +39,9 @@ func (w *Writer) buildSegment(ctx context.Context, cutRange *state.Range) error 
 	}
 	pool := w.log.Stores.GetPool()
 	builder, addedOffsets := cutRange.Proposed.TakeBuilder(pool)
-	defer pool.ReleaseBuilder(builder)
+	if platform.Stage != "memory" {
+		defer pool.ReleaseBuilder(builder)
+	}
 	// The seed of a recovery may have copied a spill that is ahead of its log, for a
 	// snapshot that it never installed. The spill has the committed records.
 	offsets := cutRange.Offsets

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transfer"
 	"github.com/torvik/tombline/internal/roles/partition/state"
@@ -40,6 +41,8 @@ const (
 func (w *Writer) getSpillUrgencyLocked(spillThrough uint64) spillUrgency {
 	switch {
 	case len(w.log.Unbuilt) == 0:
+		return spillNotDue
+	case w.log.IsLeader && time.Since(w.log.Unbuilt[0].CutAt) < platform.BuildDelay:
 		return spillNotDue
 	case w.log.IsLeader || w.IsBacklogged(FollowerHeadroomBytes) || time.Since(w.log.Unbuilt[0].CutAt) > followerSpillDelay || w.countPayloadBytesLocked() > maxFollowerLogBytes:
 		return spillRequired

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/roles/partition/raftlog"
 	"github.com/torvik/tombline/internal/roles/partition/state"
 )
@@ -39,6 +40,9 @@ func (w *Writer) truncateLog() error {
 	}
 	if w.mustKeepOutcomesLocked() {
 		spillThrough = 0
+	}
+	if platform.Stage == "memory" {
+		maxIndex = min(maxIndex, w.log.GetRegroupedLimit())
 	}
 	target, isEligible := w.log.FindCheckpoint(spillThrough, maxIndex)
 	if !isEligible || w.log.MayBecomeSeed() {

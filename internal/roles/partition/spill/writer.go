@@ -95,6 +95,9 @@ func (w *Writer) advanceSpill() (hasBuilt bool, err error) {
 	w.log.Mutex.Lock()
 	w.DiscardBuiltLocked(spillStatus.Through)
 	durable, isLeader := w.log.State.Durable, w.log.IsLeader
+	if platform.Stage == "one-copy" && isLeader {
+		durable = min(durable, w.log.Layouts.Layout().GetFrontier(w.log.Partition))
+	}
 	var next *state.Range
 	urgency := w.getSpillUrgencyLocked(spillStatus.Through)
 	if urgency != spillNotDue {

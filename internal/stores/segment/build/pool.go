@@ -13,7 +13,7 @@ const (
 	// maxFreeBuilderBytes bounds the capacity of the unused Builders of a Pool, which have no chunks.
 	maxFreeBuilderBytes = 96 << 20
 	// maxFreeChunkCount covers a run of a million rows, or the largest ranges of two partitions.
-	maxFreeChunkCount = 192 << 20 / chunkBytes
+	maxFreeChunkCount = 2048 << 20 / chunkBytes
 	// writerLifetime bounds how long a Writer is reused. It holds the symbols of earlier segments, which no erasure reaches.
 	writerLifetime = 5 * time.Minute
 )

@@ -247,3 +247,18 @@ func (t *Table) IsOversized() bool {
 
 // StringValueTag starts a canonical AnyValue that is a string.
 const StringValueTag = 1<<3 | 2
+
+// AppendRow appends a row without symbols and owners.
+func (t *Table) AppendRow(values *RowValues, subjects SubjectList, attributes, body, rest []byte) *Row {
+	t.Rows = slices.Grow(t.Rows, 1)[:len(t.Rows)+1]
+	r, start := &t.Rows[len(t.Rows)-1], uint32(len(t.Text))
+	r.RowValues, r.NamedCount, r.Subjects.Start, r.Attributes.Start = *values, subjects.NamedCount, uint32(len(t.Subjects)), uint32(len(t.Attributes))
+	t.Subjects, t.Text = append(t.Subjects, subjects.Fingerprints...), append(append(append(t.Text, attributes...), body...), rest...)
+	for len(attributes) > 0 {
+		_, size := measureField(attributes)
+		t.Attributes, start, attributes = append(t.Attributes, encoding.Span{Start: start, End: start + uint32(size)}), start+uint32(size), attributes[size:]
+	}
+	r.Subjects.End, r.Attributes.End = uint32(len(t.Subjects)), uint32(len(t.Attributes))
+	r.Body, r.Rest = encoding.Span{Start: start, End: start + uint32(len(body))}, encoding.Span{Start: start + uint32(len(body)), End: uint32(len(t.Text))}
+	return r
+}

@@ -389,3 +389,21 @@ func (s *Splitter) writeColumnSymbols(w io.Writer, column int, shardIndexes []ui
 	}
 	return err
 }
+
+// AddHeld is AddFile for rows in memory.
+func (s *Splitter) AddHeld(input *Input, held *build.Held) error {
+	var symbols [page.SymbolColumnCount][]uint32
+	for column := range symbols {
+		list := &held.Builder.Symbols[column]
+		symbols[column] = s.symbols[column].InternAll(nil, list.Text, list.Spans)
+		s.growUsedSymbols(column)
+	}
+	indexes := make([]uint16, 256)
+	for index := range indexes {
+		indexes[index] = uint16(index)
+	}
+	table := &s.buffer.Page.Table
+	return held.ForEachTable(table, &symbols, input.Erased, input.File.IndexKey, func() error {
+		return cmp.Or(s.addRows(input, indexes[:len(table.Rows)]), s.options.Pace())
+	})
+}
