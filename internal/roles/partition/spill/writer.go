@@ -59,7 +59,7 @@ func (w *Writer) RunMaintenance() {
 		w.log.Group.WriteErrors().RecordResult("maintenance", err)
 		w.log.Mutex.Lock()
 		w.diskError = err
-		hasPendingWork := len(w.log.Boundaries) > 0 || w.log.MayBecomeSeed()
+		hasPendingWork := platform.Stage == "one-copy" && w.Store.Status().SegmentCount > 0 || len(w.log.Boundaries) > 0 || w.log.MayBecomeSeed()
 		w.log.Mutex.Unlock()
 
 		var poll <-chan time.Time
