@@ -62,6 +62,19 @@ func (p *ProposedRows) AddBatch(pool *build.Pool, proposed *ProposedEntry, batch
 	proposed.HasUnlistedTraces.Store(false)
 }
 
+// CountRows returns the number of rows that TakeBuilder has not taken. p may be nil.
+func (p *ProposedRows) CountRows() int {
+	if p == nil {
+		return 0
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.builder == nil {
+		return 0
+	}
+	return p.builder.RowCount()
+}
+
 // FindLinkRows returns the link rows whose traces have one of the sorted hashes, and the entry of each, which
 // need not be committed. p may be nil. The caller must not modify the elements of their Owners.
 func (p *ProposedRows) FindLinkRows(hashes []uint64) (rows []record.Row, entries []*ProposedEntry) {

@@ -87,6 +87,9 @@ func (l *Leader) handleFlush(ctx context.Context, request *partitionrpc.FlushReq
 
 // waitForSegments returns the end of the spill once that has reached minOffset.
 func (l *Leader) waitForSegments(ctx context.Context, minOffset uint64) (offset uint64, err error) {
+	if l.spill.Store.Status().Through < minOffset {
+		l.spill.RequestBuild(minOffset)
+	}
 	err = l.log.Changed.WaitUntil(ctx, func() bool {
 		offset = l.spill.Store.Status().Through
 		return offset >= minOffset || l.ctx.Err() != nil

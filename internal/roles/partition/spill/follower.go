@@ -17,7 +17,7 @@ import (
 const (
 	// A follower must spill a range that storage has not taken within followerSpillDelay,
 	// or once its unbuilt log passes maxFollowerLogBytes.
-	followerSpillDelay  = 5 * time.Second
+	followerSpillDelay  = 5*time.Second + MaxBuildDelay
 	maxFollowerLogBytes = 96 << 20
 	// A follower builds the segment itself if the copy takes longer than
 	// segmentCopyTimeout, and then tries no copy for segmentCopyBackoff.
@@ -39,7 +39,7 @@ const (
 // followerSpillDelay: the ranges that it held would make the node delay batches.
 func (w *Writer) getSpillUrgencyLocked(spillThrough uint64) spillUrgency {
 	switch {
-	case len(w.log.Unbuilt) == 0:
+	case len(w.log.Unbuilt) == 0 || w.log.IsLeader && w.isBuildDelayedLocked(time.Now()):
 		return spillNotDue
 	case w.log.IsLeader || w.IsBacklogged(FollowerHeadroomBytes) || time.Since(w.log.Unbuilt[0].CutAt) > followerSpillDelay || w.countPayloadBytesLocked() > maxFollowerLogBytes:
 		return spillRequired

@@ -39,6 +39,8 @@ type Writer struct {
 	// log.Mutex guards the memory of the uncut and unbuilt ranges, and the last error of RunMaintenance.
 	unbuiltBytes int64
 	diskError    error
+	// log.Mutex also guards the highest argument of RequestBuild.
+	requestedThrough uint64
 }
 
 // NewWriter returns the Writer of the spill segments.
