@@ -19,6 +19,13 @@ const (
 	copyColumns = page.ColumnTime | page.ColumnStatus | page.ColumnSubjects | page.ColumnOwners
 )
 
+var (
+	copiesAllPages   = encoding.HasDesign("copy-pages")
+	hasPlainRuns     = encoding.HasDesign("plain-runs")
+	omitsHuffman     = encoding.HasDesign("no-huffman")
+	hasLargeCutPages = encoding.HasDesign("large-cut-pages")
+)
+
 // InputError is an error in reading one input of a merge.
 type InputError struct {
 	// Index is the index of the input.
@@ -311,7 +318,7 @@ func (w *Writer) mergeSubjectPages(inputs []*mergeInput, signal record.Signal, a
 	for pending.getWinner() >= 0 && w.output.Err == nil {
 		in := inputs[pending.getWinner()]
 		first, key := in.rowIndex, in.key
-		if first == 0 && in.hasOneKey() && w.canCopyPage(&in.page) {
+		if first == 0 && (copiesAllPages || in.hasOneKey()) && w.canCopyPage(&in.page) {
 			w.copyPage(&in.page)
 			in.rowIndex = len(in.keys)
 			if err := advance(in); err != nil {

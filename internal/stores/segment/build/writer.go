@@ -115,6 +115,9 @@ func NewWriter(ctx context.Context, output io.WriterAt, options WriterOptions) *
 	if options.PageBytes <= 0 {
 		options.PageBytes = DefaultPageBytes
 	}
+	if hasLargeCutPages && options.Lifetime == UntilRound {
+		options.PageBytes *= 4
+	}
 	w := options.Pool.acquireWriter()
 	w.output.Reset(ctx, output, segment.HeaderBytes)
 	w.options, w.header = options, segment.Header{IndexKeyCheck: segment.ComputeIndexKeyCheck(options.IndexKey)}
@@ -381,7 +384,10 @@ func (w *Writer) flushPage() {
 		w.counts.AddPage(len(w.pages), e.Entry.Signal, e)
 	}
 	e.Codec.OmitsHuffman = w.options.Lifetime == UntilRound || w.options.Lifetime == UntilMerge && w.firstKey != w.lastKey
+	e.Codec.OmitsMinLZ = hasPlainRuns && e.Codec.OmitsHuffman && w.options.Lifetime == UntilMerge
+	e.Codec.OmitsHuffman = e.Codec.OmitsHuffman || omitsHuffman
 	w.writePage(e.Finish(), e.TraceIDs)
+	e.Codec.OmitsMinLZ = false
 }
 
 // writePage writes the frames that w.encoder assembled and resets it.

@@ -1,7 +1,9 @@
 package encoding
 
 import (
+	"os"
 	"slices"
+	"strings"
 
 	"github.com/klauspost/compress/huff0"
 	"github.com/minio/minlz"
@@ -22,13 +24,18 @@ const (
 	minHuffmanBytes = 2048
 )
 
+// HasDesign reports whether TOMBLINE_DESIGN lists the prototype with name.
+func HasDesign(name string) bool {
+	return slices.Contains(strings.Split(os.Getenv("TOMBLINE_DESIGN"), ","), name)
+}
+
 // textCodec compresses with MinLZ, then entropy-codes the result. Unlike a zstd
 // encoder it holds no channel, so it can be pooled across synctest bubbles.
 type textCodec struct {
 	block   []byte
 	huffman *huff0.Scratch
 	// OmitsHuffman is set for text that is soon encoded again.
-	OmitsHuffman bool
+	OmitsHuffman, OmitsMinLZ bool
 }
 
 // AppendText appends text without its length.
@@ -37,7 +44,7 @@ func (c *textCodec) AppendText(dst, text []byte) []byte {
 		return dst
 	}
 	mode, stored := 0, text
-	if len(text) >= minCompressedTextBytes && len(text) <= minlz.MaxBlockSize {
+	if !c.OmitsMinLZ && len(text) >= minCompressedTextBytes && len(text) <= minlz.MaxBlockSize {
 		c.block = Resize(c.block, minlz.MaxEncodedLen(len(text)))
 		if block, err := minlz.Encode(c.block, text, minlz.LevelFastest); err == nil && len(block) < len(text) {
 			mode, stored = textMinLZ, block

@@ -13,6 +13,8 @@ import (
 // A slice is the rows that one source sends to one shard, as a list of blocks. It exists
 // only in memory and on the network; docs/format/slice.md has the layout.
 
+var hasPlainSlices = encoding.HasDesign("plain-slices")
+
 // The bits of the flags of a row. Each code takes 2 bits.
 const (
 	sliceTraceShift = 2 * iota
@@ -215,7 +217,7 @@ func (b *blockEncoder) appendBlock(dst []byte, e *sliceEncoder) []byte {
 		text = text[length:]
 	}
 	b.strings.Flush()
-	b.codec.OmitsHuffman = true
+	b.codec.OmitsHuffman, b.codec.OmitsMinLZ = true, hasPlainSlices
 	dst = b.codec.AppendStringColumn(encoding.AppendCount(dst, len(e.lengths)), &b.strings)
 	if cap(e.lists)+cap(e.text) > 4*sliceBlockBytes {
 		e.lists, e.text = nil, nil
