@@ -124,6 +124,28 @@ func TestDelegateGroupsMarkersAndRespondsAfterTheirCommit(t *testing.T) {
 	})
 }
 
+func TestRepeatedMarkerAddsAnEntryOnlyAfterADelayOrAFailover(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		node := c.nodes[3]
+		node.waitForCompletion(node.erase("user.id", "r-1"))
+		c.finder.setUnreadable(true)
+		expectEntries := func(first, count, expected int) {
+			t.Helper()
+			require.NoError(t, node.commitTraces(first, count))
+			if actual, _ := node.countLateLinks(); actual != expected {
+				t.Errorf("%d entries are provisional after %d traces from %d, expected %d", actual, count, first, expected)
+			}
+		}
+		expectEntries(0, 2, 2)
+		expectEntries(0, 2, 2)
+		expectEntries(1, 2, 3)
+		time.Sleep(15 * time.Second)
+		expectEntries(0, 1, 4)
+		c.restartLeader()
+		expectEntries(0, 1, 5)
+	})
+}
+
 func TestProvisionalEntriesStayUntilTheirSearchAcrossFailover(t *testing.T) {
 	const traceCount = 20
 	runCluster(t, 4, func(t *testing.T, c *testCluster) {

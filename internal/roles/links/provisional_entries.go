@@ -31,8 +31,15 @@ type provisionalQueue struct {
 
 // runCommits commits one group after another while this controller leads.
 func (q *provisionalQueue) runCommits(ctx context.Context) {
+	var (
+		recent recentMarkers
+		epoch  uint64
+	)
 	for q.markers.waitForGroup(ctx) == nil {
 		q.markers.completeGroup(func(rows []record.Row) (markersResponse, error) {
+			if rows = recent.selectUnknownRows(rows); len(rows) == 0 {
+				return markersResponse{Witnessed: epoch, Head: q.Ledger.Head()}, nil
+			}
 			if err := q.prepareEpoch(ctx); err != nil {
 				return markersResponse{}, err
 			}
@@ -41,7 +48,9 @@ func (q *provisionalQueue) runCommits(ctx context.Context) {
 				return markersResponse{}, err
 			}
 			q.added.Notify()
-			return markersResponse{Witnessed: state.Epoch, Head: q.Ledger.Head()}, nil
+			recent.addCommittedRows(rows)
+			epoch = state.Epoch
+			return markersResponse{Witnessed: epoch, Head: q.Ledger.Head()}, nil
 		})
 	}
 }
