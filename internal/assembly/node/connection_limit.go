@@ -3,6 +3,7 @@ package node
 import (
 	"container/list"
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -120,7 +121,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		return nil, net.ErrClosed
 	}
 	_ = platform.SetSendTimeout(socket, sendTimeout) // It fails only for a closed socket, which the server then finds.
-	return &limitedSocket{TCPConn: socket, releaseSlot: sync.OnceFunc(func() { <-l.limiter.slots })}, nil
+	return &limitedSocket{TCPConn: socket, stream: platform.NewRawStream(socket), releaseSlot: sync.OnceFunc(func() { <-l.limiter.slots })}, nil
 }
 
 func (l *limitedListener) Close() error {
@@ -131,8 +132,13 @@ func (l *limitedListener) Close() error {
 // limitedSocket keeps the methods of net.TCPConn, by which package reader resets a connection.
 type limitedSocket struct {
 	*net.TCPConn
+	stream      io.ReadWriter
 	releaseSlot func()
 }
+
+func (s *limitedSocket) Read(destination []byte) (int, error) { return s.stream.Read(destination) }
+
+func (s *limitedSocket) Write(data []byte) (int, error) { return s.stream.Write(data) }
 
 func (s *limitedSocket) Close() error {
 	defer s.releaseSlot()
