@@ -53,11 +53,14 @@ type connection struct {
 	// peer is the hello of the other side. It is set before any frame is served.
 	peer hello
 
-	mutex    sync.Mutex
-	socket   net.Conn
-	closeErr error
-	queue    []frame
-	lastID   uint64
+	mutex     sync.Mutex
+	socket    net.Conn
+	closeErr  error
+	queue     []frame
+	link      *link
+	isWriting bool
+	direct    [1]frame
+	lastID    uint64
 	// pending holds the calls and streams of an outgoing connection.
 	pending map[uint64]*pendingCall
 	// serving holds the running handlers of an incoming connection.
@@ -261,15 +264,38 @@ func (c *connection) sendMessage(message frame) bool {
 	if c.closeErr != nil || c.queuedBytes.Load() >= maxQueuedMessageBytes {
 		return false
 	}
-	c.enqueueLocked(message)
 	c.expectTrafficLocked()
+	c.writeOrEnqueueLocked(message)
 	return true
 }
 
 func (c *connection) enqueue(f frame) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.enqueueLocked(f)
+	c.writeOrEnqueueLocked(f)
+}
+
+// writeOrEnqueueLocked is a prototype: the write can block the sender.
+func (c *connection) writeOrEnqueueLocked(f frame) {
+	if c.closeErr != nil || c.link == nil || c.isWriting || len(c.queue) > 0 || f.countPayloadBytes() > 64<<10 {
+		c.enqueueLocked(f)
+		return
+	}
+	c.isWriting, c.direct[0] = true, f
+	c.queuedBytes.Add(int64(f.countPayloadBytes() + frameOverheadBytes))
+	c.mutex.Unlock()
+	c.hasWritten.Store(true)
+	c.link.socket.beginBatch()
+	if err := errors.Join(c.writeBatch(c.link.tls, c.direct[:]), c.link.socket.endBatch()); err != nil {
+		c.close(err)
+	}
+	c.mutex.Lock()
+	if c.isWriting = false; len(c.queue) > 0 {
+		select {
+		case c.wakeWriter <- struct{}{}:
+		default:
+		}
+	}
 }
 
 func (c *connection) enqueueLocked(f frame) {
@@ -292,6 +318,9 @@ func (c *connection) hasConcurrentCallsLocked() bool { return len(c.pending) > 1
 
 func (c *connection) writeFrames(l *link) error {
 	var batch []frame
+	c.mutex.Lock()
+	c.link = l
+	c.mutex.Unlock()
 	for {
 		select {
 		case <-c.wakeWriter:
@@ -305,11 +334,12 @@ func (c *connection) writeFrames(l *link) error {
 			runtime.Gosched()
 			c.mutex.Lock()
 		}
-		batch, c.queue = c.queue, batch[:0]
-		c.mutex.Unlock()
-		if len(batch) == 0 {
+		if c.isWriting || len(c.queue) == 0 {
+			c.mutex.Unlock()
 			continue
 		}
+		batch, c.queue, c.isWriting = c.queue, batch[:0], true
+		c.mutex.Unlock()
 		c.hasWritten.Store(true)
 		l.socket.beginBatch()
 		if err := c.writeBatch(l.tls, batch); err != nil {
@@ -319,6 +349,9 @@ func (c *connection) writeFrames(l *link) error {
 			return err
 		}
 		clear(batch)
+		c.mutex.Lock()
+		c.isWriting = false
+		c.mutex.Unlock()
 	}
 }
 
