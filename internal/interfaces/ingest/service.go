@@ -276,7 +276,7 @@ func (s *Service) appendRequest(ctx context.Context, memory *reservation, permit
 	forwarded.HoldObserver = permit
 	response, err := s.callPartition(ctx, forwarded.ID, bodyBytes+forwarded.ScopeCopyBytes, func(id cluster.PartitionID, deadline time.Time) (*protocol.AppendResponse, error) {
 		forwarded.Partition = id
-		return s.forwarder.Append(ctx, forwarded, deadline)
+		return s.appendLocally(ctx, forwarded, deadline)
 	})
 	if err != nil {
 		return nil, addRetryDelay(convertAppendError(err, forwarded.IDIsDerived), err, time.Since(startedAt))
