@@ -116,3 +116,4 @@ A merge moves only while its window is open, by making another holder the first.
 - **A failed task should try every other node.** With a cut link, or a lost source that nobody had collected, each try took the 5 s of the transport, and a step 20 s. A join that fails on a peer now ends the exchange, and a build that lacks an input ends the round.
 - **A copy timeout of 5 s.** It ended at the moment at which the receiver noticed its frozen sender, and so blamed the receiver. It is 7 s.
 - **The link rows are safe once their copy has been asked for.** A node that was lost directly after its join failed the round much later, in the builds. The exchange now checks that copy.
+- **A joining node has nothing that matters.** That held before a holder could become one. A former holder with a full disk was dropped from its shard, and deleted its copy because the one remaining holder had it, before the substitute had copied the earlier rounds. One random seed in 400 found those rounds on one disk. A copy is now deleted only behind two holders, and a draining or quarantined joining node stays listed until then.

@@ -92,7 +92,7 @@ func CheckHealth(input Input) []client.ShardCounts {
 // those has no usable holder without damage that it has failed to repair.
 func CheckNodeUse(input Input, id cluster.NodeID) (isNeeded, holdsLastCopy bool) {
 	if report := input.getNode(id).Report; report != nil {
-		isNeeded = slices.ContainsFunc(report.Shards, func(shard layout.ShardReport) bool { return shard.IsUnlisted })
+		isNeeded = slices.ContainsFunc(report.Shards, func(shard layout.ShardReport) bool { return shard.IsUnlisted || shard.IsPartial })
 	}
 	v := newInventory(&input)
 	for _, window := range input.Layout.encoded {

@@ -206,6 +206,10 @@ func (r *repairer) releaseNodes(location shardLocation, excesses map[cluster.Nod
 	}
 	r.draft.setNodes(location, shard.Holders, filterNodes(shard.Joining, func(id cluster.NodeID) bool {
 		node := r.getNode(id)
+		// A former holder has the second copy of the earlier rounds, and would wipe it once no shard names it.
+		if (node.Draining || node.Quarantined) && !node.Decommissioned && len(filterNodes(shard.Holders, r.isRetained)) < MinCopyCount {
+			return true
+		}
 		return node.isRetained() && (node.Report == nil || node.Report.FreeBytes > 0)
 	}))
 }

@@ -111,3 +111,26 @@ func TestWindowThatInheritsOutdatedShardCountsTakesOneRound(t *testing.T) {
 		t.Fatalf("the reservations are %+v and %+v, expected more shards in the second", round.Reservation, next)
 	}
 }
+
+func TestFormerHolderKeepsItsDiskUntilItsSubstituteIsComplete(t *testing.T) {
+	for name, change := range map[string]func(*Node){
+		"draining":    func(node *Node) { node.Draining = true },
+		"quarantined": func(node *Node) { node.Quarantined, node.Unusable = true, true },
+		"full":        func(node *Node) { node.Report.FreeBytes = 0 },
+	} {
+		m := newModel(t, 3, 1)
+		former := m.runRound(smallRound).Shards[layout.RowShard][0].Holders[1]
+		m.runRoundWithout(smallRound, map[cluster.NodeID]bool{former: true})
+		change(m.Nodes[former])
+		m.planStep()
+		m.setReport(former, layout.ShardReport{IsPartial: true})
+		m.planStep()
+		if isNeeded, _ := CheckNodeUse(m.Input, former); !isNeeded {
+			t.Errorf("%s: the node may wipe the second copy of the first round of %+v", name, m.Layout.FindShard(firstShardID))
+		}
+		m.settle()
+		if isNeeded, _ := CheckNodeUse(m.Input, former); isNeeded {
+			t.Errorf("%s: the node is still needed for %+v", name, m.Layout.FindShard(firstShardID))
+		}
+	}
+}

@@ -5,7 +5,7 @@
 //   - A run is written only for the attempt that the layout has registered, and no
 //     snapshot, merge or repair uses it before the layout has committed it.
 //   - A shard is deleted only if the layout says that it has expired or is lost, or if it
-//     names other holders and each of them has confirmed an intact copy.
+//     names at least two other holders and each of them has confirmed an intact copy.
 package shard
 
 import (

@@ -150,6 +150,13 @@ func TestShardMovesToAJoiningNode(t *testing.T) {
 		c.placeRows(layout.Shard{Holders: []cluster.NodeID{3}})
 		finishBackgroundWork()
 		c.nodes[3].requireRows(rowShard, 3)
+		if !c.nodes[1].findReport(rowShard).IsUnlisted {
+			t.Fatal("node 1 has not kept the second copy")
+		}
+		c.placeRows(layout.Shard{Holders: []cluster.NodeID{3, 2}})
+		c.nodes[2].start(c.layout)
+		finishBackgroundWork()
+		c.nodes[2].crash()
 		c.nodes[1].requireFileCount(rowShard, 0)
 		if _, err := c.nodes[1].readShard(rowShard, c.layout.Committed); !status.Is(err, status.StaleLayout) {
 			t.Fatalf("OpenShard() = %v on the former holder, expected %s", err, status.StaleLayout)
@@ -170,7 +177,7 @@ func TestOlderLayoutDeletesNothing(t *testing.T) {
 		layouts := []*layout.Layout{new(layout.Layout), c.layout}
 		c.placeRows(layout.Shard{Holders: []cluster.NodeID{1}, Joining: []cluster.NodeID{3}})
 		finishBackgroundWork()
-		c.placeRows(layout.Shard{Holders: []cluster.NodeID{3}})
+		c.placeRows(layout.Shard{Holders: []cluster.NodeID{3, 1}})
 		finishBackgroundWork()
 		layouts = append(layouts, c.layout)
 		n := c.nodes[3]

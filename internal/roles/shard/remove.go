@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+
+	"github.com/torvik/tombline/internal/roles/catalog"
 )
 
-// releaseShard removes a copy that the layout does not name, once every holder has all of its
-// rounds. The layout alone is no proof: controllers that were recovered may have an old one.
+// releaseShard removes a copy that the layout does not name, once it has at least two holders and each has all
+// of its rounds. The layout alone is no proof: controllers that were recovered may have an old one.
 func (h *Host) releaseShard(ctx context.Context, held *heldShard, assigned assignment) error {
 	segments, attempt := held.chain.ListSegments()
 	if attempt > uint64(h.config.Layouts.Layout().Attempt) {
@@ -16,7 +18,8 @@ func (h *Host) releaseShard(ctx context.Context, held *heldShard, assigned assig
 	if len(segments) == 0 {
 		return h.removeShard(ctx, held)
 	}
-	if len(assigned.placement.Holders) == 0 {
+	// The copy of a former holder is the second one until its substitute is a holder.
+	if len(assigned.placement.Holders) < catalog.MinCopyCount {
 		held.isNeededElsewhere = true
 		return errNotReady
 	}
