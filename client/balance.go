@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// journal/scaling.md has the measurements behind these constants.
+// journal/measurements/scaling.md has the measurements behind these constants.
 const (
 	// A partition is skipped if its latency is latencyTolerance times that of another.
 	latencyTolerance = 1.3

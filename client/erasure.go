@@ -41,11 +41,11 @@ type ErasureRequest struct {
 	Reference string `json:"reference,omitempty"`
 	// AllowNewKey makes each unknown key a subject key, permanently. It needs the scope admin.
 	// It is off because a mistyped key would rescan all stored data and erase nobody
-	// (journal/filing-checks.md). Set it for the first erasure under a real identifier key.
+	// (journal/decisions/filing-checks.md). Set it for the first erasure under a real identifier key.
 	AllowNewKey bool `json:"allow_new_key,omitempty"`
 	// Literal accepts a value that looks like a placeholder, such as "null", or like a list.
 	// It is off because such a value usually names everybody or nobody, and a tombstone is
-	// permanent (journal/filing-checks.md). Set it for a real identifier of such a form.
+	// permanent (journal/decisions/filing-checks.md). Set it for a real identifier of such a form.
 	Literal bool `json:"literal,omitempty"`
 	// IdempotencyKey makes a repeated request return the erasure of the first one.
 	IdempotencyKey string `json:"idempotency_key,omitempty"`

@@ -27,7 +27,7 @@ type ErasureFileRequest struct {
 	// followed by a tab and a reference. It is also the key of a column with a title such as "Rider ID".
 	DefaultKey string `json:"default_key,omitempty"`
 	// IgnoreOtherColumns skips the columns that are no subject key. It is off because one could hold an
-	// identifier that would stay unerased (journal/filing-checks.md). Set it after checking those columns.
+	// identifier that would stay unerased (journal/decisions/filing-checks.md). Set it after checking those columns.
 	IgnoreOtherColumns bool `json:"ignore_other_columns,omitempty"`
 	// Reference applies to the rows that have none.
 	Reference string `json:"reference,omitempty"`

@@ -49,7 +49,7 @@ type QueryRequest struct {
 	Order string `json:"order,omitempty"`
 	// AllowPartial responds without the records that cannot be read, instead of with 503. It is
 	// off because a caller that ignores Partial would take a wrong count for the right one
-	// (journal/incident-queries.md). Set it during an outage, when some records are better than none.
+	// (journal/measurements/incident-queries.md). Set it during an outage, when some records are better than none.
 	AllowPartial bool `json:"allow_partial,omitempty"`
 	// PartialTimeout is how long AllowPartial waits for storage, up to "25s". The default is "5s".
 	PartialTimeout string `json:"partial_timeout,omitempty"`

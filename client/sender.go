@@ -103,15 +103,15 @@ type SenderConfig struct {
 	Token      string
 	CAFile     string
 	HTTPClient *http.Client
-	// Gzip sends fewer bytes. It is off because it costs CPU on both ends (journal/ingest-cpu.md).
+	// Gzip sends fewer bytes. It is off because it costs CPU on both ends (journal/decisions/ingest-cpu.md).
 	// Turn it on over a slow or metered link.
 	Gzip bool
 	// OmitIngestID sends no ingest ID, like a stock exporter. A retry is then recognized by its
 	// payload, and DirectRouting does not find the leader. It is off because two equal batches are
-	// then stored as one (journal/payload-digest.md). Turn it on to measure what stock exporters cost.
+	// then stored as one (journal/decisions/payload-digest.md). Turn it on to measure what stock exporters cost.
 	OmitIngestID bool
 	// DirectRouting sends each batch to the leader of its partition instead of the configured
-	// nodes in turn, which saves the cluster one hop (journal/ingest-cpu.md). It is off because a
+	// nodes in turn, which saves the cluster one hop (journal/decisions/ingest-cpu.md). It is off because a
 	// load balancer hides the nodes. Turn it on if each is reachable at its advertised address.
 	DirectRouting bool
 	// Paths replaces the OTLP/HTTP path of a signal.

@@ -178,7 +178,7 @@ func TestKeyMergeRemovesTheOtherDigestOfAnErasedSubject(t *testing.T) {
 	}
 }
 
-// journal/digest-after-a-key-merge.md shows that no node can relate the two digests without the value.
+// journal/bugs/digest-after-a-key-merge.md shows that no node can relate the two digests without the value.
 func TestKeyMergeKeepsTheDigestOfARemovedRecordUntilASecondErasure(t *testing.T) {
 	t.Parallel()
 	const rider, otherRider = "48213007", "59990001"
@@ -212,7 +212,7 @@ func TestKeyMergeKeepsTheDigestOfARemovedRecordUntilASecondErasure(t *testing.T)
 	expectTraceLogCounts(t, entry, map[string]int{"ride": 1})
 }
 
-// journal/own-address-in-a-job.md shows that the address of the previous test cannot be told from that of this one.
+// journal/bugs/own-address-in-a-job.md shows that the address of the previous test cannot be told from that of this one.
 func TestErasureOfAnOperatorKeepsTheRiderBesideTheirID(t *testing.T) {
 	t.Parallel()
 	const riderCount = 10

@@ -57,7 +57,7 @@ type Config struct {
 	Retention   time.Duration `yaml:"retention"`
 	LinkHorizon time.Duration `yaml:"link_horizon"`
 	// StorageCopies of 3 keeps every stored record through the loss of any two disks. The default is 2
-	// because 3 takes half as much disk again (journal/shard-placement.md). Use 3 if disks can fail together.
+	// because 3 takes half as much disk again (journal/decisions/shard-placement.md). Use 3 if disks can fail together.
 	StorageCopies int `yaml:"storage_copies"`
 }
 

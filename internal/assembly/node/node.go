@@ -46,7 +46,7 @@ type Options struct {
 	PeerAdvertise, HTTPAdvertise, GRPCAdvertise string
 
 	// Dev serves clients without TLS and tokens, so that no credentials are needed. It is off because any
-	// local process can then read and erase (journal/caveats.md). Set it for data that names no real person.
+	// local process can then read and erase (journal/measurements/caveats.md). Set it for data that names no real person.
 	Dev bool
 	// CertificateFile and KeyFile replace the certificate that derives from Secret.
 	CertificateFile, KeyFile string

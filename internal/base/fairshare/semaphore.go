@@ -1,7 +1,7 @@
 // Package fairshare divides a contended resource among callers by the cost of their requests.
 //
 // It is the one rule of admission, on the node that receives a batch and on its leader: the caller that has
-// used least goes first, and one below its share does not wait for the others. See journal/replay-storm.md.
+// used least goes first, and one below its share does not wait for the others. See journal/decisions/replay-storm.md.
 package fairshare
 
 import (

@@ -1,6 +1,6 @@
 // Package inflate decompresses gzip data that is in memory as a whole. It uses the
 // output as its window and refills 56 bits at a time, which a streaming reader
-// cannot: journal/stock-traffic.md has the measurements.
+// cannot: journal/measurements/stock-traffic.md has the measurements.
 package inflate
 
 import (

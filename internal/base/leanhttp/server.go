@@ -1,5 +1,5 @@
 // Package leanhttp serves plain HTTP/1.1 uploads in front of a net/http server, at
-// a fraction of its cost; journal/phone-requests.md has the measurements.
+// a fraction of its cost; journal/decisions/phone-requests.md has the measurements.
 //
 // It takes only a POST to one of its paths with a declared length and a well-formed
 // head. At the first other request it passes the connection to net/http, with every

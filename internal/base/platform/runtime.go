@@ -9,7 +9,7 @@ import (
 var isSingleCore atomic.Bool
 
 // TuneRuntime adjusts the Go runtime to a process that makes many short blocking
-// system calls. journal/scaling.md has the measurements.
+// system calls. journal/measurements/scaling.md has the measurements.
 func TuneRuntime() {
 	raiseTimerSlack()
 	// With the slack, a blocked system call keeps its P for up to two milliseconds.

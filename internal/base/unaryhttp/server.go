@@ -3,7 +3,7 @@
 // The server of net/http passes each frame among three goroutines, and writes the header, body and
 // trailer of a response separately. This one reads on one goroutine, starts a handler when the
 // request has arrived or the socket is empty, and lets the handler's goroutine send the whole
-// response in one write. journal/stock-traffic.md has the measurements.
+// response in one write. journal/measurements/stock-traffic.md has the measurements.
 //
 // Invariants:
 //   - The unread request data of a connection is at most windowBytes.

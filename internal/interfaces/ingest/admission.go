@@ -10,7 +10,7 @@ import (
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
 )
 
-// The admission of a request has two steps; journal/overload.md has the measurements.
+// The admission of a request has two steps; journal/decisions/overload.md has the measurements.
 // Before its body is read, it is refused if its caller fills its share of the queue.
 // Before its body is decompressed, it waits for space in the window.
 const (

@@ -44,7 +44,7 @@ var signalByGRPCPath = map[string]record.Signal{
 
 // NewGRPCServer returns an OTLP/gRPC server that checks tokens as mux does. It serves TLS with
 // tlsConfig, or plaintext if that is nil. It speaks the unary gRPC protocol itself, so that
-// it sees the length of a message before it allocates for it: see journal/ingest-admission.md.
+// it sees the length of a message before it allocates for it: see journal/decisions/ingest-admission.md.
 func (s *Service) NewGRPCServer(mux *api.Mux, tlsConfig *tls.Config) *unaryhttp.Server {
 	if tlsConfig = tlsConfig.Clone(); tlsConfig != nil {
 		tlsConfig.NextProtos = []string{"h2"}

@@ -13,7 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
-// journal/late-revocations.md shows why the node cannot detect the revocation.
+// journal/bugs/late-revocations.md shows why the node cannot detect the revocation.
 func TestIsolatedNodeAcceptsARevokedTokenUntilItReconnects(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		peers, err := transport.New(f.network.AddHost("node").NewEnv(nil), transport.Config{LocalID: 9, ListenAddress: "node:1", Secret: f.secret})

@@ -8,7 +8,7 @@ import (
 	"github.com/torvik/tombline/internal/loadtools/projection"
 )
 
-// Inputs of the projection that this benchmark does not measure. journal/day-30-benchmark.md names their sources.
+// Inputs of the projection that this benchmark does not measure. journal/measurements/day-30-benchmark.md names their sources.
 const (
 	// A short load leaves out the merges of the locator, the lookups in 12 hours of links and
 	// the verification of all files, which a cluster without regrouping has too.

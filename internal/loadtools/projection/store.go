@@ -1,6 +1,6 @@
 // Package projection is the counting model of the day-30 benchmark: how many files, rows and
 // traces an erasure changes in a store of any size, and what measured unit costs make of them.
-// journal/day-30-benchmark.md derives the formulas.
+// journal/measurements/day-30-benchmark.md derives the formulas.
 package projection
 
 import (

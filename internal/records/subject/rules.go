@@ -24,12 +24,12 @@ type Rules struct {
 	Keys    []KeyRule `json:"keys" yaml:"keys"`
 	Markers []Marker  `json:"markers,omitempty" yaml:"markers,omitempty"`
 	// ExemptKeys lists the attribute keys in whose values a distinctive value does not match without its key.
-	// It is empty by default, because an exemption can leave a person's records (journal/keyless-values.md).
+	// It is empty by default, because an exemption can leave a person's records (journal/decisions/keyless-values.md).
 	// Add a key whose values have the form of a person's ID but name something else.
 	ExemptKeys []string `json:"exempt_keys,omitempty" yaml:"exempt_keys,omitempty"`
 	// OtherPartyKeys lists the subject keys that name another party, such as a driver. A record that
 	// names a value of one is not erased through its trace. Extend adds those that Keys lacks.
-	// It is empty by default, because only the operator knows these keys (journal/whole-traces.md).
+	// It is empty by default, because only the operator knows these keys (journal/decisions/whole-traces.md).
 	// Add one before the first erasure if that party's records in a rider's trace must stay.
 	OtherPartyKeys []string `json:"other_party_keys,omitempty" yaml:"other_party_keys,omitempty"`
 	// Upgrade is nil in a cluster that has had the current matcher from its start. Extend ignores that of an addition.
@@ -45,7 +45,7 @@ type KeyRule struct {
 	Key     string   `json:"key" yaml:"key"`
 	Aliases []string `json:"aliases,omitempty" yaml:"aliases,omitempty"`
 	// ValuePattern, unless empty, is an RE2 expression for the whole of each ID. Another value links nothing and keeps no record, and
-	// cannot be erased. It is empty by default, because only the operator knows the form (journal/value-pattern.md).
+	// cannot be erased. It is empty by default, because only the operator knows the form (journal/decisions/value-pattern.md).
 	// Set it if the key also holds other values, such as logins beside numbers. Extend adds a further one as an alternative.
 	ValuePattern string `json:"value_pattern,omitempty" yaml:"value_pattern,omitempty"`
 }

@@ -26,7 +26,7 @@ const (
 // Group commit: a batch is appended MaxCommitDelay after the previous one, or
 // as soon as it has as many proposals as were recently outstanding at once,
 // because then no other proposer can be expected. A lone proposer never waits.
-// journal/partition-log.md has the measurements.
+// journal/decisions/partition-log.md has the measurements.
 type proposalQueue struct {
 	entries   []*raftpb.Entry
 	dataBytes int64

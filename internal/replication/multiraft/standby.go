@@ -26,7 +26,7 @@ const (
 
 // StandbyConfig lets a busy group of three voters commit on the leader and one follower. The leader holds
 // back the entries for the other follower, the standby, until they can be sent in a smaller form.
-// To Raft that is a slow link. journal/stock-traffic.md has the measurements.
+// To Raft that is a slow link. journal/measurements/stock-traffic.md has the measurements.
 type StandbyConfig struct {
 	// MaxDelay is how long an entry waits for ReduceEntry before all are sent whole.
 	MaxDelay time.Duration

@@ -26,7 +26,7 @@ const (
 )
 
 // LatencyMonitor finds the appends of a node that a leader has acknowledged much later than the others.
-// The controller moves leaderships by the reports of all nodes; see journal/late-leaders.md.
+// The controller moves leaderships by the reports of all nodes; see journal/decisions/late-leaders.md.
 type LatencyMonitor struct {
 	mutex  sync.Mutex
 	median time.Duration

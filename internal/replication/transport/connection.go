@@ -300,7 +300,7 @@ func (c *connection) writeFrames(l *link) error {
 		}
 		c.mutex.Lock()
 		if c.hasConcurrentCallsLocked() {
-			// Runnable goroutines add their frames to this write: see journal/peer-transport.md.
+			// Runnable goroutines add their frames to this write: see journal/decisions/peer-transport.md.
 			c.mutex.Unlock()
 			runtime.Gosched()
 			c.mutex.Lock()

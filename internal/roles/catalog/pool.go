@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// partnerCount is the number of nodes with which a node shares its shards. journal/shard-placement.md derives it.
+	// partnerCount is the number of nodes with which a node shares its shards. journal/decisions/shard-placement.md derives it.
 	partnerCount = 12
 	// maxWeightFactor bounds the new shards of an empty disk, relative to the mean for its capacity.
 	maxWeightFactor = 1.5

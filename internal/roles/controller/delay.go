@@ -11,7 +11,7 @@ import (
 )
 
 // Time is divided into buckets. A collector is late in a bucket if other nodes report that it acknowledged
-// many of their appends late, or if its own probes are late. journal/late-leaders.md has the measurements.
+// many of their appends late, or if its own probes are late. journal/decisions/late-leaders.md has the measurements.
 const (
 	delayBucketDuration = 500 * time.Millisecond
 	// In a late bucket, the share of late appends exceeds minLateShare plus lateShareFactor times that of the other leaders.

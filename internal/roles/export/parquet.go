@@ -17,7 +17,7 @@ import (
 )
 
 // The library supplies the metadata types and the encodings. Its writer takes no
-// dictionary indexes, so it needs the text of every value (journal/export-speed.md).
+// dictionary indexes, so it needs the text of every value (journal/decisions/export-speed.md).
 
 const (
 	parquetMagic = "PAR1"

@@ -12,7 +12,7 @@ import (
 )
 
 // Config is the section machine_check of the configuration file. The check is off without Command and URL, because only
-// the operator knows the infrastructure. It saves the wait for a person after the loss of a machine (journal/machine-check.md).
+// the operator knows the infrastructure. It saves the wait for a person after the loss of a machine (journal/decisions/machine-check.md).
 type Config struct {
 	// Command is a program and its arguments. No shell interprets it.
 	Command []string `yaml:"command"`

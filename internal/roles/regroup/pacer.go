@@ -27,7 +27,7 @@ type pacing struct {
 	maxSpreadTime, maxPacedTime time.Duration
 }
 
-// getPacing returns a pacing that fits the spare CPU at 70% of the peak rate, unless rounds must catch up (journal/ack-tail.md).
+// getPacing returns a pacing that fits the spare CPU at 70% of the peak rate, unless rounds must catch up (journal/measurements/ack-tail.md).
 func (a *attempt) getPacing() pacing {
 	if a.IsBehind {
 		return pacing{spreadPercent: 33, maxSpreadTime: 7 * time.Second, maxPacedTime: 9 * time.Second}

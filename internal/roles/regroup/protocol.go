@@ -1,7 +1,7 @@
 // Package regroup moves rows from the partitions to shards by owner, in rounds. A Driver on the
 // control leader plans each round, gives its tasks to the Hosts and commits it. The exchange of
 // a round (scan, join, split) leaves its results in memory, and may overlap with the writing of the
-// runs of its predecessor (collect, build, copy). journal/round-tasks.md has the design.
+// runs of its predecessor (collect, build, copy). journal/decisions/round-tasks.md has the design.
 //
 // Invariants (I12, I13):
 //   - A round commits only if its builds have read as many rows as the sources in the commit have

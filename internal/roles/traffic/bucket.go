@@ -15,7 +15,7 @@ import (
 )
 
 // Each limited token has one token bucket in the cluster, in the memory of the node that its digest hashes
-// to. The nodes that receive its requests lease records from there; journal/ingest-rules.md has the alternatives.
+// to. The nodes that receive its requests lease records from there; journal/decisions/ingest-rules.md has the alternatives.
 const (
 	// burstDuration is the size of a bucket. A sender that waits for a Retry-After of 2 s loses none of its rate.
 	burstDuration = 2 * time.Second

@@ -7,7 +7,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 )
 
-// These give the commits of a node priority over its rounds, scrubs and merges; journal/ack-tail.md has the measurements.
+// These give the commits of a node priority over its rounds, scrubs and merges; journal/measurements/ack-tail.md has the measurements.
 const (
 	// For slowCommitHoldTime after a slow commit, they take 1/backgroundCoreDivisor of the cores together, or minBackgroundCoreCount.
 	slowCommitHoldTime     = 200 * time.Millisecond

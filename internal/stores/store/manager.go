@@ -38,7 +38,7 @@ import (
 )
 
 // Config tunes a Manager. The zero value of a field selects its default.
-// journal/segment-layout.md has the measurements behind the defaults.
+// journal/decisions/segment-layout.md has the measurements behind the defaults.
 type Config struct {
 	// IndexKey keys the trace indexes. All nodes of a cluster need the same one.
 	IndexKey [32]byte
@@ -76,7 +76,7 @@ type Config struct {
 	// a quarter of the cores, from 1 to 2.
 	MergeConcurrency int
 	// MaxBackfillGrowthPercent is how much a backfill may grow a segment by patching it.
-	// Beyond that it rewrites the segment. Default 12 (journal/backfill.md).
+	// Beyond that it rewrites the segment. Default 12 (journal/decisions/backfill.md).
 	MaxBackfillGrowthPercent int64
 	// IsPaced spreads the build and the transfer of each fresh segment over time. It is set on one core.
 	IsPaced bool

@@ -93,7 +93,7 @@ func (y *yielder) yieldIfDue() {
 }
 
 // pacer spreads the build or the transfer of a fresh segment over time. On one core,
-// either would otherwise delay every request of those 100 to 300 ms (journal/scaling.md).
+// either would otherwise delay every request of those 100 to 300 ms (journal/measurements/scaling.md).
 // A nil pacer never waits.
 type pacer struct {
 	start                    time.Time

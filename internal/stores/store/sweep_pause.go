@@ -12,7 +12,7 @@ const (
 	sweepPauseFactor = 3
 	maxSweepPause    = 2 * time.Second
 	// On a node that adds busyRowsPerSecond, a sweep starts every busySweepInterval. The late links of erased senders
-	// then patch each new file once instead of several times, and a spill mostly not at all (journal/sweep-interval.md).
+	// then patch each new file once instead of several times, and a spill mostly not at all (journal/decisions/sweep-interval.md).
 	busyRowsPerSecond = 10_000
 	busySweepInterval = 15 * time.Second
 	// rowRateDecayTime is the time constant of a rowRate.

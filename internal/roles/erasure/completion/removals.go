@@ -20,7 +20,7 @@ import (
 )
 
 // Before the leader proposes a completion, it asks each node which rows those erasures have
-// removed, and counts the distinct ones. journal/removal-count.md has the alternatives.
+// removed, and counts the distinct ones. journal/decisions/removal-count.md has the alternatives.
 
 const (
 	// removalTimeout bounds the delay of a completion. Every node has just acknowledged it.

@@ -70,7 +70,7 @@ func (r *ListRequest) selects(state State, erasure Erasure, foldsCase bool) bool
 }
 
 // SelectPage returns the erasures of one page and erasure.listResponse.NextThrough. A clock jump or a restore
-// puts request times in any order, so it checks the time of every chunk (journal/erasure-ledger.md).
+// puts request times in any order, so it checks the time of every chunk (journal/decisions/erasure-ledger.md).
 func SelectPage(reader control.Reader, request *ListRequest) (erasures []Erasure, nextThrough uint64, err error) {
 	state, stateError := ReadState(reader)
 	prefix, foldsCase, err := selectIndex(reader, request)

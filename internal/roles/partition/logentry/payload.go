@@ -11,7 +11,7 @@ import (
 
 // The gzip body of a request is about as small as its encoded rows. So it travels to the leader
 // as it came, and is logged as it came if each of its bytes is in a row that passed the
-// tombstones (I2). That saves encoding and decoding the rows: see journal/stock-traffic.md.
+// tombstones (I2). That saves encoding and decoding the rows: see journal/measurements/stock-traffic.md.
 
 const (
 	// LargeBatchBytes is the decompressed size above which a node decodes one batch at a time, and builds one

@@ -11,7 +11,7 @@ import (
 )
 
 // A congested leader schedules the batches that it receives. Each forwarder holds its batches for that partition, and
-// one small call for each caller waits at the leader for credit, so no body is sent in vain. journal/credits.md has the measurements.
+// one small call for each caller waits at the leader for credit, so no body is sent in vain. journal/decisions/credits.md has the measurements.
 const (
 	// MaxGrantBytes bounds the credit of one reservation, and so that of one batch.
 	MaxGrantBytes = 512 << 10

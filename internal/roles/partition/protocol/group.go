@@ -8,7 +8,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/transport"
 )
 
-// Small batches for one leader share a call, also if it is local; journal/phone-requests.md has the measurements.
+// Small batches for one leader share a call, also if it is local; journal/decisions/phone-requests.md has the measurements.
 const (
 	MaxGroupedBodyBytes = 8 << 10
 	maxGroupSize        = 120

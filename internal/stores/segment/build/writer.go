@@ -20,7 +20,7 @@ import (
 
 const (
 	// DefaultPageBytes keeps the pages of a light subject, written once to the redo
-	// log and once in place, within 128 KB. See journal/segment-layout.md.
+	// log and once in place, within 128 KB. See journal/decisions/segment-layout.md.
 	DefaultPageBytes = 16 << 10
 	paceRowCount     = 512
 	// The rows of a Builder are loaded rowPrefetchDistance ahead, so that a whole batch is in the cache at its start.

@@ -8,7 +8,7 @@ import (
 const maxReadaheadGapBytes = 16 << 10
 
 // Readahead starts the disk reads of many ranges of a file before any is needed. A read that
-// has to wait takes over three times the CPU time (journal/day-30-benchmark.md). It requires the read lock.
+// has to wait takes over three times the CPU time (journal/measurements/day-30-benchmark.md). It requires the read lock.
 type Readahead struct {
 	File       *File
 	start, end int64

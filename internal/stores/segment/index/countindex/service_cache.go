@@ -18,7 +18,7 @@ import (
 )
 
 // A query by service consults the count index of every run of the last hour. The Cache keeps
-// the parts that it has decoded (journal/last-hour-queries.md).
+// the parts that it has decoded (journal/decisions/last-hour-queries.md).
 
 const (
 	serviceBlockGroupCount = ServiceBlockSize << statusBits

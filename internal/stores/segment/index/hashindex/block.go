@@ -23,7 +23,7 @@ const (
 	IndexBlockEntryCount = 256
 
 	// A subject index of slottedEntriesPerPageByte × build.WriterOptions.PageBytes entries stores each block after its
-	// table entry, so that one disk page holds both (journal/cold-scrub.md). About 98% of the blocks fit their slot.
+	// table entry, so that one disk page holds both (journal/decisions/cold-scrub.md). About 98% of the blocks fit their slot.
 	slottedEntriesPerPageByte = 4
 	slotEntryCount            = 168
 )

@@ -1,0 +1,447 @@
+# Journal
+
+An entry describes the code of its day, with the options that lost and the wrong guesses. The [manual](../README.md) describes the current product. `scripts/index-journal` writes this page.
+
+## Decisions
+
+A problem, the options with their numbers, and the choice.
+
+- [The backfill after a rule change](decisions/backfill.md)
+- [The encoding of a log entry](decisions/batch-encoding.md)
+- [Segments as hourly blocks and as link state](decisions/blocks-and-link-pages.md)
+- [Bursts of erasures, and the hottest rider](decisions/bursts.md)
+- [A cluster version](decisions/cluster-version.md)
+- [The scrub of a cold block](decisions/cold-scrub.md)
+- [One node's file deleted every record](decisions/committed-settings.md)
+- [Jaeger, Prometheus and Loki on the masked engine](decisions/compatible-apis.md)
+- [The web console](decisions/console.md)
+- [Recovering the control group](decisions/controller-recovery.md)
+- [The count index](decisions/count-index.md)
+- [Counting the shared traces that an erasure keeps](decisions/count-of-kept-traces.md)
+- [Credits from a congested leader](decisions/credits.md)
+- [Damaged files](decisions/damaged-files.md)
+- [Repairing a damaged Pebble database](decisions/database-repair.md)
+- [A record from before a rule did not link its trace](decisions/derived-links.md)
+- [A search for links cost the controller leader nodes × windows](decisions/discovery-through-delegates.md)
+- [Discovering the traces of an erased subject](decisions/discovery.md)
+- [Downloads whose rows are linked later](decisions/downloaded-traces.md)
+- [Encoding a row once](decisions/encoding-once.md)
+- [Equal log lines: what a node can decide](decisions/equal-log-lines-decidability.md)
+- [Equal requests without an ingest ID: the payload alone decides](decisions/equal-requests-by-payload.md)
+- [The erasure ledger and completion](decisions/erasure-ledger.md)
+- [The erasure package is split by job](decisions/erasure-package-split.md)
+- [Erasing an exemplar without its data point](decisions/exemplar-erasure.md)
+- [Export parts](decisions/export-parts.md)
+- [Speed of exports](decisions/export-speed.md)
+- [Checks at filing, and one reader of lists](decisions/filing-checks.md)
+- [What a filter key can reach](decisions/filter-keys.md)
+- [A smaller first stage](decisions/first-stage.md)
+- [The Helm chart](decisions/helm-chart.md)
+- [Storing each ingest ID once](decisions/idempotency-size.md)
+- [Ingest admission and the gRPC server](decisions/ingest-admission.md)
+- [CPU between the socket and the log](decisions/ingest-cpu.md)
+- [Seeing and stopping a flood](decisions/ingest-rules.md)
+- [Keyed digests that outlived an erasure](decisions/keyed-digests-that-stay.md)
+- [Finding a value without its key](decisions/keyless-values.md)
+- [Searches and counts of the last hour](decisions/last-hour-queries.md)
+- [Finding a late leader by its real appends](decisions/late-leaders.md)
+- [Erased senders still doubled the acknowledgement time](decisions/late-link-acknowledgements.md)
+- [A child span that was queryable after its root was dropped](decisions/late-links.md)
+- [Ledger backup](decisions/ledger-backup.md)
+- [One rule for links, by level](decisions/link-rule-by-level.md)
+- [Storing and applying link tombstones](decisions/link-tombstones.md)
+- [A receipt that claimed links which did not exist](decisions/linked-since.md)
+- [Logging a batch where it arrives](decisions/local-log.md)
+- [The locator](decisions/locator.md)
+- [What two destroyed disks take with them](decisions/losses-beyond-two-disks.md)
+- [Attesting dead machines without a person](decisions/machine-check.md)
+- [The matcher and the parser on instrumented traffic](decisions/matcher-on-instrumented-traffic.md)
+- [Mentions in text](decisions/mentions-in-text.md)
+- [Merges under erasures](decisions/merges-under-erasure.md)
+- [Messages, fsyncs and copies on one-core nodes](decisions/messages-and-copies.md)
+- [One fan-out for queries, exports and discovery](decisions/one-fan-out.md)
+- [Parsing OTLP](decisions/otlp-parser.md)
+- [Goodput and fairness under overload](decisions/overload.md)
+- [The partition log](decisions/partition-log.md)
+- [Splitting the partition](decisions/partition-split.md)
+- [The passes after the cut segment stay](decisions/passes-after-the-cut.md)
+- [The passes over a row after the log](decisions/passes-after-the-log.md)
+- [The payload digest](decisions/payload-digest.md)
+- [The peer transport](decisions/peer-transport.md)
+- [Permanent refusals and false successes in ingest](decisions/permanent-refusals.md)
+- [The cost of a phone's request](decisions/phone-requests.md)
+- [Placement and map distribution](decisions/placement.md)
+- [One unresolved late link hid every span and log record](decisions/provisional-entries.md)
+- [Query execution](decisions/query-execution.md)
+- [Indexes for reads](decisions/read-indexes.md)
+- [When a response stops being a copy](decisions/reader-consumer.md)
+- [Reading partitions and shards](decisions/reads-over-shards.md)
+- [Regrouping stored rows by owner](decisions/regrouping.md)
+- [Counting the records that an erasure removes](decisions/removal-count.md)
+- [Live traffic beside a replay storm](decisions/replay-storm.md)
+- [`--include-related` needs a declaration](decisions/rider-services.md)
+- [Detecting a rolled-back data directory](decisions/rollback-detection.md)
+- [Rounds as tasks](decisions/round-tasks.md)
+- [Running a round](decisions/rounds.md)
+- [What a light read load costs a storage node](decisions/scans-beside-ingest.md)
+- [Scans by distinct value](decisions/scans-by-distinct-value.md)
+- [Rotating the secret without a stop](decisions/secret-rotation.md)
+- [The segment package and store.Set are split by job](decisions/segment-and-store-layout.md)
+- [Segment layout](decisions/segment-layout.md)
+- [Segment sets, shards and bounded sweeps](decisions/segment-sets.md)
+- [Cost of building, merging and copying segments](decisions/segment-write-path.md)
+- [Series in text](decisions/series-in-text.md)
+- [Service search and grouped counts](decisions/service-search.md)
+- [Committing the layout and placing shards](decisions/shard-placement.md)
+- [The cluster simulation](decisions/simulation.md)
+- [A slow collector, for clients that cannot steer](decisions/slow-collectors.md)
+- [Matching subjects](decisions/subject-matcher.md)
+- [A busy node sweeps every 15 seconds](decisions/sweep-interval.md)
+- [Word lists kept records of an erased rider](decisions/text-that-only-its-meaning-assigns.md)
+- [Time tables](decisions/time-tables.md)
+- [The tombstone set](decisions/tombstone-set.md)
+- [How tombstones, watermarks and idempotency records interact](decisions/tombstones-watermarks-idempotency.md)
+- [Value patterns](decisions/value-pattern.md)
+- [Reading a value near its key](decisions/values-near-keys.md)
+- [A placeholder or an expression kept a linked record](decisions/values-that-identify-nobody.md)
+- [Erasing whole traces](decisions/whole-traces.md)
+
+## Measurements
+
+Benchmarks, fault campaigns and reviews.
+
+- [The slowest acknowledgements](measurements/ack-tail.md)
+- [The baseline](measurements/baseline.md)
+- [Caveats, warnings and safety options](measurements/caveats.md)
+- [The simulation excused more after a loss than the manual does](measurements/checks-of-lost-batches.md)
+- [What the fixes since 7554404 cost together](measurements/cost-of-the-fixes.md)
+- [The day-30 benchmark](measurements/day-30-benchmark.md)
+- [Figures before regrouping](measurements/earlier-figures.md)
+- [Erasure cost at 30 days](measurements/erasure-cost.md)
+- [The failures of scale, at size](measurements/failures-of-scale.md)
+- [Fault tests on separate machines](measurements/fault-tests.md)
+- [Faults at peak load](measurements/faults-at-peak.md)
+- [Figures between e9dc277 and 9de10fd](measurements/figures-while-regrouping.md)
+- [Final review](measurements/final-review.md)
+- [Following the manual as a new user](measurements/first-installation.md)
+- [Fuzzing](measurements/fuzzing.md)
+- [Queries for an incident](measurements/incident-queries.md)
+- [What the independent checks covered](measurements/independent-checks.md)
+- [What our libraries, protocols and kernel require](measurements/library-obligations.md)
+- [Review of the changed checks](measurements/review-of-changed-checks.md)
+- [Keeping rounds ahead of ingest on separate machines](measurements/rounds-on-the-fleet.md)
+- [Scaling](measurements/scaling.md)
+- [Stock traffic from the socket to the log](measurements/stock-traffic.md)
+- [The code beside its reference codebases](measurements/style-review.md)
+- [The time of the test suite](measurements/test-time.md)
+- [Wake-ups at part load](measurements/wake-ups-at-part-load.md)
+- [Checking regrouping and whole traces from outside](measurements/whole-trace-checks.md)
+- [The workload and how it is measured](measurements/workload.md)
+
+## Bugs
+
+A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists those that are open.
+
+- [Adding a backup left every node joining](bugs/added-backup-deadlock.md)
+- [An added erasure was missing from lists, drops and its receipt](bugs/added-erasure-sequences.md)
+- [The receipt of an added erasure omitted a download of its rider](bugs/added-receipt-omits-download.md)
+- [Adopted tombstones counted as saved in a backup](bugs/adopted-tombstones-look-saved.md)
+- [Large answers were built whole, outside the memory budget](bugs/answers-outside-the-memory-budget.md)
+- [A restore forgot a stolen disk](bugs/attestation-missing-from-backup.md)
+- [The simulation's audit read a record that a damaged JSON part never held](bugs/audit-misreads-damaged-json-part.md)
+- [A downloaded backup left no audit event](bugs/backup-download-audit.md)
+- [The scheduled export replaced the last copy of a tombstone](bugs/backup-of-another-history.md)
+- [The inherited key of another rider's row matched as a rider](bugs/base-object-of-another-row.md)
+- [A benchmark restarted a node before the killed one had exited](bugs/benchmark-restart-race.md)
+- [One missing or unreadable file blocked a buffer](bugs/buffer-blocked-by-one-file.md)
+- [A sender buffer could be opened twice under two spellings of its path](bugs/buffer-lock-by-path.md)
+- [Running nodes used the controllers of another cluster](bugs/calls-to-another-cluster.md)
+- [A change of the secret hid a missing ledger](bugs/changed-secret-hides-missing-ledger.md)
+- [The Go client waited for ever in two cases](bugs/client-waits-without-limit.md)
+- [Clients that never read held every connection slot](bugs/clients-that-never-read.md)
+- [A segment that was deleted without a descriptor was never repaired](bugs/closed-segment-loss.md)
+- [Two commands reported success without their work](bugs/commands-report-false-success.md)
+- [Links read the horizon of a node's file](bugs/committed-link-horizon.md)
+- [A cluster without its ledger completed erasures and reported healthy writes](bugs/completion-without-ledger.md)
+- [Configured rules came too late, or stopped an upgraded cluster](bugs/configured-rules-at-start.md)
+- [The console filed what was not reviewed, and lost selected identifiers](bugs/console-files-unreviewed-erasures.md)
+- [Charts of counters and histograms](bugs/console-metric-charts.md)
+- [The console showed wrong or stale answers](bugs/console-shows-stale-answers.md)
+- [A contradicting attestation was accepted and ignored](bugs/contradicting-attestation.md)
+- [A controller leader that was cut off from storage kept its role](bugs/controller-leader-cut-off.md)
+- [Controllers with conflicting histories have no quorum](bugs/controllers-with-conflicting-histories.md)
+- [After a zone outage, both copies stayed in one zone](bugs/copies-in-one-zone.md)
+- [No budget counted the copies of a metric scope](bugs/copies-of-metric-scopes.md)
+- [Token and CA files with a byte order mark were refused](bugs/credential-files-with-a-byte-order-mark.md)
+- [A collector that cannot reach storage](bugs/cut-off-collector.md)
+- [A test damaged a file that the database did not use](bugs/damage-in-an-unused-file.md)
+- [An erasure that was filed in NFD missed NFC after the upgrade](bugs/decomposed-erasure-after-upgrade.md)
+- [Decorated values were filed and erased nobody](bugs/decorated-values-erase-nobody.md)
+- [The demo did not expect linked records to go](bugs/demo-counts-linked-records.md)
+- [Sort orders, line numbers and service principals kept linked records](bugs/descriptions-keep-linked-records.md)
+- [Running out of file descriptors](bugs/descriptor-exhaustion.md)
+- [The digest of an erased value under a key that is merged later](bugs/digest-after-a-key-merge.md)
+- [A failed directory fsync was retried](bugs/directory-fsync.md)
+- [Discovery could read the link rows of a lost history](bugs/discovery-in-a-lost-history.md)
+- [Linked records stayed where copies differed](bugs/discovery-reads-one-copy.md)
+- [A disk that filled early had no retention reserve](bugs/disk-fills-before-its-reserve.md)
+- [A download gave up at once while the holder was paused](bugs/download-beside-a-paused-holder.md)
+- [A first download blocked unrelated erasures](bugs/download-blocks-erasures.md)
+- [The download directory kept erased riders](bugs/download-directory-keeps-erased-riders.md)
+- [A collector with a full disk could not be drained](bugs/drain-of-a-full-disk.md)
+- [`--include-related` erased a driver who was named only in nested text](bugs/driver-in-nested-text.md)
+- [`--include-related` erased a driver who was named under a key such as `vehicle.telemetry`](bugs/driver-under-the-key-of-a-program.md)
+- [Drop counts lost a service name when the leader changed](bugs/drops-lose-service-name.md)
+- [The dry run of a file never finished on a slow cluster](bugs/dry-run-of-a-file-times-out.md)
+- [A dry run omitted linked records](bugs/dry-run-omits-linked-records.md)
+- [A dry run failed for a rider in a large batch job](bugs/dry-run-reads-a-shared-trace.md)
+- [A span without an end lasted over 500 years in counts](bugs/duration-without-its-start.md)
+- [Elections between a disk snapshot and its restore](bugs/elections-after-a-rollback.md)
+- [An empty span name matched no filter](bugs/empty-span-name.md)
+- [An ended export listed only some of the files to delete](bugs/ended-export-omits-downloads.md)
+- [An ended export reported revision 1](bugs/ended-export-reports-revision-1.md)
+- [Equal log lines were lost after a gRPC timeout at a paused node](bugs/equal-lines-after-a-grpc-timeout.md)
+- [Equal log lines that a Collector had converted were lost](bugs/equal-lines-from-a-collector.md)
+- [Equal log lines were lost after a 503, a change of leader or a gateway's queue](bugs/equal-log-lines-across-faults.md)
+- [Equal log lines of one millisecond were taken for retries](bugs/equal-log-lines.md)
+- [An erased rider who kept sending stalled other erasures](bugs/erased-hot-rider.md)
+- [The drop counts showed an erased ID in a service name](bugs/erased-id-in-service-name.md)
+- [An erasure destroyed the last evidence of a damaged link](bugs/erasure-before-link-recovery.md)
+- [An erasure is listed twice after two rollbacks](bugs/erasure-listed-twice-after-rollbacks.md)
+- [An erasure that was open at the upgrade left linked records](bugs/erasure-open-at-the-upgrade.md)
+- [A later exemption reached an erasure that a backup added](bugs/exemption-before-added-erasure.md)
+- [A recovery of the controllers suspended an exemption](bugs/exemption-lost-in-a-recovery.md)
+- [A full disk kept expired records](bugs/expiry-on-a-full-disk.md)
+- [Damaged export files](bugs/export-damage.md)
+- [Erasures of other riders kept an export from being ready](bugs/export-filter-saturates.md)
+- [An export held records that were sent after its 202](bugs/export-holds-later-records.md)
+- [An export kept the rows that a later alias links](bugs/export-keeps-alias-linked-rows.md)
+- [A ready export lacked the records that expired while it ran](bugs/export-omits-expired-records.md)
+- [An export outlived the links of its rows](bugs/export-outlives-its-links.md)
+- [An export replaced the only copy of a revocation](bugs/export-overwrites-revocations.md)
+- [An export copied a large resource for each row](bugs/export-repeats-large-resource.md)
+- [Eight exports beside ingest took a node past 1 GiB](bugs/exports-beside-ingest-exceed-memory.md)
+- [A node whose database fails to open can panic (open)](bugs/failed-open-panics.md)
+- [A file erased riders that it did not list, and skipped some that it did](bugs/file-rows-outside-the-table.md)
+- [A file within the limits could not be filed](bugs/file-with-many-subjects.md)
+- [A filing waits for its search for shared traces](bugs/filing-waits-for-its-owner-search.md)
+- [Filters that silently meant something else](bugs/filters-that-changed-their-meaning.md)
+- [A flood of one token at a leader refuses other tokens](bugs/flood-at-a-leader.md)
+- [Followers spilled past the quota, and then could not free their disks](bugs/followers-without-space.md)
+- [A footer that counted the header erased a rider](bugs/footer-counts-the-header.md)
+- [`jq .` made a receipt invalid](bugs/formatted-receipt-is-invalid.md)
+- [A recovery during a restore lost a newer tombstone](bugs/gap-during-restore.md)
+- [A gateway that had filled its disk discarded batches as it drained](bugs/gateway-fills-its-disk.md)
+- [A gateway never drained its backlog on a slow link](bugs/gateway-on-a-slow-link.md)
+- [A gateway that restarts with a full disk loses acknowledged batches](bugs/gateway-restart-with-full-disk.md)
+- [A handover from a slow disk refused the batches in flight](bugs/handover-of-a-slow-leader.md)
+- [Health was wrong after a controller election](bugs/health-after-election.md)
+- [A number that an underscore joins to "user" survives](bugs/id-joined-to-its-owner.md)
+- [IDs survived in ordinary text and attributes](bugs/ids-in-ordinary-text.md)
+- [IDs that the log bridges of Go send survived, and kept their traces](bugs/ids-of-go-log-bridges.md)
+- [Input that the interfaces ignored or misread](bugs/ignored-input.md)
+- [A recovered log skipped the only storage replica with its outcomes](bugs/import-beside-rebuilt-storage.md)
+- [Each row had a copy of the distinctive values of its resource](bugs/inherited-tokens-per-row.md)
+- [`inspect` scanned a large resource for each row](bugs/inspect-scans-a-resource-per-row.md)
+- [`inspect` skipped a damaged block of an unfinished export part](bugs/inspect-skips-damaged-block.md)
+- [A node that was cut off kept its senders](bugs/isolated-node-behind-a-load-balancer.md)
+- [Jaeger displayed tags that a search did not find](bugs/jaeger-tags-of-every-source.md)
+- [A job stopped being shared when its riders became uncertain](bugs/job-of-probable-riders.md)
+- [An erasure removed the riders that a job names only by email](bugs/job-that-names-riders-by-email.md)
+- [A null bound shifted the buckets of a histogram](bugs/json-null-in-number-lists.md)
+- [One JSON value of the wrong type refused a whole batch](bugs/json-wrong-type-around-records.md)
+- [A key merge lost links and shared markers](bugs/key-merge-loses-links.md)
+- [Nested `label_replace` calls killed a node](bugs/label-replace-exhausts-memory.md)
+- [A large batch deposed its leader](bugs/large-entry-election.md)
+- [Two exports of four large records killed a node](bugs/large-records-exhaust-export-memory.md)
+- [Batches with a large resource were acknowledged faster than they were built](bugs/large-resource-delays-queries.md)
+- [A large resource was copied into the slices for each row](bugs/large-resource-in-slices.md)
+- [A resource above 4 KiB cost its size and its tokens for each row](bugs/large-resource-stored-per-row.md)
+- [One large shared trace slowed every erasure](bugs/large-shared-trace.md)
+- [Last copies that a recovery deleted](bugs/last-copies.md)
+- [`recover` gives up records whose last copy is the run of a failed round (open)](bugs/last-copy-in-a-failed-round.md)
+- [A write that kept failing was invisible, and nothing moved](bugs/lasting-write-errors.md)
+- [A discovery erased a shared trace through a late marker](bugs/late-marker-in-a-pass.md)
+- [Revoked tokens were accepted by starting and by cut-off nodes](bugs/late-revocations.md)
+- [A later rule brought back a record with an affixed ID](bugs/later-rule-keeps-affixed-record.md)
+- [A later rule kept an exported row from an earlier erasure](bugs/later-rule-keeps-exported-row.md)
+- [A leader that had missed a slot move refused batches without the controllers](bugs/leader-missed-slot-move.md)
+- [The controller ignored a leader with a lower term](bugs/leader-of-a-lower-term.md)
+- [After a zone cut, leaderships rotated and ingest stayed at half](bugs/leaderships-rotate-after-a-zone-cut.md)
+- [A learner that had missed its promotion never voted](bugs/learner-withholds-its-vote.md)
+- [Without rounds, a linked record outlived its link](bugs/link-expires-before-linked-record.md)
+- [Exports lacked records that queries returned](bugs/link-rounds.md)
+- [Link rows of an erased rider outlived the completion after damaged link pages](bugs/link-rows-beside-damaged-link-pages.md)
+- [A salvage lost the links of intact records](bugs/link-rows-of-a-salvage.md)
+- [Without rounds, an export outlived the links of its rows](bugs/links-expire-without-rounds.md)
+- [Links that expired early after a backlog](bugs/links-expired-early.md)
+- [A listing with `start=0` covered only 24 hours](bugs/listings-from-time-zero.md)
+- [The key `name` missed structured bodies and scope attributes](bugs/log-name-skips-nested-values.md)
+- [`recover` destroyed the log and spill of a quarantined node](bugs/log-of-a-quarantined-node.md)
+- [A paused node stored the retry of a log line twice](bugs/log-retry-after-a-pause.md)
+- [`| json` missed an invalid value before a valid member](bugs/logql-json-error.md)
+- [LogQL missed a line by its own 19-digit number](bugs/logql-long-integers.md)
+- [Loki's `labels` omitted displayed metadata](bugs/loki-labels-of-fields.md)
+- [A lookup trusted an erasure under a merged exempt key](bugs/lookup-after-exempt-merge.md)
+- [The trips under `tripsByUserId` counted as riders](bugs/lookup-results-name-riders.md)
+- [The reported period of a loss is late after an outage](bugs/loss-period-after-an-outage.md)
+- [Two losses that `recover` did not state](bugs/losses-that-recover-omitted.md)
+- [A replaced controller kept its vote](bugs/lost-controller-vote.md)
+- [A lost link page let an erasure destroy a shared trace](bugs/lost-link-page.md)
+- [A recovery of the controllers loses a read barrier](bugs/lost-read-barrier.md)
+- [Receipts lost `links_lost_at` with the controllers](bugs/lost-recovery-reports.md)
+- [A lost `state` file made a missing segment look expired](bugs/lost-state-file.md)
+- [The gRPC server served malformed HTTP/2 requests](bugs/malformed-http2-requests.md)
+- [Many slow readers of small pages used up the query memory](bugs/many-slow-readers.md)
+- [A trace of eight riders kept its linked records after a controller recovery](bugs/marker-of-a-lost-erasure.md)
+- [The memory limit of a merge ignored that of the node](bugs/merge-ignores-node-memory.md)
+- [A merge indexed the tokens of a resource under the wrong block](bugs/merge-shifts-inherited-tokens.md)
+- [Rounds fell further behind once their backlog was merged](bugs/merged-backlog-starves-rounds.md)
+- [A merge of two ledgers disabled the tombstones of a merged key](bugs/merged-key-loses-tombstones.md)
+- [Each metric stored and indexed its own copy of a large scope](bugs/metric-scope-in-every-page.md)
+- [A node that had missed a slot move refused batches without the controllers](bugs/missed-slot-move.md)
+- [A deleted log file stopped its partition](bugs/missing-log-file.md)
+- [`increase` dropped a delta series beside a cumulative one](bugs/mixed-temporality.md)
+- [A retry was stored twice if its slot moved during a recovery](bugs/moving-slot-loses-kept-tail.md)
+- [Columns, tags and logins counted as other riders, and a rider as a service](bugs/names-that-count-as-riders.md)
+- [NaN and infinite attributes matched no filter](bugs/non-finite-values-in-filters.md)
+- [The ID of a trip counted as a rider](bugs/object-after-the-word-user.md)
+- [A tombstone of e9dc277 on `service.name` keeps dropping records](bugs/old-tombstone-on-service-name.md)
+- [A restored backup of 7554404 skipped the upgrade of the matcher](bugs/older-backup-skips-upgrade.md)
+- [A rule change during an erasure left two different copies](bugs/open-erasure-splits-copies.md)
+- [IDs survived in Sequelize logs, flattened filters and MAC addresses](bugs/orm-parameters-survive.md)
+- [Another erasure removed the only evidence of a rider's link](bugs/other-erasure-loses-alias-link.md)
+- [Erasures removed shared traces from before a rule change](bugs/outdated-shared-traces.md)
+- [A restore that no witness saw took the last 100 ms](bugs/overwritten-acknowledged-batch.md)
+- [An overwritten batch blocked erasures on nearly full disks](bugs/overwritten-batch-on-full-disks.md)
+- [A failed attempt to erase the rider's own address in a job of addresses](bugs/own-address-in-a-job.md)
+- [An owner from before an alias erased the summary of a shared trace](bugs/owner-before-an-alias.md)
+- [Paging across an unwitnessed rollback repeated or skipped records](bugs/paging-across-a-rollback.md)
+- [Parquet changed times after the year 2262](bugs/parquet-clamps-time.md)
+- [The retry of a moved resent batch was stored twice](bugs/position-of-a-resent-batch.md)
+- [The account of a process matched a rider](bugs/process-account-matches-a-rider.md)
+- [Labels from maps and small doubles differed from those of Prometheus](bugs/prometheus-label-text.md)
+- [PromQL ran far beyond its timeout](bugs/promql-evaluation-ignores-timeout.md)
+- [A provisional node took no copy although no other node could](bugs/provisional-node-blocks-repair.md)
+- [A raised retention outlived the link evidence of the ledger](bugs/raised-retention-outlives-link-evidence.md)
+- [The replays of one erased phone stopped all reads](bugs/read-barrier-stops-all-reads.md)
+- [One failed read at the start reset an intact database](bugs/read-error-at-start-resets-databases.md)
+- [Read errors of 4 s reset the state of every running controller](bugs/read-error-resets-running-controllers.md)
+- [Reads mask a burst of erasures once, not once each](bugs/reads-during-a-burst.md)
+- [Reads gave up on stalled storage after 5 to 8 s of their 30](bugs/reads-during-a-storage-stall.md)
+- [A receipt listed no download where it could not know](bugs/receipt-cannot-know-downloads.md)
+- [A receipt omitted a download that a later alias links](bugs/receipt-omits-alias-linked-download.md)
+- [A receipt omitted a download that recovered controllers had missed](bugs/receipt-omits-download-after-recovery.md)
+- [Receipts did not state the links that a restore or a recovery had lost](bugs/receipts-after-lost-links.md)
+- [Receipts state three more possible losses](bugs/receipts-state-possible-losses.md)
+- [A record counted for two erasures across an election](bugs/record-counts-twice-after-an-election.md)
+- [`recover` gave up records that a replaced copy had intact](bugs/recover-beside-a-replaced-copy.md)
+- [`recover` destroyed records that the followers had in their Raft logs](bugs/recover-destroyed-unspilled-records.md)
+- [`recover` destroyed replicas that held the last copy](bugs/recover-destroys-unreadable-replicas.md)
+- [`recover` reported regrouped records as destroyed](bugs/recover-reports-regrouped-records.md)
+- [A recovery of the controllers lost an accepted erasure that a survivor had](bugs/recovery-copies-the-log.md)
+- [A recovery of the controllers removed other people's records](bugs/recovery-forgets-protecting-rules.md)
+- [A recovery on a controller that the group had replaced](bugs/recovery-on-a-replaced-controller.md)
+- [Recovery from faults at 70% of the peak rate](bugs/recovery-under-load.md)
+- [A reference kept the identifier of another row](bugs/reference-holds-value-of-another-row.md)
+- [Filing a file again after a merge of keys filed nothing](bugs/refiling-after-a-merge.md)
+- [A UUID without dashes and a number with separators were other riders](bugs/reformatted-ids-survive.md)
+- [A cluster on new machines accepts a recent offline token](bugs/reformed-cluster-offline-token.md)
+- [Refused batches kept a leader overloaded](bugs/refusals-keep-a-leader-overloaded.md)
+- [What was kept of a submission that CI refused](bugs/refused-submission.md)
+- [One regular expression blocked all reads](bugs/regex-query-blocks-all-reads.md)
+- [Related identifiers were missing, or wrongly shared](bugs/related-identifiers-are-missed.md)
+- [Related identifiers erased other people](bugs/related-identifiers-erase-others.md)
+- [A record that was removed before its alias leaves no link](bugs/removal-before-an-alias.md)
+- [Receipts gave wrong counts as exact](bugs/removed-count-is-wrong.md)
+- [A renumbered erasure lost its idempotency key](bugs/renumbered-idempotency-keys.md)
+- [The same subjects in another order got 409](bugs/reordered-subjects.md)
+- [A repair replaced acknowledged records with those of a lost history](bugs/repair-from-a-lost-history.md)
+- [A replaced storage replica deleted the last copy at its return](bugs/replaced-copy-returns-without-a-leader.md)
+- [A replaced log was deleted without a comparison](bugs/replaced-diverged-log.md)
+- [A replaced storage replica was deleted with the last copy of a lost history](bugs/replaced-diverged-storage.md)
+- [Needless replacements delayed erasures after a storage stall](bugs/replacements-after-a-storage-stall.md)
+- [Diverged storage and a full spill waited for each other](bugs/resend-beside-a-full-spill.md)
+- [A diverged log lost the drop counts that it still had](bugs/resent-drop-counts.md)
+- [A receipt miscounted the removals after a resend](bugs/resent-link-lowers-removed-count.md)
+- [A receipt omitted a download that a resent batch links](bugs/resent-link-omits-download.md)
+- [A restart lost an overwritten batch before its resend](bugs/restart-before-a-resend.md)
+- [A restarted seed stored the retries of its kept batches again](bugs/restart-of-a-seed.md)
+- [A discovery that started again for ever](bugs/restarting-discovery.md)
+- [Frequent restarts of storage nodes starved the rounds](bugs/restarts-starve-rounds.md)
+- [A retry did not restore another rider's record in an erased trace](bugs/restoration-beside-an-erased-rider.md)
+- [After a partial loss, retries got 503 for over a minute](bugs/restorations-waited-in-turn.md)
+- [A restored cluster served before it had the link tombstones](bugs/restore-before-link-tombstones.md)
+- [A count includes restored records twice](bugs/restored-rows-counted-twice.md)
+- [A resumed leader of a lost history stopped its partition](bugs/resumed-leader-stops-partition.md)
+- [Retention removed the only evidence of a link under a later alias](bugs/retention-loses-alias-link.md)
+- [After a log recovery, a retry was stored twice and drop counts were lost](bugs/retry-after-a-log-recovery.md)
+- [A recovered log confirmed retries of batches that it never had](bugs/retry-after-an-interrupted-snapshot.md)
+- [A retry erased a shared trace after a loss of links](bugs/retry-after-link-loss.md)
+- [A retry got 413 after a rule change](bugs/retry-after-rule-change.md)
+- [After the loss of all logs, every retry was stored again](bugs/retry-after-the-loss-of-all-logs.md)
+- [A retry after the loss of all idempotency tables](bugs/retry-after-the-loss-of-all-tables.md)
+- [A retry before the resend of its batch gets a new answer (open)](bugs/retry-before-a-resend.md)
+- [A retry erased a shared trace from before a rule change](bugs/retry-erases-old-shared-trace.md)
+- [A log line without a time was stored again after a 503](bugs/retry-of-a-log-line-without-a-time.md)
+- [The retry of a lost batch was confirmed and not stored](bugs/retry-of-a-lost-batch.md)
+- [The retry of a partly lost batch restored nothing](bugs/retry-of-a-partly-lost-batch.md)
+- [A retry was stored twice although its idempotency record had survived](bugs/retry-of-the-tail-of-a-seed.md)
+- [A round fell inside a count of remote calls](bugs/round-inside-a-call-count.md)
+- [A round took the rows of a lost history](bugs/rounds-take-a-lost-history.md)
+- [The 200 for a rule change preceded its effect](bugs/rule-change-answer.md)
+- [A rule under another spelling created a second key](bugs/rule-under-another-spelling.md)
+- [Linked records stayed after `recover` with later aliases](bugs/salvage-before-an-alias.md)
+- [Streaming reads missed salvaged records](bugs/scan-misses-salvaged-rows.md)
+- [A second identifier erased the other riders of a trace](bugs/second-key-erases-other-riders.md)
+- [Bringing matcher version 3 to existing clusters](bugs/second-matcher-upgrade.md)
+- [A second member of a oneof dropped the first without a word](bugs/second-member-of-a-oneof.md)
+- [After two skips, a sequence was used twice](bugs/second-skip-of-sequences.md)
+- [A second YAML document of the configuration was ignored](bugs/second-yaml-document.md)
+- [The sender never left a connection that timed out](bugs/sender-keeps-dead-connection.md)
+- [One large batch on a slow link blocked a buffer](bugs/sender-timeout-on-slow-links.md)
+- [Separately merged copies needed `recover` although no row was lost](bugs/separately-merged-copies.md)
+- [Rolled-back controllers issued a sequence twice](bugs/sequence-reuse-after-rollback.md)
+- [The addresses of services kept a rider's linked records](bugs/service-addresses-keep-linked-records.md)
+- [What an earlier matcher stored is not all judged again](bugs/shared-by-an-earlier-matcher.md)
+- [An added key let an erased record return](bugs/shared-lookahead.md)
+- [The service graph omitted calls of Zipkin tracers](bugs/shared-span-ids-in-dependencies.md)
+- [A shared trace erased after an outage](bugs/short-lookaheads.md)
+- [A shortened retention left a linked row in an export](bugs/shortened-retention-keeps-exported-link.md)
+- [A shutdown hid a decommission](bugs/shutdown-hides-decommission.md)
+- [A derived link had one copy](bugs/single-copy-of-a-derived-link.md)
+- [A slow download ended at its first reset](bugs/slow-download-counts-as-an-outage.md)
+- [One slow reader made its node refuse other queries](bugs/slow-reader-holds-query-memory.md)
+- [Slow uploads of one token took the memory of all](bugs/slow-uploads-of-one-token.md)
+- [Slow uploads of two tokens, or of four erasure files, held up other senders](bugs/slow-uploads-of-several-senders.md)
+- [A Raft snapshot failed when the leader dropped its spill](bugs/snapshot-after-a-drop.md)
+- [A controller installed the snapshot of another history](bugs/snapshot-hides-a-lost-history.md)
+- [`code>= 500` compared with the text " 500"](bugs/space-after-a-filter-operator.md)
+- [A query lacked the batches that only storage kept through a log recovery](bugs/spill-after-a-log-recovery.md)
+- [A spill that outlived the retention](bugs/spill-beyond-retention.md)
+- [An export lost owners under a stale layout](bugs/stale-layout-loses-export-owners.md)
+- [An erasure was digested under older rules than those before it](bugs/stale-rules-at-filing.md)
+- [Stalled request bodies took a node beyond 1 GiB](bugs/stalled-bodies-exceed-memory.md)
+- [The recovery of a standby controller deleted the receipts of the survivors](bugs/standby-recovery-discards-ledger.md)
+- [A status request failed a running export](bugs/status-fails-running-export.md)
+- [A status or a flag counted as another rider](bugs/status-or-flag-names-a-rider.md)
+- [A node with a full disk ignored SIGTERM](bugs/stop-on-a-full-disk.md)
+- [Storage kept the old history after a restore that no witness saw](bugs/storage-of-a-lost-history.md)
+- [After a log recovery, one down storage replica stopped the other](bugs/storage-waits-after-a-log-recovery.md)
+- [A swapped key and value stored the identifier in the rules](bugs/swapped-key-and-value.md)
+- [Trace IDs in other forms](bugs/trace-ids-in-other-forms.md)
+- [A small trace lookup was refused for memory](bugs/trace-lookup-refused-for-memory.md)
+- [Jaeger searches failed under a large resource](bugs/traces-count-a-resource-per-span.md)
+- [A truncated download of receipts succeeded behind a proxy](bugs/truncated-receipt-download.md)
+- [A node that only lost controllers knew blocks no erasure](bugs/unknown-node-after-recovery.md)
+- [A late link erased a shared trace during a rule change](bugs/unlisted-batches-in-a-flush.md)
+- [`recover` gave up shards that another node still had](bugs/unlisted-shard-copies.md)
+- [Unsent pages filled the query memory budget](bugs/unsent-pages-fill-query-memory.md)
+- [A failed write of the map confirmed a provisional node](bugs/unstored-map-confirms-node.md)
+- [One untrusted certificate blocked a buffer](bugs/untrusted-node-blocks-a-buffer.md)
+- [A used ingest ID got 400 or 409, depending on the node](bugs/used-id-with-invalid-body.md)
+- [A user name matched a route of all riders](bugs/user-name-matches-a-route.md)
+- [An affixed ID still kept its record in four cases](bugs/variants-beyond-stored-records.md)
+- [A rider's own ID with a suffix kept their record](bugs/variants-of-an-erased-id.md)
+- [Three states that need an operator (open)](bugs/waits-after-several-faults.md)
+- [A wipe left the records behind a symbolic link](bugs/wipe-of-a-linked-directory.md)

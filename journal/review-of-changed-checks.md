@@ -1,81 +1,0 @@
-# Review of the changed checks
-
-A changed fault test must be as strict as before. This independent check read every change to an existing test or checker since 59664dd. It compared each with the promise that it checks, and ran no mutations. Changes that only add cases or follow a signature are not listed.
-
-## Changed tests
-
-| Test | Change | Verdict |
-|---|---|---|
-| `TestTombstoneCheckMakesNoRPC` | A batch with a new trace of an erased rider may make 8 calls of each method; replays, retries and other riders make none. | **Weaker in one point, restored.** The first arrivals had lost their bounds on the rejected count. The allowance follows I14, and still excludes a call for each span. The test also failed when the 10 s search for markers fell into its window. The two methods of that search may now be called 6 times in a window of 120 batches, and 3 more for each 10 s. |
-| `losses_test.go`: a batch may be lost | Only if no surviving disk could read it. A damaged range counts as a reported loss. | Stricter. Damaged ranges come with new faults. The narrower rule found [a wrong count](spill-after-a-log-recovery.md). |
-| `losses_test.go`: links after accepted damage | All earlier links may be lost. | **Weaker, and it hid a bug**, now [fixed for intact records](link-rows-of-a-salvage.md). It stays for the links of dropped, lost and already erased records, a known issue, and is wider than those: the checker has one instant for all traces. |
-| `verify`: late links | No wait of 2 minutes; the records are hidden from the 200. | Stricter |
-| `verify`: counts and drops | Bounds allow a second copy, or lost drops, only for batches that the simulation marks. | As strict on real clusters, which mark none |
-| `verify`: other keys | A record with a rider, and a trace with 9 riders, must stay when a session is erased. | As strict: it follows the changed rule of matching.md, and requires the new outcome. |
-| `missing-spill-directory` | Requires every lost segment back while storage stalls, not a replaced directory. | Stricter |
-| `expiring-links-and-records` | Keeps the exports, and lets link shards outlive the retention until those are deleted. | Stricter for records. Link rows may now expire after the faults instead of among them, if an export is ready. |
-| `foreign-controllers` | New, and also drawn by random seeds. | Nothing relaxed |
-| `lost-commit*` | Against c46b1aa, it repeats its setup until the runs hold every batch, and removes an unopenable replica after `recover` has refused. | As strict: the runs must be the last copies, the checks afterwards are the same, and the 409 is a further one. |
-| `rollback_test.go` | Also checks the answers of retries, and a replaced log. | Stricter |
-| `stale_survivor_test.go` | Two more clients erase, change rules and export. They send their first batches before the outage. | Stricter: those clients are new. A full spill refused their batches in seed 190, which is documented. The workload still sends during the outage. |
-| Spill tests, `tombline-load services` | No extra erasure, no minute of waiting. | Stricter |
-| `TestRecoverPartition` | Expects a 409 while storage may be repaired, then the same loss. | Stricter |
-| State-file tests | A lost `state` must not hide a lost segment or skipped offsets, at any restart. | Stricter |
-| Postponed removal | The files stay for an hour and are reported, where a timeout removed them. | Stricter |
-| Membership harness, placement model | Replicas report `IsRedundant`, and the log of a down node stays `leaving`. | As strict. `unwitnessed-rollback-and-replacement` checks the real comparison. |
-| `TestHolderRestart` | A running export is 503 while its holder is silent, and `failed` after the restart. | As strict, for the changed behavior |
-| `TestPassFailsIfTheFrontierPassesARead` | A pass must follow the rounds and find every trace. A read of owners must still fail. | Stricter |
-| `TestLookaheadCoversAPartitionThatFailedDuringAControllerOutage` | Removed with the estimate that it tested. | Stricter: `TestOwnersAreSafeWithAnyLookahead` checks the outcome. |
-| `FuzzText` | The reference skips a value on the line after its key, for new clusters only. | As strict for earlier erasures. For new ones, a table of cases covers that layout instead. |
-| Console and evidence tests | A replay follows the completion. `user_id=someone` became a certain ID. | As strict. Only a completed erasure promises the drop, and an uncertain value makes `sharing` unknown. |
-| The value `nobody` | Two tests failed when filing refused it. | Unchanged tests: the product accepts it again. |
-| The audit of store files | Accepts a derived link row at the position of a surviving record. | As strict. Changed with the salvage, by this review. |
-
-## Checks that were relaxed before 7554404
-
-| The check did not see | As strict as the promise again? |
-|---|---|
-| Drop counts and time buckets after any log recovery | Yes, through the last batch that a log or storage has kept. The first version of that check changed a copy of each operation and had no effect, which a second review found. The retries of a lost batch are [checked too](checks-of-lost-batches.md). |
-| A duplicate in any added partition | Yes. Only a batch of a recovered log may have one, if the disks had [its rows without its outcome](checks-of-lost-batches.md). |
-| A receipt that overcounts for each recovery of any partition | Yes, with the same bound. |
-| Other clients while a future survivor of the controllers is down | Yes, in odd seeds and in `stale-survivor-beside-clients`. |
-| Link expiry beside ready exports | Yes, and `exports-beside-retention` compares it with a model. |
-| A changed retry answer after a diverged log resends a batch | Yes. Retries after the resend must get the first answer, except those of the last 100 ms before the restore. |
-| Records of a late link | Yes |
-
-## The review after 36f4ac4
-
-Further independent checks read that table and the tests that the fixes of links had changed.
-
-| Check | Verdict |
-|---|---|
-| Drop counts and time buckets; late links in `verify` and the spill test; the test change of 15dc230 | As strict as the promise. `tombline-load services` was not read again. |
-| `TestExpiredRecordKeepsItsLinkUnderALaterAlias`, `TestOwnerOfARoundBeforeARuleChangeKeepsItsSharedTrace` | Stricter: expected failures became assertions. |
-| `loseDerivedLink`, `linked-record-outlives-naming-record*`, `TestTraceOfTheFirstReleaseIsSharedOnlyWithASecondPerson` | As strict |
-| `TestMarkersAreNoValues`, `TestPendingMarkerLinksTheVariantsOfLaterErasures` | As strict, with the new flag of a merged marker |
-| `TestRowWithAVariantGoesWithAnErasureOfItsStemAndAnotherOwner` | **Weaker.** It became an expected failure when its fix was undone. It also lost two unrelated assertions, which are restored. |
-| `TestTombstoneCheckMakesNoRPC` | Slightly weaker, and accepted: three methods that no batch calls have an allowance, and [no round runs](round-inside-a-call-count.md). |
-| `erasure-across-a-restart-before-a-resend` | **Weaker** at b889c21, where it skipped its fault without a file. 230c7b6 restored it. |
-| `TestNineProbableRidersMakeATraceShared`, and the test of table names | **Weaker** at f27010e. The two changed cases of the first are expected failures now. `payment_users` became `group_users`, because the former now counts as probable. |
-| Tests of equal log lines, resends, restorations and resumed leaders | As strict or stricter |
-| Retry answers after a resend | **Wider than the manual, and narrowed.** Any failed early attempt excused every later answer. A retry after the resend that is stored as a new batch is no longer excused for that reason. A changed replay still is, even if the early attempt reached no node. |
-| Restored records | **Wider, and narrowed.** Any alias in the run excused every record of a trace with an erased one. Now only a record that may use an alias is excused, still also if its rule preceded the erasure. |
-
-With both narrower rules, the slow simulation, 200 new seeds and 20 seeds of each of 8 scenarios of rollbacks and losses passed. An independent check found them stricter by reading. It also found that 895f0ca had weakened `deposed-seed-without-the-spill-of-a-snapshot`, which c2b3186 restored.
-
-At 52f0016, these excused more than the manual:
-
-- After any damaged range, `LinksLostBefore` excuses all earlier links, and the restoration of every record with a trace ID.
-- If the answer of `recover` is lost, the disks are not audited, so duplicates and overcounting receipts are excused without that evidence.
-- `LedgerLoss.KeptUntil` excuses every later 404, even if a current controller survives. Only the test of 1839574 checks that case.
-- `expireLinksAmongFaults` can pass without an expired link row while an export is ready.
-
-## Narrowing those exemptions
-
-| Check | Now |
-|---|---|
-| Links after a damaged range | Excused only for the traces of a batch that has a position in that range, or no known position. The same holds for restored records. A lost link shard still excuses every earlier trace: the shard of a trace is keyed, and `links_lost_at` in the receipt says no more. |
-| A lost response of `recover` | The disks are audited before each call, and the recovery is taken from the next cluster description. A duplicate without an audit is a violation. Scenarios that call `recover` themselves get the same audit, which they had lacked. |
-| Link expiry | `expiring-link-rows` deletes ready exports and fails unless link rows expire. The earlier scenario stays, for exports that keep their links. |
-
-With these rules the slow simulation, 120 new seeds from 1000000, and 16 seeds of the new scenario passed at the first run. They found no bug.
