@@ -172,7 +172,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Controllers with conflicting histories have no quorum](bugs/controllers-with-conflicting-histories.md)
 - [After a zone outage, both copies stayed in one zone](bugs/copies-in-one-zone.md)
 - [No budget counted the copies of a metric scope](bugs/copies-of-metric-scopes.md)
-- [A count with one record too many](bugs/count-of-a-linked-record.md)
+- [A count included an erased record](bugs/count-of-an-erased-record.md)
 - [Token and CA files with a byte order mark were refused](bugs/credential-files-with-a-byte-order-mark.md)
 - [A collector that cannot reach storage](bugs/cut-off-collector.md)
 - [A test damaged a file that the database did not use](bugs/damage-in-an-unused-file.md)

@@ -90,6 +90,38 @@ func TestSharedMasksFollowTombstonesAndScrubs(t *testing.T) {
 	}
 }
 
+func TestSearchOfAnEditedPageHidesNoErasureFromALaterCount(t *testing.T) {
+	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
+		const second = uint64(time.Second)
+		owner, view := f.ledger.digestSubject("user.id", "owner"), f.ledger.set.View()
+		var rows []record.Row
+		for index, rider := range []string{"companion", "erased-later", "searched"} {
+			row := record.Row{
+				Signal: record.Traces, TraceID: [16]byte{byte(index + 1)}, Time: uint64(index+1) * second,
+				Attributes: encodeAttributes("user.id", rider), Position: record.Position{Offset: 1, Ordinal: uint32(index)},
+			}
+			view.Matcher().SetSubjects(&row)
+			rows = append(rows, row)
+		}
+		// This row names someone else, so it loses its erased owner and stays.
+		rows[0].Owners = []record.Owner{{Digest: owner}}
+		require.NoError(t, buildRows(f.Store, rows, 1, view.Stamp()))
+		require.NoError(t, f.scrubber.lock.Acquire(t.Context(), 1))
+		defer f.scrubber.lock.Release(1)
+		requireCounts := func(expected map[uint64]uint64) {
+			t.Helper()
+			if actual := f.countBySecond(0, 1<<63, func() {}); !maps.Equal(actual, expected) {
+				t.Fatalf("counts = %v, expected %v", actual, expected)
+			}
+		}
+		f.ledger.erase(owner)
+		requireCounts(map[uint64]uint64{1: 1, 2: 1, 3: 1})
+		f.ledger.erase(f.ledger.digestSubject("user.id", "erased-later"))
+		recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{StartTime: 3 * second, EndTime: 4 * second}), rows[2:])
+		requireCounts(map[uint64]uint64{1: 1, 3: 1})
+	})
+}
+
 func TestRepeatedReadExaminesNoRowAgain(t *testing.T) {
 	runWithStore(t, Config{PageBytes: 1024}, Options{}, func(t *testing.T, f *fixture) {
 		f.append(1, 4)

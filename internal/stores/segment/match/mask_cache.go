@@ -293,7 +293,8 @@ func filterMaskedRows(f *segment.File, e *Evaluator, p *page.Page, selected []ui
 		if err != nil {
 			return nil, err
 		}
-		if slices.Equal(result.erased, known.erased) {
+		// A summary covers the whole page. After an edit, rows outside selected have not met the later tombstones.
+		if e.unknown = page.SelectAll(e.unknown, p); slices.Equal(result.erased, known.erased) && !slices.ContainsFunc(e.unknown, result.lacksRow) {
 			result.summary = known.summary
 		}
 		cache.storePage(f, p.Number, result)
