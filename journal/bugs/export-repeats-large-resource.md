@@ -29,7 +29,7 @@ Regrouped rows are ordered by rider, so the resources of a fleet alternate. Beyo
 
 **Rejected.** Larger blocks, which every reader of a part would have to hold.
 
-**Still open.** The gain ends where the compressed resources exceed that memory. By arithmetic it also shrinks with the number of parts, because each takes its own copy from each pass. A complete fix needs a dictionary in the scan protocol and in each part, and a sort on disk that erasures reach. It was not built: such an export is slower and larger, but complete, and a sort on disk would be another place for erasures to reach. `TestExportOfMoreAlternatingResourcesThanItCanSortIsComplete` asserts that.
+**Still open.** The gain ends where the compressed resources exceed that memory. By arithmetic it also shrinks with the number of parts, because each takes its own copy from each pass. A complete fix needs a dictionary in the scan protocol and in each part, and a sort on disk that erasures reach. It was not built: such an export is slower and larger, but complete, and a sort on disk would be another place for erasures to reach. `TestExportOfMoreAlternatingResourcesThanItCanSortIsComplete` asserts that, and `TestExportSharesAlternatingResourcesThatExceedItsMemory` is the expected failure of the size.
 
 **Cost.** That memory, for an export with such rows. They appear later in its `row_count`, and one core matches them.
 

@@ -62,6 +62,14 @@ func TestExportStoresManyAlternatingLargeResourcesForManyRows(t *testing.T) {
 	require.NoError(t, checkExportSize(t, makeRowsWithLargeResources(6*resourceCount, resourceCount, 15_000), client.FormatParquet, 3*resourceCount))
 }
 
+// journal/bugs/export-repeats-large-resource.md has the cause.
+func TestExportSharesAlternatingResourcesThatExceedItsMemory(t *testing.T) {
+	const resourceCount = 100
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(96 << 20))
+	violation := checkExportSize(t, makeRowsWithLargeResources(6*resourceCount, resourceCount, 15_000), client.FormatParquet, 3*resourceCount)
+	require.ExpectFailure(t, "an export copies large resources for each row if more alternate than it can sort in memory", violation)
+}
+
 // Beyond the memory of the sort, a row may take a copy of its resource in the source file and in the part.
 func TestExportOfMoreAlternatingResourcesThanItCanSortIsComplete(t *testing.T) {
 	const resourceCount = 100
