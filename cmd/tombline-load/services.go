@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"runtime"
 	"runtime/debug"
@@ -93,10 +94,10 @@ func newServicesCommand() *cobra.Command {
 		debug.SetGCPercent(gcPercent)
 		platform.TuneRuntime()
 		report, err := load.RunServices(command.Context(), config)
-		if err != nil {
+		if report == nil {
 			return err
 		}
-		return printReport(command.OutOrStdout(), report, common.asJSON, report.ViolationCount)
+		return errors.Join(err, printReport(command.OutOrStdout(), report, common.asJSON, report.ViolationCount))
 	}
 	return command
 }

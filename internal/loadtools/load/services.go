@@ -94,6 +94,7 @@ type servicesRun struct {
 }
 
 // RunServices sends the traffic of the backend services and reports how the cluster took it.
+// If it fails or ctx ends after the sending has begun, it returns the report so far with the error.
 func RunServices(ctx context.Context, config ServicesConfig) (*ServicesReport, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
@@ -119,7 +120,8 @@ func RunServices(ctx context.Context, config ServicesConfig) (*ServicesReport, e
 	if !config.SkipUsage {
 		apply = r.applyLoadWithUsage
 	}
-	if err := apply(ctx); err != nil {
+	err = apply(ctx)
+	if r.report.Start.IsZero() {
 		return nil, err
 	}
 	r.report.GeneratorCPUSeconds, _ = ReadProcessCPUSeconds(os.Getpid()) // It is 0 without /proc.
@@ -130,17 +132,18 @@ func RunServices(ctx context.Context, config ServicesConfig) (*ServicesReport, e
 		}
 		r.riders.subtractErasedRecords(r.report.Periods)
 	}
-	if config.Verify && !config.SkipCounts {
-		if err := r.verifyStoredCounts(ctx); err != nil {
-			return nil, err
-		}
-		r.report.Verified = r.report.ViolationCount == 0
+	if err == nil && config.Verify && !config.SkipCounts {
+		err = r.verifyStoredCounts(ctx)
+		r.report.Verified = err == nil && r.report.ViolationCount == 0
+	}
+	if err != nil {
+		r.addWarning("the run ended early, and its expected counts lack the batches in flight: %v", err)
 	}
 	r.report.computeTotals()
 	if len(config.PIDs) == 0 && r.report.ServerCPUSeconds > 0 && r.report.FailedAttemptCount > 0 {
 		r.addWarning("attempts failed: if a node restarted, server CPU time is too low")
 	}
-	return r.report, nil
+	return r.report, err
 }
 
 // prepare detects whether the target is a Tombline cluster and loads the tombstones.

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -163,5 +164,31 @@ func TestPeriodsAreExactUnlessTheyCanHaveExpired(t *testing.T) {
 		if len(mismatches) != test.expectedMismatches || comparedCount != int64(test.expectedCompared) {
 			t.Errorf("case %+v has mismatches %q among %d records", test, mismatches, comparedCount)
 		}
+	}
+}
+
+func TestInterruptedRunReturnsItsReportWithTheError(t *testing.T) {
+	const batchCount = 20
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	config := ServicesConfig{Target: (&fakeStore{}).start(t), Workload: workload.Config{BatchSize: testBatchSize}, Concurrency: 1, GeneratorCount: 1, Verify: true}
+	generator, generatedCount := workload.New(config.Workload).NewGenerator(0), 0
+	config.Source = func(batch *workload.Batch) bool {
+		// With one batch in flight and one at the dispatcher, batchCount have been acknowledged by now.
+		if generatedCount++; generatedCount > batchCount+generatedBatchBacklog+2 {
+			cancel()
+		}
+		generator.Next(batch, time.Now())
+		return true
+	}
+	report, err := RunServices(ctx, config)
+	if err == nil || report == nil {
+		t.Fatalf("RunServices returned report %v and error %v, expected both", report, err)
+	}
+	if report.RequestCount < batchCount || report.Latencies[LatencyAck].Count != report.RequestCount {
+		t.Errorf("the report has %d requests and %d latencies, expected at least %d of each", report.RequestCount, report.Latencies[LatencyAck].Count, batchCount)
+	}
+	if report.Verified || len(report.Warnings) == 0 {
+		t.Errorf("the report has Verified %v and warnings %q, expected false and the cause", report.Verified, report.Warnings)
 	}
 }
