@@ -57,9 +57,9 @@ func (n *node) newMux(ctx context.Context) (*api.Mux, *ingest.Service, error) {
 	auditClient.Register(mux)
 	clusterapi.Register(mux, n.controlClient)
 	trafficapi.Register(mux, trafficapi.Backend{
-		View: n.agent, Transport: n.transport, Control: n.controlClient, Meter: n.meter, Tombstones: n.tombstones, ReadHead: n.erasures.ReadHead,
+		View: n.agent, Transport: n.transport, Control: n.controlClient, Meter: n.meter, Tombstones: n.tombstones, Readers: n.readers,
 	})
-	erasureapi.Register(mux, n.erasures, erasureapi.NewServiceLister(n.engine))
+	erasureapi.Register(mux, n.erasures, erasureapi.NewServiceLister(n.engine), n.readers.Begin)
 	riderServices := riderservice.NewClient(n.controlClient)
 	riderServices.Register(mux)
 	erasurefile.Register(mux, n.erasures, n.engine, n.readers, riderServices)

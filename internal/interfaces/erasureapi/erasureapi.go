@@ -17,6 +17,7 @@ import (
 	"github.com/torvik/tombline/internal/base/api"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/interfaces/reader"
 	"github.com/torvik/tombline/internal/roles/erasure"
 )
 
@@ -40,8 +41,8 @@ type handlers struct {
 	batchSlots platform.Semaphore
 }
 
-// Register adds the routes to mux.
-func Register(mux *api.Mux, ledger *erasure.Client, listServices erasure.ServiceLister) {
+// Register adds the routes to mux. beginResponse is reader.Registry.Begin.
+func Register(mux *api.Mux, ledger *erasure.Client, listServices erasure.ServiceLister, beginResponse func(*http.Request) (*reader.Response, error)) {
 	h := &handlers{mux: mux, ledger: ledger, batchSlots: platform.NewSemaphore(maxConcurrentBatchCount)}
 	mux.Handle("POST /api/v1/erasures", api.ScopeErase, h.fileErasure)
 	mux.Handle("POST /api/v1/erasures/batch", api.ScopeErase, h.fileBatch)
@@ -51,9 +52,17 @@ func Register(mux *api.Mux, ledger *erasure.Client, listServices erasure.Service
 	mux.Handle("GET /api/v1/erasures/{id}", api.ScopeErase, serveByID(ledger.GetErasure))
 	mux.Handle("GET /api/v1/erasures/{id}/receipt", api.ScopeErase, serveByID(ledger.GetReceipt))
 	// A path without an ID selects all erasures.
-	serveDrops := serveByID(func(ctx context.Context, id string) (*client.ErasureDrops, error) {
-		return ledger.GetDrops(ctx, id, listServices)
-	})
+	serveDrops := func(w http.ResponseWriter, r *http.Request) error {
+		// A service name can hold a subject, whose erasure must not complete while the response is being sent.
+		if _, err := beginResponse(r); err != nil {
+			return err
+		}
+		drops, err := ledger.GetDrops(r.Context(), r.PathValue("id"), listServices)
+		if err != nil {
+			return err
+		}
+		return api.WriteJSON(w, http.StatusOK, drops)
+	}
 	mux.Handle("GET /api/v1/erasures/{id}/drops", api.ScopeErase, serveDrops)
 	mux.Handle("GET /api/v1/erasures/drops", api.ScopeErase, serveDrops)
 	mux.Handle("GET /api/v1/receipts", api.ScopeErase, h.streamReceipts, append([]string{"end_marker"}, filterParameters...)...)

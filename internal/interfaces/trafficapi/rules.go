@@ -27,7 +27,7 @@ func callController[Request any](b Backend, w http.ResponseWriter, r *http.Reque
 	if err != nil {
 		return err
 	}
-	return api.WriteJSON(w, http.StatusOK, b.describeRules(ctx, rules))
+	return api.WriteJSON(w, http.StatusOK, b.describeRules(ctx, r, rules))
 }
 
 func (b Backend) getRules(w http.ResponseWriter, r *http.Request) error {

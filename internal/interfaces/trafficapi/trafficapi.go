@@ -2,6 +2,7 @@
 //
 // A service name can hold a subject (I10). So it is never in a URL or sent to the controllers,
 // and a response has it only if it holds no subject that is erased through the ledger head (I9).
+// Such a response belongs to the reader consumer, so no erasure completes while it is being sent.
 package trafficapi
 
 import (
@@ -14,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/base/api"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/settings"
+	"github.com/torvik/tombline/internal/interfaces/reader"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/traffic"
@@ -32,8 +34,7 @@ type Backend struct {
 	Control    *control.Client
 	Meter      *traffic.Meter
 	Tombstones *tombstone.Set
-	// ReadHead returns a sequence that covers each erasure that was filed before the call.
-	ReadHead func(context.Context) (uint64, error)
+	Readers    *reader.Registry
 }
 
 // Register adds the routes under /api/v1/ingest to mux.
@@ -44,14 +45,6 @@ func Register(mux *api.Mux, b Backend) {
 	mux.Handle("DELETE /api/v1/ingest/token-limits/{digest}", api.ScopeAdmin, b.liftTokenLimit)
 	mux.Handle("POST /api/v1/ingest/service-drops", api.ScopeAdmin, b.dropService)
 	mux.Handle("DELETE /api/v1/ingest/service-drops/{digest}", api.ScopeAdmin, b.liftServiceDrop)
-}
-
-func (b Backend) readTombstones(ctx context.Context) (*tombstone.View, error) {
-	head, err := b.ReadHead(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return b.Tombstones.WaitFor(ctx, head)
 }
 
 // maskServiceName returns name, or "" if it may hold a subject that view erases.
@@ -67,7 +60,7 @@ func (b Backend) getTraffic(w http.ResponseWriter, r *http.Request) error {
 	ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
 	defer cancel()
 	report := traffic.GatherReport(ctx, b.Transport, b.View, limit, nil)
-	view, err := b.readTombstones(ctx)
+	tracked, err := b.Readers.Begin(r)
 	if err != nil {
 		return err
 	}
@@ -77,7 +70,7 @@ func (b Backend) getTraffic(w http.ResponseWriter, r *http.Request) error {
 	}
 	for _, item := range report.Services.Items {
 		response.Services = append(response.Services, client.ServiceTraffic{
-			Digest: item.Digest.String(), Name: maskServiceName(view, item.Name), RecordsPerSecond: describeRecords(item.Rates),
+			Digest: item.Digest.String(), Name: maskServiceName(tracked.View(), item.Name), RecordsPerSecond: describeRecords(item.Rates),
 		})
 	}
 	for _, item := range report.Tokens.Items {
@@ -107,8 +100,8 @@ func describeToken(rates traffic.Rates) client.TokenTraffic {
 	}
 }
 
-// describeRules returns rules with the names that the nodes know of its services.
-func (b Backend) describeRules(ctx context.Context, rules *settings.IngestRules) client.IngestRules {
+// describeRules returns rules, for the response to r, with the names that the nodes know of its services.
+func (b Backend) describeRules(ctx context.Context, r *http.Request, rules *settings.IngestRules) client.IngestRules {
 	described := client.IngestRules{TokenLimits: []client.TokenLimit{}, ServiceDrops: []client.ServiceDrop{}}
 	for _, limit := range rules.TokenLimits {
 		described.TokenLimits = append(described.TokenLimits, client.TokenLimit{
@@ -125,9 +118,9 @@ func (b Backend) describeRules(ctx context.Context, rules *settings.IngestRules)
 	}
 	names := traffic.GatherReport(ctx, b.Transport, b.View, 0, services).DroppedServiceNames
 	// A change is committed by now, so a failure only omits the names.
-	if view, err := b.readTombstones(ctx); err == nil {
+	if tracked, err := b.Readers.Begin(r); err == nil {
 		for index, service := range services {
-			described.ServiceDrops[index].Name = maskServiceName(view, names[service])
+			described.ServiceDrops[index].Name = maskServiceName(tracked.View(), names[service])
 		}
 	}
 	return described

@@ -25,6 +25,7 @@ import (
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/interfaces/erasureapi"
+	"github.com/torvik/tombline/internal/interfaces/reader"
 	"github.com/torvik/tombline/internal/replication/clusterclock"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/multiraft"
@@ -174,7 +175,8 @@ func (c *testCluster) startNode(index int, fs vfs.FS, directory string) *testNod
 	n.closers = append(n.closers, func() { _ = n.tombstones.Close() }, n.ledger.Close, heartbeats.Wait, cancel)
 
 	n.mux = api.NewMux(api.Config{Dev: true})
-	erasureapi.Register(n.mux, n.ledger, func(context.Context, *tombstone.View) []string { return nil })
+	erasureapi.Register(n.mux, n.ledger, func(context.Context, *tombstone.View) []string { return nil },
+		func(*http.Request) (*reader.Response, error) { return nil, nil })
 	n.api = must(client.New(client.Config{HTTPClient: &http.Client{Transport: n}}))
 	return n
 }

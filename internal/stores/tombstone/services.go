@@ -8,6 +8,8 @@ import (
 	"unicode"
 
 	"github.com/dchest/siphash"
+
+	"github.com/torvik/tombline/internal/records/record"
 )
 
 const (
@@ -93,8 +95,8 @@ func (v *View) storeServiceName(id ServiceID, name string) string {
 	return name
 }
 
-// mayHoldErasedSubject reports whether some consecutive words of text are erased under any key, or a long
-// start or end of them. That is stricter than matching, which needs the key near a short value.
+// mayHoldErasedSubject reports whether text matches an erased subject, in any escaping that the matcher reads, or whether some
+// consecutive words of it, or a long start or end of them, are erased under any key. Matching needs the key near a short value.
 func (v *View) mayHoldErasedSubject(text string) bool {
 	var isBoundary [maxServiceNameBytes + 1]bool
 	if len(text) > maxServiceNameBytes {
@@ -109,6 +111,9 @@ func (v *View) mayHoldErasedSubject(text string) bool {
 		}
 	}
 	if isBoundary[len(text)] = true; boundaryCount > maxServiceBoundaryCount {
+		return true
+	}
+	if sequence, err := v.FindErasure(v.Matcher().AppendSubjects(nil, &record.Row{Signal: record.Logs, Name: []byte(text)})); sequence != 0 || err != nil {
 		return true
 	}
 	rules := v.Matcher().Rules()

@@ -26,3 +26,27 @@ func TestServiceNameWithAnErasedValueInsideAWordIsHidden(t *testing.T) {
 		}
 	}
 }
+
+func TestServiceNameThatTheMatcherErasesIsHidden(t *testing.T) {
+	set := openTestSet(t, newTestEnv(vfs.NewMem()))
+	names := []string{"phone/ada%40example.com", "user_id%3Dr%2D1", `app \x22user_id\x22:\x22r\x2d1\x22`, "user_id=0x2a", "ada&#64;example.com"}
+	for _, name := range names {
+		if shown := set.View().FindServiceName(set.View().RegisterService([]byte(name))); shown != name {
+			t.Fatalf("before the erasure, the name %s is shown as %q", name, shown)
+		}
+	}
+	delta := Delta{Through: 1}
+	for _, subject := range [][2]string{{"user.email", "ada@example.com"}, {"user.id", "r-1"}, {"user.id", "42"}} {
+		digests, err := set.View().Matcher().ListTombstones(subject[0], subject[1])
+		require.NoError(t, err)
+		for _, digest := range digests {
+			delta.Tombstones = append(delta.Tombstones, Tombstone{Sequence: 1, Digest: digest})
+		}
+	}
+	require.NoError(t, set.Apply(delta))
+	for _, name := range names {
+		if shown := set.View().FindServiceName(set.View().RegisterService([]byte(name))); shown != "" {
+			t.Errorf("the name %s is shown, expected it hidden", name)
+		}
+	}
+}
