@@ -38,7 +38,7 @@ func TestLeadershipLeavesADelayedNodeOnlyForOneWithSpareCPU(t *testing.T) {
 		slow, fast, others float32
 		expectedCount      int
 	}{
-		{false, 0.95, 0.4, 0.65, 1}, {true, 0.95, 0.92, 0.92, 1}, {true, 0.95, 0.8, 0.85, 0}, {true, 0.95, 0.4, 0.65, 0}, {false, 0.75, 0.4, 0.65, 0},
+		{false, 0.95, 0.4, 0.65, 1}, {true, 0.95, 0.92, 0.92, 1}, {true, 0.95, 0.7, 0.65, 1}, {true, 0.95, 0.4, 0.65, 0}, {false, 0.75, 0.4, 0.65, 0},
 		{false, 0.6, 0.4, 0.65, 1}, {true, 0.95, 0.4, 0.65, 0}, {false, 0.95, 0.6, 0.65, 1},
 	} {
 		// The second plan has the measurements from after the first.

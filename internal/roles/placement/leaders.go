@@ -12,7 +12,7 @@ import (
 const (
 	// leaderWorkShare is the part of the work of a mean collector that follows its leaderships.
 	leaderWorkShare = 0.45
-	// HighUtilization is the utilization from which a node takes no leadership of a delayed one.
+	// HighUtilization bounds the predicted utilization of a node that takes a leadership of a delayed one.
 	HighUtilization = 0.9
 	// No leadership moves for its count from a node below lowUtilization to one that then exceeds it.
 	lowUtilization = 0.7
@@ -100,7 +100,7 @@ func (b *leaderBalancer) relieveLateNodes(collectorCount int) {
 			candidates := filter(partition.Log, func(replica cluster.Replica) bool {
 				target := b.Nodes[replica.Node]
 				return replica.Node != source && b.isEligibleLeader(partition, replica) && !target.Delayed &&
-					target.Load.Utilization < HighUtilization && len(b.led[replica.Node]) < limit
+					b.predictUtilization(replica.Node) < HighUtilization && len(b.led[replica.Node]) < limit
 			})
 			if len(candidates) > 0 {
 				b.reassign(source, partition, slices.MinFunc(candidates, func(first, second cluster.Replica) int {
