@@ -52,6 +52,7 @@ func newMergeCommand() *cobra.Command {
 	var asJSON bool
 	var retention time.Duration
 	var tokenFile string
+	var sinceUnixSeconds int64
 	var target load.Target
 	command := &cobra.Command{
 		Use:   "merge FILE...",
@@ -73,6 +74,7 @@ func newMergeCommand() *cobra.Command {
 				}
 			}
 			merged := load.MergeReports(reports)
+			merged.DropPeriodsBefore(time.Unix(sinceUnixSeconds, 0))
 			var err error
 			if len(target.URLs) > 0 && tokenFile != "" {
 				target.Token, err = client.ReadTokenFile(tokenFile)
@@ -87,6 +89,7 @@ func newMergeCommand() *cobra.Command {
 	flags.BoolVar(&asJSON, "json", false, "print JSON, with the series of seconds")
 	flags.StringSliceVar(&target.URLs, "url", nil, "base URLs of the nodes, to check the stored counts of generators that ran with --retention")
 	flags.DurationVar(&retention, "retention", 0, "retention of the cluster")
+	flags.Int64Var(&sinceUnixSeconds, "since", 0, "compare only the periods from this Unix time on, as after the loss of a generator with its report")
 	flags.StringVar(&tokenFile, "token-file", os.Getenv("TOMBLINE_TOKEN_FILE"), "file that holds the bearer token ($TOMBLINE_TOKEN_FILE)")
 	flags.StringVar(&target.CAFile, "ca-file", os.Getenv("TOMBLINE_CA_FILE"), "PEM file with the CA certificates for https ($TOMBLINE_CA_FILE)")
 	flags.DurationVar(&target.Timeout, "timeout", 3*time.Minute, "timeout of the count of each signal")

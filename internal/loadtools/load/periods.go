@@ -60,6 +60,11 @@ func (r *ServicesReport) addToPeriods(batch *workload.Batch, sentAt time.Time) {
 	}
 }
 
+// DropPeriodsBefore leaves the periods that start before start out of every comparison.
+func (r *ServicesReport) DropPeriodsBefore(start time.Time) {
+	maps.DeleteFunc(r.Periods, func(periodStart int64, _ *Period) bool { return time.Unix(periodStart, 0).Before(start) })
+}
+
 // VerifyPeriods compares the stored count of each period of report that cannot have expired.
 func VerifyPeriods(ctx context.Context, target Target, report *ServicesReport, retention time.Duration) error {
 	connection, err := connect(target)

@@ -165,6 +165,15 @@ func TestPeriodsAreExactUnlessTheyCanHaveExpired(t *testing.T) {
 			t.Errorf("case %+v has mismatches %q among %d records", test, mismatches, comparedCount)
 		}
 	}
+
+	// A generator without a report has sent records of the first two periods.
+	merged.DropPeriodsBefore(time.Unix(1015, 0))
+	for storedCount, expectedMismatches := range map[int64]int{1: 1, 2: 0, 3: 1} {
+		mismatches, comparedCount := merged.comparePeriods(record.Logs, map[int64]int64{1000: 9, 1010: 9, 1020: storedCount}, time.Unix(1000, 0))
+		if len(mismatches) != expectedMismatches || comparedCount != 2 {
+			t.Errorf("%d stored records in the last period give the mismatches %q among %d records", storedCount, mismatches, comparedCount)
+		}
+	}
 }
 
 func TestInterruptedRunReturnsItsReportWithTheError(t *testing.T) {
