@@ -13,10 +13,10 @@ import (
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 )
 
-// witnessValidity is how long the response of a witness counts for later batches. It is shorter than the restore of a node.
+// witnessValidity is how long after a call its response counts for later batches. It is shorter than the restore of a node.
 const witnessValidity = 2 * time.Second
 
-// witnessResponse states that a node has had the ledger through sequence at time.
+// witnessResponse states that a node has had the ledger through sequence at or after time.
 type witnessResponse struct {
 	sequence uint64
 	time     time.Time
@@ -48,8 +48,12 @@ func (s *Syncer) WaitForWitnesses(ctx context.Context, partition cluster.Partiti
 	if placement == nil {
 		return fmt.Errorf("the map of this node lacks partition %d", partition)
 	}
+	return s.waitForReplicas(ctx, placement.Log, sequence)
+}
+
+func (s *Syncer) waitForReplicas(ctx context.Context, replicas []cluster.Replica, sequence uint64) error {
 	// A joining or leaving replica can be a voter, and the only one beside the leader that is up.
-	replicas := slices.DeleteFunc(slices.Clone(placement.Log), func(replica cluster.Replica) bool { return replica.State == cluster.ReplicaDestroying })
+	replicas = slices.DeleteFunc(slices.Clone(replicas), func(replica cluster.Replica) bool { return replica.State == cluster.ReplicaDestroying })
 	if s.countRecentWitnesses(replicas, sequence) >= ledger.WitnessCount {
 		return nil
 	}
@@ -60,9 +64,11 @@ func (s *Syncer) WaitForWitnesses(ctx context.Context, partition cluster.Partiti
 	results := make(chan error, len(replicas))
 	for _, replica := range replicas {
 		calls.Go(func() {
+			// The response can arrive any time after the witness has sent it.
+			calledAt := time.Now()
 			_, err := storeEntriesMethod.Call(ctx, s.transport, transport.To(replica.Node), &ledger.SequenceRequest{Sequence: sequence})
 			if err == nil {
-				s.witnesses.Store(replica.Node, witnessResponse{sequence, time.Now()})
+				s.witnesses.Store(replica.Node, witnessResponse{sequence, calledAt})
 			}
 			results <- err
 		})
