@@ -60,16 +60,19 @@ func (v *View) CheckRows(buffer []uint64, rows []record.Row) (sequences []uint64
 // checkChunkLinks completes the check of at most prefetchRowCount rows, for those whose sequence is 0.
 func (v *View) checkChunkLinks(sequences []uint64, rows []record.Row) (isChanged bool, err error) {
 	var hashes [prefetchRowCount]uint64
-	tables := v.set.links.state.Load().tables
-	if len(tables) > 0 {
+	state := v.set.links.state.Load()
+	hasLinks := len(state.entries) > 0
+	if hasLinks {
+		keys := make([]linkSlot, 0, prefetchRowCount)
 		for index := range rows {
 			if index > 0 && rows[index].TraceID == rows[index-1].TraceID {
 				hashes[index] = hashes[index-1]
 			} else {
 				hashes[index] = v.set.digester.HashTrace(&rows[index].TraceID)
+				keys = append(keys, computeSlotKey(hashes[index]))
 			}
 		}
-		tables[0].prefetch(hashes[:len(rows)])
+		state.prefetch(keys)
 	}
 	var traceID [16]byte
 	var links []Link
@@ -83,7 +86,7 @@ func (v *View) checkChunkLinks(sequences []uint64, rows []record.Row) (isChanged
 		if sequences[index] != 0 || !row.CanLink() {
 			continue
 		}
-		if len(tables) > 0 && row.TraceID != traceID {
+		if hasLinks && row.TraceID != traceID {
 			traceID = row.TraceID
 			links, err = v.findTraceLinks(&row.TraceID, hashes[index])
 		}

@@ -83,9 +83,9 @@ func (x *entryIndex) appendTraceLinks(dst []Link, trace record.TraceDigest) []Li
 // entryIndexCache keeps each index until the next garbage collection, so it takes no memory between sweeps.
 type entryIndexCache [entryIndexCacheSize]atomic.Pointer[weak.Pointer[entryIndex]]
 
-// getIndex returns the index of entry, which has number. The error is errClosed if its file is closed.
-func (c *entryIndexCache) getIndex(number int, entry *linkEntry) (*entryIndex, error) {
-	slot := &c[number%entryIndexCacheSize]
+// getIndex returns the index of entry. The error is errClosed if its file is closed.
+func (c *entryIndexCache) getIndex(entry *linkEntry) (*entryIndex, error) {
+	slot := &c[entry.sequence%entryIndexCacheSize]
 	if pointer := slot.Load(); pointer != nil {
 		if cached := pointer.Value(); cached != nil && cached.sequence == entry.sequence {
 			return cached, nil

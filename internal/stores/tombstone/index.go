@@ -165,7 +165,7 @@ func (x *index) load(through uint64) error {
 		var after, last uint64
 		if _, err := fmt.Sscanf(name, runNameFormat, &after, &last); err == nil && name == fmt.Sprintf(runNameFormat, after, last) {
 			candidates = append(candidates, newRun(fs, x.directory, after, last))
-		} else if name != journalName && !strings.HasSuffix(name, linkFileSuffix) {
+		} else if name != journalName && !strings.HasSuffix(name, linkFileSuffix) && !strings.HasSuffix(name, linkRunSuffix) {
 			if err := fs.Remove(fs.PathJoin(x.directory, name)); err != nil {
 				return err
 			}
@@ -190,14 +190,14 @@ func (x *index) load(through uint64) error {
 
 // findMergeStart returns the index of the first run that its successors
 // together outweigh mergeFanIn-1 times, or len(runs).
-func findMergeStart(runs []*run) int {
+func findMergeStart[Run any](runs []Run, countEntries func(Run) int) int {
 	start, laterEntryCount := len(runs), 0
 	for index, r := range slices.Backward(runs) {
 		// The margin of half a run tolerates runs of slightly different sizes.
-		if 2*laterEntryCount >= (2*mergeFanIn-3)*r.entryCount && index < len(runs)-1 {
+		if 2*laterEntryCount >= (2*mergeFanIn-3)*countEntries(r) && index < len(runs)-1 {
 			start = index
 		}
-		laterEntryCount += r.entryCount
+		laterEntryCount += countEntries(r)
 	}
 	return start
 }

@@ -1,9 +1,6 @@
 package tombstone
 
 import (
-	"cmp"
-	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -17,11 +14,11 @@ import (
 
 // linkState is one immutable version of a linkLog. Later versions append to its slices.
 type linkState struct {
-	// entries holds the link entries after expiredThrough. The first one has the number firstEntry.
+	// entries holds the link entries after expiredThrough.
 	entries        []linkEntry
-	firstEntry     int
 	expiredThrough uint64
-	// tables index entries. There are several only until maintenance has replaced a full one.
+	// runs and then tables index entries, in order. There are several tables only while no run can be written.
+	runs   []*linkRun
 	tables []*linkTable
 }
 
@@ -49,19 +46,6 @@ func (s *linkState) appendEntry(file *linkFile, offset int64, frameBytes int, li
 		sequence: links[0].Sequence, file: file, offset: offset, frameBytes: int32(frameBytes),
 		linkCount: int32(len(links)), precedingCount: last.precedingCount + int(last.linkCount),
 	})
-	s.indexEntry(s.firstEntry+len(s.entries)-1, links)
-}
-
-func (s *linkState) indexEntry(entryNumber int, links []Link) {
-	if len(s.tables) == 0 || !s.tables[len(s.tables)-1].hasCapacity(entryNumber, len(links)) {
-		s.tables = append(slices.Clip(s.tables), newLinkTable(entryNumber, len(s.entries)/4, countLinks(s.entries)/8))
-	}
-	s.tables[len(s.tables)-1].addEntry(entryNumber, links)
-}
-
-// needsRebuild reports whether one table of a suitable size should replace the tables.
-func (s *linkState) needsRebuild() bool {
-	return len(s.tables) > 1 || len(s.tables) == 1 && len(s.tables[0].slots) > max(minTableSlotCount, 2*countLinks(s.entries))
 }
 
 // linkLog holds the link tombstones of a Set. It may be ahead of the journal; a view
@@ -69,19 +53,19 @@ func (s *linkState) needsRebuild() bool {
 type linkLog struct {
 	env       platform.Env
 	directory string
-	state     atomic.Pointer[linkState]
+	// flushCount is the number of slots at which a table becomes a run.
+	flushCount     int
+	maxFilterBytes int64
+	state          atomic.Pointer[linkState]
 	// cache keeps the records of one erased trace from reading its entry again.
 	cache        [lookupCacheSize]atomic.Pointer[cachedLinks]
 	entryIndexes entryIndexCache
 }
 
 // load opens the intact link entries in (expiredThrough, through] that precede the first
-// gap, of about linkCount tombstones in entryCount entries, and removes the files without any.
-func (l *linkLog) load(expiredThrough, through uint64, entryCount, linkCount int) error {
+// gap, and removes the files without any.
+func (l *linkLog) load(expiredThrough, through uint64) error {
 	state := &linkState{expiredThrough: expiredThrough}
-	if linkCount > 0 {
-		state.tables = []*linkTable{newLinkTable(0, entryCount, linkCount)}
-	}
 	l.state.Store(state)
 	names, err := l.env.FS.List(l.directory)
 	if err != nil {
@@ -95,7 +79,7 @@ func (l *linkLog) load(expiredThrough, through uint64, entryCount, linkCount int
 			}
 		}
 	}
-	return nil
+	return l.loadRuns(state, names)
 }
 
 func (l *linkLog) loadFile(state *linkState, name string, through uint64) error {
@@ -168,9 +152,15 @@ func (l *linkLog) appendLinks(links []Link, expiredThrough uint64) error {
 		}
 		return err
 	}
+	var keys []linkSlot
+	var flushError error
 	for index, entry := range entries {
 		state.appendEntry(file, offset, frameSizes[index], entry)
-		offset += int64(frameSizes[index])
+		offset, keys = offset+int64(frameSizes[index]), appendSlotKeys(keys[:0], entry)
+		// The entries are durable whether or not a flush succeeds. The next call retries.
+		if l.indexEntry(&state, entry[0].Sequence, keys); flushError == nil {
+			flushError = l.flushTables(&state)
+		}
 	}
 	l.state.Store(&state)
 	return nil
@@ -198,15 +188,23 @@ func (l *linkLog) expire(sequence uint64) {
 		return
 	}
 	entries, expiredCount := state.entries, state.countThrough(sequence)
-	state.entries, state.firstEntry, state.expiredThrough = entries[expiredCount:], state.firstEntry+expiredCount, sequence
-	if len(state.entries) == 0 {
-		state.entries, state.tables = nil, nil
+	if state.entries, state.expiredThrough = entries[expiredCount:], sequence; len(state.entries) == 0 {
+		state.entries = nil
 	}
+	expiredRuns := state.dropExpiredSlots()
 	l.state.Store(&state)
 	for _, file := range releaseFiles(entries, expiredCount) {
-		if err := l.env.FS.Remove(file.path); err != nil {
-			l.env.Logger.Warn("a file of expired link tombstones stays until the next start", "error", err)
-		}
+		l.removeFile(file.path)
+	}
+	for _, expired := range expiredRuns {
+		expired.release()
+		l.removeFile(expired.path)
+	}
+}
+
+func (l *linkLog) removeFile(path string) {
+	if err := l.env.FS.Remove(path); err != nil {
+		l.env.Logger.Warn("an obsolete file of link tombstones stays until the next start", "error", err)
 	}
 }
 
@@ -224,46 +222,8 @@ func releaseFiles(entries []linkEntry, count int) (released []*linkFile) {
 func (l *linkLog) close() {
 	if state := l.state.Load(); state != nil {
 		releaseFiles(state.entries, len(state.entries))
-	}
-}
-
-// indexEntries adds the entries of source from the number firstEntry on to the tables of target.
-func indexEntries(ctx context.Context, target, source *linkState, firstEntry int) error {
-	var reader entryReader
-	for index := max(firstEntry-source.firstEntry, 0); index < len(source.entries); index++ {
-		links, err := reader.readLinks(&source.entries[index])
-		if errors.Is(err, errClosed) {
-			continue // The entry has expired.
+		for _, r := range state.runs {
+			r.release()
 		}
-		if err := cmp.Or(err, ctx.Err()); err != nil {
-			return err
-		}
-		target.indexEntry(source.firstEntry+index, links)
 	}
-	return nil
-}
-
-// rebuildLinkTable builds one table beside the current ones. Readers never wait for
-// it, and Apply only while it adds the entries that came during the second pass.
-func (s *Set) rebuildLinkTable(ctx context.Context) error {
-	start := s.links.state.Load()
-	rebuilt := *start
-	rebuilt.tables = []*linkTable{newLinkTable(start.firstEntry, len(start.entries), countLinks(start.entries))}
-	nextEntry := start.firstEntry
-	for range 2 {
-		source := s.links.state.Load()
-		if err := indexEntries(ctx, &rebuilt, source, nextEntry); err != nil {
-			return err
-		}
-		nextEntry = source.firstEntry + len(source.entries)
-	}
-	s.writeLock.AcquireUninterruptibly()
-	defer s.writeLock.Release()
-	current := *s.links.state.Load()
-	current.tables = rebuilt.tables
-	if err := indexEntries(ctx, &current, &current, nextEntry); err != nil {
-		return err
-	}
-	s.links.state.Store(&current)
-	return nil
 }

@@ -2,100 +2,140 @@ package tombstone
 
 import (
 	"math/bits"
+	"slices"
 	"sync/atomic"
 )
 
 const (
-	// A table is built with initialLoadPercent of its slots used, and is full at maxLoadPercent.
-	// That is 5 to 6 bytes for each link tombstone, and a miss reads 5 to 16 slots.
-	initialLoadPercent = 65
-	maxLoadPercent     = 82
-	minTableSlotCount  = 1 << 12
-	minTableEntryCount = 1 << 8
+	// A table is replaced by one of twice its size when it reaches maxLoadPercent.
+	maxLoadPercent    = 75
+	minTableSlotCount = 1 << 8
+	slotBytes         = 8
+	// maxSlotOffset masks the low bits of a linkSlot.
+	maxSlotOffset = 1<<24 - 1
 )
 
-// linkTable maps trace hashes to the numbers of the link entries that may hold them. It
-// is a hash table with linear probing for one writer and any number of readers.
-type linkTable struct {
-	// A slot is 0, or the low bits of a hash in which entryMask is replaced by 1 + the entry number - firstEntry.
-	slots      []atomic.Uint32
-	entryMask  uint32
-	firstEntry int
-	// usedCount is accessed by the writer only.
-	usedCount int
-}
+// linkSlot states that a link entry may hold a trace. It is a result of computeSlotKey, plus the
+// sequence of the entry minus the after of its table or link run. 0 is an unused slot.
+type linkSlot uint64
 
-// newLinkTable has room for more than linkCount tombstones in entryCount entries from firstEntry on.
-func newLinkTable(firstEntry, entryCount, linkCount int) *linkTable {
-	return &linkTable{
-		slots:      make([]atomic.Uint32, max(minTableSlotCount, linkCount*100/initialLoadPercent)),
-		entryMask:  1<<bits.Len(uint(max(minTableEntryCount, entryCount*3/2))) - 1,
-		firstEntry: firstEntry,
-	}
-}
-
-func (t *linkTable) hasCapacity(entryNumber, linkCount int) bool {
-	return entryNumber-t.firstEntry < int(t.entryMask) && (t.usedCount+linkCount)*100 <= len(t.slots)*maxLoadPercent
-}
-
-// findFirstSlot scrambles hash, because a discovery appends one range of hashes after another.
+// computeSlotKey scrambles the hash of a trace, because a discovery appends one range of hashes after another.
 // The factor differs from that of layout.Window.RouteKey, under which a link shard is a range.
-func (t *linkTable) findFirstSlot(hash uint64) int {
-	index, _ := bits.Mul64(hash*0xBF58476D1CE4E5B9, uint64(len(t.slots)))
+func computeSlotKey(hash uint64) linkSlot { return linkSlot(hash * 0xBF58476D1CE4E5B9).getKey() }
+
+func (s linkSlot) getKey() linkSlot  { return s &^ maxSlotOffset }
+func (s linkSlot) getOffset() uint64 { return uint64(s & maxSlotOffset) }
+
+// scaleTo maps the key of s to [0, count) and keeps the order of keys.
+func (s linkSlot) scaleTo(count int) int {
+	index, _ := bits.Mul64(uint64(s.getKey()), uint64(count))
 	return int(index)
 }
 
-func (t *linkTable) findNextSlot(index int) int {
-	if index+1 == len(t.slots) {
-		return 0
-	}
-	return index + 1
+// linkTable holds the slots of the link entries in (after, through], which no link run has yet.
+// It is a hash table with linear probing for one writer and any number of readers.
+type linkTable struct {
+	after uint64
+	slots []atomic.Uint64
+	// through and usedCount are accessed by the writer only.
+	through   uint64
+	usedCount int
 }
 
-// prefetch loads the first slots of hashes into the cache, with overlapping misses.
-func (t *linkTable) prefetch(hashes []uint64) {
-	for _, hash := range hashes {
-		t.slots[t.findFirstSlot(hash)].Load()
+func newLinkTable(after uint64, linkCount int) *linkTable {
+	slotCount := minTableSlotCount
+	for linkCount*100 > slotCount*maxLoadPercent {
+		slotCount *= 2
 	}
+	return &linkTable{after: after, through: after, slots: make([]atomic.Uint64, slotCount)}
 }
 
-// addEntry requires hasCapacity.
-func (t *linkTable) addEntry(entryNumber int, links []Link) {
-	var buffer [MaxEntryLinkCount]uint64
-	hashes := buffer[:len(links)]
-	for index := range links {
-		hashes[index] = links[index].Trace.Hash()
-	}
-	t.prefetch(hashes)
-	for _, hash := range hashes {
-		// The tombstones of one trace in one entry share a slot.
-		index, added := t.findFirstSlot(hash), uint32(hash)&^t.entryMask|uint32(1+entryNumber-t.firstEntry)
-		for slot := t.slots[index].Load(); slot != 0 && slot != added; slot = t.slots[index].Load() {
-			index = t.findNextSlot(index)
+func (t *linkTable) hasCapacity(linkCount int) bool {
+	return (t.usedCount+linkCount)*100 <= len(t.slots)*maxLoadPercent
+}
+
+// copyWithCapacity returns a table for linkCount tombstones with the slots of t above the sequence expiredThrough.
+func (t *linkTable) copyWithCapacity(linkCount int, expiredThrough uint64) *linkTable {
+	copied := newLinkTable(t.after, linkCount)
+	copied.through = t.through
+	for index := range t.slots {
+		if slot := linkSlot(t.slots[index].Load()); slot != 0 && t.after+slot.getOffset() > expiredThrough {
+			copied.addSlot(slot)
 		}
-		t.slots[index].Store(added)
 	}
-	t.usedCount += len(links)
+	return copied
 }
 
-// mayContain reports whether appendEntryNumbers has a result for hash.
-func (t *linkTable) mayContain(hash uint64) bool {
-	for index := t.findFirstSlot(hash); ; index = t.findNextSlot(index) {
-		if slot := t.slots[index].Load(); slot == 0 || slot^uint32(hash) <= t.entryMask {
+func (t *linkTable) findNextSlot(index int) int { return (index + 1) & (len(t.slots) - 1) }
+
+// prefetch loads the first slots of keys into the cache, with overlapping misses.
+func (t *linkTable) prefetch(keys []linkSlot) {
+	for _, key := range keys {
+		t.slots[key.scaleTo(len(t.slots))].Load()
+	}
+}
+
+// addEntry requires hasCapacity, and that sequence is at most maxSlotOffset above t.after.
+func (t *linkTable) addEntry(sequence uint64, keys []linkSlot) {
+	t.prefetch(keys)
+	for _, key := range keys {
+		t.addSlot(key | linkSlot(sequence-t.after))
+	}
+	t.through = sequence
+}
+
+// addSlot ignores a slot that t has, so the tombstones of one trace in one entry share one.
+func (t *linkTable) addSlot(added linkSlot) {
+	for index := added.scaleTo(len(t.slots)); ; index = t.findNextSlot(index) {
+		switch linkSlot(t.slots[index].Load()) {
+		case 0:
+			t.slots[index].Store(uint64(added))
+			t.usedCount++
+			return
+		case added:
+			return
+		}
+	}
+}
+
+// mayContain reports whether appendSequences has a result for key.
+func (t *linkTable) mayContain(key linkSlot) bool {
+	for index := key.scaleTo(len(t.slots)); ; index = t.findNextSlot(index) {
+		if slot := linkSlot(t.slots[index].Load()); slot == 0 || slot.getKey() == key {
 			return slot != 0
 		}
 	}
 }
 
-// appendEntryNumbers appends the number of each entry that may hold a trace with hash.
-func (t *linkTable) appendEntryNumbers(dst []int, hash uint64) []int {
-	for index := t.findFirstSlot(hash); ; index = t.findNextSlot(index) {
-		slot := t.slots[index].Load()
+// appendSequences appends that of each entry that may hold a trace with key.
+func (t *linkTable) appendSequences(dst []uint64, key linkSlot) []uint64 {
+	for index := key.scaleTo(len(t.slots)); ; index = t.findNextSlot(index) {
+		slot := linkSlot(t.slots[index].Load())
 		if slot == 0 {
 			return dst
 		}
-		if slot^uint32(hash) <= t.entryMask {
-			dst = append(dst, t.firstEntry+int(slot&t.entryMask)-1)
+		if slot.getKey() == key {
+			dst = append(dst, t.after+slot.getOffset())
 		}
 	}
+}
+
+// listSortedSlots sorts only within each cluster of used slots, because the clusters are in order.
+func (t *linkTable) listSortedSlots() []linkSlot {
+	sorted, clusterStart := make([]linkSlot, 0, t.usedCount), 0
+	var wrapped []linkSlot
+	for index := range t.slots {
+		switch slot := linkSlot(t.slots[index].Load()); {
+		case slot == 0:
+			slices.Sort(sorted[clusterStart:])
+			clusterStart = len(sorted)
+		case slot.scaleTo(len(t.slots)) > index:
+			wrapped = append(wrapped, slot)
+		default:
+			sorted = append(sorted, slot)
+		}
+	}
+	sorted = append(sorted, wrapped...)
+	slices.Sort(sorted[clusterStart:])
+	return sorted
 }

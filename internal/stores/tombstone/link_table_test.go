@@ -11,8 +11,8 @@ func TestRangeOfHashesSpreadsOverTheLinkTable(t *testing.T) {
 	for index := range links {
 		binary.BigEndian.PutUint64(links[index].Trace[:], random.Uint64()>>8)
 	}
-	table := newLinkTable(0, 1, len(links))
-	table.addEntry(0, links)
+	table := newLinkTable(0, len(links))
+	table.addEntry(1, appendSlotKeys(nil, links))
 	runLength := 0
 	for index := range table.slots {
 		if runLength++; table.slots[index].Load() == 0 {

@@ -76,10 +76,21 @@ func countLinkFiles(t *testing.T, fs vfs.FS) int {
 }
 
 func TestLinkTombstonesSurviveACrashAtEveryWrite(t *testing.T) {
+	synctest.Test(t, testCrashAtEveryLinkWrite)
+}
+
+func testCrashAtEveryLinkWrite(t *testing.T) {
 	ledger, random, fs := makeLinkDelta(0, 120, 4), rand.New(rand.NewPCG(1, 0)), vfs.NewCrashableMem()
+	// crashLock serializes the writes of Apply and of a merge.
+	crashLock := platform.NewSemaphore(1)
 	var durableSequence uint64
 	set := openTestSet(t, newTestEnv(errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind.ReadOrWrite() != errorfs.OpIsWrite || durableSequence == ledger.Through {
+		if operation.Kind.ReadOrWrite() != errorfs.OpIsWrite {
+			return nil
+		}
+		crashLock.AcquireUninterruptibly()
+		defer crashLock.Release()
+		if durableSequence == ledger.Through {
 			return nil
 		}
 		reopened := openTestSet(t, newTestEnv(fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random})))
@@ -95,6 +106,7 @@ func TestLinkTombstonesSurviveACrashAtEveryWrite(t *testing.T) {
 		older, delta := set.View(), ledger.slice(durableSequence, min(durableSequence+1+random.Uint64N(9), ledger.Through))
 		delta.LinksExpiredThrough = delta.After - min(delta.After, 50)
 		require.NoError(t, set.Apply(delta))
+		synctest.Wait()
 		durableSequence = delta.Through
 		checkLinkView(t, older, ledger)
 		checkLinkView(t, set.View(), ledger)
@@ -105,12 +117,9 @@ func TestExpiredLinkTombstonesLeaveDiskMemoryAndDeltas(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		env, ledger := newTestEnv(vfs.NewMem()), makeLinkDelta(0, 400, 50)
 		set := openTestSet(t, env)
-		measureTables := func() (byteCount int) {
+		measureTables := func() int {
 			synctest.Wait()
-			for _, table := range set.links.state.Load().tables {
-				byteCount += 4 * len(table.slots)
-			}
-			return byteCount
+			return measureLinkIndex(set)
 		}
 		for after := uint64(0); after < 390; after += 10 {
 			require.NoError(t, set.Apply(ledger.slice(after, after+10)))
@@ -125,8 +134,8 @@ func TestExpiredLinkTombstonesLeaveDiskMemoryAndDeltas(t *testing.T) {
 		last := ledger.slice(390, 400)
 		last.LinksExpiredThrough = 370
 		require.NoError(t, set.Apply(last))
-		if fileCount, byteCount := countLinkFiles(t, env.FS), measureTables(); fileCount != 1 || byteCount != 4*minTableSlotCount {
-			t.Fatalf("%d files and %d table bytes remain, expected 1 and the smallest table", fileCount, byteCount)
+		if fileCount, byteCount := countLinkFiles(t, env.FS), measureTables(); fileCount != 1 || byteCount > 4<<12 {
+			t.Fatalf("%d files and %d table bytes remain, expected 1 and at most 16 KiB", fileCount, byteCount)
 		}
 
 		follower := openTestSet(t, newTestEnv(vfs.NewMem()))

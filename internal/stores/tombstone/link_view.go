@@ -9,11 +9,11 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 )
 
-// cachedLinks holds the tombstones of trace in the entries with a number below endEntry.
+// cachedLinks holds the tombstones of trace in the entries through the sequence through.
 type cachedLinks struct {
-	trace    record.TraceDigest
-	endEntry int
-	links    []Link
+	trace   record.TraceDigest
+	through uint64
+	links   []Link
 	// index is nil up to maxUnindexedLinkCount links.
 	index *linkIndex
 }
@@ -98,10 +98,10 @@ func (v *View) findTraceLinks(traceID *[16]byte, hash uint64) ([]Link, error) {
 	return v.findLinks(hash, func() record.TraceDigest { return v.set.digester.DigestTrace(traceID) }, nil)
 }
 
-// findLinks calls getDigest only if a table has a candidate for hash.
+// findLinks calls getDigest only if a table or a filter has a candidate for hash.
 func (v *View) findLinks(hash uint64, getDigest func() record.TraceDigest, owners []record.Owner) ([]Link, error) {
 	state := v.set.links.state.Load()
-	if !slices.ContainsFunc(state.tables, func(table *linkTable) bool { return table.mayContain(hash) }) {
+	if !state.mayContain(computeSlotKey(hash)) {
 		return nil, nil
 	}
 	trace, slot := getDigest(), &v.set.links.cache[hash%lookupCacheSize]
@@ -109,12 +109,16 @@ func (v *View) findLinks(hash uint64, getDigest func() record.TraceDigest, owner
 	if cached == nil || cached.trace != trace {
 		cached = &cachedLinks{trace: trace}
 	}
-	if cached.endEntry < state.firstEntry+len(state.entries) {
-		var err error
-		if cached, err = v.readLaterLinks(cached, state); err != nil {
+	for cached.through < state.getLastEntry().sequence {
+		extended, err := v.readLaterLinks(cached, state)
+		if current := v.set.links.state.Load(); errors.Is(err, errClosed) && current != state {
+			state = current
+		} else if err != nil {
 			return nil, err
+		} else {
+			cached = extended
+			slot.Store(cached)
 		}
-		slot.Store(cached)
 	}
 	end := countLinksThrough(cached.links, v.stamp.Sequence)
 	start := countLinksThrough(cached.links[:end], state.expiredThrough)
@@ -126,19 +130,13 @@ func (v *View) findLinks(hash uint64, getDigest func() record.TraceDigest, owner
 
 // readLaterLinks returns earlier with the tombstones of the remaining entries of state.
 func (v *View) readLaterLinks(earlier *cachedLinks, state *linkState) (*cachedLinks, error) {
-	result := &cachedLinks{trace: earlier.trace, endEntry: state.firstEntry + len(state.entries), links: slices.Clip(earlier.links), index: earlier.index}
-	entryNumbers := make([]int, 0, 4)
-	for _, table := range state.tables {
-		entryNumbers = table.appendEntryNumbers(entryNumbers, earlier.trace.Hash())
+	result := &cachedLinks{trace: earlier.trace, through: state.getLastEntry().sequence, links: slices.Clip(earlier.links), index: earlier.index}
+	entries, err := state.listCandidateEntries(computeSlotKey(earlier.trace.Hash()), earlier.through)
+	if err != nil {
+		return nil, v.set.reportReadError(err)
 	}
-	// A table may already hold entries of a later state.
-	entryNumbers = slices.DeleteFunc(entryNumbers, func(number int) bool {
-		return number < max(state.firstEntry, earlier.endEntry) || number >= result.endEntry
-	})
-	slices.Sort(entryNumbers)
-	for _, number := range slices.Compact(entryNumbers) {
-		entry := &state.entries[number-state.firstEntry]
-		if index, err := v.set.links.entryIndexes.getIndex(number, entry); err == nil {
+	for _, entry := range entries {
+		if index, err := v.set.links.entryIndexes.getIndex(entry); err == nil {
 			result.links = index.appendTraceLinks(result.links, result.trace)
 		} else if err = v.checkEntryError(entry, err); err != nil {
 			return nil, err

@@ -10,19 +10,21 @@ import (
 
 const maintenanceRetryDelay = 10 * time.Second
 
-// runMaintenance grows the filter, merges runs and rebuilds the link table until ctx ends.
+// runMaintenance resizes filters and merges runs and link runs until ctx ends.
 // It is the only goroutine that removes runs, so it reads them without a reference.
 func (s *Set) runMaintenance(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := s.Changed()
-		runs := s.index.listRuns()
+		runs, links := s.index.listRuns(), s.links.state.Load()
 		var err error
 		if tombstoneCount := s.View().end.tombstoneCount; s.index.filter.Load().isTooSmall(tombstoneCount) {
 			err = s.growFilter(ctx, runs, tombstoneCount)
-		} else if start := findMergeStart(runs); start < len(runs) {
+		} else if start := findMergeStart(runs, func(r *run) int { return r.entryCount }); start < len(runs) {
 			err = s.replaceRuns(ctx, start, runs[start:])
-		} else if s.links.state.Load().needsRebuild() {
-			err = s.rebuildLinkTable(ctx)
+		} else if oversized := s.links.findOversizedRun(links); oversized != nil {
+			err = s.links.shrinkFilter(ctx, oversized)
+		} else if inputs := s.links.selectMergeInputs(links.runs); len(inputs) > 0 {
+			err = s.replaceLinkRuns(ctx, inputs)
 		} else {
 			select {
 			case <-changed:

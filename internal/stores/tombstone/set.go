@@ -20,6 +20,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -69,8 +70,10 @@ func Open(env platform.Env, directory string, digestKey [32]byte) (*Set, error) 
 
 // Options tunes a Set. The zero value of a field selects its default.
 type Options struct {
-	// FlushCount is the number of tombstones at which the memory table becomes a run.
+	// FlushCount is the number of tombstones or link tombstones at which a table in memory becomes a run.
 	FlushCount int
+	// MaxLinkFilterBytes bounds the filters of the link runs. Beyond it they get less dense, and more lookups read a block.
+	MaxLinkFilterBytes int64
 	// IndexKey is the key of the trace indexes of the cluster, from which trace digests are derived.
 	IndexKey [32]byte
 	// OnCorruption is called at the first read of a damaged file, and must not block. Such
@@ -92,8 +95,11 @@ func OpenWithOptions(env platform.Env, directory string, digestKey [32]byte, opt
 	}
 	s := &Set{
 		env: env, digestKey: digestKey, journal: journal, onCorruption: options.OnCorruption,
-		index:        index{env: env, directory: directory, flushCount: cmp.Or(options.FlushCount, defaultFlushCount), memoryTable: map[record.SubjectDigest]uint64{}},
-		links:        linkLog{env: env, directory: directory},
+		index: index{env: env, directory: directory, flushCount: cmp.Or(options.FlushCount, defaultFlushCount), memoryTable: map[record.SubjectDigest]uint64{}},
+		links: linkLog{
+			env: env, directory: directory, flushCount: cmp.Or(options.FlushCount, defaultLinkFlushCount),
+			maxFilterBytes: cmp.Or(options.MaxLinkFilterBytes, debug.SetMemoryLimit(-1)/filterMemoryDivisor),
+		},
 		digester:     link.NewDigester(options.IndexKey),
 		writeLock:    platform.NewSemaphore(1),
 		waiterCounts: map[uint64]int{},
@@ -165,11 +171,7 @@ func (s *Set) loadJournalAndLinks() (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	linkCount := 0
-	for _, entry := range summary.linkEntries {
-		linkCount += entry.linkCount
-	}
-	if err := s.links.load(summary.LinksExpiredThrough, view.stamp.Sequence, len(summary.linkEntries), linkCount); err != nil {
+	if err := s.links.load(summary.LinksExpiredThrough, view.stamp.Sequence); err != nil {
 		return nil, err
 	}
 	loadedThrough := s.links.state.Load().getLastEntry().sequence
