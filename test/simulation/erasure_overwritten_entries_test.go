@@ -13,6 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/commands/inspect"
+	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/testsupport/simdisk"
 	"github.com/torvik/tombline/internal/testsupport/simulator"
 )
@@ -47,6 +48,8 @@ func requireBlockingLog(i simulator.Injector, holder *simulator.Machine, erasure
 // eraseBesideOverwrittenFile calls injectFault for the only holder of an overwritten naming record, after
 // its log has passed the erasure. The leader refuses the resend until 30 s later.
 func eraseBesideOverwrittenFile(i simulator.Injector, injectFault func(holder *simulator.Machine)) {
+	// After the batch or the erasure of a rule change, the new leader truncates its log: that is eraseBeforeSnapshot.
+	i.WaitForRuleChanges()
 	sendLinkedRecord(i)
 	startLeader := rollBackWrite(i, func(leader *simulator.Machine) { sendResentSubjects(i, leader, "linking", [16]byte{1, 2, 3}, 0) })
 	holder, subject := i.Rollback.Leader, getResentSubject(0)
@@ -113,9 +116,50 @@ func eraseOtherSubjectBeforeResend(i simulator.Injector) {
 	})
 }
 
+// eraseBeforeSnapshot returns the only holder of a naming record after the new leader has truncated its log. If that has no
+// space to prepare a snapshot, the entry stays in the log of the holder. Otherwise it moves to the file of overwritten entries.
+func eraseBeforeSnapshot(i simulator.Injector) {
+	sendLinkedRecord(i)
+	startLeader := rollBackWrite(i, func(leader *simulator.Machine) { sendResentSubjects(i, leader, "linking", [16]byte{1, 2, 3}, 0) })
+	holder, subject := i.Rollback.Leader, getResentSubject(0)
+	others := removeMachine(i.ListMachinesWithRole(cluster.RoleCollector), holder)
+	entries := readPartitionLog(i, holder).Entries
+	for number := 0; i.Ctx.Err() == nil && slices.ContainsFunc(others, func(m *simulator.Machine) bool {
+		return readPartitionLog(i, m).Snapshot.GetMetadata().GetIndex() <= entries[len(entries)-1].GetIndex()
+	}); number++ {
+		deliverLogsTo(i, others[0], "", []record.Row{{Signal: record.Logs, Time: uint64(1 + number)}})
+		i.Sleep(3 * time.Second)
+	}
+	var ends []func()
+	for _, m := range i.ListMachinesWithRole(cluster.RoleCollector) {
+		ends = append(ends, simulator.SetFault(m, &m.Faults.IsLow, true))
+	}
+	i.Sleep(8 * time.Second)
+	startLeader()
+	i.Sleep(10 * time.Second)
+	erasureID := simulator.RuleChange{Injector: i}.FileErasure(subject)
+	i.RecordErasureRequest(subject.Value)
+	for range 2 {
+		i.Sleep(20 * time.Second)
+		if slices.ContainsFunc(readPartitionLog(i, holder).Entries, func(entry *raftpb.Entry) bool { return bytes.Contains(entry.Data, []byte(subject.Value)) }) {
+			i.AddToTotal("log entries that outlast a refused snapshot", 1)
+			requireBlockingLog(i, holder, erasureID)
+		} else {
+			requireLogReplicaBlocker(i, holder, subject, erasureID)
+		}
+		simulator.CutPower([]*simulator.Machine{holder})()
+	}
+	simulator.CombineEnds(ends)()
+	i.Rollback.StartedAt = time.Now()
+	waitForReceipt(i, erasureID)
+	i.AuditCompletion(subject)
+	requireNoRecords(i, client.CountRequest{QueryRequest: client.QueryRequest{Selection: linkedSelection}})
+}
+
 func init() {
 	for name, run := range map[string]func(simulator.Injector){
-		"erasure-before-a-resend-on-full-disks": eraseOtherSubjectBeforeResend,
+		"erasure-before-a-resend-on-full-disks":   eraseOtherSubjectBeforeResend,
+		"erasure-before-a-snapshot-on-full-disks": eraseBeforeSnapshot,
 		"erasure-across-a-restart-before-a-resend": func(i simulator.Injector) {
 			eraseAcrossFault(i, func(holder *simulator.Machine) { simulator.CutPower([]*simulator.Machine{holder})() })
 		},

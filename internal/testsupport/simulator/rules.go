@@ -32,6 +32,9 @@ func (i Injector) changeRules(count int) {
 	}
 }
 
+// WaitForRuleChanges waits for the rule changes of the workload, whose batches and erasures continue after Scenario.ClientDuration.
+func (s *simulation) WaitForRuleChanges() { s.ruleChanges.Wait() }
+
 func (i Injector) drawRuleChange(index int) RuleChange {
 	change := RuleChange{Injector: i, Index: index, Attribute: fmt.Sprintf("field%d", index), key: verify.SubjectKey}
 	switch i.Random.IntN(3) {

@@ -52,9 +52,11 @@ type simulation struct {
 	// Ctx ends with the simulation, or at its first failure.
 	Ctx    context.Context
 	cancel context.CancelFunc
-	t      *testing.T
-	Seed   uint64
-	Start  time.Time
+
+	ruleChanges sync.WaitGroup
+	t           *testing.T
+	Seed        uint64
+	Start       time.Time
 	// Scenario is the zero value unless it replaces the random faults.
 	scenario Scenario
 

@@ -61,7 +61,7 @@ func (i Injector) runWorkload() {
 	clients.Go(func() { i.NewInjector(101).readOverStalledLink(clientCtx) })
 	clients.Go(func() { i.NewInjector(103).requestCompactions(clientCtx) })
 	if changeCount := i.Random.IntN(3); changeCount > 0 {
-		clients.Go(func() { i.NewInjector(100).changeRules(changeCount) })
+		i.ruleChanges.Go(func() { i.NewInjector(100).changeRules(changeCount) })
 	}
 	// Clients continue through a long operation, but not up to its liveness timeout.
 	timer := time.AfterFunc(cmp.Or(i.scenario.ClientDuration, 2*FaultDuration), stopClients)
@@ -69,6 +69,7 @@ func (i Injector) runWorkload() {
 	timer.Stop()
 	stopClients()
 	clients.Wait()
+	i.WaitForRuleChanges()
 
 	finishCtx, cancel := context.WithTimeout(i.Ctx, LivenessTimeout)
 	defer cancel()
