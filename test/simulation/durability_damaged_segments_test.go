@@ -37,7 +37,7 @@ func sendLargeBatch(i simulator.Injector) {
 	i.Sleep(10 * time.Second)
 }
 
-func deliverLargeBatch(i simulator.Injector) {
+func deliverLargeBatch(i simulator.Injector) simulator.SentBatch {
 	rows := make([]record.Row, largeBatchRowCount)
 	for index := range rows {
 		text := []byte(largeBatchText)
@@ -47,22 +47,25 @@ func deliverLargeBatch(i simulator.Injector) {
 		// Body is an AnyValue with a string of 256 bytes.
 		rows[index] = record.Row{Signal: record.Logs, Time: 1, Body: append([]byte{0x0a, 0x80, 0x02}, text...)}
 	}
-	deliverLogsWithID(i, string(rows[0].Body[3:40]), rows)
+	return deliverLogsWithID(i, string(rows[0].Body[3:40]), rows)
 }
 
 func deliverLogs(i simulator.Injector, rows []record.Row) { deliverLogsWithID(i, "", rows) }
 
 // deliverLogsWithID lets the sender draw an ID if ingestID is empty.
-func deliverLogsWithID(i simulator.Injector, ingestID string, rows []record.Row) {
-	deliverLogsTo(i, i.ListMachines()[0], ingestID, rows)
+func deliverLogsWithID(i simulator.Injector, ingestID string, rows []record.Row) simulator.SentBatch {
+	return deliverLogsTo(i, i.ListMachines()[0], ingestID, rows)
 }
 
-func deliverLogsTo(i simulator.Injector, entry *simulator.Machine, ingestID string, rows []record.Row) {
+func deliverLogsTo(i simulator.Injector, entry *simulator.Machine, ingestID string, rows []record.Row) simulator.SentBatch {
 	sender, _ := client.NewSender(client.SenderConfig{URLs: []string{entry.GetURL()}, HTTPClient: entry.HTTPClient}) // The URL is valid.
 	defer sender.Close()
-	if err := sender.Deliver(i.Ctx, client.Batch{ID: ingestID, Signal: client.SignalLogs, Body: otlp.AppendRequest(nil, record.Logs, rows)}); err != nil {
-		i.Failf("send %d log records: %v", len(rows), err)
+	sentAt := time.Now()
+	ack, err := sender.Send(i.Ctx, client.Batch{ID: ingestID, Signal: client.SignalLogs, Body: otlp.AppendRequest(nil, record.Logs, rows)})
+	if err != nil || ack.Position == "" {
+		i.Failf("send %d log records: position %q, error %v", len(rows), ack.Position, err)
 	}
+	return simulator.SentBatch{Position: ack.Position, SentAt: sentAt, CutBy: time.Now().Add(i.Config.CutInterval)}
 }
 
 // damageLargeSegment flips a bit at percent of the largest segment under directory on the node of replica.

@@ -17,8 +17,8 @@ import (
 	"github.com/torvik/tombline/internal/testsupport/simulator"
 )
 
-// requireCountOrReportedLoss is requireCount, but accepts fewer records if a recovery has reported a loss.
-func requireCountOrReportedLoss(i simulator.Injector, request client.CountRequest, expected uint64) {
+// requireCountOrReportedLoss is requireCount for the records of batch, without those that a recovery has reported as lost.
+func requireCountOrReportedLoss(i simulator.Injector, batch simulator.SentBatch, request client.CountRequest, expected uint64) {
 	i.RetryUntilSuccess("the count", func(ctx context.Context, c *client.Client) error {
 		response, err := c.Count(ctx, request)
 		if err != nil || response.Count == expected {
@@ -28,11 +28,9 @@ func requireCountOrReportedLoss(i simulator.Injector, request client.CountReques
 		if err != nil {
 			return err
 		}
-		isReported := slices.ContainsFunc(description.Partitions[0].Recoveries, func(recovery client.Recovery) bool {
-			return recovery.MayBeLostAfter != nil || recovery.LostThrough != nil || len(recovery.DamagedRanges)+len(recovery.WindowLosses) > 0
-		})
-		if response.Count > expected || !isReported {
-			i.Failf("count is %d after the recoveries %+v, expected %d, or fewer with a reported loss", response.Count, description.Partitions[0].Recoveries, expected)
+		recoveries := description.Partitions[0].Recoveries
+		if minCount := expected - batch.BoundReportedLoss(recoveries, expected); response.Count < minCount || response.Count > expected {
+			i.Failf("count is %d for %+v after the recoveries %+v, expected %d to %d", response.Count, batch, recoveries, minCount, expected)
 		}
 		return nil
 	})
@@ -81,7 +79,9 @@ func countDuringStorageOutage(i simulator.Injector) {
 func loseBothLogsOfABatch(i simulator.Injector) {
 	i.Sleep(8 * time.Second)
 	description := i.WaitUntilRepaired()
-	(&batchSeries{Injector: i, entry: i.ListMachines()[0]}).sendNewBatches(1)
+	batch := simulator.SentBatch{SentAt: time.Now()}
+	batch.Position = (&batchSeries{Injector: i, entry: i.ListMachines()[0]}).sendBatch(0).Position
+	batch.CutBy = time.Now().Add(i.Config.CutInterval)
 	holders := slices.DeleteFunc(i.ListMachinesWithRole(cluster.RoleCollector), func(m *simulator.Machine) bool {
 		return !slices.ContainsFunc(i.Disks.ListDurableFiles(m.Disk)[0], func(file simdisk.DurableFile) bool { return bytes.Contains(file.Data, []byte(seriesEventName)) })
 	})
@@ -92,7 +92,7 @@ func loseBothLogsOfABatch(i simulator.Injector) {
 	i.ReplaceDisks(description, holders[:2])
 	i.RecoverPartitions(2)
 	i.Sleep(6 * time.Second)
-	requireCountOrReportedLoss(i, newSeriesCount(), 1)
+	requireCountOrReportedLoss(i, batch, newSeriesCount(), 1)
 }
 
 // eraseWithoutLinkShards removes every copy of the link between a record and the later one that names its subject.

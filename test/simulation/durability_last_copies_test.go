@@ -26,7 +26,7 @@ func returnRunOfFailedRound(i simulator.Injector) {
 	newBatchSeries(i).sendSpacedBatches()
 	i.Sleep(10 * time.Second)
 	holder := i.ListMachines()[0]
-	deliverLargeBatch(i)
+	batch := deliverLargeBatch(i)
 	startHolder := func() {}
 	for isStopped := false; !isStopped && i.Ctx.Err() == nil; {
 		release := make(chan struct{})
@@ -55,7 +55,7 @@ func returnRunOfFailedRound(i simulator.Injector) {
 	hasRun := hasLargeSegment(i, holder, datadir.Shards)
 	i.RecoverPartitions(2)
 	if hasRun {
-		requireCountOrReportedLoss(i, newLargeBatchCount(), largeBatchRowCount)
+		requireCountOrReportedLoss(i, batch, newLargeBatchCount(), largeBatchRowCount)
 	}
 }
 

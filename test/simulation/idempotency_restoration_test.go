@@ -18,9 +18,11 @@ import (
 
 // deliverMixedBatch sends the same large batch at each call. Its first record is in the trace of
 // sendNamingRecord, and every second of the others in a trace of its own.
-func deliverMixedBatch(i simulator.Injector) { deliverMixedBatchTo(i, i.ListMachines()[0]) }
+func deliverMixedBatch(i simulator.Injector) simulator.SentBatch {
+	return deliverMixedBatchTo(i, i.ListMachines()[0])
+}
 
-func deliverMixedBatchTo(i simulator.Injector, entry *simulator.Machine) {
+func deliverMixedBatchTo(i simulator.Injector, entry *simulator.Machine) simulator.SentBatch {
 	random, rows := i.NewInjector(200).Random, make([]record.Row, largeBatchRowCount)
 	for index := range rows {
 		text := []byte(largeBatchText)
@@ -33,7 +35,7 @@ func deliverMixedBatchTo(i simulator.Injector, entry *simulator.Machine) {
 		}
 	}
 	rows[0].TraceID, rows[0].Time = [16]byte{1, 2, 3}, uint64(linkedRecordTime.UnixNano())
-	deliverLogsTo(i, entry, "mixed", rows)
+	return deliverLogsTo(i, entry, "mixed", rows)
 }
 
 // declarePagesLost damages each copy of the largest segment under directory at percents, and recovers the partition.
@@ -58,9 +60,9 @@ func declarePagesLost(i simulator.Injector, directory string, percents ...int) {
 }
 
 // retryPartlyLostBatch repeats a batch that has lost one record to an erasure, and others to a recovery after delay.
-func retryPartlyLostBatch(i simulator.Injector, directory string, delay time.Duration) {
+func retryPartlyLostBatch(i simulator.Injector, directory string, delay time.Duration) simulator.SentBatch {
 	sendNamingRecord(i)
-	deliverMixedBatch(i)
+	original := deliverMixedBatch(i)
 	i.Sleep(10 * time.Second)
 	simulator.RuleChange{Injector: i}.FileErasure(linkedSubject)
 	i.Sleep(delay)
@@ -73,6 +75,7 @@ func retryPartlyLostBatch(i simulator.Injector, directory string, delay time.Dur
 	withoutTrace := newLargeBatchCount()
 	withoutTrace.Filters = append(withoutTrace.Filters, client.Filter{Key: "trace_id", Op: "not_exists"})
 	requireCount(i, withoutTrace, largeBatchRowCount/2)
+	return original
 }
 
 // countDuringRestoration counts from the indexes, which a copy that is not repaired yet can still read.
@@ -204,7 +207,7 @@ func init() {
 	}
 	addScenario("retry-beside-an-erased-rider", 0, config.Default().LinkHorizon, retryBesideErasedRider)
 	addScenario("retry-of-a-partly-lost-old-trace", time.Second, 15*time.Second, func(i simulator.Injector) {
-		retryPartlyLostBatch(i, datadir.Shards, time.Minute)
-		requireCountOrReportedLoss(i, newLargeBatchCount(), largeBatchRowCount-1)
+		batch := retryPartlyLostBatch(i, datadir.Shards, time.Minute)
+		requireCountOrReportedLoss(i, batch, newLargeBatchCount(), largeBatchRowCount-1)
 	})
 }
