@@ -8,4 +8,6 @@
 
 **No fix was tried.** The exit of the resumed controller would leave one voter of three. A quarantined directory would have to keep voting, although it has forgotten votes and entries, or the witness would have to stay silent while it doubts its own log. `--recover-controllers` is the remedy for a lost quorum. It works in this state: `TestControllersRecoverFromConflictingHistories` files an erasure afterwards.
 
-A partition on the same three nodes accepted no batch for the 10 minutes observed, in 3 of 3 runs. In the run that was inspected it had no leader, and `recover` responded that it needs no recovery. That is open.
+A partition on the same three nodes accepted no batch for the 10 minutes observed, in 3 of 3 runs. In the run that was inspected it had no leader, and `recover` responded that it needs no recovery. `recover` counted two working voters as a quorum, although they refuse each other's votes.
+
+**Fix for the partition.** A log without a leader reports its terms. `recover` treats one that contradicts the longest as diverged, and reports the loss from their last common offset. `TestPartitionRecoversFromConflictingHistories` failed before. In 3 of 6 runs, the retries then added one duplicate. The likely cause is a batch that the shards have from the discarded history; no report says which history those hold. Rejected: stopping one log as diverged without an operator. That too leaves no quorum, so it would still take `recover`.

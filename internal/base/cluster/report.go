@@ -90,6 +90,8 @@ type ReplicaReport struct {
 	// RecoveryCount the Partition.LogRecoveryCount that it runs under.
 	Voters        []Epoch `json:"voters,omitempty"`
 	RecoveryCount uint64  `json:"recovery_count,omitempty"`
+	// Terms is the applied history of a log replica that has no leader.
+	Terms []LogTerm `json:"terms,omitempty"`
 	// SpillStart is the offset after which the spill and log of a log replica start.
 	SpillStart uint64 `json:"spill_start,omitempty"`
 	// SeedStart replaces SpillStart if the replica becomes the seed of a recovery, which revokes the
@@ -142,6 +144,15 @@ type LeaderReport struct {
 	HasStandingQueue bool `json:"has_standing_queue,omitempty"`
 	// IngestRefusal, unless empty, is why a follower makes the leader refuse batches.
 	IngestRefusal string `json:"ingest_refusal,omitempty"`
+}
+
+// LogTerm is the committed entries of one partition leader, from the offset Start.
+type LogTerm struct {
+	Number uint64 `json:"number"`
+	Start  uint64 `json:"start"`
+	// Tag is random, because replicas that were rolled back can use a Number twice.
+	// It is 0 until the leader has committed it, which precedes its first cut.
+	Tag uint64 `json:"tag,omitempty"`
 }
 
 // WriteError is a write to the disk that has been failing for Age and is retried.

@@ -64,6 +64,9 @@ func (r *replica) AddToReport(report *cluster.Report) {
 		NeedsPeer: !isTableUsable, UnreachableStorage: r.listUnreachableStorage(), DroppedThrough: spillStatus.Start, IsRedundant: r.comparer.IsRedundant(),
 		OverwrittenOffset: r.overwrites.FindOverwrittenOffset(current.Terms),
 	}
+	if raftStatus.Leader == 0 {
+		replicaReport.Terms = current.Terms
+	}
 	// The empty spill of a follower is not updated.
 	if spillStatus.Start == spillStatus.Through {
 		replicaReport.DroppedThrough = replicaReport.SpillStart

@@ -3,6 +3,8 @@ package partitionrpc
 import (
 	"math"
 	"slices"
+
+	"github.com/torvik/tombline/internal/base/cluster"
 )
 
 const (
@@ -12,13 +14,7 @@ const (
 )
 
 // Term is the committed entries of one leader, from the offset Start.
-type Term struct {
-	Number uint64 `json:"number"`
-	Start  uint64 `json:"start"`
-	// Tag is random, because replicas that were rolled back can use a Number twice.
-	// It is 0 until the leader has committed it, which precedes its first cut.
-	Tag uint64 `json:"tag,omitempty"`
-}
+type Term = cluster.LogTerm
 
 // Terms lists the recent terms of a log in order. It is replaced, never modified.
 type Terms []Term

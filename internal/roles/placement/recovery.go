@@ -64,6 +64,8 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 		}
 	}
 	logSurvivors, storageSurvivors := filter(partition.Log, isSurvivor), filter(partition.Storage, isSurvivor)
+	conflicting, commonOffset := p.findConflictingLogs(partition, logSurvivors)
+	logSurvivors = filter(logSurvivors, func(replica cluster.Replica) bool { return !slices.Contains(conflicting, replica) })
 	var storageThrough uint64
 	for _, replica := range storageSurvivors {
 		storageThrough = max(storageThrough, p.Replicas[replica.Epoch].Through)
@@ -84,7 +86,8 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 		}
 	}
 	for _, replica := range partition.Log {
-		if loss.IsLogReformed() && p.Replicas[replica.Epoch].HoldsOnlyCopy {
+		isConflicting := slices.ContainsFunc(conflicting, func(other cluster.Replica) bool { return other.Epoch == replica.Epoch })
+		if loss.IsLogReformed() && (p.Replicas[replica.Epoch].HoldsOnlyCopy || isConflicting) {
 			loss.Diverged = append(loss.Diverged, replica.Node)
 		}
 	}
@@ -109,6 +112,9 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 		if offset := p.Replicas[replica.Epoch].OverwrittenOffset; offset > 0 && loss.IsLogReformed() {
 			loss.MayBeLostAfter = min(loss.MayBeLostAfter, offset-1)
 		}
+	}
+	if loss.IsLogReformed() {
+		loss.MayBeLostAfter = min(loss.MayBeLostAfter, commonOffset)
 	}
 	loss.TailAfter = max(loss.TailAfter, storageThrough)
 	// The shards hold the salvaged records, so no replica may supply them again.
