@@ -246,16 +246,26 @@ func TestEightSuffixedIdentitiesShareTheTraceOfTheirRider(t *testing.T) {
 	}
 	sendTraceLogs(t, entry, "seven", bodies[:9]...)
 	sendTraceLogs(t, entry, "eight", bodies...)
+	sendTraceLogs(t, entry, "separate", bodies[:2]...)
+	sendTraceLogs(t, entry, "separate", bodies[2:]...)
+	sendTraceLogs(t, entry, "other", bodies[1:3]...)
+	waitForCount(t, entry, client.SignalLogs, "label", "other", 2)
+	dryRunCount := *runDryRun(t, entry, "48213007").KeptSharedTraceCount
 	harness.Retry(t, func(ctx context.Context) (*client.RuleSet, error) {
 		return entry.Client.AddRules(ctx, client.Rules{Keys: []client.KeyRule{{Key: "user.id", ValuePattern: "[0-9]{8}"}}})
 	})
 	sendTraceLogs(t, entry, "pattern", bodies...)
 	erasureID := fileErasure(t, entry, "48213007")
 	waitUntilErased(t, entry, erasureID)
-	expectTraceLogCounts(t, entry, map[string]int{"seven": 0, "eight": 9, "pattern": 0})
-	erasure := harness.Retry(t, func(ctx context.Context) (*client.Erasure, error) { return entry.Client.GetErasure(ctx, erasureID) })
-	if erasure.KeptSharedTraceCount != 1 {
-		t.Errorf("the erasure counts %d kept traces, expected 1", erasure.KeptSharedTraceCount)
+	expectTraceLogCounts(t, entry, map[string]int{"seven": 0, "eight": 9, "separate": 9, "pattern": 0})
+	// Outside a trace of the erased ID, a suffixed identity is another person.
+	expectTraceLogCounts(t, entry, map[string]int{"other": 2})
+	receipt := getVerifiedReceipt(t, entry, erasureID, harness.Retry(t, entry.Client.GetReceiptKey))
+	if statusCount := getErasure(t, entry, erasureID).KeptSharedTraceCount; statusCount != 2 || receipt.KeptSharedTraceCount != 2 {
+		t.Errorf("the status counts %d kept traces and the receipt %d, expected 2", statusCount, receipt.KeptSharedTraceCount)
+	}
+	if dryRunCount != 2 {
+		t.Errorf("the dry run counts %d kept traces, expected 2", dryRunCount)
 	}
 }
 

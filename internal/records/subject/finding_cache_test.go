@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/records/wire"
@@ -52,6 +53,46 @@ func TestRepeatedFieldsMatchAsInANewMatcher(t *testing.T) {
 			if subjects, namings, isRefused := fillRow(warm); !slices.Equal(subjects, expectedSubjects) || !slices.Equal(namings, expectedNamings) || isRefused != expectedRefusal {
 				t.Fatalf("subjects %x, namings %v and refusal %t, expected %x, %v and %t", subjects, namings, isRefused, expectedSubjects, expectedNamings, expectedRefusal)
 			}
+		}
+	})
+}
+
+// Under every probeLimit a batch is refused or has all its matches, and a refusal leaves nothing in a cache that hides a later match.
+func TestProbeLimitRefusesOrKeepsEveryMatch(t *testing.T) {
+	rules := newMatcher(t).Rules()
+	rapid.Check(t, func(t *rapid.T) {
+		texts := rapid.Custom(func(t *rapid.T) string {
+			formats := rapid.SliceOfN(rapid.SampledFrom(keyedFormats), 1, 3).Draw(t, "formats")
+			suffix := rapid.SampledFrom([]string{"", " ada@example.com", " user_ids=59990020 and 59990021", strings.Repeat("user_id=[(", 30)}).Draw(t, "suffix")
+			return strings.ReplaceAll(strings.Join(formats, " "), "$V", "48213007") + suffix
+		})
+		attributes := rapid.Custom(func(t *rapid.T) []byte {
+			key := rapid.OneOf(rapid.SampledFrom([]string{"note", "user.id"}), texts).Draw(t, "key")
+			return wire.AppendBytes(nil, 1, wire.AppendBytes(wire.AppendBytes(nil, 1, key), 2, encodeString(texts.Draw(t, "value"))))
+		})
+		row := record.Row{
+			Signal: record.Logs, TraceID: [16]byte{1}, Body: encodeString(texts.Draw(t, "body")),
+			Attributes: attributes.Draw(t, "attribute"), Resource: encodeResource(attributes.Draw(t, "resource")),
+		}
+		fillRows := func(matcher *subject.Matcher, probeLimit int) (digests []record.SubjectDigest, namings []record.Naming, err error) {
+			batch := record.Batch{Rows: []record.Row{row, row, row}}
+			err = matcher.FillNamings(&batch, &namings, probeLimit)
+			return batch.Digests, namings, err
+		}
+		var matchers [2]*subject.Matcher
+		for index := range matchers {
+			matchers[index], _ = subject.NewMatcher([32]byte{}, rules) // newMatcher has validated rules.
+		}
+		expectedDigests, expectedNamings, _ := fillRows(matchers[0], math.MaxInt)
+		for probeLimit := 0; ; probeLimit += 1 + probeLimit/32 {
+			digests, namings, err := fillRows(matchers[1], probeLimit)
+			if status.Is(err, status.TooLarge) {
+				continue
+			}
+			if err != nil || !slices.Equal(digests, expectedDigests) || !slices.Equal(namings, expectedNamings) {
+				t.Fatalf("probeLimit %d gives the digests %x, namings %v and error %v, expected %x and %v", probeLimit, digests, namings, err, expectedDigests, expectedNamings)
+			}
+			return
 		}
 	})
 }
