@@ -9,3 +9,37 @@ Processes on one machine have no tunnel, no stolen time, no disk of their own an
 | Cluster | Question |
 |---|---|
 | 34 nodes, a third of the target | Which rate does a one-core collector, and a storage node, hold with a p99 of 100 ms and erased senders? What does the machine spend outside the process, and does that follow bytes or messages? That decides [one copy fewer](../decisions/first-stage.md), [logging a batch where it arrives](../decisions/local-log.md) and merging on both holders. What do a silent loss and a cut zone cost? |
+
+The load is that of the manual: stock gRPC senders with gzip, TLS, 5% retries and 0.25% erased senders. One more machine files the brief's erasures, reads, exports, runs `verify`, and runs 100 phones that buffer to disk. Retention is 8 minutes, so a window lasts 48 s, and `link_horizon` is 3 minutes. A mock `machine_check` confirms the machines that the test has destroyed.
+
+## 34 nodes at 600,000 records/s
+
+46804bc4 on 3 controllers, 1 query node, 18 collectors and 12 storage nodes, for 420 s. Counts were exact for 262 million records and points, and `verify` and the phones found no violation. Only this one rate ran: known bugs were still being fixed, so the search for the peak was left to a later build.
+
+| Event | At, s | Ack p99 of each 10 s, ms |
+|---|--:|---|
+| None | 20 to 110 | 77 to 90, and once 126 |
+| Three collectors lose 20 to 36% of their time to their hosts | 110 to 150 | 136 to 719. No leadership moved. |
+| A collector is destroyed | 150 | 242, then 10,213, which is the timeout of the senders that had chosen it, then 101 |
+| A storage node is destroyed | 200 | 121, then 69 to 85 |
+| The zone of the controller leader is cut off, also from the senders | 270 to 330 | Up to 30,349. The full rate is back after 10 s, and the backlog is gone before the heal. |
+| Healed | 340 to 420 | 92 to 237, while storage replicas move back |
+
+So the collapse after a zone cut, which 185 nodes had, is gone at this size. Erasures took 42 s at the median and up to 87 s, and the first ones 70 s without any fault. Records were queryable within 9.4 s. No read failed.
+
+### Where the time goes
+
+Before the faults, in percent of the core:
+
+| Role | Records/s | Machine busy | Process | Peer writes/s | Peer MB/s, sent + received |
+|---|--:|--:|--:|--:|--:|
+| Collector | 33,000 | 45 | 20 | 524 | 7.0 + 3.6, and 2 from the senders |
+| Storage | 50,000 | 45 | 25 | 160 | 5.9 + 14.3 |
+| Query node, which was the delegate for markers | | 52 | 22 | 1,065 | 0.7 + 0.4 |
+| Controller leader | | 50 | 24 | 888 | 1.3 + 0.6 |
+
+The last two rows move almost no bytes, and give about 0.13 ms outside the process for each write, and as much for each read. What remains in the first two rows is then about 5 ns a byte at each end. That is a fit to four points, not a measurement of either cost.
+
+**The guess of 47 ns a byte was wrong.** Messages cost more than bytes on a collector. At about 10 ns for both ends, one copy fewer saves 2% and not 9%, and merging on both holders only breaks even.
+
+**Two of three batches have a late link.** Each collector made 49 calls a second to the one delegate, which 18 collectors kept half busy. One delegate for each 128 nodes would saturate at about 35 collectors. No run on one machine had shown that, because a call costs a tenth there.
