@@ -153,6 +153,16 @@ func (f *fixture) testLokiPipelines(t *testing.T) {
 	}
 
 	instant := f.formatTime(pipelineStartSeconds + 10)
+	for query, expected := range map[string]string{
+		`sum(rate(%[1]s |= "code" [16s])) / sum(rate(%[1]s[16s])) * 3 > 0.5`:                       `["2"]`,
+		`sort_desc(max_over_time(%[1]s | json c="code" | unwrap c [1m]) by (detected_level))`:      `["502", "200"]`,
+		"sum(sum_over_time(%[1]s | regexp `code=(?P<c>\\d+)` | unwrap c [1m])) or vector(0)":       `["429"]`,
+		`sum(bytes_over_time(%[1]s | logfmt | line_format "{{.msg}}" |> "try<_>" [1m])) + 1`:       `["10"]`,
+		`absent_over_time(%[1]s[1m] offset 1m) and absent_over_time(%[1]s |= "no such text" [1m])`: `["1"]`,
+	} {
+		f.expectJSON(t, buildPath("/loki/api/v1/query", "query", fmt.Sprintf(query, pipelineSelector), "time", instant), expected, "data", "result", "*", "value", 1)
+	}
+	f.expectJSON(t, buildPath("/loki/api/v1/query", "query", "1+1", "time", instant), `[`+instant+`, "2"]`, "data", "result")
 	volume := "sum by (level, detected_level) (count_over_time(" + pipelineSelector + ` | logfmt | json | level=~"error|warn" | drop __error__[60s]))`
 	f.expectJSON(t, buildPath("/loki/api/v1/query", "query", volume, "time", instant), fmt.Sprintf(`[
 		{"metric": {"detected_level": "error", "level": "error"}, "value": [%[1]s, "2"]},

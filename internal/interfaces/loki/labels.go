@@ -14,6 +14,7 @@ import (
 	"github.com/torvik/tombline/internal/records/wire"
 	"github.com/torvik/tombline/internal/roles/query"
 	"github.com/torvik/tombline/internal/roles/query/expression"
+	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
 // The labels that do not come from an attribute of the record.
@@ -80,13 +81,13 @@ func getStreamKey() expression.Key {
 }
 
 // newSelection returns the query for conditions in [start, end).
-func newSelection(r *compat.Request, conditions []condition, start, end int64) query.Query {
+func newSelection(view *tombstone.View, conditions []condition, start, end int64) query.Query {
 	// An EndTime of 0 would be unbounded.
 	selection := query.Query{Signal: record.Logs, StartTime: uint64(max(start, 0)), EndTime: uint64(max(end, 1))}
 	for _, c := range conditions {
 		selection.Filters = append(selection.Filters, c.convertToFilter())
-		if c.label != "" && c.operator == expression.Equal && !c.isNumber && !c.stages.overwrites(c.label) {
-			selection.Filters = compat.AppendSubjectFilter(selection.Filters, r.View, c.label, c.value)
+		if c.label != "" && c.operator == expression.Equal && !c.isNumber && c.function == "" && !c.stages.overwrites(c.label) {
+			selection.Filters = compat.AppendSubjectFilter(selection.Filters, view, c.label, c.value)
 		}
 	}
 	return selection
@@ -111,9 +112,11 @@ func (c condition) convertToFilter() expression.Filter {
 	filter := expression.Filter{Key: expression.Key{Name: "body"}, Operator: c.operator, Value: c.value, IsNumber: c.isNumber, CompareText: !c.isNumber}
 	if c.label != "" {
 		filter.Key = c.stages.resolveKey(c.label)
+	} else if formatted := c.stages.resolveLine(); formatted != nil {
+		filter.Key = formatted[0]
 	}
-	if c.isDuration {
-		filter.Key = expression.NewComputedKey(expression.FunctionSeconds, "", filter.Key)
+	if c.function != "" {
+		filter.Key = expression.NewComputedKey(c.function, c.argument, filter.Key)
 	}
 	return filter
 }
@@ -191,7 +194,7 @@ func parseListing(ctx context.Context, r *compat.Request, selector string) (quer
 	if err != nil {
 		return query.Query{}, err
 	}
-	if parsed.kind != kindLogs {
+	if parsed.operators != "" {
 		return query.Query{}, status.Errorf(status.InvalidArgument, "a listing takes a stream selector, not a metric query")
 	}
 	if start == end {
@@ -199,7 +202,7 @@ func parseListing(ctx context.Context, r *compat.Request, selector string) (quer
 		start -= start % int64(time.Second)
 		end = start + int64(time.Second)
 	}
-	selection := newSelection(r, parsed.conditions, start, end)
+	selection := newSelection(r.View, parsed.logs.conditions, start, end)
 	if r.Form.Get("start") == "" && selection.StartTime == 0 {
 		err = r.BoundListing(ctx, &selection)
 	}

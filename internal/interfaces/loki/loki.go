@@ -13,6 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/interfaces/compat"
 	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/expression"
 )
 
 const (
@@ -92,10 +93,13 @@ func handleInstantQuery(ctx context.Context, r *compat.Request) (any, error) {
 	if err := cmp.Or(parseErr, timeErr); err != nil {
 		return nil, err
 	}
-	if parsed.kind == kindLogs {
+	if parsed.operators == "" {
 		return nil, status.Errorf(status.InvalidArgument, "a log query is not supported as an instant query: use query_range")
 	}
-	matrix, err := evaluateMetric(ctx, r, parsed, steps{start: instant, count: 1})
+	matrix, err := newEvaluation(r, steps{start: instant, count: 1}).evaluateMetric(ctx, parsed)
+	if err == nil && parsed.isScalar {
+		return object{"resultType": "scalar", "result": matrix[0].Values[0], "stats": object{}}, nil
+	}
 	return newResultEncoder("vector", false, matrix, func(s *api.JSONStream, item *series) { addSeries(s, item.Metric, "value", item.Values[0]) }), err
 }
 
@@ -105,14 +109,14 @@ func handleRangeQuery(ctx context.Context, r *compat.Request) (any, error) {
 	if err := cmp.Or(parseErr, timeErr); err != nil {
 		return nil, err
 	}
-	if parsed.kind == kindLogs {
-		return searchLogs(ctx, r, newSelection(r, parsed.conditions, start, end), parsed.stages)
+	if parsed.operators == "" {
+		return searchLogs(ctx, r, newSelection(r.View, parsed.logs.conditions, start, end), parsed.logs.stages)
 	}
 	step, err := r.GetDuration("step", max(time.Duration((end-start)/250).Truncate(time.Second), time.Second))
 	if err := cmp.Or(err, compat.CheckSteps(start, end, step)); err != nil {
 		return nil, err
 	}
-	matrix, err := evaluateMetric(ctx, r, parsed, steps{start: start, interval: int64(step), count: (end-start)/int64(step) + 1})
+	matrix, err := newEvaluation(r, steps{start: start, interval: int64(step), count: (end-start)/int64(step) + 1}).evaluateMetric(ctx, parsed)
 	return newResultEncoder("matrix", false, matrix, func(s *api.JSONStream, item *series) { addSeries(s, item.Metric, "values", item.Values) }), err
 }
 
@@ -134,6 +138,9 @@ func searchLogs(ctx context.Context, r *compat.Request, selection query.Query, s
 	}
 	isCategorized := strings.Contains(r.HTTP.Header.Get("X-Loki-Response-Encoding-Flags"), categorizeLabels)
 	labeler := &lineLabeler{stages: stages, isCategorized: isCategorized, labelsByResource: map[string]labelSet{}}
+	stages.setMonitor(expression.NewRegexMonitor(ctx, func() {}))
 	streams, err := labeler.groupStreams(ctx, rows, r.Memory.Charge)
+	// The answer is sent with the same matches, which the timeout must no longer interrupt.
+	stages.setMonitor(nil)
 	return newResultEncoder("streams", isCategorized, streams, labeler.addStream), err
 }

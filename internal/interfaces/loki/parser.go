@@ -8,22 +8,16 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/torvik/tombline/internal/base/status"
-	"github.com/torvik/tombline/internal/interfaces/compat"
 	"github.com/torvik/tombline/internal/roles/query/expression"
 )
 
 // The words of LogQL that are not supported. An error repeats a word of the
 // query only if it is listed here, because any other may be a subject value.
 const (
-	unsupportedFunctions = "avg min max count stddev stdvar topk bottomk approx_topk sort sort_desc label_replace variants " +
-		"bytes_rate bytes_over_time absent_over_time rate_counter sum_over_time avg_over_time min_over_time max_over_time " +
-		"first_over_time last_over_time stdvar_over_time stddev_over_time quantile_over_time ip"
-	unsupportedStages    = "pattern regexp unpack line_format unwrap keep decolorize distinct"
-	unsupportedModifiers = "without offset"
-	unsupportedOperators = "+ - * / % ^ == != > >= < <= and or unless |> !>"
+	unsupportedFunctions = "approx_topk label_replace variants rate_counter first_over_time last_over_time stdvar_over_time stddev_over_time"
+	unsupportedStages    = "unpack distinct"
 )
 
 // maxNestingDepth bounds the recursion of the parser.
@@ -37,55 +31,67 @@ type condition struct {
 	// value is ready for the engine: the regular expression of a label is anchored.
 	value    string
 	isNumber bool
-	// isDuration makes value a number of seconds, and the label a duration such as 5ms.
-	isDuration bool
+	// function, unless empty, is applied with the text argument to the label or the line before the comparison.
+	function expression.Function
+	argument string
 	// stages precede the condition.
 	stages pipeline
 	// alternatives, unless empty, replaces the other fields. All conditions of one of them must hold.
 	alternatives [][]condition
 }
 
-type expressionKind uint8
-
-const (
-	// kindLogs selects log records.
-	kindLogs expressionKind = iota
-	// kindRange is count_over_time or rate, for each stream.
-	kindRange
-	// kindSum is a sum of a kindRange.
-	kindSum
-	// kindConstant is vector(N), or a sum of those.
-	kindConstant
-)
-
-// parsedQuery is a parsed query.
-type parsedQuery struct {
-	kind       expressionKind
+// logQuery selects and transforms lines.
+type logQuery struct {
 	conditions []condition
-	stages     pipeline
-	// window is the range of a kindRange or kindSum. isRate divides counts by it.
-	window  time.Duration
-	isRate  bool
-	groupBy []string
-	// constant is the value of a kindConstant.
-	constant float64
+	// matcherCount is the number of conditions that are in the stream selector.
+	matcherCount int
+	stages       pipeline
+}
+
+// parsedQuery is a log query if operators is empty, and otherwise a metric query.
+type parsedQuery struct {
+	logs logQuery
+	// operators is PromQL on the results of ranges; see formatRangeName.
+	operators          string
+	ranges             []*rangeAggregation
+	isScalar, isSorted bool
 }
 
 // parser keeps its first error. After it, every token is tokenInvalid, which ends each loop.
 type parser struct {
-	lexer       lexer
-	current     token
-	err         error
-	parsedQuery parsedQuery
+	parsedQuery
+	lexer         lexer
+	current       token
+	err           error
+	operatorCount int
 }
 
 // parseQuery parses the supported subset of LogQL, whose grammar is in docs/compatible-apis.md.
 func parseQuery(source string) (parsedQuery, error) {
 	p := &parser{lexer: lexer{source: source}}
 	p.advance()
-	p.parseExpression(0)
-	if p.current.kind != tokenEnd {
+	lookahead, depth := *p, 0
+	for ; lookahead.accept("("); depth++ {
+		lookahead.checkDepth(depth + 1)
+	}
+	if lookahead.isAt("{") {
+		*p = lookahead
+		p.parseSelector()
+		p.parsePipeline()
+		for range depth {
+			p.expect(")")
+		}
+	} else {
+		p.operators = p.parseMetric(0)
+		p.logs = logQuery{}
+	}
+	if p.isBeforeUnwrap() {
+		p.fail("the stage unwrap needs a function such as sum_over_time")
+	} else if p.current.kind != tokenEnd {
 		p.failUnexpected("the end of the query")
+	}
+	if p.err == nil && p.operators != "" {
+		p.isScalar, p.err = checkOperands(p.operators)
 	}
 	return p.parsedQuery, p.err
 }
@@ -107,16 +113,16 @@ func (p *parser) fail(message string) {
 
 // isAt reports whether the current token is one of words, in any case, which spaces separate.
 func (p *parser) isAt(words string) bool {
-	return (p.current.kind == tokenIdentifier || p.current.kind == tokenSymbol) && slices.Contains(strings.Fields(words), strings.ToLower(p.current.text))
+	return (p.current.kind == tokenIdentifier || p.current.kind == tokenSymbol) && containsWord(words, strings.ToLower(p.current.text))
 }
 
 func (p *parser) failUnexpected(expected string) {
 	switch {
 	case p.isAt(unsupportedFunctions):
 		p.fail("the function " + p.current.text + " is not supported")
-	case p.isAt(unsupportedModifiers):
-		p.fail("the modifier " + p.current.text + " is not supported")
-	case p.isAt(unsupportedOperators):
+	case p.isAt("offset"):
+		p.fail("the modifier offset must follow the range")
+	case p.isAt(binaryOperators):
 		p.fail("the operator " + p.current.text + " is not supported here")
 	default:
 		p.fail("expected " + expected)
@@ -150,106 +156,81 @@ func (p *parser) checkDepth(depth int) {
 	}
 }
 
-func (p *parser) parseExpression(depth int) {
-	p.checkDepth(depth)
-	switch e := &p.parsedQuery; {
-	case p.accept("("):
-		p.parseExpression(depth + 1)
-		p.expect(")")
-	case p.isAt("{"):
-		p.parseSelector()
-		p.parsePipeline()
-	case p.isAt("count_over_time rate"):
-		p.parseRange()
-	case p.accept("sum"):
-		groupBy := p.parseGrouping()
-		p.expect("(")
-		if p.parseExpression(depth + 1); e.kind != kindRange {
-			p.fail("sum of anything but count_over_time or rate is not supported")
-		}
-		if p.expect(")"); groupBy == nil {
-			groupBy = p.parseGrouping()
-		}
-		e.kind, e.groupBy = kindSum, groupBy
-	case p.isAt("vector"):
-		e.kind = kindConstant
-		for hasTerm := true; hasTerm; hasTerm = p.accept("+") {
-			p.expect("vector")
-			p.expect("(")
-			e.constant += p.parseNumber()
-			p.expect(")")
-		}
-	case p.current.kind == tokenNumber:
-		p.fail("scalar literals are not supported")
-	default:
-		p.failUnexpected("a stream selector, count_over_time, rate or sum")
-	}
-}
-
-// parseGrouping returns nil if no by clause follows.
-func (p *parser) parseGrouping() []string {
-	if !p.accept("by") {
-		return nil
-	}
-	labels := []string{}
-	p.expect("(")
-	for hasLabel := !p.isAt(")"); hasLabel; hasLabel = p.accept(",") {
-		labels = append(labels, p.expectKind(tokenIdentifier, "a label name"))
-	}
-	p.expect(")")
-	return labels
-}
-
-func (p *parser) parseRange() {
-	e := &p.parsedQuery
-	e.kind, e.isRate = kindRange, strings.EqualFold(p.advance().text, "rate")
-	p.expect("(")
-	isParenthesized := p.accept("(")
-	p.parseSelector()
-	p.parsePipeline()
-	if isParenthesized {
-		p.expect(")")
-	}
-	p.expect("[")
-	window, ok := compat.ParseDuration(p.current.text)
-	if !ok || window == 0 || p.current.kind != tokenNumber {
-		p.fail("expected a positive duration such as 5m")
-	}
-	e.window = window
-	p.advance()
-	p.expect("]")
-	p.parsePipeline()
-	p.expect(")")
-}
-
 func (p *parser) parseSelector() {
 	p.expect("{")
 	for hasMatcher := !p.isAt("}"); hasMatcher; hasMatcher = p.accept(",") {
-		p.parsedQuery.conditions = append(p.parsedQuery.conditions, p.parseLabelCondition())
+		p.logs.conditions = append(p.logs.conditions, p.parseLabelCondition())
 	}
+	p.logs.matcherCount = len(p.logs.conditions)
 	p.expect("}")
 }
 
 func (p *parser) parseLineFilter() {
-	symbol := p.advance().text
-	isRegex, isNegated := symbol[1] == '~', symbol[0] == '!'
-	var values, alternatives []string
+	symbol, stages := p.advance().text, slices.Clip(p.logs.stages)
+	isNegated := symbol[0] == '!'
+	var values, regexes []string
+	var filters []condition
 	for hasValue := true; hasValue; hasValue = p.accept("or") {
-		if isRegex {
-			alternatives = append(alternatives, "(?:"+p.parseRegex()+")")
-			continue
+		switch {
+		case symbol[1] == '~':
+			regexes = append(regexes, "(?:"+p.parseRegex()+")")
+		case symbol[1] == '>':
+			regexes = append(regexes, p.parsePatternFilter())
+		case p.isAt("ip"):
+			filters = append(filters, p.parseAddressFilter(condition{stages: stages}, expression.FunctionContainsIP, isNegated))
+		default:
+			value := p.expectKind(tokenString, "a string")
+			values, regexes = append(values, value), append(regexes, regexp.QuoteMeta(value))
 		}
-		value := p.expectKind(tokenString, "a string")
-		values, alternatives = append(values, value), append(alternatives, regexp.QuoteMeta(value))
 	}
-	filter := condition{operator: pickOperator(isNegated, expression.Regex, expression.NotRegex), value: strings.Join(alternatives, "|")}
+	filter := condition{operator: pickOperator(isNegated, expression.Regex, expression.NotRegex), value: strings.Join(regexes, "|"), stages: stages}
 	if len(values) == 1 {
-		filter = condition{operator: pickOperator(isNegated, expression.Contains, expression.NotContains), value: values[0]}
+		filter.operator, filter.value = pickOperator(isNegated, expression.Contains, expression.NotContains), values[0]
 	}
-	// Grafana's query builder always sends an empty filter, which matches every line.
-	if filter.value != "" || isNegated {
-		p.parsedQuery.conditions = append(p.parsedQuery.conditions, filter)
+	if len(regexes) > 0 {
+		// Grafana's query builder always sends an empty filter, which matches every line.
+		if filter.value == "" && !isNegated {
+			return
+		}
+		filters = append(filters, filter)
 	}
+	if len(filters) > 1 && !isNegated {
+		filters = []condition{{alternatives: slices.Collect(slices.Chunk(filters, 1))}}
+	}
+	p.logs.conditions = append(p.logs.conditions, filters...)
+}
+
+// parsePatternFilter returns the regular expression of the lines that a pattern matches.
+func (p *parser) parsePatternFilter() string {
+	pattern := p.compileTerm(expression.FunctionPattern, p.current.text).compiled
+	if strings.Join(pattern.Captures, "") != "" {
+		p.fail("a pattern filter takes no named capture: write <_>")
+	}
+	p.expectKind(tokenString, "a string")
+	var literals []string
+	for _, literal := range pattern.Literals {
+		literals = append(literals, regexp.QuoteMeta(literal))
+	}
+	return "^(?s:" + strings.Join(literals, ".*") + ")$"
+}
+
+// parseAddressFilter completes filter with the call of ip at the current token.
+func (p *parser) parseAddressFilter(filter condition, function expression.Function, isNegated bool) condition {
+	p.advance()
+	p.expect("(")
+	filter.function, filter.argument = function, p.compileTerm(function, p.current.text).text
+	filter.operator, filter.value = pickOperator(isNegated, expression.Equal, expression.NotEqual), "true"
+	p.expectKind(tokenString, "a string")
+	p.expect(")")
+	return filter
+}
+
+func (p *parser) compileTerm(function expression.Function, text string) term {
+	compiled, err := expression.CompileLineFunction(function, text)
+	if err != nil {
+		p.fail(err.Error())
+	}
+	return term{function: function, text: text, compiled: compiled}
 }
 
 func pickOperator(isNegated bool, positive, negated expression.Operator) expression.Operator {
@@ -280,7 +261,7 @@ func (p *parser) parseNumber() float64 {
 func (p *parser) parseMagnitude() float64 {
 	value, err := strconv.ParseFloat(p.current.text, 64)
 	if p.current.kind == tokenNumber && (err != nil || math.IsInf(value, 0)) {
-		p.fail("byte literals are not supported: expected a number or a duration")
+		p.fail("expected a finite number, or in a label filter a duration or a size")
 	}
 	p.expectKind(tokenNumber, "a number or, after = and !=, a string")
 	return value

@@ -1,82 +1,139 @@
 package loki
 
 import (
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/torvik/tombline/internal/interfaces/compat"
 	"github.com/torvik/tombline/internal/roles/query/expression"
 )
 
-// The stages of a query have at most maxStageCount changes of labels, of which
-// maxRenameCount renames. Each rename can double the size of a key.
+// A pipeline has at most maxStageCount parsers and changes, of which maxRenameCount renames. A
+// rename or a template multiplies the size of a key, which has at most maxKeyNodeCount parts.
 const (
-	maxStageCount  = 16
-	maxRenameCount = 4
+	maxStageCount   = 16
+	maxRenameCount  = 4
+	maxKeyNodeCount = 1200
+	// maxFieldCount bounds the named fields of one parser.
+	maxFieldCount = 64
 )
 
-// containsTemplate matches the template of Grafana's link from a trace to its logs.
-var containsTemplate = regexp.MustCompile(`^\{\{\s*contains\s+("(?:[^"\\]|\\.)*")\s+__line__\s*\}\}$`)
-
 func (p *parser) parsePipeline() {
-	for {
-		switch {
-		case p.isAt("|= != |~ !~"):
+	for !p.isBeforeUnwrap() {
+		if p.isAt("|= != |~ !~ |> !>") {
 			p.parseLineFilter()
-		case !p.accept("|"):
+		} else if p.accept("|") {
+			p.parseStage()
+		} else {
 			return
-		case p.isAt(unsupportedStages) && !p.isBeforeComparison():
-			p.fail("the stage " + p.current.text + " is not supported")
-		case p.isAt("json logfmt") && !p.isBeforeComparison():
-			kind := stageLogfmt
-			if p.isAt("json") {
-				kind = stageJSON
-			}
-			if p.advance(); p.current.kind == tokenIdentifier || p.isAt("-") {
-				p.fail("parameters of json and logfmt are not supported")
-			}
-			p.addStage(stage{kind: kind})
-		case !p.isBeforeComparison() && p.accept("drop"):
-			for hasLabel := true; hasLabel; hasLabel = p.accept(",") {
-				p.addStage(stage{kind: stageDrop, label: p.expectKind(tokenIdentifier, "a label name")})
-			}
-		case !p.isBeforeComparison() && p.accept("label_format"):
-			for hasLabel := true; hasLabel; hasLabel = p.accept(",") {
-				p.parseLabelFormat()
-			}
-		default:
-			p.parsedQuery.conditions = append(p.parsedQuery.conditions, p.parseAlternatives(0)...)
 		}
 	}
 }
 
+func (p *parser) parseStage() {
+	if !p.isAt(unsupportedStages+" json logfmt pattern regexp drop keep label_format line_format decolorize") || p.isBeforeComparison() {
+		p.logs.conditions = append(p.logs.conditions, p.parseAlternatives(0)...)
+		return
+	} else if p.isAt(unsupportedStages) {
+		p.fail("the stage " + p.current.text + " is not supported")
+	}
+	switch name := strings.ToLower(p.advance().text); name {
+	case "json", "logfmt":
+		p.parseFieldParser(name == "json")
+	case "pattern", "regexp":
+		p.parseCaptureParser(expression.Function(name))
+	case "drop":
+		for _, label := range p.parseStageLabels(name) {
+			p.addStage(stage{kind: stageDrop, label: label})
+		}
+	case "keep":
+		p.addStage(stage{kind: stageKeep, labels: p.parseStageLabels(name)})
+	case "label_format":
+		for hasLabel := true; hasLabel; hasLabel = p.accept(",") {
+			p.parseLabelFormat()
+		}
+	case "line_format":
+		p.addStage(stage{kind: stageFormatLine, terms: p.parseTemplate()})
+	case "decolorize":
+		p.addStage(stage{kind: stageFormatLine, terms: []term{p.compileTerm(expression.FunctionDecolorize, "")}})
+	}
+}
+
+func (p *parser) parseStageLabels(stageName string) (labels []string) {
+	for hasLabel := true; hasLabel; hasLabel = p.accept(",") {
+		// In Loki, != and !~ after a label are matchers too, not line filters.
+		if labels = append(labels, p.expectKind(tokenIdentifier, "a label name")); p.isAt("= =~ != !~") {
+			p.fail("matchers in " + stageName + " are not supported")
+		}
+	}
+	return labels
+}
+
+func (p *parser) parseFieldParser(isJSON bool) {
+	added, function := stage{kind: stageLogfmt}, expression.FunctionLogfmt
+	if isJSON {
+		added.kind, function = stageJSON, expression.FunctionJSONPath
+	}
+	if p.isAt("-") {
+		p.fail("the flags --strict and --keep-empty are not supported")
+	}
+	for hasField := p.current.kind == tokenIdentifier; hasField; hasField = p.accept(",") {
+		label := p.expectKind(tokenIdentifier, "a label name")
+		path := label
+		if p.accept("=") {
+			path = p.expectKind(tokenString, "a string")
+		}
+		if !isJSON {
+			path = string(expression.AppendFieldName(nil, path))
+		}
+		added.kind, added.labels, added.terms = stageExtract, append(added.labels, label), append(added.terms, p.compileTerm(function, path))
+		if len(added.labels) > maxFieldCount || slices.Contains(added.labels[:len(added.labels)-1], label) {
+			p.fail("a parser repeats a label or has more than " + strconv.Itoa(maxFieldCount))
+		}
+	}
+	p.addStage(added)
+}
+
+func (p *parser) parseCaptureParser(function expression.Function) {
+	added, capture := stage{kind: stageExtract}, p.compileTerm(function, p.current.text)
+	for _, name := range capture.compiled.Captures {
+		if capture.member = name; name != "" {
+			added.labels, added.terms = append(added.labels, name), append(added.terms, capture)
+		}
+	}
+	if p.current.kind != tokenString || len(added.labels) == 0 || len(added.labels) > maxFieldCount {
+		p.fail("expected a string with 1 to " + strconv.Itoa(maxFieldCount) + " named captures")
+	}
+	p.advance()
+	p.addStage(added)
+}
+
 func (p *parser) addStage(added stage) {
-	stages, renameCount := append(p.parsedQuery.stages, added), 0
+	stages, renameCount := append(p.logs.stages, added), 0
 	for _, s := range stages {
 		if s.kind == stageRename {
 			renameCount++
 		}
 	}
-	if p.parsedQuery.stages = stages; len(stages) > maxStageCount || renameCount > maxRenameCount {
+	if p.logs.stages = stages; len(stages) > maxStageCount || renameCount > maxRenameCount {
 		p.fail("the query has more than " + strconv.Itoa(maxStageCount) + " parsers and changed labels, or " + strconv.Itoa(maxRenameCount) + " renamed ones")
+	} else if stages.countKeyNodes() > maxKeyNodeCount {
+		p.fail("the templates expand to more than " + strconv.Itoa(maxKeyNodeCount) + " terms: use fewer that read each other's results")
 	}
 }
 
 func (p *parser) parseLabelFormat() {
 	added := stage{kind: stageRename, label: p.expectKind(tokenIdentifier, "a label name")}
-	p.expect("=")
-	if added.argument = p.current.text; p.current.kind != tokenIdentifier {
-		text, err := strconv.Unquote(containsTemplate.ReplaceAllString(p.current.text, "$1"))
-		if err != nil || !containsTemplate.MatchString(p.current.text) {
-			p.fail(`label_format takes a label name or the template {{ contains "TEXT" __line__ }}; other templates are not supported`)
-		}
-		added.kind, added.argument = stageContains, text
-	} else if added.argument == added.label {
+	if p.expect("="); p.current.kind != tokenIdentifier {
+		added.kind, added.terms = stageFormatLabel, p.parseTemplate()
+	} else if p.current.text == added.label {
 		p.fail("label_format renames a label to itself")
+	} else {
+		added.argument = p.advance().text
 	}
-	p.advance()
 	p.addStage(added)
 }
 
@@ -115,7 +172,7 @@ func (p *parser) isBeforeComparison() bool {
 }
 
 func (p *parser) parseLabelCondition() condition {
-	filter := condition{label: p.expectKind(tokenIdentifier, "a label name"), stages: slices.Clip(p.parsedQuery.stages)}
+	filter := condition{label: p.expectKind(tokenIdentifier, "a label name"), stages: slices.Clip(p.logs.stages)}
 	if !p.isAt(labelOperators) {
 		p.fail("expected one of " + labelOperators)
 	}
@@ -129,27 +186,33 @@ func (p *parser) parseLabelCondition() condition {
 		filter.value = "^(?s:" + p.parseRegex() + ")$"
 	case p.current.kind == tokenString && (symbol == "=" || symbol == "!="):
 		filter.value = p.advance().text
+	case p.isAt("ip") && (symbol == "=" || symbol == "!="):
+		return p.parseAddressFilter(filter, expression.FunctionIsIP, symbol == "!=")
 	default:
 		filter.isNumber = true
-		filter.value, filter.isDuration = p.parseNumericOperand()
+		filter.value, filter.function = p.parseNumericOperand()
 	}
 	return filter
 }
 
-// parseNumericOperand returns a number, or a duration in seconds, as decimal text.
-func (p *parser) parseNumericOperand() (text string, isDuration bool) {
+// parseNumericOperand returns a number, a duration in seconds or a size in bytes as decimal text, and what converts a label to that unit.
+func (p *parser) parseNumericOperand() (text string, conversion expression.Function) {
 	if p.accept("-") {
 		text = "-"
 	}
 	literal := p.current.text
-	duration, isDuration := compat.ParseDuration(literal)
-	if _, err := strconv.ParseFloat(literal, 64); p.current.kind == tokenNumber && isDuration && err != nil {
-		p.advance()
-		return text + strconv.FormatFloat(duration.Seconds(), 'f', -1, 64), true
+	if _, err := strconv.ParseFloat(literal, 64); p.current.kind == tokenNumber && err != nil {
+		if duration, isDuration := compat.ParseDuration(literal); isDuration {
+			p.advance()
+			return text + strconv.FormatFloat(duration.Seconds(), 'f', -1, 64), expression.FunctionSeconds
+		} else if byteCount, err := humanize.ParseBytes(literal); err == nil {
+			p.advance()
+			return text + strconv.FormatUint(byteCount, 10), expression.FunctionBytes
+		}
 	}
 	// A double would round a long integer, which the engine compares exactly.
 	if value := p.parseMagnitude(); strings.Trim(literal, "0123456789") != "" {
 		literal = strconv.FormatFloat(value, 'f', -1, 64)
 	}
-	return text + literal, false
+	return text + literal, ""
 }

@@ -3,6 +3,7 @@ package loki
 import (
 	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +14,7 @@ import (
 
 var selectsApp = condition{label: "app", operator: expression.Equal, value: "a"}
 
-var validQueries = map[string]parsedQuery{
+var validQueries = map[string]logQuery{
 	`{app="a"}`:                    {conditions: []condition{selectsApp}},
 	"# comment\n({app=`a`} |= ``)": {conditions: []condition{selectsApp}},
 	`{a!="\"", b=~"x|y", c!~""}`: {conditions: []condition{
@@ -25,58 +26,91 @@ var validQueries = map[string]parsedQuery{
 	`{app="a"} | code >= 500, delay < -1.5 and json = "x" | __error__=""`: {conditions: []condition{
 		selectsApp, {label: "code", operator: expression.GreaterOrEqual, value: "500", isNumber: true}, {label: "delay", operator: expression.Less, value: "-1.5", isNumber: true}, {label: "json", operator: expression.Equal, value: "x"}, {label: "__error__", operator: expression.Equal, value: ""},
 	}},
-	`rate({app="a"}[1h30m] |= "x")`: {kind: kindRange, isRate: true, window: 90 * time.Minute, conditions: []condition{selectsApp, {operator: expression.Contains, value: "x"}}},
-	`sum by (level, detected_level) (count_over_time({app="a"} | drop __error__[1d]))`: {
-		kind: kindSum, window: 24 * time.Hour, groupBy: []string{"level", "detected_level"}, stages: pipeline{{kind: stageDrop, label: "__error__"}}, conditions: []condition{selectsApp},
-	},
-	`sum(count_over_time(({app="a"})[5s])) by (x)`: {kind: kindSum, window: 5 * time.Second, groupBy: []string{"x"}, conditions: []condition{selectsApp}},
 	`{} | app="a" OR app="a" and (app="a" app="a"), app="a" or app="a"`: {conditions: []condition{{alternatives: [][]condition{
 		{selectsApp}, {selectsApp, selectsApp, selectsApp, {alternatives: [][]condition{{selectsApp}, {selectsApp}}}},
 	}}}},
-	`{} | logfmt != "x" | took > 1.5ms | json | label_format a=b, c="{{ contains \"d\" __line__ }}"`: {
-		stages: pipeline{{kind: stageLogfmt}, {kind: stageJSON}, {stageRename, "a", "b"}, {stageContains, "c", "d"}},
+	`{} | logfmt != "x" | took > 1.5ms | size < 2KiB | json | label_format a=b, c="{{ contains \"d\" __line__ }}"`: {
+		stages: pipeline{{kind: stageLogfmt}, {kind: stageJSON}, {kind: stageRename, label: "a", argument: "b"},
+			{kind: stageFormatLabel, label: "c", terms: []term{new(parser).compileTerm(expression.FunctionContains, "d")}}},
 		conditions: []condition{
-			{operator: expression.NotContains, value: "x"},
-			{label: "took", operator: expression.Greater, value: "0.0015", isNumber: true, isDuration: true, stages: pipeline{{kind: stageLogfmt}}},
+			{operator: expression.NotContains, value: "x", stages: pipeline{{kind: stageLogfmt}}},
+			{label: "took", operator: expression.Greater, value: "0.0015", isNumber: true, function: expression.FunctionSeconds, stages: pipeline{{kind: stageLogfmt}}},
+			{label: "size", operator: expression.Less, value: "2048", isNumber: true, function: expression.FunctionBytes, stages: pipeline{{kind: stageLogfmt}}},
 		},
 	},
-	`vector(1)+vector(1)`: {kind: kindConstant, constant: 2},
+}
+
+var validMetricQueries = map[string]parsedQuery{
+	`rate({app="a"}[1h30m] |= "x")`: {operators: "range0", ranges: []*rangeAggregation{{
+		function: "rate", window: 90 * time.Minute, logQuery: logQuery{matcherCount: 1, conditions: []condition{selectsApp, {operator: expression.Contains, value: "x"}}},
+	}}},
+	`sum by (level, detected_level) (count_over_time({app="a"} | drop __error__[1d]))`: {operators: "range0", ranges: []*rangeAggregation{{
+		function: "count_over_time", window: 24 * time.Hour, grouping: &grouping{labels: []string{"level", "detected_level"}},
+		logQuery: logQuery{matcherCount: 1, stages: pipeline{{kind: stageDrop, label: "__error__"}}, conditions: []condition{selectsApp}},
+	}}},
+	`sum(count_over_time(({app="a"})[5s])) by (x)`: {operators: "range0", ranges: []*rangeAggregation{{
+		function: "count_over_time", window: 5 * time.Second, grouping: &grouping{labels: []string{"x"}}, logQuery: logQuery{matcherCount: 1, conditions: []condition{selectsApp}},
+	}}},
+	`vector(1)+vector(1)`: {operators: "vector(1) + vector(1)"},
+	`1 + -2`:              {operators: "(1) + (-2)", isScalar: true},
 }
 
 // invalidQueries holds a part of the error of each query.
 var invalidQueries = map[string]string{
-	``:                                      "at byte 1: expected a stream selector",
-	`{app=rider7}`:                          "at byte 6: expected a number or",
-	`{app="rider7`:                          "at byte 6",
-	`{app="\xff"}`:                          "at byte 6",
-	`{app=~"rider7)|(b"}`:                   "invalid regular expression",
-	`rider7({app="a"})`:                     "expected a stream selector",
-	`{app="a"} | rider7`:                    "expected one of",
-	`{app="a"} | json rider7="a"`:           "parameters of json and logfmt are not supported",
-	`{app="a"} | logfmt --strict`:           "parameters of json and logfmt are not supported",
-	`{app="a"} | line_format "{{.rider7}}"`: "the stage line_format is not supported",
-	`{app="a"} | label_format a="{{.rider7}}"`:          "other templates are not supported",
-	`{app="a"} | a="b" or`:                              "expected a label name",
-	`{app="a"} | (a="b"`:                                "expected ')'",
-	`{app="a"} | latency > 5KB`:                         "byte literals",
-	`{app="a"} |= ip("10.0.0.1")`:                       "the function ip is not supported",
-	`{app="a"} |> "<_>"`:                                "the operator |> is not supported",
-	`topk(3, rate({app="a"}[1m]))`:                      "the function topk is not supported",
-	`sum(bytes_rate({app="a"}[1m]))`:                    "the function bytes_rate is not supported",
-	`sum without (a) (rate({app="a"}[1m]))`:             "the modifier without is not supported",
-	`rate({app="a"}[1m] offset 1h)`:                     "the modifier offset is not supported",
-	`rate({app="a"}[0s])`:                               "positive duration",
-	`rate({app="a"}[1m]) * 60`:                          "the operator * is not supported",
-	`sum(sum(rate({app="a"}[1m])))`:                     "sum of anything but",
-	`sum({app="a"})`:                                    "sum of anything but",
-	strings.Repeat("(", 1000) + `{app="a"})`:            "nested more than 64",
-	`{a="a"} | ` + strings.Repeat("(", 1000):            "nested more than 64",
-	`{a="a"}` + strings.Repeat("| json", 17):            "more than 16 parsers",
-	`{a="a"}` + strings.Repeat("| label_format a=b", 5): "4 renamed",
+	``:                                        "at byte 1: expected a stream selector",
+	`{app=rider7}`:                            "at byte 6: expected a number or",
+	`{app="rider7`:                            "at byte 6",
+	`{app="\xff"}`:                            "at byte 6",
+	`{app=~"rider7)|(b"}`:                     "invalid regular expression",
+	`rider7({app="a"})`:                       "expected a stream selector",
+	`{app="a"} | rider7`:                      "expected one of",
+	`{app="a"} | json a="rider7 b"`:           "expected a JSON path",
+	`{app="a"} | logfmt --strict`:             "--strict and --keep-empty are not supported",
+	`{app="a"} | line_format "{{.rider7"`:     "invalid template",
+	`{app="a"} | line_format "{{rider7 .a}}"`: "the action is not supported",
+	`{app="a"} | line_format "{{if .rider7}}a{{end}}"`:      "if, range, with and variables are not supported",
+	`{app="a"} | label_format a="{{.rider7 | ToUpper}}"`:    "the template function ToUpper is not supported",
+	`{app="a"} | pattern "<rider7><b>"`:                     "two captures without a literal",
+	`{app="a"} | pattern "<rider7> <rider7>"`:               "is repeated",
+	`{app="a"} | regexp "rider7"`:                           "named captures",
+	`{app="a"} | drop a="rider7"`:                           "matchers in drop are not supported",
+	`{app="a"} | unpack`:                                    "the stage unpack is not supported",
+	`{app="a"} | unwrap a`:                                  "the stage unwrap needs a function",
+	`{app="a"} | a="b" or`:                                  "expected a label name",
+	`{app="a"} | (a="b"`:                                    "expected ')'",
+	`{app="a"} | latency > 5rider7`:                         "expected a finite number",
+	`{app="a"} |= ip("rider7")`:                             "expected an IP address",
+	`{app="a"} |> "<rider7>"`:                               "no named capture",
+	`topk(0, rate({app="a"}[1m]))`:                          "expected a positive integer",
+	`last_over_time({app="a"} | unwrap a [1m])`:             "the function last_over_time is not supported",
+	`label_replace(rate({app="a"}[1m]))`:                    "the function label_replace is not supported",
+	`avg_over_time({app="a"}[1m])`:                          "avg_over_time needs the stage unwrap",
+	`bytes_rate({app="a"} | unwrap a [1m])`:                 "takes no stage unwrap",
+	`rate({app="a"}[1m]) by (a)`:                            "rate takes no grouping",
+	`rate({app="a"}[1m]) offset 1h`:                         "must follow the range",
+	`rate({app="a"}[0s])`:                                   "positive duration",
+	`rate({app="a"}[1m]) or 1`:                              "not allowed in binary scalar expression",
+	`vector(1) / on (rider7) group_left (rider7) vector(1)`: "must not occur in ON and GROUP clause",
+	`sum(1)`:         "expected type instant vector",
+	`sum({app="a"})`: "a log query is no operand",
+	`{app="a"} > 1`:  "the operator > is not supported here",
+	strings.Repeat(`rate({}[1m])+`, 17) + "1":                             "more than 16 range aggregations",
+	strings.Repeat(`1+`, 65) + "1":                                        "more than 64 binary operators",
+	`{}` + strings.Repeat(`| line_format "{{__line__}}{{__line__}}"`, 10): "expand to more than 1200 terms",
+	strings.Repeat("(", 1000) + `{app="a"})`:                              "nested more than 64",
+	`{a="a"} | ` + strings.Repeat("(", 1000):                              "nested more than 64",
+	`{a="a"}` + strings.Repeat("| json", 17):                              "more than 16 parsers",
+	`{a="a"}` + strings.Repeat("| label_format a=b", 5):                   "4 renamed",
 }
 
 func TestParseQuery(t *testing.T) {
 	for source, expected := range validQueries {
+		actual, err := parseQuery(source)
+		if actual.logs.matcherCount = 0; err != nil || !reflect.DeepEqual(actual, parsedQuery{logs: expected}) {
+			t.Errorf("parseQuery(%q) = %+v, %v, expected %+v", source, actual, err, expected)
+		}
+	}
+	for source, expected := range validMetricQueries {
 		if actual, err := parseQuery(source); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("parseQuery(%q) = %+v, %v, expected %+v", source, actual, err, expected)
 		}
@@ -92,6 +126,9 @@ func FuzzParseQuery(f *testing.F) {
 	for source := range validQueries {
 		f.Add(source)
 	}
+	for _, test := range slices.Concat(metricModels, lineModels) {
+		f.Add(test.source)
+	}
 	for source := range invalidQueries {
 		f.Add(source)
 	}
@@ -103,10 +140,16 @@ func FuzzParseQuery(f *testing.F) {
 			}
 			return
 		}
-		if hasWindow := parsed.kind == kindRange || parsed.kind == kindSum; hasWindow != (parsed.window > 0) {
-			t.Fatalf("parseQuery(%q) has kind %d and window %s", source, parsed.kind, parsed.window)
+		conditions := parsed.logs.conditions
+		for _, r := range parsed.ranges {
+			if conditions = append(conditions, r.conditions...); r.window <= 0 {
+				t.Fatalf("parseQuery(%q) has the window %s", source, r.window)
+			}
 		}
-		for _, c := range parsed.conditions {
+		if _, _, err := parsed.logs.stages.apply(source, labelSet{}); err != nil {
+			t.Fatalf("the stages of %q fail with %v", source, err)
+		}
+		for _, c := range conditions {
 			if filter := c.convertToFilter(); filter.Operator == "" && len(filter.Alternatives) < 2 {
 				t.Fatalf("parseQuery(%q) has a condition without an operator", source)
 			}

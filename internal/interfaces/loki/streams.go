@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"slices"
 	"strconv"
 
 	"github.com/torvik/tombline/internal/base/api"
@@ -32,9 +33,13 @@ type labeledLine struct {
 	stream, metadata, parsed labelSet
 }
 
+func (l *lineLabeler) formatsLines() bool {
+	return slices.ContainsFunc(l.stages, func(s stage) bool { return s.kind == stageFormatLine })
+}
+
 func (l *lineLabeler) labelLine(row *record.Row, needsStream bool) (line labeledLine, err error) {
 	line.text = compat.FormatValue(record.ParseValue(row.Body))
-	if !needsStream && !l.isCategorized {
+	if !needsStream && !l.isCategorized && !l.formatsLines() {
 		return line, nil
 	}
 	resourceLabels := l.labelsByResource[string(row.Resource)]
@@ -46,7 +51,7 @@ func (l *lineLabeler) labelLine(row *record.Row, needsStream bool) (line labeled
 		line.stream = getStreamLabels(row.Resource)
 	}
 	if len(l.stages) > 0 {
-		line.parsed, err = l.stages.categorize(line.text, line.stream, line.metadata)
+		line.text, line.parsed, err = l.stages.categorize(line.text, line.stream, line.metadata)
 	}
 	if !l.isCategorized {
 		maps.Copy(line.stream, line.metadata)

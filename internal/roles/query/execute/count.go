@@ -30,7 +30,9 @@ type classResult struct {
 
 func (s *scan) newRowCounter(evaluator *expression.Evaluator) *rowCounter {
 	task := s.program.Task
-	return &rowCounter{evaluator: evaluator, grouper: expression.NewGrouper(task.Signal, task.Count), isGrouped: len(task.Count.GroupBy) > 0 || task.Count.Step > 0 || task.Count.Measure != nil}
+	grouper := expression.NewGrouper(task.Signal, task.Count)
+	grouper.MonitorRegexes(s.program.Monitor)
+	return &rowCounter{evaluator: evaluator, grouper: grouper, isGrouped: len(task.Count.GroupBy) > 0 || task.Count.Step > 0 || task.Count.Measure != nil}
 }
 
 func (c *rowCounter) beginPage() {

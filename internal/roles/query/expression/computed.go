@@ -1,10 +1,10 @@
 package expression
 
 import (
-	"bytes"
-	"slices"
 	"strconv"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
@@ -13,15 +13,8 @@ import (
 // Function computes the text of a key from a log record. An empty text is an absent key.
 type Function string
 
-// The functions. The line is the text of the body.
+// The functions of other keys.
 const (
-	// FunctionJSON and FunctionLogfmt are the first field of the line that has the name Text and a value.
-	FunctionJSON   Function = "json"
-	FunctionLogfmt Function = "logfmt"
-	// FunctionJSONError is Text if the line is no JSON object.
-	FunctionJSONError Function = "json_error"
-	// FunctionContains is "true" if the line contains Text, else "false".
-	FunctionContains Function = "contains"
 	// FunctionFirst is the first of Operands that is present.
 	FunctionFirst Function = "first"
 	// FunctionLast is the last of Operands if all are present.
@@ -30,32 +23,86 @@ const (
 	FunctionPresence Function = "presence"
 	// FunctionSeconds converts the duration in its operand, such as 1.5ms, to seconds.
 	FunctionSeconds Function = "seconds"
+	// FunctionBytes converts the size in its operand, such as 1.5KB, to bytes.
+	FunctionBytes Function = "bytes"
+	// FunctionConcatenate joins Operands, up to MaxComputedBytes.
+	FunctionConcatenate Function = "concatenate"
+	// FunctionConstant is Text.
+	FunctionConstant Function = "constant"
 )
+
+// MaxComputedBytes is the size at which the result of FunctionConcatenate is truncated.
+const MaxComputedBytes = 4 << 20
 
 // Computation is the call of a Function. It is immutable.
 type Computation struct {
 	Function Function `json:"function"`
 	Text     string   `json:"text,omitempty"`
-	Operands []Key    `json:"operands,omitempty"`
+	// Member selects one of the results of a function that has several.
+	Member   string `json:"member,omitempty"`
+	Operands []Key  `json:"operands,omitempty"`
 }
 
 // NewComputedKey returns the key whose value is the result of function.
 func NewComputedKey(function Function, text string, operands ...Key) Key {
-	return Key{Name: "computed", Computation: &Computation{function, text, operands}}
+	return Key{Name: "computed", Computation: &Computation{Function: function, Text: text, Operands: operands}}
 }
 
 func newComputedAccessor(signal record.Signal, key Key) Accessor {
-	computed := Accessor{key: key}
-	for _, operand := range key.Computation.Operands {
+	c, computed := key.Computation, Accessor{key: key, field: new(field)}
+	for _, operand := range c.Operands {
 		computed.operands = append(computed.operands, NewAccessor(signal, operand))
 	}
-	computed.field = &field{columns: segment.ColumnBody, appendText: key.Computation.appendFromLine}
-	if function := key.Computation.Function; slices.Contains([]Function{FunctionFirst, FunctionLast, FunctionPresence, FunctionSeconds}, function) {
-		computed.field = &field{appendText: func(dst []byte, row *record.Row) []byte {
-			return combineOperands(dst, row, function, computed.operands)
-		}}
+	operands := computed.operands
+	switch c.Function {
+	case FunctionConstant:
+		computed.field.appendText = func(dst []byte, _ *record.Row) []byte { return append(dst, c.Text...) }
+	case FunctionConcatenate:
+		computed.field.appendText = func(dst []byte, row *record.Row) []byte { return concatenateOperands(dst, row, operands) }
+	case FunctionFirst, FunctionLast, FunctionPresence, FunctionSeconds, FunctionBytes:
+		computed.field.appendText = func(dst []byte, row *record.Row) []byte { return combineOperands(dst, row, c.Function, operands) }
+	default:
+		// The coordinator has validated c.Text, and an invalid function computes nothing.
+		function, _ := CompileLineFunction(c.Function, c.Text)
+		if computed.lineFunction = function; len(operands) == 0 {
+			computed.field.columns = segment.ColumnBody
+		}
+		computed.field.appendText = func(dst []byte, row *record.Row) []byte {
+			return append(dst, function.Compute(getLine(row, operands), c.Member)...)
+		}
 	}
 	return computed
+}
+
+// getLine returns the text of the operand, or without one that of the body.
+func getLine(row *record.Row, operands []Accessor) string {
+	if len(operands) > 0 {
+		return string(operands[0].AppendText(nil, row, new([]byte)))
+	}
+	body := record.ParseValue(row.Body)
+	if body.Kind == record.StringValue {
+		return string(body.Bytes())
+	}
+	return string(AppendText(nil, body))
+}
+
+// setMonitor makes the regular expressions of a report to monitor.
+func (a *Accessor) setMonitor(monitor *RegexMonitor) {
+	if a.lineFunction != nil {
+		a.lineFunction.Monitor = monitor
+	}
+	for index := range a.operands {
+		a.operands[index].setMonitor(monitor)
+	}
+}
+
+func concatenateOperands(dst []byte, row *record.Row, operands []Accessor) []byte {
+	var scratch []byte
+	maxLength := len(dst) + MaxComputedBytes
+	for index := 0; index < len(operands) && len(dst) < maxLength; index++ {
+		dst = operands[index].AppendText(dst, row, &scratch)
+	}
+	return dst[:min(len(dst), maxLength)]
 }
 
 func combineOperands(dst []byte, row *record.Row, function Function, operands []Accessor) []byte {
@@ -67,41 +114,19 @@ func combineOperands(dst []byte, row *record.Row, function Function, operands []
 			break
 		}
 	}
-	if function == FunctionPresence && len(dst) > start {
+	switch {
+	case len(dst) == start:
+	case function == FunctionPresence:
 		dst = strconv.AppendBool(dst[:start], true)
-	}
-	if function == FunctionSeconds {
+	case function == FunctionSeconds:
 		duration, err := time.ParseDuration(string(dst[start:]))
 		if dst = dst[:start]; err == nil {
 			dst = appendDouble(dst, duration.Seconds())
 		}
-	}
-	return dst
-}
-
-func (c *Computation) appendFromLine(dst []byte, row *record.Row) []byte {
-	body := record.ParseValue(row.Body)
-	line := body.Bytes()
-	if body.Kind != record.StringValue {
-		line = AppendText(nil, body)
-	}
-	appendIfSelected := func(name []byte, value string) bool {
-		isSelected := string(name) == c.Text && value != ""
-		if isSelected {
-			dst = append(dst, value...)
-		}
-		return !isSelected
-	}
-	switch c.Function {
-	case FunctionContains:
-		return strconv.AppendBool(dst, bytes.Contains(line, []byte(c.Text)))
-	case FunctionJSON:
-		ForEachJSONField(string(line), appendIfSelected)
-	case FunctionLogfmt:
-		ForEachLogfmtField(string(line), appendIfSelected)
-	case FunctionJSONError:
-		if !ForEachJSONField(string(line), func([]byte, string) bool { return true }) {
-			return append(dst, c.Text...)
+	case function == FunctionBytes:
+		byteCount, err := humanize.ParseBytes(string(dst[start:]))
+		if dst = dst[:start]; err == nil {
+			dst = strconv.AppendUint(dst, byteCount, 10)
 		}
 	}
 	return dst

@@ -131,6 +131,16 @@ func NewGrouper(signal record.Signal, options Grouping) *Grouper {
 	return g
 }
 
+// MonitorRegexes makes each regular expression of g report to monitor.
+func (g *Grouper) MonitorRegexes(monitor *RegexMonitor) {
+	for index := range g.accessors {
+		g.accessors[index].setMonitor(monitor)
+	}
+	if g.measure != nil {
+		g.measure.setMonitor(monitor)
+	}
+}
+
 // BeginPage must precede the rows of each page.
 func (g *Grouper) BeginPage() {
 	g.counters.BeginPage()

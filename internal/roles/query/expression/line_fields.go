@@ -11,8 +11,8 @@ import (
 // maxLineDepth bounds the nested objects whose members ForEachJSONField visits.
 const maxLineDepth = 32
 
-// appendFieldName appends the label form of key to prefix, which may be empty.
-func appendFieldName(prefix []byte, key string) []byte {
+// AppendFieldName appends the label form of key to prefix, which may be empty.
+func AppendFieldName(prefix []byte, key string) []byte {
 	if key = strings.TrimSpace(key); key != "" && (len(prefix) > 0 || key[0] >= '0' && key[0] <= '9') {
 		prefix = append(prefix, '_')
 	}
@@ -34,7 +34,7 @@ func ForEachJSONField(line string, visit func(name []byte, value string) bool) b
 			if isValid = isValid && err == nil && iterator.Err() == nil; !isValid {
 				return
 			}
-			switch name := appendFieldName(prefix, key); iterator.Kind() {
+			switch name := AppendFieldName(prefix, key); iterator.Kind() {
 			case jsonlite.Array, jsonlite.Null:
 			case jsonlite.Object:
 				if iterator.Depth() <= maxLineDepth {
@@ -74,7 +74,7 @@ func ForEachLogfmtField(line string, visit func(name []byte, value string) bool)
 		} else if strings.ContainsAny(value, `="`) {
 			isPair = false
 		}
-		if line = rest; isPair && !visit(appendFieldName(name, key), value) {
+		if line = rest; isPair && !visit(AppendFieldName(name, key), value) {
 			break
 		}
 	}

@@ -49,6 +49,7 @@ func NewRegexMonitor(ctx context.Context, yield func()) *RegexMonitor {
 func MonitorRegexes(conditions []*Condition, monitor *RegexMonitor) {
 	for _, c := range conditions {
 		c.monitor = monitor
+		c.setMonitor(monitor)
 		for _, alternative := range c.alternatives {
 			MonitorRegexes(alternative, monitor)
 		}
@@ -95,6 +96,18 @@ func (m *RegexMonitor) matchText(regex compiledRegex, text []byte) bool {
 		return m.addWork(work) && regex.Match(text)
 	}
 	return regex.MatchReader(&monitoredReader{monitor: m, text: text, workPerByte: regex.instructionCount})
+}
+
+// findSubmatches is matchText with the result of regexp.Regexp.FindSubmatchIndex.
+func (m *RegexMonitor) findSubmatches(regex compiledRegex, text []byte) []int {
+	// Each thread of a match copies the bounds of all groups.
+	workPerByte := regex.instructionCount * (1 + regex.NumSubexp()/8)
+	if work := len(text) * workPerByte; m != nil && work > maxUninterruptedWork {
+		return regex.FindReaderSubmatchIndex(&monitoredReader{monitor: m, text: text, workPerByte: workPerByte})
+	} else if m != nil && work >= minCountedWork && !m.addWork(work) {
+		return nil
+	}
+	return regex.FindSubmatchIndex(text)
 }
 
 // monitoredReader is an io.RuneReader of text that ends early if monitor interrupts it.

@@ -91,7 +91,31 @@ func (s *Statistics) merge(other *Statistics) {
 
 // EstimatePercentile returns, within 1.6%, the least value that percent of the values do not exceed.
 func (s *Statistics) EstimatePercentile(percent uint64) float64 {
-	rank, passedCount := (s.Count*percent+99)/100, uint64(0)
+	return s.estimateValue((s.Count*percent + 99) / 100)
+}
+
+// EstimateQuantile interpolates between the estimates of the two values around quantile, which is from 0 to 1.
+func (s *Statistics) EstimateQuantile(quantile float64) float64 {
+	index, weight := math.Modf(quantile * float64(s.Count-1))
+	lower := s.Min
+	if index > 0 {
+		lower = s.estimateValue(uint64(index) + 1)
+	}
+	return lower*(1-weight) + s.estimateValue(uint64(index)+2)*weight
+}
+
+// MergeStatistics returns the statistics of the numbers of all parts.
+func MergeStatistics(parts []*Statistics) *Statistics {
+	merged := newStatistics()
+	for _, part := range parts {
+		merged.merge(part)
+	}
+	return merged
+}
+
+// estimateValue returns the value with rank, counted from 1.
+func (s *Statistics) estimateValue(rank uint64) float64 {
+	var passedCount uint64
 	for _, bucket := range s.buckets {
 		if passedCount += bucket & bucketCountMask; passedCount >= rank && rank < s.Count {
 			return min(max(getBucketValue(bucket), s.Min), s.Max)

@@ -192,7 +192,8 @@ type Accessor struct {
 	// searchesNested is true if the key also names entries of maps and of all other attribute lists.
 	searchesNested bool
 	// operands holds those of key.Computation.
-	operands []Accessor
+	operands     []Accessor
+	lineFunction *LineFunction
 }
 
 // NewAccessor returns the accessor of key in the rows of signal.

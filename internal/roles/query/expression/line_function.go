@@ -1,0 +1,261 @@
+package expression
+
+import (
+	"encoding/json"
+	"errors"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/parquet-go/jsonlite"
+)
+
+// The functions of a line, which is their operand, or without one the text of the body.
+const (
+	// FunctionLine is the line, and FunctionLength its size in bytes.
+	FunctionLine   Function = "line"
+	FunctionLength Function = "length"
+	// FunctionDecolorize is the line without its ANSI color codes.
+	FunctionDecolorize Function = "decolorize"
+	// FunctionJSON and FunctionLogfmt are the first field of the line that has the name Text and a value.
+	FunctionJSON   Function = "json"
+	FunctionLogfmt Function = "logfmt"
+	// FunctionJSONPath is the value under the path Text, such as servers[0].name or headers["User-Agent"].
+	FunctionJSONPath Function = "json_path"
+	// FunctionJSONError is Text if the line is no JSON object.
+	FunctionJSONError Function = "json_error"
+	// FunctionPattern and FunctionRegexp are the capture with the name Member of the expression Text.
+	FunctionPattern Function = "pattern"
+	FunctionRegexp  Function = "regexp"
+	// FunctionContains is "true" if the line contains Text, else "false".
+	FunctionContains Function = "contains"
+	// FunctionContainsIP is FunctionContains for an IP address in Text, which is an address, a range or a CIDR prefix.
+	FunctionContainsIP Function = "contains_ip"
+	// FunctionIsIP is FunctionContainsIP for a line that is one address.
+	FunctionIsIP Function = "is_ip"
+)
+
+var (
+	colorCode      = regexp.MustCompile("\x1b\\[[0-9;:]*[mK]")
+	patternCapture = regexp.MustCompile(`<[A-Za-z_][A-Za-z0-9_]*>`)
+	jsonPathStep   = regexp.MustCompile(`^(?:\.([A-Za-z_][A-Za-z0-9_]*)|\[(\d{1,9})\]|\[("(?:[^"\\]|\\.)*")\])`)
+	captureName    = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]*$`)
+)
+
+// LineFunction is a compiled function of a line. It is safe for concurrent use.
+type LineFunction struct {
+	// Monitor may be nil.
+	Monitor *RegexMonitor
+	// Captures has the name of each capture of a pattern or a regular expression, or an empty string for an unnamed one.
+	Captures []string
+	// Literals has the text before each capture of a pattern, and that after the last.
+	Literals []string
+
+	function    Function
+	text        string
+	regex       compiledRegex
+	path        []jsonStep
+	first, last netip.Addr
+}
+
+// jsonStep selects the member key of an object if index is negative, else an element of an array.
+type jsonStep struct {
+	key   string
+	index int
+}
+
+// CompileLineFunction returns errors that do not hold text. After an error, the result computes nothing.
+func CompileLineFunction(function Function, text string) (f *LineFunction, err error) {
+	f = &LineFunction{function: function, text: text}
+	switch {
+	case len(text) > MaxValueBytes:
+		err = errors.New("the string is longer than " + strconv.Itoa(MaxValueBytes) + " bytes")
+	case function == FunctionPattern:
+		err = f.compilePattern()
+	case function == FunctionRegexp:
+		if f.regex, err = compileRegex(text); err == nil {
+			f.Captures = f.regex.SubexpNames()[1:]
+		}
+	case function == FunctionJSONPath:
+		err = f.compilePath()
+	case function == FunctionContainsIP || function == FunctionIsIP:
+		err = f.compileAddresses()
+	}
+	for index, name := range f.Captures {
+		if name != "" && (!captureName.MatchString(name) || slices.Contains(f.Captures[:index], name)) {
+			err = errors.New("the name of a capture is repeated or is no label name")
+		}
+	}
+	if err != nil {
+		return new(LineFunction), err
+	}
+	return f, nil
+}
+
+func (f *LineFunction) compilePattern() error {
+	f.Literals = patternCapture.Split(f.text, -1)
+	for index, capture := range patternCapture.FindAllString(f.text, -1) {
+		if index > 0 && f.Literals[index] == "" {
+			return errors.New("the pattern has two captures without a literal between them")
+		}
+		if capture == "<_>" {
+			capture = ""
+		}
+		f.Captures = append(f.Captures, strings.Trim(capture, "<>"))
+	}
+	return nil
+}
+
+func (f *LineFunction) compilePath() error {
+	rest := f.text
+	if !strings.HasPrefix(rest, "[") {
+		rest = "." + rest
+	}
+	for rest != "" {
+		match, err := jsonPathStep.FindStringSubmatch(rest), error(nil)
+		step := jsonStep{index: -1}
+		switch {
+		case match == nil:
+			err = strconv.ErrSyntax
+		case match[2] != "":
+			step.index, err = strconv.Atoi(match[2])
+		case match[3] != "":
+			step.key, err = strconv.Unquote(match[3])
+		default:
+			step.key = match[1]
+		}
+		if err != nil {
+			return errors.New(`expected a JSON path such as servers[0].name or headers["User-Agent"]`)
+		}
+		f.path, rest = append(f.path, step), rest[len(match[0]):]
+	}
+	return nil
+}
+
+func (f *LineFunction) compileAddresses() error {
+	if prefix, err := netip.ParsePrefix(f.text); err == nil {
+		last := prefix.Addr().AsSlice()
+		for bit := prefix.Bits(); bit < 8*len(last); bit++ {
+			last[bit/8] |= 0x80 >> (bit % 8)
+		}
+		f.first = prefix.Masked().Addr()
+		f.last, _ = netip.AddrFromSlice(last)
+		return nil
+	}
+	first, last, isRange := strings.Cut(f.text, "-")
+	if !isRange {
+		last = first
+	}
+	var firstErr, lastErr error
+	f.first, firstErr = netip.ParseAddr(first)
+	f.last, lastErr = netip.ParseAddr(last)
+	if firstErr != nil || lastErr != nil || f.first.Is4() != f.last.Is4() || f.last.Less(f.first) {
+		return errors.New("expected an IP address, a range FIRST-LAST or a CIDR prefix")
+	}
+	return nil
+}
+
+// Compute returns the result of f for line.
+func (f *LineFunction) Compute(line, member string) (result string) {
+	selectField := func(name []byte, value string) bool {
+		if string(name) == f.text {
+			result = value
+		}
+		return result == ""
+	}
+	switch f.function {
+	case FunctionLine:
+		return line
+	case FunctionLength:
+		return strconv.Itoa(len(line))
+	case FunctionDecolorize:
+		return colorCode.ReplaceAllLiteralString(line, "")
+	case FunctionContains:
+		return strconv.FormatBool(strings.Contains(line, f.text))
+	case FunctionContainsIP:
+		return strconv.FormatBool(f.containsAddress(line))
+	case FunctionIsIP:
+		return strconv.FormatBool(f.isAddress(line))
+	case FunctionJSON:
+		ForEachJSONField(line, selectField)
+	case FunctionLogfmt:
+		ForEachLogfmtField(line, selectField)
+	case FunctionJSONPath:
+		return f.followPath(line)
+	case FunctionJSONError:
+		if !ForEachJSONField(line, func([]byte, string) bool { return true }) {
+			return f.text
+		}
+	case FunctionPattern, FunctionRegexp:
+		if index := slices.Index(f.Captures, member); index >= 0 {
+			return f.ListCaptures(line)[index]
+		}
+	}
+	return result
+}
+
+// ListCaptures returns the text of each of f.Captures in line.
+func (f *LineFunction) ListCaptures(line string) []string {
+	values := make([]string, len(f.Captures))
+	if f.function == FunctionRegexp {
+		bounds := f.Monitor.findSubmatches(f.regex, []byte(line))
+		for index := 0; bounds != nil && index < len(values); index++ {
+			if start := bounds[2*index+2]; start >= 0 {
+				values[index] = line[start:bounds[2*index+3]]
+			}
+		}
+		return values
+	}
+	rest, isMatch := strings.CutPrefix(line, f.Literals[0])
+	for index := 0; isMatch && index < len(values); index++ {
+		if values[index] = rest; f.Literals[index+1] != "" {
+			values[index], rest, isMatch = strings.Cut(rest, f.Literals[index+1])
+		}
+	}
+	return values
+}
+
+func (f *LineFunction) followPath(line string) string {
+	// Valid also bounds the depth, and so the recursion of Parse.
+	if !json.Valid([]byte(line)) {
+		return ""
+	}
+	value, err := jsonlite.Parse(line)
+	for _, step := range f.path {
+		switch {
+		case err != nil || value == nil:
+			return ""
+		case step.index < 0 && value.Kind() == jsonlite.Object:
+			value = value.Lookup(step.key)
+		case step.index >= 0 && value.Kind() == jsonlite.Array && step.index < value.Len():
+			value = value.Index(step.index)
+		default:
+			return ""
+		}
+	}
+	if value == nil || value.Kind() == jsonlite.Null {
+		return ""
+	}
+	return value.String()
+}
+
+func (f *LineFunction) isAddress(text string) bool {
+	address, err := netip.ParseAddr(text)
+	return err == nil && !address.Less(f.first) && !f.last.Less(address)
+}
+
+// containsAddress tests each longest run of the characters of an address, also without the punctuation after it.
+func (f *LineFunction) containsAddress(line string) bool {
+	characters := "0123456789."
+	if !f.first.Is4() {
+		characters += "abcdefABCDEF:"
+	}
+	for word := range strings.FieldsFuncSeq(line, func(character rune) bool { return !strings.ContainsRune(characters, character) }) {
+		if word = strings.Trim(word, "."); len(word) >= len("::") && (f.isAddress(word) || f.isAddress(strings.TrimSuffix(word, ":"))) {
+			return true
+		}
+	}
+	return false
+}

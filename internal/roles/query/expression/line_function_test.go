@@ -1,0 +1,23 @@
+package expression
+
+import (
+	"strings"
+	"testing"
+)
+
+func FuzzLineFunction(f *testing.F) {
+	f.Add(`a[0]["b"]`, `{"a": [{"b": 1}]}`)
+	f.Add(`a.b`, `{"a": {"b" 1,}}`)
+	f.Add(`<a> - <_>`, "x - y")
+	f.Add(`(?P<a>x)|y`, "y")
+	f.Add(`::1/127`, "[::1]:80")
+	f.Fuzz(func(t *testing.T, text, line string) {
+		for _, function := range []Function{FunctionPattern, FunctionRegexp, FunctionJSONPath, FunctionContainsIP, FunctionDecolorize} {
+			compiled, err := CompileLineFunction(function, text)
+			result := compiled.Compute(line, "a")
+			if isCapture := function == FunctionPattern || function == FunctionRegexp; err != nil && result != "" || isCapture && !strings.Contains(line, result) {
+				t.Fatalf("%s %q of %q = %q, %v, expected a part of the line, and nothing after an error", function, text, line, result, err)
+			}
+		}
+	})
+}
