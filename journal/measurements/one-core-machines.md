@@ -19,7 +19,7 @@ The load is that of the manual: stock gRPC senders with gzip, TLS, 5% retries an
 | Event | At, s | Ack p99 of each 10 s, ms |
 |---|--:|---|
 | None | 20 to 110 | 77 to 90, and once 126 |
-| Three collectors lose 20 to 36% of their time to their hosts | 110 to 150 | 136 to 719. No leadership moved. |
+| Two of the three generators lose half a core to their hosts | 110 to 150 | 136 to 719. I first blamed the stolen time of three collectors, which does not coincide with it. |
 | A collector is destroyed | 150 | 242, then 10,213, which is the timeout of the senders that had chosen it, then 101 |
 | A storage node is destroyed | 200 | 121, then 69 to 85 |
 | The zone of the controller leader is cut off, also from the senders | 270 to 330 | Up to 30,349. The full rate is back after 10 s, and the backlog is gone before the heal. |
