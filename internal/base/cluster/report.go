@@ -140,6 +140,8 @@ type LeaderReport struct {
 	Synced []Epoch `json:"synced"`
 	// OpenSlots lists the slots for which the partition accepts batches.
 	OpenSlots []SlotRange `json:"open_slots"`
+	// HasReplacedLeader is set if the previous leader has not handed over.
+	HasReplacedLeader bool `json:"has_replaced_leader,omitempty"`
 	// HasStandingQueue is set while the leader is congested, and no recent batch has passed without a wait.
 	HasStandingQueue bool `json:"has_standing_queue,omitempty"`
 	// IngestRefusal, unless empty, is why a follower makes the leader refuse batches.

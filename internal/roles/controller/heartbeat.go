@@ -32,7 +32,9 @@ func (l *leadership) receiveHeartbeat(ctx context.Context, from cluster.NodeID, 
 	if request.Boot != record.Boot {
 		return nil, status.Errorf(status.Conflict, "heartbeat of boot %d of node %s, expected boot %d", request.Boot, from, record.Boot)
 	}
-	l.liveness.recordHeartbeat(current.clusterMap, from, request)
+	if l.liveness.recordHeartbeat(current.clusterMap, from, request) {
+		l.requestPlan()
+	}
 	l.changed.Notify()
 	response := &HeartbeatResponse{Uptime: l.config.Clock.AdvanceUptime(request.Uptime), LayoutVersion: current.layout.Version, RecoveredMapVersion: current.RecoveredMapVersion}
 	if l.config.LedgerHead != nil {

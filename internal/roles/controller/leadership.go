@@ -14,6 +14,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/catalog"
 	"github.com/torvik/tombline/internal/roles/placement"
 )
@@ -106,6 +107,8 @@ func (l *leadership) requestPlan() {
 func (l *leadership) runPlanner(ctx context.Context, term uint64) {
 	ticker := time.NewTicker(planInterval)
 	defer ticker.Stop()
+	var requests sync.WaitGroup
+	defer requests.Wait()
 	nodeCount, lastJoin := 0, time.Now()
 	var previousNodes map[cluster.NodeID]placement.NodeCondition
 	for {
@@ -160,6 +163,10 @@ func (l *leadership) runPlanner(ctx context.Context, term uint64) {
 		}
 		if next := l.state.Load(); next != current {
 			l.logReplicaChanges(current.clusterMap, next.clusterMap)
+			// The handovers of a chain must be simultaneous, or its nodes lead two partitions meanwhile.
+			for _, node := range l.liveness.listOutgoingLeaders(current.clusterMap, next.clusterMap) {
+				requests.Go(func() { control.RequestHeartbeat(ctx, l.transport, node) })
+			}
 		}
 	}
 }

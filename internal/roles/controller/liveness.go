@@ -60,6 +60,8 @@ type contact struct {
 	// lastHeard is zero until the first call; upSince is the end of the last outage.
 	lastHeard, upSince, lastSlow, lastDiskDefect time.Time
 	isDown, isQuarantined                        bool
+	// replacedAt is when another node last reported that it was elected in place of this one.
+	replacedAt time.Time
 	// returnedAt is zero unless this leader has counted the node as down.
 	returnedAt time.Time
 	// downCounter is the value of liveness.version.Counter when either last changed.
@@ -170,13 +172,13 @@ func (l *liveness) recordReplacement(id cluster.NodeID) {
 	l.setDownLocked(l.getContactLocked(id), true)
 }
 
-// recordHeartbeat records request, unless a later one has overtaken it.
-func (l *liveness) recordHeartbeat(clusterMap *cluster.Map, id cluster.NodeID, request *HeartbeatRequest) {
+// recordHeartbeat records request, unless a later one has overtaken it. It reports whether request is the first to show an election.
+func (l *liveness) recordHeartbeat(clusterMap *cluster.Map, id cluster.NodeID, request *HeartbeatRequest) (hasElection bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	c := l.getContactLocked(id)
 	if slices.Compare([]uint64{request.Boot, request.Sequence}, []uint64{c.boot, c.sequence}) < 0 {
-		return
+		return false
 	}
 	l.recordContactLocked(c, request.Report != nil && request.Report.Serving)
 	c.boot, c.sequence, c.report, c.syncLatency = request.Boot, request.Sequence, request.Report, request.SyncLatency
@@ -185,7 +187,7 @@ func (l *liveness) recordHeartbeat(clusterMap *cluster.Map, id cluster.NodeID, r
 		c.storedMapVersion = request.StoredMapVersion
 	}
 	if request.Report == nil {
-		return
+		return false
 	}
 	if request.Report.IsDiskLow || len(request.Report.WriteErrors) > 0 {
 		c.lastDiskDefect = time.Now()
@@ -203,6 +205,9 @@ func (l *liveness) recordHeartbeat(clusterMap *cluster.Map, id cluster.NodeID, r
 				continue
 			}
 		}
+		if report.HasReplacedLeader && hint.node != id && hint.node != 0 {
+			l.getContactLocked(hint.node).replacedAt, hasElection = time.Now(), true
+		}
 		// A new leadership would otherwise send every leader to every node.
 		if hint.node != id && (hint.node != 0 || id != partition.GetPreferredNode()) {
 			l.version.Counter++
@@ -210,6 +215,21 @@ func (l *liveness) recordHeartbeat(clusterMap *cluster.Map, id cluster.NodeID, r
 		}
 		l.leaders[partition.ID] = leaderHint{node: id, recoveryCount: partition.LogRecoveryCount, term: report.Term, counter: hint.counter}
 	}
+	return hasElection
+}
+
+// listOutgoingLeaders returns the leaders of the partitions whose preferred leader next changes to another node than them.
+func (l *liveness) listOutgoingLeaders(previous, next *cluster.Map) (nodes []cluster.NodeID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for index := range previous.Partitions {
+		partition := &next.Partitions[index]
+		if leader := l.leaders[partition.ID].node; partition.PreferredLeader != previous.Partitions[index].PreferredLeader &&
+			leader != 0 && leader != partition.GetPreferredNode() && !slices.Contains(nodes, leader) {
+			nodes = append(nodes, leader)
+		}
+	}
+	return nodes
 }
 
 func hasLogReplica(partition *cluster.Partition, id cluster.NodeID) bool {
@@ -341,7 +361,7 @@ func (l *liveness) buildInput(current *state, repairDelay time.Duration) placeme
 			Overdue:  c.isUp() && l.getSilenceLocked(c) > interval*3/2,
 			Up:       c.isUp(),
 			Down:     c.isDown,
-			Slow:     !c.lastSlow.IsZero() && time.Since(c.lastSlow) < slowHoldTime,
+			Slow:     !c.lastSlow.IsZero() && time.Since(c.lastSlow) < slowHoldTime || c.replacedAt.After(c.lastHeard),
 			Draining: record.Dismissed,
 			Lost:     c.isDown && l.getSilenceLocked(c) > repairDelay,
 			Unusable: record.Quarantined || record.Decommissioned || (record.Replaced && !c.isUp()),

@@ -38,7 +38,7 @@ import (
 // Config configures a Service.
 type Config struct {
 	// PartitionCount is the size of the first placement. The default is one
-	// partition for each collector.
+	// partition for each collector but the spare ones.
 	PartitionCount int
 	// ExpectedNodeCount delays the first placement until that many nodes have
 	// joined. By default it is made when joins pause.

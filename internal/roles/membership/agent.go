@@ -88,7 +88,7 @@ type Agent struct {
 	storedMap     *cluster.Map
 	isMapUnstored bool
 
-	reportSoon            chan struct{}
+	reportSoon, reportNow chan struct{}
 	isQuarantineRequested atomic.Bool
 
 	// recoveredMapVersion is that of the last heartbeat response. It is set before clusterMap.
@@ -129,11 +129,11 @@ func NewAgent(env platform.Env, identity *Identity, config Config) (*Agent, erro
 	}
 	a := &Agent{
 		env: env, identity: identity, config: config,
-		reportSoon: make(chan struct{}, 1),
-		addresses:  map[cluster.NodeID]string{},
-		leaders:    map[cluster.PartitionID]cluster.NodeID{},
-		down:       map[cluster.NodeID]bool{},
-		peers:      identity.content.Load().Peers,
+		reportSoon: make(chan struct{}, 1), reportNow: make(chan struct{}, 1),
+		addresses: map[cluster.NodeID]string{},
+		leaders:   map[cluster.PartitionID]cluster.NodeID{},
+		down:      map[cluster.NodeID]bool{},
+		peers:     identity.content.Load().Peers,
 	}
 	for _, peer := range a.peers {
 		a.addresses[peer.ID] = peer.Address

@@ -33,6 +33,7 @@ func (a *Agent) Run(ctx context.Context, collect func() cluster.Report) error {
 	defer workers.Wait()
 	defer cancel()
 	readMapMethod.Handle(a.transport, a.handleReadMap)
+	control.RequestHeartbeatMethod.Handle(a.transport, a.handleHeartbeatRequest)
 	workers.Go(func() { a.publishGenerations(ctx) })
 	workers.Go(func() { a.config.Layouts.Run(ctx, a, a.transport, a.client) })
 
@@ -115,22 +116,35 @@ func (a *Agent) ReportSoon() {
 	}
 }
 
+func (a *Agent) handleHeartbeatRequest(context.Context, cluster.NodeID, *struct{}) (*struct{}, error) {
+	select {
+	case a.reportNow <- struct{}{}:
+	default:
+	}
+	return &struct{}{}, nil
+}
+
 // waitForNextHeartbeat returns when the heartbeat after the one at previous is due.
 func (a *Agent) waitForNextHeartbeat(ctx context.Context, previous time.Time) error {
 	clusterMap := a.Map()
 	gap, interval := controller.GetHeartbeatTiming(len(clusterMap.Nodes))
 	// The jitter spreads out nodes that a change of the controller leader has aligned.
 	interval = interval*9/10 + platform.AddJitter(interval/15)
-	if err := platform.Sleep(ctx, min(gap, interval)-time.Since(previous)); err != nil {
-		return err
+	timer := time.NewTimer(min(gap, interval) - time.Since(previous))
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-a.reportNow:
+		return ctx.Err()
+	case <-ctx.Done():
 	}
 	if len(clusterMap.Partitions) == 0 {
 		interval = min(interval, max(unplacedHeartbeatInterval, 2*gap))
 	}
-	timer := time.NewTimer(interval - time.Since(previous))
-	defer timer.Stop()
+	timer.Reset(interval - time.Since(previous))
 	select {
 	case <-timer.C:
+	case <-a.reportNow:
 	case <-a.reportSoon:
 	case <-ctx.Done():
 	}

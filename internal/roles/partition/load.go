@@ -12,7 +12,7 @@ import (
 
 const (
 	// utilizationPeriod is the time constant of the mean utilization.
-	utilizationPeriod = 8 * time.Second
+	utilizationPeriod = 4 * time.Second
 	probeSampleCount  = 5
 )
 

@@ -16,6 +16,9 @@ const (
 	HighUtilization = 0.9
 	// No leadership moves for its count from a node below lowUtilization to one that then exceeds it.
 	lowUtilization = 0.7
+	// A leader above busyUtilization passes a leadership to a spare node, if both that node and the median leader then have minUtilizationGain less.
+	busyUtilization    = 0.85
+	minUtilizationGain = 0.1
 )
 
 // ComputeFairLeaderCount returns the most leaderships that do not make a collector much busier than one with meanCount.
@@ -65,6 +68,7 @@ func (p *planner) planLeaders(firstNewPartition int) {
 		return node.HasRole(cluster.RoleCollector) && p.Nodes[node.ID].Up
 	}), 1)
 	b.meanLeaderCount = float64(len(p.partitions)) / float64(collectorCount)
+	b.fillVacancies()
 	b.relieveLateNodes(collectorCount)
 	b.shiftWhile(func(source, target cluster.NodeID) bool {
 		if len(b.led[target])+2 > len(b.led[source]) {
@@ -75,11 +79,46 @@ func (p *planner) planLeaders(firstNewPartition int) {
 			return p.Nodes[source].Overloaded && !p.Nodes[target].Stalled
 		}
 		// The prediction is too high for a node that is catching up, so it must not keep a busy source overloaded.
-		return p.Nodes[source].Load.Utilization > lowUtilization || b.predictUtilization(target) < lowUtilization
+		return max(float64(p.Nodes[source].Load.Utilization), b.predictUtilization(source, 0)) > lowUtilization || b.predictUtilization(target, 1) < lowUtilization
 	}, func(source cluster.NodeID) bool { return len(b.led[source]) > 1 })
+	b.relieveBusyNodes()
 }
 
-// relieveLateNodes passes the leaderships of the delayed nodes, and the surplus of the overloaded ones, to other replicas.
+// fillVacancies passes the leaderships of the delayed nodes along chains to the nodes
+// below the fair count. No node of a chain then leads more than its share, so that needs no spare CPU time on a leader.
+func (b *leaderBalancer) fillVacancies() {
+	b.shiftWhile(func(_, target cluster.NodeID) bool { return b.hasVacancy(target) }, func(source cluster.NodeID) bool { return b.Nodes[source].Delayed })
+}
+
+// relieveBusyNodes makes the slowest machines the spare ones, before their queues delay their batches.
+func (b *leaderBalancer) relieveBusyNodes() {
+	var utilizations []float64
+	for node := range b.led {
+		if utilization := b.predictUtilization(node, 0); utilization > 0 && len(b.led[node]) > 0 {
+			utilizations = append(utilizations, utilization)
+		}
+	}
+	if len(utilizations) == 0 {
+		return
+	}
+	slices.Sort(utilizations)
+	threshold := max(busyUtilization, utilizations[len(utilizations)/2]+minUtilizationGain)
+	b.shiftWhile(func(source, target cluster.NodeID) bool {
+		predicted := b.predictUtilization(target, 1)
+		return b.hasVacancy(target) && predicted > 0 && predicted < min(busyUtilization, float64(b.Nodes[source].Load.Utilization)-minUtilizationGain)
+	}, func(source cluster.NodeID) bool {
+		// The prediction is lower if this plan has relieved source, and higher if it has just received its leadership.
+		return min(float64(b.Nodes[source].Load.Utilization), b.predictUtilization(source, 0)) > threshold
+	})
+}
+
+// hasVacancy reports whether node is responsive, and leads fewer partitions than its share.
+func (b *leaderBalancer) hasVacancy(node cluster.NodeID) bool {
+	condition := b.Nodes[node]
+	return len(b.led[node]) < ComputeFairLeaderCount(b.meanLeaderCount) && !condition.isLate() && !condition.Overdue && condition.Load.Utilization < HighUtilization
+}
+
+// relieveLateNodes passes the remaining leaderships of the delayed nodes, and the surplus of the overloaded ones, to other replicas.
 func (b *leaderBalancer) relieveLateNodes(collectorCount int) {
 	fairCount := ComputeFairLeaderCount(b.meanLeaderCount)
 	// In a small cluster, one node can have more leaderships than its peers could take one each.
@@ -100,7 +139,7 @@ func (b *leaderBalancer) relieveLateNodes(collectorCount int) {
 			candidates := filter(partition.Log, func(replica cluster.Replica) bool {
 				target := b.Nodes[replica.Node]
 				return replica.Node != source && b.isEligibleLeader(partition, replica) && !target.Delayed &&
-					b.predictUtilization(replica.Node) < HighUtilization && len(b.led[replica.Node]) < limit
+					b.predictUtilization(replica.Node, 1) < HighUtilization && len(b.led[replica.Node]) < limit
 			})
 			if len(candidates) > 0 {
 				b.reassign(source, partition, slices.MinFunc(candidates, func(first, second cluster.Replica) int {
@@ -117,13 +156,13 @@ func (b *leaderBalancer) isEligibleLeader(partition *cluster.Partition, replica 
 	return b.isBestLeader(partition, replica) && (condition.Stable && !condition.HadDiskDefect || int(partition.ID) >= b.firstNewPartition)
 }
 
-// predictUtilization returns that of node with one more leadership than it is assigned, or 0 if it is unknown.
-func (b *leaderBalancer) predictUtilization(node cluster.NodeID) float64 {
+// predictUtilization returns that of node with addedCount more leaderships than it is assigned, or 0 if it is unknown.
+func (b *leaderBalancer) predictUtilization(node cluster.NodeID, addedCount int) float64 {
 	load := b.Nodes[node].Load
 	getWork := func(leaderCount float64) float64 {
 		return 1 - leaderWorkShare + leaderWorkShare*leaderCount/b.meanLeaderCount
 	}
-	return float64(load.Utilization) * getWork(float64(len(b.led[node])+1)) / getWork(float64(load.LeaderCount))
+	return float64(load.Utilization) * getWork(float64(len(b.led[node])+addedCount)) / getWork(float64(load.LeaderCount))
 }
 
 // shiftWhile moves leaderships from the nodes that isSource accepts, until isImprovement accepts no target for any.
@@ -204,7 +243,10 @@ func (b *leaderBalancer) shiftLeadership(start cluster.NodeID, steps map[cluster
 				}
 				steps[replica.Node] = leaderStep{source: queue[0], partition: partition, replica: replica}
 				if !isImprovement(start, replica.Node) {
-					queue = append(queue, replica.Node)
+					// A handover to a late or silent node would delay one more partition.
+					if condition := b.Nodes[replica.Node]; !condition.Delayed && !condition.Overdue {
+						queue = append(queue, replica.Node)
+					}
 					continue
 				}
 				for node := replica.Node; node != start; node = steps[node].source {

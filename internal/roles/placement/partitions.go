@@ -10,8 +10,12 @@ import (
 // MaxPartitionCount leaves each partition 16 slots.
 const MaxPartitionCount = cluster.SlotCount / 16
 
+// One in spareDivisor collectors of a new cluster leads no partition, and takes the leadership
+// that another has lost. journal/decisions/spare-collectors.md has the measurements.
+const spareDivisor = 10
+
 // AddPartitions places new partitions until there are count, or one for each
-// collector if count is 0. The first partitions of a cluster share all slots;
+// collector but the spare ones if count is 0. The first partitions of a cluster share all slots;
 // later ones start without any and receive theirs from PlanStep.
 func AddPartitions(input Input, count int) (Plan, error) {
 	p := newPlanner(input)
@@ -25,7 +29,8 @@ func AddPartitions(input Input, count int) (Plan, error) {
 		pools = append(pools, pool)
 	}
 	if count == 0 {
-		count = min(len(pools[0].candidates), MaxPartitionCount)
+		collectorCount := len(pools[0].candidates)
+		count = min(collectorCount-collectorCount/spareDivisor, MaxPartitionCount)
 	}
 	if count < oldCount || count > MaxPartitionCount {
 		return Plan{}, status.Errorf(status.InvalidArgument, "count is %d, expected between the current %d and %d", count, oldCount, MaxPartitionCount)

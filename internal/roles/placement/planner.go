@@ -38,7 +38,7 @@ type NodeCondition struct {
 	Stable bool
 	// HasJustReturned is set shortly after the node was Down.
 	HasJustReturned bool
-	// Slow nodes transfer leadership.
+	// Slow nodes transfer leadership. They have a slow disk, or have been silent since an election replaced them.
 	Slow bool
 	// A Delayed collector has responded late with no more than its share of the leaderships, and passes them all on.
 	// It is also Stalled if it has been late without any, and HasLastingDelay if it has been late for long and still is.
@@ -243,7 +243,8 @@ type planner struct {
 	isChanged  map[cluster.PartitionID]bool
 	slots      []cluster.SlotAssignment // nil while unchanged
 	// peers holds the pairs of nodes that share a partition; see countPeerConflicts.
-	peers map[[2]cluster.NodeID]peerKind
+	peers      map[[2]cluster.NodeID]peerKind
+	peerCounts map[cluster.NodeID]int
 }
 
 func newPlanner(input Input) *planner {

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -105,7 +106,9 @@ func (p *planner) countZoneConflicts(replica cluster.Replica, replicas []cluster
 // selectTarget returns the best node for a new replica of partition that stays
 // together with others, or nil if no candidate is accepted. It prefers an unused
 // zone, then a low load, then a zone with a low mean load (or the last free nodes
-// would all be in one zone), then the fewest conflicts by countPeerConflicts.
+// would all be in one zone), then the fewest conflicts by countPeerConflicts. A log then takes
+// a pseudorandom node, so that a short chain of handovers leads from every node to a spare one,
+// and a storage replica the node with the fewest peers.
 func (p *planner) selectTarget(pool *pool, partition *cluster.Partition, others []cluster.Replica, accept func(cluster.NodeID) bool) *cluster.Node {
 	replicas := *pool.selectReplicas(partition)
 	var replicaBytes int64
@@ -118,9 +121,9 @@ func (p *planner) selectTarget(pool *pool, partition *cluster.Partition, others 
 		occupying = filter(replicas, func(replica cluster.Replica) bool { return replica.State != cluster.ReplicaDestroying })
 	}
 	var target *cluster.Node
-	var lowestScore [4]int
+	var lowestScore [5]int
 	for _, zone := range pool.zones {
-		score := [4]int{p.countInZone(zone[0].Zone, others)}
+		score := [5]int{p.countInZone(zone[0].Zone, others)}
 		for _, node := range zone {
 			score[2] += pool.load[node.ID]
 		}
@@ -135,7 +138,11 @@ func (p *planner) selectTarget(pool *pool, partition *cluster.Partition, others 
 				slices.ContainsFunc(occupying, func(replica cluster.Replica) bool { return replica.Node == node.ID }) {
 				continue
 			}
-			score[3] = p.countPeerConflicts(pool, partition, others, node.ID)
+			if score[3] = p.countPeerConflicts(pool, partition, others, node.ID); pool.isLog() {
+				score[4] = rand.New(rand.NewPCG(uint64(node.ID), uint64(partition.ID))).Int()
+			} else {
+				score[4] = p.peerCounts[node.ID]
+			}
 			if target == nil || slices.Compare(score[:], lowestScore[:]) < 0 {
 				target, lowestScore = node, score
 			}
@@ -151,7 +158,7 @@ func acceptAnyNode(cluster.NodeID) bool { return true }
 // make up a whole group. A storage replica prefers existing peers, which keeps the connections of a node few.
 func (p *planner) countPeerConflicts(pool *pool, partition *cluster.Partition, others []cluster.Replica, node cluster.NodeID) int {
 	if p.peers == nil {
-		p.peers = map[[2]cluster.NodeID]peerKind{}
+		p.peers, p.peerCounts = map[[2]cluster.NodeID]peerKind{}, map[cluster.NodeID]int{}
 		for index := range p.partitions {
 			p.recordPeers(&p.partitions[index])
 		}
@@ -181,6 +188,9 @@ func (p *planner) recordPeers(partition *cluster.Partition) {
 			kind, pair := storagePeer, [2]cluster.NodeID{first.Node, second.Node}
 			if max(firstIndex, secondIndex) < len(partition.Log) {
 				kind = logPeer
+			}
+			if p.peers[pair] == noPeer {
+				p.peerCounts[first.Node]++
 			}
 			p.peers[pair] = max(p.peers[pair], kind)
 		}

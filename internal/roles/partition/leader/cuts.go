@@ -25,13 +25,14 @@ const (
 	minReplicatedVoterCount = 3
 	// leaderLoopInterval is the longest time between two iterations of the loop of the leader.
 	leaderLoopInterval = time.Second
-	// handoverInterval is the least time between two attempts to hand over leadership.
+	// handoverInterval is the least time between two attempts to hand over to one replica. It also follows
+	// the start of a term, because the preferred leader may just have given its leadership up.
 	handoverInterval = 5 * time.Second
 )
 
 // runCuts cuts the log, publishes the progress of storage and follows the placement, until the term ends.
 func (l *Leader) runCuts() {
-	handoverAt := time.Now()
+	handoverAt, preferred := time.Now(), l.log.GetPlacement().PreferredLeader
 	timer := time.NewTimer(leaderLoopInterval)
 	defer timer.Stop()
 	for {
@@ -44,7 +45,10 @@ func (l *Leader) runCuts() {
 		if l.publishProgress(clusterMap) {
 			placement := clusterMap.FindPartition(l.log.Partition)
 			raftStatus := l.reconcileMembers(placement)
-			if placement.PreferredLeader != l.log.Epoch && time.Since(handoverAt) > handoverInterval && l.transferTowards(placement.PreferredLeader, raftStatus) {
+			if placement.PreferredLeader != preferred {
+				handoverAt, preferred = time.Time{}, placement.PreferredLeader
+			}
+			if preferred != l.log.Epoch && time.Since(handoverAt) > handoverInterval && l.transferTowards(preferred, raftStatus) {
 				handoverAt = time.Now()
 			}
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/roles/partition/batches"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
@@ -106,6 +107,8 @@ func (l *Leader) Run() {
 	defer workers.Wait()
 	if l.log.Group.Status().HasReplacedLeader {
 		workers.Go(func() { protocol.AnnounceLeadership(l.ctx, l.log.View, l.log.Transport, l.log.Partition) })
+		// The node may now lead more than its share, until the controller has planned the handovers.
+		workers.Go(func() { control.RequestHeartbeat(l.ctx, l.log.Transport, l.log.View.LocalID()) })
 	}
 	workers.Go(func() {
 		recovery.ImportStorageSuffixes(l.ctx, l.log, l.table, l.commitImport)
@@ -157,7 +160,7 @@ func (l *Leader) DescribeLocked(raftStatus multiraft.Status) cluster.LeaderRepor
 	report := cluster.LeaderReport{
 		Partition: l.log.Partition, Term: l.term, MapVersion: l.log.State.MapVersion, OpenSlots: l.log.State.OpenSlots,
 		Members: raftlog.ConvertIDs[cluster.Epoch](slices.Concat(raftStatus.Voters, raftStatus.Learners)), IngestRefusal: l.describeFullFollowerLocked(),
-		HasStandingQueue: l.credits.hasStandingQueue(),
+		HasStandingQueue: l.credits.hasStandingQueue(), HasReplacedLeader: raftStatus.HasReplacedLeader,
 	}
 	for _, voter := range raftStatus.Voters {
 		if slices.Contains(raftStatus.CaughtUp, voter) {

@@ -1,0 +1,112 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+)
+
+// countMovedLeaders counts the partitions whose preferred leader differs from that in previous.
+func (m *model) countMovedLeaders(previous *cluster.Map) int {
+	return countIf(m.Map.Partitions, func(partition cluster.Partition) bool {
+		return partition.PreferredLeader != previous.Partitions[partition.ID].PreferredLeader
+	})
+}
+
+func (m *model) setUtilizations(leaderUtilization float32) {
+	for id, condition := range m.Nodes {
+		count := float32(m.countLeaderships(id))
+		condition.Load = cluster.Load{Utilization: leaderUtilization * (0.55 + 0.45*count), LeaderCount: count}
+		m.Nodes[id] = condition
+	}
+}
+
+func TestSpareCollectorsTakeTheLeadershipsOfFailedOnesInOnePlan(t *testing.T) {
+	faults := []NodeCondition{{Down: true}, {Up: true, Stable: true, Delayed: true}, {Up: true, Slow: true}}
+	for _, size := range []struct{ nodeCount, zoneCount int }{{10, 0}, {12, 3}, {20, 3}, {60, 3}, {60, 0}, {100, 5}, {180, 3}} {
+		for seed := range uint64(3) {
+			t.Run(fmt.Sprint(size, seed), func(t *testing.T) {
+				m := newModel(t, seed, size.nodeCount, size.zoneCount)
+				m.addPartitions(0)
+				var moveCounts []int
+				// Each fault leaves two of the three replicas of every log intact.
+				for range size.nodeCount - len(m.Map.Partitions) {
+					intact := filter(m.Map.Partitions, func(partition cluster.Partition) bool {
+						return !m.sharesLogWithFaultyNode(partition.GetPreferredNode())
+					})
+					m.setUtilizations(0.75)
+					previous, faulty := m.Map, intact[m.random.IntN(len(intact))].GetPreferredNode()
+					m.Nodes[faulty] = faults[m.random.IntN(len(faults))]
+					m.step(1)
+					for id := range m.Nodes {
+						if count := m.countLeaderships(id); count > 1 || count > 0 && !m.isHealthy(id) {
+							t.Fatalf("after %d earlier faults, a node with %+v leads %d partitions", len(moveCounts), m.Nodes[id], count)
+						}
+					}
+					moveCounts = append(moveCounts, m.countMovedLeaders(previous))
+				}
+				if t.Logf("handovers of each fault: %v", moveCounts); len(moveCounts) == 0 || moveCounts[0] > 6 {
+					t.Errorf("the faults took %v handovers, expected at most 6 for the first", moveCounts)
+				}
+			})
+		}
+	}
+}
+
+func (m *model) isHealthy(node cluster.NodeID) bool {
+	return m.Nodes[node].Stable && !m.Nodes[node].Delayed
+}
+
+func (m *model) sharesLogWithFaultyNode(node cluster.NodeID) bool {
+	return slices.ContainsFunc(m.Map.Partitions, func(partition cluster.Partition) bool {
+		return slices.ContainsFunc(partition.Log, func(replica cluster.Replica) bool { return replica.Node == node }) &&
+			slices.ContainsFunc(partition.Log, func(replica cluster.Replica) bool { return !m.isHealthy(replica.Node) })
+	})
+}
+
+func TestRecoveredCollectorStaysASpare(t *testing.T) {
+	m := newModel(t, 1, 30, 3)
+	m.addPartitions(0)
+	faulty := m.Map.Partitions[0].GetPreferredNode()
+	m.Nodes[faulty] = NodeCondition{Down: true}
+	m.converge()
+	previous := m.Map
+	m.Nodes[faulty] = NodeCondition{Up: true, Stable: true}
+	if m.converge(); m.countMovedLeaders(previous) != 0 {
+		t.Errorf("%d leaderships have moved after the return, expected none", m.countMovedLeaders(previous))
+	}
+}
+
+func TestBusiestCollectorsBecomeTheSpareOnes(t *testing.T) {
+	for _, test := range []struct {
+		usual, weak           float32
+		weakCount, spareCount int
+	}{{0.65, 0.9, 2, 2}, {0.65, 0.95, 5, 3}, {0.65, 0.8, 2, 0}, {0.88, 0.95, 2, 0}, {0.95, 0.95, 0, 0}} {
+		m := newModel(t, 1, 30, 3)
+		m.addPartitions(0)
+		var weakNodes []cluster.NodeID
+		for _, partition := range m.Map.Partitions[:test.weakCount] {
+			weakNodes = append(weakNodes, partition.GetPreferredNode())
+		}
+		// The later plans have the measurements from after the first.
+		for round := range 3 {
+			m.setUtilizations(test.usual)
+			for _, id := range weakNodes {
+				condition := m.Nodes[id]
+				condition.Load.Utilization *= test.weak / test.usual
+				m.Nodes[id] = condition
+			}
+			previous := m.Map
+			m.converge()
+			m.checkBalance()
+			if movedCount := m.countMovedLeaders(previous); movedCount > 0 && (round > 0 || test.spareCount == 0) {
+				t.Fatalf("%+v: %d leaderships have moved in round %d, expected none", test, movedCount, round)
+			}
+			if count := countIf(weakNodes, func(id cluster.NodeID) bool { return m.countLeaderships(id) == 0 }); count != test.spareCount {
+				t.Fatalf("%+v: %d weak nodes lead no partition", test, count)
+			}
+		}
+	}
+}
