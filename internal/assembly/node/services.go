@@ -133,7 +133,7 @@ func (n *node) startReplicas() (err error) {
 			Directory: n.getPath(datadir.Log), IdempotencyDirectory: n.getPath(datadir.Idempotency),
 			CutInterval: n.Config.CutInterval, Retention: n.getRetention, SpillQuotaBytes: int64(n.Config.SpillQuota),
 			View: n.agent, Transport: n.transport, Router: n.router, Raft: n.raft, Stores: n.stores, RequestQuarantine: n.agent.RequestQuarantine,
-			Tombstones: n.tombstones, Disk: n.disk, Clock: n.identity.Clock(), ReportSoon: n.agent.ReportSoon,
+			Tombstones: n.tombstones, Witnesses: n.erasures.Syncer, Disk: n.disk, Clock: n.identity.Clock(), ReportSoon: n.agent.ReportSoon,
 			Meter: n.meter, DigestPayload: ingest.NewPayloadDigester(n.agent.ClusterKey()), Layouts: n.layouts, Resender: n.newResender(),
 		})
 		if err != nil {

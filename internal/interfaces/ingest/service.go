@@ -61,7 +61,7 @@ type Config struct {
 	Restorer   *recovery.Restorer
 	// SettlePendingMarkers returns nil once no read can return a record that
 	// protocol.AppendResponse.PendingMarkers links, and otherwise status.Unavailable.
-	SettlePendingMarkers func(ctx context.Context, id cluster.PartitionID, markers string) error
+	SettlePendingMarkers func(ctx context.Context, id cluster.PartitionID, markers string, witnessedSequence uint64, sentAt time.Time) error
 	// MaxBodyBytes bounds a body, both before and after decompression.
 	MaxBodyBytes int
 	// BudgetBytes bounds the memory of the requests in flight.
@@ -133,6 +133,7 @@ func (s *Service) receive(source *requestBody, declaredBytes int64, encoding com
 	if err != nil {
 		return nil, err
 	}
+	sentAt := time.Now()
 	if response, err = s.receiveBatch(source, declaredBytes, encoding, request); response != nil {
 		charge.Correct(int(response.RecordCount))
 	} else if err != nil && isTransient(err) {
@@ -146,7 +147,7 @@ func (s *Service) receive(source *requestBody, declaredBytes int64, encoding com
 	if err := memory.grow(requestOverheadBytes + parseExpansionFactor*len(response.PendingMarkers)); err != nil {
 		return nil, err
 	}
-	if err := s.config.SettlePendingMarkers(source.request.Context(), response.Partition, response.PendingMarkers); err != nil {
+	if err := s.config.SettlePendingMarkers(source.request.Context(), response.Partition, response.PendingMarkers, response.WitnessedSequence, sentAt); err != nil {
 		return nil, err
 	}
 	return response, nil

@@ -33,7 +33,7 @@ func (n *testNode) commitTraces(first, count int) error {
 	for index := range rows {
 		rows[index] = record.Row{Signal: record.Links, TraceID: makeTrace(first + index), Owners: []record.Owner{link.NewPendingMarker(0, 1)}}
 	}
-	return n.ledger.Links.CommitLinkTombstones(context.Background(), 0, string(record.AppendBatch(nil, rows)))
+	return n.ledger.Links.CommitLinkTombstones(context.Background(), 0, string(record.AppendBatch(nil, rows)), 0, time.Time{})
 }
 
 // countLateLinks returns the provisional entries and the link tombstones that a read on n sees.

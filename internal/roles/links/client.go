@@ -18,7 +18,5 @@ type Client struct {
 // NewClient returns the client of the node to which syncer and heads belong, and lets that node serve as a delegate.
 // maxDirectCallCount is that of cluster.CallDelegates.
 func NewClient(controlClient *control.Client, t *transport.Transport, view cluster.View, syncer *ledgersync.Syncer, heads *ledgersync.HeadReader, maxDirectCallCount int) *Client {
-	markers := &markerForwarder{control: controlClient, transport: t, view: view, maxDirectCallCount: maxDirectCallCount}
-	forwardMarkersMethod.Handle(t, markers.handleForward)
-	return &Client{control: controlClient, syncer: syncer, heads: heads, markers: markers}
+	return &Client{control: controlClient, syncer: syncer, heads: heads, markers: newMarkerForwarder(controlClient, t, view, maxDirectCallCount)}
 }

@@ -11,9 +11,10 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
+	"github.com/torvik/tombline/internal/roles/erasure/ledgersync"
 	"github.com/torvik/tombline/internal/roles/links/discovery"
+	"github.com/torvik/tombline/internal/roles/links/provisional"
 )
 
 const (
@@ -26,33 +27,6 @@ const (
 	searchInterval   = 250 * time.Millisecond
 	searchBurstCount = 32
 )
-
-var resolveMarkersMethod = transport.NewMethod[markersRequest, markersResponse]("erasure.settle_markers")
-
-type markersRequest struct {
-	// Rows is encoded link rows whose owners are pending markers.
-	Rows []byte `json:"rows"`
-	// IsResent is set if the batch may have been acknowledged before the open erasures were filed.
-	IsResent bool `json:"is_resent,omitempty"`
-}
-
-// decodeRows returns at least one row.
-func (r *markersRequest) decodeRows() ([]record.Row, error) {
-	var markers record.Batch
-	if err := record.DecodeBatch(&markers, r.Rows); err != nil {
-		return nil, status.Errorf(status.InvalidArgument, "decode the pending markers: %v", err)
-	} else if len(markers.Rows) == 0 {
-		return nil, status.Errorf(status.InvalidArgument, "the request has no pending marker")
-	}
-	return markers.Rows, nil
-}
-
-type markersResponse struct {
-	// Witnessed is the ledger sequence that two log replicas must have before a batch is acknowledged.
-	Witnessed uint64 `json:"witnessed"`
-	// Head is that of the ledger. The sooner a collector has a link tombstone, the fewer of its records it writes and then scrubs.
-	Head uint64 `json:"head"`
-}
 
 // lateLinkResolver commits the pending markers of arriving batches (I14). A batch waits for a
 // search only if it is resent, or if the provisional entries are at their limit.
@@ -69,24 +43,31 @@ func newLateLinkResolver(searcher *Searcher) *lateLinkResolver {
 }
 
 // CommitLinkTombstones returns nil once no read can return a record that the pending markers of encodedRows link (I14).
-// partition and encodedRows are those of partition.AppendResponse. The error is status.Unavailable.
-func (c *Client) CommitLinkTombstones(ctx context.Context, partition cluster.PartitionID, encodedRows string) error {
-	return c.resolveMarkers(ctx, partition, &markersRequest{Rows: []byte(encodedRows)})
+// partition, encodedRows and witnessedSequence are those of the partition.AppendResponse to a request
+// that was sent at sentAt or later. The error is status.Unavailable.
+func (c *Client) CommitLinkTombstones(ctx context.Context, partition cluster.PartitionID, encodedRows string, witnessedSequence uint64, sentAt time.Time) error {
+	return c.resolveMarkers(ctx, partition, encodedRows, false, ledgersync.WitnessReport{Sequence: witnessedSequence, RequestedAt: sentAt})
 }
 
 // CommitResentLinkTombstones is CommitLinkTombstones for a batch that returns from a lost history.
 // Discovery has missed its links, so no open erasure completes before their records are removed.
 func (c *Client) CommitResentLinkTombstones(ctx context.Context, partition cluster.PartitionID, encodedRows string) error {
-	return c.resolveMarkers(ctx, partition, &markersRequest{Rows: []byte(encodedRows), IsResent: true})
+	return c.resolveMarkers(ctx, partition, encodedRows, true, ledgersync.WitnessReport{})
 }
 
-func (c *Client) resolveMarkers(ctx context.Context, partition cluster.PartitionID, request *markersRequest) error {
+func (c *Client) resolveMarkers(ctx context.Context, partition cluster.PartitionID, encodedRows string, isResent bool, report ledgersync.WitnessReport) error {
 	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
 	defer cancel()
-	response, err := c.markers.commitMarkers(ctx, request)
+	var markers record.Batch
+	var response *markersResponse
+	err := record.DecodeBatch(&markers, []byte(encodedRows))
 	if err == nil {
-		c.syncer.ObserveHead(response.Head)
-		err = c.syncer.WaitForWitnesses(ctx, partition, response.Witnessed)
+		response, err = c.markers.commitMarkers(ctx, &markersRequest{Entries: provisional.EncodeEntries(markers.Rows), IsResent: isResent})
+	}
+	if err == nil {
+		if c.syncer.ObserveHead(response.Head); !report.Covers(response.Witnessed) {
+			err = c.syncer.WaitForWitnesses(ctx, partition, response.Witnessed)
+		}
 	}
 	if err != nil {
 		return status.Errorf(status.Unavailable, "the batch names an erased subject in a new trace, and the controllers have not recorded that trace yet; send it again: %v", err)
@@ -94,26 +75,22 @@ func (c *Client) resolveMarkers(ctx context.Context, partition cluster.Partition
 	return nil
 }
 
-// handleResolveMarkers accepts the rows of any number of batches.
+// handleResolveMarkers accepts the entries of any number of batches.
 func (r *lateLinkResolver) handleResolveMarkers(ctx context.Context, _ cluster.NodeID, request *markersRequest) (*markersResponse, error) {
-	rows, err := request.decodeRows()
-	if err != nil {
-		return nil, err
-	}
-	response, err := r.commitMarkers(ctx, rows, request.IsResent)
+	response, err := r.commitMarkers(ctx, request)
 	if err != nil && !status.Is(err, status.Overloaded) {
 		err = status.Errorf(status.Unavailable, "commit the late links: %v", err)
 	}
 	return &response, err
 }
 
-func (r *lateLinkResolver) commitMarkers(ctx context.Context, rows []record.Row, isResent bool) (response markersResponse, err error) {
-	if !isResent {
-		if response, err = r.provisional.markers.submitRows(ctx, rows); !status.Is(err, status.LimitExceeded) {
+func (r *lateLinkResolver) commitMarkers(ctx context.Context, request *markersRequest) (response markersResponse, err error) {
+	if !request.IsResent {
+		if response, err = r.provisional.markers.submitRequest(ctx, request); !status.Is(err, status.LimitExceeded) {
 			return response, err
 		}
 	}
-	if response, err = r.markers.submitRows(ctx, rows); err == nil && isResent {
+	if response, err = r.markers.submitRequest(ctx, request); err == nil && request.IsResent {
 		err = ledger.Propose(ctx, r.Ledger.Commands.HoldCompletions, &ledger.BlockRequest{})
 		response = r.newHeadResponse()
 	}
@@ -130,8 +107,8 @@ func (r *lateLinkResolver) newHeadResponse() markersResponse {
 func (r *lateLinkResolver) runSearches(ctx context.Context) {
 	var failedAt time.Time
 	for r.markers.waitForGroup(ctx) == nil && r.searchLimiter.Wait(ctx) == nil {
-		r.markers.completeGroup(func(rows []record.Row) (markersResponse, error) {
-			err := r.resolveRows(ctx, rows, &failedAt)
+		r.markers.completeGroup(func(entries provisional.Entries) (markersResponse, error) {
+			err := r.resolveRows(ctx, entries.AppendRows(nil), &failedAt)
 			return r.newHeadResponse(), err
 		})
 	}

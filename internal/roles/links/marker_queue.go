@@ -3,18 +3,27 @@ package links
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
-	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/links/provisional"
 )
 
-// A group that has maxGroupRowCount link rows takes no further batch.
-const maxGroupRowCount = 1 << 16
+const (
+	// A group that has maxGroupEntryCount entries takes no further batch.
+	maxGroupEntryCount = 1 << 16
+	// All delegates get their responses from the same commit. Each pauses for cyclePause after that, and each level
+	// above them for levelPause more, so the next calls of all its children reach it in time for one group.
+	cyclePause = 8 * time.Millisecond
+	levelPause = 3 * time.Millisecond
+)
 
 // markerGroup is the pending markers of batches that share one commit. response and err are set before done is closed.
 type markerGroup struct {
-	rows     []record.Row
+	entries provisional.Entries
+	// level is the highest markersRequest.Level.
+	level    uint8
 	done     chan struct{}
 	response markersResponse
 	err      error
@@ -27,9 +36,9 @@ type markerQueue struct {
 	changed platform.Notifier
 }
 
-// submitRows adds rows to the next group, and returns the result of that group. The group continues if ctx ends.
-func (q *markerQueue) submitRows(ctx context.Context, rows []record.Row) (markersResponse, error) {
-	group, _, err := q.addRows(rows)
+// submitRequest adds request to the next group, and returns the result of that group. The group continues if ctx ends.
+func (q *markerQueue) submitRequest(ctx context.Context, request *markersRequest) (markersResponse, error) {
+	group, _, err := q.addRequest(request)
 	if err != nil {
 		return markersResponse{}, err
 	}
@@ -45,18 +54,21 @@ func (g *markerGroup) waitForResponse(ctx context.Context) (markersResponse, err
 	}
 }
 
-// addRows sets isFirst if rows start the group.
-func (q *markerQueue) addRows(rows []record.Row) (_ *markerGroup, isFirst bool, _ error) {
+// getPause returns the time from the response of g to the start of the next group.
+func (g *markerGroup) getPause() time.Duration { return cyclePause + time.Duration(g.level)*levelPause }
+
+// addRequest sets isFirst if request starts the group.
+func (q *markerQueue) addRequest(request *markersRequest) (_ *markerGroup, isFirst bool, _ error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if isFirst = q.next == nil; isFirst {
 		q.next = &markerGroup{done: make(chan struct{})}
 		q.changed.Notify()
 	}
-	if len(q.next.rows) >= maxGroupRowCount {
-		return nil, false, status.Errorf(status.Overloaded, "%d traces of erased subjects are waiting already", len(q.next.rows))
+	if count := q.next.entries.Count(); count >= maxGroupEntryCount {
+		return nil, false, status.Errorf(status.Overloaded, "%d traces of erased subjects are waiting already", count)
 	}
-	q.next.rows = append(q.next.rows, rows...)
+	q.next.entries, q.next.level = append(q.next.entries, request.Entries...), max(q.next.level, request.Level)
 	return q.next, isFirst, nil
 }
 
@@ -70,12 +82,13 @@ func (q *markerQueue) waitForGroup(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// completeGroup takes the next group, and gives it the result of process.
-func (q *markerQueue) completeGroup(process func(rows []record.Row) (markersResponse, error)) {
+// completeGroup takes the next group, gives it the result of process, and returns it.
+func (q *markerQueue) completeGroup(process func(provisional.Entries) (markersResponse, error)) *markerGroup {
 	q.mutex.Lock()
 	group := q.next
 	q.next = nil
 	q.mutex.Unlock()
-	group.response, group.err = process(group.rows)
+	group.response, group.err = process(group.entries)
 	close(group.done)
+	return group
 }

@@ -10,12 +10,13 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
+	"github.com/torvik/tombline/internal/roles/links/provisional"
 )
 
 const (
-	// commitInterval is the least time between the starts of two commits of entries, and so the longest wait for one.
+	// commitInterval is the least time between the starts of two commits of entries, and so the longest wait for one without delegates.
 	commitInterval = 10 * time.Millisecond
-	// defaultMaxProvisionalCount entries take about 50 MB on a controller, and 16 MiB on each node that reads. At 20 million
+	// defaultMaxProvisionalCount entries take 36 MiB on a controller, and 16 MiB on each node that reads. At 20 million
 	// records a second, of which 0.25% make a late link, they span 20 s, and so the election of a partition leader.
 	defaultMaxProvisionalCount = 1 << 20
 	// A search takes groups of provisional entries until it has targetSearchRowCount, which usually fit one request.
@@ -33,6 +34,8 @@ type provisionalQueue struct {
 	searchLimiter *rate.Limiter
 	markers       markerQueue
 	added         platform.Notifier
+	// searchedRows is the buffer of resolveOldestEntries.
+	searchedRows []record.Row
 }
 
 // runCommits commits one group after another while this controller leads.
@@ -40,12 +43,12 @@ func (q *provisionalQueue) runCommits(ctx context.Context) {
 	var nextCommitAt time.Time
 	for q.markers.waitForGroup(ctx) == nil && platform.Sleep(ctx, time.Until(nextCommitAt)) == nil {
 		nextCommitAt = time.Now().Add(commitInterval)
-		q.markers.completeGroup(func(rows []record.Row) (markersResponse, error) {
+		group := q.markers.completeGroup(func(entries provisional.Entries) (markersResponse, error) {
 			if err := q.prepareEpoch(ctx); err != nil {
 				return markersResponse{}, err
 			}
 			state, err := q.Ledger.Commands.Provisional.Add.Propose(ctx, &ledger.AddProvisionalRequest{
-				Rows: record.AppendBatch(nil, rows), RowCount: len(rows), MaxCount: cmp.Or(q.config.MaxProvisionalCount, defaultMaxProvisionalCount),
+				Entries: entries, MaxCount: cmp.Or(q.config.MaxProvisionalCount, defaultMaxProvisionalCount),
 			})
 			if err != nil {
 				return markersResponse{}, err
@@ -53,6 +56,9 @@ func (q *provisionalQueue) runCommits(ctx context.Context) {
 			q.added.Notify()
 			return markersResponse{Witnessed: state.Epoch, Head: q.Ledger.Head()}, nil
 		})
+		if group.level > 0 {
+			nextCommitAt = time.Now().Add(group.getPause())
+		}
 	}
 }
 
@@ -111,16 +117,14 @@ func (q *provisionalQueue) resolveOldestEntries(ctx context.Context, after uint6
 	if err := q.searchLimiter.Wait(ctx); err != nil {
 		return err
 	}
-	var (
-		searched []record.Row
-		removal  ledger.RemoveProvisionalRequest
-	)
-	err := ledger.ScanProvisionalGroups(q.Group, after, func(rows []record.Row, through uint64) bool {
-		searched, removal.Through = append(searched, rows...), through
-		return len(searched) < targetSearchRowCount
+	var removal ledger.RemoveProvisionalRequest
+	q.searchedRows = q.searchedRows[:0]
+	err := ledger.ScanProvisionalGroups(q.Group, after, func(entries provisional.Entries, through uint64) bool {
+		q.searchedRows, removal.Through = entries.AppendRows(q.searchedRows), through
+		return len(q.searchedRows) < targetSearchRowCount
 	})
 	if err == nil {
-		err = q.searchMarkers(ctx, searched, nil)
+		err = q.searchMarkers(ctx, q.searchedRows, nil)
 	}
 	if err == nil {
 		_, err = q.Ledger.Commands.Provisional.Remove.Propose(ctx, &removal)
@@ -132,8 +136,8 @@ func (q *provisionalQueue) resolveOldestEntries(ctx context.Context, after uint6
 func (s *Searcher) findOldestProvisionalArrival() (arrival time.Duration, err error) {
 	state, err := ledger.ReadProvisionalState(s.Group)
 	if err == nil {
-		err = ledger.ScanProvisionalGroups(s.Group, state.RemovedCount, func(rows []record.Row, _ uint64) bool {
-			arrival = time.Duration(rows[0].Time)
+		err = ledger.ScanProvisionalGroups(s.Group, state.RemovedCount, func(entries provisional.Entries, _ uint64) bool {
+			arrival = entries.GetArrival(0)
 			return false
 		})
 	}

@@ -15,16 +15,21 @@ import (
 // A batch that returns from a lost history was acknowledged before the open erasures, but arrives
 // after them. One link tombstone then stands for all erasures of a trace, and names only one.
 
-var reportErasedLinksMethod = transport.NewMethod[markersRequest, struct{}]("erasure.report_erased_links")
+var reportErasedLinksMethod = transport.NewMethod[erasedLinksRequest, struct{}]("erasure.report_erased_links")
+
+type erasedLinksRequest struct {
+	// Rows is encoded link rows whose owners are pending markers.
+	Rows []byte `json:"rows"`
+}
 
 // ReportErasedLinks takes partition.AppendResponse.ErasedLinks, after the pending markers of that response are settled.
 // The counts of the open erasures become lower bounds, and their receipts list the downloads of those traces as unchecked.
 func (c *Client) ReportErasedLinks(ctx context.Context, encodedRows string) error {
-	_, err := ledger.CallLeader(ctx, c.control, ledger.WriteTimeout, reportErasedLinksMethod, &markersRequest{Rows: []byte(encodedRows)})
+	_, err := ledger.CallLeader(ctx, c.control, ledger.WriteTimeout, reportErasedLinksMethod, &erasedLinksRequest{Rows: []byte(encodedRows)})
 	return err
 }
 
-func (r *lateLinkResolver) handleReportErasedLinks(ctx context.Context, _ cluster.NodeID, request *markersRequest) (*struct{}, error) {
+func (r *lateLinkResolver) handleReportErasedLinks(ctx context.Context, _ cluster.NodeID, request *erasedLinksRequest) (*struct{}, error) {
 	var decoded record.Batch
 	if err := record.DecodeBatch(&decoded, request.Rows); err != nil {
 		return nil, status.Errorf(status.InvalidArgument, "decode the erased links: %v", err)

@@ -56,6 +56,7 @@ type Config struct {
 	Disk       *diskspace.Monitor
 	Clock      *clusterclock.Clock
 	Meter      *traffic.Meter
+	Witnesses  leader.Witnesses
 	// DigestPayload returns AppendRequest.PayloadDigest for a body.
 	DigestPayload func(signal record.Signal, body []byte) protocol.Digest
 	// ReportSoon asks for an early heartbeat.
@@ -116,7 +117,7 @@ func newHost(env platform.Env, config Config, database *keystore.Database) *Host
 	h.spillLimits = spill.NewLimits(config.Disk, config.SpillQuotaBytes, h.countSpillBytes)
 	h.leaders = leader.NewNode(env.Metrics, leader.Config{
 		CutInterval: config.CutInterval, DigestPayload: config.DigestPayload, Limits: h.spillLimits, Raft: config.Raft,
-		Meter: config.Meter, IsCutOffFromStorage: h.isCutOffFromStorage,
+		Meter: config.Meter, IsCutOffFromStorage: h.isCutOffFromStorage, Witnesses: config.Witnesses,
 	})
 	return h
 }

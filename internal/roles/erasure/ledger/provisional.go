@@ -2,11 +2,14 @@ package ledger
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
+
+	"github.com/torvik/tombline/internal/base/codec"
 
 	"github.com/torvik/tombline/internal/base/status"
-	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/links/provisional"
 )
@@ -14,7 +17,7 @@ import (
 // These keys are outside KeyPrefix, because no backup needs them.
 const (
 	provisionalStateKey = "provisional/state"
-	// provisionalGroupPrefix is followed by the number of the last entry of a group. The value is its encoded link rows.
+	// provisionalGroupPrefix is followed by the number of the last entry of a group. The value is its provisional.Entries.
 	provisionalGroupPrefix = "provisional/g/"
 )
 
@@ -40,15 +43,14 @@ func ReadProvisionalState(reader control.Reader) (state ProvisionalState, err er
 }
 
 // ScanProvisionalGroups visits the groups above the entry number after, in order, until visit
-// returns false. through is the number of the last of rows, which visit may keep.
-func ScanProvisionalGroups(reader control.Reader, after uint64, visit func(rows []record.Row, through uint64) bool) error {
+// returns false. through is the number of the last of entries, which are valid during the call.
+func ScanProvisionalGroups(reader control.Reader, after uint64, visit func(entries provisional.Entries, through uint64) bool) error {
 	var decodeError error
-	err := reader.Scan(MakeKey(provisionalGroupPrefix, after+1), control.PrefixEnd([]byte(provisionalGroupPrefix)), false, func(key, encoded []byte) bool {
-		var group record.Batch
-		if err := record.DecodeBatch(&group, append([]byte(nil), encoded...)); err != nil {
+	err := reader.Scan(MakeKey(provisionalGroupPrefix, after+1), control.PrefixEnd([]byte(provisionalGroupPrefix)), false, func(key, entries []byte) bool {
+		if err := provisional.Entries(entries).Validate(); err != nil {
 			decodeError = fmt.Errorf("decode the provisional entries through number %d: %w", GetLastNumber(key), err)
 		}
-		return decodeError == nil && visit(group.Rows, GetLastNumber(key))
+		return decodeError == nil && visit(entries, GetLastNumber(key))
 	})
 	return cmp.Or(err, decodeError)
 }
@@ -57,9 +59,9 @@ func ScanProvisionalGroups(reader control.Reader, after uint64, visit func(rows 
 func (s ProvisionalState) ReadDelta(reader control.Reader, known provisional.Version) (delta provisional.Delta, err error) {
 	delta = provisional.Delta{Version: s.Version, Sequence: s.Sequence}
 	if unknownCount := s.CountUnknown(known); unknownCount > 0 {
-		err = ScanProvisionalGroups(reader, s.AddedCount-uint64(unknownCount), func(rows []record.Row, _ uint64) bool {
-			for index := range rows {
-				delta.AppendHash(record.TraceDigest(rows[index].TraceID).Hash())
+		err = ScanProvisionalGroups(reader, s.AddedCount-uint64(unknownCount), func(entries provisional.Entries, _ uint64) bool {
+			for index := range entries.Count() {
+				delta.AppendHash(entries.GetTrace(index).Hash())
 			}
 			return true
 		})
@@ -69,11 +71,23 @@ func (s ProvisionalState) ReadDelta(reader control.Reader, known provisional.Ver
 
 // AddProvisionalRequest appends a group to the queue.
 type AddProvisionalRequest struct {
-	// Rows is RowCount encoded link rows, at least one.
-	Rows     []byte `json:"rows"`
-	RowCount int    `json:"row_count"`
 	// MaxCount bounds the entries of the queue.
-	MaxCount int `json:"max_count"`
+	MaxCount int
+	Entries  provisional.Entries
+}
+
+// AppendBinary appends MaxCount as a varint, and then Entries.
+func (r *AddProvisionalRequest) AppendBinary(dst []byte) ([]byte, error) {
+	return append(binary.AppendUvarint(dst, uint64(r.MaxCount)), r.Entries...), r.Entries.Validate()
+}
+
+// UnmarshalBinary reverses AppendBinary. r aliases data.
+func (r *AddProvisionalRequest) UnmarshalBinary(data []byte) error {
+	input := codec.Decoder{Data: data}
+	if r.MaxCount, r.Entries = input.ReadCount(math.MaxInt32), nil; !input.Failed {
+		r.Entries = input.Data
+	}
+	return r.Entries.Validate()
 }
 
 // RemoveProvisionalRequest states that the entries through the number Through, which ends a group, have their link tombstones.
@@ -128,7 +142,7 @@ func (r *Replica) updateProvisional(tx *control.Tx, update func(*provisionalWrit
 }
 
 func (w *provisionalWriter) addGroup(request *AddProvisionalRequest) error {
-	if count := w.CountEntries() + request.RowCount; count > request.MaxCount {
+	if count := w.CountEntries() + request.Entries.Count(); count > request.MaxCount {
 		return status.Errorf(status.LimitExceeded, "there would be %d provisional entries, expected at most %d", count, request.MaxCount)
 	}
 	if !w.IsOpen || w.MayLackEntries {
@@ -136,8 +150,8 @@ func (w *provisionalWriter) addGroup(request *AddProvisionalRequest) error {
 			return err
 		}
 	}
-	w.IsOpen, w.AddedCount = true, w.AddedCount+uint64(request.RowCount)
-	w.tx.Set(MakeKey(provisionalGroupPrefix, w.AddedCount), request.Rows)
+	w.IsOpen, w.AddedCount = true, w.AddedCount+uint64(request.Entries.Count())
+	w.tx.Set(MakeKey(provisionalGroupPrefix, w.AddedCount), request.Entries)
 	return nil
 }
 

@@ -56,6 +56,8 @@ type Syncer struct {
 	knownHeadChanged platform.Notifier
 	// witnesses maps a cluster.NodeID to its last witnessResponse.
 	witnesses sync.Map
+	// stalePartitions receives those whose witnesses runWitnessRefresh should ask again.
+	stalePartitions chan cluster.PartitionID
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -64,15 +66,16 @@ type Syncer struct {
 // NewSyncer starts to keep tombstones in sync. agent must have joined.
 func NewSyncer(env platform.Env, controlClient *control.Client, agent *membership.Agent, t *transport.Transport, tombstones *tombstone.Set) *Syncer {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Syncer{env: env, control: controlClient, agent: agent, transport: t, tombstones: tombstones, cancel: cancel}
+	s := &Syncer{env: env, control: controlClient, agent: agent, transport: t, tombstones: tombstones, cancel: cancel, stalePartitions: make(chan cluster.PartitionID, maxRefreshCount)}
 	s.registerMetrics()
 	readPeerDeltaMethod.Handle(t, s.handleReadPeerDelta)
 	storeEntriesMethod.Handle(t, s.handleStoreEntries)
 	s.goroutines.Go(func() { s.runSync(ctx) })
+	s.goroutines.Go(func() { s.runWitnessRefresh(ctx) })
 	return s
 }
 
-// Close stops the goroutine of s. Call it before closing the tombstone set.
+// Close stops the goroutines of s. Call it before closing the tombstone set.
 func (s *Syncer) Close() {
 	s.cancel()
 	s.goroutines.Wait()

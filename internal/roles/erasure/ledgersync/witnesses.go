@@ -13,8 +13,28 @@ import (
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 )
 
-// witnessValidity is how long after a call its response counts for later batches. It is shorter than the restore of a node.
-const witnessValidity = 2 * time.Second
+const (
+	// witnessValidity is how long after a call its response counts for later batches. It is shorter than the restore of a node.
+	witnessValidity = 2 * time.Second
+	// A WitnessReport spends up to maxReportedAge of that on the partition leader, and the rest on the node of the batch.
+	maxReportedAge = 1500 * time.Millisecond
+	// The leader asks the witnesses again at refreshAge, for up to maxRefreshCount partitions at a time.
+	refreshAge      = 1200 * time.Millisecond
+	maxRefreshCount = 64
+)
+
+// WitnessReport is a result of GetWitnessedSequence on the leader of a partition. A node gets batches of
+// all partitions, so without it nearly each one would make its own calls.
+type WitnessReport struct {
+	Sequence uint64
+	// RequestedAt is a time of this node before that call.
+	RequestedAt time.Time
+}
+
+// Covers reports whether r replaces WaitForWitnesses for sequence.
+func (r WitnessReport) Covers(sequence uint64) bool {
+	return r.Sequence >= sequence && time.Since(r.RequestedAt) < witnessValidity-maxReportedAge
+}
 
 // witnessResponse states that a node has had the ledger through sequence at or after time.
 type witnessResponse struct {
@@ -44,19 +64,68 @@ func (s *Syncer) handleStoreEntries(ctx context.Context, from cluster.NodeID, re
 // WaitForWitnesses returns once ledger.WitnessCount log replicas of partition have stored the ledger through sequence.
 // If the controllers are restored from older snapshots, every quorum of that log then has a node that proves it (I14).
 func (s *Syncer) WaitForWitnesses(ctx context.Context, partition cluster.PartitionID, sequence uint64) error {
-	placement := s.agent.Map().FindPartition(partition)
-	if placement == nil {
-		return fmt.Errorf("the map of this node lacks partition %d", partition)
+	replicas, err := s.listLogReplicas(partition)
+	if err != nil {
+		return err
 	}
-	return s.waitForReplicas(ctx, placement.Log, sequence)
+	return s.waitForReplicas(ctx, replicas, sequence)
 }
 
+// GetWitnessedSequence returns WitnessReport.Sequence for partition, or 0. It never waits, and keeps the result current while it is called.
+func (s *Syncer) GetWitnessedSequence(partition cluster.PartitionID) uint64 {
+	replicas, _ := s.listLogReplicas(partition) // There is no witness without a replica.
+	if s.findWitnessedSequence(replicas, refreshAge) == 0 {
+		select {
+		case s.stalePartitions <- partition:
+		default:
+		}
+	}
+	return s.findWitnessedSequence(replicas, maxReportedAge)
+}
+
+// runWitnessRefresh asks the witnesses of each of s.stalePartitions at most once in maxReportedAge-refreshAge.
+func (s *Syncer) runWitnessRefresh(ctx context.Context) {
+	deadlines := map[cluster.PartitionID]time.Time{}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case partition := <-s.stalePartitions:
+			replicas, err := s.listLogReplicas(partition)
+			if err != nil || time.Now().Before(deadlines[partition]) {
+				continue
+			}
+			deadline := time.Now().Add(maxReportedAge - refreshAge)
+			deadlines[partition] = deadline
+			s.goroutines.Go(func() {
+				ctx, cancel := context.WithDeadline(ctx, deadline)
+				defer cancel()
+				_ = s.callWitnesses(ctx, replicas, s.tombstones.View().Stamp().Sequence) // The node of a batch then calls them itself.
+			})
+		}
+	}
+}
+
+func (s *Syncer) listLogReplicas(partition cluster.PartitionID) ([]cluster.Replica, error) {
+	placement := s.agent.Map().FindPartition(partition)
+	if placement == nil {
+		return nil, fmt.Errorf("the map of this node lacks partition %d", partition)
+	}
+	return placement.Log, nil
+}
+
+// isNoWitness is false for a joining or leaving replica, which can be a voter, and the only one beside the leader that is up.
+func isNoWitness(replica cluster.Replica) bool { return replica.State == cluster.ReplicaDestroying }
+
 func (s *Syncer) waitForReplicas(ctx context.Context, replicas []cluster.Replica, sequence uint64) error {
-	// A joining or leaving replica can be a voter, and the only one beside the leader that is up.
-	replicas = slices.DeleteFunc(slices.Clone(replicas), func(replica cluster.Replica) bool { return replica.State == cluster.ReplicaDestroying })
-	if s.countRecentWitnesses(replicas, sequence) >= ledger.WitnessCount {
+	if s.findWitnessedSequence(replicas, witnessValidity) >= max(sequence, 1) {
 		return nil
 	}
+	return s.callWitnesses(ctx, replicas, sequence)
+}
+
+func (s *Syncer) callWitnesses(ctx context.Context, replicas []cluster.Replica, sequence uint64) error {
+	replicas = slices.DeleteFunc(slices.Clone(replicas), isNoWitness)
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -84,11 +153,17 @@ func (s *Syncer) waitForReplicas(ctx context.Context, replicas []cluster.Replica
 	return errors.Join(errs...)
 }
 
-func (s *Syncer) countRecentWitnesses(replicas []cluster.Replica, sequence uint64) (count int) {
+// findWitnessedSequence returns the highest that ledger.WitnessCount of replicas have had within maxAge, or 0.
+func (s *Syncer) findWitnessedSequence(replicas []cluster.Replica, maxAge time.Duration) uint64 {
+	sequences := make([]uint64, 0, 8)
 	for _, replica := range replicas {
-		if value, isFound := s.witnesses.Load(replica.Node); isFound && value.(witnessResponse).sequence >= sequence && time.Since(value.(witnessResponse).time) < witnessValidity {
-			count++
+		if value, isFound := s.witnesses.Load(replica.Node); isFound && !isNoWitness(replica) && time.Since(value.(witnessResponse).time) < maxAge {
+			sequences = append(sequences, value.(witnessResponse).sequence)
 		}
 	}
-	return count
+	if len(sequences) < ledger.WitnessCount {
+		return 0
+	}
+	slices.Sort(sequences)
+	return sequences[len(sequences)-ledger.WitnessCount]
 }

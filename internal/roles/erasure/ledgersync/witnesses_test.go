@@ -104,3 +104,21 @@ func TestLateResponseOfARolledBackWitnessIsNotCached(t *testing.T) {
 		c.checkWitnessed(false, 10, listReplicas(1, 2, 3))
 	})
 }
+
+func TestReportOfALeaderEndsWithTheValidityOfItsWitnesses(t *testing.T) {
+	for age := time.Duration(0); age < 2*witnessValidity; age += witnessValidity / 8 {
+		runWitnessTest(t, func(c *witnessCluster) {
+			c.rollBack(3)
+			c.checkWitnessed(true, 10, listReplicas(1, 2, 3))
+			witnessedAt := time.Now()
+			time.Sleep(age)
+			report := WitnessReport{RequestedAt: time.Now(), Sequence: c.caller.findWitnessedSequence(listReplicas(1, 2, 3), maxReportedAge)}
+			if report.Covers(11) || age < refreshAge && !report.Covers(10) {
+				c.Errorf("the report %+v at the age %s, expected one that covers sequence 10 and not 11", report, age)
+			}
+			if time.Sleep(witnessValidity - time.Since(witnessedAt)); report.Covers(10) {
+				c.Errorf("the report at the age %s outlasts its witnesses", age)
+			}
+		})
+	}
+}

@@ -83,6 +83,9 @@ func (a *appendAttempt) finish(ctx context.Context) (response protocol.AppendRes
 		response.Partition, response.Offset, response.StoredCount = l.log.Partition, a.proposed.Offset, uint32(a.rowCount)
 	}
 	response.RecordCount, response.PendingMarkers, response.ErasedLinks = uint32(a.recordCount), a.pendingMarkers, a.erasedLinks
+	if a.pendingMarkers != "" && l.node.Witnesses != nil {
+		response.WitnessedSequence = l.node.Witnesses.GetWitnessedSequence(l.log.Partition)
+	}
 	return response, err
 }
 

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"context"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -27,6 +28,14 @@ type Config struct {
 	Meter         *traffic.Meter
 	// IsCutOffFromStorage reports whether the probes of a storage replica of partition fail.
 	IsCutOffFromStorage func(partition cluster.PartitionID) bool
+	// Witnesses may be nil.
+	Witnesses Witnesses
+}
+
+// Witnesses tells how much of the ledger two log replicas of a partition have stored. ledgersync.Syncer implements it.
+type Witnesses interface {
+	GetWitnessedSequence(partition cluster.PartitionID) uint64
+	WaitForWitnesses(ctx context.Context, partition cluster.PartitionID, sequence uint64) error
 }
 
 // Node is the memory, the cores and the metrics that the leaders of a node share.

@@ -78,7 +78,7 @@ type EncodedRows struct {
 }
 
 // AppendResponse is the response to an AppendRequest. A replayed one repeats the
-// first response, apart from Replayed, RecordCount, StoredCount, PendingMarkers, ErasedLinks and PartialLossCount.
+// first response, apart from Replayed, RecordCount, StoredCount, PendingMarkers, WitnessedSequence, ErasedLinks and PartialLossCount.
 type AppendResponse struct {
 	Partition cluster.PartitionID
 	Offset    uint64
@@ -97,6 +97,8 @@ type AppendResponse struct {
 	// PendingMarkers, unless empty, is the encoded link rows with the pending markers that this arrival
 	// has logged. The sender must not get a success before they are committed as link tombstones (I14).
 	PendingMarkers string
+	// WitnessedSequence, which is set with PendingMarkers, is a ledger sequence that two log replicas have just had, or 0.
+	WitnessedSequence uint64
 	// ErasedLinks, unless empty, is an encoded link row with a pending marker for each trace of a resent
 	// batch and each erasure whose subject that trace names. Each erasure with a drop has one without a trace.
 	ErasedLinks string

@@ -104,7 +104,7 @@ func (r *AppendResponse) AppendBinary(dst []byte) ([]byte, error) {
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.LogPartition)), r.LogOffset)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.RecordCount)), uint64(r.DroppedCount))
 	dst = binary.AppendUvarint(dst, uint64(r.CommitWait))
-	dst = codec.AppendSized(dst, []byte(r.PendingMarkers))
+	dst = binary.AppendUvarint(codec.AppendSized(dst, []byte(r.PendingMarkers)), r.WitnessedSequence)
 	return append(codec.AppendSized(dst, []byte(r.ErasedLinks)), r.MalformedCause...), nil
 }
 
@@ -117,29 +117,30 @@ func (r *AppendResponse) UnmarshalBinary(data []byte) error {
 	partialLossCount, arrivalSeconds, logPartition, logOffset := trailer.ReadUvarint(), trailer.ReadUvarint(), trailer.ReadUvarint(), trailer.ReadUvarint()
 	recordCount, droppedCount := trailer.ReadUvarint(), trailer.ReadUvarint()
 	commitWait := time.Duration(trailer.ReadUvarint())
-	pendingMarkers := trailer.ReadSized()
+	pendingMarkers, witnessedSequence := trailer.ReadSized(), trailer.ReadUvarint()
 	erasedLinks := trailer.ReadSized()
 	if trailer.Failed {
 		return errTruncatedMessage
 	}
 	*r = AppendResponse{
-		Partition:        cluster.PartitionID(binary.LittleEndian.Uint32(data)),
-		Offset:           binary.LittleEndian.Uint64(data[4:]),
-		Replayed:         data[12]&1 != 0,
-		IsCongested:      data[12]&2 != 0,
-		CommitWait:       commitWait,
-		ErasedCount:      binary.LittleEndian.Uint32(data[13:]),
-		MalformedCount:   binary.LittleEndian.Uint32(data[17:]),
-		StoredCount:      binary.LittleEndian.Uint32(data[21:]),
-		RecordCount:      uint32(recordCount),
-		DroppedCount:     uint32(droppedCount),
-		MalformedCause:   string(trailer.Data),
-		PendingMarkers:   string(pendingMarkers),
-		ErasedLinks:      string(erasedLinks),
-		PartialLossCount: uint32(partialLossCount),
-		ArrivalSeconds:   arrivalSeconds,
-		LogPartition:     cluster.PartitionID(logPartition),
-		LogOffset:        logOffset,
+		Partition:         cluster.PartitionID(binary.LittleEndian.Uint32(data)),
+		Offset:            binary.LittleEndian.Uint64(data[4:]),
+		Replayed:          data[12]&1 != 0,
+		IsCongested:       data[12]&2 != 0,
+		CommitWait:        commitWait,
+		ErasedCount:       binary.LittleEndian.Uint32(data[13:]),
+		MalformedCount:    binary.LittleEndian.Uint32(data[17:]),
+		StoredCount:       binary.LittleEndian.Uint32(data[21:]),
+		RecordCount:       uint32(recordCount),
+		DroppedCount:      uint32(droppedCount),
+		MalformedCause:    string(trailer.Data),
+		PendingMarkers:    string(pendingMarkers),
+		WitnessedSequence: witnessedSequence,
+		ErasedLinks:       string(erasedLinks),
+		PartialLossCount:  uint32(partialLossCount),
+		ArrivalSeconds:    arrivalSeconds,
+		LogPartition:      cluster.PartitionID(logPartition),
+		LogOffset:         logOffset,
 	}
 	return nil
 }

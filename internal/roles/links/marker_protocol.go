@@ -1,0 +1,58 @@
+package links
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/links/provisional"
+)
+
+// resolveMarkersMethod is served by the controller leader, and forwardMarkersMethod by every node.
+var (
+	resolveMarkersMethod = transport.NewMethod[markersRequest, markersResponse]("erasure.settle_markers")
+	forwardMarkersMethod = transport.NewMethod[markersRequest, markersResponse]("erasure.forward_markers")
+)
+
+var errMalformedMarkers = errors.New("a message about pending markers is truncated or malformed")
+
+type markersRequest struct {
+	// Level is the number of levels of delegates up to the sender, and 0 for the node of a batch.
+	Level uint8
+	// IsResent is set if the batch may have been acknowledged before the open erasures were filed.
+	IsResent bool
+	Entries  provisional.Entries
+}
+
+func (r *markersRequest) AppendBinary(dst []byte) ([]byte, error) {
+	return append(append(dst, r.Level, codec.EncodeBool(r.IsResent)), r.Entries...), nil
+}
+
+func (r *markersRequest) UnmarshalBinary(data []byte) error {
+	input := codec.Decoder{Data: data}
+	if r.Level, r.IsResent = input.ReadUint8(), input.ReadUint8() != 0; input.Failed || r.Level > maxDelegateLevelCount {
+		return errMalformedMarkers
+	}
+	r.Entries = input.Data
+	return r.Entries.Validate()
+}
+
+type markersResponse struct {
+	// Witnessed is the ledger sequence that two log replicas must have before a batch is acknowledged.
+	Witnessed uint64
+	// Head is that of the ledger. The sooner a collector has a link tombstone, the fewer of its records it writes and then scrubs.
+	Head uint64
+}
+
+func (r *markersResponse) AppendBinary(dst []byte) ([]byte, error) {
+	return binary.AppendUvarint(binary.AppendUvarint(dst, r.Witnessed), r.Head), nil
+}
+
+func (r *markersResponse) UnmarshalBinary(data []byte) error {
+	input := codec.Decoder{Data: data}
+	if r.Witnessed, r.Head = input.ReadUvarint(), input.ReadUvarint(); input.Failed || len(input.Data) > 0 {
+		return errMalformedMarkers
+	}
+	return nil
+}
