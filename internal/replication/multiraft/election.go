@@ -32,6 +32,14 @@ func (r *replica) stepElection(m *raftpb.Message) {
 	})
 }
 
+// campaignAfterLease campaigns once, as soon as the other followers no longer wait for leaderID. Beside a standby only
+// one follower can win, whose random timeout would add up to 0.9 s. Two candidates split no vote, because their terms differ.
+func (r *replica) campaignAfterLease(leaderID uint64) {
+	if leaderID != raft.None && r.tickCount-r.leaderMessageTick == electionTicks+1 {
+		r.campaign()
+	}
+}
+
 // sendVoteRequest sends m, a MsgVote or MsgPreVote, with the term history of the log.
 func (r *replica) sendVoteRequest(m *raftpb.Message) {
 	if m.GetType() == raftpb.MsgVote {

@@ -254,6 +254,7 @@ func (r *replica) tick() {
 		}
 	case raft.StateFollower:
 		r.campaignIfOnlyVoter()
+		r.campaignAfterLease(basic.Lead)
 	}
 	r.node.Tick()
 }
