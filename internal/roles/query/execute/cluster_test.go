@@ -55,6 +55,8 @@ type testNode struct {
 	isSlow atomic.Bool
 	// openCount counts the storage snapshots that the node has opened.
 	openCount atomic.Int64
+	// headReadCount counts the calls of ReadHeadOnNode.
+	headReadCount atomic.Int64
 	// shardOpenCount counts the snapshots of shards.
 	shardOpenCount atomic.Int64
 }

@@ -1,11 +1,13 @@
 package execute
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/roles/links/provisional"
+	"github.com/torvik/tombline/internal/roles/query/plan"
 )
 
 // confirmedRows describes the rows that this node had before a read of the ledger head whose tombstones
@@ -47,18 +49,42 @@ func (c *confirmedRows) addSources(sources []source) {
 	}
 }
 
+// runMasked is run under every tombstone and provisional entry that the task and the sources need.
+//
+// Those only remove rows. So a lookup runs first under the tombstones that the node has, and needs no
+// others if it finds nothing, as on most nodes. It then neither waits for the ledger nor has its head read.
+func (s *scan) runMasked(ctx context.Context) error {
+	task := s.program.Task
+	if len(s.sources) == 0 {
+		return s.run(ctx)
+	}
+	// A mask changes the exemplars of a metric point, which a filter can test. A stream sends its rows at once.
+	if task.Links != nil && s.program.IsLookup() && (task.Operation == plan.OperationSearch || task.Operation == plan.OperationCount) {
+		if err := s.runOnce(ctx); ctx.Err() != nil || err == nil && s.result.isEmpty(task) {
+			return cmp.Or(err, ctx.Err())
+		}
+	}
+	entries, err := s.confirmSources(ctx)
+	if err != nil {
+		return err
+	}
+	return s.runWithoutProvisionalRows(ctx, entries)
+}
+
 // confirmSources returns provisional entries, and makes s mask with tombstones. Together they cover every late link that precedes
 // the query or a row of its sources. s.caller reads the head, so a node that is cut off from the controllers can still respond.
-func (s *scan) confirmSources(ctx context.Context) (*provisional.View, error) {
+func (s *scan) confirmSources(ctx context.Context) (_ *provisional.View, err error) {
 	server, policy := s.server, s.program.Task.Links
-	if policy != nil && !server.confirmed.coversSources(s.sources) {
-		head, err := server.replicas.ReadHeadOnNode(ctx, s.caller)
-		if err != nil {
+	needsHead, head := policy != nil && !server.confirmed.coversSources(s.sources), uint64(0)
+	if needsHead {
+		if head, err = server.replicas.ReadHeadOnNode(ctx, s.caller); err != nil {
 			return nil, err
 		}
-		if _, err := server.waitForView(ctx, head); err != nil {
-			return nil, err
-		}
+	}
+	if _, err := server.waitForView(ctx, max(head, s.program.Task.Sequence)); err != nil {
+		return nil, err
+	}
+	if needsHead {
 		server.confirmed.addSources(s.sources)
 	} else if policy != nil {
 		catchUpContext, cancel := context.WithTimeout(ctx, catchUpTimeout)

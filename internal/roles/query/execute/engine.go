@@ -245,7 +245,7 @@ func (e *Engine) SearchTraces(ctx context.Context, view *tombstone.View, traceID
 	}
 	slices.SortFunc(traceIDs, func(first, second [16]byte) int { return bytes.Compare(first[:], second[:]) })
 	task := &plan.Task{
-		Operation: plan.OperationSearch, Sequence: view.Stamp().Sequence, Signal: record.Traces,
+		Operation: plan.OperationSearch, Sequence: view.Stamp().Sequence, Rules: view.Stamp().Rules, Signal: record.Traces,
 		TraceIDs: slices.Compact(traceIDs), Search: plan.SearchOptions{Limit: query.MaxTraceSpanCount, OldestFirst: true, SharesResources: true},
 	}
 	result, coverage, err := e.run(ctx, task, query.Query{AllowPartial: allowPartial})

@@ -32,22 +32,22 @@ func (e *Engine) newLinkPolicy(signal record.Signal, partialTimeout time.Duratio
 func (s *scan) runWithoutProvisionalRows(ctx context.Context, entries *provisional.View) error {
 	policy := s.program.Task.Links
 	if policy == nil || entries.IsEmpty() {
-		return s.run(ctx)
+		return s.runOnce(ctx)
 	}
 	traces := store.NewTraceFilter(entries.ListHashes())
 	if s.program.Task.Operation == plan.OperationSearch {
 		// A search shows the traces of its rows, and the matches beyond its limit do not matter.
 		digester := s.program.View.Digester()
 		isProvisional := func(entry topEntry) bool { return entries.Contains(digester.HashTrace(&entry.row.TraceID)) }
-		if err := s.run(ctx); err != nil || !slices.ContainsFunc(s.result.top.entries, isProvisional) {
+		if err := s.runOnce(ctx); err != nil || !slices.ContainsFunc(s.result.top.entries, isProvisional) {
 			return err
 		}
-		s.result, s.minDuration = newPartialResult(s.program.Task), 0
 	} else if hasMatch, err := s.hasMatch(ctx, traces); err != nil {
 		return err
 	} else if !hasMatch {
-		return s.run(ctx)
+		return s.runOnce(ctx)
 	}
+	s.discardResult()
 	// Another copy would have to wait too, so the coordinator must not hedge.
 	s.writer.isAlwaysProgressing.Store(true)
 	err := s.server.provisional.WaitUntilResolved(ctx, s.caller, entries, policy.Timeout)
@@ -61,7 +61,7 @@ func (s *scan) runWithoutProvisionalRows(ctx context.Context, entries *provision
 	if err != nil {
 		return err
 	}
-	return s.run(ctx)
+	return s.runOnce(ctx)
 }
 
 var errMatchFound = errors.New("a row matches")

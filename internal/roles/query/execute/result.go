@@ -25,6 +25,12 @@ func newPartialResult(task *plan.Task) *partialResult {
 	return result
 }
 
+// isEmpty reports whether no row has affected r, which is a result of task.
+func (r *partialResult) isEmpty(task *plan.Task) bool {
+	hasOwnBound := r.top.next != nil && (task.Search.Until == nil || *r.top.next != *task.Search.Until)
+	return r.count == 0 && len(r.groups.Counters) == 0 && len(r.top.entries) == 0 && !hasOwnBound
+}
+
 // merge adds other, which shares no row with r.
 func (r *partialResult) merge(other *partialResult) error {
 	r.count += other.count

@@ -46,6 +46,9 @@ type scan struct {
 	pin     fanout.Pin
 	sources []source
 	report  fanout.Report
+	// hasRun is set while result and runError are those of run under program.
+	hasRun   bool
+	runError error
 
 	memory reservation
 	// admission is the channel of the workerPool of which the scan holds an element, or nil.
@@ -85,6 +88,7 @@ func (s *scan) compile(task *plan.Task, view *tombstone.View) error {
 // updateView makes s mask with the newest tombstones of the node.
 func (s *scan) updateView() error {
 	if view := s.server.tombstones.View(); view != s.program.View {
+		s.discardResult()
 		return s.compile(s.program.Task, view)
 	}
 	return nil
@@ -94,6 +98,22 @@ func (s *scan) release() {
 	s.memory.release()
 	for _, source := range s.sources {
 		source.snapshot.Release()
+	}
+}
+
+// runOnce is run, unless s has its result.
+func (s *scan) runOnce(ctx context.Context) error {
+	if !s.hasRun {
+		s.hasRun, s.runError = true, s.run(ctx)
+	}
+	return s.runError
+}
+
+// discardResult makes the next runOnce start again.
+func (s *scan) discardResult() {
+	if s.hasRun {
+		s.memory.discardUsage()
+		s.hasRun, s.result, s.resultBytes, s.services, s.minDuration = false, newPartialResult(s.program.Task), 0, store.Tally{}, 0
 	}
 }
 

@@ -96,7 +96,8 @@ func (s *Server) handleScan(ctx context.Context, caller cluster.NodeID, request 
 	}
 	return respond(ctx, output, func(writer *frameWriter) error {
 		writer.turnCount.Store(&s.workers.turnCount)
-		view, err := s.waitForView(ctx, request.Task.Sequence)
+		// The tombstones can follow later, and only if the sources have a row to mask.
+		view, err := s.waitForView(ctx, request.Task.Rules)
 		if err != nil {
 			return err
 		}
@@ -112,11 +113,7 @@ func (s *Server) handleScan(ctx context.Context, caller cluster.NodeID, request 
 		if err := scan.openSources(ctx, request); err != nil {
 			return err
 		}
-		entries, err := scan.confirmSources(ctx)
-		if err != nil {
-			return err
-		}
-		if err := cmp.Or(scan.runWithoutProvisionalRows(ctx, entries), scan.monitor.CheckResults()); err != nil {
+		if err := cmp.Or(scan.runMasked(ctx), scan.monitor.CheckResults()); err != nil {
 			return err
 		}
 		return writer.writeResult(ctx, scan.report, scan.result)

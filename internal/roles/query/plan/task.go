@@ -31,8 +31,9 @@ const (
 // Task is the part of a request that is the same for every target.
 type Task struct {
 	Operation Operation `json:"operation"`
-	// Sequence is the ledger sequence that the mask must cover.
+	// Sequence is the ledger sequence that the mask must cover, and Rules that of the newest rule change through it.
 	Sequence  uint64        `json:"sequence"`
+	Rules     uint64        `json:"rules,omitempty"`
 	Signal    record.Signal `json:"signal"`
 	StartTime uint64        `json:"start_time,omitempty"`
 	EndTime   uint64        `json:"end_time,omitempty"`
@@ -114,7 +115,7 @@ func NewTask(operation Operation, view *tombstone.View, selected query.Query) (*
 	if selected.PartialTimeout < 0 || selected.PartialTimeout > query.MaxPartialTimeout {
 		return nil, status.Errorf(status.InvalidArgument, "partial_timeout is %s, expected at most %s", selected.PartialTimeout, query.MaxPartialTimeout)
 	}
-	task := &Task{Operation: operation, Sequence: view.Stamp().Sequence, Signal: selected.Signal, StartTime: selected.StartTime, EndTime: selected.EndTime}
+	task := &Task{Operation: operation, Sequence: view.Stamp().Sequence, Rules: view.Stamp().Rules, Signal: selected.Signal, StartTime: selected.StartTime, EndTime: selected.EndTime}
 	var err error
 	task.Filters, task.Subjects, err = expression.ResolveFilters(selected.Signal, selected.Filters, view)
 	return task, err
