@@ -9,56 +9,8 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 )
 
-// shardAssignment is the row shards of one layout, as one target for each node.
-type shardAssignment struct {
-	version layout.Version
-	targets []Target
-}
-
-// ListRowShards returns every row shard of pinned. The caller must not modify the result.
-// It is the same on all nodes, so one copy of a shard is in a page cache, not each of them.
-func (c *Coordinator) ListRowShards(pinned *layout.Layout) []Target {
-	cached := c.assignment.Load()
-	if cached == nil || cached.version != pinned.Version {
-		cached = &shardAssignment{pinned.Version, AssignWindows(pinned, pinned.Windows)}
-		c.assignment.Store(cached)
-	}
-	return cached.targets
-}
-
-// AssignWindows divides the row shards of windows evenly among their holders, whatever the state of the nodes.
-func AssignWindows(pinned *layout.Layout, windows []*layout.Window) []Target {
-	var shards ShardListBuilder
-	for _, window := range windows {
-		for index := 0; index < len(window.Shards[layout.RowShard]) && !window.IsEmpty(); index++ {
-			shards.Add(layout.ShardID{Window: window.ID, Index: uint32(index)})
-		}
-	}
-	return assignShards(pinned, shards.List, nil, nil)
-}
-
-// hasBalancedFirstHolders reports whether no node is the first holder of more than its share of the row shards of
-// window, as when it opens. The greedy choice of assignShards can give one of three nodes half of them.
-func hasBalancedFirstHolders(window *layout.Window) bool {
-	shards, shardCounts := window.Shards[layout.RowShard], map[cluster.NodeID]int{}
-	for index := range shards {
-		increment := 1
-		for _, node := range shards[index].Holders {
-			shardCounts[node] += increment
-			increment = 0
-		}
-	}
-	for _, shardCount := range shardCounts {
-		if (shardCount-1)*len(shardCounts) >= len(shards) {
-			return false
-		}
-	}
-	return true
-}
-
 // assignShards divides the shards of each window evenly among their holders outside excluded.
 // Node 0 gets those without such a holder. It leaves out the shards that have expired or are lost.
-// isSuspected is nil if shards has whole windows and the state of the nodes does not matter.
 func assignShards(current *layout.Layout, shards ShardList, excluded []cluster.NodeID, isSuspected func(cluster.NodeID) bool) []Target {
 	const suspectedCost, excludedCost = math.MaxInt32 / 2, math.MaxInt32
 	type nodeShards struct {
@@ -68,11 +20,9 @@ func assignShards(current *layout.Layout, shards ShardList, excluded []cluster.N
 	unassigned := new(nodeShards)
 	shardsByNode := map[cluster.NodeID]*nodeShards{0: unassigned}
 	var window *layout.Window
-	var usesFirstHolders bool
 	for id := range shards.All() {
 		if window == nil || window.ID != id.Window {
 			window = current.FindWindow(id.Window)
-			usesFirstHolders = isSuspected == nil && window != nil && hasBalancedFirstHolders(window)
 		}
 		placement := new(layout.Shard)
 		if window != nil && int(id.Index) < len(window.Shards[id.Kind]) {
@@ -88,7 +38,7 @@ func assignShards(current *layout.Layout, shards ShardList, excluded []cluster.N
 				candidate = new(nodeShards)
 				if slices.Contains(excluded, node) {
 					candidate.baseCost = excludedCost
-				} else if isSuspected != nil && isSuspected(node) {
+				} else if isSuspected(node) {
 					candidate.baseCost = suspectedCost
 				}
 				shardsByNode[node] = candidate
@@ -99,9 +49,6 @@ func assignShards(current *layout.Layout, shards ShardList, excluded []cluster.N
 			}
 			if cost < chosenCost {
 				chosen, chosenCost = candidate, cost
-			}
-			if usesFirstHolders {
-				break
 			}
 		}
 		chosen.Add(id)

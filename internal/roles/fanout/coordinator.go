@@ -11,7 +11,6 @@
 package fanout
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -49,7 +48,7 @@ type Coordinator struct {
 	config      Config
 	health      nodeHealth
 	readOffsets readOffsets
-	assignment  atomic.Pointer[shardAssignment]
+	assignments assignmentCache
 	hedgeSlots  chan struct{}
 }
 

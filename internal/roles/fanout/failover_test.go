@@ -143,16 +143,23 @@ func TestBothTiersAskEachNodeOnceForAnEvenShare(t *testing.T) {
 	}
 }
 
-// BenchmarkCoordinateMonth times what a coordinator does for 138,240 shards on 28 nodes.
+// BenchmarkCoordinateMonth times what a coordinator does for the 1.4 million row shards of 1,000 nodes.
 func BenchmarkCoordinateMonth(b *testing.B) {
-	c := newModelCluster(b, 28)
+	c := newModelCluster(b, 398)
 	for range 720 {
-		c.commitRound(0, 192)
+		c.commitRound(0, 1990)
 	}
 	pinned := c.layouts.Layout()
-	b.Run("assign once a layout", func(b *testing.B) {
+	b.Run("assign the first layout", func(b *testing.B) {
 		for b.Loop() {
-			AssignWindows(pinned, pinned.Windows)
+			NewCoordinator(Config{}).ListRowShards(pinned)
+		}
+	})
+	b.Run("assign after a round", func(b *testing.B) {
+		for b.Loop() {
+			next := *pinned
+			next.Windows = append(slices.Clone(next.Windows[:719]), new(*next.Windows[719]))
+			c.coordinator.ListRowShards(&next)
 		}
 	})
 	encodeRequests := func(b *testing.B) {
@@ -160,7 +167,7 @@ func BenchmarkCoordinateMonth(b *testing.B) {
 		s, maxBytes := &selector{Coordinator: c.coordinator}, 0
 		for b.Loop() {
 			for _, targets := range s.groupByNode(s.ListRowShards(pinned), nil) {
-				encoded, err := json.Marshal(Request{Targets: targets})
+				encoded, err := json.Marshal(Request{Targets: targets}.Abbreviate())
 				require.NoError(b, err)
 				maxBytes = max(maxBytes, len(encoded))
 			}

@@ -117,7 +117,7 @@ func (s *runningStream) listShardTargets(pinned *layout.Layout, windows []*layou
 	if len(windows) == len(pinned.Windows) {
 		targets = s.ListRowShards(pinned)
 	} else {
-		targets = AssignWindows(pinned, windows)
+		targets = s.AssignWindows(pinned, windows)
 	}
 	if s.Bulk == nil {
 		return targets

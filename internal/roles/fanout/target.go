@@ -59,6 +59,8 @@ func countSources(targets []Target) (count int) {
 type Request struct {
 	Pin
 	Targets []Target `json:"targets"`
+	// OmittedShards belongs to Abbreviate and ShardListCache.
+	OmittedShards []omittedShards `json:"omitted_shards,omitempty"`
 	// FromSpill selects the spill of a log replica, not a storage replica. Targets then has one partition.
 	FromSpill bool `json:"from_spill,omitempty"`
 	// PartialTimeout, unless 0, is the time after which a delegate reports the unread targets as failed.

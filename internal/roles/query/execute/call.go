@@ -71,11 +71,22 @@ func (c *scanClient) streamAllRows(ctx context.Context, call *fanout.Call, recei
 
 // send makes call, and passes the frames of the response to response.
 func (c *scanClient) send(ctx context.Context, call *fanout.Call, response *responseReader, bufferBytes int) error {
+	// An export reads each of its lists once.
+	if c.task.Stream.UnneededOffsets == nil {
+		abbreviated := call.Abbreviate()
+		if err := c.sendRequest(ctx, call, abbreviated, response, bufferBytes); abbreviated.OmittedShards == nil || !errors.Is(err, errUnknownShards) {
+			return err
+		}
+	}
+	return c.sendRequest(ctx, call, call.Request, response, bufferBytes)
+}
+
+func (c *scanClient) sendRequest(ctx context.Context, call *fanout.Call, request fanout.Request, response *responseReader, bufferBytes int) error {
 	method := scanMethod
 	if call.IsDelegated {
 		method = delegateMethod
 	}
-	stream, err := method.Open(ctx, c.transport, transport.To(call.Node), &scanRequest{Task: c.task, Request: call.Request})
+	stream, err := method.Open(ctx, c.transport, transport.To(call.Node), &scanRequest{Task: c.task, Request: request})
 	if err != nil {
 		return err
 	}
@@ -125,6 +136,8 @@ func (r *responseReader) handleFrame(ctx context.Context, frameType byte) (err e
 		err = fanout.MarkFatal(errMemoryExhausted)
 	case frameUnresolved:
 		err = fanout.MarkFatal(provisional.ErrUnresolved)
+	case frameUnknownShards:
+		err = errUnknownShards
 	case frameSummary:
 		return r.receiveSummary()
 	}

@@ -9,7 +9,6 @@
 package execute
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -68,6 +67,8 @@ type Engine struct {
 	partialSlots  platform.Semaphore
 	longScanSlots platform.Semaphore
 	memory        memoryBudget
+	shardLists    fanout.ShardListCache
+	traceBatches  traceBatcher
 	hedgeCount    prometheus.Counter
 	duration      *prometheus.HistogramVec
 
@@ -89,6 +90,7 @@ func NewEngine(env platform.Env, t *transport.Transport, view cluster.View, layo
 		partialSlots:  platform.NewSemaphore(scansPerCPU * cpuCount),
 		longScanSlots: platform.NewSemaphore(longScansPerCPU * cpuCount),
 		memory:        memoryBudget{availableBytes: responseBudgetBytes},
+		traceBatches:  traceBatcher{slots: platform.NewSemaphore(maxTraceFanOutCount), minPartitionCount: minBatchedPartitionCount},
 		hedgeCount: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "tombline_query_hedged_requests_total", Help: "Requests that were sent to another replica because the first failed or stalled.",
 		}),
@@ -129,6 +131,9 @@ func (e *Engine) handleDelegate(ctx context.Context, _ cluster.NodeID, request *
 		return status.Errorf(status.InvalidArgument, "the request has no task")
 	}
 	return respond(ctx, output, func(writer *frameWriter) error {
+		if !e.shardLists.RestoreRequest(&request.Request) {
+			return errUnknownShards
+		}
 		// The delegate hedges by itself, so a stall below it is no reason to replace it.
 		writer.isAlwaysProgressing.Store(true)
 		task, policy := request.Task, newPolicy(request.Task, request.PartialTimeout)
@@ -243,12 +248,14 @@ func (e *Engine) SearchTraces(ctx context.Context, view *tombstone.View, traceID
 	if len(traceIDs) == 0 {
 		return new(query.SearchResult), nil
 	}
-	slices.SortFunc(traceIDs, func(first, second [16]byte) int { return bytes.Compare(first[:], second[:]) })
-	task := &plan.Task{
-		Operation: plan.OperationSearch, Sequence: view.Stamp().Sequence, Rules: view.Stamp().Rules, Signal: record.Traces,
-		TraceIDs: slices.Compact(traceIDs), Search: plan.SearchOptions{Limit: query.MaxTraceSpanCount, OldestFirst: true, SharesResources: true},
+	var result mergedResult
+	var coverage query.Coverage
+	var err error
+	if task := newTraceTask(view.Stamp(), traceIDs); len(task.TraceIDs) == 1 && !allowPartial && findOpenBarrier(ctx) == nil {
+		result, err = e.runInBatch(ctx, task)
+	} else {
+		result, coverage, err = e.run(ctx, task, query.Query{AllowPartial: allowPartial})
 	}
-	result, coverage, err := e.run(ctx, task, query.Query{AllowPartial: allowPartial})
 	if err != nil {
 		return nil, err
 	}
@@ -360,7 +367,9 @@ func (e *Engine) coordinate(ctx context.Context, task *plan.Task, partialTimeout
 	ctx, cancel := context.WithTimeoutCause(ctx, query.Timeout, errTimeout)
 	defer cancel()
 	allowPartial := partialTimeout > 0
-	task.Links = e.newLinkPolicy(task.Signal, partialTimeout)
+	if task.Links = e.newLinkPolicy(task.Signal, partialTimeout); isBatch(ctx) {
+		task.Links.Timeout = 0
+	}
 	release, err := e.admit(ctx, task, allowPartial)
 	if err != nil {
 		return query.Coverage{}, err

@@ -38,11 +38,7 @@ func (e *Engine) probeOwnerShards(ctx context.Context, client *scanClient, polic
 	defer func() { client.Discard(probed) }()
 	// A probe of the last windows would leave nothing to exclude.
 	for count := firstProbeWindowCount; count < len(windows) && probed.top.next == nil; count *= probeGrowthFactor {
-		var owned fanout.ShardListBuilder
-		for _, window := range windows[:count] {
-			owned.Add(layout.ShardID{Window: window.ID, Index: window.RouteKey(layout.RowShard, fingerprint)})
-		}
-		result, err := read.ReadStorageOnce(ctx, retainShards(fanout.AssignWindows(pinned, windows[:count]), owned.List))
+		result, err := read.ReadStorageOnce(ctx, e.coordinator.AssignOwnerShards(pinned, windows[:count], fingerprint))
 		if err == nil {
 			probed, err = client.Merge(probed, result.Value)
 		}
@@ -54,24 +50,4 @@ func (e *Engine) probeOwnerShards(ctx context.Context, client *scanClient, polic
 		}
 	}
 	return probed.top.next
-}
-
-// retainShards returns targets with only the shards in retained, which has at most one of each window.
-func retainShards(targets []fanout.Target, retained fanout.ShardList) (narrowed []fanout.Target) {
-	indexByWindow := map[layout.WindowID]uint32{}
-	for id := range retained.All() {
-		indexByWindow[id.Window] = id.Index
-	}
-	for _, whole := range targets {
-		var shards fanout.ShardListBuilder
-		for id := range whole.Shards.All() {
-			if index, isFound := indexByWindow[id.Window]; isFound && index == id.Index {
-				shards.Add(id)
-			}
-		}
-		if len(shards.List) > 0 {
-			narrowed = append(narrowed, fanout.Target{Shards: shards.List, Node: whole.Node})
-		}
-	}
-	return narrowed
 }

@@ -59,6 +59,8 @@ const (
 	frameOverload
 	// frameUnresolved replaces a result that would have rows of provisional traces. So would that of any other replica.
 	frameUnresolved
+	// frameUnknownShards replaces the result of a request that the node cannot restore; see fanout.ShardListCache.
+	frameUnknownShards
 
 	frameHeaderBytes = 5
 	// maxFrameBytes leaves room for the largest record that ingest accepts.
@@ -75,7 +77,10 @@ const (
 	heartbeatInterval = 100 * time.Millisecond
 )
 
-var errMalformedResponse = errors.New("malformed query response")
+var (
+	errMalformedResponse = errors.New("malformed query response")
+	errUnknownShards     = errors.New("the node lacks an abbreviated list of shards")
+)
 
 func beginFrame(buffer []byte, frameType byte) []byte {
 	return append(buffer[:0], frameType, 0, 0, 0, 0)
@@ -123,6 +128,8 @@ func respond(ctx context.Context, output io.Writer, handle func(*frameWriter) er
 		return writer.writeFrame(ctx, beginFrame(nil, frameOverload))
 	} else if errors.Is(err, provisional.ErrUnresolved) {
 		return writer.writeFrame(ctx, beginFrame(nil, frameUnresolved))
+	} else if errors.Is(err, errUnknownShards) {
+		return writer.writeFrame(ctx, beginFrame(nil, frameUnknownShards))
 	}
 	return err
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/roles/links/provisional"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -62,6 +63,7 @@ type Server struct {
 	memory      memoryBudget
 	pageCount   prometheus.Counter
 	confirmed   confirmedRows
+	shardLists  fanout.ShardListCache
 }
 
 // NewServer registers the scan handler of a node. Its scans use at most three
@@ -95,6 +97,9 @@ func (s *Server) handleScan(ctx context.Context, caller cluster.NodeID, request 
 		return status.Errorf(status.Unavailable, "the node is running its limit of %d scans", maxScanCount)
 	}
 	return respond(ctx, output, func(writer *frameWriter) error {
+		if !s.shardLists.RestoreRequest(&request.Request) {
+			return errUnknownShards
+		}
 		writer.turnCount.Store(&s.workers.turnCount)
 		// The tombstones can follow later, and only if the sources have a row to mask.
 		view, err := s.waitForView(ctx, request.Task.Rules)
