@@ -47,6 +47,7 @@ type Coordinator struct {
 
 	config      Config
 	health      nodeHealth
+	lags        storageLags
 	readOffsets readOffsets
 	assignments assignmentCache
 	hedgeSlots  chan struct{}

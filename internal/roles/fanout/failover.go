@@ -84,20 +84,35 @@ func (r *Read[Value]) readThrough(ctx context.Context, delegate cluster.NodeID, 
 
 // ReadDirectly is ReadAll without a second tier.
 func (r *Read[Value]) ReadDirectly(ctx context.Context, targets []Target) (Result[Value], error) {
-	if !r.policy.PrefersSpill {
-		return r.readStorage(ctx, targets, noExclusion, r.retryTarget)
-	}
-	branches := r.listStorageBranches(slices.DeleteFunc(slices.Clone(targets), Target.IsPartition), noExclusion, r.retryTarget)
+	var branches []branch[Value]
+	stored := make([]Target, 0, len(targets))
 	for _, target := range targets {
-		if target.IsPartition() {
+		switch {
+		case target.IsPartition() && r.policy.PrefersSpill:
 			branches = append(branches, func(ctx context.Context, _ <-chan struct{}) (Result[Value], error) {
 				return r.readSpillAndStorage(ctx, target, func(ctx context.Context, whole Target, _ error) (Result[Value], error) {
 					return r.ReadStorageOnce(ctx, []Target{whole})
 				})
 			})
+		case target.IsPartition() && r.policy.IsHedged && r.policy.Deadline.IsZero() && r.lags.isLagging(target.Partition):
+			branches = append(branches, func(ctx context.Context, _ <-chan struct{}) (Result[Value], error) { return r.readLagging(ctx, target) })
+		default:
+			stored = append(stored, target)
 		}
 	}
-	return r.mergeBranches(ctx, branches)
+	return r.mergeBranches(ctx, append(branches, r.listStorageBranches(stored, noExclusion, r.retryTarget)...))
+}
+
+// readLagging starts with the spill. Each storage replica would first refuse partition, and a lagging one is often slow to do so.
+func (r *Read[Value]) readLagging(ctx context.Context, partition Target) (Result[Value], error) {
+	result, err := r.readSpillAndStorage(ctx, partition, func(ctx context.Context, whole Target, cause error) (Result[Value], error) {
+		r.lags.forgetPartition(whole.Partition)
+		return r.reportFailure(ctx, whole, cause)
+	})
+	if err != nil || result.FindFailure() == nil {
+		return result, err
+	}
+	return r.readStorage(ctx, []Target{partition}, noExclusion, r.retryTarget)
 }
 
 // ReadStorageOnce asks each storage copy of targets at most once, and no spill.
@@ -196,6 +211,7 @@ func (r *Read[Value]) readSpillAndStorage(ctx context.Context, partition Target,
 		}
 		return fallback(ctx, partition, err)
 	}
+	r.lags.recordSpill(spilled.Targets[0])
 	start := min(spilled.Targets[0].Start, spilled.Targets[0].Through)
 	if start <= partition.After {
 		return spilled, nil
