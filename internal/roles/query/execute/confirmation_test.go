@@ -87,9 +87,13 @@ func TestLookupsOnLaggingNodesEqualTheModel(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
 		c.addWindows(2, 4)
 		random := rand.New(rand.NewPCG(1, 2))
+		var erasures []func(storedRow) bool
 		for step := range 45 {
 			for id := range c.offsets {
 				c.addSegment(cluster.PartitionID(id), 1) // Each copy has unconfirmed rows.
+			}
+			for _, isErased := range erasures {
+				c.rows = slices.DeleteFunc(c.rows, isErased) // The erased riders keep sending.
 			}
 			spans := c.selectRows(record.Traces, func(row *storedRow) bool {
 				_, isNamed := record.FindAttribute(row.Attributes, workload.RiderKey)
@@ -118,7 +122,7 @@ func TestLookupsOnLaggingNodesEqualTheModel(t *testing.T) {
 				}
 			}
 			require.NoError(c.t, c.nodes[coordinatorID].tombstones.Apply(delta))
-			if c.rows = slices.DeleteFunc(c.rows, isErased); delta.Links == nil {
+			if c.rows, erasures = slices.DeleteFunc(c.rows, isErased), append(erasures, isErased); delta.Links == nil {
 				view = c.getView()
 			}
 			for id, node := range c.nodes {
