@@ -14,7 +14,7 @@ type Config struct {
 	// heartbeat every 3 ticks and an election after 10 to 19 ticks without one.
 	TickInterval time.Duration
 	// MaxCommitDelay bounds how long a proposal waits for others under load, to
-	// share an fsync and a message with them. The default is 25 ms.
+	// share an fsync and a message with them. The default is 40 ms.
 	MaxCommitDelay time.Duration
 	// StandbyBytesPerSecond is the load from which a group with a StandbyConfig has a standby. 0 is never.
 	StandbyBytesPerSecond int64

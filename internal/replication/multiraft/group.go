@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -46,6 +47,8 @@ type Group struct {
 	snapshotSlot platform.Semaphore
 
 	changed, applied platform.Notifier
+	// lastCommitDelay is the result of GetCommitDelay.
+	lastCommitDelay atomic.Int64
 
 	mutex  sync.Mutex
 	inbox  inbox

@@ -36,7 +36,7 @@ const (
 	// heartbeatChannel has its own connection, because a large entry can take longer than an election timeout.
 	heartbeatChannel      = "raft.heartbeat"
 	defaultTickInterval   = 100 * time.Millisecond
-	defaultMaxCommitDelay = 25 * time.Millisecond
+	defaultMaxCommitDelay = 40 * time.Millisecond
 )
 
 // Host routes messages and ticks to the groups of one node.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -37,7 +36,6 @@ type leadership struct {
 	commitHistory [caughtUpTicks]uint64
 	// configurationIndex is the index of the last change that was proposed.
 	configurationIndex uint64
-	lastFlush          time.Time
 	standby            standby
 	// successor, unless 0, is the target of a handover that has waited since handoverTick.
 	successor, handoverTick uint64

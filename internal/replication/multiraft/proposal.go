@@ -19,17 +19,23 @@ const (
 	minConcurrency = 3
 	// concurrencyWindowTicks is the period after which the concurrency is measured again.
 	concurrencyWindowTicks = 5
+	// A batch of largeBatchCount proposals has spread its fixed costs, and waits at most largeBatchDelay.
+	// The throughput of senders with a fixed number of requests in flight is inverse to that delay.
+	largeBatchCount = 8
+	largeBatchDelay = 25 * time.Millisecond
 )
 
 // proposalQueue holds accepted proposals until the loop appends them.
 //
-// Group commit: a batch is appended MaxCommitDelay after the previous one, or
-// as soon as it has as many proposals as were recently outstanding at once,
-// because then no other proposer can be expected. A lone proposer never waits.
-// journal/decisions/partition-log.md has the measurements.
+// Group commit: a batch is appended at the next multiple of its delay on the wall clock, so the commits
+// of all groups share their wake-ups, and the calls that follow them. It is appended earlier if it has
+// as many proposals as were recently outstanding at once, because then no other proposer can be expected.
+// A lone proposer never waits. journal/decisions/aligned-commits.md has the measurements.
 type proposalQueue struct {
 	entries   []*raftpb.Entry
 	dataBytes int64
+	// The first of entries was proposed at startedAt, and they are appended by dueAt.
+	startedAt, dueAt time.Time
 	// The backlog is what was appended but is not being applied yet.
 	backlogBytes int64
 	backlogCount int
@@ -42,8 +48,22 @@ func (q *proposalQueue) isBatchFull() bool {
 	return q.dataBytes >= fullBatchBytes || peakCount < minConcurrency || len(q.entries) >= peakCount
 }
 
-// GetMaxCommitDelay returns the longest time that a proposal waits for others.
-func (h *Host) GetMaxCommitDelay() time.Duration { return h.config.MaxCommitDelay }
+// scheduleBatch sets q.dueAt to the next multiple of commitDelay after wallTime, unless a waiting batch is due earlier.
+func (q *proposalQueue) scheduleBatch(wallTime time.Time, commitDelay time.Duration) {
+	now := time.Now()
+	if dueAt := now.Add(wallTime.Truncate(commitDelay).Add(commitDelay).Sub(wallTime)); len(q.entries) == 1 {
+		q.startedAt, q.dueAt = now, dueAt
+	} else if dueAt.Before(q.dueAt) {
+		q.dueAt = dueAt
+	}
+}
+
+func (g *Group) getMaxCommitDelay() time.Duration {
+	return cmp.Or(g.config.MaxCommitDelay, g.host.config.MaxCommitDelay)
+}
+
+// GetCommitDelay returns how long the last batch was allowed to wait, or the delay of a large batch if that is longer.
+func (g *Group) GetCommitDelay() time.Duration { return time.Duration(g.lastCommitDelay.Load()) }
 
 // Propose queues data for the log, if this replica leads in term. It never
 // blocks or calls the StateMachine. Proposals are appended in order; if an
@@ -69,9 +89,15 @@ func (g *Group) Propose(term uint64, data []byte) error {
 	q.entries = append(q.entries, &raftpb.Entry{Data: data})
 	q.dataBytes += int64(len(data))
 	q.peakCounts[0] = max(q.peakCounts[0], len(q.entries)+q.backlogCount)
-	if len(q.entries) == 1 || q.isBatchFull() {
-		signal(g.wake)
+	switch maxDelay := g.getMaxCommitDelay(); {
+	case len(q.entries) == 1:
+		q.scheduleBatch(g.host.env.Now(), maxDelay)
+	case len(q.entries) == largeBatchCount:
+		q.scheduleBatch(g.host.env.Now(), min(maxDelay, largeBatchDelay))
+	case !q.isBatchFull():
+		return nil
 	}
+	signal(g.wake)
 	return nil
 }
 
@@ -102,18 +128,17 @@ func (r *replica) flushProposals(isForced bool) time.Duration {
 		r.mutex.Unlock()
 		return 0
 	}
-	now := time.Now()
-	if delay := l.lastFlush.Add(cmp.Or(r.config.MaxCommitDelay, r.host.config.MaxCommitDelay)).Sub(now); delay > 0 && !isForced && !q.isBatchFull() {
+	if delay := time.Until(q.dueAt); delay > 0 && !isForced && !q.isBatchFull() {
 		r.mutex.Unlock()
 		return delay
 	}
+	r.lastCommitDelay.Store(int64(max(q.dueAt.Sub(q.startedAt), min(r.getMaxCommitDelay(), largeBatchDelay))))
 	l.standby.windowBytes += q.dataBytes
 	q.backlogBytes += q.dataBytes
 	q.backlogCount += len(entries)
 	q.entries, q.dataBytes = nil, 0
 	r.mutex.Unlock()
 
-	l.lastFlush = now
 	r.host.metrics.proposals.Add(float64(len(entries)))
 	r.host.metrics.proposalBatches.Inc()
 	if err := r.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.config.ReplicaID), Entries: entries}); err != nil {

@@ -116,7 +116,7 @@ func newHost(env platform.Env, config Config, database *keystore.Database) *Host
 	}}
 	h.spillLimits = spill.NewLimits(config.Disk, config.SpillQuotaBytes, h.countSpillBytes)
 	h.leaders = leader.NewNode(env.Metrics, leader.Config{
-		CutInterval: config.CutInterval, DigestPayload: config.DigestPayload, Limits: h.spillLimits, Raft: config.Raft,
+		CutInterval: config.CutInterval, DigestPayload: config.DigestPayload, Limits: h.spillLimits,
 		Meter: config.Meter, IsCutOffFromStorage: h.isCutOffFromStorage, Witnesses: config.Witnesses,
 	})
 	return h

@@ -94,7 +94,7 @@ func TestBatchOfAMovingSlotIsNotResentAfterAReset(t *testing.T) {
 		})
 		node := &raftlog.Node{View: movingView{}, Router: routing.NewRouter(movingView{}), Transport: startTransport(1)}
 		l := startLeader(t, node, state.Machine{Config: state.Config{Partition: 3}})
-		l.node.Raft = new(multiraft.Host)
+		l.log.Group = new(multiraft.Group)
 		if _, err := l.handleAppend(t.Context(), newSampleRequest()); !status.Is(err, status.Unavailable) || arrivalCount.Load() != 1 {
 			t.Fatalf("handleAppend() = %v after %d arrivals, expected unavailable after 1", err, arrivalCount.Load())
 		}

@@ -11,7 +11,6 @@ import (
 	"github.com/torvik/tombline/internal/base/fairshare"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
 	"github.com/torvik/tombline/internal/roles/partition/spill"
 	"github.com/torvik/tombline/internal/roles/traffic"
@@ -24,7 +23,6 @@ type Config struct {
 	// DigestPayload returns protocol.AppendRequest.PayloadDigest for a body.
 	DigestPayload func(signal record.Signal, body []byte) protocol.Digest
 	Limits        *spill.Limits
-	Raft          *multiraft.Host
 	Meter         *traffic.Meter
 	// IsCutOffFromStorage reports whether the probes of a storage replica of partition fail.
 	IsCutOffFromStorage func(partition cluster.PartitionID) bool

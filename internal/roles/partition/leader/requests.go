@@ -155,7 +155,7 @@ func (l *Leader) appendGroup(ctx context.Context, members []protocol.AppendReque
 
 // observeCommitLatency slows the background work of the node if the batches of arrivedAt are acknowledged late.
 func (l *Leader) observeCommitLatency(arrivedAt time.Time) {
-	if time.Since(arrivedAt) > l.node.Raft.GetMaxCommitDelay()+commitAllowance {
+	if time.Since(arrivedAt) > l.log.Group.GetCommitDelay()+commitAllowance {
 		l.log.Stores.NoteSlowCommit()
 	}
 }
