@@ -1,0 +1,41 @@
+# Aligned commits
+
+## Problem
+
+At part load, a third of the CPU time goes by the message. Three nodes at 100,000 lean records a second made these peer writes a second, at 90ba050c:
+
+| Writes | Cause |
+|--:|---|
+| 582 | Raft appends and their acknowledgements: 100 commits of three partitions, and 100 of the control log for their pending markers |
+| 440 | Forwarded batches, and the responses to all calls |
+| 154 | Raft heartbeats, two thirds of them for linearizable reads |
+| 94 | Calls that pass pending markers |
+| 184 | Everything else |
+
+Beside them were 504 fsyncs. On one-core machines a commit also sends a message to each of two witnesses. So most messages follow a commit of a partition, and each partition committed 25 ms after its own last commit, at a phase of its own.
+
+## Options
+
+Thousands of records a CPU-second at 60,000 lean records a second, with erased senders and exact counts. Each pair ran at the same time on the same three cores of a busy machine, for 20 s.
+
+| Variant | 25 ms, beside it | Variant | Gain | p99 of the acknowledgement, ms |
+|---|---|---|---|---|
+| 50 ms after the last commit | 51.1; 55.3 | 54.1; 57.2 | 5.8%; 3.5% | 49 to 74; 48 to 69 |
+| At multiples of 50 ms on the wall clock | 52.5; 57.4 | 57.9; 60.2 | 10.2%; 5.0% | 43 to 72; 53 to 81 |
+
+## Decision
+
+A batch is appended at the next multiple of its delay on the wall clock. The commits of all partitions then share wake-ups, and their markers share a commit of the control log. A wrong clock only loses that sharing: the wait is measured on the monotonic clock and never exceeds the delay.
+
+- **The default is 40 ms, not 50.** On one-core machines with jitter, the mean acknowledgement took 36 ms with a delay of 25, so 50 would leave no slack below 100 ms.
+- **A batch of 8 proposals waits only for a multiple of 25 ms.** A sender with a fixed number of requests in flight gets one set through a commit, so a longer delay would lower its throughput. Phones have already waited 12 ms in their groups. Closed loops of 32 reached 392,000 and 306,000 records a second with this rule and a delay of 50 ms, and 311,000 and 481,000 before; the noise of that machine hides any difference.
+
+## Not built
+
+| Idea | Reason |
+|---|---|
+| No message that only advances the commit index | Such an append is already held back, and the next entries replace it. |
+| Lazy appends to the third replica of a partition | That is the standby. |
+| The same for the control log | It would save half of its messages, but each commit would wait for one given follower instead of the faster one. Alignment removes commits instead. |
+| Forwarders that hold batches until just before the common commit | A pair of nodes exchanges 4 to 25 batches a second, which is no more than one a commit. |
+| Detecting a closed loop from the phase of arrivals | It needs a hysteresis and probing, for about the result of the rule above. |
