@@ -42,9 +42,10 @@ func TestUnequalDisksFillEvenlyAndANewNodeTakesLoad(t *testing.T) {
 }
 
 func TestFirstHoldersAreBalancedAndLinkShardsStay(t *testing.T) {
-	for _, copyCount := range []int{2, 3} {
-		m := newModel(t, 28, 4)
-		m.CopyCount = copyCount
+	for seed := range 200 {
+		m, copyCount := newModel(t, 28, 4), 2+seed%2
+		// The version of the layout seeds the placement.
+		m.CopyCount, m.Layout.Version = copyCount, layout.Version(seed/2)
 		first, second := m.runHour(), m.runHour()
 		for _, shards := range second.Shards {
 			counts := map[cluster.NodeID]int{}
@@ -60,16 +61,10 @@ func TestFirstHoldersAreBalancedAndLinkShardsStay(t *testing.T) {
 		}
 		m.Nodes[1].NodeCondition = placement.NodeCondition{Down: true}
 		third := m.runHour()
-		// The first placement can give a node more than its share, which the second corrects.
-		copyCounts := map[cluster.NodeID]int{}
-		for _, node := range slices.Concat(layout.ListHolders(first.Shards[layout.LinkShard])...) {
-			copyCounts[node]++
-		}
 		for index, shard := range first.Shards[layout.LinkShard] {
-			isOverloaded := slices.ContainsFunc(shard.Holders, func(node cluster.NodeID) bool { return copyCounts[node] > copyCount })
 			kept, afterFailure := second.Shards[layout.LinkShard][index].Holders, third.Shards[layout.LinkShard][index].Holders
 			isMoved := func(node cluster.NodeID) bool { return node != 1 && !slices.Contains(afterFailure, node) }
-			if !isOverloaded && !slices.Equal(shard.Holders, kept) || slices.ContainsFunc(kept, isMoved) {
+			if !slices.Equal(shard.Holders, kept) || slices.ContainsFunc(kept, isMoved) {
 				t.Errorf("link shard %d is on %v, %v and then %v, expected only node 1 to be replaced", index, shard.Holders, kept, afterFailure)
 			}
 		}

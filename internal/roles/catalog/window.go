@@ -99,13 +99,24 @@ func (p *pool) assignLinkShards(shardCount, copyCount int, previous []layout.Sha
 	compareCounts := func(first, second *member) int {
 		return cmp.Or(counts[first]-counts[second], compareLoads(first, second))
 	}
-	shards := make([]layout.Shard, shardCount)
-	for index := range shards {
-		for len(holders[index]) < copyCount {
+	added := map[*member][]shardCopy{}
+	for index := range holders {
+		for rank := len(holders[index]); rank < copyCount; rank++ {
 			selected := p.selectNode(holders[index], acceptAnyMember, compareCounts)
 			counts[selected]++
-			holders[index] = append(holders[index], selected)
+			if holders[index] = append(holders[index], selected); rank > 0 {
+				added[selected] = append(added[selected], shardCopy{index, rank})
+			}
 		}
+	}
+	// The last shards can find every partner at the limit.
+	balancer := &copyBalancer{pool: p, holders: holders, counts: counts, movable: added, maxCount: maxCount}
+	for _, node := range p.candidates {
+		for counts[node] > maxCount && balancer.moveCopy(node) {
+		}
+	}
+	shards := make([]layout.Shard, shardCount)
+	for index := range shards {
 		shards[index].Holders = listIDs(holders[index])
 	}
 	return shards
