@@ -192,26 +192,92 @@ func injectFaultAtEveryStep(i simulator.Injector) {
 
 func configureLongWindow(c *config.Config) {
 	configureShortWindows(c)
-	c.Partitions, c.Window, c.RegroupInterval = 4, time.Hour, 8*time.Second
+	c.Partitions, c.Window, c.RegroupInterval, c.CutInterval = 4, time.Hour, 8*time.Second, time.Second
 }
 
-// delayAndLoseTasks slows one storage node after another, and kills a node in each kind of task, among the
-// erasures of the workload. The tests of package regroup provoke each event of a round by itself.
+// requireRoundEvents calls inject, and fails unless the count of each of events then rises before the call of its result.
+func requireRoundEvents(i simulator.Injector, inject func() (end func()), events ...string) {
+	before := i.CountRoundEvents()
+	defer inject()()
+	for deadline := time.Now().Add(45 * time.Second); len(events) > 0 && i.Ctx.Err() == nil; i.Sleep(500 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			i.Failf("no round has had the events %v", events)
+			return
+		}
+		counts := i.CountRoundEvents()
+		events = slices.DeleteFunc(events, func(event string) bool { return counts[event] > before[event] })
+	}
+}
+
+// delayAndLoseTasks makes the rounds leave their plans in every way, among the erasures of the workload.
 func delayAndLoseTasks(i simulator.Injector) {
-	for range 2 {
+	// Each of 8 nodes builds three row shards, so one of them waits behind a build that is held.
+	const storageCount, shardCount = 8, 4 * 8
+	for len(i.ListMachinesWithRole(cluster.RoleStorage)) < storageCount {
 		i.AddMachine([]cluster.Role{cluster.RoleStorage})
 	}
-	for _, step := range []string{"regroup.split", "regroup.collect", "regroup.build"} {
-		endDelay := i.DelayTasks(simulator.Pick(i.Random, i.ListMachinesWithRole(cluster.RoleStorage)...))
-		i.Sleep(12 * time.Second)
-		endDelay()
+	// The workload of some seeds leaves partitions idle, and rounds without several sources.
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	sendCtx, stopSending := context.WithCancel(i.Ctx)
+	defer stopSending()
+	sender.Go(func() {
+		for index := uint64(1); platform.Sleep(sendCtx, 250*time.Millisecond) == nil; index++ {
+			rows := make([]record.Row, 6)
+			for ordinal := range rows {
+				rows[ordinal] = record.Row{Signal: record.Logs, Time: index<<8 + uint64(ordinal)}
+			}
+			deliverLogs(i, rows)
+		}
+	})
+	i.WaitForCluster("a window on all storage nodes", func(description *client.Cluster) bool {
+		open := slices.IndexFunc(description.Layout.Windows, func(w client.Window) bool { return w.Open })
+		if open >= 0 && description.Layout.Windows[open].ShardCount < shardCount {
+			_ = i.ListMachines()[0].NewClient().RequestCompaction(i.Ctx) // The next call repeats it.
+			i.Sleep(i.Config.RegroupInterval)
+			return false
+		}
+		return open >= 0
+	})
+	waitForStep := func(step string) {
 		ctx, cancel := context.WithTimeout(i.Ctx, simulator.LivenessTimeout)
-		// The variants below 2 kill the node of the step, or cut its power.
-		if !i.InjectStepFault(ctx, step, i.Random.IntN(2), 4*time.Second) {
+		defer cancel()
+		if !i.WaitForStep(ctx, &simulator.StepTrigger{Step: step, IsFinished: true, Machines: i.ListMachines(), Fire: func(*simulator.Machine) <-chan struct{} { return nil }}) {
 			i.Failf("liveness: no node reaches the step %s", step)
 		}
-		cancel()
 	}
+	// Each fault hits the first task of its kind in a round, which follows the step previous.
+	hold := func(previous, step string) func() func() {
+		return func() func() {
+			waitForStep(previous)
+			return i.HoldStep(step)
+		}
+	}
+	// These variants hit the start of a step. After a power loss a task is late before it fails.
+	const kill, powerLoss = 0, 16
+	stop := func(previous, step string, variant int) func() func() {
+		return func() func() {
+			waitForStep(previous)
+			ctx, cancel := context.WithTimeout(i.Ctx, simulator.LivenessTimeout)
+			defer cancel()
+			if !i.InjectStepFault(ctx, step, variant, 4*time.Second) {
+				i.Failf("liveness: no node reaches the step %s", step)
+			}
+			return func() { i.WaitUntilRepaired() }
+		}
+	}
+	requireRoundEvents(i, hold("layout.register_round", "regroup.build"), "moved", "duplicated", "overlap")
+	requireRoundEvents(i, hold("regroup.prepare", "regroup.split"), "split_stopped")
+	// The next round may have only the rows that this source has left.
+	i.Sleep(i.Config.RegroupInterval)
+	requireRoundEvents(i, hold("regroup.prepare", "regroup.scan"), "source_replaced", "source_omitted")
+	requireRoundEvents(i, stop("regroup.prepare", "regroup.traces", kill), "source_replaced", "join_repeated")
+	requireRoundEvents(i, stop("regroup.prepare", "regroup.split", powerLoss), "source_omitted")
+	requireRoundEvents(i, stop("layout.register_round", "regroup.build", kill), "failed", "substitution")
+	endDelay := i.DelayTasks(simulator.Pick(i.Random, i.ListMachinesWithRole(cluster.RoleStorage)...))
+	i.Sleep(12 * time.Second)
+	endDelay()
+	requireRoundEvents(i, stop("layout.register_round", "regroup.collect", simulator.Pick(i.Random, kill, powerLoss)), "substitution")
 }
 
 // rollBackAtStepOfSeed covers every step in len(ProtocolSteps)+1 consecutive seeds.
@@ -246,7 +312,9 @@ func init() {
 	})
 	maps.Copy(scenarios, map[string]simulator.Scenario{
 		"fault-at-every-step": {Configure: configureShortHorizon, ClientDuration: 10 * time.Minute, Run: injectFaultAtEveryStep, HasLargeClusterRounds: true},
-		"slow-and-lost-tasks": {Configure: configureLongWindow, ClientDuration: 10 * time.Minute, Run: delayAndLoseTasks, HasLargeClusterRounds: true},
+		"slow-and-lost-tasks": {
+			Configure: configureLongWindow, ClientDuration: 10 * time.Minute, Run: delayAndLoseTasks, HasLargeClusterRounds: true, HasSmallTasks: true, HasDedicatedControllers: true,
+		},
 		"lost-state-at-a-step": {Configure: configureShortHorizon, HasLargeClusterRounds: true, Run: func(i simulator.Injector) {
 			rollBackAtStepOfSeed(i)
 			i.LoseDiskAtStep()

@@ -25,6 +25,7 @@ type unreachableError struct {
 	// isOtherNode and isOtherCluster are set if such a node answers at the address of the callee.
 	isOtherNode, isOtherCluster    bool
 	isUnknownMethod, isUnsupported bool
+	isSilent                       bool
 }
 
 func (e unreachableError) Error() string { return e.cause.Error() }
@@ -33,7 +34,7 @@ func (e unreachableError) Unwrap() error { return e.cause }
 func newUnreachableError(target Target, cause error) unreachableError {
 	return unreachableError{
 		cause:       status.Errorf(status.Unavailable, "node %s is unreachable: %v", target, cause),
-		isOtherNode: errors.Is(cause, errOtherNode), isUnsupported: errors.Is(cause, errUnsupported),
+		isOtherNode: errors.Is(cause, errOtherNode), isUnsupported: errors.Is(cause, errUnsupported), isSilent: errors.Is(cause, errUnresponsive),
 	}
 }
 
@@ -90,6 +91,12 @@ func IsUnknownMethod(err error) bool {
 func IsUnreachable(err error) bool {
 	_, ok := errors.AsType[unreachableError](err)
 	return ok
+}
+
+// IsSilent reports whether err is that of a callee which has not answered pings. A further call may wait as long again.
+func IsSilent(err error) bool {
+	unreachable, _ := errors.AsType[unreachableError](err)
+	return unreachable.isSilent
 }
 
 // IsOutcomeUnknown reports whether err is that of an unreachable callee whose

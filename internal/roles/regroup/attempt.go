@@ -4,18 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
-	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
-	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -56,19 +53,22 @@ type attempt struct {
 	// idleReader, unless nil, has decoded the symbols of collectedSlices.
 	idleReader atomic.Pointer[sliceReader]
 
-	mutex sync.Mutex
-	// ownerLists holds a message for each source, and linkRows the result of encodeLinkRows, by link shard.
-	ownerLists, linkRows map[uint32][][]byte
-	collectedSlices      map[sliceKey]collectedSlice
+	mutex       sync.Mutex
+	joinOutputs map[joinKey]*joinOutput
+	// linkScans holds the stream of each link shard.
+	linkScans       map[cluster.PartitionID][][][]byte
+	collectedSlices map[sliceKey]collectedSlice
+	// peerLinks has the nodes that the attempt has read from or avoids.
+	peerLinks map[cluster.NodeID]peerLink
 }
 
 func newAttempt(h *Host, request *prepareRequest) *attempt {
 	a := &attempt{
 		prepareRequest: request, host: h, outdatedRound: h.Layouts.Layout().OutdatedRound, startedAt: time.Now(), isStarted: make(chan struct{}),
-		ownerLists: map[uint32][][]byte{}, linkRows: map[uint32][][]byte{}, collectedSlices: map[sliceKey]collectedSlice{},
+		joinOutputs: map[joinKey]*joinOutput{}, linkScans: map[cluster.PartitionID][][][]byte{}, collectedSlices: map[sliceKey]collectedSlice{}, peerLinks: map[cluster.NodeID]peerLink{},
 	}
 	a.ctx, a.cancel = context.WithCancelCause(h.ctx)
-	a.source, a.pacedCoreCount = &source{attempt: a}, a.computePacedCoreCount()
+	a.source, a.pacedCoreCount = &source{attempt: a, ranges: request.Ranges}, a.computePacedCoreCount()
 	a.executionTimer = time.AfterFunc(prepareTimeout+time.Second, func() { a.cancel(errNotExecuted) })
 	return a
 }
@@ -158,49 +158,4 @@ func (t *task) checkError(err error) {
 	if err != nil {
 		t.cancel(err)
 	}
-}
-
-// peerStream attributes its errors to node.
-type peerStream struct {
-	io.ReadCloser
-	node cluster.NodeID
-}
-
-func (t *task) openStream(method transport.StreamMethod[streamRequest], node cluster.NodeID, request *streamRequest) (peerStream, error) {
-	stream, err := method.Open(t.ctx, t.host.Transport, transport.To(node), request)
-	return peerStream{stream, node}, attributeError(node, err)
-}
-
-func (s peerStream) Read(buffer []byte) (int, error) {
-	count, err := s.ReadCloser.Read(buffer)
-	return count, attributeError(s.node, err)
-}
-
-// readSection returns the messages before the next empty one.
-func (s peerStream) readSection() (messages [][]byte, err error) {
-	for {
-		message, err := codec.ReadMessage(s, nil)
-		if err != nil || len(message) == 0 {
-			return messages, err
-		}
-		messages = append(messages, message)
-	}
-}
-
-// readEnd fails unless the stream has no further byte and its sender has succeeded.
-func (s peerStream) readEnd() error {
-	count, err := io.Copy(io.Discard, s.ReadCloser)
-	if err == nil && count > 0 {
-		err = fmt.Errorf("a stream has %d bytes after its last message", count)
-	}
-	return attributeError(s.node, err)
-}
-
-func writeMessages(w io.Writer, messages [][]byte) error {
-	for _, message := range messages {
-		if err := codec.WriteMessage(w, message); err != nil {
-			return err
-		}
-	}
-	return nil
 }

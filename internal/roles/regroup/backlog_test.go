@@ -39,7 +39,7 @@ func TestRoundWaitsForASlowFlushAndReusesItAfterAFailure(t *testing.T) {
 			return offset, errors.Join(err, ctx.Err())
 		}
 		host := c.nodes[0].host
-		serveTask(host, scanMethod, func(*task, *scanRequest) (*counts, error) { return nil, &failure{Message: "test failure"} })
+		serveTask(host, scanMethod, func(*task, *scanRequest) (*struct{}, error) { return nil, &failure{Message: "test failure"} })
 		if _, err := c.term.runStep(t.Context()); err == nil || c.Layout().Reserved != 1 {
 			t.Fatalf("runStep() = %v and has reserved round %d, expected a failure of round 1", err, c.Layout().Reserved)
 		}

@@ -35,7 +35,7 @@ func (t *task) buildRun(request *buildRequest) (*buildResult, error) {
 }
 
 func (t *task) buildLinkRun(request *buildRequest, result *buildResult) error {
-	messages, err := t.fetchLinkRows(t.Round, request.Shard.Index, request.LinkNodes)
+	messages, err := t.fetchLinkRows(t.Round, request.Shard.Index, request.Join)
 	if err != nil {
 		return err
 	}
@@ -58,7 +58,9 @@ func (t *task) buildRowRun(request *buildRequest, result *buildResult) error {
 	defer input.close()
 	result.IsNearLimit = !t.IsSmallest && input.reader.GetLargeBytes() > t.getMaxLargeBytes()/2
 	result.Run, err = t.writeRun(request.Shard, func(builder *build.Builder) (bool, error) { return input.fill(builder, t.host.maxBuilderBytes) })
-	result.RowCount = input.rowCount
+	if result.RowCount = input.rowCount; err == nil {
+		t.releaseSlices(request.Shard.Index)
+	}
 	return err
 }
 

@@ -3,7 +3,6 @@ package regroup
 import (
 	"encoding/binary"
 	"io"
-	"maps"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -34,38 +33,36 @@ func (t *task) collectInputs(request *collectRequest) (*collectResult, error) {
 	if _, err := t.host.Layouts.WaitForLayout(t.ctx, request.Version); err != nil {
 		return nil, err
 	}
-	nodes := slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.Sources, slices.Collect(maps.Keys(request.LinkShards))))))
-	errs := make([]error, len(nodes))
-	var collectedBytes atomic.Int64
-	platform.RunConcurrently(len(nodes), len(nodes), func(index int) {
-		node := nodes[index]
-		rowShards := slices.Concat(request.RowShards, request.ExtraRowShards[node])
-		if len(rowShards) > 0 && slices.Contains(t.Sources, node) && !slices.Contains(request.OmittedSources, node) {
-			errs[index] = t.collectSlices(node, rowShards, &collectedBytes)
-		}
-		for _, linkShard := range request.LinkShards[node] {
-			if errs[index] == nil {
-				errs[index] = t.collectLinkRows(node, linkShard)
-			}
-		}
-	})
 	result := new(collectResult)
+	for linkShard, location := range request.Joins {
+		if err := t.collectJoin(linkShard, location); err != nil {
+			result.JoinFailures = append(result.JoinFailures, asFailure(location.Joiner, err))
+		}
+	}
+	errs := make([]error, len(t.Sources))
+	var collectedBytes atomic.Int64
+	if len(request.RowShards)+len(request.ExtraRowShards) > 0 {
+		platform.RunConcurrently(len(errs), len(errs), func(index int) {
+			node := t.Sources[index]
+			rowShards := t.selectUncollected(node, slices.Concat(request.RowShards, request.ExtraRowShards[node]))
+			if len(rowShards) > 0 && !slices.Contains(request.OmittedSources, node) {
+				errs[index] = t.collectSlices(node, rowShards, &collectedBytes)
+			}
+		})
+	}
 	for index, err := range errs {
 		if err != nil {
-			result.FailedNodes = append(result.FailedNodes, nodes[index])
+			result.SourceFailures = append(result.SourceFailures, asFailure(t.Sources[index], err))
 		}
 	}
 	return result, nil
 }
 
-func (t *task) collectLinkRows(joiner cluster.NodeID, linkShard uint32) error {
-	messages, err := t.fetchLinkRows(t.Round, linkShard, []cluster.NodeID{joiner})
-	if err == nil {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		t.linkRows[linkShard] = messages
-	}
-	return err
+// selectUncollected deletes those of rowShards whose slice of source the node has.
+func (a *attempt) selectUncollected(source cluster.NodeID, rowShards []uint32) []uint32 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return slices.DeleteFunc(rowShards, func(rowShard uint32) bool { return a.collectedSlices[sliceKey{source, rowShard}].blocks != nil })
 }
 
 // collectSlices adds the slices of source for rowShards, while collectedBytes stays within the limit of the slices of a source.
@@ -96,11 +93,18 @@ func (t *task) collectSlices(source cluster.NodeID, rowShards []uint32, collecte
 	return err
 }
 
-// takeSlice removes a collected slice. A node builds a shard at most once.
-func (a *attempt) takeSlice(key sliceKey) (taken collectedSlice, isCollected bool) {
+func (a *attempt) findSlice(key sliceKey) (found collectedSlice, isCollected bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	taken, isCollected = a.collectedSlices[key]
-	delete(a.collectedSlices, key)
-	return taken, isCollected
+	found, isCollected = a.collectedSlices[key]
+	return found, isCollected
+}
+
+// releaseSlices follows the build of rowShard. An abandoned build keeps them, because the run that has overtaken it can be lost.
+func (a *attempt) releaseSlices(rowShard uint32) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, source := range a.Sources {
+		delete(a.collectedSlices, sliceKey{source, rowShard})
+	}
 }

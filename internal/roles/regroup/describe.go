@@ -22,7 +22,7 @@ const (
 	sourceWeightFactor = 3
 	// On a node with little memory it reads this share of the Go memory limit.
 	weightMemoryDivisor = 12
-	// A segment above 1/partsPerRound of the limit is divided.
+	// A segment above the reduced limit, or 1/partsPerRound of the full one, is divided into pieces of 1/partsPerRound of the former. That decodes pages.
 	partsPerRound = 4
 	// maxDescribedPartCount bounds the segments of one partition in a round.
 	maxDescribedPartCount = 512
@@ -110,7 +110,7 @@ func (h *Host) describeReplica(ctx context.Context, request replicaRequest, limi
 			continue
 		}
 		pieces := []store.Part{whole.Part}
-		if wasFull = weight > limits.MaxSourceWeight; !wasFull && whole.getWeight() > limits.MaxWeight/partsPerRound {
+		if wasFull = weight > limits.MaxSourceWeight; !wasFull && whole.getWeight() > min(limits.MaxWeight, h.maxWeight/partsPerRound) {
 			if pieces, err = snapshot.DividePart(whole.Part, int(whole.getWeight()*partsPerRound/limits.MaxWeight)+1); err != nil {
 				return replicaDescription{}, err
 			}

@@ -96,6 +96,10 @@ type term struct {
 	limitDivisor float64
 	suspects     map[cluster.NodeID]suspicion
 	speeds       speeds
+	// lateSources is that of the last exchange.
+	lateSources []cluster.NodeID
+	// hasLastCommitted is set from a commit until the next failure.
+	hasLastCommitted bool
 	// Rounds do not grow for targetRoundDuration after lastNodeFailure, a call of halveLimit, so that they fit between frequent failures.
 	lastNodeFailure time.Time
 	// regroupedThrough holds for each partition an uptime before which all its rows are committed.
@@ -262,10 +266,11 @@ func (t *term) noteFailure(err error) {
 	case cause == nil:
 	case cause.IsTooLarge:
 		t.limitDivisor = min(4*t.limitDivisor, maxLimitDivisor)
-	case cause.Suspect != 0:
-		// A large round can also starve a node until it counts as stalled or unreachable.
+	case cause.Suspect != 0 && !t.hasLastCommitted:
+		// One loss says nothing about the size, but a large round can also starve a node until it counts as stalled or unreachable.
 		t.halveLimit()
 	}
+	t.hasLastCommitted = false
 }
 
 func (t *term) halveLimit() {

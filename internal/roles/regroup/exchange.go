@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -12,57 +11,53 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
-	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/catalog"
 )
 
 const (
-	// An exchange that loses a source before its joins have ended is repeated at once, up to maxExchangeCount times in all.
-	maxExchangeCount = 2
 	// From minLargeNodeCount nodes on, one is often slow or lost. Fewer nodes save the copies that protect
 	// a round, unless one has failed within protectionPeriod, and overlap their rounds only when those are behind.
 	minLargeNodeCount = 8
 	protectionPeriod  = 10 * time.Minute
 )
 
-func (r *round) isLarge() bool {
-	return len(r.input.descriptions) >= cmp.Or(r.driver.MinLargeNodeCount, minLargeNodeCount)
+var errNoSource = status.Errorf(status.Unavailable, "no source with rows is left")
+
+func (d *Driver) isLargeCluster(nodeCount int) bool {
+	return nodeCount >= cmp.Or(d.MinLargeNodeCount, minLargeNodeCount)
 }
 
+func (r *round) isLarge() bool { return r.driver.isLargeCluster(r.input.nodeCount) }
+
 // runExchange plans the round after previous, which may be nil, and runs its exchange if it has parts. It notes its failures.
-func (t *term) runExchange(ctx context.Context, previous *round) (r *round, err error) {
-	for count := 1; ; count++ {
-		if r, err = t.planNextRound(ctx, previous); err == nil && r.partCount > 0 {
-			if err = t.exchangeRows(ctx, r, previous); err != nil {
-				r.cancel()
-				t.addSuspects(r)
-			}
+func (t *term) runExchange(ctx context.Context, previous *round) (*round, error) {
+	r, err := t.planNextRound(ctx, previous)
+	if err == nil && r.partCount > 0 {
+		if err = t.exchangeRows(ctx, r, previous); err != nil {
+			r.cancel()
+			t.addSuspects(r)
 		}
-		if err == nil {
-			return r, nil
-		} else if ctx.Err() != nil {
-			return nil, err
-		}
-		if cause, isAttributed := errors.AsType[*failure](err); !isAttributed || cause.endsRound() || count == maxExchangeCount {
-			t.noteFailure(err)
-			return nil, err
-		}
-		// One loss says nothing about the size of the round.
-		t.countEvent("exchange_repeated")
-		t.logger.Debug("the exchange of a round has failed and is repeated", "error", err)
+		t.lateSources = r.lateSources
 	}
+	if err == nil {
+		return r, nil
+	} else if ctx.Err() == nil {
+		t.noteFailure(err)
+	}
+	return nil, err
 }
 
 func (t *term) planNextRound(ctx context.Context, previous *round) (r *round, err error) {
 	r = &round{
 		driver: t.Driver, compaction: t.getCompaction(), current: t.Registry.Layout(), startedAt: time.Now(), phaseStartedAt: time.Now(), notedUptime: t.notedUptime,
-		isFinished: make(chan struct{}), failedNodes: map[cluster.NodeID]bool{}, suspectedNodes: map[cluster.NodeID]bool{},
+		isFinished: make(chan struct{}), nodeFailures: newNodeFailures(),
 	}
 	r.input = &planInput{
 		limitDivisor: t.limitDivisor, suspects: t.listSuspects(), excesses: t.speeds.listExcesses(),
-		dueOrder: t.Clock.GetUptime() - t.Delay.Get(), maxSpan: t.Window.Get(), failedNodes: slices.Sorted(maps.Keys(t.suspects)),
+		dueOrder: t.Clock.GetUptime() - t.Delay.Get(), maxSpan: t.Window.Get(), failedNodes: slices.Sorted(maps.Keys(t.suspects)), lateSources: t.lateSources,
 	}
 	if r.compaction != nil {
 		r.input.targets = r.compaction.targets
@@ -83,6 +78,7 @@ func (t *term) planNextRound(ctx context.Context, previous *round) (r *round, er
 			r.input.excesses[node] = max(r.input.excesses[node], startingExcess)
 		}
 	}
+	r.describedNodes = slices.Sorted(maps.Keys(r.input.descriptions))
 	r.isProtected = r.isLarge() || t.countFailedNodes(protectionPeriod) > 0
 	r.plan, err = planRound(r.input)
 	return r, err
@@ -111,19 +107,30 @@ func (d *Driver) describeNodes(ctx context.Context, input *planInput) {
 	}
 	ctx, cancel := context.WithTimeout(transport.WithFailover(ctx), prepareTimeout)
 	defer cancel()
+	nodes := slices.Collect(maps.Keys(requests))
+	input.nodeCount = len(nodes)
+	contexts, cancels := deriveContexts(ctx, len(nodes))
 	var mutex sync.Mutex
-	var group sync.WaitGroup
 	input.descriptions = map[cluster.NodeID]*description{}
-	for node, request := range requests {
-		group.Go(func() {
-			if described, err := callNode(ctx, d.Transport, node, describeMethod, request); err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				input.descriptions[node] = described
+	isDescribed := make([]bool, len(input.frontier))
+	callWithDeadlines(make([]float64, len(nodes)), minLateDuration, func(index int) {
+		defer cancels[index]()
+		if described, err := callNode(contexts[index], d.Transport, nodes[index], describeMethod, requests[nodes[index]]); err == nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			input.descriptions[nodes[index]] = described
+			for _, replica := range described.Replicas {
+				isDescribed[replica.Partition] = isDescribed[replica.Partition] || replica.IsCurrent && !replica.IsCorrupt
 			}
-		})
-	}
-	group.Wait()
+		}
+	}, func(index int) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		// A round of many nodes gains less from a late one than it loses by waiting.
+		if d.isLargeCluster(len(nodes)) && !slices.ContainsFunc(requests[nodes[index]].Replicas, func(replica replicaRequest) bool { return !isDescribed[replica.Partition] }) {
+			cancels[index]()
+		}
+	})
 	// A node that restarts is so avoided only while it is away, and does not fail a second attempt.
 	for _, node := range input.failedNodes {
 		if requests[node] != nil && input.descriptions[node] == nil && !slices.Contains(input.suspects, node) {
@@ -134,7 +141,8 @@ func (d *Driver) describeNodes(ctx context.Context, input *planInput) {
 
 // setLookaheads completes the ranges of next. Their rows were logged before the flush that
 // returned flushed, so that covers whatever was acknowledged before one of them was sent.
-func (d *Driver) setLookaheads(ctx context.Context, next *plan, flushed []uint64) error {
+func (r *round) setLookaheads(ctx context.Context, flushed []uint64) error {
+	d, next := r.driver, r.plan
 	ctx, cancel := context.WithTimeout(ctx, lookaheadTimeout+prepareTimeout)
 	defer cancel()
 	newestOrder := slices.Max(next.orders)
@@ -142,6 +150,13 @@ func (d *Driver) setLookaheads(ctx context.Context, next *plan, flushed []uint64
 		input := &next.ranges[partition]
 		request := &lookaheadRequest{replicaRequest{input.Partition, input.Offsets.After, max(flushed[partition], input.Offsets.Through)}, newestOrder, d.Delay.Get()}
 		lookahead, err := callNode(ctx, d.Transport, next.sources[partition], lookaheadMethod, request)
+		if err != nil && ctx.Err() == nil {
+			_ = r.noteLoss(ctx, next.sources[partition], err)
+			// The link scans of that source will read from these nodes.
+			if others := r.listOtherReplicas(input.Partition); len(others) > 0 {
+				lookahead, err = callNode(transport.WithFailover(ctx), d.Transport, others[0], lookaheadMethod, request)
+			}
+		}
 		if err == nil {
 			input.Lookahead = max(*lookahead, input.Offsets.Through)
 		}
@@ -164,14 +179,14 @@ func (t *term) exchangeRows(ctx context.Context, r, previous *round) (err error)
 	if r.flushed, err = t.waitForFlush(ctx, r.plan); err != nil {
 		return err
 	}
-	if err := t.setLookaheads(ctx, r.plan, r.flushed.offsets); err != nil {
+	if err := r.setLookaheads(ctx, r.flushed.offsets); err != nil {
 		// Storage may never reach the offsets of a log that is lost.
 		if cause, isAttributed := errors.AsType[*failure](err); isAttributed && ctx.Err() == nil {
 			t.flushes, r.suspectedNodes[cause.Suspect] = nil, true
 		}
 		return err
 	}
-	if r.minLateDuration = minIdleLateDuration; r.hasBacklog {
+	if r.hasPlannedBacklog, r.minLateDuration = r.hasBacklog, minIdleLateDuration; r.hasBacklog {
 		r.minLateDuration = minLateDuration
 	}
 	isOutdated, _ := t.checkOutdatedRows(r.current, r.plan, r.flushed)
@@ -190,32 +205,28 @@ func (t *term) exchangeRows(ctx context.Context, r, previous *round) (err error)
 		if err != nil {
 			return err
 		}
-		// Every join needs every source, so the loss of one makes the other scans useless.
-		scanCtx, cancelScans := context.WithCancelCause(ctx)
-		defer cancelScans(nil)
 		for node := range r.input.descriptions {
 			if !r.hasFailed(node) {
 				t.executions.Go(func() {
 					// The commit ends the call with an error that has no suspect.
 					if _, err := callTask(attemptCtx, t.Transport, node, executeMethod, &executeRequest{r.newTaskRequest(), stamp}); !asFailure(node, err).endsRound() {
-						if cause := r.noteFailure(attemptCtx, node, err); r.sourceRanges[node] != nil {
-							cancelScans(cause)
-						}
+						_ = r.noteLoss(attemptCtx, node, err)
 					}
 				})
 			}
 		}
-		scanned, err := r.scanSources(scanCtx)
+		t.executions.Go(func() { t.announceFailures(attemptCtx, r) })
+		scans, err := r.scanSources(ctx)
 		if err != nil {
-			return cmp.Or(context.Cause(scanCtx), err)
+			return err
 		}
 		r.endPhase("scan")
-		if err := r.joinTraces(ctx, reserved, previous, scanned); err != nil {
+		if err := scans.joinTraces(ctx, reserved, previous); err != nil {
 			return err
 		}
 		r.endPhase("join")
 		defer r.endPhase("split")
-		return r.splitSources(ctx)
+		return r.splitSources(ctx, scans.inputs.ReplacedSources)
 	})
 }
 
@@ -223,7 +234,7 @@ func (r *round) newTaskRequest() taskRequest { return taskRequest{r.registration
 
 func (r *round) listSources() []cluster.NodeID { return slices.Sorted(maps.Keys(r.sourceRanges)) }
 
-// prepareNodes returns a stamp that covers the one which each node holds. Only the sources must answer.
+// prepareNodes returns a stamp that covers the one which each node holds. A node that does not answer is lost.
 func (r *round) prepareNodes(ctx context.Context, reserved *layout.Layout) (stamp watermark.Stamp, err error) {
 	r.sourceRanges = map[cluster.NodeID][]sourceRange{}
 	for partition, input := range r.ranges {
@@ -243,17 +254,22 @@ func (r *round) prepareNodes(ctx context.Context, reserved *layout.Layout) (stam
 			template.OmitsOwners = true
 		}
 	}
-	nodes := slices.Collect(maps.Keys(r.input.descriptions))
+	nodes := r.describedNodes
 	heldStamps, err := callConcurrently(ctx, len(nodes), func(ctx context.Context, index int) (watermark.Stamp, error) {
+		if r.isLost(nodes[index]) {
+			return watermark.Stamp{}, nil
+		}
 		request := template
 		request.Ranges = r.sourceRanges[nodes[index]]
-		callCtx, cancel := context.WithTimeout(ctx, prepareTimeout)
+		callCtx, cancel := context.WithTimeout(transport.WithFailover(ctx), prepareTimeout)
 		defer cancel()
 		held, err := callNode(callCtx, r.driver.Transport, nodes[index], prepareMethod, &request)
 		if err == nil {
 			return *held, nil
 		}
-		if _ = r.noteFailure(ctx, nodes[index], err); request.Ranges == nil {
+		// After so short a silence, it is worth asking the node for its copies.
+		cause := asFailure(nodes[index], err)
+		if cause.IsSilent = false; !r.noteLoss(ctx, nodes[index], cause).endsRound() {
 			err = nil
 		}
 		return watermark.Stamp{}, err
@@ -264,115 +280,39 @@ func (r *round) prepareNodes(ctx context.Context, reserved *layout.Layout) (stam
 	return stamp, err
 }
 
-// scanSources needs every source, because the link rows of any partition may hold the ninth value of a trace.
-func (r *round) scanSources(ctx context.Context) (total counts, err error) {
-	sources := r.listSources()
-	results, err := callConcurrently(ctx, len(sources), func(ctx context.Context, index int) (counts, error) {
-		scanned, err := callTask(ctx, r.driver.Transport, sources[index], scanMethod, new(r.newTaskRequest()))
-		if err != nil {
-			return counts{}, r.noteFailure(ctx, sources[index], err)
+// countRows returns the planned rows of each of sources.
+func (r *round) countRows(sources []cluster.NodeID) []float64 {
+	rowCounts := make([]float64, len(sources))
+	for index, node := range sources {
+		for _, input := range r.sourceRanges[node] {
+			rowCounts[index] += float64(input.RowCount)
 		}
-		return *scanned, nil
-	})
-	for _, scanned := range results {
-		total.add(scanned)
 	}
-	return total, err
+	return rowCounts
 }
 
-// listJoinCandidates returns two or more nodes for each link shard if it can, the planned one first. It prefers those with its history.
-func (r *round) listJoinCandidates(reserved *layout.Layout) [][]cluster.NodeID {
-	candidates := make([][]cluster.NodeID, r.registration.ShardCounts[layout.LinkShard])
-	spareNodes := r.selectWorkers(slices.Sorted(maps.Keys(r.input.descriptions)))
-	if slices.ContainsFunc(spareNodes, r.isReliable) {
-		spareNodes = slices.DeleteFunc(spareNodes, func(node cluster.NodeID) bool { return !r.isReliable(node) })
-	}
-	for index := range candidates {
-		if last := len(reserved.Windows) - 1; last >= 0 && len(reserved.Windows[last].Shards[layout.LinkShard]) == len(candidates) {
-			candidates[index] = slices.DeleteFunc(slices.Clone(reserved.Windows[last].Shards[layout.LinkShard][index].Holders), func(node cluster.NodeID) bool { return !r.isReliable(node) })
-		}
-		for step := 0; len(candidates[index]) < 2 && step < len(spareNodes); step++ {
-			if node := spareNodes[(index+step)%len(spareNodes)]; !slices.Contains(candidates[index], node) {
-				candidates[index] = append(candidates[index], node)
-			}
-		}
-	}
-	return candidates
-}
-
-// joinTraces sets the first of each element of r.linkNodes.
-func (r *round) joinTraces(ctx context.Context, reserved *layout.Layout, previous *round, scanned counts) error {
-	candidates := r.listJoinCandidates(reserved)
-	if len(candidates[0]) == 0 {
-		return errNoWorker
-	}
-	layout.BalanceFirstNodes(candidates, r.input.excesses)
-	previousNodes := make([][]cluster.NodeID, len(candidates))
-	if previous != nil && len(previous.linkNodes) == len(candidates) {
-		previousNodes = previous.linkNodes
-	} else if previous != nil {
-		<-previous.isFinished
-	}
-	r.linkNodes = make([][]cluster.NodeID, len(candidates))
-	var received counts
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	errs, err := runTasks(ctx, r, candidates, func(ctx context.Context, index int, node cluster.NodeID) (*joinResult, error) {
-		result, err := callTask(ctx, r.driver.Transport, node, joinMethod, &joinRequest{r.newTaskRequest(), uint32(index), previousNodes[index]})
-		// Any other node would need the same peer.
-		if err != nil && asFailure(node, err).Suspect != node && ctx.Err() == nil {
-			cancel(r.noteFailure(ctx, node, err))
-		}
-		return result, err
-	}, func(finished finishedTask[joinResult]) {
-		received.add(finished.result.Received)
-		r.linkNodes[finished.index], r.hasOmittedOwners = []cluster.NodeID{finished.node}, r.hasOmittedOwners || finished.result.HasOmittedOwners
-	})
-	err = cmp.Or(err, cmp.Or(errs...))
-	if err == nil && received != scanned {
-		err = fmt.Errorf("%w: the joins of round %d have received %+v, expected %+v", errInconsistent, r.registration.Round, received, scanned)
-	}
-	return err
-}
-
-// splitSources sets r.splits. A late source contributes what it has, and a failed one nothing.
-func (r *round) splitSources(ctx context.Context) error {
+// splitSources sets r.splits. A late source contributes what it has, and a failed or a replaced one nothing.
+func (r *round) splitSources(ctx context.Context, replacedSources []cluster.NodeID) error {
 	request := &splitRequest{taskRequest: r.newTaskRequest()}
-	for _, nodes := range r.linkNodes {
-		request.Joiners = append(request.Joiners, nodes[0])
+	for _, finished := range r.joins {
+		request.JoinNodes = append(request.JoinNodes, finished.nodes)
 	}
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	copyCtx, cancelCopies := context.WithCancel(ctx)
-	defer cancelCopies()
-	var linkCopies sync.WaitGroup
-	if r.isProtected {
-		linkCopies.Go(func() { r.copyLinkRows(copyCtx) })
-	}
-
-	sources := r.listSources()
-	sizes, results, errs := make([]float64, len(sources)), make([]*splitResult, len(sources)), make([]error, len(sources))
-	for index, node := range sources {
-		for _, input := range r.sourceRanges[node] {
-			sizes[index] += float64(input.RowCount)
-		}
-	}
-	r.callWithDeadlines(sizes, func(index int) {
-		if results[index], errs[index] = callTask(ctx, r.driver.Transport, sources[index], splitMethod, request); errs[index] != nil && r.noteFailure(ctx, sources[index], errs[index]).endsRound() {
+	sources := slices.DeleteFunc(r.listSources(), func(node cluster.NodeID) bool { return slices.Contains(replacedSources, node) })
+	results, errs := make([]*splitResult, len(sources)), make([]error, len(sources))
+	callWithDeadlines(r.countRows(sources), r.minLateDuration, func(index int) {
+		results[index], errs[index] = runOnNode(ctx, r, sources[index], splitMethod, request)
+		if errs[index] != nil && r.noteFailure(ctx, sources[index], errs[index]).endsRound() {
 			cancel()
 		}
 	}, func(index int) {
 		r.driver.countEvent("split_stopped")
 		// If this call fails, so does the split.
-		helpers.Go(func() {
-			_, _ = callTask(ctx, r.driver.Transport, sources[index], stopSplitMethod, &request.taskRequest)
-		})
+		helpers.Go(func() { _, _ = runOnNode(ctx, r, sources[index], stopSplitMethod, &request.taskRequest) })
 	})
-	copyTimer := time.AfterFunc(prepareTimeout, cancelCopies)
-	defer copyTimer.Stop()
-	linkCopies.Wait()
 	r.splits = map[cluster.NodeID]*splitResult{}
 	var err error
 	for index, node := range sources {
@@ -383,14 +323,9 @@ func (r *round) splitSources(ctx context.Context) error {
 		}
 	}
 	if ctx.Err() != nil || !r.truncateRanges() {
-		return errors.Join(err, ctx.Err())
+		return errors.Join(cmp.Or(err, errNoSource), ctx.Err())
 	}
-	for index, nodes := range r.linkNodes {
-		if len(nodes) == 1 && r.hasFailed(nodes[0]) {
-			return &failure{Suspect: nodes[0], Message: fmt.Sprintf("it had the only copy of the rows of link shard %d", index)}
-		}
-	}
-	return nil
+	return r.checkJoins()
 }
 
 // truncateRanges limits the plan to the rows of r.splits, and reports whether any offset is left.
@@ -406,36 +341,4 @@ func (r *round) truncateRanges() (hasOffsets bool) {
 		}
 	}
 	return hasOffsets
-}
-
-// copyLinkRows adds a second node to each element of r.linkNodes if it can.
-func (r *round) copyLinkRows(ctx context.Context) {
-	requests := map[cluster.NodeID]*collectRequest{}
-	for index, candidates := range r.listJoinCandidates(r.driver.Registry.Layout()) {
-		joiner := r.linkNodes[index][0]
-		if rank := slices.IndexFunc(candidates, func(node cluster.NodeID) bool { return node != joiner }); rank >= 0 {
-			request := r.getCollectRequest(requests, candidates[rank])
-			request.LinkShards[joiner] = append(request.LinkShards[joiner], uint32(index))
-		}
-	}
-	nodes := slices.Collect(maps.Keys(requests))
-	platform.RunConcurrently(len(nodes), len(nodes), func(index int) {
-		// The failure of a node also ends its call of executeMethod.
-		result, err := callTask(ctx, r.driver.Transport, nodes[index], collectMethod, requests[nodes[index]])
-		for joiner, linkShards := range requests[nodes[index]].LinkShards {
-			for _, linkShard := range linkShards {
-				if err == nil && !slices.Contains(result.FailedNodes, joiner) {
-					r.linkNodes[linkShard] = append(r.linkNodes[linkShard], nodes[index])
-				}
-			}
-		}
-	})
-}
-
-// getCollectRequest returns requests[node], which it adds if that is nil.
-func (r *round) getCollectRequest(requests map[cluster.NodeID]*collectRequest, node cluster.NodeID) *collectRequest {
-	if requests[node] == nil {
-		requests[node] = &collectRequest{taskRequest: r.newTaskRequest(), ExtraRowShards: map[cluster.NodeID][]uint32{}, LinkShards: map[cluster.NodeID][]uint32{}}
-	}
-	return requests[node]
 }

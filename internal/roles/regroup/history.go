@@ -95,7 +95,7 @@ func (r *historyResponse) UnmarshalBinary(data []byte) error {
 func (t *task) addHistory(table *traceTable, digests []record.TraceDigest, request *joinRequest) error {
 	current := t.host.Layouts.Layout()
 	if current.Committed < t.After {
-		messages, err := t.fetchLinkRows(t.After, request.LinkShard, request.PreviousNodes)
+		messages, err := t.fetchLinkRows(t.After, request.LinkShard, request.Previous)
 		if err == nil {
 			err = t.addUncommittedHistory(table, messages)
 		} else {
@@ -208,7 +208,7 @@ func (t *task) fetchHistory(request *historyRequest) (response *historyResponse,
 		holders = slices.Clone(placement.Holders)
 	}
 	getRank := func(node cluster.NodeID) int {
-		return int(codec.EncodeBool(node != t.host.localID) + codec.EncodeBool(t.host.IsDown(node)))
+		return int(codec.EncodeBool(node != t.host.localID) + codec.EncodeBool(t.host.IsDown(node) || t.isAvoided(node)))
 	}
 	slices.SortStableFunc(holders, func(first, second cluster.NodeID) int { return getRank(first) - getRank(second) })
 	err = &failure{Message: fmt.Sprintf("shard %v has no holder", request.shard)}

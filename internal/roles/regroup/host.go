@@ -89,6 +89,7 @@ func StartHost(env platform.Env, config HostConfig) *Host {
 	lookaheadMethod.Handle(h.Transport, h.findLookahead)
 	prepareMethod.Handle(h.Transport, h.prepareAttempt)
 	executeMethod.Handle(h.Transport, h.executeAttempt)
+	serveTask(h, avoidMethod, (*task).avoidNodes)
 	serveTask(h, scanMethod, (*task).scanRanges)
 	serveTask(h, splitMethod, (*task).splitRows)
 	serveTask(h, stopSplitMethod, (*task).stopSplit)

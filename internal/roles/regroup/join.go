@@ -1,7 +1,9 @@
 package regroup
 
 import (
-	"io"
+	"bytes"
+	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -25,20 +27,18 @@ type join struct {
 	// mutex guards table while the sources send. It is not held during I/O.
 	mutex sync.Mutex
 	table *traceTable
-	// inputs has an element for each source.
+	// inputs has an element for each of prepareRequest.Sources, and then for each link scan.
 	inputs []joinInput
 }
 
 type joinInput struct {
+	// stream is unset for a replaced source.
+	stream peerStream
 	// traceIndexes holds the index in the table for each digest of a tracesMessage.
 	traceIndexes []uint32
-	linkCount    int64
+	linkCount    int
 	decoder      record.OwnerCodec
 	owners       []record.Owner
-}
-
-func newJoin(sourceCount int) *join {
-	return &join{table: newTraceTable(), inputs: make([]joinInput, sourceCount)}
 }
 
 // addMessage applies a message of input. A link row of the lookahead adds no trace.
@@ -77,41 +77,69 @@ func (j *join) addMessage(input *joinInput, message []byte, isLookahead bool) er
 	return nil
 }
 
-func (j *join) readSection(input *joinInput, stream io.Reader, isLookahead bool) (err error) {
+func (j *join) readSection(input *joinInput, isLookahead bool) (err error) {
 	for message := []byte(nil); err == nil; err = j.addMessage(input, message, isLookahead) {
-		if message, err = codec.ReadMessage(stream, message); err != nil || len(message) == 0 {
+		if message, err = codec.ReadMessage(input.stream, message); err != nil || len(message) == 0 {
 			break
 		}
 	}
 	return err
 }
 
-// receiveTraces reads the lookahead after all traces of the round, so that its length costs the join no memory.
-func (t *task) receiveTraces(linkShard uint32, j *join) (err error) {
-	streams := make([]peerStream, len(t.Sources))
-	for index, node := range t.Sources {
-		if streams[index], err = t.openStream(tracesMethod, node, &streamRequest{Round: t.Round, LinkShard: linkShard}); err != nil {
-			return err
-		}
-		defer streams[index].Close()
+// checkCounts reads the end of the stream.
+func (i *joinInput) checkCounts() error {
+	sent, err := codec.ReadMessage(i.stream, nil)
+	if received := (counts{len(i.traceIndexes), i.linkCount}); err == nil && !bytes.Equal(sent, received.encode()) {
+		return fmt.Errorf("%w: a join has received %+v from node %s, which has sent other counts", errInconsistent, received, i.stream.node)
 	}
-	if err := t.forEachIndex(len(streams), func(index int) error { return j.readSection(&j.inputs[index], streams[index], false) }); err != nil {
+	if err != nil {
 		return err
 	}
-	return t.forEachIndex(len(streams), func(index int) error {
-		if err := j.readSection(&j.inputs[index], streams[index], true); err != nil {
+	return i.stream.readEnd()
+}
+
+// receiveTraces reads the lookahead after all traces of the round, so that its length costs the join no memory.
+func (t *task) receiveTraces(request *joinRequest, j *join) error {
+	j.inputs = make([]joinInput, len(t.Sources)+len(request.LinkScans))
+	var opened []*joinInput
+	defer func() {
+		for _, input := range opened {
+			input.stream.Close()
+		}
+	}()
+	partitions := slices.Collect(maps.Keys(request.LinkScans))
+	for index := range j.inputs {
+		var node cluster.NodeID
+		selection := &streamRequest{Round: t.Round, LinkShard: request.LinkShard}
+		if index >= len(t.Sources) {
+			selection.Partition = &partitions[index-len(t.Sources)]
+			node = request.LinkScans[*selection.Partition]
+		} else if node = t.Sources[index]; slices.Contains(request.ReplacedSources, node) {
+			continue
+		}
+		stream, err := t.openStream(tracesMethod, node, selection)
+		if err != nil {
 			return err
 		}
-		return streams[index].readEnd()
+		j.inputs[index].stream, opened = stream, append(opened, &j.inputs[index])
+	}
+	if err := t.forEachIndex(len(opened), func(index int) error { return j.readSection(opened[index], false) }); err != nil {
+		return err
+	}
+	return t.forEachIndex(len(opened), func(index int) error {
+		if err := j.readSection(opened[index], true); err != nil {
+			return err
+		}
+		return opened[index].checkCounts()
 	})
 }
 
 // joinTraces prepares the streams of ownersMethod and linksMethod for one link shard.
 func (t *task) joinTraces(request *joinRequest) (*joinResult, error) {
-	j, shardCount := newJoin(len(t.Sources)), t.ShardCounts[layout.LinkShard]
+	j, shardCount := &join{table: newTraceTable()}, t.ShardCounts[layout.LinkShard]
 	// The other sources have about as many rows as this node.
 	j.table.reserve(int(t.countSourceRows()) * min(len(t.Sources), shardCount) / shardCount / longTraceRowCount)
-	if err := t.receiveTraces(request.LinkShard, j); err != nil {
+	if err := t.receiveTraces(request, j); err != nil {
 		return nil, err
 	}
 	pacer := t.startPacer()
@@ -123,19 +151,12 @@ func (t *task) joinTraces(request *joinRequest) (*joinResult, error) {
 	pacer = t.startPacer()
 	defer pacer.stop()
 	result := &joinResult{HasOmittedOwners: j.table.addLateMarkers(t.Round, t.omitsOwnersOf, pacer.yieldIfDue)}
-	owners := make([][]byte, len(j.inputs))
-	for index := range j.inputs {
-		input := &j.inputs[index]
-		result.Received.add(counts{int64(len(input.traceIndexes)), input.linkCount})
-		owners[index] = j.encodeOwners(input, t.view.Matcher().KeyGroups(), t.omitsOwnersOf, pacer.yieldIfDue)
+	output := &joinOutput{ownerLists: make([][]byte, len(t.Sources))}
+	for index := range output.ownerLists {
+		output.ownerLists[index] = j.encodeOwners(&j.inputs[index], t.view.Matcher().KeyGroups(), t.omitsOwnersOf, pacer.yieldIfDue)
 	}
-	links := encodeLinkRows(j.table, digests, t.Round, t.OldestArrival, pacer.yieldIfDue)
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	// An abandoned join must not replace the rows that the node has collected from the join which counts.
-	if t.linkRows[request.LinkShard] == nil {
-		t.ownerLists[request.LinkShard], t.linkRows[request.LinkShard] = owners, links
-	}
+	output.linkRows = encodeLinkRows(j.table, digests, t.Round, t.OldestArrival, pacer.yieldIfDue)
+	t.setJoinOutput(joinKey{request.LinkShard, t.host.localID}, output)
 	return result, nil
 }
 
@@ -144,17 +165,6 @@ func (t *task) joinTraces(request *joinRequest) (*joinResult, error) {
 func (a *attempt) omitsOwnersOf(trace *traceState, owners []record.Owner) bool {
 	isOutdated := trace.roundSpan > 0 && a.Round-layout.Round(trace.roundSpan) <= a.outdatedRound
 	return a.OmitsOwners || isOutdated || len(owners) > maxStoredOwnerCount || len(owners) > 1 && a.view.Matcher().KeyGroups().MayBecomeShared(owners)
-}
-
-// sendOwners writes one message with the subjects of each trace that source to has sent.
-func (a *attempt) sendOwners(to cluster.NodeID, request *streamRequest, w io.Writer) error {
-	a.mutex.Lock()
-	lists := a.ownerLists[request.LinkShard]
-	a.mutex.Unlock()
-	if lists == nil {
-		return errNoResult
-	}
-	return codec.WriteMessage(w, lists[slices.Index(a.Sources, to)])
 }
 
 func (j *join) encodeOwners(input *joinInput, groups link.KeyGroups, omitsOwners func(*traceState, []record.Owner) bool, pace func()) []byte {

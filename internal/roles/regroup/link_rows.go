@@ -2,11 +2,9 @@ package regroup
 
 import (
 	"encoding/binary"
-	"io"
 	"slices"
 	"time"
 
-	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/records/record"
@@ -68,36 +66,4 @@ func (l *linkRowDecoder) decodeRows(message []byte, round layout.Round) ([]recor
 		return nil, errInvalidMessage
 	}
 	return l.rows[:count], nil
-}
-
-func (a *attempt) getLinkRows(linkShard uint32) [][]byte {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.linkRows[linkShard]
-}
-
-func (a *attempt) sendLinks(_ cluster.NodeID, request *streamRequest, w io.Writer) error {
-	messages := a.getLinkRows(request.LinkShard)
-	if messages == nil {
-		return errNoResult
-	}
-	return writeMessages(w, messages)
-}
-
-// fetchLinkRows returns the result of encodeLinkRows for round and linkShard from the first of nodes that has it, this node first.
-func (t *task) fetchLinkRows(round layout.Round, linkShard uint32, nodes []cluster.NodeID) (messages [][]byte, err error) {
-	if round == t.Round && slices.Contains(nodes, t.host.localID) {
-		if messages = t.getLinkRows(linkShard); messages != nil {
-			return messages, nil
-		}
-	}
-	err = errNoResult
-	for index := 0; err != nil && index < len(nodes); index++ {
-		var stream peerStream
-		if stream, err = t.openStream(linksMethod, nodes[index], &streamRequest{Round: round, LinkShard: linkShard}); err == nil {
-			messages, err = stream.readSection()
-			stream.Close()
-		}
-	}
-	return append(messages, nil), err
 }

@@ -21,9 +21,13 @@ type planInput struct {
 	// frontier has an element for each partition.
 	frontier     []uint64
 	descriptions map[cluster.NodeID]*description
-	suspects     []cluster.NodeID
+	// nodeCount includes the nodes that have not responded.
+	nodeCount int
+	suspects  []cluster.NodeID
 	// failedNodes have failed an attempt since the last commit that they held.
 	failedNodes []cluster.NodeID
+	// lateSources is round.lateSources of the previous exchange.
+	lateSources []cluster.NodeID
 	// excesses is the result of speeds.listExcesses.
 	excesses     map[cluster.NodeID]float64
 	limitDivisor float64
@@ -39,6 +43,8 @@ type plan struct {
 	sources  []cluster.NodeID
 	replicas []*replicaDescription
 	ranges   []sourceRange
+	// alternatives lists the other nodes with an intact replica that starts no later than that of the source.
+	alternatives [][]cluster.NodeID
 	// orders holds the Order of the last part of each range, or 0, and wholeOrders that of the last without a remainder.
 	orders, wholeOrders          []time.Duration
 	partCount                    int
@@ -212,6 +218,13 @@ func (p *plan) selectSources(input *planInput) error {
 	for partition, candidates := range byPartition {
 		selected := candidates[slices.IndexFunc(candidates, func(c candidate) bool { return c.node == suitable[partition][0] })]
 		p.sources, p.replicas = append(p.sources, selected.node), append(p.replicas, selected.replicaDescription)
+		var alternatives []cluster.NodeID
+		for _, other := range candidates {
+			if other != selected && !other.IsCorrupt && other.Offsets.After <= selected.Offsets.After {
+				alternatives = append(alternatives, other.node)
+			}
+		}
+		p.alternatives = append(p.alternatives, alternatives)
 	}
 	return nil
 }

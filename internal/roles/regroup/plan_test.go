@@ -128,7 +128,7 @@ func TestTraceTableListsItsDigestsInOrder(t *testing.T) {
 func FuzzJoinMessages(f *testing.F) {
 	f.Add([]byte{0: linksMessage, digestBytes + 2: 3, digestBytes + 22: 0})
 	f.Fuzz(func(t *testing.T, message []byte) {
-		if j := newJoin(1); len(message) > 0 && j.addMessage(&j.inputs[0], message, false) == nil && len(j.table.traces) > len(message)/digestBytes {
+		if j := (&join{table: newTraceTable(), inputs: make([]joinInput, 1)}); len(message) > 0 && j.addMessage(&j.inputs[0], message, false) == nil && len(j.table.traces) > len(message)/digestBytes {
 			t.Fatalf("%d bytes added %d traces", len(message), len(j.table.traces))
 		}
 		_, _ = new(historyRequest).UnmarshalBinary(message), new(historyResponse).UnmarshalBinary(message)

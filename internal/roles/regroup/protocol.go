@@ -5,7 +5,8 @@
 //
 // Invariants (I12, I13):
 //   - A round commits only if its builds have read as many rows as the sources in the commit have
-//     split, and its joins as many traces and link rows as all sources have scanned.
+//     split, and each join as many traces and link rows as the scans have sent to it.
+//   - Each join reads the link rows of every partition, from its source or from another replica.
 //   - The sources and the joins of a round are final before its first build, so every
 //     run of one shard and round has the same rows, whichever node builds it.
 //   - The join of a row sees every link row that was acknowledged before that row was sent.
@@ -36,7 +37,7 @@ var (
 	// A call of executeMethod lasts as long as the attempt on its node.
 	executeMethod = transport.NewMethod[executeRequest, taskResponse[struct{}]]("regroup.execute")
 
-	scanMethod      = transport.NewMethod[scanRequest, taskResponse[counts]]("regroup.scan")
+	scanMethod      = transport.NewMethod[scanRequest, taskResponse[struct{}]]("regroup.scan")
 	joinMethod      = transport.NewMethod[joinRequest, taskResponse[joinResult]]("regroup.join")
 	splitMethod     = transport.NewMethod[splitRequest, taskResponse[splitResult]]("regroup.split")
 	stopSplitMethod = transport.NewMethod[taskRequest, taskResponse[struct{}]]("regroup.stop_split")
@@ -44,6 +45,9 @@ var (
 	buildMethod     = transport.NewMethod[buildRequest, taskResponse[buildResult]]("regroup.build")
 	copyMethod      = transport.NewMethod[copyRequest, copyResponse]("regroup.copy")
 )
+
+// The driver calls avoidMethod at any time.
+var avoidMethod = transport.NewMethod[avoidRequest, taskResponse[struct{}]]("regroup.avoid")
 
 // The tasks call these. A stream can be read any number of times.
 var (
@@ -166,35 +170,49 @@ type executeRequest struct {
 	Stamp watermark.Stamp `json:"stamp"`
 }
 
-// counts is what the sources have scanned, or the joins have received.
-type counts struct {
-	TraceCount int64 `json:"trace_count"`
-	LinkCount  int64 `json:"link_count"`
+// avoidRequest ends the streams of the callee from Nodes, and prevents further ones.
+type avoidRequest struct {
+	taskRequest
+	Nodes []cluster.NodeID `json:"nodes"`
 }
 
-func (c *counts) add(other counts) {
-	c.TraceCount, c.LinkCount = c.TraceCount+other.TraceCount, c.LinkCount+other.LinkCount
+type scanRequest struct {
+	taskRequest
+	// LinkRange, unless nil, makes this a link scan: it reads only the link rows of one partition, in place of its source. Its Offsets are empty.
+	LinkRange *sourceRange `json:"link_range,omitempty"`
 }
 
-type scanRequest = taskRequest
+// joinInputs is the departure of a join from prepareRequest.Sources.
+type joinInputs struct {
+	// LinkScans has the node with the link scan of each partition of ReplacedSources.
+	ReplacedSources []cluster.NodeID                       `json:"replaced_sources,omitempty"`
+	LinkScans       map[cluster.PartitionID]cluster.NodeID `json:"link_scans,omitempty"`
+}
 
 type joinRequest struct {
 	taskRequest
+	joinInputs
 	LinkShard uint32 `json:"link_shard"`
-	// PreviousNodes have the link rows of prepareRequest.After for LinkShard, until that round has committed.
-	PreviousNodes []cluster.NodeID `json:"previous_nodes,omitempty"`
+	// Previous has the join of prepareRequest.After for LinkShard, until that round has committed.
+	Previous joinLocation `json:"previous"`
+}
+
+// joinLocation names the join of one link shard that counts. Other nodes may have the output of an abandoned one.
+type joinLocation struct {
+	Joiner cluster.NodeID `json:"joiner"`
+	// Nodes have its output, or are copying it.
+	Nodes []cluster.NodeID `json:"nodes,omitempty"`
 }
 
 type joinResult struct {
-	Received counts `json:"received"`
 	// HasOmittedOwners is the result of traceTable.addLateMarkers.
 	HasOmittedOwners bool `json:"has_omitted_owners,omitempty"`
 }
 
 type splitRequest struct {
 	taskRequest
-	// Joiners has the node whose join counts, for each link shard.
-	Joiners []cluster.NodeID `json:"joiners"`
+	// JoinNodes lists for each link shard the nodes with the output of its join, the joiner first.
+	JoinNodes [][]cluster.NodeID `json:"join_nodes"`
 }
 
 type splitResult struct {
@@ -213,13 +231,15 @@ type collectRequest struct {
 	// RowShards are copied from every source but OmittedSources.
 	RowShards      []uint32         `json:"row_shards,omitempty"`
 	OmittedSources []cluster.NodeID `json:"omitted_sources,omitempty"`
-	// ExtraRowShards are copied only from the source that is their key, and LinkShards only from that joiner.
+	// ExtraRowShards are copied only from the source that is their key.
 	ExtraRowShards map[cluster.NodeID][]uint32 `json:"extra_row_shards,omitempty"`
-	LinkShards     map[cluster.NodeID][]uint32 `json:"link_shards,omitempty"`
+	Joins          map[uint32]joinLocation     `json:"joins,omitempty"`
 }
 
 type collectResult struct {
-	FailedNodes []cluster.NodeID `json:"failed_nodes,omitempty"`
+	// There is at most one failure for each source, and for each of collectRequest.Joins.
+	SourceFailures []*failure `json:"source_failures,omitempty"`
+	JoinFailures   []*failure `json:"join_failures,omitempty"`
 }
 
 // runRequest names the run of a round on a node that the layout with Version lists for its shard.
@@ -231,9 +251,9 @@ type runRequest struct {
 type buildRequest struct {
 	taskRequest
 	runRequest
-	// OmittedSources are not in the commit. LinkNodes have the link rows, if Shard is a link shard.
+	// OmittedSources are not in the commit. Join has the link rows, if Shard is a link shard.
 	OmittedSources []cluster.NodeID `json:"omitted_sources,omitempty"`
-	LinkNodes      []cluster.NodeID `json:"link_nodes,omitempty"`
+	Join           joinLocation     `json:"join,omitzero"`
 }
 
 type buildResult struct {
@@ -259,12 +279,17 @@ type failure struct {
 	Message string         `json:"message"`
 	// IsTooLarge is set if a smaller round may succeed.
 	IsTooLarge bool `json:"is_too_large,omitempty"`
+	// IsSilent is transport.IsSilent, and IsInconsistent stands for errInconsistent.
+	IsSilent       bool `json:"is_silent,omitempty"`
+	IsInconsistent bool `json:"is_inconsistent,omitempty"`
 }
 
 func (f *failure) Error() string { return fmt.Sprintf("node %s: %s", f.Suspect, f.Message) }
 
+func (f *failure) Is(target error) bool { return f.IsInconsistent && target == errInconsistent }
+
 // endsRound reports whether no other node can do better.
-func (f *failure) endsRound() bool { return f.Suspect == 0 || f.IsTooLarge }
+func (f *failure) endsRound() bool { return f.Suspect == 0 || f.IsTooLarge || f.IsInconsistent }
 
 var errTooLarge = errors.New("the round is too large")
 
@@ -280,7 +305,9 @@ func asFailure(suspect cluster.NodeID, err error) *failure {
 	if attributed, isAttributed := errors.AsType[*failure](err); isAttributed {
 		return attributed
 	}
-	return &failure{Suspect: suspect, Message: err.Error(), IsTooLarge: errors.Is(err, errTooLarge)}
+	return &failure{
+		Suspect: suspect, Message: err.Error(), IsTooLarge: errors.Is(err, errTooLarge), IsSilent: transport.IsSilent(err), IsInconsistent: errors.Is(err, errInconsistent),
+	}
 }
 
 type streamRequest struct {
@@ -288,6 +315,11 @@ type streamRequest struct {
 	// slicesMethod uses RowShards, and the other methods LinkShard.
 	LinkShard uint32   `json:"link_shard,omitempty"`
 	RowShards []uint32 `json:"row_shards,omitempty"`
+	// Partition, unless nil, selects a link scan for tracesMethod.
+	Partition *cluster.PartitionID `json:"partition,omitempty"`
+	// Joiner selects the join for ownersMethod and linksMethod. HasOwners adds its owner lists to its link rows.
+	Joiner    cluster.NodeID `json:"joiner,omitzero"`
+	HasOwners bool           `json:"has_owners,omitempty"`
 	// IsDelimited adds an empty message after the symbols of the slices.
 	IsDelimited bool `json:"is_delimited,omitempty"`
 }

@@ -2,6 +2,7 @@ package regroup
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,26 +13,36 @@ import (
 
 func TestRoundsCommitWhileOneNodeAfterAnotherRestarts(t *testing.T) {
 	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
-		c.logRandomBatches(20)
-		_, err := c.term.RequestCompaction(t.Context(), 0, nil)
-		require.NoError(t, err)
-		// One participant of each attempt restarts while it executes, and is back for the next.
-		restarts := make(chan struct{}, 1)
 		for _, node := range c.nodes {
-			executeMethod.Handle(node.host.Transport, func(ctx context.Context, from cluster.NodeID, request *executeRequest) (*taskResponse[struct{}], error) {
-				select {
-				case <-restarts:
-					return nil, status.Errorf(status.Unavailable, "the node restarts")
-				default:
-					return node.host.executeAttempt(ctx, from, request)
-				}
+			c.logRandomBatches(20)
+			_, err := c.term.RequestCompaction(t.Context(), 0, nil)
+			require.NoError(t, err)
+			// One participant of each attempt restarts while it executes, and is back for the next.
+			var lostRanges []sourceRange
+			executeMethod.Handle(node.host.Transport, func(_ context.Context, _ cluster.NodeID, request *executeRequest) (*taskResponse[struct{}], error) {
+				return nil, node.host.useAttempt(request.Round, func(a *attempt) error {
+					lostRanges = a.Ranges
+					return status.Errorf(status.Unavailable, "the node restarts")
+				})
 			})
+			previous := c.Layout().Reserved
+			hasBacklog, err := c.term.runStep(t.Context())
+			if err != nil || !hasBacklog || len(lostRanges) == 0 || c.Layout().Committed != previous+1 {
+				t.Fatalf("runStep() = %t, %v with the lost ranges %v, expected the commit of its first round, and a backlog", hasBacklog, err, lostRanges)
+			}
+			for _, r := range c.records {
+				if r.round == 0 && !slices.ContainsFunc(lostRanges, func(lost sourceRange) bool { return uint32(lost.Partition) == r.position.Partition }) {
+					t.Fatalf("%+v is not regrouped, although only the source of %+v has restarted", r, lostRanges)
+				}
+			}
+			c.checkAgainstModel()
+			executeMethod.Handle(node.host.Transport, node.host.executeAttempt)
+			c.repairShards()
+			_, err = c.term.runStep(t.Context())
+			require.NoError(t, err)
+			c.requireAllRegrouped()
+			c.advanceTime(2 * prepareTimeout)
 		}
-		restarts <- struct{}{}
-		if _, err := c.term.runStep(t.Context()); err != nil || len(restarts) > 0 {
-			t.Fatalf("runStep() = %v with %d restarts left, expected a commit after the restart", err, len(restarts))
-		}
-		c.requireAllRegrouped()
 	})
 }
 

@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/roles/catalog"
 )
 
@@ -32,6 +32,8 @@ type round struct {
 	current                   *layout.Layout
 	compaction                *compaction
 	startedAt, phaseStartedAt time.Time
+	// describedNodes is the sorted keys of input.descriptions.
+	describedNodes []cluster.NodeID
 
 	// The remaining fields are unused if the plan has no parts.
 	registration catalog.Registration
@@ -40,22 +42,26 @@ type round struct {
 	notedUptime time.Duration
 	// With isProtected, the results of the exchange are copied to a second node, so that the round survives the loss of one.
 	isProtected bool
+	// hasPlannedBacklog is hasBacklog before any source was stopped or omitted.
+	hasPlannedBacklog bool
 	// minLateDuration is that constant or minIdleLateDuration.
 	minLateDuration time.Duration
 	// cancel ends the attempts of all nodes. isFinished is closed when the round has committed or failed.
 	cancel     context.CancelFunc
 	isFinished chan struct{}
 	// sourceRanges has the input of each source, and splits the result of each that is in the commit.
-	sourceRanges map[cluster.NodeID][]sourceRange
-	splits       map[cluster.NodeID]*splitResult
-	// linkNodes lists for each link shard the nodes that have its link rows, the joiner first.
-	linkNodes        [][]cluster.NodeID
-	hasOmittedOwners bool
+	sourceRanges     map[cluster.NodeID][]sourceRange
+	splits           map[cluster.NodeID]*splitResult
 	exchangeDuration time.Duration
 
 	mutex sync.Mutex
-	// failedNodes run no further task, and suspectedNodes count as having failed the round.
-	failedNodes, suspectedNodes map[cluster.NodeID]bool
+	// changed follows each change of nodeFailures.
+	changed platform.Notifier
+	nodeFailures
+	// joins has an element for each link shard.
+	joins []finishedJoin
+	// lateSources have been replaced because their scans were late.
+	lateSources []cluster.NodeID
 }
 
 // endPhase counts the time since the previous call.
@@ -64,43 +70,12 @@ func (r *round) endPhase(phase string) {
 	r.phaseStartedAt = time.Now()
 }
 
-// noteFailure records the error of a call to node, unless that only follows the end of ctx.
-func (r *round) noteFailure(ctx context.Context, node cluster.NodeID, err error) *failure {
-	cause := asFailure(node, err)
-	if ctx.Err() != nil {
-		return cause
-	}
-	r.driver.logger.Debug("a task of a round has failed", "round", r.registration.Round, "node", node, "error", err)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if cause.Suspect == node || cause.Suspect == 0 {
-		r.failedNodes[node] = true
-	}
-	if !cause.endsRound() {
-		r.suspectedNodes[cause.Suspect] = true
-		r.driver.noteFailureTime(cause.Suspect)
-	}
-	return cause
-}
-
-func (r *round) hasFailed(node cluster.NodeID) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.failedNodes[node]
-}
-
-func (r *round) listSuspectedNodes() []cluster.NodeID {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return slices.Sorted(maps.Keys(r.suspectedNodes))
-}
-
 // isSuspect reports whether node has failed earlier rounds, so that r uses it only if no other will do.
 func (r *round) isSuspect(node cluster.NodeID) bool { return slices.Contains(r.input.suspects, node) }
 
 // getConcurrency returns the number of joins or builds that node can run at once, which may be 0.
 func (r *round) getConcurrency(node cluster.NodeID) int {
-	if described := r.input.descriptions[node]; described != nil && !r.hasFailed(node) {
+	if described := r.input.descriptions[node]; described != nil && r.canWork(node) {
 		return described.BuildConcurrency
 	}
 	return 0
@@ -151,10 +126,10 @@ func (t *term) finishRound(ctx context.Context, r *round) error {
 		}
 		r.endPhase("collect")
 		_, reachedRules = t.checkOutdatedRows(r.current, r.plan, r.flushed)
-		if r.hasBacklog && (r.isLarge() || t.isBehind(r.plan)) {
+		// The rows of a few omitted sources are not worth a round that starts early.
+		if r.hasPlannedBacklog && (r.isLarge() || t.isBehind(r.plan)) {
 			t.countEvent("overlap")
-			// The successor owns t until it returns. Its failure is noted, and the next step repeats it.
-			successor.Go(func() { t.exchanged, _ = t.runExchange(successorCtx, r) })
+			successor.Go(func() { t.runSuccessor(successorCtx, r) })
 		}
 		return w.writeRuns(limitedCtx)
 	})
@@ -183,17 +158,31 @@ func (t *term) finishRound(ctx context.Context, r *round) error {
 	if err != nil {
 		return fmt.Errorf("round %d: %w", r.registration.Round, err)
 	}
+	t.hasLastCommitted = true
 	t.clearSuspects(w.listSucceededNodes())
 	t.noteRegrouped(r.plan, r.flushed.offsets, r.flushed.startedAt)
 	duration := r.exchangeDuration + writeDuration
 	if t.exchanged != nil {
 		duration = max(r.exchangeDuration, writeDuration)
 	}
-	if t.areFailuresFrequent() && len(r.listSuspectedNodes()) > 0 {
-		t.halveLimit()
-	}
 	t.adjustLimit(r.plan, r.input.limitDivisor, duration, w.isNearLimit)
 	return nil
+}
+
+// runSuccessor sets t.exchanged, and owns t until it returns. It repeats an exchange that a node has failed while previous is in progress.
+func (t *term) runSuccessor(ctx context.Context, previous *round) {
+	for {
+		var err error
+		t.exchanged, err = t.runExchange(ctx, previous)
+		if cause, isAttributed := errors.AsType[*failure](err); !isAttributed || cause.endsRound() {
+			return
+		}
+		select {
+		case <-time.After(minRetryDelay):
+		case <-previous.isFinished:
+			return
+		}
+	}
 }
 
 func (t *term) discardExchanged() {

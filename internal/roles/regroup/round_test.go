@@ -104,11 +104,10 @@ func TestAttemptSurvivesAFaultAtAnyStep(t *testing.T) {
 			} else if strings.Contains(c.driverLog.String(), "has failed") {
 				recoveredStepCount++
 			}
-			// The step goes on after a failure. A cut link can so time out in the exchange, in a build and in a copy.
-			if elapsed := time.Since(startedAt); elapsed > 17*time.Second {
-				t.Fatalf("the step took %v of simulated time, expected at most 17s; log:\n%s", elapsed, &c.driverLog)
+			if elapsed := time.Since(startedAt); elapsed > 7*time.Second {
+				t.Fatalf("the attempt took %v of simulated time, expected at most 7s; log:\n%s", elapsed, &c.driverLog)
 			}
-			c.advanceTime(max(2*prepareTimeout-time.Since(startedAt), time.Second))
+			c.advanceTime(2*prepareTimeout - time.Since(startedAt))
 			for _, n := range c.nodes {
 				n.requireReleased()
 			}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/catalog"
@@ -39,6 +39,9 @@ type runWriter struct {
 	// With isFullyProtected, two nodes of each shard collect all its slices, so that the round survives the loss of several.
 	isFullyProtected bool
 
+	// substitutionLock serializes the calls of addSubstitutes.
+	substitutionLock platform.Semaphore
+
 	// round.mutex guards the remaining fields and the runs during a pass.
 	// refusingNodes have failed to store a copy, and lostSenders to supply one.
 	refusingNodes, lostSenders map[cluster.NodeID]bool
@@ -60,7 +63,7 @@ type pendingRun struct {
 
 func newRunWriter(r *round) *runWriter {
 	return &runWriter{
-		round: r, isFullyProtected: r.driver.areFailuresFrequent(),
+		round: r, isFullyProtected: r.driver.areFailuresFrequent(), substitutionLock: platform.NewSemaphore(1),
 		refusingNodes: map[cluster.NodeID]bool{}, lostSenders: map[cluster.NodeID]bool{}, buildWork: map[cluster.NodeID]work{},
 	}
 }
@@ -96,7 +99,7 @@ func (w *runWriter) findSender(run *pendingRun) cluster.NodeID {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, node := range run.Holders {
-		if !w.lostSenders[node] {
+		if !w.lostSenders[node] && (w.lostNodes[node] == nil || !w.lostNodes[node].IsSilent) {
 			return node
 		}
 	}
@@ -106,7 +109,15 @@ func (w *runWriter) findSender(run *pendingRun) cluster.NodeID {
 func (w *runWriter) isRefusing(node cluster.NodeID) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.refusingNodes[node]
+	// A node that has restarted can store a copy, but a silent one would only cost a further timeout.
+	return w.refusingNodes[node] || w.lostNodes[node] != nil && w.lostNodes[node].IsSilent
+}
+
+// listHolders returns the nodes that have stored run so far.
+func (w *runWriter) listHolders(run *pendingRun) []cluster.NodeID {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return slices.Clone(run.Holders)
 }
 
 // listBuilders returns the nodes that can build run.
@@ -145,11 +156,13 @@ func (w *runWriter) listReceivers(run *pendingRun) (receivers []cluster.NodeID) 
 
 // addSubstitutes asks for a further node for each shard that has too few for its copies, or fewer than minBuilderCount for its build.
 func (w *runWriter) addSubstitutes(ctx context.Context, minBuilderCount int) error {
+	w.substitutionLock.AcquireUninterruptibly()
+	defer w.substitutionLock.Release()
 	substitution := catalog.Substitution{Round: w.registration.Round, AvoidedNodes: map[cluster.NodeID]bool{}}
 	for _, run := range w.runs {
 		shard, _ := w.findShard(run)
 		usable := slices.DeleteFunc(slices.Concat(shard.Holders, shard.Joining), func(node cluster.NodeID) bool {
-			return !slices.Contains(run.Holders, node) && (w.isRefusing(node) || w.isSuspect(node))
+			return !slices.Contains(w.listHolders(run), node) && (w.isRefusing(node) || w.isSuspect(node))
 		})
 		// Without a backlog, a slow build costs less than a further copy of the shard.
 		builders := slices.DeleteFunc(slices.Clone(usable), func(node cluster.NodeID) bool {
@@ -182,7 +195,7 @@ func (w *runWriter) planBuilds(kind layout.ShardKind) (runs []*pendingRun, candi
 			return nil, nil, cmp.Or(w.lastError, errNoWorker)
 		}
 		if kind == layout.LinkShard {
-			preferred = w.linkNodes[run.id.Index][0]
+			preferred = w.locateJoin(int(run.id.Index)).Joiner
 		}
 		if rank := slices.Index(builders, preferred); rank > 0 {
 			builders[0], builders[rank] = builders[rank], builders[0]
@@ -195,84 +208,17 @@ func (w *runWriter) planBuilds(kind layout.ShardKind) (runs []*pendingRun, candi
 	return runs, candidates, nil
 }
 
-// collectInputs makes the sources of the round final. In a protected round, the planned builders first copy their slices.
-func (w *runWriter) collectInputs(ctx context.Context) error {
-	w.omitSources(w.hasFailed)
-	if w.isProtected {
-		reportCounts, err := w.collectSlices(ctx)
-		if err != nil {
-			return err
-		}
-		// One report may come from a builder that is cut off.
-		w.omitSources(func(node cluster.NodeID) bool { return w.hasFailed(node) || reportCounts[node] > 1 })
-	}
-	if !w.truncateRanges() {
-		return &failure{Suspect: w.omittedSources[0], Message: "no source with rows is left"}
-	}
-	return ctx.Err()
-}
-
-func (w *runWriter) omitSources(isLost func(cluster.NodeID) bool) {
-	for _, node := range w.listSources() {
-		if !slices.Contains(w.omittedSources, node) && (w.splits[node] == nil || isLost(node)) {
-			delete(w.splits, node)
-			w.omittedSources = append(w.omittedSources, node)
-			w.driver.countEvent("source_omitted")
-		}
-	}
-}
-
-// collectSlices returns for each source the number of builders that have failed to read from it.
-func (w *runWriter) collectSlices(ctx context.Context) (reportCounts map[cluster.NodeID]int, err error) {
-	runs, candidates, err := w.planBuilds(layout.RowShard)
-	requests := map[cluster.NodeID]*collectRequest{}
-	for index, run := range runs {
-		run.plannedBuilder = candidates[index][0]
-		request := w.getCollectRequest(requests, run.plannedBuilder)
-		request.RowShards = append(request.RowShards, run.id.Index)
-		// At least the slice that a builder has split itself would be lost with it.
-		if len(candidates[index]) > 1 && w.isFullyProtected {
-			request = w.getCollectRequest(requests, candidates[index][1])
-			request.RowShards = append(request.RowShards, run.id.Index)
-		} else if len(candidates[index]) > 1 {
-			extra := w.getCollectRequest(requests, candidates[index][1]).ExtraRowShards
-			extra[run.plannedBuilder] = append(extra[run.plannedBuilder], run.id.Index)
-		}
-	}
-	nodes, version := slices.Collect(maps.Keys(requests)), w.driver.Registry.Layout().Version
-	sizes, contexts, cancels := make([]float64, len(nodes)), make([]context.Context, len(nodes)), make([]context.CancelFunc, len(nodes))
-	for index, node := range nodes {
-		requests[node].Version, requests[node].OmittedSources, sizes[index] = version, w.omittedSources, float64(len(requests[node].RowShards))
-		contexts[index], cancels[index] = context.WithCancel(ctx)
-	}
-	reportCounts = map[cluster.NodeID]int{}
-	w.callWithDeadlines(sizes, func(index int) {
-		defer cancels[index]()
-		result, err := callTask(contexts[index], w.driver.Transport, nodes[index], collectMethod, requests[nodes[index]])
-		if err != nil {
-			_ = w.noteFailure(contexts[index], nodes[index], err)
-			return
-		}
-		w.mutex.Lock()
-		defer w.mutex.Unlock()
-		for _, source := range result.FailedNodes {
-			reportCounts[source]++
-		}
-	}, func(index int) { cancels[index]() })
-	return reportCounts, err
-}
-
 // writeRuns returns once every run is on as many nodes as can take it.
 func (w *runWriter) writeRuns(ctx context.Context) error {
 	for range maxPassCount {
-		if err := w.runPass(ctx); err != nil {
-			return err
-		}
 		if err := w.addSubstitutes(ctx, 1); err != nil {
 			return err
 		}
 		if !slices.ContainsFunc(w.runs, func(run *pendingRun) bool { return len(run.Holders) == 0 || len(w.listReceivers(run)) > 0 }) {
 			break
+		}
+		if err := w.runPass(ctx); err != nil {
+			return err
 		}
 	}
 	if slices.ContainsFunc(w.runs, func(run *pendingRun) bool { return len(run.Holders) < catalog.MinCopyCount }) {
@@ -319,9 +265,9 @@ func (w *runWriter) buildRuns(ctx context.Context, runs []*pendingRun, candidate
 	errs, err := runTasks(ctx, w.round, candidates, func(ctx context.Context, index int, node cluster.NodeID) (*buildResult, error) {
 		request := &buildRequest{taskRequest: w.newTaskRequest(), OmittedSources: w.omittedSources}
 		if _, request.runRequest = w.findShard(runs[index]); request.Shard.Kind == layout.LinkShard {
-			request.LinkNodes = w.linkNodes[request.Shard.Index]
+			request.Join = w.locateJoin(int(request.Shard.Index))
 		}
-		return callTask(ctx, w.driver.Transport, node, buildMethod, request)
+		return runOnNode(ctx, w.round, node, buildMethod, request)
 	}, func(finished finishedTask[buildResult]) {
 		run, built := runs[finished.index], finished.result
 		w.addHolder(run, finished.node, built.Run)
@@ -352,44 +298,80 @@ func (w *runWriter) addHolder(run *pendingRun, node cluster.NodeID, stored store
 	run.SizeBytes, run.stamp = stored.SizeBytes, run.stamp.Min(stored.Stamp)
 }
 
-// copyRun has the receivers of run copy it from sender, one after another.
+// copyRun has the receivers of run copy it from sender, one after another. A receiver that fails is
+// replaced at once, because the run is lost with its builder until it has a copy.
 func (w *runWriter) copyRun(ctx context.Context, run *pendingRun, sender cluster.NodeID) {
+	for count := 0; count < maxPassCount && ctx.Err() == nil; count++ {
+		for _, node := range w.listReceivers(run) {
+			if !w.copyRunTo(ctx, run, sender, node) {
+				return
+			}
+		}
+		// If this call fails, so does the one before the next pass.
+		if len(run.Holders) >= w.registration.CopyCount || w.addSubstitutes(ctx, 0) != nil || len(w.listReceivers(run)) == 0 {
+			return
+		}
+	}
+}
+
+// copyRunTo reports whether sender can still supply run.
+func (w *runWriter) copyRunTo(ctx context.Context, run *pendingRun, sender, node cluster.NodeID) bool {
 	timeout := stallTimeout + time.Duration(run.SizeBytes/minCopyBytesPerSecond)*time.Second
 	if len(w.input.descriptions) > w.registration.CopyCount {
 		timeout = min(timeout, max(lateCopyFactor*run.buildDuration, minCopyTimeout))
 	}
-	for _, node := range w.listReceivers(run) {
-		request := &copyRequest{Rounds: store.Range{After: uint64(w.registration.After), Through: uint64(w.registration.Round)}, Source: sender}
-		_, request.runRequest = w.findShard(run)
-		callCtx, cancel := context.WithTimeout(ctx, timeout)
-		if w.hasFailed(node) {
-			// It may have restarted, or still be silent.
-			callCtx = transport.WithFailover(callCtx)
-		}
-		copied, err := callTask(callCtx, w.driver.Transport, node, copyMethod, request)
-		if cancel(); err == nil {
-			w.addHolder(run, node, *copied)
-			continue
-		}
-		if w.hasFailed(sender) && !w.hasFailed(node) {
-			err = &failure{Suspect: sender, Message: err.Error()}
-		}
-		cause := w.noteFailure(ctx, node, err)
-		w.mutex.Lock()
-		if w.lastError = cause; cause.Suspect == sender {
-			w.lostSenders[sender], w.failedNodes[sender] = true, true
-		} else {
-			w.refusingNodes[node] = true
-		}
-		w.mutex.Unlock()
+	request := &copyRequest{Rounds: store.Range{After: uint64(w.registration.After), Through: uint64(w.registration.Round)}, Source: sender}
+	_, request.runRequest = w.findShard(run)
+	callCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if w.hasFailed(node) || w.input.descriptions[node] == nil {
+		// It may have restarted, or be silent.
+		callCtx = transport.WithFailover(callCtx)
 	}
+	callCtx, stopWatching := w.watchFailures(callCtx, func() *failure { return w.findCopyFailure(sender, node) })
+	defer stopWatching()
+	copied, err := callTask(callCtx, w.driver.Transport, node, copyMethod, request)
+	if err == nil {
+		w.addHolder(run, node, *copied)
+		return true
+	}
+	if cause := asFailure(node, err); cause.Suspect == sender {
+		w.noteReport(ctx, node, cause)
+	} else if w.hasFailed(sender) && !w.hasFailed(node) {
+		err = &failure{Suspect: sender, Message: err.Error()}
+	}
+	if known := w.findCopyFailure(sender, node); known != nil {
+		err = known
+	}
+	cause := w.noteFailure(ctx, node, err)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.lastError = cause; cause.Suspect == sender {
+		w.lostSenders[sender], w.failedNodes[sender] = true, true
+		return false
+	}
+	w.refusingNodes[node] = true
+	return true
+}
+
+// findCopyFailure returns nil unless a copy from sender to receiver would end in a timeout.
+func (r *round) findCopyFailure(sender, receiver cluster.NodeID) *failure {
+	for _, node := range [...]cluster.NodeID{receiver, sender} {
+		if loss := r.findLoss(node); loss != nil && loss.IsSilent {
+			return loss
+		}
+	}
+	if r.isCut(sender, receiver) {
+		return &failure{Suspect: receiver, Message: fmt.Sprintf("it cannot reach node %s", sender)}
+	}
+	return nil
 }
 
 // commitRound checks that every row of the sources is in exactly one run, and moves the frontier.
 func (w *runWriter) commitRound(ctx context.Context, reachedRules uint64) error {
 	commit := &catalog.Commit{
 		Round: w.registration.Round, OldestArrival: w.oldestArrival, NewestArrival: w.newestArrival,
-		Stamp: watermark.Unbounded, Rules: reachedRules, HasOmittedOwners: w.hasOmittedOwners,
+		Stamp: watermark.Unbounded, Rules: reachedRules, HasOmittedOwners: slices.ContainsFunc(w.joins, func(finished finishedJoin) bool { return finished.HasOmittedOwners }),
 	}
 	for _, input := range w.ranges {
 		commit.Frontier = append(commit.Frontier, input.Offsets.Through)

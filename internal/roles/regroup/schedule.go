@@ -36,6 +36,15 @@ func callConcurrently[Result any](ctx context.Context, count int, call func(ctx 
 	return results, group.Wait()
 }
 
+// deriveContexts returns count children of ctx.
+func deriveContexts(ctx context.Context, count int) ([]context.Context, []context.CancelFunc) {
+	contexts, cancels := make([]context.Context, count), make([]context.CancelFunc, count)
+	for index := range count {
+		contexts[index], cancels[index] = context.WithCancel(ctx)
+	}
+	return contexts, cancels
+}
+
 // findMedian sorts values, which is not empty.
 func findMedian(values []float64) float64 {
 	slices.Sort(values)
@@ -43,13 +52,13 @@ func findMedian(values []float64) float64 {
 }
 
 // isLate reports whether a task that started at startedAt has taken factor times its expected duration.
-func (r *round) isLate(startedAt time.Time, expectedDuration, factor float64) bool {
-	return float64(time.Since(startedAt)) > max(factor*expectedDuration, float64(r.minLateDuration))
+func isLate(startedAt time.Time, expectedDuration, factor float64, minDuration time.Duration) bool {
+	return float64(time.Since(startedAt)) > max(factor*expectedDuration, float64(minDuration))
 }
 
 // callWithDeadlines calls call concurrently for each index of sizes, to which its duration should be
 // proportional. Once half of the calls have returned, it calls noteLate once for each that is late.
-func (r *round) callWithDeadlines(sizes []float64, call, noteLate func(index int)) {
+func callWithDeadlines(sizes []float64, minDuration time.Duration, call, noteLate func(index int)) {
 	startedAt, finished := time.Now(), make(chan int, len(sizes))
 	for index := range sizes {
 		go func() {
@@ -71,7 +80,7 @@ func (r *round) callWithDeadlines(sizes []float64, call, noteLate func(index int
 			}
 			unitDuration, medianSize := findMedian(unitDurations), findMedian(slices.Clone(sizes))
 			for index, size := range sizes {
-				if !isSettled[index] && r.isLate(startedAt, unitDuration*max(size, medianSize, 1), lateFactor) {
+				if !isSettled[index] && isLate(startedAt, unitDuration*max(size, medianSize, 1), lateFactor, minDuration) {
 					isSettled[index] = true
 					noteLate(index)
 				}
@@ -175,7 +184,7 @@ func runTasks[Result any](ctx context.Context, r *round, candidates [][]cluster.
 				cause := r.noteFailure(ctx, task.node, task.err)
 				if errs[task.index] = cause; cause.endsRound() {
 					return errs, cause
-				} else if cause.Suspect != task.node {
+				} else if cause.Suspect != task.node && !r.isCut(task.node, cause.Suspect) {
 					inputErrors[task.index] = cause
 				}
 			}
@@ -219,7 +228,7 @@ func (s *schedule) startTasks(start func(*execution)) {
 		if len(nodes) == 0 || len(s.executions[index]) > 0 {
 			continue
 		}
-		nodes = slices.DeleteFunc(nodes, s.hasFailed)
+		nodes = slices.DeleteFunc(nodes, func(node cluster.NodeID) bool { return !s.canWork(node) })
 		if rank := slices.IndexFunc(nodes, func(node cluster.NodeID) bool { return !s.lateNodes[node] }); rank > 0 {
 			nodes[0], nodes[rank] = nodes[rank], nodes[0]
 		}
@@ -235,7 +244,19 @@ func (s *schedule) startTasks(start func(*execution)) {
 		}
 	}
 	getSlowness := func(node cluster.NodeID) float64 { return 1 + s.input.excesses[node] }
+	var medianDuration float64
+	if len(s.durations) > 0 {
+		medianDuration = findMedian(s.durations)
+	}
+	isBlocked := map[cluster.NodeID]bool{}
+	for _, running := range slices.Concat(s.executions...) {
+		isBlocked[running.node] = isBlocked[running.node] || isLate(running.startedAt, medianDuration, lateFactor, s.minLateDuration)
+	}
 	for index, nodes := range slices.Backward(s.candidates) {
+		// A task that moves reads its inputs a second time, which is worth it only in a backlog or behind a late task.
+		if len(nodes) == 0 || !s.hasPlannedBacklog && !isBlocked[nodes[0]] && !s.restrictedNodes[nodes[0]] {
+			continue
+		}
 		for rank := 1; rank < len(nodes) && len(s.executions[index]) == 0; rank++ {
 			// The running tasks of the planned node are half finished on average.
 			plannedDuration := (float64(waitingCounts[nodes[0]]) + 0.5) * getSlowness(nodes[0])
@@ -248,11 +269,10 @@ func (s *schedule) startTasks(start func(*execution)) {
 	if len(s.durations) == 0 {
 		return
 	}
-	medianDuration := findMedian(s.durations)
 	for index, nodes := range s.candidates {
 		for _, node := range nodes {
 			if running := s.executions[index]; len(running) == 1 && node != running[0].node && !s.restrictedNodes[node] &&
-				s.isLate(running[0].startedAt, medianDuration, max(lateFactor, getSlowness(node))) && tryStart(index, node) {
+				isLate(running[0].startedAt, medianDuration, max(lateFactor, getSlowness(node)), s.minLateDuration) && tryStart(index, node) {
 				s.driver.countEvent("duplicated")
 			}
 		}

@@ -47,7 +47,7 @@ func (t *task) openSlices(request *buildRequest) (_ *sliceInput, err error) {
 		if slices.Contains(request.OmittedSources, node) {
 			continue
 		}
-		if collected, isCollected := t.takeSlice(sliceKey{node, request.Shard.Index}); isCollected {
+		if collected, isCollected := t.findSlice(sliceKey{node, request.Shard.Index}); isCollected {
 			wholeReaders, blockReaders = append(wholeReaders, newMessageReader(collected.symbols, collected.blocks)), append(blockReaders, newMessageReader(collected.blocks))
 			continue
 		}

@@ -22,7 +22,7 @@ import (
 )
 
 // A stream of tracesMethod has two sections, the round and its lookahead. Each is messages
-// that start with one of these bytes, and then an empty message.
+// that start with one of these bytes, and then an empty message. The last message is the result of counts.encode.
 const (
 	// tracesMessage holds trace digests.
 	tracesMessage = iota
@@ -42,11 +42,20 @@ const (
 
 var errInvalidMessage = errors.New("invalid message of a join")
 
+// counts is what one scan has sent to one join.
+type counts struct{ traceCount, linkCount int }
+
+func (c counts) encode() []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(nil, uint64(c.traceCount)), uint64(c.linkCount))
+}
+
 // source reads the partitions of one node, in a scan and then in a split.
 type source struct {
 	*attempt
 	pacer *pacer
-	// snapshots is parallel to Ranges. Both tasks read pieces in order.
+	// ranges is prepareRequest.Ranges, or the one range of a link scan.
+	ranges []sourceRange
+	// snapshots is parallel to ranges. Both tasks read pieces in order.
 	snapshots []*store.Snapshot
 	pieces    []piece
 	// peers has an element for each link shard.
@@ -56,7 +65,6 @@ type source struct {
 	fragments []fragment
 	traceID   [16]byte
 	owners    []record.Owner
-	sent      counts
 
 	splitter *split.Splitter
 	// through is splitResult.Through. It is nil until the split starts.
@@ -66,7 +74,7 @@ type source struct {
 	isStopped, isSplit atomic.Bool
 }
 
-// piece is the offsets of one segment in the element of Ranges at rangeIndex.
+// piece is the offsets of one segment in the element of source.ranges at rangeIndex.
 type piece struct {
 	rangeIndex int
 	offsets    store.Range
@@ -86,6 +94,7 @@ type joinPeer struct {
 	// messages has nil for the end of a section.
 	messages         [][]byte
 	encoder, decoder record.OwnerCodec
+	sent             counts
 	// response holds an owner list for each digest of a tracesMessage.
 	response codec.Decoder
 }
@@ -97,29 +106,60 @@ func (s *source) releaseSnapshots() {
 	s.snapshots = nil
 }
 
-// scanRanges prepares the streams of tracesMethod. The driver calls it once.
-func (t *task) scanRanges(*scanRequest) (*counts, error) {
-	s := t.source
-	s.pacer, s.peers = t.startPacer(), make([]joinPeer, t.ShardCounts[layout.LinkShard])
-	defer s.pacer.stop()
-	if err := s.openSnapshots(t.ctx); err != nil {
+// scanRanges prepares the streams of tracesMethod. The driver calls it once for the source, and for any number of link scans.
+func (t *task) scanRanges(request *scanRequest) (*struct{}, error) {
+	if request.LinkRange != nil {
+		return &struct{}{}, t.scanLinks(*request.LinkRange)
+	}
+	if err := t.source.openSnapshots(t.ctx); err != nil {
 		return nil, err
 	}
-	s.fragments = make([]fragment, 0, s.countSourceRows()/2)
+	t.source.fragments = make([]fragment, 0, t.countSourceRows()/2)
+	streams, err := t.source.encodeStreams(t)
+	if err == nil {
+		t.source.traces.Store(&streams)
+	}
+	return &struct{}{}, err
+}
+
+// scanLinks fails unless the replica has every link row that the source of input would have sent.
+func (t *task) scanLinks(input sourceRange) error {
+	s := &source{attempt: t.attempt, ranges: []sourceRange{input}}
+	defer s.releaseSnapshots()
+	if err := s.openSnapshots(t.ctx); err != nil {
+		return err
+	}
+	snapshot := s.snapshots[0]
+	if parts := snapshot.ListParts(input.Offsets.After); input.Lookahead > input.Offsets.After &&
+		(snapshot.Start() > input.Offsets.After || len(parts) == 0 || parts[len(parts)-1].Offsets.Through < input.Lookahead) {
+		return fmt.Errorf("the storage replica of partition %d lacks a part of the offsets (%d, %d]", input.Partition, input.Offsets.After, input.Lookahead)
+	}
+	streams, err := s.encodeStreams(t)
+	if err == nil {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.linkScans[input.Partition] = streams
+	}
+	return err
+}
+
+// encodeStreams returns the stream of each link shard.
+func (s *source) encodeStreams(t *task) ([][][]byte, error) {
+	s.pacer, s.peers = t.startPacer(), make([]joinPeer, t.ShardCounts[layout.LinkShard])
+	defer s.pacer.stop()
 	if err := s.encodeSections(); err != nil {
 		return nil, err
 	}
 	streams := make([][][]byte, len(s.peers))
 	for index := range s.peers {
-		streams[index], s.peers[index].messages = s.peers[index].messages, nil
+		streams[index], s.peers[index].messages = append(s.peers[index].messages, s.peers[index].sent.encode()), nil
 	}
-	s.traces.Store(&streams)
-	return &s.sent, nil
+	return streams, nil
 }
 
 // openSnapshots sets the snapshots and their pieces. Those alternate, so that a split which stops early advances every partition.
 func (s *source) openSnapshots(ctx context.Context) error {
-	for index, input := range s.Ranges {
+	for index, input := range s.ranges {
 		snapshot, _, err := s.host.openReplica(ctx, replicaRequest{input.Partition, input.Offsets.After, input.Lookahead}, time.Time{})
 		if err != nil {
 			return err
@@ -148,13 +188,13 @@ func (s *source) encodeSections() error {
 			return err
 		}
 	}
-	for index, input := range s.Ranges {
+	for index, input := range s.ranges {
 		if err := s.addLinks(s.snapshots[index], input.Offsets, &buffer); err != nil {
 			return err
 		}
 	}
 	s.endSection()
-	for index, input := range s.Ranges {
+	for index, input := range s.ranges {
 		if err := s.addLinks(s.snapshots[index], store.Range{After: input.Offsets.Through, Through: input.Lookahead}, &buffer); err != nil {
 			return err
 		}
@@ -196,8 +236,8 @@ func (s *source) addTraces(ids [][16]byte) error {
 		s.fragments = append(s.fragments, fragment{ids[index], linkShard})
 		message := s.peers[linkShard].getMessage(tracesMessage)
 		*message = append(*message, digest[:]...)
+		s.peers[linkShard].sent.traceCount++
 	}
-	s.sent.TraceCount += int64(len(ids))
 	return s.pacer.checkProgress()
 }
 
@@ -216,8 +256,8 @@ func (s *source) addLinks(snapshot *store.Snapshot, offsets store.Range, buffer 
 			peer := &s.peers[layout.RouteKey(record.TraceDigest(row.TraceID).Hash(), len(s.peers))]
 			message := peer.getMessage(linksMessage)
 			*message = peer.encoder.AppendOwners(binary.AppendUvarint(append(*message, row.TraceID[:]...), row.Time/uint64(time.Second)), row.Owners)
+			peer.sent.linkCount++
 		}
-		s.sent.LinkCount += int64(len(rows))
 		if err := errors.Join(err, s.pacer.checkProgress()); err != nil {
 			return err
 		}
@@ -226,23 +266,26 @@ func (s *source) addLinks(snapshot *store.Snapshot, offsets store.Range, buffer 
 }
 
 func (a *attempt) sendTraces(_ cluster.NodeID, request *streamRequest, w io.Writer) error {
-	streams := a.source.traces.Load()
+	var streams [][][]byte
+	if request.Partition != nil {
+		a.mutex.Lock()
+		streams = a.linkScans[*request.Partition]
+		a.mutex.Unlock()
+	} else if stored := a.source.traces.Load(); stored != nil {
+		streams = *stored
+	}
 	if streams == nil {
 		return errNoResult
 	}
-	return writeMessages(w, (*streams)[request.LinkShard])
+	return writeMessages(w, streams[request.LinkShard])
 }
 
-func (t *task) receiveOwners(linkShard int, joiner cluster.NodeID) error {
-	stream, err := t.openStream(ownersMethod, joiner, &streamRequest{Round: t.Round, LinkShard: uint32(linkShard)})
-	if err != nil {
+// receiveOwners reads from one of nodes, the first of which is the joiner.
+func (t *task) receiveOwners(linkShard int, nodes []cluster.NodeID) error {
+	return t.readFromAny(ownersMethod, nodes, &streamRequest{Round: t.Round, LinkShard: uint32(linkShard), Joiner: nodes[0]}, func(stream peerStream) (err error) {
+		t.source.peers[linkShard].response.Data, err = codec.ReadMessage(stream, nil)
 		return err
-	}
-	defer stream.Close()
-	if t.source.peers[linkShard].response.Data, err = codec.ReadMessage(stream, nil); err != nil {
-		return err
-	}
-	return stream.readEnd()
+	})
 }
 
 // findOwners implements split.Input.FindOwners. It skips the fragments that a mask or a scrub has removed.
@@ -267,7 +310,7 @@ func (t *task) splitRows(request *splitRequest) (*splitResult, error) {
 		return nil, errNoResult
 	}
 	defer s.releaseSnapshots()
-	if err := t.forEachIndex(len(s.peers), func(index int) error { return t.receiveOwners(index, request.Joiners[index]) }); err != nil {
+	if err := t.forEachIndex(len(s.peers), func(index int) error { return t.receiveOwners(index, request.JoinNodes[index]) }); err != nil {
 		return nil, err
 	}
 	s.pacer = t.startPacer()
@@ -289,14 +332,14 @@ func (t *task) splitRows(request *splitRequest) (*splitResult, error) {
 			return s.pacer.checkProgress()
 		},
 	})
-	for _, input := range s.Ranges {
+	for _, input := range s.ranges {
 		s.through = append(s.through, input.Offsets.After)
 	}
 	for _, next := range s.pieces {
 		if next.position > 0 && s.isStopped.Load() {
 			break
 		}
-		if err := s.snapshots[next.rangeIndex].SplitRows(s.splitter, uint64(s.Round), uint32(s.Ranges[next.rangeIndex].Partition), next.offsets, s.view, s.findOwners); err != nil {
+		if err := s.snapshots[next.rangeIndex].SplitRows(s.splitter, uint64(s.Round), uint32(s.ranges[next.rangeIndex].Partition), next.offsets, s.view, s.findOwners); err != nil {
 			return nil, err
 		}
 		s.through[next.rangeIndex] = next.offsets.Through
@@ -316,7 +359,7 @@ func (t *task) stopSplit(*taskRequest) (*struct{}, error) {
 // isIn reports whether committed has committed the round with all rows that s has split.
 func (s *source) isIn(committed *layout.Layout) bool {
 	for index, offset := range s.through {
-		if committed.GetFrontier(s.Ranges[index].Partition) < offset {
+		if committed.GetFrontier(s.ranges[index].Partition) < offset {
 			return false
 		}
 	}

@@ -58,11 +58,11 @@ func (c *testCluster) prepareRound() {
 	}
 }
 
-// requireCommit runs one step, which must commit a round into the first window.
+// requireCommit runs one step, which must commit its first attempt into the first window.
 func (c *testCluster) requireCommit() {
 	c.t.Helper()
-	previous := c.Layout().Committed
-	if _, err := c.term.runStep(c.t.Context()); err != nil || c.Layout().Committed == previous || len(c.Layout().Windows) != 1 {
+	previous := c.Layout().Reserved
+	if _, err := c.term.runStep(c.t.Context()); err != nil || c.Layout().Committed != previous+1 || len(c.Layout().Windows) != 1 {
 		c.t.Fatalf("runStep() = %v with %d windows, expected a commit into the first; log:\n%s", err, len(c.Layout().Windows), &c.driverLog)
 	}
 }
@@ -113,7 +113,7 @@ func TestRoundCommitsWhenANodeIsLostInAnyTask(t *testing.T) {
 					})
 					c.requireCommit()
 					c.checkAgainstModel()
-					for _, event := range []string{"failed", "source_omitted", "substitution"} {
+					for _, event := range []string{"failed", "source_omitted", "source_replaced", "join_repeated", "substitution"} {
 						eventCounts[event] += c.countEvents(event)
 					}
 					c.network.Heal()

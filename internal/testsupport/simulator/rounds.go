@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
 )
 
@@ -39,7 +40,12 @@ func (i Injector) requestCompactions(ctx context.Context) {
 }
 
 // getMinRunRowCount gives the windows of two of three seeds several shards, despite their few rows.
-func (s *simulation) getMinRunRowCount() int64 { return [...]int64{8, 32, 0}[s.Seed/2%3] }
+func (s *simulation) getMinRunRowCount() int64 {
+	if s.scenario.HasSmallTasks {
+		return 1
+	}
+	return [...]int64{8, 32, 0}[s.Seed/2%3]
+}
 
 // getMinLargeNodeCount gives two of three random seeds the rounds of a large cluster.
 func (s *simulation) getMinLargeNodeCount() int {
@@ -51,6 +57,9 @@ func (s *simulation) getMinLargeNodeCount() int {
 
 // getMaxDescribedPartCount makes half of those rounds leave a backlog, so that they overlap despite their few rows.
 func (s *simulation) getMaxDescribedPartCount() int {
+	if s.scenario.HasSmallTasks {
+		return 4
+	}
 	return s.getMinLargeNodeCount() * [...]int{2, 0}[s.Seed%2]
 }
 
@@ -60,6 +69,34 @@ var taskSteps = []string{"regroup.join", "regroup.split", "regroup.collect", "re
 // DelayTasks makes target slow in its tasks of rounds, and in nothing else.
 func (i Injector) DelayTasks(target *Machine) (end func()) {
 	return SetFault(target, &target.Faults.TaskDelay, DrawDuration(i.Random, time.Second, 9*time.Second))
+}
+
+// HoldStep blocks each start of step on the next machine that reaches it, until the call of end.
+func (i Injector) HoldStep(step string) (end func()) {
+	ctx, cancel := context.WithTimeout(i.Ctx, LivenessTimeout)
+	defer cancel()
+	hold := &stepHold{step: step, isReleased: make(chan struct{})}
+	if !i.WaitForStep(ctx, &StepTrigger{Step: step, Machines: i.ListMachines(), Fire: func(m *Machine) <-chan struct{} {
+		i.stepMutex.Lock()
+		defer i.stepMutex.Unlock()
+		hold.machine, i.hold = m, hold
+		return hold.isReleased
+	}}) {
+		i.Failf("liveness: no node reaches the step %s", step)
+	}
+	return func() { close(hold.isReleased) }
+}
+
+// CountRoundEvents returns the sums of ParseRoundEvents over the controllers that respond.
+func (i Injector) CountRoundEvents() map[string]int {
+	sums := map[string]int{}
+	for _, m := range i.ListMachinesWithRole(cluster.RoleController) {
+		metrics, _ := i.ReadMetrics(m)
+		for event, count := range ParseRoundEvents(metrics) {
+			sums[event] += count
+		}
+	}
+	return sums
 }
 
 var roundEventPattern = regexp.MustCompile(`tombline_regroup_task_events_total\{event="(\w+)"\} (\d+)`)

@@ -24,6 +24,8 @@ type Scenario struct {
 	MaxProvisionalCount int
 	// HasLargeClusterRounds makes rounds protect their inputs and overlap, as those of many nodes do.
 	HasLargeClusterRounds bool
+	// HasSmallTasks gives every seed a shard for each row of a round, up to the limit for its nodes, and a backlog.
+	HasSmallTasks bool
 	// HasTwoStorageNodes leaves the storage role to one controller and one collector.
 	HasTwoStorageNodes bool
 	// HasDedicatedControllers leaves the controllers without another role.

@@ -44,6 +44,14 @@ type stepState struct {
 	stepCounts map[string]int
 	// driver is the last machine that has acted as the leader of the controllers.
 	driver *Machine
+	// hold, unless nil, is the last result of HoldStep.
+	hold *stepHold
+}
+
+type stepHold struct {
+	step       string
+	machine    *Machine
+	isReleased chan struct{}
 }
 
 func (p *process) observeStep(step string, isFinished bool) {
@@ -59,7 +67,11 @@ func (p *process) observeStep(step string, isFinished bool) {
 	if m.stepCounts[step]++; strings.HasPrefix(step, "layout.") || step == "erasure.complete" {
 		m.driver = m
 	}
+	hold := m.hold
 	m.stepMutex.Unlock()
+	if hold != nil && hold.machine == m && hold.step == step && !isFinished {
+		<-hold.isReleased
+	}
 	if step == CommitStep && isFinished {
 		m.checkCommittedRound(m)
 	}

@@ -1,0 +1,153 @@
+package regroup
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/platform"
+)
+
+// collectInputs makes the sources of the round final. In a protected round, the planned builders first copy their slices.
+func (w *runWriter) collectInputs(ctx context.Context) error {
+	w.omitSources(w.hasFailed)
+	if w.isProtected {
+		c := &collection{runWriter: w, reporters: map[cluster.NodeID]map[cluster.NodeID]bool{}}
+		if err := c.collectSlices(ctx); err != nil {
+			return err
+		}
+		// One report may come from a builder that is cut off.
+		w.omitSources(func(node cluster.NodeID) bool { return w.hasFailed(node) || len(c.reporters[node]) > 1 })
+	}
+	if !w.truncateRanges() {
+		return &failure{Suspect: w.omittedSources[0], Message: errNoSource.Error()}
+	}
+	return ctx.Err()
+}
+
+func (w *runWriter) omitSources(isLost func(cluster.NodeID) bool) {
+	for _, node := range w.listSources() {
+		if !slices.Contains(w.omittedSources, node) && (w.splits[node] == nil || isLost(node)) {
+			delete(w.splits, node)
+			w.omittedSources = append(w.omittedSources, node)
+			w.driver.countEvent("source_omitted")
+		}
+	}
+}
+
+// collection has the slices of a round copied to their builders.
+type collection struct {
+	*runWriter
+	// builders has the candidates for each row shard, the planned one first.
+	builders [][]cluster.NodeID
+	// reporters has for each source the nodes that have failed to read from it. round.mutex guards it.
+	reporters map[cluster.NodeID]map[cluster.NodeID]bool
+}
+
+// collectRequests is keyed by the callee.
+type collectRequests map[cluster.NodeID]*collectRequest
+
+// getRequest returns requests[node], which it adds if that is nil.
+func (c *collection) getRequest(requests collectRequests, node cluster.NodeID) *collectRequest {
+	if requests[node] == nil {
+		requests[node] = &collectRequest{
+			taskRequest: c.newTaskRequest(), Version: c.driver.Registry.Layout().Version, OmittedSources: c.omittedSources, ExtraRowShards: map[cluster.NodeID][]uint32{},
+		}
+	}
+	return requests[node]
+}
+
+// collectSlices returns once a builder of each shard has its slices, or knows which sources it lacks.
+func (c *collection) collectSlices(ctx context.Context) (err error) {
+	if _, c.builders, err = c.planBuilds(layout.RowShard); err != nil {
+		return err
+	}
+	requests := collectRequests{}
+	for index, builders := range c.builders {
+		c.runs[index].plannedBuilder = builders[0]
+		request := c.getRequest(requests, builders[0])
+		request.RowShards = append(request.RowShards, uint32(index))
+		// At least the slice that a builder has split itself would be lost with it.
+		if len(builders) > 1 && c.isFullyProtected {
+			request = c.getRequest(requests, builders[1])
+			request.RowShards = append(request.RowShards, uint32(index))
+		} else if len(builders) > 1 {
+			extra := c.getRequest(requests, builders[1]).ExtraRowShards
+			extra[builders[0]] = append(extra[builders[0]], uint32(index))
+		}
+	}
+	nodes := slices.Collect(maps.Keys(requests))
+	sizes := make([]float64, len(nodes))
+	for index, node := range nodes {
+		sizes[index] = float64(len(requests[node].RowShards))
+	}
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	helpers.Go(func() { c.restoreJoinCopies(ctx) })
+	contexts, cancels := deriveContexts(ctx, len(nodes))
+	callWithDeadlines(sizes, c.minLateDuration, func(index int) {
+		defer cancels[index]()
+		c.callCollect(contexts[index], nodes[index], requests[nodes[index]])
+	}, func(index int) {
+		// The cause may be a silent source, which no other builder could read either.
+		helpers.Go(func() {
+			if c.collectElsewhere(contexts[index], nodes[index], requests[nodes[index]].RowShards) {
+				cancels[index]()
+			}
+		})
+	})
+	return nil
+}
+
+// collectElsewhere has another builder of each of rowShards collect it in place of late. It reports whether all have.
+func (c *collection) collectElsewhere(ctx context.Context, late cluster.NodeID, rowShards []uint32) bool {
+	requests := collectRequests{}
+	for _, rowShard := range rowShards {
+		rank := slices.IndexFunc(c.builders[rowShard], func(node cluster.NodeID) bool { return node != late && c.canWork(node) })
+		if rank < 0 {
+			return false
+		}
+		request := c.getRequest(requests, c.builders[rowShard][rank])
+		request.RowShards = append(request.RowShards, rowShard)
+	}
+	nodes := slices.Collect(maps.Keys(requests))
+	var hasFailed atomic.Bool
+	platform.RunConcurrently(len(nodes), len(nodes), func(index int) {
+		if !c.callCollect(ctx, nodes[index], requests[nodes[index]]) {
+			hasFailed.Store(true)
+			return
+		}
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		for _, rowShard := range requests[nodes[index]].RowShards {
+			c.runs[rowShard].plannedBuilder = nodes[index]
+		}
+	})
+	return !hasFailed.Load()
+}
+
+// callCollect reports whether node has finished request.
+func (c *collection) callCollect(ctx context.Context, node cluster.NodeID, request *collectRequest) bool {
+	result, err := runOnNode(ctx, c.round, node, collectMethod, request)
+	if err != nil {
+		_ = c.noteFailure(ctx, node, err)
+		return false
+	}
+	platform.RunConcurrently(len(result.SourceFailures), len(result.SourceFailures), func(index int) {
+		cause := result.SourceFailures[index]
+		c.noteReport(ctx, node, cause)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.reporters[cause.Suspect] == nil {
+			c.reporters[cause.Suspect] = map[cluster.NodeID]bool{}
+		}
+		c.reporters[cause.Suspect][node] = true
+	})
+	return true
+}

@@ -1,0 +1,147 @@
+package regroup
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+// logSharedTraces logs for each partition a trace with 8 values in the others, and the ninth in that partition.
+func (c *testCluster) logSharedTraces() {
+	for ninth := range cluster.PartitionID(partitionCount) {
+		trace := 1000 + int(ninth)
+		for rider := 1; rider <= link.MaxValueCount; rider++ {
+			c.logSegment((ninth+1+cluster.PartitionID(rider%(partitionCount-1)))%partitionCount, c.clock.GetUptime(), modelRecord{trace: trace, rider: rider}, modelRecord{trace: trace})
+		}
+		c.logSegment(ninth, c.clock.GetUptime(), modelRecord{trace: trace, rider: link.MaxValueCount + 1})
+	}
+	c.advanceTime(time.Minute)
+}
+
+// interceptSourceScan replaces the scan of the ranges of n, but not its link scans.
+func (n *testNode) interceptSourceScan(scan func(*task) error) {
+	serveTask(n.host, scanMethod, func(t *task, request *scanRequest) (*struct{}, error) {
+		if request.LinkRange == nil {
+			if err := scan(t); err != nil {
+				return nil, err
+			}
+		}
+		return t.scanRanges(request)
+	})
+}
+
+func TestJoinsReadTheLinkRowsOfAFailedSourceFromTheOtherReplica(t *testing.T) {
+	for seed := range uint64(nodeCount) {
+		runWithCluster(t, seed, func(t *testing.T, c *testCluster) {
+			c.prepareRound()
+			c.logSharedTraces()
+			var scanCount atomic.Int64
+			for _, n := range c.nodes {
+				n.interceptSourceScan(func(*task) error {
+					if scanCount.Add(1); n == c.nodes[seed] {
+						return errors.New("the disk fails")
+					}
+					return nil
+				})
+			}
+			if c.requireCommit(); scanCount.Load() != nodeCount || c.countEvents("source_replaced") != 1 {
+				t.Fatalf("%d scans have started and %d sources were replaced, expected %d and 1", scanCount.Load(), c.countEvents("source_replaced"), nodeCount)
+			}
+			c.checkAgainstModel()
+			c.nodes[seed].interceptSourceScan(func(*task) error { return nil })
+			c.requireRepaired()
+		})
+	}
+}
+
+func TestRoundFailsIfTheOtherReplicaLacksLinkRows(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
+		c.logSharedTraces()
+		c.nodes[0].interceptSourceScan(func(running *task) error {
+			partition := running.Ranges[0].Partition
+			for _, n := range c.nodes[1:] {
+				if replica := n.replicas[partition]; replica != nil {
+					require.NoError(t, replica.DropThrough(1))
+				}
+			}
+			return errors.New("the disk fails")
+		})
+		if _, err := c.term.runStep(t.Context()); err == nil || c.Layout().Committed != 0 {
+			t.Fatalf("runStep() = %v and has committed round %d, expected an error", err, c.Layout().Committed)
+		}
+	})
+}
+
+func TestLateScanIsReplacedInEverySecondRound(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
+		c.prepareRound()
+		const scanDuration = 8 * time.Second
+		c.nodes[0].interceptSourceScan(func(running *task) error { return platform.Sleep(running.ctx, scanDuration) })
+		startedAt := time.Now()
+		if c.requireCommit(); time.Since(startedAt) >= scanDuration || c.countEvents("source_replaced") != 1 || len(c.term.suspects) > 0 {
+			t.Fatalf("the round took %v, replaced %d sources and left the suspects %v", time.Since(startedAt), c.countEvents("source_replaced"), c.term.suspects)
+		}
+		c.checkAgainstModel()
+		c.requireCommit()
+		c.requireAllRegrouped()
+	})
+}
+
+// An abandoned join can end after its node has copied the output of the join that counts, and can have read other sources.
+func TestAbandonedJoinDoesNotReplaceACollectedOne(t *testing.T) {
+	for seed := range uint64(nodeCount) {
+		runWithCluster(t, seed, func(t *testing.T, c *testCluster) {
+			c.prepareRound()
+			c.term.noteFailureTime(driverID)
+			lost := c.nodes[seed]
+			var abandonedCount atomic.Int64
+			for _, n := range c.nodes {
+				serveTask(n.host, collectMethod, func(running *task, request *collectRequest) (*collectResult, error) {
+					result, err := running.collectInputs(request)
+					for linkShard, location := range request.Joins {
+						if location.Joiner == lost.id {
+							abandonedCount.Add(1)
+							_, err := running.joinTraces(&joinRequest{LinkShard: linkShard, joinInputs: joinInputs{ReplacedSources: slices.Clone(running.Sources)}})
+							require.NoError(t, err)
+						}
+					}
+					return result, err
+				})
+			}
+			// The others then need the copies of its owner lists and its link rows.
+			lost.host.serveStream(ownersMethod, "", func(a *attempt, _ cluster.NodeID, _ *streamRequest, _ io.Writer) error {
+				a.cancel(errors.New("the node restarts"))
+				return errNoResult
+			})
+			if c.requireCommit(); abandonedCount.Load() == 0 {
+				t.Fatal("no node has copied a join of the lost node")
+			}
+			c.checkAgainstModel()
+			lost.host.serveStream(ownersMethod, "", (*attempt).sendOwners)
+			c.requireRepaired()
+		})
+	}
+}
+
+func TestCutLinkCostsARoundOneTimeout(t *testing.T) {
+	for seed := range uint64(nodeCount) {
+		runWithCluster(t, seed, func(t *testing.T, c *testCluster) {
+			c.prepareRound()
+			c.term.noteFailureTime(driverID)
+			c.network.Partition([]string{getHostName(c.nodes[seed].id)}, []string{getHostName(c.nodes[(seed+1)%nodeCount].id)})
+			startedAt := time.Now()
+			if c.requireCommit(); time.Since(startedAt) > 7*time.Second {
+				t.Fatalf("the round took %v, expected at most 7s; log:\n%s", time.Since(startedAt), &c.driverLog)
+			}
+			c.requireAllRegrouped()
+		})
+	}
+}
