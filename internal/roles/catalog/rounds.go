@@ -94,7 +94,7 @@ func RegisterRound(input Input, registration Registration, completed watermark.S
 		newRepairer(&input, d).releaseOpenWindowNodes(registration.Excesses)
 	} else {
 		d.closeWindow()
-		if err := d.openWindow(&input, registration.ShardCounts); err != nil {
+		if err := d.openWindow(&input, registration.ShardCounts, registration.Excesses); err != nil {
 			return nil, err
 		}
 		d.moveMergesOffSlowNodes(registration.Excesses)

@@ -134,3 +134,12 @@ func TestFormerHolderKeepsItsDiskUntilItsSubstituteIsComplete(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowNodeGetsRowShardsInProportionToItsSpeed(t *testing.T) {
+	m, round := newModel(t, 28, 4), largeRound
+	round.Excesses = map[cluster.NodeID]float64{1: 3, 2: 0.5}
+	sizes := sumBytesByNode(m.runRound(round))
+	if mean := 2 * round.SizeBytes / 28; sizes[1] == 0 || sizes[1] > mean*2/5 || sizes[2] < mean*4/5 {
+		t.Errorf("the nodes store %d and %d bytes, expected about a quarter of the mean %d, and the mean", sizes[1], sizes[2], mean)
+	}
+}

@@ -9,6 +9,9 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 )
 
+// From minWeightedExcess on, a node gets row shards in proportion to its speed. A smaller excess is often gone after a minute.
+const minWeightedExcess = 1
+
 func checkNodeCount(acceptingCount int) error {
 	if acceptingCount < MinCopyCount {
 		return status.Errorf(status.Unavailable, "%d storage nodes are up and have free space, expected at least %d", acceptingCount, MinCopyCount)
@@ -26,7 +29,7 @@ func (s *Snapshot) findLastUsedWindow() *layout.Window {
 	return nil
 }
 
-func (d *draft) openWindow(input *Input, shardCounts [len(layout.ShardKinds)]int) error {
+func (d *draft) openWindow(input *Input, shardCounts [len(layout.ShardKinds)]int, excesses map[cluster.NodeID]float64) error {
 	p := newPool(input)
 	if err := checkNodeCount(len(p.candidates)); err != nil {
 		return err
@@ -39,6 +42,10 @@ func (d *draft) openWindow(input *Input, shardCounts [len(layout.ShardKinds)]int
 
 	for _, candidate := range p.candidates {
 		d.NewestNodeEpoch = max(d.NewestNodeEpoch, candidate.Epoch)
+		// Each round waits for the copies of its runs.
+		if excess := excesses[candidate.ID]; excess >= minWeightedExcess {
+			candidate.weight /= 1 + excess
+		}
 	}
 	d.LastWindow++
 	window := &layout.Window{ID: d.LastWindow, Version: d.Version, After: d.Committed, Through: d.Committed, OpenedAt: input.Uptime}
@@ -112,7 +119,8 @@ func (p *pool) assignLinkShards(shardCount, copyCount int, previous []layout.Sha
 	// The last shards can find every partner at the limit.
 	balancer := &copyBalancer{pool: p, holders: holders, counts: counts, movable: added, maxCount: maxCount}
 	for _, node := range p.candidates {
-		for counts[node] > maxCount && balancer.moveCopy(node) {
+		for hasMoved := true; hasMoved && counts[node] > maxCount; {
+			hasMoved = balancer.moveCopy(node)
 		}
 	}
 	shards := make([]layout.Shard, shardCount)
