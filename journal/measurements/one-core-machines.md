@@ -44,3 +44,37 @@ The last two rows move almost no bytes, and give about 0.13 ms outside the proce
 **The guess of 47 ns a byte was wrong.** Messages cost more than bytes on a collector. At about 10 ns for both ends, one copy fewer saves 2% and not 9%, and merging on both holders only breaks even.
 
 **Two of three batches have a late link.** Each collector made 49 calls a second to the one delegate, which 18 collectors kept half busy. One delegate for each 128 nodes would saturate at about 35 collectors. No run on one machine had shown that, because a call costs a tenth there.
+
+## 260 nodes
+
+98735e3e on 3 controllers, 2 query nodes, 150 collectors and 105 storage nodes, with 16 generators of four cores. The generators were half busy and lost up to 2.5 cores to their hosts, which is in the latencies.
+
+| Load | Stored | Ack p50, p99 | Result |
+|---|--:|---|---|
+| 6M records/s without erased senders, and three machines destroyed | 6.0M/s for 180 s | 37 ms, 11 s | No collapse. One partition refused batches until the senders' timeout of 3 minutes ended 13 of the 16 generators, so counts could not be compared. `verify` and the phones found no violation. |
+| 3.6M without erased senders, 75 s | 3.6M/s | 30 ms, 252 ms | |
+| 3.6M with erased senders, 45 s | **Nearly nothing after 6 s** | | **Collapse of the controllers** |
+
+### A tenth of the machines are slow for minutes
+
+At 6M the median collector was 57% busy, and 12 of 150 were at 90% or more, with 23 to 62% stolen. One led its partition at 100% for 200 s while the controller knew it as delayed. Its best follower was 55% busy: too busy to take a leadership, and idle enough to prevent the move of the replica. Two rules with different thresholds left that gap. The first run was too small to have such a machine.
+
+### Rounds
+
+They kept up: 6.1M rows/s, with storage 64 to 70% busy and 1 GB of memory. To the [six questions](../decisions/round-tasks.md#questions-that-only-separate-machines-can-answer):
+
+| Question | Answer |
+|---|---|
+| Which phase waits? | None stands out. A round takes 16 s: build 34%, split 20%, scan 14%, join 13%, collect 12%, plan 6%. |
+| Is twice the median right? | 16 rounds moved 372 tasks and duplicated 147, of about 6,500 builds and joins. That costs little. |
+| Does a silent loss cost only its share? | Three losses, two of them storage nodes, failed 2 rounds and repeated 1 exchange. So not yet. |
+| Do two rounds fit 4 GiB? | Yes. The highest anonymous memory was 978 MiB. |
+| Does the driver stay within half a core? | The controller leader does not: its machine was 77% busy, and its process 29%. The driver made 150 calls a second. |
+
+The leader also served 250 heartbeats a second, whose JSON was a fifth of its profile, and about 350 reads of the ledger head from storage nodes. Its planner took 11%. Erasures took 66 s at the median and up to 117 s.
+
+### Late links collapse the controllers
+
+The two delegates could not serve 150 collectors. A node whose delegate took over 250 ms called the leader itself, which made the leader slower, so that every delegate missed that timeout. Within seconds all three controllers were at 100% with up to 900 MB, and lost their leader. Heartbeats failed, and 109 leaderships and 25 storage replicas moved. Two of three batches wait for the controllers, so ingest stopped. It recovered when the senders gave up.
+
+The fallback was written for a failed delegate. It also fires for a slow leader, and then multiplies the load on it.
