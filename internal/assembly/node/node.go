@@ -66,7 +66,7 @@ type Options struct {
 	MinRunRowCount         int64
 	MinLocatorSegmentCount int
 	MaxRedoFileCount       int
-	// MaxDirectCallCount and MaxProvisionalCount are those of links.Config.
+	// MaxDirectCallCount and MaxProvisionalCount are those of links.Config. The first also applies to queries.
 	MaxDirectCallCount, MaxProvisionalCount int
 	// MinLargeNodeCount is that of regroup.DriverConfig, and MaxDescribedPartCount that of regroup.HostConfig.
 	MinLargeNodeCount, MaxDescribedPartCount int

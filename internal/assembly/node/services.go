@@ -104,6 +104,9 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	execute.NewServer(n.env, n.transport, n.tombstones, n.erasures.ProvisionalSet(), n, n.stores.ChargeScan)
 	n.engine = execute.NewEngine(n.env, n.transport, n.agent, n.layouts, n.router, n.erasures.ProvisionalSet())
 	n.engine.SetResponseReset(reader.ResetIfSlow)
+	if n.MaxDirectCallCount > 0 {
+		n.engine.SetMaxDirectNodeCount(n.MaxDirectCallCount)
+	}
 	if n.collector != nil {
 		n.engine.SetRelayFinder(n.collector.FindRelay)
 	}

@@ -19,8 +19,17 @@ import (
 // barrierPollInterval spaces the round trips of a read that waits for a read barrier.
 const barrierPollInterval = 100 * time.Millisecond
 
+// After originTimeout a delegate asks the controllers itself: it may not reach the node that has reached it.
+const originTimeout = time.Second
+
 // readPeerHeadMethod is served by every node with ReadHead.
-var readPeerHeadMethod = transport.NewMethod[provisional.Version, peerHead]("erasure.read_peer_head")
+var readPeerHeadMethod = transport.NewMethod[peerHeadRequest, peerHead]("erasure.read_peer_head")
+
+type peerHeadRequest struct {
+	Known provisional.Version `json:"known,omitzero"`
+	// Origin, unless 0, is the node that the callee asks in turn; see provisional.WithOrigin.
+	Origin cluster.NodeID `json:"origin,omitempty"`
+}
 
 // peerHead has those fields of a Head that matter behind its read barrier.
 type peerHead struct {
@@ -35,7 +44,9 @@ type HeadReader struct {
 	transport *transport.Transport
 	syncer    *Syncer
 	headReads headReads
-	entries   *provisional.Set
+	// originReads maps a cluster.NodeID to its *sharedRead.
+	originReads sync.Map
+	entries     *provisional.Set
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -164,7 +175,8 @@ func (r *HeadReader) waitForBarrier(ctx context.Context, head *Head, timeout tim
 
 // ReadHeadOnNode is ReadHead on peer, which may be this node. It advances the ProvisionalSet of both.
 func (r *HeadReader) ReadHeadOnNode(ctx context.Context, peer cluster.NodeID) (uint64, error) {
-	head, err := readPeerHeadMethod.Call(transport.WithFailover(ctx), r.transport, transport.To(peer), new(r.entries.View().Version))
+	request := &peerHeadRequest{Known: r.entries.View().Version, Origin: provisional.FindOrigin(ctx)}
+	head, err := readPeerHeadMethod.Call(transport.WithFailover(ctx), r.transport, transport.To(peer), request)
 	if err != nil {
 		return 0, status.Errorf(status.Unavailable, "read the erasure ledger through node %v: %v", peer, err)
 	}
@@ -173,9 +185,24 @@ func (r *HeadReader) ReadHeadOnNode(ctx context.Context, peer cluster.NodeID) (u
 	return head.Sequence, r.entries.Apply(ctx, head.Provisional)
 }
 
-func (r *HeadReader) handleReadPeerHead(ctx context.Context, _ cluster.NodeID, known *provisional.Version) (*peerHead, error) {
-	head, err := r.ReadHead(ctx)
-	return &peerHead{head, r.entries.View().ComputeDelta(*known)}, err
+func (r *HeadReader) handleReadPeerHead(ctx context.Context, _ cluster.NodeID, request *peerHeadRequest) (_ *peerHead, err error) {
+	var head uint64
+	hasOrigin := request.Origin != 0 && request.Origin != r.transport.LocalID()
+	if hasOrigin {
+		head, err = r.readHeadOnOrigin(ctx, request.Origin)
+	}
+	if !hasOrigin || err != nil {
+		head, err = r.ReadHead(ctx)
+	}
+	return &peerHead{head, r.entries.View().ComputeDelta(request.Known)}, err
+}
+
+// readHeadOnOrigin is ReadHeadOnNode whose concurrent callers share a round trip.
+func (r *HeadReader) readHeadOnOrigin(ctx context.Context, origin cluster.NodeID) (uint64, error) {
+	ctx, cancel := context.WithTimeout(provisional.WithOrigin(ctx, 0), originTimeout)
+	defer cancel()
+	shared, _ := r.originReads.LoadOrStore(origin, newSharedRead())
+	return shared.(*sharedRead).readHead(ctx, func() (uint64, error) { return r.ReadHeadOnNode(ctx, origin) })
 }
 
 // ReadLedgerHead is ReadHead without the wait for a read barrier.

@@ -27,6 +27,20 @@ var ErrUnresolved = status.Errorf(status.Unavailable, "some of the records are i
 // RefreshFunc has peer read the ledger head linearizably, and applies the Delta of that read to the Set.
 type RefreshFunc func(ctx context.Context, peer cluster.NodeID) error
 
+type originKey struct{}
+
+// WithOrigin returns the context of a request that a delegate has passed on from origin. The delegate then passes the reads of
+// the ledger head back to origin, so that the controllers serve one node for a query, however many delegates it has.
+func WithOrigin(ctx context.Context, origin cluster.NodeID) context.Context {
+	return context.WithValue(ctx, originKey{}, origin)
+}
+
+// FindOrigin returns the argument of WithOrigin, or 0.
+func FindOrigin(ctx context.Context) cluster.NodeID {
+	origin, _ := ctx.Value(originKey{}).(cluster.NodeID)
+	return origin
+}
+
 // Set is the provisional entries that one node knows. It is safe for concurrent use.
 type Set struct {
 	tombstones *tombstone.Set

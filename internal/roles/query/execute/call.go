@@ -86,7 +86,7 @@ func (c *scanClient) sendRequest(ctx context.Context, call *fanout.Call, request
 	if call.IsDelegated {
 		method = delegateMethod
 	}
-	stream, err := method.Open(ctx, c.transport, transport.To(call.Node), &scanRequest{Task: c.task, Request: request})
+	stream, err := method.Open(ctx, c.transport, transport.To(call.Node), &scanRequest{Task: c.task, Origin: provisional.FindOrigin(ctx), Request: request})
 	if err != nil {
 		return err
 	}

@@ -108,6 +108,12 @@ func NewEngine(env platform.Env, t *transport.Transport, view cluster.View, layo
 // SetRelayFinder may be called before the first query. See fanout.Coordinator.FindRelay.
 func (e *Engine) SetRelayFinder(findRelay func() cluster.NodeID) { e.coordinator.FindRelay = findRelay }
 
+// SetMaxDirectNodeCount may be called before the first query. It gives a cluster of over
+// nodeCount storage nodes the delegates of a large one, and any cluster its shared trace lookups.
+func (e *Engine) SetMaxDirectNodeCount(nodeCount int) {
+	e.coordinator.MaxDirectNodeCount, e.traceBatches.minPartitionCount = nodeCount, 0
+}
+
 // newPolicy returns that of task. The read may be partial unless partialTimeout is 0.
 func newPolicy(task *plan.Task, partialTimeout time.Duration) fanout.Policy {
 	isMerged := task.Operation != plan.OperationStream
@@ -126,10 +132,11 @@ func (e *Engine) newRead(task *plan.Task, policy fanout.Policy, pin fanout.Pin, 
 	return fanout.NewRead(e.coordinator, policy, pin, &scanClient{transport: e.transport, task: task, memory: memory})
 }
 
-func (e *Engine) handleDelegate(ctx context.Context, _ cluster.NodeID, request *scanRequest, output io.Writer) error {
+func (e *Engine) handleDelegate(ctx context.Context, caller cluster.NodeID, request *scanRequest, output io.Writer) error {
 	if request.Task == nil {
 		return status.Errorf(status.InvalidArgument, "the request has no task")
 	}
+	ctx = provisional.WithOrigin(ctx, caller)
 	return respond(ctx, output, func(writer *frameWriter) error {
 		if !e.shardLists.RestoreRequest(&request.Request) {
 			return errUnknownShards

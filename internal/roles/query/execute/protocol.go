@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -30,6 +31,8 @@ var (
 
 type scanRequest struct {
 	Task *plan.Task `json:"task"`
+	// Origin, unless 0, is the node whose delegate sends the request.
+	Origin cluster.NodeID `json:"origin,omitempty"`
 	fanout.Request
 }
 

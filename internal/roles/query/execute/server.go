@@ -96,6 +96,7 @@ func (s *Server) handleScan(ctx context.Context, caller cluster.NodeID, request 
 	default:
 		return status.Errorf(status.Unavailable, "the node is running its limit of %d scans", maxScanCount)
 	}
+	ctx = provisional.WithOrigin(ctx, request.Origin)
 	return respond(ctx, output, func(writer *frameWriter) error {
 		if !s.shardLists.RestoreRequest(&request.Request) {
 			return errUnknownShards

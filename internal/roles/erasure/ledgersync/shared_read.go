@@ -1,0 +1,35 @@
+package ledgersync
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/torvik/tombline/internal/base/platform"
+)
+
+// sharedRead gives each caller the result of a round trip that has started after its call (I9). One of the callers makes it.
+type sharedRead struct {
+	startedCount atomic.Uint64
+	// lock is held during a round trip, and guards head, which is the result of the one with number.
+	lock         platform.Semaphore
+	number, head uint64
+}
+
+func newSharedRead() *sharedRead { return &sharedRead{lock: platform.NewSemaphore(1)} }
+
+func (s *sharedRead) readHead(ctx context.Context, fetchHead func() (uint64, error)) (uint64, error) {
+	earlierCount := s.startedCount.Load()
+	if err := s.lock.Acquire(ctx); err != nil {
+		return 0, err
+	}
+	defer s.lock.Release()
+	if s.number <= earlierCount {
+		number := s.startedCount.Add(1)
+		head, err := fetchHead()
+		if err != nil {
+			return 0, err
+		}
+		s.number, s.head = number, head
+	}
+	return s.head, nil
+}

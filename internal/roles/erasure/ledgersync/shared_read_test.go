@@ -1,0 +1,42 @@
+package ledgersync
+
+import (
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestSharedReadCoversEveryEntryBeforeItsCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callerCount = 500
+		var ledgerHead, roundTripCount, failureCount atomic.Uint64
+		shared, random := newSharedRead(), rand.New(rand.NewPCG(1, 2))
+		fetchHead := func() (uint64, error) {
+			head := ledgerHead.Load()
+			if time.Sleep(10 * time.Millisecond); roundTripCount.Add(1)%5 == 0 {
+				return 0, errors.New("connection reset")
+			}
+			return head, nil
+		}
+		var callers sync.WaitGroup
+		for range callerCount {
+			time.Sleep(time.Duration(random.IntN(2000)) * time.Microsecond)
+			callers.Go(func() {
+				expected := ledgerHead.Add(1)
+				if head, err := shared.readHead(t.Context(), fetchHead); err != nil {
+					failureCount.Add(1)
+				} else if head < expected {
+					t.Errorf("the head is %d, expected at least %d", head, expected)
+				}
+			})
+		}
+		callers.Wait()
+		if count := roundTripCount.Load(); count > callerCount/5 || failureCount.Load() != count/5 {
+			t.Errorf("%d callers made %d round trips, and %d failed; expected at most %d, and one caller for each failed one", callerCount, count, failureCount.Load(), callerCount/5)
+		}
+	})
+}
