@@ -228,6 +228,11 @@ func (a *auditor) auditFile(path string, elements []string) error {
 				Service:            func(row *record.Row) { matches.DictionaryCount += countMatch(row) },
 				SubjectFingerprint: visitIndexEntry,
 				InexactFilter:      func() { matches.IndexCount++ },
+				OutdatedFilter: func(hasRemovedText func([]byte) bool) {
+					if slices.ContainsFunc(a.Subjects, func(subject Subject) bool { return hasRemovedText([]byte(strings.TrimSpace(subject.Value))) }) {
+						matches.IndexCount++
+					}
+				},
 			}))
 		if err != nil {
 			return err

@@ -51,6 +51,18 @@ func (f *File) LoadDictionaryBlock(d *page.Dictionary, column int, block uint32)
 	return d.AddBlock(block, loaded), nil
 }
 
+// LoadDictionary is GetDictionary with all blocks loaded. It requires the read lock.
+func (f *File) LoadDictionary(column int) (*page.Dictionary, error) {
+	d := f.GetDictionary(column)
+	var missing []uint32
+	for block := range d.Blocks {
+		if d.Blocks[block].Load() == nil {
+			missing = append(missing, uint32(block))
+		}
+	}
+	return d, f.loadDictionaryBlocks(d, column, missing)
+}
+
 // loadDictionaryBlocks is LoadDictionaryBlock for the sorted blocks. It reads nearby ones together.
 // It requires the read lock.
 func (f *File) loadDictionaryBlocks(d *page.Dictionary, column int, blocks []uint32) error {

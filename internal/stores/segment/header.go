@@ -90,24 +90,28 @@ type Header struct {
 	HasSubjectSlots bool
 	// LabelExceptions is valid only with a count index.
 	LabelExceptions LabelExceptions
+	// Filters locates the value filters of the spans and of the log records. Each Count is in bytes.
+	Filters [FilteredSignalCount]frame.BlockTable
 
 	// Summary is the content of Times.Summary, or nil.
 	Summary *timeSummary
-	// IsVersion1 is set if the file has room only for the fields of version 1.
-	IsVersion1 bool
+	// IsVersion1 and IsVersion2 are set if the file has room only for the fields of that version.
+	IsVersion1, IsVersion2 bool
 }
 
 // The encoded sizes of a Header with its frame.
 const (
 	Version1HeaderBytes = frame.HeaderBytes + 44 + 28 + 3*32 + 25*12 + 3*4
-	// HeaderBytes is the size of the magic, checksum, length, version and kind of a frame.
-	HeaderBytes = Version1HeaderBytes + 32 + 12 + 4 + 1 + 3*52 + 2*12 + 1 + 1 + 1
+	Version2HeaderBytes = Version1HeaderBytes + 32 + 12 + 4 + 1 + 3*52 + 2*12 + 1 + 1 + 1
+	HeaderBytes         = Version2HeaderBytes + FilteredSignalCount*12
 )
 
 // GetFrameBytes returns the offset of the first byte after h.
 func (h *Header) GetFrameBytes() int64 {
 	if h.IsVersion1 {
 		return Version1HeaderBytes
+	} else if h.IsVersion2 {
+		return Version2HeaderBytes
 	}
 	return HeaderBytes
 }
@@ -121,7 +125,11 @@ func (h *Header) listFields() []any {
 	if h.IsVersion1 {
 		return fields
 	}
-	return append(fields, &h.Signals[record.Links-1], &h.LinkIndex, &h.LinkShift, &h.HasOutdatedNamings, &h.Times, &h.HasSubjectSlots, &h.LabelExceptions)
+	fields = append(fields, &h.Signals[record.Links-1], &h.LinkIndex, &h.LinkShift, &h.HasOutdatedNamings, &h.Times, &h.HasSubjectSlots, &h.LabelExceptions)
+	if h.IsVersion2 {
+		return fields
+	}
+	return append(fields, &h.Filters)
 }
 
 // EncodeFrame returns h as it is stored at offset 0.
@@ -129,7 +137,10 @@ func (h *Header) EncodeFrame() []byte { return frame.EncodeFixed(frame.KindHeade
 
 // decodeHeader decodes the header at the start of data.
 func decodeHeader(data []byte) (*Header, error) {
-	h := &Header{IsVersion1: len(data) >= frame.HeaderBytes && frame.GetSize(data) == Version1HeaderBytes}
+	h := new(Header)
+	if len(data) >= frame.HeaderBytes {
+		h.IsVersion1, h.IsVersion2 = frame.GetSize(data) == Version1HeaderBytes, frame.GetSize(data) == Version2HeaderBytes
+	}
 	return h, frame.DecodeFixed(data, frame.KindHeader, h.listFields()...)
 }
 
@@ -160,6 +171,9 @@ func (h *Header) validate(fileBytes int64) error {
 	}
 	for _, table := range h.ListCountTables() {
 		isValid = isValid && fits(table, celltable.BlockBytes)
+	}
+	for _, table := range h.Filters {
+		isValid = isValid && fits(table, 1)
 	}
 	for _, summary := range h.Signals {
 		isValid = isValid && summary.FirstPage <= summary.EndPage && summary.EndPage <= h.Pages.Count

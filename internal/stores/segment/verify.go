@@ -34,6 +34,11 @@ func (f *File) Verify(pace func(readBytes int) error) error {
 			err = v.verifyBlocks(table, kinds[index], first, min(verifyChunkCount, table.Count-first))
 		}
 	}
+	for _, table := range header.Filters {
+		if err == nil {
+			err = v.verifyFilters(table)
+		}
+	}
 	for _, table := range header.ListCountTables() {
 		for first := uint32(0); err == nil && first < table.Count; first += verifyChunkCount {
 			err = v.verifyCountBlocks(table.GetEntryOffset(first, celltable.BlockBytes), min(verifyChunkCount, table.Count-first))
@@ -87,6 +92,19 @@ func (v *verifier) verifyPages(first, end uint32) error {
 		}
 		return p.ParseDetail(frames[p.Entry.SummaryLength:])
 	})
+}
+
+func (v *verifier) verifyFilters(table frame.BlockTable) (err error) {
+	for offset := table.Offset; err == nil && offset < table.Offset+int64(table.Count); {
+		start := offset
+		if err = v.file.WithSharedLock(func() (err error) {
+			offset, err = v.file.VisitFilters(table, start, frame.MaxChunkBytes, func(*page.FilterFrame) {})
+			return err
+		}); err == nil && v.pace != nil {
+			err = v.pace(int(offset - start))
+		}
+	}
+	return err
 }
 
 func (v *verifier) verifyCountBlocks(offset int64, count uint32) error {

@@ -36,6 +36,9 @@ type Visitor struct {
 	SubjectFingerprint func(fingerprint uint64)
 	// InexactFilter is called for each page whose value filters differ from those of its rows, and so may hold bits of others.
 	InexactFilter func()
+	// OutdatedFilter is called for the filters of an earlier state of a page, which a patch in progress
+	// also shows. hasRemovedText reports whether they have the bits of a text that the current rows lack.
+	OutdatedFilter func(hasRemovedText func(text []byte) bool)
 }
 
 // VisitFile decodes every intact frame in the raw bytes of the file at path. It
@@ -103,6 +106,7 @@ func VisitBytes(data []byte, visitor Visitor) {
 		}
 	})
 
+	filters := findFilters(data, visitor)
 	// pairedDetails identifies a detail frame by the number of bytes after it.
 	pairedDetails := map[int]bool{}
 	frame.ForEachPayload(data, frame.KindPageSummary, func(payload, following []byte) {
@@ -113,9 +117,7 @@ func VisitBytes(data []byte, visitor Visitor) {
 		if p.ParseDetail(following) == nil {
 			columns = page.EveryColumn
 			pairedDetails[len(following)-int(frame.GetSize(following))] = true
-			if visitor.InexactFilter != nil && !p.HasExactFilters() {
-				visitor.InexactFilter()
-			}
+			filters.auditPage(p, len(data)-len(following)-len(payload)-frame.HeaderBytes)
 		}
 		a.auditPage(columns)
 	})

@@ -35,6 +35,9 @@ type mergeInput struct {
 	file  *segment.File
 	index int
 	page  page.Page
+	// filters are those of page, in filterBuffer.
+	filters      page.ValueFilters
+	filterBuffer []byte
 	// tables is Writer.symbols.
 	tables *[page.SymbolColumnCount]symbolTable
 	// scratch is shared by the inputs, so that it stays in the CPU cache.
@@ -80,11 +83,14 @@ func (in *mergeInput) wrapError(err error) error {
 func (in *mergeInput) readPage(number uint32, columns page.Columns) error {
 	p := &in.page
 	// A scrub blanks the dictionary entries of the rows that it removes, so one lock covers the page and its entries.
-	return in.wrapError(in.file.WithSharedLock(func() error {
+	return in.wrapError(in.file.WithSharedLock(func() (err error) {
 		if err := in.file.LoadPage(p, number, page.EveryColumn); err != nil || len(p.Rows) == 0 {
 			return err
 		}
 		if err := in.decodeColumns(columns | page.SymbolColumns); err != nil || p.Signal == record.Links {
+			return err
+		}
+		if in.filters, err = in.file.ReadFilters(p, &in.filterBuffer); err != nil {
 			return err
 		}
 		return in.translateSymbols()
@@ -186,7 +192,7 @@ func EstimateMergeBytes(h *segment.Header) int64 {
 	// A row other than a link row also has a share of a counted run and of a PageContent.
 	const entryBytes, dataRowBytes = 8, 4
 	entryCount := int64(h.SubjectIndex.Count+h.TraceIndex.Count+h.LinkIndex.Count) * hashindex.IndexBlockEntryCount
-	return entryBytes*entryCount + dataRowBytes*(h.RowCount()-int64(h.Signals[record.Links-1].RowCount))
+	return int64(h.Filters[0].Count) + int64(h.Filters[1].Count) + entryBytes*entryCount + dataRowBytes*(h.RowCount()-int64(h.Signals[record.Links-1].RowCount))
 }
 
 // AddFiles writes the rows of files, which are in offset order and indexed under
@@ -234,7 +240,7 @@ func (w *Writer) addAnonymousPages(in *mergeInput, signal record.Signal) error {
 			continue
 		}
 		if w.canCopyPage(p) {
-			w.copyPage(p)
+			w.copyPage(p, &in.filters)
 			continue
 		}
 		if err := in.decodeColumns(page.EveryColumn); err != nil {
@@ -265,7 +271,7 @@ func (w *Writer) canCopyPage(p *page.Page) bool {
 }
 
 // copyPage writes p, whose copyColumns are decoded. Every column except the symbols and the mentions stays as stored.
-func (w *Writer) copyPage(p *page.Page) {
+func (w *Writer) copyPage(p *page.Page, filters *page.ValueFilters) {
 	w.flushPage()
 	e := &w.encoder
 	for index := range p.Rows {
@@ -286,7 +292,8 @@ func (w *Writer) copyPage(p *page.Page) {
 	e.EncodeColumns(&columns, page.SymbolColumnCount)
 	e.Literals = e.Mentions.AppendColumn(e.Literals[:0])
 	columns[page.StoredMentions] = e.Literals
-	w.writePage(e.AssembleFrames(&columns, p.ValueFilters), p.GetStoredTraceIDs())
+	w.assignFilterSlot()
+	w.writePage(e.AssembleFrames(&columns, filters), p.GetStoredTraceIDs())
 }
 
 // mergeSubjectPages writes the rows with signal in the order of their keys. No row of another input
@@ -312,7 +319,7 @@ func (w *Writer) mergeSubjectPages(inputs []*mergeInput, signal record.Signal, a
 		in := inputs[pending.getWinner()]
 		first, key := in.rowIndex, in.key
 		if first == 0 && in.hasOneKey() && w.canCopyPage(&in.page) {
-			w.copyPage(&in.page)
+			w.copyPage(&in.page, &in.filters)
 			in.rowIndex = len(in.keys)
 			if err := advance(in); err != nil {
 				return err

@@ -29,6 +29,7 @@ const (
 	// A symbolTable is emptied beyond maxRetainedSymbolBytes, and after maxSymbolLoadCount inputs.
 	maxRetainedSymbolBytes = maxDictionaryBytes * 3 / 2
 	maxSymbolLoadCount     = 32
+	maxRetainedFilterBytes = 1 << 20
 )
 
 // Lifetime tells a Writer which pages are soon encoded again. Their text is not worth Huffman coding.
@@ -75,6 +76,7 @@ type Writer struct {
 	header       segment.Header
 	encoder      page.Encoder
 	pages        []page.Entry
+	filterTables [segment.FilteredSignalCount][]byte
 	dictionaries [page.SymbolColumnCount]dictionaryBuilder
 	indexes      hashindex.Writer
 	counts       countindex.Builder
@@ -119,6 +121,9 @@ func NewWriter(ctx context.Context, output io.WriterAt, options WriterOptions) *
 	w.output.Reset(ctx, output, segment.HeaderBytes)
 	w.options, w.header = options, segment.Header{IndexKeyCheck: segment.ComputeIndexKeyCheck(options.IndexKey)}
 	w.pages = w.pages[:0]
+	for index := range w.filterTables {
+		w.filterTables[index] = w.filterTables[index][:0]
+	}
 	w.encoder.Reset(0)
 	w.encoder.Codec.OmitsHuffman = false
 	w.counts.Reset()
@@ -135,6 +140,9 @@ func (w *Writer) Release() {
 	w.OnPage, w.entriesByPage, w.prefilter = nil, nil, candidatePrefilter{}
 	for _, entries := range [...]*hashindex.Builder{&w.subjectEntries, &w.traceEntries, &w.linkEntries} {
 		entries.Reset()
+	}
+	if cap(w.filterTables[0])+cap(w.filterTables[1]) > maxRetainedFilterBytes {
+		clear(w.filterTables[:])
 	}
 	if w.indexes.IsOversized() {
 		w.indexes, w.pages = hashindex.Writer{}, nil
@@ -381,8 +389,16 @@ func (w *Writer) flushPage() {
 		w.counts.AddPage(len(w.pages), e.Entry.Signal, e)
 	}
 	e.Codec.OmitsHuffman = w.options.Lifetime == UntilRound || w.options.Lifetime == UntilMerge && w.firstKey != w.lastKey
-	e.AddsValueFilters = w.options.Lifetime != UntilRound
+	w.assignFilterSlot()
 	w.writePage(e.Finish(), e.TraceIDs)
+}
+
+// assignFilterSlot precedes the assembly of the frames of a page.
+func (w *Writer) assignFilterSlot() {
+	e := &w.encoder
+	if e.AddsValueFilters = w.options.Lifetime != UntilRound && e.Entry.Signal <= segment.FilteredSignalCount; e.AddsValueFilters {
+		e.FilterSlot = page.FilterReference{Offset: uint32(len(w.filterTables[e.Entry.Signal-1]))}
+	}
 }
 
 // writePage writes the frames that w.encoder assembled and resets it.
@@ -402,7 +418,10 @@ func (w *Writer) writePage(frames, traceIDs []byte) {
 	if w.OnPage != nil && w.output.Err == nil {
 		w.output.Err = w.OnPage(w.output.GetOffset(), len(frames), w.listPageContent())
 	}
-	entry.Extent = w.output.WriteFrames(frames)
+	if entry.Extent = w.output.WriteFrames(frames); w.encoder.AddsValueFilters {
+		table := &w.filterTables[entry.Signal-1]
+		*table = w.encoder.AppendFilterFrame(*table, uint32(number), entry.Offset)
+	}
 	w.pages = append(w.pages, entry)
 	w.header.Signals[entry.Signal-1].AddPage(uint32(number), &entry)
 	w.encoder.Reset(entry.Signal)
@@ -428,6 +447,12 @@ func (w *Writer) Finish(metadata segment.Metadata) error {
 	h.TraceIndex = w.indexes.WriteIndex(&w.output, frame.KindTraceIndex, &w.traceEntries, h.TraceShift)
 	w.addBlockEntries()
 	h.SubjectIndex, h.HasSubjectSlots = w.indexes.WriteSubjectIndex(&w.output, &w.subjectEntries, w.options.PageBytes)
+	for index, table := range w.filterTables {
+		h.Filters[index] = frame.BlockTable{Offset: w.output.GetOffset(), Count: uint32(len(table))}
+		for chunk := range slices.Chunk(table, frame.MaxChunkBytes) {
+			w.output.WriteBytes(chunk)
+		}
+	}
 	h.Pages = frame.BlockTable{Offset: w.output.GetOffset(), Count: uint32(len(w.pages))}
 	for number := range w.pages {
 		w.block = page.AppendEntry(w.block[:0], &w.pages[number], w.output.GetOffset())

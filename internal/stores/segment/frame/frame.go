@@ -39,6 +39,7 @@ const (
 	KindTransfer
 	KindServices
 	KindLinkIndex
+	KindValueFilters
 )
 
 // Begin appends a frame header that End completes.

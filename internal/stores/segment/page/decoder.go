@@ -25,8 +25,8 @@ type Page struct {
 	// StoredOwnerCount counts the owners that were decoded. Edits append others.
 	StoredOwnerCount int
 
-	// ValueFilters is empty if the summary has none.
-	ValueFilters []byte
+	// filterReference is empty if the summary has none.
+	filterReference []byte
 	// Stored is set by DecodeAttributeValues and DecodeAttributeIndexes.
 	Stored AttributeValues
 
@@ -57,7 +57,7 @@ func ReadPreamble(d *codec.Decoder) (record.Signal, int) {
 func (p *Page) Reset(signal record.Signal, rowCount int) {
 	p.Signal, p.Rows = signal, encoding.Resize(p.Rows, rowCount)
 	p.Text, p.runStarts, p.runByRow = p.Text[:0], p.runStarts[:0], p.runByRow[:0]
-	p.Stored.hasValues, p.Stored.hasIndexes, p.ValueFilters = false, false, nil
+	p.Stored.hasValues, p.Stored.hasIndexes, p.filterReference = false, false, nil
 	p.Decoded, p.HasDetail, p.Columns = 0, false, [StoredColumnCount][]byte{}
 }
 
@@ -72,7 +72,7 @@ func (p *Page) LoadSummary(payload []byte) error {
 		p.Columns[column] = d.ReadSized()
 	}
 	if len(d.Data) > 4 {
-		p.ValueFilters = d.ReadSized()
+		p.filterReference = d.ReadSized()
 	}
 	if len(d.Data) != 4 {
 		return frame.NewCorruptionError("invalid page summary")

@@ -94,9 +94,12 @@ type Encoder struct {
 	Codec              encoding.ColumnCodec
 	Entry              Entry
 	RowCount, runCount int
-	// AddsValueFilters makes Finish compute valueFilters, for spans and log records.
+	// AddsValueFilters makes AssembleFrames compute the filters for FilterSlot, whose Length it sets if that is 0.
 	AddsValueFilters bool
-	valueFilters     []byte
+	FilterSlot       FilterReference
+	filters          filterBuilder
+	encodedFilters   []byte
+	filterReference  [12]byte
 
 	Symbols                   [SymbolColumnCount]SymbolEncoder
 	attributes, bodies, rests encoding.StringEncoder
@@ -325,10 +328,7 @@ func (e *Encoder) Finish() []byte {
 	}
 	var columns [StoredColumnCount][]byte
 	e.EncodeColumns(&columns, StoredColumnCount)
-	if e.valueFilters = e.valueFilters[:0]; e.AddsValueFilters && (e.Entry.Signal == record.Traces || e.Entry.Signal == record.Logs) {
-		e.valueFilters, e.heads = appendValueFilters(e.valueFilters, e.heads, &e.attributes.Values, &e.bodies.Values)
-	}
-	return e.AssembleFrames(&columns, e.valueFilters)
+	return e.AssembleFrames(&columns, nil)
 }
 
 // EncodeColumns encodes the first count stored columns into columns.
@@ -444,8 +444,9 @@ func (e *Encoder) appendParentIDs(dst []byte) []byte {
 }
 
 // AssembleFrames returns the summary frame and the detail frame of columns, and
-// completes e.Entry. The summary ends with the checksum of the detail.
-func (e *Encoder) AssembleFrames(columns *[StoredColumnCount][]byte, valueFilters []byte) []byte {
+// completes e.Entry. The summary ends with the checksum of the detail. copied, unless nil, has the
+// filters of the attributes and bodies in columns.
+func (e *Encoder) AssembleFrames(columns *[StoredColumnCount][]byte, copied *ValueFilters) []byte {
 	if len(e.Mentions.values) > 0 && e.Entry.Flags&FlagHasSubjects == 0 {
 		e.Entry.Flags |= FlagUnclustered
 	}
@@ -457,8 +458,8 @@ func (e *Encoder) AssembleFrames(columns *[StoredColumnCount][]byte, valueFilter
 		return dst
 	}
 	frames := appendPayload(e.frames[:0], frame.KindPageSummary, columns[:storedAttributes])
-	if len(valueFilters) > 0 {
-		frames = codec.AppendSized(frames, valueFilters)
+	if reference := e.encodeFilters(copied); reference != nil {
+		frames = codec.AppendSized(frames, reference)
 	}
 	frames = append(frames, 0, 0, 0, 0)
 	summaryLength := len(frames)

@@ -14,14 +14,11 @@ import (
 	"github.com/torvik/tombline/internal/stores/segment/encoding"
 )
 
-// The summary of a page can end with two Bloom filters, of its attribute values and of the grams of its bodies. They
-// are a function of its rows alone, and are replaced and zeroed with it, so they keep no bit of an erased record.
-
 const (
 	// MinFilteredBytes is the length of the shortest value in a filter, and that of a gram.
 	MinFilteredBytes = 8
 	// A text has several grams, and a page repeats them.
-	bitsPerValue, bitsPerGram = 12, 4
+	bitsPerValue, bitsPerGram = 16, 4
 )
 
 // bloomFilter sets four bits of one little-endian word for each hash. An empty one can contain every hash.
@@ -40,15 +37,15 @@ func (f bloomFilter) canContain(hash uint64) bool {
 	return binary.LittleEndian.Uint64(word)&mask == mask
 }
 
-// appendBloomFilter appends the sized filter of hashes.
-func appendBloomFilter(dst []byte, hashes []uint64, bitsPerHash int) []byte {
-	size := 8 * (len(hashes)*bitsPerHash/64 + 1)
-	dst = append(encoding.AppendCount(dst, size), make([]byte, size)...)
+// fill makes f the filter of hashes, and returns it.
+func (f *bloomFilter) fill(hashes []uint64, bitsPerHash int) bloomFilter {
+	*f = encoding.Resize(*f, 8*(len(hashes)*bitsPerHash/64+1))
+	clear(*f)
 	for _, hash := range hashes {
-		word, mask := bloomFilter(dst[len(dst)-size:]).locate(hash)
+		word, mask := f.locate(hash)
 		binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|mask)
 	}
-	return dst
+	return *f
 }
 
 // HashValue returns the argument of CanHaveValue for a text of at least MinFilteredBytes.
@@ -103,53 +100,96 @@ func AppendGramHashes(hashes []uint64, text []byte) []uint64 {
 	return hashes
 }
 
-// appendValueFilters appends the filters of the stored attributes and bodies of a page. It returns hashes, which is a reusable buffer.
-func appendValueFilters(dst []byte, hashes []uint64, attributes, bodies *encoding.StringList) ([]byte, []uint64) {
-	hashes = hashes[:0]
-	for index := range attributes.Spans {
-		hashes = appendListHashes(hashes, attributes.Get(uint32(index)))
-	}
-	dst, hashes = appendBloomFilter(dst, hashes, bitsPerValue), hashes[:0]
-	for index := range bodies.Spans {
-		body := bodies.Get(uint32(index))
-		// The text of any other body is not its bytes. A large one would need much memory for its hashes.
-		if len(body) > 0 && body[0] != StringValueTag || len(body) > maxPageDecodedBytes {
-			return encoding.AppendCount(dst, 0), hashes
-		}
-		hashes = AppendGramHashes(hashes, record.ParseValue(body).Bytes())
-	}
-	return appendBloomFilter(dst, hashes, bitsPerGram), hashes
+// ValueFilters are the Bloom filters of one page. Each is a function of its rows alone, or is empty.
+type ValueFilters struct {
+	// values covers the record attributes, and inlineValues the attributes of the resources that are not in the dictionary.
+	values, grams, inlineValues bloomFilter
 }
 
-// CanHaveValue reports whether a record attribute of p can have a string, or bytes in base64, with hash, at any depth.
-func (p *Page) CanHaveValue(hash uint64) bool {
-	d := codec.Decoder{Data: p.ValueFilters}
-	return bloomFilter(d.ReadSized()).canContain(hash)
+func (f *ValueFilters) listFilters() [3]*bloomFilter {
+	return [...]*bloomFilter{&f.values, &f.inlineValues, &f.grams}
 }
 
-// CanHaveGrams reports whether the text of a body of p can have all grams of a result of AppendGramHashes.
-func (p *Page) CanHaveGrams(hashes []uint64) bool {
-	d := codec.Decoder{Data: p.ValueFilters}
-	d.ReadSized()
-	filter := bloomFilter(d.ReadSized())
+// CanHaveValue reports whether an attribute of a record or of an inline resource can have a string, or bytes
+// in base64, with hash, at any depth. It is true for a page with an inline scope.
+func (f *ValueFilters) CanHaveValue(hash uint64) bool {
+	return f.values.canContain(hash) || f.inlineValues.canContain(hash)
+}
+
+// CanHaveGrams reports whether the text of a body can have all grams of a result of AppendGramHashes.
+func (f *ValueFilters) CanHaveGrams(hashes []uint64) bool {
 	for _, hash := range hashes {
-		if !filter.canContain(hash) {
+		if !f.grams.canContain(hash) {
 			return false
 		}
 	}
 	return true
 }
 
-// HasExactFilters reports whether p, whose detail frame is loaded, has no filters or exactly those of its stored values.
-func (p *Page) HasExactFilters() bool {
-	if len(p.ValueFilters) == 0 {
-		return true
+// IsImpliedBy reports whether each filter of f is empty or equals that of exact.
+func (f *ValueFilters) IsImpliedBy(exact *ValueFilters) bool {
+	for index, filter := range f.listFilters() {
+		if len(*filter) > 0 && !bytes.Equal(*filter, *exact.listFilters()[index]) {
+			return false
+		}
 	}
-	if p.DecodeAttributeValues() != nil {
-		return false
+	return true
+}
+
+// HasBitsOf reports whether a filter of values that is not empty can contain text.
+func (f *ValueFilters) HasBitsOf(text []byte) bool {
+	hasValue := func(filter bloomFilter) bool { return len(filter) > 0 && filter.canContain(HashValue(text)) }
+	return len(text) >= MinFilteredBytes && (hasValue(f.values) || hasValue(f.inlineValues))
+}
+
+// filterBuilder holds the memory of the filters of one page.
+type filterBuilder struct {
+	hashes  []uint64
+	storage ValueFilters
+}
+
+// build returns filters that are valid until the next call. inline holds the inline values of each symbol column.
+// copied, unless nil, supplies the filters of attributes and bodies.
+func (b *filterBuilder) build(attributes, bodies *encoding.StringList, inline [2]*encoding.StringList, copied *ValueFilters) (built ValueFilters) {
+	if resources := inline[SymbolResource]; len(inline[SymbolScope].Text) == 0 {
+		b.hashes = b.hashes[:0]
+		for index := range resources.Spans {
+			b.hashes = appendListHashes(b.hashes, record.ResourceAttributes(resources.Get(uint32(index))))
+		}
+		built.inlineValues = b.storage.inlineValues.fill(b.hashes, bitsPerValue)
 	}
-	var bodies encoding.StringList
+	if b.hashes = b.hashes[:0]; copied != nil {
+		built.values, built.grams = copied.values, copied.grams
+		return built
+	}
+	for index := range attributes.Spans {
+		b.hashes = appendListHashes(b.hashes, attributes.Get(uint32(index)))
+	}
+	built.values, b.hashes = b.storage.values.fill(b.hashes, bitsPerValue), b.hashes[:0]
+	for index := range bodies.Spans {
+		body := bodies.Get(uint32(index))
+		// The text of any other body is not its bytes. A large one would need much memory for its hashes.
+		if len(body) > 0 && body[0] != StringValueTag || len(body) > maxPageDecodedBytes {
+			return built
+		}
+		b.hashes = AppendGramHashes(b.hashes, record.ParseValue(body).Bytes())
+	}
+	built.grams = b.storage.grams.fill(b.hashes, bitsPerGram)
+	return built
+}
+
+// ComputeFilters returns the filters of the stored values of p, whose detail frame is loaded.
+func (p *Page) ComputeFilters() (ValueFilters, error) {
+	if err := p.DecodeAttributeValues(); err != nil {
+		return ValueFilters{}, err
+	}
+	var bodies, resources, scopes encoding.StringList
+	inline := [...]*encoding.StringList{SymbolResource: &resources, SymbolScope: &scopes}
 	p.Codec.ReadStrings(&codec.Decoder{Data: p.Columns[storedBody]}, &bodies, len(p.Rows))
-	rebuilt, _ := appendValueFilters(nil, nil, &encoding.StringList{Text: p.Text, Spans: p.Stored.Values}, &bodies)
-	return bytes.Equal(rebuilt, p.ValueFilters)
+	for column, values := range inline {
+		d := codec.Decoder{Data: p.Columns[column]}
+		p.ReadByRow(&d)
+		p.Codec.ReadStrings(&d, values, len(p.Rows))
+	}
+	return new(filterBuilder).build(&encoding.StringList{Text: p.Text, Spans: p.Stored.Values}, &bodies, inline, nil), nil
 }

@@ -46,9 +46,6 @@ type attributeFilter struct {
 	*AttributeHint
 	keys     page.KeySet
 	resource symbolFilter
-	// valueHash is valid if hasValue is set.
-	valueHash uint64
-	hasValue  bool
 }
 
 func newAttributeFilters(hints []AttributeHint) []attributeFilter {
@@ -56,38 +53,15 @@ func newAttributeFilters(hints []AttributeHint) []attributeFilter {
 	for index := range hints {
 		filter, hint := &filters[index], &hints[index]
 		filter.AttributeHint, filter.keys, filter.resource.column = hint, page.NewKeySet(hint.Keys...), page.SymbolResource
-		filter.valueHash, filter.hasValue = page.HashValue(hint.Value), len(hint.Value) >= page.MinFilteredBytes
 		filter.resource.match = func(resource []byte) bool { return hint.matchList(record.ResourceAttributes(resource)) }
 	}
 	return filters
 }
 
-// listGrams returns the grams of each of texts, or nil if one has none.
-func listGrams(texts [][]byte) (grams [][]uint64) {
-	for _, text := range texts {
-		hashes := page.AppendGramHashes(nil, text)
-		if len(hashes) == 0 {
-			return nil
-		}
-		grams = append(grams, hashes)
-	}
-	return grams
-}
-
-// usesValueFilters reports whether the summary of a page may show that it has no match.
-func (s *Scan) usesValueFilters() bool {
-	for index := range s.attributes {
-		if s.attributes[index].hasValue {
-			return true
-		}
-	}
-	return s.bodyGrams != nil
-}
-
 // retainByAttribute returns those of selected that filter accepts. It requires the read lock.
 func (s *Scan) retainByAttribute(buffer *PageBuffer, filter *attributeFilter, selected []uint16) ([]uint16, error) {
 	p, hasMatch := &buffer.Page, false
-	if (filter.Keys == nil || p.Entry.CanHaveAttribute(filter.keys)) && (!filter.hasValue || p.CanHaveValue(filter.valueHash)) {
+	if filter.Keys == nil || p.Entry.CanHaveAttribute(filter.keys) {
 		if err := s.file.DecodeAttributeValues(p); err != nil {
 			return nil, err
 		}

@@ -30,11 +30,16 @@ func (s *nestedKeySet) setKeys(signal record.Signal, keys []string) {
 	}
 }
 
+// canBeInRecords reports whether a body or a rest of the page with entry can have one of the keys.
+func (s *nestedKeySet) canBeInRecords(entry *page.Entry) bool {
+	return entry.IsVersion1 || slices.ContainsFunc(s.hashes, (*page.NestedKeyFilter)(&entry.Filter).CanContain)
+}
+
 // canHaveNestedKey reports whether the scope, body or rest of one of buffer.selected can have one of
 // Selection.NestedKeys, or whether that is empty.
 func (s *Scan) canHaveNestedKey(buffer *PageBuffer) (bool, error) {
 	p := &buffer.Page
-	if len(s.nested.hashes) == 0 || len(p.Rows) == 0 || p.Entry.IsVersion1 || slices.ContainsFunc(s.nested.hashes, (*page.NestedKeyFilter)(&p.Entry.Filter).CanContain) {
+	if len(s.nested.hashes) == 0 || len(p.Rows) == 0 || s.nested.canBeInRecords(&p.Entry) {
 		return true, nil
 	}
 	var err error

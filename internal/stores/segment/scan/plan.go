@@ -32,6 +32,8 @@ type pageVisitor struct {
 	readsDetail bool
 	// detailKeys adds to readsDetail the pages that can have one of these attributes.
 	detailKeys page.KeySet
+	// candidates, unless nil, is the result of findCandidatePages.
+	candidates *[]uint32
 	visit      func(PageSummary)
 }
 
@@ -44,6 +46,11 @@ func (v pageVisitor) visitEntryWithin(number uint32, entry *page.Entry, times se
 	selection := v.selection
 	if entry.Signal != selection.Signal || entry.MaxDuration < selection.MinDuration || selection.Status != nil && entry.Flags&page.GetStatusFlag(*selection.Status) == 0 {
 		return
+	}
+	if v.candidates != nil {
+		if _, isCandidate := slices.BinarySearch(*v.candidates, number); !isCandidate {
+			return
+		}
 	}
 	length := entry.SummaryLength
 	if v.readsDetail || entry.CanHaveAttribute(v.detailKeys) {
@@ -100,13 +107,23 @@ func (s *Scan) forEachSelectedPage(visitor pageVisitor) error {
 			return s.forEachTracePage(visitor)
 		case s.subject != nil:
 			return s.forEachSubjectPage(visitor)
+		}
+		summary := &header.Signals[selection.Signal-1]
+		candidates, isFiltered, err := s.findCandidatePages()
+		if err != nil {
+			return err
+		} else if isFiltered {
+			visitor.candidates = &candidates
+		}
+		switch {
+		case isFiltered && len(candidates) <= minCandidateCount+int(summary.EndPage-summary.FirstPage)/pagesPerCandidate:
+			return f.ForEachListedPage(candidates, visitor.visitEntry)
 		case len(selection.ServiceNames) > 0 && selection.Signal != record.Links && header.Counts.Services.Count > 0, header.IsSelectiveRange(selection.Signal, times):
 			finder := countindex.PageFinder{File: f, Filter: selection.getCountFilter(), IsSliced: selection.PageTimes != nil}
 			err := finder.ForEachCountedPage([]segment.SecondRange{times.GetSeconds()}, visitor.visitEntryWithin)
 			s.usedPageTimes = s.usedPageTimes || finder.UsedSeconds
 			return err
 		}
-		summary := &header.Signals[selection.Signal-1]
 		return f.ForEachPageEntry(summary.FirstPage, summary.EndPage, visitor.visitEntry)
 	})
 }

@@ -1,8 +1,6 @@
 package scan
 
 import (
-	"slices"
-
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/segment/encoding"
@@ -13,9 +11,7 @@ import (
 
 // Scan reads the selected rows of one File. It is safe for concurrent use.
 type Scan struct {
-	attributes []attributeFilter
-	// bodyGrams is nil, or has those of each of Selection.BodyTexts.
-	bodyGrams    [][]uint64
+	attributes   []attributeFilter
 	symbolHashes [page.SymbolColumnCount]symbolHashes
 	// distinct is nil without Selection.DistinctKey.
 	distinct        *distinctScan
@@ -47,7 +43,7 @@ func New(f *segment.File, selection *Selection, subject, erased *match.Predicate
 	s.service.column, s.resource.column, s.name.column = page.SymbolResource, page.SymbolResource, page.SymbolName
 	s.resource.match, s.name.match = selection.MatchResource, selection.MatchName
 	s.resource.overridingKeys, s.attributeKeys = page.NewKeySet(selection.ResourceHintKeys...), page.NewKeySet(selection.AttributeKeys...)
-	s.attributes, s.bodyGrams = newAttributeFilters(selection.AttributeHints), listGrams(selection.BodyTexts)
+	s.attributes = newAttributeFilters(selection.AttributeHints)
 	s.fallback.column, s.fallback.match = page.SymbolResource, selection.NeedsFallback
 	if len(selection.NestedKeys) > 0 {
 		s.nested.setKeys(selection.Signal, selection.NestedKeys)
@@ -100,8 +96,6 @@ func (s *Scan) getColumns() page.Columns {
 // frame is otherwise read on demand.
 func (s *Scan) getEagerColumns(columns page.Columns, attributeKeys []string) page.Columns {
 	switch {
-	case s.usesValueFilters():
-		return 0
 	case s.listsPagesByService() && attributeKeys == nil:
 	case s.service.match != nil || s.resource.match != nil || s.name.match != nil:
 		return 0
@@ -142,9 +136,6 @@ func (s *Scan) readPage(number uint32, columns page.Columns, attributeKeys []str
 	p := &buffer.Page
 	if err := s.file.LoadNearbyPage(p, &buffer.entries, number, s.getEagerColumns(columns, attributeKeys)); err != nil {
 		return nil, err
-	}
-	if s.bodyGrams != nil && !slices.ContainsFunc(s.bodyGrams, p.CanHaveGrams) {
-		return nil, nil
 	}
 	if err := s.selectServiceRows(buffer); err != nil || len(buffer.selected) == 0 {
 		return nil, err

@@ -77,6 +77,13 @@ func (n *patchPlanner) scrubPage(number uint32, erased *match.FilePredicate) err
 	if err != nil || isIntact && len(n.evaluator.Added.Rows) == 0 {
 		return err
 	}
+	filterExtent, err := n.file.Header().LocateFilters(p)
+	if err != nil {
+		return err
+	} else if filterExtent.Length > 0 {
+		// The write of a part of a disk page would otherwise wait for its read.
+		n.file.Frames.Prefetch(filterExtent.Offset, int64(filterExtent.Length))
+	}
 	columns := page.EveryColumn
 	if len(retained) == 0 {
 		columns = page.SymbolColumns | page.ColumnSubjects | page.ColumnOwners
@@ -128,8 +135,7 @@ func (n *patchPlanner) scrubPage(number uint32, erased *match.FilePredicate) err
 		n.patch.AddedFingerprints = append(n.patch.AddedFingerprints, fingerprint)
 	}
 	var frames []byte
-	if e.GetRowCount() > 0 {
-		e.AddsValueFilters = len(p.ValueFilters) > 0
+	if e.AddsValueFilters, e.FilterSlot = filterExtent.Length > 0, p.GetFilterReference(); e.GetRowCount() > 0 {
 		frames = e.Finish()
 		replacement.entry = e.Entry
 		replacement.entry.Flags |= p.Entry.Flags & (page.FlagNoFirstUse | page.FlagUnclustered)
@@ -141,7 +147,9 @@ func (n *patchPlanner) scrubPage(number uint32, erased *match.FilePredicate) err
 		return err
 	}
 	entry.Extent = patch.ReplaceExtent(p.Entry.Extent, frames)
-	patch.ReplacePageEntry(number, entry)
+	if patch.ReplacePageEntry(number, entry); e.AddsValueFilters {
+		patch.ReplaceExtent(filterExtent, e.AppendFilterFrame(nil, number, entry.Offset))
+	}
 	if p.Entry.Flags&^entry.Flags&page.FlagServiceAttribute != 0 {
 		patch.Header.Counts.ServiceAttributePageCounts[p.Signal-1]--
 	}

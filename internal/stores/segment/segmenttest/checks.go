@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/record/recordtest"
 	"github.com/torvik/tombline/internal/stores/segment"
@@ -67,12 +68,23 @@ func ListDerivedData(data []byte) (rows []record.Row, values map[string]bool, fi
 
 // RequireZeroDeadBytes checks that every byte outside the live extents is zero.
 func RequireZeroDeadBytes(t *testing.T, f *segment.File) {
-	audit.VisitBytes(ReadFileBytes(t, f), audit.Visitor{InexactFilter: func() { t.Error("a page has value filters that are not those of its rows") }})
+	reportFilter := func() { t.Error("a page has value filters that are not those of its rows") }
+	audit.VisitBytes(ReadFileBytes(t, f), audit.Visitor{InexactFilter: reportFilter, OutdatedFilter: func(func([]byte) bool) { reportFilter() }})
 	data, header := ReadFileBytes(t, f), f.Header()
 	clearExtent := func(offset, length int64) { clear(data[offset : offset+length]) }
 	clearExtent(0, header.GetFrameBytes())
 	clearExtent(header.Pages.Offset, int64(header.Pages.Count)*page.EntryBytes)
 	require.NoError(t, f.ForEachPageEntry(0, header.Pages.Count, func(_ uint32, entry *page.Entry) { clearExtent(entry.Offset, int64(entry.Length)) }))
+	for _, table := range header.Filters {
+		// The padding of a frame is dead too.
+		for offset := table.Offset; offset < table.Offset+int64(table.Count); {
+			length := frame.GetSize(data[offset:])
+			d := codec.Decoder{Data: data[offset+frame.HeaderBytes+12 : offset+length]}
+			_, _, _ = d.ReadSized(), d.ReadSized(), d.ReadSized()
+			clearExtent(offset, length-int64(len(d.Data)))
+			offset += length
+		}
+	}
 	for _, table := range header.ListCountTables() {
 		clearExtent(table.Offset, int64(table.Count)*celltable.BlockBytes)
 	}
