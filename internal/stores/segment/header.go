@@ -2,6 +2,7 @@ package segment
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/zeebo/xxh3"
 
@@ -200,6 +201,12 @@ func (h *Header) parsePageEntry(entry []byte, fileOffset int64) (page.Entry, err
 		Signal: record.Signal(entry[22]), Flags: entry[23],
 		MinTime: binary.LittleEndian.Uint64(entry[24:]), MaxTime: binary.LittleEndian.Uint64(entry[32:]), MaxDuration: binary.LittleEndian.Uint64(entry[40:]),
 		AttributeKeys: page.KeyFilter{binary.LittleEndian.Uint64(entry[48:]), binary.LittleEndian.Uint64(entry[56:])}, IsVersion1: h.IsVersion1,
+	}
+	if e.Signal == record.Metrics {
+		// An earlier version has the greatest Row.Duration here, by which no query selects data points.
+		if e.MaxDuration, e.NameBits = math.MaxUint64, e.MaxDuration; h.IsVersion1 || h.IsVersion2 {
+			e.NameBits = 0
+		}
 	}
 	for index := range e.Filter {
 		e.Filter[index] = binary.LittleEndian.Uint64(entry[64+8*index:])

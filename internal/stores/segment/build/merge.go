@@ -49,6 +49,9 @@ type mergeInput struct {
 	// The pages without and with clustering keys that are not read yet, by signal.
 	anonymousPages, subjectPages [len(record.StoredSignals)][]uint32
 
+	// pendingPages holds those of one of these lists during mergePages.
+	pendingPages []uint32
+
 	// rowIndex is the next row of page, and key its clustering fingerprint.
 	rowIndex int
 	key      uint64
@@ -105,10 +108,10 @@ func (in *mergeInput) decodeColumns(columns page.Columns) error {
 	return err
 }
 
-// advance moves to the next subject page if the current one is consumed, and
+// advance moves to the next of in.pendingPages if the current one is consumed, and
 // reports whether a row is left. It decodes only what a copy of that page needs.
-func (in *mergeInput) advance(signal record.Signal) (bool, error) {
-	for pages := &in.subjectPages[signal-1]; in.rowIndex == len(in.page.Rows); *pages = (*pages)[1:] {
+func (in *mergeInput) advance(computeKeys func(*mergeInput)) (bool, error) {
+	for pages := &in.pendingPages; in.rowIndex == len(in.page.Rows); *pages = (*pages)[1:] {
 		if len(*pages) == 0 {
 			return false, nil
 		}
@@ -116,7 +119,7 @@ func (in *mergeInput) advance(signal record.Signal) (bool, error) {
 			return false, err
 		}
 		in.rowIndex, in.attributeIndex = 0, 0
-		in.computeKeys()
+		computeKeys(in)
 	}
 	in.key = in.keys[in.rowIndex]
 	return true, nil
@@ -215,10 +218,8 @@ func (w *Writer) AddFiles(files []*segment.File) error {
 		return err
 	}
 	for _, signal := range record.Signals {
-		for _, in := range inputs {
-			if err := w.addAnonymousPages(in, signal); err != nil {
-				return err
-			}
+		if err := w.mergeAnonymousPages(inputs, signal); err != nil {
+			return err
 		}
 		w.flushPage()
 		if err := w.mergeSubjectPages(inputs, signal, w.addRow); err != nil {
@@ -227,6 +228,21 @@ func (w *Writer) AddFiles(files []*segment.File) error {
 		w.flushPage()
 	}
 	return w.mergeLinks(inputs)
+}
+
+// mergeAnonymousPages writes the pages without named subjects.
+func (w *Writer) mergeAnonymousPages(inputs []*mergeInput, signal record.Signal) error {
+	for _, in := range inputs {
+		if signal == record.Metrics {
+			in.pendingPages = in.anonymousPages[signal-1]
+		} else if err := w.addAnonymousPages(in, signal); err != nil {
+			return err
+		}
+	}
+	if signal != record.Metrics {
+		return nil
+	}
+	return w.mergePages(inputs, signal, w.computeSeriesKeys, w.addRow)
 }
 
 // addAnonymousPages concatenates the pages without named subjects.
@@ -296,12 +312,20 @@ func (w *Writer) copyPage(p *page.Page, filters *page.ValueFilters) {
 	w.writePage(e.AssembleFrames(&columns, filters), p.GetStoredTraceIDs())
 }
 
-// mergeSubjectPages writes the rows with signal in the order of their keys. No row of another input
-// belongs within a page with only one key, so it copies such a page, and calls addRow for all other rows.
+// mergeSubjectPages is mergePages for the pages with signal that have clustering keys.
 func (w *Writer) mergeSubjectPages(inputs []*mergeInput, signal record.Signal, addRow func(t *page.Table, r *page.Row, key uint64)) error {
+	for _, in := range inputs {
+		in.pendingPages = in.subjectPages[signal-1]
+	}
+	return w.mergePages(inputs, signal, (*mergeInput).computeKeys, addRow)
+}
+
+// mergePages writes the rows of the pendingPages in the order of their keys. No row of another input
+// belongs within a page with only one key, so it copies such a page, and calls addRow for all other rows.
+func (w *Writer) mergePages(inputs []*mergeInput, signal record.Signal, computeKeys func(*mergeInput), addRow func(t *page.Table, r *page.Row, key uint64)) error {
 	pending := make(tournament, 2*len(inputs))
 	advance := func(in *mergeInput) error {
-		hasRow, err := in.advance(signal)
+		hasRow, err := in.advance(computeKeys)
 		if hasRow {
 			pending.setKey(in.index, in.key)
 		} else {

@@ -205,6 +205,9 @@ func (w *Writer) AddBuilder(b *Builder, erased *match.Predicate) error {
 	for index := 0; err == nil && index < len(b.Tables); index++ {
 		t, signal := &b.Tables[index], record.Signals[index]
 		anonymous, clustered := w.sorter.sortRows(t)
+		if signal == record.Metrics && w.options.Lifetime != UntilRound {
+			w.sortBySeries(t, anonymous)
+		}
 		if err = w.addSortedRows(b, signal, anonymous, erased, hasCandidateToken); err == nil {
 			err = w.addSortedRows(b, signal, clustered, erased, hasCandidateToken)
 		}

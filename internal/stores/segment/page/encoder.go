@@ -450,6 +450,12 @@ func (e *Encoder) AssembleFrames(columns *[StoredColumnCount][]byte, copied *Val
 	if len(e.Mentions.values) > 0 && e.Entry.Flags&FlagHasSubjects == 0 {
 		e.Entry.Flags |= FlagUnclustered
 	}
+	if e.Entry.Signal == record.Metrics {
+		e.Entry.NameBits = 0
+		for _, id := range e.Symbols[SymbolName].IDs {
+			e.Entry.NameBits |= GetNameBit(id)
+		}
+	}
 	appendPayload := func(dst []byte, kind frame.Kind, columns [][]byte) []byte {
 		dst = encoding.AppendCount(encoding.AppendCount(frame.Begin(dst, kind), int(e.Entry.Signal)), int(e.Entry.RowCount))
 		for _, column := range columns {

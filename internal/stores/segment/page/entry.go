@@ -50,10 +50,23 @@ type Entry struct {
 	Signal                        record.Signal
 	Flags                         uint8
 	MinTime, MaxTime, MaxDuration uint64
-	AttributeKeys                 KeyFilter
+	// NameBits, for data points, has the GetNameBit of each row, or is 0 if they are unknown. It is stored in place of MaxDuration.
+	NameBits      uint64
+	AttributeKeys KeyFilter
 	// Filter is a NestedKeyFilter, or with IsVersion1 a secondFilter.
 	Filter     [6]uint64
 	IsVersion1 bool
+}
+
+// NameClassCount classes of dictionary IDs have the bits of Entry.NameBits from 1 on.
+const NameClassCount = 63
+
+// GetNameBit returns the bit of Entry.NameBits for a name with the dictionary ID id. An inline name has bit 0.
+func GetNameBit(id uint64) uint64 {
+	if id == 0 {
+		return 1
+	}
+	return 2 << ((id - 1) % NameClassCount)
 }
 
 // AppendEntry appends e as the sealed entry that is stored at fileOffset.
@@ -61,7 +74,11 @@ func AppendEntry(dst []byte, e *Entry, fileOffset int64) []byte {
 	dst = binary.LittleEndian.AppendUint32(frame.AppendExtent(dst, e.Extent), e.SummaryLength)
 	dst = append(binary.LittleEndian.AppendUint16(dst, e.RowCount), byte(e.Signal), e.Flags)
 	dst = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, e.MinTime), e.MaxTime)
-	dst = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, e.MaxDuration), e.AttributeKeys[0])
+	bound := e.MaxDuration
+	if e.Signal == record.Metrics {
+		bound = e.NameBits
+	}
+	dst = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, bound), e.AttributeKeys[0])
 	dst = binary.LittleEndian.AppendUint64(dst, e.AttributeKeys[1])
 	for _, word := range e.Filter {
 		dst = binary.LittleEndian.AppendUint64(dst, word)

@@ -28,7 +28,7 @@ const maskedPageBit = 1 << 31
 
 // pageVisitor passes on the pages whose entries admit a selected row.
 type pageVisitor struct {
-	selection   *Selection
+	scan        *Scan
 	readsDetail bool
 	// detailKeys adds to readsDetail the pages that can have one of these attributes.
 	detailKeys page.KeySet
@@ -43,8 +43,11 @@ func (v pageVisitor) visitEntry(number uint32, entry *page.Entry) {
 
 // visitEntryWithin is visitEntry for a page whose selected rows are within times.
 func (v pageVisitor) visitEntryWithin(number uint32, entry *page.Entry, times segment.TimeRange) {
-	selection := v.selection
+	selection := v.scan.selection
 	if entry.Signal != selection.Signal || entry.MaxDuration < selection.MinDuration || selection.Status != nil && entry.Flags&page.GetStatusFlag(*selection.Status) == 0 {
+		return
+	}
+	if !v.scan.canHaveName(entry) {
 		return
 	}
 	if v.candidates != nil {
@@ -69,7 +72,7 @@ func (s *Scan) ForEachPage(visit func(PageSummary)) error {
 	if len(selection.ServiceNames) > 0 && selection.Signal != record.Links && s.subject == nil && !selection.isTraceLookup() {
 		s.serviceByTable = &countindex.ServiceFilter{Names: selection.ServiceNames}
 	}
-	visitor := pageVisitor{selection: selection, readsDetail: s.getEagerColumns(s.getColumns(), selection.AttributeKeys)&page.DetailColumns != 0, visit: visit}
+	visitor := pageVisitor{scan: s, readsDetail: s.getEagerColumns(s.getColumns(), selection.AttributeKeys)&page.DetailColumns != 0, visit: visit}
 	if s.listsPagesByService() {
 		// A search fetches most of these pages. Reading a detail frame on demand would start the readahead of the kernel.
 		visitor.readsDetail, visitor.detailKeys = visitor.readsDetail || !selection.UsesTally, s.attributeKeys

@@ -21,6 +21,7 @@ type Scan struct {
 
 	service, resource, onlyResource, name, fallback symbolFilter
 	nested                                          nestedKeySet
+	nameClasses                                     nameClasses
 	attributeKeys                                   page.KeySet
 	// serviceByTable, once ForEachPage has set it, replaces service.match.
 	serviceByTable *countindex.ServiceFilter

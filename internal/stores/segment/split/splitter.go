@@ -68,6 +68,7 @@ type Splitter struct {
 	encoder *blockEncoder
 	block   []byte
 	traceID [16]byte
+	points  pointRouter
 	// lastIndex is the RouteKey of lastKey.
 	lastKey   uint64
 	lastIndex uint32
@@ -246,9 +247,10 @@ func (s *Splitter) addRows(input *Input, selected []uint16) (err error) {
 			key = p.Subjects[r.Subjects.Start]
 		case traceID != [2]uint64{}:
 			key = encoding.MixWords(traceID[0]^input.File.IndexKey, traceID[1]^0xD6E8FEB86659FD93)
+		case p.Signal == record.Metrics:
+			key = s.points.selectKey(s, input, r)
 		default:
-			// The rows of a batch share their resource and their times.
-			key = r.Offset<<20 ^ uint64(input.Partition)
+			key = getBatchKey(input, r)
 		}
 		shard := s.selectShard(key)
 		for column := range page.SymbolColumnCount {
