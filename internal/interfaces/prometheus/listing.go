@@ -85,14 +85,22 @@ func forEachSeries(ctx context.Context, s selector, omittedColumns segment.Colum
 }
 
 // forEachTarget calls visit at least once with the labels of each resource of s,
-// which has matchers only on the metric name. They may include that name.
-func forEachTarget(ctx context.Context, s selector, visit func(labels.Labels) error) error {
+// which has matchers only on the metric name. They may include that name, and may lack all but label unless that is empty.
+func forEachTarget(ctx context.Context, s selector, label string, visit func(labels.Labels) error) error {
 	if len(s.matchers) > 0 {
 		return forEachSeries(ctx, s, segment.ColumnAttributes, visit)
 	}
 	groups, err := s.request.ListGroups(ctx, s.selection, expression.Key{Name: expression.DerivedResource, Scope: expression.ScopeDerived})
 	for index := 0; err == nil && index < len(groups); index++ {
-		err = visit(translateResource([]byte(groups[index].Values[0].Text)).labels)
+		resource := []byte(groups[index].Values[0].Text)
+		// These two labels need no translation of the other attributes.
+		if identity := translateIdentity(resource); label == model.JobLabel && identity.job != "" {
+			err = visit(labels.FromStrings(label, identity.job))
+		} else if label == model.InstanceLabel && identity.instance != "" {
+			err = visit(labels.FromStrings(label, identity.instance))
+		} else {
+			err = visit(translateResource(resource).labels)
+		}
 	}
 	return err
 }
@@ -139,7 +147,7 @@ func (l listing) addSelector(ctx context.Context, s selector) error {
 	if err := forEachSeries(ctx, ofLabel, segment.ColumnResource, ofPoints.addSeries); err != nil {
 		return err
 	}
-	if err := forEachTarget(ctx, s, ofTargets.addSeries); err != nil {
+	if err := forEachTarget(ctx, s, l.label, ofTargets.addSeries); err != nil {
 		return err
 	}
 	if l.label != "" && len(ofPoints.items) > 0 && len(ofTargets.items) > 0 {

@@ -115,9 +115,9 @@ type target struct {
 	hasInfo bool
 }
 
-func translateResource(resource []byte) target {
+// translateIdentity sets only job and instance.
+func translateIdentity(resource []byte) (result target) {
 	attributes := record.ResourceAttributes(resource)
-	var result target
 	if name, found := record.FindAttribute(attributes, keyServiceName); found {
 		result.job = formatLabelValue(name)
 		if namespace, found := record.FindAttribute(attributes, keyServiceNamespace); found {
@@ -126,6 +126,11 @@ func translateResource(resource []byte) target {
 	}
 	instance, _ := record.FindAttribute(attributes, keyServiceInstance)
 	result.instance = formatLabelValue(instance)
+	return result
+}
+
+func translateResource(resource []byte) target {
+	result, attributes := translateIdentity(resource), record.ResourceAttributes(resource)
 	builder := labels.NewBuilder(labels.EmptyLabels())
 	setAttributes(builder, attributes)
 	result.setIdentity(builder)

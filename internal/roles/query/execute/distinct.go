@@ -10,6 +10,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/query/plan"
 	"github.com/torvik/tombline/internal/stores/segment"
+	segmentscan "github.com/torvik/tombline/internal/stores/segment/scan"
 )
 
 // maxRowSetSize bounds a rowSet to about 8 MB. A full set lets duplicates pass.
@@ -72,6 +73,7 @@ func (s *scan) streamDistinct(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.seenClasses = new(segmentscan.ClassSet)
 	defer func() { s.readsOnlyCover = false }()
 	for _, s.readsOnlyCover = range [...]bool{true, false} {
 		var incomplete []sourcePart

@@ -15,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/roles/query/expression"
 	"github.com/torvik/tombline/internal/roles/query/plan"
 	"github.com/torvik/tombline/internal/stores/segment"
+	segmentscan "github.com/torvik/tombline/internal/stores/segment/scan"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -67,6 +68,8 @@ type scan struct {
 	sent rowSet
 	// readsOnlyCover is the field of the selection, during the first pass of streamDistinct.
 	readsOnlyCover bool
+	// seenClasses is that of the selection, during streamDistinct.
+	seenClasses *segmentscan.ClassSet
 }
 
 // page is one page of one source.
@@ -248,6 +251,7 @@ func (s *scan) planParts(ctx context.Context, parts []sourcePart) ([]plannedPart
 		return worker{process: func(index int, _ *store.PageBuffer) error {
 			part, selection := &parts[index], s.program.Selection
 			selection.Offsets, selection.TraceID, selection.ReadsOnlyCover = part.Offsets, part.traceID, s.readsOnlyCover
+			selection.SeenClasses = s.seenClasses
 			selection.MinDuration = max(selection.MinDuration, s.minDuration)
 			if !part.source.isPartition() {
 				selection.PartitionOffsets = s.pin.PartitionOffsets

@@ -108,7 +108,7 @@ func (s *Scan) getEagerColumns(columns page.Columns, attributeKeys []string) pag
 
 // PrefetchPage starts to read page from the disk, unless it is in the page cache.
 func (s *Scan) PrefetchPage(page PageSummary) {
-	if page.length > 0 && !s.canSkipPage(page.Number) && !s.HasEveryClass() {
+	if page.length > 0 && !s.canSkipPage(page.Number) && s.needsPage(page.Number) {
 		// ReadPage reports any error.
 		_ = s.file.WithSharedLock(func() error {
 			s.file.Frames.Prefetch(page.offset, int64(page.length))

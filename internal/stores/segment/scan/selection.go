@@ -61,6 +61,8 @@ type Selection struct {
 	// DistinctKey, unless nil, states that every page is read with ReadDistinctRows. It
 	// is equal only for selections that differ in nothing but their times and offsets.
 	DistinctKey *[16]byte
+	// SeenClasses is required with DistinctKey, and shared by the scans of one request.
+	SeenClasses *ClassSet
 	// ReadsOnlyCover makes ForEachPage visit only the pages that had every class in an earlier scan with DistinctKey.
 	ReadsOnlyCover bool
 
