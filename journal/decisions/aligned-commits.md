@@ -28,7 +28,7 @@ Thousands of records a CPU-second at 60,000 lean records a second, with erased s
 A batch is appended at the next multiple of its delay on the wall clock. The commits of all partitions then share wake-ups, and their markers share a commit of the control log. A wrong clock only loses that sharing: the wait is measured on the monotonic clock and never exceeds the delay.
 
 - **The default is 40 ms, not 50.** On one-core machines with jitter, the mean acknowledgement took 36 ms with a delay of 25, so 50 would leave no slack below 100 ms.
-- **A batch of 8 proposals waits only for a multiple of 25 ms.** A sender with a fixed number of requests in flight gets one set through a commit, so a longer delay would lower its throughput. Phones have already waited 12 ms in their groups. Closed loops of 32 reached 392,000 and 306,000 records a second with this rule and a delay of 50 ms, and 311,000 and 481,000 before; the noise of that machine hides any difference.
+- **A batch of 8 proposals waits only for a multiple of 20 ms.** A sender with a fixed number of requests in flight gets one set through a commit, so a longer delay would lower its throughput. Phones have already waited 12 ms in their groups. Closed loops of 32 reached 392,000 and 306,000 records a second with this rule and a delay of 50 ms, and 311,000 and 481,000 before; the noise of that machine hides any difference. A first version kept 25 ms beside 40: a large batch then committed at the multiples of both.
 
 ## Not built
 

@@ -19,10 +19,10 @@ const (
 	minConcurrency = 3
 	// concurrencyWindowTicks is the period after which the concurrency is measured again.
 	concurrencyWindowTicks = 5
-	// A batch of largeBatchCount proposals has spread its fixed costs, and waits at most largeBatchDelay.
+	// A batch of largeBatchCount proposals has spread its fixed costs, and waits at most maxLargeBatchDelay.
 	// The throughput of senders with a fixed number of requests in flight is inverse to that delay.
-	largeBatchCount = 8
-	largeBatchDelay = 25 * time.Millisecond
+	largeBatchCount    = 8
+	maxLargeBatchDelay = 25 * time.Millisecond
 )
 
 // proposalQueue holds accepted proposals until the loop appends them.
@@ -46,6 +46,11 @@ type proposalQueue struct {
 func (q *proposalQueue) isBatchFull() bool {
 	peakCount := max(q.peakCounts[0], q.peakCounts[1])
 	return q.dataBytes >= fullBatchBytes || peakCount < minConcurrency || len(q.entries) >= peakCount
+}
+
+// computeLargeBatchDelay returns a divisor of maxDelay, so that large batches keep the commit times of small ones.
+func computeLargeBatchDelay(maxDelay time.Duration) time.Duration {
+	return maxDelay / ((maxDelay + maxLargeBatchDelay - 1) / maxLargeBatchDelay)
 }
 
 // scheduleBatch sets q.dueAt to the next multiple of commitDelay after wallTime, unless a waiting batch is due earlier.
@@ -93,7 +98,7 @@ func (g *Group) Propose(term uint64, data []byte) error {
 	case len(q.entries) == 1:
 		q.scheduleBatch(g.host.env.Now(), maxDelay)
 	case len(q.entries) == largeBatchCount:
-		q.scheduleBatch(g.host.env.Now(), min(maxDelay, largeBatchDelay))
+		q.scheduleBatch(g.host.env.Now(), computeLargeBatchDelay(maxDelay))
 	case !q.isBatchFull():
 		return nil
 	}
@@ -132,7 +137,7 @@ func (r *replica) flushProposals(isForced bool) time.Duration {
 		r.mutex.Unlock()
 		return delay
 	}
-	r.lastCommitDelay.Store(int64(max(q.dueAt.Sub(q.startedAt), min(r.getMaxCommitDelay(), largeBatchDelay))))
+	r.lastCommitDelay.Store(int64(max(q.dueAt.Sub(q.startedAt), computeLargeBatchDelay(r.getMaxCommitDelay()))))
 	l.standby.windowBytes += q.dataBytes
 	q.backlogBytes += q.dataBytes
 	q.backlogCount += len(entries)

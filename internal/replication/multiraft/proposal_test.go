@@ -28,7 +28,7 @@ func writeAtInterval(c *testCluster, leader *testNode, interval, duration, timeo
 
 func TestBatchesEndAtMultiplesOfTheirDelay(t *testing.T) {
 	const commitTime = 5 * time.Millisecond
-	for interval, expectedDelay := range map[time.Duration]time.Duration{9 * time.Millisecond: defaultMaxCommitDelay, 1100 * time.Microsecond: largeBatchDelay} {
+	for interval, expectedDelay := range map[time.Duration]time.Duration{9 * time.Millisecond: defaultMaxCommitDelay, 1100 * time.Microsecond: defaultMaxCommitDelay / 2} {
 		runCluster(t, 1, 3, func(c *testCluster) {
 			leader := c.waitForLeader()
 			time.Sleep(time.Second)
