@@ -42,6 +42,7 @@ type leadership struct {
 	// read is the round in flight, and readNumber identifies it.
 	read       *readRound
 	readNumber uint64
+	readQuorum readQuorum
 }
 
 type follower struct {

@@ -56,6 +56,8 @@ type replica struct {
 	// leaderMessageTick is the tickCount at the last message of a leader.
 	leaderMessageTick uint64
 	leaders           leaderTracker
+	// isInTick is set while the loop handles a tick.
+	isInTick bool
 	// iteratedAt is the start of the last iteration of the loop.
 	iteratedAt time.Time
 	// diskTaskCount counts unfinished tasks; diskStallTicks, the ticks since one finished.
@@ -78,13 +80,15 @@ func (r *replica) runLoop() error {
 	if err := r.checkWitnesses(); err != nil {
 		return err
 	}
-	flushTimer := time.NewTimer(0)
+	flushTimer, hedgeTimer := time.NewTimer(0), time.NewTimer(0)
 	defer flushTimer.Stop()
+	defer hedgeTimer.Stop()
 	r.postCommand((*replica).campaignIfOnlyVoter)
 	for {
 		select {
 		case <-r.wake:
 		case <-flushTimer.C:
+		case <-hedgeTimer.C:
 		case <-r.ctx.Done():
 			return nil
 		}
@@ -112,16 +116,23 @@ func (r *replica) runLoop() error {
 			}
 		}
 		if box.hasTick {
+			r.isInTick = true
 			r.tick()
 			if err := r.processReady(); err != nil {
 				return err
 			}
+			r.isInTick = false
 		}
 		if r.leadership != nil {
 			if delay := r.flushProposals(false); delay > 0 {
 				flushTimer.Reset(delay)
 			}
 			r.startReadRound()
+			if delay := r.hedgeReadRound(); delay > 0 {
+				hedgeTimer.Reset(delay)
+			} else {
+				hedgeTimer.Stop()
+			}
 			if err := r.processReady(); err != nil {
 				return err
 			}
@@ -184,6 +195,9 @@ func (r *replica) receive(received envelope) error {
 	}
 	if r.leadership != nil {
 		r.leadership.getFollower(m.GetFrom()).lastContactTick = r.tickCount
+		if m.GetType() == raftpb.MsgHeartbeatResp {
+			r.leadership.readQuorum.recordResponse(m, r.getConfiguration().GetVoters())
+		}
 	}
 	r.step(m)
 	return nil
@@ -282,8 +296,9 @@ func (r *replica) processReady() error {
 			case raftpb.MsgHeartbeat:
 				// Raft ignores this field. It is 0 for a compacted entry.
 				commitTerm, _ := r.storage.Term(m.GetCommit())
-				m.LogTerm = &commitTerm
-				r.send(m)
+				if m.LogTerm = &commitTerm; r.leadership == nil || r.leadership.readQuorum.admitHeartbeat(m, r.isInTick) {
+					r.send(m)
+				}
 			case raftpb.MsgVote, raftpb.MsgPreVote:
 				r.sendVoteRequest(m)
 			default:
