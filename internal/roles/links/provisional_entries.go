@@ -16,6 +16,10 @@ import (
 const (
 	// commitInterval is the least time between the starts of two commits of entries, and so the longest wait for one without delegates.
 	commitInterval = 10 * time.Millisecond
+	// All partitions commit at the same times, so under load their markers arrive in bursts. Without delegates, a
+	// group that starts within burstInterval of the last commit waits burstDuration for the rest of its burst.
+	burstDuration = 5 * time.Millisecond
+	burstInterval = 100 * time.Millisecond
 	// defaultMaxProvisionalCount entries take 36 MiB on a controller, and 16 MiB on each node that reads. At 20 million
 	// records a second, of which 0.25% make a late link, they span 20 s, and so the election of a partition leader.
 	defaultMaxProvisionalCount = 1 << 20
@@ -40,9 +44,16 @@ type provisionalQueue struct {
 
 // runCommits commits one group after another while this controller leads.
 func (q *provisionalQueue) runCommits(ctx context.Context) {
-	var nextCommitAt time.Time
-	for q.markers.waitForGroup(ctx) == nil && platform.Sleep(ctx, time.Until(nextCommitAt)) == nil {
-		nextCommitAt = time.Now().Add(commitInterval)
+	var nextCommitAt, expectsBurstUntil time.Time
+	for q.markers.waitForGroup(ctx) == nil {
+		delay := time.Until(nextCommitAt)
+		if delay <= 0 && time.Now().Before(expectsBurstUntil) {
+			delay = burstDuration
+		}
+		if platform.Sleep(ctx, delay) != nil {
+			return
+		}
+		nextCommitAt, expectsBurstUntil = time.Now().Add(commitInterval), time.Now().Add(burstInterval)
 		group := q.markers.completeGroup(func(entries provisional.Entries) (markersResponse, error) {
 			if err := q.prepareEpoch(ctx); err != nil {
 				return markersResponse{}, err
@@ -57,7 +68,7 @@ func (q *provisionalQueue) runCommits(ctx context.Context) {
 			return markersResponse{Witnessed: state.Epoch, Head: q.Ledger.Head()}, nil
 		})
 		if group.level > 0 {
-			nextCommitAt = time.Now().Add(group.getPause())
+			nextCommitAt, expectsBurstUntil = time.Now().Add(group.getPause()), time.Time{}
 		}
 	}
 }
