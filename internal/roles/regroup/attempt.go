@@ -50,7 +50,7 @@ type attempt struct {
 	view      *tombstone.View
 	isStarted chan struct{}
 	source    *source
-	// idleReader, unless nil, has decoded the symbols of collectedSlices.
+	// idleReader, unless nil, has decoded the symbols of some collectedSlices.
 	idleReader atomic.Pointer[sliceReader]
 
 	mutex       sync.Mutex

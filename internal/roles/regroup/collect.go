@@ -16,8 +16,11 @@ type sliceKey struct {
 	rowShard uint32
 }
 
-// collectedSlice holds the messages of a slice. All slices of one source have the same symbols.
-type collectedSlice struct{ symbols, blocks [][]byte }
+// collectedSlice holds the messages of a slice. The slices of one stream share their symbols.
+type collectedSlice struct {
+	symbols *[][]byte
+	blocks  [][]byte
+}
 
 // newMessageReader returns the stream of the messages of sections.
 func newMessageReader(sections ...[][]byte) io.Reader {
@@ -86,7 +89,7 @@ func (t *task) collectSlices(source cluster.NodeID, rowShards []uint32, collecte
 		}
 		if blocks := append(readSection(), nil); err == nil {
 			t.mutex.Lock()
-			t.collectedSlices[sliceKey{source, rowShard}] = collectedSlice{symbols, blocks}
+			t.collectedSlices[sliceKey{source, rowShard}] = collectedSlice{&symbols, blocks}
 			t.mutex.Unlock()
 		}
 	}

@@ -2,6 +2,7 @@ package regroup
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/wire"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -144,4 +146,29 @@ func TestCutLinkCostsARoundOneTimeout(t *testing.T) {
 			c.requireAllRegrouped()
 		})
 	}
+}
+
+// A node that collects in place of a late one gets other symbols than in its own call.
+func TestBuildsReadTheSlicesOfSeveralCollections(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
+		c.prepareRound()
+		for rider := 1; rider < riderCount; rider++ {
+			c.logBatch(slices.Repeat([]modelRecord{{rider: rider}}, 4), wire.AppendBytes(nil, 1, encodeAttribute("host", fmt.Sprint(rider))))
+		}
+		_, err := c.term.flushPartitions(t.Context(), partitionCount, 0, flushTimeout)
+		require.NoError(t, err)
+		c.advanceTime(time.Minute)
+		c.term.noteFailureTime(driverID)
+		c.nodes[0].interceptTasks(func(name string, running *task, _ bool) error {
+			if name == "collect" && c.Layout().Attempt == running.Round {
+				return platform.Sleep(running.ctx, executionTimeout)
+			}
+			return nil
+		})
+		startedAt := time.Now()
+		if c.requireCommit(); c.countEvents("failed") > 0 || time.Since(startedAt) > 2*minIdleLateDuration {
+			t.Fatalf("%d tasks have failed in %v, expected none and no wait for the late node; log:\n%s", c.countEvents("failed"), time.Since(startedAt), &c.driverLog)
+		}
+		c.requireAllRegrouped()
+	})
 }

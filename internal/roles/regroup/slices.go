@@ -15,6 +15,8 @@ import (
 type sliceReader struct {
 	*split.SliceReader
 	inputs []struct{ io.Reader }
+	// symbols has the collectedSlice.symbols of each input.
+	symbols []*[][]byte
 }
 
 // sliceInput is the rows of one build.
@@ -43,12 +45,14 @@ func (t *task) openSlices(request *buildRequest) (_ *sliceInput, err error) {
 		}
 	}()
 	var wholeReaders, blockReaders []io.Reader
+	var symbols []*[][]byte
 	for _, node := range t.Sources {
 		if slices.Contains(request.OmittedSources, node) {
 			continue
 		}
 		if collected, isCollected := t.findSlice(sliceKey{node, request.Shard.Index}); isCollected {
-			wholeReaders, blockReaders = append(wholeReaders, newMessageReader(collected.symbols, collected.blocks)), append(blockReaders, newMessageReader(collected.blocks))
+			wholeReaders, blockReaders = append(wholeReaders, newMessageReader(*collected.symbols, collected.blocks)), append(blockReaders, newMessageReader(collected.blocks))
+			symbols = append(symbols, collected.symbols)
 			continue
 		}
 		stream, err := t.openStream(slicesMethod, node, &streamRequest{Round: t.Round, RowShards: []uint32{request.Shard.Index}})
@@ -58,12 +62,13 @@ func (t *task) openSlices(request *buildRequest) (_ *sliceInput, err error) {
 		wholeReaders, input.streams = append(wholeReaders, stream), append(input.streams, stream)
 	}
 	if len(input.streams) == 0 {
-		if input.reader = t.idleReader.Swap(nil); input.reader != nil {
+		if input.reader = t.idleReader.Swap(nil); input.reader != nil && slices.Equal(input.reader.symbols, symbols) {
 			input.reader.setInputs(blockReaders)
 			return input, nil
 		}
 	}
 	input.reader, err = newSliceReader(wholeReaders, t.getMaxLargeBytes())
+	input.reader.symbols = symbols
 	return input, err
 }
 
