@@ -105,6 +105,25 @@ func (e *sliceEncoder) isFull() bool {
 	return len(e.rows) == sliceBlockRowCount || len(e.text)+len(e.lists) >= sliceBlockBytes
 }
 
+// growBuffers makes room for growthFactor times the rows, at their mean size. With a thousand shards, most
+// have only one block, and the steps of append would allocate and copy four times its size.
+func (e *sliceEncoder) growBuffers() {
+	const growthFactor, minRowCount = 8, 16
+	rowCount, textBytes := len(e.rows), len(e.text)+len(e.lists)
+	if rowCount == 0 {
+		e.rows = make([]sliceRow, 0, minRowCount)
+		return
+	}
+	maxRowCount := min(growthFactor*rowCount, sliceBlockRowCount)
+	// An eighth is added for the variance.
+	expectedRowCount := min(maxRowCount, rowCount*sliceBlockBytes/max(textBytes, 1)) * 9 / 8
+	getAddedCount := func(length int) int { return length * max(expectedRowCount-rowCount, 0) / rowCount }
+	e.rows, e.lengths = slices.Grow(e.rows, max(min(expectedRowCount, maxRowCount)-rowCount, minRowCount)), slices.Grow(e.lengths, getAddedCount(len(e.lengths)))
+	for _, buffer := range [...]*[]byte{&e.ids, &e.lists, &e.text} {
+		*buffer = slices.Grow(*buffer, getAddedCount(len(*buffer)))
+	}
+}
+
 func (e *sliceEncoder) addSubjects(subjects page.SubjectList, owners []record.Owner) (code uint64) {
 	switch fingerprints := subjects.Fingerprints; {
 	case len(fingerprints) == 1 && subjects.NamedCount == 1 && len(owners) > 0 && fingerprints[0] == page.FingerprintSubject(owners[0].Digest):
@@ -127,9 +146,10 @@ func (e *sliceEncoder) addString(value []byte) {
 // addRow appends r, whose symbols are IDs of the stream or inline. The rows of one
 // trace have equal owners, unless isEdited is set for each of them.
 func (e *sliceEncoder) addRow(t *page.Table, r *page.Row, partition uint32, owners []record.Owner, isEdited bool) {
-	if cap(e.ids)-len(e.ids) < maxRowIDBytes || len(e.rows) == cap(e.rows) {
-		e.ids, e.rows = slices.Grow(e.ids, maxRowIDBytes), slices.Grow(e.rows, 1)
+	if len(e.rows) == cap(e.rows) {
+		e.growBuffers()
 	}
+	e.ids = slices.Grow(e.ids, maxRowIDBytes)
 	ids, low, high := e.ids[len(e.ids):len(e.ids)+maxRowIDBytes], r.TraceID[0], r.TraceID[1]
 	isOldTrace := encoding.CompareWords((low^e.traceID[0])|(high^e.traceID[1]), 0)
 	traceCode := (page.CodeLiteral - isOldTrace) & (encoding.CompareWords(low|high, 0) - 1)
