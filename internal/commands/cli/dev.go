@@ -59,7 +59,7 @@ Started again on the same DIR, the cluster reopens its data.`,
 	flags.StringVar(&options.Directory, "dir", "", "directory for the data and logs of all nodes")
 	flags.IntVar(&options.NodeCount, "nodes", 3, "number of nodes; the first three are the controllers")
 	flags.IntVar(&options.StorageNodeCount, "storage-nodes", 0, "number of further nodes that take the storage role from the others")
-	flags.IntVar(&options.PartitionCount, "partitions", 0, "number of partitions of a new cluster (default: one for each collector, less one in ten)")
+	flags.IntVar(&options.PartitionCount, "partitions", 0, "number of partitions of a new cluster (default: one for each collector, less one in seven)")
 	flags.IntVar(&options.BasePort, "base-port", 4317, "gRPC port of the first node; HTTP is on the next, and each node takes ten ports")
 	flags.StringVar(&options.ConfigPath, "config", "", "configuration file for all nodes")
 	flags.StringVar(&options.LedgerBackupPath, "restore-ledger", "", restoreLedgerUsage+"; DIR/secret must be that of its cluster")

@@ -91,7 +91,7 @@ takes writes once it has 3 collectors and 2 storage nodes. Clients need TLS and 
 	flags.StringVar(&options.PeerAdvertise, "peer-advertise", "", "HOST:PORT under which nodes reach --peer-listen")
 	flags.StringVar(&options.CertificateFile, "tls-cert-file", "", "PEM certificate for clients (default: one from the authority in ca.pem)")
 	flags.StringVar(&options.KeyFile, "tls-key-file", "", "PEM key of --tls-cert-file")
-	flags.IntVar(&extra.partitionCount, "partitions", 0, "number of partitions of a new cluster (default: one for each collector, less one in ten)")
+	flags.IntVar(&extra.partitionCount, "partitions", 0, "number of partitions of a new cluster (default: one for each collector, less one in seven)")
 	flags.IntVar(&extra.expectedNodeCount, "expected-nodes", 0, "number of nodes that a new cluster waits for before it places partitions")
 	flags.StringVar(&extra.logPath, "log-file", "", "file to append the log to (default: standard error)")
 	flags.BoolVar(&options.Dev, "dev", false, "serve clients without TLS and tokens; only on loopback addresses")

@@ -83,7 +83,7 @@ func TestOverloadedNodeReturnsItsSurplusUnlessTheSourceIsStalled(t *testing.T) {
 func TestLogsOverlapInOneNode(t *testing.T) {
 	for _, size := range []struct{ nodeCount, zoneCount int }{{9, 3}, {12, 3}, {99, 3}, {100, 0}} {
 		m := newModel(t, 1, size.nodeCount, size.zoneCount)
-		m.addPartitions(0)
+		m.addPartitions(size.nodeCount)
 		logCounts, sharedCount := map[[2]cluster.NodeID]int{}, 0
 		for _, partition := range m.Map.Partitions {
 			for index, replica := range partition.Log {
@@ -141,6 +141,23 @@ func TestNoNodeTakesAThirdLeadershipWhileAZoneIsDown(t *testing.T) {
 			if count := m.countLeaderships(id); count > 2 {
 				t.Fatalf("a node leads %d partitions, expected at most 2", count)
 			}
+		}
+	}
+}
+
+func TestLastingDelayMovesALeadershipOrItsLogAtAnyUtilizationOfItsReplicas(t *testing.T) {
+	for _, utilization := range []float32{0.4, 0.55, 0.7, 0.85, 0.95} {
+		m := newModel(t, 1, 12, 3)
+		m.addPartitions(12)
+		m.converge()
+		m.setUtilizations(0.5)
+		led := m.Map.Partitions[0]
+		for _, replica := range led.Log {
+			m.Nodes[replica.Node] = NodeCondition{Up: true, Stable: true, Load: cluster.Load{Utilization: utilization, LeaderCount: 1}}
+		}
+		m.Nodes[led.GetPreferredNode()] = NodeCondition{Up: true, Stable: true, Delayed: true, HasLastingDelay: true, Load: cluster.Load{Utilization: 1, LeaderCount: 1}}
+		if m.converge(); m.countLeaderships(led.GetPreferredNode()) != 0 {
+			t.Errorf("beside replicas with the utilization %.2f, the delayed node keeps its leadership", utilization)
 		}
 	}
 }

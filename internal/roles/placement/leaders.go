@@ -138,8 +138,9 @@ func (b *leaderBalancer) relieveLateNodes(collectorCount int) {
 			}
 			candidates := filter(partition.Log, func(replica cluster.Replica) bool {
 				target := b.Nodes[replica.Node]
-				return replica.Node != source && b.isEligibleLeader(partition, replica) && !target.Delayed &&
-					b.predictUtilization(replica.Node, 1) < HighUtilization && len(b.led[replica.Node]) < limit
+				// The prediction is pessimistic. After a lasting delay it is tested, and an overloaded target returns the leadership.
+				hasSpareCPU := b.predictUtilization(replica.Node, 1) < HighUtilization || condition.HasLastingDelay && target.Load.Utilization < HighUtilization
+				return replica.Node != source && b.isEligibleLeader(partition, replica) && !target.Delayed && hasSpareCPU && len(b.led[replica.Node]) < limit
 			})
 			if len(candidates) > 0 {
 				b.reassign(source, partition, slices.MinFunc(candidates, func(first, second cluster.Replica) int {

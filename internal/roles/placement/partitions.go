@@ -12,7 +12,7 @@ const MaxPartitionCount = cluster.SlotCount / 16
 
 // One in spareDivisor collectors of a new cluster leads no partition, and takes the leadership
 // that another has lost. journal/decisions/spare-collectors.md has the measurements.
-const spareDivisor = 10
+const spareDivisor = 7
 
 // AddPartitions places new partitions until there are count, or one for each
 // collector but the spare ones if count is 0. The first partitions of a cluster share all slots;

@@ -29,7 +29,7 @@ func countMaxPeers(clusterMap *cluster.Map) int {
 func TestFirstPlacementIsBalancedAndFinal(t *testing.T) {
 	for _, size := range []struct{ nodeCount, zoneCount, partitionCount int }{
 		{3, 0, 0}, {3, 3, 1}, {4, 0, 0}, {5, 0, 16}, {7, 0, 0}, {12, 3, 0}, {12, 4, 24}, {100, 0, 0}, {100, 5, 0}, {999, 3, 0},
-		{12, 3, 12}, {100, 0, 100}, {100, 5, 100}, {999, 3, 999},
+		{7, 0, 7}, {12, 3, 12}, {100, 0, 100}, {100, 5, 100}, {999, 3, 999},
 	} {
 		t.Run(fmt.Sprintf("%+v", size), func(t *testing.T) {
 			m := newModel(t, 1, size.nodeCount, size.zoneCount)

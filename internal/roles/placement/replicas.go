@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"math"
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -163,16 +162,15 @@ func (p *planner) releaseReplica(pool *pool, partition *cluster.Partition) {
 // would separate zones, even out the load or relieve a saturated group. selectSurplus completes the move.
 func (p *planner) rebalanceReplicas(pool *pool) {
 	budget := max(minRebalanceCount, len(pool.candidates)/rebalanceNodeDivisor)
-	lowestLoad, zones := math.MaxInt-2, map[string]bool{}
-	for _, node := range pool.candidates {
-		budget -= pool.joiningCount[node.ID]
-		if p.Nodes[node.ID].Stable {
-			lowestLoad = min(lowestLoad, pool.load[node.ID])
-			zones[node.Zone] = true
-		}
-	}
 	isIdle := func(node cluster.NodeID) bool {
 		return p.Nodes[node].Stable && pool.joiningCount[node] == 0 && (!pool.isLog() || !p.Nodes[node].isLate())
+	}
+	lowestLoads := map[string]int{}
+	for _, node := range pool.candidates {
+		budget -= pool.joiningCount[node.ID]
+		if lowest, found := lowestLoads[node.Zone]; isIdle(node.ID) && (!found || pool.load[node.ID] < lowest) {
+			lowestLoads[node.Zone] = pool.load[node.ID]
+		}
 	}
 	for index := 0; index < len(p.partitions) && budget > 0; index++ {
 		partition := &p.partitions[index]
@@ -186,20 +184,21 @@ func (p *planner) rebalanceReplicas(pool *pool) {
 			budget--
 			continue
 		}
-		if !slices.ContainsFunc(replicas, func(replica cluster.Replica) bool {
-			return pool.load[replica.Node] >= lowestLoad+2 || (len(zones) > 1 && p.countZoneConflicts(replica, replicas) > 0)
-		}) {
-			continue
-		}
 		for _, source := range replicas {
 			others := filter(replicas, func(other cluster.Replica) bool { return other.Epoch != source.Epoch })
-			target := p.selectTarget(pool, partition, others, isIdle)
-			if target == nil {
-				break
-			}
 			before := []int{p.countZoneConflicts(source, replicas), pool.load[source.Node]}
-			after := []int{p.countInZone(target.Zone, others), pool.load[target.ID] + 1}
-			if slices.Compare(after, before) < 0 {
+			isImprovement := func(zone string, load int) bool {
+				return slices.Compare([]int{p.countInZone(zone, others), load + 1}, before) < 0
+			}
+			// selectTarget visits every node, so it runs only if some zone has a better one.
+			hasBetterZone := false
+			for zone, load := range lowestLoads {
+				hasBetterZone = hasBetterZone || (load+1 < before[1] || before[0] > 0) && isImprovement(zone, load)
+			}
+			if !hasBetterZone {
+				continue
+			}
+			if target := p.selectTarget(pool, partition, others, isIdle); target != nil && isImprovement(target.Zone, pool.load[target.ID]) {
 				p.addReplica(pool, partition, target.ID, cluster.ReplicaJoining)
 				surplus, _ := p.selectSurplus(pool, filter(*pool.selectReplicas(partition), isMember))
 				pool.load[surplus.Node]--
@@ -215,8 +214,13 @@ func (p *planner) rebalanceReplicas(pool *pool) {
 func (p *planner) relieveSaturatedGroup(pool *pool, partition *cluster.Partition, replicas []cluster.Replica, isIdle func(cluster.NodeID) bool) bool {
 	leader := p.Leaders[partition.ID].Node
 	others := filter(replicas, func(replica cluster.Replica) bool { return replica.Node != leader })
-	if !p.Nodes[leader].HasLastingDelay || slices.ContainsFunc(others, func(replica cluster.Replica) bool {
-		return !p.Nodes[replica.Node].isLate() && p.Nodes[replica.Node].Load.Utilization < HighUtilization
+	if !p.Nodes[leader].HasLastingDelay {
+		return false
+	}
+	// relieveLateNodes gives no surplus to a replica once another has been overloaded.
+	hasOverloaded := slices.ContainsFunc(others, func(replica cluster.Replica) bool { return p.Nodes[replica.Node].Overloaded })
+	if partition.GetPreferredNode() != leader || !hasOverloaded && slices.ContainsFunc(others, func(replica cluster.Replica) bool {
+		return !p.Nodes[replica.Node].Delayed && p.Nodes[replica.Node].Load.Utilization < HighUtilization
 	}) {
 		return false
 	}

@@ -83,7 +83,7 @@ func TestBusiestCollectorsBecomeTheSpareOnes(t *testing.T) {
 	for _, test := range []struct {
 		usual, weak           float32
 		weakCount, spareCount int
-	}{{0.65, 0.9, 2, 2}, {0.65, 0.95, 5, 3}, {0.65, 0.8, 2, 0}, {0.88, 0.95, 2, 0}, {0.95, 0.95, 0, 0}} {
+	}{{0.65, 0.9, 2, 2}, {0.65, 0.95, 6, 4}, {0.65, 0.8, 2, 0}, {0.88, 0.95, 2, 0}, {0.95, 0.95, 0, 0}} {
 		m := newModel(t, 1, 30, 3)
 		m.addPartitions(0)
 		var weakNodes []cluster.NodeID
@@ -108,5 +108,21 @@ func TestBusiestCollectorsBecomeTheSpareOnes(t *testing.T) {
 				t.Fatalf("%+v: %d weak nodes lead no partition", test, count)
 			}
 		}
+	}
+}
+
+// BenchmarkPlanStepAfterLosses plans for zones of unequal size, whose loads no move can even out.
+func BenchmarkPlanStepAfterLosses(b *testing.B) {
+	m := newModel(b, 1, 600, 3)
+	m.addPartitions(0)
+	lostCount := 0
+	for _, node := range m.Map.Nodes {
+		if node.Zone == "zone-0" && lostCount < 40 {
+			m.Nodes[node.ID], lostCount = NodeCondition{Down: true, Lost: true}, lostCount+1
+		}
+	}
+	m.converge()
+	for b.Loop() {
+		PlanStep(m.Input)
 	}
 }
