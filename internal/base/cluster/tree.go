@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 )
@@ -46,8 +47,10 @@ func CallDelegates(view View, nodes []NodeID, maxDirectCallCount int, call func(
 	var calls sync.WaitGroup
 	groupSize := max(int(math.Ceil(math.Sqrt(float64(len(nodes))))), (len(nodes)+maxDelegateCount-1)/maxDelegateCount)
 	for members := range slices.Chunk(nodes, groupSize) {
-		if index := slices.IndexFunc(members, func(node NodeID) bool { return node != view.LocalID() && !view.IsDown(node) }); index >= 0 {
-			calls.Go(func() { call(members[index], members) })
+		// The members take turns, because a delegate sends a request once for each of them.
+		candidates := slices.DeleteFunc(slices.Clone(members), func(node NodeID) bool { return node == view.LocalID() || view.IsDown(node) })
+		if len(candidates) > 0 {
+			calls.Go(func() { call(candidates[rand.IntN(len(candidates))], members) })
 		}
 	}
 	calls.Wait()

@@ -12,8 +12,12 @@ import (
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 )
 
-// derivedLinksTimeout allows for a search that probes every row shard.
-const derivedLinksTimeout = 10 * time.Minute
+const (
+	// derivedLinksTimeout allows for a search that probes every row shard.
+	derivedLinksTimeout = 10 * time.Minute
+	// discoveryTimeout spans a pass, the pause after it and the next one.
+	discoveryTimeout = 15 * time.Second
+)
 
 var (
 	waitForDiscoveryMethod    = transport.NewMethod[ledger.SequenceRequest, ledger.SequenceRequest]("erasure.wait_for_discovery")
@@ -28,7 +32,7 @@ type derivedLinksRequest struct {
 
 // WaitForDiscovery implements store.LinkLedger.
 func (c *Client) WaitForDiscovery(ctx context.Context, sequence uint64) (uint64, error) {
-	if _, err := ledger.CallLeader(ctx, c.control, resolveTimeout, waitForDiscoveryMethod, &ledger.SequenceRequest{Sequence: sequence}); err != nil {
+	if _, err := ledger.CallLeader(ctx, c.control, discoveryTimeout, waitForDiscoveryMethod, &ledger.SequenceRequest{Sequence: sequence}); err != nil {
 		return 0, err
 	}
 	head, err := c.heads.ReadLedgerHead(ctx) // The layout then has every commit.

@@ -24,9 +24,10 @@ const (
 	targetPassLinkCount   = 2 << 20
 	maxPassGrowthFactor   = 8
 	// Under load a pass waits for the next cut of each partition. The pause after it is pauseFactor
-	// times its duration, so that erasures then share link entries and sweeps.
+	// times its duration, so that erasures then share link entries and sweeps. An erasure waits for maxPause
+	// twice: for its own pass, and for that of the later erasures whose derived links its sweep has found.
 	pauseFactor = 2
-	maxPause    = 10 * time.Second
+	maxPause    = 3 * time.Second
 	// A search for late links calls each partition, so their number sets its interval.
 	minScanInterval          = 10 * time.Second
 	maxScanInterval          = 40 * time.Second

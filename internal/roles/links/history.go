@@ -1,6 +1,7 @@
 package links
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"math"
@@ -40,21 +41,27 @@ func (s *evidenceStore) handleReadLinkHistory(ctx context.Context, _ cluster.Nod
 		return nil, err
 	}
 	history := s.GetHistory()
-	var rows []record.Row
+	var traces []record.TraceDigest
 	for trace := range slices.Chunk(request.Traces, traceBytes) {
-		owners, err := history.ReadRetainedOwners(record.TraceDigest(trace))
-		if err != nil {
-			return nil, err
-		}
-		sharedKeys, err := history.SharedTraces.ReadSharedKeys(record.TraceDigest(trace))
-		if err != nil {
-			return nil, err
-		}
-		for _, key := range sharedKeys {
+		traces = append(traces, record.TraceDigest(trace))
+	}
+	slices.SortFunc(traces, func(first, second record.TraceDigest) int { return bytes.Compare(first[:], second[:]) })
+	retainedOwners, err := history.ReadRetainedOwners(traces)
+	if err != nil {
+		return nil, err
+	}
+	sharedKeys, err := history.SharedTraces.ReadSharedKeys(traces)
+	if err != nil {
+		return nil, err
+	}
+	var rows []record.Row
+	for _, trace := range traces {
+		owners := retainedOwners[trace]
+		for _, key := range sharedKeys[trace] {
 			owners = link.AddOwner(owners, link.NewSharedMarker(key))
 		}
 		if len(owners) > 0 {
-			rows = append(rows, record.Row{Signal: record.Links, TraceID: record.TraceDigest(trace), Owners: owners})
+			rows = append(rows, record.Row{Signal: record.Links, TraceID: trace, Owners: owners})
 		}
 	}
 	erasureCount, err := history.CountUnlinkedErasures()
@@ -97,8 +104,8 @@ func (s *Searcher) GetHistory() discovery.History {
 	return discovery.History{
 		OutdatedThrough: s.getOutdatedThrough(), ListDigests: s.listDigests, SharedTraces: sharedTraceStore{s},
 		UnlinkedBefore: uint64(since), CountUnlinkedErasures: func() (int, error) { return countUnlinkedErasures(s.Group, since) },
-		ReadRetainedOwners: func(trace record.TraceDigest) ([]record.Owner, error) {
-			return ledger.ReadRetainedOwners(s.Group, trace)
+		ReadRetainedOwners: func(traces []record.TraceDigest) (map[record.TraceDigest][]record.Owner, error) {
+			return ledger.ReadRetainedOwners(s.Group, traces)
 		},
 	}
 }

@@ -24,7 +24,10 @@ const (
 	// records a second, of which 0.25% make a late link, they span 20 s, and so the election of a partition leader.
 	defaultMaxProvisionalCount = 1 << 20
 	// A search takes groups of provisional entries until it has targetSearchRowCount, which usually fit one request.
-	targetSearchRowCount = 30 << 10
+	// It waits for the slowest node, and may take 2.4 s at 50,000 entries a second before the queue grows.
+	targetSearchRowCount = 120_000
+	// maxKeptRowCount bounds the buffer of a search after its end.
+	maxKeptRowCount = 32 << 10
 	// An epoch ends after epochIdleTimeout without an entry. The next one costs a ledger entry, and so a write on every node.
 	epochIdleTimeout = 10 * time.Second
 	// maxSearchRetryDelay bounds the time from the end of an outage to the next search.
@@ -136,6 +139,9 @@ func (q *provisionalQueue) resolveOldestEntries(ctx context.Context, after uint6
 	})
 	if err == nil {
 		err = q.searchMarkers(ctx, q.searchedRows, nil)
+	}
+	if len(q.searchedRows) > maxKeptRowCount {
+		q.searchedRows = nil
 	}
 	if err == nil {
 		_, err = q.Ledger.Commands.Provisional.Remove.Propose(ctx, &removal)

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/roles/links/discovery"
 )
@@ -14,13 +13,11 @@ import (
 // sharedTraceStore is the discovery.SharedTraceStore in the ledger.
 type sharedTraceStore struct{ searcher *Searcher }
 
-func (s sharedTraceStore) ReadSharedKeys(trace record.TraceDigest) (keys []record.KeyID, err error) {
-	prefix := append([]byte(ledger.SharedTracePrefix), trace[:]...)
-	err = s.searcher.Group.Scan(prefix, control.PrefixEnd(prefix), false, func(key, _ []byte) bool {
-		keys = append(keys, record.KeyID(ledger.GetLastNumber(key)))
-		return true
+func (s sharedTraceStore) ReadSharedKeys(traces []record.TraceDigest) (map[record.TraceDigest][]record.KeyID, error) {
+	keys := map[record.TraceDigest][]record.KeyID{}
+	return keys, ledger.ScanTraceKeys(s.searcher.Group, ledger.SharedTracePrefix, traces, func(trace record.TraceDigest, key []byte) {
+		keys[trace] = append(keys[trace], record.KeyID(ledger.GetLastNumber(key)))
 	})
-	return keys, err
 }
 
 func (s sharedTraceStore) AddSharedTraces(ctx context.Context, traces []discovery.SharedTrace) error {

@@ -1,7 +1,7 @@
 package derivedlink
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
 	"io/fs"
 	"slices"
@@ -11,9 +11,9 @@ import (
 )
 
 // Scan visits the link rows of the removed records of the sorted traces whose derived links are not
-// committed yet. It calls visit once for each file, and the rows are valid during the call.
+// committed yet. It compares only hashes, and calls visit once for each file. The rows are valid during the call.
 func (q *Queue) Scan(traces []record.TraceDigest, visit func(rows []record.Row) error) error {
-	compareTraces := func(first, second record.TraceDigest) int { return bytes.Compare(first[:], second[:]) }
+	compareTraces := func(first, second record.TraceDigest) int { return cmp.Compare(first.Hash(), second.Hash()) }
 	var rows []record.Row
 	for _, group := range q.copyGroups() {
 		var err error

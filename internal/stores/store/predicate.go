@@ -40,23 +40,30 @@ func hasErasedSubject(view *tombstone.View, subjects []record.SubjectDigest) (bo
 // erasureScope makes the predicates for the tombstones of a view after one sequence.
 // A nil *erasureScope stands for no tombstones. It is not safe for concurrent use.
 type erasureScope struct {
-	view       *tombstone.View
-	list       *tombstoneList
-	predicates map[[2]*hashList]*match.Predicate
+	view *tombstone.View
+	list *tombstoneList
+	// listedAfter is the sequence after which list has the candidates.
+	listedAfter uint64
+	predicates  map[[2]*hashList]*match.Predicate
 }
 
 // noTraces is the selection for a file in which no row has to be found by its trace.
 var noTraces hashList
 
 func (m *Manager) newErasureScope(view *tombstone.View, sequence uint64) (*erasureScope, error) {
+	return m.newListedErasureScope(view, sequence, sequence)
+}
+
+// newListedErasureScope is newErasureScope with the further candidates of the tombstones in (listedAfter, sequence].
+func (m *Manager) newListedErasureScope(view *tombstone.View, sequence, listedAfter uint64) (*erasureScope, error) {
 	if sequence >= view.Stamp().Sequence {
 		return nil, nil
 	}
-	list, err := m.fingerprints.getList(view, sequence)
+	list, err := m.fingerprints.getList(view, listedAfter)
 	if err != nil {
 		return nil, err
 	}
-	return &erasureScope{view: view.LimitToStoredRecords(sequence), list: list, predicates: map[[2]*hashList]*match.Predicate{}}, nil
+	return &erasureScope{view: view.LimitToStoredRecords(sequence), list: list, listedAfter: listedAfter, predicates: map[[2]*hashList]*match.Predicate{}}, nil
 }
 
 // getEntryPredicate returns the predicate for the file of e, or nil if s is nil. Link
@@ -122,7 +129,7 @@ func (s *erasureScope) getSharedMask(e *entry, stamp watermark.Stamp, view *tomb
 	erased.TrustsOwnerFingerprints = true
 	shared := *erased
 	shared.Mask = &match.Mask{FileStamp: stamp, ViewStamp: view.Stamp(), OnWork: e.chain.set.manager.recordMaskWork, GetLaterPredicate: func(sequence uint64) (*match.Predicate, error) {
-		if sequence <= stamp.Sequence {
+		if sequence = max(sequence, stamp.Sequence); sequence == s.listedAfter {
 			return erased, nil
 		}
 		scope, err := e.chain.set.manager.newErasureScope(view, sequence)

@@ -187,19 +187,28 @@ func (s *Snapshot) PlanTraces(selection Selection, view *tombstone.View, traces 
 	s.chain.set.mutex.Unlock()
 
 	scans := make([]plannedScan, 0, len(entries))
-	scopes := map[uint64]*erasureScope{}
+	// A shared mask looks up only the tombstones that are new to its file, so one list serves all those.
+	// Lists for each stamp would all be extended by each link entry.
+	oldestSequence := view.Stamp().Sequence
+	for _, stamp := range stamps {
+		oldestSequence = min(oldestSequence, stamp.Sequence)
+	}
+	scopes := map[[2]uint64]*erasureScope{}
 	var indexedSubject *match.Predicate
 	if selection.Subject != nil {
 		indexedSubject = newSubjectPredicate(view, *selection.Subject)
 	}
 	for index, e := range entries {
-		sequence := stamps[index].Sequence
-		scope, isKnown := scopes[sequence]
+		sequence, listedAfter := stamps[index].Sequence, stamps[index].Sequence
+		if changes[index].RuleChange == nil && selection.Signal != record.Links {
+			listedAfter = oldestSequence
+		}
+		scope, isKnown := scopes[[2]uint64{sequence, listedAfter}]
 		if !isKnown {
-			if scope, err = s.chain.set.manager.newErasureScope(view, sequence); err != nil {
+			if scope, err = s.chain.set.manager.newListedErasureScope(view, sequence, listedAfter); err != nil {
 				return nil, err
 			}
-			scopes[sequence] = scope
+			scopes[[2]uint64{sequence, listedAfter}] = scope
 		}
 		subject, mask := indexedSubject, scope.getEntryPredicate(e)
 		if change := changes[index]; change.RuleChange != nil {

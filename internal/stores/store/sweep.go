@@ -63,7 +63,9 @@ func (s *scrubber) findSweptSequenceLocked(view *tombstone.View) uint64 {
 // runSweep scrubs every file against the oldest ledger entries that one of them lacks.
 func (s *scrubber) runSweep(ctx context.Context) (time.Duration, error) {
 	progress, start := &s.sweeps, time.Now()
-	isPaused := progress.pause.getDelay(&s.set.manager.addedRows) > 0
+	// Once a list of the unswept link tombstones overflows, each read examines every row.
+	isPaused := progress.pause.getDelay(&s.set.manager.addedRows) > 0 &&
+		s.set.manager.tombstones.View().CountLinksAfter(progress.view.Stamp().Sequence) < maxListedTombstoneCount/2
 	if !isPaused {
 		progress.view = s.set.manager.tombstones.View()
 	}

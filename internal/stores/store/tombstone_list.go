@@ -53,7 +53,12 @@ func mergeSorted[Element comparable](earlier, added []Element, getHash func(Elem
 	}
 	merged := make([]Element, 0, len(earlier)+len(added))
 	for _, element := range added {
-		count := sort.Search(len(earlier), func(index int) bool { return getHash(earlier[index]) > getHash(element) })
+		// The search starts at the front, where the position usually is.
+		limit := 1
+		for limit < len(earlier) && getHash(earlier[limit]) <= getHash(element) {
+			limit *= 2
+		}
+		count := sort.Search(min(limit, len(earlier)), func(index int) bool { return getHash(earlier[index]) > getHash(element) })
 		if merged, earlier = append(merged, earlier[:count]...), earlier[count:]; len(merged) == 0 || merged[len(merged)-1] != element {
 			merged = append(merged, element)
 		}

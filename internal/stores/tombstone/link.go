@@ -101,27 +101,32 @@ func (l *Link) encodeExtension() byte {
 	return codec.EncodeBool(l.IsVetoed)*linkIsVetoed | byte(l.Protection&^link.ProtectsAccounts)
 }
 
-// headerNumberCount is the number of varints in the header of an encoded Link.
-const headerNumberCount = 5
+const (
+	// headerNumberCount is the number of varints in the header of an encoded Link.
+	headerNumberCount = 5
+	usualLinkBytes    = 24
+)
 
 func appendLinks(dst []byte, links []Link) []byte {
-	dst = binary.AppendUvarint(dst, uint64(len(links)))
-	var previousHeader Link
-	for _, current := range links {
-		header := Link{Sequence: current.Sequence, Erasure: current.Erasure, Owner: current.Owner, SettledThrough: current.SettledThrough, CommittedRound: current.CommittedRound}
+	dst = binary.AppendUvarint(slices.Grow(dst, len(links)*usualLinkBytes), uint64(len(links)))
+	previous := new(Link)
+	for index := range links {
+		current := &links[index]
+		hasHeader := current.Erasure != previous.Erasure || current.Sequence != previous.Sequence || current.Owner != previous.Owner ||
+			current.SettledThrough != previous.SettledThrough || current.CommittedRound != previous.CommittedRound
 		hasRounds := current.FirstRound != 0 || current.LastRound != 0
-		flags := codec.EncodeBool(header != previousHeader)*linkHasHeader | codec.EncodeBool(hasRounds)*linkHasRounds | codec.EncodeBool(current.IsShared)*linkIsShared
+		flags := codec.EncodeBool(hasHeader)*linkHasHeader | codec.EncodeBool(hasRounds)*linkHasRounds | codec.EncodeBool(current.IsShared)*linkIsShared
 		flags |= codec.EncodeBool(current.ReleasesOwner)*linkReleasesOwner | byte(current.Protection&link.ProtectsAccounts)*linkFirstAccountKey
 		if extension := current.encodeExtension(); extension == 0 {
 			dst = append(dst, flags)
 		} else {
 			dst = append(dst, flags|linkHasExtension, extension)
 		}
-		if header != previousHeader {
-			for _, number := range [headerNumberCount]uint64{header.Sequence, header.Erasure, uint64(header.SettledThrough), uint64(header.CommittedRound), uint64(header.Owner.Key)} {
+		if hasHeader {
+			for _, number := range [headerNumberCount]uint64{current.Sequence, current.Erasure, uint64(current.SettledThrough), uint64(current.CommittedRound), uint64(current.Owner.Key)} {
 				dst = binary.AppendUvarint(dst, number)
 			}
-			dst, previousHeader = append(dst, header.Owner.Digest[:]...), header
+			dst, previous = append(dst, current.Owner.Digest[:]...), current
 		}
 		dst = append(dst, current.Trace[:]...)
 		if hasRounds {

@@ -124,7 +124,7 @@ func (l *linkLog) appendLinks(links []Link, expiredThrough uint64) error {
 	if links = links[countLinksThrough(links, after):]; len(links) == 0 {
 		return nil
 	}
-	var frames []byte
+	frames := make([]byte, 0, len(links)*usualLinkBytes)
 	var entries [][]Link
 	var frameSizes []int
 	for previous := after; len(links) > 0; {

@@ -123,6 +123,7 @@ func TestExpiredLinkTombstonesLeaveDiskMemoryAndDeltas(t *testing.T) {
 		}
 		for after := uint64(0); after < 390; after += 10 {
 			require.NoError(t, set.Apply(ledger.slice(after, after+10)))
+			synctest.Wait()
 		}
 		if byteCount := measureTables(); byteCount > 7*390*50 {
 			t.Fatalf("the tables take %d bytes, expected at most 7 for each link tombstone", byteCount)
@@ -134,8 +135,12 @@ func TestExpiredLinkTombstonesLeaveDiskMemoryAndDeltas(t *testing.T) {
 		last := ledger.slice(390, 400)
 		last.LinksExpiredThrough = 370
 		require.NoError(t, set.Apply(last))
-		if fileCount, byteCount := countLinkFiles(t, env.FS), measureTables(); fileCount != 1 || byteCount > 4<<12 {
-			t.Fatalf("%d files and %d table bytes remain, expected 1 and at most 16 KiB", fileCount, byteCount)
+		// Each of the last three deltas has a run of 500 slots: 16 filter blocks and the first keys of 2 blocks.
+		if fileCount, byteCount := countLinkFiles(t, env.FS), measureTables(); fileCount != 1 || byteCount != 3*(16*filterBlockBits/8+2*slotBytes) {
+			t.Fatalf("%d files and %d index bytes remain, expected 1 and those of 3 runs", fileCount, byteCount)
+		}
+		if names := listLinkRunFiles(t, env.FS); len(names) != 3 || slices.Min(names) != fmt.Sprintf(linkRunNameFormat, 370, 380) {
+			t.Fatalf("the runs %v remain, expected 3 after sequence 370", names)
 		}
 
 		follower := openTestSet(t, newTestEnv(vfs.NewMem()))
@@ -149,7 +154,7 @@ func TestExpiredLinkTombstonesLeaveDiskMemoryAndDeltas(t *testing.T) {
 		checkLinkView(t, follower.View(), ledger)
 
 		require.NoError(t, set.Apply(Delta{After: 400, Through: 401, LinksExpiredThrough: 400}))
-		if fileCount, byteCount := countLinkFiles(t, env.FS), measureTables(); fileCount+byteCount != 0 {
+		if fileCount, byteCount := countLinkFiles(t, env.FS), measureTables(); fileCount+byteCount+len(listLinkRunFiles(t, env.FS)) != 0 {
 			t.Fatalf("%d files and %d table bytes remain, expected none", fileCount, byteCount)
 		}
 		require.NoError(t, set.Close())

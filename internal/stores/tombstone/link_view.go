@@ -52,23 +52,16 @@ func (v *View) LimitLinks(sequence uint64, maxCount int) *View {
 // ForEachLinkAfter calls visit for each unexpired link tombstone in (sequence,
 // Stamp().Sequence], in ledger order. Its argument is valid during the call only.
 func (v *View) ForEachLinkAfter(sequence uint64, visit func(*Link)) error {
-	return v.scanLinksAfter(sequence, func(entry []Link) bool {
-		for index := range entry {
-			visit(&entry[index])
-		}
-		return true
-	})
-}
-
-// scanLinksAfter calls visit for each entry of ForEachLinkAfter until it returns false.
-func (v *View) scanLinksAfter(sequence uint64, visit func(entry []Link) bool) error {
 	reader := entryReaderPool.Get().(*entryReader)
 	defer entryReaderPool.Put(reader)
 	entries := v.set.links.state.Load().sliceEntries(sequence, v.stamp.Sequence)
 	for index := range entries {
 		links, err := reader.readLinks(&entries[index])
-		if err = v.checkEntryError(&entries[index], err); err != nil || len(links) > 0 && !visit(links) {
+		if err = v.checkEntryError(&entries[index], err); err != nil {
 			return err
+		}
+		for linkIndex := range links {
+			visit(&links[linkIndex])
 		}
 	}
 	return nil

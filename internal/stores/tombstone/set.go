@@ -282,6 +282,15 @@ func (s *Set) reportReadError(err error) error {
 // with at most maxTombstoneCount tombstones and as many link tombstones, but at least
 // one entry if there is one. Through equals After if there is none.
 func (s *Set) ReadDelta(after uint64, maxTombstoneCount int) (Delta, error) {
+	encoded, err := s.ReadEncodedDelta(after, maxTombstoneCount)
+	if err != nil {
+		return Delta{}, err
+	}
+	return encoded.Decode(nil)
+}
+
+// ReadEncodedDelta is ReadDelta without decoding a link tombstone.
+func (s *Set) ReadEncodedDelta(after uint64, maxTombstoneCount int) (*EncodedDelta, error) {
 	view, result := s.View(), Delta{After: after, Through: after}
 	err := view.scanAfter(after, func(delta Delta) bool {
 		part := delta.limit(maxTombstoneCount - len(result.Tombstones))
@@ -291,20 +300,27 @@ func (s *Set) ReadDelta(after uint64, maxTombstoneCount int) (Delta, error) {
 		return part.Through == delta.Through && len(result.Tombstones) <= maxTombstoneCount
 	})
 	if err != nil {
-		return Delta{}, err
+		return nil, err
 	}
-	result = result.limit(maxTombstoneCount)
-	err = view.Truncate(result.Through).scanLinksAfter(after, func(entry []Link) bool {
-		if len(result.Links) > 0 && len(result.Links)+len(entry) > maxTombstoneCount {
-			result = result.slice(after, entry[0].Sequence-1)
-			return false
+	encoded := &EncodedDelta{Delta: result.limit(maxTombstoneCount)}
+	entries := s.links.state.Load().sliceEntries(after, encoded.Delta.Through)
+	for index := range entries {
+		entry := &entries[index]
+		if index > 0 && countLinks(entries[:index+1]) > maxTombstoneCount {
+			encoded.Delta = encoded.Delta.slice(after, entry.sequence-1)
+			break
 		}
-		result.Links = append(result.Links, entry...)
-		return true
-	})
+		err := entry.readPayload(make([]byte, entry.frameBytes), func(payload []byte) error {
+			encoded.LinkParts = append(encoded.LinkParts, LinkPart{entry.sequence, payload})
+			return nil
+		})
+		if err := view.checkEntryError(entry, err); err != nil {
+			return nil, err
+		}
+	}
 	// This is read last, so that it covers an entry that expired during the scan.
-	result.LinksExpiredThrough = view.ExpiredLinkSequence()
-	return result, err
+	encoded.Delta.LinksExpiredThrough = view.ExpiredLinkSequence()
+	return encoded, nil
 }
 
 // View returns the current view. It takes no lock.

@@ -11,6 +11,9 @@ import (
 // MaxDeltaTombstoneCount keeps a delta near 0.5 MB.
 const MaxDeltaTombstoneCount = 32 << 10
 
+// tombstoneBytes is the least encoded size of a tombstone or a link tombstone.
+const tombstoneBytes = 17
+
 // ScanDeltas visits the stored deltas that end above the sequence after, in order, until visit returns false. They have no links.
 func ScanDeltas(reader control.Reader, after uint64, visit func(*tombstone.Delta) (bool, error)) error {
 	var visitError error
@@ -29,21 +32,27 @@ func ScanDeltas(reader control.Reader, after uint64, visit func(*tombstone.Delta
 
 // ReadDelta returns whole chunks, link entries and rule changes that follow sequence after. The
 // result can start before after.
-func ReadDelta(reader control.Reader, after uint64) (*tombstone.Delta, error) {
-	result := &tombstone.Delta{After: after, Through: after}
-	scanError := ScanDeltas(reader, after, func(part *tombstone.Delta) (continues bool, err error) {
+func ReadDelta(reader control.Reader, after uint64) (*tombstone.EncodedDelta, error) {
+	encoded, linkBytes := &tombstone.EncodedDelta{Delta: tombstone.Delta{After: after, Through: after}}, 0
+	result := &encoded.Delta
+	scanError := ScanDeltas(reader, after, func(part *tombstone.Delta) (bool, error) {
 		result.After, result.Through = min(result.After, part.After), part.Through
 		result.Tombstones = append(result.Tombstones, part.Tombstones...)
 		result.RuleChanges = append(result.RuleChanges, part.RuleChanges...)
 		if len(part.Tombstones) == 0 {
-			result.Links, err = appendStoredLinks(result.Links, reader, part.Through)
+			links, isStored, err := reader.Get(MakeKey(LinkPrefix, part.Through))
+			if err != nil {
+				return false, err
+			} else if isStored {
+				encoded.LinkParts, linkBytes = append(encoded.LinkParts, tombstone.LinkPart{Through: part.Through, Encoded: links}), linkBytes+len(links)
+			}
 		}
-		return result.CountTombstones() < MaxDeltaTombstoneCount && len(part.RuleChanges) == 0, err
+		return len(result.Tombstones)+linkBytes/tombstoneBytes < MaxDeltaTombstoneCount && len(part.RuleChanges) == 0, nil
 	})
 	// This is read last, so that it covers an entry that expired during the scan.
 	state, err := ReadState(reader)
 	result.LinksExpiredThrough = state.Links.ExpiredThrough
-	return result, cmp.Or(scanError, err)
+	return encoded, cmp.Or(scanError, err)
 }
 
 // ScanTombstones visits the tombstones with a sequence in (after, through].

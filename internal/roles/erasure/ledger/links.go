@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -100,14 +99,7 @@ func appendStoredLinks(dst []tombstone.Link, reader control.Reader, through uint
 	if !found {
 		return dst, err
 	}
-	var stored tombstone.Delta
-	if err := stored.UnmarshalBinary(encoded); err != nil {
-		return dst, fmt.Errorf("decode the link entries through sequence %d: %w", through, err)
-	}
-	for index := range stored.Links {
-		stored.Links[index].Sequence += through - stored.Through
-	}
-	return append(dst, stored.Links...), nil
+	return tombstone.LinkPart{Through: through, Encoded: encoded}.AppendLinks(dst)
 }
 
 // ScanLinkBatches visits the batches that end above the sequence after, in order, until visit returns false.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -115,14 +116,33 @@ func ListExpiredEntries(reader control.Reader, uptime time.Duration) (entries []
 	return entries, err
 }
 
-// ReadRetainedOwners returns the owner list of the retained links of trace.
-func ReadRetainedOwners(reader control.Reader, trace record.TraceDigest) (owners []record.Owner, err error) {
-	prefix := append([]byte(retainedTracePrefix), trace[:]...)
-	err = reader.Scan(prefix, control.PrefixEnd(prefix), false, func(key, _ []byte) bool {
+// ReadRetainedOwners returns the owner list of the retained links of each of the sorted traces that has any.
+func ReadRetainedOwners(reader control.Reader, traces []record.TraceDigest) (map[record.TraceDigest][]record.Owner, error) {
+	owners := map[record.TraceDigest][]record.Owner{}
+	return owners, ScanTraceKeys(reader, retainedTracePrefix, traces, func(trace record.TraceDigest, key []byte) {
 		owner := record.Owner{Key: record.KeyID(GetLastNumber(key))}
-		copy(owner.Digest[:], key[len(prefix):])
-		owners = link.AddOwner(owners, owner)
-		return true
+		copy(owner.Digest[:], key[len(retainedTracePrefix)+len(trace):])
+		owners[trace] = link.AddOwner(owners[trace], owner)
 	})
-	return owners, err
+}
+
+// ScanTraceKeys visits each key that starts with prefix and one of the sorted traces. Each scan ends
+// at the first key of another trace, so there are no more scans than traces with a key in the ledger, plus one.
+func ScanTraceKeys(reader control.Reader, prefix string, traces []record.TraceDigest, visit func(trace record.TraceDigest, key []byte)) error {
+	for hasEnded := false; len(traces) > 0 && !hasEnded; {
+		hasEnded = true
+		err := reader.Scan(append([]byte(prefix), traces[0][:]...), control.PrefixEnd([]byte(prefix)), false, func(key, _ []byte) bool {
+			var trace record.TraceDigest
+			copy(trace[:], key[len(prefix):])
+			index, isSelected := slices.BinarySearchFunc(traces, trace, func(first, second record.TraceDigest) int { return bytes.Compare(first[:], second[:]) })
+			if traces, hasEnded = traces[index:], isSelected; isSelected {
+				visit(trace, key)
+			}
+			return isSelected
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -16,7 +16,7 @@ import (
 // The methods of the controller leader. Each is idempotent, because control.Call retries.
 var (
 	readHeadMethod  = transport.NewMethod[provisional.Version, Head]("erasure.read_head")
-	readDeltaMethod = transport.NewMethod[deltaRequest, tombstone.Delta]("erasure.read_delta")
+	readDeltaMethod = transport.NewMethod[deltaRequest, tombstone.EncodedDelta]("erasure.read_delta")
 )
 
 // readLinkedHeadMethod returns the head, and status.Unavailable while restored link tombstones have no sequence yet.
@@ -50,7 +50,7 @@ func Register(components ledger.Components) {
 	group := components.Group
 	control.HandleRead(group, readLinkedHeadMethod, readLinkedHead)
 	// Applied entries are committed and never change, so a delta needs no ReadIndex.
-	control.HandleOnLeader(group, readDeltaMethod, func(_ context.Context, _ cluster.NodeID, request *deltaRequest) (*tombstone.Delta, error) {
+	control.HandleOnLeader(group, readDeltaMethod, func(_ context.Context, _ cluster.NodeID, request *deltaRequest) (*tombstone.EncodedDelta, error) {
 		return ledger.ReadDelta(group, request.After)
 	})
 	control.HandleOnLeader(group, readHeadMethod, func(ctx context.Context, _ cluster.NodeID, known *provisional.Version) (*Head, error) {

@@ -39,7 +39,7 @@ const (
 )
 
 // readPeerDeltaMethod is served by every node from its own tombstone set.
-var readPeerDeltaMethod = transport.NewMethod[deltaRequest, tombstone.Delta]("erasure.read_peer_delta")
+var readPeerDeltaMethod = transport.NewMethod[deltaRequest, tombstone.EncodedDelta]("erasure.read_peer_delta")
 
 var errNoNewEntries = errors.New("the source has no newer ledger entries")
 
@@ -94,6 +94,7 @@ func (s *Syncer) ObserveHead(sequence uint64) {
 func (s *Syncer) runSync(ctx context.Context) {
 	backoff := platform.Backoff{Min: ledger.MinRetryDelay, Max: ledger.MaxRetryDelay}
 	var isControllerDown bool
+	var linkBuffer []tombstone.Link
 	for ctx.Err() == nil {
 		ledgerChanged, headChanged, requestChanged := s.agent.LedgerChanged(), s.knownHeadChanged.Changed(), s.tombstones.RequestChanged()
 		target := max(s.agent.LedgerHead(), s.agent.Completed().Sequence, s.knownHead.Load(), s.tombstones.RequestedSequence())
@@ -109,7 +110,7 @@ func (s *Syncer) runSync(ctx context.Context) {
 		}
 		delta, err := s.fetchDelta(ctx, after, target, &isControllerDown)
 		if err == nil {
-			err = s.tombstones.Apply(*delta)
+			linkBuffer, err = s.applyDelta(delta, linkBuffer)
 		}
 		if err == nil {
 			backoff.Reset()
@@ -122,9 +123,18 @@ func (s *Syncer) runSync(ctx context.Context) {
 	}
 }
 
+// applyDelta adds encoded to the tombstone set. It returns linkBuffer for the next call.
+func (s *Syncer) applyDelta(encoded *tombstone.EncodedDelta, linkBuffer []tombstone.Link) ([]tombstone.Link, error) {
+	delta, err := encoded.Decode(linkBuffer)
+	if err == nil {
+		err = s.tombstones.Apply(delta)
+	}
+	return delta.Links, err
+}
+
 // fetchDelta returns entries that follow sequence after, from the first source
 // that has some. Peers come first while the controller is down.
-func (s *Syncer) fetchDelta(ctx context.Context, after, target uint64, isControllerDown *bool) (*tombstone.Delta, error) {
+func (s *Syncer) fetchDelta(ctx context.Context, after, target uint64, isControllerDown *bool) (*tombstone.EncodedDelta, error) {
 	fanOut, timeout := treeFanOut, parentTimeout
 	if target-after >= bulkSequenceCount {
 		fanOut, timeout = bulkTreeFanOut, fetchTimeout
@@ -141,19 +151,19 @@ func (s *Syncer) fetchDelta(ctx context.Context, after, target uint64, isControl
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	delta, err := control.CallPaced(ctx, s.control, readDeltaMethod, request)
-	if err == nil && delta.Through <= after {
+	if err == nil && delta.Delta.Through <= after {
 		err = errNoNewEntries
 	}
 	*isControllerDown = err != nil
 	return delta, err
 }
 
-func (s *Syncer) fetchFromPeers(ctx context.Context, peers []cluster.NodeID, timeout time.Duration, request *deltaRequest) *tombstone.Delta {
+func (s *Syncer) fetchFromPeers(ctx context.Context, peers []cluster.NodeID, timeout time.Duration, request *deltaRequest) *tombstone.EncodedDelta {
 	for _, peer := range peers {
 		callContext, cancel := context.WithTimeout(transport.WithFailover(ctx), timeout)
 		delta, err := readPeerDeltaMethod.Call(callContext, s.transport, transport.To(peer), request)
 		cancel()
-		if err == nil && delta.Through > request.After {
+		if err == nil && delta.Delta.Through > request.After {
 			return delta
 		}
 	}
@@ -187,14 +197,13 @@ func (s *Syncer) selectPeers() []cluster.NodeID {
 	return peers
 }
 
-func (s *Syncer) handleReadPeerDelta(ctx context.Context, _ cluster.NodeID, request *deltaRequest) (*tombstone.Delta, error) {
+func (s *Syncer) handleReadPeerDelta(ctx context.Context, _ cluster.NodeID, request *deltaRequest) (*tombstone.EncodedDelta, error) {
 	if request.Wait {
 		ctx, cancel := context.WithTimeout(ctx, peerWaitTimeout)
 		defer cancel()
 		_, _ = s.tombstones.WaitFor(ctx, request.After+1) // After a timeout the delta is empty.
 	}
-	delta, err := s.tombstones.ReadDelta(request.After, ledger.MaxDeltaTombstoneCount)
-	return &delta, err
+	return s.tombstones.ReadEncodedDelta(request.After, ledger.MaxDeltaTombstoneCount)
 }
 
 func (s *Syncer) registerMetrics() {

@@ -54,7 +54,7 @@ func (s *Syncer) handleStoreEntries(ctx context.Context, from cluster.NodeID, re
 		}
 		// This node may be cut off from the controllers, which the caller has just reached.
 		if delta := s.fetchFromPeers(ctx, []cluster.NodeID{from}, fetchTimeout, &deltaRequest{After: s.tombstones.View().Stamp().Sequence}); delta != nil {
-			if err := s.tombstones.Apply(*delta); err != nil {
+			if _, err := s.applyDelta(delta, nil); err != nil {
 				return nil, err
 			}
 		}

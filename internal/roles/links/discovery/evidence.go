@@ -51,6 +51,15 @@ type evidence struct {
 	oldestPending, oldestArrival, newestArrival time.Duration
 }
 
+// newSummaries returns count empty ones. Each has room for the one erased owner of a usual trace, without an allocation of its own.
+func newSummaries(count int) []evidence {
+	summaries, owners, erased := make([]evidence, count), make([]record.Owner, count), make([]erasedOwner, count)
+	for index := range summaries {
+		summaries[index].owners, summaries[index].erased = owners[index:index:index+1], erased[index:index:index+1]
+	}
+	return summaries
+}
+
 func (e *evidence) addRow(added *row) {
 	for _, current := range added.owners {
 		e.owners = link.AddOwner(e.owners, current.Owner)

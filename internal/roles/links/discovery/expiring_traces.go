@@ -91,10 +91,7 @@ func (f *Finder) selectStoredTraces(ctx context.Context, traces []record.TraceDi
 	start, isStored := Cursor{offsets: make([]uint64, expiring.Partition+1)}, map[record.TraceDigest]bool{}
 	start.offsets[expiring.Partition] = expiring.Offset
 	for chunk := range slices.Chunk(traces, maxRequestTraceCount) {
-		request := readRequest{ReadsRecords: true}
-		for _, trace := range chunk {
-			request.Traces = append(request.Traces, trace[:]...)
-		}
+		request := readRequest{Traces: encodeHashes(chunk), ReadsRecords: true}
 		if _, err := p.readRows(ctx, request, start, func(found *row) error {
 			isStored[found.trace] = true
 			return nil

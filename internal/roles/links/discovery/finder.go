@@ -17,6 +17,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -36,6 +37,8 @@ const (
 	// maxRequestTraceCount at a time. Each range is adjacent in the indexes.
 	defaultBufferedTraceCount = 2 << 20
 	maxRequestTraceCount      = 32 << 10
+	// The traces of written markers are new, so they have few link rows, and reads wait for them.
+	maxMarkerTraceCount = 128 << 10
 )
 
 // Config is what a Finder needs.
@@ -63,6 +66,7 @@ type Finder struct {
 	coordinator        *fanout.Coordinator
 	summaries          summaryCache
 	bufferedTraceCount int
+	outdatedOffsets    atomic.Pointer[outdatedOffsets]
 }
 
 // NewFinder returns a Finder.
@@ -133,14 +137,16 @@ type pass struct {
 	hasFailed map[cluster.NodeID]bool
 	// expiredOffsets, unless nil, gets the offset of each partition through which retention has left nothing to read.
 	expiredOffsets map[cluster.PartitionID]uint64
-	// writtenMarkers, unless nil, has the only owners that get tombstones. Such a pass waits for no build.
-	writtenMarkers map[record.TraceDigest]*row
+	// writtenMarkers, unless nil, has a row for each of traces, with the only owners that get tombstones. Such a pass waits for no build.
+	writtenMarkers []row
 	// isDerived is MarkerRequest.IsDerived.
 	isDerived bool
 	// needsAllNodes makes the pass fail unless it can read the derived links of every node.
 	needsAllNodes bool
 	// recordArrivals, unless nil, makes a read take the records of the partitions and of the windows that overlap it.
 	recordArrivals *arrivalRange
+	// recordOffsets, unless nil, replaces offsets for those records.
+	recordOffsets []uint64
 	// foundMarkers holds the pending markers that any other pass has yet to settle.
 	foundMarkers []record.Row
 	// subjects is readRequest.Subjects, and storedOwners has those of them that records carry.
@@ -202,14 +208,20 @@ func (p *pass) checkExpiredSpills() error {
 	}
 }
 
+func compareTraces(first, second record.TraceDigest) int {
+	if order := cmp.Compare(first.Hash(), second.Hash()); order != 0 {
+		return order
+	}
+	return bytes.Compare(first[:], second[:])
+}
+
 func (p *pass) resolveBufferedTraces(ctx context.Context) error {
-	slices.SortFunc(p.traces, func(first, second record.TraceDigest) int {
-		if order := cmp.Compare(first.Hash(), second.Hash()); order != 0 {
-			return order
-		}
-		return bytes.Compare(first[:], second[:])
-	})
-	for traces := range slices.Chunk(slices.Compact(p.traces), maxRequestTraceCount) {
+	slices.SortFunc(p.traces, compareTraces)
+	chunkSize := maxRequestTraceCount
+	if p.writtenMarkers != nil && !p.isDerived {
+		chunkSize = maxMarkerTraceCount
+	}
+	for traces := range slices.Chunk(slices.Compact(p.traces), chunkSize) {
 		found, err := p.resolveTraces(ctx, traces)
 		if err == nil && len(found.Links) > 0 {
 			p.Head, err = p.Commit(ctx, found)
@@ -242,13 +254,15 @@ func collectEvidence(summariesByTrace map[record.TraceDigest]*evidence) func(*ro
 
 // resolveTraces reads all link rows of the sorted traces, and returns the tombstones that they lack.
 func (p *pass) resolveTraces(ctx context.Context, traces []record.TraceDigest) (found Findings, err error) {
-	request := readRequest{Traces: make([]byte, 0, len(traces)*traceBytes)}
-	summaries, summariesByTrace := make([]evidence, len(traces)), make(map[record.TraceDigest]*evidence, len(traces))
+	request, written := readRequest{Traces: encodeHashes(traces)}, p.sliceWrittenMarkers(traces)
+	summaries, summariesByTrace := newSummaries(len(traces)), make(map[record.TraceDigest]*evidence, len(traces))
 	for index, trace := range traces {
-		request.Traces, summariesByTrace[trace] = append(request.Traces, trace[:]...), &summaries[index]
-		summaries[index].addRow(&row{owners: p.storedOwners[trace]})
-		if written := p.writtenMarkers[trace]; written != nil {
-			summaries[index].addRow(written)
+		summariesByTrace[trace] = &summaries[index]
+		if owners := p.storedOwners[trace]; owners != nil {
+			summaries[index].addRow(&row{owners: owners})
+		}
+		if written != nil {
+			summaries[index].addRow(&written[index])
 		}
 	}
 	if p.writtenMarkers != nil {
@@ -266,11 +280,12 @@ func (p *pass) resolveTraces(ctx context.Context, traces []record.TraceDigest) (
 	if err != nil {
 		return found, err
 	}
+	found.Links = make([]tombstone.Link, 0, len(traces))
 	windows, now, horizon := p.summaries.summarizeLayout(pinned), p.Clock.GetUptime(), p.Horizon.Get()
 	for index, trace := range traces {
 		summary := &summaries[index]
-		if written := p.writtenMarkers[trace]; written != nil {
-			summary.keepWrittenMarkers(written)
+		if written != nil {
+			summary.keepWrittenMarkers(&written[index])
 		} else {
 			erasedCount := len(summary.erased)
 			summary.erased = slices.DeleteFunc(summary.erased, func(erased erasedOwner) bool { return erased.erasure > p.Through })
@@ -285,9 +300,6 @@ func (p *pass) resolveTraces(ctx context.Context, traces []record.TraceDigest) (
 	for index := range found.Links {
 		found.Links[index].SettledThrough, found.Links[index].CommittedRound = link.ComputeSettledThrough(now, horizon), pinned.Committed
 	}
-	slices.SortFunc(found.Links, func(first, second tombstone.Link) int {
-		return cmp.Or(cmp.Compare(first.Erasure, second.Erasure), cmp.Compare(first.Owner.Key, second.Owner.Key),
-			bytes.Compare(first.Owner.Digest[:], second.Owner.Digest[:]), cmp.Compare(first.Trace.Hash(), second.Trace.Hash()))
-	})
+	found.Links = groupLinks(found.Links)
 	return found, nil
 }

@@ -3,13 +3,14 @@ package discovery
 import (
 	"cmp"
 	"context"
-	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/stores/segment/encoding"
 )
 
 // MarkerRequest asks for the link tombstones of the pending markers that are in the partition logs.
@@ -35,22 +36,63 @@ func (f *Finder) ResolveMarkers(ctx context.Context, request MarkerRequest) erro
 	// With a Head of 0, no node waits for the link entries of the previous call.
 	p := &pass{Finder: f, Request: Request{Map: request.Map, KeyGroups: request.KeyGroups, History: request.History, Commit: request.Commit}, isOnLeader: true, isDerived: request.IsDerived}
 	p.needsAllNodes = request.IsDerived && !request.SkipsDownNodes
-	markersByTrace := map[record.TraceDigest]*row{}
-	for _, written := range request.Rows {
-		markers := cmp.Or(markersByTrace[written.TraceID], &row{trace: written.TraceID})
-		markersByTrace[written.TraceID], markers.arrival = markers, max(markers.arrival, time.Duration(written.Time))
-		for _, marker := range written.Owners {
-			if !slices.ContainsFunc(markers.owners, func(known owner) bool { return known.Owner == marker }) {
-				added := owner{Owner: marker}
-				if link.GetKind(marker) == link.Pending {
-					added.erasure = link.GetMarkerNumber(marker)
-				}
+	p.writtenMarkers = mergeMarkerRows(request.Rows)
+	p.traces = make([]record.TraceDigest, len(p.writtenMarkers))
+	for index := range p.traces {
+		p.traces[index] = p.writtenMarkers[index].trace
+	}
+	return p.resolveBufferedTraces(ctx)
+}
+
+// mergeMarkerRows returns one row for each trace of written, sorted by trace.
+func mergeMarkerRows(written []record.Row) []row {
+	type indexedTrace struct {
+		trace record.TraceDigest
+		index int
+	}
+	// A radix sort of the high bits of the hashes, with the indexes in the low ones, leaves hardly any work to the exact sort.
+	keys, indexMask, ownerCount := make([]uint64, len(written)), uint64(1)<<bits.Len(uint(len(written)))-1, 0
+	for index := range written {
+		keys[index], ownerCount = record.TraceDigest(written[index].TraceID).Hash()&^indexMask|uint64(index), ownerCount+len(written[index].Owners)
+	}
+	order := make([]indexedTrace, 0, len(written))
+	for _, key := range encoding.SortHashes(keys) {
+		order = append(order, indexedTrace{written[key&indexMask].TraceID, int(key & indexMask)})
+	}
+	slices.SortFunc(order, func(first, second indexedTrace) int {
+		if first.trace == second.trace {
+			return cmp.Compare(first.index, second.index)
+		}
+		return compareTraces(first.trace, second.trace)
+	})
+	merged, unusedOwners := make([]row, 0, len(written)), make([]owner, 0, ownerCount)
+	for _, current := range order {
+		if len(merged) == 0 || merged[len(merged)-1].trace != current.trace {
+			merged = append(merged, row{trace: current.trace, owners: unusedOwners})
+		}
+		markers := &merged[len(merged)-1]
+		markers.arrival = max(markers.arrival, time.Duration(written[current.index].Time))
+		for _, marker := range written[current.index].Owners {
+			added := owner{Owner: marker}
+			if link.GetKind(marker) == link.Pending {
+				added.erasure = link.GetMarkerNumber(marker)
+			}
+			if !slices.Contains(markers.owners, added) {
 				markers.owners = append(markers.owners, added)
 			}
 		}
+		unusedOwners = markers.owners[len(markers.owners):]
 	}
-	p.traces, p.writtenMarkers = slices.Collect(maps.Keys(markersByTrace)), markersByTrace
-	return p.resolveBufferedTraces(ctx)
+	return merged
+}
+
+// sliceWrittenMarkers returns the element of p.writtenMarkers for each of traces, a part of p.traces, or nil.
+func (p *pass) sliceWrittenMarkers(traces []record.TraceDigest) []row {
+	if p.writtenMarkers == nil {
+		return nil
+	}
+	start, _ := slices.BinarySearchFunc(p.writtenMarkers, traces[0], func(written row, trace record.TraceDigest) int { return compareTraces(written.trace, trace) })
+	return p.writtenMarkers[start:][:len(traces)]
 }
 
 // takePendingMarkers removes the pending markers from e.erased, and appends their link row to dst.

@@ -2,6 +2,7 @@ package discovery
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -64,4 +65,35 @@ func TestEvidenceOfASharedTraceTakesLinearTime(t *testing.T) {
 	if elapsed := time.Since(startedAt); len(links) != erasedCount || !links[0].IsShared || links[0].FirstRound != 3 || elapsed > 20*time.Second {
 		t.Errorf("%d tombstones like %+v took %v, expected %d shared ones from round 3 within 20 s", len(links), links[0], elapsed, erasedCount)
 	}
+}
+
+func TestMarkersOfTracesWithOneHashGetTheirOwnVerdicts(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		first, second := link.NewPendingMarker(userKey, c.eraseRider(1)), link.NewPendingMarker(userKey, c.eraseRider(2))
+		makeColliding := func(owners ...record.Owner) record.Row {
+			colliding := makeLinkRow(1, owners...)
+			colliding.TraceID[15]++
+			return colliding
+		}
+		c.cutSegment(0, []record.Row{makeColliding(link.NewSharedMarker(userKey))}, 2, 3)
+		type verdict struct {
+			trace    record.TraceDigest
+			marker   record.Owner
+			isShared bool
+		}
+		var verdicts []verdict
+		require.NoError(t, c.finder.ResolveMarkers(t.Context(), MarkerRequest{
+			Map: c.Map(), Rows: []record.Row{makeLinkRow(1, second), makeColliding(first), makeLinkRow(1, first, second)},
+			Commit: func(_ context.Context, found Findings) (uint64, error) {
+				for _, current := range found.Links {
+					verdicts = append(verdicts, verdict{current.Trace, current.Owner, current.IsShared})
+				}
+				return 0, nil
+			},
+		}))
+		trace := makeLinkRow(1).TraceID
+		if expected := []verdict{{trace, first, false}, {makeColliding().TraceID, first, true}, {trace, second, false}}; !slices.Equal(verdicts, expected) {
+			t.Errorf("tombstones = %+v, expected %+v", verdicts, expected)
+		}
+	})
 }

@@ -63,7 +63,11 @@ func (p *pass) addOutdatedOwners(ctx context.Context, traces []record.TraceDiges
 	if err := p.readDerivedLinks(ctx, encodedTraces, summariesByTrace); err != nil {
 		return err
 	}
-	history, err := p.ReadHistory(ctx, encodedTraces)
+	digests := make([]byte, 0, len(traces)*traceBytes)
+	for _, trace := range traces {
+		digests = append(digests, trace[:]...)
+	}
+	history, err := p.ReadHistory(ctx, digests)
 	if err != nil {
 		return err
 	}

@@ -128,10 +128,7 @@ func (f *Finder) readOwners(ctx context.Context, offsets []uint64, start Cursor,
 	}
 	sorted := slices.SortedFunc(maps.Keys(ownersByTrace), func(first, second record.TraceDigest) int { return bytes.Compare(first[:], second[:]) })
 	for traces := range slices.Chunk(sorted, maxRequestTraceCount) {
-		var request readRequest
-		for _, trace := range traces {
-			request.Traces = append(request.Traces, trace[:]...)
-		}
+		request := readRequest{Traces: encodeHashes(traces)}
 		if _, err := p.readRows(ctx, request, start, collectOwners(ownersByTrace)); err != nil {
 			return nil, err
 		}
@@ -169,10 +166,9 @@ func (f *Finder) FindSubjects(ctx context.Context, request SubjectRequest) (map[
 	}
 	subjectsByHash := map[uint64][]record.Owner{}
 	for hashes := range slices.Chunk(request.TraceHashes, maxRequestTraceCount) {
-		// The second half of each digest is zero. See scan.Selection.TraceDigests.
-		traces, ownersByTrace := make([]byte, len(hashes)*traceBytes), map[record.TraceDigest][]record.Owner{}
-		for index, hash := range hashes {
-			binary.BigEndian.PutUint64(traces[index*traceBytes:], hash)
+		traces, ownersByTrace := make([]byte, 0, len(hashes)*hashBytes), map[record.TraceDigest][]record.Owner{}
+		for _, hash := range hashes {
+			traces = binary.BigEndian.AppendUint64(traces, hash)
 		}
 		if _, err := p.readRows(ctx, readRequest{Traces: traces}, Cursor{}, collectOwners(ownersByTrace)); err != nil {
 			return nil, err

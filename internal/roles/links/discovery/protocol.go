@@ -35,6 +35,7 @@ const (
 	// A frame ends after the page that brings it to targetFrameBytes.
 	targetFrameBytes = 64 << 10
 	maxFrameBytes    = 64 << 20
+	hashBytes        = 8
 	traceBytes       = len(record.TraceDigest{})
 )
 
@@ -52,7 +53,7 @@ type readRequest struct {
 	Subjects []byte `json:"subjects,omitempty"`
 	// MaxArrival, if positive, excludes the link rows with a later arrival.
 	MaxArrival time.Duration `json:"max_arrival,omitempty"`
-	// Traces is the concatenation of sorted trace digests.
+	// Traces is a result of encodeHashes. The response can have other traces with those hashes.
 	Traces []byte `json:"-"`
 	// Each shard is read at least in Rounds, which ends at the committed round of the layout with LayoutVersion.
 	LayoutVersion layout.Version `json:"layout_version,omitempty"`

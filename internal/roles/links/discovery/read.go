@@ -113,6 +113,8 @@ func (p *pass) readRows(ctx context.Context, request readRequest, start Cursor, 
 	offsets, prefersSpill := p.offsets, p.unreadOffsets != nil && request.ReadsRecords
 	if p.unreadOffsets != nil && !request.ReadsRecords {
 		offsets = p.unreadOffsets
+	} else if p.recordOffsets != nil {
+		offsets = p.recordOffsets
 	}
 	current := fanout.NewPass(p.GetLayout(), p.listPartitions(start, offsets))
 	for current.Pin.Rounds.After = uint64(start.round); ; {

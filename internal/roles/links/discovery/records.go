@@ -10,6 +10,7 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 )
 
 // A link row has what its records named under the rules of their arrival, and the first release wrote none.
@@ -31,8 +32,8 @@ type History struct {
 	CountUnlinkedErasures func() (int, error)
 	// SharedTraces, unless nil, keeps the Shared markers that no link row has.
 	SharedTraces SharedTraceStore
-	// ReadRetainedOwners, unless nil, returns the values of trace that have no link row and whose records another erasure has removed.
-	ReadRetainedOwners func(trace record.TraceDigest) ([]record.Owner, error)
+	// ReadRetainedOwners, unless nil, returns the values of the sorted traces that have no link row and whose records another erasure has removed.
+	ReadRetainedOwners func(traces []record.TraceDigest) (map[record.TraceDigest][]record.Owner, error)
 }
 
 // arrivalRange is the cluster uptimes in [first, last].
@@ -51,7 +52,33 @@ func (p *pass) addRecordEvidence(ctx context.Context, traces []record.TraceDiges
 	if selected == nil {
 		return nil
 	}
+	if !p.isDerived {
+		p.recordOffsets = p.findOutdatedOffsets()
+		defer func() { p.recordOffsets = nil }()
+	}
 	return p.readRecords(ctx, traces, selected, arrivals, summariesByTrace)
+}
+
+// outdatedOffsets has an offset of each partition after which every record has arrived later than through.
+type outdatedOffsets struct {
+	through time.Duration
+	offsets []uint64
+}
+
+// findOutdatedOffsets returns the offsets of the first pass after History.OutdatedThrough. Once rounds
+// have passed them, a search reads no record of a partition. A recovery can give records later offsets.
+func (p *pass) findOutdatedOffsets() []uint64 {
+	if p.Clock.GetUptime() <= p.History.OutdatedThrough {
+		return p.offsets
+	}
+	known := p.outdatedOffsets.Load()
+	if known == nil || known.through != p.History.OutdatedThrough || !slices.EqualFunc(known.offsets, p.offsets, func(earlier, current uint64) bool {
+		return earlier <= current && partitionrpc.GetRecoveryCount(earlier) == partitionrpc.GetRecoveryCount(current)
+	}) {
+		known = &outdatedOffsets{p.History.OutdatedThrough, p.offsets}
+		p.outdatedOffsets.Store(known)
+	}
+	return known.offsets
 }
 
 // readRecords adds the records of selected, a readRequest.Traces among traces, that are not regrouped or in a window with arrivals.
@@ -76,13 +103,14 @@ func (p *pass) readRecords(ctx context.Context, traces []record.TraceDigest, sel
 // selectErasedTraces returns, as readRequest.Traces, those of the sorted traces that would lose
 // records, and the arrivals at which their values may lack link rows.
 func (p *pass) selectErasedTraces(traces []record.TraceDigest, summariesByTrace map[record.TraceDigest]*evidence) (selected []byte, _ *arrivalRange) {
+	var erased []record.TraceDigest
 	oldestArrival := p.Clock.GetUptime()
 	for _, trace := range traces {
 		if summary := summariesByTrace[trace]; summary.erasesRecords(p.KeyGroups) {
-			selected, oldestArrival = append(selected, trace[:]...), min(oldestArrival, summary.oldestArrival)
+			erased, oldestArrival = append(erased, trace), min(oldestArrival, summary.oldestArrival)
 		}
 	}
-	if p.isDerived {
+	if selected = encodeHashes(erased); p.isDerived {
 		return selected, &arrivalRange{-AnyArrival, AnyArrival}
 	}
 	// A link reaches back one horizon, and the values that keep those records one more.

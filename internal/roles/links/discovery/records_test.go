@@ -60,3 +60,44 @@ func TestStoredOwnersCountTowardsASharedTrace(t *testing.T) {
 		})
 	}
 }
+
+func TestSearchReadsPartitionRecordsUntilARoundHasPassedARuleChange(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		marker := link.NewPendingMarker(userKey, c.eraseRider(1))
+		// addSharedTrace stores a record whose owners no link row has, and returns a marker of its trace.
+		addSharedTrace := func(number byte) record.Row {
+			stored := record.Row{Signal: record.Logs, Time: 1, TraceID: [16]byte{number}}
+			for index := range link.MaxValueCount {
+				stored.Owners = append(stored.Owners, makeRider(10+index))
+			}
+			c.cutSegment(0, []record.Row{stored}, 2, 3)
+			written := makeLinkRow(0, marker)
+			written.TraceID = c.tombstones.View().Digester().DigestTrace(&stored.TraceID)
+			return written
+		}
+		checkIsRead := func(isExpected bool, written record.Row, outdatedThrough time.Duration) {
+			t.Helper()
+			var links []tombstone.Link
+			require.NoError(t, c.finder.ResolveMarkers(t.Context(), MarkerRequest{
+				Map: c.Map(), Rows: []record.Row{written},
+				History: History{OutdatedThrough: outdatedThrough, ListDigests: func(uint64) ([]record.SubjectDigest, error) { return nil, nil }},
+				Commit:  func(_ context.Context, found Findings) (uint64, error) { links = found.Links; return 0, nil },
+			}))
+			if len(links) != 1 || links[0].IsShared != isExpected {
+				t.Errorf("tombstones = %+v with OutdatedThrough %v, expected one with IsShared %t", links, outdatedThrough, isExpected)
+			}
+		}
+		checkIsRead(true, addSharedTrace(1), c.finder.Clock.GetUptime())
+		c.commitWindow([]record.Row{makeLinkRow(2, makeRider(2))})
+		outdated := addSharedTrace(2)
+		checkIsRead(true, outdated, c.finder.Clock.GetUptime())
+		outdatedThrough := c.finder.Clock.GetUptime() - time.Minute
+		checkIsRead(true, outdated, outdatedThrough)
+		checkIsRead(true, outdated, outdatedThrough)
+		c.commitWindow([]record.Row{makeLinkRow(2, makeRider(2))})
+		current := addSharedTrace(3)
+		checkIsRead(false, current, outdatedThrough)
+		checkIsRead(true, current, AnyArrival)
+		checkIsRead(true, current, outdatedThrough+time.Second)
+	})
+}

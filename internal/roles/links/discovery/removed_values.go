@@ -28,8 +28,8 @@ type SharedTrace struct {
 
 // SharedTraceStore keeps shared traces for as long as their records.
 type SharedTraceStore interface {
-	// ReadSharedKeys returns the Keys of every AddSharedTraces that has returned for trace.
-	ReadSharedKeys(trace record.TraceDigest) ([]record.KeyID, error)
+	// ReadSharedKeys returns, for each of the sorted traces, the Keys of every AddSharedTraces that has returned.
+	ReadSharedKeys(traces []record.TraceDigest) (map[record.TraceDigest][]record.KeyID, error)
 	AddSharedTraces(ctx context.Context, traces []SharedTrace) error
 }
 
@@ -43,14 +43,16 @@ func (p *pass) addRemovedValues(ctx context.Context, pinned *layout.Layout, trac
 	}
 	countErasures := sync.OnceValues(p.History.CountUnlinkedErasures)
 	digests := newDigestCache(p.History.ListDigests)
-	for trace, summary := range summariesByTrace {
-		if p.History.ReadRetainedOwners != nil {
-			retained, err := p.History.ReadRetainedOwners(trace)
-			if err != nil {
-				return err
-			}
-			summary.owners = link.MergeOwners(summary.owners, retained)
+	if p.History.ReadRetainedOwners != nil {
+		retained, err := p.History.ReadRetainedOwners(traces)
+		if err != nil {
+			return err
 		}
+		for trace, owners := range retained {
+			summariesByTrace[trace].owners = link.MergeOwners(summariesByTrace[trace].owners, owners)
+		}
+	}
+	for _, summary := range summariesByTrace {
 		if err := cmp.Or(p.countDroppedValues(summary), summary.addUnlinkedErasures(countErasures, digests)); err != nil {
 			return err
 		}
@@ -128,12 +130,13 @@ func (e *evidence) addUnlinkedErasures(countErasures func() (int, error), digest
 
 // synchronizeSharedTraces adds the Shared markers of store to the summaries of traces, and those that no link row has to store.
 func synchronizeSharedTraces(ctx context.Context, store SharedTraceStore, traces []record.TraceDigest, summariesByTrace map[record.TraceDigest]*evidence) error {
+	keysByTrace, err := store.ReadSharedKeys(traces)
+	if err != nil {
+		return err
+	}
 	var added []SharedTrace
 	for _, trace := range traces {
-		storedKeys, err := store.ReadSharedKeys(trace)
-		if err != nil {
-			return err
-		}
+		storedKeys := keysByTrace[trace]
 		summary, shared := summariesByTrace[trace], SharedTrace{Trace: trace}
 		for _, known := range summary.owners {
 			if link.GetKind(known) == link.Shared && !slices.Contains(summary.storedMarkers, known) && !slices.Contains(storedKeys, known.Key) {

@@ -1,13 +1,27 @@
 package discovery
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"slices"
 
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/records/record"
 )
 
 // Every node gets the traces of every search, so they precede the JSON of a request as plain bytes.
+
+// encodeHashes returns the concatenation of the distinct hashes of the sorted traces, or nil.
+func encodeHashes(traces []record.TraceDigest) []byte {
+	encoded := slices.Grow([]byte(nil), len(traces)*hashBytes)
+	for index, trace := range traces {
+		if index == 0 || trace.Hash() != traces[index-1].Hash() {
+			encoded = binary.BigEndian.AppendUint64(encoded, trace.Hash())
+		}
+	}
+	return encoded
+}
 
 func appendRequest(dst, traces []byte, request any) ([]byte, error) {
 	encoded, err := json.Marshal(request)

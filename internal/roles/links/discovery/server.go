@@ -255,11 +255,15 @@ func (s *scan) collectResult() *nodeResult {
 }
 
 func (s *scan) prepareSelection() error {
-	if len(s.request.Traces)%traceBytes != 0 {
-		return status.Errorf(status.InvalidArgument, "the request has %d bytes of traces, expected a multiple of %d", len(s.request.Traces), traceBytes)
+	if len(s.request.Traces)%hashBytes != 0 {
+		return status.Errorf(status.InvalidArgument, "the request has %d bytes of traces, expected a multiple of %d", len(s.request.Traces), hashBytes)
 	}
-	for trace := range slices.Chunk(s.request.Traces, traceBytes) {
-		s.selection.Traces = append(s.selection.Traces, record.TraceDigest(trace))
+	if len(s.request.Traces) > 0 {
+		s.selection.Traces = make([]record.TraceDigest, len(s.request.Traces)/hashBytes)
+	}
+	// The second half of each digest is zero. See scan.Selection.TraceDigests.
+	for index := range s.selection.Traces {
+		copy(s.selection.Traces[index][:hashBytes], s.request.Traces[index*hashBytes:])
 	}
 	if len(s.request.Subjects)%digestBytes != 0 {
 		return status.Errorf(status.InvalidArgument, "the request has %d bytes of subjects, expected a multiple of %d", len(s.request.Subjects), digestBytes)

@@ -17,6 +17,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/torvik/tombline/internal/stores/segment/encoding"
 )
 
 const (
@@ -84,7 +86,7 @@ func (v *View) apply(delta Delta) *View {
 	for hash := range slices.Chunk(delta.Hashes[len(delta.Hashes)-addedCount*hashBytes:], hashBytes) {
 		next.hashes = append(next.hashes, binary.BigEndian.Uint64(hash))
 	}
-	next.getSortedHashes = sync.OnceValue(func() []uint64 { return slices.Compact(slices.Sorted(slices.Values(next.hashes))) })
+	next.getSortedHashes = sync.OnceValue(func() []uint64 { return slices.Compact(encoding.SortHashes(slices.Clone(next.hashes))) })
 	if keptCount == 0 || keptCount < len(v.hashes) {
 		next.progressedAt = time.Now()
 	}

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"context"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/platform"
@@ -8,6 +9,7 @@ import (
 	"github.com/torvik/tombline/internal/roles/partition/batches"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
 	"github.com/torvik/tombline/internal/roles/partition/spill"
+	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	minErasureInterval = 200 * time.Millisecond
 	// maxEntryTombstoneCount bounds the size of an erasure entry.
 	maxEntryTombstoneCount = 100_000
+	// witnessTimeout is how long a cut waits for a follower to store the ledger.
+	witnessTimeout = 100 * time.Millisecond
 	// minStorageCopyCount is the number of storage replicas that must hold a
 	// record before the log drops it (I4).
 	minStorageCopyCount = 2
@@ -152,8 +156,13 @@ func (l *Leader) cutIfDue() (delay time.Duration, err error) {
 	return 0, nil
 }
 
-// readErasureEntry returns the entry with the next tombstones after erased, and its stamp.
+// readErasureEntry returns the entry with the next tombstones after erased, and its stamp. Link tombstones grow with the
+// load of the whole cluster, so an entry with any carries nothing if two replicas have the ledger durably, as after a commit.
 func (l *Leader) readErasureEntry(erased watermark.Stamp) ([]byte, watermark.Stamp, error) {
+	if view := l.log.Tombstones.View(); view.CountLinksAfter(erased.Sequence) > 0 && view.Stamp().Covers(erased) && l.isWitnessed(view.Stamp().Sequence) {
+		data, err := logentry.EncodeErasure(view.Stamp(), &tombstone.Delta{After: view.Stamp().Sequence, Through: view.Stamp().Sequence})
+		return data, view.Stamp(), err
+	}
 	delta, err := l.log.Tombstones.ReadDelta(erased.Sequence, maxEntryTombstoneCount)
 	if err != nil {
 		return nil, erased, err
@@ -167,4 +176,10 @@ func (l *Leader) readErasureEntry(erased watermark.Stamp) ([]byte, watermark.Sta
 	}
 	data, err := logentry.EncodeErasure(erased, &delta)
 	return data, erased, err
+}
+
+func (l *Leader) isWitnessed(sequence uint64) bool {
+	ctx, cancel := context.WithTimeout(l.ctx, witnessTimeout)
+	defer cancel()
+	return l.node.Witnesses != nil && l.node.Witnesses.WaitForWitnesses(ctx, l.log.Partition, sequence) == nil
 }

@@ -34,7 +34,6 @@ func (s *scan) runWithoutProvisionalRows(ctx context.Context, entries *provision
 	if policy == nil || entries.IsEmpty() {
 		return s.runOnce(ctx)
 	}
-	traces := store.NewTraceFilter(entries.ListHashes())
 	if s.program.Task.Operation == plan.OperationSearch {
 		// A search shows the traces of its rows, and the matches beyond its limit do not matter.
 		digester := s.program.View.Digester()
@@ -42,7 +41,7 @@ func (s *scan) runWithoutProvisionalRows(ctx context.Context, entries *provision
 		if err := s.runOnce(ctx); err != nil || !slices.ContainsFunc(s.result.top.entries, isProvisional) {
 			return err
 		}
-	} else if hasMatch, err := s.hasMatch(ctx, traces); err != nil {
+	} else if hasMatch, err := s.hasMatch(ctx, store.NewTraceFilter(entries.ListHashes())); err != nil {
 		return err
 	} else if !hasMatch {
 		return s.runOnce(ctx)
@@ -53,7 +52,7 @@ func (s *scan) runWithoutProvisionalRows(ctx context.Context, entries *provision
 	err := s.server.provisional.WaitUntilResolved(ctx, s.caller, entries, policy.Timeout)
 	s.writer.isAlwaysProgressing.Store(false)
 	if errors.Is(err, provisional.ErrUnresolved) && policy.AllowsOmission {
-		s.traces, s.report.OmitsRows, err = traces.Invert(), true, nil
+		s.traces, s.report.OmitsRows, err = store.NewTraceFilter(entries.ListHashes()).Invert(), true, nil
 	}
 	if err == nil {
 		err = s.updateView()
