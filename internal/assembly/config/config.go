@@ -72,6 +72,8 @@ type Local struct {
 	TLSNames []string `yaml:"tls_names"`
 	// TenantID is a value of X-Scope-OrgID that the node accepts.
 	TenantID string `yaml:"tenant_id"`
+	// MaxConnectionAge is that of the connections of senders. 0 sets no limit.
+	MaxConnectionAge time.Duration `yaml:"max_connection_age"`
 
 	CutInterval time.Duration `yaml:"cut_interval"`
 	RepairDelay time.Duration `yaml:"repair_delay"`
@@ -102,6 +104,8 @@ type Local struct {
 func Default() Config {
 	defaults := settings.GetDefaults()
 	local := Local{
+		MaxConnectionAge: 10 * time.Minute,
+
 		CutInterval: 2 * time.Second,
 		RepairDelay: defaults.RepairDelay,
 		StandbyRate: 256 << 10,
@@ -192,6 +196,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("retention is %s and repair_delay is %s, expected positive durations", c.Retention, c.RepairDelay)
 	case c.CutInterval <= 0 || c.CutInterval > maxCutInterval:
 		return fmt.Errorf("cut_interval is %s, expected more than 0s and at most %s", c.CutInterval, maxCutInterval)
+	case c.MaxConnectionAge != 0 && c.MaxConnectionAge < time.Second:
+		return fmt.Errorf("max_connection_age is %s, expected at least 1s, or 0s for no limit", c.MaxConnectionAge)
 	case c.CommitDelay < 0 || c.CommitDelay > maxCommitDelay:
 		return fmt.Errorf("commit_delay is %s, expected 0s to %s", c.CommitDelay, maxCommitDelay)
 	case c.RegroupInterval < 0 || c.RegroupDelay < 0:

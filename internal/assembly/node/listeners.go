@@ -203,7 +203,8 @@ func (n *node) serveClients(ctx context.Context, port *httpPort, tlsConfig *tls.
 	grpcListener = port.limiter.wrapListener(grpcListener)
 	httpServer.ConnState = port.limiter.recordState
 	grpcServer.ConnState = port.limiter.recordState
-	uploadServer := leanhttp.NewServer(httpServer, ingest.ListHTTPPaths())
+	uploadServer := leanhttp.NewServer(httpServer, ingest.ListHTTPPaths(), n.Config.MaxConnectionAge)
+	grpcServer.MaxConnectionAge = n.Config.MaxConnectionAge
 
 	port.isTakenOver.Store(true)
 	var serving sync.WaitGroup

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http/httpguts"
+
+	"github.com/torvik/tombline/internal/base/platform"
 )
 
 const (
@@ -37,6 +39,7 @@ const (
 type connection struct {
 	server *Server
 	socket net.Conn
+	expiry platform.ConnectionExpiry
 	state  atomic.Int32
 	reader *bufio.Reader
 	parser *requestParser
@@ -72,7 +75,7 @@ func (c *connection) serve() net.Conn {
 		case err != nil || !c.state.CompareAndSwap(stateIdle, stateActive):
 			return nil
 		case request == nil:
-			return &passedSocket{Conn: c.socket, reader: c.reader}
+			return &passedSocket{Conn: c.socket, reader: c.reader, expiry: c.expiry}
 		}
 		config.ConnState(c.socket, http.StateActive)
 		if !c.respond(request) || !c.state.CompareAndSwap(stateActive, stateIdle) {
@@ -123,7 +126,8 @@ func (c *connection) respond(request *http.Request) bool {
 	if c.body.remainingBytes > 0 && c.body.remainingBytes <= maxDrainBytes {
 		_, _ = io.Copy(io.Discard, &c.body) // After a failure, bytes remain.
 	}
-	staysOpen := c.body.remainingBytes == 0 && !request.Close && !httpguts.HeaderValuesContainsToken(c.header["Connection"], "close") && c.state.Load() != stateClosing
+	staysOpen := c.body.remainingBytes == 0 && !request.Close && !httpguts.HeaderValuesContainsToken(c.header["Connection"], "close") &&
+		c.state.Load() != stateClosing && !c.expiry.HasPassed()
 	c.frame = c.appendResponse(c.frame[:0], now, staysOpen)
 	_, err := c.socket.Write(c.frame)
 	if err == nil && c.body.remainingBytes > 0 {

@@ -19,14 +19,16 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/torvik/tombline/internal/base/platform"
 )
 
 // Server serves one listener.
 type Server struct {
-	fallback *http.Server
-	paths    []string
+	fallback         *http.Server
+	paths            []string
+	maxConnectionAge time.Duration
 	// ctx is the parent of the contexts of all requests.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -40,10 +42,34 @@ type Server struct {
 
 // NewServer returns a Server for uploads to paths. It uses the Handler, ConnState, ErrorLog,
 // ReadHeaderTimeout, ReadTimeout and IdleTimeout of fallback, all of which must be set.
-func NewServer(fallback *http.Server, paths []string) *Server {
-	s := &Server{fallback: fallback, paths: paths, connections: map[*connection]struct{}{}}
+// The response to an upload closes a connection that is near maxConnectionAge, unless that is 0.
+func NewServer(fallback *http.Server, paths []string, maxConnectionAge time.Duration) *Server {
+	closeExpiredConnections(fallback, paths)
+	s := &Server{fallback: fallback, paths: paths, maxConnectionAge: maxConnectionAge, connections: map[*connection]struct{}{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
+}
+
+type expiryKey struct{}
+
+// closeExpiredConnections applies the expiry of a passedSocket to the uploads that fallback serves.
+func closeExpiredConnections(fallback *http.Server, paths []string) {
+	handler, deriveContext := fallback.Handler, fallback.ConnContext
+	fallback.ConnContext = func(ctx context.Context, socket net.Conn) context.Context {
+		if deriveContext != nil {
+			ctx = deriveContext(ctx, socket)
+		}
+		if passed, isPassed := socket.(*passedSocket); isPassed {
+			ctx = context.WithValue(ctx, expiryKey{}, passed.expiry)
+		}
+		return ctx
+	}
+	fallback.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if expiry, _ := r.Context().Value(expiryKey{}).(platform.ConnectionExpiry); expiry.HasPassed() && slices.Contains(paths, r.URL.Path) {
+			w.Header().Set("Connection", "close")
+		}
+		handler.ServeHTTP(w, r)
+	})
 }
 
 // Serve is http.Server.Serve.
@@ -66,7 +92,7 @@ func (s *Server) Serve(listener net.Listener) error {
 }
 
 func (s *Server) startConnection(socket net.Conn, passed *passedListener) {
-	c := &connection{server: s, socket: socket}
+	c := &connection{server: s, socket: socket, expiry: platform.NewConnectionExpiry(s.maxConnectionAge)}
 	s.mutex.Lock()
 	isRefused := s.isShuttingDown
 	if !isRefused {
@@ -177,6 +203,7 @@ func (l *passedListener) Close() (err error) {
 type passedSocket struct {
 	net.Conn
 	reader *bufio.Reader
+	expiry platform.ConnectionExpiry
 }
 
 func (s *passedSocket) Read(destination []byte) (int, error) {

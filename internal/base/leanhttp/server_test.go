@@ -28,6 +28,7 @@ const (
 	headerTimeout = 10 * time.Second
 	readTimeout   = 30 * time.Second
 	idleTimeout   = 2 * time.Minute
+	maxAge        = time.Hour
 )
 
 var testPaths = []string{"/upload"}
@@ -62,7 +63,7 @@ func startServer(t *testing.T) (server *Server, dial func() net.Conn) {
 	network := simnet.New(1).AddHost("a").NewEnv(vfs.NewMem()).Network
 	listener, err := network.Listen(t.Context(), "a:80")
 	require.NoError(t, err)
-	server = NewServer(newFallback(), testPaths)
+	server = NewServer(newFallback(), testPaths, maxAge)
 	result := make(chan error)
 	go func() { result <- server.Serve(listener) }()
 	t.Cleanup(func() {
@@ -132,6 +133,28 @@ func TestRequestsOfOneConnection(t *testing.T) {
 				time.Sleep(resetDelay)
 			})
 		}
+	}
+}
+
+func TestUploadClosesItsConnectionByTheMaximumAge(t *testing.T) {
+	const chunkedUpload = uploadHead + "Transfer-Encoding: chunked\r\n\r\n4\r\nbody\r\n0\r\n\r\n"
+	for request, expectsClose := range map[string]bool{upload: true, chunkedUpload: true, "GET /other HTTP/1.1\r\nHost: a\r\n\r\n": false} {
+		synctest.Test(t, func(t *testing.T) {
+			_, dial := startServer(t)
+			socket, start, isClosed := dial(), time.Now(), false
+			for reader := bufio.NewReader(socket); !isClosed && time.Since(start) < 2*maxAge; {
+				time.Sleep(time.Second)
+				_, err := io.WriteString(socket, request)
+				require.NoError(t, err)
+				response, err := http.ReadResponse(reader, nil)
+				require.NoError(t, err)
+				require.NoError(t, response.Body.Close())
+				isClosed = response.Close
+			}
+			if age := time.Since(start); isClosed != expectsClose || isClosed && (age < maxAge/3 || age > maxAge+2*time.Second) {
+				t.Errorf("the connection of %q is closed: %t, after %v; expected %t and a third of %v or more", request, isClosed, age, expectsClose, maxAge)
+			}
+		})
 	}
 }
 

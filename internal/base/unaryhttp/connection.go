@@ -16,6 +16,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/torvik/tombline/internal/base/platform"
 )
 
 const (
@@ -42,6 +44,7 @@ const (
 type connection struct {
 	server *Server
 	socket net.Conn
+	expiry platform.ConnectionExpiry
 	// link is socket with its read buffer and TLS.
 	link io.ReadWriter
 	// ctx ends when the connection closes.
@@ -76,7 +79,7 @@ type connection struct {
 
 func newConnection(s *Server, socket net.Conn) *connection {
 	c := &connection{
-		server: s, socket: socket, streams: map[uint32]*stream{}, idleSince: time.Now(),
+		server: s, socket: socket, expiry: platform.NewConnectionExpiry(s.MaxConnectionAge), streams: map[uint32]*stream{}, idleSince: time.Now(),
 		receiveWindow: receiveWindow{availableBytes: windowBytes}, sendWindow: defaultWindowBytes, peerWindowSize: defaultWindowBytes,
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())

@@ -43,6 +43,8 @@ type Server struct {
 	IOTimeout time.Duration
 	// IdleTimeout closes a connection without a stream.
 	IdleTimeout time.Duration
+	// MaxConnectionAge, unless 0, is the age by which a response sends GOAWAY.
+	MaxConnectionAge time.Duration
 	// ConnState, unless nil, is as in http.Server.
 	ConnState func(net.Conn, http.ConnState)
 	Logger    *slog.Logger

@@ -46,11 +46,14 @@ func runWithServer(t *testing.T, test func(f *fixture)) {
 	})
 }
 
-func runOnNetwork(t *testing.T, network platform.Network, address string, test func(f *fixture)) {
+func runOnNetwork(t *testing.T, network platform.Network, address string, test func(f *fixture), configure ...func(*unaryhttp.Server)) {
 	listener, err := network.Listen(t.Context(), address)
 	require.NoError(t, err)
 	f := &fixture{T: t, network: network, address: listener.Addr().String(), unblock: make(chan struct{})}
 	server := &unaryhttp.Server{Handler: f, IOTimeout: 30 * time.Second, IdleTimeout: time.Minute, Logger: slog.New(slog.DiscardHandler)}
+	for _, apply := range configure {
+		apply(server)
+	}
 	served := make(chan error)
 	go func() { served <- server.Serve(listener) }()
 	defer func() {
@@ -251,6 +254,32 @@ func TestGRPCClientMayRetryAfterPanic(t *testing.T) {
 		defer client.Close()
 		if err := client.Invoke(f.Context(), "/service/panic", new(emptypb.Empty), new(emptypb.Empty)); status.Code(err) != codes.Canceled {
 			f.Errorf("error is %v, expected the code Canceled, which OTLP exporters retry", err)
+		}
+	})
+}
+
+func TestGRPCClientLosesNoCallToTheMaximumAge(t *testing.T) {
+	var connectionCount atomic.Int32
+	runOnNetwork(t, platform.NewSystemEnv().Network, "127.0.0.1:0", func(f *fixture) {
+		client, err := grpc.NewClient(f.address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+		require.NoError(f, err)
+		defer client.Close()
+		for deadline := time.Now().Add(time.Minute); connectionCount.Load() < 5; {
+			if err := client.Invoke(f.Context(), "/service/method", new(emptypb.Empty), new(emptypb.Empty)); err != nil || time.Now().After(deadline) {
+				f.Fatalf("a call on connection %d returned %v, expected success on 5 connections", connectionCount.Load(), err)
+			}
+		}
+	}, func(server *unaryhttp.Server) {
+		server.MaxConnectionAge = 10 * time.Millisecond
+		server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Content-Type", "application/grpc")
+			w.Header().Set(http.TrailerPrefix+"Grpc-Status", "0")
+			_, _ = io.Copy(w, r.Body)
+		})
+		server.ConnState = func(_ net.Conn, state http.ConnState) {
+			if state == http.StateNew {
+				connectionCount.Add(1)
+			}
 		}
 	})
 }

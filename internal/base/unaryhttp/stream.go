@@ -205,7 +205,7 @@ func (s *stream) runHandler() {
 		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		if httpguts.HeaderValuesContainsToken(s.header["Connection"], "close") {
+		if httpguts.HeaderValuesContainsToken(s.header["Connection"], "close") || c.expiry.HasPassed() {
 			delete(s.header, "Connection")
 			c.drainLocked() // GOAWAY precedes the response, so that the retry takes a new connection.
 		}

@@ -110,7 +110,7 @@ func startFixture(t testing.TB, env platform.Env, config Config) *fixture {
 	listener, server := f.listen(), leanhttp.NewServer(&http.Server{
 		Handler: f.mux, ConnState: func(net.Conn, http.ConnState) {}, ErrorLog: log.Default(),
 		ReadHeaderTimeout: readTimeout, ReadTimeout: readTimeout, IdleTimeout: time.Minute,
-	}, ListHTTPPaths())
+	}, ListHTTPPaths(), 0)
 	go func() { _ = server.Serve(listener) }()
 	f.baseURL = "http://" + listener.Addr().String()
 	f.client = &http.Client{Transport: &http.Transport{
