@@ -414,6 +414,16 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/SettingsChange"}}}}
         "409": {description: "A lower value lacks confirm, storage nodes are too few, or the configuration is pending.", content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/cluster/safe-to-stop:
+    post:
+      operationId: checkStop
+      tags: [Cluster]
+      summary: Say whether reads and writes would continue without some nodes or zones
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/StopRequest"}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/StopCheck"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/cluster/finalize-upgrade:
     post:
       operationId: finalizeUpgrade
@@ -1141,6 +1151,18 @@ components:
         ledger_missing: {type: boolean}
         cluster_version: {type: integer}
         settings: {$ref: "#/components/schemas/Settings"}
+    StopRequest:
+      type: object
+      properties:
+        nodes: {type: array, items: {type: string}, description: Names or IDs}
+        zones: {type: array, items: {type: string}}
+    StopCheck:
+      type: object
+      required: [is_safe, node_count, reasons]
+      properties:
+        is_safe: {type: boolean}
+        node_count: {type: integer, description: The number of selected nodes}
+        reasons: {type: array, items: {type: string}}
     ClusterVersion:
       type: object
       required: [cluster_version]

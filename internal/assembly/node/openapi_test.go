@@ -214,6 +214,7 @@ func (c *apiChecker) checkErasures() {
 		c.t.Errorf("the progress of the readers is %+v, expected %+v", actual, expected)
 	}
 	c.callOperation("GET /api/v1/erasures/{id}/receipt", "", 409, id)
+	c.callOperation("POST /api/v1/cluster/safe-to-stop", fmt.Sprintf(`{"nodes": [%q]}`, blocked.Blockers[0].NodeID), 200)
 	c.callOperation("POST /api/v1/nodes/{id}/decommission", `{"disk_destroyed": true, "disk_fate": "destroyed", "disk_encrypted": true, "attested_by": "ops"}`, 200, blocked.Blockers[0].NodeID)
 	time.Sleep(5 * time.Second)
 	c.callOperation("GET /api/v1/erasures/{id}/receipt", "", 200, id)

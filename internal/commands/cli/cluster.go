@@ -23,6 +23,7 @@ func newClusterCommand() *cobra.Command {
 			Example: "  tombline cluster status --json", Args: cobra.NoArgs, RunE: command.RunE,
 		},
 		newSettingsCommand(options),
+		newSafeToStopCommand(options),
 		newFinalizeUpgradeCommand(options),
 		newDecommissionCommand(options),
 		newRecoverCommand(options),

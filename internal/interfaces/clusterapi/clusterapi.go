@@ -21,7 +21,9 @@ import (
 
 const (
 	maxBodyBytes = 4 << 10
-	readTimeout  = 5 * time.Second
+	// maxStopRequestBytes holds the names of 1,000 nodes.
+	maxStopRequestBytes = 256 << 10
+	readTimeout         = 5 * time.Second
 	// writeTimeout includes the wait until a node that has just failed counts as down.
 	writeTimeout = 15 * time.Second
 )
@@ -33,6 +35,7 @@ func Register(mux *api.Mux, controlClient *control.Client) {
 	h := handlers{client: controlClient}
 	mux.Handle("GET /api/v1/cluster", api.ScopeAny, h.getCluster)
 	mux.Handle("POST /api/v1/cluster/settings", api.ScopeAdmin, h.changeSettings)
+	mux.Handle("POST /api/v1/cluster/safe-to-stop", api.ScopeAdmin, h.checkStop)
 	mux.Handle("POST /api/v1/cluster/finalize-upgrade", api.ScopeAdmin, h.finalizeUpgrade)
 	mux.Handle("POST /api/v1/nodes/{id}/decommission", api.ScopeAdmin, h.decommissionNode)
 	mux.Handle("POST /api/v1/partitions/{id}/recover", api.ScopeAdmin, h.recoverPartition)
@@ -65,6 +68,14 @@ func (h handlers) changeSettings(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return forward(h, w, r, controller.ChangeSettingsMethod, &request)
+}
+
+func (h handlers) checkStop(w http.ResponseWriter, r *http.Request) error {
+	var request client.StopRequest
+	if err := api.DecodeJSON(w, r, maxStopRequestBytes, &request); err != nil {
+		return err
+	}
+	return forward(h, w, r, controller.CheckStopMethod, &request)
 }
 
 func (h handlers) finalizeUpgrade(w http.ResponseWriter, r *http.Request) error {

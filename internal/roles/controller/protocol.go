@@ -49,6 +49,7 @@ var (
 // The calls of the HTTP API.
 var (
 	DescribeMethod          = transport.NewMethod[struct{}, client.Cluster]("controller.describe")
+	CheckStopMethod         = transport.NewMethod[client.StopRequest, client.StopCheck]("controller.check_stop")
 	DecommissionMethod      = transport.NewMethod[DecommissionRequest, client.Node]("controller.decommission")
 	RecoverMethod           = transport.NewMethod[RecoverRequest, client.Recovery]("controller.recover")
 	SetPartitionCountMethod = transport.NewMethod[client.PartitionCount, client.PartitionCount]("controller.set_partition_count")

@@ -118,6 +118,7 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	handle(s, ReadIngestRulesMethod, (*leadership).readIngestRules)
 	handle(s, SetTokenLimitMethod, (*leadership).setTokenLimit)
 	handle(s, SetServiceDropMethod, (*leadership).setServiceDrop)
+	handle(s, CheckStopMethod, (*leadership).checkStop)
 	handle(s, FinalizeUpgradeMethod, (*leadership).finalizeUpgrade)
 	handle(s, catalog.ReadDeltaMethod, (*leadership).readLayoutDelta)
 	reachMethod.Handle(t, s.handleReach)
