@@ -80,6 +80,7 @@ func NewClient(env platform.Env, controlClient *control.Client, agent *membershi
 
 // Close stops the goroutines of c. Call it before closing the tombstone set.
 func (c *Client) Close() {
+	c.Links.Close()
 	c.HeadReader.Close()
 	c.Syncer.Close()
 }

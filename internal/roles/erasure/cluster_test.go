@@ -91,6 +91,8 @@ type testCluster struct {
 	finder  fakeFinder
 	// markerCallCount counts the calls with pending markers that the controllers have received.
 	markerCallCount atomic.Int64
+	// provisionalDelay is the time.Duration that precedes each commit of provisional entries.
+	provisionalDelay atomic.Int64
 	// controllerRoles, unless nil, replaces cluster.AllRoles.
 	controllerRoles []cluster.Role
 	// addedRetention applies to the nodes that start later.
@@ -132,6 +134,9 @@ func (c *testCluster) startNode(index int, fs vfs.FS, directory string) *testNod
 	n.env.ObserveStep = func(name string, isFinished bool) {
 		if name == "erasure.settle_markers" && !isFinished {
 			c.markerCallCount.Add(1)
+		}
+		if name == "erasure.add_provisional" && !isFinished {
+			time.Sleep(time.Duration(c.provisionalDelay.Load()))
 		}
 	}
 	identity := must(membership.OpenIdentity(n.env, directory))

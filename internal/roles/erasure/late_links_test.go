@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -121,6 +122,36 @@ func TestDelegateGroupsMarkersAndRespondsAfterTheirCommit(t *testing.T) {
 			c.startNode(index, disk, "/data")
 		}
 	})
+}
+
+func TestSlowLeaderGetsFewerCallsWithMarkers(t *testing.T) {
+	// The first cluster has no delegates, and each node has up to 8 calls in flight.
+	for nodeCount, maxConcurrentCount := range map[int]int64{4: 4 * 8, 12: 4} {
+		runCluster(t, nodeCount, func(t *testing.T, c *testCluster) {
+			const traceCount, sendPeriod = 1000, 10 * time.Second
+			c.nodes[0].waitForCompletion(c.nodes[0].erase("user.id", "r-1"))
+			for phase, delay := range []time.Duration{time.Second, 5 * time.Second, 0} {
+				c.provisionalDelay.Store(int64(delay))
+				c.markerCallCount.Store(0)
+				var senders sync.WaitGroup
+				var failureCount atomic.Int64
+				for trace := range traceCount {
+					senders.Go(func() {
+						if c.nodes[trace%nodeCount].commitTraces(phase*traceCount+trace, 1) != nil {
+							failureCount.Add(1)
+						}
+					})
+					time.Sleep(sendPeriod / traceCount)
+				}
+				senders.Wait()
+				if delay > 0 && c.markerCallCount.Load() > maxConcurrentCount*int64(2+sendPeriod/min(delay, 4*time.Second)) || delay <= time.Second && failureCount.Load() > 0 {
+					t.Errorf("with %d nodes and commits of %s, %d of %d batches fail and the controllers get %d calls, expected at most %d at a time",
+						nodeCount, delay, failureCount.Load(), traceCount, c.markerCallCount.Load(), maxConcurrentCount)
+				}
+				time.Sleep(3 * delay)
+			}
+		})
+	}
 }
 
 func TestProvisionalEntriesStayUntilTheirSearchAcrossFailover(t *testing.T) {

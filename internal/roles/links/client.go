@@ -18,5 +18,8 @@ type Client struct {
 // NewClient returns the client of the node to which syncer and heads belong, and lets that node serve as a delegate.
 // maxDirectCallCount is that of cluster.CallDelegates.
 func NewClient(controlClient *control.Client, t *transport.Transport, view cluster.View, syncer *ledgersync.Syncer, heads *ledgersync.HeadReader, maxDirectCallCount int) *Client {
-	return &Client{control: controlClient, syncer: syncer, heads: heads, markers: newMarkerForwarder(controlClient, t, view, maxDirectCallCount)}
+	return &Client{control: controlClient, syncer: syncer, heads: heads, markers: startMarkerForwarder(controlClient, t, view, maxDirectCallCount)}
 }
+
+// Close stops the goroutines of c.
+func (c *Client) Close() { c.markers.close() }

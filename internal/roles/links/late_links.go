@@ -34,12 +34,15 @@ type lateLinkResolver struct {
 	*Searcher
 	provisional   *provisionalQueue
 	searchLimiter *rate.Limiter
-	markers       markerQueue
+	markers       *markerQueue
 }
 
 func newLateLinkResolver(searcher *Searcher) *lateLinkResolver {
 	limiter := rate.NewLimiter(rate.Every(searchInterval), searchBurstCount)
-	return &lateLinkResolver{Searcher: searcher, searchLimiter: limiter, provisional: &provisionalQueue{Searcher: searcher, searchLimiter: limiter}}
+	return &lateLinkResolver{
+		Searcher: searcher, searchLimiter: limiter, markers: newMarkerQueue(),
+		provisional: &provisionalQueue{Searcher: searcher, searchLimiter: limiter, markers: newMarkerQueue()},
+	}
 }
 
 // CommitLinkTombstones returns nil once no read can return a record that the pending markers of encodedRows link (I14).

@@ -9,13 +9,17 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/links/provisional"
 )
 
 // In a large cluster, the pending markers of all nodes pass through one or two levels of delegates, so that no node
-// gets the calls of more than about 16 others. A delegate has one call in flight, and responds only with its result (I14).
+// gets the calls of more than about 16 others. A delegate responds only with the response of the leader (I14).
+//
+// Each level of a node has a fixed number of calls in flight, and groups the markers that arrive meanwhile. A call
+// is repeated only if its callee fails or answers no ping. So a slow leader or delegate gets fewer calls, and never more.
 
 const (
 	maxDelegateLevelCount = 2
@@ -24,11 +28,12 @@ const (
 	childFactor = 2
 	// A cluster of fewer than minDelegatedNodeCount has hardly a node that is no controller.
 	minDelegatedNodeCount = 5
-	// After its element of forwardTimeouts, a level calls the leader itself, and uses the next delegate for suspicionPeriod.
+	// A node has maxBatchCallCount calls in flight for its own batches, which then rarely wait for one. A delegate has one.
+	maxBatchCallCount = 8
+	// After a failure, a node uses the next of successorCount delegates for suspicionPeriod.
+	successorCount  = 3
 	suspicionPeriod = 10 * time.Second
 )
-
-var forwardTimeouts = [maxDelegateLevelCount]time.Duration{250 * time.Millisecond, 150 * time.Millisecond}
 
 // markerForwarder is both the user and the provider of delegates on one node.
 type markerForwarder struct {
@@ -36,51 +41,97 @@ type markerForwarder struct {
 	transport          *transport.Transport
 	view               cluster.View
 	maxDirectCallCount int
-	// levels is indexed by the markersRequest.Level that a delegate receives.
-	levels [maxDelegateLevelCount]delegateLevel
+	// queues and suspicions are indexed by the markersRequest.Level of the calls for them.
+	queues [1 + maxDelegateLevelCount]*markerQueue
 
-	// mutex guards the fields below, and the suspicions of levels.
-	mutex sync.Mutex
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	// mutex guards the fields below.
+	mutex      sync.Mutex
+	suspicions [maxDelegateLevelCount]suspicion
 	// candidates is the result of listCandidates for candidatesMap, and has this node at localIndex.
 	candidates    []cluster.NodeID
 	localIndex    int
 	candidatesMap *cluster.Map
 }
 
-// delegateLevel is the state of a node as a delegate of one level, and as a user of those.
-type delegateLevel struct {
-	queue markerQueue
-	// callLock is held from the wait for nextCallAt, which it guards, to the end of the call.
-	callLock   platform.Semaphore
-	nextCallAt time.Time
-	// skippedCount delegates have failed, the last one at failedAt.
+// suspicion states that skippedCount delegates have failed, the last one at failedAt.
+type suspicion struct {
 	skippedCount int
 	failedAt     time.Time
 }
 
-func newMarkerForwarder(controlClient *control.Client, t *transport.Transport, view cluster.View, maxDirectCallCount int) *markerForwarder {
-	f := &markerForwarder{control: controlClient, transport: t, view: view, maxDirectCallCount: cmp.Or(maxDirectCallCount, cluster.DefaultMaxDirectCallCount)}
-	for index := range f.levels {
-		f.levels[index].callLock = platform.NewSemaphore(1)
+func startMarkerForwarder(controlClient *control.Client, t *transport.Transport, view cluster.View, maxDirectCallCount int) *markerForwarder {
+	ctx, cancel := context.WithCancel(context.Background())
+	f := &markerForwarder{control: controlClient, transport: t, view: view, maxDirectCallCount: cmp.Or(maxDirectCallCount, cluster.DefaultMaxDirectCallCount), cancel: cancel}
+	for level := range f.queues {
+		f.queues[level] = newMarkerQueue()
 	}
 	forwardMarkersMethod.Handle(t, f.handleForward)
+	for range maxBatchCallCount {
+		f.goroutines.Go(func() { f.runCalls(ctx, 0) })
+	}
+	for level := range uint8(maxDelegateLevelCount) {
+		f.goroutines.Go(func() { f.runCalls(ctx, level+1) })
+	}
 	return f
 }
 
-// commitMarkers is a call of resolveMarkersMethod. After a failure of the delegate, the leader may get the entries twice.
+func (f *markerForwarder) close() {
+	f.cancel()
+	f.goroutines.Wait()
+}
+
+// commitMarkers is a call of resolveMarkersMethod for a batch of this node.
 func (f *markerForwarder) commitMarkers(ctx context.Context, request *markersRequest) (*markersResponse, error) {
-	if delegate, skippedCount := f.selectDelegate(request.Level); delegate != 0 && !request.IsResent {
-		forwardContext, cancel := context.WithTimeout(ctx, forwardTimeouts[request.Level])
-		response, err := forwardMarkersMethod.Call(forwardContext, f.transport, transport.To(delegate), request)
-		if cancel(); err == nil || ctx.Err() != nil {
+	if request.IsResent {
+		return control.Call(ctx, f.control, resolveMarkersMethod, request)
+	}
+	response, err := f.queues[0].submitRequest(ctx, request)
+	return &response, err
+}
+
+func (f *markerForwarder) handleForward(ctx context.Context, _ cluster.NodeID, request *markersRequest) (*markersResponse, error) {
+	if request.Level == maxDelegateLevelCount {
+		return nil, errMalformedMarkers
+	}
+	response, err := f.queues[request.Level+1].submitRequest(ctx, request)
+	return &response, err
+}
+
+// runCalls makes one call with level after another. Each has its own timeout, so the oldest batch of a group does not fail the others.
+func (f *markerForwarder) runCalls(ctx context.Context, level uint8) {
+	for queue := f.queues[level]; queue.waitForGroup(ctx) == nil; {
+		group := queue.completeGroup(func(entries provisional.Entries) (markersResponse, error) {
+			ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
+			defer cancel()
+			response, err := f.sendRequest(ctx, &markersRequest{Level: level, Entries: entries})
+			return *cmp.Or(response, new(markersResponse)), err
+		})
+		if level > 0 {
+			_ = platform.Sleep(ctx, group.getPause())
+		}
+	}
+}
+
+// sendRequest calls the leader only if the level has no delegate, or all have failed. The leader may get the entries twice.
+func (f *markerForwarder) sendRequest(ctx context.Context, request *markersRequest) (*markersResponse, error) {
+	for range successorCount {
+		delegate, skippedCount := f.selectDelegate(request.Level)
+		if delegate == 0 {
+			break
+		}
+		response, err := forwardMarkersMethod.Call(transport.WithFailover(ctx), f.transport, transport.To(delegate), request)
+		if err == nil || status.Is(err, status.Overloaded) {
 			return response, err
 		}
+		// A delegate that responds too late may be cut off from the controllers.
 		f.mutex.Lock()
-		f.levels[request.Level].skippedCount, f.levels[request.Level].failedAt = skippedCount+1, time.Now()
+		f.suspicions[request.Level] = suspicion{(skippedCount + 1) % successorCount, time.Now()}
 		f.mutex.Unlock()
-		if request.Level == 0 {
-			// If the leader is what has failed, its successor gets one call from each node, and not one for each batch.
-			return f.handleForward(ctx, 0, &markersRequest{Level: maxDelegateLevelCount - 1, Entries: request.Entries})
+		if ctx.Err() != nil {
+			return nil, err
 		}
 	}
 	return control.Call(ctx, f.control, resolveMarkersMethod, request)
@@ -103,7 +154,7 @@ func (f *markerForwarder) selectDelegate(level uint8) (delegate cluster.NodeID, 
 	if level == maxDelegateLevelCount {
 		return 0, 0
 	}
-	current, state := f.view.Map(), &f.levels[level]
+	current, state := f.view.Map(), &f.suspicions[level]
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.candidatesMap != current {
@@ -122,9 +173,10 @@ func (f *markerForwarder) selectDelegate(level uint8) (delegate cluster.NodeID, 
 	if level == 0 {
 		index += counts[1]
 	}
-	for index += state.skippedCount * stride; index < len(f.candidates); index += stride {
-		if !f.view.IsDown(f.candidates[index]) {
-			return f.candidates[index], state.skippedCount
+	for step := range successorCount {
+		skippedCount = (state.skippedCount + step) % successorCount
+		if delegate = f.candidates[(index+skippedCount*stride)%len(f.candidates)]; !f.view.IsDown(delegate) {
+			return delegate, skippedCount
 		}
 	}
 	return 0, 0
@@ -144,36 +196,4 @@ func listCandidates(current *cluster.Map) (candidates []cluster.NodeID) {
 		}
 	}
 	return candidates
-}
-
-// handleForward adds request to the next group. The first request of a group makes the call, and fails the others if it ends early.
-func (f *markerForwarder) handleForward(ctx context.Context, _ cluster.NodeID, request *markersRequest) (*markersResponse, error) {
-	if request.Level == maxDelegateLevelCount {
-		return nil, errMalformedMarkers
-	}
-	level := &f.levels[request.Level]
-	group, isFirst, err := level.queue.addRequest(request)
-	if err != nil {
-		return nil, err
-	}
-	if isFirst {
-		f.forwardGroup(ctx, level, request.Level+1)
-	}
-	response, err := group.waitForResponse(ctx)
-	return &response, err
-}
-
-// forwardGroup completes the next group of level, after the previous one and its pause.
-func (f *markerForwarder) forwardGroup(ctx context.Context, level *delegateLevel, sentLevel uint8) {
-	if err := level.callLock.Acquire(ctx); err != nil {
-		level.queue.completeGroup(func(provisional.Entries) (markersResponse, error) { return markersResponse{}, err })
-		return
-	}
-	defer level.callLock.Release()
-	_ = platform.Sleep(ctx, time.Until(level.nextCallAt)) // The call reports the end of ctx.
-	group := level.queue.completeGroup(func(entries provisional.Entries) (markersResponse, error) {
-		response, err := f.commitMarkers(ctx, &markersRequest{Level: sentLevel, Entries: entries})
-		return *cmp.Or(response, new(markersResponse)), err
-	})
-	level.nextCallAt = time.Now().Add(group.getPause())
 }

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/roles/links/provisional"
 )
@@ -29,66 +28,76 @@ type markerGroup struct {
 	err      error
 }
 
+// getPause returns the time from the response of g to the start of the next group.
+func (g *markerGroup) getPause() time.Duration { return cyclePause + time.Duration(g.level)*levelPause }
+
 // markerQueue holds the group whose processing has not started.
 type markerQueue struct {
-	mutex   sync.Mutex
-	next    *markerGroup
-	changed platform.Notifier
+	mutex sync.Mutex
+	next  *markerGroup
+	// added wakes one consumer.
+	added chan struct{}
 }
+
+func newMarkerQueue() *markerQueue { return &markerQueue{added: make(chan struct{}, 1)} }
 
 // submitRequest adds request to the next group, and returns the result of that group. The group continues if ctx ends.
 func (q *markerQueue) submitRequest(ctx context.Context, request *markersRequest) (markersResponse, error) {
-	group, _, err := q.addRequest(request)
+	group, err := q.addRequest(request)
 	if err != nil {
 		return markersResponse{}, err
 	}
-	return group.waitForResponse(ctx)
-}
-
-func (g *markerGroup) waitForResponse(ctx context.Context) (markersResponse, error) {
 	select {
-	case <-g.done:
-		return g.response, g.err
+	case <-group.done:
+		return group.response, group.err
 	case <-ctx.Done():
 		return markersResponse{}, ctx.Err()
 	}
 }
 
-// getPause returns the time from the response of g to the start of the next group.
-func (g *markerGroup) getPause() time.Duration { return cyclePause + time.Duration(g.level)*levelPause }
-
-// addRequest sets isFirst if request starts the group.
-func (q *markerQueue) addRequest(request *markersRequest) (_ *markerGroup, isFirst bool, _ error) {
+func (q *markerQueue) addRequest(request *markersRequest) (*markerGroup, error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if isFirst = q.next == nil; isFirst {
+	if q.next == nil {
 		q.next = &markerGroup{done: make(chan struct{})}
-		q.changed.Notify()
 	}
 	if count := q.next.entries.Count(); count >= maxGroupEntryCount {
-		return nil, false, status.Errorf(status.Overloaded, "%d traces of erased subjects are waiting already", count)
+		return nil, status.Errorf(status.Overloaded, "%d traces of erased subjects are waiting already", count)
 	}
 	q.next.entries, q.next.level = append(q.next.entries, request.Entries...), max(q.next.level, request.Level)
-	return q.next, isFirst, nil
+	select {
+	case q.added <- struct{}{}:
+	default:
+	}
+	return q.next, nil
 }
 
-// waitForGroup returns nil once the only consumer of q may call completeGroup, unless ctx has ended.
+// waitForGroup returns nil once q has a group, unless ctx has ended.
 func (q *markerQueue) waitForGroup(ctx context.Context) error {
-	_ = q.changed.WaitUntil(ctx, func() bool {
-		q.mutex.Lock()
-		defer q.mutex.Unlock()
-		return q.next != nil
-	})
+	for !q.hasGroup() && ctx.Err() == nil {
+		select {
+		case <-q.added:
+		case <-ctx.Done():
+		}
+	}
 	return ctx.Err()
 }
 
-// completeGroup takes the next group, gives it the result of process, and returns it.
+func (q *markerQueue) hasGroup() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.next != nil
+}
+
+// completeGroup takes the next group, gives it the result of process, and returns it. It returns nil if another consumer has taken it.
 func (q *markerQueue) completeGroup(process func(provisional.Entries) (markersResponse, error)) *markerGroup {
 	q.mutex.Lock()
 	group := q.next
 	q.next = nil
 	q.mutex.Unlock()
-	group.response, group.err = process(group.entries)
-	close(group.done)
+	if group != nil {
+		group.response, group.err = process(group.entries)
+		close(group.done)
+	}
 	return group
 }

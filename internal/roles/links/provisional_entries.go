@@ -39,7 +39,7 @@ const (
 type provisionalQueue struct {
 	*Searcher
 	searchLimiter *rate.Limiter
-	markers       markerQueue
+	markers       *markerQueue
 	added         platform.Notifier
 	// searchedRows is the buffer of resolveOldestEntries.
 	searchedRows []record.Row
@@ -70,7 +70,7 @@ func (q *provisionalQueue) runCommits(ctx context.Context) {
 			q.added.Notify()
 			return markersResponse{Witnessed: state.Epoch, Head: q.Ledger.Head()}, nil
 		})
-		if group.level > 0 {
+		if group != nil && group.level > 0 {
 			nextCommitAt, expectsBurstUntil = time.Now().Add(group.getPause()), time.Time{}
 		}
 	}
