@@ -31,6 +31,8 @@ const (
 	lastingBucketCount = 16
 	// The reports of a collector reflect the loss of a leadership after reportLag.
 	reportLag = 6 * time.Second
+	// A new leader is late for up to takeoverDuration with the backlog, the retries and the unbuilt ranges of its predecessor.
+	takeoverDuration = 8 * time.Second
 
 	// At saturation, the backlog of the senders gathers at one leader after another, whose peers would do no better. The CPU
 	// time of such a collector over cpuRatePeriod is within equalCPUFactor of the median. It also has a standing queue, or
@@ -56,6 +58,8 @@ type delayState struct {
 	// The current episode has lateCount late buckets, from firstLate to lastLate.
 	firstLate, lastLate time.Time
 	lateCount           int
+	// tookOverAt is when the node last reported a leadership that another had.
+	tookOverAt time.Time
 	// lastSurplus and lastLeading are when the node last led more than its share of the partitions, and any.
 	lastSurplus, lastLeading                    time.Time
 	delayedUntil, stalledUntil, overloadedUntil time.Time
@@ -120,7 +124,7 @@ func (d *delayState) addLateBucket(now, start time.Time, isProbe bool) {
 		if d.lateCount >= lastingBucketCount {
 			d.overloadedUntil = now.Add(overloadHoldTime)
 		}
-	case now.Before(d.saturatedUntil) && now.After(d.delayedUntil) && !isStalled:
+	case (now.Before(d.saturatedUntil) || now.Sub(d.tookOverAt) < takeoverDuration) && now.After(d.delayedUntil) && !isStalled:
 		d.lateCount = 0
 	case isProbe || d.lastLate.Sub(d.firstLate) >= minEpisodeDuration: // A probe delay is the mean of several seconds.
 		if sinceHold := now.Sub(d.delayedUntil); sinceHold > maxDelayedHoldTime {

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -210,6 +211,51 @@ func TestBacklogThatMovesAmongLeadersDelaysNoCollector(t *testing.T) {
 			return usualLatency
 		}); actual >= 0 {
 			t.Errorf("node 1 is delayed after %v", actual)
+		}
+	})
+}
+
+// reportTakeover lets node 1 report that it has been elected in place of the leader of a partition, and returns that node.
+func (m *delayModel) reportTakeover(t *testing.T) (replaced cluster.NodeID) {
+	partitions := m.current.clusterMap.Partitions
+	partition := partitions[slices.IndexFunc(partitions, func(partition cluster.Partition) bool {
+		return partition.ID != 0 && hasLogReplica(&partition, 1) && partition.GetPreferredNode() != 1
+	})]
+	for term, id := range []cluster.NodeID{partition.GetPreferredNode(), 1} {
+		report := &cluster.Report{Serving: true, Leaders: []cluster.LeaderReport{{Partition: partition.ID, Term: uint64(time.Now().Unix()) + uint64(term), HasReplacedLeader: id == 1}}}
+		if hasElection := m.liveness.recordHeartbeat(m.current.clusterMap, id, &HeartbeatRequest{Boot: 1, Report: report}); hasElection != (id == 1) {
+			t.Fatalf("the heartbeat of node %d shows an election: %t", id, hasElection)
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return partition.GetPreferredNode()
+}
+
+func TestReplacedLeaderGetsNoLeadershipUntilItsNextHeartbeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newDelayModel(t)
+		m.runFor(t, 10*time.Second, getUsualLatency)
+		replaced := m.reportTakeover(t)
+		if condition := m.getCondition(replaced); !condition.Slow || condition.Down {
+			t.Errorf("the replaced leader has %+v, expected it slow and not down", condition)
+		}
+		if m.runFor(t, time.Second, getUsualLatency); m.getCondition(replaced).Slow {
+			t.Error("the replaced leader is still slow after its heartbeat")
+		}
+	})
+}
+
+func TestBacklogOfATakeoverDelaysNoCollector(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newDelayModel(t)
+		m.runFor(t, 5*time.Second, getUsualLatency)
+		m.reportTakeover(t)
+		getLatency := newStutter(time.Second, time.Second)
+		if m.runFor(t, 4*time.Second, getLatency) >= 0 || m.runFor(t, 10*time.Second, getUsualLatency) >= 0 {
+			t.Fatal("a backlog of 4 s has delayed the new leader")
+		}
+		if m.reportTakeover(t); m.runFor(t, takeoverDuration+5*time.Second, getLatency) < 0 {
+			t.Error("a new leader that stays late is not delayed")
 		}
 	})
 }

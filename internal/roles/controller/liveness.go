@@ -205,8 +205,10 @@ func (l *liveness) recordHeartbeat(clusterMap *cluster.Map, id cluster.NodeID, r
 				continue
 			}
 		}
-		if report.HasReplacedLeader && hint.node != id && hint.node != 0 {
-			l.getContactLocked(hint.node).replacedAt, hasElection = time.Now(), true
+		if hint.node != id && hint.node != 0 && report.Term > hint.term {
+			if c.delay.tookOverAt = time.Now(); report.HasReplacedLeader {
+				l.getContactLocked(hint.node).replacedAt, hasElection = time.Now(), true
+			}
 		}
 		// A new leadership would otherwise send every leader to every node.
 		if hint.node != id && (hint.node != 0 || id != partition.GetPreferredNode()) {
