@@ -1,6 +1,7 @@
 package prometheus
 
 import (
+	"encoding/binary"
 	"math"
 
 	"github.com/prometheus/common/model"
@@ -69,12 +70,13 @@ func readNumberPoint(point []byte) (number float64) {
 
 // appendSamples appends the samples of the data point row.
 func appendSamples(samples []sample, row *record.Row) ([]sample, error) {
-	point, first, flagsNumber := row.Rest, len(samples), numberFlags
+	point, first, flags := row.Rest, len(samples), uint64(0)
 	add := func(c component, number float64) { samples = append(samples, sample{component: c, value: number}) }
 	switch row.Kind {
 	case record.MetricGauge, record.MetricSum:
 		return append(samples, sample{value: readNumberPoint(point)}), nil
 	case record.MetricSummary:
+		flags = findScalar(point, numberFlags)
 		add(component{suffix: suffixSum}, findDouble(point, pointSum))
 		add(component{suffix: suffixCount}, float64(findScalar(point, pointCount)))
 		for field := range wire.Fields(point) {
@@ -83,27 +85,36 @@ func appendSamples(samples []sample, row *record.Row) ([]sample, error) {
 			}
 		}
 	case record.MetricHistogram:
-		flagsNumber = histogramFlags
-		if sum, found := wire.FindField(point, pointSum); found {
-			add(component{suffix: suffixSum}, math.Float64frombits(sum.Scalar))
+		var count float64
+		var counts, bounds []byte
+		for field := range wire.Fields(point) {
+			switch field.Tag.Number() {
+			case pointSum:
+				add(component{suffix: suffixSum}, math.Float64frombits(field.Scalar))
+			case pointCount:
+				count = float64(field.Scalar)
+			case histogramCounts:
+				counts = field.Payload
+			case histogramBounds:
+				bounds = field.Payload
+			case histogramFlags:
+				flags = field.Scalar
+			}
 		}
-		count, cumulativeCount := float64(findScalar(point, pointCount)), uint64(0)
 		add(component{suffix: suffixCount}, count)
-		counts, bounds := wire.FindPayload(point, histogramCounts), wire.FindPayload(point, histogramBounds)
+		var cumulativeCount uint64
 		for ; len(counts) >= 8 && len(bounds) >= 8; counts, bounds = counts[8:], bounds[8:] {
-			bucketCount, _ := wire.ReadNumber(counts, wire.Fixed64)
-			boundBits, _ := wire.ReadNumber(bounds, wire.Fixed64)
-			cumulativeCount += bucketCount
-			if bound := math.Float64frombits(boundBits); !math.IsInf(bound, 1) {
+			cumulativeCount += binary.LittleEndian.Uint64(counts)
+			if bound := math.Float64frombits(binary.LittleEndian.Uint64(bounds)); !math.IsInf(bound, 1) {
 				add(component{suffixBucket, model.BucketLabel, bound}, float64(cumulativeCount))
 			}
 		}
 		add(component{suffixBucket, model.BucketLabel, math.Inf(1)}, count)
 	case record.MetricExponentialHistogram:
-		flagsNumber = histogramFlags
+		flags = findScalar(point, histogramFlags)
 		samples = append(samples, sample{histogram: convertExponentialHistogram(point)})
 	}
-	isStale := findScalar(point, flagsNumber)&flagNoRecordedValue != 0
+	isStale := flags&flagNoRecordedValue != 0
 	for index := first; index < len(samples); index++ {
 		if current := &samples[index]; isStale {
 			current.value, current.histogram = math.Float64frombits(value.StaleNaN), nil

@@ -14,6 +14,7 @@ import (
 	"github.com/torvik/tombline/internal/interfaces/compat"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/execute"
 	"github.com/torvik/tombline/internal/roles/query/expression"
 	"github.com/torvik/tombline/internal/stores/segment"
 )
@@ -102,23 +103,44 @@ type dataPoint struct {
 	time    uint64
 	samples []sample
 
-	row     *record.Row
-	targets *memo[target]
+	row        *record.Row
+	translator *labelTranslator
 	// shared is what the series of the point have in common, if hasShared is set.
 	shared    labels.Labels
 	hasShared bool
 }
 
-func (p *dataPoint) findTarget() target {
-	return p.targets.find(func() (target, int) { return translateResource(p.row.Resource), 2 * len(p.row.Resource) }, p.row.Resource)
-}
-
 // buildLabels returns the labels of the series of c.
 func (p *dataPoint) buildLabels(c component) labels.Labels {
-	if !p.hasShared {
-		p.shared, p.hasShared = p.findTarget().translateAttributes(p.row.Attributes), true
+	t := p.translator
+	if t.builder.Reset(p.shared); !p.hasShared {
+		// The only series of most points needs no copy of what they share.
+		if t.startPoint(p.row); len(p.samples) > 1 {
+			p.shared, p.hasShared = t.builder.Labels(), true
+			t.builder.Reset(p.shared)
+		}
 	}
-	return c.buildLabels(p.family.name, p.shared)
+	c.setLabels(t.builder, p.family.name)
+	return t.builder.Labels()
+}
+
+// labelTranslator remembers the labels of the resources and attribute lists of one scan.
+type labelTranslator struct {
+	targets    memo[target]
+	attributes memo[[]labels.Label]
+	builder    *labels.Builder
+}
+
+func (t *labelTranslator) findTarget(resource []byte) target {
+	return t.targets.find(func() (target, int) { return translateResource(resource), 2 * len(resource) }, resource)
+}
+
+// startPoint gives t.builder the labels that all the series of the data point row have.
+func (t *labelTranslator) startPoint(row *record.Row) {
+	resource := t.findTarget(row.Resource)
+	t.builder.Reset(resource.labels)
+	setLabels(t.builder, t.attributes.find(func() ([]labels.Label, int) { return translateAttributes(row.Attributes), 4 * len(row.Attributes) }, row.Attributes))
+	resource.setIdentity(t.builder)
 }
 
 // selector reads the data points whose series may match.
@@ -159,10 +181,10 @@ func (s *selector) matchName(name string) bool {
 // each. visit must still apply matchLabels.
 func (s *selector) scan(ctx context.Context, visit func(*dataPoint) error) error {
 	var (
-		families memo[*family]
-		targets  memo[target]
-		sources  memo[*source]
-		point    dataPoint
+		families   memo[*family]
+		translator = &labelTranslator{builder: labels.NewBuilder(labels.EmptyLabels())}
+		sources    memo[*source]
+		point      dataPoint
 	)
 	newSource := func() (*source, int) {
 		return &source{bindings: make([]binding, 0, len(point.samples))}, sourceBytes + len(point.samples)*bindingBytes
@@ -171,8 +193,8 @@ func (s *selector) scan(ctx context.Context, visit func(*dataPoint) error) error
 	// Without the labels of the resource, one data point stands for all of target_info.
 	needsInfo, needsOneInfo := s.matchName(targetInfo) && !s.readsOnlyKeys, s.omittedColumns&segment.ColumnResource != 0
 	visitInfo := func(row *record.Row) error {
-		point = dataPoint{family: info, time: row.Time, samples: infoSamples, row: row, targets: &targets, hasShared: true}
-		resource := point.findTarget()
+		point = dataPoint{family: info, time: row.Time, samples: infoSamples, row: row, translator: translator, hasShared: true}
+		resource := translator.findTarget(row.Resource)
 		if !resource.hasInfo {
 			return nil
 		}
@@ -193,8 +215,18 @@ func (s *selector) scan(ctx context.Context, visit func(*dataPoint) error) error
 	var metric *family
 	var prefix [32]byte
 	var samples []sample
-	last := new(source)
-	err := main.scanRows(ctx, columns, false, func(row *record.Row) (err error) {
+	last, pointCount, maxPointCount := new(source), 0, s.request.large.scaleLimit(basePointCount)
+	visitPoint := func() (err error) {
+		if pointCount++; pointCount > maxPointCount {
+			return execute.NewTooManyRowsError(maxPointCount)
+		}
+		if samples, err = appendSamples(samples[:0], point.row); err != nil && !s.isDistinct {
+			return err
+		}
+		point.time, point.samples = point.row.Time, samples
+		return visit(&point)
+	}
+	err := main.scanRows(ctx, columns, false, func(row *record.Row) error {
 		if provesInfo && needsInfo {
 			if err := visitInfo(row); err != nil {
 				return err
@@ -217,17 +249,14 @@ func (s *selector) scan(ctx context.Context, visit func(*dataPoint) error) error
 		if hasPrevious = true; metric == nil {
 			return nil
 		}
-		if samples, err = appendSamples(samples[:0], row); err != nil && !s.isDistinct {
-			return err
-		}
-		point = dataPoint{family: metric, time: row.Time, samples: samples, row: row, targets: &targets}
 		// A sender reports its series in the same order each time, so the last successor mostly saves the search of a large map.
 		hash := sources.hashParts(prefix[:], row.Attributes)
 		if last.next == nil || last.nextHash != hash {
 			last.next, last.nextHash = sources.findHash(newSource, hash), hash
 		}
-		point.source, last = last.next, last.next
-		return visit(&point)
+		last = last.next
+		point = dataPoint{source: last, family: metric, row: row, translator: translator}
+		return query.ForEachPoint(row, visitPoint)
 	})
 	if err != nil || !needsInfo {
 		return err
@@ -257,7 +286,7 @@ func (s *selector) matchFamily(row *record.Row) *family {
 
 func (s *selector) scanRows(ctx context.Context, columns segment.Columns, isTargetInfo bool, visit func(*record.Row) error) error {
 	request := query.ScanRequest{Query: s.selection, Columns: columns, Distinct: s.isDistinct, BorrowsRows: true, MaxRowCount: s.request.large.scaleLimit(basePointCount)}
-	request.ReadsOnlyKeys, request.Keys = s.readsOnlyKeys, s.keys
+	request.ReadsOnlyKeys, request.Keys, request.PacksPoints = s.readsOnlyKeys, s.keys, !s.isDistinct && !isTargetInfo
 	request.Filters = buildFilters(s.request.View, s.matchers, isTargetInfo)
 	_, err := s.request.Engine.Scan(ctx, s.request.View, request, func(rows []record.Row) error {
 		for index := range rows {

@@ -25,10 +25,8 @@ const (
 
 // The field numbers in the OTLP message Metric and in its data.
 const (
-	metricDescription, metricUnit    = 2, 3
-	dataTemporality, dataIsMonotonic = 2, 3
-	// temporalityDelta is a value of dataTemporality.
-	temporalityDelta = 1
+	metricDescription, metricUnit = 2, 3
+	dataIsMonotonic               = 3
 )
 
 // family describes the metric of a data point.
@@ -49,10 +47,9 @@ type metadata struct {
 func translateMetric(row *record.Row) family {
 	metric := wire.FindPayload(row.Scope, 2)
 	data := wire.FindPayload(metric, int(row.Kind))
-	temporality, _ := wire.FindField(data, dataTemporality)
 	isMonotonic, _ := wire.FindField(data, dataIsMonotonic)
 	input := otlptranslator.Metric{Name: string(row.Name), Unit: string(wire.FindPayload(metric, metricUnit)), Type: otlptranslator.MetricTypeGauge}
-	result := family{isDelta: temporality.Scalar == temporalityDelta}
+	result := family{isDelta: row.IsDelta()}
 	result.metadata = metadata{model.MetricTypeGauge, string(wire.FindPayload(metric, metricDescription)), new(otlptranslator.UnitNamer).Build(input.Unit)}
 	switch row.Kind {
 	case record.MetricSum:
@@ -87,8 +84,8 @@ func translateKey(key string) string {
 // collisionSeparator joins the values of the attributes that have the same label.
 const collisionSeparator = ";"
 
-// setAttributes sets a label for each attribute of keyValueList.
-func setAttributes(builder *labels.Builder, keyValueList []byte) {
+// translateAttributes returns the label of each attribute of keyValueList. One with an empty value removes that of the resource.
+func translateAttributes(keyValueList []byte) (translated []labels.Label) {
 	type attribute struct{ label, key, value string }
 	attributes := make([]attribute, 0, 16)
 	record.ForEachAttribute(keyValueList, func(key []byte, value record.Value) bool {
@@ -101,9 +98,15 @@ func setAttributes(builder *labels.Builder, keyValueList []byte) {
 	var values []string
 	for index, current := range attributes {
 		if values = append(values, current.value); index+1 == len(attributes) || attributes[index+1].label != current.label {
-			builder.Set(current.label, strings.Join(values, collisionSeparator))
-			values = values[:0]
+			translated, values = append(translated, labels.Label{Name: current.label, Value: strings.Join(values, collisionSeparator)}), values[:0]
 		}
+	}
+	return translated
+}
+
+func setLabels(builder *labels.Builder, added []labels.Label) {
+	for _, label := range added {
+		builder.Set(label.Name, label.Value)
 	}
 }
 
@@ -132,7 +135,7 @@ func translateIdentity(resource []byte) (result target) {
 func translateResource(resource []byte) target {
 	result, attributes := translateIdentity(resource), record.ResourceAttributes(resource)
 	builder := labels.NewBuilder(labels.EmptyLabels())
-	setAttributes(builder, attributes)
+	setLabels(builder, translateAttributes(attributes))
 	result.setIdentity(builder)
 	result.labels = builder.Labels()
 	if result.labels.Has(model.JobLabel) || result.labels.Has(model.InstanceLabel) {
@@ -153,14 +156,6 @@ func (t target) setIdentity(builder *labels.Builder) {
 	}
 }
 
-// translateAttributes returns the labels that all the series of a data point have.
-func (t target) translateAttributes(keyValueList []byte) labels.Labels {
-	builder := labels.NewBuilder(t.labels)
-	setAttributes(builder, keyValueList)
-	t.setIdentity(builder)
-	return builder.Labels()
-}
-
 // component is one of the series of a data point.
 type component struct {
 	suffix string
@@ -169,10 +164,8 @@ type component struct {
 	bound float64
 }
 
-func (c component) buildLabels(familyName string, shared labels.Labels) labels.Labels {
-	builder := labels.NewBuilder(shared).Set(model.MetricNameLabel, familyName+c.suffix)
-	if c.label != "" {
+func (c component) setLabels(builder *labels.Builder, familyName string) {
+	if builder.Set(model.MetricNameLabel, familyName+c.suffix); c.label != "" {
 		builder.Set(c.label, strconv.FormatFloat(c.bound, 'f', -1, 64))
 	}
-	return builder.Labels()
 }

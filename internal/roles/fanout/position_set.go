@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"math"
 	"slices"
 
 	"github.com/torvik/tombline/internal/records/record"
@@ -24,7 +25,13 @@ func splitPosition(position record.Position) (key record.Position, lowBits uint3
 	return key, uint32(position.Offset)<<16 | position.Ordinal&0xFFFF
 }
 
+// RepeatablePosition is that of a row which a stream may deliver more than once. No record has it.
+var RepeatablePosition = record.Position{Ordinal: math.MaxUint32}
+
 func (s *positionSet) add(position record.Position) {
+	if position == RepeatablePosition {
+		return
+	}
 	key, lowBits := splitPosition(position)
 	s.addToGroup(key, lowBits)
 }

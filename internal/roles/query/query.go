@@ -128,6 +128,9 @@ type ScanRequest struct {
 	// ReadsOnlyKeys lets Distinct compare only those attributes of the Resource and the record that have one of Keys.
 	ReadsOnlyKeys bool
 	Keys          []expression.Key
+	// PacksPoints lets one row stand for the cumulative data points of a series; see ForEachPoint. After a failover they may
+	// be delivered again. Columns has the symbols, Kind, Attributes and Rest, and MaxRowCount counts such a row once.
+	PacksPoints bool
 	// BorrowsRows makes the rows valid only during their visit, which saves their allocation.
 	BorrowsRows bool
 	// TraceClass needs ColumnTraceID.

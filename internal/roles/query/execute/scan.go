@@ -135,7 +135,9 @@ func (s *scan) run(ctx context.Context) error {
 		if s.program.Selection.DistinctKey != nil {
 			return s.streamDistinct(ctx)
 		}
-		read = s.stream
+		if read = s.stream; task.Stream.PacksPoints && s.program.Selection.Projection != nil {
+			read = s.streamPackedPoints
+		}
 	case plan.OperationWindows:
 		return s.listWindows()
 	default:
@@ -345,44 +347,52 @@ func (s *scan) stream(ctx context.Context, plans []plannedPart) error {
 			evaluator  = s.program.NewEvaluator()
 			matches    []record.Row
 			classifier store.Classifier
-			// frames holds those of one turn, which share a write.
-			frames []byte
 		)
-		return worker{
-			process: func(index int, buffer *store.PageBuffer) error {
-				read := pages[index].plan.ReadPage
-				if s.program.Selection.DistinctKey != nil {
-					read = func(ref store.PageRef, buffer *store.PageBuffer) ([]record.Row, error) {
-						return pages[index].plan.ReadDistinctRows(ref, buffer, &classifier)
-					}
+		return s.newStreamWorker(func(index int, buffer *store.PageBuffer) ([]record.Row, error) {
+			read := pages[index].plan.ReadPage
+			if s.program.Selection.DistinctKey != nil {
+				read = func(ref store.PageRef, buffer *store.PageBuffer) ([]record.Row, error) {
+					return pages[index].plan.ReadDistinctRows(ref, buffer, &classifier)
 				}
-				rows, err := s.readPage(pages, index, buffer, read)
-				evaluator.BeginPage()
-				matches = matches[:0]
-				for rowIndex := range rows {
-					if row := &rows[rowIndex]; s.program.Task.Stream.TraceClass.Contains(&row.TraceID) && evaluator.MatchRow(row) {
-						matches = append(matches, rows[rowIndex])
-					}
+			}
+			rows, err := s.readPage(pages, index, buffer, read)
+			evaluator.BeginPage()
+			matches = matches[:0]
+			for rowIndex := range rows {
+				if row := &rows[rowIndex]; s.program.Task.Stream.TraceClass.Contains(&row.TraceID) && evaluator.MatchRow(row) {
+					matches = append(matches, rows[rowIndex])
 				}
-				if task := s.program.Task; task.Stream.Distinct {
-					matches = s.sent.retainNew(matches, task.Stream.Columns)
-				}
-				if err == nil && len(matches) > 0 {
-					frames = appendRowFrame(frames, matches)
-				}
-				return err
-			},
-			isFull: func() bool { return len(frames) >= streamWriteBytes },
-			endTurn: func(ctx context.Context) (err error) {
-				if len(frames) > 0 {
-					err = s.writer.writeBytes(ctx, frames)
-				}
-				// It could otherwise keep the memory of a large record.
-				if frames = frames[:0]; cap(frames) > rowFrameBytes {
-					frames = nil
-				}
-				return err
-			},
-		}
+			}
+			if task := s.program.Task; task.Stream.Distinct {
+				matches = s.sent.retainNew(matches, task.Stream.Columns)
+			}
+			return matches, err
+		})
 	})
+}
+
+// newStreamWorker returns the worker that sends what read returns for each page.
+func (s *scan) newStreamWorker(read func(index int, buffer *store.PageBuffer) ([]record.Row, error)) worker {
+	// frames holds those of one turn, which share a write.
+	var frames []byte
+	return worker{
+		process: func(index int, buffer *store.PageBuffer) error {
+			rows, err := read(index, buffer)
+			if err == nil && len(rows) > 0 {
+				frames = appendRowFrame(frames, rows)
+			}
+			return err
+		},
+		isFull: func() bool { return len(frames) >= streamWriteBytes },
+		endTurn: func(ctx context.Context) (err error) {
+			if len(frames) > 0 {
+				err = s.writer.writeBytes(ctx, frames)
+			}
+			// It could otherwise keep the memory of a large record.
+			if frames = frames[:0]; cap(frames) > rowFrameBytes {
+				frames = nil
+			}
+			return err
+		},
+	}
 }

@@ -38,7 +38,7 @@ func (e *Engine) Scan(ctx context.Context, view *tombstone.View, request query.S
 		return query.Coverage{}, err
 	}
 	task.Stream = plan.StreamOptions{Columns: request.Columns, Distinct: request.Distinct, ReadsOnlyKeys: request.ReadsOnlyKeys, Keys: request.Keys}
-	task.TraceIDs, task.Stream.TraceClass = request.TraceIDs, request.TraceClass
+	task.TraceIDs, task.Stream.TraceClass, task.Stream.PacksPoints = request.TraceIDs, request.TraceClass, request.PacksPoints
 	var (
 		visitLock = platform.NewSemaphore(1)
 		rowCount  int
@@ -48,7 +48,7 @@ func (e *Engine) Scan(ctx context.Context, view *tombstone.View, request query.S
 		visitLock.AcquireUninterruptibly()
 		defer visitLock.Release()
 		if rowCount += len(rows); visitErr == nil && request.MaxRowCount > 0 && rowCount > request.MaxRowCount {
-			visitErr = status.Errorf(status.LimitExceeded, "the query matches more than %d records: narrow the time range or add filters", request.MaxRowCount)
+			visitErr = NewTooManyRowsError(request.MaxRowCount)
 		}
 		if visitErr == nil {
 			visitErr = visit(rows)
@@ -60,6 +60,11 @@ func (e *Engine) Scan(ctx context.Context, view *tombstone.View, request query.S
 		stream.Call = (&scanClient{transport: e.transport, task: task, borrowsRows: request.BorrowsRows}).streamRows
 		return e.coordinator.RunStream(ctx, stream, pinned, partitions)
 	})
+}
+
+// NewTooManyRowsError returns the error of a scan that exceeds its MaxRowCount.
+func NewTooManyRowsError(maxRowCount int) error {
+	return status.Errorf(status.LimitExceeded, "the query matches more than %d records: narrow the time range or add filters", maxRowCount)
 }
 
 // newStream returns the interactive stream of task.

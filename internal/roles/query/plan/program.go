@@ -95,6 +95,9 @@ func (p *Program) addProjection(listsDurations bool) {
 			projection.Phase = task.Count.StepOrigin % projection.Step
 		}
 		p.Selection.Projection = projection
+	case task.Operation == OperationStream && task.Stream.PacksPoints:
+		p.Selection.Projection = p.NewProjection()
+		p.Selection.Projection.ListsPoints = true
 	case task.Operation == OperationStream && task.Stream.Distinct:
 		if p.Selection.Projection = p.NewProjection(); task.Signal == record.Metrics {
 			p.Selection.Projection.AppendRest = AppendPointLayout

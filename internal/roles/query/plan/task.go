@@ -78,6 +78,7 @@ type StreamOptions struct {
 	Distinct      bool             `json:"distinct,omitempty"`
 	ReadsOnlyKeys bool             `json:"reads_only_keys,omitempty"`
 	Keys          []expression.Key `json:"keys,omitempty"`
+	PacksPoints   bool             `json:"packs_points,omitempty"`
 	TraceClass    query.TraceClass `json:"trace_class,omitzero"`
 	// UnneededOffsets, unless nil, has for each partition the offset through which a copy may have dropped
 	// its rows. A copy that has dropped more then fails, as does a shard that has expired or is lost.

@@ -32,6 +32,8 @@ type Projection struct {
 	Step, Phase uint64
 	// ListsDurations takes the duration out of the class, and into Classifier.Durations.
 	ListsDurations bool
+	// ListsPoints takes Row.Rest out of the class, and with the time into Classifier.Points.
+	ListsPoints bool
 	// AppendRest, unless nil, appends what is read of the Row.Rest of a row with kind.
 	AppendRest func(dst []byte, kind int32, rest []byte) []byte
 }
@@ -40,7 +42,7 @@ func (p *Projection) canClassify(columns page.Columns) bool {
 	if p.ListsDurations {
 		columns &^= page.ColumnDuration
 	}
-	if p.AppendRest != nil {
+	if p.AppendRest != nil || p.ListsPoints {
 		columns &^= page.ColumnRest
 	}
 	return columns&^(classifiedColumns|page.ColumnTime|page.ColumnPosition) == 0
@@ -54,6 +56,8 @@ type Classifier struct {
 	FirstNewClass int
 	// Durations has the record.Row.SpanDuration for each of Classes, with Projection.ListsDurations.
 	Durations []uint64
+	// Points has an element for each of Classes, with Projection.ListsPoints. It is valid as long as the rows.
+	Points []Point
 
 	// slots is an open-addressing table.
 	slots      []classSlot
@@ -63,6 +67,12 @@ type Classifier struct {
 	scratch []byte
 	// scan is that of the last call of ReadDistinctRows.
 	scan *Scan
+}
+
+// Point is what differs between the data points of one series.
+type Point struct {
+	Time uint64
+	Rest []byte
 }
 
 // classSlot is free if hash is 0.
@@ -210,7 +220,7 @@ func (s *Scan) classifyRows(buffer *PageBuffer, c *Classifier, columns page.Colu
 	decoded := columns &^ (page.ColumnAttributes | page.ColumnPosition | page.ColumnTime)
 	// Only an end beyond the highest time makes the duration depend on the start.
 	needsStart := projection.ListsDurations && p.Entry.MaxTime+p.Entry.MaxDuration < p.Entry.MaxTime
-	if projection.Step > 0 || needsStart {
+	if projection.Step > 0 || needsStart || projection.ListsPoints {
 		decoded |= page.ColumnTime
 	}
 	if err := s.file.DecodeSelectedRows(p, decoded, selected); err != nil {
@@ -231,10 +241,17 @@ func (s *Scan) classifyRows(buffer *PageBuffer, c *Classifier, columns page.Colu
 	}
 	addValues(page.ColumnKind, func(r *page.Row) uint64 { return uint64(r.Kind) })
 	addValues(page.ColumnStatus, func(r *page.Row) uint64 { return uint64(r.Status) })
-	addValues(page.ColumnRest, func(r *page.Row) uint64 {
-		c.scratch = projection.AppendRest(c.scratch[:0], r.Kind, p.GetText(r.Rest))
-		return maphash.Bytes(classSeed, c.scratch)
-	})
+	if projection.ListsPoints {
+		c.Points = encoding.Resize(c.Points, len(selected))
+		for position, row := range selected {
+			c.Points[position] = Point{p.Rows[row].Time, p.GetText(p.Rows[row].Rest)}
+		}
+	} else {
+		addValues(page.ColumnRest, func(r *page.Row) uint64 {
+			c.scratch = projection.AppendRest(c.scratch[:0], r.Kind, p.GetText(r.Rest))
+			return maphash.Bytes(classSeed, c.scratch)
+		})
+	}
 	if step, phase := projection.Step, projection.Phase; step > 0 {
 		addValues(page.ColumnTime, func(r *page.Row) uint64 {
 			if r.Time < phase {
