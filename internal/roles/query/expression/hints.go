@@ -59,7 +59,7 @@ func (c *Condition) getRequiredString() []byte {
 
 // newAttributeHint requires c.needsAttribute.
 func (c *Condition) newAttributeHint() scan.AttributeHint {
-	return scan.AttributeHint{Keys: c.listPrefixes(), Value: c.getRequiredString(), IsNested: c.searchesNested, Match: func(key, anyValue []byte) bool {
+	return scan.AttributeHint{Keys: c.listPrefixes(), Value: c.getRequiredString(), IsNested: c.searchesNested, ReadsKey: newKeyTest([]*Accessor{&c.Accessor}), Match: func(key, anyValue []byte) bool {
 		remainder, isPrefix := cutKey(c.key.Name, key, c.key.IsLabel)
 		if !isPrefix {
 			return false

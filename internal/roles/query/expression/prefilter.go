@@ -2,12 +2,10 @@ package expression
 
 import (
 	"bytes"
-	"math/bits"
 	"regexp/syntax"
 	"slices"
 	"unicode"
 	"unicode/utf8"
-	"unsafe"
 
 	"github.com/torvik/tombline/internal/stores/segment/encoding"
 )
@@ -97,31 +95,11 @@ func (l literal) equals(text []byte) bool {
 	return bytes.Equal(l.text, text) || l.ignoresCase && bytes.EqualFold(l.text, text)
 }
 
-// findIn returns the first position of l in text from start on, or -1. It compares three bytes of l at eight positions
-// at a time. bytes.Index cannot ignore case, and is slower where the first byte is common.
+// findIn returns the first position of l in text from start on, or -1.
 func (l literal) findIn(text []byte, start int) int {
-	const lowBits, highBits, caseBits = 0x0101010101010101, 0x8080808080808080, 0x2020202020202020
-	middle, last := len(l.text)/2, len(l.text)-1
-	firstBytes, middleBytes, lastBytes := lowBits*uint64(l.text[0]), lowBits*uint64(l.text[middle]), lowBits*uint64(l.text[last])
-	for data, end := unsafe.SliceData(text), len(text)-last-8; start <= end; start += 8 {
-		var candidates uint64
-		// This loop has no call, so its values stay in registers.
-		for ; ; start += 8 {
-			differences := ((encoding.LoadWord(data, start) ^ firstBytes) | (encoding.LoadWord(data, start+middle) ^ middleBytes) | (encoding.LoadWord(data, start+last) ^ lastBytes)) &^ caseBits
-			if candidates = (differences - lowBits) &^ differences & highBits; candidates != 0 || start+8 > end {
-				break
-			}
-		}
-		for ; candidates != 0; candidates &= candidates - 1 {
-			if position := start + bits.TrailingZeros64(candidates)/8; l.equals(text[position : position+last+1]) {
-				return position
-			}
-		}
-	}
-	for ; start+last < len(text); start++ {
-		if (text[start]^l.text[0])&^0x20 == 0 && l.equals(text[start:start+last+1]) {
+	for ; ; start++ {
+		if start = encoding.FindCandidate(text, l.text, start); start < 0 || l.equals(text[start:start+len(l.text)]) {
 			return start
 		}
 	}
-	return -1
 }

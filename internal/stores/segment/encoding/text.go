@@ -20,6 +20,8 @@ const (
 	// minHuffmanBytes is the size below which building the table costs more CPU
 	// time than the few saved bytes are worth.
 	minHuffmanBytes = 2048
+	// A reader fills a table of 2^huffmanTableBits entries for each text, which has only a few thousand bytes.
+	huffmanTableBits = 10
 )
 
 // textCodec compresses with MinLZ, then entropy-codes the result. Unlike a zstd
@@ -47,7 +49,7 @@ func (c *textCodec) AppendText(dst, text []byte) []byte {
 		if c.huffman == nil {
 			c.huffman = &huff0.Scratch{}
 		}
-		c.huffman.Reuse, c.huffman.WantLogLess = huff0.ReusePolicyNone, 4
+		c.huffman.Reuse, c.huffman.WantLogLess, c.huffman.TableLog = huff0.ReusePolicyNone, 4, huffmanTableBits
 		// An error means that entropy coding does not pay.
 		if coded, _, err := huff0.Compress4X(stored, c.huffman); err == nil {
 			return codec.AppendSized(AppendCount(AppendCount(dst, mode|textHuffman), len(stored)), coded)

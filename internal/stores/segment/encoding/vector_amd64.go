@@ -90,3 +90,9 @@ func addVectorStrings(e *StringEncoder, values [][]byte) int
 //
 //go:noescape
 func copyVectorStrings(dst, text *byte, values []Span) (count, size int)
+
+// findVectorProbes returns the first position in text at which the bytes at the distances 0, middle and last, ORed with the highest
+// byte of probes, equal its other three, or len(text). That is a positive multiple of probeVectorBytes, and last more bytes are readable.
+//
+//go:noescape
+func findVectorProbes(text []byte, middle, last int, probes uint32) int

@@ -340,3 +340,48 @@ done:
 	MOVQ R11, size+48(FP)
 	VZEROUPPER
 	RET
+
+// func findVectorProbes(text []byte, middle, last int, probes uint32) int
+TEXT ·findVectorProbes(SB), NOSPLIT, $0-56
+	MOVQ         text_base+0(FP), SI
+	MOVQ         text_len+8(FP), CX
+	MOVQ         middle+24(FP), R8
+	MOVQ         last+32(FP), R9
+	MOVL         probes+40(FP), AX
+	VMOVD        AX, X4
+	VPBROADCASTB X4, Y0
+	VPSRLD       $8, X4, X4
+	VPBROADCASTB X4, Y1
+	VPSRLD       $8, X4, X4
+	VPBROADCASTB X4, Y2
+	VPSRLD       $8, X4, X4
+	VPBROADCASTB X4, Y3
+	ADDQ         SI, R8
+	ADDQ         SI, R9
+	XORL         AX, AX
+
+loop:
+	VPOR      (SI)(AX*1), Y3, Y4
+	VPOR      (R8)(AX*1), Y3, Y5
+	VPOR      (R9)(AX*1), Y3, Y6
+	VPCMPEQB  Y0, Y4, Y4
+	VPCMPEQB  Y1, Y5, Y5
+	VPCMPEQB  Y2, Y6, Y6
+	VPAND     Y5, Y4, Y4
+	VPAND     Y6, Y4, Y4
+	VPMOVMSKB Y4, DX
+	TESTL     DX, DX
+	JNZ       found
+	ADDQ      $32, AX
+	CMPQ      AX, CX
+	JB        loop
+	JMP       done
+
+found:
+	BSFL DX, DX
+	ADDQ DX, AX
+
+done:
+	VZEROUPPER
+	MOVQ AX, ret+48(FP)
+	RET

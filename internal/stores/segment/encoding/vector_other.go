@@ -16,3 +16,5 @@ func unpackVectors([]uint64, []byte, uint64, uint) { panic("no vector instructio
 func addVectorStrings(*StringEncoder, [][]byte) int { panic("no vector instructions") }
 
 func copyVectorStrings(_, _ *byte, _ []Span) (count, size int) { panic("no vector instructions") }
+
+func findVectorProbes([]byte, int, int, uint32) int { panic("no vector instructions") }

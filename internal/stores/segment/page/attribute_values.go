@@ -28,16 +28,47 @@ func (a *AttributeValues) GetRowIndexes(row uint16) []uint64 {
 	return a.Indexes[s.Start:s.End]
 }
 
-// SumWeights prepares GetRowWeight. weights has an element for each of a.Values. One pass over
-// all rows has no branch, while a loop for each row ends unpredictably.
-func (a *AttributeValues) SumWeights(weights []uint64) {
-	a.sums = encoding.Resize(a.sums, len(a.Indexes)+1)
-	sums, total := a.sums[1:][:len(a.Indexes)], uint64(0)
-	for position, index := range a.Indexes {
+// SumWeights prepares GetRowWeight and GetRowIndexes, after DecodeAttributeValues. weights has an element for each
+// of p.Stored.Values. One pass over all rows has no branch, while a loop for each row ends unpredictably.
+func (p *Page) SumWeights(weights []uint64) error {
+	a, d := &p.Stored, codec.Decoder{Data: p.Stored.references}
+	a.sums = encoding.Resize(a.sums, int(a.ends[len(a.ends)-1])+1)
+	a.sums[0] = 0
+	if a.hasIndexes {
+		sumIndexes(a.sums[1:], a.Indexes, weights)
+		return nil
+	}
+	a.Indexes = encoding.ReadIntegers(&d, a.Indexes, len(a.sums)-1)
+	if d.Failed || !resolveAndSum(a.sums[1:], a.Indexes, weights) {
+		d.Fail()
+	}
+	a.hasIndexes = !d.Failed
+	return checkAttributeColumn(&d)
+}
+
+func sumIndexes(sums, indexes, weights []uint64) {
+	var total uint64
+	for position, index := range indexes[:len(sums)] {
 		total += weights[index]
 		sums[position] = total
 	}
-	a.sums[0] = 0
+}
+
+// resolveAndSum turns references into indexes, and is sumIndexes for those. It reports whether they are valid.
+//
+//go:noinline
+func resolveAndSum(sums, references, weights []uint64) bool {
+	var total, newCount uint64
+	references = references[:len(sums)]
+	for position := range sums {
+		index := encoding.ResolveReference(references[position], &newCount)
+		if index >= uint64(len(weights)) {
+			return false
+		}
+		total += weights[index]
+		references[position], sums[position] = index, total
+	}
+	return true
 }
 
 // GetRowWeight returns the sum of the weights of the elements of row.
@@ -59,7 +90,7 @@ func (p *Page) DecodeAttributeValues() error {
 	return checkAttributeColumn(&d)
 }
 
-// DecodeAttributeIndexes sets p.Stored.Indexes, after DecodeAttributeValues.
+// DecodeAttributeIndexes sets p.Stored.Indexes, after DecodeAttributeValues, as SumWeights does.
 func (p *Page) DecodeAttributeIndexes() error {
 	d := codec.Decoder{Data: p.Stored.references}
 	p.Stored.decodeIndexes(&d)

@@ -433,3 +433,9 @@ func (p *Page) ReadSymbolIDs(column int) []uint64 {
 	}
 	return nil
 }
+
+// CanHaveInlineSymbol reports whether a row of p may store its value of a symbol column in the page.
+func (p *Page) CanHaveInlineSymbol(column int) bool {
+	d := codec.Decoder{Data: p.Columns[column]}
+	return d.ReadUvarint() == 0 // The column starts with its least ID.
+}

@@ -17,6 +17,8 @@ import (
 const (
 	// maxClassCount, and the rows of one page, bound a Classifier to about 2 MiB.
 	maxClassCount = 1 << 15
+	// Below one selected row for sparseRowDivisor stored values, only the attributes of those rows are hashed.
+	sparseRowDivisor = 8
 	// classifiedColumns have few distinct values.
 	classifiedColumns = page.SymbolColumns | page.ColumnKind | page.ColumnStatus | page.ColumnAttributes
 )
@@ -147,6 +149,7 @@ func hashAttributes(list []byte, readsKey func(key []byte) bool) (hash uint64) {
 type symbolHashes struct {
 	allocate sync.Once
 	hashes   []atomic.Uint64
+	uniformity
 }
 
 func (s *Scan) hashSymbol(column int, value []byte) uint64 {
@@ -182,36 +185,60 @@ func (s *Scan) addAttributeHashes(buffer *PageBuffer, selected []uint16, hashes 
 	if err := s.file.DecodeAttributeValues(p); err != nil {
 		return err
 	}
+	valueCount, readsKey := len(p.Stored.Values), s.selection.Projection.ReadsRecordKey
+	if len(selected)*sparseRowDivisor < valueCount {
+		return addSparseAttributeHashes(p, readsKey, selected, hashes)
+	}
 	// The sum of the weights of a row has the number of its attributes that are read, and the index of an only one.
 	const countBits = 16
-	valueCount := len(p.Stored.Values)
 	buffer.valueResults = encoding.Resize(buffer.valueResults, 2*valueCount)
+	clear(buffer.valueResults)
 	results, weights, isAnyRead := buffer.valueResults[:valueCount], buffer.valueResults[valueCount:], false
+	keys := keyTestCache{text: p.Text, readsKey: readsKey}
 	for index, value := range p.Stored.Values {
-		if results[index], weights[index] = hashAttributes(p.GetText(value), s.selection.Projection.ReadsRecordKey), 0; results[index] != 0 {
+		if !keys.canRead(value) {
+			continue
+		}
+		if results[index] = hashAttributes(p.GetText(value), readsKey); results[index] != 0 {
 			weights[index], isAnyRead = uint64(index)<<countBits|1, true
 		}
 	}
 	if !isAnyRead {
 		return nil
 	}
-	if err := p.DecodeAttributeIndexes(); err != nil {
+	if err := p.SumWeights(weights); err != nil {
 		return err
 	}
-	p.Stored.SumWeights(weights)
 	for position, row := range selected {
 		if weight := p.Stored.GetRowWeight(row); weight%(1<<countBits) <= 1 {
 			hashes[position] += results[weight>>countBits]
 			continue
 		}
-		// A polynomial keeps the order, which decides among duplicate keys.
 		var hash uint64
 		for _, index := range p.Stored.GetRowIndexes(row) {
-			hash = hash*(bits.RotateLeft64(results[index], 32)|1) + results[index]
+			hash = appendAttributeHash(hash, results[index])
 		}
 		hashes[position] += hash
 	}
 	return nil
+}
+
+// appendAttributeHash is a polynomial, which keeps the order that decides among duplicate keys. A value of 0 changes nothing.
+func appendAttributeHash(hash, value uint64) uint64 {
+	return hash*(bits.RotateLeft64(value, 32)|1) + value
+}
+
+// addSparseAttributeHashes is addAttributeHashes for rows that use few of the values of p.
+func addSparseAttributeHashes(p *page.Page, readsKey func(key []byte) bool, selected []uint16, hashes []uint64) error {
+	err := p.DecodeAttributeIndexes()
+	for position := 0; err == nil && position < len(selected); position++ {
+		var hash uint64
+		for _, index := range p.Stored.GetRowIndexes(selected[position]) {
+			hash = appendAttributeHash(hash, hashAttributes(p.GetText(p.Stored.Values[index]), readsKey))
+		}
+		hashes[position] += hash
+	}
+	return err
 }
 
 // classifyRows sets c for the rows selected, and returns the first row of each new class. It requires the read lock.
@@ -223,12 +250,26 @@ func (s *Scan) classifyRows(buffer *PageBuffer, c *Classifier, columns page.Colu
 	if projection.Step > 0 || needsStart || projection.ListsPoints {
 		decoded |= page.ColumnTime
 	}
+	// Most projections read a key that no resource has.
+	var commonHash uint64
+	if columns&page.ColumnResource != 0 && projection.ReadsResourceKey != nil {
+		commonHash = s.symbolHashes[page.SymbolResource].findCommonResult(s.file, p, page.SymbolResource, len(selected), func(value []byte) uint64 {
+			return s.hashSymbol(page.SymbolResource, value)
+		})
+	}
+	if commonHash != 0 {
+		decoded, columns = decoded&^page.ColumnResource, columns&^page.ColumnResource
+	}
 	if err := s.file.DecodeSelectedRows(p, decoded, selected); err != nil {
 		return nil, err
 	}
 	c.hashes = encoding.Resize(c.hashes, len(selected))
 	hashes := c.hashes
-	clear(hashes)
+	if clear(hashes); commonHash != 0 {
+		for position, hash := 0, combineHashes(0, commonHash); position < len(hashes); position++ {
+			hashes[position] = hash
+		}
+	}
 	for column := range page.SymbolColumnCount {
 		if columns&(1<<column) != 0 {
 			s.addSymbolHashes(p, column, selected, hashes)

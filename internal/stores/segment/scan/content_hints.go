@@ -14,6 +14,8 @@ const maxSearchedBodyBytes = 1 << 20
 type AttributeHint struct {
 	// Match runs once for each distinct attribute of a page, from any goroutine, under the read lock.
 	Match func(key, anyValue []byte) bool
+	// ReadsKey, unless nil, accepts every key that Match does.
+	ReadsKey func(key []byte) bool
 	// Keys, unless nil, has every key that Match accepts.
 	Keys []string
 	// Value, unless nil, is a text that each attribute which can make a row pass has, at some depth, as a string or as bytes in base64.
@@ -66,8 +68,9 @@ func (s *Scan) retainByAttribute(buffer *PageBuffer, filter *attributeFilter, se
 			return nil, err
 		}
 		buffer.valueResults = encoding.Resize(buffer.valueResults, len(p.Stored.Values))
+		keys := keyTestCache{text: p.Text, readsKey: filter.ReadsKey}
 		for index, value := range p.Stored.Values {
-			if buffer.valueResults[index] = 0; filter.matchList(p.GetText(value)) {
+			if buffer.valueResults[index] = 0; keys.canRead(value) && filter.matchList(p.GetText(value)) {
 				buffer.valueResults[index], hasMatch = 1, true
 			}
 		}
@@ -79,11 +82,10 @@ func (s *Scan) retainByAttribute(buffer *PageBuffer, filter *attributeFilter, se
 	if buffer.fallbackRows, err = s.retainBySymbol(p, &filter.resource, append(buffer.fallbackRows[:0], selected...)); err != nil {
 		return nil, err
 	}
-	if err := p.DecodeAttributeIndexes(); err != nil {
+	if err := p.SumWeights(buffer.valueResults); err != nil {
 		return nil, err
 	}
 	retained, byResource := selected[:0], buffer.fallbackRows
-	p.Stored.SumWeights(buffer.valueResults)
 	for _, row := range selected {
 		if len(byResource) > 0 && byResource[0] == row {
 			retained, byResource = append(retained, row), byResource[1:]

@@ -103,12 +103,26 @@ type symbolFilter struct {
 	overridingKeys page.KeySet
 	allocate       sync.Once
 	results        encoding.ResultSet
+	uniformity
+}
+
+// getResult returns that of the dictionary entry value as the bits of an encoding.ResultSet.
+func (filter *symbolFilter) getResult(value []byte) uint64 {
+	if filter.match(value) {
+		return encoding.ResultKnown | encoding.ResultMatch
+	}
+	return encoding.ResultKnown
 }
 
 // retainBySymbol returns those of selected that filter accepts. It requires the read lock.
 func (s *Scan) retainBySymbol(p *page.Page, filter *symbolFilter, selected []uint16) ([]uint16, error) {
 	if len(selected) == 0 {
 		return selected, nil
+	}
+	if result := filter.findCommonResult(s.file, p, filter.column, len(selected), filter.getResult); result&encoding.ResultMatch != 0 {
+		return selected, nil
+	} else if result != 0 {
+		return selected[:0], nil
 	}
 	idLimit := uint64(s.file.Header().Dictionaries[filter.column].Count) * page.DictionaryBlockSize
 	filter.allocate.Do(func() { filter.results = encoding.NewResultSet(int(idLimit)) })

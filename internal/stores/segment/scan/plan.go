@@ -61,6 +61,10 @@ func (v pageVisitor) visitEntryWithin(number uint32, entry *page.Entry, times se
 	}
 	times = times.Intersect(selection.getTimes())
 	if maxTime, isPossible := entry.NarrowMaxTime(times.MinTime, times.MaxTime); isPossible {
+		if v.scan.listedCount++; v.scan.listedCount == 1 {
+			v.scan.firstListed = number
+		}
+		v.scan.firstListed, v.scan.lastListed = min(v.scan.firstListed, number), max(v.scan.lastListed, number)
 		v.visit(PageSummary{Number: number, MinTime: max(entry.MinTime, times.MinTime), MaxTime: maxTime, offset: entry.Offset, length: length})
 	}
 }

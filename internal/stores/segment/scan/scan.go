@@ -1,6 +1,8 @@
 package scan
 
 import (
+	"sync/atomic"
+
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/segment/encoding"
@@ -30,6 +32,10 @@ type Scan struct {
 	indexedPages    []uint32
 	hasIndexedPages bool
 	usedPageTimes   bool
+
+	// listedCount pages, from firstListed to lastListed, have passed the tests of their entries.
+	listedCount, firstListed, lastListed uint32
+	prefetchedEnd                        atomic.Int64
 
 	tally scanTally
 	// indexedCount is set by ForEachPage if the count index answers a part of the scan.
@@ -106,12 +112,30 @@ func (s *Scan) getEagerColumns(columns page.Columns, attributeKeys []string) pag
 	return columns
 }
 
+// sequentialPrefetchBytes follow the page in a prefetch of a sequential scan. The kernel limits a request to 128 KiB by default.
+const sequentialPrefetchBytes = 96 << 10
+
+// isSequential reports whether s reads, in their order, most of the pages between its first and its last.
+func (s *Scan) isSequential() bool {
+	const minPageCount = 64
+	return s.selection.UsesTally && s.listedCount >= minPageCount && 3*s.listedCount >= 2*(s.lastListed-s.firstListed)
+}
+
 // PrefetchPage starts to read page from the disk, unless it is in the page cache.
 func (s *Scan) PrefetchPage(page PageSummary) {
+	start, end := page.offset, page.offset+int64(page.length)
+	if s.isSequential() && page.length > 0 {
+		// One request to the kernel covers the next pages too.
+		if prefetchedEnd := s.prefetchedEnd.Load(); end <= prefetchedEnd && start >= prefetchedEnd-2*sequentialPrefetchBytes {
+			return
+		}
+		end += sequentialPrefetchBytes
+		s.prefetchedEnd.Store(end)
+	}
 	if page.length > 0 && !s.canSkipPage(page.Number) && s.needsPage(page.Number) {
 		// ReadPage reports any error.
 		_ = s.file.WithSharedLock(func() error {
-			s.file.Frames.Prefetch(page.offset, int64(page.length))
+			s.file.Frames.Prefetch(start, end-start)
 			return nil
 		})
 	}

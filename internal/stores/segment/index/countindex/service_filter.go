@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/segment/celltable"
@@ -109,6 +110,25 @@ type tableService struct {
 	indexes []uint16
 }
 
+// retainByID is RetainRows without decoding the rows, for one service and a page without inline resources.
+func (s *tableService) retainByID(p *page.Page, selected []uint16) (retained []uint16, isDone bool) {
+	if len(s.indexes) != 1 || p.CanHaveInlineSymbol(page.SymbolResource) {
+		return nil, false
+	}
+	ids, indexByID, retainedCount := p.ReadSymbolIDs(page.SymbolResource), s.table.indexByID, 0
+	if len(ids) == 0 {
+		return nil, false
+	} else if _, maxID := encoding.FindBounds(ids); maxID >= uint64(len(indexByID)) {
+		return nil, false
+	}
+	for expected, position := s.indexes[0], 0; position < len(selected); position++ {
+		index := selected[position]
+		selected[retainedCount] = index
+		retainedCount += int(codec.EncodeBool(indexByID[ids[index]] == expected))
+	}
+	return selected[:retainedCount], true
+}
+
 // RetainRows requires the read lock.
 func (filter *ServiceFilter) RetainRows(f *segment.File, p *page.Page, selected []uint16) ([]uint16, error) {
 	service := filter.service.Load()
@@ -122,6 +142,9 @@ func (filter *ServiceFilter) RetainRows(f *segment.File, p *page.Page, selected 
 			return nil, err
 		}
 		filter.service.Store(service)
+	}
+	if retained, isDone := service.retainByID(p, selected); isDone {
+		return retained, nil
 	}
 	if err := f.DecodePage(p, page.ColumnResource); err != nil {
 		return nil, err
