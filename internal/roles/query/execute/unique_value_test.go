@@ -35,7 +35,12 @@ func TestUniqueValueIsFoundInEverySource(t *testing.T) {
 		},
 		func(row *record.Row, value []byte) { row.Rest = wire.AppendBytes(nil, 11, encodePair(3, "a.b", value)) },
 	}
-	values := map[string][]byte{"0a1b2c3d-4e": encodeValue("0a1b2c3d-4e"), "MDEyMzQ1Njc4": wire.AppendBytes(nil, int(record.BytesValue), "012345678")}
+	values := map[string][]byte{
+		"0a1b2c3d-4e": encodeValue("0a1b2c3d-4e"), "MDEyMzQ1Njc4": wire.AppendBytes(nil, int(record.BytesValue), "012345678"),
+		"10000000": encodeValue(10_000_000), "-1000000": encodeValue(-1e6), "12345678": encodeValue("12345678"),
+		// These are the exact and the shortest text of one double.
+		"1152921504606846976": encodeValue(float64(1 << 60)), "1152921504606847000": encodeValue(float64(1 << 60)),
+	}
 	for text, value := range values {
 		for _, setValue := range setters {
 			runCluster(t, 1, func(c *testCluster) {

@@ -2,6 +2,7 @@ package expression
 
 import (
 	"slices"
+	"strconv"
 
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment/scan"
@@ -46,9 +47,12 @@ func (c *Condition) needsAttribute() bool {
 	return c.testValue(record.Value{}, false, new([]byte)) == c.isNegated
 }
 
-// getRequiredString returns the only text that passes c, or nil if others do or it is the text of a number, an array or a map.
+// getRequiredString returns the only text that passes c, or nil if others do or it is the text of a fraction, an array or a map.
 func (c *Condition) getRequiredString() []byte {
-	if c.operator != Equal || c.isNegated || c.hasNumber || c.operandIsNumber || len(c.text) == 0 {
+	if c.operator != Equal || c.isNegated || c.operandIsNumber || len(c.text) == 0 {
+		return nil
+	}
+	if c.hasNumber && (!c.number.isInteger || strconv.FormatInt(c.number.integer, 10) != string(c.text)) {
 		return nil
 	}
 	if text := string(c.text); text[0] == '[' || text[0] == '{' || slices.Contains([]string{"true", "false", "NaN", "Infinity", "-Infinity"}, text) {

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/base64"
 	"encoding/binary"
+	"math"
 	"math/bits"
+	"strconv"
 
 	"github.com/zeebo/xxh3"
 
@@ -72,11 +74,34 @@ func appendValueHashes(hashes []uint64, anyValue []byte) []uint64 {
 		return hashes
 	case record.BytesValue:
 		text = base64.StdEncoding.AppendEncode(nil, text)
+	case record.IntValue:
+		return appendIntegerHash(hashes, value.Int())
+	case record.DoubleValue:
+		number := value.Double()
+		if number != math.Trunc(number) || number < math.MinInt64 || number > 1<<63 {
+			return hashes
+		}
+		// Beyond 2^53 the shortest text of a double differs from the integer that equals it.
+		if number < 1<<63 {
+			hashes = appendIntegerHash(hashes, int64(number))
+		}
+		if text = nil; math.Abs(number) >= 1<<53 {
+			text = strconv.AppendFloat(nil, number, 'f', -1, 64)
+		}
 	}
 	if len(text) < MinFilteredBytes {
 		return hashes
 	}
 	return append(hashes, HashValue(text))
+}
+
+func appendIntegerHash(hashes []uint64, number int64) []uint64 {
+	// These have fewer than MinFilteredBytes characters.
+	if number > -1e6 && number < 1e7 {
+		return hashes
+	}
+	var buffer [20]byte
+	return append(hashes, HashValue(strconv.AppendInt(buffer[:0], number, 10)))
 }
 
 // AppendGramHashes appends a hash for each gram of text: MinFilteredBytes that start with a digit from 0 to 3 and
@@ -110,8 +135,8 @@ func (f *ValueFilters) listFilters() [3]*bloomFilter {
 	return [...]*bloomFilter{&f.values, &f.inlineValues, &f.grams}
 }
 
-// CanHaveValue reports whether an attribute of a record or of an inline resource can have a string, or bytes
-// in base64, with hash, at any depth. It is true for a page with an inline scope.
+// CanHaveValue reports whether an attribute of a record or of an inline resource can have a string, bytes in
+// base64 or an integer in decimal with hash, at any depth. It is true for a page with an inline scope.
 func (f *ValueFilters) CanHaveValue(hash uint64) bool {
 	return f.values.canContain(hash) || f.inlineValues.canContain(hash)
 }

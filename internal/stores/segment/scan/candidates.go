@@ -64,8 +64,9 @@ func (s *Scan) newValueProbe() (*valueProbe, error) {
 			continue
 		}
 		decoded, decodeErr := base64.StdEncoding.AppendDecode(nil, hint.Value)
+		isInteger := len(bytes.Trim(hint.Value, "-0123456789")) == 0
 		hasValue := func(text []byte) bool {
-			return bytes.Contains(text, hint.Value) || decodeErr == nil && bytes.Contains(text, decoded)
+			return isInteger || bytes.Contains(text, hint.Value) || decodeErr == nil && bytes.Contains(text, decoded)
 		}
 		isInDictionary, err := s.hasDictionaryMatch(&hint.resource, hasValue)
 		if err == nil && !isInDictionary && hint.IsNested {

@@ -18,7 +18,7 @@ type AttributeHint struct {
 	ReadsKey func(key []byte) bool
 	// Keys, unless nil, has every key that Match accepts.
 	Keys []string
-	// Value, unless nil, is a text that each attribute which can make a row pass has, at some depth, as a string or as bytes in base64.
+	// Value, unless nil, is a text that each attribute which can make a row pass has, at some depth, as a string, as bytes in base64 or as an integer in decimal.
 	Value []byte
 	// IsNested restricts the hint to the rows without one of Selection.NestedKeys in their scope, body or rest.
 	IsNested bool
