@@ -53,7 +53,7 @@ func TestPackedPointsEqualTheRowsOfAScan(t *testing.T) {
 						packCount++
 					}
 					require.NoError(c.t, query.ForEachPoint(&row, func() error {
-						points = append(points, fmt.Sprint(row.Resource, row.Scope, row.Name, row.Kind, row.Attributes, row.Time, row.Rest))
+						points = append(points, fmt.Sprintf("%x %x %s %d %x %d %x", row.Resource, row.Scope, row.Name, row.Kind, row.Attributes, row.Time, row.Rest))
 						return nil
 					}))
 				}
