@@ -35,6 +35,7 @@ type encodedWindow struct {
 	minHolderCount, maxHolderCount int
 	hasJoining                     bool
 	sharedZones                    atomic.Pointer[sharedZones]
+	irregularShards                atomic.Pointer[irregularShards]
 }
 
 func encodeWindow(window *layout.Window) []byte {

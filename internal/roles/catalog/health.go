@@ -20,17 +20,20 @@ type inventory struct {
 	*Input
 	zones zoneState
 	// The reports of a shard are sorted by node.
-	reports          map[layout.ShardID][]copyReport
-	isWindowReported map[layout.WindowID]bool
+	reports map[layout.ShardID][]copyReport
+	// reportedIDs lists the keys of reports.
+	reportedIDs map[layout.WindowID][]layout.ShardID
 }
 
 func newInventory(input *Input) inventory {
-	v := inventory{Input: input, zones: newZoneState(input), reports: map[layout.ShardID][]copyReport{}, isWindowReported: map[layout.WindowID]bool{}}
+	v := inventory{Input: input, zones: newZoneState(input), reports: map[layout.ShardID][]copyReport{}, reportedIDs: map[layout.WindowID][]layout.ShardID{}}
 	for _, id := range slices.Sorted(maps.Keys(input.Nodes)) {
 		if node := input.Nodes[id]; node.isWorking() {
 			for index := range node.Report.Shards {
 				report := &node.Report.Shards[index]
-				v.reports[report.ID], v.isWindowReported[report.ID.Window] = append(v.reports[report.ID], copyReport{report, id}), true
+				if v.reports[report.ID] = append(v.reports[report.ID], copyReport{report, id}); len(v.reports[report.ID]) == 1 {
+					v.reportedIDs[report.ID.Window] = append(v.reportedIDs[report.ID.Window], report.ID)
+				}
 			}
 		}
 	}
@@ -70,10 +73,10 @@ func CheckHealth(input Input) []client.ShardCounts {
 			healths[index].ShardCount -= len(window.Shards[layout.RowShard])
 			healths[index].LostCount -= len(window.Shards[layout.RowShard])
 		}
-		if window.IsEmpty() || window.minHolderCount >= v.CopyCount && !v.isWindowReported[window.ID] && !slices.ContainsFunc(window.nodes, isDown) && !v.zones.hasShardLackingZone(window) {
+		if window.IsEmpty() || window.minHolderCount >= v.CopyCount && v.reportedIDs[window.ID] == nil && !slices.ContainsFunc(window.nodes, isDown) && !v.zones.hasShardLackingZone(window) {
 			continue
 		}
-		for id, shard := range window.AllShards() {
+		for id, shard := range v.listIrregularShards(window) {
 			intactCount := len(v.listIntactHolders(id, shard))
 			if shard.IsLost || intactCount >= v.CopyCount && !v.zones.lacksZone(shard.Holders) {
 				continue

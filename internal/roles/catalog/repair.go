@@ -68,7 +68,7 @@ func (r *repairer) isWorking(id cluster.NodeID) bool { return r.getNode(id).isWo
 // isSettled reports whether no shard of window can need a change.
 func (r *repairer) isSettled(window *encodedWindow) bool {
 	hasCopies := window.IsEmpty() || window.minHolderCount >= r.CopyCount && window.maxHolderCount <= r.CopyCount
-	return hasCopies && !window.hasJoining && !r.isWindowReported[window.ID] && len(filterNodes(window.nodes, r.isRetained)) == len(window.nodes) &&
+	return hasCopies && !window.hasJoining && r.reportedIDs[window.ID] == nil && len(filterNodes(window.nodes, r.isRetained)) == len(window.nodes) &&
 		!r.zones.hasShardLackingZone(window)
 }
 
@@ -80,7 +80,7 @@ func (r *repairer) repairShards() {
 		if !isClosed && window.IsEmpty() || window.ID <= r.draft.ExpiredThrough || r.isSettled(window) {
 			continue
 		}
-		for id, shard := range window.AllShards() {
+		for id, shard := range r.listIrregularShards(window) {
 			location := shardLocation{id, index}
 			retained := filterNodes(shard.Holders, r.isRetained)
 			if window.IsEmpty() {

@@ -20,7 +20,9 @@ type zoneState struct {
 // sharedZones caches, for the zoneState with hash, the distinct sets of zones of the shards that have two holders in one.
 type sharedZones struct {
 	hash uint64
-	sets [][]string
+	// windowHash is like hash for only the nodes of the window, so a node that joins the cluster leaves it unchanged.
+	windowHash uint64
+	sets       [][]string
 }
 
 func newZoneState(input *Input) zoneState {
@@ -73,16 +75,29 @@ func (z zoneState) lacksZone(ids []cluster.NodeID) bool {
 func (z zoneState) hasShardLackingZone(window *encodedWindow) bool {
 	cached := window.sharedZones.Load()
 	if cached == nil || cached.hash != z.hash {
+		earlier := cached
 		cached = &sharedZones{hash: z.hash}
-		for _, shard := range window.AllShards() {
-			zones := z.listSharedZones(shard.Holders)
-			if zones != nil && !slices.ContainsFunc(cached.sets, func(other []string) bool { return slices.Equal(zones, other) }) {
-				cached.sets = append(cached.sets, zones)
-			}
+		for _, id := range window.nodes {
+			cached.windowHash ^= xxh3.HashStringSeed(z.getNode(id).Zone, uint64(id))
+		}
+		if earlier != nil && earlier.windowHash == cached.windowHash {
+			cached.sets = earlier.sets
+		} else {
+			cached.sets = z.listSharedZoneSets(window)
 		}
 		window.sharedZones.Store(cached)
 	}
 	return !window.IsEmpty() && slices.ContainsFunc(cached.sets, z.hasFurtherZone)
+}
+
+func (i *Input) listSharedZoneSets(window *encodedWindow) (sets [][]string) {
+	for _, shard := range window.AllShards() {
+		zones := i.listSharedZones(shard.Holders)
+		if zones != nil && !slices.ContainsFunc(sets, func(other []string) bool { return slices.Equal(zones, other) }) {
+			sets = append(sets, zones)
+		}
+	}
+	return sets
 }
 
 // hasOpenWindowLackingZone reports whether new rows would be stored in fewer zones than they can be.

@@ -156,6 +156,7 @@ func BenchmarkCoordinateMonth(b *testing.B) {
 		}
 	})
 	b.Run("assign after a round", func(b *testing.B) {
+		c.coordinator.ListRowShards(pinned)
 		for b.Loop() {
 			next := *pinned
 			next.Windows = append(slices.Clone(next.Windows[:719]), new(*next.Windows[719]))

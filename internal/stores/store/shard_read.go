@@ -52,6 +52,11 @@ func (s *ShardSelector) tryOpenSnapshot(c Shard, round uint64) (_ *Snapshot, uns
 	if err := c.checkCutLocked(round); err != nil {
 		return nil, nil, err
 	}
+	// The locator excludes nearly every shard of a lookup. That needs no header, which is seldom in a CPU cache.
+	mayHaveKey := func(e *entry) bool { return !c.set.locator.isExcludedLocked(&s.filter, e) }
+	if len(s.filter.keys) > 0 && len(c.published.Corrupt) == 0 && !slices.ContainsFunc(c.entries, mayHaveKey) {
+		return nil, nil, nil
+	}
 	unpinned := Snapshot{start: c.start, entries: c.entries, corrupt: c.published.Corrupt}
 	s.selection.Offsets = Range{After: s.afterRound, Through: round}
 	entries, err := unpinned.findEntries(&s.selection)
