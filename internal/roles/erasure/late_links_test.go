@@ -21,8 +21,8 @@ func (f *fakeFinder) ResolveMarkers(ctx context.Context, request discovery.Marke
 		return err
 	}
 	var found discovery.Findings
-	for _, row := range request.Rows {
-		found.Links = append(found.Links, tombstone.Link{Erasure: link.GetMarkerNumber(row.Owners[0]), Owner: row.Owners[0], Trace: row.TraceID, SettledThrough: time.Minute})
+	for _, marker := range request.Markers {
+		found.Links = append(found.Links, tombstone.Link{Erasure: link.GetMarkerNumber(marker.Owner), Owner: marker.Owner, Trace: marker.Trace, SettledThrough: time.Minute})
 	}
 	_, err = request.Commit(ctx, found)
 	return err

@@ -7,6 +7,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
@@ -25,7 +26,7 @@ var (
 )
 
 type derivedLinksRequest struct {
-	// Rows is the encoded discovery.MarkerRequest.Rows, and Limit is ledger.LinkBatch.Limit.
+	// Rows is encoded link rows with discovery.MarkerRequest.Markers, and Limit is ledger.LinkBatch.Limit.
 	Rows  []byte          `json:"rows"`
 	Limit watermark.Stamp `json:"limit"`
 }
@@ -64,7 +65,7 @@ func (s *evidenceStore) handleResolveDerivedLinks(ctx context.Context, _ cluster
 	if err := s.Sequencer.WaitUntilCurrent(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.searchMarkers(ctx, markers.Rows, &request.Limit); err != nil {
+	if err := s.searchMarkers(ctx, link.ListMarkers(markers.Rows), &request.Limit); err != nil {
 		return nil, status.Errorf(status.Unavailable, "append the link tombstones of derived links: %v", err)
 	}
 	return &ledger.SequenceRequest{Sequence: s.Ledger.Head()}, nil

@@ -111,21 +111,21 @@ func (r *lateLinkResolver) runSearches(ctx context.Context) {
 	var failedAt time.Time
 	for r.markers.waitForGroup(ctx) == nil && r.searchLimiter.Wait(ctx) == nil {
 		r.markers.completeGroup(func(entries provisional.Entries) (markersResponse, error) {
-			err := r.resolveRows(ctx, entries.AppendRows(nil), &failedAt)
+			err := r.resolveEntries(ctx, entries, &failedAt)
 			return r.newHeadResponse(), err
 		})
 	}
 }
 
-// resolveRows commits the link tombstones of rows. If link rows are unreadable, it commits a read barrier
+// resolveEntries commits the link tombstones of entries. If link rows are unreadable, it commits a read barrier
 // instead, so that ingest continues. The partition logs have the markers, where discovery finds them.
 // Builds that lag are an overload, which must slow the sender and not stop the readers.
-func (r *lateLinkResolver) resolveRows(ctx context.Context, rows []record.Row, failedAt *time.Time) error {
+func (r *lateLinkResolver) resolveEntries(ctx context.Context, entries provisional.Entries, failedAt *time.Time) error {
 	if err := r.Sequencer.WaitUntilCurrent(ctx); err != nil {
 		return err
 	}
 	for startedAt := time.Now(); !r.isBarrierStalled(*failedAt) && time.Since(startedAt) < searchRetryPeriod; {
-		if err := r.searchMarkers(ctx, rows, nil); err == nil || errors.Is(err, discovery.ErrBuildsLag) {
+		if err := r.searchMarkers(ctx, entries.AppendMarkers(nil), nil); err == nil || errors.Is(err, discovery.ErrBuildsLag) {
 			return err
 		}
 		*failedAt = time.Now()

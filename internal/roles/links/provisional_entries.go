@@ -8,7 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/torvik/tombline/internal/base/platform"
-	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/roles/links/provisional"
 )
@@ -23,11 +23,9 @@ const (
 	// defaultMaxProvisionalCount entries take 36 MiB on a controller, and 16 MiB on each node that reads. At 20 million
 	// records a second, of which 0.25% make a late link, they span 20 s, and so the election of a partition leader.
 	defaultMaxProvisionalCount = 1 << 20
-	// A search takes groups of provisional entries until it has targetSearchRowCount, which usually fit one request.
+	// A search takes groups of provisional entries until it has targetSearchMarkerCount, which usually fit one request.
 	// It waits for the slowest node, and may take 2.4 s at 50,000 entries a second before the queue grows.
-	targetSearchRowCount = 120_000
-	// maxKeptRowCount bounds the buffer of a search after its end.
-	maxKeptRowCount = 32 << 10
+	targetSearchMarkerCount = 120_000
 	// An epoch ends after epochIdleTimeout without an entry. The next one costs a ledger entry, and so a write on every node.
 	epochIdleTimeout = 10 * time.Second
 	// maxSearchRetryDelay bounds the time from the end of an outage to the next search.
@@ -41,8 +39,8 @@ type provisionalQueue struct {
 	searchLimiter *rate.Limiter
 	markers       *markerQueue
 	added         platform.Notifier
-	// searchedRows is the buffer of resolveOldestEntries.
-	searchedRows []record.Row
+	// searchedMarkers is the buffer of resolveOldestEntries.
+	searchedMarkers []link.Marker
 }
 
 // runCommits commits one group after another while this controller leads.
@@ -132,16 +130,13 @@ func (q *provisionalQueue) resolveOldestEntries(ctx context.Context, after uint6
 		return err
 	}
 	var removal ledger.RemoveProvisionalRequest
-	q.searchedRows = q.searchedRows[:0]
+	q.searchedMarkers = q.searchedMarkers[:0]
 	err := ledger.ScanProvisionalGroups(q.Group, after, func(entries provisional.Entries, through uint64) bool {
-		q.searchedRows, removal.Through = entries.AppendRows(q.searchedRows), through
-		return len(q.searchedRows) < targetSearchRowCount
+		q.searchedMarkers, removal.Through = entries.AppendMarkers(q.searchedMarkers), through
+		return len(q.searchedMarkers) < targetSearchMarkerCount
 	})
 	if err == nil {
-		err = q.searchMarkers(ctx, q.searchedRows, nil)
-	}
-	if len(q.searchedRows) > maxKeptRowCount {
-		q.searchedRows = nil
+		err = q.searchMarkers(ctx, q.searchedMarkers, nil)
 	}
 	if err == nil {
 		_, err = q.Ledger.Commands.Provisional.Remove.Propose(ctx, &removal)

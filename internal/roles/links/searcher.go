@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/roles/links/discovery"
@@ -59,14 +60,14 @@ func (s *Searcher) FindSubjects(ctx context.Context, request discovery.SubjectRe
 	return s.config.Finder.FindSubjects(ctx, request)
 }
 
-// searchMarkers commits the link tombstones of rows. limit is ledger.LinkBatch.Limit.
-func (s *Searcher) searchMarkers(ctx context.Context, rows []record.Row, limit *watermark.Stamp) error {
+// searchMarkers commits the link tombstones of markers. limit is ledger.LinkBatch.Limit.
+func (s *Searcher) searchMarkers(ctx context.Context, markers []link.Marker, limit *watermark.Stamp) error {
 	groups, err := ledger.ReadKeyGroups(s.Group)
 	if err != nil {
 		return err
 	}
 	return s.config.Finder.ResolveMarkers(ctx, discovery.MarkerRequest{
-		Map: s.Controller.Map(), Rows: rows, IsDerived: limit != nil, KeyGroups: groups, History: s.GetHistory(),
+		Map: s.Controller.Map(), Markers: markers, IsDerived: limit != nil, KeyGroups: groups, History: s.GetHistory(),
 		Commit: func(ctx context.Context, found discovery.Findings) (uint64, error) {
 			return s.commitLateLinks(ctx, found, limit)
 		},

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/torvik/tombline/internal/records/link"
@@ -92,6 +93,38 @@ func TestLinkTombstoneMasksAndScrubsItsTrace(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The files have two stamps and share one list, which is too long for a search of their indexes.
+func TestLongListOfLinkTombstonesMasksAndScrubsExactly(t *testing.T) {
+	runWithStore(t, Config{PageBytes: 512}, Options{}, func(t *testing.T, f *fixture) {
+		first, firstLinkRows := f.ledger.listTraceRows(1)
+		second, secondLinkRows := f.ledger.listTraceRows(2)
+		settled := tombstone.Link{Owner: link.NewPendingMarker(0, 1)}
+		require.NoError(t, buildRows(f.Store, slices.Concat(first, firstLinkRows), 1, f.ledger.set.View().Stamp()))
+		require.NoError(t, f.set.scrubber.lock.Acquire(t.Context(), 1))
+		f.ledger.eraseTraces(settled, [16]byte{15: 1})
+		synctest.Wait()
+		f.ledger.eraseTraces(settled, first[0].TraceID)
+		second, secondLinkRows = second[3:], secondLinkRows[2:]
+		require.NoError(t, buildRows(f.Store, slices.Concat(second, secondLinkRows), 2, f.ledger.set.View().Stamp()))
+		for entry := range minSharedLinkCount / tombstone.MaxEntryLinkCount {
+			absent := make([][16]byte, tombstone.MaxEntryLinkCount)
+			for index := range absent {
+				absent[index] = [16]byte{byte(index), 2, byte(index >> 8), byte(entry)}
+			}
+			f.ledger.eraseTraces(settled, absent...)
+		}
+		f.ledger.eraseTraces(settled, first[57].TraceID)
+		// Only the span that names nobody is linked.
+		expected := slices.Concat(first[:1], first[2:58], first[59:], second[:55], second[56:])
+		recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{}), expected)
+		f.set.scrubber.lock.Release(1)
+		waitForBackgroundWork()
+		if spanCount, ownerCount := f.countStoredRows(storeDirectory); spanCount != len(expected) || ownerCount != 40+38-3 {
+			t.Fatalf("%d spans and %d owners remain on disk, expected %d and %d", spanCount, ownerCount, len(expected), 40+38-3)
+		}
+	})
 }
 
 func TestSubjectLinkLeavesAnIndexedMarkerInALaterRow(t *testing.T) {

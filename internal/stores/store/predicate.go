@@ -103,7 +103,7 @@ func (s *erasureScope) getPredicate(subjects, traces *hashList) *match.Predicate
 		return predicate
 	}
 	predicate := &match.Predicate{
-		Fingerprints: subjects.hashes, TraceHashes: traces.hashes, Filter: s.list.filter, Rules: s.view.Stamp().Rules,
+		Fingerprints: subjects.hashes, TraceHashes: traces.hashes, FindsLinkRowsByOwners: true, Filter: s.list.filter, Rules: s.view.Stamp().Rules,
 		Confirm:       func(row *record.Row) (bool, error) { return checkErased(s.view, row) },
 		ClassifyTrace: newTraceClassifier(s.view),
 		MatchOwner: func(owner record.Owner) (bool, error) {

@@ -25,6 +25,8 @@ const (
 	// A busy node sweeps a set of up to maxSinglePassBytes for a whole burst at once. Each shorter sweep
 	// would replace most of its pages too, and reads would mask each of those again.
 	maxSinglePassBytes = 2 << 30
+	// A new file that lacks minSharedLinkCount link tombstones has a candidate in most pages anyway, so it shares the list of the oldest file.
+	minSharedLinkCount = 1 << 16
 )
 
 // sweepProgress belongs to the scrub task.
@@ -191,8 +193,13 @@ func (s *scrubber) listScrubs(entries []*entry, view *tombstone.View) (scrubs, u
 	}
 	s.set.mutex.Unlock()
 	filter := predicateFilter{set: s.set, results: map[listLookup]map[int][]uint64{}}
-	for _, sequence := range slices.Sorted(maps.Keys(bySequence)) {
-		scope, err := s.set.manager.newErasureScope(view, sequence)
+	sequences := slices.Sorted(maps.Keys(bySequence))
+	for _, sequence := range sequences {
+		listedAfter := sequence
+		if view.CountLinksAfter(sequence) >= minSharedLinkCount && view.CountLinksAfter(sequences[0]) <= s.set.manager.fingerprints.maxCount {
+			listedAfter = sequences[0]
+		}
+		scope, err := s.set.manager.newListedErasureScope(view, sequence, listedAfter)
 		if err != nil {
 			return nil, nil, err
 		}

@@ -84,7 +84,7 @@ func TestMarkerSearchReadsStorageIfTheSpillResponseIsTooLarge(t *testing.T) {
 		c.cutSegment(0, []record.Row{makeLinkRow(1, link.NewSharedMarker(userKey))}, 2, 3)
 		var links []tombstone.Link
 		require.NoError(t, c.finder.ResolveMarkers(t.Context(), MarkerRequest{
-			Map: c.Map(), Rows: []record.Row{makeLinkRow(1, marker)},
+			Map: c.Map(), Markers: link.ListMarkers([]record.Row{makeLinkRow(1, marker)}),
 			Commit: func(_ context.Context, found Findings) (uint64, error) { links = found.Links; return 0, nil },
 		}))
 		if len(links) != 1 || !links[0].IsShared {

@@ -42,7 +42,7 @@ func TestRecordsReplaceLostLinkRows(t *testing.T) {
 				marker.TraceID = c.tombstones.View().Digester().DigestTrace(&[16]byte{1})
 				var settled []tombstone.Link
 				require.NoError(t, c.finder.ResolveMarkers(t.Context(), MarkerRequest{
-					Map: c.Map(), Rows: []record.Row{marker},
+					Map: c.Map(), Markers: link.ListMarkers([]record.Row{marker}),
 					History: History{ListDigests: func(uint64) ([]record.SubjectDigest, error) { return []record.SubjectDigest{makeRider(2).Digest}, nil }},
 					Commit:  func(_ context.Context, found Findings) (uint64, error) { settled = found.Links; return 0, nil },
 				}))

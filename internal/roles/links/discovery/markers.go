@@ -5,7 +5,6 @@ import (
 	"context"
 	"math/bits"
 	"slices"
-	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/records/link"
@@ -16,10 +15,9 @@ import (
 // MarkerRequest asks for the link tombstones of the pending markers that are in the partition logs.
 type MarkerRequest struct {
 	// Map has every partition.
-	Map *cluster.Map
-	// Rows holds link rows whose owners are pending markers.
-	Rows []record.Row
-	// IsDerived is set for markers that a store has derived from erased records, whose subjects Rows then
+	Map     *cluster.Map
+	Markers []link.Marker
+	// IsDerived is set for markers that a store has derived from erased records, whose subjects Markers then
 	// has too. The link rows of their traces may be lost or expired, so all records of those are read.
 	IsDerived bool
 	// SkipsDownNodes is set with IsDerived if reads can wait for the call.
@@ -36,7 +34,7 @@ func (f *Finder) ResolveMarkers(ctx context.Context, request MarkerRequest) erro
 	// With a Head of 0, no node waits for the link entries of the previous call.
 	p := &pass{Finder: f, Request: Request{Map: request.Map, KeyGroups: request.KeyGroups, History: request.History, Commit: request.Commit}, isOnLeader: true, isDerived: request.IsDerived}
 	p.needsAllNodes = request.IsDerived && !request.SkipsDownNodes
-	p.writtenMarkers = mergeMarkerRows(request.Rows)
+	p.writtenMarkers = mergeMarkers(request.Markers)
 	p.traces = make([]record.TraceDigest, len(p.writtenMarkers))
 	for index := range p.traces {
 		p.traces[index] = p.writtenMarkers[index].trace
@@ -44,42 +42,32 @@ func (f *Finder) ResolveMarkers(ctx context.Context, request MarkerRequest) erro
 	return p.resolveBufferedTraces(ctx)
 }
 
-// mergeMarkerRows returns one row for each trace of written, sorted by trace.
-func mergeMarkerRows(written []record.Row) []row {
-	type indexedTrace struct {
-		trace record.TraceDigest
-		index int
-	}
+// mergeMarkers returns one row for each trace of written, sorted by trace.
+func mergeMarkers(written []link.Marker) []row {
 	// A radix sort of the high bits of the hashes, with the indexes in the low ones, leaves hardly any work to the exact sort.
-	keys, indexMask, ownerCount := make([]uint64, len(written)), uint64(1)<<bits.Len(uint(len(written)))-1, 0
+	keys, indexMask := make([]uint64, len(written)), uint64(1)<<bits.Len(uint(len(written)))-1
 	for index := range written {
-		keys[index], ownerCount = record.TraceDigest(written[index].TraceID).Hash()&^indexMask|uint64(index), ownerCount+len(written[index].Owners)
+		keys[index] = written[index].Trace.Hash()&^indexMask | uint64(index)
 	}
-	order := make([]indexedTrace, 0, len(written))
-	for _, key := range encoding.SortHashes(keys) {
-		order = append(order, indexedTrace{written[key&indexMask].TraceID, int(key & indexMask)})
-	}
-	slices.SortFunc(order, func(first, second indexedTrace) int {
-		if first.trace == second.trace {
-			return cmp.Compare(first.index, second.index)
+	keys = encoding.SortHashes(keys)
+	slices.SortFunc(keys, func(first, second uint64) int {
+		if first^second > indexMask {
+			return cmp.Compare(first, second)
 		}
-		return compareTraces(first.trace, second.trace)
+		return cmp.Or(compareTraces(written[first&indexMask].Trace, written[second&indexMask].Trace), cmp.Compare(first, second))
 	})
-	merged, unusedOwners := make([]row, 0, len(written)), make([]owner, 0, ownerCount)
-	for _, current := range order {
-		if len(merged) == 0 || merged[len(merged)-1].trace != current.trace {
-			merged = append(merged, row{trace: current.trace, owners: unusedOwners})
+	merged, unusedOwners := make([]row, 0, len(written)), make([]owner, 0, len(written))
+	for _, key := range keys {
+		current := &written[key&indexMask]
+		if len(merged) == 0 || merged[len(merged)-1].trace != current.Trace {
+			merged = append(merged, row{trace: current.Trace, owners: unusedOwners})
 		}
-		markers := &merged[len(merged)-1]
-		markers.arrival = max(markers.arrival, time.Duration(written[current.index].Time))
-		for _, marker := range written[current.index].Owners {
-			added := owner{Owner: marker}
-			if link.GetKind(marker) == link.Pending {
-				added.erasure = link.GetMarkerNumber(marker)
-			}
-			if !slices.Contains(markers.owners, added) {
-				markers.owners = append(markers.owners, added)
-			}
+		markers, added := &merged[len(merged)-1], owner{Owner: current.Owner}
+		if markers.arrival = max(markers.arrival, current.Arrival); link.GetKind(added.Owner) == link.Pending {
+			added.erasure = link.GetMarkerNumber(added.Owner)
+		}
+		if !slices.Contains(markers.owners, added) {
+			markers.owners = append(markers.owners, added)
 		}
 		unusedOwners = markers.owners[len(markers.owners):]
 	}
@@ -118,7 +106,7 @@ func (p *pass) settleFoundMarkers(ctx context.Context) error {
 	if p.foundMarkers = nil; len(rows) == 0 {
 		return nil
 	}
-	return p.ResolveMarkers(ctx, MarkerRequest{Map: p.Map, Rows: rows, KeyGroups: p.KeyGroups, History: p.History, Commit: func(ctx context.Context, found Findings) (_ uint64, err error) {
+	return p.ResolveMarkers(ctx, MarkerRequest{Map: p.Map, Markers: link.ListMarkers(rows), KeyGroups: p.KeyGroups, History: p.History, Commit: func(ctx context.Context, found Findings) (_ uint64, err error) {
 		p.Head, err = p.Commit(ctx, found)
 		return 0, err
 	}})

@@ -44,7 +44,7 @@ func TestTraceOfTheFirstReleaseIsSharedOnlyWithASecondPerson(t *testing.T) {
 			marker.TraceID = view.Digester().DigestTrace(&traceID)
 			var links []tombstone.Link
 			require.NoError(t, c.finder.ResolveMarkers(t.Context(), MarkerRequest{
-				Map: c.Map(), Rows: []record.Row{marker}, IsDerived: true,
+				Map: c.Map(), Markers: link.ListMarkers([]record.Row{marker}), IsDerived: true,
 				History: History{
 					OutdatedThrough: AnyArrival, UnlinkedBefore: math.MaxInt64,
 					CountUnlinkedErasures: func() (int, error) { return link.MaxValueCount, nil },

@@ -50,7 +50,7 @@ func TestStoredOwnersCountTowardsASharedTrace(t *testing.T) {
 			retained.TraceID = c.tombstones.View().Digester().DigestTrace(&summary.TraceID)
 			var links []tombstone.Link
 			require.NoError(t, c.finder.ResolveMarkers(t.Context(), MarkerRequest{
-				Map: c.Map(), Rows: []record.Row{retained}, IsDerived: true,
+				Map: c.Map(), Markers: link.ListMarkers([]record.Row{retained}), IsDerived: true,
 				History: History{ListDigests: func(uint64) ([]record.SubjectDigest, error) { return []record.SubjectDigest{makeRider(1).Digest}, nil }},
 				Commit:  func(_ context.Context, found Findings) (uint64, error) { links = found.Links; return 0, nil },
 			}))
@@ -79,7 +79,7 @@ func TestSearchReadsPartitionRecordsUntilARoundHasPassedARuleChange(t *testing.T
 			t.Helper()
 			var links []tombstone.Link
 			require.NoError(t, c.finder.ResolveMarkers(t.Context(), MarkerRequest{
-				Map: c.Map(), Rows: []record.Row{written},
+				Map: c.Map(), Markers: link.ListMarkers([]record.Row{written}),
 				History: History{OutdatedThrough: outdatedThrough, ListDigests: func(uint64) ([]record.SubjectDigest, error) { return nil, nil }},
 				Commit:  func(_ context.Context, found Findings) (uint64, error) { links = found.Links; return 0, nil },
 			}))

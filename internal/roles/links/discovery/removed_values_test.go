@@ -24,7 +24,7 @@ func TestDerivedLinksOfOtherNodesCountTowardsASharedTrace(t *testing.T) {
 		}
 		settleMarker := func(isDerived bool) (links []tombstone.Link, err error) {
 			err = c.finder.ResolveMarkers(t.Context(), MarkerRequest{
-				Map: c.Map(), Rows: []record.Row{makeLinkRow(1, link.NewPendingMarker(userKey, 1))}, IsDerived: isDerived, History: History{OutdatedThrough: AnyArrival},
+				Map: c.Map(), Markers: link.ListMarkers([]record.Row{makeLinkRow(1, link.NewPendingMarker(userKey, 1))}), IsDerived: isDerived, History: History{OutdatedThrough: AnyArrival},
 				Commit: func(_ context.Context, found Findings) (uint64, error) { links = found.Links; return 0, nil },
 			})
 			return links, err

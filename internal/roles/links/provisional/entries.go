@@ -53,13 +53,12 @@ func (e Entries) GetArrival(index int) time.Duration {
 	return time.Duration(binary.LittleEndian.Uint64(e[index*entryBytes+arrivalOffset:]))
 }
 
-// AppendRows appends a link row for each entry.
-func (e Entries) AppendRows(dst []record.Row) []record.Row {
-	markers := make([]record.Owner, e.Count())
-	for index := range markers {
+// AppendMarkers appends the marker of each entry.
+func (e Entries) AppendMarkers(dst []link.Marker) []link.Marker {
+	for index := range e.Count() {
 		entry := e[index*entryBytes:]
-		markers[index] = link.NewPendingMarker(record.KeyID(binary.LittleEndian.Uint32(entry[keyOffset:])), binary.LittleEndian.Uint64(entry[erasureOffset:]))
-		dst = append(dst, record.Row{Signal: record.Links, TraceID: e.GetTrace(index), Time: uint64(e.GetArrival(index)), Owners: markers[index : index+1 : index+1]})
+		owner := link.NewPendingMarker(record.KeyID(binary.LittleEndian.Uint32(entry[keyOffset:])), binary.LittleEndian.Uint64(entry[erasureOffset:]))
+		dst = append(dst, link.Marker{Trace: e.GetTrace(index), Owner: owner, Arrival: e.GetArrival(index)})
 	}
 	return dst
 }

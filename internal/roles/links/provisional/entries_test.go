@@ -14,8 +14,8 @@ func TestEntriesKeepEachMarkerOfARow(t *testing.T) {
 		return record.Row{Signal: record.Links, TraceID: [16]byte{trace, 15: trace}, Time: uint64(trace) << 50, Owners: owners}
 	}
 	entries := EncodeEntries([]record.Row{makeRow(1, first, second), makeRow(2, first)})
-	if actual, expected := entries.AppendRows(nil), []record.Row{makeRow(1, first), makeRow(1, second), makeRow(2, first)}; !reflect.DeepEqual(actual, expected) {
-		t.Errorf("AppendRows() = %+v, expected %+v", actual, expected)
+	if actual, expected := entries.AppendMarkers(nil), link.ListMarkers([]record.Row{makeRow(1, first), makeRow(1, second), makeRow(2, first)}); len(actual) != 3 || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("AppendMarkers() = %+v, expected %+v", actual, expected)
 	}
 	for size := range len(entries) + 1 {
 		if err := entries[:size].Validate(); (err == nil) != (size > 0 && size%(len(entries)/3) == 0) {

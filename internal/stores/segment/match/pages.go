@@ -3,6 +3,7 @@ package match
 import (
 	"slices"
 
+	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/segment/frame"
 	"github.com/torvik/tombline/internal/stores/segment/index/hashindex"
@@ -101,17 +102,36 @@ func getCandidateTracePages(f *segment.File, predicate *FilePredicate) ([]uint32
 	if cached := predicate.tracePages.Load(); cached != nil {
 		return *cached, nil
 	}
-	var pages []uint32
-	for _, isLinks := range [...]bool{false, true} {
-		found, err := hashindex.FindTracePages(f, isLinks, predicate.TraceHashes)
-		if err != nil {
-			return nil, err
-		}
-		pages = append(pages, found...)
+	pages, err := findRecordPages(f, predicate.TraceHashes)
+	if err == nil && !predicate.FindsLinkRowsByOwners {
+		var linkPages []uint32
+		linkPages, err = hashindex.FindTracePages(f, true, predicate.TraceHashes)
+		pages = append(pages, linkPages...)
+	}
+	if err != nil {
+		return nil, err
 	}
 	slices.Sort(pages)
 	predicate.tracePages.Store(&pages)
 	return pages, nil
+}
+
+// Beyond minUnsearchedHashCount, testing a row is cheaper than searching the index for hashesPerRowTest hashes.
+// The link tombstones of a large cluster far outnumber the rows of a new segment.
+const minUnsearchedHashCount, hashesPerRowTest = 1 << 15, 2
+
+// findRecordPages returns the pages that can hold a record with one of the sorted hashes.
+func findRecordPages(f *segment.File, hashes []uint64) (pages []uint32, err error) {
+	header := f.Header()
+	if len(hashes) < minUnsearchedHashCount || int64(len(hashes)) < hashesPerRowTest*header.RowCount() {
+		return hashindex.FindTracePages(f, false, hashes)
+	}
+	err = f.ForEachPageEntry(0, header.Pages.Count, func(number uint32, entry *page.Entry) {
+		if entry.Signal != record.Links {
+			pages = append(pages, number)
+		}
+	})
+	return pages, err
 }
 
 // canHaveCandidateTrace reports whether the trace IDs of the loaded page p have to be tested. A scan of

@@ -75,6 +75,8 @@ type Predicate struct {
 	IgnoresOwners bool
 	// TraceHashes is sorted. It adds the rows and the link rows of the traces with these record.HashTrace to Candidates.
 	TraceHashes []uint64
+	// FindsLinkRowsByOwners states that Fingerprints suffices for link rows, which spares a search of their index.
+	FindsLinkRowsByOwners bool
 	// Filter, unless nil, includes Fingerprints and TraceHashes.
 	Filter *HashFilter
 	// Confirm receives each candidate, from any goroutine, and may use row.Subjects
