@@ -79,3 +79,20 @@ The leader also served 250 heartbeats a second, whose JSON was a fifth of its pr
 The two delegates could not serve 150 collectors. A node whose delegate took over 250 ms called the leader itself, which made the leader slower, so that every delegate missed that timeout. Within seconds all three controllers were at 100% with up to 900 MB, and lost their leader. Heartbeats failed, and 109 leaderships and 25 storage replicas moved. Two of three batches wait for the controllers, so ingest stopped. It recovered when the senders gave up.
 
 The fallback was written for a failed delegate. It also fires for a slow leader, and then multiplies the load on it.
+
+## 100 nodes
+
+ee816d5d on 3 controllers, 1 query node, 56 collectors with 48 partitions, and 40 storage nodes, with erased senders. It has spare collectors, aligned commits, a tree of delegates, and no timeout towards a delegate that is alive. The hosts were busier than before: 14 collectors passed 88%, and single machines lost up to 74% of their time.
+
+| Offered | Stored | Ack p50, p99 | Median collector, storage node, controller leader: busy | |
+|---|--:|---|---|---|
+| 1.2M/s, 75 s | 1.2M/s | 83 ms, 262 ms | 45, 27, 48% | |
+| 2M/s, 170 s, with erasures, reads, exports and phones | 2.0M/s | 92 ms, 2.9 s | 57, 63, 55% | Exact counts for 360 million; no violation; erasures within 56 s |
+| 3.1M/s, 70 s | 2.9M/s | 156 ms, 11 s | 77, 45, 49% | One partition refused batches until the senders' timeout of 60 s. Rounds fell behind. |
+
+**The target of 3.1M records/s on 100 nodes with a p99 of 100 ms is missed, and no rate met that p99.** Storage would need about 55 nodes, and the collectors that lead about 75 to be 55% busy.
+
+- **The collapse is gone.** The controller leader is half busy at every rate.
+- **The tree costs 50 ms at the median.** A batch waits for its commit, then for the cycle of each of two delegates, then for that of the leader. The only upper delegate had a quarter of its time stolen.
+- **The spares are the slow machines.** A collector that has lost its leadership becomes a spare, and a later chain of handovers ends there. Six were 70 to 90% busy without a leadership, got one, and were then near 100% for 30 to 45 s. Those leaders cause the waits of seconds. There were 96 handovers in 170 s.
+- **A round-robin sender also meets the slowest receiver.** One collector in 56 is 1.8% of the requests, so the p99 is that of the slowest machine, whatever leads. On this pool, that may exclude 100 ms at any rate.
