@@ -10,7 +10,8 @@ const (
 	// stallTimeout ends a task whose disk makes no progress.
 	stallTimeout = 10 * time.Second
 	// A task lets other goroutines run after each workQuantum.
-	workQuantum = time.Millisecond
+	workQuantum     = time.Millisecond
+	maxTurnDuration = 40 * time.Millisecond
 	// A longer time between two yields was not spent computing.
 	maxChargedWork = 3 * workQuantum
 	// A paced attempt takes at least minPacedCoreCount cores.
@@ -66,6 +67,8 @@ type pacer struct {
 	task      *task
 	watchdog  *time.Timer
 	yieldTime time.Time
+	// Unless the node ingests, the goroutine keeps its core until turnEnd.
+	turnEnd   time.Time
 	isWaiting bool
 }
 
@@ -89,7 +92,13 @@ func (p *pacer) yieldIfDue() {
 	a.chargedWork.Add(int64(work))
 	a.host.Stores.NoteRoundWork(a.IsBehind)
 	if now.Sub(a.startedAt) < a.getPacing().maxPacedTime {
-		if runtime.Gosched(); a.pacedCoreCount > 0 && a.host.Stores.IsIngesting() {
+		isIngesting := a.host.Stores.IsIngesting()
+		if isIngesting || !now.Before(p.turnEnd) {
+			// A sweep runs until it is preempted. Without an equally long turn, the task would get a twentieth of one core.
+			runtime.Gosched()
+			p.turnEnd = time.Now().Add(min(time.Since(now), maxTurnDuration))
+		}
+		if a.pacedCoreCount > 0 && isIngesting {
 			a.throttle.ChargeWork(work, a.pacedCoreCount)
 		}
 		if !a.IsBehind {
