@@ -16,6 +16,9 @@ import (
 // A round takes this share of the spare bytes of the disks. It writes up to three copies before its input is deleted.
 const spareBytesDivisor = 4
 
+// The other partitions may lead one that fills its source by maxLead, so that a source which has missed a round does not hold them back.
+const maxLead = 45 * time.Second
+
 // planInput is what a round is planned from.
 type planInput struct {
 	// frontier has an element for each partition.
@@ -104,15 +107,17 @@ func planRound(input *planInput) (*plan, error) {
 			}
 			due = append(due, candidate{next, partition})
 			if index == len(replica.Parts)-1 && next.Offsets.Through < replica.Offsets.Through {
-				maxOrder, p.hasBacklog = min(maxOrder, next.Order), true
+				maxOrder, p.hasBacklog = min(maxOrder, next.Order+maxLead), true
 			}
 		}
 	}
 	slices.SortStableFunc(due, func(first, second candidate) int { return cmp.Compare(first.Order, second.Order) })
 
 	// A replica that lags can only reach an earlier flush, so the round ends a margin before its newest segment.
-	for _, replica := range p.replicas {
-		if limit := replica.NewestOrder - layout.LookaheadMargin - 1; !replica.IsCurrent && len(due) > 0 && due[0].Order <= limit {
+	// That of a starting node catches up sooner.
+	for partition, replica := range p.replicas {
+		isLagging := !replica.IsCurrent && !input.descriptions[p.sources[partition]].IsStarting
+		if limit := replica.NewestOrder - layout.LookaheadMargin - 1; isLagging && len(due) > 0 && due[0].Order <= limit {
 			maxOrder = min(maxOrder, limit)
 		}
 	}
@@ -130,10 +135,10 @@ func planRound(input *planInput) (*plan, error) {
 		case isFull[next.partition]:
 			continue
 		case weights[node]+weight > input.descriptions[node].MaxSourceWeight:
-			// Other sources continue for the length of one segment, which may be an hour.
+			// Other sources continue for at least the length of one segment, which may be an hour.
 			parts := p.replicas[next.partition].Parts
 			if index := slices.IndexFunc(parts, func(later part) bool { return later.Order > next.Order }); index >= 0 {
-				maxOrder = min(maxOrder, parts[index].Order)
+				maxOrder = min(maxOrder, max(parts[index].Order, next.Order+maxLead))
 			}
 			isFull[next.partition], p.hasBacklog = true, true
 			continue

@@ -92,6 +92,25 @@ func TestPlanAdvancesAllPartitionsWithinItsLimits(t *testing.T) {
 	}
 }
 
+func TestPartitionThatHasMissedRoundsDoesNotHoldTheOthersBack(t *testing.T) {
+	// Each partition has a segment a second, of which a source takes 10.
+	input := &planInput{frontier: []uint64{0, 30, 50}, descriptions: map[cluster.NodeID]*description{}, dueOrder: time.Hour, maxSpan: time.Hour}
+	for index, frontier := range input.frontier {
+		replica := replicaDescription{Partition: cluster.PartitionID(index), Offsets: store.Range{After: frontier, Through: 100}, IsCurrent: true}
+		for offset := frontier; offset < frontier+12; offset++ {
+			replica.Parts = append(replica.Parts, part{Part: store.Part{Offsets: store.Range{After: offset, Through: offset + 1}, SizeBytes: 10}, Order: time.Duration(offset) * time.Second})
+		}
+		input.descriptions[cluster.NodeID(index+1)] = &description{MaxWeight: 100, MaxSourceWeight: 100, SpareBytes: 1 << 20, Replicas: []replicaDescription{replica}}
+	}
+	planned, err := planRound(input)
+	require.NoError(t, err)
+	for index, expected := range []uint64{10, 40, 11 + uint64(maxLead/time.Second)} {
+		if actual := planned.ranges[index].Offsets.Through; actual != expected {
+			t.Errorf("partition %d ends at offset %d, expected %d", index, actual, expected)
+		}
+	}
+}
+
 func TestLinkRowHasTheTimeOfItsNewestPendingMarker(t *testing.T) {
 	table, owner, marker := newTraceTable(), record.Owner{Digest: record.SubjectDigest{1}}, link.NewPendingMarker(0, 5)
 	trace := &table.traces[table.addTrace(new(record.TraceDigest))]
