@@ -225,6 +225,9 @@ func (t *term) exchangeRows(ctx context.Context, r, previous *round) (err error)
 			return err
 		}
 		r.endPhase("join")
+		if r.isProtected {
+			t.executions.Go(func() { r.restoreJoinCopies(attemptCtx, reserved) })
+		}
 		defer r.endPhase("split")
 		return r.splitSources(ctx, scans.inputs.ReplacedSources)
 	})
@@ -294,9 +297,11 @@ func (r *round) countRows(sources []cluster.NodeID) []float64 {
 // splitSources sets r.splits. A late source contributes what it has, and a failed or a replaced one nothing.
 func (r *round) splitSources(ctx context.Context, replacedSources []cluster.NodeID) error {
 	request := &splitRequest{taskRequest: r.newTaskRequest()}
+	r.mutex.Lock()
 	for _, finished := range r.joins {
 		request.JoinNodes = append(request.JoinNodes, finished.nodes)
 	}
+	r.mutex.Unlock()
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
 	ctx, cancel := context.WithCancel(ctx)

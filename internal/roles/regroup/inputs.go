@@ -39,6 +39,21 @@ func (w *runWriter) omitSources(isLost func(cluster.NodeID) bool) {
 	}
 }
 
+// hasInputs reports whether node has, or can read, the slice of run from each source in the commit.
+func (w *runWriter) hasInputs(run *pendingRun, node cluster.NodeID) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if run.id.Kind == layout.LinkShard || slices.Contains(run.collectors, node) {
+		return true
+	}
+	for lost := range w.lostNodes {
+		if w.splits[lost] != nil && (lost != run.extraSource || node != run.extraCollector) {
+			return false
+		}
+	}
+	return true
+}
+
 // collection has the slices of a round copied to their builders.
 type collection struct {
 	*runWriter
@@ -77,7 +92,7 @@ func (c *collection) collectSlices(ctx context.Context) (err error) {
 			request.RowShards = append(request.RowShards, uint32(index))
 		} else if len(builders) > 1 {
 			extra := c.getRequest(requests, builders[1]).ExtraRowShards
-			extra[builders[0]] = append(extra[builders[0]], uint32(index))
+			extra[builders[0]], c.runs[index].extraSource, c.runs[index].extraCollector = append(extra[builders[0]], uint32(index)), builders[0], builders[1]
 		}
 	}
 	nodes := slices.Collect(maps.Keys(requests))
@@ -89,7 +104,6 @@ func (c *collection) collectSlices(ctx context.Context) (err error) {
 	defer helpers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	helpers.Go(func() { c.restoreJoinCopies(ctx) })
 	contexts, cancels := deriveContexts(ctx, len(nodes))
 	callWithDeadlines(sizes, c.minLateDuration, func(index int) {
 		defer cancels[index]()
@@ -139,6 +153,11 @@ func (c *collection) callCollect(ctx context.Context, node cluster.NodeID, reque
 		_ = c.noteFailure(ctx, node, err)
 		return false
 	}
+	c.mutex.Lock()
+	for _, rowShard := range request.RowShards {
+		c.runs[rowShard].collectors = append(c.runs[rowShard].collectors, node)
+	}
+	c.mutex.Unlock()
 	platform.RunConcurrently(len(result.SourceFailures), len(result.SourceFailures), func(index int) {
 		cause := result.SourceFailures[index]
 		c.noteReport(ctx, node, cause)

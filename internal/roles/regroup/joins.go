@@ -10,7 +10,6 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
-	"github.com/torvik/tombline/internal/base/platform"
 )
 
 // finishedJoin is the join of one link shard that counts.
@@ -94,7 +93,7 @@ func (s *scanSet) runJoinPass(ctx context.Context, linkShards []int, allCandidat
 	defer copies.Wait()
 	passCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	errs, err = runTasks(passCtx, s.round, candidates, func(taskCtx context.Context, index int, node cluster.NodeID) (*joinResult, error) {
+	errs, err = runTasks(passCtx, s.round, candidates, func(int, cluster.NodeID) bool { return true }, func(taskCtx context.Context, index int, node cluster.NodeID) (*joinResult, error) {
 		request := &joinRequest{taskRequest: s.newTaskRequest(), LinkShard: uint32(linkShards[index])}
 		if previous != nil {
 			request.Previous = previous.locateJoin(linkShards[index])
@@ -162,10 +161,25 @@ func (r *round) copyJoin(ctx context.Context, linkShard int, preferred []cluster
 	}
 }
 
-// restoreJoinCopies repeats copyJoin for the outputs that only one node has.
-func (r *round) restoreJoinCopies(ctx context.Context) {
-	candidates := r.listJoinCandidates(r.driver.Registry.Layout())
-	platform.RunConcurrently(len(r.joins), len(r.joins), func(linkShard int) { r.copyJoin(ctx, linkShard, candidates[linkShard]) })
+// restoreJoinCopies repeats copyJoin after each failure, until ctx ends or the round has finished.
+func (r *round) restoreJoinCopies(ctx context.Context, reserved *layout.Layout) {
+	for {
+		changed, candidates := r.changed.Changed(), r.listJoinCandidates(reserved)
+		var copies sync.WaitGroup
+		for linkShard := range candidates {
+			if len(r.locateJoin(linkShard).Nodes) == 1 {
+				copies.Go(func() { r.copyJoin(ctx, linkShard, candidates[linkShard]) })
+			}
+		}
+		copies.Wait()
+		select {
+		case <-changed:
+		case <-r.isFinished:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // checkJoins fails if the output of a join is lost.

@@ -58,7 +58,10 @@ type pendingRun struct {
 	rowCount int64
 	// plannedBuilder may be 0.
 	plannedBuilder cluster.NodeID
-	buildDuration  time.Duration
+	// collectors have copied all its slices, and extraCollector that of extraSource.
+	collectors                  []cluster.NodeID
+	extraCollector, extraSource cluster.NodeID
+	buildDuration               time.Duration
 }
 
 func newRunWriter(r *round) *runWriter {
@@ -123,7 +126,9 @@ func (w *runWriter) listHolders(run *pendingRun) []cluster.NodeID {
 // listBuilders returns the nodes that can build run.
 func (w *runWriter) listBuilders(run *pendingRun) []cluster.NodeID {
 	shard, _ := w.findShard(run)
-	return w.selectWorkers(slices.DeleteFunc(slices.Concat(shard.Holders, shard.Joining), w.isRefusing))
+	return w.selectWorkers(slices.DeleteFunc(slices.Concat(shard.Holders, shard.Joining), func(node cluster.NodeID) bool {
+		return w.isRefusing(node) || !w.hasInputs(run, node)
+	}))
 }
 
 // listReceivers returns the nodes that should copy run: its holders, and as many of the joining nodes and the suspects as it needs.
@@ -183,6 +188,16 @@ func (w *runWriter) addSubstitutes(ctx context.Context, minBuilderCount int) err
 	return err
 }
 
+// explainMissingBuilder returns the error of a round that has no node left to build run.
+func (w *runWriter) explainMissingBuilder(run *pendingRun) error {
+	for _, node := range w.listLostNodes() {
+		if w.splits[node] != nil && run.id.Kind == layout.RowShard {
+			return &failure{Suspect: node, Message: fmt.Sprintf("it is lost, and no builder of shard %v has its slice", run.id)}
+		}
+	}
+	return cmp.Or(w.lastError, errNoWorker)
+}
+
 // planBuilds returns those of the runs of kind that must be built, and the argument of runTasks for them.
 func (w *runWriter) planBuilds(kind layout.ShardKind) (runs []*pendingRun, candidates [][]cluster.NodeID, err error) {
 	isPlanned := true
@@ -192,7 +207,7 @@ func (w *runWriter) planBuilds(kind layout.ShardKind) (runs []*pendingRun, candi
 		}
 		builders, preferred := w.listBuilders(run), run.plannedBuilder
 		if len(builders) == 0 {
-			return nil, nil, cmp.Or(w.lastError, errNoWorker)
+			return nil, nil, w.explainMissingBuilder(run)
 		}
 		if kind == layout.LinkShard {
 			preferred = w.locateJoin(int(run.id.Index)).Joiner
@@ -262,7 +277,7 @@ func (w *runWriter) runPass(ctx context.Context) error {
 
 // buildRuns calls noteBuilt for each of runs that one of its candidates has built.
 func (w *runWriter) buildRuns(ctx context.Context, runs []*pendingRun, candidates [][]cluster.NodeID, noteBuilt func(*pendingRun, cluster.NodeID)) error {
-	errs, err := runTasks(ctx, w.round, candidates, func(ctx context.Context, index int, node cluster.NodeID) (*buildResult, error) {
+	errs, err := runTasks(ctx, w.round, candidates, func(index int, node cluster.NodeID) bool { return w.hasInputs(runs[index], node) }, func(ctx context.Context, index int, node cluster.NodeID) (*buildResult, error) {
 		request := &buildRequest{taskRequest: w.newTaskRequest(), OmittedSources: w.omittedSources}
 		if _, request.runRequest = w.findShard(runs[index]); request.Shard.Kind == layout.LinkShard {
 			request.Join = w.locateJoin(int(request.Shard.Index))
@@ -304,6 +319,7 @@ func (w *runWriter) copyRun(ctx context.Context, run *pendingRun, sender cluster
 	for count := 0; count < maxPassCount && ctx.Err() == nil; count++ {
 		for _, node := range w.listReceivers(run) {
 			if !w.copyRunTo(ctx, run, sender, node) {
+				w.replaceSender(ctx, run)
 				return
 			}
 		}
@@ -311,6 +327,17 @@ func (w *runWriter) copyRun(ctx context.Context, run *pendingRun, sender cluster
 		if len(run.Holders) >= w.registration.CopyCount || w.addSubstitutes(ctx, 0) != nil || len(w.listReceivers(run)) == 0 {
 			return
 		}
+	}
+}
+
+// replaceSender builds run again if it must, and copies it. Only one node may be left with its slices, so it does not wait for the next pass.
+func (w *runWriter) replaceSender(ctx context.Context, run *pendingRun) {
+	if builders := w.listBuilders(run); w.findSender(run) == 0 && len(builders) > 0 {
+		// After an error, the next pass tries again.
+		_ = w.buildRuns(ctx, []*pendingRun{run}, [][]cluster.NodeID{builders}, func(*pendingRun, cluster.NodeID) {})
+	}
+	if sender := w.findSender(run); sender != 0 {
+		w.copyRun(ctx, run, sender)
 	}
 }
 
@@ -371,8 +398,11 @@ func (r *round) findCopyFailure(sender, receiver cluster.NodeID) *failure {
 func (w *runWriter) commitRound(ctx context.Context, reachedRules uint64) error {
 	commit := &catalog.Commit{
 		Round: w.registration.Round, OldestArrival: w.oldestArrival, NewestArrival: w.newestArrival,
-		Stamp: watermark.Unbounded, Rules: reachedRules, HasOmittedOwners: slices.ContainsFunc(w.joins, func(finished finishedJoin) bool { return finished.HasOmittedOwners }),
+		Stamp: watermark.Unbounded, Rules: reachedRules,
 	}
+	w.mutex.Lock()
+	commit.HasOmittedOwners = slices.ContainsFunc(w.joins, func(finished finishedJoin) bool { return finished.HasOmittedOwners })
+	w.mutex.Unlock()
 	for _, input := range w.ranges {
 		commit.Frontier = append(commit.Frontier, input.Offsets.Through)
 	}

@@ -1,15 +1,20 @@
 package regroup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/wire"
@@ -171,4 +176,49 @@ func TestBuildsReadTheSlicesOfSeveralCollections(t *testing.T) {
 		}
 		c.requireAllRegrouped()
 	})
+}
+
+// A builder is lost before its run has a copy, and its own slices with it.
+func TestRunOfALostBuilderIsBuiltAgainFromCollectedSlices(t *testing.T) {
+	for seed := range uint64(nodeCount) {
+		runWithCluster(t, seed, func(t *testing.T, c *testCluster) {
+			c.prepareRound()
+			c.term.noteFailureTime(1)
+			c.term.noteFailureTime(2)
+			lost := c.nodes[seed]
+			var once sync.Once
+			for _, n := range c.nodes {
+				copyMethod.Handle(n.host.Transport, func(ctx context.Context, from cluster.NodeID, request *copyRequest) (*copyResponse, error) {
+					if request.Source == lost.id && request.Shard.Kind == layout.RowShard {
+						once.Do(func() { c.network.Isolate(getHostName(lost.id)) })
+					}
+					return n.host.copyRun(ctx, from, request)
+				})
+			}
+			if c.requireCommit(); c.countEvents("source_omitted") > 0 || c.countEvents("substitution") == 0 {
+				t.Fatalf("the round has omitted %d sources and has %d substitutions, expected 0 and some", c.countEvents("source_omitted"), c.countEvents("substitution"))
+			}
+			c.requireAllRegrouped()
+			c.network.Heal()
+			c.requireRepaired()
+		})
+	}
+}
+
+// BenchmarkSchedule measures the time that the driver takes for the builds of 400 nodes.
+func BenchmarkSchedule(b *testing.B) {
+	const nodeCount, taskCount = 400, 1200
+	driver := NewDriver(platform.Env{Metrics: prometheus.NewRegistry()}, DriverConfig{})
+	r := &round{plan: new(plan), driver: driver, input: &planInput{descriptions: map[cluster.NodeID]*description{}}, minLateDuration: time.Hour, hasPlannedBacklog: true}
+	candidates := make([][]cluster.NodeID, taskCount)
+	for index := range candidates {
+		candidates[index] = []cluster.NodeID{cluster.NodeID(1 + index%nodeCount), cluster.NodeID(1 + (index+1+index/nodeCount)%nodeCount)}
+		r.input.descriptions[candidates[index][0]] = &description{BuildConcurrency: 1}
+	}
+	w, run := newRunWriter(r), new(pendingRun)
+	for b.Loop() {
+		_, err := runTasks(b.Context(), r, candidates, func(_ int, node cluster.NodeID) bool { return w.hasInputs(run, node) },
+			func(context.Context, int, cluster.NodeID) (*struct{}, error) { return nil, nil }, func(finishedTask[struct{}]) {})
+		require.NoError(b, err)
+	}
 }

@@ -110,7 +110,9 @@ type finishedTask[Result any] struct {
 type schedule struct {
 	*round
 	// candidates is nil for a finished task, and lacks the nodes on which it has failed.
-	candidates    [][]cluster.NodeID
+	candidates [][]cluster.NodeID
+	// hasInputs reports whether a node can still get the inputs of a task.
+	hasInputs     func(index int, node cluster.NodeID) bool
 	executions    [][]*execution
 	runningCounts map[cluster.NodeID]int
 	durations     []float64
@@ -123,11 +125,11 @@ type schedule struct {
 // runTasks runs each task once successfully if it can, and passes that execution to finish. Each element of candidates lists the nodes
 // that can run a task, the planned one first. An idle node takes a waiting task of another, or duplicates a late one. errs has
 // the error of each task that no candidate has finished, and err one that ends the round. Calls of finish do not overlap.
-func runTasks[Result any](ctx context.Context, r *round, candidates [][]cluster.NodeID,
+func runTasks[Result any](ctx context.Context, r *round, candidates [][]cluster.NodeID, hasInputs func(index int, node cluster.NodeID) bool,
 	run func(ctx context.Context, index int, node cluster.NodeID) (*Result, error), finish func(finishedTask[Result]),
 ) (errs []error, err error) {
 	s := &schedule{
-		round: r, candidates: make([][]cluster.NodeID, len(candidates)), executions: make([][]*execution, len(candidates)),
+		round: r, hasInputs: hasInputs, candidates: make([][]cluster.NodeID, len(candidates)), executions: make([][]*execution, len(candidates)),
 		runningCounts: map[cluster.NodeID]int{}, lateNodes: map[cluster.NodeID]bool{}, restrictedNodes: map[cluster.NodeID]bool{},
 	}
 	errs = make([]error, len(candidates))
@@ -215,7 +217,7 @@ func (s *schedule) finishTask(winner *execution) (overtaken *execution) {
 // startTasks calls start for each execution that can begin now.
 func (s *schedule) startTasks(start func(*execution)) {
 	tryStart := func(index int, node cluster.NodeID) bool {
-		if s.runningCounts[node] >= s.getConcurrency(node) {
+		if s.runningCounts[node] >= s.getConcurrency(node) || !s.hasInputs(index, node) {
 			return false
 		}
 		started := &execution{index: index, node: node, startedAt: time.Now()}
@@ -228,7 +230,7 @@ func (s *schedule) startTasks(start func(*execution)) {
 		if len(nodes) == 0 || len(s.executions[index]) > 0 {
 			continue
 		}
-		nodes = slices.DeleteFunc(nodes, func(node cluster.NodeID) bool { return !s.canWork(node) })
+		nodes = slices.DeleteFunc(nodes, func(node cluster.NodeID) bool { return !s.canWork(node) || !s.hasInputs(index, node) })
 		if rank := slices.IndexFunc(nodes, func(node cluster.NodeID) bool { return !s.lateNodes[node] }); rank > 0 {
 			nodes[0], nodes[rank] = nodes[rank], nodes[0]
 		}
