@@ -36,11 +36,13 @@ const (
 
 	// At saturation, the backlog of the senders gathers at one leader after another, whose peers would do no better. The CPU
 	// time of such a collector over cpuRatePeriod is within equalCPUFactor of the median. It also has a standing queue, or
-	// more than one in commonLatenessDivisor of the others have been late within commonLatenessPeriod.
-	cpuRatePeriod         = 2 * time.Second
-	equalCPUFactor        = 1.33
-	commonLatenessDivisor = 16
-	commonLatenessPeriod  = 15 * time.Second
+	// more than one in commonLatenessDivisor of the others have been late within commonLatenessPeriod. Dedicated machines
+	// whose median utilization is below minSaturatedUtilization are not saturated.
+	minSaturatedUtilization = 0.75
+	cpuRatePeriod           = 2 * time.Second
+	equalCPUFactor          = 1.33
+	commonLatenessDivisor   = 16
+	commonLatenessPeriod    = 15 * time.Second
 
 	// A collector stays delayed for a hold time after its last late bucket. That time doubles with each relapse.
 	minDelayedHoldTime = time.Minute
@@ -152,7 +154,7 @@ type lateBucket struct {
 // loadSummary combines the last reports of the collectors.
 type loadSummary struct {
 	unexplainedCount         int
-	cpuRates                 []float64
+	cpuRates, utilizations   []float64
 	callsPerSecond           float64
 	probeDelays, appendWaits []time.Duration
 	// buckets is keyed by the time since liveness.start.
@@ -176,7 +178,7 @@ func (l *liveness) summarizeLoadsLocked(now time.Time) loadSummary {
 			summary.unexplainedCount++
 		}
 		c.delay.observeCPUTime(c.lastHeard, c.report.CPUSeconds)
-		summary.cpuRates = append(summary.cpuRates, c.delay.cpuRate)
+		summary.cpuRates, summary.utilizations = append(summary.cpuRates, c.delay.cpuRate), append(summary.utilizations, float64(load.Utilization))
 		if summary.callsPerSecond += float64(load.Appends.CallsPerSecond); load.Appends.CallsPerSecond > 0 {
 			summary.appendWaits = append(summary.appendWaits, load.Appends.MedianWait)
 		}
@@ -204,7 +206,7 @@ func (l *liveness) detectDelaysLocked(clusterMap *cluster.Map, now time.Time) {
 	summary, isDedicated := l.summarizeLoadsLocked(now), findDedicatedCollectors(clusterMap)
 	offsets := slices.Sorted(maps.Keys(summary.buckets))
 	maxProbeDelay := max(slowProbeDelay, slowProbeFactor*findMedian(summary.probeDelays), slowProbeWaitFactor*findMedian(summary.appendWaits))
-	medianCPURate := findMedian(summary.cpuRates)
+	medianCPURate, medianUtilization := findMedian(summary.cpuRates), findMedian(summary.utilizations)
 	partitionCount := max(len(clusterMap.Partitions), 1)
 	fairCount := placement.ComputeFairLeaderCount(float64(partitionCount) / float64(max(len(summary.probeDelays), 1)))
 	for id, c := range l.contacts {
@@ -220,7 +222,8 @@ func (l *liveness) detectDelaysLocked(clusterMap *cluster.Map, now time.Time) {
 			otherLateCount--
 		}
 		hasStandingQueue := slices.ContainsFunc(c.report.Leaders, func(report cluster.LeaderReport) bool { return report.HasStandingQueue })
-		c.delay.observeSaturation(now, hasStandingQueue || otherLateCount > len(summary.cpuRates)/commonLatenessDivisor, medianCPURate)
+		hasIdleTime := isDedicated[id] && medianUtilization > 0 && medianUtilization < minSaturatedUtilization
+		c.delay.observeSaturation(now, !hasIdleTime && (hasStandingQueue || otherLateCount > len(summary.cpuRates)/commonLatenessDivisor), medianCPURate)
 		// On a saturated host, the backlog of its collectors gathers at any one of them.
 		if isDedicated[id] || c.report.Load.Utilization < placement.HighUtilization {
 			trafficShare := float64(max(len(c.report.Leaders), 1)) / float64(partitionCount)

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -258,4 +259,25 @@ func TestBacklogOfATakeoverDelaysNoCollector(t *testing.T) {
 			t.Error("a new leader that stays late is not delayed")
 		}
 	})
+}
+
+func TestStandingQueueDelaysACollectorWhileMostMachinesHaveIdleTime(t *testing.T) {
+	for utilization, isExpected := range map[float32]bool{0.55: true, 0.85: false} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newDelayModel(t)
+			for index := range m.current.clusterMap.Nodes {
+				m.current.clusterMap.Nodes[index].PeerAddress = fmt.Sprintf("host-%d:4319", index)
+			}
+			m.utilization, m.cpuRatio = utilization, 1
+			detectedAfter := m.runFor(t, 20*time.Second, func(leader cluster.NodeID, elapsed time.Duration) time.Duration {
+				if leader == 1 && elapsed > 6*time.Second {
+					return time.Second
+				}
+				return usualLatency
+			})
+			if detectedAfter >= 0 != isExpected {
+				t.Errorf("at a utilization of %.2f the delay is detected after %v, expected a detection: %t", utilization, detectedAfter, isExpected)
+			}
+		})
+	}
 }

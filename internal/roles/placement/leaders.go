@@ -14,9 +14,9 @@ const (
 	leaderWorkShare = 0.45
 	// HighUtilization bounds the predicted utilization of a node that takes a leadership of a delayed one.
 	HighUtilization = 0.9
-	// No leadership moves for its count from a node below lowUtilization to one that then exceeds it.
+	// No leadership moves for its count from a node below lowUtilization to one that then exceeds it. A chain ends below it if it can.
 	lowUtilization = 0.7
-	// A leader above busyUtilization passes a leadership to a spare node, if both that node and the median leader then have minUtilizationGain less.
+	// A node above busyUtilization passes a leadership on, if its receiver then has minUtilizationGain less.
 	busyUtilization    = 0.85
 	minUtilizationGain = 0.1
 )
@@ -32,6 +32,8 @@ type leaderBalancer struct {
 	// firstNewPartition is the index of the first partition without a running log.
 	firstNewPartition int
 	meanLeaderCount   float64
+	// medianUtilization is that of the nodes with a leadership, or 0 if it is unknown.
+	medianUtilization float64
 }
 
 // planLeaders takes preferred leadership off the replicas that cannot lead, then off
@@ -68,7 +70,8 @@ func (p *planner) planLeaders(firstNewPartition int) {
 		return node.HasRole(cluster.RoleCollector) && p.Nodes[node.ID].Up
 	}), 1)
 	b.meanLeaderCount = float64(len(p.partitions)) / float64(collectorCount)
-	b.fillVacancies()
+	b.medianUtilization = b.findMedianUtilization()
+	b.relieveAlongChains()
 	b.relieveLateNodes(collectorCount)
 	b.shiftWhile(func(source, target cluster.NodeID) bool {
 		if len(b.led[target])+2 > len(b.led[source]) {
@@ -79,43 +82,10 @@ func (p *planner) planLeaders(firstNewPartition int) {
 			return p.Nodes[source].Overloaded && !p.Nodes[target].Stalled
 		}
 		// The prediction is too high for a node that is catching up, so it must not keep a busy source overloaded.
-		return max(float64(p.Nodes[source].Load.Utilization), b.predictUtilization(source, 0)) > lowUtilization || b.predictUtilization(target, 1) < lowUtilization
+		utilization, predicted := b.predictUtilization(source, 0), b.predictUtilization(target, 1)
+		return predicted < max(lowUtilization, utilization) || utilization > busyUtilization && predicted < utilization+minUtilizationGain || utilization >= HighUtilization
 	}, func(source cluster.NodeID) bool { return len(b.led[source]) > 1 })
 	b.relieveBusyNodes()
-}
-
-// fillVacancies passes the leaderships of the delayed nodes along chains to the nodes
-// below the fair count. No node of a chain then leads more than its share, so that needs no spare CPU time on a leader.
-func (b *leaderBalancer) fillVacancies() {
-	b.shiftWhile(func(_, target cluster.NodeID) bool { return b.hasVacancy(target) }, func(source cluster.NodeID) bool { return b.Nodes[source].Delayed })
-}
-
-// relieveBusyNodes makes the slowest machines the spare ones, before their queues delay their batches.
-func (b *leaderBalancer) relieveBusyNodes() {
-	var utilizations []float64
-	for node := range b.led {
-		if utilization := b.predictUtilization(node, 0); utilization > 0 && len(b.led[node]) > 0 {
-			utilizations = append(utilizations, utilization)
-		}
-	}
-	if len(utilizations) == 0 {
-		return
-	}
-	slices.Sort(utilizations)
-	threshold := max(busyUtilization, utilizations[len(utilizations)/2]+minUtilizationGain)
-	b.shiftWhile(func(source, target cluster.NodeID) bool {
-		predicted := b.predictUtilization(target, 1)
-		return b.hasVacancy(target) && predicted > 0 && predicted < min(busyUtilization, float64(b.Nodes[source].Load.Utilization)-minUtilizationGain)
-	}, func(source cluster.NodeID) bool {
-		// The prediction is lower if this plan has relieved source, and higher if it has just received its leadership.
-		return min(float64(b.Nodes[source].Load.Utilization), b.predictUtilization(source, 0)) > threshold
-	})
-}
-
-// hasVacancy reports whether node is responsive, and leads fewer partitions than its share.
-func (b *leaderBalancer) hasVacancy(node cluster.NodeID) bool {
-	condition := b.Nodes[node]
-	return len(b.led[node]) < ComputeFairLeaderCount(b.meanLeaderCount) && !condition.isLate() && !condition.Overdue && condition.Load.Utilization < HighUtilization
 }
 
 // relieveLateNodes passes the remaining leaderships of the delayed nodes, and the surplus of the overloaded ones, to other replicas.
@@ -161,7 +131,7 @@ func (b *leaderBalancer) isEligibleLeader(partition *cluster.Partition, replica 
 func (b *leaderBalancer) predictUtilization(node cluster.NodeID, addedCount int) float64 {
 	load := b.Nodes[node].Load
 	getWork := func(leaderCount float64) float64 {
-		return 1 - leaderWorkShare + leaderWorkShare*leaderCount/b.meanLeaderCount
+		return 1 - leaderWorkShare + leaderWorkShare*leaderCount/max(b.meanLeaderCount, 1)
 	}
 	return float64(load.Utilization) * getWork(float64(len(b.led[node])+addedCount)) / getWork(float64(load.LeaderCount))
 }

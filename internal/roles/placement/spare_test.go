@@ -126,3 +126,39 @@ func BenchmarkPlanStepAfterLosses(b *testing.B) {
 		PlanStep(m.Input)
 	}
 }
+
+func TestChainEndsAtAFastLeaderIfTheSpareCollectorsAreSlow(t *testing.T) {
+	for _, fault := range []NodeCondition{{Down: true}, {Up: true, Stable: true, Delayed: true}} {
+		m := newModel(t, 1, 56, 3)
+		m.addPartitions(0)
+		// These are the utilizations with one leadership.
+		utilizations := map[cluster.NodeID]float32{}
+		for _, node := range m.Map.Nodes {
+			if utilizations[node.ID] = 0.68; m.countLeaderships(node.ID) == 0 {
+				utilizations[node.ID] = 1.3
+			}
+		}
+		for _, partition := range m.Map.Partitions[40:] {
+			utilizations[partition.GetPreferredNode()] = 0.52
+		}
+		faulty := m.Map.Partitions[0].GetPreferredNode()
+		m.Nodes[faulty] = fault
+		// The later plans have the measurements from after the first.
+		for round := range 3 {
+			for id, condition := range m.Nodes {
+				count := float32(m.countLeaderships(id))
+				condition.Load = cluster.Load{Utilization: utilizations[id] * (0.55 + 0.45*count), LeaderCount: count}
+				m.Nodes[id] = condition
+			}
+			previous := m.Map
+			if m.converge(); m.countLeaderships(faulty) != 0 || round > 0 && m.countMovedLeaders(previous) > 0 {
+				t.Fatalf("with %+v, round %d has moved %d leaderships and left %d", fault, round, m.countMovedLeaders(previous), m.countLeaderships(faulty))
+			}
+			for id, utilization := range utilizations {
+				if count := m.countLeaderships(id); utilization*(0.55+0.45*float32(count)) > busyUtilization {
+					t.Fatalf("with %+v, a node with the utilization %.2f leads %d partitions", fault, utilization, count)
+				}
+			}
+		}
+	}
+}
