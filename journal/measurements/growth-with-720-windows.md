@@ -14,7 +14,7 @@ A round takes only the rows of past seconds, so a short `regroup_interval` gave 
 |---|--:|--:|--:|--:|
 | Link tombstones a second | 9 | 20 | 36 | |
 | Leader, % of a core | 18 | 21 | 24 | 31 if logarithmic, 44 if linear |
-| Calls that it makes, a second | 53 | 79 | 96 | 150 to 240 |
+| Calls that it makes, a second | 53 | 79 | 96 | 140 to 240 |
 | Its anonymous MiB | 55 | 68 | 89 | 270, and the layout |
 | Collector; storage node, % of a core | 4.5; 3.7 | 4.3; 3.4 | 4.3; 3.0 | flat |
 | Their largest anonymous MiB | 50; 42 | 50; 101 | 55; 116 | 100; 250, and the layout |
