@@ -11,6 +11,7 @@ Processes on one machine have no tunnel, no stolen time, no disk of their own an
 | 34 nodes, a third of the target | Which rate does a one-core collector, and a storage node, hold with a p99 of 100 ms and erased senders? What does the machine spend outside the process, and does that follow bytes or messages? That decides [one copy fewer](../decisions/first-stage.md), [logging a batch where it arrives](../decisions/local-log.md) and merging on both holders. What do a silent loss and a cut zone cost? |
 | 260 nodes, the fewest with 100 storage nodes | 297 machines collapsed at 6M records/s before credits. Do they hold now? Do rounds keep up among 100 storage nodes with stolen time, and what does a silent loss each minute cost them ([the six questions](../decisions/round-tasks.md#questions-that-only-separate-machines-can-answer))? Does all-to-all forwarding raise the cost of a collector? The main load has no erased senders, because their bottleneck is known and would hide the others. |
 | 100 nodes, the size of the target | Which rate do they hold with erased senders, with spare collectors, aligned commits and a tree of delegates? Is it 3.1M records/s, and which role limits it? |
+| 260 nodes again, the share of 300 machines | Do the controllers hold the late links of 6M records/s, which collapsed them at 3.6M? Do handovers by predicted load end the waits of seconds? Both decide whether 1,000 machines are worth starting. |
 
 The load is that of the manual: stock gRPC senders with gzip, TLS, 5% retries and 0.25% erased senders. One more machine files the brief's erasures, reads, exports, runs `verify`, and runs 100 phones that buffer to disk. Retention is 8 minutes, so a window lasts 48 s, and `link_horizon` is 3 minutes. A mock `machine_check` confirms the machines that the test has destroyed.
 
@@ -88,7 +89,7 @@ ee816d5d on 3 controllers, 1 query node, 56 collectors with 48 partitions, and 4
 |---|--:|---|---|---|
 | 1.2M/s, 75 s | 1.2M/s | 83 ms, 262 ms | 45, 27, 48% | |
 | 2M/s, 170 s, with erasures, reads, exports and phones | 2.0M/s | 92 ms, 2.9 s | 57, 63, 55% | Exact counts for 360 million; no violation; erasures within 56 s |
-| 3.1M/s, 70 s | 2.9M/s | 156 ms, 11 s | 77, 45, 49% | One partition refused batches until the senders' timeout of 60 s. Rounds fell behind. |
+| 3.1M/s, 70 s | 2.9M/s | 156 ms, 11 s | 77, 45, 49% | One partition refused batches until the senders' timeout of 60 s. Rounds moved 1.8M rows/s in one sample of 30 s. |
 
 **The target of 3.1M records/s on 100 nodes with a p99 of 100 ms is missed, and no rate met that p99.** Storage would need about 55 nodes, and the collectors that lead about 75 to be 55% busy.
 
