@@ -16,6 +16,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/roles/membership"
 	"github.com/torvik/tombline/internal/testsupport/simdisk"
 	"github.com/torvik/tombline/internal/testsupport/simnet"
@@ -77,8 +78,10 @@ type Machine struct {
 	holdCount        int
 	isDecommissioned bool
 	Faults           machineFaults
-	diskRandom       *rand.Rand
-	changed          platform.Notifier
+	// IsUpgraded makes the next process run the current release despite Scenario.StartsAtBaseline.
+	IsUpgraded bool
+	diskRandom *rand.Rand
+	changed    platform.Notifier
 }
 
 // process is one run of a node. Once it is stopped, it continues on a disk and
@@ -132,8 +135,20 @@ func (m *Machine) startIfDue() bool {
 	env.Now, env.Fail, env.ObserveStep = m.readWallClock, p.fail, p.observeStep
 	env.Logger = slog.New(slog.NewTextHandler(p, &slog.HandlerOptions{ReplaceAttr: removeTime}))
 	m.Logf("%s starts", m.Name)
-	m.Processes.Go(func() { p.handleExit(node.Run(ctx, env, m.getOptions())) })
+	release := m.getReleaseLocked()
+	m.Processes.Go(func() {
+		options := m.getOptions()
+		options.Release = release
+		p.handleExit(node.Run(ctx, env, options))
+	})
 	return true
+}
+
+func (m *Machine) getReleaseLocked() version.Release {
+	if m.scenario.StartsAtBaseline && !m.IsUpgraded {
+		return version.Release{Versions: version.Range{Min: version.Baseline, Max: version.Baseline}, Build: "baseline"}
+	}
+	return version.GetRelease()
 }
 
 func (m *Machine) getOptions() node.Options {
