@@ -97,6 +97,16 @@ type Blocker struct {
 	// Since is the time from which the consumer has made no progress.
 	Since  time.Time `json:"since"`
 	Action string    `json:"action"`
+	// Backfill is nil unless the consumer waits for the scan of its node under new matching rules.
+	Backfill *BackfillProgress `json:"backfill,omitempty"`
+}
+
+// BackfillProgress covers all segments of one node. ScannedBytes starts at 0 when the node restarts.
+type BackfillProgress struct {
+	ScannedBytes   int64 `json:"scanned_bytes"`
+	RemainingBytes int64 `json:"remaining_bytes"`
+	// EstimatedRemainingSeconds assumes the mean rate so far. It is 0 before the first progress, and after a minute without any.
+	EstimatedRemainingSeconds int64 `json:"estimated_remaining_seconds,omitempty"`
 }
 
 // ErasureResult is the answer to one request of a batch: Erasure or Error is set.

@@ -854,6 +854,15 @@ components:
         cause: {type: string, enum: [ledger_missing, unreachable, replaced, quarantined, disk_full, io_error, corrupt, diverged, no_leader, links_unreadable, recovering, rule_backfill, discovery, lagging, scrubbing, in_progress]}
         since: {type: string, format: date-time}
         action: {type: string}
+        backfill: {$ref: "#/components/schemas/BackfillProgress"}
+    BackfillProgress:
+      type: object
+      description: The scan of all segments of one node under new matching rules.
+      required: [scanned_bytes, remaining_bytes]
+      properties:
+        scanned_bytes: {type: integer, format: int64, description: "Starts at 0 when the node restarts."}
+        remaining_bytes: {type: integer, format: int64}
+        estimated_remaining_seconds: {type: integer, format: int64, description: "Absent before the first progress, and after a minute without any."}
     ConsumerProgress:
       type: object
       required: [acknowledged_count, consumer_count]

@@ -40,6 +40,7 @@ func TestConsoleShowsCurrentAnswers(t *testing.T) {
 	open("erasures/lookup")
 	testLateLookup(t, browser, proxy)
 	testLookupOfBlockedErasure(t, browser, cluster)
+	testBackfillProgress(t, browser, node)
 	if messages := browser.ListScriptErrors(); len(messages) > 0 {
 		t.Errorf("the browser reports %q", messages)
 	}
@@ -133,4 +134,16 @@ func testLookupOfBlockedErasure(t *testing.T, browser *harness.Browser, cluster 
 	browser.WaitForText("An erasure is filed, but not completed")
 	expectTextAbsent(t, browser, "This identifier is erased")
 	expectCommandOutput(t, cluster.Nodes[0], "erase lookup user.id=r-25", "not completed")
+}
+
+// testBackfillProgress needs a node that is down. A real scan of this cluster ends too soon, so it adds the progress to the responses.
+func testBackfillProgress(t *testing.T, browser *harness.Browser, node *harness.Node) {
+	browser.Evaluate(`(original => { window.fetch = async (...request) => {
+		const response = await original(...request), body = await response.clone().json().catch(() => null);
+		if (!body?.blockers) return response;
+		for (const blocker of body.blockers) blocker.backfill = { scanned_bytes: 2 ** 32, remaining_bytes: 2 ** 33, estimated_remaining_seconds: 180 };
+		return Response.json(body);
+	}; })(window.fetch.bind(window))`)
+	browser.Evaluate(fmt.Sprintf(`location.hash = "#/erasures/%s"`, fileErasure(t, node, "r-26")))
+	browser.WaitForText("4.0 GiB scanned, 8.0 GiB left, about 3 min")
 }

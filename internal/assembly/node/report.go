@@ -39,6 +39,7 @@ func (n *node) collectReport() cluster.Report {
 		return report
 	}
 	report.DiskAvailableBytes, report.IsDiskLow = n.disk.AvailableBytes(), n.disk.IsLow()
+	report.Backfill = n.stores.MeasureBackfill()
 	report.Serving = n.tombstones.View().Stamp().Covers(n.agent.Completed())
 	for _, consumer := range n.consumers {
 		report.Acknowledgements = append(report.Acknowledgements, consumer.Acknowledge()...)

@@ -172,6 +172,14 @@ func (r *Report) AddWriteError(epoch Epoch, tracker *diskspace.ErrorTracker) {
 	}
 }
 
+// BackfillProgress describes the scan of the segments of one node under newer matching rules.
+type BackfillProgress struct {
+	// ScannedBytes were scanned in Duration, since the scan or the process started.
+	ScannedBytes   int64         `json:"scanned_bytes"`
+	Duration       time.Duration `json:"duration"`
+	RemainingBytes int64         `json:"remaining_bytes"`
+}
+
 // Report is the content of one heartbeat.
 type Report struct {
 	Acknowledgements       []Acknowledgement `json:"acknowledgements"`
@@ -181,6 +189,8 @@ type Report struct {
 	StoredBytes            int64             `json:"stored_bytes"`
 	PendingCompactionBytes int64             `json:"pending_compaction_bytes"`
 	DiskAvailableBytes     int64             `json:"disk_available_bytes"`
+	// Backfill is zero unless a segment has older matching rules.
+	Backfill BackfillProgress `json:"backfill,omitzero"`
 	// IsDiskLow is set below the disk reserve.
 	IsDiskLow   bool         `json:"is_disk_low,omitempty"`
 	WriteErrors []WriteError `json:"write_errors,omitempty"`

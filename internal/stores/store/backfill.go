@@ -98,6 +98,10 @@ func (b *backfiller) backfillBatch(ctx context.Context) error {
 	b.set.mutex.Lock()
 	entries := b.chooseEntriesLocked()
 	pinLocked(entries)
+	var batchBytes int64
+	for _, e := range entries {
+		batchBytes += e.sizeBytes
+	}
 	b.set.mutex.Unlock()
 	defer b.set.unpin(entries)
 	var patched, rewritten []*entry
@@ -115,6 +119,9 @@ func (b *backfiller) backfillBatch(ctx context.Context) error {
 	err := b.patchEntries(ctx, patched, changes)
 	for index := 0; err == nil && index < len(rewritten); index++ {
 		err = b.rewriteEntry(ctx, rewritten[index])
+	}
+	if err == nil {
+		b.set.manager.backfillMeter.scannedBytes.Add(batchBytes)
 	}
 	return b.set.ignoreLostInput(entries, err)
 }

@@ -136,6 +136,7 @@ type Manager struct {
 	descriptors   *descriptorCache
 	mergeSlots    *semaphore.Weighted
 	backfillSlots *semaphore.Weighted
+	backfillMeter backfillMeter
 	// planSlots leaves a quarter of the cores to other work while sweeps plan patches.
 	planSlots     *semaphore.Weighted
 	planSlotCount int64

@@ -3,7 +3,7 @@ import { attestDisk, describeAttestedDisk } from "./attestation.js";
 import { createButton, createCard, createElement as h, createFacts, createHeading, createNotice, createStackingTable, createTiles, replaceContent, saveFile } from "./dom.js";
 import { createDropTable } from "./drops.js";
 import { createErasureBadge, createErasureLink, formatCompletionTime, formatRemovedCount } from "./erasure_list.js";
-import { formatCount, formatQuantity, formatTime } from "./format.js";
+import { formatBytes, formatCount, formatDuration, formatQuantity, formatTime } from "./format.js";
 
 const consumerKinds = {
   log_replica: ["Ingest logs", "Batches as they arrived"],
@@ -67,16 +67,20 @@ function renderProgress(progress) {
   })));
 }
 
+function formatBackfill({ scanned_bytes: scannedBytes, remaining_bytes: remainingBytes, estimated_remaining_seconds: seconds }) {
+  return `${formatBytes(scannedBytes)} scanned, ${formatBytes(remainingBytes)} left${seconds ? `, about ${formatDuration(1000 * seconds)}` : ""}`;
+}
+
 // One row stands for the blockers of one node with one cause, which share their action.
 function renderBlockers(erasure, attest) {
   const groups = Map.groupBy(erasure.blockers, (blocker) => `${blocker.node_id} ${blocker.cause} ${blocker.action}`);
   const listDistinct = (values) => [...new Set(values)].filter((value) => value !== null).join(", ");
   const rows = [...groups.values()].map((blockers) => {
-    const { node, node_id: nodeID, cause, action } = blockers[0];
+    const { node, node_id: nodeID, cause, action, backfill } = blockers[0];
     const partitions = listDistinct(blockers.map((blocker) => blocker.partition));
     return [
       [h("strong", node), h("div.code.muted", nodeID)],
-      [causeDescriptions[cause] ?? cause, h("div.muted", h("code", cause), " since ", h("time", formatTime(Math.min(...blockers.map((blocker) => Date.parse(blocker.since))))))],
+      [causeDescriptions[cause] ?? cause, backfill !== undefined && h("div", formatBackfill(backfill)), h("div.muted", h("code", cause), " since ", h("time", formatTime(Math.min(...blockers.map((blocker) => Date.parse(blocker.since))))))],
       [listDistinct(blockers.map((blocker) => consumerKinds[blocker.consumer]?.[0] ?? blocker.consumer)), partitions !== "" && h("div.muted", `Partitions: ${partitions}`)],
       [action[0].toUpperCase() + action.slice(1),
         ["unreachable", "replaced"].includes(cause) && h("div", createButton("button.link", "Attest that its disk is gone", () => attest(blockers[0]), { id: `attest-${nodeID}` }))],

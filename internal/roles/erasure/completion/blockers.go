@@ -190,6 +190,12 @@ func (v *progressSnapshot) summarizeBlockers(required requirement, limit int) bl
 		Blockers:      []client.Blocker{},
 		BlockerCount:  len(diagnoses),
 	}
+	// Within a rank, the node whose backfill ends last comes first.
+	if slices.ContainsFunc(diagnoses, func(d diagnosis) bool { return d.getBackfill().RemainingBytes > 0 }) {
+		slices.SortStableFunc(diagnoses, func(first, second diagnosis) int {
+			return cmp.Compare(estimateRemainingTime(second.getBackfill()), estimateRemainingTime(first.getBackfill()))
+		})
+	}
 	getRank := func(d diagnosis) int {
 		urgency := 2 * causeTexts[d.cause].urgency
 		if d.needsOperator() {
@@ -197,7 +203,7 @@ func (v *progressSnapshot) summarizeBlockers(required requirement, limit int) bl
 		}
 		return slices.Index(kindOrder, d.consumer.Kind) - urgency*len(kindOrder)
 	}
-	// There are few ranks, and a bucket sort keeps the registry order within each.
+	// There are few ranks, and a bucket sort keeps the order within each.
 	buckets := map[int][]diagnosis{}
 	for _, d := range diagnoses {
 		if rank := getRank(d); len(buckets[rank]) < limit {
@@ -220,7 +226,7 @@ func (v *progressSnapshot) describeBlocker(d diagnosis) client.Blocker {
 	blocker := client.Blocker{
 		Consumer: string(d.consumer.Kind), Node: v.clusterMap.GetNodeName(d.consumer.Node), NodeID: id, Partition: (*uint32)(d.consumer.Partition),
 		Cause: d.cause, Since: v.wallTime.Add(-d.stalledFor).Round(time.Millisecond).UTC(),
-		Action: strings.ReplaceAll(causeTexts[d.cause].action, "{id}", id),
+		Action: strings.ReplaceAll(causeTexts[d.cause].action, "{id}", id), Backfill: d.describeBackfill(),
 	}
 	if blocker.Action == "" {
 		if blocker.Action = noAction; d.needsOperator() {
@@ -235,5 +241,5 @@ func formatReason(blocker client.Blocker) string {
 	if blocker.Partition != nil {
 		name += fmt.Sprintf(" of partition %d", *blocker.Partition)
 	}
-	return fmt.Sprintf("%s on %s %s", name, blocker.Node, cmp.Or(causeTexts[blocker.Cause].description, "reports "+blocker.Cause))
+	return fmt.Sprintf("%s on %s %s%s", name, blocker.Node, cmp.Or(causeTexts[blocker.Cause].description, "reports "+blocker.Cause), formatBackfill(blocker.Backfill))
 }

@@ -34,6 +34,9 @@ type consumerProgress struct {
 	highest watermark.Stamp
 	// sweepStepCount is the latest that was reported, and countedStepCount that of the previous snapshot.
 	sweepStepCount, countedStepCount uint64
+	// backfill is that of the node if dependsOnBackfill, and countedBackfillBytes its ScannedBytes in the previous snapshot.
+	backfill             cluster.BackfillProgress
+	countedBackfillBytes int64
 	// sequenceSince and rulesSince are when each component of highest last rose or
 	// started to lag. They are zero while it does not lag.
 	sequenceSince, rulesSince time.Time
@@ -120,7 +123,9 @@ func (t *tracker) takeProgressSnapshot(head watermark.Stamp) *progressSnapshot {
 		progress.countedStepCount = progress.sweepStepCount
 		hasProgressed := progress.highest.Sequence > previous.highest.Sequence || progress.sweepStepCount > previous.countedStepCount
 		progress.sequenceSince = v.updateSince(previous.sequenceSince, progress.watermark.Sequence < head.Sequence, hasProgressed)
-		progress.rulesSince = v.updateSince(previous.rulesSince, progress.watermark.Rules < head.Rules, progress.highest.Rules > previous.highest.Rules)
+		progress.countedBackfillBytes = progress.backfill.ScannedBytes
+		hasScanned := progress.highest.Rules > previous.highest.Rules || progress.backfill.ScannedBytes > previous.countedBackfillBytes
+		progress.rulesSince = v.updateSince(previous.rulesSince, progress.watermark.Rules < head.Rules, hasScanned)
 	}
 	if len(v.consumers) == 0 {
 		v.minimum = watermark.Stamp{}
@@ -157,7 +162,7 @@ func (v *progressSnapshot) inheritConsumers(previous *progressSnapshot) {
 		}
 	}
 	for index := range v.consumers {
-		v.consumers[index].watermark, v.consumers[index].cause = watermark.Stamp{}, ""
+		v.consumers[index].watermark, v.consumers[index].cause, v.consumers[index].backfill = watermark.Stamp{}, "", cluster.BackfillProgress{}
 	}
 }
 
@@ -178,6 +183,9 @@ func (v *progressSnapshot) applyReport(node cluster.NodeID, report *cluster.Repo
 		if progress := v.findConsumer(node, acknowledgement.Epoch, acknowledgement.Kind); progress != nil {
 			progress.watermark, progress.cause = acknowledgement.Watermark, acknowledgement.Cause
 			progress.sweepStepCount = acknowledgement.SweepStepCount
+			if progress.dependsOnBackfill() {
+				progress.backfill = report.Backfill
+			}
 		}
 	}
 	for _, replica := range report.Replicas {
