@@ -22,10 +22,16 @@ type traceResult struct {
 	duration time.Duration
 }
 
+func runBatchingCluster(t *testing.T, test func(*testCluster)) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.engine.traceBatches.minPartitionCount = 0
+		test(c)
+	})
+}
+
 // lookUpAtOnce looks each of traceIDs up while the running fan-outs are at their limit. They join one batch in order.
 func (c *testCluster) lookUpAtOnce(firstContext context.Context, traceIDs [][16]byte) []traceResult {
 	batcher, results := &c.engine.traceBatches, make([]traceResult, len(traceIDs))
-	batcher.minPartitionCount = 0
 	for range maxTraceFanOutCount {
 		batcher.slots.AcquireUninterruptibly()
 		defer batcher.slots.Release()
@@ -73,7 +79,7 @@ func (c *testCluster) countOpenedCopies() (count int64) {
 }
 
 func TestConcurrentTraceLookupsShareFanOutsAndEqualTheModel(t *testing.T) {
-	runCluster(t, 3, func(c *testCluster) {
+	runBatchingCluster(t, func(c *testCluster) {
 		c.addWindows(2, 4)
 		c.addSegments(1, 2)
 		traceIDs := c.sampleTraceIDs(maxTraceBatchLength + 10)
@@ -87,26 +93,29 @@ func TestConcurrentTraceLookupsShareFanOutsAndEqualTheModel(t *testing.T) {
 
 // The storage nodes get the tombstone late, and only the last lookup of the batch must see it.
 func TestTraceBatchIsMaskedByItsNewestView(t *testing.T) {
-	runCluster(t, 3, func(c *testCluster) {
+	runBatchingCluster(t, func(c *testCluster) {
 		c.addSegments(1, 2)
 		c.checkAllSpans()
 		riderID, spans := c.findRiderID(), c.selectRows(record.Traces, nil)
-		var first sync.WaitGroup
-		first.Go(func() { require.NoError(c.t, c.lookUpAtOnce(c.t.Context(), [][16]byte{{1}})[0].err) })
+		var background sync.WaitGroup
+		background.Go(func() { require.NoError(c.t, c.lookUpAtOnce(c.t.Context(), [][16]byte{{1}})[0].err) })
 		time.Sleep(time.Millisecond)
 		c.erase(riderID, coordinatorID)
 		erased := spans[slices.IndexFunc(spans, func(span storedRow) bool {
 			return !slices.ContainsFunc(c.rows, func(row storedRow) bool { return row.Position == span.Position })
 		})]
-		time.AfterFunc(2*maxTraceBatchDelay, func() { c.erase(riderID, leaderID, firstStorageID, firstStorageID+1, firstStorageID+2) })
+		background.Go(func() {
+			time.Sleep(2 * maxTraceBatchDelay)
+			c.erase(riderID, leaderID, firstStorageID, firstStorageID+1, firstStorageID+2)
+		})
 		rows, err := c.engine.GetTraces(c.t.Context(), c.getView(), [][16]byte{erased.TraceID})
-		first.Wait()
+		background.Wait()
 		c.requireTraces([][16]byte{erased.TraceID}, []traceResult{{lines: formatRows(rows), err: err}})
 	})
 }
 
 func TestTraceBatchSurvivesTheCancellationOfItsFirstLookup(t *testing.T) {
-	runCluster(t, 3, func(c *testCluster) {
+	runBatchingCluster(t, func(c *testCluster) {
 		c.addSegments(1, 2)
 		ctx, cancel := context.WithTimeout(c.t.Context(), maxTraceBatchDelay/2)
 		defer cancel()
@@ -116,7 +125,7 @@ func TestTraceBatchSurvivesTheCancellationOfItsFirstLookup(t *testing.T) {
 }
 
 func TestProvisionalTraceDelaysOnlyItsOwnLookupOfABatch(t *testing.T) {
-	runCluster(t, 3, func(c *testCluster) {
+	runBatchingCluster(t, func(c *testCluster) {
 		spans := c.addProvisionalTraces()
 		others := slices.DeleteFunc(c.sampleTraceIDs(6), func(id [16]byte) bool { return id == spans[0].TraceID || id == spans[1].TraceID })
 		results := c.lookUpAtOnce(c.t.Context(), append([][16]byte{spans[0].TraceID}, others...))
@@ -131,7 +140,7 @@ func TestProvisionalTraceDelaysOnlyItsOwnLookupOfABatch(t *testing.T) {
 }
 
 func TestTraceBatchFailsWithoutACopy(t *testing.T) {
-	runCluster(t, 3, func(c *testCluster) {
+	runBatchingCluster(t, func(c *testCluster) {
 		c.addSegments(1, 2)
 		for _, id := range []cluster.NodeID{firstStorageID, firstStorageID + 1} {
 			c.nodes[id].host.Pause()
