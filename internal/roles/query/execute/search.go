@@ -150,13 +150,20 @@ func (s *scan) findTopKeys(ctx context.Context, pages []page) error {
 	if top.next != nil {
 		maxRank.Store(order.getRank(top.next.Time))
 	}
-	pages = sortPages(pages, getFirstRank, maxRank.Load())
+	isNeeded := func(index int) bool { return getFirstRank(pages[index]) <= maxRank.Load() }
+	if task.Search.SlowestFirst {
+		minDuration.Store(s.minDuration)
+		pages = sortPages(pages, func(page page) uint64 { return ^page.ref.MaxDuration }, math.MaxUint64)
+		isNeeded = func(index int) bool { return pages[index].ref.MaxDuration >= minDuration.Load() }
+	} else {
+		pages = sortPages(pages, getFirstRank, maxRank.Load())
+	}
 
 	return s.runWorkers(ctx, len(pages), func() worker {
 		evaluator := s.program.NewEvaluator()
 		var candidates []topEntry
 		return worker{
-			isNeeded: func(index int) bool { return getFirstRank(pages[index]) <= maxRank.Load() },
+			isNeeded: isNeeded,
 			process: func(index int, buffer *store.PageBuffer) error {
 				page := pages[index]
 				read, readsWholeRows := page.plan.ReadPage, s.program.HasFullSelection

@@ -16,6 +16,8 @@ import (
 type PageSummary struct {
 	// MinTime and MaxTime bound the times of the rows that pass the hints, inclusive.
 	MinTime, MaxTime uint64
+	// MaxDuration bounds Row.Duration, unless the Selection has UsesTally or a DistinctKey.
+	MaxDuration uint64
 	// offset and length locate the bytes that reading the page starts with. length is 0 if they are unknown.
 	offset int64
 	length uint32
@@ -65,7 +67,7 @@ func (v pageVisitor) visitEntryWithin(number uint32, entry *page.Entry, times se
 			v.scan.firstListed = number
 		}
 		v.scan.firstListed, v.scan.lastListed = min(v.scan.firstListed, number), max(v.scan.lastListed, number)
-		v.visit(PageSummary{Number: number, MinTime: max(entry.MinTime, times.MinTime), MaxTime: maxTime, offset: entry.Offset, length: length})
+		v.visit(PageSummary{Number: number, MinTime: max(entry.MinTime, times.MinTime), MaxTime: maxTime, MaxDuration: entry.MaxDuration, offset: entry.Offset, length: length})
 	}
 }
 
