@@ -32,7 +32,7 @@ Four things needed care:
 - Links must not expire under a successor whose joins have read them. The driver publishes the progress of a round one round late while they overlap.
 - A source that is left out may have removed rows for an erasure, under owners that a later round need not give. Its removals stay unconfirmed unless it sees a commit that covers its offsets.
 - A joining node that was complete before a round which it missed must not be promoted by its old report. That commit raises the version of the shard.
-- An abandoned join can finish after its node has collected the link rows of the winner. It must not replace them. This was found by reading, and has no test.
+- An abandoned join can finish after its node has collected the link rows of the winner. It must not replace them. This was found by reading.
 
 ### What stayed
 
@@ -83,7 +83,7 @@ The builds now mostly survive. What fails is the start of the exchange. On these
 | Some scans took 5 to 15 s instead of 1, directly after the start of their node | A starting node counts as nearly slow for 20 s. The longest scan was then 7 s. |
 | The other scans went on after the loss of a source | They end at once. |
 
-The next step is to scan only the link rows of a lost source again, on the other replica, and to keep the other scans and the finished joins. The owner lists of a join also need a second copy.
+The next step is to scan only the link rows of a lost source again, on the other replica, and to keep the other scans and the finished joins. The owner lists of a join also need a second copy. [Both were built later](lost-sources.md).
 
 ## The split among 400 nodes
 
