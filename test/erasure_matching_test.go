@@ -249,7 +249,10 @@ func TestEightSuffixedIdentitiesShareTheTraceOfTheirRider(t *testing.T) {
 	sendTraceLogs(t, entry, "separate", bodies[:2]...)
 	sendTraceLogs(t, entry, "separate", bodies[2:]...)
 	sendTraceLogs(t, entry, "other", bodies[1:3]...)
-	waitForCount(t, entry, client.SignalLogs, "label", "other", 2)
+	// Each batch becomes queryable with the cut of its own partition.
+	for label, count := range map[string]int{"seven": 9, "eight": 10, "separate": 10, "other": 2} {
+		waitForCount(t, entry, client.SignalLogs, "label", label, count)
+	}
 	dryRunCount := *runDryRun(t, entry, "48213007").KeptSharedTraceCount
 	harness.Retry(t, func(ctx context.Context) (*client.RuleSet, error) {
 		return entry.Client.AddRules(ctx, client.Rules{Keys: []client.KeyRule{{Key: "user.id", ValuePattern: "[0-9]{8}"}}})
