@@ -25,11 +25,12 @@ So the work of a node stays proportional to the rate of the cluster, and only it
 | A tree with an interval at each level | Rejected on paper: the waits add up, and the leader gets 500 calls a second. |
 | Levels that call at fixed times of the wall clock | Rejected: it needs clocks within 3 ms. |
 | One call in flight and a timeout, then the leader (8c823995) | Replaced. A slow leader makes every delegate miss its timeout, so the fallback adds calls at the worst moment. |
-| **A fixed number of calls in flight, and another delegate only after a failure or 1.5 s without a ping response** | Built. |
+| One call in flight, aligned by pauses (9a86da39) | Replaced; see below. |
+| **3 or 4 calls in flight, 12 ms apart, and another delegate only after a failure or 1.5 s without a ping response** | Built. |
 
-All delegates get their response from one commit. Each then pauses for 8 ms, and each level above for 3 ms more, which aligns them without a clock. I had rejected one call in flight because its wait doubles with each level; with the alignment it does not.
+With one call in flight, all delegates got their response from one commit, and paused for 8 ms and 3 ms more at each level. I expected that to align them into one cycle of 20 ms. On 100 machines it did not collapse, but added about 50 ms at the median: hops there vary by more than 3 ms, and a call that misses its cycle waits for a whole one. Overlapping calls wait about 6 ms at each level instead. Alone they failed a third of the batches in a test with commits of 1 s, because each level then used all its calls at once and waited a whole cycle. So a delegate returns to one aligned call after any that took 150 ms. That was not measured on machines before it was committed.
 
-40 local nodes on a busy host, 460 batches a second, 50 synthetic markers for each real one, all controllers stopped for a part of each 100 ms. One run, two periods of 8 s each:
+9a86da39 with 40 local nodes on a busy host, 460 batches a second, 50 synthetic markers for each real one, all controllers stopped for a part of each 100 ms. One run, two periods of 8 s each:
 
 | The controllers run | Always | 10% | 3% | Always again |
 |---|---|---|---|---|

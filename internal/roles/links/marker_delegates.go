@@ -5,14 +5,16 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
-	"github.com/torvik/tombline/internal/roles/links/provisional"
 )
 
 // In a large cluster, the pending markers of all nodes pass through one or two levels of delegates, so that no node
@@ -28,12 +30,18 @@ const (
 	childFactor = 2
 	// A cluster of fewer than minDelegatedNodeCount has hardly a node that is no controller.
 	minDelegatedNodeCount = 5
-	// A node has maxBatchCallCount calls in flight for its own batches, which then rarely wait for one. A delegate has one.
-	maxBatchCallCount = 8
+	// forwardInterval is the least time between the starts of two calls of a delegate.
+	forwardInterval = 12 * time.Millisecond
+	// Unless its last call has ended within maxFastCallTime, a delegate has one in flight. All delegates then get their responses
+	// from one commit, and each waits for its level times forwardInterval, so that its children reach it in time for the next.
+	maxFastCallTime = 150 * time.Millisecond
 	// After a failure, a node uses the next of successorCount delegates for suspicionPeriod.
 	successorCount  = 3
 	suspicionPeriod = 10 * time.Second
 )
+
+// maxCallCounts has the calls in flight for each markersRequest.Level. They suffice unless the leader is slow.
+var maxCallCounts = [1 + maxDelegateLevelCount]int64{8, 4, 3}
 
 // markerForwarder is both the user and the provider of delegates on one node.
 type markerForwarder struct {
@@ -69,11 +77,8 @@ func startMarkerForwarder(controlClient *control.Client, t *transport.Transport,
 		f.queues[level] = newMarkerQueue()
 	}
 	forwardMarkersMethod.Handle(t, f.handleForward)
-	for range maxBatchCallCount {
-		f.goroutines.Go(func() { f.runCalls(ctx, 0) })
-	}
-	for level := range uint8(maxDelegateLevelCount) {
-		f.goroutines.Go(func() { f.runCalls(ctx, level+1) })
+	for level := range f.queues {
+		f.goroutines.Go(func() { f.runCalls(ctx, uint8(level)) })
 	}
 	return f
 }
@@ -100,17 +105,29 @@ func (f *markerForwarder) handleForward(ctx context.Context, _ cluster.NodeID, r
 	return &response, err
 }
 
-// runCalls makes one call with level after another. Each has its own timeout, so the oldest batch of a group does not fail the others.
+// runCalls starts the calls with level. Each has its own timeout, so the oldest batch of a group does not fail the others.
 func (f *markerForwarder) runCalls(ctx context.Context, level uint8) {
-	for queue := f.queues[level]; queue.waitForGroup(ctx) == nil; {
-		group := queue.completeGroup(func(entries provisional.Entries) (markersResponse, error) {
+	queue, calls := f.queues[level], semaphore.NewWeighted(maxCallCounts[level])
+	var isFast atomic.Bool
+	for queue.waitForGroup(ctx) == nil {
+		weight := int64(1)
+		if level > 0 && !isFast.Load() {
+			weight = maxCallCounts[level]
+		}
+		if calls.Acquire(ctx, weight) != nil || weight > 1 && platform.Sleep(ctx, time.Duration(level)*forwardInterval) != nil {
+			return
+		}
+		group, startedAt := queue.takeGroup(), time.Now()
+		f.goroutines.Go(func() {
+			defer calls.Release(weight)
 			ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
 			defer cancel()
-			response, err := f.sendRequest(ctx, &markersRequest{Level: level, Entries: entries})
-			return *cmp.Or(response, new(markersResponse)), err
+			response, err := f.sendRequest(ctx, &markersRequest{Level: level, Entries: group.entries})
+			isFast.Store(err == nil && time.Since(startedAt) < maxFastCallTime)
+			group.complete(*cmp.Or(response, new(markersResponse)), err)
 		})
 		if level > 0 {
-			_ = platform.Sleep(ctx, group.getPause())
+			_ = platform.Sleep(ctx, forwardInterval)
 		}
 	}
 }

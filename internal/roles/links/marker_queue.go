@@ -3,39 +3,32 @@ package links
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/roles/links/provisional"
 )
 
-const (
-	// A group that has maxGroupEntryCount entries takes no further batch.
-	maxGroupEntryCount = 1 << 16
-	// All delegates get their responses from the same commit. Each pauses for cyclePause after that, and each level
-	// above them for levelPause more, so the next calls of all its children reach it in time for one group.
-	cyclePause = 8 * time.Millisecond
-	levelPause = 3 * time.Millisecond
-)
+// A group that has maxGroupEntryCount entries takes no further batch.
+const maxGroupEntryCount = 1 << 16
 
 // markerGroup is the pending markers of batches that share one commit. response and err are set before done is closed.
 type markerGroup struct {
-	entries provisional.Entries
-	// level is the highest markersRequest.Level.
-	level    uint8
+	entries  provisional.Entries
 	done     chan struct{}
 	response markersResponse
 	err      error
 }
 
-// getPause returns the time from the response of g to the start of the next group.
-func (g *markerGroup) getPause() time.Duration { return cyclePause + time.Duration(g.level)*levelPause }
+func (g *markerGroup) complete(response markersResponse, err error) {
+	g.response, g.err = response, err
+	close(g.done)
+}
 
 // markerQueue holds the group whose processing has not started.
 type markerQueue struct {
 	mutex sync.Mutex
 	next  *markerGroup
-	// added wakes one consumer.
+	// added wakes the only consumer.
 	added chan struct{}
 }
 
@@ -64,7 +57,7 @@ func (q *markerQueue) addRequest(request *markersRequest) (*markerGroup, error) 
 	if count := q.next.entries.Count(); count >= maxGroupEntryCount {
 		return nil, status.Errorf(status.Overloaded, "%d traces of erased subjects are waiting already", count)
 	}
-	q.next.entries, q.next.level = append(q.next.entries, request.Entries...), max(q.next.level, request.Level)
+	q.next.entries = append(q.next.entries, request.Entries...)
 	select {
 	case q.added <- struct{}{}:
 	default:
@@ -89,15 +82,17 @@ func (q *markerQueue) hasGroup() bool {
 	return q.next != nil
 }
 
-// completeGroup takes the next group, gives it the result of process, and returns it. It returns nil if another consumer has taken it.
-func (q *markerQueue) completeGroup(process func(provisional.Entries) (markersResponse, error)) *markerGroup {
+// takeGroup follows waitForGroup. The caller must complete the result.
+func (q *markerQueue) takeGroup() *markerGroup {
 	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	group := q.next
 	q.next = nil
-	q.mutex.Unlock()
-	if group != nil {
-		group.response, group.err = process(group.entries)
-		close(group.done)
-	}
 	return group
+}
+
+// completeGroup takes the next group, and gives it the result of process.
+func (q *markerQueue) completeGroup(process func(provisional.Entries) (markersResponse, error)) {
+	group := q.takeGroup()
+	group.complete(process(group.entries))
 }

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// commitInterval is the least time between the starts of two commits of entries, and so the longest wait for one without delegates.
+	// commitInterval is the least time between the starts of two commits of entries, and so the longest wait for one.
 	commitInterval = 10 * time.Millisecond
 	// All partitions commit at the same times, so under load their markers arrive in bursts. Without delegates, a
 	// group that starts within burstInterval of the last commit waits burstDuration for the rest of its burst.
@@ -55,7 +55,7 @@ func (q *provisionalQueue) runCommits(ctx context.Context) {
 			return
 		}
 		nextCommitAt, expectsBurstUntil = time.Now().Add(commitInterval), time.Now().Add(burstInterval)
-		group := q.markers.completeGroup(func(entries provisional.Entries) (markersResponse, error) {
+		q.markers.completeGroup(func(entries provisional.Entries) (markersResponse, error) {
 			if err := q.prepareEpoch(ctx); err != nil {
 				return markersResponse{}, err
 			}
@@ -68,9 +68,6 @@ func (q *provisionalQueue) runCommits(ctx context.Context) {
 			q.added.Notify()
 			return markersResponse{Witnessed: state.Epoch, Head: q.Ledger.Head()}, nil
 		})
-		if group != nil && group.level > 0 {
-			nextCommitAt, expectsBurstUntil = time.Now().Add(group.getPause()), time.Time{}
-		}
 	}
 }
 
