@@ -65,7 +65,7 @@ Nine storage nodes at 12% of a core, 130,000 records/s with erased senders, and 
 | Also: sweeps, merges and scans pause for three times their work while a round that is behind computes | 41, 36, 31 | 40, 46, 40 |
 | Also: rounds of 12 s instead of 20 while failures are frequent | 31, 49, 27 | 34, 38, 37 |
 
-dfc207fb has the last two. One run on a busy machine had shown 39% with such pauses against 13 and 14% without, and the dedicated one did not confirm that. The idea stands: a `Throttle` has no effect under a CPU limit, because its sleeps fall into the time in which the process is stopped anyway. Rounds get about a fifth of the CPU time there, and sweeps and searches, whose cost grows with the backlog, over a third.
+dfc207fb has the last two. A busy machine gave 39, 19 and 19% with such pauses, and 13 to 28% with the earlier versions. The dedicated one shows no gain. The idea stands: a `Throttle` has no effect under a CPU limit, because its sleeps fall into the time in which the process is stopped anyway. Rounds get about a fifth of the CPU time there, and sweeps and searches, whose cost grows with the backlog, over a third.
 
 A round now lasts about 25 s, in which three or four of the nine nodes restart. Two or three rounds of a run fail. Most lose both nodes that have collected a shard before its run has a copy, which also discards their successor. The others lose both replicas of a partition, or one while the other is starting. The next step is to copy collected slices on to a substitute after the first loss, and to wait a few seconds for a node that restarts with the only copy of a run.
 
