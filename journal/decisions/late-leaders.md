@@ -63,7 +63,7 @@ The limiter of those runs forgave some CPU time. The final form (da36e133) ran o
 
 ## Left open
 
-- **The target of 150 ms is missed from about half of the peak.** A whole leadership adds about 45% to its receiver. Two partitions a collector halve that, but [cost 9 points of each machine](slow-collectors.md#options). Making the receiver a standby in its other groups might save 10%. [Logging a batch where it arrives](local-log.md) would spread the load evenly.
+- **The target of 150 ms is missed from about half of the peak.** A whole leadership adds about 45% to its receiver. Two partitions a collector halve that, but [cost 9 points of each machine](slow-collectors.md#options). Making the receiver a standby in its other groups might save 10%. [Logging a batch where it arrives](local-log.md) would spread the load evenly. [Spare collectors](spare-collectors.md) were built instead.
 - A controller without the collector role has no probes, so its stutter is not found.
 - A new controller leader forgets the hold times.
 - The move of a log replica off a late group has only a model test. Nothing here has run on separate machines, where heartbeats are up to 4 s apart.
