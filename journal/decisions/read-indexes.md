@@ -35,7 +35,7 @@ The price is one read of 3 to 5 KB for each page, about a third of the bytes, an
 
 ## Proposed
 
-None of these is built, and their sizes are computed from the table above.
+[A later entry](filter-table-and-series-order.md) has what became of the filters and the series. The others are not built, and the sizes are computed from the table above.
 
 | Index | Layout | Size | Erasure |
 |---|---|--:|---|
