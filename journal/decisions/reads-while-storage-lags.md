@@ -29,4 +29,4 @@ A coordinator now remembers that it had to read the spill of a partition. It sta
 | 330,000 | 8.9 s | 4.2 s | 10.4 s | 4.9 s |
 | 427,000 | 7.7 s | ended by the time limit of the comparison | 7.9 s | |
 
-On the shared guest, single probes still took up to 15.7 s. A third of the starved node's CPU goes to scrubs and a third to pulls, and requests queue behind both.
+Two more runs of the new code had a p99 of 5.8 s at 305,000 records/s, and 4.0 s at 391,000. On the shared guest, single probes still took up to 15.7 s. A third of the starved node's CPU goes to scrubs and a third to pulls, and requests queue behind both.

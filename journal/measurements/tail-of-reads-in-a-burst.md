@@ -1,8 +1,8 @@
 # Where the slowest reads of a burst spend their time
 
-`scripts/measure-erasure-burst --rate 250000` at `5a1fd2aa`, on four cores of an EPYC guest whose other cores were busy: p99 0.74, 4.8 and 0.58 s for 5,000 erasures, and no failure. Lookups stayed within 0.57 s. **The target of 1 s is missed in one run of three,** as the earlier 0.76, 1.01 and 2.8 s did in two. Nothing was changed for it.
+`scripts/measure-erasure-burst --rate 250000` at `5a1fd2aa`, on four cores of an EPYC guest whose other cores were busy: p99 0.74, 4.8 and 0.58 s for 5,000 erasures, and no failure. Lookups stayed within 0.57 s. Eight more runs, at `258a0dd8` with timers in the scans, had 0.66, 0.67, 0.78, 0.84, 0.97, 1.07, 1.59 and 1.68 s. Their slowest scans worked for 0.6 to 1.3 s, some after up to 0.64 s of waiting for provisional entries. **The target of 1 s is missed in 4 runs of 11,** and was before with 0.76, 1.01 and 2.8 s. Nothing was changed for it.
 
-The phases of each scan were then timed on three cores of a shared guest at a load of 100 to 125:
+The phases of each scan were also timed on three cores of a shared guest at a load of 100 to 125:
 
 | Records/s | Slowest count, s | Its scans on the three nodes, s | Their wait for the head and for provisional entries, s |
 |--:|--:|--:|--:|
