@@ -52,6 +52,8 @@ The second and the last correction have model tests, and have not run on separat
 
 **150 ms within 5 s is missed here.** A stutter is found after about 2.5 s, its handover waits for a pause of up to a second, and the backlog then takes 1 to 3 s. The remaining collectors also take the requests of the faulty one, an eighth more.
 
+Two of 14 collectors were killed 15 s apart, at 67% busy, in one run with exact counts. The slowest batch took 2.2 s, and the p99 of the 25 s after the first 5, which include the second loss, was 352 ms, against 247 before.
+
 With 15 collectors that were 76% busy, on the same three cores, neither form recovered: 5,528 and 3,238 ms, one run each, from 1,007 and 421 before the fault.
 
 Two comparisons on a 32-core guest decided nothing. Its CPUs waited up to 576 s for their host in a run of 48 s, and the collectors were only 39 to 65% busy. At such loads the old design held too: 55 to 116 ms in its quieter runs.
