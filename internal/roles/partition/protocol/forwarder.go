@@ -181,7 +181,7 @@ func (f *Forwarder) appendInGroup(ctx context.Context, queue *forwardQueue, lead
 	encoded.Release()
 
 	if memberIndex == 0 {
-		time.Sleep(groupDelay)
+		time.Sleep(computeGroupWait(time.Now()))
 		f.mutex.Lock()
 		if queue.open == group {
 			queue.open = nil

@@ -12,13 +12,19 @@ import (
 const (
 	MaxGroupedBodyBytes = 8 << 10
 	maxGroupSize        = 120
-	// A group collects batches for groupDelay. With fewer than minGroupConcurrency
+	// A group collects batches for up to groupDelay. With fewer than minGroupConcurrency
 	// in flight to the partition, too few would arrive in that time.
-	groupDelay          = 12 * time.Millisecond
+	groupDelay          = 20 * time.Millisecond
 	minGroupConcurrency = 4
 	// groupTimeout bounds the call, which no single member may cancel.
 	groupTimeout = 5 * time.Second
 )
+
+// computeGroupWait returns the time from now to the next odd multiple of half of groupDelay. By default the
+// partitions commit at even ones, so all groups of a commit share their wake-ups and arrive in time for it.
+func computeGroupWait(now time.Time) time.Duration {
+	return now.Round(groupDelay).Add(groupDelay / 2).Sub(now)
+}
 
 // AppendGroupMethod is AppendMethod for several small batches of one partition. It redirects none.
 var AppendGroupMethod = transport.NewMethod[GroupRequest, GroupResponse]("partition.append_group")
