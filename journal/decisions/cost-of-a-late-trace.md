@@ -37,6 +37,8 @@ With one call in flight, all delegates got their response from one commit, and p
 | Calls at the leader, a second | 137, 141 | 19, 15 | 9, 11 | 79, 40 |
 | Batches acknowledged, a second | 431, 435 | 448, 443 | 395, 327 | 439, 370 |
 
+With overlapping calls (31eb8886), on a busier host, the calls were 153, 105; 27, 28; 11, 6; 72, 52, and the batches 438, 435; 423, 405; 379, 278; 548, 428.
+
 The price: a delegate that is slow, or is cut off from the controllers only, delays its 16 children for up to 4 s. The marker of a retried batch is committed again, and only the search merges the two.
 
 ## Witnesses
