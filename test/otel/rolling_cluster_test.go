@@ -70,8 +70,9 @@ service:
     metrics: {receivers: [otlp], exporters: [otlp_http]}
 `
 
+// The default of 10 consumers delivers only 10 batches in the time of one acknowledgement, which is less than a load near the peak.
 const balancedExporterOptions = `headers: {Authorization: "Bearer %s"}, tls: {ca_file: "%s"}, timeout: 1m, ` +
-	`retry_on_failure: {initial_interval: 500ms, max_interval: 5s, max_elapsed_time: 0}, sending_queue: {storage: file_storage, queue_size: 100000}`
+	`retry_on_failure: {initial_interval: 500ms, max_interval: 5s, max_elapsed_time: 0}, sending_queue: {storage: file_storage, queue_size: 100000, num_consumers: 64}`
 
 // credentials is one copy of ca.pem and admin.token.
 type credentials struct {
