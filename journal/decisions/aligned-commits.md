@@ -30,6 +30,20 @@ A batch is appended at the next multiple of its delay on the wall clock. The com
 - **The default is 40 ms, not 50.** On one-core machines with jitter, the mean acknowledgement took 36 ms with a delay of 25, so 50 would leave no slack below 100 ms.
 - **A batch of 8 proposals waits only for a multiple of 20 ms.** A sender with a fixed number of requests in flight gets one set through a commit, so a longer delay would lower its throughput. Phones have already waited 12 ms in their groups. Closed loops of 32 reached 392,000 and 306,000 records a second with this rule and a delay of 50 ms, and 311,000 and 481,000 before; the noise of that machine hides any difference. A first version kept 25 ms beside 40: a large batch then committed at the multiples of both.
 
+## What follows a commit
+
+Peer writes and fsyncs a second on three nodes at 100,000 lean records a second, in one run each. These runs were not side by side, so their CPU times are not comparable.
+
+| After | Writes | Raft messages | Of those, heartbeats | Fsyncs |
+|---|--:|--:|--:|--:|
+| 90ba050c | 1,454 | 742 | 154 | 504 |
+| Aligned commits | 1,235 | 573 | 150 | 366 |
+| The first two changes below | 1,103 | 418 | 98 | 286 |
+
+- **A linearizable read asks only the last majority,** and the other followers after 10 ms. That is the fall in heartbeats.
+- **A burst of pending markers shares one commit.** The first had a commit of its own. Without delegates the leader now waits 5 ms for the rest: 117 commits a second instead of 145. Delegates do not wait, because each level would add to the slowest acknowledgements.
+- **Groups of small batches leave halfway between two commits,** every 20 ms instead of 12 ms after their first batch. Side by side at 2,900 requests a second, twice: 3,055 and 3,013 requests a CPU-second against 2,886 and 2,926, with a p99 of 42 to 45 ms for both. The peak was not measured.
+
 ## Not built
 
 | Idea | Reason |
@@ -38,4 +52,6 @@ A batch is appended at the next multiple of its delay on the wall clock. The com
 | Lazy appends to the third replica of a partition | That is the standby. |
 | The same for the control log | It would save half of its messages, but each commit would wait for one given follower instead of the faster one. Alignment removes commits instead. |
 | Forwarders that hold batches until just before the common commit | A pair of nodes exchanges 4 to 25 batches a second, which is no more than one a commit. |
+| No write of the commit index at a tick that follows an append | It would save an estimated 0.4%, and double the 100 ms in which a batch can look uncommitted after a rollback. |
+| A limit on the rate of read rounds | It would also limit the throughput of a few sequential readers. |
 | Detecting a closed loop from the phase of arrivals | It needs a hysteresis and probing, for about the result of the rule above. |
