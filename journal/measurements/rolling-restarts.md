@@ -25,6 +25,8 @@ Three nodes with all roles, 5 s rounds and 30 s windows, Collector v0.165.0 with
 | Upgrade | 3 | 391,000, 70% of the peak | **Failed.** All steps ran, and the 40.9 million records of the direct senders were verified, 29 s behind their schedule. Three minutes after the load, the Collector had delivered 15.1 of 32.8 million spans. The history was not checked. |
 | Rotation | 1 | 88,000, 70% of the peak | **Failed** after `activate`: the count of the senders timed out for three minutes. |
 | Upgrade | 1 | 99,000, 70% of the peak | Stopped after 11 minutes, before the finalization |
+| Upgrade | 3, shared with the next run | 64,000, 25% of the peak | Passed: 9.1 million records and points exactly through the Collector, 0 violations. Ack p99 733 ms, erasure p99 82 s. |
+| Rotation | 3, shared with the previous run | 73,000, 25% of the peak | Passed: 10.0 million exactly, 0 violations. Ack p99 778 ms, erasure p99 48 s. |
 
 In the first failure the Collector logged no drop, and the cluster was still storing about 120 batches a second. That fits its default of 10 consumers, each with one batch of 500 in flight, so the test now sets 64. That run's queue was never drained, so it proves nothing about loss.
 
