@@ -53,7 +53,10 @@ func (m *Manager) planNextPatch(ctx context.Context, f *fileScrub, isPaced bool)
 	}
 	defer m.planSlots.Release(weight)
 	start := time.Now()
-	if f.patch, err = f.scrub.PlanPatch(patchPageCount); !isPaced {
+	f.patch, err = f.scrub.PlanPatch(patchPageCount)
+	// The backlog of rounds multiplies the segments that each sweep searches.
+	defer m.yieldToRound(time.Now(), time.Since(start))
+	if !isPaced {
 		return err
 	}
 	work := min(time.Since(start), maxChargedWork)
