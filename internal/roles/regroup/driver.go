@@ -284,7 +284,8 @@ func (t *term) adjustLimit(committed *plan, limitDivisor float64, duration time.
 	excess := duration.Seconds() / targetRoundDuration.Seconds()
 	if t.isBehind(committed) && committed.dividesLargeSegment {
 		excess = duration.Seconds() / dividingRoundDuration.Seconds()
-	} else if t.isBehind(committed) {
+	} else if t.isBehind(committed) && !t.areFailuresFrequent() {
+		// The chance that a round loses two nodes grows with the square of its duration.
 		excess = duration.Seconds() / catchUpRoundDuration.Seconds()
 	}
 	if excess > 1 {
