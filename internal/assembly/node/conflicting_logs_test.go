@@ -69,11 +69,11 @@ func TestPartitionRecoversFromConflictingHistories(t *testing.T) {
 		}
 		c.eraseSubject("user.id", "r-1", "first")
 		time.Sleep(time.Minute)
-		// The recovery has reported the batches 2 to 4, which one history lacks, as possibly lost with their idempotency records.
+		// The recovery has reported the batches 2 to 4, which one history lacks, as possibly lost, so their retries can add a duplicate.
 		for trace := 1; trace <= 5; trace++ {
 			selection := client.Selection{Signal: "logs", Filters: []client.Filter{{Key: "service.name", Op: "eq", Value: fmt.Sprint("service-", trace)}}}
 			response, err := c.admin.Count(t.Context(), client.CountRequest{QueryRequest: client.QueryRequest{Selection: selection}})
-			if require.NoError(t, err); response.Count > 2 || (trace == 1 || trace == 5) && response.Count != 1 {
+			if require.NoError(t, err); response.Count == 0 || response.Count > 2 || (trace == 1 || trace == 5) && response.Count != 1 {
 				t.Errorf("batch %d is stored %d times", trace, response.Count)
 			}
 		}

@@ -117,6 +117,10 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 		loss.MayBeLostAfter = min(loss.MayBeLostAfter, commonOffset)
 	}
 	loss.TailAfter = max(loss.TailAfter, storageThrough)
+	// After commonOffset, the idempotency record of an offset can be of one history and its rows of the other.
+	if loss.IsLogReformed() && commonOffset < loss.TailAfter {
+		p.addLostBatches(partition, cluster.OffsetRange{After: commonOffset, Through: loss.TailAfter})
+	}
 	// The shards hold the salvaged records, so no replica may supply them again.
 	for _, salvage := range p.Layout.Salvages {
 		logStart = max(logStart, salvage.Lost[id].GapThrough)
