@@ -6,6 +6,8 @@ An entry describes the code of its day, with the options that lost and the wrong
 
 A problem, the options with their numbers, and the choice.
 
+- [Aligned commits](decisions/aligned-commits.md)
+- [The progress of a backfill](decisions/backfill-progress.md)
 - [The backfill after a rule change](decisions/backfill.md)
 - [The encoding of a log entry](decisions/batch-encoding.md)
 - [Segments as hourly blocks and as link state](decisions/blocks-and-link-pages.md)
@@ -16,6 +18,7 @@ A problem, the options with their numbers, and the choice.
 - [Jaeger, Prometheus and Loki on the masked engine](decisions/compatible-apis.md)
 - [The web console](decisions/console.md)
 - [Recovering the control group](decisions/controller-recovery.md)
+- [Every node paid for every late trace, and a slow leader multiplied its own calls](decisions/cost-of-a-late-trace.md)
 - [The count index](decisions/count-index.md)
 - [Counting the shared traces that an erasure keeps](decisions/count-of-kept-traces.md)
 - [Credits from a congested leader](decisions/credits.md)
@@ -35,6 +38,7 @@ A problem, the options with their numbers, and the choice.
 - [Speed of exports](decisions/export-speed.md)
 - [Checks at filing, and one reader of lists](decisions/filing-checks.md)
 - [What a filter key can reach](decisions/filter-keys.md)
+- [A table of value filters, and data points by series](decisions/filter-table-and-series-order.md)
 - [A smaller first stage](decisions/first-stage.md)
 - [The Helm chart](decisions/helm-chart.md)
 - [Storing each ingest ID once](decisions/idempotency-size.md)
@@ -49,11 +53,15 @@ A problem, the options with their numbers, and the choice.
 - [A child span that was queryable after its root was dropped](decisions/late-links.md)
 - [Ledger backup](decisions/ledger-backup.md)
 - [One rule for links, by level](decisions/link-rule-by-level.md)
+- [The table of link tombstones outgrew the heap](decisions/link-runs.md)
 - [Storing and applying link tombstones](decisions/link-tombstones.md)
 - [A receipt that claimed links which did not exist](decisions/linked-since.md)
 - [Logging a batch where it arrives](decisions/local-log.md)
 - [The locator](decisions/locator.md)
+- [LogQL operators, range functions and stages](decisions/logql-operators.md)
+- [What a read costs among 1,000 nodes](decisions/lookups-among-many-nodes.md)
 - [What two destroyed disks take with them](decisions/losses-beyond-two-disks.md)
+- [A lost source costs only its own rows](decisions/lost-sources.md)
 - [Attesting dead machines without a person](decisions/machine-check.md)
 - [The matcher and the parser on instrumented traffic](decisions/matcher-on-instrumented-traffic.md)
 - [Mentions in text](decisions/mentions-in-text.md)
@@ -76,6 +84,7 @@ A problem, the options with their numbers, and the choice.
 - [Indexes for reads](decisions/read-indexes.md)
 - [When a response stops being a copy](decisions/reader-consumer.md)
 - [Reading partitions and shards](decisions/reads-over-shards.md)
+- [Reads start with the spill while storage lags](decisions/reads-while-storage-lags.md)
 - [Regrouping stored rows by owner](decisions/regrouping.md)
 - [Counting the records that an erasure removes](decisions/removal-count.md)
 - [Live traffic beside a replay storm](decisions/replay-storm.md)
@@ -95,6 +104,7 @@ A problem, the options with their numbers, and the choice.
 - [Committing the layout and placing shards](decisions/shard-placement.md)
 - [The cluster simulation](decisions/simulation.md)
 - [A slow collector, for clients that cannot steer](decisions/slow-collectors.md)
+- [Spare collectors and chains of handovers](decisions/spare-collectors.md)
 - [Matching subjects](decisions/subject-matcher.md)
 - [A busy node sweeps every 15 seconds](decisions/sweep-interval.md)
 - [Word lists kept records of an erased rider](decisions/text-that-only-its-meaning-assigns.md)
@@ -125,14 +135,20 @@ Benchmarks, fault campaigns and reviews.
 - [Final review](measurements/final-review.md)
 - [Following the manual as a new user](measurements/first-installation.md)
 - [Fuzzing](measurements/fuzzing.md)
+- [48 to 192 nodes with 720 windows](measurements/growth-with-720-windows.md)
 - [Queries for an incident](measurements/incident-queries.md)
 - [What the independent checks covered](measurements/independent-checks.md)
 - [What our libraries, protocols and kernel require](measurements/library-obligations.md)
+- [One-core machines, after credits, delegates and rounds as tasks](measurements/one-core-machines.md)
+- [Why most reads failed under overload and power losses](measurements/reads-under-power-losses.md)
 - [Review of the changed checks](measurements/review-of-changed-checks.md)
+- [Rolling upgrades and rotations behind a balancer](measurements/rolling-restarts.md)
 - [Keeping rounds ahead of ingest on separate machines](measurements/rounds-on-the-fleet.md)
 - [Scaling](measurements/scaling.md)
+- [Stages at part load](measurements/stages-at-part-load.md)
 - [Stock traffic from the socket to the log](measurements/stock-traffic.md)
 - [The code beside its reference codebases](measurements/style-review.md)
+- [Where the slowest reads of a burst spend their time](measurements/tail-of-reads-in-a-burst.md)
 - [The time of the test suite](measurements/test-time.md)
 - [Wake-ups at part load](measurements/wake-ups-at-part-load.md)
 - [Checking regrouping and whole traces from outside](measurements/whole-trace-checks.md)
@@ -201,6 +217,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [An empty span name matched no filter](bugs/empty-span-name.md)
 - [An ended export listed only some of the files to delete](bugs/ended-export-omits-downloads.md)
 - [An ended export reported revision 1](bugs/ended-export-reports-revision-1.md)
+- [A scenario expected an overwritten entry that nothing had overwritten](bugs/entry-that-awaits-a-snapshot.md)
 - [Equal log lines were lost after a gRPC timeout at a paused node](bugs/equal-lines-after-a-grpc-timeout.md)
 - [Equal log lines that a Collector had converted were lost](bugs/equal-lines-from-a-collector.md)
 - [Equal log lines were lost after a 503, a change of leader or a gateway's queue](bugs/equal-log-lines-across-faults.md)
@@ -404,6 +421,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Separately merged copies needed `recover` although no row was lost](bugs/separately-merged-copies.md)
 - [Rolled-back controllers issued a sequence twice](bugs/sequence-reuse-after-rollback.md)
 - [The addresses of services kept a rider's linked records](bugs/service-addresses-keep-linked-records.md)
+- [What an erasure misses in memory](bugs/service-names-in-memory.md)
 - [What an earlier matcher stored is not all judged again](bugs/shared-by-an-earlier-matcher.md)
 - [An added key let an erased record return](bugs/shared-lookahead.md)
 - [The service graph omitted calls of Zipkin tracers](bugs/shared-span-ids-in-dependencies.md)
@@ -429,6 +447,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A node with a full disk ignored SIGTERM](bugs/stop-on-a-full-disk.md)
 - [Storage kept the old history after a restore that no witness saw](bugs/storage-of-a-lost-history.md)
 - [After a log recovery, one down storage replica stopped the other](bugs/storage-waits-after-a-log-recovery.md)
+- [Stored comparisons, suffixed identities and the probe limit](bugs/stored-comparisons-and-suffixed-identities.md)
 - [A swapped key and value stored the identifier in the rules](bugs/swapped-key-and-value.md)
 - [Trace IDs in other forms](bugs/trace-ids-in-other-forms.md)
 - [A small trace lookup was refused for memory](bugs/trace-lookup-refused-for-memory.md)

@@ -103,6 +103,8 @@ A merge moves only while its window is open, by making another holder the first.
 
 ## Questions that only separate machines can answer
 
+[260 machines](../measurements/one-core-machines.md#rounds) have since answered most of them.
+
 1. How busy are the storage machines in a backlog, with 100 or more of them? CPU limits have no stolen time, no slow network and no slow disk. `tombline_regroup_phase_seconds_total` shows which phase waits.
 2. Does `collect` leave them idle? Each node then receives and sends about 50 MB at once, at about 110 MB/s, and nothing overlaps with that.
 3. Is twice the median the right threshold? Count `duplicated` and `moved` against the builds. Each reads its slices again from all sources.

@@ -97,3 +97,25 @@ ee816d5d on 3 controllers, 1 query node, 56 collectors with 48 partitions, and 4
 - **The tree costs 50 ms at the median.** A batch waits for its commit, then for the cycle of each of two delegates, then for that of the leader. The only upper delegate had a quarter of its time stolen.
 - **The spares are the slow machines.** A collector that has lost its leadership becomes a spare, and a later chain of handovers ends there. Six were 70 to 90% busy without a leadership, got one, and were then near 100% for 30 to 45 s. Those leaders cause the waits of seconds. There were 96 handovers in 170 s.
 - **A round-robin sender also meets the slowest receiver.** One collector in 56 is 1.8% of the requests, so the p99 is that of the slowest machine, whatever leads. On this pool, that may exclude 100 ms at any rate.
+
+## 260 nodes with erased senders
+
+c0f15498 on the same shape, with 129 partitions. It has handovers by predicted load, and delegates with up to four calls in flight. 6M records/s were offered for 270 s. A storage node was destroyed at 125 s and a collector at 165 s, and the controller leader was killed at 205 s.
+
+| | Result |
+|---|---|
+| Stored | **5.0 to 5.6M/s for 105 s, and 4.2M/s over the run.** The senders fell 72 s behind, which is in their latencies: p50 1.6 s in the first 15 s. |
+| Promises | Counts exact for 1.24 billion records and points; `verify` and the phones found no violation |
+| Erasures | Up to 6 minutes. They completed after the load. |
+| Reads | 250 of 447 attempts failed, and a count by service got no result for 3 minutes. Lookups took 2 s at the median. |
+| Busy, median | Collectors 71 to 74%, storage 73% and then 86%, the two query nodes 80%, the controller leader 74 to 82% |
+| Afterwards 3M/s for 60 s, on that backlog | All stored; ack p50 75 ms, p99 842 ms |
+
+**The controllers no longer collapse, but 260 nodes do not hold 6M records/s with erased senders. So 1,000 machines were not started.** What the profiles and logs show, none of it yet confirmed by a change:
+
+1. **Reads pay for the provisional entries.** On two storage nodes, 40% of the profile was scans, nearly all of them under `runWithoutProvisionalRows`, where a read looks up every provisional trace. Scrubs for link tombstones were another 20%. Storage was then too busy for discovery and rounds, which probably keeps more entries provisional. The second controller leader committed 2 rounds in a minute. This loop is the first thing to break.
+2. **Handovers do not end.** There were 1,466 in 5.5 minutes, 11 for each partition, against 180 with the former rules. At this load no machine has room, and each move makes senders wait for credit: 27 calls of `partition.reserve` a second and collector, against 7.
+3. **Witnesses fell back to calls.** A collector made 40 calls of `erasure.store_entries` a second, against 2.6 on 100 nodes. They should come with the response of the append.
+4. **The upper delegates are the query nodes,** which also coordinate the reads, and had up to 1.5 GB of anonymous memory.
+
+Without erased senders an earlier build stored 6.0M/s on this shape. The hosts differed too: the median collector lost 13% of its time, against 5%.
