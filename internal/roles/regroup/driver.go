@@ -284,8 +284,7 @@ func (t *term) adjustLimit(committed *plan, limitDivisor float64, duration time.
 	excess := duration.Seconds() / targetRoundDuration.Seconds()
 	if t.isBehind(committed) && committed.dividesLargeSegment {
 		excess = duration.Seconds() / dividingRoundDuration.Seconds()
-	} else if t.isBehind(committed) && !t.areFailuresFrequent() {
-		// The chance that a round loses two nodes grows with the square of its duration.
+	} else if t.isBehind(committed) {
 		excess = duration.Seconds() / catchUpRoundDuration.Seconds()
 	}
 	if excess > 1 {

@@ -53,10 +53,7 @@ func (m *Manager) planNextPatch(ctx context.Context, f *fileScrub, isPaced bool)
 	}
 	defer m.planSlots.Release(weight)
 	start := time.Now()
-	f.patch, err = f.scrub.PlanPatch(patchPageCount)
-	// The backlog of rounds multiplies the segments that each sweep searches.
-	defer m.yieldToRound(time.Now(), time.Since(start))
-	if !isPaced {
+	if f.patch, err = f.scrub.PlanPatch(patchPageCount); !isPaced {
 		return err
 	}
 	work := min(time.Since(start), maxChargedWork)

@@ -30,11 +30,6 @@ const (
 	// Scans leave roundCoreCount cores to a round that is behind, but keep minScanShare of the node.
 	roundCoreCount = 3
 	minScanShare   = 0.25
-	// On at most roundCoreCount cores, background work pauses for roundPauseFactor times its duration, up to maxYieldToRound,
-	// until roundPriorityPeriod after the last work of a round that is behind. Its goroutine can wait that long for the CPU.
-	roundPauseFactor    = 3
-	maxYieldToRound     = 900 * time.Millisecond
-	roundPriorityPeriod = 200 * time.Millisecond
 )
 
 // IsIngesting reports whether this node acknowledges batches now, so that other work should leave it the CPU.
@@ -55,14 +50,12 @@ func (m *Manager) GetMaxPacingDelay() time.Duration {
 type roundWork struct {
 	time     time.Time
 	isBehind bool
-	// hasPriority is set if it is behind on at most roundCoreCount cores.
-	hasPriority bool
 }
 
 // NoteRoundWork states that a round is computing. For maxRoundWorkGap, that limits the merges of runs as ingest does,
 // and scans too if isBehind. Every node waits for the slowest in each phase, and that time is left to them.
 func (m *Manager) NoteRoundWork(isBehind bool) {
-	m.lastRoundWork.Store(&roundWork{time.Now(), isBehind, isBehind && platform.GetCoreCount() <= roundCoreCount})
+	m.lastRoundWork.Store(&roundWork{time.Now(), isBehind})
 }
 
 // findRoundWork returns nil unless a round is computing.
@@ -76,20 +69,8 @@ func (m *Manager) findRoundWork() *roundWork {
 // ChargeScan follows work of a scan, and sleeps if a round that is behind needs the CPU.
 func (m *Manager) ChargeScan(work time.Duration) {
 	if round := m.findRoundWork(); round != nil && round.isBehind {
-		defer m.yieldToRound(time.Now(), work)
 		coreCount := float64(platform.GetCoreCount())
 		m.scanThrottle.ChargeWork(min(work, maxRoundWorkGap), max(coreCount-roundCoreCount, coreCount*minScanShare))
-	}
-}
-
-// yieldToRound follows background work that has ended at endedAt. Unlike a Throttle it also has an effect under a
-// CPU limit, because work then includes the time in which the process was stopped (journal/decisions/lost-sources.md).
-func (m *Manager) yieldToRound(endedAt time.Time, work time.Duration) {
-	for pauseEnd := endedAt.Add(min(roundPauseFactor*work, maxYieldToRound)); time.Now().Before(pauseEnd); {
-		if last := m.lastRoundWork.Load(); last == nil || !last.hasPriority || time.Since(last.time) >= roundPriorityPeriod {
-			return
-		}
-		time.Sleep(min(time.Until(pauseEnd), maxRoundWorkGap/2))
 	}
 }
 
@@ -101,16 +82,12 @@ type yielder struct {
 }
 
 func (y *yielder) yieldIfDue() {
-	now := time.Now()
-	if !now.After(y.nextYieldTime) {
+	if !time.Now().After(y.nextYieldTime) {
 		return
 	}
 	if runtime.Gosched(); y.manager != nil && (y.manager.IsIngesting() || y.manager.findRoundWork() != nil) {
 		y.manager.mergeThrottle.ChargeWork(yieldInterval, max(float64(platform.GetCoreCount())/mergeCoreDivisor, minMergeCoreCount))
 		y.manager.YieldToCommits(yieldInterval)
-	}
-	if y.manager != nil && !y.nextYieldTime.IsZero() {
-		y.manager.yieldToRound(now, now.Sub(y.nextYieldTime)+yieldInterval)
 	}
 	y.nextYieldTime = time.Now().Add(yieldInterval)
 }

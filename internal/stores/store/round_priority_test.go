@@ -1,7 +1,6 @@
 package store
 
 import (
-	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,33 +45,6 @@ func TestScanSleepsOnlyWhileARoundThatIsBehindComputes(t *testing.T) {
 			}
 			if slept := time.Since(startedAt); slept > 0 != test.isSleepExpected {
 				t.Errorf("%s: ChargeScan has slept for %v, expected a sleep: %t", name, slept, test.isSleepExpected)
-			}
-		}
-	})
-}
-
-func TestBackgroundWorkPausesOnlyForARoundThatIsBehindOnFewCores(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
-	synctest.Test(t, func(t *testing.T) {
-		const work = 10 * time.Millisecond
-		for name, test := range map[string]struct {
-			isBehind                 bool
-			coreCount                int
-			idleTime, work, expected time.Duration
-		}{
-			"behind":             {true, 1, 0, work, roundPauseFactor * work},
-			"on time":            {false, 1, 0, work, 0},
-			"many cores":         {true, roundCoreCount + 1, 0, work, 0},
-			"waiting for a peer": {true, 1, roundPriorityPeriod, work, 0},
-			"the round pauses":   {true, 1, 0, time.Minute, roundPriorityPeriod},
-		} {
-			var manager Manager
-			runtime.GOMAXPROCS(test.coreCount)
-			manager.NoteRoundWork(test.isBehind)
-			time.Sleep(test.idleTime)
-			startedAt := time.Now()
-			if manager.yieldToRound(startedAt, test.work); time.Since(startedAt) != test.expected {
-				t.Errorf("%s: yieldToRound has paused for %v, expected %v", name, time.Since(startedAt), test.expected)
 			}
 		}
 	})
