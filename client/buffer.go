@@ -19,7 +19,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 )
 
-// The format is described in docs/format/sender-buffer.md.
+// The format is described in docs/internals/format/sender-buffer.md.
 const (
 	bufferMagic           = "TLSB"
 	bufferVersion         = 1

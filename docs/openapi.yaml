@@ -1019,7 +1019,7 @@ components:
         missing_shards: {type: array, maxItems: 1000, items: {type: string}, description: "Unreadable shards. With one, missing_partitions lists every partition."}
     Record:
       type: object
-      description: One span, log record or data point. records.md lists the fields of each signal.
+      description: One span, log record or data point. reference/records.md lists the fields of each signal.
       additionalProperties: true
       required: [time, attributes, resource]
       properties:

@@ -12,13 +12,13 @@ import (
 )
 
 func readPackagesSection(t *testing.T) string {
-	document, err := os.ReadFile("../docs/architecture.md")
+	document, err := os.ReadFile("../docs/internals/architecture.md")
 	require.NoError(t, err)
 	_, section, _ := strings.Cut(string(document), "## Packages")
 	return section
 }
 
-// readLayers returns the row index of each layer in the table of docs/architecture.md.
+// readLayers returns the row index of each layer in the table of docs/internals/architecture.md.
 func readLayers(t *testing.T) map[string]int {
 	section, layers := readPackagesSection(t), map[string]int{}
 	for rowIndex, row := range regexp.MustCompile(`(?m)^\|.*`).FindAllString(section, -1) {
@@ -36,7 +36,7 @@ func TestImportsFollowTheDocumentedLayers(t *testing.T) {
 		name, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(importPath, modulePrefix), "internal/"), "/")
 		layer, found := layers[name]
 		if !found {
-			t.Fatalf("layer %s is missing from the table in docs/architecture.md", name)
+			t.Fatalf("layer %s is missing from the table in docs/internals/architecture.md", name)
 		}
 		return layer
 	}
@@ -69,7 +69,7 @@ func TestImportsFollowTheDocumentedOrders(t *testing.T) {
 	const internalPrefix = "github.com/torvik/tombline/internal/"
 	_, table, _ := strings.Cut(readPackagesSection(t), "| Area | Order |\n|---|---|\n")
 	if table, _, _ = strings.Cut(table, "\n\n"); table == "" {
-		t.Fatal("docs/architecture.md has no table of package orders")
+		t.Fatal("docs/internals/architecture.md has no table of package orders")
 	}
 	for row := range strings.Lines(table) {
 		var higherPaths []string
@@ -78,7 +78,7 @@ func TestImportsFollowTheDocumentedOrders(t *testing.T) {
 			require.NoError(t, err)
 			for imported := range strings.FieldsSeq(string(output)) {
 				if slices.Contains(higherPaths, imported) {
-					t.Errorf("%s depends on %s, which precedes it in docs/architecture.md", match[1], imported)
+					t.Errorf("%s depends on %s, which precedes it in docs/internals/architecture.md", match[1], imported)
 				}
 			}
 			higherPaths = append(higherPaths, internalPrefix+match[1])

@@ -21,7 +21,7 @@ import (
 	"github.com/torvik/tombline/test/harness"
 )
 
-// This file states the table of docs/linked-records.md without the code of records/link.
+// This file states the table of docs/reference/linked-records.md without the code of records/link.
 
 var linkModelSeed = flag.Uint64("link-model-seed", 1, "seed of TestLinkedRecordsMatchModel")
 

@@ -16,7 +16,7 @@ import (
 	"github.com/torvik/tombline/test/harness"
 )
 
-// upgradeManifest describes an archive of docs/format/README.md with one completed erasure. Request replays records.
+// upgradeManifest describes an archive of docs/internals/format/README.md with one completed erasure. Request replays records.
 type upgradeManifest struct {
 	Request            json.RawMessage
 	Subjects           []client.Subject

@@ -20,7 +20,7 @@ import (
 )
 
 // fixture is the directory of a "tombline dev" cluster that was killed while its
-// storage nodes were paused. docs/format/README.md describes it.
+// storage nodes were paused. docs/internals/format/README.md describes it.
 type fixture struct {
 	path string
 	// basePort is that of the cluster that wrote it, below the ports that the harness reserves.

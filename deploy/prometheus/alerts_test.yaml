@@ -13,7 +13,7 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: "An erasure cannot complete without an operator."
-              runbook: docs/runbook.md#tomblineerasureblocked
+              runbook: docs/operations/runbook.md#tomblineerasureblocked
 
   - interval: 1m
     input_series:
@@ -26,7 +26,7 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations:
               summary: "The oldest open erasure was filed over an hour ago."
-              runbook: docs/runbook.md#tomblineerasureopentoolong
+              runbook: docs/operations/runbook.md#tomblineerasureopentoolong
 
   - interval: 1m
     input_series:
@@ -39,7 +39,7 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: "Records that are linked to an erased person may have waited over two hours for their removal."
-              runbook: docs/runbook.md#tomblinelatelinksoverdue
+              runbook: docs/operations/runbook.md#tomblinelatelinksoverdue
 
   - interval: 1m
     input_series:
@@ -52,7 +52,7 @@ tests:
           - exp_labels: {severity: critical, instance: a}
             exp_annotations:
               summary: "Records that a acknowledged over 30 seconds ago are not queryable."
-              runbook: docs/runbook.md#tomblinerecordsnotqueryable
+              runbook: docs/operations/runbook.md#tomblinerecordsnotqueryable
 
   - interval: 1m
     input_series:
@@ -65,7 +65,7 @@ tests:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations:
               summary: "a holds over 1 GiB that storage has not taken."
-              runbook: docs/runbook.md#tomblinestoragelagging
+              runbook: docs/operations/runbook.md#tomblinestoragelagging
 
   - interval: 1m
     input_series:
@@ -79,7 +79,7 @@ tests:
           - exp_labels: {severity: critical, instance: a}
             exp_annotations:
               summary: "The spill of a is above 80% of its quota, at which ingest is refused."
-              runbook: docs/runbook.md#tomblinespillnearquota
+              runbook: docs/operations/runbook.md#tomblinespillnearquota
 
   - interval: 1m
     input_series:
@@ -93,7 +93,7 @@ tests:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations:
               summary: "The disk of a is near its reserve, or reaches it within 6 hours."
-              runbook: docs/runbook.md#tomblinediskfilling
+              runbook: docs/operations/runbook.md#tomblinediskfilling
 
   - interval: 1m
     input_series:
@@ -106,7 +106,7 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations:
               summary: "Partitions have fewer than 3 log replicas or 2 storage replicas."
-              runbook: docs/runbook.md#tomblinepartitionsunderreplicated
+              runbook: docs/operations/runbook.md#tomblinepartitionsunderreplicated
 
   - interval: 1m
     input_series:
@@ -122,14 +122,14 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations:
               summary: "Shards have fewer intact copies than storage_copies."
-              runbook: docs/runbook.md#tomblineshardsunderreplicated
+              runbook: docs/operations/runbook.md#tomblineshardsunderreplicated
       - eval_time: 55m
         alertname: TomblineShardsUnreadable
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: "Shards have no intact copy on a running node, so queries fail."
-              runbook: docs/runbook.md#tomblineshardsunreadable
+              runbook: docs/operations/runbook.md#tomblineshardsunreadable
 
   - interval: 1m
     input_series:
@@ -142,7 +142,7 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: "Partitions have no leader and refuse ingest."
-              runbook: docs/runbook.md#tomblinepartitionswithoutleader
+              runbook: docs/operations/runbook.md#tomblinepartitionswithoutleader
 
   - interval: 1m
     input_series:
@@ -155,7 +155,7 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: "No controller leads, so queries and erasures are refused."
-              runbook: docs/runbook.md#tomblinenocontrollerleader
+              runbook: docs/operations/runbook.md#tomblinenocontrollerleader
 
   - interval: 1m
     input_series:
@@ -169,7 +169,7 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations:
               summary: "A node is down, which blocks every new erasure."
-              runbook: docs/runbook.md#tomblinenodedown
+              runbook: docs/operations/runbook.md#tomblinenodedown
 
   - interval: 1m
     input_series:
@@ -182,7 +182,7 @@ tests:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations:
               summary: "a runs but does not serve."
-              runbook: docs/runbook.md#tomblinenodenotready
+              runbook: docs/operations/runbook.md#tomblinenodenotready
 
   - interval: 1m
     input_series:
@@ -196,7 +196,7 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: "Over 5% of the ingest requests are answered with 503."
-              runbook: docs/runbook.md#tomblineingestrefused
+              runbook: docs/operations/runbook.md#tomblineingestrefused
 
   - interval: 1m
     input_series:
@@ -209,7 +209,7 @@ tests:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations:
               summary: "a has found corrupt segments."
-              runbook: docs/runbook.md#tomblinecorruptsegments
+              runbook: docs/operations/runbook.md#tomblinecorruptsegments
 
   - interval: 1m
     input_series:
@@ -224,7 +224,7 @@ tests:
           - exp_labels: {severity: critical, instance: a, database: control}
             exp_annotations:
               summary: "a cannot refill its damaged control database."
-              runbook: docs/runbook.md#tomblineunrepaireddatabase
+              runbook: docs/operations/runbook.md#tomblineunrepaireddatabase
       - {eval_time: 20m, alertname: TomblineUnrepairedSegments}
       - {eval_time: 20m, alertname: TomblineVerificationOverdue}
       - eval_time: 30m
@@ -233,14 +233,14 @@ tests:
           - exp_labels: {severity: critical, instance: a}
             exp_annotations:
               summary: "a has corrupt segments that it cannot repair."
-              runbook: docs/runbook.md#tomblineunrepairedsegments
+              runbook: docs/operations/runbook.md#tomblineunrepairedsegments
       - eval_time: 30m
         alertname: TomblineVerificationOverdue
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations:
               summary: "a has not verified a segment for 6 days."
-              runbook: docs/runbook.md#tomblineverificationoverdue
+              runbook: docs/operations/runbook.md#tomblineverificationoverdue
 
   - interval: 1m
     input_series:
@@ -254,7 +254,7 @@ tests:
           - exp_labels: {severity: critical, reason: expired}
             exp_annotations:
               summary: "Senders get 401 or 403 (expired) and discard their batches."
-              runbook: docs/runbook.md#tomblinesendertokenrefused
+              runbook: docs/operations/runbook.md#tomblinesendertokenrefused
 
   - interval: 1m
     input_series:
@@ -268,7 +268,7 @@ tests:
           - exp_labels: {severity: warning, result: too_large}
             exp_annotations:
               summary: "Batches are rejected as too_large, and their senders discard them."
-              runbook: docs/runbook.md#tomblinebatchesrejected
+              runbook: docs/operations/runbook.md#tomblinebatchesrejected
 
   - interval: 1m
     input_series:
@@ -281,7 +281,7 @@ tests:
           - exp_labels: {severity: warning, id: 5f1c09e2a7b3d846}
             exp_annotations:
               summary: "Token 5f1c09e2a7b3d846 expires within 14 days."
-              runbook: docs/runbook.md#tomblinetokenexpiressoon
+              runbook: docs/operations/runbook.md#tomblinetokenexpiressoon
 
   - interval: 1m
     input_series:
@@ -294,7 +294,7 @@ tests:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations:
               summary: "The certificate of a expires within 21 days, or has expired."
-              runbook: docs/runbook.md#tomblinecertificateexpiressoon
+              runbook: docs/operations/runbook.md#tomblinecertificateexpiressoon
 
   - interval: 1m
     input_series:
@@ -308,7 +308,7 @@ tests:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations:
               summary: "a has used over 80% of its client connections."
-              runbook: docs/runbook.md#tomblineconnectionsnearlimit
+              runbook: docs/operations/runbook.md#tomblineconnectionsnearlimit
 
   - interval: 1m
     input_series:
@@ -321,7 +321,7 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations:
               summary: "An erasure has been in no backup of the ledger for over an hour."
-              runbook: docs/runbook.md#tomblineledgerbackupstale
+              runbook: docs/operations/runbook.md#tomblineledgerbackupstale
 
   - interval: 1m
     input_series:
@@ -334,4 +334,4 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: "Senders get 503 because the cluster was formed without their ledger."
-              runbook: docs/runbook.md#tomblineledgermissing
+              runbook: docs/operations/runbook.md#tomblineledgermissing

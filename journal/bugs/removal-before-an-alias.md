@@ -6,6 +6,6 @@
 
 **Cause.** The first erasure matched without a key, which links nothing, and removed the only record with that key.
 
-**Why it is open.** After that erasure, no disk may hold the record, so nothing tells `rider_ref=ID` from `invited_by=ID`. Keeping a link for every such mention would erase the trace of the invited rider at the next rule change. Keeping the text around each mention would keep a part of an erased record, and still miss later markers. The receipt's `linked_since` and [the manual](../../docs/matching.md#linked-records) exclude these records.
+**Why it is open.** After that erasure, no disk may hold the record, so nothing tells `rider_ref=ID` from `invited_by=ID`. Keeping a link for every such mention would erase the trace of the invited rider at the next rule change. Keeping the text around each mention would keep a part of an erased record, and still miss later markers. The receipt's `linked_since` and [the manual](../../docs/reference/linked-records.md) exclude these records.
 
 **Test.** `TestRecordRemovedBeforeItsAliasLinksAndSharesItsTrace` is the expected failure.

@@ -6,7 +6,7 @@
 |---|---|
 | Reject every invalid ID again | Safe, but loses the logs of 64-bit tracers and of loggers that write `none`. |
 | Convert the IDs of log records only | The same sender's spans would be rejected, and with them the record that names the rider. Its logs would again have no link. |
-| Convert unambiguous forms for all records, drop placeholders, reject the rest | Chosen; [the forms](../../docs/records.md#limits). |
+| Convert unambiguous forms for all records, drop placeholders, reject the rest | Chosen; [the forms](../../docs/reference/records.md#limits). |
 
 The forms cannot be confused by their lengths, with two exceptions. 22 hex digits are also base64 without padding, and are rejected. 24 bytes are either base64 with `==`, or 32 hex digits that a converter has decoded as base64; random bytes have the second form with a probability of (22/64)³², about 10⁻¹⁵.
 

@@ -22,7 +22,7 @@ Existing dashboards must work, and their autocompletion must not show an erased 
 
 ## Timings
 
-Three nodes on 22 vCPUs shared with other jobs (load average 31 to 48), 200,000 and 20 million records, a 15-minute range. Each figure is the median of three requests, with the mean CPU time of all nodes. The versions ran one after another, not alternately, and other commits landed between them, so only large differences mean anything. The full table is in `docs/compatible-apis.md`.
+Three nodes on 22 vCPUs shared with other jobs (load average 31 to 48), 200,000 and 20 million records, a 15-minute range. Each figure is the median of three requests, with the mean CPU time of all nodes. The versions ran one after another, not alternately, and other commits landed between them, so only large differences mean anything. The full table is in `docs/reference/compatible-apis.md`.
 
 The worst gaps were all in the Prometheus API. The slowest successful Jaeger and Loki requests on the large store took 373 ms (services) and 222 ms (histogram of all services).
 

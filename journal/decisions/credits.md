@@ -31,6 +31,6 @@ A batch that was sent to it fails after 1.5 s with an unknown outcome. A stock c
 - The announcement of the new leader ends the wait for a silent one.
 - After a failure that has taken 0.8 s, `Retry-After` is 1 s.
 
-**Designed and not built: repeating the batch inside the cluster,** with a tag of its arrival in the log entry, so that the client sees no error. The old leader may [resend its overwritten entry](../../docs/format/partition-log.md#overwritten-entries) at any later time. One arrival would then count its drops twice, or store twice a batch that is not deduplicated, unless the tags were durable.
+**Designed and not built: repeating the batch inside the cluster,** with a tag of its arrival in the log entry, so that the client sees no error. The old leader may [resend its overwritten entry](../../docs/internals/format/partition-log.md#overwritten-entries) at any later time. One arrival would then count its drops twice, or store twice a batch that is not deduplicated, unless the tags were durable.
 
 With twelve collectors, the slowest batch after a freeze took 2.8, 3.0 and 3.2 s in single runs on a busy machine, against 3.6 s before. So 3 s is about met, not held.

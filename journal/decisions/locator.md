@@ -6,7 +6,7 @@ A storage node has 12,000 files on day 30. A trace lookup and each sweep probed 
 
 ## Design
 
-[The format](../../docs/format/locator.md) has the mechanism. The choices were:
+[The format](../../docs/internals/format/locator.md) has the mechanism. The choices were:
 
 | Choice | Alternative | Why |
 |---|---|---|

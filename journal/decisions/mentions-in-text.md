@@ -2,7 +2,7 @@
 
 **Problem.** Some texts cannot be decided: `user_48213007`, `user_id=731,732,733`, `Created patron for user: Patron(id=7)`. Release 0.3.0 guessed with word lists, and a guess decided a whole trace, so it often matched nothing and the rider's record stayed. Six further layouts were missed on real processes: a Kafka header, a DynamoDB statement, a multipart body, a PostgREST filter, a Sentry tag and UTF-16.
 
-**Decision.** A doubtful value is a mention, which costs its own record ([the rules](../../docs/matching.md#levels)). One fallback replaces further parsers.
+**Decision.** A doubtful value is a mention, which costs its own record ([the rules](../../docs/reference/matching.md#levels)). One fallback replaces further parsers.
 
 Seven word lists went: creation verbs, endings of nouns for people, three lists of nouns and two of table prefixes. Two that were meant to go stayed. Without the participles, `boughtByUser: [{"id":7}]` would match nothing. Without the words that tell a cache key from an image, `views/user:7` would stop keeping a second rider's record. The package was expected to shrink, and grew from 8719 to 9531 lines without tests: the fallback, lists, affixes, operators and value patterns outweigh the lists.
 

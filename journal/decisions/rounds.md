@@ -37,7 +37,7 @@ About 10 files of the open window add 0.04 cores. Each index block fills its par
 
 Receivers pull. A source holds its slices, which its own input bounds, and a builder reads one shard at a time, so uneven owners cost no memory. A run beyond 384 MiB is sorted in parts. A key that fills twice the share of its shard continues in the next shards. Slices can exceed their input when rows repeat a large value that a page stores once; the attempt then fails and the next is a quarter of its size. The limit first doubled after each commit, and every second attempt failed.
 
-[Slices](../../docs/format/slice.md) are rows, because page encoding takes about 400 ns a row and would save 8 bytes. They carry fingerprints and dictionary IDs. The matcher sees only rows with an erased owner or older rules, and each distinct resource of a run for its inherited tokens.
+[Slices](../../docs/internals/format/slice.md) are rows, because page encoding takes about 400 ns a row and would save 8 bytes. They carry fingerprints and dictionary IDs. The matcher sees only rows with an erased owner or older rules, and each distinct resource of a run for its inherited tokens.
 
 | Change (`BenchmarkExchange`, lean rows, 3 concurrent runs of each) | Split | Fill | Bytes | Kept |
 |---|--:|--:|--:|---|

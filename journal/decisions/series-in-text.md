@@ -2,7 +2,7 @@
 
 **Problem.** A check on real processes sent 18 texts with two IDs after one key. After the erasure, 13 stayed and their replays were stored: `user_ids=N and M`, `user_id changed from N to M`, `user_id: M -> N`, `user_ids=M,,N`. The list reader knows three separators, and the fallback applies only to a key without a value.
 
-**Decision.** One rule without separators: in the clause after a key, each value with the form of the first matches, unless a word names it ([the rule](../../docs/matching.md#series)). It only removes its record. All 18 texts now go.
+**Decision.** One rule without separators: in the clause after a key, each value with the form of the first matches, unless a word names it ([the rule](../../docs/reference/matching.md#series)). It only removes its record. All 18 texts now go.
 
 ## Which word names a number
 

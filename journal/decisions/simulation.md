@@ -1,6 +1,6 @@
 # The cluster simulation
 
-The promises must hold under any combination of faults, and "completed" must mean that no byte is left. Tests with real processes cannot cut the power or look at every disk at the instant of an answer. `test/simulation` can; `docs/testing.md` describes it.
+The promises must hold under any combination of faults, and "completed" must mean that no byte is left. Tests with real processes cannot cut the power or look at every disk at the instant of an answer. `test/simulation` can; `docs/internals/testing.md` describes it.
 
 ## Result
 

@@ -1,6 +1,6 @@
 # Time tables
 
-The timings of the alternatives were not kept. This entry was written afterwards from the code and its commits, so its reasons are those of the design, and only the figures below are measurements. [segment.md](../../docs/format/segment.md#count-index) has the format.
+The timings of the alternatives were not kept. This entry was written afterwards from the code and its commits, so its reasons are those of the design, and only the figures below are measurements. [segment.md](../../docs/internals/format/segment.md#count-index) has the format.
 
 ## Problem
 

@@ -132,7 +132,7 @@ These are new since the first pass. Each stays, because none follows from a kill
 
 | Item | What it takes, and why it stays |
 |---|---|
-| Three cases of a [diverged replica](../../docs/recovery.md#diverged-replicas) lose or misreport batches. | A restored disk while every witness is down. No running machine has the evidence. |
+| Three cases of a [diverged replica](../../docs/operations/recovery.md#diverged-replicas) lose or misreport batches. | A restored disk while every witness is down. No running machine has the evidence. |
 | After a recovery of the controllers, a node that only lost nodes knew blocks no erasure, and reads lack its partitions. | The loss of most controllers, and of every node that knew it. Nothing records that it exists. |
 | An erasure that completes after a ledger restore says nothing about the old disks. | The loss of the cluster. The backup has no registry, and the operator has declared those disks gone. |
 | A cluster without its ledger accepts an offline token of less than a day. | The loss of every disk and of each `SECRET_FILE.used`. It equals a first installation. |

@@ -115,7 +115,7 @@ go test ./internal/roles/query -run '^$' -bench StorageNode -cpu 1 -benchtime 4x
 | Count by minute | 25 (24 to 29) | 145 (129 to 416) |
 | Count by another resource attribute | 1,411 (1,331 to 1,492) | 5,127 (4,337 to 5,265) |
 
-A text search without a match and a count by another attribute [read every page](../../docs/query.md#cost) of their range. Projected to one hour at that rate, they take 15 to 19 s and **miss** the target of 3 s.
+A text search without a match and a count by another attribute [read every page](../../docs/reference/query.md#cost) of their range. Projected to one hour at that rate, they take 15 to 19 s and **miss** the target of 3 s.
 
 ### The gaps
 
@@ -135,7 +135,7 @@ taskset -c 4-5 bin/tombline-load bench --cpus 0-3 --baseline BASELINE/tombline \
     --victoria-traces PATH --victoria-logs PATH
 ```
 
-[The suite](../../docs/load-tools.md#bench) was run in parts, which add up to about 80 minutes on one CPU list; the longest scenario takes about 20. The machine is a 32-vCPU AMD EPYC guest with 125 GiB of memory and ext4 on a virtual disk, and all traffic is on loopback.
+[The suite](../../docs/internals/load-tools.md#bench) was run in parts, which add up to about 80 minutes on one CPU list; the longest scenario takes about 20. The machine is a 32-vCPU AMD EPYC guest with 125 GiB of memory and ext4 on a virtual disk, and all traffic is on loopback.
 
 | Figures | Commit | State of the machine |
 |---|---|---|
@@ -212,7 +212,7 @@ Both storage nodes are paused while three collectors spill the rich profile. Six
 | Over the fill rate at 30% load | 3× | 27× | 13× | 15× |
 | Peak resident size of a collector | 1,024 MiB | 737 MiB | 682 MiB | 678 MiB |
 
-The 1 GB run is from before the [limit](../../docs/limits.md#ingest) on records that are in no segment yet.
+The 1 GB run is from before the [limit](../../docs/reference/limits.md#ingest) on records that are in no segment yet.
 
 ### Export
 
@@ -253,7 +253,7 @@ On a 32-vCPU AMD EPYC guest that was busy with other work, at 10 million erasure
 
 ![Sustained ingest rate by cluster size](scaling.svg)
 
-Every node and generator had a one-core machine of its own. A cluster had 3 controllers, 1 to 4 query nodes, collectors with one partition each, and storage nodes. The generators used TLS, tokens, gzip and the Go sender with [direct routing](../../docs/client.md#direct-routing), which steers new batches away from slow leaders; stock OTLP clients do neither. Exports of 10 million spans ran back to back. Each column is one run at a fixed rate, not a peak.
+Every node and generator had a one-core machine of its own. A cluster had 3 controllers, 1 to 4 query nodes, collectors with one partition each, and storage nodes. The generators used TLS, tokens, gzip and the Go sender with [direct routing](../../docs/reference/client.md#direct-routing), which steers new batches away from slow leaders; stock OTLP clients do neither. Exports of 10 million spans ran back to back. Each column is one run at a fixed rate, not a peak.
 
 ```sh
 tombline-load services --url "$URLS" --routing direct --gzip --rate 58679 --duration 620s --seed "$SEED" \
@@ -295,7 +295,7 @@ tombline-load verify --url "$QUERY_URLS" --duration 620s --read-rate 1 --erasure
 |---|---|
 | 3.1M records/s on at most 100 nodes for 10 minutes | Met on 100 nodes, the smallest cluster that did. 80 nodes miss only the acknowledgement p99 of 100 ms; no size between was run with this pacing. |
 | Lookups in 1 s and searches in 3 s under that load | Service searches meet it, and lookups do in the later commits. Text searches and counts **miss** it: they share each core with merges, and the query node with an export. |
-| 20M records/s on 1,000 machines | **Not shown. The largest verified run has 400 machines.** The one run on 1,000 (752 nodes, `e285715`) ingested 20.0M records/s for 225 s with an acknowledgement p99 of 794 ms, but saturated its controller leader: reads failed, no erasure completed, and `verify` did not finish. That commit lacks most of the [bounds on the leader's load](../../docs/cluster.md#large-clusters). With them, 1,000 nodes have run only under the light load below. |
+| 20M records/s on 1,000 machines | **Not shown. The largest verified run has 400 machines.** The one run on 1,000 (752 nodes, `e285715`) ingested 20.0M records/s for 225 s with an acknowledgement p99 of 794 ms, but saturated its controller leader: reads failed, no erasure completed, and `verify` did not finish. That commit lacks most of the [bounds on the leader's load](../../docs/operations/cluster.md#large-clusters). With them, 1,000 nodes have run only under the light load below. |
 
 Filing and completing 1 million erasures on 100 nodes that held 3.3 billion records took 39 s, and 18 CPU-seconds of the controller leader.
 

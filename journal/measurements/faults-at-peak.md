@@ -105,7 +105,7 @@ Bit flips come after the losses of disks, stay in one zone at a time and are ski
 | Erasure completion | 16.8 / 93.6 | 18.3 / 95.0 |
 
 - Ingest and query waits count only those of 1 s or more. The longest query wait is the loss of the controllers.
-- The recorders report violations by themselves after phases F and G, as [documented](../../docs/load-tools.md#verify). The table has the result of `check` with both losses declared, at the times that were noted as they were injected.
+- The recorders report violations by themselves after phases F and G, as [documented](../../docs/internals/load-tools.md#verify). The table has the result of `check` with both losses declared, at the times that were noted as they were injected.
 - Each failing fsync stopped its node. No node exited otherwise or panicked, and no node's log held the name of a recorder, which is in each of its subjects.
 - Each check of the health after a phase found the data `safe` and all nodes up within 30 s. The only operator actions were the attestations, `--recover-controllers` and `--restore-ledger`.
 

@@ -135,7 +135,7 @@ The target of no slower search is **missed for rare services**, most in an open 
 | Count of all spans by service | 17 (16 to 19) | |
 | The same from a fractional second | 115 (101 to 123) | |
 
-A text search without a match and a count by another attribute [read every page](../../docs/query.md#cost) of their range.
+A text search without a match and a count by another attribute [read every page](../../docs/reference/query.md#cost) of their range.
 
 ## Method and hardware
 
@@ -145,7 +145,7 @@ taskset -c 4-7 bin/tombline-load bench --cpus 0-3 --baseline E9DC277/tombline \
     --victoria-traces PATH --victoria-logs PATH
 ```
 
-The machines are 32-vCPU AMD EPYC guests with ext4 on one virtual disk, and all traffic is on loopback. Up to five [scenarios](../../docs/load-tools.md#bench) ran side by side, each on four vCPUs of its own.
+The machines are 32-vCPU AMD EPYC guests with ext4 on one virtual disk, and all traffic is on loopback. Up to five [scenarios](../../docs/internals/load-tools.md#bench) ran side by side, each on four vCPUs of its own.
 
 - **CPU time** is that of all server processes, read once every record is regrouped and merged. A load runs for 45 s, or 15 s with phones, with 5% retries and an erasure every 4 s.
 - **The sustained peak** is four cores times the records a CPU-second of a closed loop. A latency run then lasts 110 s, or 40 s with paused storage.
@@ -161,7 +161,7 @@ CGO_ENABLED=0 go build -o bin/ ./cmd/...
 bin/tombline-load day30 --baseline E9DC277/tombline --rebuild-rate 35
 ```
 
-A figure with a * is a **projection** to 8.8 × 10¹² rows on the 28 storage nodes of [sizing.md](../../docs/sizing.md), from stores 280,000 times smaller. [The command](../../docs/load-tools.md#day30) measures unit costs on real processes, and a counting model extends them. *Late* is the scattered model with device and session IDs and 1% late links. Bold type marks a missed target.
+A figure with a * is a **projection** to 8.8 × 10¹² rows on the 28 storage nodes of [sizing.md](../../docs/sizing.md), from stores 280,000 times smaller. [The command](../../docs/internals/load-tools.md#day30) measures unit costs on real processes, and a counting model extends them. *Late* is the scattered model with device and session IDs and 1% late links. Bold type marks a missed target.
 
 This is one run of `b0c0580` on a 32-vCPU AMD EPYC guest with one virtual disk, at a load average of 12 to 32, its own included. The scenarios of the two programs ran at different times. **CPU times on this guest vary by a factor of 2.4.** The write path of e9dc277 reached 478k records/CPU-s here, and 197k at a load average of 100. At that slower speed, all CPU would be 87k to 110k records/CPU-s, the erasures would take 4 to 9 cores and the hottest rider 5 to 10 minutes, which all miss their targets.
 

@@ -94,7 +94,7 @@ The shared decoder costs nothing measurable. Both builds ran at the same time on
 
 PyArrow and DuckDB read equal rows, apart from the uncompared `time`, from Parquet exports of each signal with 1, 50,001 and 80,002 rows, including dictionary columns that are all null.
 
-`TestImportsFollowTheDocumentedLayers` now checks every import against the table in `docs/architecture.md`.
+`TestImportsFollowTheDocumentedLayers` now checks every import against the table in `docs/internals/architecture.md`.
 
 ### Left
 

@@ -48,7 +48,7 @@ func (b *ByteCount) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// Config is the content of the file. docs/configuration.md describes each field.
+// Config is the content of the file. docs/reference/configuration.md describes each field.
 // The fields of GetSettings are only reported: the roles use what the controllers have committed.
 type Config struct {
 	Local `yaml:",inline"`

@@ -37,7 +37,7 @@ func TestNodesExportTheMonitoredMetrics(t *testing.T) {
 			exported += string(reply)
 		}
 		namePattern := regexp.MustCompile(`\b(tombline|process)_\w+`)
-		for _, path := range []string{"deploy/prometheus/alerts.yaml", "deploy/grafana/dashboard.json", "docs/runbook.md", "docs/deployment.md"} {
+		for _, path := range []string{"deploy/prometheus/alerts.yaml", "deploy/grafana/dashboard.json", "docs/operations/runbook.md", "docs/operations/deployment.md"} {
 			for _, name := range namePattern.FindAllString(readRepositoryFile(t, path), -1) {
 				if !strings.Contains(exported, "\n"+name+" ") && !strings.Contains(exported, "\n"+name+"{") {
 					t.Errorf("%s names the metric %s, which no node exports", path, name)
@@ -61,10 +61,10 @@ func TestDashboardQueriesParse(t *testing.T) {
 }
 
 func TestEachAlertHasTestAndRunbookSection(t *testing.T) {
-	runbook, tests := readRepositoryFile(t, "docs/runbook.md"), readRepositoryFile(t, "deploy/prometheus/alerts_test.yaml")
+	runbook, tests := readRepositoryFile(t, "docs/operations/runbook.md"), readRepositoryFile(t, "deploy/prometheus/alerts_test.yaml")
 	for _, match := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(readRepositoryFile(t, "deploy/prometheus/alerts.yaml"), -1) {
 		if name := match[1]; !strings.Contains(runbook, "# "+name+"\n") || !strings.Contains(tests, "alertname: "+name+"\n") {
-			t.Errorf("the alert %s lacks a section in docs/runbook.md or a case in alerts_test.yaml", name)
+			t.Errorf("the alert %s lacks a section in docs/operations/runbook.md or a case in alerts_test.yaml", name)
 		}
 	}
 }

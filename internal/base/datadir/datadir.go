@@ -1,5 +1,5 @@
 // Package datadir names the parts of the data directory of a node, for the node
-// and for the offline audit. docs/format/README.md describes them.
+// and for the offline audit. docs/internals/format/README.md describes them.
 package datadir
 
 import "github.com/torvik/tombline/internal/base/security"

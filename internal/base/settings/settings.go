@@ -17,7 +17,7 @@ const (
 	MaxStorageCopies = 3
 )
 
-// Values holds the settings that concern the whole cluster. docs/configuration.md describes each.
+// Values holds the settings that concern the whole cluster. docs/reference/configuration.md describes each.
 type Values struct {
 	// Only a command of an operator changes these three in a formed cluster: a lower value deletes data.
 	Retention     time.Duration `json:"retention"`

@@ -1,5 +1,5 @@
 // Package backup copies the state that cannot be recomputed to a file and back: the erasure
-// ledger, the tokens, the audit log and the cluster key. docs/format/backup.md describes the file.
+// ledger, the tokens, the audit log and the cluster key. docs/internals/format/backup.md describes the file.
 //
 // Invariants:
 //   - A backup is one version of the state, with every command that was committed before its request.

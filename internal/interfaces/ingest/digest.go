@@ -15,7 +15,7 @@ import (
 const ingestIDDomain = 0
 
 // digester computes the keyed digests of idempotency records. They are a stored
-// format: see docs/format/ingest-digest.md and journal/decisions/payload-digest.md.
+// format: see docs/internals/format/ingest-digest.md and journal/decisions/payload-digest.md.
 //
 // A digest is AES(finalKey, GMAC(hashKey, domain, data)). GMAC with a fixed nonce
 // is a universal hash, not a MAC, so its tag never leaves this type; the block

@@ -66,7 +66,7 @@ type parser struct {
 	operatorCount int
 }
 
-// parseQuery parses the supported subset of LogQL, whose grammar is in docs/compatible-apis.md.
+// parseQuery parses the supported subset of LogQL, whose grammar is in docs/reference/compatible-apis.md.
 func parseQuery(source string) (parsedQuery, error) {
 	p := &parser{lexer: lexer{source: source}}
 	p.advance()

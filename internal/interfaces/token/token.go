@@ -125,7 +125,7 @@ func decodeScopes(mask byte) []api.Scope {
 	return scopes
 }
 
-// Signer signs and verifies tokens. docs/format/tokens.md has the format.
+// Signer signs and verifies tokens. docs/internals/format/tokens.md has the format.
 type Signer struct {
 	key [32]byte
 }

@@ -1,6 +1,6 @@
 // Package link holds the logic of link rows, which state the subjects that a trace names, and the
 // rule that decides which records an erasure removes with a trace. It does no I/O.
-// docs/format/links.md describes the stored values.
+// docs/internals/format/links.md describes the stored values.
 //
 // Invariants:
 //   - An owner list is sorted by key, and the subjects of one key are in the order in

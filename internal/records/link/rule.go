@@ -6,7 +6,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 )
 
-// This file is the only implementation of the rule in docs/linked-records.md.
+// This file is the only implementation of the rule in docs/reference/linked-records.md.
 
 // Verdict tells whether a subject that a trace names is linked to the other records of that trace.
 type Verdict uint8

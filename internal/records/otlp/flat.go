@@ -9,7 +9,7 @@ import (
 	"github.com/torvik/tombline/internal/records/wire"
 )
 
-// AppendFlatJSON appends row as the flat JSON object that docs/records.md describes.
+// AppendFlatJSON appends row as the flat JSON object that docs/reference/records.md describes.
 func AppendFlatJSON(dst []byte, row *record.Row) []byte {
 	dst = appendTime(append(dst, `{"time":`...), row.Time)
 	if row.TraceID != [16]byte{} {

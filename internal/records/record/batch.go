@@ -26,7 +26,7 @@ func (b *Batch) Reset() {
 // ErrCorruptBatch is wrapped by every error of DecodeBatch and DecodePositionedBatch.
 var ErrCorruptBatch = errors.New("corrupt batch")
 
-// The batch format is described in docs/format/batch.md.
+// The batch format is described in docs/internals/format/batch.md.
 const (
 	batchVersion = 2
 	// blockBytes is the most that one compressed block decodes to.

@@ -16,7 +16,7 @@ import (
 )
 
 // Everything in this file is a stored format, described in
-// docs/format/subject-digest.md. A tombstone cannot be recomputed, so a change
+// docs/internals/format/subject-digest.md. A tombstone cannot be recomputed, so a change
 // here would let erased data return.
 
 const derivationLabel = "tombline subject digest v1\x00"

@@ -13,7 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 )
 
-// This file defines the key IDs of owners, which are a stored format: docs/format/links.md.
+// This file defines the key IDs of owners, which are a stored format: docs/internals/format/links.md.
 
 // ComputeKeyID returns the ID of the subject key named key, which is a stored format.
 // That of the clustering key is 0, so that its owners come first.

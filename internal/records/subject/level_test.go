@@ -12,7 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
-// matchLevel is what a record says about one value, as in docs/matching.md.
+// matchLevel is what a record says about one value, as in docs/reference/matching.md.
 type matchLevel string
 
 const (

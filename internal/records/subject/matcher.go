@@ -3,7 +3,7 @@
 // One Matcher serves ingest, queries, scrubbing, exports and audits, so they
 // agree on what an erasure removes. Normalization and the digest are a stored
 // format and never change. No rule change takes a match from a tombstone.
-// docs/matching.md states what matches.
+// docs/reference/matching.md states what matches.
 package subject
 
 import (

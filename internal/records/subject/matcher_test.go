@@ -93,7 +93,7 @@ func TestEachLocationAndSpelling(t *testing.T) {
 	}
 }
 
-// The expected digests come from a separate implementation of docs/format/subject-digest.md.
+// The expected digests come from a separate implementation of docs/internals/format/subject-digest.md.
 func TestDigestIsStable(t *testing.T) {
 	matcher := newMatcher(t)
 	for _, golden := range []struct{ key, value, expected string }{

@@ -1,5 +1,5 @@
 // Package control is the controllers' Raft group: a key-value state machine in
-// Pebble that registered commands change. docs/format/control.md has the formats.
+// Pebble that registered commands change. docs/internals/format/control.md has the formats.
 //
 // Invariants:
 //   - The database always holds the result of a prefix of the committed log,

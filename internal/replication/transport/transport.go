@@ -1,6 +1,6 @@
 // Package transport carries calls, byte streams and one-way messages between
 // nodes, over TLS 1.3 with keys derived from the cluster secret. The wire
-// format is in docs/format/transport.md.
+// format is in docs/internals/format/transport.md.
 //
 // Invariants:
 //   - A request reaches its handler at most once, and only on a node with the

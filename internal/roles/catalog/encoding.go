@@ -16,7 +16,7 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 )
 
-// docs/format/layout.md describes the encoding of a window.
+// docs/internals/format/layout.md describes the encoding of a window.
 const (
 	windowFormatVersion = 2
 	minShardBytes       = 5

@@ -8,7 +8,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/control"
 )
 
-// The keys in the control group; see docs/format/layout.md.
+// The keys in the control group; see docs/internals/format/layout.md.
 const (
 	headerKey    = "m/layout"
 	windowPrefix = "m/window/"

@@ -15,7 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/roles/catalog"
 )
 
-// The keys in the control group. Each value is JSON; see docs/format/registry.md.
+// The keys in the control group. Each value is JSON; see docs/internals/format/registry.md.
 const (
 	headerKey         = "m/header"
 	completedKey      = "m/completed"

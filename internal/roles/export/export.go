@@ -15,7 +15,7 @@
 //     subject digest (I10).
 //   - The ledger has the subjects and traces of a part before its first byte is served.
 //
-// docs/format/export.md describes the files.
+// docs/internals/format/export.md describes the files.
 package export
 
 import (

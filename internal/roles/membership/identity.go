@@ -22,7 +22,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/multiraft"
 )
 
-// The files of this package in the data directory; see docs/format/identity.md.
+// The files of this package in the data directory; see docs/internals/format/identity.md.
 const (
 	identityFileName   = "identity"
 	mirrorFileName     = "identity.mirror"

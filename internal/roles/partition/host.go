@@ -1,5 +1,5 @@
 // Package partition is the collector role. It runs the log replicas that the cluster map assigns to a node,
-// and assembles each from the packages below this one, which docs/architecture.md lists.
+// and assembles each from the packages below this one, which docs/internals/architecture.md lists.
 package partition
 
 import (

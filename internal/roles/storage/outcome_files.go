@@ -19,7 +19,7 @@ import (
 	"github.com/torvik/tombline/internal/stores/idempotency"
 )
 
-// docs/format/store.md has the layout.
+// docs/internals/format/store.md has the layout.
 const (
 	outcomeFileNameFormat = "outcomes-%016x"
 	outcomeMagic          = "TOUT\x01"

@@ -11,7 +11,7 @@ import (
 )
 
 // A chunk is one Pebble value with the records of neighboring log entries;
-// docs/format/idempotency.md has the layout.
+// docs/internals/format/idempotency.md has the layout.
 const (
 	// A group is 2^groupShift log offsets. Its own records make a chunk of about 4 KiB.
 	groupShift = 7

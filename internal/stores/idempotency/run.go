@@ -17,7 +17,7 @@ import (
 	"github.com/torvik/tombline/internal/base/codec"
 )
 
-// A run is an immutable file of sorted index entries; docs/format/idempotency.md has the layout.
+// A run is an immutable file of sorted index entries; docs/internals/format/idempotency.md has the layout.
 const (
 	runVersion = 1
 	// hashBits gives a new ID a needless chunk read once in 256 lookups among 2^28 records.

@@ -1,6 +1,6 @@
 // Package locator implements runs: files that map subject fingerprints or trace hashes to the
 // segments of one set that have them, with one read for each lookup. Package store decides
-// which runs exist. docs/format/locator.md describes the format.
+// which runs exist. docs/internals/format/locator.md describes the format.
 //
 // Invariants:
 //   - A lookup returns every entry that was written and not removed, or an error.

@@ -1,7 +1,7 @@
 // Package segment implements the segment file: the rows of one range of log offsets in small columnar
 // pages, with a subject index, a trace index, a count index and three dictionaries. This package is the open
 // file: its header, lock and caches, the reads of its pages and blocks, and its patches and transfers.
-// docs/architecture.md lists the packages in its directory, and docs/format/segment.md has the byte layout.
+// docs/internals/architecture.md lists the packages in its directory, and docs/internals/format/segment.md has the byte layout.
 //
 // A function that "requires the read lock" runs within File.WithSharedLock or File.LockShared. Only the
 // packages in this directory call those.

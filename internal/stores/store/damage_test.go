@@ -16,7 +16,7 @@ import (
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
-// The frame kinds of docs/format/segment.md.
+// The frame kinds of docs/internals/format/segment.md.
 const (
 	kindPageDetail = 3
 	kindDictionary = 4

@@ -32,7 +32,7 @@ type runMember struct {
 }
 
 // segmentLocator builds, merges, scrubs and searches the locator runs of a Set. They only spare reads:
-// a segment that none covers is probed directly. docs/format/locator.md explains how subject runs keep I7.
+// a segment that none covers is probed directly. docs/internals/format/locator.md explains how subject runs keep I7.
 type segmentLocator struct {
 	set        *Set
 	isDisabled bool

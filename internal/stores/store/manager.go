@@ -1,7 +1,7 @@
 // Package store keeps segments on one node. A Set is the files of one directory, with their
 // stamps. A Chain orders some of them by offset. A Store (a spill or a storage replica) is
 // a set with one chain; the Shards of a node are thousands of chains in one set.
-// docs/format/store.md describes the directory.
+// docs/internals/format/store.md describes the directory.
 //
 // Invariants:
 //   - A chain holds the offsets (Start, Through] exactly once. Offsets that it

@@ -1,5 +1,5 @@
 // Package storedir writes and removes the files in the directory of a store.Set durably, and
-// seals the small ones with a checksum. docs/format/store.md describes the directory.
+// seals the small ones with a checksum. docs/internals/format/store.md describes the directory.
 //
 // A failed fsync stops the node through platform.Env.Fail, because the kernel may have dropped the dirty pages.
 package storedir

@@ -11,7 +11,7 @@
 //   - A hit of the filter is confirmed exactly. A read error is an error, never a miss.
 //   - The package imports nothing that can make a remote call.
 //
-// docs/format/tombstones.md describes the files.
+// docs/internals/format/tombstones.md describes the files.
 package tombstone
 
 import (

@@ -23,7 +23,7 @@ const (
 	trailerFrame
 )
 
-// frame is the unit of checksumming. docs/format/wal.md has its layout.
+// frame is the unit of checksumming. docs/internals/format/wal.md has its layout.
 type frame struct {
 	version     uint8
 	kind        frameKind

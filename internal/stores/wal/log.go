@@ -1,5 +1,5 @@
 // Package wal stores the Raft log, snapshot and hard state of one group in a
-// directory of numbered, append-only files. docs/format/wal.md has the layout.
+// directory of numbered, append-only files. docs/internals/format/wal.md has the layout.
 //
 // Invariants:
 //   - A batch is atomic: after a crash it is present as a whole or absent.

@@ -244,4 +244,4 @@ func (s *simulation) RecordCorruption(target *Machine) {
 }
 
 // OverwrittenFileName names the file of overwritten log entries.
-const OverwrittenFileName = "overwritten" // See docs/format/partition-log.md.
+const OverwrittenFileName = "overwritten" // See docs/internals/format/partition-log.md.

@@ -54,7 +54,7 @@ func getContext(history *verify.History, id verify.RecordID) verify.Context {
 
 // listSharedTraces returns the traces of history that may be shared.
 func listSharedTraces(history *verify.History) map[int]bool {
-	const maxValueCount = 8 // See docs/matching.md.
+	const maxValueCount = 8 // See docs/reference/matching.md.
 	riders, sessions, isShared := map[int][]int{}, map[int][]int{}, map[int]bool{}
 	addValue := func(values map[int][]int, trace, value int) {
 		if !slices.Contains(values[trace], value) {

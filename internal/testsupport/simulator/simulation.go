@@ -1,5 +1,5 @@
 // Package simulator runs a whole cluster in one process, on a virtual clock,
-// with seeded faults. docs/testing.md describes how to run it.
+// with seeded faults. docs/internals/testing.md describes how to run it.
 //
 // A seed fixes the cluster, its configuration and the random streams of the
 // faults and the clients. It does not fix the order of goroutines, node IDs or

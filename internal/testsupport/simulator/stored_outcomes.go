@@ -28,7 +28,7 @@ type outcomeAudit struct {
 	hasRowsWithoutOutcome map[int]bool
 }
 
-// listOutcomePositions returns the answers in an outcome file that the log with recoveryCount had. See docs/format/store.md.
+// listOutcomePositions returns the answers in an outcome file that the log with recoveryCount had. See docs/internals/format/store.md.
 func listOutcomePositions(data []byte, recoveryCount uint64) (positions []string) {
 	for frame := range bytes.SplitSeq(data, []byte("TOUT\x01")) {
 		var outcomes partitionrpc.Outcomes

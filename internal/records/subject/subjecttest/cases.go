@@ -1,4 +1,4 @@
-// Package subjecttest lists each location and spelling of docs/matching.md,
+// Package subjecttest lists each location and spelling of docs/reference/matching.md,
 // with near misses, as OTLP requests. Each case has a subject of its own, so
 // one cluster can run them all at once.
 package subjecttest

@@ -1,4 +1,4 @@
-// Package ledger is the erasure ledger in the control group: its keys and values (docs/format/ledger.md),
+// Package ledger is the erasure ledger in the control group: its keys and values (docs/internals/format/ledger.md),
 // the commands that change them, and the functions that read them.
 //
 // Invariants:

@@ -15,7 +15,7 @@ import (
 // KeyPrefix starts every key of the ledger in the control group.
 const KeyPrefix = "e/"
 
-// The keys of the ledger. docs/format/ledger.md describes them.
+// The keys of the ledger. docs/internals/format/ledger.md describes them.
 const (
 	StateKey                = "e/state"
 	RulesKey                = "e/rules"

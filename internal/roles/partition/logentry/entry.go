@@ -15,7 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
-// Version is the first byte of every entry; docs/format/partition-log.md has the layout.
+// Version is the first byte of every entry; docs/internals/format/partition-log.md has the layout.
 const Version = 2
 
 // Kind is the second byte of every entry.

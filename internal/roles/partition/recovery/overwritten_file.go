@@ -17,7 +17,7 @@ import (
 
 const overwrittenFileName = "overwritten"
 
-// overwrittenFile keeps UncommittedEntries across a restart; docs/format/partition-log.md has the layout.
+// overwrittenFile keeps UncommittedEntries across a restart; docs/internals/format/partition-log.md has the layout.
 type overwrittenFile struct {
 	fs     vfs.FS
 	logger *slog.Logger

@@ -47,7 +47,7 @@ type Scope string
 
 const (
 	// ScopeDisplayed is a field, else a record attribute, else a resource attribute, else any
-	// other value that the record displays. docs/query.md has the order.
+	// other value that the record displays. docs/reference/query.md has the order.
 	ScopeDisplayed Scope = ""
 	// ScopeAttributes is the attributes of the record and its resource, so that it reaches one such as "status".
 	ScopeAttributes Scope = "attributes"

@@ -11,7 +11,7 @@ import (
 )
 
 // A slice is the rows that one source sends to one shard, as a list of blocks. It exists
-// only in memory and on the network; docs/format/slice.md has the layout.
+// only in memory and on the network; docs/internals/format/slice.md has the layout.
 
 // The bits of the flags of a row. Each code takes 2 bits.
 const (
