@@ -3,7 +3,7 @@ info:
   title: Tombline API
   version: "1"
   description: |
-    The native API. Any node answers any request. `x-scope` is the scope that the token
+    The native API. Any node serves any request. `x-scope` is the scope that the token
     needs: `any` is any valid token, and `none` needs no token. `tombline dev` needs none at all.
 
     OTLP ingest (`/v1/traces`, `/v1/logs`, `/v1/metrics`) and the Jaeger, Prometheus and
@@ -82,7 +82,7 @@ paths:
       operationId: fileErasures
       tags: [Erasures]
       summary: File up to 10,000 erasures
-      description: The answer has a status or an error for each request, in order.
+      description: The response has a status or an error for each request, in order.
       x-scope: erase
       parameters:
         - {$ref: "#/components/parameters/IdempotencyKey"}
@@ -95,7 +95,7 @@ paths:
       operationId: eraseFile
       tags: [Erasures]
       summary: Check, count or file the rows of a CSV or JSON Lines file
-      description: Each row is one erasure. Repeating the request files nothing twice. The answer names lines and no value of the file.
+      description: Each row is one erasure. Repeating the request files nothing twice. The response names lines and no value of the file.
       x-scope: erase
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ErasureFileRequest"}}}}
       responses:
@@ -128,7 +128,7 @@ paths:
       operationId: getReceipt
       tags: [Erasures]
       summary: Get the signed receipt
-      description: Keep the answer as it is, because the signature covers the text of its member receipt.
+      description: Keep the response as it is, because the signature covers the text of its member receipt.
       x-scope: erase
       parameters:
         - {$ref: "#/components/parameters/ID"}
@@ -318,7 +318,7 @@ paths:
       x-scope: query
       parameters:
         - {name: trace_id, in: path, required: true, description: 32 hexadecimal digits., schema: {type: string}}
-        - {name: allow_partial, in: query, description: Answer without the spans that cannot be read., schema: {type: boolean}}
+        - {name: allow_partial, in: query, description: Respond without the spans that cannot be read., schema: {type: boolean}}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Trace"}}}}
         "404": {description: "No span has this trace ID.", content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}}
@@ -448,7 +448,7 @@ paths:
     post:
       operationId: recoverPartition
       tags: [Cluster]
-      summary: Re-form a partition after attested losses, or give up records that are damaged in every copy
+      summary: Re-form a partition after attested losses, or discard records that are damaged in every copy
       x-scope: admin
       parameters:
         - {$ref: "#/components/parameters/ID"}
@@ -488,7 +488,7 @@ paths:
       operationId: exportLedger
       tags: [Cluster]
       summary: Download a new backup of the ledger
-      description: The parameters describe a backup that this one is to replace. The answer is 409 if the cluster lacks any of its entries. Without `id`, only tombstones and rules are compared.
+      description: The parameters describe a backup that this one is to replace. The response is 409 if the cluster lacks any of its entries. Without `id`, only tombstones and rules are compared.
       parameters:
         - {name: id, in: query, schema: {type: string}}
         - {name: ledger_id, in: query, schema: {type: string}}
@@ -607,7 +607,7 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: "A repeated request files nothing, and its answer has the header `Idempotent-Replayed: true`."
+      description: "A repeated request files nothing, and its response has the header `Idempotent-Replayed: true`."
       schema: {type: string}
   responses:
     Error:
@@ -841,7 +841,7 @@ components:
         needs_operator: {type: boolean}
         blockers: {type: array, items: {$ref: "#/components/schemas/Blocker"}, description: "The most urgent of the blocker_count consumers that have not acknowledged."}
         blocker_count: {type: integer, format: int64}
-        progress: {type: object, additionalProperties: {$ref: "#/components/schemas/ConsumerProgress"}, description: "By kind of consumer, in an answer with one blocked status."}
+        progress: {type: object, additionalProperties: {$ref: "#/components/schemas/ConsumerProgress"}, description: "By kind of consumer, in a response with one blocked status."}
         replayed: {type: boolean, description: "In a batch, set if an earlier request filed the erasure."}
     Blocker:
       type: object
@@ -941,7 +941,7 @@ components:
         node: {type: string}
         attested_by: {type: string}
         attested_at: {type: string, format: date-time}
-        fate: {type: string, enum: [destroyed, lost, stolen], description: "Absent in an attestation of the first release, which means destroyed."}
+        fate: {type: string, enum: [destroyed, lost, stolen], description: "Absent in an attestation of release 0.1.0, which means destroyed."}
         was_encrypted: {type: boolean}
         confirmation: {type: string, description: "The response of the machine check that made the attestation. Absent if a person made it."}
     DownloadedExport:
@@ -1005,7 +1005,7 @@ components:
         filters: {type: array, items: {$ref: "#/components/schemas/Filter"}, description: "All must match."}
         limit: {type: integer, format: int64, description: "1 to 10,000. The default is 100."}
         cursor: {type: string, nullable: true}
-        allow_partial: {type: boolean, description: "Answer without the records that cannot be read."}
+        allow_partial: {type: boolean, description: "Respond without the records that cannot be read."}
         partial_timeout: {type: string, description: "How long allow_partial waits for storage, up to 25s. The default is 5s."}
         order: {type: string, enum: [newest, oldest, slowest], description: "The default is newest. Only spans have slowest."}
     QueryResponse:
@@ -1428,7 +1428,7 @@ components:
         revoked_by: {type: string}
         signer_id: {type: string, description: "A fingerprint of the key that signed the token."}
         state: {type: string, enum: [valid, expired, revoked, previous_secret, secret_changed, unverified], description: "Only in a listing."}
-        token: {type: string, description: "Only in the answer that creates it."}
+        token: {type: string, description: "Only in the response that creates it."}
     TokenList:
       type: object
       required: [tokens]
