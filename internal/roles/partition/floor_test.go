@@ -10,6 +10,7 @@ import (
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/clusterclock"
 	"github.com/torvik/tombline/internal/replication/multiraft"
+	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/stores/idempotency"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -28,9 +29,13 @@ func (v leaderlessView) Completed() watermark.Stamp { return v.completed }
 
 func (leaderlessView) Map() *cluster.Map { return &cluster.Map{Partitions: []cluster.Partition{{}}} }
 
+func (leaderlessView) GuessLeader(cluster.PartitionID) cluster.NodeID { return 0 }
+
+func (leaderlessView) IsDown(cluster.NodeID) bool { return false }
+
 func (leaderlessView) MapChanged() <-chan struct{} { return nil }
 
-func TestSpillFloorCoversRegistrationAndCompletedStamp(t *testing.T) {
+func runWithLeaderlessReplica(t *testing.T, completed, floor watermark.Stamp, test func(*replica)) {
 	env := simnet.New(1).AddHost("n1").NewEnv(vfs.NewMem())
 	tombstones, err := tombstone.Open(env, "/tombstones", [32]byte{})
 	require.NoError(t, err)
@@ -46,14 +51,31 @@ func TestSpillFloorCoversRegistrationAndCompletedStamp(t *testing.T) {
 	raftHost := multiraft.NewHost(env, endpoint, multiraft.Config{})
 	defer raftHost.Close()
 
-	view := leaderlessView{completed: watermark.Stamp{Sequence: 5, Rules: 3}}
+	view := leaderlessView{completed: completed}
 	host := newHost(env, Config{
-		View: view, Raft: raftHost, Stores: stores, Tombstones: tombstones, Clock: clusterclock.New(0), ReportSoon: func() {},
+		View: view, Router: routing.NewRouter(view), Raft: raftHost, Stores: stores, Tombstones: tombstones, Clock: clusterclock.New(0), ReportSoon: func() {},
 	}, database)
-	r, err := host.openReplica(&cluster.Partition{}, cluster.Replica{Epoch: 1, Floor: watermark.Stamp{Sequence: 7}}, "/replica")
+	host.failedProbes.Store(&failedProbeCounts{})
+	r, err := host.openReplica(&cluster.Partition{}, cluster.Replica{Epoch: 1, Floor: floor}, "/replica")
 	require.NoError(t, err)
 	defer r.Close()
-	if actual, expected := r.spill.Store.Floor(), (watermark.Stamp{Sequence: 7, Rules: 3}); actual != expected {
-		t.Fatalf("Floor() = %+v, expected %+v", actual, expected)
-	}
+	test(r)
+}
+
+func TestSpillFloorCoversRegistrationAndCompletedStamp(t *testing.T) {
+	runWithLeaderlessReplica(t, watermark.Stamp{Sequence: 5, Rules: 3}, watermark.Stamp{Sequence: 7}, func(r *replica) {
+		if actual, expected := r.spill.Store.Floor(), (watermark.Stamp{Sequence: 7, Rules: 3}); actual != expected {
+			t.Fatalf("Floor() = %+v, expected %+v", actual, expected)
+		}
+	})
+}
+
+func TestReportHasTheLowestOverwrittenOffset(t *testing.T) {
+	runWithLeaderlessReplica(t, watermark.Stamp{}, watermark.Stamp{}, func(r *replica) {
+		r.overwrites.Uncommitted.AddEntries([]multiraft.Entry{{Index: 9, Term: 2}, {Index: 7, Term: 3}})
+		var report cluster.Report
+		if r.AddToReport(&report); report.Replicas[0].OverwrittenOffset != 7 {
+			t.Errorf("OverwrittenOffset = %d, expected 7", report.Replicas[0].OverwrittenOffset)
+		}
+	})
 }
