@@ -1,6 +1,6 @@
 # Adding a backup left every node joining
 
-**Found by** the independent check of the changes to recovery (`added_backup_stops_every_node`). The fix of a restore that served before its link tombstones caused it.
+**Found by** the independent check of the changes to recovery. The fix of a restore that served before its link tombstones caused it.
 
 **Symptom.** After the documented procedure with a backup that has a link tombstone, every node answered 503 until another restart.
 

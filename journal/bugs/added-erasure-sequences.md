@@ -1,6 +1,6 @@
 # An added erasure was missing from lists, drops and its receipt
 
-**Found by** the independent check of the operator's tools (`added_erasure_missing_from_blocked_list`, `added_erasure_reports_no_drops`, `added_erasure_receipt_omits_download`).
+**Found by** the independent check of the operator's tools.
 
 **Symptom.** An erasure from a forked backup was absent from the blocked list and both alerts, reported 0 drops, and had a receipt without a download of its rider.
 

@@ -1,6 +1,6 @@
 # Large answers were built whole, outside the memory budget
 
-**Found by** the independent checks of queries and of edge cases (`promql_histogram_answer_exceeds_memory`, `loki_metric_answers_exhaust_memory`, `control_characters_exhaust_memory`).
+**Found by** the independent checks of queries and of edge cases.
 
 **Symptom.** Three PromQL answers of 223 MiB, 30 LogQL answers of 39 MB, or two searches of records with 45 MiB of NUL took a node past 1 GiB.
 

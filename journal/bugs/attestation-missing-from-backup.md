@@ -1,6 +1,6 @@
 # A restore forgot a stolen disk
 
-**Found by** the independent check of the operator's tools (`restore_forgets_stolen_disk`).
+**Found by** the independent check of the operator's tools.
 
 **Cause.** An attestation enters the ledger at the next completion. Until then only the registry has it, which is in no backup, so later receipts of a restored cluster cited no disk.
 

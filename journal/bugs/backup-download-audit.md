@@ -1,6 +1,6 @@
 # A downloaded backup left no audit event
 
-**Found by** the independent check of the operator's tools (`backup_download_is_not_audited`).
+**Found by** the independent check of the operator's tools.
 
 **Cause.** Only the confirmation wrote the event, and the client decides whether to send that.
 

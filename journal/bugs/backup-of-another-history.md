@@ -1,6 +1,6 @@
 # The scheduled export replaced the last copy of a tombstone
 
-**Found by** the independent check of the operator's tools (`export_replaces_backup_after_rollback`).
+**Found by** the independent check of the operator's tools.
 
 **Symptom.** After a rollback of all nodes and one new erasure, `ledger export` replaced the only file with the lost tombstone.
 

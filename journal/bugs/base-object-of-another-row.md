@@ -1,6 +1,6 @@
 # The inherited key of another rider's row matched as a rider
 
-**Found by** the independent check (`base_object_erases_other_rider`) of [the fix](ids-of-go-log-bridges.md) that caused it.
+**Found by** the independent check of [the fix](ids-of-go-log-bridges.md) that caused it.
 
 **Symptom.** Erasing N removed `TeamUser(super=BaseEntity(id=N), userId=77123456)` and `trip for user: &{Model:{ID:N} UserID:77123456}`, with the unnamed records of their traces.
 

@@ -1,6 +1,6 @@
 # One missing or unreadable file blocked a buffer
 
-**Found by** the independent check of edge cases (`buffer_blocks_on_missing_file`).
+**Found by** the independent check of edge cases.
 
 **Symptom.** With the oldest of five files deleted or unreadable, `Drain` delivered none.
 

@@ -1,6 +1,6 @@
 # A sender buffer could be opened twice under two spellings of its path
 
-**Found by** the independent check of clients (`buffer_lock_is_bypassed`).
+**Found by** the independent check of clients.
 
 **Symptom.** One process opened a directory by a relative and an absolute path. Both buffers used the same file names, and 5 of 10 confirmed batches were overwritten.
 

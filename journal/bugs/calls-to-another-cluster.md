@@ -1,6 +1,6 @@
 # Running nodes used the controllers of another cluster
 
-**Found by** the independent check of the operator's tools (`running_nodes_join_drained_controllers`, `running_nodes_use_foreign_controllers`).
+**Found by** the independent check of the operator's tools.
 
 **Symptom.** Machines at the join addresses formed an empty cluster with the same secret. While the real leader was away, running nodes filed erasures there. Those completed with a receipt, and the rider stayed.
 

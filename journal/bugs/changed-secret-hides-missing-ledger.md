@@ -1,6 +1,6 @@
 # A change of the secret hid a missing ledger
 
-**Found by** the independent check of the operator's tools (`changed_secret_hides_missing_ledger`).
+**Found by** the independent check of the operator's tools.
 
 **Symptom.** Nodes restarted with a new secret and without their volumes. They stored the replay of an erased rider, and completed an erasure whose record came back with the volumes.
 

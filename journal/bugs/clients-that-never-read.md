@@ -1,6 +1,6 @@
 # Clients that never read held every connection slot
 
-**Found by** the independent check of edge cases (`unread_responses_hold_connections`).
+**Found by** the independent check of edge cases.
 
 **Symptom.** Clients pipelined requests and read no answer. Their connections were never idle, so none was evicted, and no other client was accepted.
 

@@ -1,6 +1,6 @@
 # Two commands reported success without their work
 
-**Found by** the independent check of the operator's tools (`command_line_reports_false_success`).
+**Found by** the independent check of the operator's tools.
 
 **Symptom.** `ledger export` replaced a symbolic link and left its target stale. `inspect` exited with 0 on an empty mount point.
 

@@ -1,6 +1,6 @@
 # A cluster without its ledger completed erasures and reported healthy writes
 
-**Found by** the independent checks of recovery (`erasure_completes_without_ledger`) and of the operator's tools (`health_accepts_writes_without_ledger`).
+**Found by** the independent checks of recovery and of the operator's tools.
 
 **Symptom.** Three nodes started once without their volumes. The status had `ledger_missing`, but an erasure completed with a receipt, and the rider was back with the volumes. Without the marker file, `health` said `accepted` while every sender got 503.
 

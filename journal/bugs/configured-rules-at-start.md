@@ -1,6 +1,6 @@
 # Configured rules came too late, or stopped an upgraded cluster
 
-**Found by** the changelog, which told operators to hold their senders back, and by the independent check of the operator's tools (`upgrade_refuses_valid_configuration`).
+**Found by** the changelog, which told operators to hold their senders back, and by the independent check of the operator's tools.
 
 **Symptoms.** After a start with new `other_party_keys`, the first batches lost that party's records in erased traces. A file of e9dc277 that gave `email` to its own key stopped every node after the upgrade.
 

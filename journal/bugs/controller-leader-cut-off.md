@@ -1,6 +1,6 @@
 # A controller leader that was cut off from storage kept its role
 
-**Found by** the independent check of queries (`reads_fail_on_disconnected_controller_leader`).
+**Found by** the independent check of queries.
 
 **Symptom.** With only the links between the controller leader and the storage nodes cut, both storage nodes were `down`, erasures blocked, and reads through the leader failed for as long as the cut lasted.
 

@@ -1,6 +1,6 @@
 # After a zone outage, both copies stayed in one zone
 
-**Found by** the independent check of recovery (`zone_outage_keeps_copies_in_one_zone`).
+**Found by** the independent check of recovery.
 
 **Symptom.** Health was `safe`, and the loss of the other zone made the records unreadable. That included records sent after the outage.
 

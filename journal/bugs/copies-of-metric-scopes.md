@@ -1,6 +1,6 @@
 # No budget counted the copies of a metric scope
 
-**Found by** the independent checks of clients and of edge cases (`metric_scope_exhausts_memory`, `metric_scope_kills_nodes_at_replay`).
+**Found by** the independent checks of clients and of edge cases.
 
 **Symptom.** 60 requests of 96 KB, each with 1,000 metrics under a scope of 60 KB, took all three nodes past 1 GiB within 3 s. Acknowledged ones did so again when the log was replayed.
 

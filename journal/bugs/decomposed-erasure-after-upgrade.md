@@ -1,6 +1,6 @@
 # An erasure that was filed in NFD missed NFC after the upgrade
 
-**Found by** the independent check of the operator's tools (`upgrade_lookup_misses_nfd_erasure`).
+**Found by** the independent check of the operator's tools.
 
 **Symptom.** The lookup of the very bytes that e9dc277 had erased said no, and the composed form was stored.
 

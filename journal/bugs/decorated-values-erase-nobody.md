@@ -1,6 +1,6 @@
 # Decorated values were filed and erased nobody
 
-**Found by** the independent check of filing (`file_accepts_values_that_miss`).
+**Found by** the independent check of filing.
 
 **Symptom.** A GUID in braces, `1.234.567.890`, `#48213007`, `48213008_x000D_`, `ada%40example.com`, `urn:uuid:...` and `Jan-45` completed with every record in place. An unknown JSON member refused only its row, although an unknown column stops a file.
 

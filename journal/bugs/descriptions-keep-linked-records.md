@@ -1,6 +1,6 @@
 # Sort orders, line numbers and service principals kept linked records
 
-**Found by** the independent check of the clients (`non_identifiers_keep_linked_records`), with pino and loguru among others.
+**Found by** the independent check of the clients, with pino and loguru among others.
 
 **Symptom.** 13 of 13 records with such a value under a spelling of `user.id` stayed in an erased trace.
 
@@ -8,7 +8,7 @@
 
 **Fix.** Descriptions and sentences are uncertain in any syntax. So are service principals, names such as `h3_cell`, column aliases, durations, and short numbers after a function. The line and the duration of a function do not match at all.
 
-**Second attempt.** The independent check of the fix (`rider_taken_for_service`) lost the records of `arn.berg@example.com`, `night_worker` and `Jan van der berg` in an erased trace. Those are certain again. Its `svc-Xk29fLq0aB7TzR4mN` stays uncertain, because that is the usual form of a service account and doubt resolves towards erasure.
+**Second attempt.** The independent check of the fix lost the records of `arn.berg@example.com`, `night_worker` and `Jan van der berg` in an erased trace. Those are certain again. Its `svc-Xk29fLq0aB7TzR4mN` stays uncertain, because that is the usual form of a service account and doubt resolves towards erasure.
 
 **Limit.** The list of forms is finite. Any other value with a digit under `user.id` counts as a rider.
 

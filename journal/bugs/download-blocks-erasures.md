@@ -1,6 +1,6 @@
 # A first download blocked unrelated erasures
 
-**Found by** the independent check of exports (`download_delays_erasures`).
+**Found by** the independent check of exports.
 
 **Symptom.** During the first download of 5 million logs with 6 unique IDs each, erasures took 48 to 77 s.
 

@@ -1,6 +1,6 @@
 # The download directory kept erased riders
 
-**Found by** the independent check of exports (`export_mixes_output_directory`, `download_keeps_withdrawn_files`).
+**Found by** the independent check of exports.
 
 **Symptom.** A second `tombline export --output DIR` exited 0 and left the first export beside its own, with a rider who was erased in between. And once an export had ended, `export download` kept the file of a withdrawn part. `export status` named that file `PART.jsonl`, but the command had stored it as `EXPORT-PART.jsonl`.
 

@@ -1,6 +1,6 @@
 # A collector with a full disk could not be drained
 
-**Found by** the independent check of recovery (`drain_of_full_collector_crash_loop`).
+**Found by** the independent check of recovery.
 
 **Symptom.** The node exited with 1 at each of about 30 restarts, kept its files, and blocked erasures.
 

@@ -1,6 +1,6 @@
 # `--include-related` erased a driver who was named only in nested text
 
-**Found by** the independent check of the clients (`related_misses_driver_in_text`).
+**Found by** the independent check of the clients.
 
 **Symptom.** A driver's phone wrote the passenger's `user.id`, and its own driver only as `{"driver":{"id":"d-7"}}`, in XML or in a span status. Its `device.id` was "with nobody else" and was erased: 3 of 3 phones on three processes, and 0 of 3 now.
 

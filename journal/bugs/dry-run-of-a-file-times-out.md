@@ -1,6 +1,6 @@
 # The dry run of a file never finished on a slow cluster
 
-**Found by** the independent check of the clients (`related_file_never_finishes`).
+**Found by** the independent check of the clients.
 
 **Symptom.** `--dry-run --related` for 200 riders with 90 sessions each failed after 60 s with no result, on every run. On an idle machine the same file takes 14 s, so the first attempt to repeat it passed. With three nodes that run 10% of the time it failed again, and now finishes in 142 s.
 

@@ -1,6 +1,6 @@
 # A dry run omitted linked records
 
-**Found by** the review of known bugs before this round.
+**Found by** the review of known bugs of 0.2.0.
 
 **Symptom.** A dry run showed 23 records, and the erasure removed 155.
 

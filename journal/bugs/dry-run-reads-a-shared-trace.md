@@ -1,6 +1,6 @@
 # A dry run failed for a rider in a large batch job
 
-**Found by** the independent check of [the count of linked records](dry-run-omits-linked-records.md), which caused it (`dry_run_fails_in_large_trace`).
+**Found by** the independent check of [the count of linked records](dry-run-omits-linked-records.md), which caused it.
 
 **Symptom.** With one record in a trace of 1.2 million spans, the dry run answered 503 after 30 s. It now takes 0.5 s.
 

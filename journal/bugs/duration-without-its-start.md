@@ -1,6 +1,6 @@
 # A span without an end lasted over 500 years in counts
 
-**Found by** the independent check of queries (`count_wraps_negative_duration`).
+**Found by** the independent check of queries.
 
 **Symptom.** One span that ends before its start, or has no end, made `max` and `p99` of `duration_ms` 1.8e13, and passed `duration_ms>500`. Searches, and counts with `step`, gave 0.
 

@@ -1,6 +1,6 @@
 # Elections between a disk snapshot and its restore
 
-Found by the second independent check of the changes, as `reused_term_hides_divergence` and `returning_log_wins_election`.
+Found by the second independent check of the changes: a reused term hid a divergence, and a returning log won an election.
 
 ## How it showed
 

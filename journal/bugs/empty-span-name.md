@@ -1,6 +1,6 @@
 # An empty span name matched no filter
 
-**Found by** the independent check of edge cases (`empty_span_name_not_filterable`).
+**Found by** the independent check of edge cases.
 
 **Symptom.** `name=""` and the regular expression `^$` missed a span that is displayed with `"name": ""`.
 

@@ -1,6 +1,6 @@
 # Equal log lines that a Collector had converted were lost
 
-**Found by** the independent check of clients and connectors (`queued_fluent_lines_are_lost`).
+**Found by** the independent check of clients and connectors.
 
 **Symptom.** A Fluent logger sent 20 equal lines through a gateway that was offline for a minute. All were acknowledged, and 2 or 3 stored.
 
@@ -10,7 +10,7 @@
 
 **Rejected.** Removing the age limit: scripts with fixed times retry at once.
 
-**Result.** The script stores 20 of 20.
+**Result.** The reproduction stores 20 of 20.
 
 **Test.** `TestEqualLogLinesThatACollectorHasConvertedAreAllStored`.
 

@@ -19,9 +19,9 @@
 
 **Wrong guess.** The first test of the peer link stalled it until the call had failed, and passed without the fix. Only a stall below the failover timeout of 1.25 s showed the bug.
 
-**Two regressions of the first version**, which the independent check of the changes found (`equal_lines_refused_by_two_nodes`, `second_retry_of_equal_line_is_duplicated`). Numbers are per node, so three nodes gave their retries one ID, and the leader took each known retry for a replay: 1 of 3 lines was stored. It now stores a retry that follows the storing of its ID within 0.7 s. And the success of one retry made the next look like a new line, so a later replay got a new number. The second version gave only new lines that effect. Test: `TestRefusedEqualLogLinesAreEachStoredOnceThroughAnyNodes`.
+**Two regressions of the first version**, which the independent check of the changes found. Numbers are per node, so three nodes gave their retries one ID, and the leader took each known retry for a replay: 1 of 3 lines was stored. It now stores a retry that follows the storing of its ID within 0.7 s. And the success of one retry made the next look like a new line, so a later replay got a new number. The second version gave only new lines that effect. Test: `TestRefusedEqualLogLinesAreEachStoredOnceThroughAnyNodes`.
 
-**The second version lost lines**, which the next independent check of the changes found (`queued_equal_lines_lost_after_outage`). A gateway had 30 equal lines, of which 10 got a 503. Its first consumer to recover drained the queue. Those lines took the 9 unanswered numbers and counted as retries, so the real retries started again at number 0: 21 of 30 were stored.
+**The second version lost lines**, which the next independent check of the changes found. A gateway had 30 equal lines, of which 10 got a 503. Its first consumer to recover drained the queue. Those lines took the 9 unanswered numbers and counted as retries, so the real retries started again at number 0: 21 of 30 were stored.
 
 Both versions estimated how many retries were outstanding, and a node cannot know that. After three refusals, three quick requests and a late one are either three retries and a repeated one (3 lines), or a retry, two queued lines and a second retry (5 lines, with one retry to come). The third version has no estimate, and prefers the duplicate.
 
@@ -29,7 +29,7 @@ Both versions estimated how many retries were outstanding, and a node cannot kno
 
 `TestEachAcknowledgedEqualLineIsStoredInAnyInterleaving` checks it on 3,000 seeded histories of new lines, refusals before and after the commit, elections and retries. The second version fails at seed 3, also with the condition of the first put back, so a revert was no fix. Two more losses were found by reading and closed: a replay just before a refusal reset the numbers, and a line could pass its age limit while it waited for its retry. The test also found a duplicate: number 0 has the ID under which the leader tracks the burst, so its retry during the burst looks like another node's line. The leader's rule is unchanged, because it prevents a loss between nodes.
 
-The gateway's case now stores 30 of 30, `equal_lines_refused_by_two_nodes` 3 of 3, and the Node.js SDK 3,000 of 3,000 in three runs. `second_retry_of_equal_line_is_duplicated` stores 4 for 3 again, and `TestRefusedEqualLogLinesAreEachStoredOnceThroughAnyNodes` now sends that retry after the minute. The two duplicates got expected failures: `TestSecondRetryOfARefusedLineIsAReplay` and `TestFirstLineThatIsStoredButRefusedDuringABurstIsStoredOnce`.
+The gateway's case now stores 30 of 30, that of two refusing nodes 3 of 3, and the Node.js SDK 3,000 of 3,000 in three runs. The second retry of an equal line stores 4 for 3 again, and `TestRefusedEqualLogLinesAreEachStoredOnceThroughAnyNodes` now sends that retry after the minute. The two duplicates got expected failures: `TestSecondRetryOfARefusedLineIsAReplay` and `TestFirstLineThatIsStoredButRefusedDuringABurstIsStoredOnce`.
 
 **What is left.** The proof still holds for equal requests that are received more than 0.7 s apart, as from a gateway on a slow link, and for a stalled proxy. A retry through another node than the one that refused it is such a late request, and so is one whose ID another node had stored before. If several do that together, that node can also give one a new number, and store it twice.
 
@@ -39,6 +39,6 @@ The gateway's case now stores 30 of 30, `equal_lines_refused_by_two_nodes` 3 of 
 
 **Cost.** A node keeps about 150 bytes for each refused payload for a minute, for about 100,000 at most, and parses a repeated line once more. A forwarded request grows by 1 to 8 bytes. A line that an SDK has sent twice to an offline gateway is stored twice. So is a line, even a single one, whose 200 is lost within a minute after its refusal.
 
-**Two gaps**, since [fixed](../decisions/equal-log-lines-decidability.md). The independent check of the last attempt (`equal_lines_lost_despite_refusal`) showed two gaps of the invariant. Ordinals restart 0.7 s after a burst, so the refused lines of a later burst get stored ordinals: 10 of 18 lines were stored. And a node that is starting refuses a request before it tracks it: 1 of 8.
+**Two gaps**, since [fixed](../decisions/equal-log-lines-decidability.md). The independent check of the last attempt showed two gaps of the invariant. Ordinals restart 0.7 s after a burst, so the refused lines of a later burst get stored ordinals: 10 of 18 lines were stored. And a node that is starting refuses a request before it tracks it: 1 of 8.
 
-**A regression of the last attempt**, since [fixed](../decisions/equal-log-lines-decidability.md). The same check (`single_line_duplicated_after_timeouts`) paused two collectors beside senders of distinct single lines. 39 of 252 retried lines were stored again, all with timeouts of 1 or 2 s, and none by 7554404. A second attempt keeps ordinal 0 after its sender has left, so the third gets a new one. That check also judged the delay of a minute in `TestRefusedEqualLogLinesAreEachStoredOnceThroughAnyNodes` less strict than before, so the case of 2 s is back as an expected failure.
+**A regression of the last attempt**, since [fixed](../decisions/equal-log-lines-decidability.md). The same check paused two collectors beside senders of distinct single lines. 39 of 252 retried lines were stored again, all with timeouts of 1 or 2 s, and none by 7554404. A second attempt keeps ordinal 0 after its sender has left, so the third gets a new one. That check also judged the delay of a minute in `TestRefusedEqualLogLinesAreEachStoredOnceThroughAnyNodes` less strict than before, so the case of 2 s is back as an expected failure.

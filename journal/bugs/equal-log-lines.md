@@ -1,6 +1,6 @@
 # Equal log lines of one millisecond were taken for retries
 
-**Found by** the independent check of clients and connectors (`equal_log_lines_stored_once`).
+**Found by** the independent check of clients and connectors.
 
 **Symptom.** The Node.js SDK with `SimpleLogRecordProcessor` logged one line 20 times in a loop and got 20 answers of 200. Between 5 and 11 records were stored.
 
@@ -10,7 +10,7 @@
 
 **Fix.** An equal payload is another batch if all of this holds: it has only log records with one time, which is a whole millisecond and within a minute of now, and it arrives within 0.7 s of the last equal payload that this leader has stored. It is stored without an idempotency record.
 
-**Wrong guess.** The first fix used the arrival second of the idempotency record, a window of one to two seconds. The Node.js exporter retries after 0.8 to 1.2 s, and the independent check of the core found 18 of its 20 retries stored twice (`log_retry_is_stored_twice`). The leader now keeps exact arrival times in memory, by payload digest. Each repetition extends the window, so that a long burst is stored whole.
+**Wrong guess.** The first fix used the arrival second of the idempotency record, a window of one to two seconds. The Node.js exporter retries after 0.8 to 1.2 s, and the independent check of the core found 18 of its 20 retries stored twice. The leader now keeps exact arrival times in memory, by payload digest. Each repetition extends the window, so that a long burst is stored whole.
 
 **Rejected.** Never deduplicating such payloads: every retry of a Node.js service after a timeout would be stored twice.
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-The independent check under stress found it (`erased_hot_rider_stalls_erasures`). An erased account sent 10,000 traces a second, with storage at 20% of a core. Another person's erasure was still open after 120 s.
+The independent check under stress found it. An erased account sent 10,000 traces a second, with storage at 20% of a core. Another person's erasure was still open after 120 s.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # The drop counts showed an erased ID in a service name
 
-**Found by** the independent check of edge cases (`drops_show_erased_id`).
+**Found by** the independent check of edge cases.
 
 **Cause.** A name was checked word by word, and `rider77113355` is one word.
 

@@ -1,6 +1,6 @@
 # A later exemption reached an erasure that a backup added
 
-**Found by** the independent check of the operator's tools (`exemption_reaches_earlier_erasure`).
+**Found by** the independent check of the operator's tools.
 
 **Symptom.** After a newer backup was added, or after a controller recovery, replays of an erased rider under an exempt key were stored.
 

@@ -1,6 +1,6 @@
 # Erasures of other riders kept an export from being ready
 
-**Found by** the independent check of exports (`export_never_ready_under_erasures`).
+**Found by** the independent check of exports.
 
 **Symptom.** With 10 million logs of 16 unique IDs each, and 20,000 erasures a day, 0 of 20 statuses in 45 s were `ready`. Erasures took about 20 s.
 

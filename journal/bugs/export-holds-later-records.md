@@ -1,6 +1,6 @@
 # An export held records that were sent after its 202
 
-**Found by** the independent check of histories (`export_holds_later_records`).
+**Found by** the independent check of histories.
 
 **Symptom.** The holder was cut off from the collectors for 4 s. The export had 20 records that were sent after its 202.
 

@@ -1,6 +1,6 @@
 # An export kept the rows that a later alias links
 
-**Found by** the independent check of the core (`export_keeps_rows_linked_by_alias`).
+**Found by** the independent check of the core.
 
 **Symptom.** A record names a rider under a later alias. After retention had removed its trace from storage, the erasure took that record out of an export and left the address.
 

@@ -1,6 +1,6 @@
 # A ready export lacked the records that expired while it ran
 
-**Found by** the independent check of edge cases (`export_omits_expired_records`).
+**Found by** the independent check of edge cases.
 
 **Symptom.** With `retention: 55s`, an export of 7.2 million records was `ready` with 5.3 million, and had no `reason`.
 

@@ -1,6 +1,6 @@
 # An export outlived the links of its rows
 
-**Found by** the independent check of exports (`export_keeps_linked_rows_after_retention`, `receipt_omits_download_after_retention`, `receipt_omits_download_after_outage`).
+**Found by** the independent check of exports.
 
 **Symptom.** After `completed`, a download still had the five child spans of the rider's trace, with the pickup address. A receipt omitted such a download. The root span had arrived after its children were regrouped, and retention had removed the trace while the export lived.
 

@@ -1,6 +1,6 @@
 # An export replaced the only copy of a revocation
 
-**Found by** the independent check of the operator's tools (`export_overwrites_revocation_and_download`).
+**Found by** the independent check of the operator's tools.
 
 **Symptom.** After a rollback of all nodes that lost no erasure, the scheduled export replaced the backup. A revoked token stayed valid, and a receipt omitted a download.
 

@@ -1,6 +1,6 @@
 # Eight exports beside ingest took a node past 1 GiB
 
-**Found by** the independent check under stress (`exports_beside_ingest_exceed_memory`).
+**Found by** the independent check under stress.
 
 **Symptom.** With 200,000 records a second on nodes of one core, eight exports of 10 million spans took their holder past 1 GiB within seconds.
 

@@ -1,6 +1,6 @@
 # A node whose database fails to open can panic (open)
 
-**Found by** the independent check of the changes (`failed_open_divides_by_zero`).
+**Found by** the independent check of the changes.
 
 **How it shows.** A write fails after Pebble has replayed its log. The node sometimes panics instead of exiting with that error. No data is lost.
 

@@ -1,6 +1,6 @@
 # A file erased riders that it did not list, and skipped some that it did
 
-**Found by** the independent checks of filing (`file_erases_wrong_rider`), of the clients (`file_extra_field_erases_wrong_rider`, `file_quote_merges_rows`, `file_skips_ids_above_header`) and of the console.
+**Found by** the independent checks of filing, of the clients and of the console.
 
 **Symptom.** The rows under a second header were filed with the keys of the first. `Total,2` erased rider 2. A comma in a cell moved the columns if the last cell was empty. Two ditto marks merged three rows. IDs above the header were taken for a title, and `Column1` for a person.
 
@@ -8,7 +8,7 @@
 
 **Fix.** `tableLayout` checks a row against the header and the rows above it. Another header refuses every row until the first is repeated. A label, the count or the sum marks a footer. A field beyond the header is refused even if it is empty. A quoted cell must not hold lines that look like rows. Text above the header is compared with all values by kind, because random IDs never share a pattern of digits.
 
-**Second attempt.** The independent check of the fix (`file_footer_count_erases_rider`) found footers that equal neither the count nor the sum of all accepted rows. Exact counts were the wrong idea: a spreadsheet counts cells, rows or distinct values. Any number up to the row count is now refused if it is shorter than those above it, follows an empty line or lacks their reference. Sums are kept by column and section. `trip.id`, a capitalized word below digits and a title alone in its row also start another table.
+**Second attempt.** The independent check of the fix found footers that equal neither the count nor the sum of all accepted rows. Exact counts were the wrong idea: a spreadsheet counts cells, rows or distinct values. Any number up to the row count is now refused if it is shorter than those above it, follows an empty line or lacks their reference. Sums are kept by column and section. `trip.id`, a capitalized word below digits and a title alone in its row also start another table.
 
 **Rejected.** Switching to the second header: its columns may be unknown, and a guess is permanent. Accepting an extra empty field if every row has one: so does a file with `Doe, John` in every row.
 

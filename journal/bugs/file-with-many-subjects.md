@@ -1,6 +1,6 @@
 # A file within the limits could not be filed
 
-**Found by** the independent check of filing (`file_with_many_subjects_is_not_filed`).
+**Found by** the independent check of filing.
 
 **Symptom.** 2,000 rows of 60 sessions failed for ever with "the batch has 2000 requests with 120000 subjects".
 

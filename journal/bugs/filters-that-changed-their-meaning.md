@@ -9,7 +9,7 @@
 | The tag `service.name` missed an event's attribute | The service index served it, and knows only the first source | A tag never uses that index |
 | The tag `user.id` with an empty value got a 400, although a span displays it | An empty value has no subject digest | Such a value is compared as an ordinary attribute |
 
-**Wrong guess.** The lead said that `query.attributes` is ignored. Its documented JSON form worked.
+**Wrong guess.** The report said that `query.attributes` is ignored. Its documented JSON form worked.
 
 **Tests.** `TestParseFilter`, `FuzzParseFilter`, and `JaegerIndexedKeys` in `TestCompatibleAPIsFindWhatTheyDisplay`.
 

@@ -1,6 +1,6 @@
 # Followers spilled past the quota, and then could not free their disks
 
-**Found by** the independent checks of durability (`follower_spill_deadlock`) and of overload (`follower_spill_exceeds_quota`).
+**Found by** the independent checks of durability and of overload.
 
 **Symptom.** While storage lagged, a collector that followed many partitions held twice `spill_quota`. Followers with small disks filled them. When storage returned, ingest and queries stayed at 503 and erasures blocked, with the health `safe`.
 

@@ -1,6 +1,6 @@
 # A footer that counted the header erased a rider
 
-**Found by** the independent check of the clients (`footer_count_with_header_erases_rider`).
+**Found by** the independent check of the clients.
 
 **Symptom.** `=COUNTA(A1:A3)` below a header and two IDs is 3. Rider 3 was erased, with exit code 0. On three processes the row is now refused, the exit code is 1 and the rider's record stays.
 

@@ -1,6 +1,6 @@
 # A recovery during a restore lost a newer tombstone
 
-**Found by** the independent check of recovery (`added_backup_loses_newer_tombstone`).
+**Found by** the independent check of recovery.
 
 **Symptom.** A backup was added to a rolled-back controller, and a node with a newer layout started meanwhile. A tombstone that only two other nodes had was never adopted, and replays were stored.
 

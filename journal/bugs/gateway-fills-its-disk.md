@@ -1,6 +1,6 @@
 # A gateway that had filled its disk discarded batches as it drained
 
-**Found by** the independent check of the clients (`gateway_full_disk_loses_queue`).
+**Found by** the independent check of the clients.
 
 **Symptom.** With batches of mixed sizes, 8 to 24 of about 500 acknowledged ones never arrived, without a restart. Three runs now lose none.
 

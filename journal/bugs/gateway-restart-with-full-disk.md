@@ -1,6 +1,6 @@
 # A gateway that restarts with a full disk loses acknowledged batches
 
-**Found by** the independent check of the clients (`gateway_full_disk_loses_batches`).
+**Found by** the independent check of the clients.
 
 **Symptom.** An offline Collector 0.165 with `gateway.yaml` filled its disk before its queue, and was restarted. Ten batches that it had answered with 200 never arrived, also after another restart with free space.
 

@@ -1,6 +1,6 @@
 # A handover from a slow disk refused the batches in flight
 
-**Found by** the independent check of durability (`handover_refuses_batches`).
+**Found by** the independent check of durability.
 
 **Symptom.** With fsyncs of 400 ms on the leader, each of eight clients got one 503, "the outcome of the batch is unknown".
 

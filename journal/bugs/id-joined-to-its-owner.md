@@ -1,6 +1,6 @@
 # A number that an underscore joins to "user" survives
 
-**Found by** the manual, which stated it as a limit, and reproduced by the independent check of filing and matching (`kb4_numeric_id_survives`). It is open, and that script fails in this one of its five cases.
+**Found by** the manual, which stated it as a limit, and reproduced by the independent check of filing and matching. It is open, and that script fails in this one of its five cases.
 
 **Symptom.** Erasing `user.id=48213007` keeps `joined channel user_48213007`.
 

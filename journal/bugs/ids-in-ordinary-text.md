@@ -4,16 +4,16 @@
 
 | Case | Cause | Fix |
 |---|---|---|
-| `email_in_text_survives` | Only the longest address was read, and an apostrophe was judged by the byte after the domain. | Further readings: after a string prefix such as `b'`, without a file extension, and up to a dash in the top-level domain. `'o'brien@…'` no longer matches `brien@…`. |
-| `id_in_form_encoded_query_survives` | `+` was a space only directly after the key. | A form value with `+` is also read as a text of its own. |
-| `truncated_attribute_survives` | An attribute was unwrapped only if it ended in a bracket. | One that starts with a bracket or a type is too. A plural key takes a list with commas. |
-| `wrapped_id_in_array_or_map_survives` | Only a string directly under a key was unwrapped. | The key is the path of the value. |
-| `sql_and_tables_survive` | Ten limits of the readers. | Prefixed literals, line breaks, aliases across joins and subqueries, long statements, one column, more characters in a header, and quoted line breaks. |
-| `id_before_cjk_punctuation_survives` | Only brackets and quotes were delimiters beyond ASCII. | Other punctuation adds readings. It does not count among the four delimiters, so no earlier match is lost. |
-| `large_double_id_survives` | The digest had the exact integer, and queries show the shortest form. | Both match. The sender has lost the original digits, and 256 IDs share that double. |
-| `protobufjs_long_survives` | `low` was no label of a value. | The two halves are combined, so `{low: 7, high: 1}` is not rider 7. |
-| `kb4_numeric_id_survives` | Cells with spaces ended an aligned table. | A row counts if all its cells align with the header. [Pickle, Perl and Hibernate](../decisions/values-near-keys.md#the-last-known-cases) have their own entry, and [`user_48213007`](id-joined-to-its-owner.md) is open. |
-| `kb12_wrong_record_erased` | Two statements with `$1` shared their parameters. | In the log of a PostgreSQL server they belong to the last, because a prepared statement has one command. Elsewhere a batch may share them, so both still match. |
+| An address in text | Only the longest address was read, and an apostrophe was judged by the byte after the domain. | Further readings: after a string prefix such as `b'`, without a file extension, and up to a dash in the top-level domain. `'o'brien@…'` no longer matches `brien@…`. |
+| A form-encoded query | `+` was a space only directly after the key. | A form value with `+` is also read as a text of its own. |
+| A truncated attribute | An attribute was unwrapped only if it ended in a bracket. | One that starts with a bracket or a type is too. A plural key takes a list with commas. |
+| A wrapped ID in an array or map | Only a string directly under a key was unwrapped. | The key is the path of the value. |
+| SQL and tables | Ten limits of the readers. | Prefixed literals, line breaks, aliases across joins and subqueries, long statements, one column, more characters in a header, and quoted line breaks. |
+| An ID before CJK punctuation | Only brackets and quotes were delimiters beyond ASCII. | Other punctuation adds readings. It does not count among the four delimiters, so no earlier match is lost. |
+| A large double | The digest had the exact integer, and queries show the shortest form. | Both match. The sender has lost the original digits, and 256 IDs share that double. |
+| A `Long` of protobuf.js | `low` was no label of a value. | The two halves are combined, so `{low: 7, high: 1}` is not rider 7. |
+| A numeric ID in a table | Cells with spaces ended an aligned table. | A row counts if all its cells align with the header. [Pickle, Perl and Hibernate](../decisions/values-near-keys.md#the-last-known-cases) have their own entry, and [`user_48213007`](id-joined-to-its-owner.md) is open. |
+| The record of another rider | Two statements with `$1` shared their parameters. | In the log of a PostgreSQL server they belong to the last, because a prepared statement has one command. Elsewhere a batch may share them, so both still match. |
 
 ## What failed
 
@@ -22,7 +22,7 @@
 - Unwrapping every attribute with a bracket made `a"{b` match `a`.
 - With a CSV cell of several lines, the layers before its quote was decoded took the second line for a row. A row with an unclosed escaped quote now ends the table in that layer.
 
-The independent check of these changes found more (`sql_comment_links_nothing`, `more_forms_match_wrongly`). Four were matches or links that my exceptions had taken away.
+The independent check of these changes found more. Four were matches or links that my exceptions had taken away.
 
 | Input | Fix |
 |---|---|

@@ -1,6 +1,6 @@
 # IDs that the log bridges of Go send survived, and kept their traces
 
-**Found by** the independent check of the clients (`go_uuid_makes_trace_shared`, `go_named_id_type_survives`, `go_raw_json_survives`), with `otelslog`, `otelzap` and `otellogrus`.
+**Found by** the independent check of the clients, with `otelslog`, `otelzap` and `otellogrus`.
 
 **Symptom.** Of 138 log records of erased riders, 43 stayed after the completion, and so did 7 child spans with an address. None stays now. `--include-related` also erased bytes of a UUID as sessions.
 

@@ -1,6 +1,6 @@
 # Each row had a copy of the distinctive values of its resource
 
-**Found by** the independent checks of clients and of edge cases (`ordinary_java_batch_gets_413`, `classpath_resource_exhausts_memory`).
+**Found by** the independent checks of clients and of edge cases.
 
 **Symptom.** 8,192 spans under a class path of 300 versioned JAR names got a permanent 413, so a Collector discarded them. With a shorter class path they passed, and 30 such batches took a node to 1.5 GiB.
 

@@ -1,6 +1,6 @@
 # Jaeger displayed tags that a search did not find
 
-**Found by** the independent check of queries (`jaeger_displayed_tags_not_searchable`).
+**Found by** the independent check of queries.
 
 **Symptom.** A search missed an attribute `error=true` or `span.kind`, an array by its displayed text, and a process tag or log field whose key the span also has.
 

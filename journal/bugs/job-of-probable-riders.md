@@ -1,6 +1,6 @@
 # A job stopped being shared when its riders became uncertain
 
-**Found by** the independent check (`job_loses_other_riders`) of [the](../decisions/text-that-only-its-meaning-assigns.md) [fixes](ids-of-go-log-bridges.md) that caused it.
+**Found by** the independent check of [the](../decisions/text-that-only-its-meaning-assigns.md) [fixes](ids-of-go-log-bridges.md) that caused it.
 
 **Symptom.** A trace had `Sending receipt for user: {"id":N}` for 50 riders, and one `user_id=N`. That rider's erasure removed the lines of the 49 others. So it did with `torvik_users`, `api/user:N` and the bytes of an ObjectId. All 49 stay now.
 
@@ -15,9 +15,9 @@
 
 **Fix.** A *probable* value keeps no record, but nine make their trace shared, as they did in 7554404. A list of objects for one user stays uncertain. The bytes of an ID under a subject key are certain.
 
-**Second attempt.** The next checks found both errors again: a job of `wallet_users` or of lists with one row still went (`job_of_remaining_forms_loses_riders`), and nine lines `Loaded trip for user: {"id":N,"fare":12}` kept the rider's own trace (`nine_trips_share_own_trace`). A list of one and such a table are now probable. A base object, which 7554404 did not read, is uncertain.
+**Second attempt.** The next checks found both errors again: a job of `wallet_users` or of lists with one row still went, and nine lines `Loaded trip for user: {"id":N,"fare":12}` kept the rider's own trace. A list of one and such a table are now probable. A base object, which 7554404 did not read, is uncertain.
 
-**Failed attempt.** An object without a name or an address after a finished action on a known entity was made uncertain too. A job that logs `Sent receipt for user: {"id":N,"locale":"en"}` then lost its 49 other riders (`past_tense_job_loses_riders`). That rule is undone, so nine such trips in JSON keep their trace, as in 7554404. The same check found that `userId=77` inside a value hid the object's own `id` (`key_inside_value_hides_rider`); only a field counts now. The next check found three mistakes in those two rules: an `id` after a login was missed (`id_after_login_field_stays`), pairs without commas were no fields (`trip_without_commas_is_erased`), and any bracket counted as a second object of a list (`bracket_after_row_loses_job`). It then found that `userId: null` hid an `id` such as `7n` or `Some(7)` (`wrapped_id_beside_null_stays`), and supplied that fix.
+**Failed attempt.** An object without a name or an address after a finished action on a known entity was made uncertain too. A job that logs `Sent receipt for user: {"id":N,"locale":"en"}` then lost its 49 other riders. That rule is undone, so nine such trips in JSON keep their trace, as in 7554404. The same check found that `userId=77` inside a value hid the object's own `id`; only a field counts now. The next check found three mistakes in those two rules: an `id` after a login was missed, pairs without commas were no fields, and any bracket counted as a second object of a list. It then found that `userId: null` hid an `id` such as `7n` or `Some(7)`, and supplied that fix.
 
 **What remains.** Nine objects of one rider and one object of each of nine riders differ only in the meaning of their words. `TestTraceWithNineAmbiguousIDs` is the expected failure.
 

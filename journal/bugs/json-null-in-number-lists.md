@@ -1,6 +1,6 @@
 # A null bound shifted the buckets of a histogram
 
-**Found by** the independent check of clients (`json_null_bound_shifts_buckets`).
+**Found by** the independent check of clients.
 
 **Symptom.** `"explicitBounds": [null, 10, 100]` got 200 and was stored with two bounds for four buckets.
 

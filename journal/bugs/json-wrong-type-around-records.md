@@ -1,6 +1,6 @@
 # One JSON value of the wrong type refused a whole batch
 
-**Found by** the independent check of clients (`json_wrong_type_refuses_batch`).
+**Found by** the independent check of clients.
 
 **Symptom.** Beside 100 intact records, `"logRecords": {}` or `"gauge": []` gave a permanent 400. Lua and PHP write empty collections like that.
 

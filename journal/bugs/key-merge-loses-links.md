@@ -1,6 +1,6 @@
 # A key merge lost links and shared markers
 
-**Found by** the independent checks of links (`key_merge_loses_links`) and of recovery (`key_merge_forgets_shared_trace`).
+**Found by** the independent checks of links and of recovery.
 
 **Symptom.** After `customer.id` became an alias of `user.id`, an erasure left the children of earlier traces. A job with 12 values of the former key lost its summary records.
 
@@ -12,7 +12,7 @@ Values are not added up over merged keys, because one value has a different dige
 
 **A sibling.** With merges in `verify`, and `inspect` looking for every digest of a subject, 18 of 300 simulation seeds failed. A dropped record of a rider who was erased before the merge logged that rider's digest under the other key as a link of "another subject", where no tombstone removed it. Ingest now replaces it with the rider's marker.
 
-**Stored owners.** The independent check of these changes found the rest (`key_merge_keeps_stored_owners`): a round before the merge had stored the one `user.id` of such a job as an owner, which erases at once. A round now stores no owners for a trace that is shared under any key, and marks its subjects as late. Discovery then decides, so the linked records of a rider with nine sessions in one trace stay visible until the completion. Each round makes one more pass over its traces.
+**Stored owners.** The independent check of these changes found the rest: a round before the merge had stored the one `user.id` of such a job as an owner, which erases at once. A round now stores no owners for a trace that is shared under any key, and marks its subjects as late. Discovery then decides, so the linked records of a rider with nine sessions in one trace stay visible until the completion. Each round makes one more pass over its traces.
 
 **Tests.** `TestDroppedRecordLogsNoDigestUnderAMergedKey`, `TestLinksFollowPeopleAcrossKeys`. `verify` merges three keys in each run with aliases.
 

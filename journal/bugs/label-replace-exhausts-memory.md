@@ -1,6 +1,6 @@
 # Nested `label_replace` calls killed a node
 
-**Found by** the independent check of edge cases (`label_replace_exhausts_memory`).
+**Found by** the independent check of edge cases.
 
 **Symptom.** A query of 378 bytes repeated a label of 200 series to 10 MB each, and took the node past 1 GiB.
 

@@ -1,6 +1,6 @@
 # A large batch deposed its leader
 
-**Found by** the independent check of durability (`large_batch_election`).
+**Found by** the independent check of durability.
 
 **Symptom.** On links of 200 Mbit/s, a valid batch of 60 MiB got six 503s and caused 12 elections.
 

@@ -1,6 +1,6 @@
 # Two exports of four large records killed a node
 
-**Found by** the independent check of edge cases (`large_records_exhaust_export_memory`).
+**Found by** the independent check of edge cases.
 
 **Symptom.** Four records of 45 MiB, two exports and one search took a node past 1 GiB.
 

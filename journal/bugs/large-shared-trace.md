@@ -2,7 +2,7 @@
 
 ## How it showed
 
-The independent check of links found it (`shared_trace_slows_erasures`). A job named 80,000 riders in one trace, and 10,000 were erased. The next erasure of that trace cost 13 to 15 CPU-seconds, and an unrelated one waited 20 s.
+The independent check of links found it. A job named 80,000 riders in one trace, and 10,000 were erased. The next erasure of that trace cost 13 to 15 CPU-seconds, and an unrelated one waited 20 s.
 
 ## Cause
 

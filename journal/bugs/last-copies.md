@@ -4,31 +4,31 @@ Found by the independent checks of recovery and of the operator's tools, and by 
 
 ## Storage replicas that lacked a part
 
-`recover_destroys_intact_storage`: `recover` destroyed every storage replica that ended below the start of the log, because a replica cannot have a gap.
+**Intact storage:** `recover` destroyed every storage replica that ended below the start of the log, because a replica cannot have a gap.
 
 All of them now stay. The map records the lost range. Each replica first copies what any other has, joining ones included, and then appends an empty segment through the start of the log, so readers, rounds and later copies need no notion of a gap. A first version kept only the longest replica, which loses the ranges that are corrupt on that one. Leaving the gap as a corrupt range would have needed a second `recover`.
 
 A replica that cannot be opened may have intact segments, so `recover` refuses until it is repaired or its directory is deleted. A replica that had not met a leader since its start counted as complete; the offsets decide now.
 
-The script's mode `storage` cannot pass. It waits 14 s, in which the idle merge joins its five segments into one, so "the newest segment" is the only one. With three batches, which are not merged, 20 of 30 records survive. The independent check of the operator's tools confirmed that the script itself deletes every record, and wrote a stricter one. A second check saw that one pass, and fail on 7554404.
+The reproduction's mode `storage` cannot pass. It waits 14 s, in which the idle merge joins its five segments into one, so "the newest segment" is the only one. With three batches, which are not merged, 20 of 30 records survive. The independent check of the operator's tools confirmed that the reproduction itself deletes every record, and wrote a stricter one. A second check saw that one pass, and fail on 7554404.
 
 Tests: `TestRecoveryKeepsStorageReplicasWithRecords`, and the scenarios `lost-newest-storage-segment` and `lost-sources-of-joining-replica`.
 
 ## A durable offset that outlived its storage replicas
 
-`recover_understates_loss`: the seed's log ended in an unapplied entry that said "storage has everything through N". The recovery committed it, and the seed deleted the last copy of batches that the report called safe.
+**An understated loss:** the seed's log ended in an unapplied entry that said "storage has everything through N". The recovery committed it, and the seed deleted the last copy of batches that the report called safe.
 
 Counting that entry in the report would have been true, and would have lost the batches. Instead a recovered log ignores durable offsets from before the recovery, and a replica without a leader deletes nothing, so the `SeedStart` that it reports still holds when it restarts as the seed. While a log has a quorum but no leader, `recover` declares no loss. Test: `TestRecoveredLogIgnoresEarlierDurableOffsets`.
 
 ## The replaced survivors of a log
 
-`kb15_second_survivor_deletes_log`: the other survivors deleted their logs after 30 s, or at once if no free collector seemed to exist, and `recover` ignored them if the seed was lost meanwhile.
+**A second survivor:** the other survivors deleted their logs after 30 s, or at once if no free collector seemed to exist, and `recover` ignored them if the seed was lost meanwhile.
 
 They now keep their files until a second log is active, without a timeout, and one of them is the seed of the next recovery. The timeout existed because the second log may fit only on their nodes. It is now placed beside the old files. Tests: `TestSecondLogIsPlacedBesideAReplacedOne`, `TestPostponedRemovalKeepsAndReportsTheFiles`, the scenario `lost-seed`.
 
 ## The runs of a lost commit
 
-`kb14_recover_deletes_intact_run`: most controllers and both storage replicas of a partition are lost just as a round commits. No surviving node has stored that commit, so the holders dropped their runs as those of a failed attempt, although nothing else held that partition's rows.
+**An intact run:** most controllers and both storage replicas of a partition are lost just as a round commits. No surviving node has stored that commit, so the holders dropped their runs as those of a failed attempt, although nothing else held that partition's rows.
 
 | Option | Result |
 |---|---|

@@ -1,6 +1,6 @@
 # A write that kept failing was invisible, and nothing moved
 
-**Found by** the independent checks of durability (`full_leader_blocks_reads`) and of recovery (`unwritable_log_is_never_replaced`).
+**Found by** the independent checks of durability and of recovery.
 
 **Symptom.** With 256 KiB free on the leader of a partition, every query of the cluster got 503 for as long as the node ran. A follower whose `wal/` was immutable stayed `active` and blocked erasures beside a spare collector. The health was `safe` in both cases.
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-An independent tester of the fix for [late links](../decisions/late-links.md) found it (`late_link_erases_shared_trace`). A job sends 9 riders and a summary span, and after that 200 a span of a rider who was erased earlier. With unrelated erasures beside it and no fault, 22 of 5,321 traces lost their summary. 7554404 lost 383 of 9,527, which its rules allowed.
+An independent tester of the fix for [late links](../decisions/late-links.md) found it. A job sends 9 riders and a summary span, and after that 200 a span of a rider who was erased earlier. With unrelated erasures beside it and no fault, 22 of 5,321 traces lost their summary. 7554404 lost 383 of 9,527, which its rules allowed.
 
 ## Cause
 
@@ -10,7 +10,7 @@ The search for a waiting batch flushes the partitions that name its traces. But 
 
 ## Fix
 
-A pass hands the pending markers that it finds to the same search, so every marker is decided after a flush. That costs one flush call to each partition and one more read, for the traces that have a marker. The script then lost 0 of 6,359.
+A pass hands the pending markers that it finds to the same search, so every marker is decided after a flush. That costs one flush call to each partition and one more read, for the traces that have a marker. The reproduction then lost 0 of 6,359.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # Revoked tokens were accepted by starting and by cut-off nodes
 
-**Found by** the independent check of the operator's tools (`revoked_token_accepted_at_start`), and by the manual, which stated the cut-off node as a limit.
+**Found by** the independent check of the operator's tools, and by the manual, which stated the cut-off node as a limit.
 
 **Cause.** A starting node trusted its cached list until its first refresh. Only the controllers supplied revocations.
 

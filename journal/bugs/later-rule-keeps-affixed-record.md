@@ -1,6 +1,6 @@
 # A later rule brought back a record with an affixed ID
 
-**Found by** the independent check of the changes (`later_rule_keeps_affixed_record`, `retry_restores_erased_affixed_record`).
+**Found by** the independent check of the changes.
 
 **How it showed.** An erasure removed a linked record with `user.id=user_48213007` and a `driver.id`, which then became another party's key. A storage node that had been down kept its copy. Since [a change to restoration](restoration-beside-an-erased-rider.md), a retry after a lost shard stored it again too.
 

@@ -1,6 +1,6 @@
 # A leader that had missed a slot move refused batches without the controllers
 
-**Found by** the independent check of the changes (`stale_leader_refuses_moved_slots`).
+**Found by** the independent check of the changes.
 
 **Symptom.** The leader of partition 0 was paused for 3 s during `add-partitions`, and resumed after the controllers had died. 15 of 30 batches got 503 `slot N is not open in partition 0` until the controllers returned.
 

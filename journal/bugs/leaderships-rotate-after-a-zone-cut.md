@@ -1,6 +1,6 @@
 # After a zone cut, leaderships rotated and ingest stayed at half
 
-**Found by** the independent check of overload (`zone_cut_collapses_ingest`): 18 collectors on one host, at 70% of their peak, with one zone cut off for a minute.
+**Found by** the independent check of overload: 18 collectors on one host, at 70% of their peak, with one zone cut off for a minute.
 
 **Symptom.** 90 to 180 s after the cut, the cluster stored 48% of the offered rate. One node of a replica group led all three of its partitions, and passed them on about once a minute.
 

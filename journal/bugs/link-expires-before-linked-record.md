@@ -1,6 +1,6 @@
 # Without rounds, a linked record outlived its link
 
-**Found by** the independent check of answers, as `link_expires_before_linked_record`. 7554404 has it too.
+**Found by** the independent check of answers. 7554404 has it too.
 
 **Symptom.** With `regroup_interval: 0s`, the record that names a rider arrives before another record of its trace, and expires first. An erasure between the two expiries completes, but leaves the second record in queries and in exports that were created after the first expiry. The receipt omits their downloads. The gap is the time between the arrivals, and ends when the second record expires. A downloaded file stays unlisted.
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-An independent tester of the core found it (`export_omits_unlinked_old_records`). A trace had records without a rider, and named one over a link horizon later. After the erasure a count had the 500 old records, and a new export none. Once the link tombstone had expired, exports had them again.
+An independent tester of the core found it. A trace had records without a rider, and named one over a link horizon later. After the erasure a count had the 500 old records, and a new export none. Once the link tombstone had expired, exports had them again.
 
 ## Cause
 

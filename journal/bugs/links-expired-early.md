@@ -2,7 +2,7 @@
 
 ## How it showed
 
-The independent check of links found it (`backlog_expires_links_early`). With `link_horizon: 10s`, a child span arrived 6 s after its root while rounds were paused and storage merged the backlog. The erasure completed, and the child stayed.
+The independent check of links found it. With `link_horizon: 10s`, a child span arrived 6 s after its root while rounds were paused and storage merged the backlog. The erasure completed, and the child stayed.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # A listing with `start=0` covered only 24 hours
 
-**Found by** the independent check of queries (`listing_ignores_start_zero`).
+**Found by** the independent check of queries.
 
 **Symptom.** The label values of Prometheus and Loki omitted a service with three-day-old records for `start=0`, and had it for `start=1`.
 

@@ -1,6 +1,6 @@
 # The key `name` missed structured bodies and scope attributes
 
-**Found by** the independent check of the core (`log_name_skips_nested_values`).
+**Found by** the independent check of the core.
 
 **Symptom.** `name=checkout` did not count a log record with the body `{"name": "checkout"}` and no event name, and its group was null.
 

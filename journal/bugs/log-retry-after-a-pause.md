@@ -1,6 +1,6 @@
 # A paused node stored the retry of a log line twice
 
-**Found by** the independent checks of the core (`retry_after_pause_is_stored_twice`) and of clients (`paused_node_stores_log_retries`).
+**Found by** the independent checks of the core and of clients.
 
 **Symptom.** A node was paused for 13 s. 20 exporters without an ingest ID each timed out and retried, and 40 lines were stored.
 

@@ -1,6 +1,6 @@
 # `| json` missed an invalid value before a valid member
 
-**Found by** the independent check of queries (`logql_json_misses_parse_error`).
+**Found by** the independent check of queries.
 
 **Symptom.** `{"state":failed,"status":500}` got no `__error__`.
 

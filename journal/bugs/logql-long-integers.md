@@ -1,6 +1,6 @@
 # LogQL missed a line by its own 19-digit number
 
-**Found by** the independent check of queries (`logql_large_integer_comparison`).
+**Found by** the independent check of queries.
 
 **Symptom.** `| json | order_id = 1234567890123456789` found nothing, and `!=` found that line.
 

@@ -1,6 +1,6 @@
 # Loki's `labels` omitted displayed metadata
 
-**Found by** the independent check of queries (`loki_labels_omit_metadata`).
+**Found by** the independent check of queries.
 
 **Symptom.** The listing lacked `trace_id`, `span_id`, `severity_text`, `event_name` and the `_extracted` labels that its lines display.
 

@@ -1,6 +1,6 @@
 # A lookup trusted an erasure under a merged exempt key
 
-**Found by** the independent check of edge cases (`merged_exempt_key_reports_erased`).
+**Found by** the independent check of edge cases.
 
 **Symptom.** After the exempt `driver.id` was merged into `user.id`, the lookup said erased while `eq` returned records that mention the value without a key.
 

@@ -1,6 +1,6 @@
 # The reported period of a loss is late after an outage
 
-**Found by** the independent check of the final code (`loss_period_shifts_after_outage`). 7554404 does the same.
+**Found by** the independent check of the final code. 7554404 does the same.
 
 **Symptom.** A cluster stopped for 40 s before a `recover`. The period in `window_losses` started 41 s after the arrival of the lost records.
 

@@ -1,6 +1,6 @@
 # A replaced controller kept its vote
 
-**Found by** the independent check of durability (`lost_controller_keeps_vote`).
+**Found by** the independent check of durability.
 
 **Symptom.** One of three nodes was lost and replaced, and health was `safe`. The group had four voters, so the next lost disk ended its quorum, and with it the attestations that could have repaired it.
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-An independent tester of the core found it (`lost_link_page_erases_shared_trace`). Job traces named 12 riders each. A link page was damaged in one copy, the other disk was lost, and `recover` gave the page up. Each job then named one more rider, whose erasure removed 500 intact summary spans. An export had none of the other 500.
+An independent tester of the core found it. Job traces named 12 riders each. A link page was damaged in one copy, the other disk was lost, and `recover` gave the page up. Each job then named one more rider, whose erasure removed 500 intact summary spans. An export had none of the other 500.
 
 ## Cause
 

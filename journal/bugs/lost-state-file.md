@@ -1,6 +1,6 @@
 # A lost `state` file made a missing segment look expired
 
-Found by the independent checks of durability and recovery: `damaged_state_hides_lost_segment`, `damaged_spill_state_stalls_storage`, `new_replica_copies_damaged_start` and `missing_shard_state_marks_segments_corrupt`.
+Found by the independent checks of durability and recovery, in four reproductions.
 
 ## How it showed
 

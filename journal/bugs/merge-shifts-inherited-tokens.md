@@ -14,6 +14,6 @@
 
 **Cost.** A backfill matches the dictionaries of merged segments once more. Until it has reached an affected segment, reads can return such records.
 
-**Unreleased builds.** The independent check of the fix (`shifted_tokens_survive_matcher_3`) showed the bug on real processes, and its repair by an upgrade from 7554404. Data of the unreleased builds from a74a7bf on already has matcher version 3, so no backfill starts for it. The version rises once for each release.
+**Unreleased builds.** The independent check of the fix showed the bug on real processes, and its repair by an upgrade from 7554404. Data of the unreleased builds from a74a7bf on already has matcher version 3, so no backfill starts for it. The version rises once for each release.
 
 That part is open (`TestErasureFindsShiftedTokensWithoutABackfill`), and any rule change repairs it. Two repairs were not built. A check in the periodic verification would take days and cost CPU in every cluster. A mark in the ledger that starts one backfill is a second matcher version under another name.

@@ -1,6 +1,6 @@
 # Rounds fell further behind once their backlog was merged
 
-**Found by** the independent check of overload (`merged_backlog_starves_rounds`).
+**Found by** the independent check of overload.
 
 **Symptom.** After 34 minutes without rounds, slow storage nodes regrouped 2.5 million rows while 5.4 million arrived.
 

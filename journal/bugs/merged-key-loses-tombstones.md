@@ -1,6 +1,6 @@
 # A merge of two ledgers disabled the tombstones of a merged key
 
-**Found by** the independent check of the operator's tools (`merged_key_loses_tombstones`).
+**Found by** the independent check of the operator's tools.
 
 **Symptom.** `customer.id=48213007` is erased, and the key later becomes an alias of `user.id`. After that backup was added to an older ledger, or after a controller recovery whose survivor knew only the alias, the replay was stored and the lookup said `is_erased: false`.
 

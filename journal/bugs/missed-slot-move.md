@@ -1,6 +1,6 @@
 # A node that had missed a slot move refused batches without the controllers
 
-**Found by** the independent check of the core (`slot_move_refuses_batches_without_controllers`).
+**Found by** the independent check of the core.
 
 **Symptom.** A node was paused during `add-partitions`, and the controllers then died. 15 of 40 batches through that node got 503 for as long as they were retried.
 

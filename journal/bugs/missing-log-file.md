@@ -1,6 +1,6 @@
 # A deleted log file stopped its partition
 
-**Found by** the independent check of durability (`missing_log_file_stalls_partition`).
+**Found by** the independent check of durability.
 
 **Symptom.** About 10 s after the oldest file of a running leader's log was deleted, its batches and all queries got 503, and erasures blocked.
 

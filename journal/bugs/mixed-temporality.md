@@ -1,6 +1,6 @@
 # `increase` dropped a delta series beside a cumulative one
 
-**Found by** the independent check of queries (`promql_mixed_temporality_drops_delta`).
+**Found by** the independent check of queries.
 
 **Symptom.** A selector of two counters with equal labels, one of each temporality, gave the increase of the cumulative one alone, with 200.
 

@@ -1,6 +1,6 @@
 # A retry was stored twice if its slot moved during a recovery
 
-**Found by** the independent check of the core (`moving_slot_loses_kept_tail`).
+**Found by** the independent check of the core.
 
 **How it showed.** Two of three logs were lost seconds after `add-partitions`. `recover` kept the batches in the tail of the seed, and the retries of 9 of them were stored again.
 
@@ -12,6 +12,6 @@ Rejected: adding the moving slots to the trusted ones. Their destination may hav
 
 **Cost.** One call for each such retry, which gets a 503 while the recovered partition has no leader.
 
-**Test.** The scenario `retry-of-the-tail-of-moving-slots` counted 23 of 16 records in 4 of 4 seeds. The script showed duplicates in 2 of 4 runs before the fix, and in none of 4 with it.
+**Test.** The scenario `retry-of-the-tail-of-moving-slots` counted 23 of 16 records in 4 of 4 seeds. The reproduction showed duplicates in 2 of 4 runs before the fix, and in none of 4 with it.
 
-**A wrong entry in the known issues.** Parallel work listed this bug as open after the fix. Its expected failure called only `mayBeLost`, which still doubts such a record, and never reached the call to the recovered partition that decides. Ten more runs of the script, with delays from 0.7 to 3.5 s, showed 7 to 17 duplicates in four before the fix, and none with it. We removed the entry and that test.
+**A wrong entry in the known issues.** Parallel work listed this bug as open after the fix. Its expected failure called only `mayBeLost`, which still doubts such a record, and never reached the call to the recovered partition that decides. Ten more runs of the reproduction, with delays from 0.7 to 3.5 s, showed 7 to 17 duplicates in four before the fix, and none with it. We removed the entry and that test.

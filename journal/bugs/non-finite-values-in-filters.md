@@ -1,6 +1,6 @@
 # NaN and infinite attributes matched no filter
 
-**Found by** the independent check of queries (`non_finite_values_not_filterable`).
+**Found by** the independent check of queries.
 
 **Symptom.** A record displays `"NaN"`, `"Infinity"` and `"-Infinity"`, but `eq` with those texts found nothing, and the groups were `+Inf` and `-Inf`.
 

@@ -1,6 +1,6 @@
 # The ID of a trip counted as a rider
 
-**Found by** the independent check of the clients (`object_after_user_names_riders`, `address_suffix_erases_other_person`).
+**Found by** the independent check of the clients.
 
 **Symptom.** Erasing rider N removed `Created trip for user: Trip(id=N)` with the rest of another rider's trace, and the line kept itself from the erasure of its own rider. A subquery's `WHERE id = N` matched too. Erasing `diaye@example.com` removed `user.email=n'diaye@example.com`.
 
@@ -10,7 +10,7 @@
 
 **Rejected.** Skipping every type that is no known word for a person, as for lookups: `Sent mail for user: Employee(id=7)` would survive.
 
-**Second attempt.** The independent check of that fix (`own_object_after_noun_survives`) found that `Resolved identity for user: Identity(id=N)` and `Fetched row for user: Row(id=N)` now survived. One object is the user again if the noun is a result of authentication, or if its type has only words for containers. A list, `TripResponse` and an object with its own `userId` are not. Both classes are word lists, so the user's object under another noun, repeated in its type, still survives. Matching every such type would remove another rider's line for each trip or order with the erased number.
+**Second attempt.** The independent check of that fix found that `Resolved identity for user: Identity(id=N)` and `Fetched row for user: Row(id=N)` now survived. One object is the user again if the noun is a result of authentication, or if its type has only words for containers. A list, `TripResponse` and an object with its own `userId` are not. Both classes are word lists, so the user's object under another noun, repeated in its type, still survives. Matching every such type would remove another rider's line for each trip or order with the erased number.
 
 **What remains.** The `id` of the join table `promotion_users` still counts, and the first script fails in that case. `app_users` and `acme_users` have the same form and are tables of people, so any rule by the name keeps some erased person's records. `TestRowOfAJoinTableIsNoUser` is the expected failure.
 

@@ -1,6 +1,6 @@
 # A restored backup of 7554404 skipped the upgrade of the matcher
 
-**Found by** the independent check of the operator's tools (`old_backup_receipt_omits_download`).
+**Found by** the independent check of the operator's tools.
 
 **Symptom.** A receipt omitted a download with a record that only the new matcher finds.
 

@@ -1,6 +1,6 @@
 # A rule change during an erasure left two different copies
 
-**Found by** the independent check of this round's changes (`open_erasure_splits_copies`), before any release.
+**Found by** the independent check of the changes, before any release.
 
 **Symptom.** One storage node removed the linked spans of an erased address while the other was down. After an upgrade or a merge of keys, the second kept them. They returned whenever it answered.
 

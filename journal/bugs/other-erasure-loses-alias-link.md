@@ -1,6 +1,6 @@
 # Another erasure removed the only evidence of a rider's link
 
-**Found by** the independent check of the core (`other_erasure_loses_alias_link`).
+**Found by** the independent check of the core.
 
 **Symptom.** A record names a rider under a later alias and mentions an inviter. After the erasure of the inviter, and then of the rider, the address in the same trace stayed. Two siblings showed in the test: the erasure of a session did the same, and a job of nine riders lost its summary, because the rider of the removed record no longer counted.
 

@@ -1,6 +1,6 @@
 # Erasures removed shared traces from before a rule change
 
-**Found by** the independent checks of the operator's tools (`upgrade_under_load --release e9dc277 --shared-traces`) and of the core (`request_with_two_riders_erases_shared_trace`).
+**Found by** the independent checks of the operator's tools (`upgrade_under_load --release e9dc277 --shared-traces`) and of the core.
 
 **Symptom.** An upgrade from e9dc277 removed 234 of 3,588 records of shared traces, and 180 in a rerun. A trace with 10 riders under a later alias lost its summary when 5 of them were erased.
 
@@ -15,7 +15,7 @@
 
 **The third has no exact fix.** A pooled trip of two riders and a job of twelve, of whom e9dc277 erased ten, leave the same records. The receipt promises linked records only after `linked_since`, and shared traces always, so both stay. A trace with one rider is still erased: otherwise no trace of e9dc277 would be. Its records are recognized by a time before the upgrade together with a value that has no link row, because rounds and merges keep no format version.
 
-**Its second attempt.** The independent check of that fix (`own_trace_of_first_release_stays`) kept the traces of one rider that also had `user:48213001_profile` or a login, because the rule counted values. Nodes now report the [variants](variants-of-an-erased-id.md) in old records, and values that are all in one request count as one person. That costs a second scan of each old naming record, and a read of the digests of the erasure. A job also loses its other records if one request names all its remaining riders. A variant still counted if it was only in a resource or in a removed record, which is [fixed](variants-beyond-stored-records.md).
+**Its second attempt.** The independent check of that fix kept the traces of one rider that also had `user:48213001_profile` or a login, because the rule counted values. Nodes now report the [variants](variants-of-an-erased-id.md) in old records, and values that are all in one request count as one person. That costs a second scan of each old naming record, and a read of the digests of the erasure. A job also loses its other records if one request names all its remaining riders. A variant still counted if it was only in a resource or in a removed record, which is [fixed](variants-beyond-stored-records.md).
 
 **The withdrawn attempt** omitted all owners for a horizon, and a receipt then lacked a download. An export took a regrouped row without owners for one whose trace names nobody, so a row with a session was listed only as unchecked. Exports now look up the owners of rows through the last round that has omitted any. That also covers [rounds without a lookahead](short-lookaheads.md).
 

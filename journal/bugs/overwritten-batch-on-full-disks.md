@@ -4,8 +4,8 @@
 
 | Find | Cause | Fix |
 |---|---|---|
-| `unacknowledged_batch_blocks_erasures`: with 12 MiB free, one log line blocked every erasure | The leader refused each resend below half of `disk_reserve` | An overwritten batch may take seven eighths of that headroom |
-| `resend_fills_disk_of_holder`: a holder with 1 MiB free never deleted the log file with the overwritten 6 MB | Presumably the temporary file, which kept that MiB after its write had failed | A failed write deletes it |
+| With 12 MiB free, one log line blocked every erasure | The leader refused each resend below half of `disk_reserve` | An overwritten batch may take seven eighths of that headroom |
+| A holder with 1 MiB free never deleted the log file with the overwritten 6 MB | Presumably the temporary file, which kept that MiB after its write had failed | A failed write deletes it |
 
 The first script now holds, and the second in 4 of 4 runs.
 

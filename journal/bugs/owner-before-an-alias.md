@@ -30,7 +30,7 @@
 
 The three summaries of that run were removed before, and stayed with the fix. No requirement limits that time, so the fix was kept with two corrections. At most 16 searches run at once, because each holds a list of all shards on the leader. And the guess that [e9dc277 has erased other riders](outdated-shared-traces.md) releases no owner, because it could have kept the records of a pooled trip.
 
-**Its independent check** found that a job of 12 addresses under a later alias, or of 7554404, still lost them with its one `user.id` (`stored_owner_erases_recipients`). Such a trace is shared only under that key. It now gets a release that states the key and removes no owner. Above 32 link tombstones a lookup returned only the last such release, so a node that applied several erasures at once still removed them (`later_release_hides_earlier_one`). It now returns the first too: `TestLaterReleasesDoNotHideTheFirstOne`.
+**Its independent check** found that a job of 12 addresses under a later alias, or of 7554404, still lost them with its one `user.id`. Such a trace is shared only under that key. It now gets a release that states the key and removes no owner. Above 32 link tombstones a lookup returned only the last such release, so a node that applied several erasures at once still removed them. It now returns the first too: `TestLaterReleasesDoNotHideTheFirstOne`.
 
 **What remains.** If the search fails or takes 3 s, the erasure is filed without it. A 503 would instead leave the rider readable, and the phone's replays stored, for as long as one shard is down. A large batch on a large store can reach that limit without a fault. The scenario `known-issue-owner-before-an-alias` is the expected failure.
 

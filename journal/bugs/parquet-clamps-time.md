@@ -1,6 +1,6 @@
 # Parquet changed times after the year 2262
 
-**Found by** the independent check of exports (`parquet_clamps_time`).
+**Found by** the independent check of exports.
 
 **Symptom.** Every time from 2^63 - 1 ns on was exported as 9223372036854775806.
 

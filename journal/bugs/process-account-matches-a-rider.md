@@ -1,6 +1,6 @@
 # The account of a process matched a rider
 
-**Found by** the independent check of filing and matching (`process_user_id_silences_service`, `process_user_id_keeps_linked_records`).
+**Found by** the independent check of filing and matching.
 
 **Symptom.** Erasing rider 1000 removed all telemetry of each service with `process.user.id=1000`, and dropped it for ever. In other riders' traces that attribute kept the spans of the service.
 

@@ -1,6 +1,6 @@
 # Labels from maps and small doubles differed from those of Prometheus
 
-**Found by** the independent check of queries (`promql_label_text_differs`).
+**Found by** the independent check of queries.
 
 **Symptom.** A map attribute with its keys in two orders made two series, and 1e-7 became `1e-07`.
 

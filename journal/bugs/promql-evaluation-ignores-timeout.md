@@ -1,6 +1,6 @@
 # PromQL ran far beyond its timeout
 
-**Found by** the independent check of queries (`promql_evaluation_ignores_timeout`).
+**Found by** the independent check of queries.
 
 **Symptom.** Two `quantile_over_time` queries over one series of 300,000 samples never answered, and held both slots of the node after their clients had left.
 

@@ -1,6 +1,6 @@
 # A raised retention outlived the link evidence of the ledger
 
-**Found by** the independent check of the operator's tools (`raised_retention_outlives_link_evidence`).
+**Found by** the independent check of the operator's tools.
 
 **Symptom.** After an alias and one erasure, `retention` was raised from 50 s to an hour. Once the old retention had passed, a second erasure left a linked record, or removed the summary of a shared trace.
 

@@ -1,6 +1,6 @@
 # One failed read at the start reset an intact database
 
-**Found by** the independent check of the changes (`read_error_at_start_resets_databases`).
+**Found by** the independent check of the changes.
 
 **How it showed.** One read of the manifest failed with `EIO` on each of three starting nodes, as on shared storage. All discarded their idempotency records or control states, and none could refill them.
 

@@ -1,6 +1,6 @@
 # Read errors of 4 s reset the state of every running controller
 
-**Found by** the independent check of the changes (`read_error_resets_running_controllers`).
+**Found by** the independent check of the changes.
 
 **Symptom.** Reads of the control state failed with `EIO` on three controllers while an erasure was filed. All discarded their intact states, and waited for each other.
 
@@ -10,7 +10,7 @@
 
 **Longer errors** still reset every controller at first. Now a read error causes a reset only once the log or another node can supply the content. Otherwise the node restarts on the same files. A leader hands over at its first failed read, which ends the stall described below.
 
-**Result.** The script holds, with two failed reads on each node.
+**Result.** The reproduction holds, with two failed reads on each node.
 
 **Tests.** `TestReadErrorOfAnOpenDatabaseIsDamageOnlyIfItLasts`. `TestReadErrorsOfOverAMinuteResetNothing` covers longer errors on three controllers.
 

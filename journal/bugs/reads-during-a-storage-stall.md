@@ -1,6 +1,6 @@
 # Reads gave up on stalled storage after 5 to 8 s of their 30
 
-**Found by** the independent check of overload (`slow_storage_fails_lookups`).
+**Found by** the independent check of overload.
 
 **Symptom.** While both storage nodes stalled for 13 s of every 15, six of ten lookups got 503.
 

@@ -1,6 +1,6 @@
 # A receipt omitted a download that a later alias links
 
-**Found by** the independent check of the core (`receipt_omits_download_linked_by_alias`).
+**Found by** the independent check of the core.
 
 **Symptom.** A log record is linked to a rider by a span from before the alias. Its export was downloaded after the alias and deleted. A day later, the rider's receipt listed it neither as downloaded nor as unchecked.
 

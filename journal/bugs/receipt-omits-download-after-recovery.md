@@ -1,6 +1,6 @@
 # A receipt omitted a download that recovered controllers had missed
 
-**Found by** the independent check of edge cases (`receipt_omits_download_after_recovery`). The manual stated it as a limit.
+**Found by** the independent check of edge cases. The manual stated it as a limit.
 
 **Symptom.** One controller was down while an export was downloaded and deleted. The other two were lost. After `--recover-controllers`, the rider's receipt listed no download.
 

@@ -1,6 +1,6 @@
 # Receipts did not state the links that a restore or a recovery had lost
 
-**Found by** the independent checks of the operator's tools (`restored_receipt_omits_lost_links`) and of earlier fixes (`recovery_loses_retained_links`).
+**Found by** the independent checks of the operator's tools and of earlier fixes.
 
 | Symptom | Cause |
 |---|---|

@@ -1,6 +1,6 @@
 # `recover` gave up records that a replaced copy had intact
 
-**Found by** the independent check of the operator's tools (`recover_destroys_rows_of_replaced_copy`).
+**Found by** the independent check of the operator's tools.
 
 **Symptom.** A storage node was down and its copy was rebuilt elsewhere. Then both current copies were damaged in the same pages. For a shard, `recover` destroyed 936 of 2,000 records although the node was not attested. For a storage replica, the node returned before `recover` and deleted the only intact copy.
 
@@ -10,7 +10,7 @@
 
 **What is left.** The node still deletes its copy if it returns before any read or verification has found the damage.
 
-**Tests.** The scenarios `replaced-copy-repairs-shards` and `replaced-copy-repairs-storage`. Both variants of the script keep all 2,000 records.
+**Tests.** The scenarios `replaced-copy-repairs-shards` and `replaced-copy-repairs-storage`. Both variants of the reproduction keep all 2,000 records.
 
 The check also suspected, from reading, that the replaced copy is deleted if both members are attested. With this fix it is not: `replaced-copy-returns-after-attestations` keeps every record in 4 of 4 seeds.
 

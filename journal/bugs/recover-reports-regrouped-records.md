@@ -1,6 +1,6 @@
 # `recover` reported regrouped records as destroyed
 
-**Found by** the independent check of the operator's tools (`recover_reports_regrouped_records_as_lost`).
+**Found by** the independent check of the operator's tools.
 
 **Symptom.** A storage node restarted with a damaged segment that a round had already moved. `recover` answered 200 and recorded a loss, and all 2,000 records were readable.
 
@@ -8,6 +8,6 @@
 
 **Fix.** `recover` accepts no damage at or below the frontier. It answers 409, and the replica drops the range.
 
-**Test.** `TestRecoveryAcceptsOnlyDamageForWhichEveryCopyWasConsulted`. The script gets its 409.
+**Test.** `TestRecoveryAcceptsOnlyDamageForWhichEveryCopyWasConsulted`. The reproduction gets its 409.
 
 **Cost.** None.

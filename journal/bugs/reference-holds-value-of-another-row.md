@@ -1,6 +1,6 @@
 # A reference kept the identifier of another row
 
-**Found by** the independent check of filing (`file_reference_keeps_subject_value`).
+**Found by** the independent check of filing.
 
 **Symptom.** Two rows of one person shared `DSAR-48213007`. The row of the device stored it in clear text.
 

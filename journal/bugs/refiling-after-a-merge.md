@@ -1,6 +1,6 @@
 # Filing a file again after a merge of keys filed nothing
 
-**Found by** the independent check of clients and connectors (`refiling_after_merge_files_nothing`).
+**Found by** the independent check of clients and connectors.
 
 **Symptom.** An exempt key became an alias, after which the manual says to file its erasures again. The same file reported `Completed: 1`, and a matching record stayed.
 
@@ -10,6 +10,6 @@
 
 **Rejected.** The rule version in the key: each rule change would make every row new. Testing only whether the subjects are erased: a third run would report the first erasure as completed while the second is open.
 
-**Test.** `TestFileIsFiledAgainOnceAfterItsExemptKeyBecomesAnAlias`. The script now leaves no record.
+**Test.** `TestFileIsFiledAgainOnceAfterItsExemptKeyBecomesAnAlias`. The reproduction now leaves no record.
 
 **Cost.** One lookup for each 1,000 replayed subjects. A subject with 100 or more erasures counts as covered. A key that the user has chosen still replays.

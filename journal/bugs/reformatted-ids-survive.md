@@ -1,6 +1,6 @@
 # A UUID without dashes and a number with separators were other riders
 
-**Found by** the independent check of the clients (`reformatted_id_survives`), with Django and `java.util.logging`.
+**Found by** the independent check of the clients, with Django and `java.util.logging`.
 
 **Symptom.** `userId=48,213,007` survived the erasure of 48213007, also in that rider's trace, and went with rider 48. So did the 32 digits of a UUID in SQL.
 
@@ -8,7 +8,7 @@
 
 **Fix.** Such a value is also digested in its usual form. The digest of an erasure is unchanged, so earlier ones match too. The first group alone matches only where a list is as likely: two groups, or a query string, and no group with a leading zero. Without a key, only digits with the version and variant of a UUID get dashes, which spares seven of eight trace IDs a second digest.
 
-**Second attempt.** The independent check of the fix (`id_before_numeric_fields_survives`) showed that rider 731 now survived in `GET,/trips,user_id=731,200,512`. A comma before the key now allows the list. `user_id=731,732,733` stays open: the same bytes are rider 731732733, and matching 731 there would drop such lines of a million riders for ever. `TestShortIDBeforeGroupsOfThreeDigits` is its expected failure.
+**Second attempt.** The independent check of the fix showed that rider 731 now survived in `GET,/trips,user_id=731,200,512`. A comma before the key now allows the list. `user_id=731,732,733` stays open: the same bytes are rider 731732733, and matching 731 there would drop such lines of a million riders for ever. `TestShortIDBeforeGroupsOfThreeDigits` is its expected failure.
 
 **Limit.** An erasure that is filed without the dashes matches only that form. The other direction would double the digests of every UUID.
 

@@ -1,10 +1,10 @@
 # A cluster on new machines accepts a recent offline token
 
-**Found by** the manual, which states it as a limit, and reproduced by the independent check of the operator's tools (`kb7_reformed_cluster_stores_replays`). **A part of it is open.**
+**Found by** the manual, which states it as a limit, and reproduced by the independent check of the operator's tools. **A part of it is open.**
 
 **Symptom.** The machines are new, so they have no marker, and every sender has a token that was signed offline in the last 24 hours. The cluster stores their replays.
 
-**Fix.** The systemd unit has a writable marker, and one request with a token that the lost cluster created [stops all ingest](completion-without-ledger.md). The script passes through the second.
+**Fix.** The systemd unit has a writable marker, and one request with a token that the lost cluster created [stops all ingest](completion-without-ledger.md). The reproduction passes through the second.
 
 An earlier argument said that nothing more was possible, since empty disks, a secret and a recent token are also the inputs of a first installation. It overlooked that the secret can have an age. `tombline init` now writes the time into the key, and a cluster that forms over 24 hours later lacks its ledger. A second line or the time of the file would not survive a secret manager or a rotation.
 

@@ -1,6 +1,6 @@
 # One regular expression blocked all reads
 
-**Found by** the independent check of queries (`regex_query_blocks_all_reads`).
+**Found by** the independent check of queries.
 
 **Symptom.** `[A-Za-z0-9+/]{1000}==` over eight records of 4 MB made trace lookups fail for 70 s, long after the client had left.
 

@@ -1,6 +1,6 @@
 # Related identifiers were missing, or wrongly shared
 
-**Found by** the independent check of filing (`related_omits_identifiers`, `related_takes_placeholder_for_person`).
+**Found by** the independent check of filing.
 
 **Symptom.** Devices in a header array, a camel-case key or a map were not listed. A phone that sent `user.id=anonymous` before the login counted as shared. Both left the records from before the login.
 

@@ -1,6 +1,6 @@
 # Related identifiers erased other people
 
-**Found by** the independent checks of filing (`related_erases_driver_phone`, `related_erases_other_riders_session`, `related_erases_inviter`) and of the console.
+**Found by** the independent checks of filing and of the console.
 
 **Symptom.** `--include-related` and the console offered a driver's phone, the session of a rider who opened a referral link, the account that invited an address, and `driver.email` as "with nobody else". Their records were removed and are dropped for ever.
 
@@ -10,7 +10,7 @@
 
 **Rejected.** Flagging every identifier that occurs beside a driver: a rider's phone reports its driver on every trip, so nothing would be left to offer. Such a record is neutral. Relying on `other_party_keys` alone: it is empty by default, so a key such as `driver.id` casts doubt without a rule. A list of forbidden prefixes alone: the next role name would pass.
 
-**Second attempt.** The independent check of the fix (`related_erases_second_person`) still erased a driver's phone and a family's tablet. The first fix looked for another party only in the attributes of the record and its resource, and for a second person only under `user.id` and the typed keys. Another party now counts in events, links, the scope and text, and under any key with a word such as `driver`. An address or a name that no record ties to the person casts doubt, as do two of them, and an account in the resource is no evidence for one in the record.
+**Second attempt.** The independent check of the fix still erased a driver's phone and a family's tablet. The first fix looked for another party only in the attributes of the record and its resource, and for a second person only under `user.id` and the typed keys. Another party now counts in events, links, the scope and text, and under any key with a word such as `driver`. An address or a name that no record ties to the person casts doubt, as do two of them, and an account in the resource is no evidence for one in the record.
 
 **Limit.** A driver's app that writes only the passenger's `user.id`, under a neutral service name, looks exactly like the passenger's app until it names a second rider.
 

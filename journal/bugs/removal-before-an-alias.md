@@ -1,6 +1,6 @@
 # A record that was removed before its alias leaves no link
 
-**Found by** the independent check of the operator's tools (`keyless_removal_unshares_trace`).
+**Found by** the independent check of the operator's tools.
 
 **Symptom.** A job named 9 riders with distinctive IDs under a key that was no alias yet. One was erased, the alias was added, and the erasure of a second removed the summary. The first rider's own trace kept its linked records.
 

@@ -1,6 +1,6 @@
 # Receipts gave wrong counts as exact
 
-**Found by** the independent checks of filing (`removed_count_too_high`), histories (`receipt_counts_records_that_stay`) and exports (`concurrent_erasures_count_twice`, `erasure_count_falsely_zero`).
+**Found by** the independent checks of filing, histories and exports.
 
 The [count](../decisions/removal-count.md) is the number of distinct positions that the nodes have removed for an erasure. Four assumptions behind it were wrong.
 

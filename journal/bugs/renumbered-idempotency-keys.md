@@ -1,6 +1,6 @@
 # A renumbered erasure lost its idempotency key
 
-**Found by** the independent check of recovery (`renumbered_erasure_loses_idempotency_key`).
+**Found by** the independent check of recovery.
 
 **Symptom.** After a backup was added whose sequence the cluster had used again, a repeated request filed a second erasure.
 

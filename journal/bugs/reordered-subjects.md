@@ -1,6 +1,6 @@
 # The same subjects in another order got 409
 
-**Found by** the independent check of edge cases (`reordered_subjects_get_409`).
+**Found by** the independent check of edge cases.
 
 **Cause.** The payload digest of an idempotency key covered the subjects as they were sent.
 

@@ -1,6 +1,6 @@
 # A replaced log was deleted without a comparison
 
-A limit of the manual, reproduced by the independent check of durability as `unwitnessed_rollback_loses_batch`.
+A limit of the manual, reproduced by the independent check of durability.
 
 ## How it showed
 

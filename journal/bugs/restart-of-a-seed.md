@@ -1,6 +1,6 @@
 # A restarted seed stored the retries of its kept batches again
 
-**Found by** the independent check of the changes, on real processes: `seed_restart_forgets_kept_batches`, a regression of the [deletion of copied idempotency records](retry-after-an-interrupted-snapshot.md), and `seed_index_omits_kept_batches`, which is older.
+**Found by** the independent check of the changes, on real processes: a restart that forgot kept batches, a regression of the [deletion of copied idempotency records](retry-after-an-interrupted-snapshot.md), and an index that omitted them, which is older.
 
 **How it showed.** A seed with uncommitted batches and an interrupted snapshot restarted after `recover`. Retries turned its 60 kept batches into 120. The restart had to precede the first write of its table, unless the snapshot had enough records for an index run.
 

@@ -1,6 +1,6 @@
 # Frequent restarts of storage nodes starved the rounds
 
-**Found by** fault tests at peak load, and reproduced by the independent check of overload (`storage_restarts_starve_rounds`).
+**Found by** fault tests at peak load, and reproduced by the independent check of overload.
 
 **Symptom.** With one of nine slow storage nodes killed every 7 s, rounds regrouped about a quarter of the arriving rows. No record was lost, and the rows stayed queryable and erasable in the storage replicas.
 
@@ -28,4 +28,4 @@ The rejected change rested on a wrong guess. A round of 10,000 rows took 2 to 5 
 
 **Open.** If the restarts are closer together than a round of an eighth of the limit lasts, 4 s on those nodes, no round commits until they end. A fix has to repeat only the failed node's part of an attempt, which changes invariant I12, and was not built. [A later entry](../decisions/round-tasks.md#restarts) builds it for the second half of a round.
 
-At c7cbd92 the script failed once, beside 16 simulations and five other scripts: rounds regrouped 45% of the rows, and it requires half.
+At c7cbd92 the reproduction failed once, beside 16 simulations and five other scripts: rounds regrouped 45% of the rows, and it requires half.

@@ -1,6 +1,6 @@
 # A restored cluster served before it had the link tombstones
 
-**Found by** the independent check of the operator's tools (`restore_serves_before_link_tombstones`).
+**Found by** the independent check of the operator's tools.
 
 **Symptom.** Records of erased traces that a gateway replayed in the first seconds after a restore were stored and returned, while their erasures were `completed`.
 

@@ -1,6 +1,6 @@
 # A count includes restored records twice
 
-**Found by** the independent check `restored_rows_counted_twice`. It is a regression of [restoration](retry-of-a-partly-lost-batch.md), and the last section has its fix.
+**Found by** an independent check. It is a regression of [restoration](retry-of-a-partly-lost-batch.md), and the last section has its fix.
 
 **Symptom.** A page was damaged in both copies of a shard, `recover` gave it up, and its batches were retried. For 0.4 to 2 s, a count returned 2,284 for 2,000 records. The final search had no duplicate.
 

@@ -1,6 +1,6 @@
 # A resumed leader of a lost history stopped its partition
 
-**Found by** the independent check of the untested fixes (`resumed_leader_stops_partition`).
+**Found by** the independent check of the untested fixes.
 
 **How it showed.** A leader was paused while a restore that no node witnessed let the other two replicas elect one in a lower term. When it resumed, both failed. `recover` then kept the old leader, and lost 5 acknowledged batches below the offset that it reported.
 
@@ -12,4 +12,4 @@
 
 **What is left.** `recover` still discards a diverged log that has found no leader, and now says so. Keeping it was not built: it would have to run across the recovery and its own restarts, and can occupy the only node for a second voter. Expected failure: `TestRecoveryKeepsADivergedLogForItsResend`.
 
-**Test.** All six cases of `TestResumedLeaderOfLostHistoryStopsNoOtherReplica` fail without the fix. The script now ends with all 10 batches, without `recover`.
+**Test.** All six cases of `TestResumedLeaderOfLostHistoryStopsNoOtherReplica` fail without the fix. The reproduction now ends with all 10 batches, without `recover`.

@@ -6,7 +6,7 @@
 
 **Cause.** A follower copies the idempotency records of a snapshot before its spill. The recovery [trusts every record of its seed](retry-of-the-tail-of-a-seed.md), on the assumption that the seed has the rows.
 
-**A first fix that was wrong.** The recovery recorded where the log and the spill of the seed ended, and distrusted later records. The independent check of the changes broke that on real processes with a deposed leader, whose uncommitted entries have the offsets of other batches. Of 120 confirmed retries, 63 were stored (`uncommitted_tail_confirms_lost_batches`). And a copied record hid the seed's own one for the same ID, so 20 kept batches were stored twice, which was a regression (`retried_tail_of_seed_is_stored_twice`). No offset separates the two kinds of record.
+**A first fix that was wrong.** The recovery recorded where the log and the spill of the seed ended, and distrusted later records. The independent check of the changes broke that on real processes with a deposed leader, whose uncommitted entries have the offsets of other batches. Of 120 confirmed retries, 63 were stored. And a copied record hid the seed's own one for the same ID, so 20 kept batches were stored twice, which was a regression. No offset separates the two kinds of record.
 
 **Fix.** When the seed opens, it deletes the records beyond its checkpoint, its spill and storage. Its log then supplies its own again, except where the copied spill replaces their rows. Both scripts now hold.
 

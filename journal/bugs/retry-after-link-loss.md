@@ -1,6 +1,6 @@
 # A retry erased a shared trace after a loss of links
 
-**Found by** the independent check of the operator's tools (`retry_after_link_loss_erases_shared_trace`).
+**Found by** the independent check of the operator's tools.
 
 **Symptom.** A batch has 12 riders and 5 summaries in one trace. Four riders are erased, and `recover` gives up the link shard. A retry of the batch then removes the summaries.
 
@@ -10,4 +10,4 @@
 
 **Cost.** A retry groups its namings once more. Its records without a rider in such a trace are not counted as dropped.
 
-**Tests.** `TestRecordsReplaceLostLinkRows`, and the trace `retry-of-erased` of `TestRecordsBeforeARuleChangeLinkAndShareTheirTraces`. The script keeps 13 of 13 records.
+**Tests.** `TestRecordsReplaceLostLinkRows`, and the trace `retry-of-erased` of `TestRecordsBeforeARuleChangeLinkAndShareTheirTraces`. The reproduction keeps 13 of 13 records.

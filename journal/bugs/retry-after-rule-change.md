@@ -1,6 +1,6 @@
 # A retry got 413 after a rule change
 
-**Found by** the independent check of edge cases (`retry_gets_413_after_rule_change`).
+**Found by** the independent check of edge cases.
 
 **Symptom.** A stored batch whose resource lists 600 driver IDs was retried after `driver.id` became a key. The answer was a permanent 413, not the first 200.
 

@@ -27,7 +27,7 @@ A record can be stored twice if a second recovery gives up the whole batch but n
 
 **A regression of the first version.** `lost-commit` stored a batch twice in 2 of 26 runs, because [the scan missed salvaged rows](scan-misses-salvaged-rows.md).
 
-**A second one.** The independent check of the fix (`large_retry_refused_for_ever`) got 503 for every retry of 30 MB or more after the loss of any row shard. The restoration took a second reservation, and the two exceeded the budget. It now extends that of its request: `TestRestorationOfTheLargestBatchFitsTheBudget`.
+**A second one.** The independent check of the fix got 503 for every retry of 30 MB or more after the loss of any row shard. The restoration took a second reservation, and the two exceeded the budget. It now extends that of its request: `TestRestorationOfTheLargestBatchFitsTheBudget`.
 
 **Result.** On seven processes, three concurrent retries of each batch, with and without gzip and an ID, left exactly the 1,499 records.
 

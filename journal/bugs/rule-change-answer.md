@@ -1,6 +1,6 @@
 # The 200 for a rule change preceded its effect
 
-**Found by** the independent check of recovery (`stale_other_party_key_drops_records`).
+**Found by** the independent check of recovery.
 
 **Symptom.** For up to 3 s after the 200 for `other_party_keys`, records of that party in an erased trace were dropped.
 

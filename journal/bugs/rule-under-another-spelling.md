@@ -1,6 +1,6 @@
 # A rule under another spelling created a second key
 
-**Found by** the independent check of filing (`alias_under_other_spelling`).
+**Found by** the independent check of filing.
 
 **Symptom.** `--alias device_id=idfv` added a key `device_id` beside `device.id`. Erasures of `device.id` missed `idfv`.
 

@@ -1,6 +1,6 @@
 # A second identifier erased the other riders of a trace
 
-**Found by** the independent check of links (`second_key_erases_other_riders`).
+**Found by** the independent check of links.
 
 **Symptom.** A request with a rider's ID and email address removed the spans of 99 other riders in the trace of a billing job.
 

@@ -1,6 +1,6 @@
 # A second member of a oneof dropped the first without a word
 
-**Found by** the independent check of edge cases (`json_second_metric_type_drops_points`).
+**Found by** the independent check of edge cases.
 
 **Symptom.** A JSON metric with five gauge points and `"sum": {}` got 200, and nothing was stored or counted.
 

@@ -1,6 +1,6 @@
 # After two skips, a sequence was used twice
 
-**Found by** the independent check of the changes to recovery (`second_skip_reuses_sequence`).
+**Found by** the independent check of the changes to recovery.
 
 **Symptom.** The ledger skipped sequences twice within 18 minutes, and the controllers were then rolled back while the other nodes were paused. The next erasure got the ID of a lost one, and completed without removing anything.
 

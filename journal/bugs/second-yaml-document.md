@@ -1,6 +1,6 @@
 # A second YAML document of the configuration was ignored
 
-**Found by** the independent check of the clients (`second_yaml_document_is_ignored`).
+**Found by** the independent check of the clients.
 
 **Symptom.** Two fragments that each start with `---` were joined. The alias in the second had no effect, and an erasure completed while a record with that key stayed.
 

@@ -1,6 +1,6 @@
 # The sender never left a connection that timed out
 
-**Found by** the independent check of clients (`grpc_sender_keeps_dead_connection`).
+**Found by** the independent check of clients.
 
 **Symptom.** Behind a TCP load balancer whose node was paused, a gRPC sender delivered nothing for 90 s and opened no connection.
 

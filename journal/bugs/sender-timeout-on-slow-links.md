@@ -1,6 +1,6 @@
 # One large batch on a slow link blocked a buffer
 
-**Found by** the independent check of edge cases (`buffer_blocks_on_slow_link`).
+**Found by** the independent check of edge cases.
 
 **Symptom.** At 32 KiB/s, four times the rate that a node requires, a batch of 480 KiB was uploaded again and again and never delivered.
 

@@ -1,6 +1,6 @@
 # Rolled-back controllers issued a sequence twice
 
-**Found by** the manual, which stated it as a limit, and reproduced by the independent check of the operator's tools (`kb5_sequence_reused_after_controller_rollback`).
+**Found by** the manual, which stated it as a limit, and reproduced by the independent check of the operator's tools.
 
 **Symptom.** All controllers returned to snapshots while the data nodes were paused. A new erasure took the sequence of a lost one. The nodes had acknowledged that sequence long ago, so it completed without its tombstone.
 

@@ -1,6 +1,6 @@
 # The addresses of services kept a rider's linked records
 
-**Found by** the independent check of the clients (`service_addresses_keep_linked_records`). The fix for jobs that name riders only by address, 97ee31b, caused it.
+**Found by** the independent check of the clients. The fix for jobs that name riders only by address, 97ee31b, caused it.
 
 **Symptom.** A trace crossed nine services with `team.email` or a database account in their resources. All 19 children stayed after the completion.
 

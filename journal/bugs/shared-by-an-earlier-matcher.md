@@ -1,6 +1,6 @@
 # What an earlier matcher stored is not all judged again
 
-**Found by** the independent check of [the fix for the log bridges of Go](ids-of-go-log-bridges.md) (`upgraded_uuid_trace_stays_shared`, `matcher_version_unchanged`). Both are open, and no fix was built.
+**Found by** the independent check of [the fix for the log bridges of Go](ids-of-go-log-bridges.md). Both are open, and no fix was built.
 
 **A trace that 7554404 took for shared.** Its link row counted each byte of a UUID as a rider. After the upgrade, the records with that UUID go, but the others of the trace stay.
 

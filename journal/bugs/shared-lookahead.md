@@ -1,6 +1,6 @@
 # An added key let an erased record return
 
-**Found by** the independent check of filing and matching (`rule_change_lets_erased_record_return`).
+**Found by** the independent check of filing and matching.
 
 **Symptom.** An erasure removed a script of 60 statements. After two keys that start with `user` were added, its replay was stored.
 

@@ -1,6 +1,6 @@
 # The service graph omitted calls of Zipkin tracers
 
-**Found by** the independent check of clients and connectors (`shared_span_ids_lose_dependencies`).
+**Found by** the independent check of clients and connectors.
 
 **Symptom.** Of `edge -> trips -> payments`, `/jaeger/api/dependencies` had only the first call.
 
@@ -8,6 +8,6 @@
 
 **Fix.** Server spans have keys of their own. One is the child of another span with its ID, and the preferred parent of the spans below.
 
-**Test.** `TestDependenciesCountCallsWhoseSpansShareAnID`. The script now gets both edges with 50 calls.
+**Test.** `TestDependenciesCountCallsWhoseSpansShareAnID`. The reproduction now gets both edges with 50 calls.
 
 **Cost.** The scan also reads the span kind.

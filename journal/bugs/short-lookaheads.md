@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A linked record must stay if 9 values were acknowledged before it was sent. The limit was first found by reading, and the independent checks of links and of client histories then reproduced it (`shared_trace_after_controller_outage`, `shared_trace_erased_after_outage`): after a controller outage of 160 s with one lagging storage replica, 4 to 8 of 40 such records were erased with one of the riders.
+A linked record must stay if 9 values were acknowledged before it was sent. The limit was first found by reading, and the independent checks of links and of client histories then reproduced it: after a controller outage of 160 s with one lagging storage replica, 4 to 8 of 40 such records were erased with one of the riders.
 
 ## Cause
 

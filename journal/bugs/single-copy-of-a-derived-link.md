@@ -1,6 +1,6 @@
 # A derived link had one copy
 
-**Found by** the independent check of the core (`replaced_replica_loses_derived_links`). The damaged file and the spill were known issues.
+**Found by** the independent check of the core. The damaged file and the spill were known issues.
 
 **Symptom.** An alias makes a stored record name an erased rider. The partition leader then loses its disk, is drained, or has a damaged `derived-links-N`. The backfill ends, and the linked records stay. Without an alias, they stayed if a link page was damaged in all three spills.
 
@@ -16,7 +16,7 @@
 
 **Cost.** Two control commands for each such group, and one more file and whole rows in a scrub of a spill. When the controllers fail, a store waits up to 3 s once. An independent check erased 40,000 traces under an alias in 7.4 s instead of 3.1 s, on a loaded machine and together with other changes.
 
-**Tests.** The scenarios `disk-with-a-derived-link`, `damaged-derived-link` and `damaged-link-pages-of-spills` fail without the fix. The script passes with a lost disk and with a drain.
+**Tests.** The scenarios `disk-with-a-derived-link`, `damaged-derived-link` and `damaged-link-pages-of-spills` fail without the fix. The reproduction passes with a lost disk and with a drain.
 
 **Open.** A node that reaches no controller keeps only its file until it does. Waiting instead would stop segment builds, and so ingest. `TestDerivedLinksSurviveDamageWithoutControllers` is an expected failure.
 

@@ -1,6 +1,6 @@
 # A slow download ended at its first reset
 
-**Found by** the independent check of clients (`slow_download_keeps_withdrawn_part`).
+**Found by** the independent check of clients.
 
 **Symptom.** A part had downloaded for 125 s when an erasure reset its connection. The command failed with `unexpected EOF`, and left an incomplete file with rows of that rider.
 

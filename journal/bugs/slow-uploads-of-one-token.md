@@ -1,6 +1,6 @@
 # Slow uploads of one token took the memory of all
 
-**Found by** the independent check of clients (`slow_uploads_starve_other_token`).
+**Found by** the independent check of clients.
 
 **Symptom.** 700 phones uploaded 410 KB each at 16 KiB/s. Another token got 503 for nearly every batch, and so did the phones once their uploads had finished.
 

@@ -1,6 +1,6 @@
 # `code>= 500` compared with the text " 500"
 
-**Found by** the independent check of the clients (`filter_with_space_after_operator`).
+**Found by** the independent check of the clients.
 
 **Symptom.** `query --count` printed 0 for 2 matching spans.
 

@@ -1,6 +1,6 @@
 # An export lost owners under a stale layout
 
-**Found by** a review of the code, and reproduced by the independent check of exports (`stale_layout_loses_export_owners`).
+**Found by** a review of the code, and reproduced by the independent check of exports.
 
 **Symptom.** The holder of an export resumed from a pause while the controller was paused. After the riders were erased, 39 to 49 of 160 linked spans were downloadable.
 

@@ -1,6 +1,6 @@
 # An erasure was digested under older rules than those before it
 
-**Found by** the independent check of links (`stale_exemption_erases_others`).
+**Found by** the independent check of links.
 
 **Symptom.** An erasure through another node, just after the 200 for an exemption, got a permanent tombstone without a key, and removed other riders' records.
 

@@ -1,6 +1,6 @@
 # The recovery of a standby controller deleted the receipts of the survivors
 
-**Found by** the independent check of the operator's tools (`standby_recovery_discards_ledger`).
+**Found by** the independent check of the operator's tools.
 
 **How it showed.** Three of five voters were destroyed, and `--recover-controllers` ran on a sixth controller that had stood by since the formation. The two surviving voters then deleted the only copies of every receipt and audit event.
 
@@ -10,8 +10,8 @@
 
 Refusing while another survivor is ahead was the alternative. But the manual lets the operator choose any survivor, so that would break existing procedures.
 
-The first version skipped a survivor that had started in the last 30 s, because that still waits for its witnesses. The independent check of the changes found this (`recovery_skips_starting_survivor`). The command now waits up to 40 s for a controller that answers without a running replica, and logs each that it skips.
+The first version skipped a survivor that had started in the last 30 s, because that still waits for its witnesses. The independent check of the changes found this. The command now waits up to 40 s for a controller that answers without a running replica, and logs each that it skips.
 
 **Cost.** One call to each controller, about 1.5 s for each that is silent, and the copy. A survivor that is stopped meanwhile is still not asked.
 
-**Test.** `TestRecoveryKeepsTheReceiptsOfOtherRunningControllers`, for a standby and for a voter that was down. The script now gets the same receipt.
+**Test.** `TestRecoveryKeepsTheReceiptsOfOtherRunningControllers`, for a standby and for a voter that was down. The reproduction now gets the same receipt.

@@ -1,6 +1,6 @@
 # A status request failed a running export
 
-**Found by** the independent check of histories (`export_fails_after_short_pause`). The check of the operator's tools found the sibling (`part_of_drained_holder_answers_503`).
+**Found by** the independent check of histories. The check of the operator's tools found the sibling.
 
 **Symptom.** The holder was paused for 6 s while a client polled through another node. The export became `failed` for good, although the holder never stopped. Conversely, the parts of a drained holder answered 503 until somebody read the status.
 

@@ -1,6 +1,6 @@
 # A node with a full disk ignored SIGTERM
 
-**Found by** a review of the manual's caveats, and reproduced by the independent check of durability (`full_disk_blocks_graceful_stop`).
+**Found by** a review of the manual's caveats, and reproduced by the independent check of durability.
 
 **Symptom.** A node that had started on a full disk still ran 45 s after SIGTERM.
 

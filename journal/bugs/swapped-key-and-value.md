@@ -1,6 +1,6 @@
 # A swapped key and value stored the identifier in the rules
 
-**Found by** the independent check of edge cases (`swapped_key_keeps_identifier`).
+**Found by** the independent check of edge cases.
 
 **Symptom.** `usr_9f3a71c2=loyalty.card` with `allow_new_key` made the ID a key, for ever.
 

@@ -1,6 +1,6 @@
 # A small trace lookup was refused for memory
 
-**Found by** the independent check of queries (`trace_lookup_refused_for_memory`).
+**Found by** the independent check of queries.
 
 **Symptom.** Beside eight large searches, lookups of a trace of 200 KB got a 503, although the first 256 KiB of a result are free.
 

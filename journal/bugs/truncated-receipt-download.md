@@ -1,6 +1,6 @@
 # A truncated download of receipts succeeded behind a proxy
 
-**Found by** the independent check of clients and connectors (`truncated_receipt_download_succeeds`).
+**Found by** the independent check of clients and connectors.
 
 **Symptom.** Behind nginx, `receipt download` exited with 0 after 1,499 of 40,000 receipts, when the controllers lost their quorum.
 
@@ -10,6 +10,6 @@
 
 **Rejected.** Checking the last line end, since a cut can follow one. A marker in every answer, which would break parsers of the released format.
 
-**Test.** `TestDownloadReceiptsFailsForEachTruncationByAProxy`. The script now exits with 1.
+**Test.** `TestDownloadReceiptsFailsForEachTruncationByAProxy`. The reproduction now exits with 1.
 
 **Cost.** One byte and one header. Other clients must ask for the marker.

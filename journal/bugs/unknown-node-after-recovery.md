@@ -1,6 +1,6 @@
 # A node that only lost controllers knew blocks no erasure
 
-**Found by** the manual, which states it as a limit, and reproduced by the independent check of the operator's tools (`kb6_unknown_node_blocks_no_erasure`). **A part of it is open.**
+**Found by** the manual, which states it as a limit, and reproduced by the independent check of the operator's tools. **A part of it is open.**
 
 **Symptom.** Controller C stops. Node N joins through A and B, takes data and stops. A and B are destroyed and C is recovered. An erasure completes while the disk of N has the rider.
 
@@ -10,7 +10,7 @@
 
 | Option | Why not |
 |---|---|
-| Give N nothing at all, or refuse its join | C may be lost for good, and N its replacement. The cluster would keep one copy too few until someone attests C. `lost_controller_keeps_vote` requires that repair without an attestation |
+| Give N nothing at all, or refuse its join | C may be lost for good, and N its replacement. The cluster would keep one copy too few until someone attests C. Another reproduction requires that repair without an attestation |
 | Block erasures after each recovery until the operator confirms a list of machines | The manual already asks for that comparison. A command adds no information, and blocks every recovery that follows the released manual |
 
 **Test.** `TestNodeGetsNoRecordsUntilEveryControllerKnowsIt`.

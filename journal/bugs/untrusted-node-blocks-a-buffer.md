@@ -1,6 +1,6 @@
 # One untrusted certificate blocked a buffer
 
-**Found by** the independent check of the clients (`untrusted_leader_blocks_buffer`). For gRPC, 0cb2b83 caused it.
+**Found by** the independent check of the clients. For gRPC, 0cb2b83 caused it.
 
 **Symptom.** With `DirectRouting` and one of three nodes under another certificate, 26 of 30 batches stayed in the buffer. None stays now.
 

@@ -1,6 +1,6 @@
 # A used ingest ID got 400 or 409, depending on the node
 
-**Found by** the independent check of edge cases (`kb22_used_id_gets_400`).
+**Found by** the independent check of edge cases.
 
 **Symptom.** A truncated body under a used ID got 409 at the leader of its partition and 400 through the other nodes. Invalid JSON got 400 everywhere.
 

@@ -1,6 +1,6 @@
 # A user name matched a route of all riders
 
-**Found by** the independent check of filing and matching (`user_name_erases_route`).
+**Found by** the independent check of filing and matching.
 
 **Symptom.** Erasing the user name `me` removed every `GET /v1/users/me`, and dropped it for ever.
 

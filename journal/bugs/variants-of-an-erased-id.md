@@ -1,6 +1,6 @@
 # A rider's own ID with a suffix kept their record
 
-**Found by** the independent check of the clients (`own_id_with_suffix_keeps_linked_records`).
+**Found by** the independent check of the clients.
 
 **Symptom.** `user:48213007_profile` and `/users/48213007-ada-lovelace` stayed in a trace that names 48213007. By the same cause, so did `user_id=user_48213007`, and `user_id=731,732,733` in a trace of 731.
 

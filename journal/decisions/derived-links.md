@@ -1,6 +1,6 @@
 # A record from before a rule did not link its trace
 
-**Found by** the independent checks of recovery and of the operator's tools (`new_alias_leaves_linked_records`, `upgrade_leaves_linked_record_after_linked_since`). [The first fix](linked-since.md) only made the receipt true.
+**Found by** the independent checks of recovery and of the operator's tools. [The first fix](linked-since.md) only made the receipt true.
 
 **Symptom.** A root names a rider under a later alias, or e9dc277 has stored it. The erasure removes the root and leaves its children.
 

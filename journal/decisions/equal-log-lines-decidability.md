@@ -1,6 +1,6 @@
 # Equal log lines: what a node can decide
 
-**Found by** the independent check of the [last attempt](../bugs/equal-log-lines-across-faults.md) (`single_line_duplicated_after_timeouts`, `equal_lines_lost_despite_refusal`), and by the model below.
+**Found by** the independent check of the [last attempt](../bugs/equal-log-lines-across-faults.md), and by the model below.
 
 **Symptom.** Of 252 unique lines whose senders timed out during a pause, 39 were stored again. Of 18 acknowledged equal lines 10 were stored if the refused ones followed an earlier burst, and 1 of 8 if a starting node had refused them.
 
@@ -73,7 +73,7 @@ The second row is the regression against 7554404 that stays. Treating a payload 
 
 ## Result
 
-On real processes, three runs stored each of about 2,000 unique lines once, with 252 retried in each. The two cases of loss store 18 of 18 and 8 of 8. `equal_lines_after_pause`, `equal_lines_refused_by_two_nodes` and `queued_equal_lines_lost_after_outage` hold, and the Node.js SDK stored 3,000 of 3,000 in three runs. `second_retry_of_equal_line_is_duplicated` is the second row, and still stores 4 for 3.
+On real processes, three runs stored each of about 2,000 unique lines once, with 252 retried in each. The two cases of loss store 18 of 18 and 8 of 8. The cases of a pause, of two refusing nodes and of a queue after an outage hold, and the Node.js SDK stored 3,000 of 3,000 in three runs. The second retry of an equal line is the second row, and still stores 4 for 3.
 
 **Other tests.** `TestRefusedLinesThatFollowAStoredBurstAreStored`, `TestLinesThatAreRefusedBeforeDecompressionGetDistinctIDs`, `TestLateRetriesOfEqualLogLinesThroughOtherNodesAreAllStored`. `TestFirstLineThatIsStoredButRefusedDuringABurstIsStoredOnce` is now strict.
 

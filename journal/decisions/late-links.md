@@ -2,7 +2,7 @@
 
 ## How it showed
 
-The manual admitted it as a limit, and the independent check of links showed it in the brief's own scenario (`late_link_is_queryable`). After the completion, a phone replays a root span, which is dropped. After that 200 it sends a child with the address. Queries returned the child from 2.5 s to 9.6 s after its 200.
+The manual admitted it as a limit, and the independent check of links showed it in the main scenario of the requirements. After the completion, a phone replays a root span, which is dropped. After that 200 it sends a child with the address. Queries returned the child from 2.5 s to 9.6 s after its 200.
 
 Three checks had been relaxed for it: the spill tests filed one more erasure before they counted, `tombline-load services` waited a minute for a count that was too high, and `verify` required nothing of such records until the end of a run.
 
@@ -40,7 +40,7 @@ Seven processes on a shared machine with a load average of about 50, one run eac
 | 10,000 traces a second, storage at 20% of a core | 231 ms, 997 ms | 4 ms | 4 to 7 s | 0 |
 | 64 batches in flight, about 36,000 traces a second | 836 ms, 2.3 s | 16 ms | 7 to 11 s | 0 |
 
-- Only a batch with a new trace of an erased rider waits. By calculation, the brief erases 0.22% of the riders a day. If each keeps sending for 6 hours, 1.4% of the gateway batches of 25 traces wait, and 5.4% if each sends for a day. A hot erased sender makes every batch that carries it wait, and no other.
+- Only a batch with a new trace of an erased rider waits. By calculation, Torvik erases 0.22% of the riders a day. If each keeps sending for 6 hours, 1.4% of the gateway batches of 25 traces wait, and 5.4% if each sends for a day. A hot erased sender makes every batch that carries it wait, and no other.
 - After a burst of 32, searches are 250 ms apart. A sender with one batch in flight, each with a new trace of an erased rider, sends four batches a second. Each search adds a ledger sequence and calls every partition leader and storage node; that is not measured on a large cluster.
 - Without a controller quorum such a batch gets a 503, also in a retry. A link tombstone spares its trace that for an hour.
 - Behind a barrier all reads fail, also those with `allow_partial` and downloads.

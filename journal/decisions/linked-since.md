@@ -2,7 +2,7 @@
 
 ## How it showed
 
-The independent checks of recovery and of the operator's tools found it (`new_alias_leaves_linked_records`, `upgrade_leaves_linked_record_after_linked_since`). A root names a rider under a spelling that becomes a rule, or precedes the upgrade from e9dc277. Its children arrive seconds after the change. The erasure leaves them, although they arrived after the `linked_since` of its receipt.
+The independent checks of recovery and of the operator's tools found it. A root names a rider under a spelling that becomes a rule, or precedes the upgrade from e9dc277. Its children arrive seconds after the change. The erasure leaves them, although they arrived after the `linked_since` of its receipt.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Word lists kept records of an erased rider
 
-**Found by** the independent checks of earlier fixes (`matcher_regressions`) and of the clients (`object_after_user_names_riders`).
+**Found by** the independent checks of earlier fixes (`matcher_regressions`) and of the clients.
 
 **Symptom.** `Loaded subscriber for user: Subscriber(id=N)` survived the erasure of N, which 7554404 removed. `Opened claim for user: InsuranceClaim(id=N)` and row N of `promotion_users` went with N, and so did the rest of another rider's trace. In N's own trace, those two, `torvik/user:1048213` and `Database=trips;UserId=trips01` counted as other riders and stayed.
 

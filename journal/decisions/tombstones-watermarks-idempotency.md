@@ -23,7 +23,7 @@ The failures known from other systems all sit between two of them: a tombstone t
 | When are idempotency records written to Pebble? | at apply; before the log is truncated | Before truncation, in one synced batch. Apply stays in memory. Every write is a committed fact and can be repeated, so the table needs no applied index. A drop total carries the last offset that it counts, which makes replay and snapshot transfer harmless too. |
 | Where is "is this a duplicate" decided? | at apply on each replica; at the leader | At the leader, which accepts nothing until it has applied an entry of its own term, and holds a claim on each ID in flight until the entry is applied or the term ends. Followers then never read the table. |
 | What is the watermark of a log replica? | the applied erasure entry; the erasure entry at the truncation point | The truncation point. Having read the entry says nothing about the files before it. |
-| What is the watermark of a storage replica? | its scrubbed stamp; also capped by the erasure entry that it has consumed | Capped. The admission floor alone would be safe, but the brief asks that each consumer has passed the entry. A replica that is being rebuilt takes the watermark of its donor instead, or a rebuild of hours would block every erasure for hours. |
+| What is the watermark of a storage replica? | its scrubbed stamp; also capped by the erasure entry that it has consumed | Capped. The admission floor alone would be safe, but the requirements ask that each consumer has passed the entry. A replica that is being rebuilt takes the watermark of its donor instead, or a rebuild of hours would block every erasure for hours. |
 
 ## Found while reasoning, before any test
 

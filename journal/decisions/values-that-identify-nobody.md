@@ -1,6 +1,6 @@
 # A placeholder or an expression kept a linked record
 
-**Found by** the independent check of links (`placeholder_keeps_linked_records`, `sql_join_keeps_linked_records`, `mention_names_nobody`), and later that of the clients (`route_template_keeps_linked_records`).
+**Found by** the independent check of links, and later that of the clients.
 
 **Symptom.** A record of an erased rider's trace stayed, with the address, if it had `user.id=anonymous`, `ON t.user_id = users.id` or the route `/users/:userId/2fa`. Nine such values made the trace shared. The reverse held for array pairs and validation errors, which named nobody.
 

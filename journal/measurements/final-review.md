@@ -57,7 +57,7 @@ A storage replica that adopts the start of its peer is sound once the start rise
 
 ## Second review
 
-Another model read all non-test Go code, the console's scripts and the shared test helpers, against the design and the style guide. It did not read the `_test.go` files or the console's CSS; it searched the tests for everyday words. Other work went on meanwhile, and it read those changes as diffs, through commit `d37f55d`.
+Another model read all non-test Go code, the console's scripts and the shared test support, against the design and the style guide. It did not read the `_test.go` files or the console's CSS; it searched the tests for everyday words. Other work went on meanwhile, and it read those changes as diffs, through commit `d37f55d`.
 
 ### Faults
 
