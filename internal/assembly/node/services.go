@@ -12,6 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/base/diskspace"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/interfaces/ingest"
@@ -94,7 +95,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	n.stores = store.NewManager(n.env, n.tombstones, store.Config{
 		IndexKey: datadir.DeriveIndexKey(clusterKey), MinLocatorSegmentCount: n.MinLocatorSegmentCount, IsRegrouping: n.Config.RegroupInterval > 0,
 		MaxRedoFileCount: n.MaxRedoFileCount, LinkHorizon: n.getLinkHorizon, Links: &linkLedger{Client: n.erasures, layouts: n.layouts, horizon: n.getLinkHorizon},
-		ExpiryLookup: finder.NewExpiryLookup(), MaxExpiryDelay: n.getMaxExpiryDelay,
+		ExpiryLookup: finder.NewExpiryLookup(), MaxExpiryDelay: n.getMaxExpiryDelay, IsPaced: platform.GetCoreCount() == 1,
 	})
 	n.onClose(n.stores.Close)
 	if err := n.startReplicas(); err != nil {

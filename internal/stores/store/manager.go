@@ -78,7 +78,7 @@ type Config struct {
 	// MaxBackfillGrowthPercent is how much a backfill may grow a segment by patching it.
 	// Beyond that it rewrites the segment. Default 12 (journal/decisions/backfill.md).
 	MaxBackfillGrowthPercent int64
-	// IsPaced spreads the build and the transfer of each fresh segment over time. It is set on one core.
+	// IsPaced spreads the build and the transfer of each fresh segment over time. A node with one core sets it.
 	IsPaced bool
 	// IsRegrouping is set if rounds are expected to take the rows of each built segment before it is merged.
 	IsRegrouping bool
@@ -112,7 +112,6 @@ func (c Config) withDefaults() Config {
 	c.PeerMergeTimeout = cmp.Or(c.PeerMergeTimeout, 2*time.Minute)
 	c.MergeConcurrency = cmp.Or(c.MergeConcurrency, getDefaultMergeConcurrency())
 	c.MaxBackfillGrowthPercent = cmp.Or(c.MaxBackfillGrowthPercent, 12)
-	c.IsPaced = c.IsPaced || platform.GetCoreCount() == 1
 	c.ScrubBytesPerSecond = cmp.Or(c.ScrubBytesPerSecond, platform.GetCoreCount()*(64<<20))
 	c.MaxRedoFileCount = cmp.Or(c.MaxRedoFileCount, 1024)
 	c.VerifyBytesPerSecond = cmp.Or(c.VerifyBytesPerSecond, 8<<20)
