@@ -70,6 +70,8 @@ func IsOtherNode(err error) bool {
 func (c *connection) newAbandonedErrorLocked(cause error) error {
 	err := newUnreachableError(c.route.target, cause)
 	err.wasSent = c.monitor.isEstablished
+	// Both ends of a link that is cut one way reach deadPeerTimeout together, and the reset by the peer can come first.
+	err.isSilent = err.isSilent || c.monitor.silence >= deadPeerTimeout-messageProbeInterval
 	return err
 }
 

@@ -64,3 +64,17 @@ func TestSlowCalleesShareABudgetOfProbes(t *testing.T) {
 		}
 	})
 }
+
+func TestResetCountsAsSilenceOnlyJustBeforeTheTimeout(t *testing.T) {
+	for delay, expected := range map[time.Duration]bool{time.Second: false, deadPeerTimeout - callProbeInterval: true} {
+		runPair(t, func(t *testing.T, network *testNetwork, caller, callee *testNode) {
+			require.NoError(t, caller.callEcho(t.Context(), To(2), nil))
+			callee.host.Pause()
+			defer callee.host.Resume()
+			time.AfterFunc(delay, func() { network.ResetConnections("n2") })
+			if err := caller.callSleep(t.Context(), 2, time.Hour); !IsUnreachable(err) || IsSilent(err) != expected {
+				t.Errorf("IsSilent(%v) = %t after a reset at %v, expected %t", err, IsSilent(err), delay, expected)
+			}
+		})
+	}
+}
