@@ -32,6 +32,8 @@ type model struct {
 	erasedRiders []int
 	// visibleCounts has the length of records at the reservation of each round.
 	visibleCounts map[layout.Round]int
+	// lookaheads, unless nil, has the last offset of each partition whose link rows a round has read.
+	lookaheads map[layout.Round][partitionCount]uint64
 }
 
 func (m *model) recordCommit(committed *layout.Layout) {
@@ -40,6 +42,21 @@ func (m *model) recordCommit(committed *layout.Layout) {
 			r.round, r.visibleCount = committed.Committed, m.visibleCounts[committed.Committed]
 		}
 	}
+}
+
+// selectVisible returns the records whose link rows the round of the one at ownedIndex has read. It must have those that were acknowledged earlier.
+func (m *model) selectVisible(ownedIndex int) (visible *model) {
+	owned := m.records[ownedIndex]
+	if m.lookaheads == nil {
+		return &model{records: m.records[:owned.visibleCount]}
+	}
+	visible = new(model)
+	for index, r := range m.records[:owned.visibleCount] {
+		if r.trace == owned.trace && (index <= ownedIndex || r.position.Offset <= m.lookaheads[owned.round][r.position.Partition]) {
+			visible.records = append(visible.records, r)
+		}
+	}
+	return visible
 }
 
 // listOwners returns the sorted riders that the first recordCount records name in trace, or nil if it is shared.
@@ -182,12 +199,13 @@ func (c *testCluster) checkAgainstModel() {
 			links[row.TraceID] = append(links[row.TraceID], row)
 		}
 	}
-	for _, r := range c.records {
+	for index, r := range c.records {
 		digest := c.tombstones.View().Digester().DigestTrace(new(getTraceID(r.trace)))
 		if r.round != 0 && r.trace != 0 && r.rider != 0 && !slices.Contains(linkedRiders[digest], r.rider) {
 			t.Fatalf("no link row has the rider of %+v, so discovery would leave it in the source", r)
 		}
-		owners, isShared := c.listOwners(r.trace, r.visibleCount)
+		visible := c.selectVisible(index)
+		owners, isShared := visible.listOwners(r.trace, len(visible.records))
 		stored := rows[r.position]
 		if delete(rows, r.position); r.round == 0 || c.isErased(r.rider) || r.rider == 0 && slices.ContainsFunc(owners, c.isErased) {
 			if len(stored) != 0 {

@@ -25,7 +25,7 @@ func TestRoundsCommitWhileOneNodeAfterAnotherRestarts(t *testing.T) {
 					return status.Errorf(status.Unavailable, "the node restarts")
 				})
 			})
-			previous := c.Layout().Reserved
+			previous, startedAt := c.Layout().Reserved, time.Now()
 			hasBacklog, err := c.term.runStep(t.Context())
 			if err != nil || !hasBacklog || len(lostRanges) == 0 || c.Layout().Committed != previous+1 {
 				t.Fatalf("runStep() = %t, %v with the lost ranges %v, expected the commit of its first round, and a backlog", hasBacklog, err, lostRanges)
@@ -37,10 +37,13 @@ func TestRoundsCommitWhileOneNodeAfterAnotherRestarts(t *testing.T) {
 			}
 			c.checkAgainstModel()
 			executeMethod.Handle(node.host.Transport, node.host.executeAttempt)
-			c.repairShards()
-			_, err = c.term.runStep(t.Context())
-			require.NoError(t, err)
+			// After a backlog, Driver.Run starts the next step at once. So a restart costs one further exchange, and no wait or repair.
+			hasBacklog, err = c.term.runStep(t.Context())
+			if elapsed := time.Since(startedAt); err != nil || hasBacklog || c.Layout().Committed != previous+2 || elapsed > time.Second {
+				t.Fatalf("the next runStep() = %t, %v with round %d committed %v after the first began, expected no backlog and round %d within 1s", hasBacklog, err, c.Layout().Committed, elapsed, previous+2)
+			}
 			c.requireAllRegrouped()
+			c.repairShards()
 			c.advanceTime(2 * prepareTimeout)
 		}
 	})

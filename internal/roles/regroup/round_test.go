@@ -15,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/records/wire"
@@ -25,8 +26,12 @@ import (
 )
 
 func TestRoundsMatchTheModel(t *testing.T) {
-	for seed := range uint64(12) {
+	const instantFlushSeedCount = 12
+	for seed := range uint64(instantFlushSeedCount + 4) {
 		runWithCluster(t, seed, func(t *testing.T, c *testCluster) {
+			if seed >= instantFlushSeedCount {
+				c.delayFlushes()
+			}
 			for _, n := range c.nodes[:seed%2*nodeCount] {
 				// Segments are divided, rounds leave a backlog, and runs have several parts.
 				n.host.maxWeight, n.host.maxBuilderBytes = 12<<10, 1<<10
@@ -50,6 +55,32 @@ func TestRoundsMatchTheModel(t *testing.T) {
 				t.Fatalf("the compaction had %d failures and left the window %v open", failureCount, c.Layout().FindOpenWindow())
 			}
 			c.requireAllRegrouped()
+		})
+	}
+}
+
+// delayFlushes makes rounds use the flush of an earlier one, as they do beside real collectors.
+// The model then takes the visible records from the lookaheads.
+func (c *testCluster) delayFlushes() {
+	c.lookaheads = map[layout.Round][partitionCount]uint64{}
+	c.term.FlushPartition = func(ctx context.Context, id cluster.PartitionID, maxCutDelay time.Duration) (uint64, error) {
+		time.Sleep(time.Second)
+		return c.cutPartition(ctx, id, maxCutDelay)
+	}
+	c.t.Cleanup(func() { time.Sleep(2 * time.Second) })
+	for _, n := range c.nodes {
+		prepareMethod.Handle(n.host.Transport, func(ctx context.Context, from cluster.NodeID, request *prepareRequest) (*watermark.Stamp, error) {
+			c.layoutMutex.Lock()
+			lookaheads := c.lookaheads[request.Round]
+			for partition := range lookaheads {
+				lookaheads[partition] = max(lookaheads[partition], c.lookaheads[request.After][partition])
+			}
+			for _, input := range request.Ranges {
+				lookaheads[input.Partition] = input.Lookahead
+			}
+			c.lookaheads[request.Round] = lookaheads
+			c.layoutMutex.Unlock()
+			return n.host.prepareAttempt(ctx, from, request)
 		})
 	}
 }
@@ -79,8 +110,10 @@ func (n *testNode) requireReleased() {
 }
 
 func TestAttemptSurvivesAFaultAtAnyStep(t *testing.T) {
+	// A round survives most single faults, so the later seeds cut two nodes off, which must fail it.
+	const singleFaultSeedCount = 72
 	var failedStepCount, recoveredStepCount int
-	for seed := range uint64(72) {
+	for seed := range uint64(singleFaultSeedCount + 24) {
 		runWithCluster(t, seed, func(t *testing.T, c *testCluster) {
 			c.logRandomBatches(12)
 			startedAt := time.Now()
@@ -97,7 +130,14 @@ func TestAttemptSurvivesAFaultAtAnyStep(t *testing.T) {
 				func() { c.network.ResetConnections(other) },
 				c.eraseRandomRider,
 			}
-			time.AfterFunc(roundDuration*time.Duration(seed)/100, faults[seed%uint64(len(faults))])
+			if seed < singleFaultSeedCount {
+				time.AfterFunc(roundDuration*time.Duration(seed)/100, faults[seed%uint64(len(faults))])
+			} else {
+				time.AfterFunc(roundDuration*time.Duration(seed-singleFaultSeedCount)*3/100, func() {
+					faults[seed%2]()
+					c.network.Isolate(getHostName(faultyNode.id%nodeCount + 1))
+				})
+			}
 			startedAt = time.Now()
 			if _, err := c.term.runStep(t.Context()); err != nil {
 				failedStepCount++
@@ -118,8 +158,8 @@ func TestAttemptSurvivesAFaultAtAnyStep(t *testing.T) {
 			c.requireAllRegrouped()
 		})
 	}
-	if failedStepCount+recoveredStepCount < 20 || recoveredStepCount == 0 {
-		t.Errorf("%d steps have failed and %d have committed despite a failure, expected 20 in all and some of the latter", failedStepCount, recoveredStepCount)
+	if failedStepCount < 20 || recoveredStepCount < 20 {
+		t.Errorf("%d steps have failed and %d have committed despite a failure, expected at least 20 each", failedStepCount, recoveredStepCount)
 	}
 }
 

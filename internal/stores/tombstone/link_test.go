@@ -76,14 +76,17 @@ func countLinkFiles(t *testing.T, fs vfs.FS) int {
 }
 
 func TestLinkTombstonesSurviveACrashAtEveryWrite(t *testing.T) {
-	synctest.Test(t, testCrashAtEveryLinkWrite)
+	t.Run("merges between deltas", func(t *testing.T) { synctest.Test(t, func(t *testing.T) { testCrashAtEveryLinkWrite(t, false) }) })
+	t.Run("merges during deltas", func(t *testing.T) { synctest.Test(t, func(t *testing.T) { testCrashAtEveryLinkWrite(t, true) }) })
 }
 
-func testCrashAtEveryLinkWrite(t *testing.T) {
+// With overlapsMerges, each write takes some time, so that those of Apply and of a merge alternate.
+func testCrashAtEveryLinkWrite(t *testing.T, overlapsMerges bool) {
 	ledger, random, fs := makeLinkDelta(0, 120, 4), rand.New(rand.NewPCG(1, 0)), vfs.NewCrashableMem()
 	// crashLock serializes the writes of Apply and of a merge.
 	crashLock := platform.NewSemaphore(1)
 	var durableSequence uint64
+	var waitingWriteCount, overlapCount int
 	set := openTestSet(t, newTestEnv(errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind.ReadOrWrite() != errorfs.OpIsWrite {
 			return nil
@@ -92,6 +95,14 @@ func testCrashAtEveryLinkWrite(t *testing.T) {
 		defer crashLock.Release()
 		if durableSequence == ledger.Through {
 			return nil
+		}
+		if overlapsMerges {
+			delay := time.Duration(1 + random.IntN(1000))
+			overlapCount, waitingWriteCount = overlapCount+waitingWriteCount, waitingWriteCount+1
+			crashLock.Release()
+			time.Sleep(delay)
+			crashLock.AcquireUninterruptibly()
+			waitingWriteCount--
 		}
 		reopened := openTestSet(t, newTestEnv(fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random})))
 		if sequence := reopened.View().Stamp().Sequence; sequence < durableSequence {
@@ -103,13 +114,23 @@ func testCrashAtEveryLinkWrite(t *testing.T) {
 		return reopened.Close()
 	}))))
 	for durableSequence < ledger.Through {
+		crashLock.AcquireUninterruptibly()
 		older, delta := set.View(), ledger.slice(durableSequence, min(durableSequence+1+random.Uint64N(9), ledger.Through))
+		crashLock.Release()
 		delta.LinksExpiredThrough = delta.After - min(delta.After, 50)
 		require.NoError(t, set.Apply(delta))
-		synctest.Wait()
+		if !overlapsMerges {
+			synctest.Wait()
+		}
+		crashLock.AcquireUninterruptibly()
 		durableSequence = delta.Through
+		crashLock.Release()
 		checkLinkView(t, older, ledger)
 		checkLinkView(t, set.View(), ledger)
+	}
+	time.Sleep(time.Second)
+	if overlapsMerges && overlapCount < 10 {
+		t.Errorf("%d writes began while another was in progress, expected at least 10", overlapCount)
 	}
 }
 
