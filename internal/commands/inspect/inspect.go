@@ -6,6 +6,7 @@
 package inspect
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -26,6 +27,7 @@ import (
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
 	"github.com/torvik/tombline/internal/stores/locator"
 	"github.com/torvik/tombline/internal/stores/segment/audit"
+	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/wal"
 )
 
@@ -222,17 +224,11 @@ func (a *auditor) auditFile(path string, elements []string) error {
 					}
 				}
 			}),
-			audit.VisitFile(a.FS, path, audit.Visitor{
+			a.visitSegment(path, &matches, audit.Visitor{
 				Row:                visitRow,
 				DictionaryEntry:    func(row *record.Row) { matches.DictionaryCount += countMatch(row) },
 				Service:            func(row *record.Row) { matches.DictionaryCount += countMatch(row) },
 				SubjectFingerprint: visitIndexEntry,
-				InexactFilter:      func() { matches.IndexCount++ },
-				OutdatedFilter: func(hasRemovedText func([]byte) bool) {
-					if slices.ContainsFunc(a.Subjects, func(subject Subject) bool { return hasRemovedText([]byte(strings.TrimSpace(subject.Value))) }) {
-						matches.IndexCount++
-					}
-				},
 			}))
 		if err != nil {
 			return err
@@ -273,6 +269,31 @@ func (a *auditor) auditFile(path string, elements []string) error {
 		a.report.Files = append(a.report.Files, matches)
 	}
 	return err
+}
+
+// visitSegment is audit.VisitFile, and adds the value filters to matches. One that differs from the rows of its page may have
+// the bits of any value of an erased record. Only during a patch, which is for a later erasure, must it have those of a subject.
+func (a *auditor) visitSegment(path string, matches *FileMatches, visitor audit.Visitor) error {
+	data, err := platform.ReadFile(a.FS, path)
+	if err != nil {
+		return err
+	}
+	isSettled := sync.OnceValue(func() bool {
+		if !store.IsSettled(a.FS, path) {
+			return false
+		}
+		// A patch may have ended since the first read.
+		current, err := platform.ReadFile(a.FS, path)
+		return err == nil && bytes.Equal(current, data)
+	})
+	visitor.InexactFilter = func() { matches.IndexCount++ }
+	visitor.OutdatedFilter = func(hasRemovedText func([]byte) bool) {
+		if isSettled() || slices.ContainsFunc(a.Subjects, func(subject Subject) bool { return hasRemovedText([]byte(strings.TrimSpace(subject.Value))) }) {
+			matches.IndexCount++
+		}
+	}
+	audit.VisitBytes(data, visitor)
+	return nil
 }
 
 func (a *auditor) isLocatorRun(path string) bool {

@@ -201,3 +201,21 @@ func (s *scrubber) markSegmentsCorrupt(files *directoryListing) error {
 	files.corruptThrough = max(files.corruptThrough, s.set.committer.lastID)
 	return s.set.directory.WriteFile(fmt.Sprintf(distrustNameFormat, files.corruptThrough), nil)
 }
+
+// IsSettled reports whether path is a segment that no patch can have changed in part: the redo
+// log beside it is intact and has none for it, and no earlier redo log of it was lost.
+func IsSettled(fs vfs.FS, path string) bool {
+	segmentName, isSegment := parseSegmentName(fs.PathBase(path))
+	if !isSegment {
+		return false
+	}
+	data, readError := platform.ReadFile(fs, fs.PathJoin(fs.PathDir(path), redoFileName))
+	patches, decodeError := decodeRedoLog(data)
+	names, listError := fs.List(fs.PathDir(path))
+	_, isPatched := patches[segmentName.id]
+	return cmp.Or(readError, decodeError, listError) == nil && !isPatched && !slices.ContainsFunc(names, func(name string) bool {
+		var through SegmentID
+		_, err := fmt.Sscanf(name, distrustNameFormat, &through)
+		return err == nil && segmentName.id <= through
+	})
+}
