@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -221,6 +223,42 @@ func TestReadsWaitForDiscoveryAfterLostSequences(t *testing.T) {
 		head := must(node.ledger.ReadHead(t.Context()))
 		if actual := must(node.tombstones.WaitFor(t.Context(), head)).CountLinksAfter(0); actual != 2 {
 			t.Errorf("the head has %d link tombstones, expected 2", actual)
+		}
+	})
+}
+
+func TestLostEntryStaysOnANodeUntilItHasTheLinkTombstoneOfTheBarrier(t *testing.T) {
+	runCluster(t, 5, func(t *testing.T, c *testCluster) {
+		coordinator, scanner := c.nodes[3], c.nodes[4]
+		coordinator.waitForCompletion(coordinator.erase("user.id", "r-1"))
+		require.NoError(t, coordinator.commitTraces(0, 1))
+		coordinator.waitForResolution(t)
+		var snapshots [controllerCount]vfs.FS
+		for index := range snapshots {
+			snapshots[index] = c.nodes[index].env.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+		}
+		c.finder.setUnreadable(true)
+		require.NoError(t, coordinator.commitTraces(1, 1))
+		entries, peer := scanner.ledger.ProvisionalSet(), coordinator.transport.LocalID()
+		require.NoError(t, entries.Refresh(t.Context(), peer))
+		awaited := entries.View()
+
+		for index := range snapshots {
+			c.crashNode(index)
+		}
+		var starts sync.WaitGroup
+		for index, snapshot := range snapshots {
+			starts.Go(func() { c.startNode(index, snapshot, "/data") })
+		}
+		starts.Wait()
+		// Restarted controllers of a real node do this by themselves.
+		must(c.nodes[c.findLeaderIndex()].service.Ledger.Commands.Provisional.Invalidate.Propose(t.Context(), &struct{}{}))
+		waitUntil(t, "the node has the read barrier", func() bool { return scanner.tombstones.View().Stamp().Sequence > awaited.Summarize().Sequence })
+		c.finder.addLinks(1, 1, 1)
+		c.finder.setUnreadable(false)
+		require.NoError(t, entries.WaitUntilResolved(t.Context(), peer, awaited, time.Minute))
+		if links := must(scanner.tombstones.View().FindLinks(makeTrace(1))); len(links) != 1 {
+			t.Errorf("the wait for a lost entry has ended with %d link tombstones of its trace on the node, expected 1", len(links))
 		}
 	})
 }

@@ -170,7 +170,12 @@ func (r *HeadReader) waitForBarrier(ctx context.Context, head *Head, timeout tim
 			barrier = head.BarrierSequence
 		}
 	}
-	return head.Sequence, r.entries.Apply(ctx, head.Provisional)
+	delta := head.Provisional
+	if delta.Epoch != r.entries.View().Epoch {
+		// The link tombstones of lost entries follow the barrier that starts the epoch.
+		delta.Sequence = head.Sequence
+	}
+	return head.Sequence, r.entries.Apply(ctx, delta)
 }
 
 // ReadHeadOnNode is ReadHead on peer, which may be this node. It advances the ProvisionalSet of both.

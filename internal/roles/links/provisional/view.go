@@ -54,7 +54,8 @@ func (v Version) CountUnknown(known Version) int {
 // Delta advances a Set to Version, if it has all entries that the Set lacks.
 type Delta struct {
 	Version
-	// Sequence is a ledger sequence that covers Epoch and the link tombstones of the removed entries.
+	// Sequence is a ledger sequence that covers Epoch and the link tombstones of the removed entries. In
+	// an argument of Set.Apply that changes the epoch, it also covers those of the entries that the controllers have lost.
 	Sequence uint64 `json:"sequence,omitempty"`
 	// Hashes has one element of AppendHash for each of the newest entries, in order.
 	Hashes []byte `json:"hashes,omitempty"`
@@ -82,6 +83,9 @@ func (v *View) apply(delta Delta) *View {
 		return nil
 	}
 	next := &View{Version: delta.Version, sequence: delta.Sequence, progressedAt: v.progressedAt}
+	if next.Epoch == v.Epoch {
+		next.sequence = max(next.sequence, v.sequence)
+	}
 	next.hashes = append(make([]uint64, 0, keptCount+addedCount), v.hashes[len(v.hashes)-keptCount:]...)
 	for hash := range slices.Chunk(delta.Hashes[len(delta.Hashes)-addedCount*hashBytes:], hashBytes) {
 		next.hashes = append(next.hashes, binary.BigEndian.Uint64(hash))
