@@ -65,7 +65,7 @@ func deliverLogsTo(i simulator.Injector, entry *simulator.Machine, ingestID stri
 	if err != nil || ack.Position == "" {
 		i.Failf("send %d log records: position %q, error %v", len(rows), ack.Position, err)
 	}
-	return simulator.SentBatch{Position: ack.Position, SentAt: sentAt, CutBy: time.Now().Add(i.Config.CutInterval)}
+	return simulator.SentBatch{Position: ack.Position, SentAt: sentAt, AcknowledgedAt: time.Now()}
 }
 
 // damageLargeSegment flips a bit at percent of the largest segment under directory on the node of replica.

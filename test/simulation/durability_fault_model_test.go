@@ -81,7 +81,7 @@ func loseBothLogsOfABatch(i simulator.Injector) {
 	description := i.WaitUntilRepaired()
 	batch := simulator.SentBatch{SentAt: time.Now()}
 	batch.Position = (&batchSeries{Injector: i, entry: i.ListMachines()[0]}).sendBatch(0).Position
-	batch.CutBy = time.Now().Add(i.Config.CutInterval)
+	batch.AcknowledgedAt = time.Now()
 	holders := slices.DeleteFunc(i.ListMachinesWithRole(cluster.RoleCollector), func(m *simulator.Machine) bool {
 		return !slices.ContainsFunc(i.Disks.ListDurableFiles(m.Disk)[0], func(file simdisk.DurableFile) bool { return bytes.Contains(file.Data, []byte(seriesEventName)) })
 	})

@@ -50,3 +50,27 @@ func TestPeriodOfAWindowIncludesItsArrivalsAfterAnOutage(t *testing.T) {
 		storeRecord(tolerance, func() {})
 	})
 }
+
+func TestPeriodOfAWindowIncludesTheOldestRecordOfASegment(t *testing.T) {
+	runSeparateNodes(t, func(t *testing.T, c *restorableCluster) {
+		c.configure = func(o *Options) {
+			o.Config.Partitions, o.Config.CutInterval, o.Config.RegroupInterval, o.Config.RegroupDelay = 1, 5*time.Second, time.Second, time.Second
+		}
+		c.startNode("x", controllerRoles, nil, "x")
+		for _, name := range restorableHosts {
+			c.startNode(name, dataRoles, nil, "x")
+		}
+		time.Sleep(15 * time.Second)
+		c.storeRecords(1)
+		storedAt := time.Now()
+		for range 30 {
+			time.Sleep(200 * time.Millisecond)
+			c.storeRecords(1)
+		}
+		time.Sleep(time.Minute)
+		windows := c.getCluster().Layout.Windows
+		if oldest := windows[len(windows)-1].OldestArrival; oldest.After(storedAt) || storedAt.Sub(oldest) > 3*time.Second {
+			t.Errorf("the oldest arrival is %v, expected at most 3s before %v", oldest, storedAt.UTC())
+		}
+	})
+}

@@ -45,7 +45,7 @@ func TestFollowSkipsWhatTheDonorDropsAfterItsDescription(t *testing.T) {
 		leader, source := openSpillNode(t, network, secret, 1)
 		follower, destination := openSpillNode(t, network, secret, 2)
 		for offset := range uint64(2) {
-			require.NoError(t, source.Build(t.Context(), nil, store.Range{After: offset, Through: offset + 1}, watermark.Stamp{}, time.Now()))
+			require.NoError(t, source.Build(t.Context(), nil, store.Range{After: offset, Through: offset + 1}, watermark.Stamp{}, time.Now(), 0))
 		}
 		callCount := 0
 		Spill.Serve(leader, nil, nil, func(cluster.PartitionID) (*store.Store, error) {

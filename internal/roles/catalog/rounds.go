@@ -52,8 +52,10 @@ type Commit struct {
 	Runs [len(layout.ShardKinds)][]Run
 	// RowCount does not count link rows.
 	RowCount int64
-	// OldestArrival and NewestArrival bound the arrival of the rows, in cluster uptime.
+	// OldestArrival and NewestArrival bound the newest arrival of each source segment, in cluster uptime.
 	OldestArrival, NewestArrival time.Duration
+	// ArrivalLead is the time by which the oldest row precedes OldestArrival.
+	ArrivalLead time.Duration
 	// Stamp is the minimum of the stamps with which the holders have stored the runs.
 	Stamp watermark.Stamp
 	// Rules, unless 0, replaces Layout.Rules: the round takes the last rows that precede that version.
@@ -141,7 +143,7 @@ func CommitRound(input Input, commit *Commit) (*Delta, error) {
 
 // extendPeriod makes the wall times of window cover the rows of commit, which window does not count yet.
 func (i *Input) extendPeriod(window *layout.Window, commit *Commit) {
-	round := layout.Window{OldestArrival: commit.OldestArrival, NewestArrival: commit.NewestArrival}
+	round := layout.Window{OldestArrival: commit.OldestArrival - commit.ArrivalLead, NewestArrival: commit.NewestArrival}
 	oldest, newest := round.GetPeriod(i.UptimeOrigin)
 	extend := func(otherOldest, otherNewest int64) {
 		oldest, newest = min(oldest, otherOldest), max(newest, otherNewest)

@@ -284,7 +284,7 @@ func (c *testCluster) cutPartition(ctx context.Context, id cluster.PartitionID, 
 	builder.Add(uncut.rows)
 	for _, n := range c.nodes {
 		if replica := n.replicas[id]; replica != nil && uncut.offsets.Through > uncut.offsets.After {
-			require.NoError(c.t, replica.Build(context.WithoutCancel(ctx), builder, uncut.offsets, uncut.stamp, uncut.arrival))
+			require.NoError(c.t, replica.Build(context.WithoutCancel(ctx), builder, uncut.offsets, uncut.stamp, uncut.arrival, 0))
 		}
 	}
 	return uncut.offsets.Through, nil

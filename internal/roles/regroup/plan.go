@@ -53,6 +53,8 @@ type plan struct {
 	partCount                    int
 	rowCount, sizeBytes          int64
 	oldestArrival, newestArrival time.Duration
+	// oldestRowArrival is that of the oldest row, whereas oldestArrival counts each row with the newest of its segment.
+	oldestRowArrival time.Duration
 	// omitsOwners is set if the round has no lookahead, or rows before a rule change remain. Its rows then get no owners, and its link rows late markers.
 	omitsOwners bool
 	// limitUsage is the weight of the round, or of one source, over its limit.
@@ -86,7 +88,7 @@ func (i *planInput) computeMaxTotalWeight() int64 {
 
 // planRound takes due parts in the order of their arrival, until a limit is reached. It does no I/O.
 func planRound(input *planInput) (*plan, error) {
-	p := &plan{ranges: make([]sourceRange, len(input.frontier)), orders: make([]time.Duration, len(input.frontier)), oldestArrival: math.MaxInt64}
+	p := &plan{ranges: make([]sourceRange, len(input.frontier)), orders: make([]time.Duration, len(input.frontier)), oldestArrival: math.MaxInt64, oldestRowArrival: math.MaxInt64}
 	p.wholeOrders = make([]time.Duration, len(input.frontier))
 	if err := p.selectSources(input); err != nil {
 		return nil, err
@@ -156,6 +158,7 @@ func (p *plan) addPart(partition int, added *part) {
 	p.ranges[partition].RowCount += added.RowCount
 	p.partCount, p.rowCount, p.sizeBytes = p.partCount+1, p.rowCount+added.RowCount, p.sizeBytes+added.SizeBytes
 	p.oldestArrival, p.newestArrival = min(p.oldestArrival, added.Arrival), max(p.newestArrival, added.Arrival)
+	p.oldestRowArrival = min(p.oldestRowArrival, max(added.Arrival-added.ArrivalSpan, 0))
 	if !added.HasRemainder {
 		p.wholeOrders[partition] = added.Order
 	}

@@ -338,7 +338,7 @@ func (r *replica) crossGap(ctx context.Context, placement *cluster.Partition) er
 		arrival = time.Unix(0, int64(parts[len(parts)-1].Arrival))
 	}
 	snapshot.Release()
-	return r.store.Build(ctx, nil, store.Range{After: through, Through: placement.GapThrough}, watermark.Stamp{}, arrival)
+	return r.store.Build(ctx, nil, store.Range{After: through, Through: placement.GapThrough}, watermark.Stamp{}, arrival, 0)
 }
 
 // canTakeSegment reports whether the disk has space for a further segment. A round frees its input only

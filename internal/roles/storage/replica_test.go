@@ -89,7 +89,7 @@ func TestLogRecoveryIsCrossedWithTheRecordsOfAJoiningPeer(t *testing.T) {
 		require.NoError(t, err)
 		builder := build.NewBuilder()
 		builder.Add([]record.Row{{Signal: record.Logs, Time: 1, Position: record.Position{Offset: through}}})
-		require.NoError(t, donor.Build(t.Context(), builder, store.Range{Through: through}, watermark.Stamp{}, time.Now()))
+		require.NoError(t, donor.Build(t.Context(), builder, store.Range{Through: through}, watermark.Stamp{}, time.Now(), 0))
 		kind.Serve(peer.Transport, peer.Layouts, nil, func(cluster.PartitionID) (*store.Store, error) { return donor, nil })
 	}
 	partitionrpc.PollMethod.Handle(peer.Transport, func(context.Context, cluster.NodeID, *partitionrpc.PollRequest) (*partitionrpc.PollResponse, error) {

@@ -38,7 +38,7 @@ func TestBacklogLeavesSpaceForRounds(t *testing.T) {
 	for offset := range uint64(4) {
 		builder := build.NewBuilder()
 		builder.Add([]record.Row{{Signal: record.Logs, Time: 1, Position: record.Position{Offset: offset + 1}}})
-		require.NoError(t, segments.Build(t.Context(), builder, store.Range{After: offset, Through: offset + 1}, watermark.Stamp{}, time.Unix(60*int64(offset+1), 0)))
+		require.NoError(t, segments.Build(t.Context(), builder, store.Range{After: offset, Through: offset + 1}, watermark.Stamp{}, time.Unix(60*int64(offset+1), 0), 0))
 	}
 	for name, test := range map[string]struct {
 		availablePercent, frontier uint64

@@ -3,6 +3,7 @@ package segment
 import (
 	"encoding/binary"
 	"math"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -40,8 +41,22 @@ type Metadata struct {
 	Stamp watermark.Stamp
 	// Arrival is the newest arrival time of a row, in Unix nanoseconds.
 	Arrival int64
+	// ArrivalSpan is the time from the oldest arrival of a row to Arrival. It is 0 in versions 1 and 2, and not maintained in a shard.
+	ArrivalSpan time.Duration
 	// Level is 0 for a built segment, else 1 more than the highest level merged into it.
 	Level uint32
+}
+
+// CombineArrivals returns metadata with offsets, and with arrival times that cover those of inputs.
+func CombineArrivals(offsets Range, inputs []Metadata) Metadata {
+	combined := Metadata{Offsets: offsets}
+	for _, input := range inputs {
+		combined.Arrival = max(combined.Arrival, input.Arrival)
+	}
+	for _, input := range inputs {
+		combined.ArrivalSpan = max(combined.ArrivalSpan, time.Duration(combined.Arrival-input.Arrival)+input.ArrivalSpan)
+	}
+	return combined
 }
 
 // SignalSummary describes the rows of one signal.
@@ -104,7 +119,7 @@ type Header struct {
 const (
 	Version1HeaderBytes = frame.HeaderBytes + 44 + 28 + 3*32 + 25*12 + 3*4
 	Version2HeaderBytes = Version1HeaderBytes + 32 + 12 + 4 + 1 + 3*52 + 2*12 + 1 + 1 + 1
-	HeaderBytes         = Version2HeaderBytes + FilteredSignalCount*12
+	HeaderBytes         = Version2HeaderBytes + FilteredSignalCount*12 + 8
 )
 
 // GetFrameBytes returns the offset of the first byte after h.
@@ -120,7 +135,7 @@ func (h *Header) GetFrameBytes() int64 {
 // listFields returns the fields of h in stored order.
 func (h *Header) listFields() []any {
 	fields := []any{
-		&h.Metadata, &h.SizeBytes, &h.DictionaryBytes, &h.IndexKeyCheck, &h.TraceShift, h.Signals[:len(record.Signals)],
+		&h.Offsets, &h.Stamp, &h.Arrival, &h.Level, &h.SizeBytes, &h.DictionaryBytes, &h.IndexKeyCheck, &h.TraceShift, h.Signals[:len(record.Signals)],
 		&h.Pages, &h.SubjectIndex, &h.TraceIndex, &h.Dictionaries, &h.Counts,
 	}
 	if h.IsVersion1 {
@@ -130,7 +145,7 @@ func (h *Header) listFields() []any {
 	if h.IsVersion2 {
 		return fields
 	}
-	return append(fields, &h.Filters)
+	return append(fields, &h.Filters, &h.ArrivalSpan)
 }
 
 // EncodeFrame returns h as it is stored at offset 0.

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	transferFrameBytes = frame.HeaderBytes + 44
+	transferFrameBytes = frame.HeaderBytes + 52
 )
 
 // NewStreamWriter starts a transfer stream for a segment with metadata.

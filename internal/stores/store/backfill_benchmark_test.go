@@ -34,7 +34,7 @@ func loadAliasStore(b *testing.B, aliasInterval int) *benchmarkStore {
 			}
 			builder.Add(rows)
 		}
-		require.NoError(b, s.Build(b.Context(), builder, Range{After: s.Status().Through, Through: s.source.offset}, view.Stamp(), testEpoch))
+		require.NoError(b, s.Build(b.Context(), builder, Range{After: s.Status().Through, Through: s.source.offset}, view.Stamp(), testEpoch, 0))
 	}
 	waitForStatus(b, s.Store, func(current Status) bool { return current.PendingCompactionBytes == 0 })
 	require.NoError(b, s.collector.collectGarbage())

@@ -114,7 +114,7 @@ func loadBenchmarkStore(b *testing.B) *benchmarkStore {
 		}
 		s.rowCount += builder.RowCount()
 		measure(&buildTime, func() {
-			require.NoError(b, spill.Build(context.Background(), builder, Range{After: spill.Status().Through, Through: s.source.offset}, view.Stamp(), testEpoch))
+			require.NoError(b, spill.Build(context.Background(), builder, Range{After: spill.Status().Through, Through: s.source.offset}, view.Stamp(), testEpoch, 0))
 		})
 		measure(&transferTime, func() {
 			copySegments(b, spill, s.Store)

@@ -19,7 +19,7 @@ const (
 )
 
 // buildPendingFile writes the rows of builder to a pending file, as Store.Build describes. pace may be nil.
-func (c *Chain) buildPendingFile(ctx context.Context, builder *build.Builder, offsets Range, stamp watermark.Stamp, arrival time.Time, lifetime build.Lifetime, pace *pacer) (d *pendingFile, err error) {
+func (c *Chain) buildPendingFile(ctx context.Context, builder *build.Builder, offsets Range, stamp watermark.Stamp, arrival time.Time, arrivalSpan time.Duration, lifetime build.Lifetime, pace *pacer) (d *pendingFile, err error) {
 	s := c.set
 	var view *tombstone.View
 	var result watermark.Stamp
@@ -41,7 +41,7 @@ func (c *Chain) buildPendingFile(ctx context.Context, builder *build.Builder, of
 	if arrival.IsZero() {
 		arrival = s.env.Now()
 	}
-	metadata := segment.Metadata{Offsets: offsets, Stamp: result, Arrival: arrival.UnixNano()}
+	metadata := segment.Metadata{Offsets: offsets, Stamp: result, Arrival: arrival.UnixNano(), ArrivalSpan: arrivalSpan}
 	err = s.pending.encodeFile(ctx, d, lifetime, pace, metadata, func(writer *build.Writer) error {
 		for hasRows := builder != nil; hasRows; {
 			err := c.addBuilder(ctx, writer, builder, offsets, stamp, view)

@@ -147,7 +147,7 @@ func openStore(t testing.TB, fs vfs.FS, l *ledger, config Config, options Option
 func buildRows(s *Store, rows []record.Row, through uint64, stamp watermark.Stamp) error {
 	builder := build.NewBuilder()
 	builder.Add(rows)
-	return s.Build(context.Background(), builder, Range{After: s.Status().Through, Through: through}, stamp, time.Now())
+	return s.Build(context.Background(), builder, Range{After: s.Status().Through, Through: through}, stamp, time.Now(), 0)
 }
 
 // appendSegments builds segmentCount segments and returns their rows.

@@ -29,12 +29,21 @@ func listGenerations(entries []*entry) []uint64 {
 
 // combineMetadata returns the metadata of a merge of inputs, without a stamp.
 func combineMetadata(inputs []*entry) segment.Metadata {
-	metadata := segment.Metadata{Offsets: getOffsets(inputs)}
+	metadata := segment.CombineArrivals(getOffsets(inputs), listMetadata(inputs))
 	for _, e := range inputs {
-		header := e.file.Header()
-		metadata.Arrival, metadata.Level = max(metadata.Arrival, header.Arrival), max(metadata.Level, header.Level+1)
+		metadata.Level = max(metadata.Level, e.file.Header().Level+1)
 	}
 	return metadata
+}
+
+// listMetadata omits the entries without a header.
+func listMetadata(entries []*entry) (listed []segment.Metadata) {
+	for _, e := range entries {
+		if e.file != nil {
+			listed = append(listed, e.file.Header().Metadata)
+		}
+	}
+	return listed
 }
 
 // merge replaces the pinned inputs with one segment, which inherits their stamp. If their large

@@ -18,7 +18,7 @@ func TestBuildUnderNewerRulesReportsProgress(t *testing.T) {
 		builder.Add(rows)
 		builder.Pace = func() { callCount++ }
 		f.ledger.extendRules(subject.KeyRule{Key: "unused.id"})
-		require.NoError(t, f.Build(t.Context(), builder, Range{Through: f.source.offset}, view.Stamp(), time.Now()))
+		require.NoError(t, f.Build(t.Context(), builder, Range{Through: f.source.offset}, view.Stamp(), time.Now(), 0))
 		if expected := len(rows) / reindexPaceRowCount; callCount < max(expected, 1) {
 			t.Fatalf("Pace was called %d times, expected at least %d", callCount, expected)
 		}

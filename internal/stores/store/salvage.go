@@ -48,16 +48,6 @@ func (s *Set) openForSalvage(e *entry) (file *segment.File, release func(), err 
 	return file, func() { _ = file.Close() }, err // The file is only read.
 }
 
-// findNewestArrival returns 0 if none of entries has a header.
-func findNewestArrival(entries []*entry) (arrival int64) {
-	for _, e := range entries {
-		if e.file != nil {
-			arrival = max(arrival, e.file.Header().Arrival)
-		}
-	}
-	return arrival
-}
-
 // SendReadable writes to w one segment for offsets, scrubbed to at least minimum, with the
 // rows that the chain can read. They may be none. A salvage.DamageReport in JSON follows it.
 func (c *Chain) SendReadable(ctx context.Context, w io.Writer, offsets Range, minimum watermark.Stamp) error {
@@ -71,7 +61,7 @@ func (c *Chain) SendReadable(ctx context.Context, w io.Writer, offsets Range, mi
 		return err
 	}
 	var report salvage.DamageReport
-	metadata := segment.Metadata{Offsets: offsets, Arrival: findNewestArrival(entries)}
+	metadata := segment.CombineArrivals(offsets, listMetadata(entries))
 	err = c.sendRows(ctx, w, view, metadata, func(visit func(*record.Row) error) error {
 		for _, e := range entries {
 			file, release, err := c.set.openForSalvage(e)
@@ -123,7 +113,7 @@ func (c *Chain) Salvage(ctx context.Context, corrupt Range, sources []OpenStream
 		defer release()
 		damaged = file
 	}
-	metadata := segment.Metadata{Offsets: corrupt, Arrival: findNewestArrival(entries)}
+	inputs := listMetadata(entries)
 	result := SalvageResult{SourceErrors: make([]error, len(sources))}
 	var copies []salvage.Copy
 	for index, open := range sources {
@@ -134,11 +124,13 @@ func (c *Chain) Salvage(ctx context.Context, corrupt Range, sources []OpenStream
 		defer c.set.pending.finishFile(d)
 		header := d.file.Header()
 		copies = append(copies, salvage.Copy{Rows: d.file, Report: report})
-		minimum, metadata.Arrival = minimum.Max(header.Stamp), max(metadata.Arrival, header.Arrival)
+		minimum, inputs = minimum.Max(header.Stamp), append(inputs, header.Metadata)
 	}
+	metadata := segment.CombineArrivals(corrupt, inputs)
 	linkArrival := time.Duration(metadata.Arrival)
 	if metadata.Arrival == 0 {
 		metadata.Arrival = c.set.env.Now().UnixNano()
+		metadata.ArrivalSpan = time.Duration(metadata.Arrival)
 	}
 	view, err := c.set.waitForStamp(ctx, minimum.Max(c.set.Floor()))
 	if err != nil {

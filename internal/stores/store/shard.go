@@ -88,7 +88,7 @@ func (c *Chain) installLocked(entries ...*entry) {
 // shard has a later committed round, or the run of this attempt or a higher one.
 func (c Shard) BuildRun(ctx context.Context, builder *build.Builder, rounds Range, stamp watermark.Stamp, arrival time.Time) (SegmentInfo, error) {
 	return c.addRun(ctx, rounds, func(ctx context.Context) (*pendingFile, error) {
-		return c.buildPendingFile(ctx, builder, rounds, stamp, arrival, build.UntilMerge, nil)
+		return c.buildPendingFile(ctx, builder, rounds, stamp, arrival, 0, build.UntilMerge, nil)
 	})
 }
 

@@ -20,6 +20,8 @@ type Part struct {
 	SizeBytes int64 `json:"size_bytes"`
 	// Arrival is that of the newest row of the segment, in cluster uptime.
 	Arrival time.Duration `json:"arrival"`
+	// ArrivalSpan is that of segment.Metadata.
+	ArrivalSpan time.Duration `json:"arrival_span"`
 }
 
 // ListParts returns a Part for each segment after offset, up to the first corrupt or missing one.
@@ -34,7 +36,7 @@ func (s *Snapshot) ListParts(offset uint64) (parts []Part) {
 			break
 		}
 		header := e.file.Header()
-		part := Part{Offsets: offsets, RowCount: header.RowCount(), SizeBytes: header.SizeBytes, Arrival: time.Duration(header.Arrival)}
+		part := Part{Offsets: offsets, RowCount: header.RowCount(), SizeBytes: header.SizeBytes, Arrival: time.Duration(header.Arrival), ArrivalSpan: header.ArrivalSpan}
 		for _, size := range header.DictionaryBytes {
 			part.SizeBytes += int64(size)
 		}
@@ -50,7 +52,7 @@ func (s *Snapshot) DividePart(part Part, divisor int) (parts []Part, err error) 
 		samples, err := e.file.SampleOffsets(samplePageCount)
 		sampleCount, count := int64(max(len(samples), 1)), int64(0)
 		appendPart := func(through uint64) {
-			parts = append(parts, Part{Range{After: offsets.After, Through: through}, part.RowCount * count / sampleCount, part.SizeBytes * count / sampleCount, part.Arrival})
+			parts = append(parts, Part{Range{After: offsets.After, Through: through}, part.RowCount * count / sampleCount, part.SizeBytes * count / sampleCount, part.Arrival, part.ArrivalSpan})
 			offsets.After, count = through, 0
 		}
 		for index, offset := range samples {

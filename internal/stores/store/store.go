@@ -82,9 +82,9 @@ func (s *Store) Status() Status {
 // Build appends the rows of builder as the segment of offsets, durably on return.
 // offsets.After must equal Through, else the error is status.OutOfRange. The rows
 // are filtered, and their Subjects computed, at least to stamp; Build drops those
-// that the tombstone set matches now. arrival is the newest arrival time of a row.
-// builder may be nil, and keeps its rows.
-func (s *Store) Build(ctx context.Context, builder *build.Builder, offsets Range, stamp watermark.Stamp, arrival time.Time) error {
+// that the tombstone set matches now. arrival is the newest arrival time of a row,
+// and arrivalSpan the time since the oldest. builder may be nil, and keeps its rows.
+func (s *Store) Build(ctx context.Context, builder *build.Builder, offsets Range, stamp watermark.Stamp, arrival time.Time, arrivalSpan time.Duration) error {
 	if err := s.checkAppend(offsets); err != nil {
 		return err
 	}
@@ -92,7 +92,7 @@ func (s *Store) Build(ctx context.Context, builder *build.Builder, offsets Range
 		s.manager.lastBuildTime.Store(new(time.Now()))
 	}
 	return s.appendPendingFile(ctx, func(ctx context.Context) (*pendingFile, error) {
-		return s.buildPendingFile(ctx, builder, offsets, stamp, arrival, s.predictLifetime(), s.newBuildPacer())
+		return s.buildPendingFile(ctx, builder, offsets, stamp, arrival, arrivalSpan, s.predictLifetime(), s.newBuildPacer())
 	})
 }
 

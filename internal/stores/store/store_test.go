@@ -234,7 +234,7 @@ func TestOffsetsOutsideTheChainAreRefused(t *testing.T) {
 			requireCode(t, f.Send(context.Background(), io.Discard, offsets, watermark.Stamp{}), status.OutOfRange)
 		}
 		for _, offsets := range []Range{{After: 5, Through: 9}, {After: 7, Through: 9}, {After: 6, Through: 6}} {
-			requireCode(t, f.Build(context.Background(), nil, offsets, watermark.Stamp{}, time.Now()), status.OutOfRange)
+			requireCode(t, f.Build(context.Background(), nil, offsets, watermark.Stamp{}, time.Now(), 0), status.OutOfRange)
 		}
 		require.NoError(t, f.DropThrough(20))
 		current := openStore(t, f.fs.CrashClone(vfs.CrashCloneCfg{}), f.ledger, Config{}, Options{}).Status()
@@ -456,7 +456,7 @@ func TestRetentionIgnoresUnknownTimes(t *testing.T) {
 	}
 	runWithStore(t, Config{}, Options{Retention: settings.Fixed(time.Hour), GetExpiryTime: getExpiryTime}, func(t *testing.T, f *fixture) {
 		for index, arrival := range []time.Time{time.Now().AddDate(1, 0, 0), time.Now()} {
-			if err := f.Build(t.Context(), nil, Range{After: uint64(index), Through: uint64(index + 1)}, f.Floor(), arrival); err != nil {
+			if err := f.Build(t.Context(), nil, Range{After: uint64(index), Through: uint64(index + 1)}, f.Floor(), arrival, 0); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -6,10 +6,10 @@ import (
 	"github.com/torvik/tombline/client"
 )
 
-// SentBatch is a batch of a scenario. Its records count with the newest arrival of their segment, which is between SentAt and CutBy.
+// SentBatch is a batch of a scenario. Its records have arrived between SentAt and AcknowledgedAt.
 type SentBatch struct {
-	Position      string
-	SentAt, CutBy time.Time
+	Position               string
+	SentAt, AcknowledgedAt time.Time
 }
 
 // BoundReportedLoss returns how many of the recordCount records of b recoveries can have given up. A loss counts
@@ -31,7 +31,7 @@ func (b SentBatch) BoundReportedLoss(recoveries []client.Recovery, recordCount u
 			lostCount += uint64(*damaged.MaxLostRecordCount)
 		}
 		for _, loss := range recovery.WindowLosses {
-			if b.CutBy.Before(loss.OldestArrival) || b.SentAt.After(loss.NewestArrival) {
+			if b.AcknowledgedAt.Before(loss.OldestArrival) || b.SentAt.After(loss.NewestArrival) {
 				continue
 			}
 			// The estimate of a lost row shard is a mean. One shard can have every record of b.

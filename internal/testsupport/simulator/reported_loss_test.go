@@ -8,7 +8,7 @@ import (
 )
 
 func TestReportedLossCoversOnlyItsOffsetsWindowsAndCounts(t *testing.T) {
-	batch := SentBatch{Position: "0:10", SentAt: time.Unix(100, 0), CutBy: time.Unix(101, 0)}
+	batch := SentBatch{Position: "0:10", SentAt: time.Unix(100, 0), AcknowledgedAt: time.Unix(101, 0)}
 	during := client.WindowPeriod{OldestArrival: time.Unix(90, 0), NewestArrival: time.Unix(110, 0)}
 	later := client.WindowPeriod{OldestArrival: time.Unix(110, 0), NewestArrival: time.Unix(120, 0)}
 	for _, test := range []struct {

@@ -189,7 +189,7 @@ func (c *testCluster) appendSegment(id copyID, through uint64, rows []record.Row
 	}
 	builder.Add(rows)
 	offsets := store.Range{After: c.copies[id].Status().Through, Through: through}
-	require.NoError(c.t, c.copies[id].Build(context.Background(), builder, offsets, watermark.Stamp{}, time.Now()))
+	require.NoError(c.t, c.copies[id].Build(context.Background(), builder, offsets, watermark.Stamp{}, time.Now(), 0))
 }
 
 // cutSegment adds rows to the spill of a partition and to the storage replicas on storageNodes.

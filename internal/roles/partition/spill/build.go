@@ -45,7 +45,7 @@ func (w *Writer) buildSegment(ctx context.Context, cutRange *state.Range) error 
 	offsets.After = max(offsets.After, w.Store.Status().Through)
 	// Only a seed that was rolled back can have missed link tombstones that have expired. No filter could find their records.
 	if isInherited := len(cutRange.Batches) > 0 && partitionrpc.GetRecoveryCount(cutRange.Batches[0].Offset) < w.log.RecoveryCount; isInherited && cutRange.Filtered.Sequence < view.ExpiredLinkSequence() {
-		return w.Store.Build(ctx, nil, offsets, cutRange.Filtered, time.Unix(int64(cutRange.ArrivalSeconds), 0))
+		return w.Store.Build(ctx, nil, offsets, cutRange.Filtered, time.Unix(int64(cutRange.ArrivalSeconds), 0), 0)
 	}
 	var batch batches.Linked
 	largeValueBytes := 0
@@ -76,5 +76,5 @@ func (w *Writer) buildSegment(ctx context.Context, cutRange *state.Range) error 
 			return err
 		}
 	}
-	return w.Store.Build(ctx, builder, offsets, cutRange.Filtered, time.Unix(int64(cutRange.ArrivalSeconds), 0))
+	return w.Store.Build(ctx, builder, offsets, cutRange.Filtered, time.Unix(int64(cutRange.ArrivalSeconds), 0), cutRange.GetArrivalSpan())
 }

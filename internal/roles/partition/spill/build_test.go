@@ -27,7 +27,7 @@ func TestRecoveredLogContinuesASpillThatIsAhead(t *testing.T) {
 	defer stores.Close()
 	spill, err := stores.Open("/spill", store.Options{Spill: true})
 	require.NoError(t, err)
-	require.NoError(t, spill.Build(t.Context(), nil, store.Range{Through: 39}, watermark.Stamp{}, time.Now()))
+	require.NoError(t, spill.Build(t.Context(), nil, store.Range{Through: 39}, watermark.Stamp{}, time.Now(), 0))
 
 	w := NewWriter(&raftlog.Log{Node: &raftlog.Node{Tombstones: tombstones, Stores: stores}}, nil, spill, nil)
 	// The payload is undecodable, so the build fails unless it skips the batch that the spill holds.

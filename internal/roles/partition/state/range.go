@@ -40,6 +40,15 @@ func (s *Range) appendBatch(offset uint64, decoded *logentry.Entry) {
 	s.ArrivalSeconds = max(s.ArrivalSeconds, decoded.Record.ArrivalSeconds)
 }
 
+// GetArrivalSpan returns the time from the oldest arrival of a batch to s.ArrivalSeconds.
+func (s *Range) GetArrivalSpan() time.Duration {
+	oldest := s.ArrivalSeconds
+	for index := range s.Batches {
+		oldest = min(oldest, s.Batches[index].ArrivalSeconds)
+	}
+	return time.Duration(s.ArrivalSeconds-oldest) * time.Second
+}
+
 // MeasureMemory returns the bytes of the entries of s and of its proposed rows.
 func (s *Range) MeasureMemory() int64 {
 	if s.Proposed == nil {

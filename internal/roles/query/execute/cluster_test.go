@@ -241,7 +241,7 @@ func (c *testCluster) storeRows(id cluster.PartitionID, rows []record.Row, repli
 		builder := build.NewBuilder()
 		builder.Add(rows)
 		offsets := store.Range{After: target.Status().Through, Through: c.offsets[id]}
-		require.NoError(c.t, target.Build(context.Background(), builder, offsets, watermark.Stamp{}, time.Now()))
+		require.NoError(c.t, target.Build(context.Background(), builder, offsets, watermark.Stamp{}, time.Now(), 0))
 	}
 }
 

@@ -101,7 +101,7 @@ func (n *benchmarkNode) loadPartition(b *testing.B, id cluster.PartitionID) {
 			}
 			builder.Add(batch.Rows)
 		}
-		require.NoError(b, n.storage[id].Build(context.Background(), builder, offsets, watermark.Stamp{}, testEpoch))
+		require.NoError(b, n.storage[id].Build(context.Background(), builder, offsets, watermark.Stamp{}, testEpoch, 0))
 		offsets.After = offsets.Through
 	}
 	for n.storage[id].Status().SegmentCount > *nodeSegmentCount/128+*nodeSegmentCount%128 {
