@@ -30,7 +30,7 @@ Arrivals still choose between waiting and omitting, so the second set of times f
 
 ## Cost
 
-Such a round sends fewer link rows than before, and writes a marker for each named trace. Its rows are clustered by their own subject or their trace, its named link rows stay for the retention, and an erasure needs a link tombstone for each of its traces in them. By calculation, an outage of an hour makes 0.14% of a month late links, where the [projection](../../docs/performance.md#day-30) assumes 1%.
+Such a round sends fewer link rows than before, and writes a marker for each named trace. Its rows are clustered by their own subject or their trace, its named link rows stay for the retention, and an erasure needs a link tombstone for each of its traces in them. By calculation, an outage of an hour makes 0.14% of a month late links, where the [projection](../measurements/figures-of-0.2.0.md#day-30) assumes 1%.
 
 ## Tests
 

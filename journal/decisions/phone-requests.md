@@ -80,7 +80,7 @@ At peak a request makes about 3.5 system calls, two of them reads, and half a co
 | Groups of up to 192, collected for 12 ms | +4.1% | +7.6%, +5.7% | Yes, with 120 (`99efb94`). The median answer at peak takes 37 ms instead of 35. |
 | Both, with `GOMAXPROCS` 2 | -3.9%, at 58% of the rate | | No |
 
-**Wrong guess:** that wake-ups were the gap. The scheduler and its monitor are 10% of the profile, and the write of the response alone is 9%. The rest of that profile bounds the designs that were not built: the idempotency lookup and table are 3%, rounds 10%, and first segments with their copies 7%. The result is [7,630](../../docs/performance.md#phones), or 131 µs, measured on `c4ce835` with its switches off. Removing all three entirely would leave 105.
+**Wrong guess:** that wake-ups were the gap. The scheduler and its monitor are 10% of the profile, and the write of the response alone is 9%. The rest of that profile bounds the designs that were not built: the idempotency lookup and table are 3%, rounds 10%, and first segments with their copies 7%. The result is 7,630, or 131 µs, measured on `c4ce835` with its switches off. Removing all three entirely would leave 105.
 
 ## TLS
 

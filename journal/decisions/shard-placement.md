@@ -57,7 +57,7 @@ One run on one shared machine: 3 collectors, 6 storage nodes, 300,000 records a 
 
 ## On separate machines
 
-One run each, under stock traffic, with three disks of twice the size. [performance.md](../../docs/performance.md#losing-a-storage-node) has the last two rows in full.
+One run each, under stock traffic, with three disks of twice the size. [The figures of 0.2.0](../measurements/figures-of-0.2.0.md#losing-a-storage-node) have the last two rows in full.
 
 | Storage nodes | Load | Lost | Rebuilt in | Failed attempts |
 |---|--:|--:|--:|--:|

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Every figure came from a store that was minutes old. Torvik's has 8.8 × 10¹² rows, which no test machine holds. [load-tools.md](../../docs/internals/load-tools.md#day30) describes the command and [performance.md](../../docs/performance.md#day-30) has its results. This entry has the model, the competing designs and the mistakes.
+Every figure came from a store that was minutes old. Torvik's has 8.8 × 10¹² rows, which no test machine holds. [load-tools.md](../../docs/internals/load-tools.md#day30) describes the command and [the figures of 0.2.0](figures-of-0.2.0.md#day-30) have its first results. This entry has the model, the competing designs and the mistakes.
 
 All times are from a 32-vCPU EPYC guest that other work kept at a load average of 25 to 170. CPU times there are a quarter or more above those of an idle machine, and waits for the disk far more.
 

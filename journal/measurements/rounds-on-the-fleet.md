@@ -71,7 +71,7 @@ The priority was measured with a core for each storage node, which other program
 
 ## The slowest node sets the pace
 
-f8cba4b at 3.1M records/s, which is 3.41M rows/s, with the load of [performance.md](../../docs/performance.md#scaling).
+f8cba4b at 3.1M records/s, which is 3.41M rows/s, with the load of [the figures of 0.2.0](figures-of-0.2.0.md#scaling).
 
 | Collectors and storage nodes | Rows/s within rounds | Requests over 100 ms, at the receiving node |
 |---|--:|--:|

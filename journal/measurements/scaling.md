@@ -1,6 +1,6 @@
 # Scaling
 
-The bottlenecks, in the order found. Unless stated, each figure is one run on one-core virtual machines whose network is a tunnel on the same core. `docs/performance.md` has the results; the comparisons below were not repeated three times.
+The bottlenecks, in the order found. Unless stated, each figure is one run on one-core virtual machines whose network is a tunnel on the same core. [The figures before regrouping](earlier-figures.md#scaling) have the results; the comparisons below were not repeated three times.
 
 ## 1. Controller CPU grows with the nodes
 
