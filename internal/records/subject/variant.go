@@ -2,6 +2,7 @@ package subject
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 	"strings"
 
@@ -14,27 +15,28 @@ import (
 // Variant holds the digest of an ID of which an identity may be a variant.
 type Variant struct{ Stem record.SubjectDigest }
 
-// maxStemCount bounds the digests of one value.
+// maxStemCount bounds the prefixes of one value that are digested. The elements of a list do not overlap, and need no bound.
 const maxStemCount = 16
 
 // ownerPrefixes precede an ID in the name of a channel or a cache key.
 var ownerPrefixes = [...]string{"user_", "user-", "user:"}
 
 // listStems returns the IDs of which value may be a variant.
-func (s *scanner) listStems(value []byte) (stems [][]byte) {
+func (s *scanner) listStems(value []byte) iter.Seq[[]byte] {
+	var stems [][]byte
 	if bytes.IndexByte(value, ',') >= 0 {
 		if end, mayBeList := skipGroupedNumber(value, 0, true); end == len(value) && !mayBeList {
-			return nil
+			return slices.Values(stems)
 		}
-		return bytes.SplitN(value, []byte(","), maxStemCount)
+		return bytes.SplitSeq(value, []byte(","))
 	}
 	if index := slices.IndexFunc(ownerPrefixes[:], func(prefix string) bool { return hasFoldedPrefixAt(value, 0, prefix) }); index >= 0 {
 		unprefixed := value[len(ownerPrefixes[index]):]
 		stems = appendUnsuffixed(append(stems, unprefixed), unprefixed)
 	}
-	return slices.DeleteFunc(appendUnsuffixed(stems, value), func(stem []byte) bool {
+	return slices.Values(slices.DeleteFunc(appendUnsuffixed(stems, value), func(stem []byte) bool {
 		return (len(stem) < minProseDigitCount || skipDigits(stem, 0) < len(stem)) && !isDistinctive(stem, &s.valueTokens)
-	})
+	}))
 }
 
 // appendUnsuffixed appends the prefixes of value that end before a suffix, from the shortest on.
@@ -54,7 +56,7 @@ func appendUnsuffixed(stems [][]byte, value []byte) [][]byte {
 // isAcceptedVariant reports whether s.acceptVariant returns true for a stem of value under a key of source. It calls that for each.
 func (s *scanner) isAcceptedVariant(source *pattern, value []byte) (isAccepted bool) {
 	var normalized []byte
-	for _, stem := range s.listStems(value) {
+	for stem := range s.listStems(value) {
 		s.hasVariant = true
 		for index := range source.digesters {
 			digester := &source.digesters[index]

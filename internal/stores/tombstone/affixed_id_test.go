@@ -1,6 +1,7 @@
 package tombstone
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -44,6 +45,27 @@ func TestAffixedIDKeepsNoRecordInTheTraceOfItsStem(t *testing.T) {
 	} {
 		if actual, err := view.CheckRow(makeMatchedLog(view, body, riders[1])); actual != expected || err != nil {
 			t.Errorf("CheckRow(%q) = %d, %v, expected %d", body, actual, err, expected)
+		}
+	}
+}
+
+// The elements differ in form, so the matcher reads each value as one identity, and not as a list of mentions.
+func TestCommaSeparatedValueWithTheErasedIDKeepsNoRecordOfItsTrace(t *testing.T) {
+	view, riders := eraseRiders(t, "48213007", "731")
+	for _, test := range []struct {
+		value      string
+		riderIndex int
+		expected   uint64
+	}{
+		{"48213007,gold", 0, 1}, {"gold,48213007", 0, 1}, {strings.Repeat("gold,", 200) + "48213007", 0, 1},
+		{"gold,48213008", 0, 0}, {"gold,731", 0, 0}, {"gold,731", 1, 2}, {"731,000", 1, 0},
+	} {
+		body := `{"user.id":"` + test.value + `"}`
+		if actual, err := view.CheckRow(makeMatchedLog(view, body)); actual != 0 || err != nil {
+			t.Errorf("CheckRow(%q) = %d, %v without an owner, expected 0", body, actual, err)
+		}
+		if actual, err := view.CheckRow(makeMatchedLog(view, body, riders[test.riderIndex])); actual != test.expected || err != nil {
+			t.Errorf("CheckRow(%q) = %d, %v in the trace of rider %d, expected %d", body, actual, err, test.riderIndex, test.expected)
 		}
 	}
 }
