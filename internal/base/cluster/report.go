@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/diskspace"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 )
 
@@ -84,8 +85,8 @@ type ReplicaReport struct {
 	// DroppedThrough is the offset through which the replica has no segment and will get none.
 	DroppedThrough uint64 `json:"dropped_through,omitempty"`
 	// LastTerm and LastIndex identify the last entry of a log replica.
-	LastTerm  uint64 `json:"last_term,omitempty"`
-	LastIndex uint64 `json:"last_index,omitempty"`
+	LastTerm  uint64       `json:"last_term,omitempty"`
+	LastIndex logpos.Index `json:"last_index,omitempty"`
 	// Voters is the Raft configuration that a log replica has applied, and
 	// RecoveryCount the Partition.LogRecoveryCount that it runs under.
 	Voters        []Epoch `json:"voters,omitempty"`

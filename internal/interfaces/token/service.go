@@ -111,7 +111,7 @@ func addRevocation(tx *control.Tx, id ID) {
 
 // changeVersion takes a random number: the log index alone could repeat after a recovery of the control group.
 func changeVersion(tx *control.Tx, random uint64) {
-	tx.Set([]byte(versionKey), binary.BigEndian.AppendUint64(nil, random^tx.Index()))
+	tx.Set([]byte(versionKey), binary.BigEndian.AppendUint64(nil, random^uint64(tx.Index())))
 }
 
 func listTokens(reader control.Reader, _ *struct{}) (*listResponse, error) {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -105,7 +106,7 @@ func isRejection(err error) bool {
 }
 
 // commitBatch needs no fsync: after a crash the Raft log supplies what is lost.
-func (g *Group) commitBatch(batch *pebble.Batch, index uint64) error {
+func (g *Group) commitBatch(batch *pebble.Batch, index logpos.Index) error {
 	if err := batch.Set([]byte(appliedKey), encodeAppliedIndex(index), nil); err != nil {
 		return err
 	}
@@ -114,7 +115,7 @@ func (g *Group) commitBatch(batch *pebble.Batch, index uint64) error {
 }
 
 // Restore only checks the state: PrepareSnapshot has installed it already.
-func (g stateMachine) Restore(index uint64, _ []byte) error {
+func (g stateMachine) Restore(index logpos.Index, _ []byte) error {
 	g.applyLock.AcquireUninterruptibly()
 	defer g.applyLock.Release()
 	if index > max(g.appliedIndex, multiraft.BootstrapIndex) {
@@ -124,7 +125,7 @@ func (g stateMachine) Restore(index uint64, _ []byte) error {
 	return nil
 }
 
-func (g stateMachine) PrepareSnapshot(ctx context.Context, from cluster.NodeID, index uint64, _ []byte) error {
+func (g stateMachine) PrepareSnapshot(ctx context.Context, from cluster.NodeID, index logpos.Index, _ []byte) error {
 	return g.fetchState(ctx, transport.To(from), index)
 }
 
@@ -140,7 +141,7 @@ func (g stateMachine) SetLeadership(term uint64, isLeader bool) {
 
 // checkpointList holds the newest checkpoints in ascending order.
 type checkpointList struct {
-	indexes      []uint64
+	indexes      []logpos.Index
 	pendingBytes int
 }
 
@@ -165,10 +166,10 @@ func (g *Group) requestCompactionLocked() {
 
 // chooseCompactionIndex returns the checkpoint to compact at, or 0 for none.
 // A compaction rewrites the entries that it keeps, so it must drop at least as many.
-func chooseCompactionIndex(checkpoints []uint64, compactedIndex, minActiveMatch uint64) uint64 {
+func chooseCompactionIndex(checkpoints []logpos.Index, compactedIndex, minActiveMatch logpos.Index) logpos.Index {
 	start, _ := slices.BinarySearch(checkpoints, compactedIndex+1)
 	checkpoints = checkpoints[start:]
-	var chosen uint64
+	var chosen logpos.Index
 	for position, index := range checkpoints {
 		keptCount := len(checkpoints) - 1 - position
 		isAllowed := keptCount >= maxCheckpointCount || keptCount >= minCheckpointCount && index <= minActiveMatch
@@ -190,7 +191,7 @@ func (g *Group) syncDatabase() error {
 
 func (g *Group) runCompactor() {
 	for {
-		var checkpoints []uint64
+		var checkpoints []logpos.Index
 		select {
 		case checkpoints = <-g.compactionRequests:
 		case <-g.ctx.Done():

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/replication/multiraft"
@@ -48,7 +49,7 @@ func BenchmarkBulkCommands(b *testing.B) {
 	g := openLoopbackGroup(b, transport.Config{LocalID: 1, Secret: secret})
 	store := RegisterCommand(g, "store", func(tx *Tx, request *digestList) (*struct{}, error) {
 		for position := range keyCount {
-			tx.Set(binary.BigEndian.AppendUint64([]byte("e/"), tx.Index()*keyCount+uint64(position)), request.data[16*position:][:16])
+			tx.Set(binary.BigEndian.AppendUint64([]byte("e/"), uint64(tx.Index()*keyCount+logpos.Index(position))), request.data[16*position:][:16])
 		}
 		return nil, nil
 	})
@@ -64,7 +65,7 @@ func BenchmarkBulkCommands(b *testing.B) {
 	}
 	receiver := openLoopbackGroup(b, transport.Config{LocalID: 2, Secret: secret, ResolveAddress: func(cluster.NodeID) (string, bool) { return g.transport.Address(), true }})
 	start := time.Now()
-	require.NoError(b, receiver.fetchState(b.Context(), transport.To(1), uint64(b.N)))
+	require.NoError(b, receiver.fetchState(b.Context(), transport.To(1), logpos.Index(b.N)))
 	b.ReportMetric(time.Since(start).Seconds(), "transfer-s")
 	b.ReportMetric(float64(maxLogBytes)/(1<<20), "max-log-MiB")
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/replication/multiraft"
@@ -53,7 +54,7 @@ func decodeCommandEntry(data []byte) (commandEntry, error) {
 // Tx is the transaction of one command. Its reads see its own writes.
 type Tx struct {
 	batch *pebble.Batch
-	index uint64
+	index logpos.Index
 	time  time.Time
 	hooks []func()
 	// storageError is a local fault, which other replicas do not share.
@@ -100,7 +101,7 @@ func (tx *Tx) checkKey(key []byte) bool {
 func (tx *Tx) Time() time.Time { return tx.time }
 
 // Index returns the log index of the command.
-func (tx *Tx) Index() uint64 { return tx.index }
+func (tx *Tx) Index() logpos.Index { return tx.index }
 
 // AfterCommit registers hook, which runs on every replica if the command
 // succeeds: after its writes are visible, and before the next command and the

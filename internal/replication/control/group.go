@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/multiraft"
@@ -68,11 +69,11 @@ type Group struct {
 
 	// applyLock is held while the database changes, and guards the fields below it.
 	applyLock    platform.Semaphore
-	appliedIndex uint64
+	appliedIndex logpos.Index
 	isHalted     atomic.Bool
 	checkpoints  checkpointList
 	// compactionRequests holds the newest list of checkpoints that is not handled yet.
-	compactionRequests chan []uint64
+	compactionRequests chan []logpos.Index
 
 	mutex    sync.Mutex
 	isClosed bool
@@ -96,7 +97,7 @@ type leadership struct {
 func Open(env platform.Env, host *multiraft.Host, t *transport.Transport, directory string) (*Group, error) {
 	// Larger memtables take more heap and file erasures no faster.
 	const memTableBytes = 8 << 20
-	var appliedIndex uint64
+	var appliedIndex logpos.Index
 	database, err := keystore.Open(env, env.FS.PathJoin(directory, stateDirectoryName), memTableBytes, func(database *keystore.Database) (err error) {
 		appliedIndex, err = readAppliedIndex(database)
 		return err
@@ -108,7 +109,7 @@ func Open(env platform.Env, host *multiraft.Host, t *transport.Transport, direct
 		env: env, host: host, transport: t, directory: directory, database: database, appliedIndex: appliedIndex,
 		maxTableBytes: defaultMaxTableBytes, checkpointBytes: defaultCheckpointBytes,
 		commands: map[string]applyFunction{}, started: make(chan struct{}), applyLock: platform.NewSemaphore(1),
-		compactionRequests: make(chan []uint64, 1), lastProposalID: platform.RandomUint64(), waiters: map[uint64]chan commandResult{},
+		compactionRequests: make(chan []logpos.Index, 1), lastProposalID: platform.RandomUint64(), waiters: map[uint64]chan commandResult{},
 	}
 	if err := env.FS.RemoveAll(g.getIncomingDirectory()); err != nil {
 		return nil, errors.Join(fmt.Errorf("open control state %s: %w", directory, err), database.Close())

@@ -23,6 +23,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/status"
@@ -426,10 +427,10 @@ func runRandomFaults(c *testCluster) {
 
 func TestChooseCompactionIndex(t *testing.T) {
 	var list checkpointList
-	for index := range uint64(100) {
+	for index := range logpos.Index(100) {
 		list.addEntry(multiraft.Entry{Index: index + 1}, entryOverheadBytes)
 	}
-	for minActiveMatch, expected := range map[uint64]uint64{math.MaxUint64: 100 - minCheckpointCount, 90: 90, 0: 100 - maxCheckpointCount} {
+	for minActiveMatch, expected := range map[logpos.Index]logpos.Index{math.MaxUint64: 100 - minCheckpointCount, 90: 90, 0: 100 - maxCheckpointCount} {
 		if actual := chooseCompactionIndex(list.indexes, 0, minActiveMatch); actual != expected {
 			t.Errorf("index for match %d is %d, expected %d", minActiveMatch, actual, expected)
 		}

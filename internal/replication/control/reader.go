@@ -7,6 +7,8 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 const (
@@ -111,18 +113,18 @@ func (g *Group) View(read func(Reader) error) error {
 	return read(pebbleReader{snapshot})
 }
 
-func encodeAppliedIndex(index uint64) []byte {
-	return binary.LittleEndian.AppendUint64([]byte{formatVersion}, index)
+func encodeAppliedIndex(index logpos.Index) []byte {
+	return binary.LittleEndian.AppendUint64([]byte{formatVersion}, uint64(index))
 }
 
-func decodeAppliedIndex(value []byte) (uint64, error) {
+func decodeAppliedIndex(value []byte) (logpos.Index, error) {
 	if len(value) != 9 || value[0] != formatVersion {
 		return 0, fmt.Errorf("applied index of %d bytes is not of format version %d", len(value), formatVersion)
 	}
-	return binary.LittleEndian.Uint64(value[1:]), nil
+	return logpos.Index(binary.LittleEndian.Uint64(value[1:])), nil
 }
 
-func readAppliedIndex(database pebble.Reader) (uint64, error) {
+func readAppliedIndex(database pebble.Reader) (logpos.Index, error) {
 	value, found, err := pebbleReader{database}.Get([]byte(appliedKey))
 	if !found || err != nil {
 		return 0, err

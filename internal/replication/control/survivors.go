@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/multiraft"
@@ -37,7 +38,7 @@ func (g *Group) handleProgress(context.Context, cluster.NodeID, *struct{}) (*pro
 	}
 	raftStatus := g.Raft().Status()
 	starts, err := g.Raft().ListTermStarts()
-	response := &progressResponse{Node: g.transport.LocalID(), RecoveryCount: raftStatus.RecoveryCount, LastIndex: raftStatus.LastIndex, TermStarts: starts}
+	response := &progressResponse{Node: g.transport.LocalID(), RecoveryCount: raftStatus.RecoveryCount, LastIndex: uint64(raftStatus.LastIndex), TermStarts: starts}
 	for _, id := range slices.Concat(raftStatus.Voters, raftStatus.Learners) {
 		member := transport.To(cluster.NodeID(id))
 		member.Address, _ = g.transport.ResolveAddress(member) // The caller resolves an empty address itself.
@@ -120,7 +121,7 @@ func (g *Group) replaceLog(ctx context.Context, log *wal.Log, state wal.State, s
 	if err != nil {
 		return content, err
 	}
-	if err := g.fetchState(ctx, source, content.Snapshot.GetMetadata().GetIndex()); err != nil {
+	if err := g.fetchState(ctx, source, logpos.Index(content.Snapshot.GetMetadata().GetIndex())); err != nil {
 		return content, err
 	}
 	if state.Term >= content.State.Term {

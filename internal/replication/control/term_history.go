@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"slices"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/replication/multiraft"
 )
 
@@ -21,12 +22,12 @@ func (stateMachine) ListTermStarts(snapshotData []byte) (starts []multiraft.Term
 }
 
 // compactLog compacts the Raft log through index. The snapshot keeps the terms of those entries.
-func (g *Group) compactLog(index uint64) error {
+func (g *Group) compactLog(index logpos.Index) error {
 	starts, err := g.Raft().ListTermStarts()
 	if err != nil {
 		return err
 	}
-	starts = slices.DeleteFunc(starts, func(start multiraft.TermStart) bool { return start.Index > index })
+	starts = slices.DeleteFunc(starts, func(start multiraft.TermStart) bool { return start.Index > uint64(index) })
 	data, _ := json.Marshal(starts[max(len(starts)-maxSnapshotTermCount, 0):]) // It holds only numbers.
 	return g.Raft().Compact(index, data)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -113,7 +114,7 @@ func convertEOF(err error) error {
 }
 
 // fetchState replaces the state with that of node from, unless it covers minIndex already.
-func (g *Group) fetchState(ctx context.Context, from transport.Target, minIndex uint64) error {
+func (g *Group) fetchState(ctx context.Context, from transport.Target, minIndex logpos.Index) error {
 	if applied, err := readAppliedIndex(g.database); err != nil || minIndex <= max(applied, multiraft.BootstrapIndex) {
 		// The log is about to be replaced, so the state must not be lost with it.
 		return errors.Join(err, g.syncDatabase())
@@ -140,7 +141,7 @@ func (g *Group) fetchState(ctx context.Context, from transport.Target, minIndex 
 
 // writeTables stores stream as tables. Each deletes the old keys of its range,
 // and the ranges together cover every key.
-func (g *Group) writeTables(stream io.Reader) (appliedIndex uint64, paths []string, err error) {
+func (g *Group) writeTables(stream io.Reader) (appliedIndex logpos.Index, paths []string, err error) {
 	pairs := &pairReader{source: bufio.NewReaderSize(stream, streamBufferBytes)}
 	if err := pairs.readPair(); err != nil {
 		return 0, nil, convertEOF(err)
@@ -190,7 +191,7 @@ func (g *Group) writeTable(path string, pairs *pairReader) (isLast bool, err err
 }
 
 // installTables replaces the state in one atomic and durable ingestion.
-func (g *Group) installTables(ctx context.Context, index uint64, paths []string) error {
+func (g *Group) installTables(ctx context.Context, index logpos.Index, paths []string) error {
 	g.applyLock.AcquireUninterruptibly()
 	defer g.applyLock.Release()
 	if g.isHalted.Load() {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -23,7 +24,7 @@ import (
 type latencyMachine struct {
 	start      time.Time
 	leaderTerm atomic.Uint64
-	boundaries chan uint64
+	boundaries chan logpos.Index
 	mutex      sync.Mutex
 	latencies  []time.Duration
 }
@@ -48,8 +49,8 @@ func (m *latencyMachine) getSortedLatencies() []time.Duration {
 	return slices.Sorted(slices.Values(m.latencies))
 }
 
-func (*latencyMachine) Restore(uint64, []byte) error { return nil }
-func (*latencyMachine) PrepareSnapshot(context.Context, cluster.NodeID, uint64, []byte) error {
+func (*latencyMachine) Restore(logpos.Index, []byte) error { return nil }
+func (*latencyMachine) PrepareSnapshot(context.Context, cluster.NodeID, logpos.Index, []byte) error {
 	return nil
 }
 func (m *latencyMachine) SetLeadership(term uint64, _ bool) { m.leaderTerm.Store(term) }
@@ -69,7 +70,7 @@ func startLoopbackGroup(b *testing.B, config Config) (groups []*Group, leader *l
 		})
 		require.NoError(b, err)
 		addresses.Store(id+1, endpoint.Address())
-		host, machine := NewHost(env, endpoint, config), &latencyMachine{start: time.Now(), boundaries: make(chan uint64, 1024)}
+		host, machine := NewHost(env, endpoint, config), &latencyMachine{start: time.Now(), boundaries: make(chan logpos.Index, 1024)}
 		group, err := host.StartGroup(GroupConfig{
 			ReplicaID: uint64(id) + 1, Directory: b.TempDir(), InitialVoters: []uint64{1, 2, 3}, StateMachine: machine,
 			ResolveNode: func(id uint64) (cluster.NodeID, bool) { return cluster.NodeID(id), true },
@@ -122,7 +123,7 @@ func BenchmarkReplication(b *testing.B) {
 					binary.LittleEndian.PutUint64(data[1:], uint64(time.Since(leader.start)))
 					require.NoError(b, groups[0].Propose(leader.leaderTerm.Load(), data))
 				}
-				waitUntil(b, 10*time.Second, "every entry is applied", func() bool { return groups[0].Status().Applied >= uint64(b.N)+2 })
+				waitUntil(b, 10*time.Second, "every entry is applied", func() bool { return groups[0].Status().Applied >= logpos.Index(b.N)+2 })
 				b.ReportMetric(float64((readProcessCPUTime(b)-startCPUTime).Microseconds())/float64(b.N), "cpu-µs/op")
 				var syncCount, messageCount float64
 				for _, group := range groups {

@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/testsupport/peertest"
@@ -46,10 +47,10 @@ type testCluster struct {
 
 	// mutex guards the history, against which every replica is checked.
 	mutex        sync.Mutex
-	hashByIndex  map[uint64]uint64
+	hashByIndex  map[logpos.Index]uint64
 	leaderByTerm map[uint64]uint64
 	// maxApplied is the highest index that any replica has applied.
-	maxApplied uint64
+	maxApplied logpos.Index
 }
 
 type testNode struct {
@@ -94,7 +95,7 @@ func runClusterWithConfig(t *testing.T, hostConfig Config, seed uint64, voterCou
 func (c *testCluster) discardHistory() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.hashByIndex, c.leaderByTerm, c.maxApplied = map[uint64]uint64{}, map[uint64]uint64{}, 0
+	c.hashByIndex, c.leaderByTerm, c.maxApplied = map[logpos.Index]uint64{}, map[uint64]uint64{}, 0
 }
 
 func (c *testCluster) startNode(id uint64, memory *vfs.MemFS, config GroupConfig) error {
@@ -112,7 +113,7 @@ func (c *testCluster) startNode(id uint64, memory *vfs.MemFS, config GroupConfig
 	var err error
 	node.transport = peertest.OpenTransport(c.t, env, id)
 	node.host = NewHost(env, node.transport, c.hostConfig)
-	node.machine = &testMachine{cluster: c, node: node, hashByIndex: map[uint64]uint64{}}
+	node.machine = &testMachine{cluster: c, node: node, hashByIndex: map[logpos.Index]uint64{}}
 	config.GroupID, config.ReplicaID, config.Directory, config.StateMachine = 1, id, "/wal", node.machine
 	config.InitialData = make([]byte, 8)
 	config.ResolveNode = func(replicaID uint64) (cluster.NodeID, bool) { return cluster.NodeID(replicaID), true }
@@ -162,7 +163,7 @@ func (c *testCluster) getFollower(leader *testNode) *testNode {
 	}
 }
 
-func (c *testCluster) getMaxApplied() uint64 {
+func (c *testCluster) getMaxApplied() logpos.Index {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.maxApplied
@@ -220,7 +221,7 @@ func (n *testNode) write(timeout time.Duration) error {
 }
 
 // compact compacts the log at distance entries before the applied index, if that is possible.
-func (n *testNode) compact(distance uint64) error {
+func (n *testNode) compact(distance logpos.Index) error {
 	n.machine.mutex.Lock()
 	index := n.machine.index - min(distance, n.machine.index)
 	hash, ok := n.machine.hashByIndex[index]
@@ -241,8 +242,10 @@ type testMachine struct {
 	changed   platform.Notifier
 
 	mutex                             sync.Mutex
-	index, hash, preparedIndex        uint64
-	hashByIndex                       map[uint64]uint64
+	index                             logpos.Index
+	hash                              uint64
+	preparedIndex                     logpos.Index
+	hashByIndex                       map[logpos.Index]uint64
 	appliedTerm                       uint64
 	appliedSequence, proposedSequence uint64
 	restoreCount                      int
@@ -288,7 +291,7 @@ func (m *testMachine) Apply(entries []Entry) {
 	}
 }
 
-func (m *testMachine) Restore(index uint64, data []byte) error {
+func (m *testMachine) Restore(index logpos.Index, data []byte) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.index != 0 && m.preparedIndex != index {
@@ -300,7 +303,7 @@ func (m *testMachine) Restore(index uint64, data []byte) error {
 	return nil
 }
 
-func (m *testMachine) PrepareSnapshot(ctx context.Context, _ cluster.NodeID, index uint64, _ []byte) error {
+func (m *testMachine) PrepareSnapshot(ctx context.Context, _ cluster.NodeID, index logpos.Index, _ []byte) error {
 	m.mutex.Lock()
 	m.preparedIndex = index
 	m.mutex.Unlock()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 // Config holds the settings of a Host. The zero value selects the defaults.
@@ -53,7 +54,7 @@ type GroupConfig struct {
 	ListWitnesses func() []cluster.NodeID
 	// GetCommittedIndex, if set, returns an index that is known outside the group to be committed. The
 	// replica votes for no log that ends before it, even if a rollback has shortened its own. It must not block.
-	GetCommittedIndex func() uint64
+	GetCommittedIndex func() logpos.Index
 	// OnUncommitted, if set, receives the entries above the commit index before a later leader can overwrite them. It must not block.
 	OnUncommitted func(entries []Entry)
 	// StoreUncommitted, if set, makes those entries durable outside the log. A write that replaces stored entries waits until it has succeeded.
@@ -83,7 +84,7 @@ type GroupConfig struct {
 	IsForcedRecovery bool
 	// MinRecoveryIndex is the index that the state machine holds durably by
 	// itself. If the log ends below it, a recovery moves the snapshot there.
-	MinRecoveryIndex uint64
+	MinRecoveryIndex logpos.Index
 	StateMachine     StateMachine
 }
 
@@ -99,7 +100,8 @@ var (
 // RestoreError is the error of StartGroup if the state machine refuses the stored snapshot at Index.
 type RestoreError struct {
 	error
-	Index, RecoveryCount uint64
+	Index         logpos.Index
+	RecoveryCount uint64
 }
 
 func (e *RestoreError) Unwrap() error { return e.error }
@@ -109,7 +111,8 @@ const BootstrapIndex = 1
 
 // Entry is a committed log entry.
 type Entry struct {
-	Index, Term uint64
+	Index logpos.Index
+	Term  uint64
 	// Data is nil for empty and configuration entries. It is immutable and may be kept.
 	Data []byte
 }
@@ -123,11 +126,11 @@ type StateMachine interface {
 	Apply(entries []Entry)
 	// Restore receives the state that was given to Compact: in StartGroup unless
 	// the replica is empty, and after a snapshot is durably installed.
-	Restore(index uint64, data []byte) error
+	Restore(index logpos.Index, data []byte) error
 	// PrepareSnapshot runs concurrently with the other methods, before a
 	// received snapshot is installed, to pull bulk state from the sender. It may
 	// take minutes. After an error the leader retries. Restore need not follow.
-	PrepareSnapshot(ctx context.Context, from cluster.NodeID, index uint64, data []byte) error
+	PrepareSnapshot(ctx context.Context, from cluster.NodeID, index logpos.Index, data []byte) error
 	// SetLeadership reports true after an entry of term is applied, and false,
 	// with the same term, when the replica steps down or stops.
 	SetLeadership(term uint64, isLeader bool)
@@ -145,12 +148,13 @@ type Status struct {
 	// HasReplacedLeader is set if the replica leads, and has followed another leader that did not hand over.
 	HasReplacedLeader bool
 	// Applied is the last index for which Apply or Restore has returned.
-	Applied uint64
+	Applied logpos.Index
 	// Committed is the last index that the replica knows to be committed.
-	Committed uint64
+	Committed logpos.Index
 	// Compacted is the index of the durable snapshot, 0 for an empty replica.
-	Compacted           uint64
-	LastIndex, LastTerm uint64
+	Compacted logpos.Index
+	LastIndex logpos.Index
+	LastTerm  uint64
 	// Voters and Learners are the committed configuration, sorted.
 	Voters, Learners []uint64
 	// CaughtUp lists, on the leader, itself and the recently active members
@@ -158,9 +162,9 @@ type Status struct {
 	CaughtUp []uint64
 	// MinActiveMatch is, on the leader, the lowest index through which a recently
 	// active follower holds the log or is receiving a snapshot; else MaxUint64.
-	MinActiveMatch uint64
+	MinActiveMatch logpos.Index
 	// MinMatch is, on the leader, the lowest index through which a member is known to hold the log; else 0.
-	MinMatch uint64
+	MinMatch logpos.Index
 	// LogBytes is the size of the entries after Compacted.
 	LogBytes int64
 	// RecoveryCount is the stored count of recoveries.

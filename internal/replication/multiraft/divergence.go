@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 // ErrDiverged means that the leader lacks an entry which this replica has committed.
@@ -14,7 +16,7 @@ var ErrDiverged = errors.New("replica has committed entries that the leader lack
 // DivergenceError is the failure of a replica after ErrDiverged. Its log stays as it is.
 type DivergenceError struct {
 	// ConflictIndex is at or after the first index at which the two logs differ.
-	ConflictIndex uint64
+	ConflictIndex logpos.Index
 	// Entries is the whole log. The stored commit index can lag, so any of them may be committed.
 	Entries []Entry
 }
@@ -30,7 +32,7 @@ func (r *replica) newDivergenceError(conflictIndex uint64) error {
 	if err != nil {
 		return err
 	}
-	return &DivergenceError{ConflictIndex: conflictIndex, Entries: entries}
+	return &DivergenceError{ConflictIndex: logpos.Index(conflictIndex), Entries: entries}
 }
 
 // MarkDiverged stops the replica with a DivergenceError. It is for one that no leader contacts any more.

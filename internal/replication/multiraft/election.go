@@ -57,7 +57,7 @@ func (r *replica) sendVoteRequest(m *raftpb.Message) {
 // isEligibleCandidate reports whether the log of the sender of m, a MsgVote or MsgPreVote, may have every committed entry.
 // Raft compares only the last entries, by which a diverged log with a later term would win and stop its voters.
 func (r *replica) isEligibleCandidate(m *raftpb.Message) bool {
-	if r.config.GetCommittedIndex != nil && m.GetIndex() < r.config.GetCommittedIndex() {
+	if r.config.GetCommittedIndex != nil && m.GetIndex() < uint64(r.config.GetCommittedIndex()) {
 		return false
 	}
 	localTerm, err := r.storage.Term(r.state.Commit)

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/torvik/tombline/internal/base/diskspace"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -148,9 +149,9 @@ func (g *Group) Changed() <-chan struct{} { return g.changed.Changed() }
 // data. On return the snapshot is durable and no byte written to the log
 // before or with entry index is on disk. If the log is compacted through index
 // already, data is ignored. The caller must not modify data afterwards.
-func (g *Group) Compact(index uint64, data []byte) error {
+func (g *Group) Compact(index logpos.Index, data []byte) error {
 	return g.callLoop(func(r *replica, result chan<- error) {
-		if err := r.compactLog(index, data, result); err != nil {
+		if err := r.compactLog(uint64(index), data, result); err != nil {
 			result <- fmt.Errorf("compact group %d at index %d: %w", g.config.GroupID, index, err)
 		}
 	})
@@ -190,7 +191,7 @@ func (g *Group) newNotLeaderError() error {
 }
 
 // waitUntilApplied waits until Apply or Restore has returned for index.
-func (g *Group) waitUntilApplied(ctx context.Context, index uint64) error {
+func (g *Group) waitUntilApplied(ctx context.Context, index logpos.Index) error {
 	isApplied := false
 	err := g.applied.WaitUntil(ctx, func() bool {
 		isApplied = g.Status().Applied >= index

@@ -248,7 +248,7 @@ func TestContradictoryMessageFailsOnlyTheGroup(t *testing.T) {
 		current := follower.group.Status()
 		follower.host.handleMessage(9, envelope{groupID: 1, message: &raftpb.Message{
 			Type: raftpb.MsgApp.Enum(), From: new(leader.id), To: new(follower.id), Term: new(current.Term),
-			Index: new(current.LastIndex), LogTerm: new(current.LastTerm), Commit: new(uint64(math.MaxUint64)),
+			Index: new(uint64(current.LastIndex)), LogTerm: new(current.LastTerm), Commit: new(uint64(math.MaxUint64)),
 			Entries: []*raftpb.Entry{{Term: new(current.Term), Type: raftpb.EntryConfChange.Enum(), Data: []byte{0x10, 0x63, 0x18, 0x01}}},
 		}}.encode())
 		waitUntil(c.t, time.Second, "the follower fails", func() bool { return follower.group.Status().Failure != nil })

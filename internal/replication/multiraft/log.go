@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/stores/wal"
 )
 
@@ -139,7 +140,7 @@ func (r *replica) dispatchApply(m *raftpb.Message) error {
 	dataBytes := sumDataBytes(m.Entries)
 	task := applyTask{entries: make([]Entry, len(m.Entries)), responses: m.Responses, isUrgent: dataBytes >= maxMessageBytes}
 	for position, entry := range m.Entries {
-		task.entries[position] = Entry{Index: entry.GetIndex(), Term: entry.GetTerm()}
+		task.entries[position] = Entry{Index: logpos.Index(entry.GetIndex()), Term: entry.GetTerm()}
 		if entry.GetType() == raftpb.EntryNormal {
 			if len(entry.Data) > 0 {
 				task.entries[position].Data = entry.Data
@@ -154,10 +155,10 @@ func (r *replica) dispatchApply(m *raftpb.Message) error {
 		task.isUrgent = true
 	}
 	last := task.entries[len(task.entries)-1]
-	r.dispatchedIndex = last.Index
+	r.dispatchedIndex = uint64(last.Index)
 	r.backlogBytes -= dataBytes
 	if l := r.leadership; l != nil && l.firstIndex == 0 && last.Term == l.term {
-		l.firstIndex, task.leaderTerm, task.isUrgent = last.Index, l.term, true
+		l.firstIndex, task.leaderTerm, task.isUrgent = uint64(last.Index), l.term, true
 	}
 	if r.leadership != nil {
 		r.publishCommit()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/testsupport/peertest"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -101,12 +102,12 @@ func (r *faultRun) injectFault() {
 
 func (r *faultRun) generateLoad() {
 	if r.hostConfig.StandbyBytesPerSecond > 0 && r.random.IntN(20) == 0 {
-		r.reducibleIndex.Store(r.getMaxApplied())
+		r.reducibleIndex.Store(uint64(r.getMaxApplied()))
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.nodes)) {
 		node := r.nodes[id]
 		if distance := r.random.Uint64N(20); r.random.IntN(30) == 0 {
-			r.background.Go(func() { _ = node.compact(distance) }) // It fails if the node crashes.
+			r.background.Go(func() { _ = node.compact(logpos.Index(distance)) }) // It fails if the node crashes.
 		}
 		term := node.machine.leaderTerm.Load()
 		if term == 0 {

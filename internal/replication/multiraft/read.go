@@ -9,6 +9,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 // A round first asks only the followers that have confirmed the last one, and the others after readHedgeDelay.
@@ -56,7 +58,7 @@ func (g *Group) ReadIndex(ctx context.Context) error {
 	if round.err != nil {
 		return round.err
 	}
-	return g.waitUntilApplied(ctx, round.index)
+	return g.waitUntilApplied(ctx, logpos.Index(round.index))
 }
 
 // startReadRound starts the next round unless one is in flight. It waits for

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/stores/wal"
 )
@@ -326,15 +327,15 @@ func (r *replica) publishStatus() {
 	if s.FirstLeaderTerm == 0 && basic.Lead != raft.None {
 		s.FirstLeaderTerm = r.state.Term
 	}
-	isChanged := isLeaderChanged || s.Term != r.state.Term || s.Compacted != r.compactedIndex ||
+	isChanged := isLeaderChanged || s.Term != r.state.Term || s.Compacted != logpos.Index(r.compactedIndex) ||
 		!slices.Equal(s.Voters, members.Voters) || !slices.Equal(s.Learners, members.Learners)
 	if !slices.Equal(s.CaughtUp, caughtUp) {
 		s.CaughtUp, isChanged = append([]uint64(nil), caughtUp...), true
 	}
 	s.Term, s.Leader, s.IsLeader, s.RecoveryCount = r.state.Term, basic.Lead, r.leadership != nil, r.state.RecoveryCount
 	s.HasReplacedLeader = s.IsLeader && !r.isTransferElection && s.FirstLeaderTerm < s.Term
-	s.Committed, s.Compacted, s.LastIndex, s.LastTerm, s.LogBytes = r.state.Commit, r.compactedIndex, r.lastIndex, r.lastTerm, r.logBytes
-	s.Voters, s.Learners, s.MinActiveMatch, s.MinMatch = members.Voters, members.Learners, r.minActiveMatch, r.minMatch
+	s.Committed, s.Compacted, s.LastIndex, s.LastTerm, s.LogBytes = logpos.Index(r.state.Commit), logpos.Index(r.compactedIndex), logpos.Index(r.lastIndex), r.lastTerm, r.logBytes
+	s.Voters, s.Learners, s.MinActiveMatch, s.MinMatch = members.Voters, members.Learners, logpos.Index(r.minActiveMatch), logpos.Index(r.minMatch)
 	r.proposals.backlogBytes, r.proposals.backlogCount = r.backlogBytes, int(r.lastIndex-r.dispatchedIndex)
 	r.mutex.Unlock()
 

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -108,10 +109,10 @@ func (g *Group) receiveSnapshot(ctx context.Context, received envelope) error {
 	}
 	if isNeeded {
 		// PrepareSnapshot may compare the applied state with that of the sender.
-		if err := g.waitUntilApplied(ctx, dispatchedIndex); err != nil {
+		if err := g.waitUntilApplied(ctx, logpos.Index(dispatchedIndex)); err != nil {
 			return err
 		}
-		if err := g.config.StateMachine.PrepareSnapshot(ctx, received.node, index, snapshot.GetData()); err != nil {
+		if err := g.config.StateMachine.PrepareSnapshot(ctx, received.node, logpos.Index(index), snapshot.GetData()); err != nil {
 			if errors.Is(err, ErrDiverged) {
 				g.postCommand(func(r *replica) { r.failIfConfirmed(received.message.GetTerm(), r.newDivergenceError(index)) })
 			}
@@ -124,7 +125,7 @@ func (g *Group) receiveSnapshot(ctx context.Context, received envelope) error {
 	}
 	// The slot stays taken even if the sender cancels, so that no other
 	// PrepareSnapshot runs before Restore.
-	return g.waitUntilApplied(g.ctx, index)
+	return g.waitUntilApplied(g.ctx, logpos.Index(index))
 }
 
 func (r *replica) checkSnapshot(received envelope) error {

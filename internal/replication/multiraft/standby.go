@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 const (
@@ -32,7 +33,7 @@ type StandbyConfig struct {
 	MaxDelay time.Duration
 	// ReduceEntry returns the data that the standby gets for an entry, or nil if it must wait. Any
 	// replica may apply the result in place of data, and pass it on as a leader. It must not block.
-	ReduceEntry func(index uint64, data []byte) []byte
+	ReduceEntry func(index logpos.Index, data []byte) []byte
 	// GetZone, if set, returns the zone of a node. It must not block.
 	GetZone func(node cluster.NodeID) string
 }
@@ -86,7 +87,7 @@ func (r *replica) holdAppend(m *raftpb.Message) bool {
 }
 
 // releaseEntries sends the held entries up to the first for which reduce returns nil.
-func (r *replica) releaseEntries(reduce func(index uint64, data []byte) []byte) {
+func (r *replica) releaseEntries(reduce func(index logpos.Index, data []byte) []byte) {
 	s := &r.leadership.standby
 	for {
 		var entries []*raftpb.Entry
@@ -94,7 +95,7 @@ func (r *replica) releaseEntries(reduce func(index uint64, data []byte) []byte) 
 		for _, held := range s.held {
 			data := held.Data
 			if len(data) > 0 {
-				if data = reduce(held.GetIndex(), data); data == nil {
+				if data = reduce(logpos.Index(held.GetIndex()), data); data == nil {
 					break
 				}
 			}
@@ -120,7 +121,7 @@ func (r *replica) releaseEntries(reduce func(index uint64, data []byte) []byte) 
 func (r *replica) endStandby(pause time.Duration) {
 	s := &r.leadership.standby
 	r.host.metrics.standbyCatchUpBytes.Add(float64(s.heldBytes))
-	r.releaseEntries(func(_ uint64, data []byte) []byte { return data })
+	r.releaseEntries(func(_ logpos.Index, data []byte) []byte { return data })
 	s.isActive, s.pausedUntil = false, time.Now().Add(pause)
 }
 

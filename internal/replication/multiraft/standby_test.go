@@ -6,13 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
 // reduceThrough drops the padding of the entries through index, and holds back the others.
 func reduceThrough(index *atomic.Uint64) StandbyConfig {
-	return StandbyConfig{MaxDelay: 4 * time.Second, ReduceEntry: func(entryIndex uint64, data []byte) []byte {
-		if entryIndex > index.Load() {
+	return StandbyConfig{MaxDelay: 4 * time.Second, ReduceEntry: func(entryIndex logpos.Index, data []byte) []byte {
+		if entryIndex > logpos.Index(index.Load()) {
 			return nil
 		}
 		return data[:testEntryHeaderBytes]
@@ -41,7 +42,7 @@ func writeFor(c *testCluster, leader *testNode, duration time.Duration) {
 func TestStandbyGetsReducedEntries(t *testing.T) {
 	runWithStandby(t, func(c *testCluster, leader, _, standby *testNode) {
 		before, index := standby.group.Status(), leader.group.Status().LastIndex-10
-		c.reducibleIndex.Store(index)
+		c.reducibleIndex.Store(uint64(index))
 		writeFor(c, leader, 1500*time.Millisecond)
 		after := standby.group.Status()
 		if expected := int64(index-before.LastIndex) * testEntryHeaderBytes; after.Applied != index || after.LogBytes-before.LogBytes != expected {

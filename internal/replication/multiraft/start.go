@@ -15,6 +15,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/diskspace"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/stores/wal"
 )
@@ -55,14 +56,14 @@ func startGroup(h *Host, config GroupConfig) (*Group, error) {
 		return err
 	})
 	if err == nil && content.Snapshot != nil {
-		if err = config.StateMachine.Restore(r.compactedIndex, content.Snapshot.GetData()); err != nil {
-			err = &RestoreError{error: err, Index: r.compactedIndex, RecoveryCount: r.state.RecoveryCount}
+		if err = config.StateMachine.Restore(logpos.Index(r.compactedIndex), content.Snapshot.GetData()); err != nil {
+			err = &RestoreError{error: err, Index: logpos.Index(r.compactedIndex), RecoveryCount: r.state.RecoveryCount}
 		}
 	}
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
-	g.status.Applied = r.compactedIndex
+	g.status.Applied = logpos.Index(r.compactedIndex)
 	r.publishStatus()
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	g.goroutines.Go(r.run)
@@ -105,8 +106,8 @@ func prepareLog(config GroupConfig, log *wal.Log, content *wal.Content) error {
 		return err
 	}
 	*state = wal.State{Term: state.Term + 1, Commit: entries[len(entries)-1].GetIndex(), RecoveryCount: config.RecoveryCount}
-	if entries[0].GetIndex() <= config.MinRecoveryIndex {
-		state.Commit = config.MinRecoveryIndex
+	if entries[0].GetIndex() <= uint64(config.MinRecoveryIndex) {
+		state.Commit = uint64(config.MinRecoveryIndex)
 		content.Snapshot = newSnapshot(state.Commit, state.Term, &raftpb.ConfState{Voters: []uint64{config.ReplicaID}}, content.Snapshot.GetData())
 		content.Entries = nil
 		return log.Reset(ctx, *state, content.Snapshot, nil)

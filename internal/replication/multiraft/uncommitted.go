@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 )
 
@@ -16,7 +17,7 @@ func (r *replica) listDataEntries(after uint64) (entries []Entry, err error) {
 	stored, err := r.getEntries(max(after, r.snapshotIndex), r.lastIndex)
 	for _, entry := range stored {
 		if entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0 {
-			entries = append(entries, Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data})
+			entries = append(entries, Entry{Index: logpos.Index(entry.GetIndex()), Term: entry.GetTerm(), Data: entry.Data})
 		}
 	}
 	return entries, err

@@ -141,7 +141,7 @@ func (r *replica) listLatestVoters() []uint64 {
 
 func (h *Host) getLastIndex(_ context.Context, _ cluster.NodeID, groupID *uint64) (*uint64, error) {
 	if g := h.getGroup(*groupID); g != nil {
-		return new(g.Status().LastIndex), nil
+		return new(uint64(g.Status().LastIndex)), nil
 	}
 	return nil, status.Errorf(status.Unavailable, "group %d is not running", *groupID)
 }

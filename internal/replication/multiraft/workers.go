@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/stores/wal"
 )
 
@@ -172,11 +173,11 @@ func (g *Group) runApply() {
 				endLeadership()
 			case task.snapshot != nil:
 				index := task.snapshot.GetMetadata().GetIndex()
-				if err := machine.Restore(index, task.snapshot.GetData()); err != nil {
+				if err := machine.Restore(logpos.Index(index), task.snapshot.GetData()); err != nil {
 					g.fail(fmt.Errorf("restore snapshot %d: %w", index, err))
 					return
 				}
-				g.finishApplyTask(task, index)
+				g.finishApplyTask(task, logpos.Index(index))
 			default:
 				machine.Apply(task.entries)
 				g.finishApplyTask(task, task.entries[len(task.entries)-1].Index)
@@ -189,7 +190,7 @@ func (g *Group) runApply() {
 	}
 }
 
-func (g *Group) finishApplyTask(task applyTask, index uint64) {
+func (g *Group) finishApplyTask(task applyTask, index logpos.Index) {
 	g.mutex.Lock()
 	g.status.Applied = index
 	g.inbox.responses = append(g.inbox.responses, task.responses...)

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/replication/transfer"
@@ -188,7 +189,7 @@ func (h *Host) openSpillStore(partition cluster.PartitionID, registration cluste
 
 // getRegroupedIndex returns the index through which the shards hold the log. A leader
 // with a shorter log would use offsets again that no query or round reads any more.
-func (r *replica) getRegroupedIndex() uint64 {
+func (r *replica) getRegroupedIndex() logpos.Index {
 	return partitionrpc.GetIndex(r.log.RecoveryCount, r.log.Layouts.Layout().GetFrontier(r.log.Partition))
 }
 

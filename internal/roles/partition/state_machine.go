@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/roles/partition/state"
@@ -57,7 +58,7 @@ func (r *replica) applyTombstones(payload []byte) {
 }
 
 // Restore implements multiraft.StateMachine.
-func (r *replica) Restore(_ uint64, data []byte) error {
+func (r *replica) Restore(_ logpos.Index, data []byte) error {
 	restored, err := state.Decode(data)
 	if err != nil {
 		return err
@@ -74,7 +75,7 @@ func (r *replica) Restore(_ uint64, data []byte) error {
 // PrepareSnapshot implements multiraft.StateMachine. A snapshot holds only the
 // state; this copies the idempotency records and the spill that the replica
 // lacks, so that it holds everything that the sender has truncated (I4).
-func (r *replica) PrepareSnapshot(ctx context.Context, from cluster.NodeID, _ uint64, data []byte) error {
+func (r *replica) PrepareSnapshot(ctx context.Context, from cluster.NodeID, _ logpos.Index, data []byte) error {
 	snapshot, err := state.Decode(data)
 	if err != nil {
 		return err
@@ -131,7 +132,7 @@ const standbyDelayMargin = 2 * time.Second
 
 func (r *replica) getStandbyConfig() multiraft.StandbyConfig {
 	maxDelay := r.host.CutInterval*5/4 + r.log.Stores.GetMaxPacingDelay() + standbyDelayMargin
-	return multiraft.StandbyConfig{MaxDelay: maxDelay, GetZone: r.getZone, ReduceEntry: func(index uint64, data []byte) []byte {
+	return multiraft.StandbyConfig{MaxDelay: maxDelay, GetZone: r.getZone, ReduceEntry: func(index logpos.Index, data []byte) []byte {
 		return state.ReduceEntry(r.log.GetOffset(index), r.appliedDurable.Load(), data)
 	}}
 }
@@ -154,7 +155,7 @@ func (r *replica) ListTermStarts(snapshotData []byte) (starts []multiraft.TermSt
 	}
 	for _, term := range slices.Backward(decoded.Terms) {
 		recoveryCount := partitionrpc.GetRecoveryCount(term.Start)
-		starts = append(starts, multiraft.TermStart{Index: partitionrpc.GetIndex(recoveryCount, term.Start), Term: term.Number})
+		starts = append(starts, multiraft.TermStart{Index: uint64(partitionrpc.GetIndex(recoveryCount, term.Start)), Term: term.Number})
 		if recoveryCount != r.log.RecoveryCount {
 			break
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/stores/idempotency"
@@ -36,14 +37,16 @@ func ServeProbes(t *transport.Transport) {
 const recoveryShift = 40
 
 // ComputeOffset returns the offset of the entry at the Raft index of a log that was recovered recoveryCount times.
-func ComputeOffset(recoveryCount, index uint64) uint64 { return recoveryCount<<recoveryShift + index }
+func ComputeOffset(recoveryCount uint64, index logpos.Index) uint64 {
+	return recoveryCount<<recoveryShift + uint64(index)
+}
 
 // GetIndex reverses ComputeOffset. It returns 0 for an offset with another recoveryCount.
-func GetIndex(recoveryCount, offset uint64) uint64 {
+func GetIndex(recoveryCount, offset uint64) logpos.Index {
 	if GetRecoveryCount(offset) != recoveryCount {
 		return 0
 	}
-	return offset - GetRecoveryOffset(offset)
+	return logpos.Index(offset - GetRecoveryOffset(offset))
 }
 
 // GetRecoveryCount returns how many log recoveries precede offset.

@@ -281,7 +281,7 @@ func TestWaitForRequestsItsSequence(t *testing.T) {
 func TestCheckMakesNoRemoteCall(t *testing.T) {
 	const prefix = "github.com/torvik/tombline/internal/"
 	allowed := []string{
-		"base/platform", "base/status", "base/watermark", "base/codec", "base/layout", "base/cluster", "base/diskspace", "base/settings", "base/version", "base/buildinfo",
+		"base/platform", "base/status", "base/watermark", "base/codec", "base/layout", "base/logpos", "base/cluster", "base/diskspace", "base/settings", "base/version", "base/buildinfo",
 		"records/record", "records/subject", "records/wire", "records/link",
 	}
 	for _, name := range append([]string{"stores/tombstone"}, allowed...) {

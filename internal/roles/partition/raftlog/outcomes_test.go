@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
@@ -24,8 +25,8 @@ func TestOutcomesHoldTheChangedDropTotalsOrElseTheirIncrements(t *testing.T) {
 	defer database.Close()
 	log := &Log{Logger: env.Logger}
 	table := NewTable(log, idempotency.NewTable(database, 1))
-	applyDrop := func(index uint64, service tombstone.ServiceID) {
-		data := logentry.EncodeDrops([]logentry.DropCount{{Sequence: 7, Service: service, Count: index}})
+	applyDrop := func(index logpos.Index, service tombstone.ServiceID) {
+		data := logentry.EncodeDrops([]logentry.DropCount{{Sequence: 7, Service: service, Count: uint64(index)}})
 		_, err := log.Apply(multiraft.Entry{Index: index, Term: 1, Data: data}, state.Time{})
 		require.NoError(t, err)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
@@ -51,7 +52,7 @@ type Machine struct {
 
 // Boundary is an applied cut, at which the log can be truncated.
 type Boundary struct {
-	Index     uint64
+	Index     logpos.Index
 	State     State
 	AppliedAt time.Time
 }
@@ -99,7 +100,7 @@ func (m *Machine) Apply(logEntry multiraft.Entry, now Time) (Effects, error) {
 	return effects, nil
 }
 
-func (m *Machine) applyEntry(index uint64, decoded *logentry.Entry, now Time) {
+func (m *Machine) applyEntry(index logpos.Index, decoded *logentry.Entry, now Time) {
 	offset := m.State.Offset
 	m.applyDrops(decoded.Drops)
 	// The storage replicas that a durable offset from before a recovery speaks of may be lost too (I4).
@@ -165,7 +166,7 @@ func (m *Machine) applyDrops(drops []logentry.DropCount) {
 	}
 }
 
-func (m *Machine) applyCut(index uint64, decoded *logentry.Entry, now Time) {
+func (m *Machine) applyCut(index logpos.Index, decoded *logentry.Entry, now Time) {
 	// The first cut after a recovery ends a range even without a batch. Until storage
 	// has a segment with the new offsets, the durable offset cannot rise and no spill shrinks.
 	if recoveryCount := decoded.Update.RecoveryCount; recoveryCount > m.State.RecoveryCount {
@@ -213,7 +214,7 @@ func (m *Machine) ReleaseUnwritten(offset uint64) {
 }
 
 // GetOffset returns the offset of a Raft index after the last recovery.
-func (m *Machine) GetOffset(index uint64) uint64 {
+func (m *Machine) GetOffset(index logpos.Index) uint64 {
 	return partitionrpc.ComputeOffset(m.RecoveryCount, index)
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/roles/partition/batches"
@@ -29,7 +30,7 @@ func TestLargeResourcesCountAsUnbuiltBytes(t *testing.T) {
 	}
 }
 
-func applyData(t *testing.T, m *Machine, index uint64, data []byte) {
+func applyData(t *testing.T, m *Machine, index logpos.Index, data []byte) {
 	t.Helper()
 	_, err := m.Apply(multiraft.Entry{Index: index, Data: data}, Time{})
 	require.NoError(t, err)
@@ -45,7 +46,7 @@ func TestRecoveredLogIgnoresEarlierDurableOffsets(t *testing.T) {
 		{logentry.EncodeUpdate(logentry.KindCut, logentry.Update{}), 0},
 		{logentry.EncodeUpdate(logentry.KindUpdate, logentry.Update{Durable: recoveredOffset}), recoveredOffset},
 	} {
-		if applyData(t, seed, uint64(index+1), step.data); seed.State.Durable != step.expectedDurable {
+		if applyData(t, seed, logpos.Index(index+1), step.data); seed.State.Durable != step.expectedDurable {
 			t.Fatalf("Durable = %d after entry %d, expected %d", seed.State.Durable, index+1, step.expectedDurable)
 		}
 	}
@@ -64,19 +65,19 @@ func TestReducedEntriesGiveTheSameState(t *testing.T) {
 		if position <= cutIndex && reduce(1, log[0]) != nil {
 			t.Fatalf("the first batch is reduced after %d entries, before storage has it", position)
 		}
-		applyData(t, leader, uint64(position+1), data)
+		applyData(t, leader, logpos.Index(position+1), data)
 	}
 	if reduce(uint64(len(log)), log[len(log)-1]) != nil {
 		t.Fatal("the batch after the cut is reduced")
 	}
 	// A recovery from the standby learns from Durable which rows its log lacks.
-	for index := uint64(1); index <= cutIndex; index++ {
-		applyData(t, standby, index, reduce(index, log[index-1]))
+	for index := logpos.Index(1); index <= cutIndex; index++ {
+		applyData(t, standby, index, reduce(uint64(index), log[index-1]))
 		var unbuiltBytes int64
 		for _, unbuilt := range append(slices.Clone(standby.Unbuilt), cmp.Or(standby.Uncut, new(Range))) {
 			unbuiltBytes += unbuilt.MeasureMemory()
 		}
-		if standby.State.Durable != index || unbuiltBytes != 0 {
+		if standby.State.Durable != uint64(index) || unbuiltBytes != 0 {
 			t.Fatalf("after entry %d the standby has Durable %d and %d bytes of rows, expected %[1]d and 0", index, standby.State.Durable, unbuiltBytes)
 		}
 	}
@@ -92,13 +93,13 @@ func BenchmarkApplyBatch(b *testing.B) {
 	data := record.AppendBatch(logentry.AppendBatchHeader(nil, new(idempotency.Record), true, nil, nil, 1), []record.Row{{Signal: record.Logs}})
 	machine := new(Machine)
 	b.ReportAllocs()
-	for index := uint64(1); b.Loop(); index++ {
+	for index := logpos.Index(1); b.Loop(); index++ {
 		if _, err := machine.Apply(multiraft.Entry{Index: index, Data: data}, Time{}); err != nil {
 			b.Fatal(err)
 		}
 		if index%10_000 == 0 {
 			machine.Uncut = nil
-			machine.ReleaseUnwritten(index)
+			machine.ReleaseUnwritten(uint64(index))
 		}
 	}
 }

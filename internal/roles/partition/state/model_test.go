@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
@@ -57,8 +58,8 @@ func generateLog(t *testing.T, random *rand.Rand) modelLog {
 	return model
 }
 
-func (l modelLog) applyAfter(t *testing.T, m *Machine, after uint64) {
-	for index := after + 1; index <= uint64(len(l.entries)); index++ {
+func (l modelLog) applyAfter(t *testing.T, m *Machine, after logpos.Index) {
+	for index := after + 1; index <= logpos.Index(len(l.entries)); index++ {
 		applyData(t, m, index, l.entries[index-1])
 	}
 }
@@ -105,7 +106,7 @@ func TestReplayFromACheckpointYieldsTheRangesThatTheSpillLacks(t *testing.T) {
 		model, original := generateLog(t, random), &Machine{State: State{Version: stateVersion}}
 		model.applyAfter(t, original, 0)
 		spillThrough := original.Unbuilt[random.IntN(len(original.Unbuilt))].Offsets.Through
-		checkpoint, found := original.FindCheckpoint(spillThrough, spillThrough+random.Uint64N(50))
+		checkpoint, found := original.FindCheckpoint(spillThrough, logpos.Index(spillThrough+random.Uint64N(50)))
 		if !found {
 			t.Fatalf("seed %d: no checkpoint for a spill through offset %d", seed, spillThrough)
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/roles/partition/batches"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
@@ -83,7 +84,7 @@ func (m *Machine) DiscardBuilt(spillThrough uint64) {
 }
 
 // FindCheckpoint returns the newest cut through maxIndex whose records storage or a spill through spillThrough holds (I4).
-func (m *Machine) FindCheckpoint(spillThrough, maxIndex uint64) (target Boundary, found bool) {
+func (m *Machine) FindCheckpoint(spillThrough uint64, maxIndex logpos.Index) (target Boundary, found bool) {
 	for index := range m.Boundaries {
 		candidate := &m.Boundaries[index]
 		if candidate.State.CutOffset > max(spillThrough, m.State.Durable) || candidate.Index > maxIndex {

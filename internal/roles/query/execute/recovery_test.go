@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
@@ -19,7 +20,7 @@ func TestSpillDoesNotReplaceStorageBeforeALogRecovery(t *testing.T) {
 		c.nodes[leaderID].spills[0] = c.openStore(leaderID, 1)
 		c.addSegments(1, 1)
 		c.nodes[leaderID].spills[0] = spill
-		c.offsets[0] = partitionrpc.ComputeOffset(1, c.offsets[0])
+		c.offsets[0] = partitionrpc.ComputeOffset(1, logpos.Index(c.offsets[0]))
 		c.setLagging(true)
 
 		c.storeRows(0, nil, 0)
