@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -19,7 +20,7 @@ func (c discoveryCopies) ScanDerivedLinks(traces []record.TraceDigest, visit fun
 
 // OpenStorage refuses a replica that no leader has compared. The rows of a lost
 // history would hide those that the log has at the same offsets (I12, I13).
-func (c discoveryCopies) OpenStorage(ctx context.Context, id cluster.PartitionID, minThrough uint64) (*store.Snapshot, bool, error) {
+func (c discoveryCopies) OpenStorage(ctx context.Context, id cluster.PartitionID, minThrough logpos.Offset) (*store.Snapshot, bool, error) {
 	if c.storage != nil {
 		if err := c.storage.ConfirmHistory(ctx, id); err != nil {
 			return nil, false, err

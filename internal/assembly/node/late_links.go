@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
@@ -13,7 +14,7 @@ func (n *node) ReadHeadOnNode(ctx context.Context, peer cluster.NodeID) (uint64,
 }
 
 // OpenSpillThrough implements discovery.Copies.
-func (n *node) OpenSpillThrough(ctx context.Context, id cluster.PartitionID, through uint64) (*store.Snapshot, error) {
+func (n *node) OpenSpillThrough(ctx context.Context, id cluster.PartitionID, through logpos.Offset) (*store.Snapshot, error) {
 	if n.collector == nil {
 		return n.OpenSpill(ctx, id)
 	}

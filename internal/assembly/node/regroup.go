@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
@@ -19,7 +20,7 @@ func (n *node) registerRegroupDriver(role *controllerRole) {
 		Delay:       func() time.Duration { return n.getSettings().RegroupDelay },
 		Window:      func() time.Duration { return n.getSettings().GetWindow() },
 		LinkHorizon: n.getLinkHorizon, MinLargeNodeCount: n.MinLargeNodeCount,
-		FlushPartition: func(ctx context.Context, id cluster.PartitionID, maxCutDelay time.Duration) (uint64, error) {
+		FlushPartition: func(ctx context.Context, id cluster.PartitionID, maxCutDelay time.Duration) (logpos.Offset, error) {
 			return partitionrpc.Flush(ctx, router, n.transport, &partitionrpc.FlushRequest{Partition: id, MaxCutDelay: maxCutDelay})
 		},
 	})

@@ -6,13 +6,14 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/roles/query/execute"
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
 // CheckFrontier implements execute.Replicas.
-func (n *node) CheckFrontier(snapshot *store.Snapshot, id cluster.PartitionID, frontier uint64) error {
+func (n *node) CheckFrontier(snapshot *store.Snapshot, id cluster.PartitionID, frontier logpos.Offset) error {
 	return n.storage.CheckFrontier(snapshot, id, frontier)
 }
 

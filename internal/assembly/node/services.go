@@ -12,6 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/base/diskspace"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/status"
@@ -174,7 +175,7 @@ func (n *node) startReplicas() (err error) {
 }
 
 // releaseLinks implements storage.Config.ReleaseLinks.
-func (n *node) releaseLinks(ctx context.Context, id cluster.PartitionID, through uint64, arrival time.Duration) error {
+func (n *node) releaseLinks(ctx context.Context, id cluster.PartitionID, through logpos.Offset, arrival time.Duration) error {
 	return export.NewClient(n.transport, n.agent, n.controlClient).ReleaseLinks(ctx, id, through, arrival, n.erasures.LookUpDownloadedTraces)
 }
 
@@ -187,7 +188,7 @@ func (n *node) handOver(ctx context.Context) {
 }
 
 // OpenStorage implements execute.Replicas.
-func (n *node) OpenStorage(ctx context.Context, id cluster.PartitionID, minThrough uint64) (*store.Snapshot, bool, error) {
+func (n *node) OpenStorage(ctx context.Context, id cluster.PartitionID, minThrough logpos.Offset) (*store.Snapshot, bool, error) {
 	if n.storage == nil {
 		return nil, false, status.Errorf(status.Unavailable, "node %s has no storage role", n.Name)
 	}

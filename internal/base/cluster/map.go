@@ -14,6 +14,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/base/watermark"
@@ -135,7 +136,7 @@ type Partition struct {
 	InitialVoters []Epoch         `json:"initial_voters"`
 	InitialStamp  watermark.Stamp `json:"initial_stamp"`
 	InitialSlots  []SlotRange     `json:"initial_slots,omitempty"`
-	InitialOffset uint64          `json:"initial_offset,omitempty"`
+	InitialOffset logpos.Offset   `json:"initial_offset,omitempty"`
 	// InitialTailCount is the number of the last elements of StoredTails that a new log imports.
 	InitialTailCount int `json:"initial_tail_count,omitempty"`
 	// LogRecoveryCount counts recoveries from a lost quorum. When it rises, the
@@ -144,18 +145,18 @@ type Partition struct {
 	LogRecoverySeed  Epoch  `json:"log_recovery_seed,omitempty"`
 	// MayBeLostAfter holds, for each of those recoveries, the offset that its seed
 	// had applied. The later entries of that log may differ from what storage has.
-	MayBeLostAfter []uint64 `json:"may_be_lost_after,omitempty"`
+	MayBeLostAfter []logpos.Offset `json:"may_be_lost_after,omitempty"`
 	// KeptTails lists the recoveries whose seeds have valid idempotency records after MayBeLostAfter.
 	KeptTails []KeptTail `json:"kept_tails,omitempty"`
 	// StoredTails holds the offsets that storage had after an element of MayBeLostAfter. The recovered log imports their outcomes from storage.
 	StoredTails []OffsetRange `json:"stored_tails,omitempty"`
 	// LostThrough is the offset through which a recovery declared the records lost,
 	// because no storage replica was left. New storage replicas start after it.
-	LostThrough uint64 `json:"lost_through,omitempty"`
+	LostThrough logpos.Offset `json:"lost_through,omitempty"`
 	// The last recovery that kept the earlier records of a storage replica declared those in (GapAfter, GapThrough]
 	// lost. The storage replicas copy what any of them has, and then append an empty segment through GapThrough.
-	GapAfter   uint64 `json:"gap_after,omitempty"`
-	GapThrough uint64 `json:"gap_through,omitempty"`
+	GapAfter   logpos.Offset `json:"gap_after,omitempty"`
+	GapThrough logpos.Offset `json:"gap_through,omitempty"`
 	// LostBatches holds the offsets of which recoveries have left no record. The retry of such a batch is stored again.
 	LostBatches []OffsetRange `json:"lost_batches,omitempty"`
 	// PartlyLostBatches holds, for each loss, the offsets that may have lost some of their records. It only grows.
@@ -170,7 +171,7 @@ type KeptTail struct {
 	// Slots were assigned to the partition then. Another partition can have their records only from the seed.
 	Slots []SlotRange `json:"slots"`
 	// StorageThrough, unless nil, is an offset that no storage replica exceeded then.
-	StorageThrough *uint64 `json:"storage_through,omitempty"`
+	StorageThrough *logpos.Offset `json:"storage_through,omitempty"`
 }
 
 // UnmarshalJSON also accepts a bare Index, as earlier builds wrote it.
@@ -184,7 +185,7 @@ func (k *KeptTail) UnmarshalJSON(data []byte) error {
 
 // MayHaveStorageBeyond reports whether a storage replica may have had more than
 // the offset through at one of the log recoveries with the indexes in [first, end).
-func (p *Partition) MayHaveStorageBeyond(through, first, end uint64) bool {
+func (p *Partition) MayHaveStorageBeyond(through logpos.Offset, first, end uint64) bool {
 	for index := first; index < end; index++ {
 		if !slices.ContainsFunc(p.KeptTails, func(tail KeptTail) bool {
 			return uint64(tail.Index) == index && tail.StorageThrough != nil && *tail.StorageThrough <= through
@@ -197,15 +198,17 @@ func (p *Partition) MayHaveStorageBeyond(through, first, end uint64) bool {
 
 // OffsetRange is the offsets (After, Through] of a partition.
 type OffsetRange struct {
-	After   uint64 `json:"after"`
-	Through uint64 `json:"through"`
+	After   logpos.Offset `json:"after"`
+	Through logpos.Offset `json:"through"`
 }
 
 // Contains reports whether offset is in r.
-func (r OffsetRange) Contains(offset uint64) bool { return r.After < offset && offset <= r.Through }
+func (r OffsetRange) Contains(offset logpos.Offset) bool {
+	return r.After < offset && offset <= r.Through
+}
 
 // CountPartialLosses returns the number of elements of PartlyLostBatches that contain offset.
-func (p *Partition) CountPartialLosses(offset uint64) (lossCount uint32) {
+func (p *Partition) CountPartialLosses(offset logpos.Offset) (lossCount uint32) {
 	for _, lost := range p.PartlyLostBatches {
 		if lost.Contains(offset) {
 			lossCount++
@@ -215,7 +218,7 @@ func (p *Partition) CountPartialLosses(offset uint64) (lossCount uint32) {
 }
 
 // GetLastLostOffset returns the end of the last range that a recovery of the storage replicas has given up, or 0.
-func (p *Partition) GetLastLostOffset() uint64 { return max(p.LostThrough, p.GapThrough) }
+func (p *Partition) GetLastLostOffset() logpos.Offset { return max(p.LostThrough, p.GapThrough) }
 
 // HasOneRecoveredLog reports whether the log was recovered from a seed and has no second active replica.
 // Its replicas in the state ReplicaDestroying then keep their files, which may be the second copy (I4).

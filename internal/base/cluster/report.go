@@ -81,9 +81,9 @@ type ReplicaReport struct {
 	Epoch     Epoch       `json:"epoch"`
 	// Through is the applied offset of a log replica, or the durable offset of a
 	// storage replica.
-	Through uint64 `json:"through"`
+	Through logpos.Offset `json:"through"`
 	// DroppedThrough is the offset through which the replica has no segment and will get none.
-	DroppedThrough uint64 `json:"dropped_through,omitempty"`
+	DroppedThrough logpos.Offset `json:"dropped_through,omitempty"`
 	// LastTerm and LastIndex identify the last entry of a log replica.
 	LastTerm  uint64       `json:"last_term,omitempty"`
 	LastIndex logpos.Index `json:"last_index,omitempty"`
@@ -94,14 +94,14 @@ type ReplicaReport struct {
 	// Terms is the applied history of a log replica that has no leader.
 	Terms []LogTerm `json:"terms,omitempty"`
 	// SpillStart is the offset after which the spill and log of a log replica start.
-	SpillStart uint64 `json:"spill_start,omitempty"`
+	SpillStart logpos.Offset `json:"spill_start,omitempty"`
 	// SeedStart replaces SpillStart if the replica becomes the seed of a recovery, which revokes the
 	// durable offsets that it has not acted on.
-	SeedStart uint64 `json:"seed_start,omitempty"`
+	SeedStart logpos.Offset `json:"seed_start,omitempty"`
 	// OverwrittenOffset, unless 0, is the lowest offset of an overwritten entry that a log replica has yet to resend.
-	OverwrittenOffset uint64 `json:"overwritten_offset,omitempty"`
+	OverwrittenOffset logpos.Offset `json:"overwritten_offset,omitempty"`
 	// OutcomesAfter is the offset after which a storage replica has the idempotency records.
-	OutcomesAfter uint64 `json:"outcomes_after,omitempty"`
+	OutcomesAfter logpos.Offset `json:"outcomes_after,omitempty"`
 	// StoredBytes is the size of the spill or of the stored segments.
 	StoredBytes int64 `json:"stored_bytes"`
 	// CaughtUp is set by a storage replica that its leader has confirmed as current.
@@ -151,8 +151,8 @@ type LeaderReport struct {
 
 // LogTerm is the committed entries of one partition leader, from the offset Start.
 type LogTerm struct {
-	Number uint64 `json:"number"`
-	Start  uint64 `json:"start"`
+	Number uint64        `json:"number"`
+	Start  logpos.Offset `json:"start"`
 	// Tag is random, because replicas that were rolled back can use a Number twice.
 	// It is 0 until the leader has committed it, which precedes its first cut.
 	Tag uint64 `json:"tag,omitempty"`

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 )
 
@@ -164,12 +165,12 @@ type Layout struct {
 	// AttemptFloor is the completed stamp at the registration of Attempt.
 	AttemptFloor watermark.Stamp `json:"attempt_floor"`
 	// Frontier holds the last regrouped offset of each partition. Later partitions have 0.
-	Frontier []uint64 `json:"frontier"`
+	Frontier []logpos.Offset `json:"frontier"`
 	// No round after OutdatedRound has a row that was logged under a rule version below Rules.
 	Rules         uint64 `json:"rules,omitempty"`
 	OutdatedRound Round  `json:"outdated_round,omitempty"`
 	// UnownedFrontier is the Frontier of the last round that has omitted the owners of an unshared trace.
-	UnownedFrontier []uint64 `json:"unowned_frontier,omitempty"`
+	UnownedFrontier []logpos.Offset `json:"unowned_frontier,omitempty"`
 	// Windows is sorted by ID.
 	Windows []*Window `json:"-"`
 	// LastWindow is the highest ID that may have been used.
@@ -195,7 +196,7 @@ func (l *Layout) HasLostLinks(window *Window) bool {
 }
 
 // GetFrontier returns the last regrouped offset of partition.
-func (l *Layout) GetFrontier(partition cluster.PartitionID) uint64 {
+func (l *Layout) GetFrontier(partition cluster.PartitionID) logpos.Offset {
 	if int(partition) >= len(l.Frontier) {
 		return 0
 	}
@@ -203,7 +204,7 @@ func (l *Layout) GetFrontier(partition cluster.PartitionID) uint64 {
 }
 
 // MayLackOwners reports whether the row at offset of partition is not regrouped, or its round may have omitted its owners.
-func (l *Layout) MayLackOwners(partition cluster.PartitionID, offset uint64) bool {
+func (l *Layout) MayLackOwners(partition cluster.PartitionID, offset logpos.Offset) bool {
 	return offset > l.GetFrontier(partition) || int(partition) < len(l.UnownedFrontier) && offset <= l.UnownedFrontier[partition]
 }
 

@@ -1,6 +1,9 @@
 package layout
 
-import "github.com/torvik/tombline/internal/base/cluster"
+import (
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
+)
 
 // Salvage reduces the runs of a round of lost controllers to the rows that no replica of their partition can supply.
 type Salvage struct {
@@ -14,13 +17,13 @@ type Salvage struct {
 
 // LostOffsets are those that a recovery of a partition gives up: (GapAfter, GapThrough], and all above TailAfter.
 type LostOffsets struct {
-	GapAfter   uint64 `json:"gap_after"`
-	GapThrough uint64 `json:"gap_through"`
-	TailAfter  uint64 `json:"tail_after"`
+	GapAfter   logpos.Offset `json:"gap_after"`
+	GapThrough logpos.Offset `json:"gap_through"`
+	TailAfter  logpos.Offset `json:"tail_after"`
 }
 
 // IsLastCopy reports whether the row at offset of partition stays.
-func (s *Salvage) IsLastCopy(partition cluster.PartitionID, offset uint64) bool {
+func (s *Salvage) IsLastCopy(partition cluster.PartitionID, offset logpos.Offset) bool {
 	lost, isAffected := s.Lost[partition]
 	return isAffected && (lost.GapAfter < offset && offset <= lost.GapThrough || offset > lost.TailAfter)
 }

@@ -4,3 +4,7 @@ package logpos
 
 // Index is the position of an entry in the log of a Raft group.
 type Index uint64
+
+// Offset is the position of an entry in a partition. Unlike the Index of that entry, it
+// is not reused after a log recovery. The offsets of a shard are the numbers of its rounds.
+type Offset uint64

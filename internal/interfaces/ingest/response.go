@@ -27,7 +27,7 @@ func setResultHeaders(header http.Header, response *protocol.AppendResponse) {
 		return
 	}
 	position := strconv.AppendUint(make([]byte, 0, 32), uint64(response.Partition), 10)
-	header["Tombline-Position"] = []string{string(strconv.AppendUint(append(position, ':'), response.Offset, 10))}
+	header["Tombline-Position"] = []string{string(strconv.AppendUint(append(position, ':'), uint64(response.Offset), 10))}
 	if response.Replayed {
 		header["Idempotent-Replayed"] = []string{"true"}
 	}

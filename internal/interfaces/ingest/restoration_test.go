@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/clusterclock"
@@ -42,7 +43,7 @@ func TestRestorationOfTheLargestBatchFitsTheBudget(t *testing.T) {
 // regroupedView has a layout whose frontiers cover the offset 7 of both partitions.
 type regroupedView struct{ layout.View }
 
-func (regroupedView) Layout() *layout.Layout { return &layout.Layout{Frontier: []uint64{7, 7}} }
+func (regroupedView) Layout() *layout.Layout { return &layout.Layout{Frontier: []logpos.Offset{7, 7}} }
 
 // loseAllRows makes each batch the replay of one that a recovery has given up. It returns the number of restorations.
 func (f *fixture) loseAllRows(scanDuration, discoveryDelay time.Duration) (restorationCount *atomic.Int32) {

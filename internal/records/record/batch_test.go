@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 func generateRows(seed uint64, count int) []Row {
@@ -24,7 +25,7 @@ func generateRows(seed uint64, count int) []Row {
 	for index := range rows {
 		row := &rows[index]
 		*row = Row{
-			Position: Position{Offset: random.Uint64() >> random.IntN(64), Ordinal: random.Uint32(), Partition: random.Uint32N(3) << 30},
+			Position: Position{Offset: logpos.Offset(random.Uint64() >> random.IntN(64)), Ordinal: random.Uint32(), Partition: random.Uint32N(3) << 30},
 			Time:     random.Uint64() >> random.IntN(64), Duration: random.Uint64() >> random.IntN(64),
 			Kind: random.Int32N(5) - 1, Status: random.Int32N(4) - 1, Signal: StoredSignals[random.IntN(len(StoredSignals))],
 			Resource: generateBytes(), Scope: generateBytes(), Name: generateBytes(),

@@ -8,6 +8,7 @@ import (
 	"github.com/minio/minlz"
 
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 // DecodeBatch replaces dst.Rows with the rows that AppendBatch encoded in
@@ -163,7 +164,7 @@ func (d *decoder) readNumbers(row, previous *Row, flags uint16, positioned bool)
 		if row.Position.Partition = previous.Position.Partition; flags&hasNewPartition != 0 {
 			row.Position.Partition = uint32(d.numbers.ReadUvarint())
 		}
-		row.Position.Offset = previous.Position.Offset + d.numbers.ReadZigzag()
+		row.Position.Offset = previous.Position.Offset + logpos.Offset(d.numbers.ReadZigzag())
 		row.Position.Ordinal = uint32(d.numbers.ReadUvarint())
 	}
 	row.Time = previous.Time + d.numbers.ReadZigzag()

@@ -137,7 +137,7 @@ func (e *encoder) writeNumbers(row, previous *Row, positioned bool) (flags uint1
 		if row.Position.Partition != previous.Position.Partition {
 			flags, numbers = hasNewPartition, binary.AppendUvarint(numbers, uint64(row.Position.Partition))
 		}
-		numbers = codec.AppendZigzag(numbers, row.Position.Offset-previous.Position.Offset)
+		numbers = codec.AppendZigzag(numbers, uint64(row.Position.Offset-previous.Position.Offset))
 		numbers = binary.AppendUvarint(numbers, uint64(row.Position.Ordinal))
 	}
 	numbers = codec.AppendZigzag(numbers, row.Time-previous.Time)

@@ -6,7 +6,11 @@
 // subject matcher does not inspect.
 package record
 
-import "cmp"
+import (
+	"cmp"
+
+	"github.com/torvik/tombline/internal/base/logpos"
+)
 
 // Signal is an OTLP signal.
 type Signal uint8
@@ -52,7 +56,7 @@ type SubjectDigest [16]byte
 // Position identifies a row. It never changes.
 type Position struct {
 	// Offset is the log index of the entry that holds the row.
-	Offset uint64
+	Offset logpos.Offset
 	// Ordinal is the index of the row within that entry.
 	Ordinal uint32
 	// Partition is the partition of the log. A store of one partition leaves it 0.

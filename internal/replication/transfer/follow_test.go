@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -44,7 +45,7 @@ func TestFollowSkipsWhatTheDonorDropsAfterItsDescription(t *testing.T) {
 		network, secret := simnet.New(1), security.GenerateSecret()
 		leader, source := openSpillNode(t, network, secret, 1)
 		follower, destination := openSpillNode(t, network, secret, 2)
-		for offset := range uint64(2) {
+		for offset := range logpos.Offset(2) {
 			require.NoError(t, source.Build(t.Context(), nil, store.Range{After: offset, Through: offset + 1}, watermark.Stamp{}, time.Now(), 0))
 		}
 		callCount := 0

@@ -13,6 +13,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/stores/store"
 )
@@ -39,11 +40,11 @@ type Repairer struct {
 	Limiter *rate.Limiter
 	Layouts layout.View
 	// GetRecoveryCount returns the number of log recoveries that precede offset.
-	GetRecoveryCount func(offset uint64) uint64
+	GetRecoveryCount func(offset logpos.Offset) uint64
 	// ConfirmStorage is the Confirm of each Donor that is a storage replica.
 	ConfirmStorage func(context.Context, Donor) error
 	// HasOtherHistory reports whether an undetected rollback has left donor and Store with different entries at or before offset.
-	HasOtherHistory func(ctx context.Context, donor Donor, offset uint64) (bool, error)
+	HasOtherHistory func(ctx context.Context, donor Donor, offset logpos.Offset) (bool, error)
 
 	unrepaired atomic.Pointer[[]cluster.Damage]
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -25,12 +26,12 @@ type describeRequest struct {
 
 // Description is the state of the store of a donor, which holds (Start, Through].
 type Description struct {
-	Start   uint64 `json:"start"`
-	Through uint64 `json:"through"`
+	Start   logpos.Offset `json:"start"`
+	Through logpos.Offset `json:"through"`
 	// Floor is covered by everything that the donor holds or will receive.
 	Floor watermark.Stamp `json:"floor"`
 	// Regrouped is the offset through which a storage replica has dropped rows because shards hold them.
-	Regrouped uint64 `json:"regrouped,omitempty"`
+	Regrouped logpos.Offset `json:"regrouped,omitempty"`
 	// Corrupt is store.Status.Corrupt.
 	Corrupt []store.Range `json:"corrupt,omitempty"`
 	// Unspilled is the range that the Raft log of a log replica holds and its spill has yet to receive.
@@ -38,7 +39,7 @@ type Description struct {
 }
 
 // FindCorrupt returns the corrupt range that contains offset.
-func (d *Description) FindCorrupt(offset uint64) (store.Range, bool) {
+func (d *Description) FindCorrupt(offset logpos.Offset) (store.Range, bool) {
 	for _, corrupt := range d.Corrupt {
 		if corrupt.Contains(offset) {
 			return corrupt, true
@@ -50,7 +51,7 @@ func (d *Description) FindCorrupt(offset uint64) (store.Range, bool) {
 // listIntact returns the parts of offsets that the donor holds and has not found corrupt.
 func (d *Description) listIntact(offsets store.Range) (parts []store.Range) {
 	after := max(offsets.After, d.Start)
-	addThrough := func(through uint64) {
+	addThrough := func(through logpos.Offset) {
 		if through = min(through, offsets.Through); after < through {
 			parts = append(parts, store.Range{After: after, Through: through})
 		}
@@ -84,7 +85,7 @@ type fetchRequest struct {
 type mergeRequest struct {
 	Partition cluster.PartitionID `json:"partition"`
 	First     store.Range         `json:"first"`
-	Through   uint64              `json:"through"`
+	Through   logpos.Offset       `json:"through"`
 }
 
 // Kind is a kind of store that can donate segments.
@@ -113,7 +114,7 @@ var (
 )
 
 // getFrontier returns the frontier of partition in layouts, which is nil for a spill.
-func getFrontier(layouts layout.View, partition cluster.PartitionID) uint64 {
+func getFrontier(layouts layout.View, partition cluster.PartitionID) logpos.Offset {
 	if layouts == nil {
 		return 0
 	}
@@ -210,7 +211,7 @@ func (k Kind) ListDonors(t *transport.Transport, partition cluster.PartitionID, 
 }
 
 // WaitForMerge implements store.MergePeer.
-func (d Donor) WaitForMerge(ctx context.Context, first store.Range, through uint64) (store.Range, error) {
+func (d Donor) WaitForMerge(ctx context.Context, first store.Range, through logpos.Offset) (store.Range, error) {
 	merged, err := d.Kind.merge.Call(transport.WithFailover(ctx), d.Transport, transport.To(d.Node), &mergeRequest{Partition: d.Partition, First: first, Through: through})
 	if err != nil {
 		return store.Range{}, err
@@ -243,7 +244,7 @@ func (d Donor) openStream(ctx context.Context, request fetchRequest) (io.ReadClo
 
 // CopyNext appends the next segment of d to destination. The segment ends at or
 // before through and is scrubbed to minimum and to the floor of destination.
-func (d Donor) CopyNext(ctx context.Context, destination *store.Store, through uint64, minimum watermark.Stamp) error {
+func (d Donor) CopyNext(ctx context.Context, destination *store.Store, through logpos.Offset, minimum watermark.Stamp) error {
 	offsets := store.Range{After: destination.Status().Through, Through: through}
 	stream, err := d.Open(ctx, offsets, minimum.Max(destination.Floor()))
 	if err == nil {
@@ -263,7 +264,7 @@ func (d Donor) Describe(ctx context.Context) (*Description, error) {
 
 // adoptStart drops the offsets of destination through offset, which d has dropped according to description.
 // It fails until the local layout has the round that took them: readers would take them for expired (I11).
-func (d Donor) adoptStart(destination *store.Store, description *Description, offset uint64) error {
+func (d Donor) adoptStart(destination *store.Store, description *Description, offset logpos.Offset) error {
 	if frontier := getFrontier(d.Layouts, d.Partition); frontier < description.Regrouped {
 		return fmt.Errorf("node %s has regrouped partition %d through offset %d, the local layout only through %d", d.Node, d.Partition, description.Regrouped, frontier)
 	}
@@ -274,7 +275,7 @@ func (d Donor) adoptStart(destination *store.Store, description *Description, of
 // destination: it skips what d has dropped and copies at most one segment. Offsets through
 // maxSkippedOffset that are corrupt on d become a gap, which the Repairer of destination fills.
 // It returns the description of d from before the step.
-func (d Donor) Follow(ctx context.Context, destination *store.Store, minimum watermark.Stamp, maxSkippedOffset uint64) (*Description, error) {
+func (d Donor) Follow(ctx context.Context, destination *store.Store, minimum watermark.Stamp, maxSkippedOffset logpos.Offset) (*Description, error) {
 	description, err := d.Describe(ctx)
 	if err != nil {
 		return nil, err

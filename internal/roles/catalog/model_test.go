@@ -9,6 +9,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/roles/placement"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -72,7 +73,7 @@ func (m *model) registerRound(round Registration) *Commit {
 	round.Reservation = reservation
 	m.applyDelta(RegisterRound(m.Input, round, watermark.Stamp{Sequence: 5}))
 	commit := &Commit{
-		Round: m.Layout.Attempt, Frontier: []uint64{m.Layout.GetFrontier(0) + 1}, RowCount: round.RowCount,
+		Round: m.Layout.Attempt, Frontier: []logpos.Offset{m.Layout.GetFrontier(0) + 1}, RowCount: round.RowCount,
 		OldestArrival: m.Uptime, NewestArrival: m.Uptime, Stamp: watermark.Stamp{Sequence: 5},
 	}
 	window := m.Layout.FindOpenWindow()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 )
@@ -47,7 +48,7 @@ type Run struct {
 type Commit struct {
 	Round layout.Round
 	// Frontier replaces Layout.Frontier.
-	Frontier []uint64
+	Frontier []logpos.Offset
 	// Runs has an element for each shard of the open window, also for one that got no row.
 	Runs [len(layout.ShardKinds)][]Run
 	// RowCount does not count link rows.

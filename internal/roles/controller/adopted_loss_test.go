@@ -4,10 +4,11 @@ import (
 	"testing"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 func TestAdoptionNoticesARecoveryOfLostControllers(t *testing.T) {
-	for _, lostThrough := range []uint64{0, 50} {
+	for _, lostThrough := range []logpos.Offset{0, 50} {
 		recovered, lost, _ := newRecoveredState(t)
 		lost = commitDraft(t, lost, func(d *draft) {
 			d.Partitions = []cluster.Partition{lost.clusterMap.Partitions[0]}

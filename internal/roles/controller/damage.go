@@ -7,16 +7,17 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/roles/catalog"
 )
 
 // describeDamage returns the public form of the non-empty accepted, and its loss in words.
 func describeDamage(accepted []cluster.Damage) (ranges []client.DamagedRange, description string) {
 	var lostRowCount int64
-	var through uint64
+	var through logpos.Offset
 	unknownCount := 0
 	for _, damage := range accepted {
-		described := client.DamagedRange{After: damage.After, Through: damage.Through}
+		described := client.DamagedRange{After: uint64(damage.After), Through: uint64(damage.Through)}
 		if damage.LostRowCount == cluster.UnknownRowCount {
 			unknownCount++
 		} else {

@@ -74,10 +74,10 @@ func (l *leadership) describeCluster(ctx context.Context, _ cluster.NodeID, _ *s
 			Storage:          describeReplicas(input, partition.Storage),
 			UnderReplicated:  placement.IsUnderReplicated(input, &partition) || frontier > 0 && description.Layout.UnderReplicatedCount > 0,
 			Unreadable:       placement.IsUnreadable(input, &partition) || frontier > 0 && description.Layout.UnreadableCount > 0,
-			RegroupedThrough: frontier,
+			RegroupedThrough: uint64(frontier),
 		}
 		for _, lost := range partition.LostBatches {
-			described.LostBatches = append(described.LostBatches, client.OffsetRange(lost))
+			described.LostBatches = append(described.LostBatches, client.OffsetRange{After: uint64(lost.After), Through: uint64(lost.Through)})
 		}
 		if leader, found := input.Leaders[partition.ID]; found {
 			described.Leader, described.IngestRefusal = current.nodes[leader.Node].Name, leader.Report.IngestRefusal
@@ -143,7 +143,7 @@ func describeReplicas(input placement.Input, replicas []cluster.Replica) []clien
 	for index, replica := range replicas {
 		report := input.Replicas[replica.Epoch]
 		described[index] = client.Replica{
-			Node: input.Map.FindNode(replica.Node).Name, NodeID: replica.Node.String(), State: string(replica.State), Offset: report.Through, Failure: report.Failure,
+			Node: input.Map.FindNode(replica.Node).Name, NodeID: replica.Node.String(), State: string(replica.State), Offset: uint64(report.Through), Failure: report.Failure,
 			Corrupt: report.IsCorrupt,
 		}
 	}

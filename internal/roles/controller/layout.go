@@ -8,6 +8,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/roles/catalog"
 	"github.com/torvik/tombline/internal/roles/placement"
@@ -128,12 +129,12 @@ func (l *leadership) buildLayoutInput(current *state, conditions placement.Input
 }
 
 // mayHoldRowsThrough reports whether the replica of report may have rows at or below offset.
-func mayHoldRowsThrough(report cluster.ReplicaReport, offset uint64) bool {
+func mayHoldRowsThrough(report cluster.ReplicaReport, offset logpos.Offset) bool {
 	return !report.Destroyed && report.DroppedThrough < offset
 }
 
 // FindSpillBelow returns a node whose spill may have rows at or below offsets[partition], and that partition. The node is 0 if there is none.
-func (s *Service) FindSpillBelow(offsets map[cluster.PartitionID]uint64) (cluster.NodeID, cluster.PartitionID) {
+func (s *Service) FindSpillBelow(offsets map[cluster.PartitionID]logpos.Offset) (cluster.NodeID, cluster.PartitionID) {
 	current := s.state.Load()
 	var reports map[cluster.Epoch]cluster.ReplicaReport
 	if l := s.leadership.Load(); l != nil {

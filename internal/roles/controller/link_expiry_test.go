@@ -5,6 +5,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 func TestDroppedRoundWaitsForEverySpillAndStorageReplica(t *testing.T) {
@@ -22,7 +23,7 @@ func TestDroppedRoundWaitsForEverySpillAndStorageReplica(t *testing.T) {
 		{"the storage replica lags", reports{1: {DroppedThrough: 30}, 2: {DroppedThrough: 29}}, 1},
 		{"the storage replica is destroyed", reports{1: {DroppedThrough: 30}, 2: {Destroyed: true}}, 3},
 	} {
-		l.advanceDroppedRound(clusterMap, &layout.Layout{Committed: layout.Round(index + 1), Frontier: []uint64{uint64(index+1) * 10}}, step.reports)
+		l.advanceDroppedRound(clusterMap, &layout.Layout{Committed: layout.Round(index + 1), Frontier: []logpos.Offset{logpos.Offset(uint64(index+1) * 10)}}, step.reports)
 		if l.droppedRound != step.expected {
 			t.Fatalf("%s: droppedRound is %d, expected %d", step.name, l.droppedRound, step.expected)
 		}

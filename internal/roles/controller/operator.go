@@ -218,7 +218,7 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 		}
 		var descriptions []string
 		if loss.Seed != 0 {
-			recovery.Seed, recovery.MayBeLostAfter = d.findNode(loss.Seed).Name, &loss.MayBeLostAfter
+			recovery.Seed, recovery.MayBeLostAfter = d.findNode(loss.Seed).Name, new(uint64(loss.MayBeLostAfter))
 			descriptions = append(descriptions, fmt.Sprintf("the log continues from %s; batches that were acknowledged above offset %d may be lost", recovery.Seed, loss.MayBeLostAfter))
 		}
 		if loss.IsSeedRolledBack {
@@ -228,13 +228,13 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 			descriptions = append(descriptions, fmt.Sprintf("the batches that only the diverged log on %s holds may be lost, at any offset", d.findNode(id).Name))
 		}
 		if loss.IsLogLost {
-			recovery.IdempotencyRecordsLost, recovery.MayBeLostAfter = true, &loss.MayBeLostAfter
+			recovery.IdempotencyRecordsLost, recovery.MayBeLostAfter = true, new(uint64(loss.MayBeLostAfter))
 			descriptions = append(descriptions, fmt.Sprintf("no log replica survives; batches that were acknowledged above offset %d may be lost; "+
 				"storage keeps the idempotency records and drop counts of at most the last 7 hours, so the retry of a batch at or below offset %d may be stored again",
 				loss.MayBeLostAfter, loss.DeduplicatedAfter))
 		}
 		if loss.LostThrough != 0 {
-			recovery.LostAfter, recovery.LostThrough = loss.LostAfter, &loss.LostThrough
+			recovery.LostAfter, recovery.LostThrough = uint64(loss.LostAfter), new(uint64(loss.LostThrough))
 			descriptions = append(descriptions, fmt.Sprintf("no complete storage replica survives; the records above offset %d and through offset %d are lost", recovery.LostAfter, loss.LostThrough))
 		}
 		if loss.NeedsLogRecovery {

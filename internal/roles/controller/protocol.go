@@ -6,6 +6,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/base/watermark"
@@ -64,7 +65,7 @@ var CountRecordsMethod = transport.NewMethod[CountRecordsRequest, int64]("contro
 // Frontier, and may have a record that arrived at or before the uptime Arrival.
 type CountRecordsRequest struct {
 	Partition cluster.PartitionID `json:"partition"`
-	Frontier  uint64              `json:"frontier"`
+	Frontier  logpos.Offset       `json:"frontier"`
 	Arrival   time.Duration       `json:"arrival"`
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -31,22 +32,22 @@ func TestRemovedCountIsExactOrLabelled(t *testing.T) {
 	}
 	for _, test := range []struct {
 		name                       string
-		firstOffsets, otherOffsets []uint64
+		firstOffsets, otherOffsets []logpos.Offset
 		fault                      func(*testCluster)
 		expected                   string
 	}{
 		{"no row", nil, nil, func(*testCluster) {}, "0"},
-		{"copies and repeated sweeps", []uint64{1, 2, 2}, []uint64{2, 3, 3}, func(*testCluster) {}, "3"},
-		{"restart", []uint64{1, 2}, []uint64{3}, restartOther, "at least 2"},
-		{"restart of the only node with rows", nil, []uint64{3}, restartOther, "unknown"},
-		{"node does not answer", []uint64{1}, []uint64{3}, stallOther, "at least 1"},
+		{"copies and repeated sweeps", []logpos.Offset{1, 2, 2}, []logpos.Offset{2, 3, 3}, func(*testCluster) {}, "3"},
+		{"restart", []logpos.Offset{1, 2}, []logpos.Offset{3}, restartOther, "at least 2"},
+		{"restart of the only node with rows", nil, []logpos.Offset{3}, restartOther, "unknown"},
+		{"node does not answer", []logpos.Offset{1}, []logpos.Offset{3}, stallOther, "at least 1"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			runCluster(t, controllerCount+1, func(t *testing.T, c *testCluster) {
 				first := c.nodes[0]
 				first.holdBack(cluster.ConsumerReader, watermark.Stamp{})
 				erasure := first.erase("user.id", "r-1")
-				for index, offsets := range map[int][]uint64{0: test.firstOffsets, otherIndex: test.otherOffsets} {
+				for index, offsets := range map[int][]logpos.Offset{0: test.firstOffsets, otherIndex: test.otherOffsets} {
 					for _, offset := range offsets {
 						c.nodes[index].tombstones.Removals().Add(c.nodes[index].findTombstone("user.id", "r-1"), 0, record.Position{Offset: offset})
 					}
@@ -65,7 +66,10 @@ func TestRemovedCountIsExactOrLabelled(t *testing.T) {
 
 func TestEachRowCountsForOneErasure(t *testing.T) {
 	// A removal is one of the erasure with index, from the output of attempt. An offset of 0 is a match only.
-	type removal struct{ index, attempt, offset uint64 }
+	type removal struct {
+		index, attempt uint64
+		offset         logpos.Offset
+	}
 	for name, test := range map[string]struct {
 		removals []removal
 		expected string

@@ -21,6 +21,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/api"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/watermark"
@@ -108,12 +109,12 @@ func (c *testCluster) Map() *cluster.Map {
 	}
 }
 
-func (c *testCluster) FlushPartitions(context.Context) ([]uint64, error) {
+func (c *testCluster) FlushPartitions(context.Context) ([]logpos.Offset, error) {
 	if c.isFlushFailing.Load() {
 		return nil, errors.New("flush partition 7: it has no leader")
 	}
 	flushCount := c.flushCount.Add(1)
-	return slices.Repeat([]uint64{uint64(flushCount)}, int(flushCount)), nil
+	return slices.Repeat([]logpos.Offset{logpos.Offset(flushCount)}, int(flushCount)), nil
 }
 
 func (c *testCluster) selectRows(signal record.Signal) []record.Row {
@@ -132,7 +133,7 @@ func (c *testCluster) ScanOffsets(ctx context.Context, selected *execute.ScanPla
 	if expectedCount := int(c.partitionCount.Load()); len(selected.Offsets) < expectedCount {
 		return fmt.Errorf("the export reads %d partitions, expected %d", len(selected.Offsets), expectedCount)
 	}
-	c.scanOffset.Store(selected.Offsets[0])
+	c.scanOffset.Store(uint64(selected.Offsets[0]))
 	rows, sentCount := c.selectRows(selected.Signal), 0
 	for chunk := range slices.Chunk(rows, 300) {
 		if sentCount += len(chunk); c.pauseScan != nil && sentCount > len(rows)/2 {
@@ -227,8 +228,8 @@ func (c *testCluster) startHolderOnDisk(fs vfs.FS) {
 	manager, err := export.Open(env, export.Config{
 		Directory: exportsDirectory, DownloadDirectory: "/downloads", GetUptime: func() time.Duration { return time.Hour },
 		Transport: endpoint, Control: controllers, Tombstones: c.tombstones, Provisional: c.provisional, Engine: c,
-		NewOwnerResolver: func(offsets []uint64) discovery.OwnerResolver {
-			c.ownerOffset.Store(offsets[0])
+		NewOwnerResolver: func(offsets []logpos.Offset) discovery.OwnerResolver {
+			c.ownerOffset.Store(uint64(offsets[0]))
 			return c
 		},
 		RecordDownload: func(_ context.Context, report ledger.DownloadReport) error {

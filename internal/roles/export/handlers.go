@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
@@ -104,7 +105,7 @@ func (e *heldExport) create(ctx context.Context, request *Request, view *tombsto
 }
 
 // flushPartitions returns the last offsets of the rows, and of their links, in at least partitionCount partitions.
-func (e *heldExport) flushPartitions(ctx context.Context, partitionCount int) (offsets, linkOffsets []uint64, err error) {
+func (e *heldExport) flushPartitions(ctx context.Context, partitionCount int) (offsets, linkOffsets []logpos.Offset, err error) {
 	engine := e.manager.config.Engine
 	offsets, err = engine.FlushPartitions(ctx)
 	// The map of the holder can be older than that of the node that took the request.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/diskspace"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/status"
@@ -43,7 +44,7 @@ const (
 
 // Engine is the part of execute.Engine that exports use.
 type Engine interface {
-	FlushPartitions(ctx context.Context) ([]uint64, error)
+	FlushPartitions(ctx context.Context) ([]logpos.Offset, error)
 	Count(ctx context.Context, view *tombstone.View, request query.CountRequest) (*query.CountResult, error)
 	PlanScan(ctx context.Context, view *tombstone.View, request query.OffsetScanRequest) (*execute.ScanPlan, error)
 	ScanOffsets(ctx context.Context, plan *execute.ScanPlan, reportOutage execute.OutageFunc, visit func([]record.Row) error) error
@@ -65,7 +66,7 @@ type Config struct {
 	Provisional *provisional.Set
 	Engine      Engine
 	// NewOwnerResolver is discovery.Finder.NewOwnerResolver.
-	NewOwnerResolver func(offsets []uint64) discovery.OwnerResolver
+	NewOwnerResolver func(offsets []logpos.Offset) discovery.OwnerResolver
 	// RecordDownload is erasure.Client.RecordDownload.
 	RecordDownload func(context.Context, ledger.DownloadReport) error
 	// DiskSpace, unless nil, fails a running export when the disk is low.

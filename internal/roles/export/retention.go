@@ -9,6 +9,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -25,7 +26,7 @@ const expiringLinksReason = "retention is removing records that were never regro
 // linkUsersRequest describes the segments of Partition through the offset Through, none of which arrived after Arrival.
 type linkUsersRequest struct {
 	Partition cluster.PartitionID `json:"partition"`
-	Through   uint64              `json:"through"`
+	Through   logpos.Offset       `json:"through"`
 	Arrival   time.Duration       `json:"arrival"`
 }
 
@@ -70,7 +71,7 @@ func listLinkUsers(reader control.Reader, request *linkUsersRequest) (*linkUsers
 
 // ReleaseLinks returns nil once no export or download needs the link rows of partition through the offset through, none
 // of which arrived after the uptime arrival. It ends such exports, and calls lookUpTraces for such downloads.
-func (c *Client) ReleaseLinks(ctx context.Context, partition cluster.PartitionID, through uint64, arrival time.Duration, lookUpTraces func(context.Context) error) error {
+func (c *Client) ReleaseLinks(ctx context.Context, partition cluster.PartitionID, through logpos.Offset, arrival time.Duration, lookUpTraces func(context.Context) error) error {
 	users, err := callCatalog(ctx, c.controllers, listLinkUsersMethod, &linkUsersRequest{Partition: partition, Through: through, Arrival: arrival})
 	if err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
@@ -50,18 +51,18 @@ type modelCluster struct {
 	layouts     layout.Publisher
 	coordinator *Coordinator
 	// Storage has the offsets through storedThrough, and the spill those after spillStart.
-	storedThrough, spillStart uint64
+	storedThrough, spillStart logpos.Offset
 
 	mutex  sync.Mutex
 	faults map[cluster.NodeID]fault
 	// roundEnds has the frontier of all partitions after each round. Round N is all of window N.
-	roundEnds                             []uint64
+	roundEnds                             []logpos.Offset
 	calls                                 []Call
 	runningCallCount, maxRunningCallCount int
 }
 
 func newModelCluster(t testing.TB, partitionCount int) *modelCluster {
-	c := &modelCluster{t: t, storedThrough: lastOffset, spillStart: lastOffset, faults: map[cluster.NodeID]fault{}, roundEnds: []uint64{0}}
+	c := &modelCluster{t: t, storedThrough: lastOffset, spillStart: lastOffset, faults: map[cluster.NodeID]fault{}, roundEnds: []logpos.Offset{0}}
 	c.clusterMap.Partitions = make([]cluster.Partition, partitionCount)
 	for index := range c.clusterMap.Partitions {
 		partition := &c.clusterMap.Partitions[index]
@@ -97,7 +98,7 @@ func (c *modelCluster) setFault(injected fault, nodes ...cluster.NodeID) {
 }
 
 // commitRound moves the offsets through frontier into a new window of shardCount shards. Storage drops them at once.
-func (c *modelCluster) commitRound(frontier uint64, shardCount int) {
+func (c *modelCluster) commitRound(frontier logpos.Offset, shardCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	next := *c.layouts.Layout()
@@ -106,7 +107,7 @@ func (c *modelCluster) commitRound(frontier uint64, shardCount int) {
 		window.Shards[layout.RowShard] = append(window.Shards[layout.RowShard], layout.Shard{Holders: c.listHolders(index)})
 	}
 	next.Version, next.Committed, next.Windows = next.Version+1, window.Through, append(slices.Clip(next.Windows), window)
-	next.Frontier, c.roundEnds = slices.Repeat([]uint64{frontier}, len(c.clusterMap.Partitions)), append(c.roundEnds, frontier)
+	next.Frontier, c.roundEnds = slices.Repeat([]logpos.Offset{frontier}, len(c.clusterMap.Partitions)), append(c.roundEnds, frontier)
 	c.layouts.Publish(&next)
 }
 
@@ -121,7 +122,7 @@ func (c *modelCluster) readCopies(call *Call) (positions []record.Position, repo
 		for id := range target.Shards.All() {
 			if isMissing(int(id.Index)) {
 				missing.Add(id)
-			} else if round := uint64(id.Window); call.Rounds.After < round && round <= call.Rounds.Through {
+			} else if round := logpos.Offset(id.Window); call.Rounds.After < round && round <= call.Rounds.Through {
 				positions = c.appendShardRows(positions, id, call.Pin)
 			}
 		}
@@ -152,7 +153,7 @@ func (c *modelCluster) appendShardRows(positions []record.Position, id layout.Sh
 		for offset := c.roundEnds[id.Window-1] + 1; offset <= c.roundEnds[id.Window]; offset++ {
 			isSelected := pin.PartitionOffsets == nil ||
 				partition < len(pin.PartitionOffsets) && pin.PartitionOffsets[partition].After < offset && offset <= pin.PartitionOffsets[partition].Through
-			if isSelected && (offset+uint64(partition))%shardCount == uint64(id.Index) {
+			if isSelected && (offset+logpos.Offset(partition))%logpos.Offset(shardCount) == logpos.Offset(id.Index) {
 				positions = append(positions, record.Position{Partition: uint32(partition), Offset: offset})
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -58,7 +59,7 @@ func TestSpillCompletesLaggingStorage(t *testing.T) {
 	runCluster(t, 3, func(_ *testing.T, c *modelCluster) {
 		c.commitRound(3, 3)
 		c.storedThrough = 8
-		for _, c.spillStart = range []uint64{1, 3, 5, 8} {
+		for _, c.spillStart = range []logpos.Offset{1, 3, 5, 8} {
 			c.requireCompleteRead(Policy{})
 		}
 	})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/stores/store"
 )
@@ -25,7 +26,7 @@ func NewPin(pinned *layout.Layout) Pin { return Pin{}.withLayout(pinned) }
 
 // withLayout returns p through the committed round of pinned.
 func (p Pin) withLayout(pinned *layout.Layout) Pin {
-	p.LayoutVersion, p.Rounds.Through = pinned.Version, uint64(pinned.Committed)
+	p.LayoutVersion, p.Rounds.Through = pinned.Version, logpos.Offset(pinned.Committed)
 	return p
 }
 
@@ -63,7 +64,7 @@ func NewPass(pinned *layout.Layout, partitions []Target) Pass {
 // Advance returns the pass under later over stale, those of p.Partitions that the rounds after p have overtaken.
 func (p Pass) Advance(later *layout.Layout, stale []Target) Pass {
 	next := NewPass(later, stale)
-	next.Pin.Rounds.After = uint64(p.Layout.Committed)
+	next.Pin.Rounds.After = logpos.Offset(p.Layout.Committed)
 	return next
 }
 

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 // readOffsets makes the reads through one node monotonic.
@@ -16,10 +17,13 @@ type readOffsets struct {
 // can lower the offsets, so it holds only for one history.
 type readOffset struct {
 	history partitionHistory
-	through uint64
+	through logpos.Offset
 }
 
-type partitionHistory struct{ recoveryCount, lostThrough uint64 }
+type partitionHistory struct {
+	recoveryCount uint64
+	lostThrough   logpos.Offset
+}
 
 func getHistory(partition *cluster.Partition) partitionHistory {
 	return partitionHistory{partition.LogRecoveryCount, partition.GetLastLostOffset()}

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -28,7 +29,7 @@ func TestRestoredRequestEqualsTheOriginalWithinTheMemoryLimit(t *testing.T) {
 	for step := range 150 {
 		var original Request
 		for range 1 + random.IntN(3) {
-			original.Targets = append(original.Targets, Target{Shards: lists[random.IntN(len(lists))], After: uint64(step)})
+			original.Targets = append(original.Targets, Target{Shards: lists[random.IntN(len(lists))], After: logpos.Offset(step)})
 		}
 		if step%50 == 49 {
 			cache.RestoreRequest(&Request{Targets: []Target{{Shards: make(ShardList, maxGenerationBytes-step)}}})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 const (
@@ -23,7 +24,7 @@ type storageLags struct {
 
 // spillEnd is the last offset of a spill at one time.
 type spillEnd struct {
-	through uint64
+	through logpos.Offset
 	readAt  time.Time
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
@@ -29,10 +30,10 @@ func TestStreamDeliversEachRowOnceAcrossRoundsAndFailovers(t *testing.T) {
 			if seed%2 == 0 {
 				bulk = &BulkOptions{Windows: c.layouts.Layout().Windows, ReportOutage: ignoreOutage}
 			}
-			frontier := uint64(2)
+			frontier := logpos.Offset(2)
 			c.requireEachRowOnce(c.streamAll(bulk, func(int) {
 				if random.IntN(10) == 0 && frontier < lastOffset {
-					frontier = min(frontier+1+random.Uint64N(5), lastOffset)
+					frontier = min(frontier+1+logpos.Offset(random.Uint64N(5)), lastOffset)
 					c.commitRound(frontier, 1+random.IntN(6))
 				}
 			}))

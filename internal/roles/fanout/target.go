@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 )
@@ -16,18 +17,18 @@ type Target struct {
 	Shards    ShardList           `json:"shards,omitempty"`
 	Partition cluster.PartitionID `json:"partition"`
 	// After is at least the frontier of the pinned layout. The request reads only higher offsets.
-	After uint64 `json:"after,omitempty"`
+	After logpos.Offset `json:"after,omitempty"`
 	// MinThrough is an offset that the replica must have reached.
-	MinThrough uint64 `json:"min_through,omitempty"`
+	MinThrough logpos.Offset `json:"min_through,omitempty"`
 	// Through, unless 0, is the last offset to read, and equals MinThrough. With
 	// 0 the request reads all that the replica holds, so it must be current.
-	Through uint64 `json:"through,omitempty"`
+	Through logpos.Offset `json:"through,omitempty"`
 	// Node, unless 0, is the storage node to ask first.
 	Node cluster.NodeID `json:"node,omitempty"`
 }
 
 // NewOffsetTarget returns the target for exactly the offsets (after, through] of partition.
-func NewOffsetTarget(partition cluster.PartitionID, after, through uint64) Target {
+func NewOffsetTarget(partition cluster.PartitionID, after, through logpos.Offset) Target {
 	return Target{Partition: partition, After: after, MinThrough: through, Through: through}
 }
 
@@ -73,8 +74,8 @@ type Request struct {
 type TargetResult struct {
 	Shards    ShardList           `json:"shards,omitempty"`
 	Partition cluster.PartitionID `json:"partition"`
-	Start     uint64              `json:"start,omitempty"`
-	Through   uint64              `json:"through,omitempty"`
+	Start     logpos.Offset       `json:"start,omitempty"`
+	Through   logpos.Offset       `json:"through,omitempty"`
 	Error     *status.Error       `json:"error,omitempty"`
 	// Terms, if the operation lists them, covers at least the offsets above the frontier, without
 	// tags. No rollback reaches the other offsets. A Number of 0 is unknown.

@@ -12,6 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/diskspace"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/status"
@@ -206,7 +207,7 @@ func (h *Host) OpenSpill(ctx context.Context, partition cluster.PartitionID) (*s
 }
 
 // OpenSpillThrough is OpenSpill for a reader that needs no offset above through. It succeeds while later builds lag.
-func (h *Host) OpenSpillThrough(ctx context.Context, partition cluster.PartitionID, through uint64) (*store.Snapshot, error) {
+func (h *Host) OpenSpillThrough(ctx context.Context, partition cluster.PartitionID, through logpos.Offset) (*store.Snapshot, error) {
 	current, err := h.findLeader(partition)
 	if err != nil {
 		return nil, err

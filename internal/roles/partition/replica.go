@@ -45,7 +45,7 @@ type replica struct {
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 	// openedTableThrough is the offset through which the idempotency table was complete at open.
-	openedTableThrough uint64
+	openedTableThrough logpos.Offset
 	// appliedDurable follows state.State.Durable, for the Raft loop.
 	appliedDurable atomic.Uint64
 	// reportedStamp is the erased stamp of the checkpoint at the last report without overwritten entries. log.Mutex guards it.
@@ -132,7 +132,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 	return r, nil
 }
 
-func (h *Host) newReplica(partition *cluster.Partition, epoch cluster.Epoch, table *idempotency.Table, tableThrough uint64, segments *store.Store) *replica {
+func (h *Host) newReplica(partition *cluster.Partition, epoch cluster.Epoch, table *idempotency.Table, tableThrough logpos.Offset, segments *store.Store) *replica {
 	log := &raftlog.Log{Node: h.node, Logger: h.env.Logger.With("partition", partition.ID, "epoch", epoch), Epoch: epoch}
 	log.Config = state.Config{
 		Partition: partition.ID, RecoveryCount: partition.LogRecoveryCount, StorageSuffixes: partition.StoredTails,

@@ -33,7 +33,7 @@ func (r *replica) Apply(entries []multiraft.Entry) {
 		mustNotify = mustNotify || effects.MustNotify
 	}
 	r.spill.MeasureUnbuiltLocked()
-	r.appliedDurable.Store(r.log.State.Durable)
+	r.appliedDurable.Store(uint64(r.log.State.Durable))
 	r.log.Mutex.Unlock()
 
 	for _, payload := range tombstones {
@@ -133,7 +133,7 @@ const standbyDelayMargin = 2 * time.Second
 func (r *replica) getStandbyConfig() multiraft.StandbyConfig {
 	maxDelay := r.host.CutInterval*5/4 + r.log.Stores.GetMaxPacingDelay() + standbyDelayMargin
 	return multiraft.StandbyConfig{MaxDelay: maxDelay, GetZone: r.getZone, ReduceEntry: func(index logpos.Index, data []byte) []byte {
-		return state.ReduceEntry(r.log.GetOffset(index), r.appliedDurable.Load(), data)
+		return state.ReduceEntry(r.log.GetOffset(index), logpos.Offset(r.appliedDurable.Load()), data)
 	}}
 }
 

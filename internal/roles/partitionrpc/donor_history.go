@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/replication/transfer"
 	"github.com/torvik/tombline/internal/replication/transport"
 )
@@ -15,7 +16,7 @@ var (
 )
 
 // DiffersThrough reports whether h and other are known to have different entries at or before offset.
-func (h History) DiffersThrough(other History, offset uint64) bool {
+func (h History) DiffersThrough(other History, offset logpos.Offset) bool {
 	offset = min(offset, h.Through, other.Through)
 	// Storage keeps what a recovery has lost from the log, and the later terms do not describe that.
 	if GetRecoveryCount(offset) != GetRecoveryCount(max(h.Through, other.Through)) {
@@ -27,8 +28,8 @@ func (h History) DiffersThrough(other History, offset uint64) bool {
 }
 
 // NewHistoryCheck returns the transfer.Repairer.HasOtherHistory of the replica that getHistory describes.
-func NewHistoryCheck(getHistory func() History) func(context.Context, transfer.Donor, uint64) (bool, error) {
-	return func(ctx context.Context, donor transfer.Donor, offset uint64) (bool, error) {
+func NewHistoryCheck(getHistory func() History) func(context.Context, transfer.Donor, logpos.Offset) (bool, error) {
+	return func(ctx context.Context, donor transfer.Donor, offset logpos.Offset) (bool, error) {
 		method := StorageHistoryMethod
 		if donor.IsSpill() {
 			method = LogHistoryMethod

@@ -1,6 +1,10 @@
 package partitionrpc
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/torvik/tombline/internal/base/logpos"
+)
 
 func TestHistoriesDifferOnlyWhereBothKnowOtherTerms(t *testing.T) {
 	common := Term{Number: 2, Start: 1, Tag: 20}
@@ -8,7 +12,7 @@ func TestHistoriesDifferOnlyWhereBothKnowOtherTerms(t *testing.T) {
 	current := Terms{common, {Number: 5, Start: 11, Tag: 50}}
 	for name, test := range map[string]struct {
 		other    History
-		offset   uint64
+		offset   logpos.Offset
 		expected bool
 	}{
 		"before the rollback":      {History{current, 40}, 10, false},

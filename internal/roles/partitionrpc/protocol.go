@@ -37,12 +37,12 @@ func ServeProbes(t *transport.Transport) {
 const recoveryShift = 40
 
 // ComputeOffset returns the offset of the entry at the Raft index of a log that was recovered recoveryCount times.
-func ComputeOffset(recoveryCount uint64, index logpos.Index) uint64 {
-	return recoveryCount<<recoveryShift + uint64(index)
+func ComputeOffset(recoveryCount uint64, index logpos.Index) logpos.Offset {
+	return logpos.Offset(recoveryCount<<recoveryShift + uint64(index))
 }
 
 // GetIndex reverses ComputeOffset. It returns 0 for an offset with another recoveryCount.
-func GetIndex(recoveryCount, offset uint64) logpos.Index {
+func GetIndex(recoveryCount uint64, offset logpos.Offset) logpos.Index {
 	if GetRecoveryCount(offset) != recoveryCount {
 		return 0
 	}
@@ -50,11 +50,13 @@ func GetIndex(recoveryCount, offset uint64) logpos.Index {
 }
 
 // GetRecoveryCount returns how many log recoveries precede offset.
-func GetRecoveryCount(offset uint64) uint64 { return offset >> recoveryShift }
+func GetRecoveryCount(offset logpos.Offset) uint64 { return uint64(offset >> recoveryShift) }
 
 // GetRecoveryOffset returns the offset of the last log recovery before offset, or 0. Below it,
 // storage may have rows that the spill of the recovered log never had.
-func GetRecoveryOffset(offset uint64) uint64 { return ComputeOffset(GetRecoveryCount(offset), 0) }
+func GetRecoveryOffset(offset logpos.Offset) logpos.Offset {
+	return ComputeOffset(GetRecoveryCount(offset), 0)
+}
 
 // FlushRequest asks the leader of Partition to make every acknowledged record readable.
 type FlushRequest struct {
@@ -70,7 +72,7 @@ type FlushRequest struct {
 // FlushResponse holds an offset that no acknowledged record exceeds and that
 // the spill or the storage replicas have reached.
 type FlushResponse struct {
-	Offset uint64 `json:"offset"`
+	Offset logpos.Offset `json:"offset"`
 }
 
 // PollRequest reports the progress of a storage replica to the leader of
@@ -79,7 +81,7 @@ type PollRequest struct {
 	Partition cluster.PartitionID `json:"partition"`
 	Epoch     cluster.Epoch       `json:"epoch"`
 	// Through is the offset through which the replica holds the records durably.
-	Through uint64 `json:"through"`
+	Through logpos.Offset `json:"through"`
 	// Passed is the stamp of the last erasure entry that the replica has passed.
 	Passed watermark.Stamp `json:"passed"`
 	// History is that of the last Outcomes which the replica has stored.
@@ -92,8 +94,8 @@ type PollRequest struct {
 
 // PollResponse describes the spill of the leader, which holds (Start, Through].
 type PollResponse struct {
-	Start   uint64 `json:"start"`
-	Through uint64 `json:"through"`
+	Start   logpos.Offset `json:"start"`
+	Through logpos.Offset `json:"through"`
 	// Passed is the stamp of the last erasure entry that precedes every record
 	// above PollRequest.Through.
 	Passed watermark.Stamp `json:"passed"`
@@ -103,9 +105,9 @@ type PollResponse struct {
 	// Outcomes, unless nil, continues PollRequest.History. The replica takes no segment until they reach Through.
 	Outcomes *Outcomes `json:"outcomes,omitempty"`
 	// Replicated is an offset through which three log replicas hold the outcomes.
-	Replicated uint64 `json:"replicated,omitempty"`
+	Replicated logpos.Offset `json:"replicated,omitempty"`
 	// DivergedAfter, unless nil, replaces the other fields. The log has other entries than PollRequest.History after it.
-	DivergedAfter *uint64 `json:"diverged_after,omitempty"`
+	DivergedAfter *logpos.Offset `json:"diverged_after,omitempty"`
 }
 
 // AllErasures is the sequence under which the drops of all erasures are counted together.
@@ -143,5 +145,5 @@ type WaitForErasureRequest struct {
 
 // WaitForErasureResponse holds the end of a segment at or after that entry.
 type WaitForErasureResponse struct {
-	Offset uint64 `json:"offset"`
+	Offset logpos.Offset `json:"offset"`
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 const (
@@ -20,7 +21,7 @@ type Term = cluster.LogTerm
 type Terms []Term
 
 // AddEntry returns t after the entry at offset, which has the Raft term number. Every replica holds the offsets through durable.
-func (t Terms) AddEntry(number, offset, durable uint64) Terms {
+func (t Terms) AddEntry(number uint64, offset, durable logpos.Offset) Terms {
 	if len(t) > 0 && t[len(t)-1].Number == number {
 		return t
 	}
@@ -38,7 +39,7 @@ func (t Terms) SetLastTag(tag uint64) Terms {
 }
 
 // FindTerm returns the term of offset, or the zero value if t starts later.
-func (t Terms) FindTerm(offset uint64) Term {
+func (t Terms) FindTerm(offset logpos.Offset) Term {
 	for _, term := range slices.Backward(t) {
 		if term.Start <= offset {
 			return term
@@ -47,7 +48,7 @@ func (t Terms) FindTerm(offset uint64) Term {
 	return Term{}
 }
 
-func (t Terms) getEnd(index int) uint64 {
+func (t Terms) getEnd(index int) logpos.Offset {
 	if index+1 < len(t) {
 		return t[index+1].Start - 1
 	}
@@ -56,7 +57,7 @@ func (t Terms) getEnd(index int) uint64 {
 
 // FindCommonOffset returns the offset through which two logs with t and other are equal, as far
 // as both reach. isKnown is false if they share no tag.
-func (t Terms) FindCommonOffset(other Terms) (offset uint64, isKnown bool) {
+func (t Terms) FindCommonOffset(other Terms) (offset logpos.Offset, isKnown bool) {
 	for index, term := range slices.Backward(t) {
 		if otherIndex := slices.IndexFunc(other, func(candidate Term) bool { return candidate.Tag == term.Tag }); otherIndex >= 0 && term.Tag != 0 {
 			return min(t.getEnd(index), other.getEnd(otherIndex)), true

@@ -6,12 +6,13 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 )
 
 // findConflictingLogs returns those of survivors that have committed other entries than the longest one, after commonOffset.
 // Only an undetected rollback causes that. They refuse each other's votes, so without a leader they form no quorum.
-func (p *planner) findConflictingLogs(partition *cluster.Partition, survivors []cluster.Replica) (conflicting []cluster.Replica, commonOffset uint64) {
+func (p *planner) findConflictingLogs(partition *cluster.Partition, survivors []cluster.Replica) (conflicting []cluster.Replica, commonOffset logpos.Offset) {
 	commonOffset = math.MaxUint64
 	survivors = filter(survivors, func(replica cluster.Replica) bool {
 		report := p.Replicas[replica.Epoch]

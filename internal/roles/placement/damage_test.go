@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 )
 
@@ -30,7 +31,7 @@ func TestRecoveryAcceptsOnlyDamageForWhichEveryCopyWasConsulted(t *testing.T) {
 	}
 	reportDamage(0, cluster.Damage{ID: 2, Through: 9, LostRowCount: cluster.UnknownRowCount, Consulted: epochs})
 	reportDamage(1, cluster.Damage{ID: 3, Through: 9, LostRowCount: 70, Consulted: epochs})
-	m.Layout.Frontier = []uint64{9}
+	m.Layout.Frontier = []logpos.Offset{9}
 	if _, _, err := RecoverPartition(m.Input, 0); !status.Is(err, status.Conflict) {
 		t.Fatalf("error = %v while the shards have the range, expected a conflict", err)
 	}

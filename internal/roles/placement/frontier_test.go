@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 func TestShortStorageReplicaIsReplacedBeforeTheRepairDelay(t *testing.T) {
@@ -30,7 +31,7 @@ func TestRecoveryLosesNothingBelowTheFrontier(t *testing.T) {
 	m.addPartitions(1)
 	m.collectReports(1)
 	partition := m.Map.Partitions[0]
-	m.Layout.Frontier = []uint64{50}
+	m.Layout.Frontier = []logpos.Offset{50}
 	for _, replica := range partition.Storage {
 		m.Replicas[replica.Epoch] = cluster.ReplicaReport{Failure: "corrupt"}
 	}

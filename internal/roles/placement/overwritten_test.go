@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 func TestRecoveryReportsTheOverwrittenEntriesThatItsSeedDiscards(t *testing.T) {
@@ -21,7 +22,7 @@ func TestRecoveryReportsTheOverwrittenEntriesThatItsSeedDiscards(t *testing.T) {
 	if err != nil || loss.MayBeLostAfter != 70 {
 		t.Fatalf("loss = %+v, %v, expected one above offset 70", loss, err)
 	}
-	if actual := plan.Partitions[0].MayBeLostAfter; !slices.Equal(actual, []uint64{78}) {
+	if actual := plan.Partitions[0].MayBeLostAfter; !slices.Equal(actual, []logpos.Offset{78}) {
 		t.Errorf("the idempotency records are valid through %v, expected 78", actual)
 	}
 }

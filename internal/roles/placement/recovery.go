@@ -7,6 +7,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 )
@@ -24,15 +25,15 @@ type Loss struct {
 	IsLogLost bool
 	// MayBeLostAfter is the offset that Seed has applied or, with IsLogLost, that storage holds. It is
 	// lower if a replica has overwritten entries, which it discards at a recovery.
-	MayBeLostAfter uint64
+	MayBeLostAfter logpos.Offset
 	// DeduplicatedAfter is, with IsLogLost, the offset after which storage supplies the idempotency records.
-	DeduplicatedAfter uint64
+	DeduplicatedAfter logpos.Offset
 	// Diverged lists the nodes whose logs are discarded with batches of another history.
 	Diverged []cluster.NodeID
 	// TailAfter is the last offset that Seed or a storage replica holds, if the log is re-formed.
-	TailAfter uint64
+	TailAfter logpos.Offset
 	// The records in (LostAfter, LostThrough] are gone. LostThrough is 0 if the survivors hold every offset.
-	LostAfter, LostThrough uint64
+	LostAfter, LostThrough logpos.Offset
 	// NeedsLogRecovery is set if only that range is given up, so that storage can copy the spills of failed logs after it.
 	NeedsLogRecovery bool
 	// Damage lists the ranges with rows that are damaged in every copy.
@@ -66,7 +67,7 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 	logSurvivors, storageSurvivors := filter(partition.Log, isSurvivor), filter(partition.Storage, isSurvivor)
 	conflicting, commonOffset := p.findConflictingLogs(partition, logSurvivors)
 	logSurvivors = filter(logSurvivors, func(replica cluster.Replica) bool { return !slices.Contains(conflicting, replica) })
-	var storageThrough uint64
+	var storageThrough logpos.Offset
 	for _, replica := range storageSurvivors {
 		storageThrough = max(storageThrough, p.Replicas[replica.Epoch].Through)
 	}
@@ -159,7 +160,7 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 }
 
 // findDeduplicatedOffset returns Loss.DeduplicatedAfter for a new log that starts after logStart.
-func (p *planner) findDeduplicatedOffset(storageSurvivors []cluster.Replica, logStart uint64) uint64 {
+func (p *planner) findDeduplicatedOffset(storageSurvivors []cluster.Replica, logStart logpos.Offset) logpos.Offset {
 	offset := logStart
 	for _, replica := range filter(storageSurvivors, p.isWorking) {
 		offset = min(offset, p.Replicas[replica.Epoch].OutcomesAfter)
@@ -169,7 +170,7 @@ func (p *planner) findDeduplicatedOffset(storageSurvivors []cluster.Replica, log
 
 // addInitialTails lets the new log of partition, which starts after logStart, import the outcomes that storage has. Those
 // from before the last log recovery are left out, because storage can have them without their batches.
-func addInitialTails(partition *cluster.Partition, logStart, storageThrough uint64) {
+func addInitialTails(partition *cluster.Partition, logStart, storageThrough logpos.Offset) {
 	tails := []cluster.OffsetRange{{After: partitionrpc.GetRecoveryOffset(logStart), Through: logStart}, {After: logStart, Through: storageThrough}}
 	tails = filter(tails, func(tail cluster.OffsetRange) bool {
 		return tail.After < tail.Through && partitionrpc.GetRecoveryCount(tail.After) == partitionrpc.GetRecoveryCount(tail.Through)
@@ -212,7 +213,7 @@ func (p *planner) addLostBatches(partition *cluster.Partition, lost cluster.Offs
 
 // recoverLog re-forms the log of partition if it has no quorum. It returns the offset after
 // which the log can supply the storage replicas, whichever of its replicas leads.
-func (p *planner) recoverLog(partition *cluster.Partition, survivors, storageSurvivors []cluster.Replica) (loss Loss, logStart uint64, err error) {
+func (p *planner) recoverLog(partition *cluster.Partition, survivors, storageSurvivors []cluster.Replica) (loss Loss, logStart logpos.Offset, err error) {
 	for _, replica := range survivors {
 		logStart = max(logStart, p.Replicas[replica.Epoch].SpillStart)
 	}
@@ -308,7 +309,7 @@ func (i Input) checkStorageOpen(partition *cluster.Partition) error {
 
 // reformStorage gives up the offsets through logStart that the storage replicas, which end
 // at storageThrough, lack. It returns the offset after which those start.
-func (p *planner) reformStorage(partition *cluster.Partition, storageThrough, logStart uint64) (lostAfter uint64) {
+func (p *planner) reformStorage(partition *cluster.Partition, storageThrough, logStart logpos.Offset) (lostAfter logpos.Offset) {
 	p.edit(partition)
 	hasRecords := storageThrough > p.getStorageStart(partition)
 	for index, replica := range partition.Storage {
@@ -325,7 +326,7 @@ func (p *planner) reformStorage(partition *cluster.Partition, storageThrough, lo
 }
 
 // getStorageStart returns the offset after which a new storage replica of partition starts.
-func (p *planner) getStorageStart(partition *cluster.Partition) uint64 {
+func (p *planner) getStorageStart(partition *cluster.Partition) logpos.Offset {
 	return max(partition.LostThrough, p.Layout.GetFrontier(partition.ID))
 }
 
@@ -336,8 +337,8 @@ func (p *planner) isReported(replica cluster.Replica) bool {
 
 // findDurableOffset returns the offset that every active one of survivors holds.
 // Without an active one, it is that of the survivor that has copied the most.
-func (p *planner) findDurableOffset(partition *cluster.Partition, survivors []cluster.Replica) uint64 {
-	var active []uint64
+func (p *planner) findDurableOffset(partition *cluster.Partition, survivors []cluster.Replica) logpos.Offset {
+	var active []logpos.Offset
 	highest := p.getStorageStart(partition)
 	for _, replica := range survivors {
 		through := max(p.Replicas[replica.Epoch].Through, p.getStorageStart(partition))
@@ -376,7 +377,7 @@ func (p *planner) selectSeed(survivors []cluster.Replica) (cluster.Replica, bool
 // reformLog makes seed the only log replica. The logs of the others may diverge
 // from it, so they are destroyed and PlanStep registers new replicas. With the
 // seed 0 it registers a seed too, possibly on a node that must first destroy its log.
-func (p *planner) reformLog(partition *cluster.Partition, seed cluster.Epoch, mayBeLostAfter uint64) {
+func (p *planner) reformLog(partition *cluster.Partition, seed cluster.Epoch, mayBeLostAfter logpos.Offset) {
 	p.edit(partition)
 	partition.LogRecoveryCount++
 	partition.MayBeLostAfter = append(slices.Clone(partition.MayBeLostAfter), mayBeLostAfter)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -22,7 +23,7 @@ func newShortStorageModel(t *testing.T) (*model, cluster.Partition) {
 		m.Replicas[replica.Epoch] = cluster.ReplicaReport{LastIndex: 80, Through: 70, SpillStart: 50, SeedStart: 40, Voters: partition.InitialVoters}
 	}
 	for index, replica := range partition.Storage {
-		m.Replicas[replica.Epoch] = cluster.ReplicaReport{Through: uint64(20 - 10*index), NeedsPeer: true}
+		m.Replicas[replica.Epoch] = cluster.ReplicaReport{Through: logpos.Offset(20 - 10*index), NeedsPeer: true}
 	}
 	return m, partition
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 )
 
@@ -49,7 +50,7 @@ func (i Input) isUnreadableLog(replica cluster.Replica) bool {
 // findSpillGap compares the spills of the failed logs of partition with its storage replicas, which end at storageThrough,
 // and with seedOffsets, which the recovered log supplies. It returns 0 if they hold nothing more, and otherwise
 // the end of the lost offsets that separate storage from them. It fails while storage can still copy from one.
-func (p *planner) findSpillGap(partition *cluster.Partition, storageThrough uint64, seedOffsets cluster.OffsetRange) (gapThrough uint64, err error) {
+func (p *planner) findSpillGap(partition *cluster.Partition, storageThrough logpos.Offset, seedOffsets cluster.OffsetRange) (gapThrough logpos.Offset, err error) {
 	copiedThrough := max(storageThrough, p.getStorageStart(partition))
 	if partition.GapAfter <= copiedThrough {
 		copiedThrough = max(copiedThrough, partition.GapThrough)

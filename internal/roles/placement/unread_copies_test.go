@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -24,7 +25,7 @@ func TestRecoveryKeepsTheSpillOfADamagedLog(t *testing.T) {
 	for _, replica := range partition.Log {
 		m.Replicas[replica.Epoch] = cluster.ReplicaReport{Failure: "corrupt", IntactSpill: []cluster.OffsetRange{{After: 10, Through: 30}, {After: 40, Through: 60}}}
 	}
-	setStorageThrough := func(through uint64) {
+	setStorageThrough := func(through logpos.Offset) {
 		for _, replica := range partition.Storage {
 			m.Replicas[replica.Epoch] = cluster.ReplicaReport{Through: through}
 		}

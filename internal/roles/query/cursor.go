@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 )
@@ -52,7 +53,7 @@ func (c Cursor) IsLess(other Cursor) bool {
 func (c Cursor) String() string {
 	data := binary.BigEndian.AppendUint64([]byte{cursorVersion}, c.Time)
 	data = binary.BigEndian.AppendUint32(data, uint32(c.Partition))
-	data = binary.BigEndian.AppendUint64(data, c.Position.Offset)
+	data = binary.BigEndian.AppendUint64(data, uint64(c.Position.Offset))
 	data = binary.BigEndian.AppendUint32(data, c.Position.Ordinal)
 	if c.Duration > 0 || c.Term > 0 {
 		data[0] = durationCursorVersion
@@ -82,6 +83,6 @@ func ParseCursor(text string) (*Cursor, error) {
 		Term:      term,
 		Time:      binary.BigEndian.Uint64(data[1:]),
 		Partition: cluster.PartitionID(binary.BigEndian.Uint32(data[9:])),
-		Position:  record.Position{Offset: binary.BigEndian.Uint64(data[13:]), Ordinal: binary.BigEndian.Uint32(data[21:])},
+		Position:  record.Position{Offset: logpos.Offset(binary.BigEndian.Uint64(data[13:])), Ordinal: binary.BigEndian.Uint32(data[21:])},
 	}, nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/roles/query/expression"
@@ -152,7 +153,7 @@ func (c TraceClass) Contains(id *[16]byte) bool {
 type OffsetScanRequest struct {
 	Query
 	// Offsets is a result of FlushPartitions. It is inclusive.
-	Offsets []uint64
+	Offsets []logpos.Offset
 	// MinRound is a committed round whose rows must be read from the shards, with their Owners.
 	MinRound layout.Round
 	// ExpiredWindow is a Layout.RowsExpiredThrough. No row of the windows through it is read.

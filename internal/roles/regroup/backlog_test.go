@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -33,7 +34,7 @@ func TestRoundWaitsForASlowFlushAndReusesItAfterAFailure(t *testing.T) {
 		_, err := c.term.flushPartitions(t.Context(), partitionCount, 0, flushTimeout)
 		require.NoError(t, err)
 		c.advanceTime(time.Minute)
-		c.term.FlushPartition = func(ctx context.Context, id cluster.PartitionID, _ time.Duration) (uint64, error) {
+		c.term.FlushPartition = func(ctx context.Context, id cluster.PartitionID, _ time.Duration) (logpos.Offset, error) {
 			time.Sleep(2 * flushTimeout)
 			offset, err := c.cutPartition(ctx, id, 0)
 			return offset, errors.Join(err, ctx.Err())
@@ -44,7 +45,7 @@ func TestRoundWaitsForASlowFlushAndReusesItAfterAFailure(t *testing.T) {
 			t.Fatalf("runStep() = %v and has reserved round %d, expected a failure of round 1", err, c.Layout().Reserved)
 		}
 		serveTask(host, scanMethod, (*task).scanRanges)
-		c.term.FlushPartition = func(context.Context, cluster.PartitionID, time.Duration) (uint64, error) {
+		c.term.FlushPartition = func(context.Context, cluster.PartitionID, time.Duration) (logpos.Offset, error) {
 			return 0, context.DeadlineExceeded
 		}
 		_, err = c.term.runStep(t.Context())
@@ -67,7 +68,7 @@ func TestPlanFitsALaggingReplicaAndTheFreeSpace(t *testing.T) {
 		"one node a suspect": {true, 1 << 20, []cluster.NodeID{1}, 8},
 	} {
 		parts := listParts(10, 10, 1, 2, 3, 4, 5, 6)
-		input := &planInput{frontier: make([]uint64, 2), descriptions: map[cluster.NodeID]*description{}, suspects: test.suspects, dueOrder: time.Hour, maxSpan: time.Hour}
+		input := &planInput{frontier: make([]logpos.Offset, 2), descriptions: map[cluster.NodeID]*description{}, suspects: test.suspects, dueOrder: time.Hour, maxSpan: time.Hour}
 		for index := range input.frontier {
 			replica := replicaDescription{Partition: cluster.PartitionID(index), Offsets: store.Range{Through: 6}, Parts: parts, NewestOrder: parts[5].Order, IsCurrent: test.isCurrent}
 			input.descriptions[cluster.NodeID(index+1)] = &description{MaxWeight: 80, MaxSourceWeight: 80, SpareBytes: test.spareBytes, Replicas: []replicaDescription{replica}}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -84,7 +85,7 @@ func (t *task) writeRun(id layout.ShardID, fill func(*build.Builder) (isComplete
 	if _, err := builder.Refill(); err != nil {
 		return store.SegmentInfo{}, err
 	}
-	rounds := store.Range{After: uint64(t.After), Through: uint64(t.Round)}
+	rounds := store.Range{After: logpos.Offset(t.After), Through: logpos.Offset(t.Round)}
 	built, err := t.host.Shards.BuildRun(t.ctx, id, rounds, builder, t.stamp, time.Unix(0, int64(t.NewestArrival)))
 	if stored, isStored := t.host.Shards.FindRun(id, rounds); err != nil && isStored {
 		// The caller counts the rows.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/settings"
@@ -74,14 +75,14 @@ func (n *testNode) Intercept(_ simdisk.OperationKind, path string) error {
 	return nil
 }
 
-func (n *testNode) OpenStorage(_ context.Context, partition cluster.PartitionID, minThrough uint64) (*store.Snapshot, bool, error) {
+func (n *testNode) OpenStorage(_ context.Context, partition cluster.PartitionID, minThrough logpos.Offset) (*store.Snapshot, bool, error) {
 	if n.replicas[partition].Status().Through < minThrough {
 		time.Sleep(300 * time.Millisecond)
 	}
 	return n.replicas[partition].Snapshot(), !n.owner.laggingPartitions[partition].Load(), nil
 }
 
-func (*testNode) CheckFrontier(*store.Snapshot, cluster.PartitionID, uint64) error { return nil }
+func (*testNode) CheckFrontier(*store.Snapshot, cluster.PartitionID, logpos.Offset) error { return nil }
 
 // testPartition is the rows of a log after its last cut.
 type testPartition struct {
@@ -275,7 +276,7 @@ func (c *testCluster) CloseWindow(context.Context) (*layout.Layout, error) {
 }
 
 // cutPartition appends the uncut rows of a partition to its storage replicas.
-func (c *testCluster) cutPartition(ctx context.Context, id cluster.PartitionID, _ time.Duration) (uint64, error) {
+func (c *testCluster) cutPartition(ctx context.Context, id cluster.PartitionID, _ time.Duration) (logpos.Offset, error) {
 	c.cutMutex.Lock()
 	uncut := c.partitions[id]
 	c.partitions[id].rows, c.partitions[id].offsets.After = nil, uncut.offsets.Through

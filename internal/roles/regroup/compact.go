@@ -8,6 +8,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transport"
 )
@@ -16,7 +17,7 @@ import (
 var CompactMethod = transport.NewMethod[struct{}, struct{}]("regroup.compact")
 
 // compaction is a request to regroup each partition through its element of targets, and to close the window.
-type compaction struct{ targets []uint64 }
+type compaction struct{ targets []logpos.Offset }
 
 // RequestCompaction returns once every acknowledged row is in a segment. Rounds then take
 // those rows without a delay, and their window closes.

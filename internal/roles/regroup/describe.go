@@ -9,6 +9,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -126,7 +127,7 @@ func (h *Host) describeReplica(ctx context.Context, request replicaRequest, limi
 
 // findLookahead returns the offset through which the source of a partition sends link rows,
 // or one below request.MinThrough if the round should omit owners.
-func (h *Host) findLookahead(ctx context.Context, _ cluster.NodeID, request *lookaheadRequest) (*uint64, error) {
+func (h *Host) findLookahead(ctx context.Context, _ cluster.NodeID, request *lookaheadRequest) (*logpos.Offset, error) {
 	snapshot, _, err := h.openReplica(ctx, request.replicaRequest, time.Now().Add(lookaheadTimeout))
 	if err != nil {
 		return nil, err
@@ -144,7 +145,7 @@ func (h *Host) findLookahead(ctx context.Context, _ cluster.NodeID, request *loo
 }
 
 // selectLookahead is findLookahead for a replica that has parts and ends at through.
-func selectLookahead(parts []part, through uint64, request *lookaheadRequest) (lookahead uint64, isFound bool) {
+func selectLookahead(parts []part, through logpos.Offset, request *lookaheadRequest) (lookahead logpos.Offset, isFound bool) {
 	isComplete := through >= request.MinThrough
 	sufficient := slices.IndexFunc(parts, func(p part) bool {
 		return p.Offsets.Through >= request.MinThrough && p.Order > request.NewestOrder+request.Delay

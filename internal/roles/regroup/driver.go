@@ -13,6 +13,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/replication/clusterclock"
@@ -56,7 +57,7 @@ type DriverConfig struct {
 	IsDown    func(cluster.NodeID) bool
 	// FlushPartition returns an offset that covers every acknowledged record of partition, and that segments reach.
 	// It may wait maxCutDelay for a cut.
-	FlushPartition func(ctx context.Context, partition cluster.PartitionID, maxCutDelay time.Duration) (uint64, error)
+	FlushPartition func(ctx context.Context, partition cluster.PartitionID, maxCutDelay time.Duration) (logpos.Offset, error)
 	// GetLinkRules, unless nil, is erasure.Service.GetLinkRules.
 	GetLinkRules func() (version uint64, isLogged bool)
 	// A round starts each Interval, or never if that is 0, and takes the rows that are older than Delay.
@@ -227,7 +228,7 @@ func (t *term) runIdleStep(ctx context.Context, current *layout.Layout, idle *pl
 }
 
 // noteRegrouped follows the commit of committed. flushed is the result of a flush after the uptime flushedAt.
-func (t *term) noteRegrouped(committed *plan, flushed []uint64, flushedAt time.Duration) {
+func (t *term) noteRegrouped(committed *plan, flushed []logpos.Offset, flushedAt time.Duration) {
 	for len(t.regroupedThrough) < len(flushed) {
 		// The partition did not exist at the last note.
 		t.regroupedThrough = append(t.regroupedThrough, t.notedUptime)
@@ -251,7 +252,7 @@ func (t *term) noteRegrouped(committed *plan, flushed []uint64, flushedAt time.D
 }
 
 // reaches reports whether partition has no row through offset left after p.
-func (p *plan) reaches(partition int, offset uint64) bool {
+func (p *plan) reaches(partition int, offset logpos.Offset) bool {
 	return max(p.ranges[partition].Offsets.Through, p.replicas[partition].Offsets.After) >= offset
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -141,12 +142,12 @@ func (d *Driver) describeNodes(ctx context.Context, input *planInput) {
 
 // setLookaheads completes the ranges of next. Their rows were logged before the flush that
 // returned flushed, so that covers whatever was acknowledged before one of them was sent.
-func (r *round) setLookaheads(ctx context.Context, flushed []uint64) error {
+func (r *round) setLookaheads(ctx context.Context, flushed []logpos.Offset) error {
 	d, next := r.driver, r.plan
 	ctx, cancel := context.WithTimeout(ctx, lookaheadTimeout+prepareTimeout)
 	defer cancel()
 	newestOrder := slices.Max(next.orders)
-	_, err := callConcurrently(ctx, len(next.ranges), func(ctx context.Context, partition int) (*uint64, error) {
+	_, err := callConcurrently(ctx, len(next.ranges), func(ctx context.Context, partition int) (*logpos.Offset, error) {
 		input := &next.ranges[partition]
 		request := &lookaheadRequest{replicaRequest{input.Partition, input.Offsets.After, max(flushed[partition], input.Offsets.Through)}, newestOrder, d.Delay.Get()}
 		lookahead, err := callNode(ctx, d.Transport, next.sources[partition], lookaheadMethod, request)

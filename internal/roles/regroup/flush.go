@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 )
 
@@ -20,14 +21,14 @@ const (
 // flush is one call of flushPartitions.
 type flush struct {
 	// earlierOffsets holds for each partition an offset that was logged before the uptime startedAt.
-	earlierOffsets []uint64
+	earlierOffsets []logpos.Offset
 	startedAt      time.Duration
 	// recoveryCount is the sum of cluster.Partition.LogRecoveryCount at that time.
 	recoveryCount uint64
 	// loggedRules is a rule version that every partition had logged at that time, or 0.
 	loggedRules uint64
 	// offsets and err are set before isDone is closed.
-	offsets []uint64
+	offsets []logpos.Offset
 	err     error
 	isDone  chan struct{}
 }
@@ -44,13 +45,13 @@ func (f *flush) follows(next *plan) bool {
 
 // flushPartitions returns for each partition an offset that covers its acknowledged records.
 // It fails if the cluster has more than partitionCount.
-func (d *Driver) flushPartitions(ctx context.Context, partitionCount int, cutDelay, timeout time.Duration) ([]uint64, error) {
+func (d *Driver) flushPartitions(ctx context.Context, partitionCount int, cutDelay, timeout time.Duration) ([]logpos.Offset, error) {
 	if actual := len(d.Registry.Map().Partitions); actual != partitionCount {
 		return nil, status.Errorf(status.Unavailable, "the cluster has %d partitions, expected %d", actual, partitionCount)
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return callConcurrently(ctx, partitionCount, func(ctx context.Context, partition int) (uint64, error) {
+	return callConcurrently(ctx, partitionCount, func(ctx context.Context, partition int) (logpos.Offset, error) {
 		return d.FlushPartition(ctx, cluster.PartitionID(partition), cutDelay)
 	})
 }

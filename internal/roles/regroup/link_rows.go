@@ -7,6 +7,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
@@ -58,7 +59,7 @@ func (l *linkRowDecoder) decodeRows(message []byte, round layout.Round) ([]recor
 		row, start := &l.rows[count], len(l.owners)
 		row.TraceID, d.Data = [digestBytes]byte(d.Data), d.Data[digestBytes:]
 		row.Time = d.ReadUvarint() * uint64(time.Second)
-		row.Position = record.Position{Offset: uint64(round), Partition: uint32(d.ReadUvarint()), Ordinal: uint32(d.ReadUvarint())}
+		row.Position = record.Position{Offset: logpos.Offset(round), Partition: uint32(d.ReadUvarint()), Ordinal: uint32(d.ReadUvarint())}
 		l.owners = decoder.ReadOwners(l.owners, &d)
 		row.Owners = slices.Clip(l.owners[start:])
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -44,7 +45,7 @@ func (c *testCluster) requireSafeOwners() (ownerCount, lateCount int) {
 				return o.Key == owner.Key && link.GetKind(o) == link.Late && link.GetMarkerNumber(o) <= uint64(r.round)
 			}
 			if !slices.ContainsFunc(links, func(row record.Row) bool {
-				return row.TraceID == digest && row.Position.Offset >= uint64(r.round) && slices.Contains(row.Owners, owner) && slices.ContainsFunc(row.Owners, isCovering)
+				return row.TraceID == digest && row.Position.Offset >= logpos.Offset(r.round) && slices.Contains(row.Owners, owner) && slices.ContainsFunc(row.Owners, isCovering)
 			}) {
 				c.t.Fatalf("%+v lacks the owner %d, and no link row has a late marker for it", r, rider)
 			}
@@ -81,7 +82,7 @@ func TestSharedTraceGetsNoOwnerAcrossAControllerOutage(t *testing.T) {
 			// The arrivals go back, which only the replicas of partition 1 show.
 			c.logSegment(1, outageStart, modelRecord{})
 			c.advanceTime(5 * time.Minute)
-			c.term.FlushPartition = func(_ context.Context, id cluster.PartitionID, _ time.Duration) (uint64, error) {
+			c.term.FlushPartition = func(_ context.Context, id cluster.PartitionID, _ time.Duration) (logpos.Offset, error) {
 				return c.partitions[id].offsets.Through, nil
 			}
 			c.laggingPartitions[0].Store(true)
@@ -104,9 +105,9 @@ func TestOwnersAreSafeWithAnyLookahead(t *testing.T) {
 		runWithCluster(t, seed, func(t *testing.T, c *testCluster) {
 			for _, n := range c.nodes {
 				n.host.maxWeight = 12 << 10
-				lookaheadMethod.Handle(n.host.Transport, func(ctx context.Context, from cluster.NodeID, request *lookaheadRequest) (*uint64, error) {
-					if (request.Frontier+seed)%5 == 0 {
-						return new(min(request.Frontier+seed, request.MinThrough)), nil
+				lookaheadMethod.Handle(n.host.Transport, func(ctx context.Context, from cluster.NodeID, request *lookaheadRequest) (*logpos.Offset, error) {
+					if (request.Frontier+logpos.Offset(seed))%5 == 0 {
+						return new(min(request.Frontier+logpos.Offset(seed), request.MinThrough)), nil
 					}
 					return n.host.findLookahead(ctx, from, request)
 				})
@@ -156,7 +157,7 @@ func TestLinksExpireOnlyBehindWholeSegmentsOfCurrentReplicas(t *testing.T) {
 		lagging := &plan{ranges: make([]sourceRange, 1), replicas: []*replicaDescription{{}}, orders: make([]time.Duration, 1), wholeOrders: make([]time.Duration, 1)}
 		lagging.addPart(0, &part{Order: 3 * time.Hour})
 		c.term.regroupedThrough = []time.Duration{time.Hour}
-		if c.term.noteRegrouped(lagging, []uint64{1}, 4*time.Hour); c.term.notedUptime != time.Hour {
+		if c.term.noteRegrouped(lagging, []logpos.Offset{1}, 4*time.Hour); c.term.notedUptime != time.Hour {
 			t.Errorf("a lagging replica is regrouped through %v, expected 1h", c.term.notedUptime)
 		}
 	})

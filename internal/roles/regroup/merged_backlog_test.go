@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
@@ -13,7 +14,7 @@ func TestRoundsGrowWhileTheyDivideAMergedSegment(t *testing.T) {
 	for segmentWeight, expectsGrowth := range map[int64]bool{maxWeight: false, 50 * maxWeight: true} {
 		piece := part{Part: store.Part{Offsets: store.Range{Through: 1}, SizeBytes: maxWeight}, SegmentWeight: segmentWeight}
 		committed, err := planRound(&planInput{
-			frontier: []uint64{0}, dueOrder: time.Hour, maxSpan: time.Hour,
+			frontier: []logpos.Offset{0}, dueOrder: time.Hour, maxSpan: time.Hour,
 			descriptions: map[cluster.NodeID]*description{1: {
 				MaxWeight: maxWeight, MaxSourceWeight: maxWeight, SpareBytes: 1 << 40,
 				Replicas: []replicaDescription{{Offsets: store.Range{Through: 2}, IsCurrent: true, Parts: []part{piece}}},

@@ -7,6 +7,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
@@ -33,7 +34,7 @@ type model struct {
 	// visibleCounts has the length of records at the reservation of each round.
 	visibleCounts map[layout.Round]int
 	// lookaheads, unless nil, has the last offset of each partition whose link rows a round has read.
-	lookaheads map[layout.Round][partitionCount]uint64
+	lookaheads map[layout.Round][partitionCount]logpos.Offset
 }
 
 func (m *model) recordCommit(committed *layout.Layout) {
@@ -221,7 +222,7 @@ func (c *testCluster) checkAgainstModel() {
 		}
 		traceLinks := links[digest]
 		if !slices.ContainsFunc(traceLinks, func(row record.Row) bool {
-			return row.Position.Offset == uint64(r.round) && slices.Equal(listRiders(row.Owners), owners) && link.IsShared(row.Owners, c.getOwner(0).Key) == isShared
+			return row.Position.Offset == logpos.Offset(r.round) && slices.Equal(listRiders(row.Owners), owners) && link.IsShared(row.Owners, c.getOwner(0).Key) == isShared
 		}) {
 			t.Fatalf("%+v has the link rows %+v, expected one of its round with %v, shared %t", r, traceLinks, owners, isShared)
 		}
@@ -229,7 +230,7 @@ func (c *testCluster) checkAgainstModel() {
 			isCovering := func(o record.Owner) bool {
 				return link.GetKind(o) == link.Late && link.GetMarkerNumber(o) <= uint64(r.round)
 			}
-			if row.Position.Offset > uint64(r.round) && len(listRiders(row.Owners)) > len(owners) && !slices.ContainsFunc(row.Owners, isCovering) {
+			if row.Position.Offset > logpos.Offset(r.round) && len(listRiders(row.Owners)) > len(owners) && !slices.ContainsFunc(row.Owners, isCovering) {
 				t.Fatalf("%+v has only the owners %v, but the link row %+v has no late marker for it", r, owners, row)
 			}
 		}

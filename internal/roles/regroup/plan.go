@@ -9,6 +9,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/stores/store"
 )
@@ -22,7 +23,7 @@ const maxLead = 45 * time.Second
 // planInput is what a round is planned from.
 type planInput struct {
 	// frontier has an element for each partition.
-	frontier     []uint64
+	frontier     []logpos.Offset
 	descriptions map[cluster.NodeID]*description
 	// nodeCount includes the nodes that have not responded.
 	nodeCount int
@@ -36,7 +37,7 @@ type planInput struct {
 	limitDivisor float64
 	// A part is due if its Order is at most dueOrder, or if it starts before the element of targets.
 	dueOrder time.Duration
-	targets  []uint64
+	targets  []logpos.Offset
 	// maxSpan bounds the time between the arrivals of a round, whose rows expire together.
 	maxSpan time.Duration
 }
@@ -67,7 +68,7 @@ type plan struct {
 	lag time.Duration
 }
 
-func (i *planInput) getTarget(partition int) uint64 {
+func (i *planInput) getTarget(partition int) logpos.Offset {
 	if partition < len(i.targets) {
 		return i.targets[partition]
 	}
@@ -165,7 +166,7 @@ func (p *plan) addPart(partition int, added *part) {
 }
 
 // truncateRange ends the range of partition at through, if its source has split no more. The rest is a backlog.
-func (p *plan) truncateRange(partition cluster.PartitionID, through uint64) {
+func (p *plan) truncateRange(partition cluster.PartitionID, through logpos.Offset) {
 	if through >= p.ranges[partition].Offsets.Through {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -18,7 +19,7 @@ import (
 func listParts(sizeBytes int64, nowMinutes time.Duration, arrivalMinutes ...time.Duration) []part {
 	var listed []store.Part
 	for index, minutes := range arrivalMinutes {
-		listed = append(listed, store.Part{Offsets: store.Range{After: uint64(index), Through: uint64(index) + 1}, SizeBytes: sizeBytes, Arrival: minutes * time.Minute})
+		listed = append(listed, store.Part{Offsets: store.Range{After: logpos.Offset(index), Through: logpos.Offset(index) + 1}, SizeBytes: sizeBytes, Arrival: minutes * time.Minute})
 	}
 	return orderParts(listed, nowMinutes*time.Minute)
 }
@@ -44,7 +45,7 @@ func TestLookaheadIsCompleteOrPassesTheMargin(t *testing.T) {
 	for name, test := range map[string]struct {
 		sizeBytes         int64
 		newestMinutes     time.Duration
-		flushed, expected uint64
+		flushed, expected logpos.Offset
 	}{
 		"short backlog":                   {1 << 20, 1, 6, 6},
 		"earlier flush":                   {1 << 20, 1, 5, 5},
@@ -67,12 +68,12 @@ func TestLookaheadIsCompleteOrPassesTheMargin(t *testing.T) {
 func TestPlanAdvancesAllPartitionsWithinItsLimits(t *testing.T) {
 	for name, test := range map[string]struct {
 		isDiskLow bool
-		expected  []uint64
+		expected  []logpos.Offset
 	}{
-		"the others pass a full source by one segment":     {false, []uint64{2, 4, 4}},
-		"nodes without free space reduce the total weight": {true, []uint64{1, 1, 1}},
+		"the others pass a full source by one segment":     {false, []logpos.Offset{2, 4, 4}},
+		"nodes without free space reduce the total weight": {true, []logpos.Offset{1, 1, 1}},
 	} {
-		input := &planInput{frontier: make([]uint64, 3), descriptions: map[cluster.NodeID]*description{}, dueOrder: time.Hour, maxSpan: time.Hour}
+		input := &planInput{frontier: make([]logpos.Offset, 3), descriptions: map[cluster.NodeID]*description{}, dueOrder: time.Hour, maxSpan: time.Hour}
 		for index, sizeBytes := range []int64{50, 10, 10} {
 			replica := replicaDescription{Partition: cluster.PartitionID(index), Offsets: store.Range{Through: 6}, Parts: listParts(sizeBytes, 10, 1, 2, 3, 4, 5, 6), IsCurrent: true}
 			input.descriptions[cluster.NodeID(index+1)] = &description{MaxWeight: 100, MaxSourceWeight: 100, SpareBytes: 1 << 20, Replicas: []replicaDescription{replica}}
@@ -82,7 +83,7 @@ func TestPlanAdvancesAllPartitionsWithinItsLimits(t *testing.T) {
 		}
 		planned, err := planRound(input)
 		require.NoError(t, err)
-		var actual []uint64
+		var actual []logpos.Offset
 		for _, input := range planned.ranges {
 			actual = append(actual, input.Offsets.Through)
 		}
@@ -94,7 +95,7 @@ func TestPlanAdvancesAllPartitionsWithinItsLimits(t *testing.T) {
 
 func TestPartitionThatHasMissedRoundsDoesNotHoldTheOthersBack(t *testing.T) {
 	// Each partition has a segment a second, of which a source takes 10.
-	input := &planInput{frontier: []uint64{0, 30, 50}, descriptions: map[cluster.NodeID]*description{}, dueOrder: time.Hour, maxSpan: time.Hour}
+	input := &planInput{frontier: []logpos.Offset{0, 30, 50}, descriptions: map[cluster.NodeID]*description{}, dueOrder: time.Hour, maxSpan: time.Hour}
 	for index, frontier := range input.frontier {
 		replica := replicaDescription{Partition: cluster.PartitionID(index), Offsets: store.Range{After: frontier, Through: 100}, IsCurrent: true}
 		for offset := frontier; offset < frontier+12; offset++ {
@@ -104,7 +105,7 @@ func TestPartitionThatHasMissedRoundsDoesNotHoldTheOthersBack(t *testing.T) {
 	}
 	planned, err := planRound(input)
 	require.NoError(t, err)
-	for index, expected := range []uint64{10, 40, 11 + uint64(maxLead/time.Second)} {
+	for index, expected := range []logpos.Offset{10, 40, 11 + logpos.Offset(maxLead/time.Second)} {
 		if actual := planned.ranges[index].Offsets.Through; actual != expected {
 			t.Errorf("partition %d ends at offset %d, expected %d", index, actual, expected)
 		}

@@ -24,6 +24,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -32,7 +33,7 @@ import (
 // The driver calls these, in this order.
 var (
 	describeMethod  = transport.NewMethod[describeRequest, description]("regroup.describe")
-	lookaheadMethod = transport.NewMethod[lookaheadRequest, uint64]("regroup.lookahead")
+	lookaheadMethod = transport.NewMethod[lookaheadRequest, logpos.Offset]("regroup.lookahead")
 	prepareMethod   = transport.NewMethod[prepareRequest, watermark.Stamp]("regroup.prepare")
 	// A call of executeMethod lasts as long as the attempt on its node.
 	executeMethod = transport.NewMethod[executeRequest, taskResponse[struct{}]]("regroup.execute")
@@ -66,9 +67,9 @@ type describeRequest struct {
 
 type replicaRequest struct {
 	Partition cluster.PartitionID `json:"partition"`
-	Frontier  uint64              `json:"frontier"`
+	Frontier  logpos.Offset       `json:"frontier"`
 	// The replica waits a short time for MinThrough.
-	MinThrough uint64 `json:"min_through,omitempty"`
+	MinThrough logpos.Offset `json:"min_through,omitempty"`
 }
 
 type description struct {
@@ -125,9 +126,9 @@ type lookaheadRequest struct {
 type sourceRange struct {
 	Partition cluster.PartitionID `json:"partition"`
 	// Offsets may be empty. The link rows from its end through Lookahead only give owners.
-	Offsets   store.Range `json:"offsets"`
-	Lookahead uint64      `json:"lookahead"`
-	RowCount  int64       `json:"row_count"`
+	Offsets   store.Range   `json:"offsets"`
+	Lookahead logpos.Offset `json:"lookahead"`
+	RowCount  int64         `json:"row_count"`
 }
 
 type prepareRequest struct {
@@ -218,7 +219,7 @@ type splitRequest struct {
 type splitResult struct {
 	work
 	// Through has for each of prepareRequest.Ranges the offset through which the slices have its rows.
-	Through []uint64 `json:"through"`
+	Through []logpos.Offset `json:"through"`
 	// IsNearLimit is set if the slices of a round of twice the size would not fit.
 	IsNearLimit bool `json:"is_near_limit,omitempty"`
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
@@ -62,8 +63,8 @@ func TestRoundsMatchTheModel(t *testing.T) {
 // delayFlushes makes rounds use the flush of an earlier one, as they do beside real collectors.
 // The model then takes the visible records from the lookaheads.
 func (c *testCluster) delayFlushes() {
-	c.lookaheads = map[layout.Round][partitionCount]uint64{}
-	c.term.FlushPartition = func(ctx context.Context, id cluster.PartitionID, maxCutDelay time.Duration) (uint64, error) {
+	c.lookaheads = map[layout.Round][partitionCount]logpos.Offset{}
+	c.term.FlushPartition = func(ctx context.Context, id cluster.PartitionID, maxCutDelay time.Duration) (logpos.Offset, error) {
 		time.Sleep(time.Second)
 		return c.cutPartition(ctx, id, maxCutDelay)
 	}
@@ -398,8 +399,8 @@ func TestLinksExpireOnlyBehindEveryPartition(t *testing.T) {
 		}
 		// The spill of a partition has a row that storage lacks.
 		arrival := c.clock.GetUptime()
-		c.term.FlushPartition = func(_ context.Context, id cluster.PartitionID, _ time.Duration) (uint64, error) {
-			return c.partitions[id].offsets.Through + uint64(id/3), nil
+		c.term.FlushPartition = func(_ context.Context, id cluster.PartitionID, _ time.Duration) (logpos.Offset, error) {
+			return c.partitions[id].offsets.Through + logpos.Offset(id/3), nil
 		}
 		c.advanceTime(time.Hour)
 		if _, err := c.term.runStep(t.Context()); err != nil || c.term.notedUptime != arrival {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -347,7 +348,7 @@ func (w *runWriter) copyRunTo(ctx context.Context, run *pendingRun, sender, node
 	if len(w.input.descriptions) > w.registration.CopyCount {
 		timeout = min(timeout, max(lateCopyFactor*run.buildDuration, minCopyTimeout))
 	}
-	request := &copyRequest{Rounds: store.Range{After: uint64(w.registration.After), Through: uint64(w.registration.Round)}, Source: sender}
+	request := &copyRequest{Rounds: store.Range{After: logpos.Offset(w.registration.After), Through: logpos.Offset(w.registration.Round)}, Source: sender}
 	_, request.runRequest = w.findShard(run)
 	callCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

@@ -15,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/segment/split"
@@ -68,7 +69,7 @@ type source struct {
 
 	splitter *split.Splitter
 	// through is splitResult.Through. It is nil until the split starts.
-	through []uint64
+	through []logpos.Offset
 	// traces holds the stream of each link shard from the end of the scan until the split starts.
 	traces             atomic.Pointer[[][][]byte]
 	isStopped, isSplit atomic.Bool

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 )
@@ -210,7 +211,7 @@ func (t *traceTable) fillLinkRow(row *record.Row, trace *traceState, round layou
 	if slices.ContainsFunc(row.Owners, isPending) {
 		seconds = uint64(trace.pendingSeconds)
 	}
-	row.Time, row.Position = seconds*uint64(time.Second), record.Position{Offset: uint64(round), Ordinal: trace.roundSpan}
+	row.Time, row.Position = seconds*uint64(time.Second), record.Position{Offset: logpos.Offset(round), Ordinal: trace.roundSpan}
 }
 
 // appendDisplacedRows appends link rows with the displaced subjects of the trace of row, a result of

@@ -17,6 +17,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/link"
@@ -152,7 +153,7 @@ func (c *testCluster) closeWindow() {
 func (c *testCluster) generateRows(kind layout.ShardKind, round layout.Round) (rows []record.Row) {
 	random := rand.New(rand.NewPCG(uint64(round), 1))
 	for ordinal := range uint32(40) {
-		row := record.Row{Signal: record.Traces, Time: 1 + uint64(ordinal), Position: record.Position{Partition: ordinal % 2, Offset: 1_000_000 + uint64(round), Ordinal: ordinal}}
+		row := record.Row{Signal: record.Traces, Time: 1 + uint64(ordinal), Position: record.Position{Partition: ordinal % 2, Offset: 1_000_000 + logpos.Offset(round), Ordinal: ordinal}}
 		binary.BigEndian.PutUint64(row.TraceID[:], random.Uint64())
 		if kind == layout.LinkShard {
 			row.Signal = record.Links
@@ -175,7 +176,7 @@ func encodeAttribute(key, value string) []byte {
 // runAttempt registers a round, and writes its runs on the holders.
 func (c *testCluster) runAttempt() store.Range {
 	c.changeLayout(func(l *layout.Layout, _ *layout.Window) { l.Attempt++ })
-	rounds := store.Range{After: uint64(c.layout.Committed), Through: uint64(c.layout.Attempt)}
+	rounds := store.Range{After: logpos.Offset(c.layout.Committed), Through: logpos.Offset(c.layout.Attempt)}
 	c.attempted = map[layout.ShardID][]record.Row{}
 	for id, placement := range c.layout.Windows[0].AllShards() {
 		c.attempted[id] = c.generateRows(id.Kind, c.layout.Attempt)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
@@ -32,7 +33,7 @@ type assignment struct {
 func (a assignment) isListed() bool { return a.role >= roleJoining }
 
 func (a assignment) getRounds() store.Range {
-	return store.Range{After: uint64(a.window.After), Through: uint64(a.window.Through)}
+	return store.Range{After: logpos.Offset(a.window.After), Through: logpos.Offset(a.window.Through)}
 }
 
 func (h *Host) findAssignment(current *layout.Layout, id layout.ShardID) assignment {

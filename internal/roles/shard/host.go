@@ -20,6 +20,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
@@ -156,12 +157,12 @@ func (h *Host) FindRun(id layout.ShardID, rounds store.Range) (run store.Segment
 var errDiskLow = status.Errorf(status.Unavailable, "the free space of the disk is below the reserve")
 
 func (h *Host) admitRun(ctx context.Context, id layout.ShardID, rounds store.Range) (store.Shard, error) {
-	current, err := h.waitForLayout(ctx, func(l *layout.Layout) bool { return uint64(l.Attempt) >= rounds.Through })
+	current, err := h.waitForLayout(ctx, func(l *layout.Layout) bool { return logpos.Offset(l.Attempt) >= rounds.Through })
 	if err != nil {
 		return store.Shard{}, err
 	}
 	window := current.FindWindow(id.Window)
-	if window == nil || window.IsClosed || rounds != (store.Range{After: uint64(current.Committed), Through: uint64(current.Attempt)}) {
+	if window == nil || window.IsClosed || rounds != (store.Range{After: logpos.Offset(current.Committed), Through: logpos.Offset(current.Attempt)}) {
 		return store.Shard{}, status.Errorf(status.OutOfRange, "run (%d, %d] of shard %v cannot commit under layout version %d", rounds.After, rounds.Through, id, current.Version)
 	}
 	if h.config.IsDiskLow() {
@@ -184,7 +185,7 @@ func (h *Host) OpenShard(ctx context.Context, id layout.ShardID, through layout.
 		window := current.FindWindow(id.Window)
 		through = max(min(through, window.Through), window.After)
 		if placement.IsLost || through == window.After {
-			return h.set.NewEmptySnapshot(store.Range{After: uint64(window.After), Through: uint64(through)}), nil
+			return h.set.NewEmptySnapshot(store.Range{After: logpos.Offset(window.After), Through: logpos.Offset(through)}), nil
 		}
 	}
 	chain, err := h.getAssignedChain(id)

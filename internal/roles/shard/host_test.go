@@ -13,6 +13,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
@@ -57,7 +58,7 @@ func TestOnlyTheRegisteredAttemptWritesARun(t *testing.T) {
 			t.Helper()
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
-			if _, err := c.nodes[1].BuildRun(ctx, rowShard, store.Range{After: 1, Through: uint64(round)}, nil, watermark.Stamp{}, time.Now()); !status.Is(err, expected) {
+			if _, err := c.nodes[1].BuildRun(ctx, rowShard, store.Range{After: 1, Through: logpos.Offset(round)}, nil, watermark.Stamp{}, time.Now()); !status.Is(err, expected) {
 				t.Fatalf("BuildRun() = %v for round %d, expected %s", err, round, expected)
 			}
 			c.nodes[1].requireRows(rowShard, 1)

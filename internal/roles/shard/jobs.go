@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/replication/transfer"
 	"github.com/torvik/tombline/internal/stores/store"
 )
@@ -138,7 +139,7 @@ func (h *Host) planLocked(held *heldShard) {
 		next.kind = jobRelease
 	case len(corrupt) > 0:
 		next.kind = jobRepair
-	case held.chain.Status().Through > uint64(next.window.Through):
+	case held.chain.Status().Through > logpos.Offset(next.window.Through):
 		// The layout is older than the copy, and its readers need the cut at its last round.
 	case attempt != 0 && attempt <= findLastFailedAttempt(current, next.window):
 		next.kind, next.failedAttempt = jobDropAttempt, attempt
@@ -161,7 +162,7 @@ func (h *Host) planLocked(held *heldShard) {
 
 // mayPrecedeRules reports whether a row of segments may have been logged before the last rule change.
 func (h *Host) mayPrecedeRules(current *layout.Layout, segments []store.SegmentInfo) bool {
-	return len(segments) == 0 || segments[0].Offsets.After < uint64(current.OutdatedRound) || current.Rules < h.config.Tombstones.View().Stamp().Rules
+	return len(segments) == 0 || segments[0].Offsets.After < logpos.Offset(current.OutdatedRound) || current.Rules < h.config.Tombstones.View().Stamp().Rules
 }
 
 // findLastFailedAttempt returns the round through which no uncommitted run of window can commit.
@@ -201,7 +202,7 @@ func (h *Host) startDueJobs(ctx context.Context) (delay time.Duration) {
 			freeCounts[held.job.getPool()]--
 		case remaining > 0:
 			delay = min(cmp.Or(delay, remaining), remaining)
-		case held.job.inputs.Through <= uint64(h.mergeableThrough):
+		case held.job.inputs.Through <= logpos.Offset(h.mergeableThrough):
 			due = append(due, held)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/replication/transfer"
 	"github.com/torvik/tombline/internal/stores/store"
 )
@@ -74,18 +75,20 @@ func (h *Host) copyCorruptRounds(ctx context.Context, held *heldShard, node clus
 // replace whole local ones. The copies of a shard may have merged different rounds.
 func groupAligned(offered, local []store.SegmentInfo) (groups [][]store.SegmentInfo) {
 	isBoundary := func(round uint64) bool {
-		return !slices.ContainsFunc(local, func(own store.SegmentInfo) bool { return own.Offsets.After < round && round < own.Offsets.Through })
+		return !slices.ContainsFunc(local, func(own store.SegmentInfo) bool {
+			return own.Offsets.After < logpos.Offset(round) && round < uint64(own.Offsets.Through)
+		})
 	}
 	var group []store.SegmentInfo
 	for _, candidate := range offered {
 		if candidate.IsCorrupt || len(group) > 0 && getRounds(group).Through != candidate.Offsets.After {
 			group = nil
 		}
-		if candidate.IsCorrupt || len(group) == 0 && !isBoundary(candidate.Offsets.After) {
+		if candidate.IsCorrupt || len(group) == 0 && !isBoundary(uint64(candidate.Offsets.After)) {
 			continue
 		}
 		group = append(group, candidate)
-		if isBoundary(candidate.Offsets.Through) {
+		if isBoundary(uint64(candidate.Offsets.Through)) {
 			groups, group = append(groups, group), nil
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -17,7 +18,7 @@ import (
 func (n *testNode) countIndexedRows() (rowCount int, err error) {
 	c := n.owner
 	selection := &store.ShardSelection{Selection: store.Selection{Signal: record.Traces, UsesTally: true, OmitTime: true, OmitPosition: true}, View: c.tombstones.View()}
-	selection.Offsets.Through = uint64(c.layout.Committed)
+	selection.Offsets.Through = logpos.Offset(c.layout.Committed)
 	n.OpenShards(c.t.Context(), slices.Values([]layout.ShardID{rowShard}), c.layout.Version, selection, func(_ layout.ShardID, _ int, snapshot *store.Snapshot, openErr error) {
 		if err = openErr; err != nil {
 			return

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/transfer"
@@ -98,7 +99,7 @@ func (r *replica) isCompared() bool {
 
 // repairDivergence gives the leader the batches that r has after commonOffset, and then removes
 // them. They are of a history that the log has lost in a rollback, and it uses their offsets again (I4).
-func (r *replica) repairDivergence(ctx context.Context, commonOffset uint64) error {
+func (r *replica) repairDivergence(ctx context.Context, commonOffset logpos.Offset) error {
 	if !r.hasDiverged.Swap(true) {
 		r.logger.Error("the storage replica has segments that the leader lacks, and resends their batches", "after_offset", commonOffset)
 		r.resentThrough = max(commonOffset, partitionrpc.GetRecoveryOffset(r.store.Status().Through))
@@ -107,7 +108,7 @@ func (r *replica) repairDivergence(ctx context.Context, commonOffset uint64) err
 	r.confirmedAt = time.Time{}
 	r.mutex.Unlock()
 	records := recordFinder{files: r.outcomes}
-	if err := r.store.ForEachBatch(ctx, r.resentThrough, func(offset uint64, rows []record.Row) (err error) {
+	if err := r.store.ForEachBatch(ctx, r.resentThrough, func(offset logpos.Offset, rows []record.Row) (err error) {
 		batch := &protocol.LostBatch{Partition: r.partition, Offset: offset, TermNumber: r.outcomes.history.Terms.FindTerm(offset).Number, Rows: rows}
 		if batch.Record, err = records.findRecord(offset); err == nil {
 			err = r.host.ResendBatch(ctx, batch)
@@ -136,17 +137,17 @@ func (r *replica) repairDivergence(ctx context.Context, commonOffset uint64) err
 type recordFinder struct {
 	files *outcomeFiles
 	// byOffset holds the page that ends at through.
-	byOffset map[uint64]*idempotency.Record
-	through  uint64
+	byOffset map[logpos.Offset]*idempotency.Record
+	through  logpos.Offset
 }
 
 // findRecord returns the record of the entry at offset, or nil. The offsets of its calls must rise.
-func (f *recordFinder) findRecord(offset uint64) (*idempotency.Record, error) {
+func (f *recordFinder) findRecord(offset logpos.Offset) (*idempotency.Record, error) {
 	if offset <= f.through {
 		return f.byOffset[offset], nil
 	}
 	page, err := f.files.readPage(offset - 1)
-	f.byOffset = map[uint64]*idempotency.Record{}
+	f.byOffset = map[logpos.Offset]*idempotency.Record{}
 	for _, outcomes := range page {
 		records, err := outcomes.DecodeRecords(cluster.OffsetRange{After: offset - 1, Through: outcomes.Through})
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/replication/transfer"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
@@ -48,7 +49,7 @@ func (r *replica) copyFromFailedSpill(ctx context.Context, placement *cluster.Pa
 }
 
 // copyFailedOutcomes stores the outcomes of the segments through the offset through, which a recovered log imports.
-func (r *replica) copyFailedOutcomes(ctx context.Context, log cluster.Replica, through uint64) error {
+func (r *replica) copyFailedOutcomes(ctx context.Context, log cluster.Replica, through logpos.Offset) error {
 	for r.outcomes.history.Through < through {
 		offsets := cluster.OffsetRange{After: max(r.outcomes.history.Through, r.store.Status().Through), Through: through}
 		callCtx, cancel := context.WithTimeout(ctx, pollTimeout)

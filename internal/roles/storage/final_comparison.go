@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -29,7 +30,7 @@ type finalComparisons struct {
 
 // finalComparison is that of a replica whose history ends at through.
 type finalComparison struct {
-	through    uint64
+	through    logpos.Offset
 	cancel     context.CancelFunc
 	stopped    chan struct{}
 	isFinished bool

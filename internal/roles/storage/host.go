@@ -17,6 +17,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/diskspace"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/status"
@@ -36,7 +37,7 @@ type Config struct {
 	// Retention is how long a record is kept after its arrival.
 	Retention settings.Duration
 	// ReleaseLinks, unless nil, must succeed before offsets expire with their link rows. See export.Client.ReleaseLinks.
-	ReleaseLinks func(ctx context.Context, partition cluster.PartitionID, through uint64, arrival time.Duration) error
+	ReleaseLinks func(ctx context.Context, partition cluster.PartitionID, through logpos.Offset, arrival time.Duration) error
 	// RebuildLimiter limits the copying from other storage replicas. Its burst is transfer.LimiterBurstBytes.
 	RebuildLimiter *rate.Limiter
 	// IsRegrouping states that rounds move the rows to shards, which makes most merges useless.
@@ -103,12 +104,12 @@ func Start(env platform.Env, config Config) (*Host, error) {
 }
 
 // newExpiryCheck returns the store.Options.MayExpire of a replica of partition.
-func (h *Host) newExpiryCheck(partition cluster.PartitionID) func(context.Context, uint64, time.Time) bool {
+func (h *Host) newExpiryCheck(partition cluster.PartitionID) func(context.Context, logpos.Offset, time.Time) bool {
 	if h.ReleaseLinks == nil {
 		return nil
 	}
 	hasFailed := false
-	return func(ctx context.Context, through uint64, arrival time.Time) bool {
+	return func(ctx context.Context, through logpos.Offset, arrival time.Time) bool {
 		err := h.ReleaseLinks(ctx, partition, through, time.Duration(arrival.UnixNano()))
 		if err != nil && !hasFailed && ctx.Err() == nil {
 			h.env.Logger.Warn("retention waits for the exports that need the links of expired records", "partition", partition, "error", err)
@@ -159,7 +160,7 @@ func (h *Host) readOutcomes(_ context.Context, _ cluster.NodeID, request *partit
 // OpenStorage returns a snapshot of the storage replica of partition, after a
 // short wait for minThrough. isCurrent is true if the snapshot reaches
 // minThrough and the leader has lately confirmed that it lacks no older record.
-func (h *Host) OpenStorage(ctx context.Context, partition cluster.PartitionID, minThrough uint64) (snapshot *store.Snapshot, isCurrent bool, err error) {
+func (h *Host) OpenStorage(ctx context.Context, partition cluster.PartitionID, minThrough logpos.Offset) (snapshot *store.Snapshot, isCurrent bool, err error) {
 	r, err := h.findReplica(partition)
 	if err != nil {
 		return nil, false, err
@@ -177,7 +178,7 @@ func (h *Host) OpenStorage(ctx context.Context, partition cluster.PartitionID, m
 
 // CheckFrontier returns status.StaleLayout if snapshot, a result of OpenStorage, may lack rows
 // after frontier because a later round has taken them. Otherwise whatever it lacks has expired or is lost.
-func (h *Host) CheckFrontier(snapshot *store.Snapshot, partition cluster.PartitionID, frontier uint64) error {
+func (h *Host) CheckFrontier(snapshot *store.Snapshot, partition cluster.PartitionID, frontier logpos.Offset) error {
 	if snapshot.Start() > frontier && h.Layouts.Layout().GetFrontier(partition) > frontier {
 		return status.Errorf(status.StaleLayout, "partition %d is regrouped through offset %d, not %d", partition, snapshot.Start(), frontier)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 const (
@@ -22,7 +23,7 @@ type outcomeExpiry struct {
 }
 
 // findExpiredOffset returns an offset through which files need not stay for batches that have arrived since cutoff.
-func (e *outcomeExpiry) findExpiredOffset(files *outcomeFiles, cutoff time.Time) uint64 {
+func (e *outcomeExpiry) findExpiredOffset(files *outcomeFiles, cutoff time.Time) logpos.Offset {
 	starts := files.starts[max(len(files.starts)-maxOutcomeFileCount, 0):]
 	for ; len(starts) > minOutcomeFileCount; starts = starts[1:] {
 		offsets := cluster.OffsetRange{After: starts[0], Through: starts[1]}
@@ -43,7 +44,7 @@ func (e *outcomeExpiry) findExpiredOffset(files *outcomeFiles, cutoff time.Time)
 }
 
 // readNewestArrival returns 0 if the file at start has no readable idempotency record.
-func readNewestArrival(files *outcomeFiles, start uint64) (arrivalSeconds uint64) {
+func readNewestArrival(files *outcomeFiles, start logpos.Offset) (arrivalSeconds uint64) {
 	stored, _ := files.readFile(start) // The logs have the same content.
 	for _, outcomes := range stored {
 		records, _ := outcomes.DecodeRecords(cluster.OffsetRange{Through: math.MaxUint64})

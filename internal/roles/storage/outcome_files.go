@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/idempotency"
@@ -41,9 +42,9 @@ type outcomeFiles struct {
 
 	mutex sync.Mutex
 	// starts holds, in order, the offset after which each file starts. It is replaced, never modified.
-	starts []uint64
+	starts []logpos.Offset
 	// gapThrough is the end of the last known gap, such as the offsets before the replica has joined.
-	gapThrough uint64
+	gapThrough logpos.Offset
 }
 
 func openOutcomeFiles(filesystem vfs.FS, directory string) (*outcomeFiles, error) {
@@ -53,7 +54,7 @@ func openOutcomeFiles(filesystem vfs.FS, directory string) (*outcomeFiles, error
 	}
 	o := &outcomeFiles{filesystem: filesystem, directory: directory}
 	for _, name := range slices.Sorted(slices.Values(names)) {
-		var start uint64
+		var start logpos.Offset
 		if _, err := fmt.Sscanf(name, outcomeFileNameFormat, &start); err == nil {
 			o.starts = append(o.starts, start)
 		}
@@ -77,11 +78,11 @@ func openOutcomeFiles(filesystem vfs.FS, directory string) (*outcomeFiles, error
 	return o, nil
 }
 
-func (o *outcomeFiles) getPath(start uint64) string {
+func (o *outcomeFiles) getPath(start logpos.Offset) string {
 	return o.filesystem.PathJoin(o.directory, fmt.Sprintf(outcomeFileNameFormat, start))
 }
 
-func (o *outcomeFiles) readFile(start uint64) ([]partitionrpc.Outcomes, error) {
+func (o *outcomeFiles) readFile(start logpos.Offset) ([]partitionrpc.Outcomes, error) {
 	data, err := platform.ReadFile(o.filesystem, o.getPath(start))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -102,7 +103,7 @@ func decodeOutcomeFile(data []byte) (stored []partitionrpc.Outcomes) {
 }
 
 // readPage returns the Outcomes that end after the offset after, from the first file that has any.
-func (o *outcomeFiles) readPage(after uint64) ([]partitionrpc.Outcomes, error) {
+func (o *outcomeFiles) readPage(after logpos.Offset) ([]partitionrpc.Outcomes, error) {
 	o.mutex.Lock()
 	starts := o.starts
 	o.mutex.Unlock()
@@ -116,7 +117,7 @@ func (o *outcomeFiles) readPage(after uint64) ([]partitionrpc.Outcomes, error) {
 	return nil, nil
 }
 
-func (o *outcomeFiles) setStarts(starts []uint64) {
+func (o *outcomeFiles) setStarts(starts []logpos.Offset) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.starts = starts
@@ -135,7 +136,7 @@ func (o *outcomeFiles) getHistory() partitionrpc.History {
 }
 
 // getFirstOffset returns the offset after which o has every Outcomes, or math.MaxUint64 if it has none.
-func (o *outcomeFiles) getFirstOffset() uint64 {
+func (o *outcomeFiles) getFirstOffset() logpos.Offset {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if len(o.starts) == 0 {
@@ -220,7 +221,7 @@ func (o *outcomeFiles) closeFile() {
 }
 
 // dropThrough removes the files that end at or before offset, except the one with o.history and the newest minFileCount.
-func (o *outcomeFiles) dropThrough(offset uint64, minFileCount int) error {
+func (o *outcomeFiles) dropThrough(offset logpos.Offset, minFileCount int) error {
 	count := 0
 	for count+minFileCount < len(o.starts) && o.starts[count+1] <= offset && o.starts[count+1] < o.history.Through {
 		count++

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -15,7 +16,7 @@ func writeOutcomes(t testing.TB, filesystem vfs.FS, count uint64, recordBytes in
 	files, err := openOutcomeFiles(filesystem, "/")
 	require.NoError(t, err)
 	for after := range count {
-		require.NoError(t, files.appendOutcomes(&partitionrpc.Outcomes{After: after, History: partitionrpc.History{Through: after + 1}, Records: make([]byte, recordBytes)}))
+		require.NoError(t, files.appendOutcomes(&partitionrpc.Outcomes{After: logpos.Offset(after), History: partitionrpc.History{Through: logpos.Offset(after + 1)}, Records: make([]byte, recordBytes)}))
 	}
 	return files
 }
@@ -31,7 +32,7 @@ func TestOutcomesSurviveAPowerLossUntilTheyAreReplicated(t *testing.T) {
 	reopened, err := openOutcomeFiles(filesystem.CrashClone(vfs.CrashCloneCfg{}), "/")
 	require.NoError(t, err)
 	for _, current := range []*outcomeFiles{files, reopened} {
-		for after := uint64(replicated); after < count; after++ {
+		for after := logpos.Offset(replicated); after < count; after++ {
 			if page, err := current.readPage(after); err != nil || len(page) == 0 || page[0].After != after {
 				t.Fatalf("readPage(%d) returns %d outcomes and %v, expected those from that offset", after, len(page), err)
 			}
@@ -47,7 +48,7 @@ func TestGapInOutcomesSurvivesARestart(t *testing.T) {
 	const gapThrough = 7
 	filesystem := vfs.NewMem()
 	files := writeOutcomes(t, filesystem, 3, 10)
-	for after := uint64(gapThrough); after < gapThrough+2; after++ {
+	for after := logpos.Offset(gapThrough); after < gapThrough+2; after++ {
 		require.NoError(t, files.appendOutcomes(&partitionrpc.Outcomes{After: after, History: partitionrpc.History{Through: after + 1}}))
 		reopened, err := openOutcomeFiles(filesystem, "/")
 		require.NoError(t, err)

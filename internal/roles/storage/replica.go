@@ -17,6 +17,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/diskspace"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/replicaset"
@@ -61,7 +62,7 @@ type replica struct {
 	outcomeExpiry outcomeExpiry
 	// hasDiverged is set until repairDivergence succeeds. It has resent the batches through resentThrough.
 	hasDiverged   atomic.Bool
-	resentThrough uint64
+	resentThrough logpos.Offset
 	// isUncompared is set if store had segments at open, until a leader has answered a poll.
 	isUncompared atomic.Bool
 
@@ -123,7 +124,7 @@ func (h *Host) chooseMergePeer(id cluster.PartitionID, offsets store.Range) stor
 	if len(nodes) == 0 {
 		return nil
 	}
-	turn := xxh3.HashSeed(binary.LittleEndian.AppendUint64(nil, offsets.After), uint64(id))
+	turn := xxh3.HashSeed(binary.LittleEndian.AppendUint64(nil, uint64(offsets.After)), uint64(id))
 	node := nodes[turn%uint64(len(nodes))]
 	if node == h.Transport.LocalID() || h.View.IsDown(node) {
 		return nil
@@ -155,7 +156,7 @@ func (r *replica) AddToReport(report *cluster.Report) {
 	spillStart, storeStatus := r.spillStart.Load(), r.store.Status()
 	replicaReport := cluster.ReplicaReport{
 		Partition: r.partition, Epoch: r.epoch, Through: storeStatus.Through, StoredBytes: storeStatus.StoredBytes, CaughtUp: r.isCurrent(),
-		NeedsPeer: storeStatus.Through < spillStart, DroppedThrough: storeStatus.Start, OutcomesAfter: min(r.outcomes.getFirstOffset(), storeStatus.Through),
+		NeedsPeer: storeStatus.Through < logpos.Offset(spillStart), DroppedThrough: storeStatus.Start, OutcomesAfter: min(r.outcomes.getFirstOffset(), storeStatus.Through),
 	}
 	report.AddWriteError(r.epoch, &r.writeErrors)
 	r.repairer.AddToReport(&replicaReport)
@@ -279,7 +280,7 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 		return replicaset.CauseLagging, nil
 	}
 	r.raisePassed(spill.Passed)
-	r.spillStart.Store(spill.Start)
+	r.spillStart.Store(uint64(spill.Start))
 
 	if spill.Through > through {
 		if !r.canTakeSegment(start) {
@@ -343,7 +344,7 @@ func (r *replica) crossGap(ctx context.Context, placement *cluster.Partition) er
 
 // canTakeSegment reports whether the disk has space for a further segment. A round frees its input only
 // after it has written its runs, so a backlog above frontier leaves it a second reserve.
-func (r *replica) canTakeSegment(frontier uint64) bool {
+func (r *replica) canTakeSegment(frontier logpos.Offset) bool {
 	if disk := r.host.Disk; disk.IsLow() || !r.host.IsRegrouping || disk.SpareBytes() > disk.ReserveBytes() {
 		return !disk.IsLow()
 	}
@@ -377,7 +378,7 @@ func (r *replica) pollLeader(ctx context.Context, request partitionrpc.PollReque
 }
 
 // copyFromSpill copies the next segment, which ends at or before through, from the spill of leader.
-func (r *replica) copyFromSpill(ctx context.Context, leader cluster.NodeID, through uint64) error {
+func (r *replica) copyFromSpill(ctx context.Context, leader cluster.NodeID, through logpos.Offset) error {
 	copyErr := r.getSpill(leader).CopyNext(ctx, r.store, through, r.getPassed())
 	if copyErr == nil {
 		return nil
@@ -407,7 +408,7 @@ func (r *replica) copyFromPeer(ctx context.Context, peers []transfer.Donor, isRe
 			errs = append(errs, fmt.Errorf("node %s is down and may hold records of partition %d after offset %d", peer.Node, r.partition, through))
 			continue
 		}
-		description, err := peer.Follow(ctx, r.store, r.getPassed(), r.spillStart.Load())
+		description, err := peer.Follow(ctx, r.store, r.getPassed(), logpos.Offset(r.spillStart.Load()))
 		if err != nil {
 			errs = append(errs, err)
 			continue

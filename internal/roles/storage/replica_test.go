@@ -13,6 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/diskspace"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/watermark"
@@ -84,7 +85,7 @@ func TestLogRecoveryIsCrossedWithTheRecordsOfAJoiningPeer(t *testing.T) {
 		}}
 	}
 	local, peer := startNode(1), startNode(2)
-	for kind, through := range map[*transfer.Kind]uint64{&transfer.Storage: lostOffset, &transfer.Spill: recoveredOffset} {
+	for kind, through := range map[*transfer.Kind]logpos.Offset{&transfer.Storage: lostOffset, &transfer.Spill: recoveredOffset} {
 		donor, err := peer.Stores.Open(fmt.Sprint("/", through), store.Options{})
 		require.NoError(t, err)
 		builder := build.NewBuilder()

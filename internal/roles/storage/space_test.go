@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/diskspace"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment/build"
@@ -35,14 +36,15 @@ func TestBacklogLeavesSpaceForRounds(t *testing.T) {
 	defer stores.Close()
 	segments, err := stores.Open("/storage", store.Options{DefersMerges: true})
 	require.NoError(t, err)
-	for offset := range uint64(4) {
+	for offset := range logpos.Offset(4) {
 		builder := build.NewBuilder()
 		builder.Add([]record.Row{{Signal: record.Logs, Time: 1, Position: record.Position{Offset: offset + 1}}})
 		require.NoError(t, segments.Build(t.Context(), builder, store.Range{After: offset, Through: offset + 1}, watermark.Stamp{}, time.Unix(60*int64(offset+1), 0), 0))
 	}
 	for name, test := range map[string]struct {
-		availablePercent, frontier uint64
-		expected                   bool
+		availablePercent uint64
+		frontier         logpos.Offset
+		expected         bool
 	}{
 		"3 minutes with free space":            {30, 0, true},
 		"3 minutes within the second reserve":  {20, 0, false},

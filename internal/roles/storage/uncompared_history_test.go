@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/routing"
@@ -48,7 +49,7 @@ func TestHistoryComparisonFailsWithoutALeader(t *testing.T) {
 		if _, err := r.compareHistory(t.Context()); err == nil {
 			t.Error("compareHistory() succeeds without a leader, expected an error")
 		}
-		for _, divergedAfter := range []*uint64{nil, new(uint64(3))} {
+		for _, divergedAfter := range []*logpos.Offset{nil, new(logpos.Offset(3))} {
 			response.Store(&partitionrpc.PollResponse{DivergedAfter: divergedAfter})
 			if hasDiverged, err := r.compareHistory(t.Context()); err != nil || hasDiverged != (divergedAfter != nil) {
 				t.Errorf("compareHistory() = %v, %v, expected %v", hasDiverged, err, divergedAfter != nil)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 // A chunk is one Pebble value with the records of neighboring log entries;
@@ -30,7 +31,7 @@ const (
 
 // chunkID is the first offset of a group with bucket 0, or the offset of an import entry with a higher bucket.
 type chunkID struct {
-	logOffset uint64
+	logOffset logpos.Offset
 	bucket    byte
 }
 
@@ -64,9 +65,9 @@ func appendChunk(dst []byte, id chunkID, records []LoggedRecord) []byte {
 			record.ID == record.PayloadDigest, record.ArrivalSeconds != previous.ArrivalSeconds, record.Partition != previous.Partition,
 			record.ErasedCount != 0 || record.packCounts() != 0 || record.MalformedCause != "",
 		} {
-			header |= uint64(codec.EncodeBool(isSet)) << bit
+			header |= logpos.Offset(codec.EncodeBool(isSet)) << bit
 		}
-		dst = append(binary.AppendUvarint(dst, header), record.ID[:]...)
+		dst = append(binary.AppendUvarint(dst, uint64(header)), record.ID[:]...)
 		if header&flagDerivedID == 0 {
 			dst = append(dst, record.PayloadDigest[:]...)
 		}
@@ -77,7 +78,7 @@ func appendChunk(dst []byte, id chunkID, records []LoggedRecord) []byte {
 			dst = binary.AppendUvarint(dst, uint64(record.Partition))
 		}
 		if id.bucket != 0 {
-			dst = binary.AppendUvarint(dst, record.Offset-previous.Offset)
+			dst = binary.AppendUvarint(dst, uint64(record.Offset-previous.Offset))
 		}
 		if header&flagRejections != 0 {
 			dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(record.ErasedCount)), record.packCounts())
@@ -93,7 +94,7 @@ func decodeChunk(dst []LoggedRecord, id chunkID, data []byte) ([]LoggedRecord, e
 	input, record := codec.Decoder{Data: data}, LoggedRecord{LogOffset: id.logOffset}
 	for len(input.Data) > 0 {
 		header := input.ReadUvarint()
-		record.LogOffset += header >> flagCount
+		record.LogOffset += logpos.Offset(header >> flagCount)
 		copy(record.ID[:], input.ReadBytes(16))
 		if record.PayloadDigest = record.ID; header&flagDerivedID == 0 {
 			copy(record.PayloadDigest[:], input.ReadBytes(16))
@@ -105,7 +106,7 @@ func decodeChunk(dst []LoggedRecord, id chunkID, data []byte) ([]LoggedRecord, e
 			record.Partition = cluster.PartitionID(input.ReadUvarint())
 		}
 		if id.bucket != 0 {
-			record.Offset += input.ReadUvarint()
+			record.Offset += logpos.Offset(input.ReadUvarint())
 		} else {
 			record.Offset = record.LogOffset
 		}

@@ -5,6 +5,8 @@ import (
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 // AllErasures is the Drop.Sequence of the sum over all erasures.
@@ -16,16 +18,16 @@ func (t *Table) setIncrements(batch *pebble.Batch, increments []Drop) {
 	for _, increment := range increments {
 		if increment.Sequence != AllErasures {
 			value = binary.BigEndian.AppendUint64(value[:0], increment.Sequence)
-			key = binary.BigEndian.AppendUint64(append(t.appendNumberKey(key[:0], keyDropIncrement, increment.LogOffset), value...), increment.Service)
+			key = binary.BigEndian.AppendUint64(append(t.appendNumberKey(key[:0], keyDropIncrement, uint64(increment.LogOffset)), value...), increment.Service)
 			_ = batch.Set(key, appendDropTotal(value, increment), nil)
 		}
 	}
 }
 
 // ReadNextIncrements returns the increments of the first entry in (after, through] for which Write has got any, without AllErasures.
-func (t *Table) ReadNextIncrements(after, through uint64) (increments []Drop, err error) {
-	err = t.scan(keyDropIncrement, after, through, func(logOffset uint64, value []byte) (bool, error) {
-		if len(increments) > 0 && logOffset != increments[0].LogOffset {
+func (t *Table) ReadNextIncrements(after, through logpos.Offset) (increments []Drop, err error) {
+	err = t.scan(keyDropIncrement, uint64(after), uint64(through), func(logOffset uint64, value []byte) (bool, error) {
+		if len(increments) > 0 && logOffset != uint64(increments[0].LogOffset) {
 			return false, nil
 		}
 		if len(value) < 8 {
@@ -55,6 +57,6 @@ func (t *Table) expireIncrements() error {
 	}
 	batch := t.database.NewBatch()
 	defer batch.Close()
-	_ = batch.DeleteRange(t.appendKey(nil, keyDropIncrement), t.appendNumberKey(nil, keyDropIncrement, through+1), nil)
+	_ = batch.DeleteRange(t.appendKey(nil, keyDropIncrement), t.appendNumberKey(nil, keyDropIncrement, uint64(through+1)), nil)
 	return t.database.CommitIfSpace(batch)
 }

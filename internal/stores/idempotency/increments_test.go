@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -16,7 +17,7 @@ func TestIncrementsStayUntilTheEarlierRecordsExpire(t *testing.T) {
 		{Sequence: 7, LogOffset: 1, Count: 10, Seconds: 5}, {Sequence: 7, Service: 3, LogOffset: 1, Count: 2}, {Sequence: 8, LogOffset: 1, Count: 1},
 		{Sequence: AllErasures, LogOffset: 1, Count: 11}, {Sequence: 7, LogOffset: 3, Count: 5}, {Sequence: 7, LogOffset: 4, Count: 6},
 	}
-	requireIncrements := func(after, through uint64, expected []Drop) {
+	requireIncrements := func(after, through logpos.Offset, expected []Drop) {
 		t.Helper()
 		if actual, err := table.ReadNextIncrements(after, through); err != nil || !slices.Equal(actual, expected) {
 			t.Fatalf("ReadNextIncrements(%d, %d) = %+v, %v, expected %+v", after, through, actual, err, expected)

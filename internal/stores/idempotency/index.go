@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 )
@@ -135,7 +136,7 @@ type indexer struct {
 	*Table
 	isOpened bool
 	// loadedThrough is a log offset through which the index has every record, or math.MaxUint64 for all.
-	loadedThrough uint64
+	loadedThrough logpos.Offset
 }
 
 // RunIndexer builds the index that Find needs, and maintains it until ctx ends.
@@ -196,8 +197,8 @@ func (m *indexer) load() error {
 		return nil
 	}
 	var entries []indexEntry
-	var lastOffset uint64
-	reached := uint64(math.MaxUint64)
+	var lastOffset logpos.Offset
+	reached := logpos.Offset(math.MaxUint64)
 	err := m.scanRecords(m.loadedThrough, math.MaxUint64, func(record *LoggedRecord) (bool, error) {
 		if len(entries) >= m.flushEntryCount && record.LogOffset > lastOffset {
 			reached = lastOffset
@@ -214,7 +215,7 @@ func (m *indexer) load() error {
 }
 
 func newIndexEntry(record *LoggedRecord) indexEntry {
-	return indexEntry{hashID(&record.ID), record.LogOffset >> groupShift}
+	return indexEntry{hashID(&record.ID), uint64(record.LogOffset >> groupShift)}
 }
 
 // openRuns opens the longest sequence of intact runs from the first, and deletes the other files.
@@ -343,7 +344,7 @@ func (m *indexer) trimOldestRun(ctx context.Context) (hasWorked bool, err error)
 }
 
 // replaceRuns merges the runs in [firstIndex, endIndex) and index.flushing into the run name.
-func (m *indexer) replaceRuns(ctx context.Context, firstIndex, endIndex int, name runName, covered uint64) error {
+func (m *indexer) replaceRuns(ctx context.Context, firstIndex, endIndex int, name runName, covered logpos.Offset) error {
 	x := &m.index
 	firstGroup, err := m.readFirstGroup()
 	if err != nil {

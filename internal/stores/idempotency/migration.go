@@ -4,6 +4,8 @@ import (
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 // Version 1 had two keys for each record.
@@ -21,7 +23,7 @@ func (t *Table) Migrate() error {
 		var records []LoggedRecord
 		if err := t.scan(version1KeyByOffset, 0, math.MaxUint64, func(logOffset uint64, value []byte) (bool, error) {
 			record, _, err := DecodeRecord(value)
-			records = append(records, LoggedRecord{LogOffset: logOffset, Record: record})
+			records = append(records, LoggedRecord{LogOffset: logpos.Offset(logOffset), Record: record})
 			return len(records) < migrationBatchRecordCount, err
 		}); err != nil || len(records) == 0 {
 			return err
@@ -40,7 +42,7 @@ func (t *Table) migrateRecords(records []LoggedRecord) error {
 		return err
 	}
 	last := &records[len(records)-1]
-	end := append(append(t.appendNumberKey(nil, version1KeyByOffset, last.LogOffset), last.ID[:]...), 0)
+	end := append(append(t.appendNumberKey(nil, version1KeyByOffset, uint64(last.LogOffset)), last.ID[:]...), 0)
 	// The range starts with the keys by ID, which the chunks do not need.
 	_ = batch.DeleteRange(t.appendKey(nil, version1KeyByID), end, nil)
 	return t.database.Commit(batch, pebble.Sync)

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -22,7 +23,8 @@ import (
 // recordGenerator produces the records of a log.
 type recordGenerator struct {
 	*rand.Rand
-	logOffset, arrivalSeconds uint64
+	logOffset      logpos.Offset
+	arrivalSeconds uint64
 }
 
 func newRecordGenerator(seed uint64) *recordGenerator {
@@ -64,7 +66,7 @@ func (g *recordGenerator) generateEntry(earlier []LoggedRecord) []LoggedRecord {
 		for index := range imported {
 			imported[index] = LoggedRecord{g.logOffset, Record{
 				ID: g.drawDigest(), PayloadDigest: g.drawDigest(), ArrivalSeconds: g.arrivalSeconds,
-				Partition: cluster.PartitionID(g.IntN(3)), Offset: g.logOffset - 1 + g.Uint64N(50),
+				Partition: cluster.PartitionID(g.IntN(3)), Offset: g.logOffset - 1 + logpos.Offset(g.Uint64N(50)),
 			}}
 		}
 		return imported
@@ -98,7 +100,7 @@ func requireContent(t *testing.T, g *recordGenerator, table *Table, expected, ex
 			t.Fatalf("Find(%x) = %+v, %v, %v, expected %+v, %v", id, actual, found, err, newest, isStored)
 		}
 	}
-	bounds := []uint64{candidates[g.IntN(len(candidates))].LogOffset, candidates[g.IntN(len(candidates))].LogOffset + g.Uint64N(2)}
+	bounds := []logpos.Offset{candidates[g.IntN(len(candidates))].LogOffset, candidates[g.IntN(len(candidates))].LogOffset + logpos.Offset(g.Uint64N(2))}
 	slices.Sort(bounds)
 	selected := slices.DeleteFunc(slices.Clone(expected), func(record LoggedRecord) bool { return record.LogOffset <= bounds[0] || record.LogOffset > bounds[1] })
 	actual := readSelection(t, table, Selection{After: bounds[0], Through: bounds[1]})
@@ -211,8 +213,8 @@ func TestVersion1RecordsAreMigratedAcrossACrash(t *testing.T) {
 	}
 	batch := table.database.NewBatch()
 	for _, record := range records {
-		require.NoError(t, batch.Set(append(table.appendKey(nil, version1KeyByID), record.ID[:]...), binary.BigEndian.AppendUint64(nil, record.LogOffset), nil))
-		require.NoError(t, batch.Set(append(table.appendNumberKey(nil, version1KeyByOffset, record.LogOffset), record.ID[:]...), AppendRecord(nil, &record.Record), nil))
+		require.NoError(t, batch.Set(append(table.appendKey(nil, version1KeyByID), record.ID[:]...), binary.BigEndian.AppendUint64(nil, uint64(record.LogOffset)), nil))
+		require.NoError(t, batch.Set(append(table.appendNumberKey(nil, version1KeyByOffset, uint64(record.LogOffset)), record.ID[:]...), AppendRecord(nil, &record.Record), nil))
 	}
 	require.NoError(t, table.database.Commit(batch, pebble.Sync))
 	require.NoError(t, table.Write(nil, []Drop{{Sequence: 7, LogOffset: g.logOffset, Count: 4}}))

@@ -17,6 +17,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 // Record is the first answer to an ingest ID.
@@ -29,7 +30,7 @@ type Record struct {
 	// Partition and Offset are the position in the answer. They stay when the
 	// slot moves to another partition.
 	Partition      cluster.PartitionID
-	Offset         uint64
+	Offset         logpos.Offset
 	ErasedCount    uint32
 	MalformedCount uint32
 	MalformedCause string
@@ -47,7 +48,7 @@ func (r *Record) unpackCounts(packed uint64) {
 // LoggedRecord is a Record with the offset of the entry that brought it into
 // the log of the local partition.
 type LoggedRecord struct {
-	LogOffset uint64
+	LogOffset logpos.Offset
 	Record
 }
 
@@ -62,7 +63,7 @@ func AppendRecord(dst []byte, record *Record) []byte {
 	dst = append(dst, record.ID[:]...)
 	dst = append(dst, record.PayloadDigest[:]...)
 	for _, number := range [...]uint64{
-		record.ArrivalSeconds, uint64(record.Partition), record.Offset,
+		record.ArrivalSeconds, uint64(record.Partition), uint64(record.Offset),
 		uint64(record.ErasedCount), record.packCounts(), uint64(len(record.MalformedCause)),
 	} {
 		dst = binary.AppendUvarint(dst, number)
@@ -77,7 +78,7 @@ func DecodeRecord(data []byte) (Record, []byte, error) {
 	}
 	record := Record{ID: [16]byte(data), PayloadDigest: [16]byte(data[16:])}
 	input := codec.Decoder{Data: data[32:]}
-	record.ArrivalSeconds, record.Partition, record.Offset = input.ReadUvarint(), cluster.PartitionID(input.ReadUvarint()), input.ReadUvarint()
+	record.ArrivalSeconds, record.Partition, record.Offset = input.ReadUvarint(), cluster.PartitionID(input.ReadUvarint()), logpos.Offset(input.ReadUvarint())
 	record.ErasedCount = uint32(input.ReadUvarint())
 	record.unpackCounts(input.ReadUvarint())
 	if record.MalformedCause = string(input.ReadSized()); input.Failed {
@@ -92,7 +93,7 @@ type Drop struct {
 	Sequence uint64
 	// Service is a tombstone.ServiceID. It and Seconds are 0 in a total of the first release.
 	Service, Seconds uint64
-	LogOffset        uint64
+	LogOffset        logpos.Offset
 	Count            uint64
 }
 

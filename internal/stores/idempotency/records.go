@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 const (
@@ -23,14 +25,14 @@ var endChunkID = chunkID{math.MaxUint64, math.MaxUint8}
 
 func (t *Table) appendChunkKey(dst []byte, id chunkID) []byte {
 	dst = binary.BigEndian.AppendUint64(append(dst, chunkKeyVersion), uint64(t.epoch))
-	return append(binary.BigEndian.AppendUint64(dst, id.logOffset), id.bucket)
+	return append(binary.BigEndian.AppendUint64(dst, uint64(id.logOffset)), id.bucket)
 }
 
 // chunkIterator visits chunks in the order of their IDs.
 type chunkIterator struct{ *pebble.Iterator }
 
 // useChunks calls use with an iterator over the groups of the log offsets in [first, last].
-func (t *Table) useChunks(first, last uint64, use func(chunkIterator) error) error {
+func (t *Table) useChunks(first, last logpos.Offset, use func(chunkIterator) error) error {
 	iterator, err := t.database.NewIter(&pebble.IterOptions{
 		LowerBound: t.appendChunkKey(nil, chunkID{logOffset: first >> groupShift << groupShift}),
 		UpperBound: t.appendChunkKey(nil, chunkID{last | (1<<groupShift - 1), math.MaxUint8}),
@@ -43,7 +45,7 @@ func (t *Table) useChunks(first, last uint64, use func(chunkIterator) error) err
 }
 
 func (i chunkIterator) getID() chunkID {
-	return chunkID{binary.BigEndian.Uint64(i.Key()[chunkKeyBytes-9:]), i.Key()[chunkKeyBytes-1]}
+	return chunkID{logpos.Offset(binary.BigEndian.Uint64(i.Key()[chunkKeyBytes-9:])), i.Key()[chunkKeyBytes-1]}
 }
 
 func (i chunkIterator) appendRecords(dst []LoggedRecord) ([]LoggedRecord, error) {
@@ -109,7 +111,7 @@ func (t *Table) FindLogged(ctx context.Context, id [16]byte) (LoggedRecord, bool
 
 func (t *Table) findInGroup(group uint64, id [16]byte) (newest *LoggedRecord, err error) {
 	bucket := getImportBucket(&id)
-	err = t.useChunks(group<<groupShift, group<<groupShift, func(chunks chunkIterator) (err error) {
+	err = t.useChunks(logpos.Offset(group<<groupShift), logpos.Offset(group<<groupShift), func(chunks chunkIterator) (err error) {
 		records := make([]LoggedRecord, 0, 1<<groupShift)
 		for isValid := chunks.First(); isValid; {
 			current := chunks.getID()
@@ -135,14 +137,14 @@ func (t *Table) findInGroup(group uint64, id [16]byte) (newest *LoggedRecord, er
 }
 
 // scanRecords visits the records in (after, through] in log order, until visit returns false.
-func (t *Table) scanRecords(after, through uint64, visit func(*LoggedRecord) (bool, error)) error {
+func (t *Table) scanRecords(after, through logpos.Offset, visit func(*LoggedRecord) (bool, error)) error {
 	if after >= through {
 		return nil
 	}
 	return t.useChunks(after+1, through, func(chunks chunkIterator) (err error) {
 		proceeds := true
 		// visitThrough visits the leading records through logOffset, and returns the others.
-		visitThrough := func(records []LoggedRecord, logOffset uint64) []LoggedRecord {
+		visitThrough := func(records []LoggedRecord, logOffset logpos.Offset) []LoggedRecord {
 			for ; len(records) > 0 && records[0].LogOffset <= logOffset && proceeds && err == nil; records = records[1:] {
 				if records[0].LogOffset > after && records[0].LogOffset <= through {
 					proceeds, err = visit(&records[0])
@@ -173,7 +175,7 @@ func (t *Table) scanRecords(after, through uint64, visit func(*LoggedRecord) (bo
 }
 
 // FindLast returns a record with the highest log offset that is at most through.
-func (t *Table) FindLast(through uint64) (last LoggedRecord, found bool, err error) {
+func (t *Table) FindLast(through logpos.Offset) (last LoggedRecord, found bool, err error) {
 	err = t.useChunks(0, through, func(chunks chunkIterator) (err error) {
 		var records []LoggedRecord
 		for isValid := chunks.Last(); isValid && (!found || chunks.getID().logOffset>>groupShift == last.LogOffset>>groupShift); isValid = chunks.Prev() {
@@ -196,7 +198,7 @@ func (t *Table) readFirstGroup() (uint64, error) {
 	group := uint64(math.MaxUint64)
 	err := t.useChunks(0, math.MaxUint64, func(chunks chunkIterator) error {
 		if chunks.First() {
-			group = chunks.getID().logOffset >> groupShift
+			group = uint64(chunks.getID().logOffset >> groupShift)
 		}
 		return nil
 	})

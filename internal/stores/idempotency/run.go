@@ -15,6 +15,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/bufferpool"
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 // A run is an immutable file of sorted index entries; docs/internals/format/idempotency.md has the layout.
@@ -52,7 +53,7 @@ func compareEntries(a, b indexEntry) int {
 type runSummary struct {
 	EntryCount, MinGroup, MaxGroup uint64
 	// Covered is a log offset through which this run and the earlier ones index every record.
-	Covered uint64
+	Covered logpos.Offset
 }
 
 // pageLocation is an element of the directory of a run.
@@ -230,7 +231,7 @@ func (e *runError) Error() string { return fmt.Sprintf("read %s: %v", e.run.name
 
 // writeRun writes the distinct entries of inputs whose group is at least minGroup.
 // checkCanceled is called for each page.
-func writeRun(destination io.Writer, inputs []*mergeInput, minGroup, covered uint64, checkCanceled func() error) error {
+func writeRun(destination io.Writer, inputs []*mergeInput, minGroup uint64, covered logpos.Offset, checkCanceled func() error) error {
 	var (
 		writer   = bufio.NewWriterSize(destination, writeBufferBytes)
 		summary  = runSummary{MinGroup: math.MaxUint64, Covered: covered}

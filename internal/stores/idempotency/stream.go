@@ -9,6 +9,7 @@ import (
 	"math"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 // A stream is a sequence of items: itemRecord and a log offset or keyDropTotal and
@@ -25,8 +26,8 @@ const (
 // Selection selects what Table.Send writes.
 type Selection struct {
 	// After and Through bound the log offsets of the records: (After, Through].
-	After   uint64 `json:"after"`
-	Through uint64 `json:"through"`
+	After   logpos.Offset `json:"after"`
+	Through logpos.Offset `json:"through"`
 	// Slots restricts the stream to the records of these slots. Without it, the
 	// stream also holds the drop totals that changed after After.
 	Slots *cluster.SlotRange `json:"slots,omitempty"`
@@ -48,7 +49,7 @@ func (t *Table) Send(destination io.Writer, selection Selection) error {
 			return true, nil
 		}
 		value = AppendRecord(value[:0], &record.Record)
-		return writeItem(itemRecord, record.LogOffset, value)
+		return writeItem(itemRecord, uint64(record.LogOffset), value)
 	})
 	if err == nil && selection.Slots == nil {
 		err = t.scan(keyDropTotal, 0, math.MaxUint64, func(sequence uint64, value []byte) (bool, error) {
@@ -98,7 +99,7 @@ func ReadStream(source io.Reader, consume func(records []LoggedRecord, totals []
 			if err != nil {
 				return err
 			}
-			records = append(records, LoggedRecord{LogOffset: number, Record: record})
+			records = append(records, LoggedRecord{LogOffset: logpos.Offset(number), Record: record})
 		case keyDropTotal:
 			total, err := decodeDropTotal(number, value)
 			if err != nil {

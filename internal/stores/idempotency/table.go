@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/stores/keystore"
 )
@@ -74,16 +75,16 @@ func (t *Table) MarkBootstrapped() error {
 }
 
 // ReadThrough returns the highest log offset given to Write or RaiseThrough. It outlasts expiry, but not DeleteRecords.
-func (t *Table) ReadThrough() (uint64, error) {
+func (t *Table) ReadThrough() (logpos.Offset, error) {
 	value, err := t.get(t.appendKey(nil, keyThrough))
 	if len(value) != 8 {
 		return 0, err
 	}
-	return binary.BigEndian.Uint64(value), nil
+	return logpos.Offset(binary.BigEndian.Uint64(value)), nil
 }
 
 // RaiseThrough durably raises the result of ReadThrough to at least logOffset.
-func (t *Table) RaiseThrough(logOffset uint64) error {
+func (t *Table) RaiseThrough(logOffset logpos.Offset) error {
 	batch := t.database.NewBatch()
 	defer batch.Close()
 	t.writeLock.AcquireUninterruptibly()
@@ -92,12 +93,12 @@ func (t *Table) RaiseThrough(logOffset uint64) error {
 }
 
 // commitThroughLocked commits batch, which reaches logOffset. The caller holds writeLock.
-func (t *Table) commitThroughLocked(batch *pebble.Batch, logOffset uint64) error {
+func (t *Table) commitThroughLocked(batch *pebble.Batch, logOffset logpos.Offset) error {
 	stored, err := t.ReadThrough()
 	if err != nil {
 		return err
 	}
-	_ = batch.Set(t.appendKey(nil, keyThrough), binary.BigEndian.AppendUint64(nil, max(stored, logOffset)), nil)
+	_ = batch.Set(t.appendKey(nil, keyThrough), binary.BigEndian.AppendUint64(nil, uint64(max(stored, logOffset))), nil)
 	return t.database.CommitIfSpace(batch)
 }
 
@@ -130,7 +131,7 @@ func (t *Table) ReadDropTotal(key DropKey) (Drop, error) {
 }
 
 func appendDropTotal(dst []byte, total Drop) []byte {
-	for _, number := range [...]uint64{total.LogOffset, total.Count, total.Service, total.Seconds} {
+	for _, number := range [...]uint64{uint64(total.LogOffset), total.Count, total.Service, total.Seconds} {
 		dst = binary.BigEndian.AppendUint64(dst, number)
 	}
 	return dst
@@ -140,7 +141,7 @@ func decodeDropTotal(sequence uint64, value []byte) (Drop, error) {
 	if len(value) != 16 && len(value) != 32 {
 		return Drop{}, ErrMalformed
 	}
-	total := Drop{Sequence: sequence, LogOffset: binary.BigEndian.Uint64(value), Count: binary.BigEndian.Uint64(value[8:])}
+	total := Drop{Sequence: sequence, LogOffset: logpos.Offset(binary.BigEndian.Uint64(value)), Count: binary.BigEndian.Uint64(value[8:])}
 	if len(value) == 32 {
 		total.Service, total.Seconds = binary.BigEndian.Uint64(value[16:]), binary.BigEndian.Uint64(value[24:])
 	}
@@ -150,7 +151,7 @@ func decodeDropTotal(sequence uint64, value []byte) (Drop, error) {
 // Write durably stores records and counts increments, which are in log order.
 // The table must hold everything before them.
 func (t *Table) Write(records []LoggedRecord, increments []Drop) error {
-	var through uint64
+	var through logpos.Offset
 	for index := range records {
 		through = max(through, records[index].LogOffset)
 	}
@@ -165,7 +166,7 @@ func (t *Table) Write(records []LoggedRecord, increments []Drop) error {
 
 // write commits batch with records, combines each of drops with its stored total, and
 // raises the result of ReadThrough to at least through.
-func (t *Table) write(batch *pebble.Batch, records []LoggedRecord, drops []Drop, through uint64, combine func(total, drop Drop) Drop) error {
+func (t *Table) write(batch *pebble.Batch, records []LoggedRecord, drops []Drop, through logpos.Offset, combine func(total, drop Drop) Drop) error {
 	if len(records)+len(drops) == 0 {
 		return nil
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/stores/keystore"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -56,7 +57,7 @@ func TestNewerFormatVersionIsRefused(t *testing.T) {
 
 // newRecord returns a record in slot number<<8 that is logged and arrives at number.
 func newRecord(number byte) LoggedRecord {
-	return LoggedRecord{LogOffset: uint64(number), Record: Record{ID: [16]byte{number}, Offset: uint64(number), ArrivalSeconds: uint64(number), MalformedCause: "cause"}}
+	return LoggedRecord{LogOffset: logpos.Offset(number), Record: Record{ID: [16]byte{number}, Offset: logpos.Offset(number), ArrivalSeconds: uint64(number), MalformedCause: "cause"}}
 }
 
 func requireRecords(t *testing.T, table *Table, expectedNumbers ...byte) {

@@ -3,11 +3,13 @@ package idempotency
 import (
 	"encoding/binary"
 	"slices"
+
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 // DeleteRecords durably deletes the records with a log offset in (after, through], and lowers
 // the result of ReadThrough to after. Drop totals stay. It must precede RunIndexer.
-func (t *Table) DeleteRecords(after, through uint64) error {
+func (t *Table) DeleteRecords(after, through logpos.Offset) error {
 	t.writeLock.AcquireUninterruptibly()
 	defer t.writeLock.Release()
 	batch := t.database.NewBatch()
@@ -35,7 +37,7 @@ func (t *Table) DeleteRecords(after, through uint64) error {
 		return err
 	}
 	if !batch.Empty() || after < storedThrough && storedThrough <= through {
-		_ = batch.Set(t.appendKey(nil, keyThrough), binary.BigEndian.AppendUint64(nil, min(storedThrough, after)), nil)
+		_ = batch.Set(t.appendKey(nil, keyThrough), binary.BigEndian.AppendUint64(nil, uint64(min(storedThrough, after))), nil)
 		if err := t.database.CommitIfSpace(batch); err != nil {
 			return err
 		}

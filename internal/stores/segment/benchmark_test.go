@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
@@ -136,7 +137,7 @@ func (p *pipeline) buildCutSegment(index int) *segment.File {
 	for offset := range p.requests[index] {
 		rows := p.parseRequest(&p.requests[index][offset], &batch).Rows
 		for ordinal := range rows {
-			rows[ordinal].Position = record.Position{Offset: uint64(index*len(p.requests[0]) + offset), Ordinal: uint32(ordinal)}
+			rows[ordinal].Position = record.Position{Offset: logpos.Offset(index*len(p.requests[0]) + offset), Ordinal: uint32(ordinal)}
 		}
 		p.measureStage(stageAdd, func() error { builder.Add(rows); return nil })
 	}

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
@@ -108,7 +109,7 @@ func (s *shardWorkload) fillRun(builder *build.Builder, run int) error {
 			// In the larger workload, no two traces of a batch share a shard.
 			entry := hashPair(batchIndex, trace.Key)
 			partition, elapsed := entry%partitionCount, (run*runRowCount+builder.RowCount())*int(roundDuration/time.Second)*entriesPerSecond/runRowCount
-			row.Position = record.Position{Partition: uint32(partition), Offset: hashPair(partition, 1)>>36 + uint64(elapsed) + entry>>32%(5*entriesPerSecond), Ordinal: uint32(index)}
+			row.Position = record.Position{Partition: uint32(partition), Offset: logpos.Offset(hashPair(partition, 1)>>36 + uint64(elapsed) + entry>>32%(5*entriesPerSecond)), Ordinal: uint32(index)}
 			for position, original := range trace.Riders {
 				if original == workload.NoRider {
 					continue
@@ -328,7 +329,7 @@ func BenchmarkLinks(b *testing.B) {
 		for index := range rows {
 			rows[index] = record.Row{Signal: record.Links, TraceID: generateDigest(random), Time: uint64(time.Duration(run)*roundDuration + time.Duration(index/12_000)*time.Second)}
 			if count == cutLinkCount {
-				rows[index].Position.Offset = uint64(index / 125)
+				rows[index].Position.Offset = logpos.Offset(index / 125)
 			}
 			if random.Float64() < ownedFraction {
 				rows[index].Owners = []record.Owner{{Digest: generateDigest(random), Key: 0x9E3779B9}}

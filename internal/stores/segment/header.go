@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment/celltable"
@@ -21,8 +22,8 @@ const (
 
 // Range is the log offsets in (After, Through].
 type Range struct {
-	After   uint64 `json:"after"`
-	Through uint64 `json:"through"`
+	After   logpos.Offset `json:"after"`
+	Through logpos.Offset `json:"through"`
 }
 
 // Overlaps reports whether r and other have an offset in common.
@@ -31,7 +32,7 @@ func (r Range) Overlaps(other Range) bool {
 }
 
 // Contains reports whether offset is in r.
-func (r Range) Contains(offset uint64) bool { return offset > r.After && offset <= r.Through }
+func (r Range) Contains(offset logpos.Offset) bool { return offset > r.After && offset <= r.Through }
 
 // Metadata is what the creator of a segment states about it.
 type Metadata struct {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment/encoding"
 	"github.com/torvik/tombline/internal/stores/segment/page"
@@ -37,7 +38,7 @@ func (f *File) ForEachRow(visit func(row *record.Row) error) error {
 }
 
 // SampleOffsets returns the sorted offsets of the rows of at most pageCount evenly spaced pages.
-func (f *File) SampleOffsets(pageCount uint32) (offsets []uint64, err error) {
+func (f *File) SampleOffsets(pageCount uint32) (offsets []logpos.Offset, err error) {
 	var p page.Page
 	total := f.Header().Pages.Count
 	for number := uint32(0); err == nil && number < total; number += (total + pageCount - 1) / pageCount {

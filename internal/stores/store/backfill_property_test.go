@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/record/recordtest"
@@ -113,7 +114,7 @@ func TestBackfillEqualsAFullScan(t *testing.T) {
 				config.MaxBackfillGrowthPercent = unlimitedGrowthPercent
 			}
 			runWithStore(t, config, Options{}, func(t *testing.T, f *fixture) {
-				for offset := uint64(1); offset <= 3; offset++ {
+				for offset := logpos.Offset(1); offset <= 3; offset++ {
 					view, first := f.ledger.set.View(), len(f.rows)
 					for ordinal := range uint32(1 + random.IntN(500)) {
 						row := varyRow(random, caseRows[random.IntN(len(caseRows))])

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
@@ -15,11 +16,11 @@ const maxBatchPassBytes = 64 << 20
 
 // ForEachBatch visits the rows and link rows of each log entry after offset, in log order. An entry
 // without any has nil. It fails at a damaged segment, and skips a missing one. No log recovery may follow offset.
-func (s *Store) ForEachBatch(ctx context.Context, offset uint64, visit func(offset uint64, rows []record.Row) error) error {
+func (s *Store) ForEachBatch(ctx context.Context, offset logpos.Offset, visit func(offset logpos.Offset, rows []record.Row) error) error {
 	return s.forEachBatch(ctx, offset, maxBatchPassBytes, visit)
 }
 
-func (s *Store) forEachBatch(ctx context.Context, after uint64, maxPassBytes int, visit func(uint64, []record.Row) error) error {
+func (s *Store) forEachBatch(ctx context.Context, after logpos.Offset, maxPassBytes int, visit func(logpos.Offset, []record.Row) error) error {
 	for {
 		collected := rowCollector{maxBytes: maxPassBytes}
 		after = max(after, s.Status().Start)
@@ -46,7 +47,7 @@ func (s *Store) forEachBatch(ctx context.Context, after uint64, maxPassBytes int
 
 // readSegmentAfter visits the rows above offset of the first segment that ends after it, in no order,
 // and returns the offsets of that segment, or zeros without one. The memory of a row is reused.
-func (s *Store) readSegmentAfter(offset uint64, visit func(*record.Row) error) (Range, error) {
+func (s *Store) readSegmentAfter(offset logpos.Offset, visit func(*record.Row) error) (Range, error) {
 	snapshot := s.Snapshot()
 	defer snapshot.Release()
 	index := slices.IndexFunc(snapshot.entries, func(e *entry) bool { return e.offsets.Through > offset })
@@ -72,9 +73,9 @@ func (s *Store) readSegmentAfter(offset uint64, visit func(*record.Row) error) (
 type rowCollector struct {
 	maxBytes, sizeBytes int
 	// batches holds each row as a positioned batch.
-	batches map[uint64][][]byte
+	batches map[logpos.Offset][][]byte
 	// through, unless 0, is the offset above which rows are left out.
-	through uint64
+	through logpos.Offset
 }
 
 func (c *rowCollector) addRow(row *record.Row) {
@@ -83,7 +84,7 @@ func (c *rowCollector) addRow(row *record.Row) {
 		return
 	}
 	if c.batches == nil {
-		c.batches = map[uint64][][]byte{}
+		c.batches = map[logpos.Offset][][]byte{}
 	}
 	encoded := record.AppendPositionedBatch(nil, []record.Row{*row})
 	c.batches[offset] = append(c.batches[offset], encoded)
@@ -100,7 +101,7 @@ func (c *rowCollector) addRow(row *record.Row) {
 	}
 }
 
-func (c *rowCollector) decodeRows(offset uint64) (rows []record.Row, err error) {
+func (c *rowCollector) decodeRows(offset logpos.Offset) (rows []record.Row, err error) {
 	for _, encoded := range c.batches[offset] {
 		var decoded record.Batch
 		if err := record.DecodePositionedBatch(&decoded, encoded); err != nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/stores/segment"
 )
 
@@ -15,7 +16,7 @@ type Range = segment.Range
 // ChainStatus is the state of a Chain.
 type ChainStatus struct {
 	// The chain covers the offsets (Start, Through].
-	Start, Through uint64
+	Start, Through logpos.Offset
 	// Corrupt lists the ranges that are damaged or missing, in order. It must not be modified.
 	Corrupt []Range
 }
@@ -28,7 +29,7 @@ type Chain struct {
 	// partition log. The offsets of every other chain are rounds, which no row carries.
 	name string
 
-	start, through uint64
+	start, through logpos.Offset
 	// entries is in offset order. It is replaced, never modified.
 	entries []*entry
 	// attempt, unless nil, is the run of a Shard that ends after through.
@@ -69,7 +70,7 @@ func (c *Chain) getRowOffsets(offsets Range) Range {
 // publishLocked computes the ChainStatus. The caller is within Set.update.
 func (c *Chain) publishLocked() {
 	current, end := ChainStatus{Start: c.start, Through: c.through}, c.start
-	addCorruptRange := func(after, through uint64) {
+	addCorruptRange := func(after, through logpos.Offset) {
 		if after < through {
 			current.Corrupt = append(current.Corrupt, Range{After: after, Through: through})
 		}
@@ -124,8 +125,8 @@ func (c *Chain) commitFiles(ctx context.Context, pendingFiles []*pendingFile, is
 }
 
 // findEntryLocked returns the index of the first entry that ends after offset.
-func (c *Chain) findEntryLocked(offset uint64) int {
-	index, _ := slices.BinarySearchFunc(c.entries, offset, func(e *entry, offset uint64) int {
+func (c *Chain) findEntryLocked(offset logpos.Offset) int {
+	index, _ := slices.BinarySearchFunc(c.entries, offset, func(e *entry, offset logpos.Offset) int {
 		if e.offsets.Through > offset {
 			return 1
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/stores/storedir"
@@ -34,9 +35,9 @@ type committer struct {
 // state is the content of the state file.
 type state struct {
 	// Start and Through are those of a Store.
-	Start uint64
+	Start logpos.Offset
 	// Through is a lower bound, which reveals the loss of the newest files.
-	Through uint64
+	Through logpos.Offset
 	// Stamp holds for every file with an ID of at most LastID.
 	LastID SegmentID
 	Stamp  watermark.Stamp
@@ -69,7 +70,7 @@ func (c *committer) writeStateFile(data []byte) error {
 }
 
 // writeState durably records start, at least through, and the current stamp. The caller holds committer.lock.
-func (c *committer) writeState(start, through uint64) error {
+func (c *committer) writeState(start, through logpos.Offset) error {
 	c.set.mutex.Lock()
 	view := c.set.manager.tombstones.View()
 	next := state{Start: start, Through: through, LastID: c.lastID, Stamp: c.set.status.Scrubbed}

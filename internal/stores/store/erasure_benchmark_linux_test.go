@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/otlp"
@@ -45,7 +46,7 @@ type partitionLoader struct {
 	mutex   sync.Mutex
 	store   *Store
 	builder build.Builder
-	offset  uint64
+	offset  logpos.Offset
 	riders  map[record.SubjectDigest]bool
 }
 

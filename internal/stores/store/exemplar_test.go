@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/record/recordtest"
 	"github.com/torvik/tombline/internal/records/subject"
@@ -16,7 +17,7 @@ import (
 
 // listExemplarPoints returns the sums of one segment as they are after the erasure of
 // erasedRiders. Each has up to three exemplars that name a rider under key.
-func listExemplarPoints(offset uint64, key string, erasedRiders ...string) (rows []record.Row) {
+func listExemplarPoints(offset logpos.Offset, key string, erasedRiders ...string) (rows []record.Row) {
 	const exemplarsField, asIntField, filteredAttributesField = 5, 6, 7
 	getRider := func(index uint32) string { return fmt.Sprint("r-", index%7) }
 	for ordinal := range uint32(200) {
@@ -62,7 +63,7 @@ func TestErasureRemovesOnlyTheMatchingExemplars(t *testing.T) {
 					}
 				}
 				// A backfill patches only a segment that has a subject index.
-				listRows := func(offset uint64, erasedRiders ...string) []record.Row {
+				listRows := func(offset logpos.Offset, erasedRiders ...string) []record.Row {
 					indexed := record.Row{Signal: record.Logs, Attributes: encodeAttributes("user.id", "other"), Position: record.Position{Offset: offset, Ordinal: 200}}
 					return append(listExemplarPoints(offset, test.key, erasedRiders...), indexed)
 				}
@@ -74,7 +75,7 @@ func TestErasureRemovesOnlyTheMatchingExemplars(t *testing.T) {
 				if test.isErasedBeforeBuild {
 					eraseFirstRider()
 				}
-				for offset := uint64(1); offset <= 2; offset++ {
+				for offset := logpos.Offset(1); offset <= 2; offset++ {
 					batch := record.Batch{Rows: listRows(offset)}
 					ingestView.Matcher().FillSubjects(&batch)
 					require.NoError(t, buildRows(f.Store, batch.Rows, offset, ingestView.Stamp()))

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -40,7 +41,7 @@ type ExpiryLookup interface {
 // RetainExpiringLinks must precede the expiry of the segments through an offset or round, which became due at dueTime. A failure
 // must not stop retention, so Config.MaxExpiryDelay after dueTime it has later receipts state a loss instead.
 // It fails only if ctx ends or the set closes.
-func (c *Chain) RetainExpiringLinks(ctx context.Context, through uint64, dueTime time.Time) error {
+func (c *Chain) RetainExpiringLinks(ctx context.Context, through logpos.Offset, dueTime time.Time) error {
 	s, config := c.set, &c.set.manager.config
 	if config.ExpiryLookup == nil || s.manager.tombstones.View().Stamp().Rules == 0 {
 		return nil
@@ -72,7 +73,7 @@ func retryExpiryLookup[Result any](ctx context.Context, lookUp func(context.Cont
 	}
 }
 
-func (c *Chain) queueExpiringLinks(ctx context.Context, through uint64) error {
+func (c *Chain) queueExpiringLinks(ctx context.Context, through logpos.Offset) error {
 	s := c.set
 	if isOutdated, err := retryExpiryLookup(ctx, s.manager.config.ExpiryLookup.MayExpireOutdatedRecords); !isOutdated || err != nil {
 		return err
@@ -118,7 +119,7 @@ func (c *Chain) queueExpiringLinks(ctx context.Context, through uint64) error {
 // expiringLinks buffers the subjects that the records of chain through an offset or round name.
 type expiringLinks struct {
 	chain        *Chain
-	through      uint64
+	through      logpos.Offset
 	namedByTrace map[record.TraceDigest][]record.Owner
 }
 

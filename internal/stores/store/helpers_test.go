@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/loadtools/workload"
@@ -97,7 +98,7 @@ type source struct {
 	generator *workload.Generator
 	request   workload.Batch
 	batch     record.Batch
-	offset    uint64
+	offset    logpos.Offset
 }
 
 func newSource(t testing.TB, config workload.Config) *source {
@@ -144,7 +145,7 @@ func openStore(t testing.TB, fs vfs.FS, l *ledger, config Config, options Option
 	return s
 }
 
-func buildRows(s *Store, rows []record.Row, through uint64, stamp watermark.Stamp) error {
+func buildRows(s *Store, rows []record.Row, through logpos.Offset, stamp watermark.Stamp) error {
 	builder := build.NewBuilder()
 	builder.Add(rows)
 	return s.Build(context.Background(), builder, Range{After: s.Status().Through, Through: through}, stamp, time.Now(), 0)

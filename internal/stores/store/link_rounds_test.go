@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/stores/segment/build"
@@ -27,7 +28,7 @@ func TestLinkTombstoneLeavesOtherRoundsHoweverTheirRowsAreMet(t *testing.T) {
 				require.NoError(t, err)
 				shard := set.GetShard("1.rows.0")
 				row := record.Row{Signal: record.Traces, TraceID: [16]byte{1}, Time: 1, Position: record.Position{Offset: 1}, Attributes: encodeAttributes("handset", "d-1")}
-				for round := range uint64(2) {
+				for round := range logpos.Offset(2) {
 					builder := build.NewBuilder()
 					builder.Add([]record.Row{row})
 					_, err := shard.BuildRun(context.Background(), builder, Range{After: round, Through: round + 1}, f.ledger.set.View().Stamp(), time.Now())

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/segment/match"
@@ -15,7 +16,7 @@ const linkPrefetchPageCount = 32
 // LinkSelection selects link rows by trace or by owner.
 type LinkSelection struct {
 	// After is the offset, or in a Shard the round, after which the scan starts.
-	After uint64
+	After logpos.Offset
 	// Traces, unless nil, is sorted.
 	Traces []record.TraceDigest
 	// Owners, unless nil, must confirm a row.

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/record/recordtest"
@@ -32,7 +33,7 @@ func (l *ledger) eraseTraces(template tombstone.Link, traceIDs ...[16]byte) {
 
 // listTraceRows returns three spans of each of 20 traces: one that names the rider of the trace, one
 // that names nobody and one that names another rider in its resource. Each trace also has two link rows.
-func (l *ledger) listTraceRows(offset uint64) (spans, linkRows []record.Row) {
+func (l *ledger) listTraceRows(offset logpos.Offset) (spans, linkRows []record.Row) {
 	for trace := range uint32(20) {
 		traceID, rider := [16]byte{byte(trace), 1}, fmt.Sprint("rider-", trace/2)
 		for ordinal, row := range []record.Row{{Attributes: encodeAttributes("user.id", rider)}, {}, {Resource: encodeResource("user.id", "companion")}} {
@@ -166,7 +167,7 @@ func TestLinkTombstoneProbesOnlyTheRunsOfItsRounds(t *testing.T) {
 		require.NoError(t, err)
 		shard := set.GetShard("1.rows.0")
 		spans, _ := f.ledger.listTraceRows(1)
-		for round := range uint64(6) {
+		for round := range logpos.Offset(6) {
 			builder := build.NewBuilder()
 			builder.Add(spans[1:2])
 			_, err := shard.BuildRun(context.Background(), builder, Range{After: round, Through: round + 1}, f.ledger.set.View().Stamp(), time.Now())

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -55,7 +56,7 @@ func testErasureInMergedResource(t *testing.T, afterMerge func(*testing.T, *fixt
 	// By the time of the merge, no pooled Writer remembers the values.
 	runWithStore(t, Config{IdleMergeDelay: 10 * time.Minute}, Options{}, func(t *testing.T, f *fixture) {
 		view := f.ledger.set.View()
-		for offset := uint64(1); offset <= 4; offset++ {
+		for offset := logpos.Offset(1); offset <= 4; offset++ {
 			rows := []record.Row{{Signal: record.Logs, Resource: encodeResource("owner", formatKeylessID(1))}}
 			// Beyond 1 MiB, a dictionary refuses a device that has only one rider in its segment.
 			for pod := range 300 {
@@ -63,7 +64,7 @@ func testErasureInMergedResource(t *testing.T, afterMerge func(*testing.T, *fixt
 				rows = append(rows, record.Row{Signal: record.Logs, Resource: encodeResource("job", fmt.Sprint(pod))})
 			}
 			for device := range uint64(60) {
-				rows = append(rows, record.Row{Signal: record.Traces, Resource: encodeResource("model", fmt.Sprint(device)), Attributes: encodeAttributes("user.id", fmt.Sprint("r-", 4*device+offset))})
+				rows = append(rows, record.Row{Signal: record.Traces, Resource: encodeResource("model", fmt.Sprint(device)), Attributes: encodeAttributes("user.id", fmt.Sprint("r-", 4*device+uint64(offset)))})
 			}
 			for index := range rows {
 				rows[index].Position = record.Position{Offset: offset, Ordinal: uint32(index)}

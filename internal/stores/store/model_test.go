@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/record/recordtest"
@@ -171,7 +172,7 @@ func (m *model) listRows(offsets Range, view *tombstone.View) []record.Row {
 }
 
 // build appends to s from a log that was filtered at an older view.
-func (m *model) build(s *Store, through uint64) error {
+func (m *model) build(s *Store, through logpos.Offset) error {
 	view := m.views[max(0, len(m.views)-1-m.random.IntN(4))]
 	rows := m.listRows(Range{After: s.Status().Through, Through: through}, view)
 	for index := range rows {
@@ -183,14 +184,14 @@ func (m *model) build(s *Store, through uint64) error {
 func (m *model) advanceReplica() {
 	after, through := m.replica.Status().Through, m.spill.Status().Through
 	for range 3 - (through-after)/3%4 {
-		offset := through + 1 + m.random.Uint64N(2)
+		offset := through + 1 + logpos.Offset(m.random.Uint64N(2))
 		for ordinal := range uint32(m.random.IntN(3) * m.random.IntN(40)) {
 			m.rows = append(m.rows, generateRow(m.random, record.Position{Offset: offset, Ordinal: ordinal}))
 		}
 		through = offset
 		require.NoError(m.t, m.build(m.spill, through))
 	}
-	through = after + 1 + m.random.Uint64N(through-after)
+	through = after + 1 + logpos.Offset(m.random.Uint64N(uint64(through-after)))
 	var err error
 	if m.random.IntN(3) == 0 {
 		err = m.build(m.replica, through)
@@ -239,7 +240,7 @@ func (m *model) checkSnapshot(snapshot *Snapshot) error {
 		isSelected = func(row *record.Row) bool { return row.TraceID == *selection.TraceID }
 	case 2:
 		selection.StartTime, selection.EndTime = 1e18+m.random.Uint64N(5e8), 1e18+m.random.Uint64N(1e9)
-		selection.Offsets = Range{After: m.random.Uint64N(snapshot.Through() + 1), Through: m.random.Uint64N(2*snapshot.Through() + 1)}
+		selection.Offsets = Range{After: logpos.Offset(m.random.Uint64N(uint64(snapshot.Through() + 1))), Through: logpos.Offset(m.random.Uint64N(uint64(2*snapshot.Through() + 1)))}
 		isSelected = func(row *record.Row) bool {
 			return row.Time >= selection.StartTime && row.Time < selection.EndTime && selection.GetOffsets().Contains(row.Position.Offset)
 		}
@@ -283,7 +284,7 @@ func (m *model) runStep(rules *[]subject.KeyRule) {
 		m.ledger.extendRules((*rules)[0])
 		m.views, *rules = append(m.views, m.ledger.set.View()), (*rules)[1:]
 	case choice < 66:
-		if err := m.replica.DropThrough(m.random.Uint64N(m.replica.Status().Through/2 + 1)); !m.isDiskFull {
+		if err := m.replica.DropThrough(logpos.Offset(m.random.Uint64N(uint64(m.replica.Status().Through/2 + 1)))); !m.isDiskFull {
 			require.NoError(m.t, err)
 		}
 	case choice < 74:

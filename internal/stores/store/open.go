@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/storedir"
@@ -199,7 +200,7 @@ func (s *Set) openEntry(e *entry, files *directoryListing) error {
 // chain above start and those that a crash has left behind. A file is obsolete if
 // newer files cover its offsets: it is the input of a merge, a repaired segment or the
 // run of a failed attempt. Newer files that cover only a part of it are an incomplete repair.
-func chooseChain(entries []*entry, start uint64) (chain, obsolete []*entry) {
+func chooseChain(entries []*entry, start logpos.Offset) (chain, obsolete []*entry) {
 	for len(entries) > 0 {
 		count, end := 1, entries[0].offsets.Through
 		for ; count < len(entries) && entries[count].offsets.After < end; count++ {

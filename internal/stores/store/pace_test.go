@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/loadtools/workload"
@@ -27,7 +28,7 @@ func TestOnlyFreshSegmentsArePaced(t *testing.T) {
 			}
 		}
 		build := func() { appendSegments(t, s, rows, 1, batchCount) }
-		newSend := func(after uint64) func() {
+		newSend := func(after logpos.Offset) func() {
 			return func() {
 				require.NoError(t, s.Send(t.Context(), io.Discard, Range{After: after, Through: after + batchCount}, watermark.Stamp{}))
 			}

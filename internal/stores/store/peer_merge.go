@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 )
@@ -17,7 +18,7 @@ import (
 // error or Config.PeerMergeTimeout, the store merges its own segments.
 type MergePeer interface {
 	// WaitForMerge calls Store.WaitForMerge on the peer.
-	WaitForMerge(ctx context.Context, first Range, through uint64) (Range, error)
+	WaitForMerge(ctx context.Context, first Range, through logpos.Offset) (Range, error)
 	// Open returns the stream of Store.Send on the peer. The end of ctx fails its reads.
 	Open(ctx context.Context, offsets Range, minimum watermark.Stamp) (io.ReadCloser, error)
 }
@@ -27,7 +28,7 @@ var errNotAligned = errors.New("the merged segment of the peer does not match wh
 // WaitForMerge waits until one segment holds first and later offsets, and returns
 // the offsets of that segment. The error is status.OutOfRange if the store has
 // reached through and plans no merge of first.
-func (s *Store) WaitForMerge(ctx context.Context, first Range, through uint64) (merged Range, err error) {
+func (s *Store) WaitForMerge(ctx context.Context, first Range, through logpos.Offset) (merged Range, err error) {
 	waitErr := s.changed.WaitUntil(ctx, func() bool {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()

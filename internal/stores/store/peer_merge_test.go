@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/loadtools/workload"
@@ -45,7 +46,7 @@ func (r stalledReader) Read([]byte) (int, error) {
 // silentPeer never answers.
 type silentPeer struct{ localPeer }
 
-func (silentPeer) WaitForMerge(ctx context.Context, _ Range, _ uint64) (Range, error) {
+func (silentPeer) WaitForMerge(ctx context.Context, _ Range, _ logpos.Offset) (Range, error) {
 	<-ctx.Done()
 	return Range{}, ctx.Err()
 }
@@ -84,7 +85,7 @@ func TestMergeIsCopiedFromThePeerOnlyIfItIsComplete(t *testing.T) {
 				source := openStore(t, vfs.NewMem(), l, config, Options{})
 				peer := test.newPeer(l, source, rows)
 				replica := openStore(t, fs, l, config, Options{ChooseMergePeer: func(Range) MergePeer { return peer }})
-				for offset := uint64(1); offset <= 4; offset++ {
+				for offset := logpos.Offset(1); offset <= 4; offset++ {
 					batch := filterRows(rows, func(row *record.Row) bool { return row.Position.Offset == offset })
 					require.NoError(t, buildRows(replica, batch, offset, watermark.Stamp{}))
 					if test.peerLacksRow && offset == 2 {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/stores/segment/build"
 )
 
@@ -39,7 +40,8 @@ type mergePolicy struct {
 	maxMemoryBytes        int64
 	window                time.Duration
 	windowShift           int64
-	start, rules, seed    uint64
+	start                 logpos.Offset
+	rules, seed           uint64
 	isIdle                bool
 	// minSegmentCount is the length below which a chain is not merged.
 	minSegmentCount int
@@ -88,7 +90,7 @@ func (p *mergePolicy) scaleLimits(first *entry) mergePolicy {
 	scaled := *p
 	if p.seed != 0 {
 		var offset [8]byte
-		binary.LittleEndian.PutUint64(offset[:], first.offsets.After)
+		binary.LittleEndian.PutUint64(offset[:], uint64(first.offsets.After))
 		factor := 0.75 + float64(xxh3.HashSeed(offset[:], p.seed)>>32)/(1<<33)
 		scaled.fanIn = max(int(factor*float64(p.fanIn)), 2)
 		scaled.maxRowCount, scaled.maxBytes = int64(factor*float64(p.maxRowCount)), int64(factor*float64(p.maxBytes))

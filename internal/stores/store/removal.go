@@ -20,7 +20,7 @@ func (c *Chain) findAttempt(offsets Range) uint64 {
 	if c.set.partition != nil || offsets.Through <= c.through {
 		return 0
 	}
-	return offsets.Through
+	return uint64(offsets.Through)
 }
 
 func (r *removalRecorder) recordRemoval(sequence, attempt uint64, position record.Position) {

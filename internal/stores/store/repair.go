@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 )
 
@@ -83,7 +84,7 @@ func (s *Store) receivePrefix(ctx context.Context, offsets Range, open OpenStrea
 
 // SkipThrough raises Through to at least offset, durably on return. The skipped offsets are
 // in Status.Corrupt until they are repaired, and later segments can be appended meanwhile.
-func (s *Store) SkipThrough(ctx context.Context, offset uint64) error {
+func (s *Store) SkipThrough(ctx context.Context, offset logpos.Offset) error {
 	ctx, end, err := s.beginOperation(ctx)
 	if err != nil {
 		return err

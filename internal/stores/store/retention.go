@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -21,7 +22,7 @@ const (
 
 // DropThrough raises Start and Through to at least offset, durably on return. It
 // hides the rows at or below offset and removes the segments that hold no others.
-func (s *Store) DropThrough(offset uint64) error {
+func (s *Store) DropThrough(offset logpos.Offset) error {
 	if offset <= s.Status().Start {
 		return nil
 	}
@@ -37,7 +38,7 @@ func (s *Store) DropThrough(offset uint64) error {
 }
 
 // commitBounds writes the state file, and raises Start to at least start and Through to at least through.
-func (s *Store) commitBounds(ctx context.Context, start, through uint64) error {
+func (s *Store) commitBounds(ctx context.Context, start, through logpos.Offset) error {
 	if err := s.committer.lock.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -57,7 +58,7 @@ func (s *Store) commitBounds(ctx context.Context, start, through uint64) error {
 type expirer struct {
 	store *Store
 	// linksRetainedThrough is the last offset that it has passed to RetainExpiringLinks.
-	linksRetainedThrough uint64
+	linksRetainedThrough logpos.Offset
 }
 
 // runRetention expires rows, on a full disk in the space of the reserve.
@@ -108,14 +109,14 @@ func (x *expirer) getLinkRetention() time.Duration {
 
 // findRecordsLocked returns the index of the first intact segment through offset that still has its records, or -1.
 // A corrupt one waits for its repair or for the expiry of its link rows.
-func (x *expirer) findRecordsLocked(offset uint64) int {
+func (x *expirer) findRecordsLocked(offset logpos.Offset) int {
 	return slices.IndexFunc(x.store.entries[:x.store.findEntryLocked(offset)], (*entry).hasIntactRecords)
 }
 
 func (e *entry) hasIntactRecords() bool { return !e.isCorrupt && !e.isFiltered() }
 
 // removeRecordsThrough replaces each intact segment through offset with one that has only its link rows.
-func (x *expirer) removeRecordsThrough(ctx context.Context, offset uint64) error {
+func (x *expirer) removeRecordsThrough(ctx context.Context, offset logpos.Offset) error {
 	for {
 		x.store.mutex.Lock()
 		index := x.findRecordsLocked(offset)
@@ -146,7 +147,7 @@ func (e *entry) isFiltered() bool { return e.file != nil && e.file.Header().Leve
 
 // FindLastExpiredOffset returns the last offset of a Store whose records are dropped or have expired.
 // A repair can put an expired segment of the other replica behind one that is still whole.
-func (s *Snapshot) FindLastExpiredOffset() uint64 {
+func (s *Snapshot) FindLastExpiredOffset() logpos.Offset {
 	for _, e := range slices.Backward(s.entries) {
 		if e.isFiltered() {
 			return e.offsets.Through
@@ -157,7 +158,7 @@ func (s *Snapshot) FindLastExpiredOffset() uint64 {
 
 // findExpiredLocked returns the end of the prefix of the chain that is older than retention,
 // and the time until the next check.
-func (x *expirer) findExpiredLocked(getRetention settings.Duration) (through uint64, delay time.Duration) {
+func (x *expirer) findExpiredLocked(getRetention settings.Duration) (through logpos.Offset, delay time.Duration) {
 	if x.store.options.Retention.Get() <= 0 {
 		return 0, never
 	}
@@ -185,7 +186,7 @@ func (x *expirer) findExpiredLocked(getRetention settings.Duration) (through uin
 
 // CountRecordsThrough returns the number of records in the segments that end after offset, and
 // that may have a record which arrived at or before the uptime arrival.
-func (s *Snapshot) CountRecordsThrough(offset uint64, arrival time.Duration) (recordCount int64) {
+func (s *Snapshot) CountRecordsThrough(offset logpos.Offset, arrival time.Duration) (recordCount int64) {
 	for _, e := range s.entries {
 		if e.file == nil || e.offsets.Through <= offset {
 			continue

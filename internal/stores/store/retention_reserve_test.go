@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -74,7 +75,7 @@ func expireOnFullDisk(t *testing.T, fillAge time.Duration, computeCapacity func(
 			f.Store = openStore(t, fs, f.ledger, config, options)
 		}
 		reopen(math.MaxInt64)
-		for offset := uint64(1); offset <= 3; offset++ {
+		for offset := logpos.Offset(1); offset <= 3; offset++ {
 			spans, linkRows := f.ledger.listTraceRows(offset)
 			require.NoError(t, buildRows(f.Store, slices.Concat(spans, linkRows), offset, watermark.Stamp{}))
 			linkCount += len(linkRows)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
@@ -139,7 +140,7 @@ func (c Shard) FindAttempt(rounds Range) (run SegmentInfo, isFound bool) {
 // DropAttempt removes the run of an attempt through round lastFailed, if the shard has one.
 func (c Shard) DropAttempt(ctx context.Context, lastFailed uint64) error {
 	return c.changeBetweenCommits(ctx, func() {
-		if c.attempt != nil && c.attempt.offsets.Through <= lastFailed {
+		if c.attempt != nil && c.attempt.offsets.Through <= logpos.Offset(lastFailed) {
 			c.set.retireLocked(c.attempt)
 			c.attempt = nil
 		}
@@ -156,7 +157,7 @@ func (c Shard) FilterAttempt(ctx context.Context, round uint64, isRetained func(
 	defer end()
 	var inputs []*entry
 	c.set.mutex.Lock()
-	if run := c.attempt; run != nil && run.offsets.Through == round && !run.isCorrupt {
+	if run := c.attempt; run != nil && run.offsets.Through == logpos.Offset(round) && !run.isCorrupt {
 		inputs = append(inputs, run)
 	}
 	pinLocked(inputs)
@@ -234,7 +235,7 @@ func (c Shard) ListSegments() (segments []SegmentInfo, attempt uint64) {
 		segments[index] = e.describeLocked()
 	}
 	if c.attempt != nil {
-		attempt = c.attempt.offsets.Through
+		attempt = uint64(c.attempt.offsets.Through)
 	}
 	return segments, attempt
 }
@@ -247,14 +248,14 @@ func (c Shard) SnapshotThrough(round uint64) (*Snapshot, error) {
 	if err := c.checkCutLocked(round); err != nil {
 		return nil, err
 	}
-	return c.newSnapshotLocked(round), nil
+	return c.newSnapshotLocked(logpos.Offset(round)), nil
 }
 
 func (c Shard) checkCutLocked(round uint64) error {
-	if round > c.through {
+	if round > uint64(c.through) {
 		return status.Errorf(status.Unavailable, "shard %s is committed through round %d, not %d", c.name, c.through, round)
 	}
-	if index := c.findEntryLocked(round); index < len(c.entries) && c.entries[index].offsets.After < round {
+	if index := c.findEntryLocked(logpos.Offset(round)); index < len(c.entries) && c.entries[index].offsets.After < logpos.Offset(round) {
 		return status.Errorf(status.StaleLayout, "shard %s has merged round %d with later ones", c.name, round)
 	}
 	return nil

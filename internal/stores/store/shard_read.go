@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -28,7 +29,7 @@ type ShardSelector struct {
 func (s *Set) NewShardSelector(selection *ShardSelection) *ShardSelector {
 	filter := s.locator.newSelectionFilter(&selection.Selection, selection.TraceIDs)
 	filter.members = map[*locatorRun]map[int]bool{}
-	return &ShardSelector{selection: selection.Selection, afterRound: selection.Offsets.After, filter: filter}
+	return &ShardSelector{selection: selection.Selection, afterRound: uint64(selection.Offsets.After), filter: filter}
 }
 
 // OpenSnapshot is Shard.SnapshotThrough for only the segments that can hold a selected row.
@@ -58,7 +59,7 @@ func (s *ShardSelector) tryOpenSnapshot(c Shard, round uint64) (_ *Snapshot, uns
 		return nil, nil, nil
 	}
 	unpinned := Snapshot{start: c.start, entries: c.entries, corrupt: c.published.Corrupt}
-	s.selection.Offsets = Range{After: s.afterRound, Through: round}
+	s.selection.Offsets = Range{After: logpos.Offset(s.afterRound), Through: logpos.Offset(round)}
 	entries, err := unpinned.findEntries(&s.selection)
 	if len(s.filter.keys) > 0 {
 		entries = slices.DeleteFunc(entries, func(e *entry) bool {
@@ -76,5 +77,5 @@ func (s *ShardSelector) tryOpenSnapshot(c Shard, round uint64) (_ *Snapshot, uns
 		return nil, unsearched, err
 	}
 	pinLocked(entries)
-	return &Snapshot{chain: c.Chain, start: c.start, through: round, entries: entries, isLocated: len(s.filter.keys) == 1}, nil, nil
+	return &Snapshot{chain: c.Chain, start: c.start, through: logpos.Offset(round), entries: entries, isLocated: len(s.filter.keys) == 1}, nil, nil
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
@@ -35,7 +36,7 @@ type Classifier = scan.Classifier
 // erasure: its files are still scrubbed. It is safe for concurrent use.
 type Snapshot struct {
 	chain          *Chain
-	start, through uint64
+	start, through logpos.Offset
 	entries        []*entry
 	corrupt        []Range
 	isReleased     atomic.Bool
@@ -51,7 +52,7 @@ func (c *Chain) Snapshot() *Snapshot {
 }
 
 // newSnapshotLocked pins the segments that end at or before through.
-func (c *Chain) newSnapshotLocked(through uint64) *Snapshot {
+func (c *Chain) newSnapshotLocked(through logpos.Offset) *Snapshot {
 	entries, corrupt := c.entries[:c.findEntryLocked(through)], c.published.Corrupt
 	for len(corrupt) > 0 && corrupt[len(corrupt)-1].After >= through {
 		corrupt = corrupt[:len(corrupt)-1]
@@ -61,10 +62,10 @@ func (c *Chain) newSnapshotLocked(through uint64) *Snapshot {
 }
 
 // Start returns the offset after which the snapshot starts.
-func (s *Snapshot) Start() uint64 { return s.start }
+func (s *Snapshot) Start() logpos.Offset { return s.start }
 
 // Through returns the last offset of the snapshot.
-func (s *Snapshot) Through() uint64 { return s.through }
+func (s *Snapshot) Through() logpos.Offset { return s.through }
 
 // Release ends the use of the snapshot and its plans. Further calls do nothing.
 func (s *Snapshot) Release() {

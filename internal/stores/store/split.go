@@ -3,6 +3,7 @@ package store
 import (
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment/split"
@@ -25,7 +26,7 @@ type Part struct {
 }
 
 // ListParts returns a Part for each segment after offset, up to the first corrupt or missing one.
-func (s *Snapshot) ListParts(offset uint64) (parts []Part) {
+func (s *Snapshot) ListParts(offset logpos.Offset) (parts []Part) {
 	offset = max(offset, s.start)
 	for _, e := range s.entries {
 		if e.offsets.Through <= offset {
@@ -51,7 +52,7 @@ func (s *Snapshot) DividePart(part Part, divisor int) (parts []Part, err error) 
 	err = s.forEachEntry(part.Offsets, func(e *entry, offsets Range) error {
 		samples, err := e.file.SampleOffsets(samplePageCount)
 		sampleCount, count := int64(max(len(samples), 1)), int64(0)
-		appendPart := func(through uint64) {
+		appendPart := func(through logpos.Offset) {
 			parts = append(parts, Part{Range{After: offsets.After, Through: through}, part.RowCount * count / sampleCount, part.SizeBytes * count / sampleCount, part.Arrival, part.ArrivalSpan})
 			offsets.After, count = through, 0
 		}

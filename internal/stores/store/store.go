@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
@@ -23,7 +24,7 @@ type Options struct {
 	// GetExpiryTime is the clock of Retention. It returns the zero time while it is unknown.
 	GetExpiryTime func() time.Time
 	// MayExpire, unless nil, is asked before the offsets through an offset expire, none of which arrived after arrival.
-	MayExpire func(ctx context.Context, through uint64, arrival time.Time) bool
+	MayExpire func(ctx context.Context, through logpos.Offset, arrival time.Time) bool
 	// DefersMerges delays merges until the chain is long, and disables those of fewer than Config.FanIn
 	// segments on an idle store, because its segments are about to be dropped.
 	DefersMerges bool

@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
@@ -394,7 +395,7 @@ func TestLostStateFileDoesNotHideALostSegment(t *testing.T) {
 			}
 			reopened := openStore(t, f.fs, f.ledger, Config{}, Options{})
 			waitForBackgroundWork()
-			for _, start := range []uint64{0, 2} {
+			for _, start := range []logpos.Offset{0, 2} {
 				require.NoError(t, reopened.DropThrough(start))
 				if current := reopened.Status(); current.Through != 6 || !slices.Equal(current.Corrupt, []Range{{After: start, Through: 4}}) {
 					t.Fatalf("Status() = %+v, expected the corrupt offsets (%d, 4] and the intact ones (4, 6]", current, start)
@@ -405,12 +406,12 @@ func TestLostStateFileDoesNotHideALostSegment(t *testing.T) {
 }
 
 func TestChooseChainResolvesInterruptedReplacements(t *testing.T) {
-	newEntry := func(after, through, number uint64) *entry {
+	newEntry := func(after, through logpos.Offset, number uint64) *entry {
 		return &entry{offsets: Range{After: after, Through: through}, id: SegmentID(number)}
 	}
 	for name, test := range map[string]struct {
 		entries  []*entry
-		start    uint64
+		start    logpos.Offset
 		expected []uint64
 	}{
 		"merge":                    {[]*entry{newEntry(0, 2, 1), newEntry(0, 4, 4), newEntry(2, 4, 2), newEntry(4, 5, 3)}, 0, []uint64{4, 3}},
@@ -456,7 +457,7 @@ func TestRetentionIgnoresUnknownTimes(t *testing.T) {
 	}
 	runWithStore(t, Config{}, Options{Retention: settings.Fixed(time.Hour), GetExpiryTime: getExpiryTime}, func(t *testing.T, f *fixture) {
 		for index, arrival := range []time.Time{time.Now().AddDate(1, 0, 0), time.Now()} {
-			if err := f.Build(t.Context(), nil, Range{After: uint64(index), Through: uint64(index + 1)}, f.Floor(), arrival, 0); err != nil {
+			if err := f.Build(t.Context(), nil, Range{After: logpos.Offset(index), Through: logpos.Offset(index + 1)}, f.Floor(), arrival, 0); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -558,9 +559,9 @@ func TestMergeWithMoreDistinctSymbolsThanFitItsMemory(t *testing.T) {
 		const segmentCount, rowCount = 18, 1000
 		s := openStore(t, vfs.NewMem(), newLedger(t), Config{FanIn: segmentCount, IdleMergeDelay: never}, Options{})
 		rows := make([]record.Row, rowCount)
-		for offset := uint64(1); offset <= segmentCount; offset++ {
+		for offset := logpos.Offset(1); offset <= segmentCount; offset++ {
 			for index := range rows {
-				name := binary.LittleEndian.AppendUint64(make([]byte, 3990), offset<<32|uint64(index))
+				name := binary.LittleEndian.AppendUint64(make([]byte, 3990), uint64(offset<<32|logpos.Offset(index)))
 				rows[index] = record.Row{Position: record.Position{Offset: offset, Ordinal: uint32(index)}, Signal: record.Logs, Name: name}
 			}
 			require.NoError(t, buildRows(s, rows, offset, watermark.Stamp{}))

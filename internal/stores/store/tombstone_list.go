@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
@@ -73,7 +74,7 @@ type regroupedTrace struct {
 }
 
 func (t regroupedTrace) overlaps(rounds Range) bool {
-	return uint64(t.first) <= rounds.Through && uint64(t.last) > rounds.After
+	return logpos.Offset(t.first) <= rounds.Through && logpos.Offset(t.last) > rounds.After
 }
 
 func (t *regroupedTrace) extend(erased *tombstone.Link) {
@@ -166,7 +167,7 @@ func (l *tombstoneList) addTrace(erased *tombstone.Link, limit, regroupedLimit i
 
 // selectTraces returns those of l.traces that can have a row without its owner in rounds.
 func (l *tombstoneList) selectTraces(rounds Range) *hashList {
-	if rounds.Through > uint64(l.committedRound) || l.unlisted.overlaps(rounds) {
+	if rounds.Through > logpos.Offset(l.committedRound) || l.unlisted.overlaps(rounds) {
 		return &l.traces
 	}
 	if !l.listed.overlaps(rounds) {

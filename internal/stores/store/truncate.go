@@ -7,13 +7,14 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 )
 
 // TruncateAfter lowers Through to offset, or to Start if that is higher, durably on return. No segment
 // may be appended meanwhile. A crash leaves a part of the later offsets, so the caller must repeat it.
-func (s *Store) TruncateAfter(ctx context.Context, offset uint64) error {
+func (s *Store) TruncateAfter(ctx context.Context, offset logpos.Offset) error {
 	ctx, end, err := s.beginOperation(ctx)
 	if err != nil {
 		return err
@@ -56,7 +57,7 @@ func (s *Store) TruncateAfter(ctx context.Context, offset uint64) error {
 }
 
 // findKeptPrefixLocked returns the offsets through offset of the segment that also has later ones.
-func (s *Store) findKeptPrefixLocked(offset uint64) Range {
+func (s *Store) findKeptPrefixLocked(offset logpos.Offset) Range {
 	kept := Range{After: offset, Through: offset}
 	if index := s.findEntryLocked(offset); index < len(s.entries) {
 		kept.After = min(offset, max(s.start, s.entries[index].offsets.After))
@@ -75,7 +76,7 @@ func (s *Store) copyPrefix(ctx context.Context, offsets Range) (*pendingFile, er
 	}, nil, expectOffsets(offsets))
 }
 
-func (s *Store) hasRetiredAfter(offset uint64) bool {
+func (s *Store) hasRetiredAfter(offset logpos.Offset) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return slices.ContainsFunc(slices.Collect(maps.Keys(s.retired)), func(e *entry) bool { return e.offsets.Through > offset })

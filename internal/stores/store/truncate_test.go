@@ -7,15 +7,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
 // requireBatches compares the batches of s after offset with expected, which is in log order.
-func requireBatches(t *testing.T, s *Store, offset uint64, maxPassBytes int, expected []record.Row) {
+func requireBatches(t *testing.T, s *Store, offset logpos.Offset, maxPassBytes int, expected []record.Row) {
 	t.Helper()
 	var actual []record.Row
-	require.NoError(t, s.forEachBatch(t.Context(), offset, maxPassBytes, func(offset uint64, rows []record.Row) error {
+	require.NoError(t, s.forEachBatch(t.Context(), offset, maxPassBytes, func(offset logpos.Offset, rows []record.Row) error {
 		if len(actual) > 0 && actual[len(actual)-1].Position.Offset >= offset {
 			t.Errorf("the batch at offset %d is divided or out of order", offset)
 		}

@@ -3,13 +3,14 @@ package tombstone
 import (
 	"testing"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
 func TestRemovalsOfARejectedRoundStayUnconfirmed(t *testing.T) {
 	var removals Removals
 	for round := range uint64(3) {
-		removals.Add(1, round, record.Position{Offset: round + 1})
+		removals.Add(1, round, record.Position{Offset: logpos.Offset(round + 1)})
 		removals.ConfirmRound(round)
 	}
 	removals.RejectRound(2)

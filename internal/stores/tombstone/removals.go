@@ -111,7 +111,7 @@ func (r *Removals) AddMatch(sequence uint64) {
 // is the uncommitted round from whose output it does so.
 func (r *Removals) Add(sequence, attempt uint64, position record.Position) {
 	var encoded [16]byte
-	binary.LittleEndian.PutUint64(encoded[:], position.Offset)
+	binary.LittleEndian.PutUint64(encoded[:], uint64(position.Offset))
 	binary.LittleEndian.PutUint64(encoded[8:], uint64(position.Partition)<<32|uint64(position.Ordinal))
 	id := xxh3.Hash(encoded[:])
 

@@ -3,12 +3,13 @@ package tombstone
 import (
 	"testing"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
 func addRows(removals *Removals, sequence uint64, rowCount int) {
 	for index := range rowCount {
-		removals.Add(sequence, 0, record.Position{Partition: uint32(index % 3), Offset: uint64(index / 3)})
+		removals.Add(sequence, 0, record.Position{Partition: uint32(index % 3), Offset: logpos.Offset(index / 3)})
 	}
 }
 

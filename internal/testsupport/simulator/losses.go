@@ -13,6 +13,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/loadtools/verify"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/roles/placement"
@@ -50,7 +51,7 @@ func (s *simulation) listPartitionsWithLostStorage() map[uint32]bool {
 func (l lossList) mayKeepRowsWithoutAnswers(recovery client.Recovery, position string) bool {
 	isOnlyInSpill := recovery.Partition == 0 && l.containsPosition(position, func(_ client.Recovery, offset uint64) bool {
 		return slices.ContainsFunc(l.removedLogStarts, func(start uint64) bool {
-			return offset > start && recovery.MayBeLostAfter != nil && partitionrpc.GetRecoveryCount(*recovery.MayBeLostAfter) == 0
+			return offset > start && recovery.MayBeLostAfter != nil && partitionrpc.GetRecoveryCount(logpos.Offset(*recovery.MayBeLostAfter)) == 0
 		})
 	})
 	mayLackOutcome := recovery.IdempotencyRecordsLost || l.hasLostStorage[recovery.Partition]
@@ -81,7 +82,7 @@ func (l lossList) findKeptDropsEnd(history *verify.History) verify.Instant {
 		var lastKeptStart verify.Instant
 		for _, attempt := range history.Operations {
 			if !attempt.IsReplayed && (lossList{Recoveries: []client.Recovery{recovery}}).containsPosition(attempt.Position, func(_ client.Recovery, offset uint64) bool {
-				isOfLog := partitionrpc.GetRecoveryCount(offset) == partitionrpc.GetRecoveryCount(*recovery.MayBeLostAfter)
+				isOfLog := partitionrpc.GetRecoveryCount(logpos.Offset(offset)) == partitionrpc.GetRecoveryCount(logpos.Offset(*recovery.MayBeLostAfter))
 				return offset <= *recovery.MayBeLostAfter && !recovery.IdempotencyRecordsLost || isOfLog && l.hasStoredOutcome(recovery, attempt.Position)
 			}) {
 				lastKeptStart = max(lastKeptStart, attempt.Start)
@@ -122,13 +123,13 @@ func (l lossList) isDeclaredLost(position string) bool {
 	var offset uint64
 	_, err := fmt.Sscanf(position, "%d:%d", &partitionID, &offset)
 	return err == nil && partitionID < len(l.lostBatches) &&
-		slices.ContainsFunc(l.lostBatches[partitionID], func(lost client.OffsetRange) bool { return cluster.OffsetRange(lost).Contains(offset) })
+		slices.ContainsFunc(l.lostBatches[partitionID], func(lost client.OffsetRange) bool { return lost.After < offset && offset <= lost.Through })
 }
 
 // isInLostLog reports whether offset is in the part of a log that recovery discarded.
 func isInLostLog(recovery client.Recovery, offset uint64) bool {
 	after := recovery.MayBeLostAfter
-	return after != nil && offset > *after && partitionrpc.GetRecoveryCount(offset) == partitionrpc.GetRecoveryCount(*after)
+	return after != nil && offset > *after && partitionrpc.GetRecoveryCount(logpos.Offset(offset)) == partitionrpc.GetRecoveryCount(logpos.Offset(*after))
 }
 
 // hasLostAnswer reports whether a recovery has declared the idempotency record of position lost.
@@ -169,7 +170,9 @@ func (l lossList) followsLostLog(ingestID, position string) bool {
 	isInherited := position != "" && l.countLogRecoveriesOf(ingestID, position) > l.countLogRecoveries(func(slots client.SlotRange) bool {
 		return strings.HasPrefix(position, fmt.Sprint(slots.Partition, ":"))
 	})
-	return isInherited || hasOwnRecovery && l.containsPosition(position, func(_ client.Recovery, offset uint64) bool { return partitionrpc.GetRecoveryCount(offset) > 0 })
+	return isInherited || hasOwnRecovery && l.containsPosition(position, func(_ client.Recovery, offset uint64) bool {
+		return partitionrpc.GetRecoveryCount(logpos.Offset(offset)) > 0
+	})
 }
 
 // isInLostSegment reports whether offset is in a range that recovery has given up as missing or damaged.

@@ -15,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/segment/audit"
@@ -60,7 +61,7 @@ func (s *simulation) auditOutcomes(recovery client.Recovery, description *client
 				return strings.HasPrefix(file.Path, fmt.Sprint(GetDirectoryPath(name), recovery.Partition, "-"))
 			}
 			if isMember && isUnder(datadir.Storage) && strings.HasPrefix(path.Base(file.Path), "outcomes-") {
-				for _, position := range listOutcomePositions(file.Data, partitionrpc.GetRecoveryCount(*recovery.MayBeLostAfter)) {
+				for _, position := range listOutcomePositions(file.Data, partitionrpc.GetRecoveryCount(logpos.Offset(*recovery.MayBeLostAfter))) {
 					result.inOutcomes[position] = true
 				}
 			}

@@ -95,7 +95,7 @@ type linkState struct {
 func HashLogs(clusterMap *cluster.Map) uint64 {
 	var content []byte
 	for _, placement := range clusterMap.Partitions {
-		content = append(content, MakeKey("", placement.LogRecoveryCount, placement.InitialOffset)...)
+		content = append(content, MakeKey("", placement.LogRecoveryCount, uint64(placement.InitialOffset))...)
 	}
 	return xxh3.Hash(content) | 1
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/watermark"
@@ -56,7 +57,7 @@ type testCluster struct {
 	stores     *store.Manager
 	finder     *Finder
 	endpoints  map[cluster.NodeID]*transport.Transport
-	offsets    [testPartitionCount]uint64
+	offsets    [testPartitionCount]logpos.Offset
 	// unbuiltRows is the link rows in the memory of each partition leader, and emptySpill the spill before its first cut.
 	unbuiltRows [testPartitionCount][]record.Row
 	emptySpill  *store.Store
@@ -93,16 +94,16 @@ func (n testNode) openCopy(id copyID) (*store.Snapshot, error) {
 	return opened.Snapshot(), nil
 }
 
-func (n testNode) OpenStorage(ctx context.Context, id cluster.PartitionID, _ uint64) (*store.Snapshot, bool, error) {
+func (n testNode) OpenStorage(ctx context.Context, id cluster.PartitionID, _ logpos.Offset) (*store.Snapshot, bool, error) {
 	snapshot, err := n.OpenSpillThrough(ctx, id, 0)
 	return snapshot, true, err
 }
 
-func (n testNode) CheckFrontier(snapshot *store.Snapshot, id cluster.PartitionID, frontier uint64) error {
+func (n testNode) CheckFrontier(snapshot *store.Snapshot, id cluster.PartitionID, frontier logpos.Offset) error {
 	return (&storage.Host{Config: storage.Config{Layouts: &n.layouts}}).CheckFrontier(snapshot, id, frontier)
 }
 
-func (n testNode) OpenSpillThrough(_ context.Context, id cluster.PartitionID, _ uint64) (*store.Snapshot, error) {
+func (n testNode) OpenSpillThrough(_ context.Context, id cluster.PartitionID, _ logpos.Offset) (*store.Snapshot, error) {
 	return n.openCopy(copyID{node: n.id, partition: id})
 }
 
@@ -174,7 +175,7 @@ func startCluster(t testing.TB) *testCluster {
 }
 
 // appendSegment adds rows to the copy id, which then ends at through.
-func (c *testCluster) appendSegment(id copyID, through uint64, rows []record.Row) {
+func (c *testCluster) appendSegment(id copyID, through logpos.Offset, rows []record.Row) {
 	if c.copies[id] == nil {
 		opened, err := c.stores.Open(fmt.Sprint("/copy-", len(c.copies)), store.Options{})
 		require.NoError(c.t, err)
@@ -205,7 +206,7 @@ func (c *testCluster) commitWindow(rows []record.Row) *layout.Window {
 	return c.commitWindowThrough(slices.Clone(c.offsets[:]), rows)
 }
 
-func (c *testCluster) commitWindowThrough(frontier []uint64, rows []record.Row) *layout.Window {
+func (c *testCluster) commitWindowThrough(frontier []logpos.Offset, rows []record.Row) *layout.Window {
 	next := *c.layouts.Layout()
 	window := &layout.Window{ID: layout.WindowID(len(next.Windows) + 1), After: next.Committed, Through: next.Committed + 1}
 	window.Shards[layout.LinkShard] = slices.Repeat([]layout.Shard{{Holders: []cluster.NodeID{2, 3}}}, testShardCount)
@@ -214,7 +215,7 @@ func (c *testCluster) commitWindowThrough(frontier []uint64, rows []record.Row) 
 			return window.RouteKey(layout.LinkShard, record.TraceDigest(row.TraceID).Hash()) != id.Index
 		})
 		for _, node := range placement.Holders {
-			c.appendSegment(copyID{node: node, shard: id}, uint64(window.Through), routed)
+			c.appendSegment(copyID{node: node, shard: id}, logpos.Offset(window.Through), routed)
 		}
 	}
 	next.Version, next.Committed, next.Frontier, next.Windows = next.Version+1, window.Through, frontier, append(next.Windows, window)

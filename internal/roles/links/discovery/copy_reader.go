@@ -10,6 +10,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
@@ -50,7 +51,7 @@ type partitionRead struct {
 	// isStale is set if a round has taken remaining offsets, and isTruncated if retention has taken them from a copy.
 	isStale, isTruncated bool
 	// expiredThrough is the last offset of which the last copy had at most the link rows.
-	expiredThrough uint64
+	expiredThrough logpos.Offset
 }
 
 func newCopyReader(p *pass, current fanout.Pass, request readRequest, decode frameDecoder) *copyReader {
@@ -192,7 +193,7 @@ func (r *copyReader) recordFailuresLocked(failed []fanout.Target, failure copyFa
 
 // advance applies the successful read of requested. It returns the offset after which that copy starts, and
 // errTruncated if it is a storage replica that lacks offsets. An unread copy may still hold those rows, and their linked records.
-func (p *partitionRead) advance(requested partitionSource, result partitionResult) (start uint64, _ *status.Error) {
+func (p *partitionRead) advance(requested partitionSource, result partitionResult) (start logpos.Offset, _ *status.Error) {
 	start, p.expiredThrough = result.Start, min(p.Through, result.ExpiredThrough)
 	if requested.IsSpill {
 		start, p.failure = max(start, partitionrpc.GetRecoveryOffset(p.Through)), copyFailure{}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -17,7 +18,7 @@ func TestOwnersAreNotResolvedForARowThatHasExpired(t *testing.T) {
 		for _, opened := range c.copies {
 			require.NoError(t, opened.DropThrough(1))
 		}
-		for offset, expected := range map[uint64]error{1: ErrLinksLost, 2: nil} {
+		for offset, expected := range map[logpos.Offset]error{1: ErrLinksLost, 2: nil} {
 			chunks := [][]record.Row{{{Signal: record.Logs, TraceID: [16]byte{1}, Position: record.Position{Offset: offset}}}}
 			if err := resolver.ResolveOwners(t.Context(), c.tombstones.View(), chunks); !errors.Is(err, expected) {
 				t.Errorf("ResolveOwners of offset %d = %v, expected %v", offset, err, expected)

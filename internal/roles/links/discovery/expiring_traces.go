@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -88,7 +89,7 @@ func (f *Finder) selectStoredTraces(ctx context.Context, traces []record.TraceDi
 	if err := p.flushLogs(ctx, slices.Sorted(slices.Values(listHashes(traces)))); err != nil {
 		return nil, err
 	}
-	start, isStored := Cursor{offsets: make([]uint64, expiring.Partition+1)}, map[record.TraceDigest]bool{}
+	start, isStored := Cursor{offsets: make([]logpos.Offset, expiring.Partition+1)}, map[record.TraceDigest]bool{}
 	start.offsets[expiring.Partition] = expiring.Offset
 	for chunk := range slices.Chunk(traces, maxRequestTraceCount) {
 		request := readRequest{Traces: encodeHashes(chunk), ReadsRecords: true}

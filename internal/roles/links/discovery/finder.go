@@ -22,6 +22,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -54,7 +55,7 @@ type Config struct {
 	// MaxDirectCallCount is that of cluster.CallDelegates.
 	MaxDirectCallCount int
 	// FindSpillBelow, unless nil, returns a node whose spill may have rows at or below the offset of a partition, or 0.
-	FindSpillBelow func(offsets map[cluster.PartitionID]uint64) (cluster.NodeID, cluster.PartitionID)
+	FindSpillBelow func(offsets map[cluster.PartitionID]logpos.Offset) (cluster.NodeID, cluster.PartitionID)
 	// ReadHistory, which only an OwnerResolver needs, takes a concatenation of trace digests.
 	ReadHistory func(ctx context.Context, traces []byte) (*HistoryExcerpt, error)
 }
@@ -80,10 +81,10 @@ func NewFinder(config Config) *Finder {
 // Cursor is a position before which no pending marker lacks its tombstone. The zero value is the start.
 type Cursor struct {
 	round   layout.Round
-	offsets []uint64
+	offsets []logpos.Offset
 }
 
-func (c Cursor) getOffset(id cluster.PartitionID) uint64 {
+func (c Cursor) getOffset(id cluster.PartitionID) logpos.Offset {
 	if int(id) >= len(c.offsets) {
 		return 0
 	}
@@ -124,10 +125,10 @@ type pass struct {
 	*Finder
 	Request
 	// offsets and leaders hold, for each partition, the offset to read through and the node that named it.
-	offsets []uint64
+	offsets []logpos.Offset
 	leaders []cluster.NodeID
 	// unreadOffsets, unless nil, replaces offsets for link rows, because the leaders have returned the later ones.
-	unreadOffsets []uint64
+	unreadOffsets []logpos.Offset
 	traces        []record.TraceDigest
 	// hasDeferredMarker is set once a pending marker of an erasure after Through was left to a later pass.
 	hasDeferredMarker bool
@@ -136,7 +137,7 @@ type pass struct {
 	// hasFailed holds the nodes on which a read has failed, whose derived links are skipped unless needsAllNodes is set.
 	hasFailed map[cluster.NodeID]bool
 	// expiredOffsets, unless nil, gets the offset of each partition through which retention has left nothing to read.
-	expiredOffsets map[cluster.PartitionID]uint64
+	expiredOffsets map[cluster.PartitionID]logpos.Offset
 	// writtenMarkers, unless nil, has a row for each of traces, with the only owners that get tombstones. Such a pass waits for no build.
 	writtenMarkers []row
 	// isDerived is MarkerRequest.IsDerived.
@@ -146,7 +147,7 @@ type pass struct {
 	// recordArrivals, unless nil, makes a read take the records of the partitions and of the windows that overlap it.
 	recordArrivals *arrivalRange
 	// recordOffsets, unless nil, replaces offsets for those records.
-	recordOffsets []uint64
+	recordOffsets []logpos.Offset
 	// foundMarkers holds the pending markers that any other pass has yet to settle.
 	foundMarkers []record.Row
 	// subjects is readRequest.Subjects, and storedOwners has those of them that records carry.
@@ -172,7 +173,7 @@ func (f *Finder) FindLinks(ctx context.Context, request Request) (Cursor, error)
 			return Cursor{round, p.offsets}, nil
 		}
 	} else {
-		p.expiredOffsets = map[cluster.PartitionID]uint64{}
+		p.expiredOffsets = map[cluster.PartitionID]logpos.Offset{}
 	}
 	var resolveError error
 	_, err := p.readRows(ctx, readRequest{}, start, func(found *row) error {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/link"
@@ -134,12 +135,12 @@ func (c *testCluster) regroupBeforeEachRead(rows ...record.Row) {
 	for _, row := range rows {
 		c.cutSegment(0, []record.Row{row}, 2, 3)
 	}
-	var frontier uint64
+	var frontier logpos.Offset
 	c.onOpen = func(id copyID) error {
 		if id != (copyID{node: 3}) {
 			return injectErrorIf(id == copyID{node: 2})
 		}
-		c.commitWindowThrough([]uint64{frontier + 1, 0}, rows[frontier:frontier+1])
+		c.commitWindowThrough([]logpos.Offset{frontier + 1, 0}, rows[frontier:frontier+1])
 		frontier++
 		return c.copies[id].DropThrough(frontier)
 	}
@@ -418,8 +419,8 @@ func TestPassCoversSpillsThatOutliveRetention(t *testing.T) {
 			c.cutSegment(0, []record.Row{makeLinkRow(trace, makeRider(1))}, 2, 3)
 		}
 		require.NoError(t, errors.Join(c.copies[copyID{node: 2}].DropThrough(2), c.copies[copyID{node: 3}].DropThrough(2), c.copies[copyID{node: leaderID}].DropThrough(1)))
-		var followerStart uint64
-		c.finder.FindSpillBelow = func(offsets map[cluster.PartitionID]uint64) (cluster.NodeID, cluster.PartitionID) {
+		var followerStart logpos.Offset
+		c.finder.FindSpillBelow = func(offsets map[cluster.PartitionID]logpos.Offset) (cluster.NodeID, cluster.PartitionID) {
 			if followerStart < offsets[0] {
 				return 2, 0
 			}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -42,17 +43,17 @@ type leaderStep struct {
 // partitionStart names a partition, and the offset after which a pass reads it.
 type partitionStart struct {
 	ID    cluster.PartitionID `json:"id"`
-	After uint64              `json:"after,omitempty"`
+	After logpos.Offset       `json:"after,omitempty"`
 }
 
 // leaderResult is the response of Leader to a leaderStep. The segments of Partition reach Offset.
 type leaderResult struct {
 	Partition cluster.PartitionID `json:"partition,omitempty"`
 	Leader    cluster.NodeID      `json:"leader,omitempty"`
-	Offset    uint64              `json:"offset"`
+	Offset    logpos.Offset       `json:"offset"`
 	// Frames has the link rows of leaderStep.Traces in all acknowledged batches after the offset UnreadThrough.
-	Frames        []byte `json:"frames,omitempty"`
-	UnreadThrough uint64 `json:"unread_through,omitempty"`
+	Frames        []byte        `json:"frames,omitempty"`
+	UnreadThrough logpos.Offset `json:"unread_through,omitempty"`
 }
 
 func (s *leaderStep) callLeader(ctx context.Context, t *transport.Transport, leader cluster.NodeID, partition partitionStart) (result leaderResult, _ error) {
@@ -120,7 +121,7 @@ func (p *pass) callLeaders(ctx context.Context, timeout time.Duration, action st
 	if err := p.callRemainingLeaders(ctx, timeout, action, &step, partitions, results); err != nil {
 		return nil, err
 	}
-	p.offsets, p.leaders = make([]uint64, len(results)), make([]cluster.NodeID, len(results))
+	p.offsets, p.leaders = make([]logpos.Offset, len(results)), make([]cluster.NodeID, len(results))
 	for id, result := range results {
 		p.offsets[id], p.leaders[id] = result.Offset, result.Leader
 	}

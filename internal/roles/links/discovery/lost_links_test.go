@@ -7,6 +7,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
@@ -31,7 +32,7 @@ func TestRecordsReplaceLostLinkRows(t *testing.T) {
 				}
 				window := c.commitWindow(nil)
 				window.Shards[layout.RowShard] = []layout.Shard{{Holders: []cluster.NodeID{2}}}
-				c.appendSegment(copyID{node: 2, shard: layout.ShardID{Window: window.ID, Kind: layout.RowShard}}, uint64(window.Through), records)
+				c.appendSegment(copyID{node: 2, shard: layout.ShardID{Window: window.ID, Kind: layout.RowShard}}, logpos.Offset(window.Through), records)
 				next := *c.layouts.Layout()
 				loseLinks(&next, window)
 				next.Version++

@@ -12,6 +12,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -35,7 +36,7 @@ type OwnerResolver interface {
 
 type ownerResolver struct {
 	finder     *Finder
-	offsets    []uint64
+	offsets    []logpos.Offset
 	initial    *layout.Layout
 	initialMap *cluster.Map
 	start      Cursor
@@ -46,7 +47,7 @@ type ownerResolver struct {
 }
 
 // NewOwnerResolver returns the resolver for a read that has yet to start, of each partition through offsets.
-func (f *Finder) NewOwnerResolver(offsets []uint64) OwnerResolver {
+func (f *Finder) NewOwnerResolver(offsets []logpos.Offset) OwnerResolver {
 	r := &ownerResolver{finder: f, offsets: offsets, initial: f.GetLayout(), initialMap: f.View.Map()}
 	for _, window := range r.initial.Windows {
 		if window.HasExpiredLinks {
@@ -119,9 +120,9 @@ func (f *Finder) hasLostLinksSince(initial *layout.Layout, initialMap *cluster.M
 
 // readOwners completes each value of ownersByTrace with the subjects in the link rows after start and through offsets,
 // and with those that history requires. It returns pass.expiredOffsets.
-func (f *Finder) readOwners(ctx context.Context, offsets []uint64, start Cursor, history History, view *tombstone.View, ownersByTrace map[record.TraceDigest][]record.Owner) (map[cluster.PartitionID]uint64, error) {
-	p := &pass{Finder: f, Request: Request{Map: f.View.Map(), Head: view.Stamp().Sequence, History: history}, expiredOffsets: map[cluster.PartitionID]uint64{}}
-	p.offsets = make([]uint64, len(p.Map.Partitions))
+func (f *Finder) readOwners(ctx context.Context, offsets []logpos.Offset, start Cursor, history History, view *tombstone.View, ownersByTrace map[record.TraceDigest][]record.Owner) (map[cluster.PartitionID]logpos.Offset, error) {
+	p := &pass{Finder: f, Request: Request{Map: f.View.Map(), Head: view.Stamp().Sequence, History: history}, expiredOffsets: map[cluster.PartitionID]logpos.Offset{}}
+	p.offsets = make([]logpos.Offset, len(p.Map.Partitions))
 	copy(p.offsets, offsets)
 	for _, placement := range p.Map.Partitions {
 		p.leaders = append(p.leaders, cmp.Or(f.router.GuessLeader(placement.ID), placement.GetPreferredNode()))

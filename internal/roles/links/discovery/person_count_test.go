@@ -9,6 +9,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
@@ -39,7 +40,7 @@ func TestTraceOfTheFirstReleaseIsSharedOnlyWithASecondPerson(t *testing.T) {
 			require.NoError(t, c.tombstones.Apply(tombstone.Delta{After: 1, Through: 2, Tombstones: []tombstone.Tombstone{{Sequence: 2, Digest: erasedDigests[0]}}}))
 			window := c.commitWindow([]record.Row{makeLinkRow(2, makeRider(2))})
 			window.Shards[layout.RowShard] = []layout.Shard{{Holders: []cluster.NodeID{2}}}
-			c.appendSegment(copyID{node: 2, shard: layout.ShardID{Window: window.ID, Kind: layout.RowShard}}, uint64(window.Through), rows)
+			c.appendSegment(copyID{node: 2, shard: layout.ShardID{Window: window.ID, Kind: layout.RowShard}}, logpos.Offset(window.Through), rows)
 			marker := makeLinkRow(1, link.NewPendingMarker(link.PersonKey, 2))
 			marker.TraceID = view.Digester().DigestTrace(&traceID)
 			var links []tombstone.Link

@@ -13,6 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -80,8 +81,8 @@ type nodeRequest struct {
 type partitionSource struct {
 	Partition cluster.PartitionID `json:"partition,omitempty"`
 	IsSpill   bool                `json:"is_spill,omitempty"`
-	After     uint64              `json:"after,omitempty"`
-	Through   uint64              `json:"through"`
+	After     logpos.Offset       `json:"after,omitempty"`
+	Through   logpos.Offset       `json:"through"`
 }
 
 // nodeResult follows the last row of Node. If Error is set, nothing counts as read.
@@ -97,8 +98,8 @@ type nodeResult struct {
 
 type partitionResult struct {
 	// Start is the offset after which the copy starts. Through ExpiredThrough, it may have only the link rows.
-	Start          uint64        `json:"start,omitempty"`
-	ExpiredThrough uint64        `json:"expired_through,omitempty"`
+	Start          logpos.Offset `json:"start,omitempty"`
+	ExpiredThrough logpos.Offset `json:"expired_through,omitempty"`
 	Error          *status.Error `json:"error,omitempty"`
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -32,7 +33,7 @@ func (e *SourceError) Error() string { return e.Cause.Error() }
 func (e *SourceError) Unwrap() error { return e.Cause }
 
 // listPartitions returns the offsets after start and through offsets.
-func (p *pass) listPartitions(start Cursor, offsets []uint64) (targets []fanout.Target) {
+func (p *pass) listPartitions(start Cursor, offsets []logpos.Offset) (targets []fanout.Target) {
 	for _, placement := range p.Map.Partitions {
 		if after, through := max(placement.LostThrough, start.getOffset(placement.ID)), offsets[placement.ID]; through > after {
 			target := fanout.NewOffsetTarget(placement.ID, after, through)
@@ -117,7 +118,7 @@ func (p *pass) readRows(ctx context.Context, request readRequest, start Cursor, 
 		offsets = p.recordOffsets
 	}
 	current := fanout.NewPass(p.GetLayout(), p.listPartitions(start, offsets))
-	for current.Pin.Rounds.After = uint64(start.round); ; {
+	for current.Pin.Rounds.After = logpos.Offset(start.round); ; {
 		pinned := current.Layout
 		targets := append(p.listShards(pinned, layout.Round(current.Pin.Rounds.After), request.Traces != nil), current.Partitions...)
 		copies := newCopyReader(p, current, request, decode)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
@@ -62,17 +63,17 @@ func (p *pass) addRecordEvidence(ctx context.Context, traces []record.TraceDiges
 // outdatedOffsets has an offset of each partition after which every record has arrived later than through.
 type outdatedOffsets struct {
 	through time.Duration
-	offsets []uint64
+	offsets []logpos.Offset
 }
 
 // findOutdatedOffsets returns the offsets of the first pass after History.OutdatedThrough. Once rounds
 // have passed them, a search reads no record of a partition. A recovery can give records later offsets.
-func (p *pass) findOutdatedOffsets() []uint64 {
+func (p *pass) findOutdatedOffsets() []logpos.Offset {
 	if p.Clock.GetUptime() <= p.History.OutdatedThrough {
 		return p.offsets
 	}
 	known := p.outdatedOffsets.Load()
-	if known == nil || known.through != p.History.OutdatedThrough || !slices.EqualFunc(known.offsets, p.offsets, func(earlier, current uint64) bool {
+	if known == nil || known.through != p.History.OutdatedThrough || !slices.EqualFunc(known.offsets, p.offsets, func(earlier, current logpos.Offset) bool {
 		return earlier <= current && partitionrpc.GetRecoveryCount(earlier) == partitionrpc.GetRecoveryCount(current)
 	}) {
 		known = &outdatedOffsets{p.History.OutdatedThrough, p.offsets}

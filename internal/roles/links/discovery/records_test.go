@@ -7,6 +7,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -20,7 +21,7 @@ func TestTombstoneCoversTheOwnedRoundsBeforeARuleChange(t *testing.T) {
 		linkRow.TraceID = c.tombstones.View().Digester().DigestTrace(&stripped.TraceID)
 		window := c.commitWindow([]record.Row{linkRow})
 		window.OldestArrival, window.NewestArrival, window.Shards[layout.RowShard] = time.Hour, time.Hour, []layout.Shard{{Holders: []cluster.NodeID{2}}}
-		c.appendSegment(copyID{node: 2, shard: layout.ShardID{Window: window.ID, Kind: layout.RowShard}}, uint64(window.Through), []record.Row{stripped})
+		c.appendSegment(copyID{node: 2, shard: layout.ShardID{Window: window.ID, Kind: layout.RowShard}}, logpos.Offset(window.Through), []record.Row{stripped})
 		erasure := c.eraseRider(1)
 		for outdatedThrough, isCovered := range map[time.Duration]bool{0: false, time.Minute: false, 2 * time.Hour: true, AnyArrival: true} {
 			var links []tombstone.Link
@@ -45,7 +46,7 @@ func TestStoredOwnersCountTowardsASharedTrace(t *testing.T) {
 			}
 			window := c.commitWindow([]record.Row{makeLinkRow(2, makeRider(2))})
 			window.Shards[layout.RowShard] = []layout.Shard{{Holders: []cluster.NodeID{2}}}
-			c.appendSegment(copyID{node: 2, shard: layout.ShardID{Window: window.ID, Kind: layout.RowShard}}, uint64(window.Through), []record.Row{summary})
+			c.appendSegment(copyID{node: 2, shard: layout.ShardID{Window: window.ID, Kind: layout.RowShard}}, logpos.Offset(window.Through), []record.Row{summary})
 			retained := makeLinkRow(1, makeRider(1), link.NewPendingMarker(userKey, 1))
 			retained.TraceID = c.tombstones.View().Digester().DigestTrace(&summary.TraceID)
 			var links []tombstone.Link

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -30,7 +31,7 @@ func (f *Finder) InvalidateOwners(ctx context.Context, request Request, subjects
 		_, err := commit(ctx, Findings{Links: links})
 		return request.Head, err
 	}
-	p := &pass{Finder: f, Request: request, isOnLeader: true, offsets: make([]uint64, len(request.Map.Partitions))}
+	p := &pass{Finder: f, Request: request, isOnLeader: true, offsets: make([]logpos.Offset, len(request.Map.Partitions))}
 	// Once the rows before the change are regrouped, no partition is read.
 	if pinned.Rules < request.Through {
 		// No trace has to be cut: the export or the round that stored an owner has had the earlier records cut.

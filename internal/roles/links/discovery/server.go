@@ -13,6 +13,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/link"
@@ -35,10 +36,10 @@ const (
 
 // Copies opens the copies that a node holds.
 type Copies interface {
-	OpenStorage(ctx context.Context, partition cluster.PartitionID, minThrough uint64) (snapshot *store.Snapshot, isCurrent bool, err error)
+	OpenStorage(ctx context.Context, partition cluster.PartitionID, minThrough logpos.Offset) (snapshot *store.Snapshot, isCurrent bool, err error)
 	// CheckFrontier returns status.StaleLayout if a round has taken rows after frontier from snapshot.
-	CheckFrontier(snapshot *store.Snapshot, partition cluster.PartitionID, frontier uint64) error
-	OpenSpillThrough(ctx context.Context, partition cluster.PartitionID, through uint64) (*store.Snapshot, error)
+	CheckFrontier(snapshot *store.Snapshot, partition cluster.PartitionID, frontier logpos.Offset) error
+	OpenSpillThrough(ctx context.Context, partition cluster.PartitionID, through logpos.Offset) (*store.Snapshot, error)
 	// OpenUnstoredLinks is partition.Host.OpenUnstoredLinks.
 	OpenUnstoredLinks(ctx context.Context, partition cluster.PartitionID, traceHashes []uint64) (unbuiltRows []record.Row, spill *store.Snapshot, err error)
 	OpenShard(ctx context.Context, id layout.ShardID, through layout.Round) (*store.Snapshot, error)
@@ -197,7 +198,7 @@ func (s *server) openSources(ctx context.Context, current *scan) error {
 			through := min(window.Through, layout.Round(rounds.Through))
 			snapshot, err := s.copies.OpenShard(ctx, id, through)
 			if opened.snapshot = snapshot; err == nil {
-				err = checkEnd(snapshot, uint64(through))
+				err = checkEnd(snapshot, logpos.Offset(through))
 			}
 			opened.setError(err)
 		}
@@ -223,7 +224,7 @@ func (s *server) openPartition(ctx context.Context, requested partitionSource, o
 	return s.copies.CheckFrontier(opened.snapshot, requested.Partition, requested.After)
 }
 
-func checkEnd(snapshot *store.Snapshot, minThrough uint64) error {
+func checkEnd(snapshot *store.Snapshot, minThrough logpos.Offset) error {
 	if snapshot.Through() < minThrough {
 		return fmt.Errorf("the copy ends at %d, expected at least %d", snapshot.Through(), minThrough)
 	}

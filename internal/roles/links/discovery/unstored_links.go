@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
@@ -64,7 +65,7 @@ func (p *pass) readUnstoredLinks(ctx context.Context, traces []byte, visit func(
 	if err != nil {
 		return err
 	}
-	p.unreadOffsets = make([]uint64, len(results))
+	p.unreadOffsets = make([]logpos.Offset, len(results))
 	var frame []byte
 	for id, result := range results {
 		p.unreadOffsets[id] = result.UnreadThrough

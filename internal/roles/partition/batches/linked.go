@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
@@ -61,7 +62,7 @@ func (b *Linked) FillLinkRows(digester link.Digester, arrivalSeconds uint64, dro
 }
 
 // AddToBuilder adds the rows and the link rows of b as those of the entry at offset.
-func (b *Linked) AddToBuilder(builder *build.Builder, offset uint64) {
+func (b *Linked) AddToBuilder(builder *build.Builder, offset logpos.Offset) {
 	for ordinal := range b.Batch.Rows {
 		b.Batch.Rows[ordinal].Position = record.Position{Offset: offset, Ordinal: uint32(ordinal)}
 	}

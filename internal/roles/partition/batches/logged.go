@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
@@ -12,8 +13,9 @@ import (
 
 // Logged is the encoded rows of one entry.
 type Logged struct {
-	Offset, ArrivalSeconds uint64
-	Payload, DroppedLinks  []byte
+	Offset                logpos.Offset
+	ArrivalSeconds        uint64
+	Payload, DroppedLinks []byte
 }
 
 // IsLarge reports whether l expands to more than logentry.LargeBatchBytes.

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/stores/segment/match"
@@ -13,7 +14,7 @@ import (
 // ProposedEntry is what ProposedRows knows of the proposal of a batch.
 type ProposedEntry struct {
 	// Offset is set when the entry is applied. It stays 0 if the leadership ends first.
-	Offset uint64
+	Offset logpos.Offset
 	// HasUnlistedTraces is set while the entry has link rows that ProposedRows.FindLinkRows misses.
 	HasUnlistedTraces atomic.Bool
 }
@@ -52,7 +53,7 @@ func (p *ProposedRows) AddBatch(pool *build.Pool, proposed *ProposedEntry, batch
 	if p.builder == nil {
 		p.builder = pool.AcquireBuilder()
 	}
-	batch.AddToBuilder(p.builder, uint64(len(p.proposals)))
+	batch.AddToBuilder(p.builder, logpos.Offset(len(p.proposals)))
 	p.proposals = append(p.proposals, proposed)
 	p.SizeBytes.Store(int64(p.builder.SizeBytes()) + p.LargeValueBytes.Add(int64(build.MeasureLargeValues(batch.Batch.Rows))))
 	for index := range batch.linkRows {
@@ -93,7 +94,7 @@ func containsHash(sorted []uint64, hash uint64) bool {
 // TakeBuilder returns a builder with the batches at addedOffsets. The cut after them must be
 // applied, so that every proposal has ended. The builder is empty if p is nil, in a
 // second call, and if leadership ended before a proposal was applied: the log may lack that batch.
-func (p *ProposedRows) TakeBuilder(pool *build.Pool) (builder *build.Builder, addedOffsets map[uint64]struct{}) {
+func (p *ProposedRows) TakeBuilder(pool *build.Pool) (builder *build.Builder, addedOffsets map[logpos.Offset]struct{}) {
 	var proposals []*ProposedEntry
 	if p != nil {
 		p.mutex.Lock()
@@ -104,7 +105,7 @@ func (p *ProposedRows) TakeBuilder(pool *build.Pool) (builder *build.Builder, ad
 	if builder == nil {
 		return pool.AcquireBuilder(), nil
 	}
-	offsets, addedOffsets := make([]uint64, len(proposals)), make(map[uint64]struct{}, len(proposals))
+	offsets, addedOffsets := make([]logpos.Offset, len(proposals)), make(map[logpos.Offset]struct{}, len(proposals))
 	for index, proposed := range proposals {
 		if proposed.Offset == 0 {
 			builder.Reset()

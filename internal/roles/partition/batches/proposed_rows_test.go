@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -14,9 +15,9 @@ func TestOnlyAppliedProposalsReachTheBuilder(t *testing.T) {
 	makeBatch := func(name string) *Linked {
 		return &Linked{Batch: record.Batch{Rows: []record.Row{{Signal: record.Logs, Name: []byte(name)}}}}
 	}
-	for _, testCase := range []struct{ offsets, expected map[string]uint64 }{
-		{offsets: map[string]uint64{"first": 7, "second": 9}, expected: map[string]uint64{"first": 7, "second": 9}},
-		{offsets: map[string]uint64{"first": 7, "not applied": 0}},
+	for _, testCase := range []struct{ offsets, expected map[string]logpos.Offset }{
+		{offsets: map[string]logpos.Offset{"first": 7, "second": 9}, expected: map[string]logpos.Offset{"first": 7, "second": 9}},
+		{offsets: map[string]logpos.Offset{"first": 7, "not applied": 0}},
 	} {
 		var pool build.Pool
 		var rows ProposedRows
@@ -25,7 +26,7 @@ func TestOnlyAppliedProposalsReachTheBuilder(t *testing.T) {
 		}
 		builder, addedOffsets := rows.TakeBuilder(&pool)
 		rows.AddBatch(&pool, &ProposedEntry{Offset: 10}, makeBatch("after the build"))
-		actual := map[string]uint64{}
+		actual := map[string]logpos.Offset{}
 		require.NoError(t, builder.ForEachRow(func(row *record.Row) error {
 			actual[string(row.Name)] = row.Position.Offset
 			return nil
@@ -46,7 +47,7 @@ func TestLinkRowsStayReadableDuringTheBuild(t *testing.T) {
 		if trace%2 == 1 {
 			expected = append(expected, row)
 		}
-		rows.AddBatch(&pool, &ProposedEntry{Offset: uint64(trace) + 10}, &Linked{linkRows: []record.Row{row}})
+		rows.AddBatch(&pool, &ProposedEntry{Offset: logpos.Offset(trace) + 10}, &Linked{linkRows: []record.Row{row}})
 	}
 	rows.TakeBuilder(&pool)
 	actual, entries := rows.FindLinkRows([]uint64{1, 3, 9})

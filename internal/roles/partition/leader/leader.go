@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
@@ -39,7 +40,7 @@ type Leader struct {
 	credits *creditWindow
 	// inheritedOffset is the offset of the last batch of an earlier term. After a recovery it also exceeds
 	// the offsets of the batches that the log has lost, which storage may have.
-	inheritedOffset uint64
+	inheritedOffset logpos.Offset
 
 	// log.Mutex guards the remaining fields.
 	hasEnded bool
@@ -51,7 +52,7 @@ type Leader struct {
 	// for the first waiter and closed when the attempt ends.
 	claims map[protocol.Digest]chan struct{}
 	// storageThrough is the durable offset that each storage replica has reported.
-	storageThrough map[cluster.Epoch]uint64
+	storageThrough map[cluster.Epoch]logpos.Offset
 	// confirmedAt is a time after which a quorum still followed this leader.
 	confirmedAt time.Time
 	// fullSpills holds the recent reports of the followers that have no space.
@@ -60,9 +61,10 @@ type Leader struct {
 
 // proposedState is a part of state.State, including the proposals that are not applied yet.
 type proposedState struct {
-	erased                             watermark.Stamp
-	openSlots                          state.SlotSet
-	durable, mapVersion, recoveryCount uint64
+	erased                    watermark.Stamp
+	openSlots                 state.SlotSet
+	durable                   logpos.Offset
+	mapVersion, recoveryCount uint64
 	// sealMapVersion is the newest map under which this leader has released slots.
 	sealMapVersion uint64
 	// isTagged is set once the tag of the term is proposed.
@@ -92,7 +94,7 @@ func (n *Node) StartTermLocked(log *raftlog.Log, table *raftlog.Table, writer *s
 		credits:         newCreditWindow(platform.GetCoreCount()),
 		claims:          map[protocol.Digest]chan struct{}{},
 		inheritedOffset: max(log.GetLastBatchOffset(), log.GetOffset(0)),
-		storageThrough:  map[cluster.Epoch]uint64{},
+		storageThrough:  map[cluster.Epoch]logpos.Offset{},
 		fullSpills:      map[cluster.Epoch]fullSpillReport{},
 	}
 	l.ctx, l.cancel = context.WithCancel(log.Context)

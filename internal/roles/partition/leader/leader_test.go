@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/loadtools/workload"
@@ -55,7 +56,7 @@ func forwardRequest(t testing.TB, request *protocol.AppendRequest) *protocol.App
 func TestSpillOfRecoveredLogIsNotCurrentBeforeItsFirstCut(t *testing.T) {
 	seed := startLeader(t, nil, state.Machine{Config: state.Config{RecoveryCount: 1}, State: state.State{CutOffset: 28}})
 	seed.confirmedAt = time.Now()
-	for spillThrough, expected := range map[uint64]bool{28: false, partitionrpc.ComputeOffset(1, 30): true} {
+	for spillThrough, expected := range map[logpos.Offset]bool{28: false, partitionrpc.ComputeOffset(1, 30): true} {
 		if actual := seed.isSpillCurrentLocked(spillThrough); actual != expected {
 			t.Errorf("isSpillCurrentLocked(%d) = %v, expected %v", spillThrough, actual, expected)
 		}

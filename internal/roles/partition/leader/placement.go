@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
@@ -19,7 +20,7 @@ func (l *Leader) publishProgress(clusterMap *cluster.Map) (isMapCurrent bool) {
 	if mapVersion < l.mapVersion {
 		return false
 	}
-	durable, copyCount := uint64(math.MaxUint64), 0
+	durable, copyCount := logpos.Offset(math.MaxUint64), 0
 	placement := clusterMap.FindPartition(l.log.Partition)
 	for _, storage := range placement.Storage {
 		if storage.State == cluster.ReplicaActive {
@@ -41,7 +42,7 @@ func (l *Leader) publishProgress(clusterMap *cluster.Map) (isMapCurrent bool) {
 }
 
 // getReplicatedOffsetLocked returns a new state.Replicated, or 0.
-func (l *Leader) getReplicatedOffsetLocked() uint64 {
+func (l *Leader) getReplicatedOffsetLocked() logpos.Offset {
 	raftStatus := l.log.Group.Status()
 	if len(raftStatus.Voters) < minReplicatedVoterCount || raftStatus.MinMatch == 0 || l.log.State.RecoveryCount < l.log.RecoveryCount || l.log.CheckSuffixesImported() != nil {
 		return 0

@@ -3,6 +3,7 @@ package leader
 import (
 	"context"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 )
 
@@ -43,14 +44,14 @@ func (l *Leader) handlePoll(ctx context.Context, request *partitionrpc.PollReque
 	return &response, nil
 }
 
-func (l *Leader) findDivergence(stored partitionrpc.History) (commonOffset uint64, hasDiverged bool) {
+func (l *Leader) findDivergence(stored partitionrpc.History) (commonOffset logpos.Offset, hasDiverged bool) {
 	l.log.Mutex.Lock()
 	defer l.log.Mutex.Unlock()
 	return l.log.FindDivergence(stored)
 }
 
 // confirmDivergence is FindDivergence, unless a later leader has written stored.
-func (l *Leader) confirmDivergence(ctx context.Context, stored partitionrpc.History) (commonOffset uint64, hasDiverged bool, err error) {
+func (l *Leader) confirmDivergence(ctx context.Context, stored partitionrpc.History) (commonOffset logpos.Offset, hasDiverged bool, err error) {
 	if _, hasDiverged = l.findDivergence(stored); !hasDiverged {
 		return 0, false, nil
 	}

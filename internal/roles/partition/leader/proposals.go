@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/roles/partition/batches"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
@@ -51,7 +52,7 @@ func (l *Leader) proposeLocked(data []byte) (*proposal, error) {
 }
 
 // CompleteProposalLocked takes each applied entry with data, by its term and offset.
-func (l *Leader) CompleteProposalLocked(term, offset uint64) {
+func (l *Leader) CompleteProposalLocked(term uint64, offset logpos.Offset) {
 	if term == l.term {
 		l.completeProposal(offset, l.log.Uncut)
 	}
@@ -59,7 +60,7 @@ func (l *Leader) CompleteProposalLocked(term, offset uint64) {
 
 // completeProposal ends the oldest proposal. A leader applies its own entries
 // in the order in which it proposed them.
-func (l *Leader) completeProposal(offset uint64, target *state.Range) {
+func (l *Leader) completeProposal(offset logpos.Offset, target *state.Range) {
 	oldest := l.proposals[0]
 	l.proposals[0], l.proposals = nil, l.proposals[1:]
 	l.proposedBytes -= oldest.sizeBytes

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/partition/batches"
@@ -26,7 +27,7 @@ const (
 )
 
 // isSpillCurrentLocked reports whether a spill through spillThrough is current.
-func (l *Leader) isSpillCurrentLocked(spillThrough uint64) bool {
+func (l *Leader) isSpillCurrentLocked(spillThrough logpos.Offset) bool {
 	l.spill.DiscardBuiltLocked(spillThrough)
 	return !l.hasEnded && spillThrough >= max(l.inheritedOffset, l.log.State.Durable) && l.log.GetUnbuiltAge(time.Now()) < maxUnbuiltAge &&
 		time.Since(l.confirmedAt) < confirmationInterval+pollTimeout+time.Second
@@ -50,7 +51,7 @@ func (l *Leader) OpenSpill(ctx context.Context) (*store.Snapshot, error) {
 }
 
 // OpenSpillThrough is OpenSpill for a reader that needs no offset above through. It succeeds while later builds lag.
-func (l *Leader) OpenSpillThrough(ctx context.Context, through uint64) (*store.Snapshot, error) {
+func (l *Leader) OpenSpillThrough(ctx context.Context, through logpos.Offset) (*store.Snapshot, error) {
 	if l.spill.Store.Status().Through < through {
 		return l.OpenSpill(ctx)
 	}
@@ -86,7 +87,7 @@ func (l *Leader) handleFlush(ctx context.Context, request *partitionrpc.FlushReq
 }
 
 // waitForSegments returns the end of the spill once that has reached minOffset.
-func (l *Leader) waitForSegments(ctx context.Context, minOffset uint64) (offset uint64, err error) {
+func (l *Leader) waitForSegments(ctx context.Context, minOffset logpos.Offset) (offset logpos.Offset, err error) {
 	err = l.log.Changed.WaitUntil(ctx, func() bool {
 		offset = l.spill.Store.Status().Through
 		return offset >= minOffset || l.ctx.Err() != nil

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -112,7 +113,7 @@ func (l *Leader) changeSlots(clusterMap *cluster.Map, assignment cluster.SlotAss
 	case assignment.MovingFrom != nil:
 		// Most records are copied before the old partition seals the slots, so that
 		// they are closed only for the remainder.
-		var copiedThrough uint64
+		var copiedThrough logpos.Offset
 		request := releaseRequest{Partition: *assignment.MovingFrom, Slots: slots}
 		if copiedThrough, err = l.importRecords(request, 0); err == nil {
 			request.Seal = true
@@ -152,7 +153,7 @@ func (l *Leader) commitSlots(change logentry.Update) error {
 
 // importRecords commits the idempotency records of request.Slots that
 // request.Partition has logged after the offset after, and returns the offset that they reach.
-func (l *Leader) importRecords(request releaseRequest, after uint64) (through uint64, err error) {
+func (l *Leader) importRecords(request releaseRequest, after logpos.Offset) (through logpos.Offset, err error) {
 	var sourceNode cluster.NodeID
 	var released *partitionrpc.FlushResponse
 	ctx, cancel := context.WithTimeout(l.ctx, releaseTimeout)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/idempotency"
@@ -43,12 +44,12 @@ var errMalformedEntry = errors.New("malformed log entry")
 // Update is the content of KindCut and KindUpdate entries. Each number raises
 // the field of state.State with the same name.
 type Update struct {
-	Durable           uint64             `json:"durable,omitempty"`
+	Durable           logpos.Offset      `json:"durable,omitempty"`
 	MapVersion        uint64             `json:"map_version,omitempty"`
 	RecoveryCount     uint64             `json:"recovery_count,omitempty"`
 	Seal              *cluster.SlotRange `json:"seal,omitempty"`
 	Open              *cluster.SlotRange `json:"open,omitempty"`
-	Replicated        uint64             `json:"replicated,omitempty"`
+	Replicated        logpos.Offset      `json:"replicated,omitempty"`
 	ImportedTailCount int                `json:"imported_tail_count,omitempty"`
 	// TermTag is the partitionrpc.Term.Tag of the term of the entry.
 	TermTag uint64 `json:"term_tag,omitempty"`

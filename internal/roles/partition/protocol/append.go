@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
@@ -81,7 +82,7 @@ type EncodedRows struct {
 // first response, apart from Replayed, RecordCount, StoredCount, PendingMarkers, WitnessedSequence, ErasedLinks and PartialLossCount.
 type AppendResponse struct {
 	Partition cluster.PartitionID
-	Offset    uint64
+	Offset    logpos.Offset
 	Replayed  bool
 	// IsCongested asks the forwarder to reserve credit for its next batch.
 	IsCongested bool
@@ -108,7 +109,7 @@ type AppendResponse struct {
 	ArrivalSeconds   uint64
 	// LogPartition and LogOffset are then the entry with the idempotency record, which has the rows of a resent batch.
 	LogPartition cluster.PartitionID
-	LogOffset    uint64
+	LogOffset    logpos.Offset
 }
 
 // Append calls AppendMethod on the leader of request.Partition. It does not repeat

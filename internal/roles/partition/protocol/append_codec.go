@@ -8,6 +8,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
@@ -95,13 +96,13 @@ func (r *AppendRequest) Release() { r.Rows, r.Gzip = nil, nil }
 // AppendBinary appends r to dst.
 func (r *AppendResponse) AppendBinary(dst []byte) ([]byte, error) {
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(r.Partition))
-	dst = binary.LittleEndian.AppendUint64(dst, r.Offset)
+	dst = binary.LittleEndian.AppendUint64(dst, uint64(r.Offset))
 	dst = append(dst, codec.EncodeBool(r.Replayed)|codec.EncodeBool(r.IsCongested)<<1)
 	dst = binary.LittleEndian.AppendUint32(dst, r.ErasedCount)
 	dst = binary.LittleEndian.AppendUint32(dst, r.MalformedCount)
 	dst = binary.LittleEndian.AppendUint32(dst, r.StoredCount)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.PartialLossCount)), r.ArrivalSeconds)
-	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.LogPartition)), r.LogOffset)
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.LogPartition)), uint64(r.LogOffset))
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.RecordCount)), uint64(r.DroppedCount))
 	dst = binary.AppendUvarint(dst, uint64(r.CommitWait))
 	dst = binary.AppendUvarint(codec.AppendSized(dst, []byte(r.PendingMarkers)), r.WitnessedSequence)
@@ -124,7 +125,7 @@ func (r *AppendResponse) UnmarshalBinary(data []byte) error {
 	}
 	*r = AppendResponse{
 		Partition:         cluster.PartitionID(binary.LittleEndian.Uint32(data)),
-		Offset:            binary.LittleEndian.Uint64(data[4:]),
+		Offset:            logpos.Offset(binary.LittleEndian.Uint64(data[4:])),
 		Replayed:          data[12]&1 != 0,
 		IsCongested:       data[12]&2 != 0,
 		CommitWait:        commitWait,
@@ -140,7 +141,7 @@ func (r *AppendResponse) UnmarshalBinary(data []byte) error {
 		PartialLossCount:  uint32(partialLossCount),
 		ArrivalSeconds:    arrivalSeconds,
 		LogPartition:      cluster.PartitionID(logPartition),
-		LogOffset:         logOffset,
+		LogOffset:         logpos.Offset(logOffset),
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/routing"
@@ -55,7 +56,7 @@ func startMockLeader(t *testing.T, handleGroup func(*mockLeader, []AppendRequest
 	AppendMethod.Handle(transports[2], func(_ context.Context, _ cluster.NodeID, request *AppendRequest) (_ *AppendResponse, err error) {
 		l.mutex.Lock()
 		l.aloneCounts[request.ID[0]]++
-		response, appendResult := &AppendResponse{Offset: uint64(request.ID[0])}, l.appendResult
+		response, appendResult := &AppendResponse{Offset: logpos.Offset(request.ID[0])}, l.appendResult
 		l.mutex.Unlock()
 		if time.Sleep(20 * time.Millisecond); appendResult != nil {
 			response.IsCongested, err = appendResult(request)
@@ -118,7 +119,7 @@ func TestMembersOfAGroupGetTheirOwnResponses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := startMockLeader(t, func(_ *mockLeader, members []AppendRequest) (results []MemberResult, _ error) {
 			for _, member := range members {
-				result := MemberResult{Response: AppendResponse{Offset: uint64(member.ID[0])}}
+				result := MemberResult{Response: AppendResponse{Offset: logpos.Offset(member.ID[0])}}
 				if code := codes[int(member.ID[0])%len(codes)]; code != "" && (code != status.NotLeader || member.Credit.GrantID == 0) {
 					result.Failure = &status.Error{Code: code}
 				}
@@ -132,7 +133,7 @@ func TestMembersOfAGroupGetTheirOwnResponses(t *testing.T) {
 			if arrivalCount := l.aloneCounts[number] + l.inGroups[number]; isResent != (arrivalCount == 2) || arrivalCount > 2 || isGrouped != (l.inGroups[number] > 0) {
 				t.Errorf("batch %d arrived %d times alone and %d times in a group", number, l.aloneCounts[number], l.inGroups[number])
 			}
-			if isStored := !isGrouped || isResent || code == ""; isStored && (err != nil || response.Offset != uint64(number)) || !isStored && !status.Is(err, code) {
+			if isStored := !isGrouped || isResent || code == ""; isStored && (err != nil || response.Offset != logpos.Offset(number)) || !isStored && !status.Is(err, code) {
 				t.Errorf("batch %d got %+v, %v, expected its offset or the code %q", number, response, err, code)
 			}
 		})

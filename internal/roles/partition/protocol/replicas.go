@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 )
@@ -21,7 +22,7 @@ type FullSpillRequest struct {
 	Partition cluster.PartitionID `json:"partition"`
 	Epoch     cluster.Epoch       `json:"epoch"`
 	// Through is the last offset that is in the spill of the follower, or did not fit there.
-	Through uint64 `json:"through"`
+	Through logpos.Offset `json:"through"`
 	// IsAtLimit is set if the spills of the node exceed the quota, or are the cause of its lack of space.
 	IsAtLimit bool `json:"is_at_limit"`
 }
@@ -29,6 +30,6 @@ type FullSpillRequest struct {
 // FullSpillResponse is the response of FullSpillMethod.
 type FullSpillResponse struct {
 	// Durable is the committed durable offset of the log with RecoveryCount.
-	Durable       uint64 `json:"durable"`
-	RecoveryCount uint64 `json:"recovery_count"`
+	Durable       logpos.Offset `json:"durable"`
+	RecoveryCount uint64        `json:"recovery_count"`
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -75,9 +76,10 @@ const (
 
 // LostBatch is a batch of a history that the log has lost.
 type LostBatch struct {
-	Partition          cluster.PartitionID
-	Offset, TermNumber uint64
-	Source             LostBatchSource
+	Partition  cluster.PartitionID
+	Offset     logpos.Offset
+	TermNumber uint64
+	Source     LostBatchSource
 	// Record is nil if the batch has no idempotency record.
 	Record *idempotency.Record
 	// Rows includes the link rows.

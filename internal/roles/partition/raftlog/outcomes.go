@@ -3,6 +3,7 @@ package raftlog
 import (
 	"slices"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/idempotency"
 )
@@ -12,7 +13,7 @@ const maxOutcomeBytes = 512 << 10
 
 // ReadOutcomes returns the outcomes after the offset after, through
 // at most through. It omits what a damaged table cannot supply, because storage must still advance.
-func (t *Table) ReadOutcomes(after, through uint64) *partitionrpc.Outcomes {
+func (t *Table) ReadOutcomes(after, through logpos.Offset) *partitionrpc.Outcomes {
 	t.log.Mutex.Lock()
 	// A replica that has followed the log gets no gap, because a seed that was rolled back can lack replicated entries too.
 	if after < t.log.State.Durable {

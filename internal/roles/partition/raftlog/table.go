@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
@@ -34,7 +35,7 @@ func NewTable(log *Log, stored *idempotency.Table) *Table { return &Table{log: l
 // Write makes every applied idempotency record and drop durable in the
 // table, and returns the offset through which it holds them. If the table is
 // incomplete, it discards those that storage has and returns ErrTableIncomplete.
-func (t *Table) Write() (through uint64, err error) {
+func (t *Table) Write() (through logpos.Offset, err error) {
 	t.log.Mutex.Lock()
 	// Apply only appends to these slices, and releaseUnwritten only shortens them.
 	records, drops, through := t.log.Unwritten.Records, t.log.Unwritten.Drops, t.log.State.Offset
@@ -55,7 +56,7 @@ func (t *Table) Write() (through uint64, err error) {
 }
 
 // FindLogOffset returns the offset of the entry with the newest record of id.
-func (t *Table) FindLogOffset(ctx context.Context, id protocol.Digest) (uint64, error) {
+func (t *Table) FindLogOffset(ctx context.Context, id protocol.Digest) (logpos.Offset, error) {
 	// Reading memory first misses nothing that moves to the table meanwhile.
 	t.log.Mutex.Lock()
 	unwritten, isComplete := t.log.Unwritten.Records, t.log.Unwritten.IsTableComplete()
@@ -96,7 +97,7 @@ func (t *Table) ReadDropTotals(sequence uint64) ([]idempotency.Drop, error) {
 
 // DeleteRecordsWithoutRows is for the seed of a recovery, whose spill ends at spillThrough.
 // It must precede every write of the table. The log supplies its own records again.
-func (t *Table) DeleteRecordsWithoutRows(spillThrough uint64) error {
+func (t *Table) DeleteRecordsWithoutRows(spillThrough logpos.Offset) error {
 	t.log.Mutex.Lock()
 	after := max(t.log.Checkpoint.Offset, spillThrough)
 	t.log.Mutex.Unlock()

@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/stores/idempotency"
@@ -66,7 +67,7 @@ func (t *Table) ReadRemote(ctx context.Context, node cluster.NodeID, request Tab
 }
 
 // CopyFrom completes the table through the offset through, from that of the node from.
-func (t *Table) CopyFrom(ctx context.Context, from cluster.NodeID, through uint64) error {
+func (t *Table) CopyFrom(ctx context.Context, from cluster.NodeID, through logpos.Offset) error {
 	t.log.Mutex.Lock()
 	after := t.log.Unwritten.CopiedThrough
 	t.log.Mutex.Unlock()
@@ -79,7 +80,7 @@ func (t *Table) CopyFrom(ctx context.Context, from cluster.NodeID, through uint6
 
 // raiseCopiedThrough records that the table is complete through the offset through.
 // Its content cannot show that: the newest records of the sender may have expired.
-func (t *Table) raiseCopiedThrough(through uint64) error {
+func (t *Table) raiseCopiedThrough(through logpos.Offset) error {
 	if err := t.Stored.RaiseThrough(through); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -25,7 +26,7 @@ var errTableLost = errors.New("no log replica holds the idempotency records")
 // repairRequest asks a log replica that has applied AppliedOffset for a part of its table.
 type repairRequest struct {
 	TableRequest
-	AppliedOffset uint64 `json:"applied_offset"`
+	AppliedOffset logpos.Offset `json:"applied_offset"`
 	// PrecedesReset is set if the caller deletes its own table after a complete response.
 	PrecedesReset bool `json:"precedes_reset"`
 }
@@ -65,7 +66,7 @@ func (t *Table) sendForRepair(request *repairRequest, destination io.Writer) err
 // readPeerTables passes the records in (after, through] and the drop totals that changed
 // after after to consume. Where the table of one peer is damaged, another continues.
 // The error wraps errTableLost if every other active replica has lost its table.
-func (t *Table) readPeerTables(ctx context.Context, after, through uint64, precedesReset bool, consume tableConsumer) error {
+func (t *Table) readPeerTables(ctx context.Context, after, through logpos.Offset, precedesReset bool, consume tableConsumer) error {
 	records := idempotency.Selection{After: after, Through: through, Slots: &cluster.SlotRange{Last: math.MaxUint16}}
 	dropTotals := idempotency.Selection{After: after, Through: after}
 	for _, selection := range []idempotency.Selection{records, dropTotals} {
@@ -116,7 +117,7 @@ func (t *Table) readFromAnyPeer(ctx context.Context, request *repairRequest, con
 
 // getCompleteOffset returns the offset through which a stream that ends with last is
 // complete. The entry of an imported record can hold further ones.
-func (t *Table) getCompleteOffset(last *idempotency.LoggedRecord) uint64 {
+func (t *Table) getCompleteOffset(last *idempotency.LoggedRecord) logpos.Offset {
 	if last.Partition == t.log.Partition && last.Offset == last.LogOffset {
 		return last.LogOffset
 	}

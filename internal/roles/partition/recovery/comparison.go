@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/multiraft"
@@ -48,7 +49,7 @@ func (c *Comparer) CheckHistory(ctx context.Context, node cluster.NodeID) error 
 	return c.checkLastRecord(ctx, node, through)
 }
 
-func (c *Comparer) checkLastRecord(ctx context.Context, node cluster.NodeID, through uint64) error {
+func (c *Comparer) checkLastRecord(ctx context.Context, node cluster.NodeID, through logpos.Offset) error {
 	last, found, err := c.table.Stored.FindLast(through)
 	if !found {
 		return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/multiraft"
@@ -34,7 +35,7 @@ type DivergenceRepair struct {
 	// hasCommonTag is set if term tags show where the log has diverged. A storage replica then repairs itself.
 	hasCommonTag atomic.Bool
 	// These belong to Run.
-	spillResentThrough, dropsResentThrough uint64
+	spillResentThrough, dropsResentThrough logpos.Offset
 	// leaderSeenAt is when MayHaveDiverged first saw a leader. log.Mutex guards it.
 	leaderSeenAt time.Time
 }
@@ -178,8 +179,8 @@ func (d *DivergenceRepair) resendBatches(divergence *multiraft.DivergenceError) 
 }
 
 // resendSpill resends the batches after commonOffset that the log has dropped at checkpoint.
-func (d *DivergenceRepair) resendSpill(commonOffset uint64, checkpoint state.State) error {
-	return d.spill.ForEachBatch(d.log.Context, max(commonOffset, d.spillResentThrough, d.log.GetOffset(0)), func(offset uint64, rows []record.Row) error {
+func (d *DivergenceRepair) resendSpill(commonOffset logpos.Offset, checkpoint state.State) error {
+	return d.spill.ForEachBatch(d.log.Context, max(commonOffset, d.spillResentThrough, d.log.GetOffset(0)), func(offset logpos.Offset, rows []record.Row) error {
 		if offset > checkpoint.Offset {
 			return nil
 		}
@@ -199,7 +200,7 @@ func (d *DivergenceRepair) resendSpill(commonOffset uint64, checkpoint state.Sta
 }
 
 // resendTruncatedDrops resends the drops of the entries after commonOffset that the log has deleted at checkpoint.
-func (d *DivergenceRepair) resendTruncatedDrops(commonOffset uint64, checkpoint state.State) error {
+func (d *DivergenceRepair) resendTruncatedDrops(commonOffset logpos.Offset, checkpoint state.State) error {
 	for {
 		increments, err := d.table.Stored.ReadNextIncrements(max(commonOffset, d.dropsResentThrough, d.log.GetOffset(0)), checkpoint.Offset)
 		if err != nil || len(increments) == 0 {

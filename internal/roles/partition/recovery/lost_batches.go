@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
@@ -51,7 +52,7 @@ func MayBeLost(clusterMap *cluster.Map, local cluster.PartitionID, idempotencyRe
 type KeptRequest struct {
 	Partition cluster.PartitionID `json:"partition"`
 	ID        protocol.Digest     `json:"id"`
-	Offset    uint64              `json:"offset"`
+	Offset    logpos.Offset       `json:"offset"`
 }
 
 // IsKeptMethod is served by the leader of a partition.

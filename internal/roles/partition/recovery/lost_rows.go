@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/partition/batches"
@@ -65,7 +66,7 @@ func loadReceived(decoded *batches.Decoded, request *protocol.AppendRequest) err
 }
 
 // flushThrough returns a readable offset of the partition of part that covers its rows.
-func (r *Restorer) flushThrough(ctx context.Context, part *protocol.AppendResponse) (offset uint64, err error) {
+func (r *Restorer) flushThrough(ctx context.Context, part *protocol.AppendResponse) (offset logpos.Offset, err error) {
 	if offset = r.Layouts.Layout().GetFrontier(part.Partition); offset >= part.Offset {
 		return offset, nil
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -36,7 +37,7 @@ func OpenOverwriteRepair(log *raftlog.Log, directory string, resender Resender) 
 func (o *OverwriteRepair) HasEntries() bool { return len(o.Uncommitted.listEntries()) > 0 }
 
 // FindOverwrittenOffset returns cluster.ReplicaReport.OverwrittenOffset for a log with the applied terms.
-func (o *OverwriteRepair) FindOverwrittenOffset(terms partitionrpc.Terms) (lowestOffset uint64) {
+func (o *OverwriteRepair) FindOverwrittenOffset(terms partitionrpc.Terms) (lowestOffset logpos.Offset) {
 	for _, logEntry := range o.Uncommitted.listEntries() {
 		if offset := o.log.GetOffset(logEntry.Index); terms.FindTerm(offset).Number != logEntry.Term {
 			lowestOffset = min(cmp.Or(lowestOffset, offset), offset)

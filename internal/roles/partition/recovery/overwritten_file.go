@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
@@ -46,8 +47,8 @@ func (f *overwrittenFile) readEntries() (entries []multiraft.Entry, _ error) {
 		f.logger.Error("the file of overwritten entries is damaged; only its intact entries are resent", "path", f.getPath(), "intact_count", len(frames))
 	}
 	for _, frame := range frames {
-		if offset := frame.GetIndex(); partitionrpc.GetRecoveryCount(offset) == f.recoveryCount {
-			entries = append(entries, multiraft.Entry{Index: partitionrpc.GetIndex(f.recoveryCount, offset), Term: frame.GetTerm(), Data: frame.Data})
+		if offset := frame.GetIndex(); partitionrpc.GetRecoveryCount(logpos.Offset(offset)) == f.recoveryCount {
+			entries = append(entries, multiraft.Entry{Index: partitionrpc.GetIndex(f.recoveryCount, logpos.Offset(offset)), Term: frame.GetTerm(), Data: frame.Data})
 		}
 	}
 	return entries, nil
@@ -56,7 +57,7 @@ func (f *overwrittenFile) readEntries() (entries []multiraft.Entry, _ error) {
 func (f *overwrittenFile) writeEntries(entries []multiraft.Entry) error {
 	var data []byte
 	for _, logEntry := range entries {
-		data = wal.AppendEntryFrame(data, partitionrpc.ComputeOffset(f.recoveryCount, logEntry.Index), logEntry.Term, logEntry.Data)
+		data = wal.AppendEntryFrame(data, uint64(partitionrpc.ComputeOffset(f.recoveryCount, logEntry.Index)), logEntry.Term, logEntry.Data)
 	}
 	f.mayExist = true
 	err := platform.WriteFileAtomically(f.fs, f.getPath(), data)

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
 	"github.com/torvik/tombline/internal/stores/idempotency"
@@ -21,7 +22,7 @@ func InheritResponse(created *idempotency.Record, lost idempotency.Record) {
 // entry therefore directly precedes it: a batch without rows, whose record is in the same slot and is imported with it.
 
 // derivePositionID returns the ID of the position entry of the batch with id, whose first response has partition and offset.
-func derivePositionID(id protocol.Digest, partition cluster.PartitionID, offset uint64) protocol.Digest {
+func derivePositionID(id protocol.Digest, partition cluster.PartitionID, offset logpos.Offset) protocol.Digest {
 	return protocol.DeriveIDInSlot(id, "position of %d:%d", partition, offset)
 }
 

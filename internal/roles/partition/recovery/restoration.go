@@ -7,6 +7,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
@@ -46,7 +47,7 @@ type Restorer struct {
 type BatchSelection struct {
 	Signal              record.Signal
 	Partition           cluster.PartitionID
-	Offset              uint64
+	Offset              logpos.Offset
 	FirstTime, LastTime uint64
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
@@ -35,7 +36,7 @@ func (localLeaderView) Map() *cluster.Map                              { return 
 type damagedLayoutView struct{ layout.View }
 
 func (damagedLayoutView) Layout() *layout.Layout {
-	return &layout.Layout{Frontier: []uint64{10}, AcceptedDamage: []uint64{1}}
+	return &layout.Layout{Frontier: []logpos.Offset{10}, AcceptedDamage: []uint64{1}}
 }
 
 func TestRestorationWaitsUntilDamagedCopiesAreRepaired(t *testing.T) {

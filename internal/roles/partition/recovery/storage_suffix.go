@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
@@ -111,7 +112,7 @@ func (s *suffixImport) importFromAnyStorage() error {
 }
 
 // importFromStorage returns the offset through which it has imported the outcomes of the storage replica on node.
-func (s *suffixImport) importFromStorage(node cluster.NodeID) (through uint64, hasGap bool, err error) {
+func (s *suffixImport) importFromStorage(node cluster.NodeID) (through logpos.Offset, hasGap bool, err error) {
 	for through = s.offsets.After; through < s.offsets.Through; {
 		ctx, cancel := context.WithTimeout(s.ctx, importReadTimeout)
 		response, err := partitionrpc.ReadOutcomesMethod.Call(ctx, s.log.Transport, transport.To(node), &partitionrpc.ReadOutcomesRequest{Partition: s.log.Partition, After: through})
@@ -135,7 +136,7 @@ func (s *suffixImport) importFromStorage(node cluster.NodeID) (through uint64, h
 func (s *suffixImport) importPage(page []partitionrpc.Outcomes) error {
 	// One entry must hold only the newest record of an ID.
 	newest := map[protocol.Digest]idempotency.LoggedRecord{}
-	var confirmedThrough uint64
+	var confirmedThrough logpos.Offset
 	for _, outcomes := range page {
 		records, err := outcomes.DecodeRecords(s.offsets)
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transfer"
 	"github.com/torvik/tombline/internal/roles/partition/state"
@@ -39,7 +40,7 @@ const (
 
 // getSpillUrgencyLocked decides about the oldest unbuilt range. While storage lags, a follower does not wait for
 // followerCopyDelay: the ranges that it held would make the node delay batches.
-func (w *Writer) getSpillUrgencyLocked(spillThrough uint64) spillUrgency {
+func (w *Writer) getSpillUrgencyLocked(spillThrough logpos.Offset) spillUrgency {
 	switch {
 	case len(w.log.Unbuilt) == 0:
 		return spillNotDue

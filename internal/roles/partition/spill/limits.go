@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/torvik/tombline/internal/base/diskspace"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 )
@@ -53,7 +54,7 @@ func (l *Limits) CheckSpace() error {
 }
 
 // DiscardBuiltLocked releases the ranges that storage or a spill through spillThrough holds.
-func (w *Writer) DiscardBuiltLocked(spillThrough uint64) {
+func (w *Writer) DiscardBuiltLocked(spillThrough logpos.Offset) {
 	w.log.DiscardBuilt(spillThrough)
 	w.MeasureUnbuiltLocked()
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"syscall"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
 )
@@ -41,7 +42,7 @@ func (w *Writer) CheckResendSpace(request *protocol.ResendRequest) error {
 // from the spill what storage holds: a full disk keeps the log from delivering that offset.
 func (w *Writer) ReportFullSpill(ctx context.Context, mayHaveDiverged func() bool) {
 	raftStatus, spillStatus := w.log.Group.Status(), w.Store.Status()
-	request := &protocol.FullSpillRequest{Partition: w.log.Partition, Epoch: w.log.Epoch, Through: w.unspilledThrough.Load()}
+	request := &protocol.FullSpillRequest{Partition: w.log.Partition, Epoch: w.log.Epoch, Through: logpos.Offset(w.unspilledThrough.Load())}
 	isBlocked := request.Through > 0
 	if spillStatus.Start < spillStatus.Through {
 		request.Through = max(request.Through, spillStatus.Through)
@@ -54,7 +55,7 @@ func (w *Writer) ReportFullSpill(ctx context.Context, mayHaveDiverged func() boo
 	response, err := protocol.FullSpillMethod.Call(ctx, w.log.Transport, transport.To(leader), request)
 	// The next probe repeats a call that has failed.
 	if err == nil && response.RecoveryCount == w.log.RecoveryCount && !mayHaveDiverged() {
-		w.leaderDurable.Store(response.Durable)
+		w.leaderDurable.Store(uint64(response.Durable))
 		w.log.Changed.Notify()
 	}
 }
@@ -68,7 +69,7 @@ func (w *Writer) RunRelease() {
 		}
 		if durable := w.leaderDurable.Swap(0); !w.log.MayBecomeSeed() {
 			// After an error, the next report supplies the offset again.
-			_ = w.Store.DropThrough(durable)
+			_ = w.Store.DropThrough(logpos.Offset(durable))
 		}
 		w.writeLock.Release()
 	}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/roles/partition/raftlog"
 	"github.com/torvik/tombline/internal/roles/partition/state"
@@ -89,8 +90,8 @@ func (w *Writer) advanceSpill() (hasBuilt bool, err error) {
 	}
 	defer w.writeLock.Release()
 	spillStatus := w.Store.Status()
-	var unspilledThrough uint64
-	defer func() { w.unspilledThrough.Store(unspilledThrough) }()
+	var unspilledThrough logpos.Offset
+	defer func() { w.unspilledThrough.Store(uint64(unspilledThrough)) }()
 
 	w.log.Mutex.Lock()
 	w.DiscardBuiltLocked(spillStatus.Through)

@@ -38,7 +38,7 @@ type Machine struct {
 	// Checkpoint is the state that the log starts from. No byte of an earlier entry is on disk.
 	Checkpoint State
 	// StrippedThrough is the end of the last range that has a batch without its rows.
-	StrippedThrough uint64
+	StrippedThrough logpos.Offset
 	// Boundaries lists the applied cuts after Checkpoint.
 	Boundaries []Boundary
 	// Uncut collects the batches after the last cut; it is nil while there are none.
@@ -59,7 +59,7 @@ type Boundary struct {
 
 // erasurePosition states that every record above cutOffset was filtered to stamp.
 type erasurePosition struct {
-	cutOffset uint64
+	cutOffset logpos.Offset
 	stamp     watermark.Stamp
 }
 
@@ -74,7 +74,7 @@ type Time struct {
 // Effects is what the caller of Machine.Apply has to do.
 type Effects struct {
 	// Offset is that of the entry, for the proposal that waits for it.
-	Offset uint64
+	Offset logpos.Offset
 	// Tombstones, unless nil, is an encoded tombstone.Delta to add to the set of the node.
 	Tombstones []byte
 	// MustNotify is set if a waiter may be able to proceed. No batch sets it.
@@ -134,7 +134,7 @@ func (m *Machine) applyEntry(index logpos.Index, decoded *logentry.Entry, now Ti
 }
 
 // SetPosition completes the idempotency record of the batch at offset. One from a diverged log keeps the position of its first response.
-func (m *Machine) SetPosition(idempotencyRecord *idempotency.Record, offset uint64) {
+func (m *Machine) SetPosition(idempotencyRecord *idempotency.Record, offset logpos.Offset) {
 	if idempotencyRecord.Offset == 0 {
 		idempotencyRecord.Partition, idempotencyRecord.Offset = m.Partition, offset
 	}
@@ -151,7 +151,7 @@ func (m *Machine) applyDrops(drops []logentry.DropCount) {
 		return
 	}
 	if m.Unwritten.LastDropOffsets == nil {
-		m.Unwritten.LastDropOffsets = map[idempotency.DropKey]uint64{}
+		m.Unwritten.LastDropOffsets = map[idempotency.DropKey]logpos.Offset{}
 	}
 	totals := slices.Clone(drops)
 	for index := range totals {
@@ -195,7 +195,7 @@ func (m *Machine) applyCut(index logpos.Index, decoded *logentry.Entry, now Time
 }
 
 // Restore replaces the state with the snapshot restored. The idempotency table was complete through tableThrough at open.
-func (m *Machine) Restore(restored State, tableThrough uint64) {
+func (m *Machine) Restore(restored State, tableThrough logpos.Offset) {
 	m.State, m.Checkpoint = restored, restored
 	m.Boundaries, m.Uncut, m.Unbuilt = nil, nil, nil
 	m.erasures = []erasurePosition{{cutOffset: restored.ErasedCutOffset, stamp: restored.Erased}}
@@ -209,12 +209,12 @@ func (m *Machine) Restore(restored State, tableThrough uint64) {
 }
 
 // ReleaseUnwritten releases the idempotency records and drops through offset from memory.
-func (m *Machine) ReleaseUnwritten(offset uint64) {
+func (m *Machine) ReleaseUnwritten(offset logpos.Offset) {
 	m.Unwritten.releaseThrough(offset, min(m.State.Replicated, m.State.Durable))
 }
 
 // GetOffset returns the offset of a Raft index after the last recovery.
-func (m *Machine) GetOffset(index logpos.Index) uint64 {
+func (m *Machine) GetOffset(index logpos.Index) logpos.Offset {
 	return partitionrpc.ComputeOffset(m.RecoveryCount, index)
 }
 
@@ -225,7 +225,7 @@ func (m *Machine) GetHistory() partitionrpc.History {
 
 // FindPassedStamp returns the stamp of the last erasure entry that precedes
 // every record above offset.
-func (m *Machine) FindPassedStamp(offset uint64) watermark.Stamp {
+func (m *Machine) FindPassedStamp(offset logpos.Offset) watermark.Stamp {
 	for _, erasure := range slices.Backward(m.erasures) {
 		if erasure.cutOffset <= offset {
 			return erasure.stamp

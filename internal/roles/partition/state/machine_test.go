@@ -40,7 +40,7 @@ func TestRecoveredLogIgnoresEarlierDurableOffsets(t *testing.T) {
 	seed, recoveredOffset := &Machine{Config: Config{RecoveryCount: 1}}, partitionrpc.ComputeOffset(1, 2)
 	for index, step := range []struct {
 		data            []byte
-		expectedDurable uint64
+		expectedDurable logpos.Offset
 	}{
 		{logentry.EncodeUpdate(logentry.KindUpdate, logentry.Update{Durable: 1}), 0},
 		{logentry.EncodeUpdate(logentry.KindCut, logentry.Update{}), 0},
@@ -60,24 +60,24 @@ func TestReducedEntriesGiveTheSameState(t *testing.T) {
 	const cutIndex = 3
 	log := [][]byte{encodeBatch(1), encodeBatch(2), logentry.EncodeUpdate(logentry.KindCut, logentry.Update{}), logentry.EncodeUpdate(logentry.KindUpdate, logentry.Update{Durable: cutIndex}), encodeBatch(3)}
 	leader, standby := new(Machine), new(Machine)
-	reduce := func(offset uint64, data []byte) []byte { return ReduceEntry(offset, leader.State.Durable, data) }
+	reduce := func(offset logpos.Offset, data []byte) []byte { return ReduceEntry(offset, leader.State.Durable, data) }
 	for position, data := range log {
 		if position <= cutIndex && reduce(1, log[0]) != nil {
 			t.Fatalf("the first batch is reduced after %d entries, before storage has it", position)
 		}
 		applyData(t, leader, logpos.Index(position+1), data)
 	}
-	if reduce(uint64(len(log)), log[len(log)-1]) != nil {
+	if reduce(logpos.Offset(len(log)), log[len(log)-1]) != nil {
 		t.Fatal("the batch after the cut is reduced")
 	}
 	// A recovery from the standby learns from Durable which rows its log lacks.
 	for index := logpos.Index(1); index <= cutIndex; index++ {
-		applyData(t, standby, index, reduce(uint64(index), log[index-1]))
+		applyData(t, standby, index, reduce(logpos.Offset(index), log[index-1]))
 		var unbuiltBytes int64
 		for _, unbuilt := range append(slices.Clone(standby.Unbuilt), cmp.Or(standby.Uncut, new(Range))) {
 			unbuiltBytes += unbuilt.MeasureMemory()
 		}
-		if standby.State.Durable != uint64(index) || unbuiltBytes != 0 {
+		if standby.State.Durable != logpos.Offset(index) || unbuiltBytes != 0 {
 			t.Fatalf("after entry %d the standby has Durable %d and %d bytes of rows, expected %[1]d and 0", index, standby.State.Durable, unbuiltBytes)
 		}
 	}
@@ -99,7 +99,7 @@ func BenchmarkApplyBatch(b *testing.B) {
 		}
 		if index%10_000 == 0 {
 			machine.Uncut = nil
-			machine.ReleaseUnwritten(uint64(index))
+			machine.ReleaseUnwritten(logpos.Offset(index))
 		}
 	}
 }

@@ -20,14 +20,14 @@ import (
 type modelLog struct {
 	entries [][]byte
 	// sequenceByOffset has, for each batch with rows, the sequence of the last erasure entry before it.
-	sequenceByOffset map[uint64]uint64
-	offsetByID       map[[16]byte]uint64
+	sequenceByOffset map[logpos.Offset]uint64
+	offsetByID       map[[16]byte]logpos.Offset
 }
 
 func generateLog(t *testing.T, random *rand.Rand) modelLog {
-	model := modelLog{sequenceByOffset: map[uint64]uint64{}, offsetByID: map[[16]byte]uint64{}}
+	model := modelLog{sequenceByOffset: map[logpos.Offset]uint64{}, offsetByID: map[[16]byte]logpos.Offset{}}
 	var sequence uint64
-	for offset := uint64(1); offset <= 200; offset++ {
+	for offset := logpos.Offset(1); offset <= 200; offset++ {
 		var data []byte
 		switch random.IntN(10) {
 		case 0:
@@ -40,10 +40,10 @@ func generateLog(t *testing.T, random *rand.Rand) modelLog {
 		case 2:
 			data = logentry.EncodeDrops([]logentry.DropCount{{Sequence: sequence, Count: 1}})
 		case 3:
-			data = logentry.EncodeUpdate(logentry.KindUpdate, logentry.Update{MapVersion: offset})
+			data = logentry.EncodeUpdate(logentry.KindUpdate, logentry.Update{MapVersion: uint64(offset)})
 		default:
 			var batch idempotency.Record
-			binary.BigEndian.PutUint64(batch.ID[:], offset)
+			binary.BigEndian.PutUint64(batch.ID[:], uint64(offset))
 			rows, isDeduplicated := slices.Repeat([]record.Row{{Signal: record.Logs}}, random.IntN(3)), random.IntN(4) > 0
 			if data = logentry.AppendBatchHeader(nil, &batch, isDeduplicated, nil, nil, len(rows)); len(rows) > 0 {
 				data, model.sequenceByOffset[offset] = record.AppendBatch(data, rows), sequence
@@ -70,7 +70,7 @@ func TestEachBatchIsInOneRangeWithTheStampBeforeIt(t *testing.T) {
 		machine.Unwritten.SetIndexed(true)
 		model.applyAfter(t, machine, 0)
 
-		sequenceByOffset, through := map[uint64]uint64{}, uint64(0)
+		sequenceByOffset, through := map[logpos.Offset]uint64{}, logpos.Offset(0)
 		for _, cutRange := range machine.Unbuilt {
 			if cutRange.Offsets.After != through {
 				t.Fatalf("seed %d: a range starts after offset %d, expected %d", seed, cutRange.Offsets.After, through)
@@ -106,7 +106,7 @@ func TestReplayFromACheckpointYieldsTheRangesThatTheSpillLacks(t *testing.T) {
 		model, original := generateLog(t, random), &Machine{State: State{Version: stateVersion}}
 		model.applyAfter(t, original, 0)
 		spillThrough := original.Unbuilt[random.IntN(len(original.Unbuilt))].Offsets.Through
-		checkpoint, found := original.FindCheckpoint(spillThrough, logpos.Index(spillThrough+random.Uint64N(50)))
+		checkpoint, found := original.FindCheckpoint(spillThrough, logpos.Index(spillThrough+logpos.Offset(random.Uint64N(50))))
 		if !found {
 			t.Fatalf("seed %d: no checkpoint for a spill through offset %d", seed, spillThrough)
 		}

@@ -27,14 +27,14 @@ type Range struct {
 	// Proposed, unless nil, has the rows of batches that this replica proposed.
 	Proposed *batches.ProposedRows
 	// UnlistedOffset is that of the last batch that was applied with batches.ProposedEntry.HasUnlistedTraces, or 0.
-	UnlistedOffset uint64
+	UnlistedOffset logpos.Offset
 }
 
 func newRange(current State, now time.Time) *Range {
 	return &Range{Offsets: store.Range{After: current.CutOffset}, Filtered: current.Erased, StartedAt: now}
 }
 
-func (s *Range) appendBatch(offset uint64, decoded *logentry.Entry) {
+func (s *Range) appendBatch(offset logpos.Offset, decoded *logentry.Entry) {
 	s.Batches = append(s.Batches, batches.Logged{Offset: offset, ArrivalSeconds: decoded.Record.ArrivalSeconds, Payload: decoded.Payload, DroppedLinks: decoded.DroppedLinks})
 	s.IsStored = s.IsStored || decoded.IsStored
 	s.PayloadBytes += len(decoded.Payload) + len(decoded.DroppedLinks)
@@ -59,7 +59,7 @@ func (s *Range) MeasureMemory() int64 {
 }
 
 // GetLastBatchOffset returns an offset that no applied record exceeds and that the next segment reaches.
-func (m *Machine) GetLastBatchOffset() uint64 {
+func (m *Machine) GetLastBatchOffset() logpos.Offset {
 	if m.Uncut != nil {
 		return m.Uncut.Batches[len(m.Uncut.Batches)-1].Offset
 	}
@@ -78,13 +78,13 @@ func (m *Machine) GetUnbuiltAge(now time.Time) time.Duration {
 }
 
 // DiscardBuilt removes from m.Unbuilt the ranges that storage or a spill through spillThrough holds.
-func (m *Machine) DiscardBuilt(spillThrough uint64) {
+func (m *Machine) DiscardBuilt(spillThrough logpos.Offset) {
 	covered := max(spillThrough, m.State.Durable)
 	m.Unbuilt = slices.DeleteFunc(m.Unbuilt, func(cutRange *Range) bool { return cutRange.Offsets.Through <= covered })
 }
 
 // FindCheckpoint returns the newest cut through maxIndex whose records storage or a spill through spillThrough holds (I4).
-func (m *Machine) FindCheckpoint(spillThrough uint64, maxIndex logpos.Index) (target Boundary, found bool) {
+func (m *Machine) FindCheckpoint(spillThrough logpos.Offset, maxIndex logpos.Index) (target Boundary, found bool) {
 	for index := range m.Boundaries {
 		candidate := &m.Boundaries[index]
 		if candidate.State.CutOffset > max(spillThrough, m.State.Durable) || candidate.Index > maxIndex {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 )
@@ -10,7 +11,7 @@ import (
 // it. The copied records are valid only as far as the spill or storage reaches, and those of its own log only after that.
 
 // FindReplacedOffsets returns the offsets at which such a spill replaces the entries that the recovery commits.
-func FindReplacedOffsets(partition *cluster.Partition, epoch cluster.Epoch, spillThrough, tableThrough uint64) cluster.OffsetRange {
+func FindReplacedOffsets(partition *cluster.Partition, epoch cluster.Epoch, spillThrough, tableThrough logpos.Offset) cluster.OffsetRange {
 	if partition.LogRecoverySeed != epoch || len(partition.MayBeLostAfter) == 0 {
 		return cluster.OffsetRange{}
 	}
@@ -39,7 +40,7 @@ func (m *Machine) CheckSuffixesImported() error {
 
 // FindDivergence returns the offset after which stored, the history of a storage replica, differs
 // from the log. That takes a leader which was elected by a replica with an undetected rollback.
-func (m *Machine) FindDivergence(stored partitionrpc.History) (commonOffset uint64, hasDiverged bool) {
+func (m *Machine) FindDivergence(stored partitionrpc.History) (commonOffset logpos.Offset, hasDiverged bool) {
 	terms := m.State.Terms
 	// Storage keeps what a recovery has lost from the log.
 	if partitionrpc.GetRecoveryCount(stored.Through) != m.RecoveryCount {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
@@ -18,18 +19,18 @@ const stateVersion = 1
 type State struct {
 	Version int `json:"version"`
 	// Offset is the offset of the last applied entry.
-	Offset uint64 `json:"offset"`
+	Offset logpos.Offset `json:"offset"`
 	// CutOffset is the end of the last segment range. A cut with no record since
 	// the previous one leaves it alone.
-	CutOffset uint64 `json:"cut_offset"`
+	CutOffset logpos.Offset `json:"cut_offset"`
 	// Erased is the stamp of the last erasure entry, and ErasedCutOffset the
 	// CutOffset just after it. Every later record was filtered to Erased (I2).
 	Erased          watermark.Stamp `json:"erased"`
-	ErasedCutOffset uint64          `json:"erased_cut_offset"`
+	ErasedCutOffset logpos.Offset   `json:"erased_cut_offset"`
 	// Durable is an offset that every active storage replica holds durably (I4).
-	Durable uint64 `json:"durable"`
+	Durable logpos.Offset `json:"durable"`
 	// TableOffset is the offset of the last entry with an idempotency record or a drop.
-	TableOffset uint64 `json:"table_offset"`
+	TableOffset logpos.Offset `json:"table_offset"`
 	// MapVersion is the newest cluster map that a leader has acted on.
 	MapVersion    uint64 `json:"map_version"`
 	RecoveryCount uint64 `json:"recovery_count"`
@@ -38,7 +39,7 @@ type State struct {
 	// Terms lets a storage replica tell whether its segments are of this log.
 	Terms partitionrpc.Terms `json:"terms,omitempty"`
 	// Replicated is an offset that three log replicas hold. Storage keeps the outcomes of the later entries.
-	Replicated uint64 `json:"replicated,omitempty"`
+	Replicated logpos.Offset `json:"replicated,omitempty"`
 	// ImportedTailCount counts the elements of cluster.Partition.StoredTails that the log has imported.
 	ImportedTailCount int `json:"imported_tail_count,omitempty"`
 }

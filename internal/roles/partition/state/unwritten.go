@@ -3,6 +3,7 @@ package state
 import (
 	"maps"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
 	"github.com/torvik/tombline/internal/stores/idempotency"
 )
@@ -13,13 +14,13 @@ type Unwritten struct {
 	Records []idempotency.LoggedRecord
 	Drops   []idempotency.Drop
 	// LastDropOffsets has the offset of the last drop of each total that changed after DropsListedAfter and State.Replicated.
-	LastDropOffsets  map[idempotency.DropKey]uint64
-	DropsListedAfter uint64
+	LastDropOffsets  map[idempotency.DropKey]logpos.Offset
+	DropsListedAfter logpos.Offset
 	// CopiedThrough is an offset through which the table holds every record.
-	CopiedThrough uint64
+	CopiedThrough logpos.Offset
 	// ReleasedThrough is the offset through which the records have left memory. It
 	// exceeds CopiedThrough only after the table has lost writes.
-	ReleasedThrough uint64
+	ReleasedThrough logpos.Offset
 
 	// releasedCount is the number of Records[0] among the records applied since open.
 	releasedCount int
@@ -59,9 +60,9 @@ func (u *Unwritten) addRecord(logged idempotency.LoggedRecord) {
 }
 
 // releaseThrough removes the records and drops through offset, and the LastDropOffsets through replicatedOffset.
-func (u *Unwritten) releaseThrough(offset, replicatedOffset uint64) {
+func (u *Unwritten) releaseThrough(offset, replicatedOffset logpos.Offset) {
 	u.ReleasedThrough = max(u.ReleasedThrough, offset)
-	maps.DeleteFunc(u.LastDropOffsets, func(_ idempotency.DropKey, dropOffset uint64) bool { return dropOffset <= replicatedOffset })
+	maps.DeleteFunc(u.LastDropOffsets, func(_ idempotency.DropKey, dropOffset logpos.Offset) bool { return dropOffset <= replicatedOffset })
 	for len(u.Records) > 0 && u.Records[0].LogOffset <= offset {
 		// A batch that a recovery may have lost can have a second, newer record.
 		if id := u.Records[0].ID; u.numberByID[id] == u.releasedCount {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/roles/query"
@@ -14,7 +15,7 @@ import (
 
 // ScanBatch streams to visit, exactly once, the rows of query that are from the log entry at offset of
 // partition, or fails. That entry must be flushed. visit owns the rows and is called concurrently.
-func (e *Engine) ScanBatch(ctx context.Context, view *tombstone.View, selected query.Query, partition cluster.PartitionID, offset uint64, visit func([]record.Row) error) error {
+func (e *Engine) ScanBatch(ctx context.Context, view *tombstone.View, selected query.Query, partition cluster.PartitionID, offset logpos.Offset, visit func([]record.Row) error) error {
 	task, err := plan.NewTask(plan.OperationStream, view, selected)
 	if err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
@@ -61,7 +62,7 @@ type testNode struct {
 	shardOpenCount atomic.Int64
 }
 
-func (n *testNode) OpenStorage(_ context.Context, id cluster.PartitionID, _ uint64) (*store.Snapshot, bool, error) {
+func (n *testNode) OpenStorage(_ context.Context, id cluster.PartitionID, _ logpos.Offset) (*store.Snapshot, bool, error) {
 	n.openCount.Add(1)
 	return n.storage[id].Snapshot(), !n.isLagging.Load(), nil
 }
@@ -111,7 +112,7 @@ type testCluster struct {
 	// rows is the model: every row that is stored and not erased.
 	rows []storedRow
 	// offsets holds the last offset of each partition.
-	offsets []uint64
+	offsets []logpos.Offset
 	layout  layout.Layout
 	// fileReadCount counts the calls of ReadAt on all nodes.
 	fileReadCount atomic.Int64
@@ -126,7 +127,7 @@ func runCluster(t *testing.T, partitionCount int, test func(*testCluster)) {
 }
 
 func newTestCluster(t testing.TB, partitionCount int, workloadConfig workload.Config, storeConfig store.Config) *testCluster {
-	c := &testCluster{t: t, network: simnet.New(1), nodes: map[cluster.NodeID]*testNode{}, workload: workload.New(workloadConfig), offsets: make([]uint64, partitionCount)}
+	c := &testCluster{t: t, network: simnet.New(1), nodes: map[cluster.NodeID]*testNode{}, workload: workload.New(workloadConfig), offsets: make([]logpos.Offset, partitionCount)}
 	c.generator = c.workload.NewGenerator(0)
 	secret, storageCount := security.GenerateSecret(), max(partitionCount, 2)
 	for id := coordinatorID; id < firstStorageID+cluster.NodeID(storageCount); id++ {

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/roles/links/provisional"
 	"github.com/torvik/tombline/internal/roles/query/plan"
 )
@@ -15,7 +16,7 @@ import (
 // the query had read the head can belong to a trace whose late link was committed in between (I9).
 type confirmedRows struct {
 	mutex   sync.Mutex
-	offsets map[cluster.PartitionID]uint64
+	offsets map[cluster.PartitionID]logpos.Offset
 	round   uint64
 }
 
@@ -25,9 +26,9 @@ func (c *confirmedRows) coversSources(sources []source) bool {
 	for _, opened := range sources {
 		through := c.round
 		if opened.isPartition() {
-			through = c.offsets[opened.partition]
+			through = uint64(c.offsets[opened.partition])
 		}
-		if opened.offsets.Through > max(through, opened.offsets.After) {
+		if opened.offsets.Through > logpos.Offset(max(through, uint64(opened.offsets.After))) {
 			return false
 		}
 	}
@@ -38,13 +39,13 @@ func (c *confirmedRows) addSources(sources []source) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.offsets == nil {
-		c.offsets = map[cluster.PartitionID]uint64{}
+		c.offsets = map[cluster.PartitionID]logpos.Offset{}
 	}
 	for _, opened := range sources {
 		if opened.isPartition() {
 			c.offsets[opened.partition] = max(c.offsets[opened.partition], opened.offsets.Through)
 		} else {
-			c.round = max(c.round, opened.offsets.Through)
+			c.round = max(c.round, uint64(opened.offsets.Through))
 		}
 	}
 }

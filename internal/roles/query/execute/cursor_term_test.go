@@ -4,6 +4,7 @@ import (
 	"math"
 	"testing"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/fanout"
@@ -12,7 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
-func (c *testCluster) setHistory(through uint64, terms ...partitionrpc.Term) {
+func (c *testCluster) setHistory(through logpos.Offset, terms ...partitionrpc.Term) {
 	for _, node := range c.nodes {
 		node.history.Store(&partitionrpc.History{Terms: terms, Through: through})
 	}
@@ -29,7 +30,7 @@ func TestCursorIsRefusedOnlyInAnotherHistory(t *testing.T) {
 		require.NoError(c.t, err)
 		offset := request.From.Position.Offset
 		for name, test := range map[string]struct {
-			through   uint64
+			through   logpos.Offset
 			terms     partitionrpc.Terms
 			isRefused bool
 		}{

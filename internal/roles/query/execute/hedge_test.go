@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/roles/query"
@@ -19,7 +20,7 @@ type delayedReplicas struct {
 	delay time.Duration
 }
 
-func (r delayedReplicas) OpenStorage(ctx context.Context, id cluster.PartitionID, minThrough uint64) (*store.Snapshot, bool, error) {
+func (r delayedReplicas) OpenStorage(ctx context.Context, id cluster.PartitionID, minThrough logpos.Offset) (*store.Snapshot, bool, error) {
 	time.Sleep(r.delay)
 	return r.Replicas.OpenStorage(ctx, id, minThrough)
 }

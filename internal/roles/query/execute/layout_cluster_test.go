@@ -8,6 +8,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/fanout"
@@ -18,7 +19,7 @@ import (
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
-func (n *testNode) CheckFrontier(snapshot *store.Snapshot, id cluster.PartitionID, frontier uint64) error {
+func (n *testNode) CheckFrontier(snapshot *store.Snapshot, id cluster.PartitionID, frontier logpos.Offset) error {
 	return (&storage.Host{Config: storage.Config{Layouts: &n.layouts}}).CheckFrontier(snapshot, id, frontier)
 }
 
@@ -69,7 +70,7 @@ func (c *testCluster) openWindow(shardCount int) {
 func (c *testCluster) commitRound(uninformed ...cluster.NodeID) {
 	c.layout.Attempt++
 	c.publishLayout(uninformed...)
-	window, frontier := c.editLastWindow(), make([]uint64, len(c.offsets))
+	window, frontier := c.editLastWindow(), make([]logpos.Offset, len(c.offsets))
 	for index, offset := range c.offsets {
 		frontier[index] = offset - 2
 	}
@@ -89,7 +90,7 @@ func (c *testCluster) commitRound(uninformed ...cluster.NodeID) {
 		for _, holder := range placement.Holders {
 			builder := build.NewBuilder()
 			builder.Add(rowsByShard[id.Index])
-			rounds := store.Range{After: uint64(c.layout.Committed), Through: uint64(c.layout.Attempt)}
+			rounds := store.Range{After: logpos.Offset(c.layout.Committed), Through: logpos.Offset(c.layout.Attempt)}
 			_, err := c.nodes[holder].shards.BuildRun(context.Background(), id, rounds, builder, watermark.Stamp{}, time.Now())
 			require.NoError(c.t, err)
 		}

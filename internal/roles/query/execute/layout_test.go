@@ -10,6 +10,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/loadtools/workload"
@@ -215,11 +216,11 @@ func TestSearchBySubjectStopsAtTheFirstWindows(t *testing.T) {
 				for index := range rows {
 					c.offsets[id]++
 					row := &rows[index]
-					row.Signal, row.Time, row.Position = record.Traces, c.offsets[id], record.Position{Offset: c.offsets[id], Partition: uint32(id)}
+					row.Signal, row.Time, row.Position = record.Traces, uint64(c.offsets[id]), record.Position{Offset: c.offsets[id], Partition: uint32(id)}
 					row.Attributes = encodeAttribute(workload.RiderKey, "rider-7")
 					// Some rows also name another rider, who can be their owner.
 					if index == 0 {
-						row.Attributes = slices.Concat(encodeAttribute("enduser.id", fmt.Sprint("rider-", 10+c.offsets[id]+uint64(id))), row.Attributes)
+						row.Attributes = slices.Concat(encodeAttribute("enduser.id", fmt.Sprint("rider-", 10+c.offsets[id]+logpos.Offset(id))), row.Attributes)
 					}
 					c.getView().Matcher().SetSubjects(row)
 					c.rows = append(c.rows, storedRow{*row, id})

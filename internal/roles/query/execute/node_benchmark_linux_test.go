@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/loadtools/workload"
@@ -85,7 +86,7 @@ func (n *benchmarkNode) loadPartition(b *testing.B, id cluster.PartitionID) {
 	for index := range *nodeSegmentCount {
 		for builder.Reset(); builder.RowCount() < nodeSegmentRowCount; {
 			age := nodeSegmentInterval*time.Duration(*nodeSegmentCount-index) - nodeSegmentInterval*time.Duration(builder.RowCount())/nodeSegmentRowCount
-			if generators[offsets.Through%uint64(len(generators))].Next(&request, testEpoch.Add(-age)); random.IntN(batchSampleInterval) != 0 {
+			if generators[offsets.Through%logpos.Offset(len(generators))].Next(&request, testEpoch.Add(-age)); random.IntN(batchSampleInterval) != 0 {
 				continue
 			}
 			_, err := otlp.Parse(&batch, request.Signal, request.Body)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/record"
@@ -32,7 +33,7 @@ func (c *testCluster) addSingleCopyWindows(windowCount, shardCount int, fillWind
 		}
 		c.layout.Attempt++
 		c.publishLayout()
-		rowsByShard, rounds := fillWindow(window), store.Range{After: uint64(c.layout.Committed), Through: uint64(c.layout.Attempt)}
+		rowsByShard, rounds := fillWindow(window), store.Range{After: logpos.Offset(c.layout.Committed), Through: logpos.Offset(c.layout.Attempt)}
 		for id, placement := range window.AllShards() {
 			builder := build.NewBuilder()
 			builder.Add(rowsByShard[id.Index])
@@ -51,7 +52,7 @@ func (c *testCluster) generateRiderRows(window *layout.Window, rowCount int) [][
 	rowsByShard, ordinal := make([][]record.Row, len(window.Shards[layout.RowShard])), uint32(0)
 	newRow := func(riderID string) record.Row {
 		ordinal++
-		row := record.Row{Signal: record.Traces, Attributes: encodeAttribute(workload.RiderKey, riderID), Position: record.Position{Offset: uint64(window.ID), Ordinal: ordinal}}
+		row := record.Row{Signal: record.Traces, Attributes: encodeAttribute(workload.RiderKey, riderID), Position: record.Position{Offset: logpos.Offset(window.ID), Ordinal: ordinal}}
 		row.Time = uint64(window.ID)*uint64(time.Hour) + uint64(ordinal)*uint64(time.Second)
 		binary.BigEndian.PutUint64(row.TraceID[:], row.Time)
 		c.getView().Matcher().SetSubjects(&row)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/roles/query"
 	"github.com/torvik/tombline/internal/roles/query/expression"
@@ -71,14 +72,14 @@ func (e *Engine) PlanScan(ctx context.Context, view *tombstone.View, request que
 
 // applyListing sets p.windows and the UnneededOffsets of p.task from a result of operationWindows.
 func (p *ScanPlan) applyListing(listed mergedResult, clusterMap *cluster.Map) {
-	mayMatch, unneededOffsets := map[layout.WindowID]bool{}, slices.Repeat([]uint64{math.MaxUint64}, len(p.Offsets))
+	mayMatch, unneededOffsets := map[layout.WindowID]bool{}, slices.Repeat([]logpos.Offset{math.MaxUint64}, len(p.Offsets))
 	for index := range listed.Value.groups.Counters {
 		switch key := listed.Value.groups.GetKey(index); len(key) {
 		case windowKeyBytes:
 			mayMatch[layout.WindowID(binary.BigEndian.Uint64(key))] = true
 		case partitionKeyBytes:
 			if partition := binary.BigEndian.Uint32(key); int(partition) < len(unneededOffsets) {
-				unneededOffsets[partition] = min(unneededOffsets[partition], binary.BigEndian.Uint64(key[4:]))
+				unneededOffsets[partition] = min(unneededOffsets[partition], logpos.Offset(binary.BigEndian.Uint64(key[4:])))
 			}
 		}
 	}
@@ -114,8 +115,8 @@ func encodeWindowKey(id layout.WindowID) []byte {
 }
 
 // encodePartitionKey returns the group key of a copy of partition that has no match through offset.
-func encodePartitionKey(partition cluster.PartitionID, offset uint64) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, uint32(partition)), offset)
+func encodePartitionKey(partition cluster.PartitionID, offset logpos.Offset) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, uint32(partition)), uint64(offset))
 }
 
 // listWindows runs operationWindows.
@@ -143,7 +144,7 @@ func (s *scan) listWindows() error {
 }
 
 // checkStart fails if a copy of partition that has dropped the offsets through start lacks rows that t needs.
-func checkStart(t *plan.Task, start uint64, partition fanout.Target) error {
+func checkStart(t *plan.Task, start logpos.Offset, partition fanout.Target) error {
 	if int(partition.Partition) < len(t.Stream.UnneededOffsets) && min(start, partition.Through) > max(partition.After, t.Stream.UnneededOffsets[partition.Partition]) {
 		return fanout.NewRemovedRowsError(partition.String())
 	}

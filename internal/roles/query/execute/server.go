@@ -12,6 +12,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -27,7 +28,7 @@ type Replicas interface {
 	// OpenStorage returns a snapshot of the local storage replica of partition,
 	// after waiting briefly for it to reach minThrough. current is set if the
 	// leader has confirmed the replica within the last seconds.
-	OpenStorage(ctx context.Context, partition cluster.PartitionID, minThrough uint64) (snapshot *store.Snapshot, current bool, err error)
+	OpenStorage(ctx context.Context, partition cluster.PartitionID, minThrough logpos.Offset) (snapshot *store.Snapshot, current bool, err error)
 	// OpenSpill returns a snapshot of the spill of partition if this node leads
 	// it and the spill is current, else status.NotLeader or status.Unavailable.
 	OpenSpill(ctx context.Context, partition cluster.PartitionID) (*store.Snapshot, error)
@@ -35,7 +36,7 @@ type Replicas interface {
 	GetHistory(partition cluster.PartitionID, ofSpill bool) partitionrpc.History
 	// CheckFrontier returns status.StaleLayout if a later round has taken rows after
 	// frontier from snapshot, which is a result of OpenStorage.
-	CheckFrontier(snapshot *store.Snapshot, partition cluster.PartitionID, frontier uint64) error
+	CheckFrontier(snapshot *store.Snapshot, partition cluster.PartitionID, frontier logpos.Offset) error
 	// OpenShards calls visit for each of ids that is unreadable or can hold a row of
 	// selection, under the layout with version.
 	OpenShards(ctx context.Context, ids iter.Seq[layout.ShardID], version layout.Version, selection *store.ShardSelection, visit ShardVisitor)

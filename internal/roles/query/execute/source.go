@@ -7,6 +7,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
@@ -57,7 +58,7 @@ func (s *scan) openSources(ctx context.Context, request *scanRequest) error {
 }
 
 // openPartition returns the offset above which the copy has every row, and the last offset that the scan reads.
-func (s *scan) openPartition(ctx context.Context, target fanout.Target, fromSpill bool) (start, through uint64, err error) {
+func (s *scan) openPartition(ctx context.Context, target fanout.Target, fromSpill bool) (start, through logpos.Offset, err error) {
 	if target.MinThrough <= target.After {
 		target.MinThrough = 0 // The shards have those rows.
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
@@ -78,8 +79,8 @@ type OutageFunc = fanout.OutageFunc
 
 // FlushPartitions returns, for each partition in the order of IDs, a readable
 // offset that no record acknowledged before the call exceeds. It retries until ctx ends.
-func (e *Engine) FlushPartitions(ctx context.Context) ([]uint64, error) {
-	offsets := make([]uint64, len(e.cluster.Map().Partitions))
+func (e *Engine) FlushPartitions(ctx context.Context) ([]logpos.Offset, error) {
+	offsets := make([]logpos.Offset, len(e.cluster.Map().Partitions))
 	if len(offsets) == 0 {
 		return nil, fanout.ErrNoPartitions
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/links/provisional"
@@ -82,7 +83,7 @@ type StreamOptions struct {
 	TraceClass    query.TraceClass `json:"trace_class,omitzero"`
 	// UnneededOffsets, unless nil, has for each partition the offset through which a copy may have dropped
 	// its rows. A copy that has dropped more then fails, as does a shard that has expired or is lost.
-	UnneededOffsets []uint64 `json:"unneeded_offsets,omitempty"`
+	UnneededOffsets []logpos.Offset `json:"unneeded_offsets,omitempty"`
 }
 
 // LinkPolicy states what a read does about the rows of provisional traces (I14).

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"unsafe"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment/encoding"
 	"github.com/torvik/tombline/internal/stores/segment/page"
@@ -44,7 +45,7 @@ type Builder struct {
 	LargeSymbols [page.SymbolColumnCount][]uint32
 	// offsets holds a value for each change of Position.Offset. A packed row has its index, or
 	// the offset itself if the rows come from a split.SliceReader, which leaves this empty.
-	offsets []uint64
+	offsets []logpos.Offset
 	// Pool, unless nil, supplies the chunks.
 	Pool         *Pool
 	fingerprints []uint64
@@ -170,14 +171,14 @@ func (b *Builder) Add(rows []record.Row) {
 }
 
 // addOffset returns the index in b.offsets for the next row, which has offset.
-func (b *Builder) addOffset(offset uint64) uint64 {
+func (b *Builder) addOffset(offset logpos.Offset) logpos.Offset {
 	if len(b.offsets) == 0 || b.offsets[len(b.offsets)-1] != offset {
 		b.offsets = append(b.offsets, offset)
 	}
-	return uint64(len(b.offsets) - 1)
+	return logpos.Offset(len(b.offsets) - 1)
 }
 
-func (b *Builder) getOffset(packed *page.RowValues) uint64 {
+func (b *Builder) getOffset(packed *page.RowValues) logpos.Offset {
 	if len(b.offsets) == 0 {
 		return packed.Offset
 	}
@@ -185,7 +186,7 @@ func (b *Builder) getOffset(packed *page.RowValues) uint64 {
 }
 
 // TranslateOffsets replaces the Position.Offset of each row, an index of offsets, with that element.
-func (b *Builder) TranslateOffsets(offsets []uint64) {
+func (b *Builder) TranslateOffsets(offsets []logpos.Offset) {
 	for index, provisional := range b.offsets {
 		b.offsets[index] = offsets[provisional]
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/record/recordtest"
 	"github.com/torvik/tombline/internal/stores/segment"
@@ -27,7 +28,7 @@ func TestBuildersOfOneSegmentShareDictionaryEntries(t *testing.T) {
 	for index, names := range [][]string{{"a", "b"}, {"c", "b"}, {"c", "a"}} {
 		builder := build.NewBuilder()
 		for ordinal, name := range names {
-			position := record.Position{Offset: uint64(index + 1), Ordinal: uint32(ordinal)}
+			position := record.Position{Offset: logpos.Offset(index + 1), Ordinal: uint32(ordinal)}
 			expected = append(expected, record.Row{Signal: record.Traces, Position: position, Name: []byte(name)})
 			builder.Add(expected[len(expected)-1:])
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
 	"github.com/torvik/tombline/internal/stores/segment/encoding"
@@ -240,10 +241,10 @@ func (e *Encoder) padBodiesAndRests(rowCount int) {
 }
 
 // AddValues starts a row with offset in place of r.Offset.
-func (e *Encoder) AddValues(r *RowValues, offset uint64, subjects SubjectList, owners []record.Owner) {
+func (e *Encoder) AddValues(r *RowValues, offset logpos.Offset, subjects SubjectList, owners []record.Owner) {
 	index, values := uint(e.RowCount)%MaxRowCount, &e.Values
 	values[ValueTime][index], values[valueDuration][index] = r.Time, r.Duration
-	values[valueOffset][index], values[valueOrdinal][index], values[valuePartition][index] = offset, uint64(r.Ordinal), uint64(r.Partition)
+	values[valueOffset][index], values[valueOrdinal][index], values[valuePartition][index] = uint64(offset), uint64(r.Ordinal), uint64(r.Partition)
 	values[valueKind][index], values[ValueStatus][index] = uint64(uint32(r.Kind)), uint64(uint32(r.Status))
 	values[valueSpanID][index], values[valueParentID][index] = r.SpanID, r.ParentID
 	subjectCode := e.AddSubjects(subjects.GetNamed())

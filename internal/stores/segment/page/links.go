@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment/encoding"
 )
@@ -25,7 +26,7 @@ func (e *Encoder) AddLink(link *LinkValues, owners []record.Owner) {
 	e.Owners.Values = AppendOwners(e.Owners.Values, owners)
 	e.TraceIDs = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(e.TraceIDs, link.TraceID[0]), link.TraceID[1])
 	index, values := uint(e.RowCount)%MaxRowCount, &e.Values
-	values[ValueTime][index], values[valueOffset][index] = link.Time, link.Offset
+	values[ValueTime][index], values[valueOffset][index] = link.Time, uint64(link.Offset)
 	values[valueOrdinal][index], values[valuePartition][index] = uint64(link.Ordinal), uint64(link.Partition)
 	e.RowCount++
 }
@@ -75,7 +76,7 @@ func (p *Page) decodeLinkColumn(d *codec.Decoder, column int) {
 	case storedPosition:
 		p.heads, p.deltas = encoding.ReadIntegers(d, p.heads, len(rows)), encoding.ReadIntegers(d, p.deltas, len(rows))
 		for index, partition := range p.ReadByRow(d) {
-			rows[index].Offset, rows[index].Ordinal, rows[index].Partition = p.heads[index], uint32(p.deltas[index]), uint32(partition)
+			rows[index].Offset, rows[index].Ordinal, rows[index].Partition = logpos.Offset(p.heads[index]), uint32(p.deltas[index]), uint32(partition)
 		}
 	case storedOwners:
 		isValid, end := p.decodeOwnerValues(d), uint64(0)

@@ -2,6 +2,7 @@ package page
 
 import (
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/stores/segment/encoding"
 )
 
@@ -43,7 +44,7 @@ const offsetBias = 1 << 34
 func (p *Page) decodePositions(d *codec.Decoder) {
 	rows := p.Rows
 	for index, value := range p.readByRun(d) {
-		rows[index].Offset = value
+		rows[index].Offset = logpos.Offset(value)
 	}
 	for index, value := range p.readByRun(d) {
 		rows[index].Ordinal, rows[index].Partition = uint32(value), 0
@@ -71,6 +72,6 @@ func (p *Page) setPartition(r *Row, slot uint64) (isValid bool) {
 		return false
 	}
 	r.Partition = uint32(p.heads[slot])
-	r.Offset += p.deltas[slot] - offsetBias
+	r.Offset += logpos.Offset(p.deltas[slot] - offsetBias)
 	return true
 }

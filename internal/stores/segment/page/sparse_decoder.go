@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/stores/segment/encoding"
 	"github.com/torvik/tombline/internal/stores/segment/frame"
 )
@@ -90,7 +91,7 @@ func (p *Page) assignByRun(d *codec.Decoder, selected []uint16, assign func(r *R
 }
 
 func (p *Page) decodeSparsePositions(d *codec.Decoder, selected []uint16) {
-	p.assignByRun(d, selected, func(r *Row, value uint64) { r.Offset = value })
+	p.assignByRun(d, selected, func(r *Row, value uint64) { r.Offset = logpos.Offset(value) })
 	p.assignByRun(d, selected, func(r *Row, value uint64) { r.Ordinal, r.Partition = uint32(value), 0 })
 	slots := p.readPartitionSlots(d)
 	for _, index := range selected {

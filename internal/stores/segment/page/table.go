@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment/encoding"
 )
@@ -61,7 +62,8 @@ const InlineSymbol = 1 << 31
 // LinkValues is the fixed-size fields of a link row.
 type LinkValues struct {
 	TraceID            [2]uint64
-	Time, Offset       uint64
+	Time               uint64
+	Offset             logpos.Offset
 	Ordinal, Partition uint32
 }
 

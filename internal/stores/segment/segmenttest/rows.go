@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
 	"github.com/torvik/tombline/internal/stores/segment/page"
@@ -38,7 +39,7 @@ func GenerateRegroupedRows(seed uint64, count int) []record.Row {
 	for index := range count {
 		r := &rows[index]
 		r.Position.Partition = random.Uint32N(4) * 1024 // Every second partition has the same slot in the position encoder.
-		r.Position.Offset += uint64(r.Position.Partition) * 0x9E3779B97F4A7C15
+		r.Position.Offset += logpos.Offset(uint64(r.Position.Partition) * 0x9E3779B97F4A7C15)
 		if random.IntN(8) == 0 {
 			r.Scope = []byte(otherPartyScope)
 		}
@@ -90,7 +91,7 @@ func GenerateRows(seed uint64, count int) []record.Row {
 		rider, trace := pick(count/4+1)-count/8, pick(count/3+1)
 		r := &rows[index]
 		*r = record.Row{
-			Position: record.Position{Offset: seed*10 + uint64(index%10) + 1, Ordinal: uint32(index)}, Signal: record.Signals[pick(5)%3],
+			Position: record.Position{Offset: logpos.Offset(seed*10 + uint64(index%10) + 1), Ordinal: uint32(index)}, Signal: record.Signals[pick(5)%3],
 			Time: pickNumber(1e18 + uint64(pick(1e6))*1000), Duration: pickNumber(uint64(pick(1e6))), Kind: int32(rider), Status: int32(pick(5) - 1),
 			Resource:   wire.AppendBytes(nil, 1, EncodeAttribute("service.name", fmt.Sprint("service-", pick(20)))),
 			Scope:      []byte("scope")[:pick(2)*5],

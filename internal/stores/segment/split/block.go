@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment/encoding"
 	"github.com/torvik/tombline/internal/stores/segment/page"
@@ -82,7 +83,8 @@ func (s *sliceState) loadID(stored []byte, code uint64) uint64 {
 
 // sliceRow is the integers of a row, before their columns are encoded.
 type sliceRow struct {
-	time, duration, offset           uint64
+	time, duration                   uint64
+	offset                           logpos.Offset
 	partition, ordinal, kind, status uint32
 	symbols                          [page.SymbolColumnCount]uint32
 	flags, attributeCount            uint16
@@ -207,7 +209,7 @@ func (b *blockEncoder) appendBlock(dst []byte, e *sliceEncoder) []byte {
 	for index := range e.rows[:min(len(e.rows), sliceBlockRowCount)] {
 		r := &e.rows[index]
 		columns[sliceFlags][index], columns[sliceSignal][index] = uint64(r.flags), uint64(r.signal)
-		columns[slicePartition][index], columns[sliceOffset][index], columns[sliceOrdinal][index] = uint64(r.partition), r.offset, uint64(r.ordinal)
+		columns[slicePartition][index], columns[sliceOffset][index], columns[sliceOrdinal][index] = uint64(r.partition), uint64(r.offset), uint64(r.ordinal)
 		columns[sliceTime][index], columns[sliceDuration][index] = r.time, r.duration
 		columns[sliceKind][index], columns[sliceStatus][index] = uint64(r.kind), uint64(r.status)
 		columns[sliceAttributeCount][index], columns[sliceTailCount][index] = uint64(r.attributeCount), uint64(r.tailCount)
@@ -362,7 +364,7 @@ func (r *SliceReader) addBlock(block []byte, stream *sliceStream) error {
 		packed.SpanID = s.loadID(ids[size:], spanCode)
 		size += getIDBytes(spanCode)
 		packed.ParentID, ids = s.loadID(ids[size:], parentCode), ids[size+getIDBytes(parentCode):]
-		packed.Time, packed.Duration, packed.Offset = columns[sliceTime][index], columns[sliceDuration][index], columns[sliceOffset][index]
+		packed.Time, packed.Duration, packed.Offset = columns[sliceTime][index], columns[sliceDuration][index], logpos.Offset(columns[sliceOffset][index])
 		packed.Partition, packed.Ordinal = uint32(columns[slicePartition][index]), uint32(columns[sliceOrdinal][index])
 		packed.Kind, packed.Status = int32(columns[sliceKind][index]), int32(columns[sliceStatus][index])
 		encoding.ConcatenateSpans(text, s.text, s.strings[next:end])

@@ -3,6 +3,7 @@ package split
 import (
 	"github.com/zeebo/xxh3"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/stores/segment/page"
 )
 
@@ -10,7 +11,9 @@ import (
 const resourceShareDivisor = 16
 
 // getBatchKey keeps the rows of a batch together, which share their resource and their times.
-func getBatchKey(input *Input, r *page.Row) uint64 { return r.Offset<<20 ^ uint64(input.Partition) }
+func getBatchKey(input *Input, r *page.Row) uint64 {
+	return uint64(r.Offset<<20 ^ logpos.Offset(input.Partition))
+}
 
 // pointRouter keeps the data points of a resource in one shard, where a merge joins them into series. The
 // further batches of a busy resource spread over all shards. The zero value is ready for use.

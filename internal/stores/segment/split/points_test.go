@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
 	"github.com/torvik/tombline/internal/stores/segment/segmenttest"
@@ -20,7 +21,7 @@ func TestPointsOfAResourceShareAShardUnlessItIsBusy(t *testing.T) {
 			pod = fmt.Sprint(batch / 2 % quietCount)
 		}
 		rows[index] = record.Row{
-			Signal: record.Metrics, Position: record.Position{Offset: uint64(1 + batch), Ordinal: uint32(index % batchRowCount)},
+			Signal: record.Metrics, Position: record.Position{Offset: logpos.Offset(1 + batch), Ordinal: uint32(index % batchRowCount)},
 			Resource: wire.AppendBytes(nil, 1, segmenttest.EncodeAttribute("pod", pod)), Name: []byte(pod),
 		}
 	}
