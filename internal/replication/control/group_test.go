@@ -25,11 +25,11 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
-	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/testsupport/peertest"
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/internal/testsupport/simnet"
 )
@@ -103,19 +103,14 @@ type testCluster struct {
 	t       *testing.T
 	random  *rand.Rand
 	network *simnet.Network
-	secret  security.Secret
 	nodes   map[uint64]*testNode
 	client  *Client
 }
 
-func getHostName(id uint64) string { return fmt.Sprintf("host%d", id) }
-
 func (c *testCluster) newTransport(env platform.Env, id uint64) *transport.Transport {
-	created, err := transport.New(env, transport.Config{
-		LocalID: cluster.NodeID(id), ListenAddress: getHostName(id) + ":1", Secret: c.secret,
-		Release:        version.Release{Versions: version.Range{Min: version.Baseline, Max: version.Baseline + 1}},
-		ResolveAddress: func(id cluster.NodeID) (string, bool) { return getHostName(uint64(id)) + ":1", true },
-	})
+	config := peertest.MakeConfig(id)
+	config.Release = version.Release{Versions: version.Range{Min: version.Baseline, Max: version.Baseline + 1}}
+	created, err := transport.New(env, config)
 	require.NoError(c.t, err)
 	return created
 }
@@ -123,8 +118,8 @@ func (c *testCluster) newTransport(env platform.Env, id uint64) *transport.Trans
 func runCluster(t *testing.T, seed uint64, test func(*testCluster)) {
 	cryptotest.SetGlobalRandom(t, seed)
 	synctest.Test(t, func(t *testing.T) {
-		c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 1)), network: simnet.New(seed), secret: security.GenerateSecret(), nodes: map[uint64]*testNode{}}
-		clientTransport := c.newTransport(c.network.AddHost(getHostName(100)).NewEnv(vfs.NewMem()), 100)
+		c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 1)), network: simnet.New(seed), nodes: map[uint64]*testNode{}}
+		clientTransport := c.newTransport(c.network.AddHost(peertest.GetHostName[uint64](100)).NewEnv(vfs.NewMem()), 100)
 		defer clientTransport.Close()
 		c.client = NewClient(clientTransport, func() []transport.Target {
 			return []transport.Target{transport.To(1), transport.To(2), {Address: "host3:1"}}
@@ -142,7 +137,7 @@ func runCluster(t *testing.T, seed uint64, test func(*testCluster)) {
 }
 
 func (c *testCluster) openNode(id uint64, memory *vfs.MemFS) *Group {
-	node := &testNode{memory: memory, network: c.network.AddHost(getHostName(id))}
+	node := &testNode{memory: memory, network: c.network.AddHost(peertest.GetHostName(id))}
 	env := node.network.NewEnv(wrapReadErrors(memory, &node.failsReads))
 	node.transport = c.newTransport(env, id)
 	node.host = multiraft.NewHost(env, node.transport, multiraft.Config{})
@@ -279,13 +274,13 @@ func TestClientLeavesPausedLeader(t *testing.T) {
 
 func TestClientFindsLeaderOutsideItsList(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
-		nonMember, err := transport.New(c.network.AddHost("new").NewEnv(vfs.NewMem()), transport.Config{LocalID: 101, ListenAddress: "new:1", Secret: c.secret})
+		nonMember, err := transport.New(c.network.AddHost("new").NewEnv(vfs.NewMem()), transport.Config{LocalID: 101, ListenAddress: "new:1", Secret: peertest.Secret})
 		require.NoError(t, err)
 		defer nonMember.Close()
 		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 		defer cancel()
 		for id := range c.nodes {
-			client := NewClient(nonMember, func() []transport.Target { return []transport.Target{{Address: getHostName(id) + ":1"}} }, func() int { return 1 })
+			client := NewClient(nonMember, func() []transport.Target { return []transport.Target{{Address: peertest.GetHostName(id) + ":1"}} }, func() int { return 1 })
 			if !c.nodes[id].group.Raft().Status().IsLeader {
 				_, err := Call(ctx, client, countMethod, &struct{}{})
 				require.NoError(t, err)
@@ -298,7 +293,7 @@ func TestCallWithoutQuorumIsUnavailable(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		c.addKeys("k/", 1)
 		leaderID := c.waitForLeader()
-		c.network.Partition([]string{getHostName(leaderID)}, []string{getHostName(leaderID%3 + 1)})
+		c.network.Partition([]string{peertest.GetHostName(leaderID)}, []string{peertest.GetHostName(leaderID%3 + 1)})
 		c.crashNode((leaderID+1)%3 + 1)
 		ctx, cancel := context.WithTimeout(c.t.Context(), 10*time.Second)
 		defer cancel()
@@ -400,7 +395,7 @@ func runRandomFaults(c *testCluster) {
 		id, duration := ids[c.random.IntN(len(ids))], time.Duration(c.random.Int64N(int64(8*time.Second)))
 		switch c.random.IntN(4) {
 		case 0:
-			c.network.Isolate(getHostName(id))
+			c.network.Isolate(peertest.GetHostName(id))
 			time.Sleep(duration * 4)
 			c.network.Heal()
 		case 1:

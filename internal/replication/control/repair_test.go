@@ -6,6 +6,7 @@ import (
 
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/testsupport/peertest"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -29,7 +30,7 @@ func TestResetStateIsRefilledFromAnotherController(t *testing.T) {
 			group, lost := c.resetState(id + 1)
 			require.NoError(c.t, group.RefillState(c.t.Context(), lost, []transport.Target{transport.To(1), transport.To(2), transport.To(3)}))
 			require.NoError(c.t, group.Start(nil))
-			c.addKeys(getHostName(id), 1)
+			c.addKeys(peertest.GetHostName(id), 1)
 		}
 		c.expectCount(23)
 	})

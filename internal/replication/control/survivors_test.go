@@ -11,6 +11,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/testsupport/peertest"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -47,7 +48,7 @@ func TestRecoveryKeepsACommandThatASurvivorHasNotApplied(t *testing.T) {
 			image := c.crashNode(laggingID)
 			c.addKeys("k/", missedCount)
 			require.NoError(c.t, c.proposeKey(leaderID, "last", time.Minute))
-			c.network.Isolate(getHostName(leaderID))
+			c.network.Isolate(peertest.GetHostName(leaderID))
 			c.crashNode(leaderID)
 			time.Sleep(5 * time.Second)
 			if count := c.nodes[laggingID%3+1].cachedCount.Load(); count > uint64(missedCount) {
@@ -63,7 +64,7 @@ func TestRecoveryPrefersALaterTermToALongerLog(t *testing.T) {
 	for _, recoversDeposed := range []bool{true, false} {
 		runCluster(t, 1, func(c *testCluster) {
 			deposedID := c.waitForLeader()
-			c.network.Isolate(getHostName(deposedID))
+			c.network.Isolate(peertest.GetHostName(deposedID))
 			for index := range 20 {
 				if c.proposeKey(deposedID, fmt.Sprint("uncommitted/", index), 10*time.Millisecond) == nil {
 					c.t.Fatal("an isolated leader has committed a command")
@@ -101,7 +102,7 @@ func TestRecoveryFindsAVoterThatOnlyAnotherSurvivorKnows(t *testing.T) {
 		informedImage := c.crashNode(informedID)
 		c.addKeys("k/", 2)
 		c.crashNode(leaderID)
-		c.network.Partition([]string{getHostName(informedID)}, []string{getHostName(4)})
+		c.network.Partition([]string{peertest.GetHostName(informedID)}, []string{peertest.GetHostName[uint64](4)})
 		require.NoError(c.t, c.openNode(informedID, informedImage).Start(nil))
 		require.NoError(c.t, c.recoverNode(laggingID, image))
 		c.expectCount(2)

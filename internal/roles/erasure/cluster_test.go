@@ -21,7 +21,6 @@ import (
 	"github.com/torvik/tombline/internal/base/api"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
-	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/interfaces/erasureapi"
@@ -36,6 +35,8 @@ import (
 	"github.com/torvik/tombline/internal/roles/links"
 	"github.com/torvik/tombline/internal/roles/membership"
 	"github.com/torvik/tombline/internal/stores/tombstone"
+	"github.com/torvik/tombline/internal/testsupport/membertest"
+	"github.com/torvik/tombline/internal/testsupport/peertest"
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/internal/testsupport/simnet"
 )
@@ -87,7 +88,6 @@ type testNode struct {
 type testCluster struct {
 	t       testing.TB
 	network *simnet.Network
-	secret  security.Secret
 	nodes   []*testNode
 	finder  fakeFinder
 	// markerCallCount counts the calls with pending markers that the controllers have received.
@@ -109,7 +109,7 @@ func runCluster(t *testing.T, nodeCount int, test func(*testing.T, *testCluster)
 }
 
 func startCluster(t testing.TB, nodeCount int, newDisk func() (vfs.FS, string), controllerRoles ...cluster.Role) *testCluster {
-	c := &testCluster{t: t, network: simnet.New(1), secret: security.GenerateSecret(), nodes: make([]*testNode, nodeCount), controllerRoles: controllerRoles}
+	c := &testCluster{t: t, network: simnet.New(1), nodes: make([]*testNode, nodeCount), controllerRoles: controllerRoles}
 	var starts sync.WaitGroup
 	for index := range c.nodes {
 		fs, directory := newDisk()
@@ -142,19 +142,17 @@ func (c *testCluster) startNode(index int, fs vfs.FS, directory string) *testNod
 	}
 	identity := must(membership.OpenIdentity(n.env, directory))
 	n.clock = identity.Clock()
-	description := cluster.Node{ID: identity.ID(), Name: n.name, Roles: cluster.AllRoles, PeerAddress: n.name + ":7000"}
+	roles := cluster.AllRoles
 	if index >= controllerCount {
-		description.Roles = cluster.AllRoles[1:]
+		roles = cluster.AllRoles[1:]
 	} else if c.controllerRoles != nil {
-		description.Roles = c.controllerRoles
+		roles = c.controllerRoles
 	}
 	file := settings.GetDefaults()
 	file.LinkHorizon = linkHorizon
-	n.agent = must(membership.NewAgent(n.env, identity, membership.Config{Node: description, Join: []string{"n1:7000", "n2:7000", "n3:7000"}, Secret: c.secret, Settings: file}))
-	n.transport = must(transport.New(n.env, transport.Config{
-		LocalID: identity.ID(), ListenAddress: description.PeerAddress, AdvertiseAddress: description.PeerAddress,
-		Secret: c.secret, ResolveAddress: n.agent.ResolveAddress,
-	}))
+	var err error
+	n.agent, n.transport, err = membertest.OpenAgent(n.env, identity, n.name, roles, file)
+	must(0, err)
 	raft := multiraft.NewHost(n.env, n.transport, multiraft.Config{})
 	n.closers = append(n.closers, func() { _ = identity.Close() }, func() { raft.Close() })
 	n.controlClient = control.NewClient(n.transport, n.agent.ListControllers, func() int { return len(c.nodes) })
@@ -165,7 +163,7 @@ func (c *testCluster) startNode(index int, fs vfs.FS, directory string) *testNod
 			n.group = must(control.Open(n.env, raft, n.transport, directory+"/control"))
 			n.closers = append(n.closers, func() { _ = n.group.Close() })
 			n.service = erasure.NewService(n.env, n.group, n.transport, controller.NewService(n.env, n.group, n.transport, controller.Config{
-				PartitionCount: partitionCount, ExpectedNodeCount: len(c.nodes), Secret: c.secret, LedgerHead: func() uint64 { return n.service.Ledger.Head() },
+				PartitionCount: partitionCount, ExpectedNodeCount: len(c.nodes), Secret: peertest.Secret, LedgerHead: func() uint64 { return n.service.Ledger.Head() },
 				Clock: identity.Clock(),
 			}), links.Config{View: n.agent, MaxDirectCallCount: maxDirectCallCount, MaxProvisionalCount: maxProvisionalCount,
 				Finder: &c.finder, Clock: identity.Clock(), Horizon: settings.Fixed(linkHorizon), Retention: settings.Fixed(retention + c.addedRetention)})
@@ -183,7 +181,7 @@ func (c *testCluster) startNode(index int, fs vfs.FS, directory string) *testNod
 	n.mux = api.NewMux(api.Config{Dev: true})
 	erasureapi.Register(n.mux, n.ledger, func(context.Context, *tombstone.View) []string { return nil },
 		func(*http.Request) (*reader.Response, error) { return nil, nil })
-	n.api = must(client.New(client.Config{HTTPClient: &http.Client{Transport: n}}))
+	n.api = must(membertest.NewClient(n.mux))
 	return n
 }
 
@@ -241,13 +239,6 @@ func (n *testNode) collectReport() cluster.Report {
 		}
 	}
 	return report
-}
-
-// RoundTrip serves request without a socket.
-func (n *testNode) RoundTrip(request *http.Request) (*http.Response, error) {
-	recorder := httptest.NewRecorder()
-	n.mux.ServeHTTP(recorder, request)
-	return recorder.Result(), nil
 }
 
 // send makes a request with body as it is. headers alternates names and values.

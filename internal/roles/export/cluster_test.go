@@ -23,8 +23,6 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
-	"github.com/torvik/tombline/internal/base/security"
-	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/interfaces/exportapi"
 	"github.com/torvik/tombline/internal/interfaces/reader"
 	"github.com/torvik/tombline/internal/loadtools/workload"
@@ -42,8 +40,10 @@ import (
 	"github.com/torvik/tombline/internal/roles/query"
 	"github.com/torvik/tombline/internal/roles/query/execute"
 	"github.com/torvik/tombline/internal/stores/tombstone"
+	"github.com/torvik/tombline/internal/testsupport/peertest"
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/internal/testsupport/simnet"
+	"github.com/torvik/tombline/internal/testsupport/tombstonetest"
 )
 
 func waitUntil(t testing.TB, description string, condition func() bool) {
@@ -61,9 +61,9 @@ const (
 
 // testCluster implements cluster.View for the proxy and export.Engine and discovery.OwnerResolver for the holder.
 type testCluster struct {
+	peertest.StableView
 	t           testing.TB
 	network     *simnet.Network
-	secret      security.Secret
 	tombstones  *tombstone.Set
 	provisional *provisional.Set
 	readers     *reader.Registry
@@ -97,11 +97,8 @@ type testCluster struct {
 	downloadedFingerprints []uint64
 }
 
-func (c *testCluster) LocalID() cluster.NodeID                        { return proxyID }
-func (c *testCluster) MapChanged() <-chan struct{}                    { return nil }
-func (c *testCluster) Completed() watermark.Stamp                     { return watermark.Stamp{} }
-func (c *testCluster) GuessLeader(cluster.PartitionID) cluster.NodeID { return 0 }
-func (c *testCluster) IsDown(cluster.NodeID) bool                     { return c.isHolderDown.Load() }
+func (c *testCluster) LocalID() cluster.NodeID    { return proxyID }
+func (c *testCluster) IsDown(cluster.NodeID) bool { return c.isHolderDown.Load() }
 func (c *testCluster) Map() *cluster.Map {
 	return &cluster.Map{
 		Nodes:      []cluster.Node{{ID: proxyID, Name: "proxy"}, {ID: holderID, Name: "holder", Roles: []cluster.Role{cluster.RoleQuery}, Decommissioned: c.isHolderDecommissioned.Load()}},
@@ -161,22 +158,16 @@ func (c *testCluster) ResolveOwners(context.Context, *tombstone.View, [][]record
 }
 
 func (c *testCluster) newEndpoint(env platform.Env, id cluster.NodeID) (*transport.Transport, *control.Client) {
-	endpoint, err := transport.New(env, transport.Config{
-		LocalID: id, ListenAddress: id.String() + ":1", Secret: c.secret,
-		ResolveAddress: func(id cluster.NodeID) (string, bool) { return id.String() + ":1", true },
-	})
-	require.NoError(c.t, err)
+	endpoint := peertest.OpenTransport(c.t, env, id)
 	return endpoint, control.NewClient(endpoint, func() []transport.Target { return []transport.Target{transport.To(proxyID)} }, func() int { return 1 })
 }
 
 func newTestCluster(t testing.TB, rows []record.Row) *testCluster {
-	c := &testCluster{t: t, network: simnet.New(1), secret: security.GenerateSecret(), rows: rows, downloads: map[uint64]string{}}
+	c := &testCluster{t: t, network: simnet.New(1), rows: rows, downloads: map[uint64]string{}}
 	c.network.SetLatency(0, 0)
-	env := c.network.AddHost(proxyID.String()).NewEnv(vfs.NewMem())
+	env := c.network.AddHost(peertest.GetHostName(proxyID)).NewEnv(vfs.NewMem())
 	env.Now = func() time.Time { return time.Now().Add(time.Duration(c.clockOffset.Load())) }
-	var err error
-	c.tombstones, err = tombstone.Open(env, "/tombstones", [32]byte{1})
-	require.NoError(t, err)
+	c.tombstones = tombstonetest.OpenSet(t, env, "/tombstones")
 	c.provisional = provisional.NewSet(c.tombstones, func(context.Context, cluster.NodeID) error { return nil })
 	endpoint, controllers := c.newEndpoint(env, proxyID)
 	host := multiraft.NewHost(env, endpoint, multiraft.Config{TickInterval: 10 * time.Millisecond})
@@ -210,7 +201,6 @@ func newTestCluster(t testing.TB, rows []record.Row) *testCluster {
 		require.NoError(t, group.Close())
 		host.Close()
 		require.NoError(t, endpoint.Close())
-		require.NoError(t, c.tombstones.Close())
 	})
 	return c
 }
@@ -221,7 +211,7 @@ func (c *testCluster) startHolder(fs *vfs.MemFS) {
 }
 
 func (c *testCluster) startHolderOnDisk(fs vfs.FS) {
-	c.holderHost = c.network.AddHost(holderID.String())
+	c.holderHost = c.network.AddHost(peertest.GetHostName(holderID))
 	env := c.holderHost.NewEnv(fs)
 	env.Metrics = prometheus.NewRegistry()
 	endpoint, controllers := c.newEndpoint(env, holderID)
@@ -277,13 +267,7 @@ func (c *testCluster) digestSubject(key, value string) record.SubjectDigest {
 
 // fileErasure adds one ledger entry and returns its sequence.
 func (c *testCluster) fileErasure(digests ...record.SubjectDigest) uint64 {
-	sequence := c.tombstones.View().Stamp().Sequence + 1
-	delta := tombstone.Delta{After: sequence - 1, Through: sequence}
-	for _, digest := range digests {
-		delta.Tombstones = append(delta.Tombstones, tombstone.Tombstone{Sequence: sequence, Digest: digest})
-	}
-	require.NoError(c.t, c.tombstones.Apply(delta))
-	return sequence
+	return tombstonetest.ApplyErasure(c.t, c.tombstones, digests...)
 }
 
 func (c *testCluster) extendRules(addition subject.Rules) {

@@ -17,6 +17,7 @@ import (
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/roles/membership"
+	"github.com/torvik/tombline/internal/testsupport/peertest"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -41,7 +42,7 @@ func TestClusterFormsOnlyWithEveryController(t *testing.T) {
 		leader := c.findControllerLeader()
 		for name, node := range c.nodes {
 			agent := c.getBoot(name).agent
-			storedKey, err := membership.ReadClusterKey(node.fs, dataDirectory, c.secret)
+			storedKey, err := membership.ReadClusterKey(node.fs, dataDirectory, peertest.Secret)
 			require.NoError(c.t, err)
 			if storedKey == [32]byte{} || storedKey != agent.ClusterKey() || storedKey != leader.agent.ClusterKey() {
 				c.t.Errorf("%s has another cluster key", name)

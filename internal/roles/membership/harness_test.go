@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,15 +17,15 @@ import (
 	"github.com/torvik/tombline/internal/base/api"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
-	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/interfaces/clusterapi"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/multiraft"
-	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/controller"
 	"github.com/torvik/tombline/internal/roles/membership"
+	"github.com/torvik/tombline/internal/testsupport/membertest"
+	"github.com/torvik/tombline/internal/testsupport/peertest"
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/internal/testsupport/simnet"
 )
@@ -46,7 +44,6 @@ var dataRoles = []cluster.Role{cluster.RoleCollector, cluster.RoleStorage, clust
 type testCluster struct {
 	t       *testing.T
 	network *simnet.Network
-	secret  security.Secret
 	config  controller.Config
 	start   time.Time
 	nodes   map[string]*testNode
@@ -98,8 +95,8 @@ func runCluster(t *testing.T, nodeCount int, test func(*testCluster)) {
 func runEmptyCluster(t *testing.T, test func(*testCluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := &testCluster{t: t, network: simnet.New(1), secret: security.GenerateSecret(), start: time.Now(), nodes: map[string]*testNode{}}
-		c.config = controller.Config{Settings: settings.GetDefaults(), Secret: c.secret, LedgerHead: func() uint64 { return 42 }}
+		c := &testCluster{t: t, network: simnet.New(1), start: time.Now(), nodes: map[string]*testNode{}}
+		c.config = controller.Config{Settings: settings.GetDefaults(), Secret: peertest.Secret, LedgerHead: func() uint64 { return 42 }}
 		c.config.Settings.RepairDelay, c.config.Settings.RegroupInterval = repairDelay, 0
 		c.config.ReadRevocationVersion = func(control.Reader) (uint64, error) { return c.revocationVersion.Load(), nil }
 		defer func() {
@@ -147,15 +144,7 @@ func (c *testCluster) runBoot(ctx context.Context, node *testNode) error {
 		return err
 	}
 	defer identity.Close()
-	agent, err := membership.NewAgent(env, identity, membership.Config{
-		Node: cluster.Node{Name: node.name, Roles: node.roles}, Join: []string{"n1:7000", "n2:7000", "n3:7000"}, Secret: c.secret,
-		Settings: c.config.Settings,
-	})
-	if err != nil {
-		return err
-	}
-	address := node.name + ":7000"
-	peers, err := transport.New(env, transport.Config{LocalID: identity.ID(), ListenAddress: address, AdvertiseAddress: address, Secret: c.secret, ResolveAddress: agent.ResolveAddress})
+	agent, peers, err := membertest.OpenAgent(env, identity, node.name, node.roles, c.config.Settings)
 	if err != nil {
 		return err
 	}
@@ -187,7 +176,7 @@ func (c *testCluster) runBoot(ctx context.Context, node *testNode) error {
 	}
 	mux := api.NewMux(api.Config{Dev: true})
 	clusterapi.Register(mux, controlClient)
-	if boot.api, err = client.New(client.Config{URL: "http://127.0.0.1", HTTPClient: &http.Client{Transport: handlerTransport{mux}}}); err != nil {
+	if boot.api, err = membertest.NewClient(mux); err != nil {
 		return err
 	}
 	c.running.Store(identity.ID(), true)
@@ -195,15 +184,6 @@ func (c *testCluster) runBoot(ctx context.Context, node *testNode) error {
 	defer c.running.Delete(identity.ID())
 	defer node.boot.Store(nil)
 	return agent.Run(ctx, func() cluster.Report { return c.buildReport(agent) })
-}
-
-// handlerTransport serves requests without a network.
-type handlerTransport struct{ http.Handler }
-
-func (h handlerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	recorder := httptest.NewRecorder()
-	h.ServeHTTP(recorder, request)
-	return recorder.Result(), nil
 }
 
 func (c *testCluster) buildReport(agent *membership.Agent) cluster.Report {

@@ -20,7 +20,6 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
-	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
@@ -32,9 +31,11 @@ import (
 	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
+	"github.com/torvik/tombline/internal/testsupport/peertest"
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/internal/testsupport/simdisk"
 	"github.com/torvik/tombline/internal/testsupport/simnet"
+	"github.com/torvik/tombline/internal/testsupport/tombstonetest"
 )
 
 const (
@@ -46,7 +47,7 @@ const (
 
 // testNode is one storage node. Partition P has its replicas on nodes P%3+1 and (P+1)%3+1.
 type testNode struct {
-	cluster.View
+	peertest.StableView
 	owner                                      *testCluster
 	id                                         cluster.NodeID
 	machine                                    *simnet.Host
@@ -55,11 +56,9 @@ type testNode struct {
 	isDiskLow, isDiskStalled, isStorageStalled atomic.Bool
 }
 
-func (n *testNode) LocalID() cluster.NodeID  { return n.id }
-func (n *testNode) Map() *cluster.Map        { return n.owner.Map() }
-func (*testNode) Completed() watermark.Stamp { return watermark.Stamp{} }
-func (*testNode) IsDown(cluster.NodeID) bool { return false }
-func (*testNode) AvailableBytes() uint64     { return 1 << 40 }
+func (n *testNode) LocalID() cluster.NodeID { return n.id }
+func (n *testNode) Map() *cluster.Map       { return n.owner.Map() }
+func (*testNode) AvailableBytes() uint64    { return 1 << 40 }
 
 func (n *testNode) getSpareBytes() int64 {
 	if n.isDiskLow.Load() {
@@ -98,7 +97,6 @@ type testCluster struct {
 	t          *testing.T
 	random     *rand.Rand
 	network    *simnet.Network
-	secret     security.Secret
 	tombstones *tombstone.Set
 	clock      *clusterclock.Clock
 	clusterMap cluster.Map
@@ -120,22 +118,17 @@ type testCluster struct {
 	partitions [partitionCount]testPartition
 }
 
-func getHostName(id cluster.NodeID) string { return fmt.Sprint("n", uint64(id)) }
-
 func runWithCluster(t *testing.T, seed uint64, test func(t *testing.T, c *testCluster)) {
 	t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			c := &testCluster{
-				t: t, random: rand.New(rand.NewPCG(seed, 0)), network: simnet.New(seed), secret: security.GenerateSecret(),
+				t: t, random: rand.New(rand.NewPCG(seed, 0)), network: simnet.New(seed),
 				clock: clusterclock.New(time.Hour), snapshot: new(catalog.Snapshot), workerCount: nodeCount,
 				model: model{visibleCounts: map[layout.Round]int{}},
 			}
-			env := c.network.AddHost(getHostName(driverID)).NewEnv(vfs.NewMem())
+			env := c.network.AddHost(peertest.GetHostName[cluster.NodeID](driverID)).NewEnv(vfs.NewMem())
 			env.Logger = slog.New(slog.NewTextHandler(&c.driverLog, &slog.HandlerOptions{Level: slog.LevelDebug}))
-			var err error
-			c.tombstones, err = tombstone.Open(env, "/tombstones", [32]byte{1})
-			require.NoError(t, err)
-			t.Cleanup(func() { require.NoError(t, c.tombstones.Close()) })
+			c.tombstones = tombstonetest.OpenSet(t, env, "/tombstones")
 			for id := range cluster.PartitionID(partitionCount) {
 				c.clusterMap.Partitions = append(c.clusterMap.Partitions, cluster.Partition{ID: id})
 			}
@@ -152,17 +145,13 @@ func runWithCluster(t *testing.T, seed uint64, test func(t *testing.T, c *testCl
 }
 
 func (c *testCluster) openTransport(env platform.Env, id cluster.NodeID) *transport.Transport {
-	endpoint, err := transport.New(env, transport.Config{
-		LocalID: id, ListenAddress: getHostName(id) + ":1", Secret: c.secret,
-		ResolveAddress: func(id cluster.NodeID) (string, bool) { return getHostName(id) + ":1", true },
-	})
-	require.NoError(c.t, err)
+	endpoint := peertest.OpenTransport(c.t, env, id)
 	c.t.Cleanup(func() { require.NoError(c.t, endpoint.Close()) })
 	return endpoint
 }
 
 func (c *testCluster) startNode(id cluster.NodeID, pageBytes int) {
-	n := &testNode{owner: c, id: id, machine: c.network.AddHost(getHostName(id)), replicas: map[cluster.PartitionID]*store.Store{}}
+	n := &testNode{owner: c, id: id, machine: c.network.AddHost(peertest.GetHostName(id)), replicas: map[cluster.PartitionID]*store.Store{}}
 	disk := new(simdisk.Group).NewDisk()
 	disk.SetFaults(n)
 	env := n.machine.NewEnv(disk)

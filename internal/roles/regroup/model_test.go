@@ -14,8 +14,8 @@ import (
 	"github.com/torvik/tombline/internal/records/wire"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/store"
-	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
+	"github.com/torvik/tombline/internal/testsupport/tombstonetest"
 )
 
 // modelRecord is one acknowledged record. A trace or a rider of 0 is absent.
@@ -142,8 +142,7 @@ func (c *testCluster) logRandomBatches(batchCount int) {
 }
 
 func (c *testCluster) applyTombstone(digest record.SubjectDigest) {
-	sequence := c.tombstones.View().Stamp().Sequence + 1
-	require.NoError(c.t, c.tombstones.Apply(tombstone.Delta{After: sequence - 1, Through: sequence, Tombstones: []tombstone.Tombstone{{Sequence: sequence, Digest: digest}}}))
+	tombstonetest.ApplyErasure(c.t, c.tombstones, digest)
 }
 
 func (c *testCluster) eraseRandomRider() {

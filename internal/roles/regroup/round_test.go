@@ -23,6 +23,7 @@ import (
 	"github.com/torvik/tombline/internal/roles/catalog"
 	"github.com/torvik/tombline/internal/stores/segment/split"
 	"github.com/torvik/tombline/internal/stores/tombstone"
+	"github.com/torvik/tombline/internal/testsupport/peertest"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -122,12 +123,12 @@ func TestAttemptSurvivesAFaultAtAnyStep(t *testing.T) {
 			roundDuration := time.Since(startedAt)
 			c.logRandomBatches(12)
 			c.advanceTime(time.Minute)
-			faultyNode, other := c.nodes[c.random.IntN(nodeCount)], getHostName(cluster.NodeID(1+c.random.IntN(driverID)))
+			faultyNode, other := c.nodes[c.random.IntN(nodeCount)], peertest.GetHostName(cluster.NodeID(1+c.random.IntN(driverID)))
 			faults := [...]func(){
 				faultyNode.machine.Pause,
-				func() { c.network.Isolate(getHostName(faultyNode.id)) },
-				func() { c.network.Isolate(getHostName(driverID)) },
-				func() { c.network.Block(getHostName(faultyNode.id), other) },
+				func() { c.network.Isolate(peertest.GetHostName(faultyNode.id)) },
+				func() { c.network.Isolate(peertest.GetHostName[cluster.NodeID](driverID)) },
+				func() { c.network.Block(peertest.GetHostName(faultyNode.id), other) },
 				func() { c.network.ResetConnections(other) },
 				c.eraseRandomRider,
 			}
@@ -136,7 +137,7 @@ func TestAttemptSurvivesAFaultAtAnyStep(t *testing.T) {
 			} else {
 				time.AfterFunc(roundDuration*time.Duration(seed-singleFaultSeedCount)*3/100, func() {
 					faults[seed%2]()
-					c.network.Isolate(getHostName(faultyNode.id%nodeCount + 1))
+					c.network.Isolate(peertest.GetHostName(faultyNode.id%nodeCount + 1))
 				})
 			}
 			startedAt = time.Now()
@@ -413,7 +414,7 @@ func TestRoundsAvoidACutLink(t *testing.T) {
 	for seed := range uint64(3) {
 		runWithCluster(t, seed, func(_ *testing.T, c *testCluster) {
 			c.logRandomBatches(20)
-			c.network.Partition([]string{getHostName(c.nodes[seed].id)}, []string{getHostName(c.nodes[(seed+1)%nodeCount].id)})
+			c.network.Partition([]string{peertest.GetHostName(c.nodes[seed].id)}, []string{peertest.GetHostName(c.nodes[(seed+1)%nodeCount].id)})
 			c.compact()
 			c.requireAllRegrouped()
 		})

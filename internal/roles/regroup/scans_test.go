@@ -18,6 +18,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/wire"
+	"github.com/torvik/tombline/internal/testsupport/peertest"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -143,7 +144,7 @@ func TestCutLinkCostsARoundOneTimeout(t *testing.T) {
 		runWithCluster(t, seed, func(t *testing.T, c *testCluster) {
 			c.prepareRound()
 			c.term.noteFailureTime(driverID)
-			c.network.Partition([]string{getHostName(c.nodes[seed].id)}, []string{getHostName(c.nodes[(seed+1)%nodeCount].id)})
+			c.network.Partition([]string{peertest.GetHostName(c.nodes[seed].id)}, []string{peertest.GetHostName(c.nodes[(seed+1)%nodeCount].id)})
 			startedAt := time.Now()
 			if c.requireCommit(); time.Since(startedAt) > 7*time.Second {
 				t.Fatalf("the round took %v, expected at most 7s; log:\n%s", time.Since(startedAt), &c.driverLog)
@@ -190,7 +191,7 @@ func TestRunOfALostBuilderIsBuiltAgainFromCollectedSlices(t *testing.T) {
 			for _, n := range c.nodes {
 				copyMethod.Handle(n.host.Transport, func(ctx context.Context, from cluster.NodeID, request *copyRequest) (*copyResponse, error) {
 					if request.Source == lost.id && request.Shard.Kind == layout.RowShard {
-						once.Do(func() { c.network.Isolate(getHostName(lost.id)) })
+						once.Do(func() { c.network.Isolate(peertest.GetHostName(lost.id)) })
 					}
 					return n.host.copyRun(ctx, from, request)
 				})

@@ -14,6 +14,7 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/testsupport/peertest"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -104,7 +105,7 @@ func TestRoundCommitsWhenANodeIsLostInAnyTask(t *testing.T) {
 							once.Do(func() {
 								c.applyTombstone([16]byte{0xff})
 								if !isRestart {
-									c.network.Isolate(getHostName(lost.id))
+									c.network.Isolate(peertest.GetHostName(lost.id))
 								}
 								running.attempt.cancel(fmt.Errorf("node %d restarts", lost.id))
 							})

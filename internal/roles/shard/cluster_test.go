@@ -33,13 +33,14 @@ import (
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/internal/testsupport/simdisk"
 	"github.com/torvik/tombline/internal/testsupport/simnet"
+	"github.com/torvik/tombline/internal/testsupport/tombstonetest"
 )
 
 const shardDirectory = "/shards"
 
 // testNode is one storage node with its own disk and its own knowledge of the layout.
 type testNode struct {
-	cluster.View
+	peertest.StableView
 	*Host
 	id      cluster.NodeID
 	owner   *testCluster
@@ -51,9 +52,7 @@ type testNode struct {
 	stop func()
 }
 
-func (n *testNode) LocalID() cluster.NodeID  { return n.id }
-func (*testNode) Completed() watermark.Stamp { return watermark.Stamp{} }
-func (*testNode) IsDown(cluster.NodeID) bool { return false }
+func (n *testNode) LocalID() cluster.NodeID { return n.id }
 func (*testNode) Map() *cluster.Map {
 	return &cluster.Map{Nodes: []cluster.Node{{ID: 1, Epoch: 1}, {ID: 2, Epoch: 2}, {ID: 3, Epoch: 3}}}
 }
@@ -78,11 +77,8 @@ func runWithCluster(t *testing.T, test func(t *testing.T, c *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		env := platform.NewSystemEnv()
 		env.FS = vfs.NewMem()
-		tombstones, err := tombstone.Open(env, "/tombstones", [32]byte{1})
-		require.NoError(t, err)
-		defer tombstones.Close()
 		c := &testCluster{
-			t: t, tombstones: tombstones, nodes: map[cluster.NodeID]*testNode{},
+			t: t, tombstones: tombstonetest.OpenSet(t, env, "/tombstones"), nodes: map[cluster.NodeID]*testNode{},
 			layout: new(layout.Layout), committed: map[layout.ShardID][]record.Row{},
 		}
 		network := simnet.New(1)
@@ -211,8 +207,7 @@ func (c *testCluster) commitRounds(count int) {
 func (c *testCluster) eraseRider(index int) {
 	digest, err := c.tombstones.View().Matcher().DigestSubject("user.id", fmt.Sprint("rider-", index))
 	require.NoError(c.t, err)
-	sequence := c.tombstones.View().Stamp().Sequence + 1
-	require.NoError(c.t, c.tombstones.Apply(tombstone.Delta{After: sequence - 1, Through: sequence, Tombstones: []tombstone.Tombstone{{Sequence: sequence, Digest: digest}}}))
+	tombstonetest.ApplyErasure(c.t, c.tombstones, digest)
 	c.removeErasedRows()
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
-// Secret is the cluster secret of every transport of OpenTransport.
+// Secret is the cluster secret of every result of MakeConfig.
 var Secret = security.GenerateSecret()
 
 // GetHostName returns the name of the simulated host of node id.
@@ -20,12 +20,17 @@ func GetHostName[ID ~uint64](id ID) string { return fmt.Sprint("n", uint64(id)) 
 
 func resolveAddress(id cluster.NodeID) (string, bool) { return GetHostName(id) + ":1", true }
 
-// OpenTransport returns the transport of node id, which reaches every other node by its ID.
+// MakeConfig returns the configuration of the transport of node id, which reaches every other node by its ID.
+func MakeConfig[ID ~uint64](id ID) transport.Config {
+	address, _ := resolveAddress(cluster.NodeID(id))
+	return transport.Config{LocalID: cluster.NodeID(id), ListenAddress: address, Secret: Secret, ResolveAddress: resolveAddress}
+}
+
+// OpenTransport returns the transport of MakeConfig(id).
 // env must be of the host GetHostName(id). The caller closes the transport.
 func OpenTransport[ID ~uint64](t testing.TB, env platform.Env, id ID) *transport.Transport {
 	t.Helper()
-	address, _ := resolveAddress(cluster.NodeID(id))
-	endpoint, err := transport.New(env, transport.Config{LocalID: cluster.NodeID(id), ListenAddress: address, Secret: Secret, ResolveAddress: resolveAddress})
+	endpoint, err := transport.New(env, MakeConfig(id))
 	require.NoError(t, err)
 	return endpoint
 }

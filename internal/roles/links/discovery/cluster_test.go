@@ -15,7 +15,6 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/logpos"
-	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/link"
@@ -28,8 +27,10 @@ import (
 	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
+	"github.com/torvik/tombline/internal/testsupport/peertest"
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/internal/testsupport/simnet"
+	"github.com/torvik/tombline/internal/testsupport/tombstonetest"
 )
 
 const (
@@ -49,7 +50,7 @@ type copyID struct {
 
 // testCluster has real stores and a real transport. The test is its ledger, its logs and its rounds.
 type testCluster struct {
-	cluster.View
+	peertest.StableView
 	t          testing.TB
 	clusterMap cluster.Map
 	layouts    layout.Publisher
@@ -74,7 +75,6 @@ type testCluster struct {
 
 func (c *testCluster) Map() *cluster.Map                            { return new(c.clusterMap) }
 func (*testCluster) LocalID() cluster.NodeID                        { return leaderID }
-func (*testCluster) IsDown(cluster.NodeID) bool                     { return false }
 func (*testCluster) GuessLeader(cluster.PartitionID) cluster.NodeID { return leaderID }
 
 type testNode struct {
@@ -129,18 +129,14 @@ func (n testNode) ScanDerivedLinks(_ []record.TraceDigest, visit func([]record.R
 
 func startCluster(t testing.TB) *testCluster {
 	c := &testCluster{t: t, copies: map[copyID]*store.Store{}, endpoints: map[cluster.NodeID]*transport.Transport{}}
-	network, secret := simnet.New(1), security.GenerateSecret()
-	getAddress := func(id cluster.NodeID) (string, bool) { return fmt.Sprintf("n%d:1", uint64(id)), true }
+	network := simnet.New(1)
 	for id := leaderID; id <= 3; id++ {
-		env := network.AddHost(fmt.Sprint("n", uint64(id))).NewEnv(vfs.NewMem())
+		env := network.AddHost(peertest.GetHostName(id)).NewEnv(vfs.NewMem())
 		if id == leaderID {
-			var err error
-			c.tombstones, err = tombstone.Open(env, "/tombstones", [32]byte{1})
-			require.NoError(t, err)
+			c.tombstones = tombstonetest.OpenSet(t, env, "/tombstones")
 			// The stores have a set of their own, so that nothing is scrubbed.
-			empty, err := tombstone.Open(env, "/empty", [32]byte{1})
-			require.NoError(t, err)
-			c.stores = store.NewManager(env, empty, store.Config{})
+			c.stores = store.NewManager(env, tombstonetest.OpenSet(t, env, "/empty"), store.Config{})
+			var err error
 			c.emptySpill, err = c.stores.Open("/empty-spill", store.Options{})
 			require.NoError(t, err)
 			t.Cleanup(func() {
@@ -148,12 +144,10 @@ func startCluster(t testing.TB) *testCluster {
 				for _, opened := range c.copies {
 					require.NoError(t, opened.Close())
 				}
-				require.NoError(t, errors.Join(c.stores.Close(), c.tombstones.Close(), empty.Close()))
+				require.NoError(t, c.stores.Close())
 			})
 		}
-		address, _ := getAddress(id)
-		endpoint, err := transport.New(env, transport.Config{LocalID: id, ListenAddress: address, Secret: secret, ResolveAddress: getAddress})
-		require.NoError(t, err)
+		endpoint := peertest.OpenTransport(t, env, id)
 		t.Cleanup(func() { require.NoError(t, endpoint.Close()) })
 		c.endpoints[id] = endpoint
 		Serve(endpoint, routing.NewRouter(c), c.tombstones, &c.layouts, testNode{c, id})
@@ -226,10 +220,7 @@ func (c *testCluster) commitWindowThrough(frontier []logpos.Offset, rows []recor
 func (c *testCluster) getHead() uint64 { return c.tombstones.View().Stamp().Sequence }
 
 func (c *testCluster) eraseRider(rider int) uint64 {
-	sequence := c.getHead() + 1
-	erased := []tombstone.Tombstone{{Sequence: sequence, Digest: makeRider(rider).Digest}}
-	require.NoError(c.t, c.tombstones.Apply(tombstone.Delta{After: sequence - 1, Through: sequence, Tombstones: erased}))
-	return sequence
+	return tombstonetest.ApplyErasure(c.t, c.tombstones, makeRider(rider).Digest)
 }
 
 // runPass returns the link tombstones that a pass through the sequence through commits.

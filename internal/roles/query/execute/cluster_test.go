@@ -16,14 +16,12 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/logpos"
-	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/routing"
-	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/links/provisional"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/roles/query"
@@ -31,12 +29,15 @@ import (
 	"github.com/torvik/tombline/internal/stores/segment/build"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
+	"github.com/torvik/tombline/internal/testsupport/peertest"
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/internal/testsupport/simnet"
+	"github.com/torvik/tombline/internal/testsupport/tombstonetest"
 )
 
 // testNode implements Replicas and cluster.View.
 type testNode struct {
+	peertest.StableView
 	id          cluster.NodeID
 	cluster     *testCluster
 	host        *simnet.Host
@@ -80,10 +81,7 @@ func (n *testNode) GetHistory(cluster.PartitionID, bool) partitionrpc.History {
 
 func (n *testNode) LocalID() cluster.NodeID                        { return n.id }
 func (n *testNode) Map() *cluster.Map                              { return &n.cluster.clusterMap }
-func (n *testNode) MapChanged() <-chan struct{}                    { return nil }
-func (n *testNode) Completed() watermark.Stamp                     { return watermark.Stamp{} }
 func (n *testNode) GuessLeader(cluster.PartitionID) cluster.NodeID { return leaderID }
-func (n *testNode) IsDown(cluster.NodeID) bool                     { return false }
 
 // Node 1 coordinates, node 2 leads every partition, and the others store.
 // Partition P is on the storage nodes with the indexes P and P+1.
@@ -129,9 +127,9 @@ func runCluster(t *testing.T, partitionCount int, test func(*testCluster)) {
 func newTestCluster(t testing.TB, partitionCount int, workloadConfig workload.Config, storeConfig store.Config) *testCluster {
 	c := &testCluster{t: t, network: simnet.New(1), nodes: map[cluster.NodeID]*testNode{}, workload: workload.New(workloadConfig), offsets: make([]logpos.Offset, partitionCount)}
 	c.generator = c.workload.NewGenerator(0)
-	secret, storageCount := security.GenerateSecret(), max(partitionCount, 2)
+	storageCount := max(partitionCount, 2)
 	for id := coordinatorID; id < firstStorageID+cluster.NodeID(storageCount); id++ {
-		c.addNode(id, secret, storeConfig)
+		c.addNode(id, storeConfig)
 	}
 	c.engine = c.nodes[coordinatorID].engine
 	for index := range partitionCount {
@@ -148,10 +146,8 @@ func newTestCluster(t testing.TB, partitionCount int, workloadConfig workload.Co
 	return c
 }
 
-func getHostName(id cluster.NodeID) string { return fmt.Sprintf("n%d", uint64(id)) }
-
-func (c *testCluster) addNode(id cluster.NodeID, secret security.Secret, storeConfig store.Config) {
-	n := &testNode{id: id, cluster: c, host: c.network.AddHost(getHostName(id)), storage: map[cluster.PartitionID]*store.Store{}, spills: map[cluster.PartitionID]*store.Store{}}
+func (c *testCluster) addNode(id cluster.NodeID, storeConfig store.Config) {
+	n := &testNode{id: id, cluster: c, host: c.network.AddHost(peertest.GetHostName(id)), storage: map[cluster.PartitionID]*store.Store{}, spills: map[cluster.PartitionID]*store.Store{}}
 	env := n.host.NewEnv(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileReadAt {
 			if c.fileReadCount.Add(1); n.isSlow.Load() {
@@ -160,15 +156,10 @@ func (c *testCluster) addNode(id cluster.NodeID, secret security.Secret, storeCo
 		}
 		return nil
 	})))
-	var err error
-	n.tombstones, err = tombstone.Open(env, "/tombstones", [32]byte{1})
-	require.NoError(c.t, err)
+	n.tombstones = tombstonetest.OpenSet(c.t, env, "/tombstones")
 	n.stores = store.NewManager(env, n.tombstones, storeConfig)
-	endpoint, err := transport.New(env, transport.Config{
-		LocalID: id, ListenAddress: getHostName(id) + ":1", Secret: secret,
-		ResolveAddress: func(id cluster.NodeID) (string, bool) { return getHostName(id) + ":1", true },
-	})
-	require.NoError(c.t, err)
+	endpoint := peertest.OpenTransport(c.t, env, id)
+	var err error
 	n.shards, err = shard.Start(env, shard.Config{
 		Directory: "/shards", View: n, Layouts: &n.layouts, Transport: endpoint, Stores: n.stores, Tombstones: n.tombstones,
 		IsDiskLow: func() bool { return false }, ReportSoon: func() {},
@@ -180,7 +171,6 @@ func (c *testCluster) addNode(id cluster.NodeID, secret security.Secret, storeCo
 		require.NoError(c.t, endpoint.Close())
 		require.NoError(c.t, n.shards.Close())
 		require.NoError(c.t, n.stores.Close())
-		require.NoError(c.t, n.tombstones.Close())
 	})
 	n.provisional = provisional.NewSet(n.tombstones, n.refreshEntries)
 	n.server, n.engine = NewServer(env, endpoint, n.tombstones, n.provisional, n, nil), NewEngine(env, endpoint, n, &n.layouts, routing.NewRouter(n), n.provisional)
@@ -188,7 +178,7 @@ func (c *testCluster) addNode(id cluster.NodeID, secret security.Secret, storeCo
 		return &partitionrpc.FlushResponse{Offset: n.spills[request.Partition].Status().Through}, nil
 	})
 	c.nodes[id] = n
-	c.clusterMap.Nodes = append(c.clusterMap.Nodes, cluster.Node{ID: id, Name: getHostName(id)})
+	c.clusterMap.Nodes = append(c.clusterMap.Nodes, cluster.Node{ID: id, Name: peertest.GetHostName(id)})
 }
 
 func (c *testCluster) openStore(node cluster.NodeID, id cluster.PartitionID) *store.Store {
@@ -285,9 +275,7 @@ func (c *testCluster) erase(riderID string, nodes ...cluster.NodeID) {
 	digest, err := c.getView().Matcher().DigestSubject(workload.RiderKey, riderID)
 	require.NoError(c.t, err)
 	for _, node := range nodes {
-		set := c.nodes[node].tombstones
-		sequence := set.View().Stamp().Sequence + 1
-		require.NoError(c.t, set.Apply(tombstone.Delta{After: sequence - 1, Through: sequence, Tombstones: []tombstone.Tombstone{{Sequence: sequence, Digest: digest}}}))
+		tombstonetest.ApplyErasure(c.t, c.nodes[node].tombstones, digest)
 	}
 	c.rows = slices.DeleteFunc(c.rows, func(row storedRow) bool { return slices.Contains(row.Subjects, digest) })
 }
