@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
@@ -41,7 +42,15 @@ func (e *entry) getRuleChangeLocked(view *tombstone.View) ruleChange {
 		return e.change
 	}
 	added := view.MatcherAfter(e.stamp.Rules)
-	change := ruleChange{match.NewRuleChange(e.file, added.AppendSubjects), added, rules}
+	change := ruleChange{added: added, rules: rules}
+	if tombstones := e.chain.set.manager.tombstones; added == view.Matcher() {
+		// The whole matcher also finds what is indexed already.
+		change.RuleChange = match.NewRematch(e.file, added.AppendSubjects, func(subjects []record.SubjectDigest) (bool, error) {
+			return hasErasedSubject(tombstones.View(), subjects)
+		})
+	} else {
+		change.RuleChange = match.NewRuleChange(e.file, added.AppendSubjects)
+	}
 	if rules > e.change.rules {
 		e.change = change
 	}
@@ -137,15 +146,34 @@ func (b *backfiller) examineEntry(ctx context.Context, e *entry) (change ruleCha
 	if b.set.isDiskLow != nil && b.set.isDiskLow() {
 		maxGrowthBytes = 0
 	}
-	var scheduler yielder
-	pace := func() error {
-		scheduler.yieldIfDue()
-		return ctx.Err()
+	paces := b.newPaces(ctx)
+	canPatch, err = hashindex.HasCompleteTokenIndex(e.file, paces[0])
+	if canPatch && err == nil && change.IsRematch() {
+		var tokenEntries []uint64
+		if tokenEntries, canPatch, err = hashindex.ListTokenEntries(e.file, paces[0]); err == nil {
+			change.SetTokenEntries(e.file, tokenEntries)
+		}
 	}
-	if canPatch, err = hashindex.HasCompleteTokenIndex(e.file, pace); canPatch && err == nil {
-		canPatch, err = scrub.CanPatch(e.file, change.RuleChange, maxGrowthBytes, pace)
+	if canPatch && err == nil {
+		canPatch, err = scrub.CanPatch(e.file, change.RuleChange, maxGrowthBytes, paces...)
 	}
 	return change, canPatch, b.set.checkReadError(e, err)
+}
+
+// newPaces returns the function that each goroutine of an examination, on half of the cores, calls after a page.
+// All but the first pause while commits are slow: erasures wait for the backfill, so it never stops.
+func (b *backfiller) newPaces(ctx context.Context) []func() error {
+	paces := make([]func() error, max(platform.GetCoreCount()/2, 1))
+	for index := range paces {
+		var scheduler yielder
+		paces[index] = func() error {
+			if scheduler.yieldIfDue() && index > 0 {
+				b.set.manager.YieldToCommits(yieldInterval)
+			}
+			return ctx.Err()
+		}
+	}
+	return paces
 }
 
 // patchEntries applies changes to the pinned entries in place: it removes the rows

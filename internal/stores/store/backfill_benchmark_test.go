@@ -72,3 +72,15 @@ func BenchmarkBackfill(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkMatcherUpgrade measures the scan after an upgrade of the matcher that changes no row. Run it with -benchtime 1x.
+func BenchmarkMatcherUpgrade(b *testing.B) {
+	s := loadAliasStore(b, 0)
+	storedBytes, startCPUTime := float64(s.Status().StoredBytes), getCPUTime(b)
+	b.ResetTimer()
+	s.ledger.upgradeMatcher()
+	waitForStatus(b, s.Store, func(current Status) bool { return current.Scrubbed == s.ledger.set.View().Stamp() })
+	b.ReportMetric(float64(getCPUTime(b)-startCPUTime)/float64(s.rowCount), "cpu-ns/row")
+	b.ReportMetric(storedBytes/1e6, "stored-MB")
+	b.ReportMetric(100*(float64(s.Status().StoredBytes)/storedBytes-1), "growth-%")
+}

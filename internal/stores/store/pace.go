@@ -81,15 +81,16 @@ type yielder struct {
 	nextYieldTime time.Time
 }
 
-func (y *yielder) yieldIfDue() {
+func (y *yielder) yieldIfDue() (hasYielded bool) {
 	if !time.Now().After(y.nextYieldTime) {
-		return
+		return false
 	}
 	if runtime.Gosched(); y.manager != nil && (y.manager.IsIngesting() || y.manager.findRoundWork() != nil) {
 		y.manager.mergeThrottle.ChargeWork(yieldInterval, max(float64(platform.GetCoreCount())/mergeCoreDivisor, minMergeCoreCount))
 		y.manager.YieldToCommits(yieldInterval)
 	}
 	y.nextYieldTime = time.Now().Add(yieldInterval)
+	return true
 }
 
 // pacer spreads the build or the transfer of a fresh segment over time. On one core,

@@ -21,6 +21,8 @@ type RuleChange struct {
 	pages       encoding.ResultSet
 	// blocks is by signal, which decides how a dictionary entry is parsed.
 	blocks [len(record.Signals)][page.SymbolColumnCount]encoding.ResultSet
+	// rematch is nil, except after NewRematch.
+	rematch *rematch
 }
 
 // NewRuleChange returns the change whose subjects appendAdded finds. The subjects
@@ -50,6 +52,7 @@ type addedSubjects struct {
 
 	part  record.Row
 	arena []byte
+	rematchBuffers
 }
 
 func (a *addedSubjects) Get(rowIndex uint16) []record.SubjectDigest {
@@ -76,12 +79,17 @@ func (a *addedSubjects) hasAffectedSymbol(change *RuleChange, signal record.Sign
 
 // Find sets a for the loaded page p of f. change may be nil. It requires the read lock.
 func (a *addedSubjects) Find(change *RuleChange, f *segment.File, p *page.Page) error {
-	if a.Rows = a.Rows[:0]; len(p.Rows) == 0 || !change.CanAffect(p.Number) {
+	if a.Rows, a.isChanged = a.Rows[:0], a.isChanged[:0]; len(p.Rows) == 0 || !change.CanAffect(p.Number) {
 		return nil
 	}
 	if p.Signal == record.Links {
 		change.pages.Set(p.Number, false)
 		return nil
+	}
+	if canCompare, err := change.canCompareRows(f); err != nil {
+		return err
+	} else if canCompare {
+		return a.findChangedRows(change, f, p)
 	}
 	columns, err := a.findAffectedColumns(change, f, p)
 	if err != nil {
@@ -105,7 +113,10 @@ func (a *addedSubjects) Find(change *RuleChange, f *segment.File, p *page.Page) 
 		a.Digests = change.appendAdded(a.Digests, &a.part)
 		a.Rows = append(a.Rows, encoding.Span{Start: uint32(start), End: uint32(len(a.Digests))})
 	}
-	if change.pages.Set(p.Number, len(a.Digests) > 0); len(a.Digests) == 0 {
+	if change.rematch == nil { // A page without subjects can have obsolete fingerprints.
+		change.pages.Set(p.Number, len(a.Digests) > 0)
+	}
+	if len(a.Digests) == 0 {
 		a.Rows = a.Rows[:0]
 	}
 	return nil

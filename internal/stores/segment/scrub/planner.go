@@ -92,7 +92,7 @@ func (n *patchPlanner) scrubPage(number uint32, erased *match.FilePredicate) err
 		return err
 	}
 	storedSubjects := encoding.SortDistinct(page.AppendOwnerFingerprints(slices.Clip(p.Subjects), p.Owners[:p.StoredOwnerCount]))
-	if !n.addSubjects(retained) && isIntact {
+	if !n.updateSubjects(retained) && isIntact {
 		return nil
 	}
 	e.Reset(p.Signal)

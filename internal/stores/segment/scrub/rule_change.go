@@ -1,6 +1,10 @@
 package scrub
 
 import (
+	"cmp"
+	"sync/atomic"
+
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/segment/encoding"
 	"github.com/torvik/tombline/internal/stores/segment/index/hashindex"
@@ -8,57 +12,93 @@ import (
 	"github.com/torvik/tombline/internal/stores/segment/page"
 )
 
-// CanPatch examines the pages of f, and reports whether a Scrub can index the subjects
-// of change while f grows by at most about maxGrowthBytes. It calls pace, without a
-// lock, after each page; an error from pace ends it.
-func CanPatch(f *segment.File, change *match.RuleChange, maxGrowthBytes int64, pace func() error) (bool, error) {
-	// A page or an index block that gains a fingerprint moves to the end of the file.
-	const indexBlockBytes = hashindex.IndexBlockEntryCount * (page.FingerprintBytes + 1)
-	planner := acquirePlanner(f)
-	defer planner.release()
-	p, added, header := &planner.page, &planner.evaluator.Added, f.Header()
-	var fingerprints []uint64
-	for number := range header.Pages.Count {
-		if !change.CanAffect(number) {
-			continue
+// examinedPageCount adjacent pages are the unit of work of CanPatch.
+const examinedPageCount = 64
+
+// CanPatch examines the pages of f, and reports whether a Scrub can index the subjects of change while f grows by at most about
+// maxGrowthBytes. It runs a goroutine for each of paces, which calls that without a lock after each page; an error from it ends CanPatch.
+func CanPatch(f *segment.File, change *match.RuleChange, maxGrowthBytes int64, paces ...func() error) (bool, error) {
+	e, pageCount := examination{file: f, change: change}, f.Header().Pages.Count
+	e.remainingBytes.Store(maxGrowthBytes)
+	errs := make([]error, min(len(paces), 1+int(pageCount/examinedPageCount)))
+	platform.RunConcurrently(len(errs), len(errs), func(index int) {
+		if errs[index] = e.examinePages(pageCount, paces[index]); errs[index] != nil {
+			e.remainingBytes.Store(-1)
 		}
-		if err := f.WithSharedLock(func() error {
-			if err := f.LoadPage(p, number, page.EveryColumn); err != nil {
-				return err
-			}
-			return added.Find(change, f, p)
-		}); err != nil {
-			return false, err
-		}
-		if len(added.Rows) > 0 {
-			fingerprints = page.AppendFingerprints(fingerprints[:0], added.Digests)
-			maxGrowthBytes -= int64(p.Entry.Length) + indexBlockBytes*int64(len(encoding.SortDistinct(fingerprints)))
-			if maxGrowthBytes < 0 || header.SubjectIndex.Count == 0 {
-				return false, nil
-			}
-		}
-		if err := pace(); err != nil {
-			return false, err
-		}
-	}
-	return true, nil
+	})
+	return e.remainingBytes.Load() >= 0, cmp.Or(errs...)
 }
 
-// addSubjects extends the mentions of the rows of the page with the indexes retained by those
-// that the last segmenttest.FilterRows has found, and reports whether a row lacked one.
-func (n *patchPlanner) addSubjects(retained []uint16) (hasChanged bool) {
-	p := &n.page
+// examination is the state that the goroutines of CanPatch share.
+type examination struct {
+	file     *segment.File
+	change   *match.RuleChange
+	nextPage atomic.Uint32
+	// remainingBytes is the growth that is left. A negative value ends the examination.
+	remainingBytes atomic.Int64
+}
+
+func (e *examination) examinePages(pageCount uint32, pace func() error) error {
+	planner := acquirePlanner(e.file)
+	defer planner.release()
+	var window segment.EntryWindow
+	for first := e.nextPage.Add(examinedPageCount) - examinedPageCount; first < pageCount; first = e.nextPage.Add(examinedPageCount) - examinedPageCount {
+		for number := first; number < min(first+examinedPageCount, pageCount); number++ {
+			if e.remainingBytes.Load() < 0 {
+				return nil
+			} else if !e.change.CanAffect(number) {
+				continue
+			}
+			if err := cmp.Or(e.file.WithSharedLock(func() error { return e.examinePage(planner, &window, number) }), pace()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (e *examination) examinePage(planner *patchPlanner, window *segment.EntryWindow, number uint32) error {
+	// A page or an index block that gains a fingerprint moves to the end of the file.
+	const indexBlockBytes = hashindex.IndexBlockEntryCount * (page.FingerprintBytes + 1)
+	p, added := &planner.page, &planner.evaluator.Added
+	if err := e.file.LoadNearbyPage(p, window, number, page.EveryColumn); err != nil {
+		return err
+	}
+	if err := added.Find(e.change, e.file, p); err != nil || len(added.Rows) == 0 {
+		return err
+	}
+	if err := e.file.DecodePage(p, page.ColumnSubjects); err != nil {
+		return err
+	}
+	missing := encoding.SubtractSorted(encoding.SortDistinct(page.AppendFingerprints(nil, added.Digests)), encoding.SortDistinct(p.Subjects))
+	if e.remainingBytes.Add(-int64(p.Entry.Length) - indexBlockBytes*int64(len(missing))); e.file.Header().SubjectIndex.Count == 0 {
+		e.remainingBytes.Store(-1)
+	}
+	return nil
+}
+
+// updateSubjects extends the mentions of the rows of the page with the indexes retained by those that the
+// last match.FilterRows has found, removes their obsolete fingerprints, and reports whether a row has changed.
+func (n *patchPlanner) updateSubjects(retained []uint16) (hasChanged bool) {
+	p, added := &n.page, &n.evaluator.Added
 	for _, index := range retained {
-		digests, r := n.evaluator.Added.Get(index), &p.Rows[index]
-		if len(digests) == 0 {
+		digests, r := added.Get(index), &p.Rows[index]
+		kept := p.GetSubjectList(r)
+		if added.IsComplete(index) {
+			kept = kept.Retain(digests)
+		} else if len(digests) == 0 {
 			continue
 		}
-		missing := encoding.SubtractSorted(encoding.SortDistinct(page.AppendFingerprints(nil, digests)), encoding.SortDistinct(p.GetSubjects(r)))
-		if len(missing) == 0 {
+		missing := encoding.SubtractSorted(encoding.SortDistinct(page.AppendFingerprints(nil, digests)), encoding.SortDistinct(kept.Fingerprints))
+		if len(missing) == 0 && len(kept.Fingerprints) == r.Subjects.Length() {
 			continue
+		}
+		if kept.NamedCount < r.NamedCount {
+			r.NamedCount = kept.NamedCount
+			p.Entry.Flags |= page.FlagUnclustered
 		}
 		start := len(p.Subjects)
-		p.Subjects = append(append(p.Subjects, p.GetSubjects(r)...), missing...)
+		p.Subjects = append(append(p.Subjects, kept.Fingerprints...), missing...)
 		r.Subjects, hasChanged = encoding.Span{Start: uint32(start), End: uint32(len(p.Subjects))}, true
 	}
 	return hasChanged

@@ -82,3 +82,39 @@ func listTokenUses(f *segment.File, reader *segment.BlockReader, pace func() err
 	slices.SortFunc(uses, func(first, second tokenUse) int { return cmp.Compare(first.blockEntry, second.blockEntry) })
 	return uses, nil
 }
+
+// AppendTokenEntries appends the entries of a block of the subject index that lead to dictionary blocks. It requires the read lock.
+func AppendTokenEntries(dst []uint64, f *segment.File, block uint32) ([]uint64, error) {
+	reader := acquireIndexReader()
+	defer reader.release()
+	payload, _, err := f.ReadBlock(&reader.BlockReader, f.Header().SubjectIndex, frame.KindSubjectIndex, block)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := reader.index.DecodeBlock(payload)
+	for _, entry := range entries {
+		if entry%page.MaxCount >= page.FirstBlockNumber {
+			dst = append(dst, entry)
+		}
+	}
+	return dst, err
+}
+
+// ListTokenEntries is AppendTokenEntries for all blocks. isCurrent is false if an entry is for a token that f.FindTokens
+// no longer finds in its dictionary block, which no scrub would remove. pace is as for HasCompleteTokenIndex.
+func ListTokenEntries(f *segment.File, pace func() error) (tokenEntries []uint64, isCurrent bool, err error) {
+	reader := segment.AcquireBlockReader()
+	defer segment.ReleaseBlockReader(reader)
+	// A scrub removes a token from its block and from the index together, so the later read has no further one.
+	uses, err := listTokenUses(f, reader, pace)
+	for block := uint32(0); err == nil && block < f.Header().SubjectIndex.Count; block++ {
+		err = cmp.Or(pace(), f.WithSharedLock(func() (err error) {
+			tokenEntries, err = AppendTokenEntries(tokenEntries, f, block)
+			return err
+		}))
+	}
+	return tokenEntries, !slices.ContainsFunc(tokenEntries, func(entry uint64) bool {
+		_, isUsed := slices.BinarySearchFunc(uses, entry, func(use tokenUse, entry uint64) int { return cmp.Compare(use.blockEntry, entry) })
+		return !isUsed
+	}), err
+}
