@@ -16,7 +16,6 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/interfaces/token"
-	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/audit"
@@ -115,7 +114,7 @@ func (s *Service) handleExport(ctx context.Context, _ cluster.NodeID, request *e
 		if _, err := s.auditCommand.Propose(ctx, new(makeEvent(audit.ActionExportLedger, request.Caller, description))); err != nil {
 			return status.Errorf(status.Unavailable, "record the export in the audit log: %v", err)
 		}
-		w, err := newWriter(output, header{WrappedKey: s.config.Secret.WrapKey(clusterKey), LedgerBackup: description, LedgerMatcherVersion: subject.MatcherVersion}, clusterKey)
+		w, err := newWriter(output, header{WrappedKey: s.config.Secret.WrapKey(clusterKey), LedgerBackup: description, LedgerMatcherVersion: s.erasures.Sequencer.GetMatcherVersion()}, clusterKey)
 		if err != nil {
 			return err
 		}

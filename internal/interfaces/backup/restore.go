@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -16,6 +17,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/audit"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 )
 
 // stallTimeout is how long a restore must have made no progress before that of another backup replaces it.
@@ -95,6 +97,10 @@ func readPosition(reader control.Reader, backupID string) (*restorePosition, *re
 
 // handleBegin compares the keys, which a command cannot: its result must not depend on the secret file.
 func (s *Service) handleBegin(ctx context.Context, _ cluster.NodeID, request *beginRequest) (*restorePosition, error) {
+	if supported := ledger.GetMatcherVersion(cmp.Or(s.transport.ClusterVersion(), s.transport.Release().Versions.Max)); request.LedgerMatcherVersion > supported {
+		return nil, status.Errorf(status.InvalidArgument, "the erasures of the backup have matcher version %d, but this cluster has %d: install a newer release and finalize the upgrade",
+			request.LedgerMatcherVersion, supported)
+	}
 	checked := *request
 	checked.TracksRenumbering, checked.MatcherVersion = true, subject.MatcherVersion
 	checked.LedgerMatcherVersion = max(request.LedgerMatcherVersion, subject.UnstatedMatcherVersion)

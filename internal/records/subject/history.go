@@ -10,7 +10,8 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 )
 
-// MatcherVersion rises with each release whose matcher finds or names other subjects under the same rules.
+// MatcherVersion is the matcher of every cluster version. A release that finds or names other subjects under the same
+// rules keeps it, and does so only under an Upgrade with a higher version, which follows the finalization (ledger.matcherGates).
 const MatcherVersion = 4
 
 // LastLegacyMatcherVersion is that of release 0.2.0. Its erasures keep some matches and links that later ones lack.

@@ -63,14 +63,19 @@ type Sequencer struct {
 	controller *controller.Service
 	ledger     *Replica
 
-	// isUpgraded caches the result of EnsureUpgraded, which upgradeLock serializes.
-	isUpgraded   atomic.Bool
-	upgradeLock  platform.Semaphore
-	isRecovering atomic.Bool
+	// upgradedVersion is the matcher of the last successful EnsureUpgraded, which upgradeLock serializes.
+	upgradedVersion atomic.Int64
+	upgradeLock     platform.Semaphore
+	isRecovering    atomic.Bool
 }
 
-// IsUpgraded reports whether a call of EnsureUpgraded has succeeded.
-func (s *Sequencer) IsUpgraded() bool { return s.isUpgraded.Load() }
+// GetMatcherVersion returns the matcher of the cluster version that this controller knows.
+func (s *Sequencer) GetMatcherVersion() int {
+	return GetMatcherVersion(s.controller.Map().ClusterVersion)
+}
+
+// IsUpgraded reports whether a call of EnsureUpgraded has succeeded for GetMatcherVersion.
+func (s *Sequencer) IsUpgraded() bool { return int(s.upgradedVersion.Load()) >= s.GetMatcherVersion() }
 
 // BeginRecovery makes PrepareSequences fail until end is called. A recovery continues the sequences of lost controllers meanwhile.
 func (s *Sequencer) BeginRecovery() (end func()) {
@@ -78,30 +83,43 @@ func (s *Sequencer) BeginRecovery() (end func()) {
 	return func() { s.isRecovering.Store(false) }
 }
 
-// runUpgrade commits the upgrade as soon as this controller leads.
+// runUpgrade commits the upgrade as soon as this controller leads, and after each finalization.
 func (s *Sequencer) runUpgrade(ctx context.Context) {
-	for err := s.EnsureUpgraded(ctx); err != nil && platform.Sleep(ctx, upgradeRetryDelay) == nil; err = s.EnsureUpgraded(ctx) {
-		s.env.Logger.Warn("the rule change for the current matcher is not committed yet", "error", err)
+	for ctx.Err() == nil {
+		changed := s.controller.Changed()
+		if err := s.EnsureUpgraded(ctx); err != nil {
+			if platform.Sleep(ctx, upgradeRetryDelay) == nil {
+				s.env.Logger.Warn("the rule change for the current matcher is not committed yet", "error", err)
+			}
+			continue
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
 	}
 }
 
 // EnsureUpgraded commits the rule change that brings the current matcher to the data of
 // an older one. No query may start before it, and no erasure be filed: they would rely on the old indexes.
 func (s *Sequencer) EnsureUpgraded(ctx context.Context) error {
-	if s.isUpgraded.Load() {
+	if s.IsUpgraded() {
 		return nil
 	}
 	if err := s.upgradeLock.Acquire(ctx); err != nil {
 		return err
 	}
 	defer s.upgradeLock.Release()
-	if s.isUpgraded.Load() {
+	if s.IsUpgraded() {
 		return nil
 	}
-	request, err := control.ReadLinearizably(ctx, s.group, prepareUpgrade)
+	matcherVersion := s.GetMatcherVersion()
+	request, err := control.ReadLinearizably(ctx, s.group, func(reader control.Reader) (*upgradeRequest, error) { return prepareUpgrade(reader, matcherVersion) })
 	if err == nil && request != nil {
 		_, err = s.ledger.Commands.Upgrade.Propose(ctx, request)
 	}
-	s.isUpgraded.Store(err == nil)
+	if err == nil {
+		s.upgradedVersion.Store(int64(matcherVersion))
+	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/audit"
@@ -23,6 +24,20 @@ const (
 	// KeylessMatcherVersion brought the default aliases, and the tombstones for a value without its key.
 	KeylessMatcherVersion = 2
 )
+
+// matcherGates holds each matcher that this build implements, with the gate from which a cluster applies it. Nodes of two
+// releases must find the same subjects, so a later matcher takes effect only under rules whose Upgrade has its version.
+var matcherGates = map[int]version.Gate{subject.MatcherVersion: {}}
+
+// GetMatcherVersion returns the newest matcher that every node of a cluster with clusterVersion implements.
+func GetMatcherVersion(clusterVersion version.Version) (newest int) {
+	for matcherVersion, gate := range matcherGates {
+		if gate.IsOpen(clusterVersion) {
+			newest = max(newest, matcherVersion)
+		}
+	}
+	return newest
+}
 
 // upgradeRequest describes the ledger through sequence Head.
 type upgradeRequest struct {
@@ -54,8 +69,8 @@ func needsUpgrade(reader control.Reader, matcherVersion int) (bool, error) {
 }
 
 // prepareUpgrade reads the whole ledger, which would stall the group inside a command. It returns nil if no upgrade is needed.
-func prepareUpgrade(reader control.Reader) (*upgradeRequest, error) {
-	if isNeeded, err := needsUpgrade(reader, subject.MatcherVersion); err != nil || !isNeeded {
+func prepareUpgrade(reader control.Reader, matcherVersion int) (*upgradeRequest, error) {
+	if isNeeded, err := needsUpgrade(reader, matcherVersion); err != nil || !isNeeded {
 		return nil, err
 	}
 	state, stateError := ReadState(reader)
@@ -65,7 +80,7 @@ func prepareUpgrade(reader control.Reader) (*upgradeRequest, error) {
 	}
 	erasedKeys, keysError := listKeysWithoutKeylessTombstones(reader, state.Head.Sequence)
 	rangeEnds, err := listLinkRangeEnds(reader)
-	return &upgradeRequest{Head: state.Head.Sequence, MatcherVersion: subject.MatcherVersion, ErasedKeys: erasedKeys, LinkRangeEnds: rangeEnds}, cmp.Or(stateError, keysError, err)
+	return &upgradeRequest{Head: state.Head.Sequence, MatcherVersion: matcherVersion, ErasedKeys: erasedKeys, LinkRangeEnds: rangeEnds}, cmp.Or(stateError, keysError, err)
 }
 
 // listKeysWithoutKeylessTombstones returns the subject keys of the erasures through head, unless the cluster has had KeylessMatcherVersion.
@@ -149,9 +164,9 @@ func (r *Replica) applyUpgrade(tx *control.Tx, request *upgradeRequest) (*struct
 	return &struct{}{}, errors.Join(err, w.AppendUpgrade(request.MatcherVersion, request.ErasedKeys, isLegacy), enqueueLinkRanges(tx, request.LinkRangeEnds), r.Commit(w), AuditUpgrade(tx, request.Head+1))
 }
 
-// AuditUpgrade appends the audit event for the matcher upgrade with the rule version version.
-func AuditUpgrade(tx *control.Tx, version uint64) error {
-	return audit.Append(tx, audit.Event{Action: audit.ActionChangeRules, Caller: upgradeCaller, Target: strconv.FormatUint(version, 10)})
+// AuditUpgrade appends the audit event for the matcher upgrade with ruleVersion.
+func AuditUpgrade(tx *control.Tx, ruleVersion uint64) error {
+	return audit.Append(tx, audit.Event{Action: audit.ActionChangeRules, Caller: upgradeCaller, Target: strconv.FormatUint(ruleVersion, 10)})
 }
 
 // AppendUpgrade appends a rule change of every key, after which the tombstones of erasedKeys also match without their key.
