@@ -42,6 +42,8 @@ type fakeFinder struct {
 	// lookupDuration is the duration of FindSubjects, and linkArrival the arrival of ownersByHash.
 	lookupDuration, linkArrival time.Duration
 	ownerSearch                 fakeOwnerSearch
+	// onSearch, unless nil, runs in each ResolveMarkers before its commit, and can fail it.
+	onSearch func() error
 }
 
 func (f *fakeFinder) update(change func()) {

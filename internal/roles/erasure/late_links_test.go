@@ -19,7 +19,11 @@ import (
 )
 
 func (f *fakeFinder) ResolveMarkers(ctx context.Context, request discovery.MarkerRequest) (err error) {
-	if f.update(func() { err = f.failure }); err != nil {
+	var onSearch func() error
+	if f.update(func() { err, onSearch = f.failure, f.onSearch }); err == nil && onSearch != nil {
+		err = onSearch()
+	}
+	if err != nil {
 		return err
 	}
 	var found discovery.Findings
@@ -105,7 +109,7 @@ func TestDelegateGroupsMarkersAndRespondsAfterTheirCommit(t *testing.T) {
 		c.finder.setUnreadable(true)
 		commitAndRead := func(node *testNode, trace int) {
 			require.NoError(t, node.commitTraces(trace, 1))
-			if must(node.ledger.ReadHead(t.Context())); !node.ledger.ProvisionalSet().View().Contains(makeTrace(trace).Hash()) {
+			if must(node.ledger.ReadHead(t.Context())); !node.ledger.ProvisionalSet().View().ContainsAny(makeTrace(trace).Hash()) {
 				t.Errorf("a read after the commit of trace %d lacks its provisional entry", trace)
 			}
 		}
@@ -169,7 +173,7 @@ func TestProvisionalEntriesStayUntilTheirSearchAcrossFailover(t *testing.T) {
 				c.restartLeader()
 			}
 			provisionalCount, linkCount := node.countLateLinks()
-			if provisionalCount != trace+1 || linkCount != 0 || !node.ledger.ProvisionalSet().View().Contains(makeTrace(trace).Hash()) {
+			if provisionalCount != trace+1 || linkCount != 0 || !node.ledger.ProvisionalSet().View().ContainsAny(makeTrace(trace).Hash()) {
 				t.Fatalf("a read sees %d provisional entries and %d link tombstones, expected %d and 0", provisionalCount, linkCount, trace+1)
 			}
 		}

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/torvik/tombline/internal/base/platform"
-	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/roles/links/provisional"
 )
@@ -24,8 +23,11 @@ const (
 	// records a second, of which 0.25% make a late link, they span 20 s, and so the election of a partition leader.
 	defaultMaxProvisionalCount = 1 << 20
 	// A search takes groups of provisional entries until it has targetSearchMarkerCount, which usually fit one request.
-	// It waits for the slowest node, and may take 2.4 s at 50,000 entries a second before the queue grows.
 	targetSearchMarkerCount = 120_000
+	// A search waits for the slowest node, so up to maxSearchCount overlap, and each may take 9.6 s at 50,000 entries
+	// a second before the queue grows. They are at least minOverlapInterval apart, unless the next one is full.
+	maxSearchCount     = 4
+	minOverlapInterval = time.Second
 	// An epoch ends after epochIdleTimeout without an entry. The next one costs a ledger entry, and so a write on every node.
 	epochIdleTimeout = 10 * time.Second
 	// maxSearchRetryDelay bounds the time from the end of an outage to the next search.
@@ -39,8 +41,8 @@ type provisionalQueue struct {
 	searchLimiter *rate.Limiter
 	markers       *markerQueue
 	added         platform.Notifier
-	// searchedMarkers is the buffer of resolveOldestEntries.
-	searchedMarkers []link.Marker
+	// searchEnded is notified when a search has succeeded.
+	searchEnded platform.Notifier
 }
 
 // runCommits commits one group after another while this controller leads.
@@ -77,68 +79,6 @@ func (q *provisionalQueue) prepareEpoch(ctx context.Context) error {
 		return err
 	}
 	return q.Sequencer.PrepareSequences(ctx)
-}
-
-// runResolution empties the queue while this controller leads.
-func (q *provisionalQueue) runResolution(ctx context.Context) {
-	for backoff := (platform.Backoff{Min: searchRetryDelay, Max: maxSearchRetryDelay}); ctx.Err() == nil; {
-		err := q.runResolutionStep(ctx)
-		if err == nil {
-			backoff.Reset()
-			continue
-		}
-		if backoff.IsLastBelowMax() && ctx.Err() == nil {
-			q.Env.Logger.Warn("the search for the links of provisional entries keeps failing", "error", err)
-		}
-		_ = backoff.Wait(ctx)
-	}
-}
-
-func (q *provisionalQueue) runResolutionStep(ctx context.Context) error {
-	added := q.added.Changed()
-	if err := q.Sequencer.WaitUntilCurrent(ctx); err != nil {
-		return err
-	}
-	state, err := ledger.ReadProvisionalState(q.Group)
-	switch {
-	case err != nil:
-	case state.MayLackEntries:
-		if err = q.prepareEpoch(ctx); err == nil {
-			_, err = q.Ledger.Commands.Provisional.Repair.Propose(ctx, &struct{}{})
-		}
-	case state.CountEntries() > 0:
-		err = q.resolveOldestEntries(ctx, state.RemovedCount)
-	default:
-		select {
-		case <-added:
-		case <-ctx.Done():
-		case <-time.After(epochIdleTimeout):
-			if state.IsOpen {
-				_, err = q.Ledger.Commands.Provisional.Close.Propose(ctx, &struct{}{})
-			}
-		}
-	}
-	return err
-}
-
-// resolveOldestEntries commits the link tombstones of the first entries above the number after, and then removes exactly those.
-func (q *provisionalQueue) resolveOldestEntries(ctx context.Context, after uint64) error {
-	if err := q.searchLimiter.Wait(ctx); err != nil {
-		return err
-	}
-	var removal ledger.RemoveProvisionalRequest
-	q.searchedMarkers = q.searchedMarkers[:0]
-	err := ledger.ScanProvisionalGroups(q.Group, after, func(entries provisional.Entries, through uint64) bool {
-		q.searchedMarkers, removal.Through = entries.AppendMarkers(q.searchedMarkers), through
-		return len(q.searchedMarkers) < targetSearchMarkerCount
-	})
-	if err == nil {
-		err = q.searchMarkers(ctx, q.searchedMarkers, nil)
-	}
-	if err == nil {
-		_, err = q.Ledger.Commands.Provisional.Remove.Propose(ctx, &removal)
-	}
-	return err
 }
 
 // findOldestProvisionalArrival returns the arrival of the first provisional entry, or 0.

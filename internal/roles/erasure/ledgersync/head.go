@@ -19,24 +19,6 @@ import (
 // barrierPollInterval spaces the round trips of a read that waits for a read barrier.
 const barrierPollInterval = 100 * time.Millisecond
 
-// After originTimeout a delegate asks the controllers itself: it may not reach the node that has reached it.
-const originTimeout = time.Second
-
-// readPeerHeadMethod is served by every node with ReadHead.
-var readPeerHeadMethod = transport.NewMethod[peerHeadRequest, peerHead]("erasure.read_peer_head")
-
-type peerHeadRequest struct {
-	Known provisional.Version `json:"known,omitzero"`
-	// Origin, unless 0, is the node that the callee asks in turn; see provisional.WithOrigin.
-	Origin cluster.NodeID `json:"origin,omitempty"`
-}
-
-// peerHead has those fields of a Head that matter behind its read barrier.
-type peerHead struct {
-	Sequence    uint64            `json:"sequence"`
-	Provisional provisional.Delta `json:"provisional,omitzero"`
-}
-
 // HeadReader reads the ledger head linearizably. Concurrent reads of one node share a round trip.
 type HeadReader struct {
 	control   *control.Client
@@ -44,9 +26,9 @@ type HeadReader struct {
 	transport *transport.Transport
 	syncer    *Syncer
 	headReads headReads
-	// originReads maps a cluster.NodeID to its *sharedRead.
-	originReads sync.Map
-	entries     *provisional.Set
+	// peerReads maps a peerRoute to its *sharedRead.
+	peerReads sync.Map
+	entries   *provisional.Set
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -63,6 +45,7 @@ func NewHeadReader(syncer *Syncer) *HeadReader {
 		_, err := r.ReadHeadOnNode(ctx, peer)
 		return err
 	})
+	r.entries.Poll = r.pollRemoval
 	readPeerHeadMethod.Handle(r.transport, r.handleReadPeerHead)
 	r.goroutines.Go(func() { r.runHeadReads(ctx) })
 	return r
@@ -79,9 +62,11 @@ func (r *HeadReader) Close() {
 
 // headRead is one round trip for the ledger head. response and err are set before done is closed.
 type headRead struct {
-	done     chan struct{}
-	response *Head
-	err      error
+	// needsEntries is set if a caller applies Head.Provisional.
+	needsEntries bool
+	done         chan struct{}
+	response     *Head
+	err          error
 }
 
 // headReads hands each caller a round trip that has not started yet (I9).
@@ -92,13 +77,14 @@ type headReads struct {
 	closed    <-chan struct{}
 }
 
-func (h *headReads) joinNext() *headRead {
+func (h *headReads) joinNext(needsEntries bool) *headRead {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.next == nil {
 		h.next = &headRead{done: make(chan struct{})}
 		h.requested <- struct{}{} // There is room: one value is sent for each round trip, and received before takeNext.
 	}
+	h.next.needsEntries = h.next.needsEntries || needsEntries
 	return h.next
 }
 
@@ -115,7 +101,7 @@ func (h *headReads) takeNext() *headRead {
 // call (I11), and its layout every commit (I12). The late links of every acknowledged batch have their link
 // tombstones through it, or are in ProvisionalSet (I14). Without a controller quorum the error is status.Unavailable.
 func (r *HeadReader) ReadHead(ctx context.Context) (uint64, error) {
-	head, err := r.ReadLedgerHead(ctx)
+	head, err := r.readSharedHead(ctx, true)
 	if err != nil {
 		return 0, err
 	}
@@ -129,7 +115,7 @@ func (r *HeadReader) ReadHead(ctx context.Context) (uint64, error) {
 
 // ReadDiscoveredHead is ReadHead that also covers the link tombstones of every erasure filed before the call.
 func (r *HeadReader) ReadDiscoveredHead(ctx context.Context) (uint64, error) {
-	shared, err := r.ReadLedgerHead(ctx)
+	shared, err := r.readSharedHead(ctx, true)
 	if err != nil {
 		return 0, err
 	}
@@ -160,7 +146,7 @@ func (r *HeadReader) waitForBarrier(ctx context.Context, head *Head, timeout tim
 	for barrier := head.BarrierSequence; head.Discovered < barrier || head.MayLackLinks; {
 		previous := head
 		if err = platform.Sleep(ctx, barrierPollInterval); err == nil {
-			head, err = r.ReadLedgerHead(ctx)
+			head, err = r.readSharedHead(ctx, true)
 		}
 		if err != nil {
 			return 0, status.Errorf(status.Unavailable, "a batch has named an erased subject in a new trace, or the controllers were restarted or recovered, "+
@@ -178,43 +164,15 @@ func (r *HeadReader) waitForBarrier(ctx context.Context, head *Head, timeout tim
 	return head.Sequence, r.entries.Apply(ctx, delta)
 }
 
-// ReadHeadOnNode is ReadHead on peer, which may be this node. It advances the ProvisionalSet of both.
-func (r *HeadReader) ReadHeadOnNode(ctx context.Context, peer cluster.NodeID) (uint64, error) {
-	request := &peerHeadRequest{Known: r.entries.View().Version, Origin: provisional.FindOrigin(ctx)}
-	head, err := readPeerHeadMethod.Call(transport.WithFailover(ctx), r.transport, transport.To(peer), request)
-	if err != nil {
-		return 0, status.Errorf(status.Unavailable, "read the erasure ledger through node %v: %v", peer, err)
-	}
-	ctx, cancel := context.WithTimeout(ctx, ledger.ReadTimeout)
-	defer cancel()
-	return head.Sequence, r.entries.Apply(ctx, head.Provisional)
-}
-
-func (r *HeadReader) handleReadPeerHead(ctx context.Context, _ cluster.NodeID, request *peerHeadRequest) (_ *peerHead, err error) {
-	var head uint64
-	hasOrigin := request.Origin != 0 && request.Origin != r.transport.LocalID()
-	if hasOrigin {
-		head, err = r.readHeadOnOrigin(ctx, request.Origin)
-	}
-	if !hasOrigin || err != nil {
-		head, err = r.ReadHead(ctx)
-	}
-	return &peerHead{head, r.entries.View().ComputeDelta(request.Known)}, err
-}
-
-// readHeadOnOrigin is ReadHeadOnNode whose concurrent callers share a round trip.
-func (r *HeadReader) readHeadOnOrigin(ctx context.Context, origin cluster.NodeID) (uint64, error) {
-	ctx, cancel := context.WithTimeout(provisional.WithOrigin(ctx, 0), originTimeout)
-	defer cancel()
-	shared, _ := r.originReads.LoadOrStore(origin, newSharedRead())
-	return shared.(*sharedRead).readHead(ctx, func() (uint64, error) { return r.ReadHeadOnNode(ctx, origin) })
-}
-
-// ReadLedgerHead is ReadHead without the wait for a read barrier.
+// ReadLedgerHead is ReadHead without the wait for a read barrier, and without the provisional entries.
 func (r *HeadReader) ReadLedgerHead(ctx context.Context) (*Head, error) {
+	return r.readSharedHead(ctx, false)
+}
+
+func (r *HeadReader) readSharedHead(ctx context.Context, needsEntries bool) (*Head, error) {
 	timeout := time.NewTimer(ledger.ReadTimeout)
 	defer timeout.Stop()
-	read := r.headReads.joinNext()
+	read := r.headReads.joinNext(needsEntries)
 	select {
 	case <-read.done:
 		return read.response, read.err
@@ -235,17 +193,17 @@ func (r *HeadReader) runHeadReads(ctx context.Context) {
 			return
 		}
 		read := r.headReads.takeNext()
-		if read.response, read.err = r.fetchHead(ctx); read.err != nil {
+		if read.response, read.err = r.fetchHead(ctx, read.needsEntries); read.err != nil {
 			read.err = status.Errorf(status.Unavailable, "read the erasure ledger: %v", read.err)
 		}
 		close(read.done)
 	}
 }
 
-func (r *HeadReader) fetchHead(ctx context.Context) (*Head, error) {
+func (r *HeadReader) fetchHead(ctx context.Context, needsEntries bool) (*Head, error) {
 	ctx, cancel := context.WithTimeout(ctx, ledger.ReadTimeout)
 	defer cancel()
-	response, err := control.Call(ctx, r.control, readHeadMethod, new(r.entries.View().Version))
+	response, err := control.Call(ctx, r.control, readHeadMethod, &headRequest{Known: r.entries.View().Version, NeedsEntries: needsEntries})
 	if err != nil {
 		return nil, err
 	}

@@ -23,7 +23,7 @@ func TestReadHeadWaitsForTheLayout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, versions := simnet.New(1), make(chan layout.Version, 1)
 		controllers := controltest.Start(t, network, func(group *control.Group) {
-			control.HandleOnLeader(group, readHeadMethod, func(context.Context, cluster.NodeID, *provisional.Version) (*Head, error) {
+			control.HandleOnLeader(group, readHeadMethod, func(context.Context, cluster.NodeID, *headRequest) (*Head, error) {
 				return &Head{LayoutVersion: <-versions}, nil
 			})
 		})
@@ -37,10 +37,10 @@ func TestReadHeadWaitsForTheLayout(t *testing.T) {
 		require.NoError(t, err)
 		reader := &HeadReader{control: controllers, agent: agent, syncer: &Syncer{}, entries: provisional.NewSet(nil, nil)}
 		versions <- 0
-		_, err = reader.fetchHead(t.Context())
+		_, err = reader.fetchHead(t.Context(), true)
 		require.NoError(t, err)
 		versions <- 1
-		if _, err := reader.fetchHead(t.Context()); !status.Is(err, status.Unavailable) {
+		if _, err := reader.fetchHead(t.Context(), true); !status.Is(err, status.Unavailable) {
 			t.Fatalf("fetchHead() = %v on a node that lacks the layout, expected %s", err, status.Unavailable)
 		}
 	})

@@ -15,12 +15,17 @@ import (
 
 // The methods of the controller leader. Each is idempotent, because control.Call retries.
 var (
-	readHeadMethod  = transport.NewMethod[provisional.Version, Head]("erasure.read_head")
+	readHeadMethod  = transport.NewMethod[headRequest, Head]("erasure.read_head")
 	readDeltaMethod = transport.NewMethod[deltaRequest, tombstone.EncodedDelta]("erasure.read_delta")
 )
 
 // readLinkedHeadMethod returns the head, and status.Unavailable while restored link tombstones have no sequence yet.
 var readLinkedHeadMethod = transport.NewMethod[struct{}, uint64]("erasure.read_linked_head")
+
+type headRequest struct {
+	Known        provisional.Version `json:"known,omitzero"`
+	NeedsEntries bool                `json:"needs_entries,omitempty"`
+}
 
 // Head is one linearizable read of the ledger and the cluster map.
 type Head struct {
@@ -32,7 +37,7 @@ type Head struct {
 	Discovered      uint64 `json:"discovered,omitempty"`
 	// MayLackLinks is set while the controllers may have lost an acknowledged late link. It acts as an open read barrier.
 	MayLackLinks bool `json:"may_lack_links,omitempty"`
-	// Provisional continues the version in the request.
+	// Provisional continues the version in the request. It has no hashes without headRequest.NeedsEntries.
 	Provisional provisional.Delta `json:"provisional,omitzero"`
 }
 
@@ -53,12 +58,12 @@ func Register(components ledger.Components) {
 	control.HandleOnLeader(group, readDeltaMethod, func(_ context.Context, _ cluster.NodeID, request *deltaRequest) (*tombstone.EncodedDelta, error) {
 		return ledger.ReadDelta(group, request.After)
 	})
-	control.HandleOnLeader(group, readHeadMethod, func(ctx context.Context, _ cluster.NodeID, known *provisional.Version) (*Head, error) {
-		return readHeadOnLeader(ctx, components, *known)
+	control.HandleOnLeader(group, readHeadMethod, func(ctx context.Context, _ cluster.NodeID, request *headRequest) (*Head, error) {
+		return readHeadOnLeader(ctx, components, request)
 	})
 }
 
-func readHeadOnLeader(ctx context.Context, components ledger.Components, known provisional.Version) (*Head, error) {
+func readHeadOnLeader(ctx context.Context, components ledger.Components, request *headRequest) (*Head, error) {
 	if err := components.Sequencer.EnsureUpgraded(ctx); err != nil {
 		return nil, err
 	}
@@ -84,6 +89,10 @@ func readHeadOnLeader(ctx context.Context, components ledger.Components, known p
 		queue, queueError := ledger.ReadProvisionalState(reader)
 		head.Sequence, head.BarrierSequence, head.Discovered = state.Head.Sequence, state.Links.BarrierSequence, state.GetLastDiscovered()
 		head.MayLackLinks = lacksWitnesses || queue.MayLackEntries
+		known := queue.Version
+		if request.NeedsEntries {
+			known = request.Known
+		}
 		head.Provisional, err = queue.ReadDelta(reader, known)
 		return errors.Join(stateError, queueError, err)
 	})

@@ -9,7 +9,7 @@ import (
 
 // sharedRead gives each caller the result of a round trip that has started after its call (I9). One of the callers makes it.
 type sharedRead struct {
-	startedCount atomic.Uint64
+	startedCount, pollCount atomic.Uint64
 	// lock is held during a round trip, and guards head, which is the result of the one with number.
 	lock         platform.Semaphore
 	number, head uint64
@@ -32,4 +32,21 @@ func (s *sharedRead) readHead(ctx context.Context, fetchHead func() (uint64, err
 		s.number, s.head = number, head
 	}
 	return s.head, nil
+}
+
+// poll returns once a call of fetchRemoval has succeeded, which may have started before. A sharedRead serves either it or readHead.
+func (s *sharedRead) poll(ctx context.Context, fetchRemoval func() error) error {
+	earlierCount := s.pollCount.Load()
+	if err := s.lock.Acquire(ctx); err != nil {
+		return err
+	}
+	defer s.lock.Release()
+	if s.pollCount.Load() > earlierCount {
+		return nil
+	}
+	err := fetchRemoval()
+	if err == nil {
+		s.pollCount.Add(1)
+	}
+	return err
 }

@@ -15,9 +15,8 @@ import (
 const (
 	// ReadTimeout is how long a read that must be complete waits for the search. It outlasts an election and a slow segment build.
 	ReadTimeout = 10 * time.Second
-	// A waiting read polls the ledger head with a delay that doubles within these bounds.
+	// minPollDelay separates two calls of Set.Poll by one read.
 	minPollDelay = 10 * time.Millisecond
-	maxPollDelay = 100 * time.Millisecond
 )
 
 // ErrUnresolved is the error of a read whose rows are still provisional at its timeout.
@@ -43,6 +42,10 @@ func FindOrigin(ctx context.Context) cluster.NodeID {
 
 // Set is the provisional entries that one node knows. It is safe for concurrent use.
 type Set struct {
+	// Poll, which may be set before the first use, has peer advance the Set. It returns once the version
+	// HasRemovedSince known, or earlier. The default is the RefreshFunc.
+	Poll func(ctx context.Context, peer cluster.NodeID, known Version) error
+
 	tombstones *tombstone.Set
 	refresh    RefreshFunc
 
@@ -54,6 +57,7 @@ type Set struct {
 // NewSet returns the empty set of the node with tombstones.
 func NewSet(tombstones *tombstone.Set, refresh RefreshFunc) *Set {
 	s := &Set{tombstones: tombstones, refresh: refresh}
+	s.Poll = func(ctx context.Context, peer cluster.NodeID, _ Version) error { return refresh(ctx, peer) }
 	s.view.Store(new(View))
 	return s
 }
@@ -94,8 +98,7 @@ func (s *Set) CatchUp(ctx context.Context, peer cluster.NodeID, required Delta) 
 // WaitUntilResolved returns once this node has the link tombstone of every entry of awaited. It returns
 // ErrUnresolved after timeout, or as soon as no entry has been resolved for that long: an outage then holds no query slots.
 func (s *Set) WaitUntilResolved(ctx context.Context, peer cluster.NodeID, awaited *View, timeout time.Duration) error {
-	startedAt, backoff := time.Now(), platform.Backoff{Min: minPollDelay, Max: maxPollDelay}
-	for isRefreshed := false; ; isRefreshed = true {
+	for startedAt, isRefreshed := time.Now(), false; ; isRefreshed = true {
 		current := s.View()
 		if current.Epoch != awaited.Epoch {
 			awaited = current
@@ -103,16 +106,32 @@ func (s *Set) WaitUntilResolved(ctx context.Context, peer cluster.NodeID, awaite
 		if current.RemovedCount >= awaited.AddedCount {
 			return nil
 		}
-		if isRefreshed && max(time.Since(startedAt), time.Since(current.progressedAt)) >= timeout {
-			return ErrUnresolved
+		var err error
+		switch remaining := timeout - max(time.Since(startedAt), time.Since(current.progressedAt)); {
+		case remaining > 0:
+			err = s.pollWithin(ctx, peer, current.Version, remaining)
+		case isRefreshed:
+			err = ErrUnresolved
+		default:
+			err = s.refresh(ctx, peer)
 		}
-		if isRefreshed {
-			if err := backoff.Wait(ctx); err != nil {
-				return err
-			}
-		}
-		if err := s.refresh(ctx, peer); err != nil {
+		if err != nil {
 			return err
 		}
 	}
+}
+
+// pollWithin is s.Poll that takes from minPollDelay to timeout unless entries are removed. Its timeout is no error.
+func (s *Set) pollWithin(ctx context.Context, peer cluster.NodeID, known Version, timeout time.Duration) error {
+	pollContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	deadline, _ := pollContext.Deadline()
+	// The error of a callee can precede the end of pollContext by the rounding of its timeout.
+	if err := s.Poll(pollContext, peer, known); err != nil && time.Until(deadline) > minPollDelay {
+		return err
+	}
+	if s.View().HasRemovedSince(known) {
+		return nil
+	}
+	return platform.Sleep(ctx, minPollDelay)
 }

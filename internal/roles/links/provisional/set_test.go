@@ -44,6 +44,7 @@ func runWithSet(t *testing.T, test func(t *testing.T, set *Set, newest *Version)
 func TestSetHasExactlyTheEntriesOfARisingVersion(t *testing.T) {
 	runWithSet(t, func(t *testing.T, set *Set, newest *Version) {
 		random, history := rand.New(rand.NewPCG(1, 0)), []Version{{}}
+		var views []*View
 		for range 2000 {
 			switch random.IntN(20) {
 			case 0:
@@ -69,8 +70,20 @@ func TestSetHasExactlyTheEntriesOfARisingVersion(t *testing.T) {
 				t.Fatalf("the version is %+v, expected at least %+v and %+v", view.Version, previous, required)
 			}
 			other := Version{Epoch: view.Epoch + 1}
-			if !slices.Equal(view.ComputeDelta(other).Hashes, makeDelta(view.Version, other).Hashes) || view.Contains(1000*view.Epoch+view.AddedCount) == view.IsEmpty() {
+			if !slices.Equal(view.ComputeDelta(other).Hashes, makeDelta(view.Version, other).Hashes) || view.ContainsAny(1000*view.Epoch+view.AddedCount) == view.IsEmpty() {
 				t.Fatalf("version %+v has the hashes %v", view.Version, view.hashes)
+			}
+			views = append(views, view)
+		}
+		// The views share their arrays, which later ones have appended to.
+		for _, view := range views {
+			var expected []uint64
+			for number := view.RemovedCount + 1; number <= view.AddedCount; number++ {
+				expected = append(expected, 1000*view.Epoch+number)
+			}
+			removed, later := 1000*view.Epoch+view.RemovedCount, 1000*view.Epoch+view.AddedCount+1
+			if !slices.Equal(view.ListHashes(), expected) || view.ContainsAny(later, removed) || view.ContainsAny(later, removed+1, removed) == view.IsEmpty() {
+				t.Fatalf("version %+v has the hashes %v, expected %v", view.Version, view.ListHashes(), expected)
 			}
 		}
 	})
@@ -82,7 +95,7 @@ func TestEntryStaysUntilTheNodeHasItsLinkTombstone(t *testing.T) {
 		go func() {
 			require.NoError(t, set.Apply(t.Context(), Delta{Version: Version{AddedCount: 1, RemovedCount: 1}, Sequence: 1}))
 		}()
-		if synctest.Wait(); !set.View().Contains(1) {
+		if synctest.Wait(); !set.View().ContainsAny(1) {
 			t.Error("the entry is removed before the node has sequence 1")
 		}
 		require.NoError(t, set.tombstones.Apply(tombstone.Delta{Through: 1}))
@@ -118,7 +131,7 @@ func FuzzApplyDelta(f *testing.F) {
 	f.Add(uint64(1), uint64(7), uint64(3), make([]byte, 2*hashBytes))
 	f.Fuzz(func(t *testing.T, epoch, addedCount, removedCount uint64, hashes []byte) {
 		view := new(View).apply(makeDelta(Version{1, 5, 2}, Version{}))
-		if next := view.apply(Delta{Version: Version{epoch, addedCount, removedCount}, Hashes: hashes}); next != nil && len(next.hashes) != next.CountEntries() {
+		if next := view.apply(Delta{Version: Version{epoch, addedCount, removedCount}, Hashes: hashes}); next != nil && len(next.hashes) != hashBytes*next.CountEntries() {
 			t.Fatalf("version %+v has %d entries", next.Version, len(next.hashes))
 		}
 	})

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/stores/segment/encoding"
+	"github.com/torvik/tombline/internal/stores/segment/match"
 )
 
 const (
@@ -38,6 +39,11 @@ type Version struct {
 // IsAfter reports whether v is a later version than other.
 func (v Version) IsAfter(other Version) bool {
 	return cmp.Or(cmp.Compare(v.Epoch, other.Epoch), cmp.Compare(v.AddedCount, other.AddedCount), cmp.Compare(v.RemovedCount, other.RemovedCount)) > 0
+}
+
+// HasRemovedSince reports whether v follows known by a removal or by another epoch.
+func (v Version) HasRemovedSince(known Version) bool {
+	return cmp.Or(cmp.Compare(v.Epoch, known.Epoch), cmp.Compare(v.RemovedCount, known.RemovedCount)) > 0
 }
 
 // CountEntries returns the length of the queue.
@@ -68,33 +74,42 @@ func (d *Delta) AppendHash(hash uint64) { d.Hashes = binary.BigEndian.AppendUint
 type View struct {
 	Version
 	sequence uint64
-	// hashes is in the order of the queue.
-	hashes          []uint64
+	// hashes is Delta.Hashes for the whole queue. The next view appends to the same array.
+	hashes          []byte
 	getSortedHashes func() []uint64
 	// progressedAt is when this node learned that the oldest entry has become the oldest.
 	progressedAt time.Time
 }
 
-// apply returns v at the later version of delta, or nil if delta lacks entries.
+// apply returns v at the later version of delta, or nil if delta lacks entries. It
+// may succeed only once for v. Its amortized time is that of the added entries.
 func (v *View) apply(delta Delta) *View {
 	addedCount := delta.CountUnknown(v.Version)
 	keptCount := delta.CountEntries() - addedCount
-	if addedCount < 0 || addedCount > len(delta.Hashes)/hashBytes || keptCount < 0 || keptCount > len(v.hashes) {
+	if addedCount < 0 || addedCount > len(delta.Hashes)/hashBytes || keptCount < 0 || keptCount > v.CountEntries() {
 		return nil
 	}
 	next := &View{Version: delta.Version, sequence: delta.Sequence, progressedAt: v.progressedAt}
 	if next.Epoch == v.Epoch {
 		next.sequence = max(next.sequence, v.sequence)
 	}
-	next.hashes = append(make([]uint64, 0, keptCount+addedCount), v.hashes[len(v.hashes)-keptCount:]...)
-	for hash := range slices.Chunk(delta.Hashes[len(delta.Hashes)-addedCount*hashBytes:], hashBytes) {
-		next.hashes = append(next.hashes, binary.BigEndian.Uint64(hash))
+	if keptCount > 0 {
+		next.hashes = v.hashes[len(v.hashes)-keptCount*hashBytes:]
 	}
-	next.getSortedHashes = sync.OnceValue(func() []uint64 { return slices.Compact(encoding.SortHashes(slices.Clone(next.hashes))) })
-	if keptCount == 0 || keptCount < len(v.hashes) {
+	next.hashes = append(next.hashes, delta.Hashes[len(delta.Hashes)-addedCount*hashBytes:]...)
+	next.getSortedHashes = sync.OnceValue(next.sortHashes)
+	if keptCount == 0 || keptCount < v.CountEntries() {
 		next.progressedAt = time.Now()
 	}
 	return next
+}
+
+func (v *View) sortHashes() []uint64 {
+	hashes := make([]uint64, v.CountEntries())
+	for index := range hashes {
+		hashes[index] = binary.BigEndian.Uint64(v.hashes[index*hashBytes:])
+	}
+	return slices.Compact(encoding.SortHashes(hashes))
 }
 
 // IsEmpty reports whether v has no entry.
@@ -108,24 +123,31 @@ func (v *View) ListHashes() []uint64 {
 	return v.getSortedHashes()
 }
 
-// Contains reports whether v has a trace with hash.
-func (v *View) Contains(hash uint64) bool {
-	_, isFound := slices.BinarySearch(v.ListHashes(), hash)
-	return isFound
+// ContainsAny reports whether v has a trace with one of hashes, which it may reorder. It sorts no entry.
+func (v *View) ContainsAny(hashes ...uint64) bool {
+	if len(hashes) == 0 {
+		return false
+	}
+	slices.Sort(hashes)
+	filter := match.NewHashFilter(nil, hashes)
+	for remaining := v.hashes; len(remaining) >= hashBytes; remaining = remaining[hashBytes:] {
+		if hash := binary.BigEndian.Uint64(remaining); filter.CanContain(hash) {
+			if _, isFound := slices.BinarySearch(hashes, hash); isFound {
+				return true
+			}
+		}
+	}
+	return false
 }
 
-// ComputeDelta returns what advances a Set from the version known to v.
+// ComputeDelta returns what advances a Set from the version known to v. It shares the memory of v.
 func (v *View) ComputeDelta(known Version) Delta {
-	delta := Delta{Version: v.Version, Sequence: v.sequence}
-	for _, hash := range v.hashes[len(v.hashes)-v.CountUnknown(known):] {
-		delta.AppendHash(hash)
-	}
-	return delta
+	return Delta{Version: v.Version, Sequence: v.sequence, Hashes: slices.Clip(v.hashes[len(v.hashes)-v.CountUnknown(known)*hashBytes:])}
 }
 
 // Summarize returns the argument of Set.CatchUp on another node. It has the entries only if they are few.
 func (v *View) Summarize() Delta {
-	if len(v.hashes) > maxInlineCount {
+	if v.CountEntries() > maxInlineCount {
 		return v.ComputeDelta(v.Version)
 	}
 	return v.ComputeDelta(Version{})

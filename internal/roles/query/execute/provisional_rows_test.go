@@ -17,8 +17,16 @@ import (
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
-// addProvisionalTraces makes the traces of a regrouped and of a recent span with a rider provisional. Only the coordinator knows them.
-func (c *testCluster) addProvisionalTraces() (spans []storedRow) {
+// runWithEntryCounts runs test with few provisional entries, and with more than a scan probes at once.
+func runWithEntryCounts(t *testing.T, test func(c *testCluster, entryCount uint64)) {
+	for _, entryCount := range []uint64{2, maxProbedEntryCount + 1} {
+		runCluster(t, 3, func(c *testCluster) { test(c, entryCount) })
+	}
+}
+
+// addProvisionalTraces makes the traces of a regrouped and of a recent span with a rider provisional. Only the
+// coordinator knows them. The rest of entryCount entries have no row.
+func (c *testCluster) addProvisionalTraces(entryCount uint64) (spans []storedRow) {
 	c.addWindows(2, 4)
 	c.addSegments(1, 2)
 	c.checkAllSpans() // The storage nodes have now confirmed their rows.
@@ -26,7 +34,10 @@ func (c *testCluster) addProvisionalTraces() (spans []storedRow) {
 		_, isNamed := record.FindAttribute(row.Attributes, workload.RiderKey)
 		return isNamed
 	})
-	delta := provisional.Delta{Version: provisional.Version{AddedCount: 2}}
+	delta := provisional.Delta{Version: provisional.Version{AddedCount: entryCount}}
+	for number := range entryCount - 2 {
+		delta.AppendHash(number * 0x9E3779B97F4A7C15)
+	}
 	for _, isRegrouped := range []bool{true, false} {
 		span := named[slices.IndexFunc(named, func(row storedRow) bool {
 			return row.Position.Offset <= c.layout.GetFrontier(row.partition) == isRegrouped
@@ -51,14 +62,15 @@ func (c *testCluster) resolveAfter(delay time.Duration, erased storedRow) {
 		for _, node := range c.nodes {
 			require.NoError(c.t, node.tombstones.Apply(delta))
 		}
-		resolved := provisional.Delta{Version: provisional.Version{AddedCount: 2, RemovedCount: 2}, Sequence: after + 2}
+		entryCount := c.nodes[coordinatorID].provisional.View().AddedCount
+		resolved := provisional.Delta{Version: provisional.Version{AddedCount: entryCount, RemovedCount: entryCount}, Sequence: after + 2}
 		require.NoError(c.t, c.nodes[coordinatorID].provisional.Apply(context.Background(), resolved))
 	})
 }
 
 func TestReadWaitsOnlyForTheProvisionalTracesOfItsRows(t *testing.T) {
-	runCluster(t, 3, func(c *testCluster) {
-		ctx, spans := c.t.Context(), c.addProvisionalTraces()
+	runWithEntryCounts(t, func(c *testCluster, entryCount uint64) {
+		ctx, spans := c.t.Context(), c.addProvisionalTraces(entryCount)
 		others := query.Query{Signal: record.Traces}
 		for _, span := range spans {
 			others.Filters = append(others.Filters, newFilter("trace_id", expression.NotEqual, string(expression.AppendID(nil, span.TraceID[:]))))
@@ -87,8 +99,8 @@ func TestReadWaitsOnlyForTheProvisionalTracesOfItsRows(t *testing.T) {
 
 func TestWaitingReadGetsTheResultOfTheSearch(t *testing.T) {
 	for erasedIndex := range 2 {
-		runCluster(t, 3, func(c *testCluster) {
-			c.resolveAfter(provisional.ReadTimeout/2, c.addProvisionalTraces()[erasedIndex])
+		runWithEntryCounts(t, func(c *testCluster, entryCount uint64) {
+			c.resolveAfter(provisional.ReadTimeout/2, c.addProvisionalTraces(entryCount)[erasedIndex])
 			var readers sync.WaitGroup
 			defer readers.Wait()
 			readers.Go(c.checkAllSpans)
@@ -98,8 +110,8 @@ func TestWaitingReadGetsTheResultOfTheSearch(t *testing.T) {
 }
 
 func TestPartialReadOmitsExactlyTheProvisionalRowsAndSaysSo(t *testing.T) {
-	runCluster(t, 3, func(c *testCluster) {
-		ctx, spans, partial := c.t.Context(), c.addProvisionalTraces(), query.Query{Signal: record.Traces, AllowPartial: true}
+	runWithEntryCounts(t, func(c *testCluster, entryCount uint64) {
+		ctx, spans, partial := c.t.Context(), c.addProvisionalTraces(entryCount), query.Query{Signal: record.Traces, AllowPartial: true}
 		isProvisional := func(row storedRow) bool { return row.TraceID == spans[0].TraceID || row.TraceID == spans[1].TraceID }
 		remaining := c.selectRows(record.Traces, nil)
 		counted, err := c.engine.Count(ctx, c.getView(), query.CountRequest{Query: partial})
@@ -124,8 +136,8 @@ func TestPartialReadOmitsExactlyTheProvisionalRowsAndSaysSo(t *testing.T) {
 }
 
 func TestExportScanOutlastsProvisionalTracesAndOmitsNoRow(t *testing.T) {
-	runCluster(t, 3, func(c *testCluster) {
-		c.resolveAfter(2*provisional.ReadTimeout, c.addProvisionalTraces()[0])
+	runWithEntryCounts(t, func(c *testCluster, entryCount uint64) {
+		c.resolveAfter(2*provisional.ReadTimeout, c.addProvisionalTraces(entryCount)[0])
 		plan, err := c.engine.PlanScan(c.t.Context(), c.getView(), query.OffsetScanRequest{Query: query.Query{Signal: record.Traces}, Offsets: c.offsets})
 		require.NoError(c.t, err)
 		var (
@@ -146,6 +158,46 @@ func TestExportScanOutlastsProvisionalTracesAndOmitsNoRow(t *testing.T) {
 		c.requireLines("ScanOffsets", slices.Sorted(slices.Values(lines)), slices.Sorted(slices.Values(formatModel(c.selectRows(record.Traces, nil)))))
 		if !hasOutage {
 			c.t.Error("the scan has reported no outage")
+		}
+	})
+}
+
+func TestCountThatWaitsForManyEntriesEqualsTheModel(t *testing.T) {
+	for erasedIndex := range 2 {
+		runCluster(t, 3, func(c *testCluster) {
+			c.resolveAfter(provisional.ReadTimeout/firstWaitDivisor/2, c.addProvisionalTraces(maxProbedEntryCount + 1)[erasedIndex])
+			counted, err := c.engine.Count(c.t.Context(), c.getView(), query.CountRequest{Query: query.Query{Signal: record.Traces}})
+			require.NoError(c.t, err)
+			if expectedCount := len(c.selectRows(record.Traces, nil)); int(counted.Count) != expectedCount {
+				c.t.Errorf("the count is %d, expected %d", counted.Count, expectedCount)
+			}
+		})
+	}
+}
+
+func TestLookupFailsExactlyIfItHasARowOfAProvisionalTrace(t *testing.T) {
+	runWithEntryCounts(t, func(c *testCluster, entryCount uint64) {
+		spans, all := c.addProvisionalTraces(entryCount), c.selectRows(record.Traces, nil)
+		isProvisional := func(row storedRow) bool { return row.TraceID == spans[0].TraceID || row.TraceID == spans[1].TraceID }
+		checkCount := func(selected query.Query, isMatch func(*storedRow) bool) {
+			expected := c.selectRows(record.Traces, isMatch)
+			counted, err := c.engine.Count(c.t.Context(), c.getView(), query.CountRequest{Query: selected})
+			if isUnresolved := slices.ContainsFunc(expected, isProvisional); isUnresolved != errors.Is(err, provisional.ErrUnresolved) || !isUnresolved && (err != nil || int(counted.Count) != len(expected)) {
+				c.t.Errorf("Count(%+v) = %+v, %v, expected %d rows or an unresolved entry: %t", selected, counted, err, len(expected), isUnresolved)
+			}
+		}
+		samples := slices.Clone(spans)
+		for index := 0; index < len(all); index += len(all) / 20 {
+			samples = append(samples, all[index])
+		}
+		for _, span := range samples {
+			checkCount(newTraceQuery(span.TraceID), func(row *storedRow) bool { return row.TraceID == span.TraceID })
+			if value, isNamed := record.FindAttribute(span.Attributes, workload.RiderKey); isNamed {
+				rider, err := c.getView().Matcher().DigestSubject(workload.RiderKey, string(value.Bytes()))
+				require.NoError(c.t, err)
+				byRider := query.Query{Signal: record.Traces, Filters: []expression.Filter{newFilter(workload.RiderKey, expression.Equal, string(value.Bytes()))}}
+				checkCount(byRider, func(row *storedRow) bool { return slices.Contains(row.Subjects, rider) })
+			}
 		}
 	})
 }

@@ -126,7 +126,7 @@ func TestTraceBatchSurvivesTheCancellationOfItsFirstLookup(t *testing.T) {
 
 func TestProvisionalTraceDelaysOnlyItsOwnLookupOfABatch(t *testing.T) {
 	runBatchingCluster(t, func(c *testCluster) {
-		spans := c.addProvisionalTraces()
+		spans := c.addProvisionalTraces(2)
 		others := slices.DeleteFunc(c.sampleTraceIDs(6), func(id [16]byte) bool { return id == spans[0].TraceID || id == spans[1].TraceID })
 		results := c.lookUpAtOnce(c.t.Context(), append([][16]byte{spans[0].TraceID}, others...))
 		if !errors.Is(results[0].err, provisional.ErrUnresolved) {
