@@ -17,9 +17,9 @@ const (
 	// witnessValidity is how long after a call its response counts for later batches. It is shorter than the restore of a node.
 	witnessValidity = 2 * time.Second
 	// A WitnessReport spends up to maxReportedAge of that on the partition leader, and the rest on the node of the batch.
-	maxReportedAge = 1500 * time.Millisecond
+	maxReportedAge = time.Second
 	// The leader asks the witnesses again at refreshAge, for up to maxRefreshCount partitions at a time.
-	refreshAge      = 1200 * time.Millisecond
+	refreshAge      = 600 * time.Millisecond
 	maxRefreshCount = 64
 )
 
@@ -42,15 +42,17 @@ type witnessResponse struct {
 	time     time.Time
 }
 
-// storeEntriesMethod is served by every node. It returns once the tombstone set has the sequence durably.
-var storeEntriesMethod = transport.NewMethod[ledger.SequenceRequest, struct{}]("erasure.store_entries")
+// storeEntriesMethod is served by every node. It returns the sequence that the tombstone set has durably, once that has reached the requested one.
+var storeEntriesMethod = transport.NewMethod[ledger.SequenceRequest, ledger.SequenceRequest]("erasure.store_entries")
 
-func (s *Syncer) handleStoreEntries(ctx context.Context, from cluster.NodeID, request *ledger.SequenceRequest) (*struct{}, error) {
+func (s *Syncer) handleStoreEntries(ctx context.Context, from cluster.NodeID, request *ledger.SequenceRequest) (*ledger.SequenceRequest, error) {
 	for {
 		syncContext, cancel := context.WithTimeout(ctx, parentTimeout)
-		_, err := s.tombstones.WaitFor(syncContext, request.Sequence)
-		if cancel(); err == nil || ctx.Err() != nil {
-			return &struct{}{}, err
+		view, err := s.tombstones.WaitFor(syncContext, request.Sequence)
+		if cancel(); err == nil {
+			return &ledger.SequenceRequest{Sequence: view.Stamp().Sequence}, nil
+		} else if ctx.Err() != nil {
+			return nil, err
 		}
 		// This node may be cut off from the controllers, which the caller has just reached.
 		if delta := s.fetchFromPeers(ctx, []cluster.NodeID{from}, fetchTimeout, &deltaRequest{After: s.tombstones.View().Stamp().Sequence}); delta != nil {
@@ -95,12 +97,12 @@ func (s *Syncer) runWitnessRefresh(ctx context.Context) {
 			if err != nil || time.Now().Before(deadlines[partition]) {
 				continue
 			}
-			deadline := time.Now().Add(maxReportedAge - refreshAge)
-			deadlines[partition] = deadline
+			deadlines[partition] = time.Now().Add(maxReportedAge - refreshAge)
 			s.goroutines.Go(func() {
-				ctx, cancel := context.WithDeadline(ctx, deadline)
+				ctx, cancel := context.WithTimeout(ctx, maxReportedAge)
 				defer cancel()
-				_ = s.callWitnesses(ctx, replicas, s.tombstones.View().Stamp().Sequence) // The node of a batch then calls them itself.
+				// A batch needs only the start of its epoch, so no witness has to fetch the newest entries.
+				_ = s.callWitnesses(ctx, replicas, 0) // The node of a batch then calls them itself.
 			})
 		}
 	}
@@ -135,9 +137,9 @@ func (s *Syncer) callWitnesses(ctx context.Context, replicas []cluster.Replica, 
 		calls.Go(func() {
 			// The response can arrive any time after the witness has sent it.
 			calledAt := time.Now()
-			_, err := storeEntriesMethod.Call(ctx, s.transport, transport.To(replica.Node), &ledger.SequenceRequest{Sequence: sequence})
+			stored, err := storeEntriesMethod.Call(ctx, s.transport, transport.To(replica.Node), &ledger.SequenceRequest{Sequence: sequence})
 			if err == nil {
-				s.witnesses.Store(replica.Node, witnessResponse{sequence, calledAt})
+				s.witnesses.Store(replica.Node, witnessResponse{stored.Sequence, calledAt})
 			}
 			results <- err
 		})

@@ -13,6 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/testsupport/peertest"
+	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/internal/testsupport/simnet"
 )
 
@@ -34,12 +35,13 @@ func runWitnessTest(t *testing.T, run func(*witnessCluster)) {
 			defer endpoint.Close()
 			c.caller = &Syncer{transport: endpoint}
 			c.sequences[id].Store(10)
-			storeEntriesMethod.Handle(endpoint, func(_ context.Context, _ cluster.NodeID, request *ledger.SequenceRequest) (*struct{}, error) {
-				if c.sequences[id].Load() < request.Sequence {
+			storeEntriesMethod.Handle(endpoint, func(_ context.Context, _ cluster.NodeID, request *ledger.SequenceRequest) (*ledger.SequenceRequest, error) {
+				stored := c.sequences[id].Load()
+				if stored < request.Sequence {
 					return nil, status.Errorf(status.Conflict, "the witness lacks sequence %d", request.Sequence)
 				}
 				time.Sleep(time.Duration(c.responseDelay.Load()))
-				return &struct{}{}, nil
+				return &ledger.SequenceRequest{Sequence: stored}, nil
 			})
 		}
 		run(c)
@@ -121,4 +123,15 @@ func TestReportOfALeaderEndsWithTheValidityOfItsWitnesses(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRefreshReportsWhatTwoWitnessesHaveWithoutAWait(t *testing.T) {
+	runWitnessTest(t, func(c *witnessCluster) {
+		c.sequences[0].Store(30)
+		c.sequences[1].Store(20)
+		require.NoError(c, c.caller.callWitnesses(c.Context(), listReplicas(1, 2), 0))
+		if sequence := c.caller.findWitnessedSequence(listReplicas(1, 2), maxReportedAge); sequence != 20 {
+			c.Errorf("the witnessed sequence is %d, expected 20", sequence)
+		}
+	})
 }
