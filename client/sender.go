@@ -114,6 +114,10 @@ type SenderConfig struct {
 	// nodes in turn, which saves the cluster one hop (journal/decisions/ingest-cpu.md). It is off because a
 	// load balancer hides the nodes. Turn it on if each is reachable at its advertised address.
 	DirectRouting bool
+	// ReconnectAnywhere replaces a closed gRPC connection with one to a random one of GRPCAddresses, as a TCP load
+	// balancer does, so a busy node can shed this sender (journal/decisions/shedding-connections.md). It is off because
+	// the nodes then get unequal shares of one sender. Turn it on if many senders use machines of unequal speed.
+	ReconnectAnywhere bool
 	// Paths replaces the OTLP/HTTP path of a signal.
 	Paths map[Signal]string
 	// Headers are added to each ingest request, as metadata with gRPC. They
@@ -142,6 +146,9 @@ func NewSender(config SenderConfig) (*Sender, error) {
 	}
 	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, defaultAttemptTimeout)
 	sender := &Sender{config: config, timeout: attemptTimeout{base: config.AttemptTimeout}}
+	if config.ReconnectAnywhere && (len(config.GRPCAddresses) == 0 || config.DirectRouting) {
+		return nil, errors.New("ReconnectAnywhere needs GRPCAddresses and excludes DirectRouting")
+	}
 	var err error
 	if sender.client, err = New(Config{URL: config.URLs[0], Token: config.Token, CAFile: config.CAFile, HTTPClient: config.HTTPClient}); err != nil {
 		return nil, err

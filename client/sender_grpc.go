@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -18,6 +20,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
@@ -51,14 +54,21 @@ type grpcExporter struct {
 	dialOptions []grpc.DialOption
 	credentials credentials.TransportCredentials
 	metadata    metadata.MD
+	// reconnectAddresses is nil without SenderConfig.ReconnectAnywhere.
+	reconnectAddresses []string
+
 	mutex       sync.Mutex
 	connections map[string]*grpcConnection
+	// targets has the address that replaces a configured one.
+	targets map[string]string
 }
 
 // grpcConnection is closed by its last call once it has left grpcExporter.connections.
 type grpcConnection struct {
 	*grpc.ClientConn
-	callCount  int
+	callCount int
+	// isUsed is set once a call has ended. A connection that is not ready has then been closed or has failed.
+	isUsed     bool
 	handshakes *handshakeRecorder
 }
 
@@ -95,6 +105,9 @@ func newGRPCExporter(config SenderConfig, usesTLS bool) (*grpcExporter, error) {
 			grpc.WithDefaultCallOptions(grpc.ForceCodec(rawCodec{})),
 		},
 	}
+	if config.ReconnectAnywhere {
+		exporter.reconnectAddresses, exporter.targets = config.GRPCAddresses, map[string]string{}
+	}
 	exporter.metadata.Delete(idempotencyKeyHeader)
 	if config.Token != "" {
 		exporter.metadata.Set("authorization", "Bearer "+config.Token)
@@ -111,11 +124,16 @@ func (e *grpcExporter) acquireConnection(address string) (*grpcConnection, error
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if connection := e.connections[address]; connection != nil {
-		connection.callCount++
-		return connection, nil
+		if e.reconnectAddresses == nil || !connection.isUsed || connection.GetState() == connectivity.Ready {
+			connection.callCount++
+			return connection, nil
+		}
+		if e.retireConnectionLocked(address); connection.callCount == 0 {
+			_ = connection.Close() // It fails only for a closed connection.
+		}
 	}
 	handshakes := &handshakeRecorder{TransportCredentials: e.credentials}
-	connection, err := grpc.NewClient("passthrough:///"+address, append(slices.Clip(e.dialOptions), grpc.WithTransportCredentials(handshakes))...)
+	connection, err := grpc.NewClient("passthrough:///"+cmp.Or(e.targets[address], address), append(slices.Clip(e.dialOptions), grpc.WithTransportCredentials(handshakes))...)
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", address, err)
 	}
@@ -128,10 +146,17 @@ func (e *grpcExporter) releaseConnection(address string, connection *grpcConnect
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if hasTimedOut && e.connections[address] == connection {
-		delete(e.connections, address)
+		e.retireConnectionLocked(address)
 	}
+	connection.isUsed = true
 	if connection.callCount--; connection.callCount == 0 && e.connections[address] != connection {
 		_ = connection.Close() // It fails only for a closed connection.
+	}
+}
+
+func (e *grpcExporter) retireConnectionLocked(address string) {
+	if delete(e.connections, address); e.reconnectAddresses != nil {
+		e.targets[address] = e.reconnectAddresses[rand.IntN(len(e.reconnectAddresses))]
 	}
 }
 

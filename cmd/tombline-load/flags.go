@@ -43,7 +43,7 @@ func addCommonFlags(command *cobra.Command, defaultBatchSize int) *commonFlags {
 	flags.BoolVar(&f.target.Gzip, "gzip", false, "compress the requests")
 	flags.BoolVar(&f.target.OmitIngestID, "omit-ingest-id", false, "send no ingest ID, as stock exporters do")
 	flags.StringVar((*string)(&f.target.ConnectionMode), "connections", string(load.ConnectionReuse), "with HTTP: reuse them, open a new one for each batch, or open one and resume the TLS session")
-	flags.StringVar(&f.routing, "routing", "round-robin", "round-robin over the given nodes, as stock clients do, or direct to the partition leaders")
+	flags.StringVar(&f.routing, "routing", "round-robin", "round-robin over the given nodes; balancer, in which a closed gRPC connection is replaced by one to a random node; or direct to the partition leaders")
 	flags.StringVar(&f.tracesPath, "traces-path", "/v1/traces", "URL path for spans")
 	flags.StringVar(&f.logsPath, "logs-path", "/v1/logs", "URL path for log records")
 	flags.StringVar(&f.metricsPath, "metrics-path", "/v1/metrics", "URL path for metric points")
@@ -66,8 +66,10 @@ func (f *commonFlags) resolve() (err error) {
 	switch {
 	case f.protocol != "http" && f.protocol != "grpc":
 		return fmt.Errorf("--protocol is %q, expected http or grpc", f.protocol)
-	case f.routing != "round-robin" && f.routing != "direct":
-		return fmt.Errorf("--routing is %q, expected round-robin or direct", f.routing)
+	case f.routing != "round-robin" && f.routing != "balancer" && f.routing != "direct":
+		return fmt.Errorf("--routing is %q, expected round-robin, balancer or direct", f.routing)
+	case f.routing == "balancer" && f.protocol != "grpc":
+		return fmt.Errorf("--protocol is %q, expected grpc with --routing balancer", f.protocol)
 	case f.workload.Profile != workload.Lean && f.workload.Profile != workload.Rich:
 		return fmt.Errorf("--profile is %q, expected lean or rich", f.profile)
 	case !slices.Contains([]workload.IDForm{workload.PrefixedIDs, workload.UUIDs, workload.NumericIDs}, f.workload.RiderIDs):
@@ -81,7 +83,7 @@ func (f *commonFlags) resolve() (err error) {
 		}
 		f.workload.Mix = workload.Mix{Spans: f.mix[0], Logs: f.mix[1], Points: f.mix[2]}
 	}
-	f.target.DirectRouting = f.routing == "direct"
+	f.target.DirectRouting, f.target.ReconnectAnywhere = f.routing == "direct", f.routing == "balancer"
 	f.target.Paths = map[client.Signal]string{client.SignalTraces: f.tracesPath, client.SignalLogs: f.logsPath, client.SignalMetrics: f.metricsPath}
 	if f.tokenFile != "" {
 		if f.target.Token, err = client.ReadTokenFile(f.tokenFile); err != nil {

@@ -30,6 +30,8 @@ type Target struct {
 	Gzip          bool
 	OmitIngestID  bool
 	DirectRouting bool
+	// ReconnectAnywhere is that of client.SenderConfig.
+	ReconnectAnywhere bool
 	// ConnectionMode applies to the batches of OTLP/HTTP.
 	ConnectionMode ConnectionMode
 	// SenderCount senders take turns, each with its own gRPC connections. 0 means 1.
@@ -91,7 +93,7 @@ func connect(target Target) (*connection, error) {
 		sender, err := client.NewSender(client.SenderConfig{
 			URLs: target.URLs, GRPCAddresses: target.GRPCAddresses, Token: target.Token, CAFile: target.CAFile, HTTPClient: c.ingestClient,
 			Gzip: target.Gzip, OmitIngestID: target.OmitIngestID, DirectRouting: target.DirectRouting, Paths: target.Paths, Headers: target.Headers,
-			AttemptTimeout: target.AttemptTimeout, Backoff: client.Backoff{Max: time.Second},
+			ReconnectAnywhere: target.ReconnectAnywhere, AttemptTimeout: target.AttemptTimeout, Backoff: client.Backoff{Max: time.Second},
 		})
 		if err != nil {
 			return nil, err
