@@ -16,9 +16,11 @@ const (
 	HighUtilization = 0.9
 	// No leadership moves for its count from a node below lowUtilization to one that then exceeds it. A chain ends below it if it can.
 	lowUtilization = 0.7
-	// A node above busyUtilization passes a leadership on, if its receiver then has minUtilizationGain less.
-	busyUtilization    = 0.85
-	minUtilizationGain = 0.1
+	// A node above saturatedUtilization passes a leadership to one that stays below busyUtilization. The utilization
+	// of a shared host varies by more than minUtilizationGain within seconds, so a lower threshold would never settle.
+	saturatedUtilization = 0.95
+	busyUtilization      = 0.85
+	minUtilizationGain   = 0.1
 )
 
 // ComputeFairLeaderCount returns the most leaderships that do not make a collector much busier than one with meanCount.
@@ -37,7 +39,7 @@ type leaderBalancer struct {
 }
 
 // planLeaders takes preferred leadership off the replicas that cannot lead, then off
-// the delayed nodes, and then evens out the number of partitions that each node leads.
+// the delayed and the saturated nodes, and then evens out the number of partitions that each node leads.
 func (p *planner) planLeaders(firstNewPartition int) {
 	b := &leaderBalancer{planner: p, led: map[cluster.NodeID][]*cluster.Partition{}, firstNewPartition: firstNewPartition}
 	var unassigned []*cluster.Partition
@@ -82,10 +84,12 @@ func (p *planner) planLeaders(firstNewPartition int) {
 			return p.Nodes[source].Overloaded && !p.Nodes[target].Stalled
 		}
 		// The prediction is too high for a node that is catching up, so it must not keep a busy source overloaded.
-		utilization, predicted := b.predictUtilization(source, 0), b.predictUtilization(target, 1)
-		return predicted < max(lowUtilization, utilization) || utilization > busyUtilization && predicted < utilization+minUtilizationGain || utilization >= HighUtilization
+		// Where collectors are spare, the slow ones are, and would pass the leadership on again.
+		utilization := b.predictUtilization(source, 0)
+		needsRelief := b.isSaturated(source) || b.meanLeaderCount >= 1 && utilization > busyUtilization
+		return b.predictUtilization(target, 1) < max(lowUtilization, utilization-minUtilizationGain) ||
+			needsRelief && b.Nodes[target].Load.Utilization < lowUtilization || b.Nodes[source].Overloaded
 	}, func(source cluster.NodeID) bool { return len(b.led[source]) > 1 })
-	b.relieveBusyNodes()
 }
 
 // relieveLateNodes passes the remaining leaderships of the delayed nodes, and the surplus of the overloaded ones, to other replicas.
@@ -214,8 +218,8 @@ func (b *leaderBalancer) shiftLeadership(start cluster.NodeID, steps map[cluster
 				}
 				steps[replica.Node] = leaderStep{source: queue[0], partition: partition, replica: replica}
 				if !isImprovement(start, replica.Node) {
-					// A handover to a late or silent node would delay one more partition.
-					if condition := b.Nodes[replica.Node]; !condition.Delayed && !condition.Overdue {
+					// A handover to a late, silent or busy node would delay one more partition.
+					if condition := b.Nodes[replica.Node]; !condition.Delayed && !condition.Overdue && b.predictUtilization(replica.Node, 0) < b.getOutlierUtilization() {
 						queue = append(queue, replica.Node)
 					}
 					continue

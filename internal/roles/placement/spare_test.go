@@ -79,11 +79,11 @@ func TestRecoveredCollectorStaysASpare(t *testing.T) {
 	}
 }
 
-func TestBusiestCollectorsBecomeTheSpareOnes(t *testing.T) {
+func TestSaturatedCollectorsBecomeTheSpareOnes(t *testing.T) {
 	for _, test := range []struct {
 		usual, weak           float32
 		weakCount, spareCount int
-	}{{0.65, 0.9, 2, 2}, {0.65, 0.95, 6, 4}, {0.65, 0.8, 2, 0}, {0.88, 0.95, 2, 0}, {0.95, 0.95, 0, 0}} {
+	}{{0.65, 0.96, 2, 2}, {0.65, 0.99, 6, 4}, {0.65, 0.8, 2, 0}, {0.65, 0.94, 2, 0}, {0.88, 0.99, 2, 0}, {0.99, 0.99, 0, 0}} {
 		m := newModel(t, 1, 30, 3)
 		m.addPartitions(0)
 		var weakNodes []cluster.NodeID
