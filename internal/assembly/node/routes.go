@@ -34,6 +34,7 @@ func (n *node) newMux(ctx context.Context) (*api.Mux, *ingest.Service, error) {
 	ingestService, err := ingest.New(n.env, ingest.Config{
 		ClusterKey: n.agent.ClusterKey(), View: n.agent, Router: n.router, Transport: n.transport, SettlePendingMarkers: n.erasures.CommitLinkTombstones,
 		Meter: n.meter, Restorer: n.newRestorer(),
+		MustShedConnections: func() bool { return n.Config.MaxConnectionAge > 0 && n.agent.MustShedConnections() },
 	})
 	if err != nil {
 		return nil, nil, err

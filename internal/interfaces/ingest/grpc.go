@@ -89,6 +89,7 @@ func (s *Service) serveGRPCExport(w http.ResponseWriter, r *http.Request, mux *a
 	response, err := s.receiveGRPC(source, caller, signal)
 	s.countForToken(caller, source, response, err)
 	s.metrics.recordRequest(signal, protocolGRPC, start, response, err)
+	s.shedder.closeConnectionIfDue(w.Header())
 	if err != nil {
 		setRejectionHeader(w.Header(), err)
 		return err

@@ -47,6 +47,7 @@ func (s *Service) serveHTTP(w http.ResponseWriter, r *http.Request, signal recor
 	response, err := s.receiveHTTP(source, caller, signal, mediaType)
 	s.countForToken(caller, source, response, err)
 	s.metrics.recordRequest(signal, protocolHTTP, start, response, err)
+	s.shedder.closeConnectionIfDue(w.Header())
 	if err != nil {
 		source.discard()
 		setRejectionHeader(w.Header(), err)

@@ -62,6 +62,8 @@ type Config struct {
 	// SettlePendingMarkers returns nil once no read can return a record that
 	// protocol.AppendResponse.PendingMarkers links, and otherwise status.Unavailable.
 	SettlePendingMarkers func(ctx context.Context, id cluster.PartitionID, markers string, witnessedSequence uint64, sentAt time.Time) error
+	// MustShedConnections, unless nil, reports whether other nodes would serve the senders better. It must not block.
+	MustShedConnections func() bool
 	// MaxBodyBytes bounds a body, both before and after decompression.
 	MaxBodyBytes int
 	// BudgetBytes bounds the memory of the requests in flight.
@@ -80,6 +82,7 @@ type Service struct {
 	decompressors *decompressors
 	metrics       *metrics
 	restorations  *restorationLimiter
+	shedder       *connectionShedder
 }
 
 // New returns a Service. A zero limit in config takes its default.
@@ -102,6 +105,7 @@ func New(env platform.Env, config Config) (*Service, error) {
 	s.limiter = traffic.NewLimiter(config.View, config.Transport)
 	s.admission = newAdmission(config.BudgetBytes, platform.GetCoreCount())
 	s.restorations = newRestorationLimiter(config.BudgetBytes)
+	s.shedder = newConnectionShedder(env, config.MustShedConnections, platform.GetCoreCount())
 	s.metrics = newMetrics(env, &s.budget, s.admission)
 	return s, nil
 }

@@ -48,6 +48,11 @@ const (
 	minDelayedHoldTime = time.Minute
 	maxDelayedHoldTime = 16 * time.Minute
 	overloadHoldTime   = 3 * time.Minute
+
+	// A collector sheds the connections of senders above minSheddingUtilization and sheddingMargin
+	// over the median, and while its probes are late. journal/decisions/shedding-connections.md has the measurements.
+	minSheddingUtilization = 0.8
+	sheddingMargin         = 0.05
 )
 
 // delayState is what the late buckets of one collector have shown.
@@ -66,6 +71,8 @@ type delayState struct {
 	lastSurplus, lastLeading                    time.Time
 	delayedUntil, stalledUntil, overloadedUntil time.Time
 	holdTime                                    time.Duration
+	// shedsConnections is HeartbeatResponse.ShedsConnections.
+	shedsConnections bool
 }
 
 func (d *delayState) observeCPUTime(reportedAt time.Time, cpuSeconds float64) {
@@ -236,7 +243,15 @@ func (l *liveness) detectDelaysLocked(clusterMap *cluster.Map, now time.Time) {
 		if c.report.Load.ProbeDelay > maxProbeDelay {
 			c.delay.addLateBucket(now, l.start.Add(now.Sub(l.start).Truncate(delayBucketDuration)), true)
 		}
+		c.delay.shedsConnections = c.report.Load.ProbeDelay > maxProbeDelay ||
+			isDedicated[id] && float64(c.report.Load.Utilization) > max(minSheddingUtilization, medianUtilization+sheddingMargin)
 	}
+}
+
+func (l *liveness) mustShedConnections(id cluster.NodeID) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.getContactLocked(id).delay.shedsConnections
 }
 
 // findDedicatedCollectors returns the collectors whose host has no other.

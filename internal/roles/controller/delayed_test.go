@@ -281,3 +281,22 @@ func TestStandingQueueDelaysACollectorWhileMostMachinesHaveIdleTime(t *testing.T
 		})
 	}
 }
+
+func TestOnlyACollectorThatIsWorseThanTheOthersShedsConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newDelayModel(t)
+		for index := range m.current.clusterMap.Nodes {
+			m.current.clusterMap.Nodes[index].PeerAddress = fmt.Sprintf("host-%d:4319", index)
+		}
+		m.utilization = 0.99
+		for _, probeDelay := range []time.Duration{0, time.Second, 0} {
+			m.probeDelays[1] = probeDelay
+			m.runFor(t, 3*time.Second, getUsualLatency)
+			for id := range m.current.nodes {
+				if actual, expected := m.liveness.mustShedConnections(id), id == 1 && probeDelay > 0; actual != expected {
+					t.Errorf("with a probe delay of %v at node 1, mustShedConnections(%d) = %t", probeDelay, id, actual)
+				}
+			}
+		}
+	})
+}

@@ -37,6 +37,7 @@ func (l *leadership) receiveHeartbeat(ctx context.Context, from cluster.NodeID, 
 	}
 	l.changed.Notify()
 	response := &HeartbeatResponse{Uptime: l.config.Clock.AdvanceUptime(request.Uptime), LayoutVersion: current.layout.Version, RecoveredMapVersion: current.RecoveredMapVersion}
+	response.ShedsConnections = l.liveness.mustShedConnections(from)
 	if l.config.LedgerHead != nil {
 		response.LedgerHead = l.config.LedgerHead()
 	}

@@ -187,6 +187,8 @@ type HeartbeatResponse struct {
 	Completed     watermark.Stamp `json:"completed"`
 	LayoutVersion layout.Version  `json:"layout_version,omitempty"`
 	Hints         Hints           `json:"hints"`
+	// ShedsConnections is set if senders would be served better by other nodes.
+	ShedsConnections bool `json:"sheds_connections,omitempty"`
 	// Uptime is the uptime of the cluster; see package clusterclock. It is 0 while the node lacks the current settings.
 	Uptime time.Duration `json:"uptime"`
 	// RevocationVersion changes with each revocation of a token.

@@ -90,6 +90,7 @@ type Agent struct {
 
 	reportSoon, reportNow chan struct{}
 	isQuarantineRequested atomic.Bool
+	shedsConnections      atomic.Bool
 
 	// recoveredMapVersion is that of the last heartbeat response. It is set before clusterMap.
 	recoveredMapVersion atomic.Uint64

@@ -51,6 +51,7 @@ func (a *Agent) Run(ctx context.Context, collect func() cluster.Report) error {
 		case err == nil && !isConnected:
 			a.env.Logger.Info("heartbeats succeed again")
 		}
+		a.shedsConnections.Store(err == nil && response.ShedsConnections)
 		if isConnected = err == nil; isConnected {
 			failureCount = 0
 		} else {
@@ -107,6 +108,9 @@ func (a *Agent) sendHeartbeat(ctx context.Context, report *cluster.Report) (resp
 	fetcher.Wait()
 	return response, peerDelta, err
 }
+
+// MustShedConnections reports whether the last heartbeat has found this node much busier or slower than the others.
+func (a *Agent) MustShedConnections() bool { return a.shedsConnections.Load() }
 
 // ReportSoon asks for an early heartbeat. It never blocks.
 func (a *Agent) ReportSoon() {
