@@ -108,6 +108,9 @@ type Request struct {
 	Cursor Cursor
 	// Commit appends found to the ledger, and returns the new head. Calls do not overlap.
 	Commit func(ctx context.Context, found Findings) (head uint64, err error)
+	// ScanQueuedMarkers, unless nil, visits the markers of the committed provisional entries. The
+	// pass leaves those to their own search, unless their erasure is in (After, Through].
+	ScanQueuedMarkers func(visit func([]link.Marker)) error
 	// ReportDelay, unless nil, gets a *SourceError for a partition that is overdue, on the goroutine of the pass.
 	ReportDelay func(error)
 }
@@ -130,7 +133,7 @@ type pass struct {
 	// unreadOffsets, unless nil, replaces offsets for link rows, because the leaders have returned the later ones.
 	unreadOffsets []logpos.Offset
 	traces        []record.TraceDigest
-	// hasDeferredMarker is set once a pending marker of an erasure after Through was left to a later pass.
+	// hasDeferredMarker is set once a pending marker was left to a later pass or to the search for its provisional entry.
 	hasDeferredMarker bool
 	// isOnLeader is set on the controller leader.
 	isOnLeader bool
@@ -175,8 +178,16 @@ func (f *Finder) FindLinks(ctx context.Context, request Request) (Cursor, error)
 	} else {
 		p.expiredOffsets = map[cluster.PartitionID]logpos.Offset{}
 	}
+	queued, err := p.listQueuedMarkers()
+	if err != nil {
+		return request.Cursor, err
+	}
 	var resolveError error
-	_, err := p.readRows(ctx, readRequest{}, start, func(found *row) error {
+	_, err = p.readRows(ctx, readRequest{}, start, func(found *row) error {
+		if queued.coversRow(found) {
+			p.hasDeferredMarker = true
+			return resolveError
+		}
 		if p.traces = append(p.traces, found.trace); len(p.traces) >= f.bufferedTraceCount && resolveError == nil {
 			resolveError = p.resolveBufferedTraces(ctx)
 		}

@@ -83,10 +83,19 @@ func (w *worker) addRows(rows []record.Row, rounds roundRange) error {
 		if w.selection.Traces != nil {
 			w.frame = appendRow(w.frame, &w.row)
 		} else if hasErasure {
-			w.frame = appendRow(w.frame, &row{trace: w.row.trace})
+			w.frame = appendRow(w.frame, &row{trace: w.row.trace, owners: selectSoleMarkers(w.row.owners)})
 		}
 	}
 	return w.flushIfDue()
+}
+
+// selectSoleMarkers returns those of owners that have an erasure if all of them are pending markers, and else nil. It overwrites owners.
+func selectSoleMarkers(owners []owner) []owner {
+	erased := slices.DeleteFunc(owners, func(current owner) bool { return current.erasure == 0 })
+	if slices.ContainsFunc(erased, func(current owner) bool { return link.GetKind(current.Owner) != link.Pending }) {
+		return nil
+	}
+	return erased
 }
 
 // addRecords sends the link rows that records would have, under the current rules. Their
