@@ -77,7 +77,7 @@ func (p *ProposedRows) FindLinkRows(hashes []uint64) (rows []record.Row, entries
 	filter := match.NewHashFilter(nil, hashes)
 	for index := range linkRows {
 		row := &linkRows[index]
-		if hash := row.trace.Hash(); filter.CanContain(hash) && containsHash(hashes, hash) {
+		if hash := row.trace.Hash(); filter.CanContainTrace(hash) && containsHash(hashes, hash) {
 			rows = append(rows, record.Row{Signal: record.Links, Time: row.arrival, TraceID: row.trace, Owners: slices.Clip(owners[ownerStart:row.ownerEnd])})
 			entries = append(entries, proposals[row.proposalIndex])
 		}

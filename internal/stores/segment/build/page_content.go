@@ -80,7 +80,7 @@ func (w *Writer) HasCandidate(content PageContent, erased *match.Predicate) bool
 		w.prefilter = newCandidatePrefilter(erased)
 	}
 	isListedSubject := func(entry uint64) bool {
-		return w.prefilter.CanContain(entry) && erased.IsCandidate([]uint64{entry >> page.NumberBits})
+		return w.prefilter.CanContainSubject(entry) && erased.IsCandidate([]uint64{entry >> page.NumberBits})
 	}
 	for _, element := range content[1:] {
 		tokens := w.tokens[element%page.TokenColumnCount].byID.get(element / page.TokenColumnCount)
@@ -98,7 +98,7 @@ func (w *Writer) HasCandidate(content PageContent, erased *match.Predicate) bool
 		}
 	}
 	return slices.ContainsFunc(entries.subjects, isListedSubject) || len(erased.TraceHashes) > 0 && slices.ContainsFunc(entries.traces, func(entry uint64) bool {
-		if !w.prefilter.CanContain(entry) {
+		if !w.prefilter.CanContainTrace(entry) {
 			return false
 		}
 		index, _ := slices.BinarySearch(erased.TraceHashes, entry&^(page.MaxCount-1))

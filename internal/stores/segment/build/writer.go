@@ -445,7 +445,7 @@ func (w *Writer) Finish(metadata segment.Metadata) error {
 		Dictionaries:      [...]*encoding.StringList{&w.dictionaries[page.SymbolResource].values.StringList, &w.dictionaries[page.SymbolScope].values.StringList},
 		GetSubjectEntries: func(number int) []uint64 { return w.entriesByPage[number].subjects },
 	})
-	h.TraceShift, h.LinkShift = hashindex.ChooseTraceShift(w.traceEntries.CountEntries()), hashindex.ChooseLinkShift(w.linkEntries.CountEntries())
+	h.TraceShift, h.LinkShift = hashindex.ChooseTraceShift(w.traceEntries.CountEntries(), w.options.Lifetime != Permanent), hashindex.ChooseLinkShift(w.linkEntries.CountEntries())
 	h.LinkIndex = w.indexes.WriteIndex(&w.output, frame.KindLinkIndex, &w.linkEntries, h.LinkShift)
 	h.TraceIndex = w.indexes.WriteIndex(&w.output, frame.KindTraceIndex, &w.traceEntries, h.TraceShift)
 	w.addBlockEntries()

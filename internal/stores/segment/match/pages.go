@@ -116,14 +116,13 @@ func getCandidateTracePages(f *segment.File, predicate *FilePredicate) ([]uint32
 	return pages, nil
 }
 
-// Beyond minUnsearchedHashCount, testing a row is cheaper than searching the index for hashesPerRowTest hashes.
-// The link tombstones of a large cluster far outnumber the rows of a new segment.
-const minUnsearchedHashCount, hashesPerRowTest = 1 << 15, 2
-
 // findRecordPages returns the pages that can hold a record with one of the sorted hashes.
 func findRecordPages(f *segment.File, hashes []uint64) (pages []uint32, err error) {
 	header := f.Header()
-	if len(hashes) < minUnsearchedHashCount || int64(len(hashes)) < hashesPerRowTest*header.RowCount() {
+	// The link tombstones of a large cluster far outnumber the rows of a segment. With short fingerprints, they hit every page by chance.
+	const minUnsearchedHashCount, maxFalseHitsPerPage = 1 << 15, 2
+	falseHitCount := int64(len(hashes)) * int64(header.TraceIndex.Count) * hashindex.IndexBlockEntryCount >> (page.FingerprintBits - header.TraceShift)
+	if len(hashes) < minUnsearchedHashCount || falseHitCount < maxFalseHitsPerPage*int64(header.Pages.Count) {
 		return hashindex.FindTracePages(f, false, hashes)
 	}
 	err = f.ForEachPageEntry(0, header.Pages.Count, func(number uint32, entry *page.Entry) {

@@ -116,7 +116,7 @@ func (p *Predicate) IsCandidate(subjects []uint64) bool {
 		return len(subjects) > 0
 	}
 	for _, fingerprint := range subjects {
-		if p.Filter.CanContain(fingerprint<<page.NumberBits) && encoding.ContainsHash(p.Fingerprints, fingerprint) {
+		if p.Filter.CanContainSubject(fingerprint<<page.NumberBits) && encoding.ContainsHash(p.Fingerprints, fingerprint) {
 			return true
 		}
 	}
@@ -145,7 +145,7 @@ func (p *Predicate) IsCandidateTrace(signal record.Signal, traceID [2]uint64, in
 	var id [16]byte
 	page.StoreTraceID(&id, traceID)
 	hash := page.HashRowTrace(signal, &id, indexKey)
-	return p.Filter.CanContain(hash) && encoding.ContainsHash(p.TraceHashes, hash)
+	return p.Filter.CanContainTrace(hash) && encoding.ContainsHash(p.TraceHashes, hash)
 }
 
 // classifyTrace is IsCandidateTrace, narrowed by ClassifyTrace.

@@ -28,9 +28,14 @@ const (
 	slotEntryCount            = 168
 )
 
-// ChooseTraceShift returns the Header.TraceShift for a trace index of entryCount entries.
-func ChooseTraceShift(entryCount int) uint32 {
-	return uint32(page.FingerprintBits - min(bits.Len(uint(entryCount))+extraTraceBits, maxTraceBits))
+// ChooseTraceShift returns the Header.TraceShift for a trace index of entryCount entries. Sweeps search a
+// segment that isRecent for every late trace of the cluster, of which extraTraceBits would make each 400th hit a page.
+func ChooseTraceShift(entryCount int, isRecent bool) uint32 {
+	extraBits := extraTraceBits
+	if isRecent {
+		extraBits = extraLinkBits
+	}
+	return uint32(page.FingerprintBits - min(bits.Len(uint(entryCount))+extraBits, maxTraceBits))
 }
 
 // ChooseLinkShift returns the Header.LinkShift for a link index of entryCount entries.
@@ -90,18 +95,34 @@ func (c *Codec) searchBlock(pages []uint32, payload []byte, keys []uint64, keySh
 	entries, err := c.DecodeBlock(payload)
 	for len(keys) > 0 && len(entries) > 0 {
 		if len(keys) > len(entries) {
-			start, _ := slices.BinarySearch(keys, entries[0]>>page.NumberBits<<(keyShift&63))
-			if keys = keys[start:]; len(keys) == 0 {
+			if keys = skipBelow(keys, entries[0]>>page.NumberBits<<(keyShift&63)); len(keys) == 0 {
 				break
 			}
 		}
 		fingerprint := keys[0] >> (keyShift & 63) &^ (1<<(shift&63) - 1)
-		start, _ := slices.BinarySearch(entries, fingerprint<<page.NumberBits)
-		for entries, keys = entries[start:], keys[1:]; len(entries) > 0 && entries[0]>>page.NumberBits == fingerprint; entries = entries[1:] {
+		for entries, keys = skipBelow(entries, fingerprint<<page.NumberBits), keys[1:]; len(entries) > 0 && entries[0]>>page.NumberBits == fingerprint; entries = entries[1:] {
 			pages = append(pages, uint32(entries[0]%page.MaxCount))
 		}
 	}
 	return pages, err
+}
+
+// skipBelow returns those of the sorted values that are at least minValue. It is fastest if it skips few.
+func skipBelow(values []uint64, minValue uint64) []uint64 {
+	const groupSize, maxGroupCount = 8, 8
+	for count := 0; count < maxGroupCount && len(values) >= groupSize; count++ {
+		if group := (*[groupSize]uint64)(values); group[groupSize-1] >= minValue {
+			var skippedCount uint64
+			for _, value := range group {
+				_, isBelow := bits.Sub64(value, minValue, 0)
+				skippedCount += isBelow
+			}
+			return values[skippedCount:]
+		}
+		values = values[groupSize:]
+	}
+	start, _ := slices.BinarySearch(values, minValue)
+	return values[start:]
 }
 
 // MakeBlockEntry returns the entry of the subject index for an inherited token of a block of the dictionary of column.
