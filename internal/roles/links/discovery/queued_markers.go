@@ -13,7 +13,7 @@ import (
 type queuedMarkers []uint64
 
 func hashMarker(trace record.TraceDigest, marker record.Owner) uint64 {
-	return trace.Hash() ^ encoding.MixWords(uint64(marker.Key)^0xA0761D6478BD642F, uint64(link.GetMarkerNumber(marker))^0xE7037ED1A0B428DB)
+	return trace.Hash() ^ encoding.MixWords(uint64(marker.Key)^0xA0761D6478BD642F, link.GetMarkerNumber(marker)^0xE7037ED1A0B428DB)
 }
 
 func (p *pass) listQueuedMarkers() (queued queuedMarkers, err error) {
