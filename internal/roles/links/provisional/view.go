@@ -131,7 +131,7 @@ func (v *View) ContainsAny(hashes ...uint64) bool {
 	slices.Sort(hashes)
 	filter := match.NewHashFilter(nil, hashes)
 	for remaining := v.hashes; len(remaining) >= hashBytes; remaining = remaining[hashBytes:] {
-		if hash := binary.BigEndian.Uint64(remaining); filter.CanContain(hash) {
+		if hash := binary.BigEndian.Uint64(remaining); filter.CanContainTrace(hash) {
 			if _, isFound := slices.BinarySearch(hashes, hash); isFound {
 				return true
 			}
