@@ -26,6 +26,8 @@ The checker was changed after six histories. Two had errors in its model of drop
 
 ## Untried leads
 
+These were untried at 52f0016. [A later entry](../bugs/remaining-leads.md) has the outcome of those that no fix has covered.
+
 - `exempt_keys` that the survivor of the controllers has missed, [before their adoption](../bugs/recovery-forgets-protecting-rules.md).
 - `inspect` once called an export part of a running node damaged, without a fault.
 - `ResetIfSlow` resets a whole HTTP/2 connection. `fetchTopRows` may undercount shared resources.

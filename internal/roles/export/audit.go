@@ -43,7 +43,7 @@ func AuditFile(fs vfs.FS, path string, visit func(*record.Row)) error {
 				err = errDamagedOutput
 			}
 			if err != nil && !isSourceIntact(fs, stem+sourceSuffix) {
-				return fmt.Errorf("decode %s: %w", path, err)
+				return confirmDamage(fs, path, data, err, visit)
 			}
 			return nil
 		}
@@ -57,7 +57,16 @@ func AuditFile(fs vfs.FS, path string, visit func(*record.Row)) error {
 			return nil // The audit of that file decides.
 		}
 	}
-	return fmt.Errorf("decode %s: %w", path, errCorruptBlock)
+	return confirmDamage(fs, path, data, errCorruptBlock, visit)
+}
+
+// confirmDamage returns cause if the file at path still holds data. A running node may have
+// written or removed it and the other files of its part since data was read.
+func confirmDamage(fs vfs.FS, path string, data []byte, cause error, visit func(*record.Row)) error {
+	if current, err := platform.ReadFile(fs, path); err != nil || !bytes.Equal(current, data) {
+		return AuditFile(fs, path, visit)
+	}
+	return fmt.Errorf("decode %s: %w", path, cause)
 }
 
 // isChecksumListed reports whether the manifest next to path has the SHA-256 of data.
