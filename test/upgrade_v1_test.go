@@ -31,6 +31,7 @@ var (
 	version1Fixture = fixture{"testdata/cluster.tar.gz", 19900}
 	version2Fixture = fixture{"testdata/cluster_v2.tar.gz", 15800}
 	version3Fixture = fixture{"testdata/cluster_v3.tar.gz", 15900}
+	version4Fixture = fixture{"testdata/cluster_v4.tar.gz", 13300}
 )
 
 const (
@@ -70,6 +71,8 @@ type fixtureManifest struct {
 	Version2 version2Manifest
 	// Version3 is zero before version3Fixture.
 	Version3 version3Manifest
+	// Version4 is zero before version4Fixture.
+	Version4 version4Manifest
 }
 
 type fixtureBatch struct {

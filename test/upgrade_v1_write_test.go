@@ -25,14 +25,14 @@ import (
 
 const frequentRounds = "cut_interval: 100ms\nregroup_interval: 100ms\nregroup_delay: 0s\n"
 
-var writesFixture = flag.Bool("fixture.write", false, "replace "+version3Fixture.path+" with a cluster that the current code writes")
+var writesFixture = flag.Bool("fixture.write", false, "replace "+version4Fixture.path+" with a cluster that the current code writes")
 
-// writeFixture replaces the archive at version3Fixture.path.
+// writeFixture replaces the archive at version4Fixture.path.
 func writeFixture(t *testing.T) {
 	directory := t.TempDir()
 	// The subtest ends, and so releases its ports, before the fixture is opened.
 	if !t.Run("write", func(t *testing.T) {
-		encoded, err := json.MarshalIndent(fillFixtureCluster(t, startFixtureCluster(t, directory, version3Fixture.basePort)), "", "  ")
+		encoded, err := json.MarshalIndent(fillFixtureCluster(t, startFixtureCluster(t, directory, version4Fixture.basePort)), "", "  ")
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(filepath.Join(directory, fixtureManifestName), encoded, 0o600))
 	}) {
@@ -42,7 +42,7 @@ func writeFixture(t *testing.T) {
 	for index := range fixtureNodeCount {
 		names = append(names, fmt.Sprint("n", index+1))
 	}
-	writeArchive(t, version3Fixture.path, directory, names)
+	writeArchive(t, version4Fixture.path, directory, names)
 }
 
 // fillFixtureCluster leaves records in shards, in storage replicas, in the spill and in the log, and kills cluster.
@@ -80,7 +80,7 @@ func fillFixtureCluster(t *testing.T, cluster *harness.Cluster) *fixtureManifest
 
 	manifest.Rules = harness.Retry(t, func(ctx context.Context) (*client.RuleSet, error) {
 		return entry.Client.AddRules(ctx, client.Rules{
-			Keys:    []client.KeyRule{{Key: "user.id", Aliases: []string{fixtureAlias}}},
+			Keys:    []client.KeyRule{{Key: "user.id", Aliases: []string{fixtureAlias}}, {Key: patternKey, ValuePattern: "[0-9]{8}"}},
 			Markers: []client.Marker{{Key: "user.id", Kind: "after", Text: "/riders/"}},
 
 			ExemptKeys: []string{"trip.id"}, OtherPartyKeys: []string{"driver.id"},
@@ -89,15 +89,20 @@ func fillFixtureCluster(t *testing.T, cluster *harness.Cluster) *fixtureManifest
 	generator, richRecordCount := workload.New(workload.Config{Seed: 1, BatchSize: 60, Profile: workload.Rich, Mix: workload.Mix{Spans: 1, Logs: 1, Points: 1}}).NewGenerator(0), 0
 	sendRichBatches := func() { richRecordCount += sendEverySignal(t, entry, generator) }
 
-	restartWithConfig(t, cluster, frequentRounds+"window: 1ms\nlink_horizon: 2s\n", nil)
+	restartWithConfig(t, cluster, frequentRounds+"window: 1ms\n", nil)
+	changeSettings(t, entry, client.SettingsRequest{LinkHorizon: "2s"})
 	sendStage("merged")
 	sendRichBatches()
 	fillFixtureWindows(t, entry, storage[0])
 
+	changeSettings(t, entry, client.SettingsRequest{LinkHorizon: fixtureLinkHorizon})
 	restartWithConfig(t, cluster, frequentRounds, nil)
 	sendStage("regrouped")
 	sendRichBatches()
 	eraseFromJob(t, entry)
+	manifest.Version4.addMentions(t, entry, manifest.ReceiptKey)
+	manifest.Version4.addIngestRules(t, entry)
+	sendFlushedTraces(t, entry)
 	sendTraceLogs(t, entry, uncertainTrace, "user_id="+uncertainRider, "Storgata 1")
 	sendTraceLogs(t, entry, barrierTrace, "Storgata 1")
 	sendTraceBatch(t, entry, "first", erasedTrace, "", completedRider)
@@ -124,7 +129,7 @@ func fillFixtureCluster(t *testing.T, cluster *harness.Cluster) *fixtureManifest
 	sendRichBatches()
 	manifest.Version2.recordAnswers(t, entry, richRecordCount)
 	storage[1].Pause()
-	manifest.Version2.PatchedRiderCount = pauseDuringScrub(t, entry, storage[0])
+	// After a rule change, a filing needs one storage node.
 	sendStage("spilled")
 	manifest.BlockedErasureID = fileErasure(t, entry, blockedRider)
 	// Each collector has then built its spill. After a rule change, a spill acknowledges only after the discovery.
@@ -136,11 +141,13 @@ func fillFixtureCluster(t *testing.T, cluster *harness.Cluster) *fixtureManifest
 		return nil
 	})
 	waitForSpill(t, collectors, func(smallest, _ int64) bool { return smallest > 0 })
+	manifest.Version2.PatchedRiderCount = pauseDuringScrub(t, entry, storage[0])
 	sendStage("logged")
 	sendGzipBatch(t, entry)
 	manifest.DropCount = harness.Retry(t, func(ctx context.Context) (uint64, error) {
 		return entry.Client.GetDroppedRecordCount(ctx, manifest.CompletedErasureID)
 	})
+	manifest.Version4.Cluster = readClusterSummary(t, entry)
 	sendTraceLogs(t, entry, barrierTrace, "user.id="+forkedRider)
 	cluster.KillAll()
 	return manifest

@@ -138,9 +138,7 @@ func pauseDuringScrub(t *testing.T, entry, storage *harness.Node) (erasedCount i
 	t.Helper()
 	const scrubTimeout = 3 * time.Second
 	for index, rider := range listRiders("patchable", patchableRiderCount-1) {
-		storage.Pause()
 		fileErasure(t, entry, rider)
-		storage.Resume()
 		for deadline := time.Now().Add(scrubTimeout); time.Now().Before(deadline); {
 			if !hasRedoPatch(t, storage.DataDirectory) {
 				continue
@@ -150,6 +148,7 @@ func pauseDuringScrub(t *testing.T, entry, storage *harness.Node) (erasedCount i
 			if time.Sleep(100 * time.Millisecond); hasRedoPatch(t, storage.DataDirectory) {
 				return index + 1
 			}
+			storage.Resume()
 			break
 		}
 	}

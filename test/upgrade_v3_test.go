@@ -24,7 +24,7 @@ const (
 	forkedRider   = "r-7100200"
 	forkExemptKey = "order.id"
 	// The link tombstone of jobTrace is shared under user.email. An uncertain value owns the records of uncertainTrace.
-	// A read barrier stands for the link tombstone of barrierTrace. Retention has removed expiredTrace.
+	// A read barrier, or in later fixtures a provisional entry, stands for the link tombstone of barrierTrace. Retention has removed expiredTrace.
 	jobTrace       = "job-trace"
 	uncertainTrace = "uncertain-trace"
 	barrierTrace   = "barrier-trace"
@@ -43,18 +43,20 @@ type version3Manifest struct {
 }
 
 func TestVersion3FixtureOpensWithItsData(t *testing.T) {
-	if *writesFixture {
-		writeFixture(t)
-	}
 	t.Parallel()
 	directory, manifest := version3Fixture.extractFiles(t)
-	expectVersion3Files(t, directory)
+	expectVersion3Files(t, directory, `"matcher_version":3`, "erasure.append_barrier")
 	// An older matcher has read the rows of both exports, and found the rider only in the late one.
 	opened := openVersion2Data(t, directory, manifest, manifest.Export.ID)
 	entry := opened.Nodes[0]
 	rulesVersion := harness.Retry(t, entry.Client.GetRules).Version
 	manifest.Rules = manifest.Rules.ApplyUpgrade(subject.Upgrade{Version: rulesVersion, MatcherVersion: subject.MatcherVersion, ErasedKeys: []string{}, LegacyEnd: new(uint64)})
+	expectRemainingVersion3Data(t, opened, manifest)
+}
 
+// expectRemainingVersion3Data is expectRemainingVersion2Data for version3Fixture and later ones.
+func expectRemainingVersion3Data(t *testing.T, opened *harness.Cluster, manifest *fixtureManifest) {
+	entry, directory := opened.Nodes[0], opened.Directory
 	actual := version3Manifest{ForkedErasureID: fileErasure(t, entry, forkedRider), PairErasureID: fileSubjects(t, entry, erasedPair[1], erasedPair[0])}
 	actual.ForkedReceipt = getVerifiedReceipt(t, entry, manifest.Version3.ForkedErasureID, manifest.ReceiptKey)
 	expectEqualJSON(t, actual, manifest.Version3)
@@ -86,25 +88,28 @@ func fileSubjects(t *testing.T, node *harness.Node, subjects ...client.Subject) 
 }
 
 // expectVersion3Files fails unless directory has each file, key and field that version2Fixture lacks.
-func expectVersion3Files(t *testing.T, directory string) {
+// lateLinkCommand is the control command that has recorded the late link of barrierTrace.
+func expectVersion3Files(t *testing.T, directory, matcherField, lateLinkCommand string) {
 	t.Helper()
-	expectTexts := func(name string, content []byte, texts ...string) {
-		for _, text := range texts {
-			if !bytes.Contains(content, []byte(text)) {
-				t.Errorf("%s lacks %q", name, text)
-			}
-		}
-	}
 	for pattern, texts := range map[string][]string{
 		"n*/identity.generation": {"TLGEN\x00\x00\x03"}, "n*/downloads/*": {"TXD1"}, fixtureBackupName: {`"head_digest":"h-`},
-		"n*/exports/*/manifest*": {`"matcher_version":3`, `"read_sequence"`}, "n*/tombstones/journal": {`"rematch_version"`},
-		"n*/control/wal/*": {"erasure.append_barrier"}, "n*/storage/*/outcomes-*": {"TOUT"},
+		"n*/exports/*/manifest*": {matcherField, `"read_sequence"`}, "n*/tombstones/journal": {`"rematch_version"`},
+		"n*/control/wal/*": {lateLinkCommand}, "n*/storage/*/outcomes-*": {"TOUT"},
 	} {
-		expectTexts(pattern, bytes.Join(readFiles(t, directory, pattern), nil), texts...)
+		expectTexts(t, pattern, bytes.Join(readFiles(t, directory, pattern), nil), texts...)
 	}
-	expectTexts("the control database", readControlDatabase(t, filepath.Join(directory, "n1")),
-		"xn/", "e/merged/", "e/renumbered/", `"matcher_version":3`, `"rows_expired_through"`, `"withdrawn_revision_count"`, `"oldest_link_arrival"`,
+	expectTexts(t, "the control database", readControlDatabase(t, filepath.Join(directory, "n1")),
+		"xn/", "e/merged/", "e/renumbered/", matcherField, `"rows_expired_through"`, `"withdrawn_revision_count"`, `"oldest_link_arrival"`,
 		`"relocated"`, `"lists_later_downloads"`, `"key_uptimes"`, `"is_unconfirmed"`, `"counts_overlap_through"`)
+}
+
+func expectTexts(t *testing.T, name string, content []byte, texts ...string) {
+	t.Helper()
+	for _, text := range texts {
+		if !bytes.Contains(content, []byte(text)) {
+			t.Errorf("%s lacks %q", name, text)
+		}
+	}
 }
 
 // readControlDatabase returns the keys and values of the control database in dataDirectory, concatenated.

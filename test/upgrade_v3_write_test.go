@@ -18,7 +18,9 @@ func expireFirstWindow(t *testing.T, cluster *harness.Cluster) {
 	t.Helper()
 	entry := cluster.Nodes[0]
 	deleteReadyExport(t, entry, createExport(t, entry, client.ExportRequest{Selection: client.Selection{Signal: "logs"}}))
-	restartAfter(cluster, func(node *harness.Node) { node.SetConfig(frequentRounds + "retention: 3s\nwindow: 1ms\n") })
+	restartAfter(cluster, func(node *harness.Node) { node.SetConfig(frequentRounds + "window: 1ms\n") })
+	changeSettings(t, entry, client.SettingsRequest{Retention: "3s"})
+	defer changeSettings(t, entry, client.SettingsRequest{Retention: "876000h"})
 	sendAndWaitForRound(t, entry, func() { sendTraceLogs(t, entry, expiredTrace, "user.id=expired-rider") })
 	harness.WaitUntil(t, "the record has expired", func() error {
 		if count := countRecords(t, entry, client.SignalLogs, "label", expiredTrace); count != 0 {
