@@ -3,13 +3,10 @@ package erasure_test
 import (
 	"errors"
 	"math/rand/v2"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/torvik/tombline/internal/roles/links/provisional"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -77,16 +74,7 @@ func TestWaitingReadsShareTheirPollsAndEndWithTheLinkTombstone(t *testing.T) {
 			})
 		}
 		readers.Wait()
-		var callCount float64
-		for _, node := range c.nodes {
-			for _, family := range must(node.env.Metrics.(prometheus.Gatherer).Gather()) {
-				for _, metric := range family.GetMetric() {
-					if family.GetName() == "tombline_transport_calls_total" && strings.Contains(metric.String(), "erasure.read_peer_head") {
-						callCount += metric.GetCounter().GetValue()
-					}
-				}
-			}
-		}
+		callCount := c.countCalls("erasure.read_peer_head")
 		if resolvedCount.Load() != readCount || callCount == 0 || callCount > readCount {
 			t.Errorf("%d of %d reads have the link tombstone after %v calls, expected all, and at most one call for each", resolvedCount.Load(), readCount, callCount)
 		}

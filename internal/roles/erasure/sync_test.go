@@ -12,7 +12,7 @@ import (
 )
 
 // treeNodeCount gives the tree a second level below its firstLevelCount nodes.
-const treeNodeCount, firstLevelCount = 36, 16
+const treeNodeCount, firstLevelCount = 36, 10
 
 // countCalls returns how often all nodes together have called method.
 func (c *testCluster) countCalls(method string) (count int) {
@@ -55,13 +55,19 @@ func TestPausedParentDelaysAnErasureOnlyBriefly(t *testing.T) {
 		slices.SortFunc(others, func(first, second *testNode) int { return cmp.Compare(first.agent.LocalID(), second.agent.LocalID()) })
 		others[0].host.Pause()
 		defer others[0].host.Resume()
-		for round := range 8 {
+		const roundCount = 8
+		earlierCallCount := c.countCalls("erasure.read_delta")
+		for round := range roundCount {
 			sequence, start := leader.erase("user.id", fmt.Sprint("r-", round)).Sequence, time.Now()
 			fetchEverywhere(t, others[1:], sequence)
 			if elapsed := time.Since(start); elapsed > 500*time.Millisecond {
 				t.Errorf("sequence %d reached the other nodes after %s of virtual time, expected at most 500ms", sequence, elapsed)
 			}
 			time.Sleep(time.Second)
+		}
+		// The paused node has at most firstLevelCount children, of which most find the entry on another node.
+		if count, maxCount := c.countCalls("erasure.read_delta")-earlierCallCount, roundCount*(firstLevelCount-1+firstLevelCount*3/4); count > maxCount {
+			t.Errorf("%d erasures took %d calls of the controller, expected at most %d", roundCount, count, maxCount)
 		}
 	})
 }

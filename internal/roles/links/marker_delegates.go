@@ -200,13 +200,14 @@ func (f *markerForwarder) selectDelegate(level uint8) (delegate cluster.NodeID, 
 }
 
 // listCandidates returns the nodes of current in the order in which they become delegates: those
-// that hold no records first, and the controllers last, because one of them is the leader.
+// that hold no records first, and the controllers last, because one of them is the leader. The highest
+// IDs come first, because the lowest are the parents of cluster.ListTreeParent.
 func listCandidates(current *cluster.Map) (candidates []cluster.NodeID) {
 	getRank := func(node *cluster.Node) int {
 		return slices.IndexFunc([]cluster.Role{cluster.RoleController, cluster.RoleStorage, cluster.RoleCollector, cluster.RoleQuery}, node.HasRole)
 	}
 	for rank := len(cluster.AllRoles) - 1; rank >= 0; rank-- {
-		for index := range current.Nodes {
+		for index := range slices.Backward(current.Nodes) {
 			if node := &current.Nodes[index]; !node.Decommissioned && getRank(node) == rank {
 				candidates = append(candidates, node.ID)
 			}

@@ -26,10 +26,10 @@ const (
 	fetchTimeout = 3 * time.Second
 	// peerWaitTimeout is how long a peer waits for an entry before it answers that it has none.
 	peerWaitTimeout = time.Second
-	// Entries spread through a tree with treeFanOut children a node, so that the controller
-	// does not send them to every node. Queries wait for them, so a node asks the controller
-	// after parentTimeout.
-	treeFanOut    = 16
+	// Entries spread through a tree with treeFanOut children a node, so that the controller does not send them to
+	// every node. Each child costs 1 MB/s at 50,000 late links a second. Queries wait for them, so after
+	// parentTimeout a node asks a random other one, and then the controller.
+	treeFanOut    = 10
 	parentTimeout = 250 * time.Millisecond
 	// A backlog of at least bulkSequenceCount entries has bulkTreeFanOut and fetchTimeout instead.
 	bulkSequenceCount = 2048
@@ -139,10 +139,16 @@ func (s *Syncer) fetchDelta(ctx context.Context, after, target uint64, isControl
 	if target-after >= bulkSequenceCount {
 		fanOut, timeout = bulkTreeFanOut, fetchTimeout
 	}
-	if delta := s.fetchFromPeers(ctx, cluster.ListTreeParent(s.agent, fanOut), timeout, &deltaRequest{After: after, Wait: true}); delta != nil {
-		return delta, nil
-	}
 	request := &deltaRequest{After: after}
+	if parent := cluster.ListTreeParent(s.agent, fanOut); len(parent) > 0 {
+		if delta := s.fetchFromPeers(ctx, parent, timeout, &deltaRequest{After: after, Wait: true}); delta != nil {
+			return delta, nil
+		}
+		// Among hundreds of nodes some parent is always slow, and all its descendants would ask the controller.
+		if delta := s.fetchFromPeers(ctx, s.selectSubstitute(parent[0]), timeout*3/4, request); delta != nil {
+			return delta, nil
+		}
+	}
 	if *isControllerDown {
 		if delta := s.fetchFromPeers(ctx, s.selectPeers(), fetchTimeout, request); delta != nil {
 			return delta, nil
@@ -168,6 +174,15 @@ func (s *Syncer) fetchFromPeers(ctx context.Context, peers []cluster.NodeID, tim
 		}
 	}
 	return nil
+}
+
+// selectSubstitute returns a random node that is up, other than this one and parent, or nothing.
+func (s *Syncer) selectSubstitute(parent cluster.NodeID) []cluster.NodeID {
+	candidates := slices.DeleteFunc(cluster.ListUpNodes(s.agent), func(id cluster.NodeID) bool { return id == parent || id == s.agent.LocalID() })
+	if len(candidates) == 0 {
+		return nil
+	}
+	return candidates[platform.RandomUint64()%uint64(len(candidates)):][:1]
 }
 
 // selectPeers returns some log replicas of this node's partitions, which have the
