@@ -217,6 +217,10 @@ func TestErasureRemovesTheVariantsOfAnIDOnlyInItsTraces(t *testing.T) {
 	regroupRecords(t, entry)
 	sendTraceLogs(t, entry, "recent", bodies...)
 	sendTraceLogs(t, entry, "unlinked", bodies[:len(bodies)-1]...)
+	waitForCount(t, entry, client.SignalLogs, "label", "recent", len(bodies))
+	if row := runDryRun(t, entry, "48213007"); *row.MatchCount != 2 || *row.LinkedCount != 4 && !row.LinkedCountIsLowerBound {
+		t.Errorf("the dry run has %d matching and %d linked records, expected 2 and 4", *row.MatchCount, *row.LinkedCount)
+	}
 	waitUntilErased(t, entry, fileErasure(t, entry, "48213007"))
 	if rejectedCount := sendTraceLogs(t, entry, "later", bodies...); rejectedCount != len(bodies)-otherRiderCount {
 		t.Errorf("%d later records are dropped, expected %d", rejectedCount, len(bodies)-otherRiderCount)

@@ -41,8 +41,11 @@ func TestDerivedLinksOfOtherNodesCountTowardsASharedTrace(t *testing.T) {
 		}
 		_, err := settleMarker(false)
 		require.NoError(t, err)
+		// The ninth value is lost with the only disk that had it.
 		c.clusterMap.Nodes[1].Decommissioned = true
-		_, err = settleMarker(true)
-		require.NoError(t, err)
+		links, err := settleMarker(true)
+		if require.NoError(t, err); len(links) != 1 || links[0].IsShared {
+			t.Errorf("tombstones = %+v after the loss of node 3, expected one of a trace that is not shared", links)
+		}
 	})
 }
