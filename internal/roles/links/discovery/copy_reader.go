@@ -35,6 +35,7 @@ type copyReader struct {
 	partitions map[cluster.PartitionID]*partitionRead
 	// shardFailures has the first failure of each shard.
 	shardFailures map[layout.ShardID]copyFailure
+	latencies     []nodeLatency
 }
 
 // copyFailure is the failure of the copy on node, unless cause is nil.
@@ -127,6 +128,7 @@ func (r *copyReader) readNode(ctx context.Context, call *fanout.Call) (report fa
 	for _, requested := range request.Nodes {
 		result := results[requested.Node]
 		if result.Error == nil {
+			r.latencies = append(r.latencies, nodeLatency{requested.Node, call.Node, result.latency})
 			report.Targets = append(report.Targets, r.applyResultLocked(requested, result)...)
 			continue
 		}

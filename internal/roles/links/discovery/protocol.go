@@ -94,6 +94,8 @@ type nodeResult struct {
 	// ShardError is the error of the first of FailedShards.
 	FailedShards fanout.ShardList `json:"failed_shards,omitempty"`
 	ShardError   *status.Error    `json:"shard_error,omitempty"`
+	// latency is the time from the start of the call until the caller had this result.
+	latency time.Duration
 }
 
 type partitionResult struct {

@@ -126,6 +126,11 @@ func (p *pass) readRows(ctx context.Context, request readRequest, start Cursor, 
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
+		if p.writtenMarkers != nil && !request.ReadsRecords {
+			for _, node := range listSlowNodes(copies.latencies) {
+				p.coordinator.SuspectNode(node)
+			}
+		}
 		stale, err := copies.finish(result.Report)
 		if err != nil || len(stale) == 0 {
 			return pinned, err
@@ -142,6 +147,7 @@ func (p *pass) readRows(ctx context.Context, request readRequest, start Cursor, 
 
 // readNodes sends request to the node of call, and returns the result of each of request.Nodes. An error of decode is fatal.
 func (p *pass) readNodes(ctx context.Context, call *fanout.Call, request readRequest, decode frameDecoder) (map[cluster.NodeID]nodeResult, error) {
+	startedAt := time.Now()
 	stream, err := readMethod.Open(transport.WithFailover(ctx), p.Transport, transport.To(call.Node), &request)
 	if err != nil {
 		return nil, err
@@ -156,6 +162,7 @@ func (p *pass) readNodes(ctx context.Context, call *fanout.Call, request readReq
 			if index < 0 || result.Error == nil && len(result.Partitions) != len(request.Nodes[index].Partitions) {
 				return fanout.MarkFatal(errMalformedFrame)
 			}
+			result.latency = time.Since(startedAt)
 			results[result.Node] = result
 		}
 		return fanout.MarkFatal(err)
