@@ -44,6 +44,8 @@ type fakeFinder struct {
 	ownerSearch                 fakeOwnerSearch
 	// onSearch, unless nil, runs in each ResolveMarkers before its commit, and can fail it.
 	onSearch func() error
+	// completePassCount counts the passes that leave no marker to the queue.
+	completePassCount atomic.Int64
 }
 
 func (f *fakeFinder) update(change func()) {
@@ -70,6 +72,11 @@ func (f *fakeFinder) FindLinks(ctx context.Context, request discovery.Request) (
 	if f.isBlocked.Load() {
 		<-ctx.Done()
 		return discovery.Cursor{}, ctx.Err()
+	}
+	if request.ScanQueuedMarkers == nil {
+		f.completePassCount.Add(1)
+	} else if err := request.ScanQueuedMarkers(func([]link.Marker) {}); err != nil {
+		return discovery.Cursor{}, err
 	}
 	var found discovery.Findings
 	isReached := func(link tombstone.Link) bool { return link.Erasure <= request.Through }

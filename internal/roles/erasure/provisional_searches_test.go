@@ -1,6 +1,7 @@
 package erasure_test
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/roles/links/provisional"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -79,4 +81,22 @@ func TestWaitingReadsShareTheirPollsAndEndWithTheLinkTombstone(t *testing.T) {
 			t.Errorf("%d of %d reads have the link tombstone after %v calls, expected all, and at most one call for each", resolvedCount.Load(), readCount, callCount)
 		}
 	})
+}
+
+func TestRefiledErasureCompletesOnlyAfterTheLateLinksBeforeIt(t *testing.T) {
+	for searchTime, isStalled := range map[time.Duration]bool{8 * time.Second: false, time.Hour: true} {
+		runCluster(t, 4, func(t *testing.T, c *testCluster) {
+			node := c.nodes[3]
+			node.waitForCompletion(node.erase("user.id", "r-1"))
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			c.finder.update(func() { c.finder.onSearch = func() error { return platform.Sleep(ctx, searchTime) } })
+			require.NoError(t, node.commitTraces(1, 1))
+			node.waitForCompletion(node.erase("user.id", "r-1"))
+			if linkCount, passCount := node.countLinks(), c.finder.completePassCount.Load(); (linkCount == 0) != isStalled || (passCount > 0) != isStalled {
+				t.Errorf("with a search of %s, the erasure is completed after %d link tombstones and %d passes over all markers, expected such a pass only if it stalls, and else the tombstone",
+					searchTime, linkCount, passCount)
+			}
+		})
+	}
 }

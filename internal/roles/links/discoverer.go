@@ -13,7 +13,6 @@ import (
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/roles/links/discovery"
-	"github.com/torvik/tombline/internal/roles/links/provisional"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -190,9 +189,9 @@ func (d *discoverer) runPass(ctx context.Context, request discovery.Request, tom
 	if request.KeyGroups, err = ledger.ReadKeyGroups(d.Group); err != nil {
 		return err
 	}
-	request.History, request.ScanQueuedMarkers = d.GetHistory(), d.scanQueuedMarkers
+	request.History = d.GetHistory()
 	request.ReportDelay = func(err error) { d.recordFailure(ctx, err) }
-	if d.cursor, err = d.config.Finder.FindLinks(ctx, request); err != nil {
+	if d.cursor, err = d.findLinks(ctx, request, tombstoneCount > 0); err != nil {
 		return err
 	}
 	if err := d.resolveRetainedLinks(ctx, request); err != nil {
@@ -217,20 +216,6 @@ func (d *discoverer) runPass(ctx context.Context, request discovery.Request, tom
 		return ledger.Propose(ctx, d.Ledger.Commands.SetUnscannedSince, &ledger.UptimeRequest{})
 	}
 	return nil
-}
-
-// scanQueuedMarkers implements discovery.Request.ScanQueuedMarkers.
-func (d *discoverer) scanQueuedMarkers(visit func([]link.Marker)) error {
-	state, err := ledger.ReadProvisionalState(d.Group)
-	if err != nil {
-		return err
-	}
-	var markers []link.Marker
-	return ledger.ScanProvisionalGroups(d.Group, state.RemovedCount, func(entries provisional.Entries, _ uint64) bool {
-		markers = entries.AppendMarkers(markers[:0])
-		visit(markers)
-		return true
-	})
 }
 
 // appendSubjectLinks removes the subjects of request from the link rows that its pass has not read.

@@ -9,7 +9,8 @@ import (
 )
 
 // queuedMarkers holds the sorted hashMarker of the provisional entries that a pass leaves to their own search. Those can be a
-// million, and no erasure of the pass depends on them. A collision leaves a marker to the next pass, as if it had been logged later.
+// million. An erasure that repeats a subject depends on them, so the caller waits for that search.
+// A collision leaves a marker to the next pass, as if it had been logged later.
 type queuedMarkers []uint64
 
 func hashMarker(trace record.TraceDigest, marker record.Owner) uint64 {
