@@ -71,12 +71,21 @@ func TestImportsFollowTheDocumentedOrders(t *testing.T) {
 	if table, _, _ = strings.Cut(table, "\n\n"); table == "" {
 		t.Fatal("docs/internals/architecture.md has no table of package orders")
 	}
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-f", `{{.ImportPath}} {{join .Deps " "}}`, "../internal/...").Output()
+	require.NoError(t, err)
+	dependencies := map[string][]string{}
+	for line := range strings.Lines(string(output)) {
+		paths := strings.Fields(line)
+		dependencies[paths[0]] = paths[1:]
+	}
 	for row := range strings.Lines(table) {
 		var higherPaths []string
 		for _, match := range regexp.MustCompile("`(.+?)`").FindAllStringSubmatch(row, -1) {
-			output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", internalPrefix+match[1]).Output()
-			require.NoError(t, err)
-			for imported := range strings.FieldsSeq(string(output)) {
+			paths, isFound := dependencies[internalPrefix+match[1]]
+			if !isFound {
+				t.Errorf("docs/internals/architecture.md names %s, which is no package", match[1])
+			}
+			for _, imported := range paths {
 				if slices.Contains(higherPaths, imported) {
 					t.Errorf("%s depends on %s, which precedes it in docs/internals/architecture.md", match[1], imported)
 				}
