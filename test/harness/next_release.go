@@ -12,13 +12,20 @@ import (
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
+// NextReleaseAlias is an attribute key that only the matcher of BuildNextRelease knows.
+const NextReleaseAlias = "passenger_ref"
+
 // nextReleaseFiles maps the files of testdata/next_release to the packages that they are added to.
-var nextReleaseFiles = map[string]string{"node.go.txt": "internal/assembly/node", "frame.go.txt": "internal/stores/segment/frame"}
+var nextReleaseFiles = map[string]string{
+	"node.go.txt": "internal/assembly/node", "frame.go.txt": "internal/stores/segment/frame",
+	"ledger.go.txt": "internal/roles/erasure/ledger", "subject.go.txt": "internal/records/subject",
+}
 
 // nextReleaseEdits holds, for each source file, the replacements that make it call nextReleaseFiles.
 var nextReleaseEdits = map[string]map[string]string{
-	"internal/assembly/node/control.go": {"audit.RegisterService(group)": "audit.RegisterService(group); registerNextCommand(group)"},
-	"internal/assembly/node/node.go":    {"defer stopServing()": "defer stopServing(); n.workers.Go(func() { n.runNextRelease(runCtx) })"},
+	"internal/assembly/node/control.go":   {"audit.RegisterService(group)": "audit.RegisterService(group); registerNextCommand(group)"},
+	"internal/assembly/node/node.go":      {"defer stopServing()": "defer stopServing(); n.workers.Go(func() { n.runNextRelease(runCtx) })"},
+	"internal/records/subject/matcher.go": {"for _, marker := range rules.Markers {": "addNextPattern(rules, addPattern); for _, marker := range rules.Markers {"},
 	"internal/stores/segment/frame/frame.go": {
 		"formatVersion, byte(kind)": "getWrittenVersion(), byte(kind)",
 		"data[12] > formatVersion":  "data[12] > formatVersion+1",
@@ -26,7 +33,7 @@ var nextReleaseEdits = map[string]map[string]string{
 }
 
 // BuildNextRelease returns the path of a "tombline" that supports one more cluster version. That version gates a control
-// command, a message between nodes and a segment format. It counts their uses in tombline_next_release_uses_total{use}.
+// command, a message between nodes, a segment format and a matcher that reads NextReleaseAlias as user.id. It counts uses in tombline_next_release_uses_total{use}.
 func BuildNextRelease(t testing.TB) string {
 	t.Helper()
 	_, sourcePath, _, _ := runtime.Caller(0)

@@ -3,6 +3,8 @@ package otel
 import (
 	"bytes"
 	"context"
+	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"net/http"
@@ -33,6 +35,8 @@ const (
 	// stepDuration shapes the restarts: the load runs that long without a node, and again with it. No check depends on it.
 	stepDuration = 3 * time.Second
 	peakDuration = 15 * time.Second
+	// countInterval keeps the counts, each of which scans every record, from slowing the delivery.
+	countInterval = time.Second
 )
 
 // Rounds and windows are short, so that every step restarts a node that holds shards.
@@ -70,9 +74,8 @@ service:
     metrics: {receivers: [otlp], exporters: [otlp_http]}
 `
 
-// The default of 10 consumers delivers only 10 batches in the time of one acknowledgement, which is less than a load near the peak.
 const balancedExporterOptions = `headers: {Authorization: "Bearer %s"}, tls: {ca_file: "%s"}, timeout: 1m, ` +
-	`retry_on_failure: {initial_interval: 500ms, max_interval: 5s, max_elapsed_time: 0}, sending_queue: {storage: file_storage, queue_size: 100000, num_consumers: 64}`
+	`retry_on_failure: {initial_interval: 500ms, max_interval: 5s, max_elapsed_time: 0}, sending_queue: {storage: file_storage, queue_size: 100000}`
 
 // credentials is one copy of ca.pem and admin.token.
 type credentials struct {
@@ -95,6 +98,8 @@ type rollingCluster struct {
 	balancerGRPCAddress, balancerHTTPAddress string
 	collectorAddress, queueDirectory         string
 	stopCollector                            func()
+	// senderReports holds the runs of runBesideSenders, whose stored counts runBesideCollector compares.
+	senderReports []*load.ServicesReport
 }
 
 func startRollingCluster(t *testing.T) *rollingCluster {
@@ -128,14 +133,41 @@ func startRollingCluster(t *testing.T) *rollingCluster {
 		c.waitUntilReady(index)
 	}
 	if *peakShare > 0 {
-		config := c.newSenderConfig()
-		config.Rate, config.Duration = 0, peakDuration
-		report, err := load.RunServices(t.Context(), config)
-		require.NoError(t, err)
-		c.rate = *peakShare * report.RecordsPerSecond
-		t.Logf("the peak is %.0f records/s, and the load %.0f", report.RecordsPerSecond, c.rate)
+		c.rate = *peakShare * c.measurePeak()
+		t.Logf("the load is %.0f records/s", c.rate)
 	}
 	return c
+}
+
+// measurePeak returns the records a second that the nodes sustain: the CPU time that they get in a closed loop, times
+// the records a CPU-second of all passes. The rate of that loop overstates it, because rounds and merges fall behind.
+func (c *rollingCluster) measurePeak() (peak float64) {
+	config := c.newSenderConfig()
+	config.Rate, config.SkipUsage, config.SkipCounts = 0, false, false
+	for _, node := range c.Nodes {
+		config.PIDs = append(config.PIDs, node.PID)
+	}
+	readCPUSeconds := func() (total float64) {
+		for _, pid := range config.PIDs {
+			seconds, err := load.ReadProcessCPUSeconds(pid)
+			require.NoError(c.t, err)
+			total += seconds
+		}
+		return total
+	}
+	var coreCount float64
+	c.runBesideLoad(config, func() {
+		start, startSeconds := time.Now(), readCPUSeconds()
+		time.Sleep(peakDuration)
+		coreCount = (readCPUSeconds() - startSeconds) / time.Since(start).Seconds()
+	}, func(report *load.ServicesReport) {
+		if !report.Verified || report.RecordsPerCPUSecond == 0 {
+			c.t.Fatalf("the peak is not verified or has no CPU time: %+v, %q", report.Violations, report.Warnings)
+		}
+		c.t.Logf("a closed loop reaches %.0f records/s on %.2f cores, at %.0f records a CPU-second", report.RecordsPerSecond, coreCount, report.RecordsPerCPUSecond)
+		peak = coreCount * report.RecordsPerCPUSecond
+	})
+	return peak
 }
 
 // loadCredentials gives the Collector, which it restarts, and the history the current files of c.credentialsDirectory.
@@ -206,10 +238,19 @@ func (c *rollingCluster) restartNodes(binary string, nodeIndexes ...int) {
 		c.waitUntilReady(index)
 		time.Sleep(stepDuration)
 	}
-	request := client.ErasureRequest{Subjects: []client.Subject{{Key: "user.id", Value: fmt.Sprint("r-", time.Now().UnixNano())}}}
+	c.completeErasure(fmt.Sprint("r-", time.Now().UnixNano()))
+}
+
+func (c *rollingCluster) completeErasure(rider string) {
+	request := client.ErasureRequest{Subjects: []client.Subject{{Key: "user.id", Value: rider}}}
 	erasure := harness.Retry(c.t, func(ctx context.Context) (*client.Erasure, error) { return c.admin.FileErasure(ctx, request) })
 	harness.WaitUntil(c.t, "the erasure completes", func() error {
 		_, err := c.admin.GetReceipt(c.t.Context(), erasure.ID)
+		if client.HasStatus(err, http.StatusConflict) {
+			var state json.RawMessage
+			stateErr := c.admin.DoJSON(c.t.Context(), http.MethodGet, "/api/v1/erasures/"+erasure.ID, nil, &state)
+			return errors.Join(fmt.Errorf("%w: %s", err, state), stateErr)
+		}
 		return err
 	})
 }
@@ -222,7 +263,7 @@ func (c *rollingCluster) newSenderConfig() load.ServicesConfig {
 			URLs: c.urls, GRPCAddresses: []string{c.balancerGRPCAddress}, SenderCount: 6, Gzip: true, Token: current.token, CAFile: current.caFile, Timeout: harness.Timeout,
 		},
 		Workload: workload.Config{Traits: workload.RealisticTraits}, Rate: c.rate / 2, Concurrency: 64, GeneratorCount: 2,
-		RetryFraction: 0.05, ErasedFraction: workload.DefaultErasedFraction, ErasureRate: 1, LookupRate: 2, Verify: true, SkipUsage: true,
+		RetryFraction: 0.05, ErasedFraction: workload.DefaultErasedFraction, ErasureRate: 1, LookupRate: 2, Verify: true, SkipUsage: true, SkipCounts: true,
 	}
 }
 
@@ -236,36 +277,64 @@ func (d startDetector) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-// runBesideLoad returns the report of config, which runs while steps do.
-func (c *rollingCluster) runBesideLoad(config load.ServicesConfig, steps func()) (report *load.ServicesReport) {
+// runBesideLoad runs config while steps do, and passes its report to check, also after a fatal error of steps.
+func (c *rollingCluster) runBesideLoad(config load.ServicesConfig, steps func(), check func(*load.ServicesReport)) {
 	started, stop, ended := make(startDetector), make(chan struct{}), make(chan struct{})
 	config.Progress, config.Stop = started, stop
+	var report *load.ServicesReport
 	var err error
 	go func() {
 		defer close(ended)
 		report, err = load.RunServices(c.t.Context(), config)
+	}()
+	defer func() {
+		close(stop)
+		<-ended
+		require.NoError(c.t, err)
+		if report.RecordCount == 0 {
+			c.t.Fatal("the load has sent no record")
+		}
+		check(report)
 	}()
 	select {
 	case <-started:
 		steps()
 	case <-ended:
 	}
-	close(stop)
-	<-ended
-	require.NoError(c.t, err)
-	if report.RecordCount == 0 {
-		c.t.Fatal("the load has sent no record")
-	}
-	return report
 }
 
 // runBesideSenders runs steps beside the load of newSenderConfig, whose credentials do not change.
 func (c *rollingCluster) runBesideSenders(steps func()) {
-	report := c.runBesideLoad(c.newSenderConfig(), steps)
-	var text strings.Builder
-	require.NoError(c.t, report.WriteText(&text))
-	if c.t.Logf("senders:\n%s", &text); !report.Verified {
-		c.t.Errorf("the load of the senders is not verified: %+v", report.Violations)
+	c.runBesideLoad(c.newSenderConfig(), steps, func(report *load.ServicesReport) {
+		var text strings.Builder
+		require.NoError(c.t, report.WriteText(&text))
+		if c.t.Logf("senders, whose counts are compared later:\n%s", &text); report.ViolationCount > 0 {
+			c.t.Errorf("the load of the senders has violations: %+v", report.Violations)
+		}
+		c.senderReports = append(c.senderReports, report)
+	})
+}
+
+// compareStoredCounts waits until the cluster holds the records of sent. A failure does not end the test, so the other checks still run.
+func (c *rollingCluster) compareStoredCounts(source string, sent *load.ServicesReport) {
+	for _, signal := range signals {
+		var request client.CountRequest
+		request.Signal, request.Filters = string(signal), []client.Filter{{Key: workload.RunKey, Op: "eq", Value: sent.RunIDs[0]}}
+		expectedCount, start := sent.ExpectedCounts[string(signal)], time.Now()
+		for ; ; time.Sleep(countInterval) {
+			response, err := c.admin.Count(c.t.Context(), request)
+			if err == nil && (expectedCount == 0 || int64(response.Count) != expectedCount) {
+				err = fmt.Errorf("the count is %d, expected %d and more than 0", response.Count, expectedCount)
+			}
+			if err == nil {
+				c.t.Logf("%s of %s: exactly %d are stored after %v", signal, source, expectedCount, time.Since(start).Round(100*time.Millisecond))
+				break
+			}
+			if time.Since(start) > harness.Timeout {
+				c.t.Errorf("%s of %s after %v: %v", signal, source, harness.Timeout, err)
+				break
+			}
+		}
 	}
 }
 
@@ -280,27 +349,23 @@ func (c *rollingCluster) runBesideCollector(steps func()) {
 	defer stopRecording()
 	var recording sync.WaitGroup
 	recording.Go(func() { recorder.Run(recordingCtx) })
-	sent := c.runBesideLoad(load.ServicesConfig{
+	c.runBesideLoad(load.ServicesConfig{
 		Target:   load.Target{URLs: []string{"http://" + c.collectorAddress}, OmitIngestID: true, Timeout: harness.Timeout},
 		Workload: workload.Config{Traits: workload.RealisticTraits}, Rate: c.rate / 2, Concurrency: 64, GeneratorCount: 2, SkipUsage: true,
-	}, steps)
-	stopRecording()
-	recording.Wait()
+	}, steps, func(sent *load.ServicesReport) {
+		stopRecording()
+		recording.Wait()
+		t.Logf("the Collector has received %.0f records/s", sent.RecordsPerSecond)
+		c.compareStoredCounts("the Collector", sent)
+		for _, report := range c.senderReports {
+			c.compareStoredCounts("the senders", report)
+		}
+		c.checkHistory(recorder)
+	})
+}
 
-	for _, signal := range signals {
-		var request client.CountRequest
-		request.Signal, request.Filters = string(signal), []client.Filter{{Key: "service.namespace", Op: "eq", Value: sent.RunIDs[0]}}
-		expectedCount := sent.ExpectedCounts[string(signal)]
-		harness.WaitUntil(t, "the Collector has delivered its "+string(signal), func() error {
-			response, err := c.admin.Count(t.Context(), request)
-			if err == nil && (expectedCount == 0 || int64(response.Count) != expectedCount) {
-				err = fmt.Errorf("the count is %d, expected %d and more than 0", response.Count, expectedCount)
-			}
-			return err
-		})
-	}
-	t.Logf("the Collector has received %.0f records/s and delivered exactly %v", sent.RecordsPerSecond, sent.ExpectedCounts)
-
+func (c *rollingCluster) checkHistory(recorder *verify.Recorder) {
+	t := c.t
 	finishCtx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 	defer cancel()
 	recorder.Finish(finishCtx)

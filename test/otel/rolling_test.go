@@ -3,6 +3,7 @@ package otel
 import (
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -60,14 +61,47 @@ func hasNextSegmentFormat(node *harness.Node) (isFound bool) {
 	return isFound
 }
 
+// earlierErasure is a rider who is erased before the finalization, with one record that only the next matcher assigns to them.
+type earlierErasure struct {
+	*rollingCluster
+	rider string
+}
+
+func (c *rollingCluster) eraseBeforeNextMatcher() earlierErasure {
+	e := earlierErasure{c, "rider"}
+	request := json.RawMessage(fmt.Sprintf(`{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"attributes": [{"key": %q, "value": {"stringValue": %q}}]}]}]}]}`,
+		harness.NextReleaseAlias, e.rider))
+	harness.Retry(c.t, func(ctx context.Context) (any, error) {
+		return nil, c.admin.DoJSON(ctx, http.MethodPost, "/v1/logs", request, nil, client.WithIdempotencyKey("next-matcher"))
+	})
+	c.completeErasure(e.rider)
+	return e
+}
+
+func (e earlierErasure) requireRecordCount(expectedCount int) {
+	e.t.Helper()
+	var request client.CountRequest
+	request.Signal, request.Filters = string(client.SignalLogs), []client.Filter{{Key: harness.NextReleaseAlias, Op: "eq", Value: e.rider}}
+	for index, node := range e.Nodes {
+		response := harness.Retry(e.t, func(ctx context.Context) (*client.CountResponse, error) {
+			return e.newClient(index).Count(ctx, request)
+		})
+		if int(response.Count) != expectedCount {
+			e.t.Errorf("%s counts %d records with %s, expected %d", node.Name, response.Count, harness.NextReleaseAlias, expectedCount)
+		}
+	}
+}
+
 func TestRollingUpgradeRollsBackAndFinalizes(t *testing.T) {
 	harness.SkipUnlessSlow(t)
 	harness.FindProgram(t, "haproxy")
 	current, next := harness.GetBinary(t, "tombline"), harness.BuildNextRelease(t)
 	c := startRollingCluster(t)
+	erased := c.eraseBeforeNextMatcher()
 	requireClosedGate := func(upgradedIndexes ...int) {
 		t.Helper()
 		c.waitForUse("refused_message", true, upgradedIndexes...)
+		erased.requireRecordCount(1)
 		for index, node := range c.Nodes {
 			if c.hasUsedNextRelease(index, "applied_command") || c.hasUsedNextRelease(index, "received_message") || hasNextSegmentFormat(node) {
 				t.Fatalf("%s has a command, message or segment of the next release before the finalization", node.Name)
@@ -97,6 +131,7 @@ func TestRollingUpgradeRollsBackAndFinalizes(t *testing.T) {
 				t.Fatalf("the cluster has version %d, expected %d", finalized.Version, expected)
 			}
 			c.waitForUse("applied_command", true, 0, 1, 2)
+			erased.requireRecordCount(0)
 			c.waitForUse("received_message", true, 0, 1, 2)
 			for _, node := range c.Nodes {
 				harness.WaitUntil(t, node.Name+" stores the next segment format", func() error {
@@ -119,6 +154,11 @@ func TestRollingUpgradeRollsBackAndFinalizes(t *testing.T) {
 			c.startNode(2, next)
 			c.waitUntilReady(2)
 			c.restartNodes(next, 1)
+			// That erasure has completed, so the scan of the next matcher has too.
+			erased.requireRecordCount(0)
+			if rules := harness.Retry(t, c.admin.GetRules); rules.Upgrade == nil || rules.BackfilledVersion < rules.Version {
+				t.Errorf("rules = %+v after a completed erasure, expected an upgrade that is backfilled", rules)
+			}
 		})
 	})
 }
