@@ -144,3 +144,19 @@ func TestCopyBeforeDiscoveryLacksItsErasure(t *testing.T) {
 		}
 	})
 }
+
+func TestErasureNamesTheConsumerThatLacksItsDerivedLinks(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		node := c.nodes[0]
+		node.holdBack(cluster.ConsumerReader, watermark.Stamp{})
+		erasure := node.erase("user.id", "r-1")
+		time.Sleep(5 * time.Second)
+		derived := record.Row{Signal: record.Links, TraceID: makeTrace(1), Owners: []record.Owner{link.NewPendingMarker(0, 1)}}
+		require.NoError(t, node.ledger.Links.SettleDerivedLinks(t.Context(), []record.Row{derived}, watermark.Stamp{}))
+		node.holdBack(cluster.ConsumerReader, watermark.Stamp{Sequence: 1})
+		time.Sleep(5 * time.Second)
+		expectBlocker(t, node.getStatus(erasure), node.name, "in_progress", false)
+		node.setAdjustment(nil)
+		node.waitForCompletion(erasure)
+	})
+}

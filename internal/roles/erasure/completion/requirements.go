@@ -24,6 +24,10 @@ type requirementFinder struct {
 	discovery  consumerProgress
 	// batch is the first one that is not acknowledged, or nil.
 	batch *ledger.LinkBatch
+	// derivedBatches holds those with a Limit that are not acknowledged.
+	derivedBatches []ledger.LinkBatch
+	// searchLimit is what can complete before the leader has appended the links that it holds.
+	searchLimit watermark.Stamp
 }
 
 func (m *Monitor) newRequirementFinder(reader control.Reader, state ledger.State, progress *progressSnapshot) (finder *requirementFinder, err error) {
@@ -36,8 +40,19 @@ func (m *Monitor) newRequirementFinder(reader control.Reader, state ledger.State
 			finder.discovery.Node = cmp.Or(finder.discovery.Node, m.Controller.LocalID())
 		}
 	}
-	finder.batch, err = ledger.FindLinkBatch(reader, max(state.GetAcknowledged().Sequence, progress.minimum.Sequence))
-	return finder, err
+	acknowledged := max(state.GetAcknowledged().Sequence, progress.minimum.Sequence)
+	var searchError error
+	finder.searchLimit, searchError = ledger.LimitToPendingSearches(reader, state, watermark.Unbounded)
+	err = ledger.ScanLinkBatches(reader, acknowledged, func(batch *ledger.LinkBatch) bool {
+		if finder.batch == nil {
+			finder.batch = new(*batch)
+		}
+		if batch.Limit != nil {
+			finder.derivedBatches = append(finder.derivedBatches, *batch)
+		}
+		return batch.Through < state.Links.DerivedThrough
+	})
+	return finder, cmp.Or(err, searchError)
 }
 
 func (f *requirementFinder) findRequirement(erasure ledger.Erasure) requirement {
@@ -47,7 +62,12 @@ func (f *requirementFinder) findRequirement(erasure ledger.Erasure) requirement 
 	if f.batch != nil && f.batch.After < own.Sequence {
 		result.stamp.Sequence = max(result.stamp.Sequence, f.batch.Through)
 	}
-	if own.Sequence > f.discovered {
+	for _, batch := range f.derivedBatches {
+		if !batch.Limit.Covers(own) {
+			result.stamp.Sequence = max(result.stamp.Sequence, batch.Through)
+		}
+	}
+	if own.Sequence > f.discovered || !f.searchLimit.Covers(own) {
 		result.discovery = &f.discovery
 	}
 	return result

@@ -182,17 +182,24 @@ func findCompletion(reader control.Reader, prefix string, required watermark.Sta
 // covers state.Completed: an erasure also needs its discovery and its link entries.
 func ComputeCompleted(reader control.Reader, state State, acknowledged watermark.Stamp, logsHash uint64) (watermark.Stamp, error) {
 	completed := watermark.Stamp{Sequence: min(acknowledged.Sequence, state.GetDiscovered(logsHash)), Rules: acknowledged.Rules}
-	queueID, queueError := FindQueueID(reader)
 	batch, err := FindLinkBatch(reader, acknowledged.Sequence)
 	if batch != nil {
 		completed.Sequence = max(min(completed.Sequence, batch.After), state.Completed.Sequence)
 	}
-	if queueID != nil || acknowledged.Sequence < state.Links.BlockingSequence || state.GetLastDiscovered() < state.Links.HeldThrough || completed.Sequence < state.RestoredSequence {
+	if acknowledged.Sequence < state.Links.BlockingSequence || completed.Sequence < state.RestoredSequence {
 		completed = state.Completed
 	}
 	completed, limitError := limitToDerivedLinks(reader, state, acknowledged.Sequence, completed)
-	completed, depositError := limitToReplicatedLinks(reader, state, completed)
-	return completed, cmp.Or(queueError, limitError, depositError, err)
+	completed, searchError := LimitToPendingSearches(reader, state, completed)
+	return completed, cmp.Or(limitError, searchError, err)
+}
+
+// LimitToPendingSearches lowers completed for the link tombstones that the leader has yet to find or append.
+func LimitToPendingSearches(reader control.Reader, state State, completed watermark.Stamp) (watermark.Stamp, error) {
+	if queueID, err := FindQueueID(reader); queueID != nil || state.GetLastDiscovered() < state.Links.HeldThrough || err != nil {
+		return state.Completed, err
+	}
+	return limitToReplicatedLinks(reader, state, completed)
 }
 
 // GetCompletionTime is never before the request, although two leaders' clocks may disagree.
