@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"runtime"
 	"slices"
 	"time"
 
@@ -160,15 +161,22 @@ func (b *backfiller) examineEntry(ctx context.Context, e *entry) (change ruleCha
 	return change, canPatch, b.set.checkReadError(e, err)
 }
 
-// newPaces returns the function that each goroutine of an examination, on half of the cores, calls after a page.
-// All but the first pause while commits are slow: erasures wait for the backfill, so it never stops.
+// newPaces returns the function that each goroutine of an examination, on three quarters of the cores, calls after a page.
+// All but the first pause while commits are slow. Erasures wait for the backfill, and reads repeat its work until it
+// ends, so the first computes as long as it has waited. A yield every yieldInterval left it 3% of a saturated core.
 func (b *backfiller) newPaces(ctx context.Context) []func() error {
-	paces := make([]func() error, max(platform.GetCoreCount()/2, 1))
+	paces := make([]func() error, max(platform.GetCoreCount()*3/4, 1))
 	for index := range paces {
-		var scheduler yielder
+		var nextYieldTime time.Time
 		paces[index] = func() error {
-			if scheduler.yieldIfDue() && index > 0 {
-				b.set.manager.YieldToCommits(yieldInterval)
+			if start := time.Now(); start.After(nextYieldTime) {
+				workTime := yieldInterval
+				if runtime.Gosched(); index > 0 {
+					b.set.manager.YieldToCommits(yieldInterval)
+				} else {
+					workTime = max(workTime, time.Since(start))
+				}
+				nextYieldTime = time.Now().Add(workTime)
 			}
 			return ctx.Err()
 		}

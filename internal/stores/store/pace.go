@@ -81,16 +81,15 @@ type yielder struct {
 	nextYieldTime time.Time
 }
 
-func (y *yielder) yieldIfDue() (hasYielded bool) {
+func (y *yielder) yieldIfDue() {
 	if !time.Now().After(y.nextYieldTime) {
-		return false
+		return
 	}
 	if runtime.Gosched(); y.manager != nil && (y.manager.IsIngesting() || y.manager.findRoundWork() != nil) {
 		y.manager.mergeThrottle.ChargeWork(yieldInterval, max(float64(platform.GetCoreCount())/mergeCoreDivisor, minMergeCoreCount))
 		y.manager.YieldToCommits(yieldInterval)
 	}
 	y.nextYieldTime = time.Now().Add(yieldInterval)
-	return true
 }
 
 // pacer spreads the build or the transfer of a fresh segment over time. On one core,
