@@ -49,7 +49,7 @@ func (t *task) collectInputs(request *collectRequest) (*collectResult, error) {
 			node := t.Sources[index]
 			rowShards := t.selectUncollected(node, slices.Concat(request.RowShards, request.ExtraRowShards[node]))
 			if len(rowShards) > 0 && !slices.Contains(request.OmittedSources, node) {
-				errs[index] = t.collectSlices(node, rowShards, &collectedBytes)
+				errs[index] = t.collectSlices(node, request.Relay, rowShards, &collectedBytes)
 			}
 		})
 	}
@@ -69,8 +69,13 @@ func (a *attempt) selectUncollected(source cluster.NodeID, rowShards []uint32) [
 }
 
 // collectSlices adds the slices of source for rowShards, while collectedBytes stays within the limit of the slices of a source.
-func (t *task) collectSlices(source cluster.NodeID, rowShards []uint32, collectedBytes *atomic.Int64) error {
-	stream, err := t.openStream(slicesMethod, source, &streamRequest{Round: t.Round, RowShards: rowShards, IsDelimited: true})
+// relay is collectRequest.Relay.
+func (t *task) collectSlices(source, relay cluster.NodeID, rowShards []uint32, collectedBytes *atomic.Int64) error {
+	sender, request := source, &streamRequest{Round: t.Round, RowShards: rowShards, IsDelimited: true}
+	if relay != 0 {
+		sender, request.Source = relay, source
+	}
+	stream, err := t.openStream(slicesMethod, sender, request)
 	if err != nil {
 		return err
 	}

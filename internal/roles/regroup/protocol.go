@@ -235,6 +235,8 @@ type collectRequest struct {
 	// ExtraRowShards are copied only from the source that is their key.
 	ExtraRowShards map[cluster.NodeID][]uint32 `json:"extra_row_shards,omitempty"`
 	Joins          map[uint32]joinLocation     `json:"joins,omitempty"`
+	// Relay, unless 0, has collected the one element of RowShards, and supplies it in place of the sources.
+	Relay cluster.NodeID `json:"relay,omitzero"`
 }
 
 type collectResult struct {
@@ -323,6 +325,8 @@ type streamRequest struct {
 	HasOwners bool           `json:"has_owners,omitempty"`
 	// IsDelimited adds an empty message after the symbols of the slices.
 	IsDelimited bool `json:"is_delimited,omitempty"`
+	// Source, unless 0, selects the slice that the callee has collected from that node. The stream is then delimited.
+	Source cluster.NodeID `json:"source,omitzero"`
 }
 
 // callNode is Method.Call, and attributes its error to node. A repeated round costs more than the

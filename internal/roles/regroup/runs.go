@@ -226,7 +226,17 @@ func (w *runWriter) planBuilds(kind layout.ShardKind) (runs []*pendingRun, candi
 
 // writeRuns returns once every run is on as many nodes as can take it.
 func (w *runWriter) writeRuns(ctx context.Context) error {
+	var relays sync.WaitGroup
+	defer relays.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if w.isFullyProtected {
+		relays.Go(func() { w.restoreSliceCopies(ctx) })
+	}
 	for range maxPassCount {
+		if err := w.substituteCollectors(ctx); err != nil {
+			return err
+		}
 		if err := w.addSubstitutes(ctx, 1); err != nil {
 			return err
 		}

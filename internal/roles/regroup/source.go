@@ -368,6 +368,9 @@ func (s *source) isIn(committed *layout.Layout) bool {
 }
 
 func (a *attempt) sendSlices(_ cluster.NodeID, request *streamRequest, w io.Writer) error {
+	if request.Source != 0 {
+		return a.relaySlice(request, w)
+	}
 	if !a.source.isSplit.Load() {
 		return errNoResult
 	}
