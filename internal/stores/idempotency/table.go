@@ -2,9 +2,11 @@ package idempotency
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -120,14 +122,46 @@ func (t *Table) ReadDropTotals(sequence uint64) (map[uint64]Drop, error) {
 	})
 }
 
-// ReadDropTotal returns the written total with key, whose Count may be 0.
-func (t *Table) ReadDropTotal(key DropKey) (Drop, error) {
-	empty := Drop{Sequence: key.Sequence, Service: key.Service}
-	value, err := t.get(t.appendDropKey(nil, empty))
-	if value == nil {
-		return empty, err
+// ReadListedDropTotals returns the written total, whose Count may be 0, of each distinct one of keys, in key order.
+// One iterator that only moves forward is several times faster than a lookup for each key.
+func (t *Table) ReadListedDropTotals(keys []DropKey) (totals []Drop, err error) {
+	if len(keys) == 0 {
+		return nil, nil
 	}
-	return decodeDropTotal(key.Sequence, value)
+	iterator, err := t.database.NewIter(&pebble.IterOptions{LowerBound: t.appendKey(nil, keyDropTotal), UpperBound: t.appendKey(nil, keyDropTotal+1)})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	var storedKey []byte
+	for _, key := range slices.Compact(slices.SortedFunc(slices.Values(keys), compareDropKeys)) {
+		total := Drop{Sequence: key.Sequence, Service: key.Service}
+		if storedKey = t.appendDropKey(storedKey[:0], total); iterator.SeekGE(storedKey) && bytes.Equal(iterator.Key(), storedKey) {
+			var value []byte
+			if value, err = iterator.ValueAndErr(); err == nil {
+				total, err = decodeDropTotal(key.Sequence, value)
+			}
+		}
+		// The next seek clears the error of the iterator.
+		if err = cmp.Or(err, iterator.Error()); err != nil {
+			return totals, fmt.Errorf("read idempotency table %d: %w", t.epoch, err)
+		}
+		totals = append(totals, total)
+	}
+	return totals, nil
+}
+
+func compareDropKeys(a, b DropKey) int {
+	return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.Service, b.Service))
+}
+
+// CombineDrops combines each of drops with its element of totals, a result of ReadListedDropTotals. It skips a drop that has none.
+func CombineDrops(totals, drops []Drop, combine func(total, drop Drop) Drop) {
+	for _, drop := range drops {
+		if index, isFound := slices.BinarySearchFunc(totals, drop.GetKey(), func(total Drop, key DropKey) int { return compareDropKeys(total.GetKey(), key) }); isFound {
+			totals[index] = combine(totals[index], drop)
+		}
+	}
 }
 
 func appendDropTotal(dst []byte, total Drop) []byte {
@@ -175,24 +209,22 @@ func (t *Table) write(batch *pebble.Batch, records []LoggedRecord, drops []Drop,
 	if err := t.setChunks(batch, records); err != nil {
 		return err
 	}
-	var key, value []byte
-	totals := map[DropKey]Drop{}
-	for _, drop := range drops {
-		id := drop.GetKey()
-		total, known := totals[id]
-		if !known {
-			var err error
-			if total, err = t.ReadDropTotal(id); err != nil {
-				return err
-			}
-		}
-		totals[id] = combine(total, drop)
+	keys := make([]DropKey, len(drops))
+	for index, drop := range drops {
+		keys[index] = drop.GetKey()
 	}
+	totals, err := t.ReadListedDropTotals(keys)
+	if err != nil {
+		return err
+	}
+	CombineDrops(totals, drops, combine)
+	var key, value []byte
 	for _, total := range totals {
-		_ = batch.Set(t.appendDropKey(key[:0], total), appendDropTotal(value[:0], total), nil)
+		key, value = t.appendDropKey(key[:0], total), appendDropTotal(value[:0], total)
+		_ = batch.Set(key, value, nil)
 	}
 	// A commit that fails may still be visible, and so needs its entries too.
-	err := t.commitThroughLocked(batch, through)
+	err = t.commitThroughLocked(batch, through)
 	entries := make([]indexEntry, len(records))
 	for index := range records {
 		entries[index] = newIndexEntry(&records[index])

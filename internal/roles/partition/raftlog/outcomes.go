@@ -70,22 +70,11 @@ func (t *Table) ReadOutcomes(after, through logpos.Offset) *partitionrpc.Outcome
 
 // readTotalsByKey returns the totals of the single erasures among keys. The caller must
 // have read unwritten before, which misses nothing that moves to the table meanwhile.
-func (t *Table) readTotalsByKey(keys []idempotency.DropKey, unwritten []idempotency.Drop) (totals []idempotency.Drop, err error) {
-	indexes := make(map[idempotency.DropKey]int, len(keys))
-	for _, key := range keys {
-		if _, isRead := indexes[key]; isRead || key.Sequence == partitionrpc.AllErasures {
-			continue
-		}
-		total, err := t.Stored.ReadDropTotal(key)
-		if err != nil {
-			return totals, err
-		}
-		indexes[key], totals = len(totals), append(totals, total)
+func (t *Table) readTotalsByKey(keys []idempotency.DropKey, unwritten []idempotency.Drop) ([]idempotency.Drop, error) {
+	totals, err := t.Stored.ReadListedDropTotals(slices.DeleteFunc(keys, func(key idempotency.DropKey) bool { return key.Sequence == partitionrpc.AllErasures }))
+	if err != nil {
+		return totals, err
 	}
-	for _, increment := range unwritten {
-		if index, isChanged := indexes[increment.GetKey()]; isChanged {
-			totals[index] = totals[index].Add(increment)
-		}
-	}
+	idempotency.CombineDrops(totals, unwritten, idempotency.Drop.Add)
 	return totals, nil
 }
