@@ -53,7 +53,35 @@ func (f *bloomFilter) fill(hashes []uint64, bitsPerHash int) bloomFilter {
 // HashValue returns the argument of CanHaveValue for a text of at least MinFilteredBytes.
 func HashValue(text []byte) uint64 { return xxh3.Hash(text) }
 
+// appendListHashes is appendFieldHashes with a shortcut for the usual attribute: a key and then a string or a number, in under 128 bytes.
 func appendListHashes(hashes []uint64, keyValueList []byte) []uint64 {
+	const firstFieldTag, secondFieldTag, integerTag, maxShortIntegerBytes = 0x0A, 0x12, 0x18, 3
+	for len(keyValueList) >= 8 {
+		size, valueStart := 2+int(keyValueList[1]), 6+int(keyValueList[3])
+		if size > min(0x81, len(keyValueList)) || valueStart+2 > size || keyValueList[0] != firstFieldTag || keyValueList[2] != firstFieldTag {
+			break
+		}
+		anyValue := keyValueList[valueStart:size]
+		if keyValueList[valueStart-2] != secondFieldTag || int(keyValueList[valueStart-1]) != len(anyValue) {
+			break
+		}
+		switch {
+		case anyValue[0] == StringValueTag && int(anyValue[1])+2 == len(anyValue):
+			if len(anyValue) >= 2+MinFilteredBytes {
+				hashes = append(hashes, HashValue(anyValue[2:]))
+			}
+		case anyValue[0] != integerTag || len(anyValue) > 1+maxShortIntegerBytes:
+			hashes = appendValueHashes(hashes, anyValue)
+		}
+		keyValueList = keyValueList[size:]
+	}
+	if len(keyValueList) == 0 {
+		return hashes
+	}
+	return appendFieldHashes(hashes, keyValueList)
+}
+
+func appendFieldHashes(hashes []uint64, keyValueList []byte) []uint64 {
 	for field := range wire.Fields(keyValueList) {
 		_, anyValue := record.SplitKeyValue(field.Payload)
 		hashes = appendValueHashes(hashes, anyValue)
@@ -66,7 +94,7 @@ func appendValueHashes(hashes []uint64, anyValue []byte) []uint64 {
 	text := value.Bytes()
 	switch value.Kind {
 	case record.MapValue:
-		return appendListHashes(hashes, text)
+		return appendFieldHashes(hashes, text)
 	case record.ArrayValue:
 		for element := range wire.Fields(text) {
 			hashes = appendValueHashes(hashes, element.Payload)
