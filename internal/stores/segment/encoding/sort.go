@@ -72,13 +72,24 @@ func SortHashesWithScratch(values, scratch []uint64) (sorted, spare []uint64) {
 
 // SortDistinct returns a sorted copy of values without duplicates.
 func SortDistinct(values []uint64) []uint64 {
-	return slices.Compact(slices.Sorted(slices.Values(values)))
+	// Adjacent rows repeat their values.
+	distinct := slices.Compact(append([]uint64(nil), values...))
+	slices.Sort(distinct)
+	return slices.Compact(distinct)
 }
 
 // SubtractSorted returns the elements of values that the sorted excluded lacks.
 func SubtractSorted(values, excluded []uint64) []uint64 {
+	nextIndex := 0
 	return slices.DeleteFunc(slices.Clone(values), func(value uint64) bool {
-		_, isExcluded := slices.BinarySearch(excluded, value)
+		// Two sorted lists that are nearly equal need few searches.
+		isExcluded := nextIndex < len(excluded) && excluded[nextIndex] == value
+		if !isExcluded {
+			nextIndex, isExcluded = slices.BinarySearch(excluded, value)
+		}
+		if isExcluded {
+			nextIndex++
+		}
 		return isExcluded
 	})
 }

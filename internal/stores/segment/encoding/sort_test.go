@@ -19,3 +19,26 @@ func TestSortHashesSortsSkewedValues(t *testing.T) {
 		}
 	}
 }
+
+func TestSetOperationsEqualTheirDefinitions(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	generateValues := func() (values []uint64) {
+		for range random.IntN(20) {
+			values = append(values, random.Uint64N(16))
+		}
+		return values
+	}
+	for range 2000 {
+		values, other := generateValues(), generateValues()
+		original, excluded := slices.Clone(other), SortDistinct(other)
+		if expected := slices.Compact(slices.Sorted(slices.Values(original))); !slices.Equal(excluded, expected) || !slices.Equal(other, original) {
+			t.Fatalf("SortDistinct(%v) = %v and left %v, expected %v", original, excluded, other, expected)
+		}
+		for _, values := range [][]uint64{values, SortDistinct(values)} {
+			expected := slices.DeleteFunc(slices.Clone(values), func(value uint64) bool { return slices.Contains(excluded, value) })
+			if actual := SubtractSorted(values, excluded); !slices.Equal(actual, expected) {
+				t.Fatalf("SubtractSorted(%v, %v) = %v, expected %v", values, excluded, actual, expected)
+			}
+		}
+	}
+}

@@ -31,6 +31,8 @@ type textCodec struct {
 	huffman *huff0.Scratch
 	// OmitsHuffman is set for text that is soon encoded again.
 	OmitsHuffman bool
+	// HasReadHuffman is set by ReadText for Huffman-coded text, and cleared by the user of the codec.
+	HasReadHuffman bool
 }
 
 // AppendText appends text without its length.
@@ -73,7 +75,7 @@ func (c *textCodec) ReadText(d *codec.Decoder, dst []byte, size int) []byte {
 	}
 	mode, blockSize, stored := ReadStoredText(d)
 	if mode&textHuffman != 0 {
-		stored = c.decodeHuffman(stored, blockSize)
+		stored, c.HasReadHuffman = c.decodeHuffman(stored, blockSize), true
 	}
 	if mode&textMinLZ == 0 {
 		if len(stored) != size {

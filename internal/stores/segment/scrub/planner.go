@@ -63,6 +63,7 @@ func (n *patchPlanner) release() {
 
 func (n *patchPlanner) scrubPage(number uint32, erased *match.FilePredicate) error {
 	p, e := &n.page, &n.encoder
+	p.Codec.HasReadHuffman = false
 	if err := n.file.LoadPage(p, number, 0); err != nil {
 		return err
 	}
@@ -96,7 +97,8 @@ func (n *patchPlanner) scrubPage(number uint32, erased *match.FilePredicate) err
 		return nil
 	}
 	e.Reset(p.Signal)
-	e.Entry.IsVersion1 = p.Entry.IsVersion1
+	// A page without Huffman coding does not gain from it, or is soon encoded again.
+	e.Entry.IsVersion1, e.Codec.OmitsHuffman = p.Entry.IsVersion1, !p.Codec.HasReadHuffman
 	for _, index := range retained {
 		r := &p.Rows[index]
 		if p.Signal == record.Links {
