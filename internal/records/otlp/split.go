@@ -24,6 +24,8 @@ const (
 	roleBody
 	roleStatus
 	roleCount
+	// roleRestText is roleRest for a singular string, such as the severity text. Only layout.rolesByTag has it.
+	roleRestText
 )
 
 // emptiableRoles has the bit of each role for which an empty field equals an absent one.
@@ -52,6 +54,11 @@ type layout struct {
 
 func newLayout(message *wire.Message, numbers [roleCount]int) *layout {
 	created := &layout{message: message, numbers: numbers}
+	for _, field := range message.Fields {
+		if field.Kind == wire.KindString && field.Label == wire.Singular && field.Tag < 0x80 {
+			created.rolesByTag[field.Tag] = roleRestText
+		}
+	}
 	for fieldRole, number := range numbers {
 		if number != 0 {
 			created.roles[number] = role(fieldRole)
@@ -137,6 +144,8 @@ func (p *parser) splitRecord(row *record.Row, layout *layout, data []byte) bool 
 			row.Body = remaining[2:size:size]
 		case fieldRole == roleKind && second < 0x80:
 			row.Kind, size = int32(second), 2
+		case fieldRole == roleRestText && isShort && second > 0:
+			restRanges = appendRange(restRanges, len(data)-len(remaining), size)
 		case second == 0 && emptiableRoles&(1<<fieldRole) != 0:
 			// pdata writes an absent ID, body or status as an empty field.
 		case len(remaining) >= layout.flagsBytes && binary.LittleEndian.Uint16(remaining)&layout.flagsTagMask == layout.flagsTag:
