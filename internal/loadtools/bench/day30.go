@@ -134,7 +134,9 @@ func (d *day30Column) measureIngest(r *runner, ctx context.Context) error { //no
 	config.Workload, config.Target.Gzip, config.Target.GRPCAddresses = d.newWorkloadConfig(), true, []string{}
 	config.Workload.MaxLateRootDelay, config.SettleTime = config.Duration/2, min(config.SettleTime, config.Duration)
 	// The expected counts assume that linked records are erased.
-	config.SkipCounts = d.isBaseline
+	if config.SkipCounts = d.isBaseline; !d.isBaseline {
+		config.ErasedFraction = workload.DefaultErasedFraction
+	}
 	// At this rate, rounds of 5 s give runs of the size that rounds of 30 s give the full cluster.
 	options := d.newClusterOptions("regroup_interval: 5s", "regroup_delay: 5s")
 	options.storageNodeCount = 0
