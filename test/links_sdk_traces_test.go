@@ -189,6 +189,10 @@ func TestErasureRemovesWholeTracesFromEveryAPIExportAndDisk(t *testing.T) {
 			}
 		}
 	}
+	for _, signal := range allSignals[:2] {
+		sent := slices.DeleteFunc(slices.Clone(records), func(current sdkRecord) bool { return current.signal != signal })
+		waitForCount(t, entry, signal, "service.name", "booking", len(sent))
+	}
 	expectLabels("before the erasure", false)
 	erased := slices.DeleteFunc(slices.Clone(records), func(current sdkRecord) bool { return !current.isErased })
 	ownRecords := slices.DeleteFunc(slices.Clone(records), func(current sdkRecord) bool { return !strings.HasPrefix(current.trace, "own-") })
