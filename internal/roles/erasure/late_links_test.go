@@ -266,3 +266,26 @@ func TestLostEntryStaysOnANodeUntilItHasTheLinkTombstoneOfTheBarrier(t *testing.
 		}
 	})
 }
+
+func TestTwoLevelsOfDelegatesAddLessThanTheDelayOfABusyLeader(t *testing.T) {
+	const nodeCount, traceCount, commitDelay = 12, 1000, 100 * time.Millisecond
+	runCluster(t, nodeCount, func(t *testing.T, c *testCluster) {
+		c.nodes[0].waitForCompletion(c.nodes[0].erase("user.id", "r-1"))
+		c.provisionalDelay.Store(int64(commitDelay))
+		var senders sync.WaitGroup
+		var totalTime atomic.Int64
+		for trace := range traceCount {
+			senders.Go(func() {
+				startedAt := time.Now()
+				require.NoError(t, c.nodes[trace%nodeCount].commitTraces(trace, 1))
+				totalTime.Add(int64(time.Since(startedAt)))
+			})
+			time.Sleep(5 * time.Millisecond)
+		}
+		senders.Wait()
+		// A call to the leader waits for one and a half commits on average.
+		if meanTime, maxTime := time.Duration(totalTime.Load()/traceCount), 3*commitDelay; meanTime > maxTime {
+			t.Errorf("a batch waits %s of virtual time on average, expected at most %s", meanTime, maxTime)
+		}
+	})
+}

@@ -71,3 +71,17 @@ func TestPausedParentDelaysAnErasureOnlyBriefly(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowFirstLevelBringsNoOtherNodeToTheController(t *testing.T) {
+	runCluster(t, treeNodeCount, func(t *testing.T, c *testCluster) {
+		leader := c.nodes[c.findLeaderIndex()]
+		leader.waitForCompletion(leader.erase("user.id", "r-1"))
+		sequence, earlierCallCount := leader.erase("user.id", "r-2").Sequence, c.countCalls("erasure.read_delta")
+		leader.host.Pause()
+		time.AfterFunc(600*time.Millisecond, leader.host.Resume)
+		fetchEverywhere(t, c.nodes, sequence)
+		if count := c.countCalls("erasure.read_delta") - earlierCallCount; count > firstLevelCount {
+			t.Errorf("an erasure took %d calls of a slow controller, expected at most %d", count, firstLevelCount)
+		}
+	})
+}

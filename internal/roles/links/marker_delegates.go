@@ -30,11 +30,12 @@ const (
 	childFactor = 2
 	// A cluster of fewer than minDelegatedNodeCount has hardly a node that is no controller.
 	minDelegatedNodeCount = 5
-	// forwardInterval is the least time between the starts of two calls of a delegate.
+	// forwardInterval is the least time between the starts of two calls of a delegate. It spreads
+	// its calls in flight over the duration of the last one, because calls that start together end together.
 	forwardInterval = 12 * time.Millisecond
 	// Unless its last call has ended within maxFastCallTime, a delegate has one in flight. All delegates then get their responses
 	// from one commit, and each waits for its level times forwardInterval, so that its children reach it in time for the next.
-	maxFastCallTime = 150 * time.Millisecond
+	maxFastCallTime = 600 * time.Millisecond
 	// After a failure, a node uses the next of successorCount delegates for suspicionPeriod.
 	successorCount  = 3
 	suspicionPeriod = 10 * time.Second
@@ -109,6 +110,7 @@ func (f *markerForwarder) handleForward(ctx context.Context, _ cluster.NodeID, r
 func (f *markerForwarder) runCalls(ctx context.Context, level uint8) {
 	queue, calls := f.queues[level], semaphore.NewWeighted(maxCallCounts[level])
 	var isFast atomic.Bool
+	var lastCallTime atomic.Int64
 	for queue.waitForGroup(ctx) == nil {
 		weight := int64(1)
 		if level > 0 && !isFast.Load() {
@@ -123,11 +125,16 @@ func (f *markerForwarder) runCalls(ctx context.Context, level uint8) {
 			ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
 			defer cancel()
 			response, err := f.sendRequest(ctx, &markersRequest{Level: level, Entries: group.entries})
+			lastCallTime.Store(int64(time.Since(startedAt)))
 			isFast.Store(err == nil && time.Since(startedAt) < maxFastCallTime)
 			group.complete(*cmp.Or(response, new(markersResponse)), err)
 		})
 		if level > 0 {
-			_ = platform.Sleep(ctx, forwardInterval)
+			interval := forwardInterval
+			if weight == 1 {
+				interval = max(interval, min(time.Duration(lastCallTime.Load()), maxFastCallTime)/time.Duration(maxCallCounts[level]))
+			}
+			_ = platform.Sleep(ctx, interval)
 		}
 	}
 }

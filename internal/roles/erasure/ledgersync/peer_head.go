@@ -20,8 +20,9 @@ import (
 // has one read and one poll in flight for each route, so the calls follow neither the reads nor their waits.
 
 const (
-	// After originTimeout a delegate asks the controllers itself: it may not reach the node that has reached it.
-	originTimeout = time.Second
+	// A delegate asks the controllers itself if its call fails: it may not reach the node that has reached it. It also
+	// does so after originTimeout, which is long because that node is mostly slow when the controllers are.
+	originTimeout = 5 * time.Second
 	// A poll ends after pollTimeout without a removal. Meanwhile the node of
 	// the query reads the head with a delay that doubles within these bounds.
 	pollTimeout                        = time.Second
@@ -147,12 +148,10 @@ func (r *HeadReader) handleReadPeerHead(ctx context.Context, _ cluster.NodeID, r
 }
 
 func (r *HeadReader) forwardToOrigin(ctx context.Context, request *peerHeadRequest) (uint64, error) {
-	if request.IsPoll {
-		ctx, cancel := context.WithTimeout(ctx, pollTimeout+originTimeout)
-		defer cancel()
-		return 0, r.pollRemoval(ctx, request.Origin, request.Known)
-	}
 	ctx, cancel := context.WithTimeout(ctx, originTimeout)
 	defer cancel()
+	if request.IsPoll {
+		return 0, r.pollRemoval(ctx, request.Origin, request.Known)
+	}
 	return r.ReadHeadOnNode(ctx, request.Origin)
 }

@@ -31,6 +31,10 @@ const (
 	// parentTimeout a node asks a random other one, and then the controller.
 	treeFanOut    = 10
 	parentTimeout = 250 * time.Millisecond
+	// A busy controller delays the whole tree, and must not get more calls for it. From
+	// minLargeNodeCount nodes, each asks largeSubstituteCount random ones, with a timeout that triples.
+	minLargeNodeCount    = 32
+	largeSubstituteCount = 3
 	// A backlog of at least bulkSequenceCount entries has bulkTreeFanOut and fetchTimeout instead.
 	bulkSequenceCount = 2048
 	bulkTreeFanOut    = 4
@@ -135,20 +139,10 @@ func (s *Syncer) applyDelta(encoded *tombstone.EncodedDelta, linkBuffer []tombst
 // fetchDelta returns entries that follow sequence after, from the first source
 // that has some. Peers come first while the controller is down.
 func (s *Syncer) fetchDelta(ctx context.Context, after, target uint64, isControllerDown *bool) (*tombstone.EncodedDelta, error) {
-	fanOut, timeout := treeFanOut, parentTimeout
-	if target-after >= bulkSequenceCount {
-		fanOut, timeout = bulkTreeFanOut, fetchTimeout
+	if delta := s.fetchFromTree(ctx, after, target-after >= bulkSequenceCount, *isControllerDown); delta != nil {
+		return delta, nil
 	}
 	request := &deltaRequest{After: after}
-	if parent := cluster.ListTreeParent(s.agent, fanOut); len(parent) > 0 {
-		if delta := s.fetchFromPeers(ctx, parent, timeout, &deltaRequest{After: after, Wait: true}); delta != nil {
-			return delta, nil
-		}
-		// Among hundreds of nodes some parent is always slow, and all its descendants would ask the controller.
-		if delta := s.fetchFromPeers(ctx, s.selectSubstitute(parent[0]), timeout*3/4, request); delta != nil {
-			return delta, nil
-		}
-	}
 	if *isControllerDown {
 		if delta := s.fetchFromPeers(ctx, s.selectPeers(), fetchTimeout, request); delta != nil {
 			return delta, nil
@@ -164,6 +158,26 @@ func (s *Syncer) fetchDelta(ctx context.Context, after, target uint64, isControl
 	return delta, err
 }
 
+// fetchFromTree returns nil if this node has no parent, or has found no entry after the sequence after in time.
+func (s *Syncer) fetchFromTree(ctx context.Context, after uint64, isBulk, isControllerDown bool) *tombstone.EncodedDelta {
+	fanOut, timeout, substituteCount := treeFanOut, parentTimeout, 1
+	if isBulk {
+		fanOut, timeout = bulkTreeFanOut, fetchTimeout
+	} else if !isControllerDown && len(s.agent.Map().Nodes) >= minLargeNodeCount {
+		substituteCount = largeSubstituteCount
+	}
+	parent, request := cluster.ListTreeParent(s.agent, fanOut), &deltaRequest{After: after, Wait: true}
+	if len(parent) == 0 {
+		return nil
+	}
+	delta := s.fetchFromPeers(ctx, parent, timeout, request)
+	// Among hundreds of nodes some parent is always slow, and all its descendants would ask the controller.
+	for timeout = timeout * 3 / 4; delta == nil && substituteCount > 0; substituteCount, timeout = substituteCount-1, 3*timeout {
+		delta = s.fetchFromPeers(ctx, s.selectSubstitute(parent[0]), timeout, request)
+	}
+	return delta
+}
+
 func (s *Syncer) fetchFromPeers(ctx context.Context, peers []cluster.NodeID, timeout time.Duration, request *deltaRequest) *tombstone.EncodedDelta {
 	for _, peer := range peers {
 		callContext, cancel := context.WithTimeout(transport.WithFailover(ctx), timeout)
@@ -176,9 +190,9 @@ func (s *Syncer) fetchFromPeers(ctx context.Context, peers []cluster.NodeID, tim
 	return nil
 }
 
-// selectSubstitute returns a random node that is up, other than this one and parent, or nothing.
+// selectSubstitute returns a random node that is up, other than parent, or nothing. Its ID is lower than that of this node, so waits form no cycle.
 func (s *Syncer) selectSubstitute(parent cluster.NodeID) []cluster.NodeID {
-	candidates := slices.DeleteFunc(cluster.ListUpNodes(s.agent), func(id cluster.NodeID) bool { return id == parent || id == s.agent.LocalID() })
+	candidates := slices.DeleteFunc(cluster.ListUpNodes(s.agent), func(id cluster.NodeID) bool { return id == parent || id >= s.agent.LocalID() })
 	if len(candidates) == 0 {
 		return nil
 	}

@@ -34,12 +34,13 @@ func (s *server) handleLeaderStep(ctx context.Context, _ cluster.NodeID, request
 		calls   sync.WaitGroup
 		results []leaderResult
 	)
+	startedAt := time.Now()
 	for _, partition := range request.Partitions {
 		calls.Go(func() {
 			// The caller repeats a call that fails.
 			_ = s.router.CallLeader(ctx, partition.ID, func(ctx context.Context, leader cluster.NodeID) error {
 				result, err := request.Step.callLeader(ctx, s.transport, leader, partition)
-				if err == nil {
+				if result.Latency = time.Since(startedAt); err == nil {
 					mutex.Lock()
 					defer mutex.Unlock()
 					results = append(results, result)

@@ -66,6 +66,7 @@ type Finder struct {
 	router             *routing.Router
 	coordinator        *fanout.Coordinator
 	summaries          summaryCache
+	leaderLatencies    leaderLatencies
 	bufferedTraceCount int
 	outdatedOffsets    atomic.Pointer[outdatedOffsets]
 }

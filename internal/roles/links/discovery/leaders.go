@@ -54,6 +54,8 @@ type leaderResult struct {
 	// Frames has the link rows of leaderStep.Traces in all acknowledged batches after the offset UnreadThrough.
 	Frames        []byte        `json:"frames,omitempty"`
 	UnreadThrough logpos.Offset `json:"unread_through,omitempty"`
+	// Latency is the time for which a delegate has waited for this result.
+	Latency time.Duration `json:"latency,omitempty"`
 }
 
 func (s *leaderStep) callLeader(ctx context.Context, t *transport.Transport, leader cluster.NodeID, partition partitionStart) (result leaderResult, _ error) {
@@ -104,17 +106,26 @@ func (p *pass) callLeaders(ctx context.Context, timeout time.Duration, action st
 		}
 	}
 	cluster.CallDelegates(p.View, slices.Sorted(maps.Keys(partitionsByLeader)), p.MaxDirectCallCount, func(delegate cluster.NodeID, members []cluster.NodeID) {
+		delegate = p.leaderLatencies.selectDelegate(p.View, delegate, members)
 		request := &leaderStepRequest{Step: step}
 		for _, member := range members {
 			request.Partitions = append(request.Partitions, partitionsByLeader[member]...)
 		}
 		ctx, cancel := context.WithTimeout(transport.WithFailover(ctx), delegateTimeout+maxRetryDelay)
 		defer cancel()
-		if response, err := leaderStepMethod.Call(ctx, p.Transport, transport.To(delegate), request); err == nil {
-			for _, result := range *response {
-				if int(result.Partition) < len(results) {
-					results[result.Partition] = result
-				}
+		response, err := leaderStepMethod.Call(ctx, p.Transport, transport.To(delegate), request)
+		// The latency of a delegate towards itself says little, so it does not get the next turn.
+		defer p.leaderLatencies.recordResults([]cluster.NodeID{delegate}, nil)
+		if err != nil {
+			return
+		}
+		// The other steps wait for cuts.
+		if step.Traces != nil {
+			p.leaderLatencies.recordResults(members, *response)
+		}
+		for _, result := range *response {
+			if int(result.Partition) < len(results) {
+				results[result.Partition] = result
 			}
 		}
 	})

@@ -70,3 +70,20 @@ func TestSearchesAvoidASlowNodeAndFindTheSameLinks(t *testing.T) {
 		}
 	}
 }
+
+func TestDelegateOfPartitionLeadersIsAmongTheFasterHalf(t *testing.T) {
+	var latencies leaderLatencies
+	view, members := new(testCluster), []cluster.NodeID{leaderID, 2, 3, 4, 5}
+	for _, proposed := range members[1:] {
+		if actual := latencies.selectDelegate(view, proposed, members); actual != proposed {
+			t.Errorf("selectDelegate(%d) = %d before any search, expected the proposed node", proposed, actual)
+		}
+	}
+	// Node 2 has not responded, and the local node is never a delegate.
+	latencies.recordResults(members, []leaderResult{{Leader: leaderID}, {Leader: 3, Latency: 3}, {Leader: 4, Latency: 9}, {Leader: 5, Latency: 2}})
+	for _, proposed := range slices.Repeat(members[1:], 20) {
+		if actual := latencies.selectDelegate(view, proposed, members); actual != 3 && actual != 5 {
+			t.Fatalf("selectDelegate(%d) = %d, expected node 3 or 5", proposed, actual)
+		}
+	}
+}
