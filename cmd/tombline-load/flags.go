@@ -44,6 +44,7 @@ func addCommonFlags(command *cobra.Command, defaultBatchSize int) *commonFlags {
 	flags.BoolVar(&f.target.OmitIngestID, "omit-ingest-id", false, "send no ingest ID, as stock exporters do")
 	flags.StringVar((*string)(&f.target.ConnectionMode), "connections", string(load.ConnectionReuse), "with HTTP: reuse them, open a new one for each batch, or open one and resume the TLS session")
 	flags.StringVar(&f.routing, "routing", "round-robin", "round-robin over the given nodes; balancer, in which a closed gRPC connection is replaced by one to a random node; or direct to the partition leaders")
+	flags.IntVar(&f.target.SenderCount, "senders", 1, "senders that take turns, each with its own gRPC connections")
 	flags.StringVar(&f.tracesPath, "traces-path", "/v1/traces", "URL path for spans")
 	flags.StringVar(&f.logsPath, "logs-path", "/v1/logs", "URL path for log records")
 	flags.StringVar(&f.metricsPath, "metrics-path", "/v1/metrics", "URL path for metric points")
@@ -74,6 +75,8 @@ func (f *commonFlags) resolve() (err error) {
 		return fmt.Errorf("--profile is %q, expected lean or rich", f.profile)
 	case !slices.Contains([]workload.IDForm{workload.PrefixedIDs, workload.UUIDs, workload.NumericIDs}, f.workload.RiderIDs):
 		return fmt.Errorf("--rider-ids is %q, expected prefixed, uuid or number", f.workload.RiderIDs)
+	case f.target.SenderCount < 1:
+		return fmt.Errorf("--senders is %d, expected at least 1", f.target.SenderCount)
 	case f.workload.BatchSize < 1:
 		return fmt.Errorf("--batch-size is %d, expected at least 1", f.workload.BatchSize)
 	}
