@@ -55,3 +55,14 @@ Peer writes and fsyncs a second on three nodes at 100,000 lean records a second,
 | No write of the commit index at a tick that follows an append | It would save an estimated 0.4%, and double the 100 ms in which a batch can look uncommitted after a rollback. |
 | A limit on the rate of read rounds | It would also limit the throughput of a few sequential readers. |
 | Detecting a closed loop from the phase of arrivals | It needs a hysteresis and probing, for about the result of the rule above. |
+
+## 25 against 40 ms on a quiet machine
+
+One binary on three nodes, 60 s with erased senders and exact counts, alternately three times.
+
+| Lean records/s | Thousands a CPU-second, 25 ms to 40 ms | Ack p99, ms |
+|--:|---|---|
+| 100,000 | 81.7 to 91.9; 95.6 to 104.0; 98.0 to 95.1 | 44, 40, 40 to 54, 53, 54 |
+| 250,000 | 110.1 to 124.4; 129.8 to 141.1; 127.8 to 126.6 | 46, 42, 42 to 55, 54, 55 |
+
+The host drifted: four other clusters in the same runs changed by 8.3, 3.5 and -2.5%. Net of that, 40 ms gains about 4%, between 0 and 6, and costs 12 to 13 ms. **It stays,** because the p99 is half of its limit. A delay that follows the load was not built: the gain is the same at both rates, and on one-core machines [the longer delay also had the shorter tail](slow-collectors.md#options).
