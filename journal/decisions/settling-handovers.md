@@ -47,3 +47,25 @@ A leadership leaves a node that is lost, delayed or over 95% busy. In the last c
 | 62% | 3.9, 2.3 | 1.3%, 1.0% |
 | 72% | 7.8, 6.1 | 8.2%, 5.6% |
 | 80% | 4.6, 4.8 | 19%, 17% |
+
+## Bursts and long chains
+
+165 collectors at 6M records/s, with those rules and round-robin senders, still had 475 handovers in 115 s. Two causes were missing from the model.
+
+**Bursts.** The senders stalled and caught up every few seconds, between 1.5 and 8M records/s. That made ordinary machines late, and 56 were delayed within 30 s. They were then held for a minute, mostly 40 to 50% busy, while others led two partitions at 100%, and no chain could pass through them.
+
+**Long chains for nothing.** When a hold ended, evening out the counts moved 13 to 26 leaderships within a second, on machines that were 50 to 60% busy.
+
+The model now stalls the senders for one second in 15. Handovers a partition and late batches at 62%, three seeds:
+
+| Lateness of a machine that is over 90% busy | Steady | Bursts | Bursts, with a balancer |
+|---|---|---|---|
+| Delays it, as before | 2.3, 1.0% | 5.3, 5.3% | 4.5, 3.9% |
+| Delays it after 2 s, without a hold | 2.5, 0.9% | 10.0, 4.4% | 9.2, 4.3% |
+| Is ignored for 15 s | 2.3, 1.4% | 2.3, 3.2% | 0.8, 2.1% |
+| And a surplus below 85% starts no chain above two | 1.7, 1.4% | 1.8, 3.2% | 0.7, 2.3% |
+| And it is ignored only while the median utilization rises (kept) | 1.6, 1.1% | 2.1, 3.2% | 0.7, 2.1% |
+
+At 70% with bursts, round-robin, the first and the last row have 6.2 with 19% and 6.6 with 11%. A node whose probes show long pauses is never excused.
+
+**Wrong guess:** that a saturated leader builds late, so that its followers copy every segment and add to its load. Three local collectors at 1.4 times their capacity copied none. The extra bytes on separate machines more likely follow lagging storage.

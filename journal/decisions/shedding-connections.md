@@ -32,3 +32,17 @@ The model of [the handovers](settling-handovers.md#options), in which receiving 
 | From 85% and 5 points, and while delayed, with the old handovers | 5.7 | 3.6% | 2.7% |
 
 A delayed node is about to lose its leadership anyway, so it then sheds only while its probes are late.
+
+## Measured
+
+On 165 one-core collectors at 6M records/s, one run each, in this order on one cluster:
+
+| Senders | Stored | Ack p50 | p99 |
+|---|--:|--:|---|
+| Round-robin, with erased senders, reads and erasures | 5.5M | 3.4 s | 18 s |
+| Balancer, without erased senders | 6.0M | 49 ms | 2.3 s, and 0.2 to 1.2 s in each second after the first 20 |
+| Balancer, with erased senders, without reads | 6.0M | 160 ms | 1.3 to 4 s |
+
+The first row also differs in its reads and its cold start, so this does not isolate the gain. Sampled collectors received 7 to 147 requests a second, where each had 82 before.
+
+On local processes, receiving is too cheap to matter. One of nine collectors with 30% of the CPU time got 428 and 571 requests instead of about 1,350, and the p99 was 80 and 74 ms against 85 ms and 6.1 s, on a noisy machine. With two weak collectors and one spare, one leader stayed saturated, and the balancer was worse twice: 12 and 4.4 s against 1.9 and 1.4 s. Those runs were also 5 points busier throughout, and I did not find out whether the host or the shedding caused that.

@@ -210,6 +210,8 @@ type Load struct {
 	// while the node led a mean of LeaderCount partitions.
 	Utilization float32 `json:"utilization,omitempty"`
 	LeaderCount float32 `json:"leader_count,omitempty"`
+	// RecentUtilization covers only the last second.
+	RecentUtilization float32 `json:"recent_utilization,omitempty"`
 	// ProbeDelay is the time from when a probe was due until its first response.
 	ProbeDelay time.Duration    `json:"probe_delay,omitempty"`
 	Appends    *AppendLatencies `json:"appends,omitempty"`

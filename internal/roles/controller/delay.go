@@ -44,6 +44,13 @@ const (
 	commonLatenessDivisor   = 16
 	commonLatenessPeriod    = 15 * time.Second
 
+	// A burst of the senders raises the median utilization by minBurstRise, and makes ordinary machines late. They are not delayed,
+	// unless they stay late for maxBurstDuration, or their probes take pausedProbeFactor times the limit.
+	minBurstRise      = 0.03
+	maxBurstDuration  = 15 * time.Second
+	maxBurstGap       = 2 * time.Second
+	pausedProbeFactor = 3
+
 	// A collector stays delayed for a hold time after its last late bucket. That time doubles with each relapse.
 	minDelayedHoldTime = time.Minute
 	maxDelayedHoldTime = 16 * time.Minute
@@ -65,6 +72,10 @@ type delayState struct {
 	// The current episode has lateCount late buckets, from firstLate to lastLate.
 	firstLate, lastLate time.Time
 	lateCount           int
+	// The late buckets since lateSince have had no gap above maxBurstGap.
+	lateSince time.Time
+	// busyAt is when the node last reported CPUs without idle time in a burst, and no long pauses.
+	busyAt time.Time
 	// tookOverAt is when the node last reported a leadership that another had.
 	tookOverAt time.Time
 	// lastSurplus and lastLeading are when the node last led more than its share of the partitions, and any.
@@ -122,18 +133,22 @@ func (d *delayState) addLateBucket(now, start time.Time, isProbe bool) {
 		if d.lateCount == 0 || start.Sub(d.lastLate) > maxEpisodeGap {
 			d.firstLate, d.lateCount = start, 0
 		}
+		if start.Sub(d.lastLate) > maxBurstGap {
+			d.lateSince = start
+		}
 		d.lastLate = start
 		d.lateCount++
 	} else if !isProbe {
 		return
 	}
 	isStalled := isProbe && now.Sub(d.lastLeading) > reportLag
+	isInBurst := now.Sub(d.busyAt) < reportLag && d.lastLate.Sub(d.lateSince) < maxBurstDuration
 	switch {
 	case now.Sub(d.lastSurplus) < reportLag:
 		if d.lateCount >= lastingBucketCount {
 			d.overloadedUntil = now.Add(overloadHoldTime)
 		}
-	case (now.Before(d.saturatedUntil) || now.Sub(d.tookOverAt) < takeoverDuration) && now.After(d.delayedUntil) && !isStalled:
+	case (now.Before(d.saturatedUntil) || now.Sub(d.tookOverAt) < takeoverDuration || isInBurst) && now.After(d.delayedUntil) && !isStalled:
 		d.lateCount = 0
 	case isProbe || d.lastLate.Sub(d.firstLate) >= minEpisodeDuration: // A probe delay is the mean of several seconds.
 		if sinceHold := now.Sub(d.delayedUntil); sinceHold > maxDelayedHoldTime {
@@ -160,8 +175,10 @@ type lateBucket struct {
 
 // loadSummary combines the last reports of the collectors.
 type loadSummary struct {
-	unexplainedCount         int
-	cpuRates, utilizations   []float64
+	unexplainedCount       int
+	cpuRates, utilizations []float64
+	// utilizationRises has each recent utilization less its mean.
+	utilizationRises         []float64
 	callsPerSecond           float64
 	probeDelays, appendWaits []time.Duration
 	// buckets is keyed by the time since liveness.start.
@@ -186,6 +203,7 @@ func (l *liveness) summarizeLoadsLocked(now time.Time) loadSummary {
 		}
 		c.delay.observeCPUTime(c.lastHeard, c.report.CPUSeconds)
 		summary.cpuRates, summary.utilizations = append(summary.cpuRates, c.delay.cpuRate), append(summary.utilizations, float64(load.Utilization))
+		summary.utilizationRises = append(summary.utilizationRises, float64(load.RecentUtilization-load.Utilization))
 		if summary.callsPerSecond += float64(load.Appends.CallsPerSecond); load.Appends.CallsPerSecond > 0 {
 			summary.appendWaits = append(summary.appendWaits, load.Appends.MedianWait)
 		}
@@ -214,6 +232,7 @@ func (l *liveness) detectDelaysLocked(clusterMap *cluster.Map, now time.Time) {
 	offsets := slices.Sorted(maps.Keys(summary.buckets))
 	maxProbeDelay := max(slowProbeDelay, slowProbeFactor*findMedian(summary.probeDelays), slowProbeWaitFactor*findMedian(summary.appendWaits))
 	medianCPURate, medianUtilization := findMedian(summary.cpuRates), findMedian(summary.utilizations)
+	isBurst := findMedian(summary.utilizationRises) > minBurstRise
 	partitionCount := max(len(clusterMap.Partitions), 1)
 	fairCount := placement.ComputeFairLeaderCount(float64(partitionCount) / float64(max(len(summary.probeDelays), 1)))
 	for id, c := range l.contacts {
@@ -224,6 +243,11 @@ func (l *liveness) detectDelaysLocked(clusterMap *cluster.Map, now time.Time) {
 			continue
 		}
 		c.delay.observeLeaderships(now, len(c.report.Leaders), fairCount)
+		if c.report.Load.ProbeDelay > pausedProbeFactor*maxProbeDelay {
+			c.delay.busyAt = time.Time{}
+		} else if isDedicated[id] && isBurst && c.report.Load.RecentUtilization > placement.HighUtilization {
+			c.delay.busyAt = now
+		}
 		otherLateCount := summary.unexplainedCount
 		if c.delay.isUnexplained(now) {
 			otherLateCount--

@@ -15,12 +15,12 @@ import (
 
 // delayModel has six collectors on one host, which each send 20 appends a second to each leader.
 type delayModel struct {
-	current      *state
-	liveness     *liveness
-	monitors     [7]routing.LatencyMonitor
-	leaderCounts [7]int
-	probeDelays  [7]time.Duration
-	utilization  float32
+	current                        *state
+	liveness                       *liveness
+	monitors                       [7]routing.LatencyMonitor
+	leaderCounts                   [7]int
+	probeDelays                    [7]time.Duration
+	utilization, recentUtilization float32
 	// Node 1 has a standing queue unless cpuRatio, its CPU time over that of the others, is 0.
 	cpuRatio float64
 }
@@ -44,7 +44,7 @@ func (m *delayModel) runFor(t *testing.T, duration time.Duration, getLatency fun
 				}
 			}
 			if (elapsed+time.Duration(id)*3*step)%time.Second == 0 {
-				load := cluster.Load{ProbeDelay: time.Millisecond + m.probeDelays[id], Utilization: m.utilization, Appends: m.monitors[id].BuildReport()}
+				load := cluster.Load{ProbeDelay: time.Millisecond + m.probeDelays[id], Utilization: m.utilization, RecentUtilization: m.recentUtilization, Appends: m.monitors[id].BuildReport()}
 				report := &cluster.Report{Serving: true, Load: load, Leaders: make([]cluster.LeaderReport, m.leaderCounts[id])}
 				if report.CPUSeconds = elapsed.Seconds(); id == 1 && m.cpuRatio > 0 {
 					report.CPUSeconds, report.Leaders[0].HasStandingQueue = m.cpuRatio*elapsed.Seconds(), elapsed > 3*time.Second
@@ -299,4 +299,21 @@ func TestOnlyACollectorThatIsWorseThanTheOthersShedsConnections(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestBusyMachineIsDelayedOnlyByLastingLatenessOrLongPauses(t *testing.T) {
+	for probeDelay, expected := range map[time.Duration][2]time.Duration{0: {maxBurstDuration, maxBurstDuration + 5*time.Second}, 250 * time.Millisecond: {0, 2 * time.Second}} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newDelayModel(t)
+			for index := range m.current.clusterMap.Nodes {
+				m.current.clusterMap.Nodes[index].PeerAddress = fmt.Sprintf("host-%d:4319", index)
+			}
+			m.utilization, m.recentUtilization = 0.6, 1
+			m.runFor(t, 5*time.Second, getUsualLatency)
+			m.probeDelays[1] = probeDelay
+			if actual := m.runFor(t, 25*time.Second, newStutter(700*time.Millisecond, time.Second)); actual < expected[0] || actual > expected[1] {
+				t.Errorf("with a probe delay of %v node 1 is delayed after %v, expected %v to %v", probeDelay, actual, expected[0], expected[1])
+			}
+		})
+	}
 }

@@ -34,6 +34,13 @@ type modelMachine struct {
 	lateCalls                           []cluster.LateCalls
 }
 
+type modelScenario struct {
+	// usualUtilization is that of a usual machine with one leadership.
+	usualUtilization float64
+	// hasBalancer is set if a closed connection is replaced by one to a random node.
+	hasBalancer, hasBursts bool
+}
+
 // machineModel runs the delay detection and the planner for collectors on hosts whose speed varies.
 type machineModel struct {
 	current  *state
@@ -42,19 +49,16 @@ type machineModel struct {
 	random, balancerRandom *rand.Rand
 	// machines is indexed by node ID less 1.
 	machines []modelMachine
-	// usualUtilization is that of a usual machine with one leadership.
-	usualUtilization float64
-	// hasBalancer is set if a closed connection is replaced by one to a random node.
-	hasBalancer bool
-	terms       []uint64
+	modelScenario
+	terms []uint64
 
 	stepCount, moveCount int
 	// lateLeaderShare and lateEntryShare are sums over the steps of the share of batches that meet a late machine.
 	lateLeaderShare, lateEntryShare float64
 }
 
-func newMachineModel(t *testing.T, seed uint64, nodeCount int, usualUtilization float64) *machineModel {
-	m := &machineModel{liveness: newLiveness(), random: rand.New(rand.NewPCG(seed, 0)), balancerRandom: rand.New(rand.NewPCG(seed, 1)), usualUtilization: usualUtilization}
+func newMachineModel(t *testing.T, seed uint64, nodeCount int, scenario modelScenario) *machineModel {
+	m := &machineModel{liveness: newLiveness(), random: rand.New(rand.NewPCG(seed, 0)), balancerRandom: rand.New(rand.NewPCG(seed, 1)), modelScenario: scenario}
 	registered := commitDraft(t, newEmptyState(), func(d *draft) {
 		for id := cluster.NodeID(1); int(id) <= nodeCount; id++ {
 			*d.editNode(id) = nodeRecord{Node: cluster.Node{ID: id, Roles: cluster.AllRoles, PeerAddress: fmt.Sprintf("host-%d:1", id), Zone: fmt.Sprint(id % 3)}, Boot: 1}
@@ -77,6 +81,18 @@ func newMachineModel(t *testing.T, seed uint64, nodeCount int, usualUtilization 
 	return m
 }
 
+// getArrivalFactor returns the rate of the senders over its mean. With hasBursts they stall for a second in each 15, and then catch up.
+func (m *machineModel) getArrivalFactor() float64 {
+	switch phase := m.stepCount % 30; {
+	case !m.hasBursts:
+	case phase < 2:
+		return 0.1
+	case phase < 8:
+		return 1.3
+	}
+	return 1
+}
+
 func (m *machineModel) drawContention() float64 { return 0.3 + 0.6*m.random.Float64() }
 
 // advanceMachine does the work of one planInterval. A tenth of the machines have a contended host, each for about 90 s.
@@ -89,10 +105,11 @@ func (m *machineModel) advanceMachine(machine *modelMachine, leaderCount int) {
 		machine.contentionCost = m.drawContention()
 	}
 	work := 1 - modelLeaderShare - modelEntryShare + modelEntryShare*float64(machine.connectionCount)/modelConnectionCount + modelLeaderShare*float64(leaderCount)
-	queuedSeconds := machine.backlogSeconds + seconds*work*m.usualUtilization*math.Exp(machine.baseCost+machine.noiseCost+machine.contentionCost)
+	queuedSeconds := machine.backlogSeconds + seconds*work*m.getArrivalFactor()*m.usualUtilization*math.Exp(machine.baseCost+machine.noiseCost+machine.contentionCost)
 	busySeconds := min(queuedSeconds, seconds)
 	machine.backlogSeconds, machine.cpuSeconds = min(queuedSeconds-busySeconds, modelMaxBacklogSeconds), machine.cpuSeconds+busySeconds
 	weight := float32(1 - math.Exp(-seconds/4))
+	machine.load.RecentUtilization = float32(busySeconds / seconds)
 	machine.load.Utilization += weight * (float32(busySeconds/seconds) - machine.load.Utilization)
 	machine.load.LeaderCount += weight * (float32(leaderCount) - machine.load.LeaderCount)
 }
@@ -162,12 +179,12 @@ func (m *machineModel) runStep(t *testing.T) {
 
 // runMachineModel returns the means of five minutes on 56 machines: the handovers of a partition,
 // and the shares of the batches that meet a late leader and a late receiving node.
-func runMachineModel(t *testing.T, usualUtilization float64, hasBalancer bool) (moveCount, lateLeaderShare, lateEntryShare float64) {
+func runMachineModel(t *testing.T, scenario modelScenario) (moveCount, lateLeaderShare, lateEntryShare float64) {
 	const seedCount, stepCount = 3, 600
 	for seed := range uint64(seedCount) {
 		synctest.Test(t, func(t *testing.T) {
-			m := newMachineModel(t, seed, 56, usualUtilization)
-			for m.hasBalancer = hasBalancer; m.stepCount < stepCount; {
+			m := newMachineModel(t, seed, 56, scenario)
+			for range stepCount {
 				m.runStep(t)
 			}
 			moveCount += float64(m.moveCount) / float64(len(m.terms)) / seedCount
@@ -175,19 +192,25 @@ func runMachineModel(t *testing.T, usualUtilization float64, hasBalancer bool) (
 			lateEntryShare += m.lateEntryShare / stepCount / seedCount
 		})
 	}
-	t.Logf("utilization %.2f, balancer %t: %.1f handovers a partition; %.1f%% meet a late leader and %.1f%% a late receiving node",
-		usualUtilization, hasBalancer, moveCount, 100*lateLeaderShare, 100*lateEntryShare)
+	t.Logf("%+v: %.1f handovers a partition; %.1f%% meet a late leader and %.1f%% a late receiving node",
+		scenario, moveCount, 100*lateLeaderShare, 100*lateEntryShare)
 	return moveCount, lateLeaderShare, lateEntryShare
 }
 
 func TestHandoversSettleOnMachinesOfVaryingSpeed(t *testing.T) {
-	if moveCount, lateShare, _ := runMachineModel(t, 0.62, false); moveCount > 3 || lateShare > 0.012 {
+	if moveCount, lateShare, _ := runMachineModel(t, modelScenario{usualUtilization: 0.62}); moveCount > 3 || lateShare > 0.012 {
 		t.Errorf("%.1f handovers a partition with a late share of %.3f, expected at most 3 and 0.012", moveCount, lateShare)
 	}
 }
 
 func TestSheddingConnectionsRelievesBusyMachines(t *testing.T) {
-	if moveCount, lateLeaderShare, lateEntryShare := runMachineModel(t, 0.72, true); moveCount > 3.5 || max(lateLeaderShare, lateEntryShare) > 0.03 {
+	if moveCount, lateLeaderShare, lateEntryShare := runMachineModel(t, modelScenario{usualUtilization: 0.72, hasBalancer: true}); moveCount > 3.5 || max(lateLeaderShare, lateEntryShare) > 0.03 {
 		t.Errorf("%.1f handovers a partition with late shares of %.3f and %.3f, expected at most 3.5 and 0.03", moveCount, lateLeaderShare, lateEntryShare)
+	}
+}
+
+func TestBurstsOfTheSendersMoveFewLeaderships(t *testing.T) {
+	if moveCount, lateShare, _ := runMachineModel(t, modelScenario{usualUtilization: 0.62, hasBalancer: true, hasBursts: true}); moveCount > 1.5 || lateShare > 0.03 {
+		t.Errorf("%.1f handovers a partition with a late share of %.3f, expected at most 1.5 and 0.03", moveCount, lateShare)
 	}
 }

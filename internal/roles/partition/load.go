@@ -53,7 +53,8 @@ func (m *loadMeter) addSample(leaderCount int, probeDelay time.Duration) {
 	}
 	if !m.sampledAt.IsZero() {
 		weight := float32(1 - math.Exp(-time.Since(m.sampledAt).Seconds()/utilizationPeriod.Seconds()))
-		m.load.Utilization += weight * (float32((busy-m.busy)/(busy+idle-m.busy-m.idle)) - m.load.Utilization)
+		m.load.RecentUtilization = float32((busy - m.busy) / (busy + idle - m.busy - m.idle))
+		m.load.Utilization += weight * (m.load.RecentUtilization - m.load.Utilization)
 		m.load.LeaderCount += weight * (float32(leaderCount) - m.load.LeaderCount)
 	}
 	m.sampledAt, m.busy, m.idle = time.Now(), busy, idle

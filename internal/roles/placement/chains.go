@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -26,20 +27,18 @@ func (b *leaderBalancer) findMedianUtilization() float64 {
 // The receiver is a spare node, or a fast one that then has a surplus.
 func (b *leaderBalancer) relieveAlongChains() {
 	fairCount := ComputeFairLeaderCount(b.meanLeaderCount)
-	isSource := func(node cluster.NodeID) bool { return b.Nodes[node].Delayed || b.isSaturated(node) }
-	// A spare node that would be no busier than most leaders is the last resort of a delayed one.
-	for _, limit := range []float64{lowUtilization, busyUtilization} {
-		b.shiftWhile(func(source, target cluster.NodeID) bool {
-			predicted, count := b.predictUtilization(target, 1), len(b.led[target])
-			if !b.isResponsive(target) {
-				return false
-			}
-			if b.Nodes[source].Delayed && count < fairCount && (predicted == 0 || limit == busyUtilization) {
-				return predicted < b.getOutlierUtilization()
-			}
-			return count <= fairCount && predicted > 0 && predicted < limit
-		}, isSource)
+	isDelayed := func(node cluster.NodeID) bool { return b.Nodes[node].Delayed }
+	staysBelow := func(target cluster.NodeID, limit float64) bool {
+		predicted := b.predictUtilization(target, 1)
+		return b.isResponsive(target) && len(b.led[target]) <= fairCount && predicted > 0 && predicted < limit
 	}
+	b.shiftWhile(shortChainLength, func(_, target cluster.NodeID) bool { return staysBelow(target, lowUtilization) },
+		func(source cluster.NodeID) bool { return isDelayed(source) || b.isSaturated(source) })
+	// A spare node that would be no busier than most leaders is the last resort of a delayed one.
+	b.shiftWhile(math.MaxInt, func(_, target cluster.NodeID) bool {
+		return staysBelow(target, busyUtilization) || b.isResponsive(target) && len(b.led[target]) < fairCount && b.predictUtilization(target, 1) < b.getOutlierUtilization()
+	}, isDelayed)
+	b.shiftWhile(math.MaxInt, func(_, target cluster.NodeID) bool { return staysBelow(target, busyUtilization) }, b.isSaturated)
 }
 
 // isSaturated reports whether node has no idle time. The prediction is lower

@@ -21,6 +21,9 @@ const (
 	saturatedUtilization = 0.95
 	busyUtilization      = 0.85
 	minUtilizationGain   = 0.1
+	// Above a median of idleUtilization, only a late or busy node starts a chain of more than shortChainLength handovers.
+	idleUtilization  = 0.3
+	shortChainLength = 2
 )
 
 // ComputeFairLeaderCount returns the most leaderships that do not make a collector much busier than one with meanCount.
@@ -75,13 +78,18 @@ func (p *planner) planLeaders(firstNewPartition int) {
 	b.medianUtilization = b.findMedianUtilization()
 	b.relieveAlongChains()
 	b.relieveLateNodes(collectorCount)
-	b.shiftWhile(func(source, target cluster.NodeID) bool {
+	b.evenOutCounts()
+}
+
+// evenOutCounts moves leaderships to the nodes that have at least two less than their source.
+func (b *leaderBalancer) evenOutCounts() {
+	isImprovement := func(source, target cluster.NodeID) bool {
 		if len(b.led[target])+2 > len(b.led[source]) {
 			return false
 		}
 		// The load has followed the leadership, which then delays one partition instead of two.
-		if p.Nodes[target].Delayed {
-			return p.Nodes[source].Overloaded && !p.Nodes[target].Stalled
+		if b.Nodes[target].Delayed {
+			return b.Nodes[source].Overloaded && !b.Nodes[target].Stalled
 		}
 		// The prediction is too high for a node that is catching up, so it must not keep a busy source overloaded.
 		// Where collectors are spare, the slow ones are, and would pass the leadership on again.
@@ -89,7 +97,15 @@ func (p *planner) planLeaders(firstNewPartition int) {
 		needsRelief := b.isSaturated(source) || b.meanLeaderCount >= 1 && utilization > busyUtilization
 		return b.predictUtilization(target, 1) < max(lowUtilization, utilization-minUtilizationGain) ||
 			needsRelief && b.Nodes[target].Load.Utilization < lowUtilization || b.Nodes[source].Overloaded
-	}, func(source cluster.NodeID) bool { return len(b.led[source]) > 1 })
+	}
+	// Under load each handover delays its partition, so a surplus that does no harm is not worth a long chain.
+	isCheap := b.meanLeaderCount >= 1 || b.medianUtilization < idleUtilization
+	b.shiftWhile(math.MaxInt, isImprovement, func(source cluster.NodeID) bool {
+		return len(b.led[source]) > 1 && (isCheap || b.predictUtilization(source, 0) > busyUtilization || b.Nodes[source].isLate())
+	})
+	if !isCheap {
+		b.shiftWhile(shortChainLength, isImprovement, func(source cluster.NodeID) bool { return len(b.led[source]) > 1 })
+	}
 }
 
 // relieveLateNodes passes the remaining leaderships of the delayed nodes, and the surplus of the overloaded ones, to other replicas.
@@ -140,8 +156,9 @@ func (b *leaderBalancer) predictUtilization(node cluster.NodeID, addedCount int)
 	return float64(load.Utilization) * getWork(float64(len(b.led[node])+addedCount)) / getWork(float64(load.LeaderCount))
 }
 
-// shiftWhile moves leaderships from the nodes that isSource accepts, until isImprovement accepts no target for any.
-func (b *leaderBalancer) shiftWhile(isImprovement func(source, target cluster.NodeID) bool, isSource func(cluster.NodeID) bool) {
+// shiftWhile moves leaderships from the nodes that isSource accepts, in chains of at most maxLength
+// handovers, until isImprovement accepts no target for any.
+func (b *leaderBalancer) shiftWhile(maxLength int, isImprovement func(source, target cluster.NodeID) bool, isSource func(cluster.NodeID) bool) {
 	for isChanged := true; isChanged; {
 		nodes := filter(slices.Collect(maps.Keys(b.led)), isSource)
 		slices.SortFunc(nodes, func(first, second cluster.NodeID) int {
@@ -151,8 +168,11 @@ func (b *leaderBalancer) shiftWhile(isImprovement func(source, target cluster.No
 		// which starts from a node that leads no more partitions.
 		steps := map[cluster.NodeID]leaderStep{}
 		isChanged = slices.ContainsFunc(nodes, func(node cluster.NodeID) bool {
+			if maxLength < math.MaxInt {
+				clear(steps) // Another start may be nearer to a target.
+			}
 			_, isReached := steps[node]
-			return !isReached && b.shiftLeadership(node, steps, isImprovement)
+			return !isReached && b.shiftLeadership(node, maxLength, steps, isImprovement)
 		})
 	}
 }
@@ -202,21 +222,23 @@ type leaderStep struct {
 	source    cluster.NodeID
 	partition *cluster.Partition
 	replica   cluster.Replica
+	// chainLength counts the handovers through this one.
+	chainLength int
 }
 
 // shiftLeadership searches breadth-first for a chain of handovers from start to a
 // node that isImprovement accepts, and applies it. Single
 // handovers do not suffice: they cannot improve three neighbors that lead 2, 1
 // and 0 partitions. steps records how each node was reached.
-func (b *leaderBalancer) shiftLeadership(start cluster.NodeID, steps map[cluster.NodeID]leaderStep, isImprovement func(source, target cluster.NodeID) bool) bool {
+func (b *leaderBalancer) shiftLeadership(start cluster.NodeID, maxLength int, steps map[cluster.NodeID]leaderStep, isImprovement func(source, target cluster.NodeID) bool) bool {
 	steps[start] = leaderStep{}
-	for queue := []cluster.NodeID{start}; len(queue) > 0; queue = queue[1:] {
+	for queue := []cluster.NodeID{start}; len(queue) > 0 && steps[queue[0]].chainLength < maxLength; queue = queue[1:] {
 		for _, partition := range b.led[queue[0]] {
 			for _, replica := range partition.Log {
 				if _, isReached := steps[replica.Node]; isReached || !b.isEligibleLeader(partition, replica) {
 					continue
 				}
-				steps[replica.Node] = leaderStep{source: queue[0], partition: partition, replica: replica}
+				steps[replica.Node] = leaderStep{source: queue[0], partition: partition, replica: replica, chainLength: steps[queue[0]].chainLength + 1}
 				if !isImprovement(start, replica.Node) {
 					// A handover to a late, silent or busy node would delay one more partition.
 					if condition := b.Nodes[replica.Node]; !condition.Delayed && !condition.Overdue && b.predictUtilization(replica.Node, 0) < b.getOutlierUtilization() {

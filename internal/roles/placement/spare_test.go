@@ -162,3 +162,31 @@ func TestChainEndsAtAFastLeaderIfTheSpareCollectorsAreSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestHarmlessSurplusStartsNoLongChainUnderLoad(t *testing.T) {
+	m := newModel(t, 1, 165, 3)
+	m.addPartitions(0)
+	countSurpluses := func() int {
+		return countIf(m.Map.Nodes, func(node cluster.Node) bool { return m.countLeaderships(node.ID) > 1 })
+	}
+	// More nodes are delayed than spare.
+	delayed := filter(m.Map.Nodes, func(node cluster.Node) bool { return node.Zone == m.Map.Nodes[0].Zone })[:32]
+	for _, node := range delayed {
+		m.Nodes[node.ID] = NodeCondition{Up: true, Stable: true, Delayed: true}
+	}
+	if m.converge(); countSurpluses() == 0 {
+		t.Fatal("no node has a surplus")
+	}
+	for _, node := range delayed {
+		m.Nodes[node.ID] = NodeCondition{Up: true, Stable: true}
+		m.setUtilizations(0.5)
+		previous, previousCount := m.Map, countSurpluses()
+		if m.converge(); m.countMovedLeaders(previous) > shortChainLength*(previousCount-countSurpluses()) {
+			t.Fatalf("%d handovers have removed %d surpluses", m.countMovedLeaders(previous), previousCount-countSurpluses())
+		}
+	}
+	m.setUtilizations(0.1)
+	if m.converge(); countSurpluses() > 0 {
+		t.Errorf("%d nodes of an idle cluster have a surplus, expected none", countSurpluses())
+	}
+}
