@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/test/harness"
@@ -91,7 +92,7 @@ func TestFixtureOpensWithItsData(t *testing.T) {
 	cluster := startFixtureCluster(t, directory, 0)
 	waitUntilErased(t, cluster.Nodes[0], manifest.BlockedErasureID)
 	rulesVersion := harness.Retry(t, cluster.Nodes[0].Client.GetRules).Version
-	manifest.Rules = manifest.Rules.ApplyUpgrade(subject.Upgrade{Version: rulesVersion, MatcherVersion: subject.MatcherVersion, ErasedKeys: []string{"user.id"}})
+	manifest.Rules = manifest.Rules.ApplyUpgrade(subject.Upgrade{Version: logpos.Sequence(rulesVersion), MatcherVersion: subject.MatcherVersion, ErasedKeys: []string{"user.id"}})
 	expectFixtureData(t, cluster, manifest)
 }
 

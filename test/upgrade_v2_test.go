@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -64,7 +65,7 @@ func TestVersion2FixtureOpensWithItsData(t *testing.T) {
 	// An older matcher has read the rows of the second export.
 	cluster := openVersion2Data(t, directory, manifest, manifest.Version2.LateExportID, manifest.Export.ID)
 	rulesVersion := harness.Retry(t, cluster.Nodes[0].Client.GetRules).Version
-	manifest.Rules = manifest.Rules.ApplyUpgrade(subject.Upgrade{Version: rulesVersion, MatcherVersion: subject.MatcherVersion, ErasedKeys: []string{}})
+	manifest.Rules = manifest.Rules.ApplyUpgrade(subject.Upgrade{Version: logpos.Sequence(rulesVersion), MatcherVersion: subject.MatcherVersion, ErasedKeys: []string{}})
 	expectRemainingVersion2Data(t, cluster, manifest)
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -50,7 +51,7 @@ func TestVersion3FixtureOpensWithItsData(t *testing.T) {
 	opened := openVersion2Data(t, directory, manifest, manifest.Export.ID)
 	entry := opened.Nodes[0]
 	rulesVersion := harness.Retry(t, entry.Client.GetRules).Version
-	manifest.Rules = manifest.Rules.ApplyUpgrade(subject.Upgrade{Version: rulesVersion, MatcherVersion: subject.MatcherVersion, ErasedKeys: []string{}, LegacyEnd: new(uint64)})
+	manifest.Rules = manifest.Rules.ApplyUpgrade(subject.Upgrade{Version: logpos.Sequence(rulesVersion), MatcherVersion: subject.MatcherVersion, ErasedKeys: []string{}, LegacyEnd: new(logpos.Sequence)})
 	expectRemainingVersion3Data(t, opened, manifest)
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/interfaces/token"
@@ -64,7 +65,7 @@ func (n *node) offerLateTombstones(ctx context.Context) {
 	}
 }
 
-func (n *node) getTombstoneSequence() uint64 {
+func (n *node) getTombstoneSequence() logpos.Sequence {
 	if !n.isStarted.Load() {
 		return 0
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/interfaces/riderservice"
 	"github.com/torvik/tombline/internal/interfaces/token"
@@ -42,7 +43,7 @@ func (n *node) openControl() (*controllerRole, error) {
 	}
 	role.registry = controller.NewService(n.env, group, n.transport, controller.Config{
 		PartitionCount: n.Config.Partitions, ExpectedNodeCount: n.Config.ExpectedNodes, Settings: n.fileSettings,
-		Secret: n.Secret, Clock: n.identity.Clock(), LedgerHead: func() uint64 { return role.ledger.Ledger.Head() },
+		Secret: n.Secret, Clock: n.identity.Clock(), LedgerHead: func() logpos.Sequence { return role.ledger.Ledger.Head() },
 		MinRunRowCount: n.MinRunRowCount, ReadExportPin: export.ReadOldestPin, ReadRevocationVersion: token.ReadRevocationVersion,
 		MachineChecker: machineChecker, MachineCheckInterval: n.Config.MachineCheck.Interval,
 		DescribeLedger: func(description *client.Cluster) error {
@@ -54,7 +55,7 @@ func (n *node) openControl() (*controllerRole, error) {
 			description.LedgerMissing = origin.IsLedgerMissing
 			return role.ledger.DescribeLedger(description)
 		},
-		RecoverLedger: func(ctx context.Context, seenSequence uint64) error {
+		RecoverLedger: func(ctx context.Context, seenSequence logpos.Sequence) error {
 			return role.ledger.Recoverer.SkipLostSequences(ctx, seenSequence)
 		},
 	})

@@ -9,7 +9,7 @@ import (
 )
 
 // ReadHeadOnNode implements query.Replicas.
-func (n *node) ReadHeadOnNode(ctx context.Context, peer cluster.NodeID) (uint64, error) {
+func (n *node) ReadHeadOnNode(ctx context.Context, peer cluster.NodeID) (logpos.Sequence, error) {
 	return n.erasures.ReadHeadOnNode(ctx, peer)
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/torvik/tombline/internal/assembly/config"
 	"github.com/torvik/tombline/internal/base/api"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/internal/testsupport/simnet"
@@ -242,14 +243,14 @@ func (c *restorableCluster) sendTraceAttribute(number int, key, value string) (i
 
 func TestBackupOfAnotherHistoryIsKeptAndKeepsItsIdempotencyKeys(t *testing.T) {
 	runRestorableCluster(t, func(t *testing.T, c *restorableCluster) {
-		fileBatch := func() (sequences []uint64) {
+		fileBatch := func() (sequences []logpos.Sequence) {
 			results, err := c.admin.FileErasures(t.Context(), []client.ErasureRequest{
 				{Subjects: []client.Subject{{Key: "user.id", Value: "r-3"}}}, {Subjects: []client.Subject{{Key: "user.id", Value: "r-4"}}},
 			}, client.WithIdempotencyKey("batch"))
 			require.NoError(t, err)
 			for _, result := range results {
 				c.waitForReceipt(result.ID)
-				sequences = append(sequences, result.Sequence)
+				sequences = append(sequences, logpos.Sequence(result.Sequence))
 			}
 			return sequences
 		}
@@ -272,7 +273,7 @@ func TestBackupOfAnotherHistoryIsKeptAndKeepsItsIdempotencyKeys(t *testing.T) {
 		c.requireReplaceable(encoded, true)
 		head := decodeJSON[client.Ledger](t, c.fetchBody("/api/v1/ledger")).Sequence
 		replayed, sequences := c.eraseSubject("user.id", "r-1", "CASE-A"), fileBatch()
-		if replayed.Sequence > head || sequences[1] > head || sequences[0] <= lostSequences[1] || sequences[1] != sequences[0]+1 {
+		if replayed.Sequence > head || sequences[1] > logpos.Sequence(head) || sequences[0] <= lostSequences[1] || sequences[1] != sequences[0]+1 {
 			t.Fatalf("repeated requests have the sequences %d and %v, expected renumbered ones through %d", replayed.Sequence, sequences, head)
 		}
 	})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/roles/erasure"
@@ -20,7 +21,7 @@ const recoveryRetryDelay = 100 * time.Millisecond
 // the control group, after the others are permanently lost (I8). It returns the
 // last sequence of the ledger that the controller had; requests filed after it
 // may be lost. If it is interrupted, it must be run again before the node starts.
-func RecoverControllers(ctx context.Context, env platform.Env, options Options) (keptSequence uint64, err error) {
+func RecoverControllers(ctx context.Context, env platform.Env, options Options) (keptSequence logpos.Sequence, err error) {
 	if _, err := env.FS.Stat(env.FS.PathJoin(options.DataDirectory, datadir.Control)); err != nil {
 		return 0, fmt.Errorf("the data directory is not that of a controller: %w", err)
 	}

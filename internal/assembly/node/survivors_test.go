@@ -11,11 +11,12 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/assembly/config"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
 // recoverController runs RecoverControllers on the disk of a stopped node, and starts that node again.
-func (c *restorableCluster) recoverController(name string, roles []cluster.Role, disk *vfs.MemFS, joinHosts ...string) (keptSequence uint64) {
+func (c *restorableCluster) recoverController(name string, roles []cluster.Role, disk *vfs.MemFS, joinHosts ...string) (keptSequence logpos.Sequence) {
 	c.t.Helper()
 	options := Options{Name: name, Roles: roles, DataDirectory: "/data", Secret: c.secret, Config: config.Default(), PeerListen: name + ":4319", PeerAdvertise: name + ":4319"}
 	keptSequence, err := RecoverControllers(c.t.Context(), c.network.AddHost(name).NewEnv(disk), options)
@@ -94,7 +95,7 @@ func TestRecoveryKeepsTheReceiptsOfOtherRunningControllers(t *testing.T) {
 					}
 				}
 
-				if keptSequence := c.recoverController(survivor, roles, nodes[survivor].stop(), hosts...); keptSequence < erasure.Sequence {
+				if keptSequence := c.recoverController(survivor, roles, nodes[survivor].stop(), hosts...); keptSequence < logpos.Sequence(erasure.Sequence) {
 					t.Fatalf("RecoverControllers() = %d, expected at least sequence %d", keptSequence, erasure.Sequence)
 				}
 				time.Sleep(time.Minute)

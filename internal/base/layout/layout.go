@@ -167,8 +167,8 @@ type Layout struct {
 	// Frontier holds the last regrouped offset of each partition. Later partitions have 0.
 	Frontier []logpos.Offset `json:"frontier"`
 	// No round after OutdatedRound has a row that was logged under a rule version below Rules.
-	Rules         uint64 `json:"rules,omitempty"`
-	OutdatedRound Round  `json:"outdated_round,omitempty"`
+	Rules         logpos.Sequence `json:"rules,omitempty"`
+	OutdatedRound Round           `json:"outdated_round,omitempty"`
 	// UnownedFrontier is the Frontier of the last round that has omitted the owners of an unshared trace.
 	UnownedFrontier []logpos.Offset `json:"unowned_frontier,omitempty"`
 	// Windows is sorted by ID.

@@ -2,15 +2,19 @@
 // is scrubbed. Consumers acknowledge erasures with it.
 package watermark
 
-import "math"
+import (
+	"math"
+
+	"github.com/torvik/tombline/internal/base/logpos"
+)
 
 // Stamp states that a copy holds no record which matches a tombstone with a
 // sequence of at most Sequence under the matching rules of version Rules.
 type Stamp struct {
-	Sequence uint64 `json:"sequence"`
+	Sequence logpos.Sequence `json:"sequence"`
 	// Rules is the ledger sequence of the newest rule change that the copy is
 	// indexed under, or 0 for the default rules.
-	Rules uint64 `json:"rules"`
+	Rules logpos.Sequence `json:"rules"`
 }
 
 // Unbounded is the identity of Min: the stamp of an empty set of copies.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/interfaces/token"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -94,7 +95,7 @@ func (s *Service) handleExport(ctx context.Context, _ cluster.NodeID, request *e
 		if ledgerID := computeLedgerID(clusterKey); replaced.LedgerID != "" && replaced.LedgerID != ledgerID {
 			return status.Errorf(status.Conflict, "the cluster has another ledger, %s", ledgerID)
 		}
-		headDigest, containsReplaced, err := restore.ReadHistory(ctx, reader, replaced.Sequence, replaced.HeadDigest)
+		headDigest, containsReplaced, err := restore.ReadHistory(ctx, reader, logpos.Sequence(replaced.Sequence), replaced.HeadDigest)
 		if err != nil {
 			return err
 		}
@@ -109,7 +110,7 @@ func (s *Service) handleExport(ctx context.Context, _ cluster.NodeID, request *e
 		}
 		description := client.LedgerBackup{
 			ID: rand.Text(), LedgerID: computeLedgerID(clusterKey), CreatedAt: s.env.Now().UTC(),
-			Sequence: summary.Sequence, HeadDigest: headDigest, LastErasureAt: summary.LastErasureAt,
+			Sequence: uint64(summary.Sequence), HeadDigest: headDigest, LastErasureAt: summary.LastErasureAt,
 		}
 		if _, err := s.auditCommand.Propose(ctx, new(makeEvent(audit.ActionExportLedger, request.Caller, description))); err != nil {
 			return status.Errorf(status.Unavailable, "record the export in the audit log: %v", err)
@@ -166,16 +167,16 @@ func (s *Service) describeLedger(reader control.Reader) (*client.Ledger, error) 
 	if err != nil {
 		return nil, err
 	}
-	ledger := &client.Ledger{LedgerID: computeLedgerID(clusterKey), Sequence: summary.Sequence, Missing: origin.IsLedgerMissing}
+	ledger := &client.Ledger{LedgerID: computeLedgerID(clusterKey), Sequence: uint64(summary.Sequence), Missing: origin.IsLedgerMissing}
 	if ledger.LastBackup, err = readValue[client.LedgerBackup](reader, lastBackupKey); err != nil {
 		return nil, err
 	}
 	saved := cmp.Or(ledger.LastBackup, &client.LedgerBackup{CreatedAt: time.Unix(origin.FormedAt, 0).UTC()})
-	if ledger.OldestUnsavedErasureAt, err = restore.FindRequestTimeAfter(reader, saved.Sequence); err != nil || ledger.OldestUnsavedErasureAt != nil {
+	if ledger.OldestUnsavedErasureAt, err = restore.FindRequestTimeAfter(reader, logpos.Sequence(saved.Sequence)); err != nil || ledger.OldestUnsavedErasureAt != nil {
 		return ledger, err
 	}
 	// An adopted or added tombstone has no request under its sequence, so the age of the backup stands for its own.
-	hasTombstones, err := restore.HasTombstonesAfter(reader, saved.Sequence)
+	hasTombstones, err := restore.HasTombstonesAfter(reader, logpos.Sequence(saved.Sequence))
 	if hasTombstones {
 		ledger.OldestUnsavedErasureAt = &saved.CreatedAt
 	}

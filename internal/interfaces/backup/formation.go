@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/interfaces/token"
@@ -68,7 +69,7 @@ func checkNotRestoring(reader control.Reader) error {
 
 // AdmitJoin returns status.Unavailable while a restore is unfinished or about to begin on this
 // node. Otherwise it returns the sequence through which a node needs the tombstones before it serves.
-func (s *Service) AdmitJoin() (restoredSequence uint64, err error) {
+func (s *Service) AdmitJoin() (restoredSequence logpos.Sequence, err error) {
 	if s.config.PendingBackupID != "" {
 		if position, _, err := readPosition(s.group, s.config.PendingBackupID); err != nil {
 			return 0, err

@@ -15,6 +15,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/api"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/interfaces/reader"
@@ -218,7 +219,7 @@ func (h *handlers) addRules(w http.ResponseWriter, r *http.Request) error {
 	}
 	rules, err := h.ledger.AddRules(r.Context(), addition.Rules)
 	if err == nil {
-		err = h.ledger.WaitForRules(r.Context(), rules.Version)
+		err = h.ledger.WaitForRules(r.Context(), logpos.Sequence(rules.Version))
 	}
 	if err != nil {
 		return err

@@ -16,6 +16,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/api"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/interfaces/queryapi"
 	"github.com/torvik/tombline/internal/interfaces/reader"
 	"github.com/torvik/tombline/internal/roles/audit"
@@ -68,7 +69,7 @@ func (h *handlers) handleCreate(w http.ResponseWriter, r *http.Request) error {
 
 // readLedgerHead returns the ledger sequence for a response that holds no record,
 // and so delays no erasure.
-func (h *handlers) readLedgerHead(r *http.Request) (uint64, error) {
+func (h *handlers) readLedgerHead(r *http.Request) (logpos.Sequence, error) {
 	response, err := h.readers.Begin(r)
 	if err != nil {
 		return 0, err

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/otlp"
@@ -61,7 +62,7 @@ type Config struct {
 	Restorer   *recovery.Restorer
 	// SettlePendingMarkers returns nil once no read can return a record that
 	// protocol.AppendResponse.PendingMarkers links, and otherwise status.Unavailable.
-	SettlePendingMarkers func(ctx context.Context, id cluster.PartitionID, markers string, witnessedSequence uint64, sentAt time.Time) error
+	SettlePendingMarkers func(ctx context.Context, id cluster.PartitionID, markers string, witnessedSequence logpos.Sequence, sentAt time.Time) error
 	// MustShedConnections, unless nil, reports whether other nodes would serve the senders better. It must not block.
 	MustShedConnections func() bool
 	// MaxBodyBytes bounds a body, both before and after decompression.

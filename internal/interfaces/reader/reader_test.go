@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/api"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
@@ -34,7 +35,7 @@ type fixture struct {
 	network    platform.Network
 	address    string
 	tlsConfig  *tls.Config
-	readHead   func(context.Context) (uint64, error)
+	readHead   func(context.Context) (logpos.Sequence, error)
 	respond    func(w http.ResponseWriter, response *Response) error
 }
 
@@ -43,8 +44,8 @@ func startFixture(t *testing.T, env platform.Env, tlsConfig *tls.Config) *fixtur
 	tombstones, err := tombstone.Open(env, "/tombstones", [32]byte{1})
 	require.NoError(t, err)
 	f := &fixture{t: t, tombstones: tombstones, network: env.Network, tlsConfig: tlsConfig}
-	f.readHead = func(context.Context) (uint64, error) { return tombstones.View().Stamp().Sequence, nil }
-	f.registry = NewRegistry(env, tombstones, func(ctx context.Context) (uint64, error) { return f.readHead(ctx) })
+	f.readHead = func(context.Context) (logpos.Sequence, error) { return tombstones.View().Stamp().Sequence, nil }
+	f.registry = NewRegistry(env, tombstones, func(ctx context.Context) (logpos.Sequence, error) { return f.readHead(ctx) })
 	mux := api.NewMux(api.Config{})
 	mux.Handle("GET /records", api.ScopeNone, func(w http.ResponseWriter, r *http.Request) error {
 		response, err := f.registry.Begin(r)
@@ -116,7 +117,7 @@ func (f *fixture) requireReset(socket net.Conn) (bodyBytes int64) {
 	return bodyBytes
 }
 
-func (f *fixture) requireWatermark(expected uint64) {
+func (f *fixture) requireWatermark(expected logpos.Sequence) {
 	f.t.Helper()
 	if actual := f.registry.Watermark().Sequence; actual != expected {
 		f.t.Fatalf("watermark = %d, expected %d", actual, expected)
@@ -124,7 +125,7 @@ func (f *fixture) requireWatermark(expected uint64) {
 }
 
 // waitForWatermark relies on Changed, and returns the time that it waited.
-func (f *fixture) waitForWatermark(expected uint64, timeout time.Duration) time.Duration {
+func (f *fixture) waitForWatermark(expected logpos.Sequence, timeout time.Duration) time.Duration {
 	f.t.Helper()
 	start, expired := time.Now(), time.After(timeout)
 	for changed := f.registry.Changed(); f.registry.Watermark().Sequence < expected; changed = f.registry.Changed() {
@@ -146,7 +147,7 @@ func writeLargeBody(w http.ResponseWriter) error {
 
 func TestResponseIsAliveDuringItsLedgerRead(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
-		f.readHead = func(ctx context.Context) (uint64, error) { return 2, platform.Sleep(ctx, time.Second) }
+		f.readHead = func(ctx context.Context) (logpos.Sequence, error) { return 2, platform.Sleep(ctx, time.Second) }
 		f.respond = func(_ http.ResponseWriter, response *Response) error {
 			if response.Sequence() != 2 {
 				t.Errorf("Sequence() = %d, expected the ledger head 2", response.Sequence())
@@ -166,7 +167,7 @@ func TestResponseIsAliveDuringItsLedgerRead(t *testing.T) {
 
 func TestBeginFailsClosed(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
-		f.readHead = func(ctx context.Context) (uint64, error) { return 0, platform.Sleep(ctx, time.Hour) }
+		f.readHead = func(ctx context.Context) (logpos.Sequence, error) { return 0, platform.Sleep(ctx, time.Hour) }
 		if httpStatus, _, err := readResponse(f.sendRequest("keep-alive")); httpStatus != http.StatusServiceUnavailable || err != nil {
 			t.Fatalf("response without a ledger = %d, %v, expected 503", httpStatus, err)
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
@@ -34,7 +35,7 @@ const beginTimeout = 5 * time.Second
 // Registry holds the live responses of one node.
 type Registry struct {
 	tombstones *tombstone.Set
-	readHead   func(context.Context) (uint64, error)
+	readHead   func(context.Context) (logpos.Sequence, error)
 	resetCount prometheus.Counter
 
 	ctx        context.Context
@@ -48,7 +49,7 @@ type Registry struct {
 }
 
 // NewRegistry returns an empty Registry. readHead must read the ledger sequence linearizably.
-func NewRegistry(env platform.Env, tombstones *tombstone.Set, readHead func(context.Context) (uint64, error)) *Registry {
+func NewRegistry(env platform.Env, tombstones *tombstone.Set, readHead func(context.Context) (logpos.Sequence, error)) *Registry {
 	g := &Registry{tombstones: tombstones, readHead: readHead, stamps: make(map[*Response]watermark.Stamp)}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	metrics := promauto.With(env.Metrics)

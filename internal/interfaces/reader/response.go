@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -57,7 +58,7 @@ type Response struct {
 func (r *Response) View() *tombstone.View { return r.view }
 
 // Sequence returns the ledger sequence of View.
-func (r *Response) Sequence() uint64 { return r.view.Stamp().Sequence }
+func (r *Response) Sequence() logpos.Sequence { return r.view.Stamp().Sequence }
 
 // SetRecheck lets a slow response outlive erasures. recheck must judge every
 // record that the response has sent or will send. It is called for each newer

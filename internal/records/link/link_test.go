@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
@@ -42,7 +43,7 @@ func TestMarkersAreNoValues(t *testing.T) {
 func TestOwnerListKeepsThePendingMarkersOfTheEarliestErasures(t *testing.T) {
 	var owners []record.Owner
 	for _, sequence := range rand.New(rand.NewPCG(1, 0)).Perm(3 * MaxValueCount) {
-		owners = AddOwner(owners, NewPendingMarker(1, uint64(sequence)))
+		owners = AddOwner(owners, NewPendingMarker(1, logpos.Sequence(sequence)))
 	}
 	if len(owners) != MaxValueCount || slices.ContainsFunc(owners, func(marker record.Owner) bool { return GetMarkerNumber(marker) >= MaxValueCount }) {
 		t.Errorf("owners = %v, expected the markers of the sequences below %d", owners, MaxValueCount)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
@@ -52,8 +53,8 @@ func NewBound(key record.KeyID, digest record.SubjectDigest) record.Owner {
 func NewSharedMarker(key record.KeyID) record.Owner { return newMarker(sharedPrefix, key, 0) }
 
 // NewPendingMarker returns the Pending marker for a subject of key that the erasure with sequence erased.
-func NewPendingMarker(key record.KeyID, sequence uint64) record.Owner {
-	return newMarker(pendingPrefix, key, sequence)
+func NewPendingMarker(key record.KeyID, sequence logpos.Sequence) record.Owner {
+	return newMarker(pendingPrefix, key, uint64(sequence))
 }
 
 // NewLateMarker returns the Late marker of key for a trace whose rows start in firstRound.

@@ -13,6 +13,7 @@ import (
 	streaminggzip "github.com/klauspost/compress/gzip"
 
 	"github.com/torvik/tombline/internal/base/inflate"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
@@ -109,7 +110,7 @@ func BenchmarkRecord(b *testing.B) {
 	}
 	parseAndMatch := func(s *sample) error {
 		parseErr := parse(s.signal, s.body)
-		_, err := matcher.FillLoggedNamings(&batch, &namings, subject.MaxProbeCount, func(record.SubjectDigest) uint64 { return 0 })
+		_, err := matcher.FillLoggedNamings(&batch, &namings, subject.MaxProbeCount, func(record.SubjectDigest) logpos.Sequence { return 0 })
 		return errors.Join(parseErr, err)
 	}
 	// Each step returns the size of its input or output.

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
@@ -72,7 +73,7 @@ func TestDecomposedErasureOfTheFirstMatcherCoversBothForms(t *testing.T) {
 		if err != nil || index < 0 {
 			t.Fatalf("no digest of %s in NFD is sufficient: %v", key, err)
 		}
-		matcher = matcher.WithHistory(subject.History{HasTombstone: func(digest record.SubjectDigest, _ uint64) bool { return digest == candidates[index] }})
+		matcher = matcher.WithHistory(subject.History{HasTombstone: func(digest record.SubjectDigest, _ logpos.Sequence) bool { return digest == candidates[index] }})
 		texts := []string{key + `="` + value + `"`}
 		if key == "user.email" {
 			texts = append(texts, "sent to "+value)

@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
@@ -22,7 +23,7 @@ func TestRepeatedFieldsMatchAsInANewMatcher(t *testing.T) {
 	createMatcher := func() *subject.Matcher {
 		matcher, err := subject.NewMatcher([32]byte{}, rules)
 		require.NoError(t, err)
-		return matcher.WithHistory(subject.History{HasTombstone: func(record.SubjectDigest, uint64) bool { return hasTombstones }})
+		return matcher.WithHistory(subject.History{HasTombstone: func(record.SubjectDigest, logpos.Sequence) bool { return hasTombstones }})
 	}
 	padding := strings.Repeat(" ", 300) // It makes a resource large enough for the cache.
 	texts := []string{"user_48213007", "/users/ada", "user_id=48213007", "fare,user_id\n7,8", "user_id=48,213,007", "charged r-1000050" + padding, "user_id=user_48213007", "email=ada@example.com" + padding}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
@@ -23,18 +24,18 @@ const UnstatedMatcherVersion = 2
 // Upgrade describes the rule change that brought the current matcher to a cluster with older data.
 type Upgrade struct {
 	// Version is the ledger sequence of the change. Data that is indexed under an earlier version is matched again in full.
-	Version uint64 `json:"version"`
+	Version logpos.Sequence `json:"version"`
 	// MatcherVersion is the version that the change brought. It is absent for UnstatedMatcherVersion.
 	MatcherVersion int `json:"matcher_version,omitempty"`
 	// ErasedKeys lists the subject keys of the erasures of matcher version 1. Those have no tombstone for
 	// a value without its key, so each distinctive value is also digested under these keys.
 	ErasedKeys []string `json:"erased_keys"`
 	// LegacyEnd, unless nil, replaces Version as the sequence that follows the erasures of legacy matchers. It is 0 if there were none.
-	LegacyEnd *uint64 `json:"legacy_end,omitempty"`
+	LegacyEnd *logpos.Sequence `json:"legacy_end,omitempty"`
 }
 
 // GetLegacyEnd returns the sequence before which a legacy matcher may have applied the erasures, or 0.
-func (r Rules) GetLegacyEnd() uint64 {
+func (r Rules) GetLegacyEnd() logpos.Sequence {
 	switch {
 	case r.Upgrade == nil:
 		return 0
@@ -63,13 +64,13 @@ func (r Rules) ApplyUpgrade(upgrade Upgrade) Rules {
 type History struct {
 	// ExemptSince holds the version that added each of Rules.ExemptKeys. The
 	// erasures before it keep matching, because some copies have already lost their records.
-	ExemptSince map[string]uint64
+	ExemptSince map[string]logpos.Sequence
 	// HasTombstone reports whether digest may have a tombstone with at most sequence. nil stands for no tombstones.
-	HasTombstone func(digest record.SubjectDigest, sequence uint64) bool
+	HasTombstone func(digest record.SubjectDigest, sequence logpos.Sequence) bool
 }
 
 // wasErased reports whether digest may have a tombstone with at most sequence.
-func (s *scanner) wasErased(digest record.SubjectDigest, sequence uint64) bool {
+func (s *scanner) wasErased(digest record.SubjectDigest, sequence logpos.Sequence) bool {
 	s.dependencies |= dependsOnHistory
 	return s.matcher.history.HasTombstone != nil && s.matcher.history.HasTombstone(digest, sequence)
 }
@@ -110,7 +111,7 @@ func (m *Matcher) isExemptKey(key []byte) bool {
 
 // enterAttribute applies the exemption of key, if it has one, and returns the value
 // that s.exemptSince is set to again after the attribute.
-func (s *scanner) enterAttribute(key []byte) (outerExemptSince uint64) {
+func (s *scanner) enterAttribute(key []byte) (outerExemptSince logpos.Sequence) {
 	outerExemptSince = s.exemptSince
 	if s.matcher.isExemptKey(key) {
 		version, isKnown := s.matcher.history.ExemptSince[string(key)]

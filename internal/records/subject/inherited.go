@@ -3,6 +3,7 @@ package subject
 import (
 	"slices"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
@@ -11,7 +12,7 @@ import (
 const MaxInheritedTokenCount = 128 << 20
 
 // ErasureFinder returns the sequence of the earliest erasure of digest, or 0.
-type ErasureFinder func(digest record.SubjectDigest) uint64
+type ErasureFinder func(digest record.SubjectDigest) logpos.Sequence
 
 // FillLoggedNamings is FillNamings for rows on their way into a segment, which finds their inherited
 // tokens itself. Of those of a resource or scope, Subjects gets only the one with the earliest
@@ -31,7 +32,7 @@ func (s *scanner) omitTokens(findings []finding) (kept []finding) {
 		return findings
 	}
 	kept = findings[:first]
-	var earliest uint64
+	var earliest logpos.Sequence
 	for _, token := range findings[first:] {
 		if sequence := s.findErasure(token.digest); sequence != 0 && (earliest == 0 || sequence < earliest) {
 			kept, earliest = append(findings[:first], token), sequence

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
@@ -279,7 +280,7 @@ func TestMatchOfAnAttributeDoesNotDependOnItsAddress(t *testing.T) {
 	upgraded, err := subject.NewMatcher([32]byte{}, subject.DefaultRules().ApplyUpgrade(subject.Upgrade{Version: 1, ErasedKeys: []string{"device.id"}}))
 	require.NoError(t, err)
 	deviceDigest := digestSubject(t, upgraded, "device.id", "d-1000050")
-	upgraded = upgraded.WithHistory(subject.History{HasTombstone: func(digest record.SubjectDigest, _ uint64) bool { return digest == deviceDigest }})
+	upgraded = upgraded.WithHistory(subject.History{HasTombstone: func(digest record.SubjectDigest, _ logpos.Sequence) bool { return digest == deviceDigest }})
 	const pageBytes = 4096
 	buffer := make([]byte, 2*pageBytes)
 	for _, test := range []struct {

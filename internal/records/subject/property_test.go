@@ -10,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
@@ -33,7 +34,7 @@ func newUpgradedMatchers(t testingT) []*subject.Matcher {
 		if err != nil {
 			t.Fatalf("NewMatcher: %v", err)
 		}
-		matchers[index] = upgraded.WithHistory(subject.History{HasTombstone: func(record.SubjectDigest, uint64) bool { return true }})
+		matchers[index] = upgraded.WithHistory(subject.History{HasTombstone: func(record.SubjectDigest, logpos.Sequence) bool { return true }})
 	}
 	return matchers
 }

@@ -8,6 +8,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 )
 
@@ -36,7 +37,7 @@ type Rules struct {
 	Upgrade *Upgrade `json:"upgrade,omitempty" yaml:"-"`
 	// RematchVersion, unless 0, is the newest version that follows tombstones of DigestBeforeExemption. Data
 	// that is indexed under an earlier version is matched again in full. Extend ignores that of an addition.
-	RematchVersion uint64 `json:"rematch_version,omitempty" yaml:"-"`
+	RematchVersion logpos.Sequence `json:"rematch_version,omitempty" yaml:"-"`
 }
 
 // KeyRule is a subject key with its other spellings. A key that later became

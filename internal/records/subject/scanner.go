@@ -1,6 +1,7 @@
 package subject
 
 import (
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
 )
@@ -62,7 +63,7 @@ type scanner struct {
 	// keyPrefix precedes the spelling in the key whose values are being read, as "has_" does in has_user_id.
 	keyPrefix []byte
 	// exemptSince, unless 0, is the rule version from which the current attribute is exempt.
-	exemptSince uint64
+	exemptSince logpos.Sequence
 	// exemptKey is the key that exemptSince belongs to.
 	exemptKey []byte
 

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
@@ -21,7 +22,7 @@ func TestValueThatDoesNotFitThePatternIsNobody(t *testing.T) {
 	expectLevels(t, matcher, "session.id", "ada1815", map[matchLevel][]any{identity: {"session_id=$V"}})
 
 	erased := digestSubject(t, matcher, "user.id", "ada1815")
-	history := subject.History{HasTombstone: func(digest record.SubjectDigest, _ uint64) bool { return digest == erased }}
+	history := subject.History{HasTombstone: func(digest record.SubjectDigest, _ logpos.Sequence) bool { return digest == erased }}
 	expectLevels(t, matcher.WithHistory(history), "user.id", "ada1815", map[matchLevel][]any{identity: logins})
 }
 

@@ -60,7 +60,7 @@ type Commit struct {
 	// Stamp is the minimum of the stamps with which the holders have stored the runs.
 	Stamp watermark.Stamp
 	// Rules, unless 0, replaces Layout.Rules: the round takes the last rows that precede that version.
-	Rules uint64
+	Rules logpos.Sequence
 	// HasOmittedOwners makes Frontier the Layout.UnownedFrontier.
 	HasOmittedOwners bool
 }

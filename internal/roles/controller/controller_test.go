@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/clusterclock"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -48,7 +49,7 @@ func newPlacedState(t testing.TB, nodeCount int) (*state, *liveness) {
 
 // newTestLeadership returns a leadership without a control group, which can only receive heartbeats.
 func newTestLeadership(current *state, heard *liveness) *leadership {
-	l := &leadership{Service: &Service{config: Config{Clock: clusterclock.New(0), LedgerHead: func() uint64 { return 42 }}}, liveness: heard, mapBandwidth: newBandwidth(mapBytesPerSecond)}
+	l := &leadership{Service: &Service{config: Config{Clock: clusterclock.New(0), LedgerHead: func() logpos.Sequence { return 42 }}}, liveness: heard, mapBandwidth: newBandwidth(mapBytesPerSecond)}
 	l.state.Store(current)
 	l.completed.Store(&current.clusterMap.Partitions[0].InitialStamp)
 	return l

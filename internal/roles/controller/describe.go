@@ -34,13 +34,13 @@ func (l *leadership) describeCluster(ctx context.Context, _ cluster.NodeID, _ *s
 		Nodes:             []client.Node{},
 		Partitions:        []client.Partition{},
 		Slots:             []client.SlotRange{},
-		CompletedSequence: l.Completed().Sequence,
+		CompletedSequence: uint64(l.Completed().Sequence),
 		MapVersion:        current.MapVersion,
 		ClusterVersion:    uint32(current.ClusterVersion),
 		Settings:          describeSettings(current.Settings.Values),
 	}
 	if l.config.LedgerHead != nil {
-		description.ErasureSequence = l.config.LedgerHead()
+		description.ErasureSequence = uint64(l.config.LedgerHead())
 	}
 	if l.config.DescribeLedger != nil {
 		if err := l.config.DescribeLedger(description); err != nil {

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -13,7 +14,7 @@ type Ledger interface {
 	// PrepareFormation returns nil once FormCluster has been applied, or a new key may be generated.
 	PrepareFormation(ctx context.Context) error
 	// AdmitJoin returns JoinResponse.RestoredSequence, or the reason for which no node may join now.
-	AdmitJoin() (restoredSequence uint64, err error)
+	AdmitJoin() (restoredSequence logpos.Sequence, err error)
 	// HasJoined reports whether this node has committed its current boot.
 	HasJoined() bool
 }
@@ -84,7 +85,7 @@ func (s *Service) initializeRegistry(ctx context.Context) error {
 	})
 }
 
-func (s *Service) admitJoin() (restoredSequence uint64, err error) {
+func (s *Service) admitJoin() (restoredSequence logpos.Sequence, err error) {
 	if s.ledger == nil {
 		return 0, nil
 	}

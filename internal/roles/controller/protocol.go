@@ -149,7 +149,7 @@ type JoinResponse struct {
 	ClusterID  uint64  `json:"cluster_id"`
 	WrappedKey []byte  `json:"wrapped_key"`
 	// RestoredSequence is the end of the last restore of the ledger, or 0.
-	RestoredSequence uint64 `json:"restored_sequence,omitempty"`
+	RestoredSequence logpos.Sequence `json:"restored_sequence,omitempty"`
 }
 
 // HeartbeatRequest carries the report of a node and says what the node knows.
@@ -164,7 +164,7 @@ type HeartbeatRequest struct {
 	// Uptime is the highest uptime of the cluster that the node knows.
 	Uptime time.Duration `json:"uptime"`
 	// LedgerSequence is the highest sequence of the erasure ledger that the node knows.
-	LedgerSequence uint64 `json:"ledger_sequence"`
+	LedgerSequence logpos.Sequence `json:"ledger_sequence"`
 	// Report is nil until the node runs its roles.
 	Report      *cluster.Report `json:"report,omitempty"`
 	MapVersion  uint64          `json:"map_version"`
@@ -183,7 +183,7 @@ type HeartbeatResponse struct {
 	IsDeferred bool `json:"is_deferred,omitempty"`
 	// MapDelta is an encoded cluster.Delta, or empty if the node has the current map.
 	MapDelta      []byte          `json:"map_delta,omitempty"`
-	LedgerHead    uint64          `json:"ledger_head"`
+	LedgerHead    logpos.Sequence `json:"ledger_head"`
 	Completed     watermark.Stamp `json:"completed"`
 	LayoutVersion layout.Version  `json:"layout_version,omitempty"`
 	Hints         Hints           `json:"hints"`

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/roles/audit"
 )
@@ -52,7 +53,7 @@ func (s *Service) prepareRecovery(d *draft, seenMapVersion uint64, caller string
 
 // recoverIfRolledBack starts a recovery if a node holds a map version, a layout version or a ledger sequence
 // that the control group has not committed. Its members then all run on older disks.
-func (l *leadership) recoverIfRolledBack(ctx context.Context, from cluster.NodeID, credential Credential, ledgerSequence uint64) error {
+func (l *leadership) recoverIfRolledBack(ctx context.Context, from cluster.NodeID, credential Credential, ledgerSequence logpos.Sequence) error {
 	isBehind := func() bool {
 		current := l.state.Load()
 		return credential.StoredMapVersion > current.MapVersion || credential.LayoutVersion > current.layout.Version && !current.needsAdoption(from, credential) ||
@@ -65,7 +66,7 @@ func (l *leadership) recoverIfRolledBack(ctx context.Context, from cluster.NodeI
 }
 
 // RecoverFromRollback starts a recovery if isBehind, which runs between two changes of the registry, returns true.
-func (s *Service) RecoverFromRollback(ctx context.Context, isBehind func() bool, seenSequence uint64) error {
+func (s *Service) RecoverFromRollback(ctx context.Context, isBehind func() bool, seenSequence logpos.Sequence) error {
 	l, err := s.waitForLeadership(ctx)
 	if err != nil {
 		return err
@@ -73,7 +74,7 @@ func (s *Service) RecoverFromRollback(ctx context.Context, isBehind func() bool,
 	return l.recoverFromRollback(ctx, isBehind, 0, seenSequence)
 }
 
-func (l *leadership) recoverFromRollback(ctx context.Context, isBehind func() bool, seenMapVersion, seenSequence uint64) error {
+func (l *leadership) recoverFromRollback(ctx context.Context, isBehind func() bool, seenMapVersion uint64, seenSequence logpos.Sequence) error {
 	// A deposed leader is behind too.
 	if err := l.group.ReadIndex(ctx); err != nil {
 		return err

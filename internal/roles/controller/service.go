@@ -24,6 +24,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/settings"
@@ -48,12 +49,12 @@ type Config struct {
 	Settings settings.Values
 	Secret   security.Secret
 	// LedgerHead returns the sequence of the newest entry of the erasure ledger.
-	LedgerHead func() uint64
+	LedgerHead func() logpos.Sequence
 	// DescribeLedger sets the fields of a cluster status that the ledger decides. It may be nil.
 	DescribeLedger func(*client.Cluster) error
 	// RecoverLedger makes the ledger skip the sequences that lost controllers may have issued,
 	// seenSequence among them. It may be nil.
-	RecoverLedger func(ctx context.Context, seenSequence uint64) error
+	RecoverLedger func(ctx context.Context, seenSequence logpos.Sequence) error
 	// ReadRevocationVersion returns the version of the token revocations. It may be nil.
 	ReadRevocationVersion func(control.Reader) (uint64, error)
 	// Clock is the clock of retention on this node. The default starts at 0.

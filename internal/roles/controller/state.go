@@ -8,6 +8,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/base/watermark"
@@ -129,7 +130,7 @@ type Attestation struct {
 	Time   time.Time `json:"time"`
 	// CompletedSequence is the completed sequence at the time of the attestation.
 	// The completion of every later erasure rests on the attestation.
-	CompletedSequence uint64 `json:"completed_sequence"`
+	CompletedSequence logpos.Sequence `json:"completed_sequence"`
 }
 
 // state is one immutable version of the registry.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/roles/erasure/restore"
@@ -23,8 +24,8 @@ func TestRecoveredLedgerAdoptsWhatAnotherNodeHolds(t *testing.T) {
 		lostRules, _, err := must(leader.ledger.GetRules(t.Context())).Extend(subject.Rules{Keys: []subject.KeyRule{{Key: "user.id", Aliases: []string{"passenger", "holder"}}}})
 		require.NoError(t, err)
 		require.NoError(t, ahead.Apply(tombstone.Delta{
-			After: kept, Through: kept + 2, RuleChanges: []tombstone.RuleChange{{Sequence: kept + 1, Rules: lostRules}},
-			Tombstones: []tombstone.Tombstone{{Sequence: kept + 2, Digest: must(ahead.View().Matcher().DigestSubject("user.id", "r-lost"))}},
+			After: logpos.Sequence(kept), Through: logpos.Sequence(kept + 2), RuleChanges: []tombstone.RuleChange{{Sequence: logpos.Sequence(kept + 1), Rules: lostRules}},
+			Tombstones: []tombstone.Tombstone{{Sequence: logpos.Sequence(kept + 2), Digest: must(ahead.View().Matcher().DigestSubject("user.id", "r-lost"))}},
 		}))
 
 		require.NoError(t, leader.service.Recoverer.SkipLostSequences(t.Context(), 0))
@@ -33,7 +34,7 @@ func TestRecoveredLedgerAdoptsWhatAnotherNodeHolds(t *testing.T) {
 		}
 		// This alias contradicts a lost one.
 		version := must(leader.ledger.AddRules(t.Context(), subject.Rules{Keys: []subject.KeyRule{{Key: "device.id", Aliases: []string{"holder"}}}})).Version
-		leader.holdBack(cluster.ConsumerReader, watermark.Stamp{Sequence: version, Rules: version})
+		leader.holdBack(cluster.ConsumerReader, watermark.Stamp{Sequence: logpos.Sequence(version), Rules: logpos.Sequence(version)})
 		open := leader.erase("user.id", "r-open")
 
 		require.NoError(t, restore.OfferTombstones(t.Context(), leader.controlClient, ahead))
@@ -47,7 +48,7 @@ func TestRecoveredLedgerAdoptsWhatAnotherNodeHolds(t *testing.T) {
 				t.Errorf("the lost tombstone has sequence %d on %s, expected %d", sequence, node.name, head)
 			}
 		}
-		leader.holdBack(cluster.ConsumerReader, watermark.Stamp{Sequence: head, Rules: version})
+		leader.holdBack(cluster.ConsumerReader, watermark.Stamp{Sequence: head, Rules: logpos.Sequence(version)})
 		time.Sleep(5 * time.Second)
 		if state := must(leader.api.GetErasure(t.Context(), open.ID)).State; state != client.ErasureBlocked {
 			t.Errorf("the open erasure is %s before the adopted alias is backfilled", state)

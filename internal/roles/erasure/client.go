@@ -8,6 +8,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/api"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/status"
@@ -98,7 +99,7 @@ func (c *Client) ReadMatcher(ctx context.Context) (*subject.Matcher, error) {
 	if err != nil {
 		return nil, err
 	}
-	view, err := c.tombstones.WaitFor(ctx, rules.Version)
+	view, err := c.tombstones.WaitFor(ctx, logpos.Sequence(rules.Version))
 	if err != nil {
 		return nil, err
 	}
@@ -119,12 +120,12 @@ func (c *Client) AddRules(ctx context.Context, addition subject.Rules) (*client.
 		if err != nil {
 			return nil, err
 		}
-		request := &ledger.RulesRequest{Caller: cmp.Or(api.GetCaller(ctx), configurationCaller), RuleVersion: new(rules.Version)}
+		request := &ledger.RulesRequest{Caller: cmp.Or(api.GetCaller(ctx), configurationCaller), RuleVersion: new(logpos.Sequence(rules.Version))}
 		if request.Addition, err = rules.ResolveSpellings(addition); err != nil {
 			return nil, err
 		}
 		if rules, err = control.Call(ctx, c.control, addRulesMethod, request); err == nil {
-			_, err = c.tombstones.WaitFor(ctx, rules.Version)
+			_, err = c.tombstones.WaitFor(ctx, logpos.Sequence(rules.Version))
 		}
 		if !status.Is(err, status.Conflict) {
 			return rules, err
@@ -158,7 +159,7 @@ func (c *Client) expandStatuses(statuses *completion.StatusList) []client.Erasur
 	erasures := make([]client.Erasure, len(statuses.Entries))
 	for index, item := range statuses.Entries {
 		erasure := &erasures[index]
-		*erasure = client.Erasure{ID: c.ids.format(item.Sequence), Sequence: item.Sequence, Reference: item.Reference, RequestedAt: ledger.ConvertTime(item.RequestedAt)}
+		*erasure = client.Erasure{ID: c.ids.format(item.Sequence), Sequence: uint64(item.Sequence), Reference: item.Reference, RequestedAt: ledger.ConvertTime(item.RequestedAt)}
 		if item.BlockerSummaryIndex < 0 {
 			erasure.State, erasure.CompletedAt, erasure.Blockers = client.ErasureCompleted, new(ledger.ConvertTime(item.CompletedAt)), []client.Blocker{}
 			erasure.RemovedRecords = item.RemovedRecords
@@ -179,17 +180,17 @@ func (c *Client) GetReceipt(ctx context.Context, id string) (*client.SignedRecei
 		return nil, err
 	}
 	var signed *client.SignedReceipt
-	err = c.Receipts.SignReceipts(ctx, []uint64{sequence}, func(receipt *client.SignedReceipt) error { signed = receipt; return nil })
+	err = c.Receipts.SignReceipts(ctx, []logpos.Sequence{sequence}, func(receipt *client.SignedReceipt) error { signed = receipt; return nil })
 	return signed, err
 }
 
 // ForEachReceipt visits the receipt of each completed erasure that filter selects, newest first, until visit fails.
 func (c *Client) ForEachReceipt(ctx context.Context, filter client.ErasureFilter, visit func(*client.SignedReceipt) error) error {
 	return c.forEachPage(ctx, filter, func(erasures []client.Erasure) error {
-		var sequences []uint64
+		var sequences []logpos.Sequence
 		for _, erasure := range erasures {
 			if erasure.CompletedAt != nil {
-				sequences = append(sequences, erasure.Sequence)
+				sequences = append(sequences, logpos.Sequence(erasure.Sequence))
 			}
 		}
 		for chunk := range slices.Chunk(sequences, maxReceiptCount) {

@@ -20,6 +20,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/api"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/watermark"
@@ -163,7 +164,7 @@ func (c *testCluster) startNode(index int, fs vfs.FS, directory string) *testNod
 			n.group = must(control.Open(n.env, raft, n.transport, directory+"/control"))
 			n.closers = append(n.closers, func() { _ = n.group.Close() })
 			n.service = erasure.NewService(n.env, n.group, n.transport, controller.NewService(n.env, n.group, n.transport, controller.Config{
-				PartitionCount: partitionCount, ExpectedNodeCount: len(c.nodes), Secret: peertest.Secret, LedgerHead: func() uint64 { return n.service.Ledger.Head() },
+				PartitionCount: partitionCount, ExpectedNodeCount: len(c.nodes), Secret: peertest.Secret, LedgerHead: func() logpos.Sequence { return n.service.Ledger.Head() },
 				Clock: identity.Clock(),
 			}), links.Config{View: n.agent, MaxDirectCallCount: maxDirectCallCount, MaxProvisionalCount: maxProvisionalCount,
 				Finder: &c.finder, Clock: identity.Clock(), Horizon: settings.Fixed(linkHorizon), Retention: settings.Fixed(retention + c.addedRetention)})
@@ -267,7 +268,7 @@ func (n *testNode) waitForCompletion(erasure *client.Erasure) *client.Erasure {
 }
 
 // findTombstone returns the sequence that erased value, once n has the whole ledger.
-func (n *testNode) findTombstone(key, value string) uint64 {
+func (n *testNode) findTombstone(key, value string) logpos.Sequence {
 	view := must(n.tombstones.WaitFor(context.Background(), must(n.ledger.ReadHead(context.Background()))))
 	sequence, _, err := view.Lookup(must(view.Matcher().DigestSubject(key, value)))
 	return must(sequence, err)

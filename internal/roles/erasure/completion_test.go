@@ -15,6 +15,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/interfaces/clusterapi"
 	"github.com/torvik/tombline/internal/records/subject"
@@ -145,7 +146,7 @@ func TestDeadDiskBlocksUntilAttested(t *testing.T) {
 
 		download := client.DownloadedExport{ExportID: "x-1", DownloadedAt: time.Now().UTC(), Caller: "analytics"}
 		for range 2 {
-			require.NoError(t, node.ledger.Receipts.RecordDownload(t.Context(), ledger.DownloadReport{Export: download, Sequences: []uint64{filed.Sequence, earlier.Sequence, 99}}))
+			require.NoError(t, node.ledger.Receipts.RecordDownload(t.Context(), ledger.DownloadReport{Export: download, Sequences: []logpos.Sequence{logpos.Sequence(filed.Sequence), logpos.Sequence(earlier.Sequence), 99}}))
 		}
 		if response := node.send("POST", "/api/v1/nodes/"+status.Blockers[0].NodeID+"/decommission", `{"disk_destroyed": true, "attested_by": "ops"}`); response.Code/100 != 2 {
 			t.Fatalf("attestation: %s", response.Body)
@@ -213,7 +214,7 @@ func TestOnlyAffectedErasuresWaitForBackfill(t *testing.T) {
 		if completed := node.waitForCompletion(affected); !completed.CompletedAt.After(*node.getStatus(unaffected).CompletedAt) {
 			t.Error("completed_at of the affected erasure precedes its backfill")
 		}
-		if sequence := c.nodes[2].findTombstone("user.id", "r-2"); sequence != affected.Sequence {
+		if sequence := c.nodes[2].findTombstone("user.id", "r-2"); sequence != logpos.Sequence(affected.Sequence) {
 			t.Errorf("the alias has its tombstone at %d, expected %d", sequence, affected.Sequence)
 		}
 		if _, err := node.api.AddRules(t.Context(), client.Rules{Markers: []client.Marker{{Key: "unknown", Kind: "after", Text: "/x/"}}}); !client.HasStatus(err, 400) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -60,7 +61,7 @@ func makeTrace(number int) (trace record.TraceDigest) {
 }
 
 // addLinks adds the traces first to first+count-1 for the erasure with sequence.
-func (f *fakeFinder) addLinks(sequence uint64, first, count int) {
+func (f *fakeFinder) addLinks(sequence logpos.Sequence, first, count int) {
 	f.update(func() {
 		for number := first; number < first+count; number++ {
 			f.links = append(f.links, tombstone.Link{Erasure: sequence, Trace: makeTrace(number), SettledThrough: time.Minute})
@@ -138,11 +139,11 @@ func TestErasureWaitsForItsLinkEntries(t *testing.T) {
 		if open := c.nodes[0].getStatus(filed); open.State != client.ErasureBlocked || len(open.Blockers) != 1 || open.Blockers[0].Node != "n4" {
 			t.Fatalf("status = %+v, expected the export store of n4, which lacks the last link entry, as the only blocker", open)
 		}
-		if floor, completed := c.nodes[0].agent.Completed().Sequence, c.describeLedger().CompletedSequence; floor <= filed.Sequence || completed != 0 {
+		if floor, completed := c.nodes[0].agent.Completed().Sequence, c.describeLedger().CompletedSequence; floor <= logpos.Sequence(filed.Sequence) || completed != 0 {
 			t.Fatalf("the floor is %d and completed_sequence %d, expected a floor above %d and 0", floor, completed, filed.Sequence)
 		}
 		download := client.DownloadedExport{ExportID: "ex-1", Caller: "analyst"}
-		must(0, c.nodes[3].ledger.Receipts.RecordDownload(t.Context(), ledger.DownloadReport{Export: download, Sequences: []uint64{filed.Sequence}}))
+		must(0, c.nodes[3].ledger.Receipts.RecordDownload(t.Context(), ledger.DownloadReport{Export: download, Sequences: []logpos.Sequence{logpos.Sequence(filed.Sequence)}}))
 		c.nodes[3].setAdjustment(nil)
 		c.nodes[0].waitForCompletion(filed)
 		c.waitUntilLedgerIsCompleted()
@@ -165,8 +166,8 @@ func TestQueuedLinksAreAppendedWhileAPassIsBlocked(t *testing.T) {
 		c.finder.isBlocked.Store(true)
 		head := leader.erase("user.id", "r-2").Sequence
 		time.Sleep(5 * time.Second)
-		queued := tombstone.Link{Sequence: head + 1, Erasure: head, Trace: makeTrace(1), SettledThrough: time.Hour}
-		if err := leader.service.Recoverer.AdoptDelta(t.Context(), &tombstone.Delta{After: head, Through: head + 1, Links: []tombstone.Link{queued}}); err != nil {
+		queued := tombstone.Link{Sequence: logpos.Sequence(head + 1), Erasure: logpos.Sequence(head), Trace: makeTrace(1), SettledThrough: time.Hour}
+		if err := leader.service.Recoverer.AdoptDelta(t.Context(), &tombstone.Delta{After: logpos.Sequence(head), Through: logpos.Sequence(head + 1), Links: []tombstone.Link{queued}}); err != nil {
 			t.Fatal(err)
 		}
 		waitUntil(t, "the queued link has a sequence", func() bool { return leader.countLinks() == 1 })
@@ -225,9 +226,9 @@ func TestFailingDiscoveryBlocksAcrossFailover(t *testing.T) {
 func TestLateLinkIsOverdueUntilAcknowledgedAndThenExpires(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *testCluster) {
 		filed := c.nodes[0].waitForCompletion(c.nodes[0].erase("user.id", "r-1"))
-		c.nodes[3].holdBack(cluster.ConsumerReader, watermark.Stamp{Sequence: filed.Sequence})
+		c.nodes[3].holdBack(cluster.ConsumerReader, watermark.Stamp{Sequence: logpos.Sequence(filed.Sequence)})
 		c.finder.update(func() { c.finder.oldestPending = time.Second })
-		c.finder.addLinks(filed.Sequence, 0, 1)
+		c.finder.addLinks(logpos.Sequence(filed.Sequence), 0, 1)
 		time.Sleep(time.Minute)
 		if actual, description := c.nodes[0].countLinks(), c.describeLedger(); actual != 1 || description.LateLinksOverdue {
 			t.Fatalf("after a minute n1 has %d link tombstones and the status is %+v, expected 1 that is not overdue", actual, description)
@@ -244,7 +245,7 @@ func TestLateLinkIsOverdueUntilAcknowledgedAndThenExpires(t *testing.T) {
 		c.nodes[3].setAdjustment(nil)
 		waitUntil(t, "the link tombstone has expired", func() bool { return c.nodes[3].countLinks() == 0 })
 		c.waitUntilLedgerIsCompleted()
-		if description := c.describeLedger(); description.LateLinksOverdue || c.nodes[3].findTombstone("user.id", "r-1") != filed.Sequence {
+		if description := c.describeLedger(); description.LateLinksOverdue || c.nodes[3].findTombstone("user.id", "r-1") != logpos.Sequence(filed.Sequence) {
 			t.Errorf("status = %+v, expected no overdue link and the tombstone of the subject", description)
 		}
 	})
@@ -276,7 +277,7 @@ func TestOpenErasureWaitsForLinksOfLostControllers(t *testing.T) {
 		open := leader.erase("user.id", "r-1")
 		ahead := must(tombstone.Open(leader.env, "/ahead", leader.agent.ClusterKey()))
 		defer ahead.Close()
-		must(0, ahead.Apply(tombstone.Delta{Through: 2, Links: []tombstone.Link{{Sequence: 2, Erasure: open.Sequence, Trace: makeTrace(0), CommittedRound: 9}}}))
+		must(0, ahead.Apply(tombstone.Delta{Through: 2, Links: []tombstone.Link{{Sequence: 2, Erasure: logpos.Sequence(open.Sequence), Trace: makeTrace(0), CommittedRound: 9}}}))
 		must(0, leader.service.Recoverer.SkipLostSequences(t.Context(), 0))
 		time.Sleep(2 * time.Second)
 		// The link entry of a later erasure precedes the adopted one.
@@ -284,7 +285,7 @@ func TestOpenErasureWaitsForLinksOfLostControllers(t *testing.T) {
 		later := leader.erase("user.id", "r-2")
 		time.Sleep(2 * time.Second)
 		must(0, restore.OfferTombstones(t.Context(), leader.controlClient, ahead))
-		leader.holdBack(cluster.ConsumerReader, watermark.Stamp{Sequence: later.Sequence, Rules: later.Sequence})
+		leader.holdBack(cluster.ConsumerReader, watermark.Stamp{Sequence: logpos.Sequence(later.Sequence), Rules: logpos.Sequence(later.Sequence)})
 		time.Sleep(5 * time.Second)
 		if state := leader.getStatus(open).State; state != client.ErasureBlocked {
 			t.Fatalf("the erasure is %s before its adopted link entry is acknowledged", state)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
@@ -27,7 +28,7 @@ type ServiceLister func(ctx context.Context, view *tombstone.View) []string
 // GetDrops returns the arriving records that the erasure with id has dropped, or that all erasures have if id is
 // empty. It calls listServices if a partition lacks the name of a service. The error is status.Unavailable if one cannot be read.
 func (c *Client) GetDrops(ctx context.Context, id string, listServices ServiceLister) (*client.ErasureDrops, error) {
-	sequence := uint64(partitionrpc.AllErasures)
+	sequence := logpos.Sequence(partitionrpc.AllErasures)
 	if id != "" {
 		erasureSequence, err := c.ids.parse(id)
 		if err != nil {
@@ -63,7 +64,7 @@ func (c *Client) GetDrops(ctx context.Context, id string, listServices ServiceLi
 	return drops, err
 }
 
-func (c *Client) readServiceDrops(ctx context.Context, sequence, head uint64) (map[tombstone.ServiceID]*partitionrpc.ServiceDrops, error) {
+func (c *Client) readServiceDrops(ctx context.Context, sequence, head logpos.Sequence) (map[tombstone.ServiceID]*partitionrpc.ServiceDrops, error) {
 	ctx, cancel := context.WithTimeout(ctx, ledger.ReadTimeout)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
@@ -118,8 +119,8 @@ func summarizeDrops(services map[tombstone.ServiceID]*partitionrpc.ServiceDrops)
 }
 
 // listEarlierErasures returns the IDs of the erasures that had erased a subject of the one with sequence before it.
-func (c *Client) listEarlierErasures(ctx context.Context, view *tombstone.View, sequence uint64) (ids []string, err error) {
-	var earlier []uint64
+func (c *Client) listEarlierErasures(ctx context.Context, view *tombstone.View, sequence logpos.Sequence) (ids []string, err error) {
+	var earlier []logpos.Sequence
 	scanError := view.Truncate(sequence).ForEachTombstoneAfter(sequence-1, func(own tombstone.Tombstone) {
 		first, _, lookupError := view.Lookup(own.Digest)
 		if err = cmp.Or(err, lookupError); first != 0 && first < sequence {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/api"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
@@ -56,7 +57,7 @@ func (c *Client) File(ctx context.Context, requests []client.ErasureRequest, bat
 }
 
 // fileUnderLocalRules is File, unless the ledger has newer rules than this node. It then returns only their version.
-func (c *Client) fileUnderLocalRules(ctx context.Context, requests []client.ErasureRequest, batchKey string) (_ []Result, requiredRuleVersion uint64, _ error) {
+func (c *Client) fileUnderLocalRules(ctx context.Context, requests []client.ErasureRequest, batchKey string) (_ []Result, requiredRuleVersion logpos.Sequence, _ error) {
 	results := make([]Result, len(requests))
 	subjectCount := 0
 	for index := range requests {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -150,7 +151,7 @@ func TestRetriedProposalsFileOnceAndSurviveCrashes(t *testing.T) {
 		cancel()
 		filer.Wait()
 		for index, erasure := range filed {
-			if sequence := node.findTombstone("user.id", fmt.Sprint("r-", index)); erasure.Sequence != uint64(index+1) || sequence != erasure.Sequence {
+			if sequence := node.findTombstone("user.id", fmt.Sprint("r-", index)); erasure.Sequence != uint64(index+1) || sequence != logpos.Sequence(erasure.Sequence) {
 				t.Fatalf("request %d has sequence %d and a tombstone at %d, expected %d", index, erasure.Sequence, sequence, index+1)
 			}
 		}
@@ -203,7 +204,7 @@ func TestDropCountNeedsEveryPartition(t *testing.T) {
 				if request.Partition >= count {
 					return nil, status.Errorf(status.NotLeader, "no leader")
 				}
-				return &partitionrpc.DropCountResponse{Services: []partitionrpc.ServiceDrops{{Count: 10*request.Sequence + uint64(request.Partition)}}}, nil
+				return &partitionrpc.DropCountResponse{Services: []partitionrpc.ServiceDrops{{Count: uint64(10*request.Sequence + logpos.Sequence(request.Partition))}}}, nil
 			})
 		}
 		servePartitions(partitionCount)
@@ -231,7 +232,7 @@ func TestReadHeadIsCurrentAndFailsClosed(t *testing.T) {
 		})
 		for index := range 60 {
 			erasure := c.nodes[c.findLeaderIndex()].erase("user.id", fmt.Sprint(index+1))
-			if head := must(reader.ledger.ReadHead(ctx)); head < erasure.Sequence {
+			if head := must(reader.ledger.ReadHead(ctx)); head < logpos.Sequence(erasure.Sequence) {
 				t.Fatalf("head = %d after erasure %d", head, erasure.Sequence)
 			}
 		}
@@ -240,7 +241,7 @@ func TestReadHeadIsCurrentAndFailsClosed(t *testing.T) {
 
 		c.network.Isolate(reader.name)
 		missed := c.nodes[3].erase("user.id", "missed")
-		must(c.nodes[3].tombstones.WaitFor(t.Context(), missed.Sequence))
+		must(c.nodes[3].tombstones.WaitFor(t.Context(), logpos.Sequence(missed.Sequence)))
 		for index := range controllerCount {
 			c.crashNode(index)
 		}
@@ -254,7 +255,7 @@ func TestReadHeadIsCurrentAndFailsClosed(t *testing.T) {
 		// Ingest must continue, so the tombstone comes from the peer.
 		ctx, cancel = context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		must(reader.tombstones.WaitFor(ctx, missed.Sequence))
+		must(reader.tombstones.WaitFor(ctx, logpos.Sequence(missed.Sequence)))
 	})
 }
 

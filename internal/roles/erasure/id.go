@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 )
 
@@ -26,19 +27,19 @@ func newIDCodec(key [32]byte) *idCodec {
 	return &idCodec{cipher: block}
 }
 
-func (c *idCodec) format(sequence uint64) string {
+func (c *idCodec) format(sequence logpos.Sequence) string {
 	check := make([]byte, aes.BlockSize)
-	binary.BigEndian.PutUint64(check, sequence)
+	binary.BigEndian.PutUint64(check, uint64(sequence))
 	c.cipher.Encrypt(check, check)
-	return idPrefix + strconv.FormatUint(sequence, 10) + "-" + hex.EncodeToString(check[:idCheckBytes])
+	return idPrefix + strconv.FormatUint(uint64(sequence), 10) + "-" + hex.EncodeToString(check[:idCheckBytes])
 }
 
 // parse returns status.NotFound for anything but an output of format.
-func (c *idCodec) parse(id string) (uint64, error) {
+func (c *idCodec) parse(id string) (logpos.Sequence, error) {
 	digits, _, _ := strings.Cut(strings.TrimPrefix(id, idPrefix), "-")
 	sequence, err := strconv.ParseUint(digits, 10, 64)
-	if err != nil || c.format(sequence) != id {
+	if err != nil || c.format(logpos.Sequence(sequence)) != id {
 		return 0, ledger.NewNotFoundError()
 	}
-	return sequence, nil
+	return logpos.Sequence(sequence), nil
 }

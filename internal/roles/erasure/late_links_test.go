@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -28,7 +29,7 @@ func (f *fakeFinder) ResolveMarkers(ctx context.Context, request discovery.Marke
 	}
 	var found discovery.Findings
 	for _, marker := range request.Markers {
-		found.Links = append(found.Links, tombstone.Link{Erasure: link.GetMarkerNumber(marker.Owner), Owner: marker.Owner, Trace: marker.Trace, SettledThrough: time.Minute})
+		found.Links = append(found.Links, tombstone.Link{Erasure: logpos.Sequence(link.GetMarkerNumber(marker.Owner)), Owner: marker.Owner, Trace: marker.Trace, SettledThrough: time.Minute})
 	}
 	_, err = request.Commit(ctx, found)
 	return err

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/interfaces/clusterapi"
 	"github.com/torvik/tombline/internal/records/link"
@@ -137,7 +138,7 @@ func TestCopyBeforeDiscoveryLacksItsErasure(t *testing.T) {
 		leader := c.nodes[c.findLeaderIndex()]
 		c.finder.addLinks(1, 0, 1)
 		filed := leader.waitForCompletion(leader.erase("user.id", "r-1"))
-		for sequence, expected := range map[uint64]bool{filed.Sequence: true, leader.service.Ledger.Head(): false} {
+		for sequence, expected := range map[logpos.Sequence]bool{logpos.Sequence(filed.Sequence): true, leader.service.Ledger.Head(): false} {
 			if isIncomplete := must(restore.HasTombstonesAfter(leader.group, sequence)); isIncomplete != expected {
 				t.Errorf("HasTombstonesAfter(%d) = %t, expected %t", sequence, isIncomplete, expected)
 			}

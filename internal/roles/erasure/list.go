@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/erasure/completion"
@@ -20,7 +21,7 @@ const defaultListLimit = 100
 type listResponse struct {
 	Statuses completion.StatusList `json:"statuses"`
 	// NextThrough is the Through of the next page, or 0.
-	NextThrough uint64 `json:"next_through"`
+	NextThrough logpos.Sequence `json:"next_through"`
 }
 
 // ListErasures returns a page of erasures, newest first.
@@ -38,7 +39,8 @@ func (c *Client) ListErasures(ctx context.Context, filter client.ErasureFilter) 
 		return nil, status.Errorf(status.InvalidArgument, "start must be before end")
 	case filter.Cursor != "":
 		var err error
-		if request.Through, err = strconv.ParseUint(filter.Cursor, 10, 64); err != nil {
+		through, err := strconv.ParseUint(filter.Cursor, 10, 64)
+		if request.Through = logpos.Sequence(through); err != nil {
 			return nil, status.Errorf(status.InvalidArgument, "cursor is not the next_cursor of an earlier page")
 		}
 	}
@@ -48,7 +50,7 @@ func (c *Client) ListErasures(ctx context.Context, filter client.ErasureFilter) 
 	}
 	page := &client.ErasurePage{Erasures: c.expandStatuses(&response.Statuses)}
 	if response.NextThrough != 0 {
-		page.NextCursor = new(strconv.FormatUint(response.NextThrough, 10))
+		page.NextCursor = new(strconv.FormatUint(uint64(response.NextThrough), 10))
 	}
 	return page, nil
 }

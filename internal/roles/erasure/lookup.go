@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -25,7 +26,7 @@ var findByTombstonesMethod = transport.NewMethod[ledger.SequencesRequest, tombst
 
 // tombstoneOwners has, for each entry of Statuses, the sequence of its tombstones.
 type tombstoneOwners struct {
-	Sequences []uint64              `json:"sequences"`
+	Sequences []logpos.Sequence     `json:"sequences"`
 	Statuses  completion.StatusList `json:"statuses"`
 }
 
@@ -49,7 +50,7 @@ func (c *Client) LookUpSubjects(ctx context.Context, subjects []client.Subject) 
 	if err != nil {
 		return nil, err
 	}
-	indexesByDigest, after := map[record.SubjectDigest][]int{}, uint64(math.MaxUint64)
+	indexesByDigest, after := map[record.SubjectDigest][]int{}, logpos.Sequence(math.MaxUint64)
 	for index, item := range subjects {
 		if _, isKnown := view.Matcher().ResolveKey(item.Key); !isKnown {
 			return nil, newUnknownKeyError(view.Matcher(), index)
@@ -66,7 +67,7 @@ func (c *Client) LookUpSubjects(ctx context.Context, subjects []client.Subject) 
 		}
 	}
 	// The index has only the earliest erasure of a digest.
-	sequences := make([][]uint64, len(subjects))
+	sequences := make([][]logpos.Sequence, len(subjects))
 	if err := view.ForEachTombstoneAfter(after, func(erased tombstone.Tombstone) {
 		for _, index := range indexesByDigest[erased.Digest] {
 			if len(sequences[index]) < MaxLookupErasureCount && !slices.Contains(sequences[index], erased.Sequence) {
@@ -90,7 +91,7 @@ func (c *Client) LookUpSubjects(ctx context.Context, subjects []client.Subject) 
 }
 
 // findFirstTombstone returns the digests that cover item, and the sequence of the earliest that is erased, or 0.
-func findFirstTombstone(view *tombstone.View, item client.Subject) (digests []record.SubjectDigest, sequence uint64, err error) {
+func findFirstTombstone(view *tombstone.View, item client.Subject) (digests []record.SubjectDigest, sequence logpos.Sequence, err error) {
 	if digests, err = view.Matcher().ListSufficientDigests(item.Key, item.Value); err == nil {
 		sequence, err = view.FindErasure(digests)
 	}
@@ -101,10 +102,10 @@ func findFirstTombstone(view *tombstone.View, item client.Subject) (digests []re
 // which all its subjects are erased, or "". It uses the tombstones that this node has, because a
 // check before a filing must not fail while only reads are unavailable.
 func (c *Client) FindEarlierErasures(ctx context.Context, requests []client.ErasureRequest) (_ []string, err error) {
-	view, sequences := c.tombstones.View(), make([]uint64, len(requests))
+	view, sequences := c.tombstones.View(), make([]logpos.Sequence, len(requests))
 	for index, request := range requests {
 		for _, item := range request.Subjects {
-			var first uint64
+			var first logpos.Sequence
 			if _, isKnown := view.Matcher().ResolveKey(item.Key); isKnown {
 				if _, first, err = findFirstTombstone(view, item); err != nil {
 					return nil, err
@@ -126,8 +127,8 @@ func (c *Client) FindEarlierErasures(ctx context.Context, requests []client.Eras
 
 // findByTombstones returns the erasures whose tombstones have sequences. It ignores 0, and a
 // tombstone that the controllers have adopted from the nodes without its erasure.
-func (c *Client) findByTombstones(ctx context.Context, sequences []uint64) (map[uint64]client.Erasure, error) {
-	sequences = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(sequences))), func(sequence uint64) bool { return sequence == 0 })
+func (c *Client) findByTombstones(ctx context.Context, sequences []logpos.Sequence) (map[logpos.Sequence]client.Erasure, error) {
+	sequences = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(sequences))), func(sequence logpos.Sequence) bool { return sequence == 0 })
 	if len(sequences) == 0 {
 		return nil, nil
 	}
@@ -135,7 +136,7 @@ func (c *Client) findByTombstones(ctx context.Context, sequences []uint64) (map[
 	if err != nil {
 		return nil, err
 	}
-	erasures := map[uint64]client.Erasure{}
+	erasures := map[logpos.Sequence]client.Erasure{}
 	for index, erasure := range c.expandStatuses(&owners.Statuses) {
 		erasures[owners.Sequences[index]] = erasure
 	}
@@ -147,9 +148,9 @@ func (s *Service) findTombstoneOwners(reader control.Reader, request *ledger.Seq
 	if err != nil {
 		return nil, err
 	}
-	owners, finder, isMissing := &tombstoneOwners{}, ledger.ErasureFinder{Reader: reader}, map[uint64]bool{}
+	owners, finder, isMissing := &tombstoneOwners{}, ledger.ErasureFinder{Reader: reader}, map[logpos.Sequence]bool{}
 	var erasures []ledger.Erasure
-	addOwner := func(sequence uint64, erasure ledger.Erasure) {
+	addOwner := func(sequence logpos.Sequence, erasure ledger.Erasure) {
 		if !erasure.Relocation.MarksDuplicate() {
 			owners.Sequences, erasures = append(owners.Sequences, sequence), append(erasures, erasure)
 		}

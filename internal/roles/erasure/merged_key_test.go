@@ -3,6 +3,7 @@ package erasure_test
 import (
 	"testing"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/roles/erasure/restore"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -19,9 +20,9 @@ func TestAdoptedTombstoneMatchesUnderAKeyThatIsNowAnAlias(t *testing.T) {
 		require.NoError(t, ahead.Apply(must(leader.tombstones.ReadDelta(0, 10))))
 		lostRules, _, err := must(leader.ledger.GetRules(t.Context())).Extend(subject.Rules{Keys: []subject.KeyRule{{Key: key}}})
 		require.NoError(t, err)
-		require.NoError(t, ahead.Apply(tombstone.Delta{After: kept, Through: kept + 1, RuleChanges: []tombstone.RuleChange{{Sequence: kept + 1, Rules: lostRules}}}))
-		lost := tombstone.Tombstone{Sequence: kept + 2, Digest: must(ahead.View().Matcher().DigestSubject(key, value))}
-		require.NoError(t, ahead.Apply(tombstone.Delta{After: kept + 1, Through: kept + 2, Tombstones: []tombstone.Tombstone{lost}}))
+		require.NoError(t, ahead.Apply(tombstone.Delta{After: logpos.Sequence(kept), Through: logpos.Sequence(kept + 1), RuleChanges: []tombstone.RuleChange{{Sequence: logpos.Sequence(kept + 1), Rules: lostRules}}}))
+		lost := tombstone.Tombstone{Sequence: logpos.Sequence(kept + 2), Digest: must(ahead.View().Matcher().DigestSubject(key, value))}
+		require.NoError(t, ahead.Apply(tombstone.Delta{After: logpos.Sequence(kept + 1), Through: logpos.Sequence(kept + 2), Tombstones: []tombstone.Tombstone{lost}}))
 
 		require.NoError(t, leader.service.Recoverer.SkipLostSequences(t.Context(), 0))
 		must(leader.ledger.AddRules(t.Context(), subject.Rules{Keys: []subject.KeyRule{{Key: "user.id", Aliases: []string{key}}}}))

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -28,7 +29,7 @@ func TestRecoveredLedgerAdoptsTombstonesAndRules(t *testing.T) {
 		digest := must(ahead.View().Matcher().DigestSubject("driver.id", "d-1"))
 		require.NoError(t, ahead.Apply(tombstone.Delta{After: 2, Through: 3, Tombstones: []tombstone.Tombstone{{Sequence: 3, Digest: digest}}}))
 
-		if keptSequence := must(leader.service.Recoverer.RecoverLedger(t.Context(), ahead)); keptSequence != kept.Sequence {
+		if keptSequence := must(leader.service.Recoverer.RecoverLedger(t.Context(), ahead)); keptSequence != logpos.Sequence(kept.Sequence) {
 			t.Fatalf("RecoverLedger() = %d, expected %d", keptSequence, kept.Sequence)
 		}
 		for _, node := range c.nodes {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/subject"
 )
 
@@ -37,7 +38,7 @@ func TestBatchReplayKeepsItsFirstAnswerAfterARuleChange(t *testing.T) {
 				t.Errorf("batch %s with another option returned %v, expected a conflict", key, err)
 			}
 		}
-		if head := must(node.ledger.ReadHead(t.Context())); head != rules.Version {
+		if head := must(node.ledger.ReadHead(t.Context())); head != logpos.Sequence(rules.Version) {
 			t.Errorf("head = %d after the replays, expected %d", head, rules.Version)
 		}
 	})

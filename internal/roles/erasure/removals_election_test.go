@@ -5,6 +5,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 )
@@ -19,7 +20,7 @@ func TestRowCountsOnceAcrossAnElection(t *testing.T) {
 			erasures = append(erasures, other.erase("user.id", value))
 			other.tombstones.Removals().Add(other.findTombstone("user.id", value), 0, record.Position{Offset: 1})
 		}
-		other.holdBack(cluster.ConsumerReader, watermark.Stamp{Sequence: erasures[0].Sequence})
+		other.holdBack(cluster.ConsumerReader, watermark.Stamp{Sequence: logpos.Sequence(erasures[0].Sequence)})
 		other.waitForCompletion(erasures[0])
 		leaderIndex := c.findLeaderIndex()
 		c.startNode(leaderIndex, c.crashNode(leaderIndex), "/data")

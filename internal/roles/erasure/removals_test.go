@@ -93,7 +93,7 @@ func TestEachRowCountsForOneErasure(t *testing.T) {
 						}
 					}
 					if completesFirst {
-						first.holdBack(cluster.ConsumerReader, watermark.Stamp{Sequence: erasures[0].Sequence})
+						first.holdBack(cluster.ConsumerReader, watermark.Stamp{Sequence: logpos.Sequence(erasures[0].Sequence)})
 						first.waitForCompletion(erasures[0])
 					}
 					first.setAdjustment(nil)

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -32,7 +33,7 @@ func TestResentBatchReachesTheReceiptOfEachErasure(t *testing.T) {
 			node.erase("user.id", "r-1")
 			filed := node.erase("user.id", "r-2")
 			waitUntil(t, "the link entry is appended", func() bool { return node.countLinks() > 0 })
-			erased := record.Row{Signal: record.Links, TraceID: makeTrace(test.trace), Owners: []record.Owner{link.NewPendingMarker(0, filed.Sequence)}}
+			erased := record.Row{Signal: record.Links, TraceID: makeTrace(test.trace), Owners: []record.Owner{link.NewPendingMarker(0, logpos.Sequence(filed.Sequence))}}
 			require.NoError(t, node.ledger.Links.ReportErasedLinks(t.Context(), string(record.AppendBatch(nil, []record.Row{erased}))))
 			if test.isRecordedLater {
 				node.recordTraceDownload()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -34,7 +35,7 @@ func TestLedgerRetainsALinkUntilItsErasureOrExpiry(t *testing.T) {
 
 		filed := node.erase("user.id", "r-3")
 		node.waitForCompletion(filed)
-		if links := must(node.tombstones.View().FindLinks(trace)); len(links) != 1 || links[0].Erasure != filed.Sequence {
+		if links := must(node.tombstones.View().FindLinks(trace)); len(links) != 1 || links[0].Erasure != logpos.Sequence(filed.Sequence) {
 			t.Errorf("the trace has the link tombstones %v at the completion, expected one of erasure %d", links, filed.Sequence)
 		}
 		expectOwners(kept)

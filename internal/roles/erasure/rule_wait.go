@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
@@ -17,7 +18,7 @@ const maxConcurrentRuleWaits = 1024
 
 // WaitForRules returns once every partition has logged the rule change with version, so that each later batch
 // is filtered under it by whichever replica leads. Some rules keep records that earlier ones drop.
-func (c *Client) WaitForRules(ctx context.Context, version uint64) error {
+func (c *Client) WaitForRules(ctx context.Context, version logpos.Sequence) error {
 	if c.agent.Completed().Sequence >= version {
 		return nil
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -56,7 +57,7 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 		return s.readCurrentRules(ctx)
 	})
 	control.HandleRead(group, getStatusMethod, func(reader control.Reader, request *ledger.SequenceRequest) (*completion.StatusList, error) {
-		return s.Completion.ReadStatuses(reader, []uint64{request.Sequence})
+		return s.Completion.ReadStatuses(reader, []logpos.Sequence{request.Sequence})
 	})
 	control.HandleRead(group, listMethod, s.listErasures)
 	control.HandleRead(group, findByTombstonesMethod, s.findTombstoneOwners)
@@ -85,7 +86,7 @@ func (s *Service) handleFile(ctx context.Context, _ cluster.NodeID, request *led
 	if err != nil {
 		return nil, err
 	}
-	sequences := make([]uint64, 0, len(outcome.Sequences))
+	sequences := make([]logpos.Sequence, 0, len(outcome.Sequences))
 	for _, sequence := range outcome.Sequences {
 		if sequence != 0 {
 			sequences = append(sequences, sequence)
@@ -129,7 +130,7 @@ func (s *Service) handleAddRules(ctx context.Context, _ cluster.NodeID, request 
 func (s *Service) DescribeLedger(description *client.Cluster) error {
 	age, err := s.Links.MeasureLateLinkAge()
 	state := s.Ledger.State()
-	description.ErasureSequence, description.CompletedSequence = state.Head.Sequence, state.Completed.Sequence
+	description.ErasureSequence, description.CompletedSequence = uint64(state.Head.Sequence), uint64(state.Completed.Sequence)
 	description.LateLinkAgeSeconds, description.LateLinksOverdue = int64(age.Seconds()), age >= links.LateLinkDeadline
 	return err
 }

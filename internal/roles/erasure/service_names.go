@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -23,7 +24,7 @@ var findServiceNamesMethod = transport.NewMethod[serviceNamesRequest, serviceNam
 type serviceNamesRequest struct {
 	IDs []tombstone.ServiceID `json:"ids"`
 	// Head is the ledger sequence against which the names are checked.
-	Head uint64 `json:"head"`
+	Head logpos.Sequence `json:"head"`
 }
 
 type serviceNamesResponse struct {
@@ -55,7 +56,7 @@ func listUnnamedServices(services map[tombstone.ServiceID]*partitionrpc.ServiceD
 
 // fetchServiceNames asks the collectors for the names that services lacks. Only the node that has dropped
 // a record knows its service, and that node may have ceased to lead the partition, or to be its replica.
-func (c *Client) fetchServiceNames(ctx context.Context, services map[tombstone.ServiceID]*partitionrpc.ServiceDrops, head uint64) {
+func (c *Client) fetchServiceNames(ctx context.Context, services map[tombstone.ServiceID]*partitionrpc.ServiceDrops, head logpos.Sequence) {
 	request := &serviceNamesRequest{IDs: listUnnamedServices(services), Head: head}
 	if len(request.IDs) == 0 {
 		return

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 // treeNodeCount gives the tree a second level below its firstLevelCount nodes.
@@ -29,7 +31,7 @@ func (c *testCluster) countCalls(method string) (count int) {
 }
 
 // fetchEverywhere makes nodes wait for sequence at once, as the fan-out of a query does.
-func fetchEverywhere(t *testing.T, nodes []*testNode, sequence uint64) {
+func fetchEverywhere(t *testing.T, nodes []*testNode, sequence logpos.Sequence) {
 	var waits sync.WaitGroup
 	for _, node := range nodes {
 		waits.Go(func() { must(node.tombstones.WaitFor(t.Context(), sequence)) })
@@ -40,7 +42,7 @@ func fetchEverywhere(t *testing.T, nodes []*testNode, sequence uint64) {
 func TestOnlyTheFirstLevelFetchesAnErasureFromTheController(t *testing.T) {
 	runCluster(t, treeNodeCount, func(t *testing.T, c *testCluster) {
 		c.nodes[0].waitForCompletion(c.nodes[0].erase("user.id", "announced by heartbeats"))
-		fetchEverywhere(t, c.nodes, c.nodes[0].erase("user.id", "needed by a query").Sequence)
+		fetchEverywhere(t, c.nodes, logpos.Sequence(c.nodes[0].erase("user.id", "needed by a query").Sequence))
 		if count := c.countCalls("erasure.read_delta"); count == 0 || count > 2*firstLevelCount {
 			t.Errorf("2 erasures took %d calls of the controller, expected 1 to %d", count, 2*firstLevelCount)
 		}
@@ -59,7 +61,7 @@ func TestPausedParentDelaysAnErasureOnlyBriefly(t *testing.T) {
 		earlierCallCount := c.countCalls("erasure.read_delta")
 		for round := range roundCount {
 			sequence, start := leader.erase("user.id", fmt.Sprint("r-", round)).Sequence, time.Now()
-			fetchEverywhere(t, others[1:], sequence)
+			fetchEverywhere(t, others[1:], logpos.Sequence(sequence))
 			if elapsed := time.Since(start); elapsed > 500*time.Millisecond {
 				t.Errorf("sequence %d reached the other nodes after %s of virtual time, expected at most 500ms", sequence, elapsed)
 			}
@@ -79,7 +81,7 @@ func TestSlowFirstLevelBringsNoOtherNodeToTheController(t *testing.T) {
 		sequence, earlierCallCount := leader.erase("user.id", "r-2").Sequence, c.countCalls("erasure.read_delta")
 		leader.host.Pause()
 		time.AfterFunc(600*time.Millisecond, leader.host.Resume)
-		fetchEverywhere(t, c.nodes, sequence)
+		fetchEverywhere(t, c.nodes, logpos.Sequence(sequence))
 		if count := c.countCalls("erasure.read_delta") - earlierCallCount; count > firstLevelCount {
 			t.Errorf("an erasure took %d calls of a slow controller, expected at most %d", count, firstLevelCount)
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -91,7 +92,7 @@ func (c *Client) Create(ctx context.Context, request *Request) (*client.Export, 
 }
 
 // Get returns the state of export id as of the ledger sequence.
-func (c *Client) Get(ctx context.Context, id string, sequence uint64) (*client.Export, error) {
+func (c *Client) Get(ctx context.Context, id string, sequence logpos.Sequence) (*client.Export, error) {
 	stored, err := callCatalog(ctx, c.controllers, getEntryMethod, &exportRequest{ID: id})
 	if err != nil {
 		return nil, err
@@ -103,7 +104,7 @@ func (c *Client) Get(ctx context.Context, id string, sequence uint64) (*client.E
 	return described, c.fillWithdrawnDownloads(ctx, described)
 }
 
-func (c *Client) describe(ctx context.Context, stored *entry, sequence uint64) (*client.Export, error) {
+func (c *Client) describe(ctx context.Context, stored *entry, sequence logpos.Sequence) (*client.Export, error) {
 	if !stored.hasFiles() {
 		return c.buildStatus(stored, &progress{}), nil
 	}
@@ -169,7 +170,7 @@ func (c *Client) buildStatus(stored *entry, held *progress) *client.Export {
 
 // List returns up to limit exports with an ID below cursor, newest first and
 // without their parts. An export whose holder does not answer is running.
-func (c *Client) List(ctx context.Context, cursor string, limit int, sequence uint64) (*client.ExportList, error) {
+func (c *Client) List(ctx context.Context, cursor string, limit int, sequence logpos.Sequence) (*client.ExportList, error) {
 	page, err := callCatalog(ctx, c.controllers, listEntriesMethod, &listRequest{Before: cursor, Limit: limit})
 	if err != nil {
 		return nil, err
@@ -230,7 +231,7 @@ type Download struct {
 // OpenPart returns the part if it holds no record of an erasure up to sequence,
 // and status.Gone if it was withdrawn or its export has ended. The holder
 // records the download before the first byte is read. ctx bounds all reading.
-func (c *Client) OpenPart(ctx context.Context, exportID, partID, caller string, sequence uint64) (*Download, error) {
+func (c *Client) OpenPart(ctx context.Context, exportID, partID, caller string, sequence logpos.Sequence) (*Download, error) {
 	stored, err := callCatalog(ctx, c.controllers, getEntryMethod, &exportRequest{ID: exportID})
 	switch {
 	case err != nil:
@@ -267,7 +268,7 @@ func (d *Download) check(ctx context.Context, request partRequest) (*PartInfo, e
 
 // IsUntouched asks the holder whether the part is still free of the erasures up
 // to sequence. It may be called concurrently with Read, and after Close.
-func (d *Download) IsUntouched(ctx context.Context, sequence uint64) (bool, error) {
+func (d *Download) IsUntouched(ctx context.Context, sequence logpos.Sequence) (bool, error) {
 	request := d.request
 	request.Sequence, request.IsRecheck = sequence, true
 	_, err := d.check(ctx, request)

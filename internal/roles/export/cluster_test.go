@@ -93,7 +93,7 @@ type testCluster struct {
 
 	mutex sync.Mutex
 	// downloads maps an erasure sequence to the export that was reported for it.
-	downloads              map[uint64]string
+	downloads              map[logpos.Sequence]string
 	downloadedFingerprints []uint64
 }
 
@@ -163,7 +163,7 @@ func (c *testCluster) newEndpoint(env platform.Env, id cluster.NodeID) (*transpo
 }
 
 func newTestCluster(t testing.TB, rows []record.Row) *testCluster {
-	c := &testCluster{t: t, network: simnet.New(1), rows: rows, downloads: map[uint64]string{}}
+	c := &testCluster{t: t, network: simnet.New(1), rows: rows, downloads: map[logpos.Sequence]string{}}
 	c.network.SetLatency(0, 0)
 	env := c.network.AddHost(peertest.GetHostName(proxyID)).NewEnv(vfs.NewMem())
 	env.Now = func() time.Time { return time.Now().Add(time.Duration(c.clockOffset.Load())) }
@@ -178,7 +178,7 @@ func newTestCluster(t testing.TB, rows []record.Row) *testCluster {
 	audit.RegisterService(group)
 	require.NoError(t, group.Start([]cluster.NodeID{proxyID}))
 
-	c.readers = reader.NewRegistry(env, c.tombstones, func(context.Context) (uint64, error) { return c.tombstones.View().Stamp().Sequence, nil })
+	c.readers = reader.NewRegistry(env, c.tombstones, func(context.Context) (logpos.Sequence, error) { return c.tombstones.View().Stamp().Sequence, nil })
 	mux, auditLog := api.NewMux(api.Config{Dev: true}), audit.NewClient(controllers)
 	auditLog.Register(mux)
 	exportapi.Register(mux, export.NewClient(endpoint, c, controllers), c.readers, auditLog)
@@ -266,7 +266,7 @@ func (c *testCluster) digestSubject(key, value string) record.SubjectDigest {
 }
 
 // fileErasure adds one ledger entry and returns its sequence.
-func (c *testCluster) fileErasure(digests ...record.SubjectDigest) uint64 {
+func (c *testCluster) fileErasure(digests ...record.SubjectDigest) logpos.Sequence {
 	return tombstonetest.ApplyErasure(c.t, c.tombstones, digests...)
 }
 

@@ -27,6 +27,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -63,7 +64,7 @@ type Request struct {
 	// RowsPerPart is the intended size of a part. A part has up to about twice as many.
 	RowsPerPart int `json:"rows_per_part"`
 	// Sequence is the ledger sequence of the reader that files the request.
-	Sequence uint64 `json:"sequence"`
+	Sequence logpos.Sequence `json:"sequence"`
 	// PartitionCount is the number of partitions that this reader knows. Client.Create sets it.
 	PartitionCount int `json:"partition_count"`
 	// Caller is the name of the token, for the audit log.
@@ -106,8 +107,8 @@ type progress struct {
 }
 
 type exportRequest struct {
-	ID       string `json:"id"`
-	Sequence uint64 `json:"sequence"`
+	ID       string          `json:"id"`
+	Sequence logpos.Sequence `json:"sequence"`
 }
 
 type partRequest struct {

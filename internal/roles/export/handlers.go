@@ -18,7 +18,7 @@ import (
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
-func (m *Manager) waitForView(ctx context.Context, sequence uint64) (*tombstone.View, error) {
+func (m *Manager) waitForView(ctx context.Context, sequence logpos.Sequence) (*tombstone.View, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	return m.config.Tombstones.WaitFor(ctx, sequence)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
@@ -35,10 +36,10 @@ type heldExport struct {
 	// matcherVersion is that of the matcher that chose the owners of the rows.
 	matcherVersion int
 	// readSequence is the sequence through which the scan masks every row. It is set before the first part exists.
-	readSequence uint64
+	readSequence logpos.Sequence
 	// The rows have their owners under the rule version ownerRules. oldestArrival, unless nil, is the result
 	// of discovery.OwnerResolver.LoadHistory. Both are set before the first part exists.
-	ownerRules    uint64
+	ownerRules    logpos.Sequence
 	oldestArrival *time.Duration
 	// minRetention, unless 0, is the lowest retention under which release 0.3.0 has held the export.
 	minRetention time.Duration
@@ -78,11 +79,11 @@ type manifest struct {
 	// MatcherVersion is absent before version 3.
 	MatcherVersion int `json:"matcher_version,omitempty"`
 	// ReadSequence is absent in the manifest of an earlier release.
-	ReadSequence uint64 `json:"read_sequence,omitempty"`
+	ReadSequence logpos.Sequence `json:"read_sequence,omitempty"`
 	// OwnerRules, OldestArrival and MinRetention are absent there too.
-	OwnerRules    uint64         `json:"owner_rules,omitempty"`
-	OldestArrival *time.Duration `json:"oldest_arrival,omitempty"`
-	MinRetention  time.Duration  `json:"min_retention,omitempty"`
+	OwnerRules    logpos.Sequence `json:"owner_rules,omitempty"`
+	OldestArrival *time.Duration  `json:"oldest_arrival,omitempty"`
+	MinRetention  time.Duration   `json:"min_retention,omitempty"`
 }
 
 func encodeManifest(content *manifest) ([]byte, error) {

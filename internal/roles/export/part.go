@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
@@ -29,7 +30,7 @@ type version struct {
 	// one that it was filtered from. Its elements are never modified.
 	Downloads []client.DownloadedExport `json:"downloads,omitempty"`
 	// RecordedRules is the rule version under which the ledger has the subjects of Downloads.
-	RecordedRules uint64 `json:"recorded_rules,omitempty"`
+	RecordedRules logpos.Sequence `json:"recorded_rules,omitempty"`
 	// chunkChecksums has the CRC-32 of each chunkBytes of the downloadable file. It is not
 	// stored: verifyOutputLocked recomputes it before a loaded part is served.
 	chunkChecksums []uint32
@@ -177,7 +178,7 @@ func (e *heldExport) filterSourceLocked(ctx context.Context, p *part, view *tomb
 	if err := e.markWithdrawnLocked(ctx, p); err != nil {
 		return err
 	}
-	sequences := map[uint64]struct{}{}
+	sequences := map[logpos.Sequence]struct{}{}
 	var encoded []byte
 	var unfiltered []record.Row
 	err := readSource(ctx, e.manager.env.FS, e.getSourcePath(&p.version), p.RowCount, func(batch *record.Batch, block []byte) error {
@@ -189,7 +190,7 @@ func (e *heldExport) filterSourceLocked(ctx context.Context, p *part, view *tomb
 			unfiltered = append(unfiltered[:0], rows...)
 			rows, isChunkChanged, err := e.removeErasedRows(rows, view)
 			for index := 0; isChunkChanged && err == nil && len(p.Downloads) > 0 && index < len(unfiltered); index++ {
-				err = e.limitView(view).ForEachErasure(&unfiltered[index], func(sequence uint64) { sequences[sequence] = struct{}{} })
+				err = e.limitView(view).ForEachErasure(&unfiltered[index], func(sequence logpos.Sequence) { sequences[sequence] = struct{}{} })
 			}
 			if filter != nil {
 				filter.addRows(view, rows)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -17,7 +18,7 @@ func makeTraceLog(trace byte, body string, owners ...record.Owner) record.Row {
 	return record.Row{Signal: record.Logs, Time: 1, TraceID: [16]byte{trace}, Body: wire.AppendBytes(nil, 1, body), Owners: owners}
 }
 
-func (c *testCluster) eraseTrace(erasure uint64, trace byte) {
+func (c *testCluster) eraseTrace(erasure logpos.Sequence, trace byte) {
 	view := c.tombstones.View()
 	sequence := view.Stamp().Sequence + 1
 	links := []tombstone.Link{{Sequence: sequence, Erasure: erasure, Trace: view.Digester().DigestTrace(&[16]byte{trace})}}
@@ -33,7 +34,7 @@ func TestExportLosesLinkedRowsAndReportsTheirDownload(t *testing.T) {
 	if recorded := c.downloadedFingerprints; len(recorded) != 2 || !slices.Contains(recorded, binary.LittleEndian.Uint64(owner.Digest[:])) {
 		t.Fatalf("recorded fingerprints = %x, expected the named subject and the linked owner", recorded)
 	}
-	expectState := func(sequence uint64, expectedRowCount int64, expectedDownload string) {
+	expectState := func(sequence logpos.Sequence, expectedRowCount int64, expectedDownload string) {
 		t.Helper()
 		c.waitForCompletion()
 		if ready := c.waitForState(id, client.ExportReady); ready.RowCount != expectedRowCount || ready.Revision != 5-int(expectedRowCount) || c.downloads[sequence] != expectedDownload {

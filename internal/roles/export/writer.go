@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
@@ -63,7 +64,7 @@ type bucket struct {
 	// largeValues belongs to pending. The rows that use it have no Subjects.
 	largeValues largeValueTable
 	// pendingRules is the oldest rule version that the Subjects of pending come from.
-	pendingRules uint64
+	pendingRules logpos.Sequence
 	block        []byte
 }
 
@@ -208,7 +209,7 @@ func (w *writer) matchAndAddRows(ctx context.Context, rows []record.Row, indexes
 	view := w.export.manager.config.Tombstones.View()
 	var namings []record.Naming
 	// A row with a large value is matched again with its block, so it needs no inherited tokens here.
-	omitTokens := subject.ErasureFinder(func(record.SubjectDigest) uint64 { return 0 })
+	omitTokens := subject.ErasureFinder(func(record.SubjectDigest) logpos.Sequence { return 0 })
 	for index := 0; index < len(rows) && omitTokens != nil; index++ {
 		if !hasLargeValue(&rows[index]) {
 			omitTokens = nil
@@ -252,7 +253,7 @@ func (w *writer) matchAndAddRows(ctx context.Context, rows []record.Row, indexes
 	return nil
 }
 
-func (w *writer) addToBucketLocked(ctx context.Context, b *bucket, rows []record.Row, indexes []int, rules uint64) error {
+func (w *writer) addToBucketLocked(ctx context.Context, b *bucket, rows []record.Row, indexes []int, rules logpos.Sequence) error {
 	for _, index := range indexes {
 		if row := &rows[index]; hasLargeValue(row) {
 			b.largeValues.appendCopy(&b.pending, *row)

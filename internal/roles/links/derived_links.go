@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/link"
@@ -32,7 +33,7 @@ type derivedLinksRequest struct {
 }
 
 // WaitForDiscovery implements store.LinkLedger.
-func (c *Client) WaitForDiscovery(ctx context.Context, sequence uint64) (uint64, error) {
+func (c *Client) WaitForDiscovery(ctx context.Context, sequence logpos.Sequence) (logpos.Sequence, error) {
 	if _, err := ledger.CallLeader(ctx, c.control, discoveryTimeout, waitForDiscoveryMethod, &ledger.SequenceRequest{Sequence: sequence}); err != nil {
 		return 0, err
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -54,7 +55,7 @@ type discoverer struct {
 // linkExpiry states that the ledger ended at the sequence head when the link entries through uptime were due to expire.
 type linkExpiry struct {
 	uptime time.Duration
-	head   uint64
+	head   logpos.Sequence
 }
 
 // runDiscovery appends and expires link entries while this controller leads.
@@ -164,7 +165,7 @@ func (d *discoverer) cancelWhenLinksAreQueued(ctx context.Context) (_ context.Co
 
 // selectPassRange returns the end of the first deltas above the sequence after that reach maxTombstoneCount, or of all.
 // A rule change counts as a tombstone, so that a pass confirms that every partition has logged it.
-func selectPassRange(reader control.Reader, after uint64, maxTombstoneCount int) (through uint64, tombstoneCount int, err error) {
+func selectPassRange(reader control.Reader, after logpos.Sequence, maxTombstoneCount int) (through logpos.Sequence, tombstoneCount int, err error) {
 	through = after
 	err = ledger.ScanDeltas(reader, after, func(part *tombstone.Delta) (bool, error) {
 		through, tombstoneCount = part.Through, tombstoneCount+len(part.Tombstones)+len(part.RuleChanges)
@@ -176,7 +177,7 @@ func selectPassRange(reader control.Reader, after uint64, maxTombstoneCount int)
 // runPass appends the link entries for request, which covers tombstoneCount tombstones, and schedules the next pass.
 func (d *discoverer) runPass(ctx context.Context, request discovery.Request, tombstoneCount int) (err error) {
 	startedAt, uptime, linkCount := time.Now(), d.config.Clock.GetUptime(), 0
-	request.Commit = func(ctx context.Context, found discovery.Findings) (uint64, error) {
+	request.Commit = func(ctx context.Context, found discovery.Findings) (logpos.Sequence, error) {
 		for links := range slices.Chunk(found.Links, ledger.MaxCommandLinkCount) {
 			if err := d.proposeLinks(ctx, links, &ledger.AppendLinksRequest{Batch: ledger.LinkBatch{After: request.After, OldestPending: found.OldestPending}}); err != nil {
 				return 0, err

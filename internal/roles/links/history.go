@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -84,7 +85,7 @@ func (s *Searcher) getOutdatedThrough() time.Duration {
 }
 
 // GetLinkRules returns the newest rule version, or 0 if no record precedes a rule change, and whether every partition has logged it.
-func (s *Searcher) GetLinkRules() (version uint64, isLogged bool) {
+func (s *Searcher) GetLinkRules() (version logpos.Sequence, isLogged bool) {
 	switch isUpgraded, state := s.Sequencer.IsUpgraded(), s.Ledger.State(); {
 	case !isUpgraded:
 		// The rule change of an upgrade may not be committed yet.
@@ -126,7 +127,7 @@ func countUnlinkedErasures(reader control.Reader, since int64) (subjectCount int
 }
 
 // listDigests returns those of the tombstones with the sequence erasure.
-func (s *Searcher) listDigests(erasure uint64) (digests []record.SubjectDigest, err error) {
+func (s *Searcher) listDigests(erasure logpos.Sequence) (digests []record.SubjectDigest, err error) {
 	appendDigests := func(part *tombstone.Delta) (bool, error) {
 		for _, erased := range part.Tombstones {
 			if erased.Sequence == erasure {

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
@@ -47,7 +48,7 @@ type OwnerInvalidator struct {
 
 // ownerSearchKey is equal for the attempts of one filing under one rule version.
 type ownerSearchKey struct {
-	ruleVersion  uint64
+	ruleVersion  logpos.Sequence
 	subjectsHash [sha256.Size]byte
 }
 
@@ -213,7 +214,7 @@ func (i *OwnerInvalidator) searchChunk(ctx context.Context, search *ownerSearch,
 	head := i.Ledger.State().Head
 	request := discovery.Request{
 		Map: i.Controller.Map(), Through: head.Rules, Head: head.Sequence, History: i.GetHistory(),
-		Commit: func(ctx context.Context, found discovery.Findings) (uint64, error) {
+		Commit: func(ctx context.Context, found discovery.Findings) (logpos.Sequence, error) {
 			if len(found.Links) > 0 && search.firstCommitAt == nil {
 				search.firstCommitAt = new(i.config.Clock.GetUptime())
 			}

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
@@ -48,7 +49,7 @@ func newLateLinkResolver(searcher *Searcher) *lateLinkResolver {
 // CommitLinkTombstones returns nil once no read can return a record that the pending markers of encodedRows link (I14).
 // partition, encodedRows and witnessedSequence are those of the partition.AppendResponse to a request
 // that was sent at sentAt or later. The error is status.Unavailable.
-func (c *Client) CommitLinkTombstones(ctx context.Context, partition cluster.PartitionID, encodedRows string, witnessedSequence uint64, sentAt time.Time) error {
+func (c *Client) CommitLinkTombstones(ctx context.Context, partition cluster.PartitionID, encodedRows string, witnessedSequence logpos.Sequence, sentAt time.Time) error {
 	return c.resolveMarkers(ctx, partition, encodedRows, false, ledgersync.WitnessReport{Sequence: witnessedSequence, RequestedAt: sentAt})
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/links/provisional"
 )
@@ -40,18 +41,18 @@ func (r *markersRequest) UnmarshalBinary(data []byte) error {
 
 type markersResponse struct {
 	// Witnessed is the ledger sequence that two log replicas must have before a batch is acknowledged.
-	Witnessed uint64
+	Witnessed logpos.Sequence
 	// Head is that of the ledger. The sooner a collector has a link tombstone, the fewer of its records it writes and then scrubs.
-	Head uint64
+	Head logpos.Sequence
 }
 
 func (r *markersResponse) AppendBinary(dst []byte) ([]byte, error) {
-	return binary.AppendUvarint(binary.AppendUvarint(dst, r.Witnessed), r.Head), nil
+	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.Witnessed)), uint64(r.Head)), nil
 }
 
 func (r *markersResponse) UnmarshalBinary(data []byte) error {
 	input := codec.Decoder{Data: data}
-	if r.Witnessed, r.Head = input.ReadUvarint(), input.ReadUvarint(); input.Failed || len(input.Data) > 0 {
+	if r.Witnessed, r.Head = logpos.Sequence(input.ReadUvarint()), logpos.Sequence(input.ReadUvarint()); input.Failed || len(input.Data) > 0 {
 		return errMalformedMarkers
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -38,8 +39,8 @@ func (r *lateLinkResolver) handleReportErasedLinks(ctx context.Context, _ cluste
 	var links []tombstone.Link
 	for _, row := range decoded.Rows {
 		for _, marker := range row.Owners {
-			if sequence := link.GetMarkerNumber(marker); sequence > completedThrough {
-				links = append(links, tombstone.Link{Erasure: sequence, Owner: marker, Trace: row.TraceID})
+			if sequence := link.GetMarkerNumber(marker); sequence > uint64(completedThrough) {
+				links = append(links, tombstone.Link{Erasure: logpos.Sequence(sequence), Owner: marker, Trace: row.TraceID})
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -19,12 +20,12 @@ var retainLinksMethod = transport.NewMethod[retainLinksRequest, struct{}]("erasu
 
 type retainLinksRequest struct {
 	// Rows is encoded link rows, none of whose subjects is erased through CheckedSequence.
-	Rows            []byte `json:"rows"`
-	CheckedSequence uint64 `json:"checked_sequence"`
+	Rows            []byte          `json:"rows"`
+	CheckedSequence logpos.Sequence `json:"checked_sequence"`
 }
 
 // RetainLinks implements store.LinkLedger.
-func (c *Client) RetainLinks(ctx context.Context, rows []record.Row, checkedSequence uint64) error {
+func (c *Client) RetainLinks(ctx context.Context, rows []record.Row, checkedSequence logpos.Sequence) error {
 	_, err := ledger.CallLeader(ctx, c.control, derivedLinksTimeout, retainLinksMethod, &retainLinksRequest{Rows: record.AppendBatch(nil, rows), CheckedSequence: checkedSequence})
 	return err
 }
@@ -94,7 +95,7 @@ func (d *discoverer) resolveRetainedLinks(ctx context.Context, request discovery
 	}
 	if err := d.config.Finder.ResolveMarkers(ctx, discovery.MarkerRequest{
 		Map: request.Map, Markers: link.ListMarkers(rows), IsDerived: true, SkipsDownNodes: true, KeyGroups: request.KeyGroups, History: request.History,
-		Commit: func(ctx context.Context, found discovery.Findings) (uint64, error) {
+		Commit: func(ctx context.Context, found discovery.Findings) (logpos.Sequence, error) {
 			_, err := request.Commit(ctx, found)
 			return 0, err // A pass for written markers does not mask.
 		},

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -68,13 +69,13 @@ func (s *Searcher) searchMarkers(ctx context.Context, markers []link.Marker, lim
 	}
 	return s.config.Finder.ResolveMarkers(ctx, discovery.MarkerRequest{
 		Map: s.Controller.Map(), Markers: markers, IsDerived: limit != nil, KeyGroups: groups, History: s.GetHistory(),
-		Commit: func(ctx context.Context, found discovery.Findings) (uint64, error) {
+		Commit: func(ctx context.Context, found discovery.Findings) (logpos.Sequence, error) {
 			return s.commitLateLinks(ctx, found, limit)
 		},
 	})
 }
 
-func (s *Searcher) commitLateLinks(ctx context.Context, found discovery.Findings, limit *watermark.Stamp) (head uint64, err error) {
+func (s *Searcher) commitLateLinks(ctx context.Context, found discovery.Findings, limit *watermark.Stamp) (head logpos.Sequence, err error) {
 	// Erasures that are not discovered yet wait for these entries, which may mask rows from their discovery.
 	batch := ledger.LinkBatch{After: s.Ledger.State().GetDiscovered(ledger.HashLogs(s.Controller.Map())), OldestPending: found.OldestPending, Limit: limit}
 	for links := range slices.Chunk(found.Links, ledger.MaxCommandLinkCount) {

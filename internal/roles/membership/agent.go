@@ -23,6 +23,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/settings"
@@ -60,7 +61,7 @@ type Config struct {
 	// directory. Join calls it, unless it is nil.
 	OfferLedger func(context.Context) error
 	// GetTombstoneSequence returns the sequence of the local tombstone set. It may be nil.
-	GetTombstoneSequence func() uint64
+	GetTombstoneSequence func() logpos.Sequence
 	// Layouts is run by the Agent. The default stores nothing.
 	Layouts *catalog.Follower
 	// ReportShards returns controller.HeartbeatRequest.ShardReport. It may be nil.
@@ -78,7 +79,7 @@ type Agent struct {
 	client           *control.Client
 	boot             uint64
 	clusterKey       [32]byte
-	restoredSequence uint64
+	restoredSequence logpos.Sequence
 
 	// These fields belong to the goroutine that sends heartbeats.
 	heartbeatSequence uint64
@@ -162,7 +163,7 @@ func (a *Agent) Layouts() layout.View { return a.config.Layouts }
 func (a *Agent) Completed() watermark.Stamp { return *a.completed.Load() }
 
 // LedgerHead returns the highest ledger sequence that a heartbeat has brought.
-func (a *Agent) LedgerHead() uint64 { return a.ledgerHead.Load() }
+func (a *Agent) LedgerHead() logpos.Sequence { return logpos.Sequence(a.ledgerHead.Load()) }
 
 // LedgerChanged returns a channel that is closed when LedgerHead or Completed next rises.
 func (a *Agent) LedgerChanged() <-chan struct{} { return a.ledgerChanged.Changed() }
@@ -181,7 +182,7 @@ func (a *Agent) HasJoined() bool { return a.Map().Version > 0 }
 func (a *Agent) ClusterKey() [32]byte { return a.clusterKey }
 
 // RestoredSequence returns the end of the last restore of the ledger before Join, or 0.
-func (a *Agent) RestoredSequence() uint64 { return a.restoredSequence }
+func (a *Agent) RestoredSequence() logpos.Sequence { return a.restoredSequence }
 
 // AwaitsRestore reports whether the cluster may only be formed from a backup of the ledger.
 func (a *Agent) AwaitsRestore() bool {

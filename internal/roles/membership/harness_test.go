@@ -16,6 +16,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/api"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/watermark"
@@ -96,7 +97,7 @@ func runEmptyCluster(t *testing.T, test func(*testCluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{t: t, network: simnet.New(1), start: time.Now(), nodes: map[string]*testNode{}}
-		c.config = controller.Config{Settings: settings.GetDefaults(), Secret: peertest.Secret, LedgerHead: func() uint64 { return 42 }}
+		c.config = controller.Config{Settings: settings.GetDefaults(), Secret: peertest.Secret, LedgerHead: func() logpos.Sequence { return 42 }}
 		c.config.Settings.RepairDelay, c.config.Settings.RegroupInterval = repairDelay, 0
 		c.config.ReadRevocationVersion = func(control.Reader) (uint64, error) { return c.revocationVersion.Load(), nil }
 		defer func() {

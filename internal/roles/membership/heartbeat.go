@@ -194,7 +194,7 @@ func (a *Agent) applyHeartbeatResponse(response *controller.HeartbeatResponse) e
 	}
 	completed := a.Completed().Max(response.Completed)
 	if completed != a.Completed() || response.LedgerHead > a.LedgerHead() {
-		a.ledgerHead.Store(max(a.LedgerHead(), response.LedgerHead))
+		a.ledgerHead.Store(uint64(max(a.LedgerHead(), response.LedgerHead)))
 		a.completed.Store(&completed)
 		a.ledgerChanged.Notify()
 	}

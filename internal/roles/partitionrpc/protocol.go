@@ -117,9 +117,9 @@ const AllErasures = idempotency.AllErasures
 // erasure with Sequence has dropped.
 type DropCountRequest struct {
 	Partition cluster.PartitionID `json:"partition"`
-	Sequence  uint64              `json:"sequence"`
+	Sequence  logpos.Sequence     `json:"sequence"`
 	// Head is the ledger sequence against which the names of the services are checked.
-	Head uint64 `json:"head"`
+	Head logpos.Sequence `json:"head"`
 }
 
 // DropCountResponse is the response to a DropCountRequest.
@@ -140,7 +140,7 @@ type ServiceDrops struct {
 // WaitForErasureRequest waits until segments hold every record before the erasure entry with Sequence.
 type WaitForErasureRequest struct {
 	Partition cluster.PartitionID `json:"partition"`
-	Sequence  uint64              `json:"sequence"`
+	Sequence  logpos.Sequence     `json:"sequence"`
 }
 
 // WaitForErasureResponse holds the end of a segment at or after that entry.

@@ -59,7 +59,7 @@ type DriverConfig struct {
 	// It may wait maxCutDelay for a cut.
 	FlushPartition func(ctx context.Context, partition cluster.PartitionID, maxCutDelay time.Duration) (logpos.Offset, error)
 	// GetLinkRules, unless nil, is erasure.Service.GetLinkRules.
-	GetLinkRules func() (version uint64, isLogged bool)
+	GetLinkRules func() (version logpos.Sequence, isLogged bool)
 	// A round starts each Interval, or never if that is 0, and takes the rows that are older than Delay.
 	Interval, Delay     settings.Duration
 	Window, LinkHorizon settings.Duration

@@ -26,7 +26,7 @@ type flush struct {
 	// recoveryCount is the sum of cluster.Partition.LogRecoveryCount at that time.
 	recoveryCount uint64
 	// loggedRules is a rule version that every partition had logged at that time, or 0.
-	loggedRules uint64
+	loggedRules logpos.Sequence
 	// offsets and err are set before isDone is closed.
 	offsets []logpos.Offset
 	err     error

@@ -12,6 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -30,7 +31,7 @@ type historyRequest struct {
 }
 
 func (r *historyRequest) AppendBinary(dst []byte) ([]byte, error) {
-	for _, number := range [...]uint64{uint64(r.shard.Window), uint64(r.shard.Index), uint64(r.committed), r.stamp.Sequence, r.stamp.Rules} {
+	for _, number := range [...]uint64{uint64(r.shard.Window), uint64(r.shard.Index), uint64(r.committed), uint64(r.stamp.Sequence), uint64(r.stamp.Rules)} {
 		dst = binary.AppendUvarint(dst, number)
 	}
 	for index := range r.digests {
@@ -42,7 +43,7 @@ func (r *historyRequest) AppendBinary(dst []byte) ([]byte, error) {
 func (r *historyRequest) UnmarshalBinary(data []byte) error {
 	d := codec.Decoder{Data: data}
 	r.shard = layout.ShardID{Window: layout.WindowID(d.ReadUvarint()), Kind: layout.LinkShard, Index: uint32(d.ReadUvarint())}
-	r.committed, r.stamp = layout.Round(d.ReadUvarint()), watermark.Stamp{Sequence: d.ReadUvarint(), Rules: d.ReadUvarint()}
+	r.committed, r.stamp = layout.Round(d.ReadUvarint()), watermark.Stamp{Sequence: logpos.Sequence(d.ReadUvarint()), Rules: logpos.Sequence(d.ReadUvarint())}
 	if d.Failed || len(d.Data)%digestBytes != 0 {
 		return errInvalidMessage
 	}

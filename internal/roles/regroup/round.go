@@ -10,6 +10,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/roles/catalog"
 )
@@ -116,7 +117,7 @@ func (t *term) finishRound(ctx context.Context, r *round) error {
 	successorCtx, cancelSuccessor := context.WithCancel(ctx)
 	defer cancelSuccessor()
 	var successor sync.WaitGroup
-	var reachedRules uint64
+	var reachedRules logpos.Sequence
 	err := runWithTimeout(ctx, func(limitedCtx context.Context) error {
 		if err := w.registerRound(limitedCtx); err != nil {
 			return err

@@ -1,8 +1,11 @@
 package regroup
 
-import "github.com/torvik/tombline/internal/base/layout"
+import (
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
+)
 
-func (d *Driver) getLinkRules() (version uint64, isLogged bool) {
+func (d *Driver) getLinkRules() (version logpos.Sequence, isLogged bool) {
 	if d.GetLinkRules == nil {
 		return 0, true
 	}
@@ -11,7 +14,7 @@ func (d *Driver) getLinkRules() (version uint64, isLogged bool) {
 
 // checkOutdatedRows reports whether rows above the frontier of current may precede a rule change. Their link rows
 // may lack the ninth value of any trace. reachedRules is the rule version if next takes the last of them, else 0.
-func (t *term) checkOutdatedRows(current *layout.Layout, next *plan, flushed *flush) (isOutdated bool, reachedRules uint64) {
+func (t *term) checkOutdatedRows(current *layout.Layout, next *plan, flushed *flush) (isOutdated bool, reachedRules logpos.Sequence) {
 	version, _ := t.getLinkRules()
 	if version == 0 || version == current.Rules {
 		return false, 0

@@ -1,12 +1,16 @@
 package regroup
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/torvik/tombline/internal/base/logpos"
+)
 
 func TestOnlyTracesThatPrecedeARuleChangeGetNoOwners(t *testing.T) {
 	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
 		var version uint64
 		isLogged := true
-		c.term.GetLinkRules = func() (uint64, bool) { return version, isLogged }
+		c.term.GetLinkRules = func() (logpos.Sequence, bool) { return logpos.Sequence(version), isLogged }
 		regroupTrace := func(trace, expectedOwnerCount int) {
 			t.Helper()
 			c.logBatch([]modelRecord{{trace: trace, rider: trace}}, nil)

@@ -406,7 +406,7 @@ func (r *round) findCopyFailure(sender, receiver cluster.NodeID) *failure {
 }
 
 // commitRound checks that every row of the sources is in exactly one run, and moves the frontier.
-func (w *runWriter) commitRound(ctx context.Context, reachedRules uint64) error {
+func (w *runWriter) commitRound(ctx context.Context, reachedRules logpos.Sequence) error {
 	commit := &catalog.Commit{
 		Round: w.registration.Round, OldestArrival: w.oldestArrival, NewestArrival: w.newestArrival, ArrivalLead: w.oldestArrival - w.oldestRowArrival,
 		Stamp: watermark.Unbounded, Rules: reachedRules,

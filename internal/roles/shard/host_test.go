@@ -284,7 +284,7 @@ func TestAcknowledgementCoversAttemptsAndHeldStamps(t *testing.T) {
 		c.commitRounds(2)
 		c.runAttempt()
 		n := c.nodes[2]
-		requireWatermark := func(expected uint64) {
+		requireWatermark := func(expected logpos.Sequence) {
 			t.Helper()
 			finishBackgroundWork()
 			if actual := n.Acknowledge(); len(actual) != 2 || actual[0].Epoch != 2 || actual[0].Watermark.Sequence != expected {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/link"
@@ -29,13 +30,13 @@ type Ledger interface {
 	// HasLostLinks reports whether a recovery has declared link rows lost that a record in the rounds (after, through] may need.
 	HasLostLinks(after, through layout.Round) bool
 	// WaitForDiscovery returns the head of the ledger once discovery has passed sequence. HasLostLinks then covers every earlier recovery.
-	WaitForDiscovery(ctx context.Context, sequence uint64) (head uint64, err error)
+	WaitForDiscovery(ctx context.Context, sequence logpos.Sequence) (head logpos.Sequence, err error)
 	// SettleDerivedLinks commits a link tombstone for each pending marker of rows.
 	// Nothing beyond limit completes before every consumer has applied those.
 	SettleDerivedLinks(ctx context.Context, rows []record.Row, limit watermark.Stamp) error
 	// RetainLinks keeps the links of rows that have no link row, for the erasures of their subjects. None of
 	// those is erased through checkedSequence, and it skips the ones that have been erased since.
-	RetainLinks(ctx context.Context, rows []record.Row, checkedSequence uint64) error
+	RetainLinks(ctx context.Context, rows []record.Row, checkedSequence logpos.Sequence) error
 	// DepositDerivedLinks commits batch. The controller leader passes it to Committer.CommitBatches.
 	DepositDerivedLinks(ctx context.Context, batch *ReplicatedBatch) error
 }
@@ -95,7 +96,7 @@ func (c *Committer) commitLinks(ctx context.Context, links []derivedLink, limit 
 }
 
 // waitForDiscovery returns a view with the head of the ledger, once discovery has passed sequence.
-func (c *Committer) waitForDiscovery(ctx context.Context, sequence uint64) (*tombstone.View, error) {
+func (c *Committer) waitForDiscovery(ctx context.Context, sequence logpos.Sequence) (*tombstone.View, error) {
 	// A discovery through the rule change also proves that each partition has cut the records before it.
 	head, err := c.Ledger.WaitForDiscovery(ctx, max(sequence, c.Tombstones.View().Stamp().Rules))
 	if err != nil {
@@ -109,9 +110,9 @@ func (c *Committer) commitErasedLinks(ctx context.Context, links []derivedLink, 
 	if len(links) == 0 {
 		return nil
 	}
-	ledger, sequence := c.Ledger, uint64(0)
+	ledger, sequence := c.Ledger, logpos.Sequence(0)
 	for index := range links {
-		sequence = max(sequence, link.GetMarkerNumber(links[index].marker))
+		sequence = max(sequence, logpos.Sequence(link.GetMarkerNumber(links[index].marker)))
 	}
 	view, err := c.waitForDiscovery(ctx, sequence)
 	if err != nil {

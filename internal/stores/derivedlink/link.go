@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -53,7 +54,7 @@ func (d *derivedLink) isCommitted(view *tombstone.View) (bool, error) {
 // A shared trace needs one for each erasure, because receipts count those.
 func (d *derivedLink) isCoveredBy(groups link.KeyGroups, found *tombstone.Link) bool {
 	switch {
-	case found.Erasure != link.GetMarkerNumber(d.marker) || found.ReleasesOwner:
+	case found.Erasure != logpos.Sequence(link.GetMarkerNumber(d.marker)) || found.ReleasesOwner:
 		return false
 	case found.IsShared:
 		return found.Owner.Key == d.marker.Key
@@ -70,7 +71,7 @@ func (d *derivedLink) areMergedOwnersRemoved(view *tombstone.View, links []tombs
 			continue
 		}
 		sequence, isErased, err := view.Lookup(owner.Digest)
-		if err != nil || sequence == link.GetMarkerNumber(d.marker) {
+		if err != nil || sequence == logpos.Sequence(link.GetMarkerNumber(d.marker)) {
 			return err == nil, err
 		}
 		areReleased = areReleased && (isErased || slices.ContainsFunc(links, func(found tombstone.Link) bool { return found.Owner == owner }))

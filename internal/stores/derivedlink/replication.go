@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/storedir"
@@ -23,7 +24,7 @@ type ReplicatedBatch struct {
 	// Links has the payload format of a file of derived links.
 	Links []byte `json:"links"`
 	// Rules is at least the rule version under which they were derived.
-	Rules uint64 `json:"rules"`
+	Rules logpos.Sequence `json:"rules"`
 	// Nothing beyond Limit completes until their link tombstones are committed.
 	Limit watermark.Stamp `json:"limit"`
 	// IsLost replaces the other fields if their file is damaged, or after Queue.AddLoss. Later receipts state the loss.
@@ -85,7 +86,7 @@ func (q *Queue) sendBatch(ctx context.Context, batch *ReplicatedBatch) error {
 // CommitBatches has the ledger append the link tombstones that batches lack.
 func (c *Committer) CommitBatches(ctx context.Context, batches []ReplicatedBatch) (err error) {
 	var links []derivedLink
-	limit, rules := watermark.Unbounded, uint64(0)
+	limit, rules := watermark.Unbounded, logpos.Sequence(0)
 	for _, batch := range batches {
 		if links, err = appendDecodedLinks(links, batch.Links); err != nil {
 			return err

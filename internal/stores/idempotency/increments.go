@@ -17,7 +17,7 @@ func (t *Table) setIncrements(batch *pebble.Batch, increments []Drop) {
 	var key, value []byte
 	for _, increment := range increments {
 		if increment.Sequence != AllErasures {
-			value = binary.BigEndian.AppendUint64(value[:0], increment.Sequence)
+			value = binary.BigEndian.AppendUint64(value[:0], uint64(increment.Sequence))
 			key = binary.BigEndian.AppendUint64(append(t.appendNumberKey(key[:0], keyDropIncrement, uint64(increment.LogOffset)), value...), increment.Service)
 			_ = batch.Set(key, appendDropTotal(value, increment), nil)
 		}
@@ -33,7 +33,7 @@ func (t *Table) ReadNextIncrements(after, through logpos.Offset) (increments []D
 		if len(value) < 8 {
 			return false, ErrMalformed
 		}
-		increment, err := decodeDropTotal(binary.BigEndian.Uint64(value), value[8:])
+		increment, err := decodeDropTotal(logpos.Sequence(binary.BigEndian.Uint64(value)), value[8:])
 		increments = append(increments, increment)
 		return true, err
 	})

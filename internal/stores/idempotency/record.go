@@ -90,7 +90,7 @@ func DecodeRecord(data []byte) (Record, []byte, error) {
 // Drop states that the entry at LogOffset dropped Count arriving records of Service for the
 // erasure with Sequence, at the Unix time Seconds. As a total, LogOffset is the last entry counted.
 type Drop struct {
-	Sequence uint64
+	Sequence logpos.Sequence
 	// Service is a tombstone.ServiceID. It and Seconds are 0 in a total of the first release.
 	Service, Seconds uint64
 	LogOffset        logpos.Offset
@@ -98,7 +98,10 @@ type Drop struct {
 }
 
 // DropKey identifies the total that a Drop belongs to.
-type DropKey struct{ Sequence, Service uint64 }
+type DropKey struct {
+	Sequence logpos.Sequence
+	Service  uint64
+}
 
 // GetKey returns the key of the total of d.
 func (d Drop) GetKey() DropKey { return DropKey{d.Sequence, d.Service} }

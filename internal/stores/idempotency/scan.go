@@ -14,7 +14,7 @@ func (t *Table) ForEachRecord(after, through logpos.Offset, visit func(*LoggedRe
 // ListChangedDropKeys returns the key of each drop total that changed after the log offset after. It reads all totals.
 func (t *Table) ListChangedDropKeys(after logpos.Offset) (keys []DropKey, err error) {
 	err = t.scan(keyDropTotal, 0, math.MaxUint64, func(sequence uint64, value []byte) (bool, error) {
-		total, err := decodeDropTotal(sequence, value)
+		total, err := decodeDropTotal(logpos.Sequence(sequence), value)
 		if total.LogOffset > after {
 			keys = append(keys, total.GetKey())
 		}

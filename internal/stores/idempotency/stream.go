@@ -53,7 +53,7 @@ func (t *Table) Send(destination io.Writer, selection Selection) error {
 	})
 	if err == nil && selection.Slots == nil {
 		err = t.scan(keyDropTotal, 0, math.MaxUint64, func(sequence uint64, value []byte) (bool, error) {
-			if total, err := decodeDropTotal(sequence, value); err != nil || total.LogOffset <= selection.After {
+			if total, err := decodeDropTotal(logpos.Sequence(sequence), value); err != nil || total.LogOffset <= selection.After {
 				return true, err
 			}
 			return writeItem(keyDropTotal, sequence, value)
@@ -101,7 +101,7 @@ func ReadStream(source io.Reader, consume func(records []LoggedRecord, totals []
 			}
 			records = append(records, LoggedRecord{LogOffset: logpos.Offset(number), Record: record})
 		case keyDropTotal:
-			total, err := decodeDropTotal(number, value)
+			total, err := decodeDropTotal(logpos.Sequence(number), value)
 			if err != nil {
 				return err
 			}

@@ -106,16 +106,16 @@ func (t *Table) commitThroughLocked(batch *pebble.Batch, logOffset logpos.Offset
 
 // appendDropKey appends the key of the total of drop. That of Service 0 is the key of the first release.
 func (t *Table) appendDropKey(dst []byte, drop Drop) []byte {
-	if dst = t.appendNumberKey(dst, keyDropTotal, drop.Sequence); drop.Service != 0 {
+	if dst = t.appendNumberKey(dst, keyDropTotal, uint64(drop.Sequence)); drop.Service != 0 {
 		dst = binary.BigEndian.AppendUint64(dst, drop.Service)
 	}
 	return dst
 }
 
 // ReadDropTotals returns the written totals of the erasure with sequence, which is not 0, by service.
-func (t *Table) ReadDropTotals(sequence uint64) (map[uint64]Drop, error) {
+func (t *Table) ReadDropTotals(sequence logpos.Sequence) (map[uint64]Drop, error) {
 	totals := map[uint64]Drop{}
-	return totals, t.scan(keyDropTotal, sequence-1, sequence, func(_ uint64, value []byte) (bool, error) {
+	return totals, t.scan(keyDropTotal, uint64(sequence-1), uint64(sequence), func(_ uint64, value []byte) (bool, error) {
 		total, err := decodeDropTotal(sequence, value)
 		totals[total.Service] = total
 		return true, err
@@ -171,7 +171,7 @@ func appendDropTotal(dst []byte, total Drop) []byte {
 	return dst
 }
 
-func decodeDropTotal(sequence uint64, value []byte) (Drop, error) {
+func decodeDropTotal(sequence logpos.Sequence, value []byte) (Drop, error) {
 	if len(value) != 16 && len(value) != 32 {
 		return Drop{}, ErrMalformed
 	}

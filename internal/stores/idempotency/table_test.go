@@ -71,7 +71,7 @@ func requireRecords(t *testing.T, table *Table, expectedNumbers ...byte) {
 	}
 }
 
-func requireDropCount(t *testing.T, table *Table, sequence, expectedCount uint64) {
+func requireDropCount(t *testing.T, table *Table, sequence logpos.Sequence, expectedCount uint64) {
 	t.Helper()
 	if totals, err := table.ReadDropTotals(sequence); err != nil || totals[0].Count != expectedCount {
 		t.Fatalf("ReadDropTotals(%d) = %+v, %v, expected count %d", sequence, totals, err, expectedCount)

@@ -13,7 +13,7 @@ import (
 func generateIncrements(random *rand.Rand, logOffset logpos.Offset, count int, sequenceCount, serviceCount uint64) (increments []Drop) {
 	for index := range count {
 		increments = append(increments, Drop{
-			Sequence: 1 + random.Uint64N(sequenceCount), Service: random.Uint64N(serviceCount) * 0x9E3779B97F4A7C15,
+			Sequence: logpos.Sequence(1 + random.Uint64N(sequenceCount)), Service: random.Uint64N(serviceCount) * 0x9E3779B97F4A7C15,
 			LogOffset: logOffset + logpos.Offset(index), Count: 1 + random.Uint64N(9), Seconds: uint64(logOffset),
 		})
 	}

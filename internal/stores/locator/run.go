@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 )
 
@@ -91,7 +92,7 @@ type header struct {
 	Kind                     Kind
 	MemberCount, BucketCount uint32
 	// Rules is the version of the matching rules that the subjects of the members follow.
-	Rules uint64
+	Rules logpos.Sequence
 }
 
 func (h *header) getSizeBytes() int {

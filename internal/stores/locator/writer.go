@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 // stepBucketCount buckets are written at a time. Their entries fit the CPU cache.
@@ -33,7 +34,7 @@ type Writer struct {
 
 // NewWriter starts a run in file, which Run owns, for about entryCount entries of sources.
 // memberIDs has from 1 to MaxMemberCount elements.
-func NewWriter(file vfs.File, kind Kind, rules uint64, memberIDs []uint64, entryCount int64, sources []Source) *Writer {
+func NewWriter(file vfs.File, kind Kind, rules logpos.Sequence, memberIDs []uint64, entryCount int64, sources []Source) *Writer {
 	h := header{Magic: [4]byte([]byte(headerMagic)), Version: formatVersion, Kind: kind, MemberCount: uint32(len(memberIDs)), BucketCount: 1, Rules: rules}
 	template := blockHeader{kind: kind, memberBits: uint8(bits.Len(uint(len(memberIDs) - 1)))}
 	// More buckets need fewer bits for each entry.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/stores/segment/frame"
 )
@@ -41,7 +42,7 @@ func (f *File) recordPatch(patch *Patch) {
 // Send writes f to stream with stamp, which f satisfies now. It holds no lock
 // while it waits for stream: what a scrub changes meanwhile is sent again.
 // getSequence, unless nil, returns the sequence that f is scrubbed to at that time.
-func (f *File) Send(stream io.Writer, stamp watermark.Stamp, getSequence func() uint64) error {
+func (f *File) Send(stream io.Writer, stamp watermark.Stamp, getSequence func() logpos.Sequence) error {
 	t := &transfer{}
 	f.transferMutex.Lock()
 	if f.transfers == nil {
@@ -117,6 +118,6 @@ func ReadTransferMetadata(stream io.Reader) (Metadata, error) {
 // ReceiveContent writes the rest of a transfer stream to file. The caller must
 // then open the file, compare its Metadata and call Verify. advance, unless nil,
 // receives each newer sequence that the written and the remaining bytes are scrubbed to.
-func ReceiveContent(stream io.Reader, file io.WriterAt, advance func(sequence uint64) error) error {
+func ReceiveContent(stream io.Reader, file io.WriterAt, advance func(sequence logpos.Sequence) error) error {
 	return frame.ReceiveChunks(stream, file, HeaderBytes, advance)
 }

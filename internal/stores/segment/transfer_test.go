@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/segment/segmenttest"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -19,7 +20,7 @@ func FuzzTransfer(f *testing.F) {
 			return
 		}
 		var file segmenttest.MemoryFile
-		if _ = segment.ReceiveContent(reader, &file, func(uint64) error { return nil }); len(file.Data) > segment.HeaderBytes+len(data) {
+		if _ = segment.ReceiveContent(reader, &file, func(logpos.Sequence) error { return nil }); len(file.Data) > segment.HeaderBytes+len(data) {
 			t.Fatalf("a stream of %d bytes wrote a file of %d bytes", len(data), len(file.Data))
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
@@ -29,7 +30,7 @@ type backfiller struct{ set *Set }
 type ruleChange struct {
 	*match.RuleChange
 	added *subject.Matcher
-	rules uint64
+	rules logpos.Sequence
 }
 
 // getRuleChangeLocked returns the change to the rules of view, or the zero
@@ -58,7 +59,7 @@ func (e *entry) getRuleChangeLocked(view *tombstone.View) ruleChange {
 	return change
 }
 
-func (c stampClass) needsBackfill(rules uint64) bool {
+func (c stampClass) needsBackfill(rules logpos.Sequence) bool {
 	return !c.isCorrupt && !c.isRetired && c.stamp.Rules < rules
 }
 

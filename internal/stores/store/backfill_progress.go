@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 // backfillMeter measures the backfills of all sets of a Manager together, because they share its slots.
@@ -40,7 +41,7 @@ func (m *Manager) MeasureBackfill() (progress cluster.BackfillProgress) {
 	return progress
 }
 
-func (s *Set) countBackfillBytes(rules uint64) (sizeBytes int64) {
+func (s *Set) countBackfillBytes(rules logpos.Sequence) (sizeBytes int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for class, members := range s.classes {

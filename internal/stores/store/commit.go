@@ -29,7 +29,7 @@ type committer struct {
 	state         state
 	isStateStored bool
 	// storedSequence is at most the sequence that a restart would find for each segment. Set.mutex guards it.
-	storedSequence uint64
+	storedSequence logpos.Sequence
 }
 
 // state is the content of the state file.
@@ -130,7 +130,7 @@ func (c *committer) recordStamp(ctx context.Context) error {
 // storePendingStamps writes the state file if pendingFiles, whose IDs are assigned, have passed a link entry that
 // their headers lack, or if there is none: an old copy of the directory must not look like one that has
 // lost that file. It returns the sequence that a restart would find for them. The caller holds committer.lock.
-func (c *committer) storePendingStamps(pendingFiles []*pendingFile) (sequence uint64, err error) {
+func (c *committer) storePendingStamps(pendingFiles []*pendingFile) (sequence logpos.Sequence, err error) {
 	sequence = math.MaxUint64
 	isNeeded := !c.isStateStored
 	c.set.mutex.Lock()

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -27,7 +28,7 @@ type recordingLinkLedger struct {
 
 func (l *recordingLinkLedger) HasLostLinks(_, _ layout.Round) bool { return l.hasLostLinks }
 
-func (l *recordingLinkLedger) WaitForDiscovery(_ context.Context, sequence uint64) (uint64, error) {
+func (l *recordingLinkLedger) WaitForDiscovery(_ context.Context, sequence logpos.Sequence) (logpos.Sequence, error) {
 	if l.isUnavailable {
 		return 0, errors.New("the controllers have no quorum")
 	}
@@ -45,7 +46,9 @@ func (l *recordingLinkLedger) SettleDerivedLinks(_ context.Context, rows []recor
 	return nil
 }
 
-func (*recordingLinkLedger) RetainLinks(context.Context, []record.Row, uint64) error { return nil }
+func (*recordingLinkLedger) RetainLinks(context.Context, []record.Row, logpos.Sequence) error {
+	return nil
+}
 
 func (l *recordingLinkLedger) listTraces() [][16]byte {
 	l.mutex.Lock()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
@@ -38,7 +39,7 @@ func (l *countingExpiryLedger) SelectStoredTraces(_ context.Context, traces []re
 	return traces[:1], l.lookupError
 }
 
-func (l *countingExpiryLedger) RetainLinks(_ context.Context, rows []record.Row, _ uint64) error {
+func (l *countingExpiryLedger) RetainLinks(_ context.Context, rows []record.Row, _ logpos.Sequence) error {
 	l.retainedCount.Add(int64(len(rows)))
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/stores/locator"
 )
@@ -52,7 +53,7 @@ type segmentLocator struct {
 	uncovered [locator.KindCount]map[*entry]struct{}
 	// The subject entries of removed segments are scrubbed to the lower of these. A pass moves
 	// removedSequence to passSequence while it runs. Each is math.MaxUint64 if it holds nothing.
-	removedSequence, passSequence uint64
+	removedSequence, passSequence logpos.Sequence
 }
 
 const runNameFormat = "%d" + locator.FileSuffix

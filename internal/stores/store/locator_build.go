@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
@@ -141,7 +142,7 @@ func chooseRunsToMergeLocked(runs []*locatorRun) (inputs []*locatorRun) {
 // runContent is the input of a new run.
 type runContent struct {
 	kind       locator.Kind
-	rules      uint64
+	rules      logpos.Sequence
 	members    []*entry
 	entryCount int64
 	sources    []locator.Source
@@ -174,7 +175,7 @@ func (l *segmentLocator) mergeRuns(ctx context.Context, inputs []*locatorRun) er
 }
 
 // chooseUncovered returns the next segments to cover, the oldest first, and whether there are more.
-func (l *segmentLocator) chooseUncovered(ctx context.Context, kind locator.Kind, rules uint64) (entries []*entry, hasMore bool) {
+func (l *segmentLocator) chooseUncovered(ctx context.Context, kind locator.Kind, rules logpos.Sequence) (entries []*entry, hasMore bool) {
 	if l.set.committer.lock.Acquire(ctx, 1) != nil {
 		return nil, false
 	}
@@ -199,7 +200,7 @@ func (l *segmentLocator) chooseUncovered(ctx context.Context, kind locator.Kind,
 }
 
 // buildRun covers some of the uncovered segments.
-func (l *segmentLocator) buildRun(ctx context.Context, kind locator.Kind, rules uint64) (time.Duration, error) {
+func (l *segmentLocator) buildRun(ctx context.Context, kind locator.Kind, rules logpos.Sequence) (time.Duration, error) {
 	entries, hasMore := l.chooseUncovered(ctx, kind, rules)
 	if !hasMore {
 		l.nextBuildTimes[kind] = time.Now().Add(locatorBuildInterval)

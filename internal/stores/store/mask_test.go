@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/record/recordtest"
 	"github.com/torvik/tombline/internal/stores/segment"
@@ -149,8 +150,8 @@ func TestTombstoneListsAreSharedAndExtended(t *testing.T) {
 			fingerprints = append(fingerprints, segment.FingerprintSubject(digest))
 		}
 		cache, view := &tombstoneListCache{maxCount: 1000, buildLock: f.manager.fingerprints.buildLock}, f.ledger.set.View()
-		for through := uint64(100); through <= 200; through += 10 {
-			for after := range uint64(100) {
+		for through := logpos.Sequence(100); through <= 200; through += 10 {
+			for after := range logpos.Sequence(100) {
 				list, err := cache.getList(view.Truncate(through), after)
 				require.NoError(t, err)
 				expected := slices.Sorted(slices.Values(fingerprints[list.after:list.through]))

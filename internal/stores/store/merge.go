@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/segment/build"
 )
@@ -93,7 +94,7 @@ func (c *Chain) merge(ctx context.Context, inputs []*entry) error {
 
 // withRules returns a context that ends when the matching rules are newer than rules.
 // stop ends it too.
-func (s *Set) withRules(ctx context.Context, rules uint64) (rulesCtx context.Context, stop func()) {
+func (s *Set) withRules(ctx context.Context, rules logpos.Sequence) (rulesCtx context.Context, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() {

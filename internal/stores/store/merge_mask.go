@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/segment/build"
@@ -44,7 +45,7 @@ type mergeMask struct {
 	// erased, unless nil, matches the tombstones after inputStamp through sequence.
 	erased     *match.Predicate
 	inputStamp watermark.Stamp
-	sequence   uint64
+	sequence   logpos.Sequence
 
 	nextMaskTime time.Time
 	scheduler    yielder

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/stores/segment"
@@ -49,14 +50,14 @@ type pendingFile struct {
 }
 
 // advanceFile records that the durable bytes of d, and all later ones, are scrubbed to sequence.
-func (p *pendingFileSet) advanceFile(d *pendingFile, sequence uint64) {
+func (p *pendingFileSet) advanceFile(d *pendingFile, sequence logpos.Sequence) {
 	p.set.update(func() {
 		d.raiseSequenceLocked(sequence)
 		p.watchFilesLocked()
 	})
 }
 
-func (d *pendingFile) raiseSequenceLocked(sequence uint64) {
+func (d *pendingFile) raiseSequenceLocked(sequence logpos.Sequence) {
 	if sequence <= d.stamp.Sequence {
 		return
 	}

@@ -41,7 +41,8 @@ type mergePolicy struct {
 	window                time.Duration
 	windowShift           int64
 	start                 logpos.Offset
-	rules, seed           uint64
+	rules                 logpos.Sequence
+	seed                  uint64
 	isIdle                bool
 	// minSegmentCount is the length below which a chain is not merged.
 	minSegmentCount int

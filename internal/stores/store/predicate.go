@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
@@ -19,7 +20,7 @@ func checkErased(view *tombstone.View, row *record.Row) (bool, error) {
 }
 
 // findErasure is checkErased that returns the sequence of the erasure, or 0.
-func findErasure(view *tombstone.View, row *record.Row) (uint64, error) {
+func findErasure(view *tombstone.View, row *record.Row) (logpos.Sequence, error) {
 	view.Matcher().SetSubjects(row)
 	return view.CheckRow(row)
 }
@@ -43,19 +44,19 @@ type erasureScope struct {
 	view *tombstone.View
 	list *tombstoneList
 	// listedAfter is the sequence after which list has the candidates.
-	listedAfter uint64
+	listedAfter logpos.Sequence
 	predicates  map[[2]*hashList]*match.Predicate
 }
 
 // noTraces is the selection for a file in which no row has to be found by its trace.
 var noTraces hashList
 
-func (m *Manager) newErasureScope(view *tombstone.View, sequence uint64) (*erasureScope, error) {
+func (m *Manager) newErasureScope(view *tombstone.View, sequence logpos.Sequence) (*erasureScope, error) {
 	return m.newListedErasureScope(view, sequence, sequence)
 }
 
 // newListedErasureScope is newErasureScope with the further candidates of the tombstones in (listedAfter, sequence].
-func (m *Manager) newListedErasureScope(view *tombstone.View, sequence, listedAfter uint64) (*erasureScope, error) {
+func (m *Manager) newListedErasureScope(view *tombstone.View, sequence, listedAfter logpos.Sequence) (*erasureScope, error) {
 	if sequence >= view.Stamp().Sequence {
 		return nil, nil
 	}
@@ -128,7 +129,7 @@ func (s *erasureScope) getSharedMask(e *entry, stamp watermark.Stamp, view *tomb
 	erased := new(*s.getRecordPredicate(e))
 	erased.TrustsOwnerFingerprints = true
 	shared := *erased
-	shared.Mask = &match.Mask{FileStamp: stamp, ViewStamp: view.Stamp(), OnWork: e.chain.set.manager.recordMaskWork, GetLaterPredicate: func(sequence uint64) (*match.Predicate, error) {
+	shared.Mask = &match.Mask{FileStamp: stamp, ViewStamp: view.Stamp(), OnWork: e.chain.set.manager.recordMaskWork, GetLaterPredicate: func(sequence logpos.Sequence) (*match.Predicate, error) {
 		if sequence = max(sequence, stamp.Sequence); sequence == s.listedAfter {
 			return erased, nil
 		}
@@ -150,7 +151,7 @@ func newTraceClassifier(view *tombstone.View) func([16]byte) (isCandidate, match
 
 // newErasurePredicate returns a predicate for the rows of any file that are indexed under a
 // tombstone or link tombstone of view after sequence, or nil if view has no later sequence.
-func (m *Manager) newErasurePredicate(view *tombstone.View, sequence uint64) (*match.Predicate, error) {
+func (m *Manager) newErasurePredicate(view *tombstone.View, sequence logpos.Sequence) (*match.Predicate, error) {
 	scope, err := m.newErasureScope(view, sequence)
 	if scope == nil {
 		return nil, err

@@ -23,7 +23,7 @@ import (
 func (l *ledger) upgradeMatcher() {
 	view := l.set.View()
 	sequence := view.Stamp().Sequence + 1
-	rules := view.Matcher().Rules().ApplyUpgrade(subject.Upgrade{Version: sequence, MatcherVersion: subject.MatcherVersion, LegacyEnd: new(uint64)})
+	rules := view.Matcher().Rules().ApplyUpgrade(subject.Upgrade{Version: sequence, MatcherVersion: subject.MatcherVersion, LegacyEnd: new(logpos.Sequence)})
 	require.NoError(l.t, l.set.Apply(tombstone.Delta{After: sequence - 1, Through: sequence, RuleChanges: []tombstone.RuleChange{{Sequence: sequence, Rules: rules}}}))
 }
 

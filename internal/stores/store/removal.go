@@ -1,6 +1,7 @@
 package store
 
 import (
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment/match"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -23,7 +24,7 @@ func (c *Chain) findAttempt(offsets Range) uint64 {
 	return uint64(offsets.Through)
 }
 
-func (r *removalRecorder) recordRemoval(sequence, attempt uint64, position record.Position) {
+func (r *removalRecorder) recordRemoval(sequence logpos.Sequence, attempt uint64, position record.Position) {
 	removals := r.set.manager.tombstones.Removals()
 	switch {
 	case sequence == 0:
@@ -45,8 +46,8 @@ func (s *Set) DiscardRemovals() {
 }
 
 // newMatchRecorder returns a visitor for the erasures that cover a row which counts for sequence.
-func (r *removalRecorder) newMatchRecorder(sequence uint64) func(uint64) {
-	return func(covering uint64) {
+func (r *removalRecorder) newMatchRecorder(sequence logpos.Sequence) func(logpos.Sequence) {
+	return func(covering logpos.Sequence) {
 		if covering != sequence {
 			r.set.manager.tombstones.Removals().AddMatch(covering)
 		}
@@ -89,7 +90,7 @@ func (r *removalRecorder) trackRemovals(view *tombstone.View, erased *match.Pred
 }
 
 // newRemovalPredicate is Manager.newErasurePredicate with trackRemovals.
-func (r *removalRecorder) newRemovalPredicate(view *tombstone.View, sequence, attempt uint64) (*match.Predicate, error) {
+func (r *removalRecorder) newRemovalPredicate(view *tombstone.View, sequence logpos.Sequence, attempt uint64) (*match.Predicate, error) {
 	erased, err := r.set.manager.newErasurePredicate(view, sequence)
 	return r.trackRemovals(view, erased, attempt), err
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
@@ -32,7 +33,7 @@ func (f *fixture) expectRemovals(expected map[uint64][2]int) {
 	f.t.Helper()
 	waitForBackgroundWork()
 	collected, _ := f.ledger.set.Removals().Collect(0, 10, 100)
-	actual := map[uint64][2]int{}
+	actual := map[logpos.Sequence][2]int{}
 	for sequence, rows := range collected {
 		actual[sequence] = [2]int{len(rows.IDs), len(rows.UnconfirmedIDs)}
 	}
@@ -55,7 +56,7 @@ func TestRemovalNotesEachErasureOfARow(t *testing.T) {
 			require.NoError(t, buildRows(f.Store, f.makeResourceLogs("user.id=7", "device.id", "7"), 1, watermark.Stamp{}))
 			delta := tombstone.Delta{Through: 3}
 			for index, key := range append(keys, "session.id") {
-				delta.Tombstones = append(delta.Tombstones, tombstone.Tombstone{Sequence: uint64(index + 1), Digest: f.ledger.digestSubject(key, "7")})
+				delta.Tombstones = append(delta.Tombstones, tombstone.Tombstone{Sequence: logpos.Sequence(index + 1), Digest: f.ledger.digestSubject(key, "7")})
 			}
 			require.NoError(t, f.ledger.set.Apply(delta))
 			f.expectRemovals(map[uint64][2]int{1: {3, 0}, 2: {0, 0}})

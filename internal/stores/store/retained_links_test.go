@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -30,11 +31,11 @@ func (l *erasingLinkLedger) SettleDerivedLinks(_ context.Context, rows []record.
 	return nil
 }
 
-func (l *erasingLinkLedger) WaitForDiscovery(context.Context, uint64) (uint64, error) {
+func (l *erasingLinkLedger) WaitForDiscovery(context.Context, logpos.Sequence) (logpos.Sequence, error) {
 	return l.ledger.set.View().Stamp().Sequence, nil
 }
 
-func (l *erasingLinkLedger) RetainLinks(_ context.Context, rows []record.Row, _ uint64) error {
+func (l *erasingLinkLedger) RetainLinks(_ context.Context, rows []record.Row, _ logpos.Sequence) error {
 	l.ledger.erase(rows[0].Owners[0].Digest)
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
@@ -77,7 +78,7 @@ type Set struct {
 	// minWatermark is what the stamp of a new file must cover.
 	minWatermark watermark.Stamp
 	// acknowledgedSequence is the highest that Acknowledge has returned.
-	acknowledgedSequence uint64
+	acknowledgedSequence logpos.Sequence
 	// segments holds every committed file until its removal is durable, and classes groups them by stamp.
 	segments map[SegmentID]*entry
 	classes  map[stampClass]*classMembers

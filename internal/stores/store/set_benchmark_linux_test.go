@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/loadtools/workload"
@@ -57,7 +58,7 @@ func BenchmarkLargeSet(b *testing.B) {
 		}
 	}
 	waitForSequence := func(sequence int) {
-		require.NoError(b, set.changed.WaitUntil(b.Context(), func() bool { return set.Status().Scrubbed.Sequence >= uint64(sequence) }))
+		require.NoError(b, set.changed.WaitUntil(b.Context(), func() bool { return set.Status().Scrubbed.Sequence >= logpos.Sequence(sequence) }))
 	}
 
 	eraseRiders(maxUnrecordedTombstoneCount)

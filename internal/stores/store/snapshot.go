@@ -114,7 +114,7 @@ func (s *Snapshot) locateEntries(selection *Selection) ([]*entry, error) {
 	return s.chain.set.locator.removeExcluded(entries, s.chain.set.locator.newSelectionFilter(selection, nil)), err
 }
 
-func (s *Snapshot) getRules(e *entry) uint64 {
+func (s *Snapshot) getRules(e *entry) logpos.Sequence {
 	s.chain.set.mutex.Lock()
 	defer s.chain.set.mutex.Unlock()
 	return e.stamp.Rules
@@ -194,7 +194,7 @@ func (s *Snapshot) PlanTraces(selection Selection, view *tombstone.View, traces 
 	for _, stamp := range stamps {
 		oldestSequence = min(oldestSequence, stamp.Sequence)
 	}
-	scopes := map[[2]uint64]*erasureScope{}
+	scopes := map[[2]logpos.Sequence]*erasureScope{}
 	var indexedSubject *match.Predicate
 	if selection.Subject != nil {
 		indexedSubject = newSubjectPredicate(view, *selection.Subject)
@@ -204,12 +204,12 @@ func (s *Snapshot) PlanTraces(selection Selection, view *tombstone.View, traces 
 		if changes[index].RuleChange == nil && selection.Signal != record.Links {
 			listedAfter = oldestSequence
 		}
-		scope, isKnown := scopes[[2]uint64{sequence, listedAfter}]
+		scope, isKnown := scopes[[2]logpos.Sequence{sequence, listedAfter}]
 		if !isKnown {
 			if scope, err = s.chain.set.manager.newListedErasureScope(view, sequence, listedAfter); err != nil {
 				return nil, err
 			}
-			scopes[[2]uint64{sequence, listedAfter}] = scope
+			scopes[[2]logpos.Sequence{sequence, listedAfter}] = scope
 		}
 		subject, mask := indexedSubject, scope.getEntryPredicate(e)
 		if change := changes[index]; change.RuleChange != nil {

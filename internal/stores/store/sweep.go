@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -52,7 +53,7 @@ func (c stampClass) needsSweep(view *tombstone.View) bool {
 }
 
 // findSweptSequenceLocked returns the lowest sequence among view and the segments of chains that need a sweep.
-func (s *scrubber) findSweptSequenceLocked(view *tombstone.View) uint64 {
+func (s *scrubber) findSweptSequenceLocked(view *tombstone.View) logpos.Sequence {
 	sequence := view.Stamp().Sequence
 	for class := range s.set.classes {
 		if !class.isRetired && class.needsSweep(view) {
@@ -115,16 +116,16 @@ func (s *scrubber) runSweep(ctx context.Context) (time.Duration, error) {
 
 // limitSweep truncates view at the first ledger entry that brings those after sequence to weight.
 // A tombstone and a full link entry each weigh 1. Sequences do not count, because they have gaps.
-func limitSweep(view *tombstone.View, sequence uint64, weight int) *tombstone.View {
-	weighAfter := func(after uint64) int {
+func limitSweep(view *tombstone.View, sequence logpos.Sequence, weight int) *tombstone.View {
+	weighAfter := func(after logpos.Sequence) int {
 		return view.CountAfter(after) + view.CountLinksAfter(after)/tombstone.MaxEntryLinkCount
 	}
 	excess := weighAfter(sequence) - weight
 	if excess <= 0 {
 		return view
 	}
-	index := sort.Search(int(view.Stamp().Sequence-sequence), func(index int) bool { return weighAfter(sequence+uint64(index)) <= excess })
-	return view.Truncate(sequence + uint64(index))
+	index := sort.Search(int(view.Stamp().Sequence-sequence), func(index int) bool { return weighAfter(sequence+logpos.Sequence(index)) <= excess })
+	return view.Truncate(sequence + logpos.Sequence(index))
 }
 
 // scrubEntry scrubs the pinned entry e to at least the sequence of minimum.
@@ -184,7 +185,7 @@ func (s *scrubber) sweep(ctx context.Context, entries []*entry, view *tombstone.
 // listScrubs returns a scrub for each of entries that needs a sweep to view. Those in
 // unaffected are known to have no candidate, so their files need not be read.
 func (s *scrubber) listScrubs(entries []*entry, view *tombstone.View) (scrubs, unaffected []*fileScrub, err error) {
-	bySequence := map[uint64][]*entry{}
+	bySequence := map[logpos.Sequence][]*entry{}
 	s.set.mutex.Lock()
 	for _, e := range entries {
 		if e.needsSweep(view) {

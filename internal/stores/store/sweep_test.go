@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/record/recordtest"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -84,7 +85,7 @@ func TestSweepCrossesAGapOfSequences(t *testing.T) {
 		for index := range 2 * minSweepWeight {
 			f.ledger.erase(record.SubjectDigest{byte(index)})
 		}
-		if actual, expected := limitSweep(f.ledger.set.View(), 0, minSweepWeight).Stamp().Sequence, uint64(1<<50+minSweepWeight); actual != expected {
+		if actual, expected := limitSweep(f.ledger.set.View(), 0, minSweepWeight).Stamp().Sequence, logpos.Sequence(1<<50+minSweepWeight); actual != expected {
 			t.Fatalf("the first sweep ends at sequence %d, expected %d", actual, expected)
 		}
 		waitForBackgroundWork()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -31,7 +32,7 @@ type tombstoneListCache struct {
 }
 
 // getList returns a list that includes the tombstones and link tombstones of view after sequence.
-func (c *tombstoneListCache) getList(view *tombstone.View, sequence uint64) (*tombstoneList, error) {
+func (c *tombstoneListCache) getList(view *tombstone.View, sequence logpos.Sequence) (*tombstoneList, error) {
 	if list := c.findList(view, sequence); list != nil && list.through >= view.Stamp().Sequence {
 		return list, nil
 	}
@@ -51,7 +52,7 @@ func (c *tombstoneListCache) getList(view *tombstone.View, sequence uint64) (*to
 }
 
 // findList returns the newest list that serves the range (sequence, view.Stamp().Sequence] once it is extended to view, or nil.
-func (c *tombstoneListCache) findList(view *tombstone.View, sequence uint64) *tombstoneList {
+func (c *tombstoneListCache) findList(view *tombstone.View, sequence logpos.Sequence) *tombstoneList {
 	neededCount := countTombstones(view, sequence)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -89,6 +90,6 @@ func (c *tombstoneListCache) replaceList(earlier, list *tombstoneList) {
 }
 
 // countTombstones returns the number of tombstones and link tombstones of view after sequence.
-func countTombstones(view *tombstone.View, sequence uint64) int {
+func countTombstones(view *tombstone.View, sequence logpos.Sequence) int {
 	return view.CountAfter(sequence) + view.CountLinksAfter(sequence)
 }

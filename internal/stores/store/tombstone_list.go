@@ -83,7 +83,7 @@ func (t *regroupedTrace) extend(erased *tombstone.Link) {
 
 // tombstoneList holds the index keys of the tombstones and link tombstones in (after, through]. It is immutable.
 type tombstoneList struct {
-	after, through uint64
+	after, through logpos.Sequence
 	// tombstoneCount includes the link tombstones.
 	tombstoneCount int
 	// subjects includes the owners that the link tombstones resolve. Of those, recordSubjects has only the released ones,
@@ -102,7 +102,7 @@ type tombstoneList struct {
 }
 
 // newTombstoneList returns the empty list at sequence.
-func newTombstoneList(sequence uint64) *tombstoneList {
+func newTombstoneList(sequence logpos.Sequence) *tombstoneList {
 	l := &tombstoneList{after: sequence, through: sequence, committedRound: math.MaxUint64}
 	l.listed.first, l.unlisted.first = math.MaxUint64, math.MaxUint64
 	return l

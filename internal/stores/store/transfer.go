@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
@@ -44,7 +45,7 @@ func (c *Chain) sendEntry(ctx context.Context, w io.Writer, e *entry, offsets Ra
 		// The minimum watermark of the receiver may have risen meanwhile.
 		stamp, _ = s.getEntryState(e)
 	}
-	return s.checkReadError(e, e.file.Send(w, stamp, func() uint64 {
+	return s.checkReadError(e, e.file.Send(w, stamp, func() logpos.Sequence {
 		current, _ := s.getEntryState(e)
 		return current.Sequence
 	}))
@@ -146,7 +147,7 @@ func (p *pendingFileSet) receiveFile(ctx context.Context, r io.Reader, checkOffs
 		onAdmission(d)
 	}
 	err = p.writeFile(d, operationReceive, func(output *pendingOutput) error {
-		return segment.ReceiveContent(r, output, func(sequence uint64) error {
+		return segment.ReceiveContent(r, output, func(sequence logpos.Sequence) error {
 			err := p.set.directory.SyncTemporaryFile(output.file)
 			if err == nil {
 				p.advanceFile(d, sequence)

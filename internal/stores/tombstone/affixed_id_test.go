@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -39,7 +40,7 @@ func makeMatchedLog(view *View, body string, owners ...record.Owner) *record.Row
 
 func TestAffixedIDKeepsNoRecordInTheTraceOfItsStem(t *testing.T) {
 	view, riders := eraseRiders(t, "48213007", "77700001")
-	for body, expected := range map[string]uint64{
+	for body, expected := range map[string]logpos.Sequence{
 		"user.id=77700001_profile": 2, "user.id=user_77700001_profile": 2, "user.id=77700001-b": 2, "user.id=48213007-a user.id=77700001-b": 2,
 		"user.id=77700001-2": 0, "user.id=48213007-b": 0, "user.id=55500001-a user.id=77700001-b": 0, "user.id=trip_77700001": 0,
 	} {
@@ -55,7 +56,7 @@ func TestCommaSeparatedValueWithTheErasedIDKeepsNoRecordOfItsTrace(t *testing.T)
 	for _, test := range []struct {
 		value      string
 		riderIndex int
-		expected   uint64
+		expected   logpos.Sequence
 	}{
 		{"48213007,gold", 0, 1}, {"gold,48213007", 0, 1}, {strings.Repeat("gold,", 200) + "48213007", 0, 1},
 		{"gold,48213008", 0, 0}, {"gold,731", 0, 0}, {"gold,731", 1, 2}, {"731,000", 1, 0},
@@ -73,7 +74,7 @@ func TestCommaSeparatedValueWithTheErasedIDKeepsNoRecordOfItsTrace(t *testing.T)
 func TestPendingMarkersLinkOnlyTheAffixedIDsOfTheirErasures(t *testing.T) {
 	view, _ := eraseRiders(t, "48213007", "77700001", "55500001")
 	markers := link.AddOwner([]record.Owner{link.NewPendingMarker(link.PersonKey, 1)}, link.NewPendingMarker(link.PersonKey, 2))
-	for body, expected := range map[string]uint64{"user.id=48213007-b": 1, "user.id=77700001-b": 2, "user.id=55500001-b": 0} {
+	for body, expected := range map[string]logpos.Sequence{"user.id=48213007-b": 1, "user.id=77700001-b": 2, "user.id=55500001-b": 0} {
 		if actual := view.FindLinkedErasure(makeMatchedLog(view, body), markers); actual != expected {
 			t.Errorf("FindLinkedErasure(%q) = %d, expected %d", body, actual, expected)
 		}
@@ -83,7 +84,7 @@ func TestPendingMarkersLinkOnlyTheAffixedIDsOfTheirErasures(t *testing.T) {
 func TestLinkTombstoneLeavesThePendingMarkerOfAnotherErasure(t *testing.T) {
 	const releasedFlag = 1 << 63 // Release 0.3.0 set it in a marker that had replaced another.
 	settling := Link{Erasure: 1, Owner: link.NewPendingMarker(link.PersonKey, 1)}
-	for number, expected := range map[uint64]bool{1: true, 2: false, 1 | releasedFlag: true} {
+	for number, expected := range map[logpos.Sequence]bool{1: true, 2: false, 1 | releasedFlag: true} {
 		if isSettled := settling.settles(link.NewPendingMarker(link.PersonKey, number), 0); isSettled != expected {
 			t.Errorf("settles(marker %#x) = %t, expected %t", number, isSettled, expected)
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -28,7 +29,7 @@ func BenchmarkTenMillion(b *testing.B) {
 	require.NoError(b, err)
 	var applyTime, maxApplyTime time.Duration
 	var maxHeap float64
-	for after := uint64(0); after < tombstoneCount; after += batchSize {
+	for after := logpos.Sequence(0); after < tombstoneCount; after += batchSize {
 		delta := makeDelta(after, after+batchSize)
 		start := time.Now()
 		require.NoError(b, set.Apply(delta))
@@ -70,7 +71,7 @@ func BenchmarkTenMillion(b *testing.B) {
 			b.ReportMetric(float64(elapsed)/float64(b.N*rowCount), "ns/row")
 		})
 	}
-	var sequences []uint64
+	var sequences []logpos.Sequence
 	probeBatch := func() { sequences, _, _ = view.FindErasures(sequences, rows) }
 	measure("MissByRow", 1<<40, func() {
 		for index := range rows {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 )
@@ -13,7 +14,7 @@ import (
 // set. It returns the earliest erasure that matches the row, else the earliest to which it
 // is linked, else 0. A row that stays loses its erased exemplars and owners: Rest, Subjects
 // or Owners is then a new slice. A link row always stays, and loses its settled owners.
-func (v *View) CheckRow(row *record.Row) (sequence uint64, err error) {
+func (v *View) CheckRow(row *record.Row) (sequence logpos.Sequence, err error) {
 	if row.Signal == record.Links {
 		_, err := v.settleOwners(row)
 		return 0, err
@@ -40,7 +41,7 @@ func (v *View) CheckTrace(traceID *[16]byte) (hasLinks, erasesUnnamed bool, err 
 
 // CheckRows is CheckRow for each row, and faster than calling that in a loop. It returns one
 // sequence for each row, reusing the capacity of buffer, and whether it removed or edited any.
-func (v *View) CheckRows(buffer []uint64, rows []record.Row) (sequences []uint64, isChanged bool, err error) {
+func (v *View) CheckRows(buffer []logpos.Sequence, rows []record.Row) (sequences []logpos.Sequence, isChanged bool, err error) {
 	sequences, matchCount, err := v.FindErasures(buffer, rows)
 	for index := 0; err == nil && matchCount > 0 && index < len(rows); index++ {
 		if sequences[index] != 0 && rows[index].Signal == record.Metrics {
@@ -58,7 +59,7 @@ func (v *View) CheckRows(buffer []uint64, rows []record.Row) (sequences []uint64
 }
 
 // checkChunkLinks completes the check of at most prefetchRowCount rows, for those whose sequence is 0.
-func (v *View) checkChunkLinks(sequences []uint64, rows []record.Row) (isChanged bool, err error) {
+func (v *View) checkChunkLinks(sequences []logpos.Sequence, rows []record.Row) (isChanged bool, err error) {
 	var hashes [prefetchRowCount]uint64
 	state := v.set.links.state.Load()
 	hasLinks := len(state.entries) > 0
@@ -99,9 +100,9 @@ func (v *View) checkChunkLinks(sequences []uint64, rows []record.Row) (isChanged
 }
 
 // checkLinks is CheckRow for a span or log record that matches no tombstone. links are those of its trace.
-func (v *View) checkLinks(row *record.Row, links []Link) (uint64, error) {
-	var earliestSequence uint64
-	owners, err := v.forEachLinkedErasure(row, links, func(sequence uint64) { earliestSequence = min(cmp.Or(earliestSequence, sequence), sequence) })
+func (v *View) checkLinks(row *record.Row, links []Link) (logpos.Sequence, error) {
+	var earliestSequence logpos.Sequence
+	owners, err := v.forEachLinkedErasure(row, links, func(sequence logpos.Sequence) { earliestSequence = min(cmp.Or(earliestSequence, sequence), sequence) })
 	if err != nil {
 		return 0, err
 	}
@@ -113,7 +114,7 @@ func (v *View) checkLinks(row *record.Row, links []Link) (uint64, error) {
 
 // forEachLinkedErasure visits the erasure of each owner of row, and of each of links, to which row is
 // linked. It returns the owners that are neither erased nor released, in new memory if they are not all.
-func (v *View) forEachLinkedErasure(row *record.Row, links []Link, visit func(sequence uint64)) (owners []record.Owner, err error) {
+func (v *View) forEachLinkedErasure(row *record.Row, links []Link, visit func(sequence logpos.Sequence)) (owners []record.Owner, err error) {
 	if owners, err = v.removeReleasedOwners(row.Owners, links); err != nil {
 		return nil, err
 	}
@@ -156,7 +157,7 @@ func (v *View) forEachLinkedErasure(row *record.Row, links []Link, visit func(se
 // FindLinkedErasure returns the earliest erasure to which the pending markers among owners, the owner list of the trace
 // of row in its batch, link that row, or 0. row.Subjects must be set. It leaves the marker of a mention to its link
 // tombstone, because an identity in an earlier batch may veto it.
-func (v *View) FindLinkedErasure(row *record.Row, owners []record.Owner) (earliestSequence uint64) {
+func (v *View) FindLinkedErasure(row *record.Row, owners []record.Owner) (earliestSequence logpos.Sequence) {
 	if !slices.ContainsFunc(owners, func(owner record.Owner) bool { return link.GetKind(owner) == link.Pending }) {
 		return 0 // The check below takes an allocation.
 	}
@@ -166,12 +167,12 @@ func (v *View) FindLinkedErasure(row *record.Row, owners []record.Owner) (earlie
 			continue
 		}
 		erasure := link.GetMarkerNumber(owner)
-		if earliestSequence != 0 && erasure >= earliestSequence || groups.DecideLink(owners, owner.Key) != link.Linked {
+		if earliestSequence != 0 && erasure >= uint64(earliestSequence) || groups.DecideLink(owners, owner.Key) != link.Linked {
 			continue
 		}
 		// After a failed lookup, the link tombstone of the marker removes the row.
-		if isLinked, _ := check.isLinked(owner.Key, groups.FindProtection(owners, owner.Key), erasure, max(v.stamp.Sequence, v.stamp.Rules)); isLinked {
-			earliestSequence = erasure
+		if isLinked, _ := check.isLinked(owner.Key, groups.FindProtection(owners, owner.Key), logpos.Sequence(erasure), max(v.stamp.Sequence, v.stamp.Rules)); isLinked {
+			earliestSequence = logpos.Sequence(erasure)
 		}
 	}
 	return earliestSequence
@@ -179,7 +180,7 @@ func (v *View) FindLinkedErasure(row *record.Row, owners []record.Owner) (earlie
 
 // ForEachErasure visits each erasure that matches row or to which it is linked, some
 // more than once. It does not edit row, whose Subjects must be set.
-func (v *View) ForEachErasure(row *record.Row, visit func(sequence uint64)) (err error) {
+func (v *View) ForEachErasure(row *record.Row, visit func(sequence logpos.Sequence)) (err error) {
 	if row.CanLink() {
 		var links []Link
 		if links, err = v.findTraceLinks(&row.TraceID, v.set.digester.HashTrace(&row.TraceID)); err == nil {
@@ -187,7 +188,7 @@ func (v *View) ForEachErasure(row *record.Row, visit func(sequence uint64)) (err
 		}
 	}
 	for index := 0; err == nil && index < len(row.Subjects); index++ {
-		var sequence uint64
+		var sequence logpos.Sequence
 		if sequence, _, err = v.Lookup(row.Subjects[index]); sequence != 0 {
 			visit(sequence)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
@@ -41,7 +42,7 @@ func TestCheckRowAppliesOwnersAndLinkTombstones(t *testing.T) {
 	}
 	for name, test := range map[string]struct {
 		row              record.Row
-		expectedSequence uint64
+		expectedSequence logpos.Sequence
 		expectedOwners   owners
 	}{
 		"erased trace":                 {makeLog(erasedTrace, "address"), 2, nil},
@@ -67,7 +68,7 @@ func TestCheckRowAppliesOwnersAndLinkTombstones(t *testing.T) {
 			t.Errorf("%s: CheckRow() = %d, %v and leaves %v, expected %d and %v", name, sequence, err, single.Owners, test.expectedSequence, test.expectedOwners)
 		}
 		sequences, isChanged, err := set.View().CheckRows(nil, rows)
-		if err != nil || !slices.Equal(sequences, []uint64{0, sequence}) || !slices.Equal(rows[1].Owners, single.Owners) || isChanged != (sequence != 0 || !slices.Equal(single.Owners, original)) {
+		if err != nil || !slices.Equal(sequences, []logpos.Sequence{0, sequence}) || !slices.Equal(rows[1].Owners, single.Owners) || isChanged != (sequence != 0 || !slices.Equal(single.Owners, original)) {
 			t.Errorf("%s: CheckRows() = %v, %t, %v and leaves %v, expected the result of CheckRow", name, sequences, isChanged, err, rows[1].Owners)
 		}
 		if !slices.Equal(test.row.Owners, original) {

@@ -9,6 +9,7 @@ import (
 	"sort"
 
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
 )
@@ -22,28 +23,28 @@ var errMalformedDelta = errors.New("tombstone delta is truncated or malformed")
 
 // Tombstone is one subject of the erasure with Sequence.
 type Tombstone struct {
-	Sequence uint64
+	Sequence logpos.Sequence
 	Digest   record.SubjectDigest
 }
 
 // RuleChange holds the complete matching rules that apply from Sequence on.
 type RuleChange struct {
-	Sequence uint64
+	Sequence logpos.Sequence
 	Rules    subject.Rules
 }
 
 // Delta is the content of the ledger entries with a sequence in (After, Through].
 // The lists are sorted by sequence.
 type Delta struct {
-	After       uint64
-	Through     uint64
+	After       logpos.Sequence
+	Through     logpos.Sequence
 	Tombstones  []Tombstone
 	RuleChanges []RuleChange
 	// Links has at most MaxEntryLinkCount elements for one sequence.
 	Links []Link
 	// LinksExpiredThrough is a sequence through which the ledger has expired the link
 	// tombstones, so that Links may lack them. It may exceed Through.
-	LinksExpiredThrough uint64
+	LinksExpiredThrough logpos.Sequence
 
 	// linkEntries stands for Links in the journal, which outlives them.
 	linkEntries []linkEntrySize
@@ -51,7 +52,7 @@ type Delta struct {
 
 // linkEntrySize is the number of link tombstones with sequence.
 type linkEntrySize struct {
-	sequence  uint64
+	sequence  logpos.Sequence
 	linkCount int
 }
 
@@ -76,12 +77,12 @@ func (d Delta) AppendBinary(dst []byte) ([]byte, error) {
 	}
 	version := d.selectVersion()
 	dst = append(dst, version)
-	dst = binary.AppendUvarint(dst, d.After)
-	dst = binary.AppendUvarint(dst, d.Through-d.After)
+	dst = binary.AppendUvarint(dst, uint64(d.After))
+	dst = binary.AppendUvarint(dst, uint64(d.Through-d.After))
 	dst = binary.AppendUvarint(dst, uint64(len(d.Tombstones)))
 	previous := d.After
 	for _, tombstone := range d.Tombstones {
-		dst = binary.AppendUvarint(dst, tombstone.Sequence-previous)
+		dst = binary.AppendUvarint(dst, uint64(tombstone.Sequence-previous))
 		dst = append(dst, tombstone.Digest[:]...)
 		previous = tombstone.Sequence
 	}
@@ -91,17 +92,17 @@ func (d Delta) AppendBinary(dst []byte) ([]byte, error) {
 		if err != nil {
 			return nil, fmt.Errorf("encode rules of sequence %d: %w", change.Sequence, err)
 		}
-		dst = binary.AppendUvarint(dst, change.Sequence)
+		dst = binary.AppendUvarint(dst, uint64(change.Sequence))
 		dst = binary.AppendUvarint(dst, uint64(len(rules)))
 		dst = append(dst, rules...)
 	}
 	if version == 1 {
 		return dst, nil
 	}
-	dst = appendLinks(binary.AppendUvarint(dst, d.LinksExpiredThrough), d.Links)
+	dst = appendLinks(binary.AppendUvarint(dst, uint64(d.LinksExpiredThrough)), d.Links)
 	dst = binary.AppendUvarint(dst, uint64(len(d.linkEntries)))
 	for _, entry := range d.linkEntries {
-		dst = binary.AppendUvarint(binary.AppendUvarint(dst, entry.sequence-d.After), uint64(entry.linkCount))
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(entry.sequence-d.After)), uint64(entry.linkCount))
 	}
 	return dst, nil
 }
@@ -121,7 +122,7 @@ func (d *Delta) decode(data []byte) error {
 	if data[0] > 1 {
 		d.Links = readLinks(d.Links, &input)
 		for remaining := input.ReadUvarint(); remaining > 0 && !input.Failed; remaining-- {
-			d.linkEntries = append(d.linkEntries, linkEntrySize{d.After + input.ReadUvarint(), input.ReadCount(MaxEntryLinkCount)})
+			d.linkEntries = append(d.linkEntries, linkEntrySize{d.After + logpos.Sequence(input.ReadUvarint()), input.ReadCount(MaxEntryLinkCount)})
 		}
 	}
 	if input.Failed || len(input.Data) != 0 {
@@ -136,8 +137,8 @@ func (d *Delta) decodeUpToLinks(data []byte) (codec.Decoder, error) {
 		return codec.Decoder{}, fmt.Errorf("tombstone delta does not have a version from 1 to %d", deltaVersion)
 	}
 	input := codec.Decoder{Data: data[1:]}
-	d.After = input.ReadUvarint()
-	d.Through = d.After + input.ReadUvarint()
+	d.After = logpos.Sequence(input.ReadUvarint())
+	d.Through = d.After + logpos.Sequence(input.ReadUvarint())
 	tombstoneCount := input.ReadUvarint()
 	if tombstoneCount > uint64(len(input.Data)/(1+digestBytes)) {
 		return input, errMalformedDelta
@@ -145,13 +146,13 @@ func (d *Delta) decodeUpToLinks(data []byte) (codec.Decoder, error) {
 	d.Tombstones = slices.Grow(d.Tombstones[:0], int(tombstoneCount))[:tombstoneCount]
 	sequence := d.After
 	for index := range d.Tombstones {
-		sequence += input.ReadUvarint()
+		sequence += logpos.Sequence(input.ReadUvarint())
 		d.Tombstones[index].Sequence = sequence
 		copy(d.Tombstones[index].Digest[:], input.ReadBytes(uint64(digestBytes)))
 	}
 	d.RuleChanges = nil
 	for remaining := input.ReadUvarint(); remaining > 0; remaining-- {
-		change := RuleChange{Sequence: input.ReadUvarint()}
+		change := RuleChange{Sequence: logpos.Sequence(input.ReadUvarint())}
 		if json.Unmarshal(input.ReadSized(), &change.Rules) != nil {
 			return input, errMalformedDelta
 		}
@@ -159,7 +160,7 @@ func (d *Delta) decodeUpToLinks(data []byte) (codec.Decoder, error) {
 	}
 	d.Links, d.LinksExpiredThrough, d.linkEntries = d.Links[:0], 0, nil
 	if data[0] > 1 {
-		d.LinksExpiredThrough = input.ReadUvarint()
+		d.LinksExpiredThrough = logpos.Sequence(input.ReadUvarint())
 	}
 	return input, nil
 }
@@ -192,7 +193,7 @@ func (d Delta) validate() error {
 }
 
 // slice returns the part of d in (after, through], which must lie within d.
-func (d Delta) slice(after, through uint64) Delta {
+func (d Delta) slice(after, through logpos.Sequence) Delta {
 	part := Delta{After: after, Through: through, Tombstones: d.Tombstones[countThrough(d.Tombstones, after):countThrough(d.Tombstones, through)]}
 	part.Links, part.LinksExpiredThrough = d.Links[countLinksThrough(d.Links, after):countLinksThrough(d.Links, through)], d.LinksExpiredThrough
 	for _, change := range d.RuleChanges {
@@ -223,6 +224,6 @@ func (d Delta) summarizeLinks() Delta {
 }
 
 // countThrough returns the number of tombstones with at most sequence.
-func countThrough(tombstones []Tombstone, sequence uint64) int {
+func countThrough(tombstones []Tombstone, sequence logpos.Sequence) int {
 	return sort.Search(len(tombstones), func(index int) bool { return tombstones[index].Sequence > sequence })
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 // EncodedDelta is a Delta whose link tombstones are still in the encoding of the file or the
@@ -17,7 +18,7 @@ type EncodedDelta struct {
 
 // LinkPart is the encoding of a Delta with only Links. Their sequences shift so that its Through becomes this one.
 type LinkPart struct {
-	Through uint64
+	Through logpos.Sequence
 	Encoded []byte
 }
 
@@ -58,7 +59,7 @@ func (e *EncodedDelta) AppendBinary(dst []byte) ([]byte, error) {
 	header, err := e.Delta.AppendBinary(nil)
 	dst = codec.AppendSized(dst, header)
 	for _, part := range e.LinkParts {
-		dst = codec.AppendSized(binary.AppendUvarint(dst, part.Through), part.Encoded)
+		dst = codec.AppendSized(binary.AppendUvarint(dst, uint64(part.Through)), part.Encoded)
 	}
 	return dst, err
 }
@@ -68,7 +69,7 @@ func (e *EncodedDelta) UnmarshalBinary(data []byte) error {
 	input := codec.Decoder{Data: data}
 	header := input.ReadSized()
 	for e.LinkParts = nil; len(input.Data) > 0 && !input.Failed; {
-		e.LinkParts = append(e.LinkParts, LinkPart{input.ReadUvarint(), input.ReadSized()})
+		e.LinkParts = append(e.LinkParts, LinkPart{logpos.Sequence(input.ReadUvarint()), input.ReadSized()})
 	}
 	if input.Failed {
 		return errMalformedDelta

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -19,7 +20,7 @@ func TestEncodedDeltaShiftsTheSequencesOfEachPart(t *testing.T) {
 	var expected []Link
 	for _, shift := range []uint64{10, 18} {
 		for _, stored := range makeLinkDelta(0, 2, 3).Links {
-			stored.Sequence += shift
+			stored.Sequence += logpos.Sequence(shift)
 			expected = append(expected, stored)
 		}
 	}

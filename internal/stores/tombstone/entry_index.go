@@ -6,6 +6,7 @@ import (
 	"weak"
 
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
@@ -14,7 +15,7 @@ const entryIndexCacheSize = 1024
 
 // entryIndex finds the tombstones of a trace in one link entry. Sweeps and the reads beside them look up most of its traces.
 type entryIndex struct {
-	sequence uint64
+	sequence logpos.Sequence
 	// data holds the encoded tombstones.
 	data []byte
 	// slots is a hash table with linear probing, in which the tombstones of one trace are in ledger order.
@@ -29,7 +30,7 @@ type entrySlot struct {
 }
 
 // newEntryIndex keeps data, a result of appendLinks that other fields may follow.
-func newEntryIndex(sequence uint64, data []byte) (*entryIndex, error) {
+func newEntryIndex(sequence logpos.Sequence, data []byte) (*entryIndex, error) {
 	input := codec.Decoder{Data: data}
 	linkCount := input.ReadCount(MaxEntryLinkCount)
 	x := &entryIndex{sequence: sequence, data: data, slots: make([]entrySlot, linkCount+linkCount/2+1)}

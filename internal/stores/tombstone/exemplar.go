@@ -1,12 +1,15 @@
 package tombstone
 
-import "github.com/torvik/tombline/internal/records/record"
+import (
+	"github.com/torvik/tombline/internal/base/logpos"
+	"github.com/torvik/tombline/internal/records/record"
+)
 
 // RemoveErasedExemplars removes from row the exemplars that a tombstone of v matches.
 // It returns the earliest erasure that matches the remainder, or 0 if the record stays.
 // row.Subjects must be set. After a removal, row.Rest is shorter, and it and
 // row.Subjects are new slices.
-func (v *View) RemoveErasedExemplars(row *record.Row) (sequence uint64, err error) {
+func (v *View) RemoveErasedExemplars(row *record.Row) (sequence logpos.Sequence, err error) {
 	if sequence, err = v.FindErasure(row.Subjects); sequence == 0 || row.Signal != record.Metrics {
 		return sequence, err
 	}

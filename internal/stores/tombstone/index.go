@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/record"
 )
@@ -29,7 +30,7 @@ var errClosed = errors.New("tombstone set is closed")
 // cachedLookup is the result of an exact lookup. A sequence of 0 holds through checkedThrough.
 type cachedLookup struct {
 	digest                   record.SubjectDigest
-	sequence, checkedThrough uint64
+	sequence, checkedThrough logpos.Sequence
 }
 
 // index maps a digest to its earliest sequence. It is derived from the journal
@@ -47,12 +48,12 @@ type index struct {
 	// runs covers (0, flushedThrough] in order. The slice is replaced, never modified.
 	runs []*run
 	// memoryTable holds the tombstones after the last run.
-	memoryTable map[record.SubjectDigest]uint64
+	memoryTable map[record.SubjectDigest]logpos.Sequence
 	isClosed    bool
 }
 
 // lookup returns the earliest sequence of digest if it is at most through, else 0.
-func (x *index) lookup(digest record.SubjectDigest, through uint64) (uint64, error) {
+func (x *index) lookup(digest record.SubjectDigest, through logpos.Sequence) (logpos.Sequence, error) {
 	slot := &x.cache[binary.LittleEndian.Uint16(digest[14:])%lookupCacheSize]
 	result := slot.Load()
 	if result == nil || result.digest != digest || (result.sequence == 0 && result.checkedThrough < through) {
@@ -69,7 +70,7 @@ func (x *index) lookup(digest record.SubjectDigest, through uint64) (uint64, err
 	return result.sequence, nil
 }
 
-func (x *index) lookupUncached(digest record.SubjectDigest) (uint64, error) {
+func (x *index) lookupUncached(digest record.SubjectDigest) (logpos.Sequence, error) {
 	x.mutex.Lock()
 	if x.isClosed {
 		x.mutex.Unlock()
@@ -101,7 +102,7 @@ func (x *index) listRuns() []*run {
 	return x.runs
 }
 
-func (x *index) getFlushedThrough() uint64 {
+func (x *index) getFlushedThrough() logpos.Sequence {
 	if runs := x.listRuns(); len(runs) > 0 {
 		return runs[len(runs)-1].through
 	}
@@ -125,7 +126,7 @@ func (x *index) add(tombstones []Tombstone) {
 }
 
 // flushIfFull writes a full memory table, which ends at sequence through, as a run.
-func (x *index) flushIfFull(through uint64) error {
+func (x *index) flushIfFull(through logpos.Sequence) error {
 	if len(x.memoryTable) < x.flushCount {
 		return nil
 	}
@@ -147,13 +148,13 @@ func (x *index) flushIfFull(through uint64) error {
 	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.runs, x.memoryTable = append(slices.Clip(x.runs), output), map[record.SubjectDigest]uint64{}
+	x.runs, x.memoryTable = append(slices.Clip(x.runs), output), map[record.SubjectDigest]logpos.Sequence{}
 	return nil
 }
 
 // load opens the longest chain of intact runs that ends at or before sequence
 // through, and removes every other file but the journal and the link files.
-func (x *index) load(through uint64) error {
+func (x *index) load(through logpos.Sequence) error {
 	fs := x.env.FS
 	names, err := fs.List(x.directory)
 	if err != nil {
@@ -162,7 +163,7 @@ func (x *index) load(through uint64) error {
 	// Among the runs with one start, the longest comes first.
 	var candidates []*run
 	for _, name := range names {
-		var after, last uint64
+		var after, last logpos.Sequence
 		if _, err := fmt.Sscanf(name, runNameFormat, &after, &last); err == nil && name == fmt.Sprintf(runNameFormat, after, last) {
 			candidates = append(candidates, newRun(fs, x.directory, after, last))
 		} else if name != journalName && !strings.HasSuffix(name, linkFileSuffix) && !strings.HasSuffix(name, linkRunSuffix) {

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/subject"
 )
 
@@ -36,7 +37,7 @@ func isDamage(err error) bool {
 type checkpoint struct {
 	offset int64
 	// sequence and tombstoneCount describe the frames before offset.
-	sequence       uint64
+	sequence       logpos.Sequence
 	tombstoneCount int
 }
 
@@ -94,7 +95,7 @@ func scanJournal(file io.ReaderAt, start checkpoint, endOffset int64, visit func
 }
 
 // scanValidPrefix calls visit for each frame of file before the first invalid one. The first frame starts after sequence.
-func scanValidPrefix(file vfs.File, sequence uint64, visit func(delta Delta, frameBytes int) bool) error {
+func scanValidPrefix(file vfs.File, sequence logpos.Sequence, visit func(delta Delta, frameBytes int) bool) error {
 	info, err := file.Stat()
 	if err != nil {
 		return err

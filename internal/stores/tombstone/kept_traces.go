@@ -1,11 +1,15 @@
 package tombstone
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/torvik/tombline/internal/base/logpos"
+)
 
 // KeptTrace states that an erasure leaves records in a trace that names its subject, because that trace names too many people.
 type KeptTrace struct {
-	Erasure   uint64 `json:"erasure"`
-	TraceHash uint64 `json:"trace_hash"`
+	Erasure   logpos.Sequence `json:"erasure"`
+	TraceHash uint64          `json:"trace_hash"`
 }
 
 // ListKeptTraces returns, once each, the traces that are shared or have a link.Protection for an

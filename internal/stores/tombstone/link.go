@@ -9,6 +9,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 )
@@ -19,7 +20,7 @@ const MaxEntryLinkCount = 1024
 // Link is a link tombstone: it erases the records of one trace that are linked to an erased subject.
 type Link struct {
 	// Sequence is that of the link entry, and Erasure that of the erasure which dropped records count for.
-	Sequence, Erasure uint64
+	Sequence, Erasure logpos.Sequence
 	// Owner is the erased subject or the pending marker, as the link rows hold it.
 	Owner record.Owner
 	// SettledThrough is the last arrival of a link row from which the tombstone removes
@@ -78,7 +79,7 @@ func (l *Link) MayMatchRounds(after, through layout.Round) bool {
 func (l *Link) settles(owner record.Owner, arrival time.Duration) bool {
 	if link.GetKind(owner) == link.Pending {
 		// The tombstone of another erasure does not remove the affixed IDs of the subject of the marker.
-		coversErasure := l.IsShared || link.GetMarkerNumber(owner) == l.Erasure
+		coversErasure := l.IsShared || link.GetMarkerNumber(owner) == uint64(l.Erasure)
 		return coversErasure && owner.Key == l.Owner.Key && arrival <= l.SettledThrough
 	}
 	return owner == l.Owner
@@ -123,7 +124,7 @@ func appendLinks(dst []byte, links []Link) []byte {
 			dst = append(dst, flags|linkHasExtension, extension)
 		}
 		if hasHeader {
-			for _, number := range [headerNumberCount]uint64{current.Sequence, current.Erasure, uint64(current.SettledThrough), uint64(current.CommittedRound), uint64(current.Owner.Key)} {
+			for _, number := range [headerNumberCount]uint64{uint64(current.Sequence), uint64(current.Erasure), uint64(current.SettledThrough), uint64(current.CommittedRound), uint64(current.Owner.Key)} {
 				dst = binary.AppendUvarint(dst, number)
 			}
 			dst, previous = append(dst, current.Owner.Digest[:]...), current
@@ -155,7 +156,7 @@ func (l *Link) decode(input *codec.Decoder) {
 		extension = input.ReadUint8()
 	}
 	if flags&linkHasHeader != 0 {
-		l.Sequence, l.Erasure = input.ReadUvarint(), input.ReadUvarint()
+		l.Sequence, l.Erasure = logpos.Sequence(input.ReadUvarint()), logpos.Sequence(input.ReadUvarint())
 		l.SettledThrough, l.CommittedRound = time.Duration(input.ReadUvarint()), layout.Round(input.ReadUvarint())
 		l.Owner.Key = record.KeyID(input.ReadCount(math.MaxUint32))
 		copy(l.Owner.Digest[:], input.ReadBytes(uint64(digestBytes)))
@@ -171,6 +172,6 @@ func (l *Link) decode(input *codec.Decoder) {
 }
 
 // countLinksThrough returns the number of links with at most sequence.
-func countLinksThrough(links []Link, sequence uint64) int {
+func countLinksThrough(links []Link, sequence logpos.Sequence) int {
 	return sort.Search(len(links), func(index int) bool { return links[index].Sequence > sequence })
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -16,13 +17,13 @@ import (
 // and measures the heap, Open, misses and hits.
 func BenchmarkLinkTombstones(b *testing.B) {
 	const entryLinkCount, deltaEntryCount = 1000, 100
-	for _, entryCount := range []uint64{11_000, 45_000} {
+	for _, entryCount := range []logpos.Sequence{11_000, 45_000} {
 		b.Run(fmt.Sprint(entryCount*entryLinkCount), func(b *testing.B) {
 			env, directory, initialHeap := platform.NewSystemEnv(), b.TempDir(), measureHeapMegabytes()
 			set, err := Open(env, directory, [32]byte{})
 			require.NoError(b, err)
 			var maxApplyTime time.Duration
-			for after := uint64(0); after < entryCount; after += deltaEntryCount {
+			for after := logpos.Sequence(0); after < entryCount; after += deltaEntryCount {
 				delta := makeLinkDelta(after, after+deltaEntryCount, entryLinkCount)
 				start := time.Now()
 				require.NoError(b, set.Apply(delta))
@@ -36,7 +37,7 @@ func BenchmarkLinkTombstones(b *testing.B) {
 			openTime, heapMegabytes := time.Since(start), measureHeapMegabytes()-initialHeap
 
 			b.Run("Miss", func(b *testing.B) {
-				rows, sequences := make([]record.Row, 500), []uint64(nil)
+				rows, sequences := make([]record.Row, 500), []logpos.Sequence(nil)
 				for b.Loop() {
 					for index := range rows {
 						rows[index].Signal = record.Traces
@@ -50,7 +51,7 @@ func BenchmarkLinkTombstones(b *testing.B) {
 			})
 			b.Run("Hit", func(b *testing.B) {
 				for b.Loop() {
-					if found, err := set.View().FindLinks(makeTrace(entryLinkCount + rand.Uint64N(entryCount*(entryLinkCount-1)))); len(found) == 0 {
+					if found, err := set.View().FindLinks(makeTrace(entryLinkCount + rand.Uint64N(uint64(entryCount*(entryLinkCount-1))))); len(found) == 0 {
 						b.Fatalf("FindLinks() finds nothing: %v", err)
 					}
 				}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 const (
@@ -53,7 +54,7 @@ func (f *linkFile) release() {
 
 // linkEntry locates the link tombstones of one sequence.
 type linkEntry struct {
-	sequence   uint64
+	sequence   logpos.Sequence
 	file       *linkFile
 	offset     int64
 	frameBytes int32

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -22,7 +23,7 @@ func TestRowOfASharedTraceMeetsOnlyTheTombstonesThatItNeeds(t *testing.T) {
 		return record.Owner{Key: record.KeyID(number % 2), Digest: makeDigest(number)}
 	}
 	var ledger []Link
-	for sequence := uint64(1); sequence <= entryCount; sequence++ {
+	for sequence := logpos.Sequence(1); sequence <= entryCount; sequence++ {
 		delta := Delta{After: sequence - 1, Through: sequence, LinksExpiredThrough: sequence / 4}
 		for range entryLinkCount {
 			delta.Links = append(delta.Links, Link{
@@ -32,7 +33,7 @@ func TestRowOfASharedTraceMeetsOnlyTheTombstonesThatItNeeds(t *testing.T) {
 		ledger = append(ledger, delta.Links...)
 		require.NoError(t, set.Apply(delta))
 		for range 50 {
-			view := set.View().Truncate(1 + random.Uint64N(sequence))
+			view := set.View().Truncate(logpos.Sequence(1 + random.Uint64N(uint64(sequence))))
 			visible := slices.DeleteFunc(slices.Clone(ledger), func(l Link) bool {
 				return l.Sequence > view.Stamp().Sequence || l.Sequence <= view.ExpiredLinkSequence()
 			})
@@ -68,7 +69,7 @@ func TestLookupDecodesOnlyTheTombstonesOfItsTrace(t *testing.T) {
 func TestLaterReleasesDoNotHideTheFirstOne(t *testing.T) {
 	set, delta := openTestSet(t, newTestEnv(vfs.NewMem())), Delta{Through: 2 * maxUnindexedLinkCount}
 	defer set.Close()
-	for sequence := uint64(1); sequence <= delta.Through; sequence++ {
+	for sequence := logpos.Sequence(1); sequence <= delta.Through; sequence++ {
 		release := Link{Sequence: sequence, Erasure: 1, Trace: makeTrace(1), Protection: 1}
 		release.ConvertToRelease()
 		delta.Links = append(delta.Links, release)

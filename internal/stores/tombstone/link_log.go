@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 )
 
@@ -16,19 +17,19 @@ import (
 type linkState struct {
 	// entries holds the link entries after expiredThrough.
 	entries        []linkEntry
-	expiredThrough uint64
+	expiredThrough logpos.Sequence
 	// runs and then tables index entries, in order. There are several tables only while no run can be written.
 	runs   []*linkRun
 	tables []*linkTable
 }
 
 // countThrough returns the number of entries with at most sequence.
-func (s *linkState) countThrough(sequence uint64) int {
+func (s *linkState) countThrough(sequence logpos.Sequence) int {
 	return sort.Search(len(s.entries), func(index int) bool { return s.entries[index].sequence > sequence })
 }
 
 // sliceEntries returns the entries in (after, through].
-func (s *linkState) sliceEntries(after, through uint64) []linkEntry {
+func (s *linkState) sliceEntries(after, through logpos.Sequence) []linkEntry {
 	return s.entries[s.countThrough(min(after, through)):s.countThrough(through)]
 }
 
@@ -64,7 +65,7 @@ type linkLog struct {
 
 // load opens the intact link entries in (expiredThrough, through] that precede the first
 // gap, and removes the files without any.
-func (l *linkLog) load(expiredThrough, through uint64) error {
+func (l *linkLog) load(expiredThrough, through logpos.Sequence) error {
 	state := &linkState{expiredThrough: expiredThrough}
 	l.state.Store(state)
 	names, err := l.env.FS.List(l.directory)
@@ -82,9 +83,9 @@ func (l *linkLog) load(expiredThrough, through uint64) error {
 	return l.loadRuns(state, names)
 }
 
-func (l *linkLog) loadFile(state *linkState, name string, through uint64) error {
+func (l *linkLog) loadFile(state *linkState, name string, through logpos.Sequence) error {
 	path := l.env.FS.PathJoin(l.directory, name)
-	var after uint64
+	var after logpos.Sequence
 	if _, err := fmt.Sscanf(name, linkFileNameFormat, &after); err != nil || max(after, state.expiredThrough) != state.getLastEntry().sequence {
 		return l.env.FS.Remove(path)
 	}
@@ -117,7 +118,7 @@ func (l *linkLog) loadFile(state *linkState, name string, through uint64) error 
 }
 
 // appendLinks durably adds the entries of links that l lacks. None of them is at or below expiredThrough.
-func (l *linkLog) appendLinks(links []Link, expiredThrough uint64) error {
+func (l *linkLog) appendLinks(links []Link, expiredThrough logpos.Sequence) error {
 	state := *l.state.Load()
 	last := state.getLastEntry()
 	after := max(last.sequence, expiredThrough)
@@ -182,7 +183,7 @@ func (l *linkLog) writeFrames(file *linkFile, frames []byte, offset int64) error
 }
 
 // expire drops the entries through sequence, and deletes the files that hold no other.
-func (l *linkLog) expire(sequence uint64) {
+func (l *linkLog) expire(sequence logpos.Sequence) {
 	state := *l.state.Load()
 	if sequence <= state.expiredThrough {
 		return

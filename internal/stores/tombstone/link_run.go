@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 const (
@@ -75,7 +77,7 @@ func (f *linkFilter) prefetch(keys []linkSlot) {
 // linkRun is an immutable file with the sorted slots of the link entries in (after, through].
 type linkRun struct {
 	*linkFile
-	after, through uint64
+	after, through logpos.Sequence
 	slotCount      int
 	// firstKeys holds the first key of each block.
 	firstKeys []linkSlot
@@ -90,12 +92,12 @@ func (r *linkRun) indexSlot(slot linkSlot, target *linkFilter) {
 	target.add(slot.getKey())
 }
 
-func getLinkRunPath(fs vfs.FS, directory string, after, through uint64) string {
+func getLinkRunPath(fs vfs.FS, directory string, after, through logpos.Sequence) string {
 	return fs.PathJoin(directory, fmt.Sprintf(linkRunNameFormat, after, through))
 }
 
 // writeLinkRun durably creates a run from the slots that addSlots passes in order, and adds them to target.
-func writeLinkRun(fs vfs.FS, directory string, after, through uint64, target *linkFilter, addSlots func(add func(linkSlot)) error) (*linkRun, error) {
+func writeLinkRun(fs vfs.FS, directory string, after, through logpos.Sequence, target *linkFilter, addSlots func(add func(linkSlot)) error) (*linkRun, error) {
 	r, path := &linkRun{after: after, through: through}, getLinkRunPath(fs, directory, after, through)
 	file, err := writeBlockFile(fs, path, slotBytes, func(writer *blockWriter) error {
 		return addSlots(func(slot linkSlot) {
@@ -112,7 +114,7 @@ func writeLinkRun(fs vfs.FS, directory string, after, through uint64, target *li
 }
 
 // openLinkRun verifies the file of a run, and builds its filter.
-func openLinkRun(fs vfs.FS, directory string, after, through uint64, bitsPerSlot float64) (*linkRun, error) {
+func openLinkRun(fs vfs.FS, directory string, after, through logpos.Sequence, bitsPerSlot float64) (*linkRun, error) {
 	path := getLinkRunPath(fs, directory, after, through)
 	file, err := fs.Open(path)
 	if err != nil {
@@ -139,7 +141,7 @@ func (r *linkRun) scanSlots(ctx context.Context, visit func(linkSlot)) error {
 
 // mergeLinkRuns visits in order the slots of runs above the sequence expiredThrough, as those of a
 // run with the after of the first. It requires a reference to each.
-func mergeLinkRuns(ctx context.Context, runs []*linkRun, expiredThrough uint64, visit func(linkSlot)) error {
+func mergeLinkRuns(ctx context.Context, runs []*linkRun, expiredThrough logpos.Sequence, visit func(linkSlot)) error {
 	// An input starts with the slot 0, which is never visited.
 	slots, readers, shifts := make([]linkSlot, len(runs)), make([]*blockReader, len(runs)), make([]linkSlot, len(runs))
 	for index, r := range runs {
@@ -153,7 +155,7 @@ func mergeLinkRuns(ctx context.Context, runs []*linkRun, expiredThrough uint64, 
 				lowest, lowestSlot = index, slot
 			}
 		}
-		if lowestSlot.getOffset() > expiredOffset {
+		if lowestSlot.getOffset() > uint64(expiredOffset) {
 			visit(lowestSlot)
 		}
 		if entry := readers[lowest].readEntry(); entry != nil {
@@ -172,7 +174,7 @@ func mergeLinkRuns(ctx context.Context, runs []*linkRun, expiredThrough uint64, 
 
 // appendSequences appends that of each entry that may hold a trace with key. It usually
 // reads no block for a miss, and one for a hit. The error is errClosed if the file is closed.
-func (r *linkRun) appendSequences(dst []uint64, key linkSlot) ([]uint64, error) {
+func (r *linkRun) appendSequences(dst []logpos.Sequence, key linkSlot) ([]logpos.Sequence, error) {
 	if !r.filter.Load().mayContain(key) {
 		return dst, nil
 	}
@@ -189,7 +191,7 @@ func (r *linkRun) appendSequences(dst []uint64, key linkSlot) ([]uint64, error) 
 		}
 		for index := range buffer.entryCount() {
 			if slot := linkSlot(binary.LittleEndian.Uint64(buffer[blockHeaderBytes+index*slotBytes:])); slot.getKey() == key {
-				dst = append(dst, r.after+slot.getOffset())
+				dst = append(dst, r.after+logpos.Sequence(slot.getOffset()))
 			}
 		}
 	}

@@ -1,6 +1,9 @@
 package tombstone
 
-import "github.com/torvik/tombline/internal/base/layout"
+import (
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
+)
 
 // linkScope describes the records that a view checks. A link tombstone leaves the records of its trace in other
 // rounds, which are beyond the link horizon. Every copy and every reader must leave the same ones. The zero value is all.
@@ -8,9 +11,9 @@ type linkScope struct {
 	// The records are in the rounds (afterRound, throughRound], unless throughRound is 0.
 	afterRound, throughRound layout.Round
 	// checkedSequence is the sequence through which the records have met their link tombstones.
-	checkedSequence uint64
+	checkedSequence logpos.Sequence
 	// If isStored is set, the records were stored before the entries above storedSequence.
-	storedSequence uint64
+	storedSequence logpos.Sequence
 	isStored       bool
 }
 
@@ -33,14 +36,14 @@ func (v *View) GetRounds() (after, through layout.Round) {
 
 // LimitToStoredRecords returns v for the records of a copy whose stamp has sequence. Each later entry links them
 // under the rules of its own sequence: another copy may have applied it before a rule change that protects them.
-func (v *View) LimitToStoredRecords(sequence uint64) *View {
+func (v *View) LimitToStoredRecords(sequence logpos.Sequence) *View {
 	limited := *v
 	limited.scope.storedSequence, limited.scope.isStored = sequence, true
 	return &limited
 }
 
 // SkipCheckedLinks returns v for records that a store has masked through sequence, which knew their rounds.
-func (v *View) SkipCheckedLinks(sequence uint64) *View {
+func (v *View) SkipCheckedLinks(sequence logpos.Sequence) *View {
 	limited := *v
 	limited.scope.checkedSequence = sequence
 	return &limited

@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"slices"
 	"sync/atomic"
+
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 const (
@@ -35,14 +37,14 @@ func (s linkSlot) scaleTo(count int) int {
 // linkTable holds the slots of the link entries in (after, through], which no link run has yet.
 // It is a hash table with linear probing for one writer and any number of readers.
 type linkTable struct {
-	after uint64
+	after logpos.Sequence
 	slots []atomic.Uint64
 	// through and usedCount are accessed by the writer only.
-	through   uint64
+	through   logpos.Sequence
 	usedCount int
 }
 
-func newLinkTable(after uint64, linkCount int) *linkTable {
+func newLinkTable(after logpos.Sequence, linkCount int) *linkTable {
 	slotCount := minTableSlotCount
 	for linkCount*100 > slotCount*maxLoadPercent {
 		slotCount *= 2
@@ -55,11 +57,11 @@ func (t *linkTable) hasCapacity(linkCount int) bool {
 }
 
 // copyWithCapacity returns a table for linkCount tombstones with the slots of t above the sequence expiredThrough.
-func (t *linkTable) copyWithCapacity(linkCount int, expiredThrough uint64) *linkTable {
+func (t *linkTable) copyWithCapacity(linkCount int, expiredThrough logpos.Sequence) *linkTable {
 	copied := newLinkTable(t.after, linkCount)
 	copied.through = t.through
 	for index := range t.slots {
-		if slot := linkSlot(t.slots[index].Load()); slot != 0 && t.after+slot.getOffset() > expiredThrough {
+		if slot := linkSlot(t.slots[index].Load()); slot != 0 && t.after+logpos.Sequence(slot.getOffset()) > expiredThrough {
 			copied.addSlot(slot)
 		}
 	}
@@ -76,7 +78,7 @@ func (t *linkTable) prefetch(keys []linkSlot) {
 }
 
 // addEntry requires hasCapacity, and that sequence is at most maxSlotOffset above t.after.
-func (t *linkTable) addEntry(sequence uint64, keys []linkSlot) {
+func (t *linkTable) addEntry(sequence logpos.Sequence, keys []linkSlot) {
 	t.prefetch(keys)
 	for _, key := range keys {
 		t.addSlot(key | linkSlot(sequence-t.after))
@@ -108,14 +110,14 @@ func (t *linkTable) mayContain(key linkSlot) bool {
 }
 
 // appendSequences appends that of each entry that may hold a trace with key.
-func (t *linkTable) appendSequences(dst []uint64, key linkSlot) []uint64 {
+func (t *linkTable) appendSequences(dst []logpos.Sequence, key linkSlot) []logpos.Sequence {
 	for index := key.scaleTo(len(t.slots)); ; index = t.findNextSlot(index) {
 		slot := linkSlot(t.slots[index].Load())
 		if slot == 0 {
 			return dst
 		}
 		if slot.getKey() == key {
-			dst = append(dst, t.after+slot.getOffset())
+			dst = append(dst, t.after+logpos.Sequence(slot.getOffset()))
 		}
 	}
 }

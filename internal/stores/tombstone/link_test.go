@@ -16,6 +16,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -26,13 +27,13 @@ func makeTrace(number uint64) record.TraceDigest { return record.TraceDigest(mak
 
 // makeLinkDelta returns a link entry for each sequence in (after, through], a minute
 // apart, with linkCount consecutive traces. Its first trace is the last of its predecessor.
-func makeLinkDelta(after, through, linkCount uint64) Delta {
+func makeLinkDelta(after, through logpos.Sequence, linkCount uint64) Delta {
 	delta := Delta{After: after, Through: through}
 	for sequence := after + 1; sequence <= through; sequence++ {
 		for index := range linkCount {
 			added := Link{
-				Sequence: sequence, Erasure: 1, Owner: record.Owner{Digest: makeDigest(sequence), Key: record.KeyID(index / 600)},
-				SettledThrough: time.Duration(sequence) * time.Minute, CommittedRound: 90, Trace: makeTrace(sequence*(linkCount-1) + index), IsShared: index%7 == 0,
+				Sequence: sequence, Erasure: 1, Owner: record.Owner{Digest: makeDigest(uint64(sequence)), Key: record.KeyID(index / 600)},
+				SettledThrough: time.Duration(sequence) * time.Minute, CommittedRound: 90, Trace: makeTrace(uint64(sequence*logpos.Sequence(linkCount-1) + logpos.Sequence(index))), IsShared: index%7 == 0,
 				Protection: link.Protection(index % 32), IsVetoed: index%7 == 3,
 			}
 			if index%50 == 1 {
@@ -85,7 +86,7 @@ func testCrashAtEveryLinkWrite(t *testing.T, overlapsMerges bool) {
 	ledger, random, fs := makeLinkDelta(0, 120, 4), rand.New(rand.NewPCG(1, 0)), vfs.NewCrashableMem()
 	// crashLock serializes the writes of Apply and of a merge.
 	crashLock := platform.NewSemaphore(1)
-	var durableSequence uint64
+	var durableSequence logpos.Sequence
 	var waitingWriteCount, overlapCount int
 	set := openTestSet(t, newTestEnv(errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind.ReadOrWrite() != errorfs.OpIsWrite {
@@ -115,7 +116,7 @@ func testCrashAtEveryLinkWrite(t *testing.T, overlapsMerges bool) {
 	}))))
 	for durableSequence < ledger.Through {
 		crashLock.AcquireUninterruptibly()
-		older, delta := set.View(), ledger.slice(durableSequence, min(durableSequence+1+random.Uint64N(9), ledger.Through))
+		older, delta := set.View(), ledger.slice(durableSequence, min(durableSequence+1+logpos.Sequence(random.Uint64N(9)), ledger.Through))
 		crashLock.Release()
 		delta.LinksExpiredThrough = delta.After - min(delta.After, 50)
 		require.NoError(t, set.Apply(delta))
@@ -142,7 +143,7 @@ func TestExpiredLinkTombstonesLeaveDiskMemoryAndDeltas(t *testing.T) {
 			synctest.Wait()
 			return measureLinkIndex(set)
 		}
-		for after := uint64(0); after < 390; after += 10 {
+		for after := logpos.Sequence(0); after < 390; after += 10 {
 			require.NoError(t, set.Apply(ledger.slice(after, after+10)))
 			synctest.Wait()
 		}
@@ -215,8 +216,8 @@ func TestConcurrentLookupsMissNoLinkTombstone(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			for view := set.View(); view.Stamp().Sequence < lastSequence; view = set.View() {
 				head := view.Stamp().Sequence
-				for _, sequence := range []uint64{max(head, 1), head + 1, 1 + random.Uint64N(lastSequence)} {
-					found, err := view.FindLinks(makeTrace(sequence*(linkCount-1) + 1))
+				for _, sequence := range []logpos.Sequence{max(head, 1), head + 1, logpos.Sequence(1 + random.Uint64N(lastSequence))} {
+					found, err := view.FindLinks(makeTrace(uint64(sequence*(linkCount-1) + 1)))
 					if err != nil || (len(found) == 1) != (sequence <= head) && sequence > view.ExpiredLinkSequence() {
 						t.Errorf("view %d: FindLinks of sequence %d = %v, %v", head, sequence, found, err)
 						return
@@ -225,7 +226,7 @@ func TestConcurrentLookupsMissNoLinkTombstone(t *testing.T) {
 			}
 		})
 	}
-	for after := uint64(0); after < lastSequence; after += 3 {
+	for after := logpos.Sequence(0); after < lastSequence; after += 3 {
 		delta := makeLinkDelta(after, after+3, linkCount)
 		delta.LinksExpiredThrough = after / 2
 		require.NoError(t, set.Apply(delta))

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 )
@@ -12,7 +13,7 @@ import (
 // cachedLinks holds the tombstones of trace in the entries through the sequence through.
 type cachedLinks struct {
 	trace   record.TraceDigest
-	through uint64
+	through logpos.Sequence
 	links   []Link
 	// index is nil up to maxUnindexedLinkCount links.
 	index *linkIndex
@@ -23,11 +24,11 @@ func (v *View) Digester() link.Digester { return v.set.digester }
 
 // ExpiredLinkSequence returns the sequence through which link tombstones have expired.
 // Expiry applies to all views of a set at once, so the result may exceed the stamp of v.
-func (v *View) ExpiredLinkSequence() uint64 { return v.set.links.state.Load().expiredThrough }
+func (v *View) ExpiredLinkSequence() logpos.Sequence { return v.set.links.state.Load().expiredThrough }
 
 // LastLinkSequence returns a sequence after which v has no link entry, expired or not:
 // that of the newest one, unless it has expired. It is 0 if there never was any.
-func (v *View) LastLinkSequence() uint64 {
+func (v *View) LastLinkSequence() logpos.Sequence {
 	state := v.set.links.state.Load()
 	if count := state.countThrough(v.stamp.Sequence); count > 0 {
 		return state.entries[count-1].sequence
@@ -36,12 +37,12 @@ func (v *View) LastLinkSequence() uint64 {
 }
 
 // CountLinksAfter returns the number of unexpired link tombstones in (sequence, Stamp().Sequence].
-func (v *View) CountLinksAfter(sequence uint64) int {
+func (v *View) CountLinksAfter(sequence logpos.Sequence) int {
 	return countLinks(v.set.links.state.Load().sliceEntries(sequence, v.stamp.Sequence))
 }
 
 // LimitLinks returns v truncated to at most maxCount link tombstones after sequence, or to one link entry.
-func (v *View) LimitLinks(sequence uint64, maxCount int) *View {
+func (v *View) LimitLinks(sequence logpos.Sequence, maxCount int) *View {
 	entries := v.set.links.state.Load().sliceEntries(sequence, v.stamp.Sequence)
 	if count := max(1, sort.Search(len(entries), func(index int) bool { return countLinks(entries[:index+1]) > maxCount })); count < len(entries) {
 		return v.Truncate(entries[count].sequence - 1)
@@ -51,7 +52,7 @@ func (v *View) LimitLinks(sequence uint64, maxCount int) *View {
 
 // ForEachLinkAfter calls visit for each unexpired link tombstone in (sequence,
 // Stamp().Sequence], in ledger order. Its argument is valid during the call only.
-func (v *View) ForEachLinkAfter(sequence uint64, visit func(*Link)) error {
+func (v *View) ForEachLinkAfter(sequence logpos.Sequence, visit func(*Link)) error {
 	reader := entryReaderPool.Get().(*entryReader)
 	defer entryReaderPool.Put(reader)
 	entries := v.set.links.state.Load().sliceEntries(sequence, v.stamp.Sequence)

@@ -3,6 +3,7 @@ package tombstone
 import (
 	"testing"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/records/wire"
@@ -22,7 +23,7 @@ func TestExemptionOfLostControllersKeepsRowsUntilItsAdoption(t *testing.T) {
 		delta.Tombstones = append(delta.Tombstones, Tombstone{3, digest})
 	}
 	require.NoError(t, set.Apply(delta))
-	for key, expected := range map[string]uint64{"trip.id": 0, "customer.reference": 3} {
+	for key, expected := range map[string]logpos.Sequence{"trip.id": 0, "customer.reference": 3} {
 		attribute := wire.AppendBytes(wire.AppendBytes(nil, 1, key), 2, wire.AppendBytes(nil, int(record.StringValue), identifier))
 		row := &record.Row{Signal: record.Logs, Attributes: wire.AppendBytes(nil, 1, attribute)}
 		set.View().Matcher().SetSubjects(row)

@@ -3,6 +3,7 @@ package tombstone
 import (
 	"sort"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 )
@@ -12,7 +13,7 @@ const MinSequenceGap = 1 << 30
 
 // preventsLinkUnderLostRules is preventsLink as of the last recovery of the controllers after sequence, if rules from
 // before it are missing. A recovery repeats the rules of its survivor, and adopts the later ones only afterwards.
-func (c *linkCheck) preventsLinkUnderLostRules(key record.KeyID, protection link.Protection, sequence uint64) (bool, error) {
+func (c *linkCheck) preventsLinkUnderLostRules(key record.KeyID, protection link.Protection, sequence logpos.Sequence) (bool, error) {
 	changes := c.view.rules.changes
 	index := len(changes) - 1
 	for index > 0 && changes[index].Sequence-changes[index-1].Sequence < MinSequenceGap && changes[index].Sequence > sequence {
@@ -36,6 +37,6 @@ func (c *linkCheck) preventsLinkUnderLostRules(key record.KeyID, protection link
 }
 
 // countChangesThrough includes the initial rules.
-func countChangesThrough(changes []RuleChange, sequence uint64) int {
+func countChangesThrough(changes []RuleChange, sequence logpos.Sequence) int {
 	return max(sort.Search(len(changes), func(index int) bool { return changes[index].Sequence > sequence }), 1)
 }

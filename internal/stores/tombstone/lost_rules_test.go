@@ -3,6 +3,7 @@ package tombstone
 import (
 	"testing"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -21,7 +22,7 @@ func TestRulesOfLostControllersKeepRowsUntilTheirAdoption(t *testing.T) {
 		After: 1, Through: recovery, RuleChanges: []RuleChange{{2, lost}, {recovery, subject.DefaultRules()}}, Tombstones: []Tombstone{{3, digest}}, Links: []Link{found},
 	}))
 	view := set.View().LimitToStoredRecords(recovery)
-	for body, expected := range map[string]uint64{"holder=77700001 session.id=s-1": 0, "driver.id=660167": 0, "session.id=s-1": 3, "nobody": 3} {
+	for body, expected := range map[string]logpos.Sequence{"holder=77700001 session.id=s-1": 0, "driver.id=660167": 0, "session.id=s-1": 3, "nobody": 3} {
 		if actual, err := view.CheckRow(makeMatchedLog(view, body)); actual != expected || err != nil {
 			t.Errorf("CheckRow(%q) = %d, %v, expected %d", body, actual, err, expected)
 		}

@@ -3,6 +3,7 @@ package tombstone
 import (
 	"cmp"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
@@ -20,7 +21,7 @@ type linkCheck struct {
 
 // isLinked reports whether the row goes with a subject of key, whose trace has protection. erasure has erased
 // that subject, and sequence is that erasure for a stored owner, or else that of the link tombstone.
-func (c *linkCheck) isLinked(key record.KeyID, protection link.Protection, erasure, sequence uint64) (bool, error) {
+func (c *linkCheck) isLinked(key record.KeyID, protection link.Protection, erasure, sequence logpos.Sequence) (bool, error) {
 	if isPrevented, err := c.preventsLink(key, protection, sequence); !isPrevented || err != nil {
 		return err == nil, err
 	}
@@ -34,7 +35,7 @@ func (c *linkCheck) isLinked(key record.KeyID, protection link.Protection, erasu
 // preventsLink reports whether the row stays despite the tombstone or link tombstone with sequence for a subject of key.
 // Some copies may have applied that before a rule change, so a stored row stays only if it did then. For a later
 // arrival, a value of key or of another party counts under the current rules.
-func (c *linkCheck) preventsLink(key record.KeyID, protection link.Protection, sequence uint64) (bool, error) {
+func (c *linkCheck) preventsLink(key record.KeyID, protection link.Protection, sequence logpos.Sequence) (bool, error) {
 	current, changes := c.view.Matcher(), c.view.rules.changes
 	c.earlier = nil
 	if !c.isScanned && len(c.row.Subjects) > 0 {
@@ -64,7 +65,7 @@ func (c *linkCheck) preventsLink(key record.KeyID, protection link.Protection, s
 }
 
 // hasOnlyAffixedIDs reports whether the row has an ID of erasure with affixes, and only those and the affixed IDs of earlier erasures keep it.
-func (c *linkCheck) hasOnlyAffixedIDs(matcher *subject.Matcher, key record.KeyID, protection link.Protection, erasure uint64) (_ bool, err error) {
+func (c *linkCheck) hasOnlyAffixedIDs(matcher *subject.Matcher, key record.KeyID, protection link.Protection, erasure logpos.Sequence) (_ bool, err error) {
 	hasAffixedID := false
 	named := matcher.AppendNamedSubjectsInTrace(nil, c.row, func(stem record.SubjectDigest) bool {
 		sequence, isErased, lookupError := c.view.Lookup(stem)
@@ -76,7 +77,7 @@ func (c *linkCheck) hasOnlyAffixedIDs(matcher *subject.Matcher, key record.KeyID
 
 // isVetoed reports whether the other Owners of the row veto those of key at their erasure. A round stores no vetoed
 // owner, but one of an older matcher did. Every copy decides under the rules at erasure.
-func (c *linkCheck) isVetoed(key record.KeyID, erasure uint64) (bool, error) {
+func (c *linkCheck) isVetoed(key record.KeyID, erasure logpos.Sequence) (bool, error) {
 	if !c.view.Matcher().KeyGroups().IsVetoed(c.row.Owners, key) {
 		return false, nil
 	}

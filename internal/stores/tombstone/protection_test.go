@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
@@ -36,7 +37,7 @@ func TestLaterRuleChangeKeepsNoRowFromALinkOfAnotherKey(t *testing.T) {
 		for _, test := range []struct {
 			trace    byte
 			owners   []record.Owner
-			expected uint64
+			expected logpos.Sequence
 		}{{1, nil, 1}, {2, nil, 0}, {3, []record.Owner{earlier}, 1}, {3, []record.Owner{later}, 0}} {
 			row := record.Row{Signal: record.Logs, TraceID: [16]byte{test.trace}, Owners: test.owners, Body: wire.AppendBytes(nil, int(record.StringValue), body)}
 			set.View().Matcher().SetSubjects(&row)
@@ -60,7 +61,7 @@ func TestStoredIdentityVetoesAMentionThatIsErasedAfterTheUpgrade(t *testing.T) {
 	view = view.set.View()
 	identity := record.Owner{Digest: makeDigest(9)}
 	for _, key := range []record.KeyID{subject.ComputeKeyID("user.id\x00probable"), subject.ComputeKeyID("user.id\x00uncertain")} {
-		for digest, expected := range map[record.SubjectDigest]uint64{before: 1, makeDigest(3): 0} {
+		for digest, expected := range map[record.SubjectDigest]logpos.Sequence{before: 1, makeDigest(3): 0} {
 			row := makeMatchedLog(view, "fare computed", identity, record.Owner{Key: key, Digest: digest})
 			if actual, err := view.CheckRow(row); actual != expected || err != nil || expected == 0 && len(row.Owners) != 1 {
 				t.Errorf("CheckRow = %d, %v and leaves the owners %v, expected %d and no erased owner in a kept row", actual, err, row.Owners, expected)

@@ -3,6 +3,7 @@ package tombstone
 import (
 	"slices"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
@@ -21,7 +22,7 @@ func (l *Link) ConvertToRelease() {
 }
 
 // findReleasedProtection returns the one that links, the tombstones of one trace, state before the erasure with sequence.
-func findReleasedProtection(links []Link, sequence uint64) (protection link.Protection) {
+func findReleasedProtection(links []Link, sequence logpos.Sequence) (protection link.Protection) {
 	for index := range links {
 		if found := &links[index]; found.ReleasesOwner && found.Sequence < sequence {
 			protection |= found.Protection

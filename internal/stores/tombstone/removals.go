@@ -8,6 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
@@ -46,7 +47,10 @@ func (r *RemovedRows) Compact() {
 }
 
 // removalKey has the round of the attempt from whose output rows were removed, or 0.
-type removalKey struct{ sequence, attempt uint64 }
+type removalKey struct {
+	sequence logpos.Sequence
+	attempt  uint64
+}
 
 // Removals holds, in memory only, the rows that the open erasures have removed from the
 // copies of one node. Adding a row again has no effect. It is safe for concurrent use.
@@ -57,7 +61,7 @@ type Removals struct {
 	// committedRounds is sorted.
 	committedRounds []uint64
 	// Erasures through completedThrough are ignored, and those through incompleteThrough may lack rows.
-	completedThrough, incompleteThrough uint64
+	completedThrough, incompleteThrough logpos.Sequence
 }
 
 // Removals returns the removals of the node.
@@ -101,7 +105,7 @@ func (r *Removals) findRowsLocked(key removalKey) *RemovedRows {
 
 // AddMatch records that the erasure with sequence covers a stored row, which may count
 // for another. Collect then returns an element for it, also without IDs.
-func (r *Removals) AddMatch(sequence uint64) {
+func (r *Removals) AddMatch(sequence logpos.Sequence) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.findRowsLocked(removalKey{sequence: sequence})
@@ -109,7 +113,7 @@ func (r *Removals) AddMatch(sequence uint64) {
 
 // Add records that the erasure with sequence removes the row at position. attempt, unless 0,
 // is the uncommitted round from whose output it does so.
-func (r *Removals) Add(sequence, attempt uint64, position record.Position) {
+func (r *Removals) Add(sequence logpos.Sequence, attempt uint64, position record.Position) {
 	var encoded [16]byte
 	binary.LittleEndian.PutUint64(encoded[:], uint64(position.Offset))
 	binary.LittleEndian.PutUint64(encoded[8:], uint64(position.Partition)<<32|uint64(position.Ordinal))
@@ -140,14 +144,14 @@ func (r *Removals) compactLocked(rows *RemovedRows) {
 }
 
 // MarkIncomplete records that the erasures through sequence may have removed rows that r lacks.
-func (r *Removals) MarkIncomplete(sequence uint64) {
+func (r *Removals) MarkIncomplete(sequence logpos.Sequence) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.incompleteThrough = max(r.incompleteThrough, sequence)
 }
 
 // Discard is MarkIncomplete, and also forgets the rows of those erasures.
-func (r *Removals) Discard(sequence uint64) {
+func (r *Removals) Discard(sequence logpos.Sequence) {
 	r.MarkIncomplete(sequence)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -162,11 +166,11 @@ func (r *Removals) Discard(sequence uint64) {
 // Collect forgets the erasures through after, which are completed, and returns the rows of those in (after, through].
 // Beyond maxIDCount in all, it truncates each to an equal share, and to no fewer than one.
 // The erasures through incompleteThrough may have removed other rows.
-func (r *Removals) Collect(after, through uint64, maxIDCount int) (result map[uint64]RemovedRows, incompleteThrough uint64) {
+func (r *Removals) Collect(after, through logpos.Sequence, maxIDCount int) (result map[logpos.Sequence]RemovedRows, incompleteThrough logpos.Sequence) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.completedThrough = max(r.completedThrough, after)
-	result, idCount := map[uint64]RemovedRows{}, 0
+	result, idCount := map[logpos.Sequence]RemovedRows{}, 0
 	maps.DeleteFunc(r.rowsByKey, func(key removalKey, rows *RemovedRows) bool {
 		if key.sequence <= after {
 			r.idCount -= len(rows.IDs)

@@ -7,7 +7,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 )
 
-func addRows(removals *Removals, sequence uint64, rowCount int) {
+func addRows(removals *Removals, sequence logpos.Sequence, rowCount int) {
 	for index := range rowCount {
 		removals.Add(sequence, 0, record.Position{Partition: uint32(index % 3), Offset: logpos.Offset(index / 3)})
 	}
@@ -15,7 +15,7 @@ func addRows(removals *Removals, sequence uint64, rowCount int) {
 
 func TestRemovalsCountEachRowOnceWithinTheirLimits(t *testing.T) {
 	removals := new(Removals)
-	expectRows := func(after, sequence uint64, maxIDCount, expectedCount int, expectedTruncated bool) {
+	expectRows := func(after, sequence logpos.Sequence, maxIDCount, expectedCount int, expectedTruncated bool) {
 		t.Helper()
 		collected, _ := removals.Collect(after, sequence, maxIDCount)
 		if rows := collected[sequence]; len(rows.IDs) != expectedCount || rows.IsTruncated != expectedTruncated {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
 )
@@ -20,7 +21,7 @@ type ruleVersions struct {
 
 // compileRules takes the default rules as version 0, then every rule change of a prefix of the ledger.
 func (s *Set) compileRules(changes []RuleChange) (*ruleVersions, error) {
-	history := subject.History{ExemptSince: map[string]uint64{}, HasTombstone: s.mayHaveTombstone}
+	history := subject.History{ExemptSince: map[string]logpos.Sequence{}, HasTombstone: s.mayHaveTombstone}
 	rules := changes[len(changes)-1].Rules
 	for _, change := range slices.Backward(changes) {
 		for _, key := range change.Rules.ExemptKeys {
@@ -40,7 +41,7 @@ func (s *Set) compileRules(changes []RuleChange) (*ruleVersions, error) {
 }
 
 // mayHaveTombstone is true after a read error too, so that the caller's own lookup of digest decides or fails.
-func (s *Set) mayHaveTombstone(digest record.SubjectDigest, through uint64) bool {
+func (s *Set) mayHaveTombstone(digest record.SubjectDigest, through logpos.Sequence) bool {
 	if !s.index.filter.Load().mayContain(&digest) {
 		return false
 	}
@@ -58,7 +59,7 @@ func (s *Set) BaseMatcher() *subject.Matcher {
 }
 
 // MatcherAt returns the matcher of the rules with version. For an unknown version it is Matcher.
-func (v *View) MatcherAt(version uint64) (*subject.Matcher, error) {
+func (v *View) MatcherAt(version logpos.Sequence) (*subject.Matcher, error) {
 	index := slices.IndexFunc(v.rules.changes, func(change RuleChange) bool { return change.Sequence == version })
 	if index < 0 || index == len(v.rules.changes)-1 {
 		return v.rules.matcher, nil
@@ -77,7 +78,7 @@ func (v *View) MatcherAt(version uint64) (*subject.Matcher, error) {
 // MatcherAfter returns a matcher for what the rule changes after version have added:
 // it finds every subject that Matcher finds and the rules of version do not. For an
 // unknown version, and for one before an upgrade of the matcher or a RematchVersion, it is Matcher.
-func (v *View) MatcherAfter(version uint64) *subject.Matcher {
+func (v *View) MatcherAfter(version logpos.Sequence) *subject.Matcher {
 	if added, isCached := v.rules.addedSince.Load(version); isCached {
 		return added.(*subject.Matcher)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
@@ -21,7 +22,7 @@ const (
 )
 
 func decodeRunEntry(entry []byte) Tombstone {
-	return Tombstone{Digest: record.SubjectDigest(entry), Sequence: binary.LittleEndian.Uint64(entry[digestBytes:])}
+	return Tombstone{Digest: record.SubjectDigest(entry), Sequence: logpos.Sequence(binary.LittleEndian.Uint64(entry[digestBytes:]))}
 }
 
 func (b *block) getEntry(index int) Tombstone {
@@ -38,7 +39,7 @@ func compareDigests(a, b *record.SubjectDigest) int {
 // run is an immutable file with the earliest sequence of each digest of the
 // ledger entries in (after, through], sorted by digest.
 type run struct {
-	after, through uint64
+	after, through logpos.Sequence
 	path           string
 	file           vfs.File
 	entryCount     int
@@ -47,7 +48,7 @@ type run struct {
 	referenceCount atomic.Int32
 }
 
-func newRun(fs vfs.FS, directory string, after, through uint64) *run {
+func newRun(fs vfs.FS, directory string, after, through logpos.Sequence) *run {
 	r := &run{after: after, through: through, path: fs.PathJoin(directory, fmt.Sprintf(runNameFormat, after, through))}
 	r.referenceCount.Store(1)
 	return r
@@ -92,7 +93,7 @@ func (r *run) write(fs vfs.FS, entries iter.Seq2[Tombstone, error]) (err error) 
 			r.indexEntry(entry.Digest)
 			target := writer.addEntry()
 			copy(target, entry.Digest[:])
-			binary.LittleEndian.PutUint64(target[digestBytes:], entry.Sequence)
+			binary.LittleEndian.PutUint64(target[digestBytes:], uint64(entry.Sequence))
 		}
 		return nil
 	})
@@ -100,7 +101,7 @@ func (r *run) write(fs vfs.FS, entries iter.Seq2[Tombstone, error]) (err error) 
 }
 
 // lookup returns the sequence of digest, or 0. It reads at most one block.
-func (r *run) lookup(digest record.SubjectDigest) (uint64, error) {
+func (r *run) lookup(digest record.SubjectDigest) (logpos.Sequence, error) {
 	blockIndex := sort.Search(len(r.firstDigests), func(index int) bool { return compareDigests(&r.firstDigests[index], &digest) > 0 }) - 1
 	if blockIndex < 0 {
 		return 0, nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dchest/siphash"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
@@ -37,7 +38,7 @@ type serviceNames struct {
 // checkedName is empty, or holds no subject that is erased through sequence.
 type checkedName struct {
 	name     string
-	sequence uint64
+	sequence logpos.Sequence
 }
 
 func (n *serviceNames) initialize(digestKey [32]byte) {

@@ -27,6 +27,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/link"
@@ -54,7 +55,7 @@ type Set struct {
 
 	// waiterMutex guards waiterCounts: the number of WaitFor calls for each sequence.
 	waiterMutex  sync.Mutex
-	waiterCounts map[uint64]int
+	waiterCounts map[logpos.Sequence]int
 	requested    platform.Notifier
 
 	stopMaintenance func()
@@ -95,14 +96,14 @@ func OpenWithOptions(env platform.Env, directory string, digestKey [32]byte, opt
 	}
 	s := &Set{
 		env: env, digestKey: digestKey, journal: journal, onCorruption: options.OnCorruption,
-		index: index{env: env, directory: directory, flushCount: cmp.Or(options.FlushCount, defaultFlushCount), memoryTable: map[record.SubjectDigest]uint64{}},
+		index: index{env: env, directory: directory, flushCount: cmp.Or(options.FlushCount, defaultFlushCount), memoryTable: map[record.SubjectDigest]logpos.Sequence{}},
 		links: linkLog{
 			env: env, directory: directory, flushCount: cmp.Or(options.FlushCount, defaultLinkFlushCount),
 			maxFilterBytes: cmp.Or(options.MaxLinkFilterBytes, debug.SetMemoryLimit(-1)/filterMemoryDivisor),
 		},
 		digester:     link.NewDigester(options.IndexKey),
 		writeLock:    platform.NewSemaphore(1),
-		waiterCounts: map[uint64]int{},
+		waiterCounts: map[logpos.Sequence]int{},
 	}
 	s.services.initialize(digestKey)
 	if err := s.load(); err != nil {
@@ -144,7 +145,7 @@ func (s *Set) load() error {
 }
 
 // loadJournal returns the view of the intact frames that end below the sequence before, and what they say of link entries.
-func (s *Set) loadJournal(before uint64) (view *View, summary Delta, err error) {
+func (s *Set) loadJournal(before logpos.Sequence) (view *View, summary Delta, err error) {
 	view = &View{set: s, checkpoints: []checkpoint{{}}}
 	ruleChanges := []RuleChange{{Rules: subject.DefaultRules()}}
 	err = scanValidPrefix(s.journal, 0, func(delta Delta, frameBytes int) bool {
@@ -281,7 +282,7 @@ func (s *Set) reportReadError(err error) error {
 // ReadDelta returns the ledger entries that follow sequence after: whole entries
 // with at most maxTombstoneCount tombstones and as many link tombstones, but at least
 // one entry if there is one. Through equals After if there is none.
-func (s *Set) ReadDelta(after uint64, maxTombstoneCount int) (Delta, error) {
+func (s *Set) ReadDelta(after logpos.Sequence, maxTombstoneCount int) (Delta, error) {
 	encoded, err := s.ReadEncodedDelta(after, maxTombstoneCount)
 	if err != nil {
 		return Delta{}, err
@@ -290,7 +291,7 @@ func (s *Set) ReadDelta(after uint64, maxTombstoneCount int) (Delta, error) {
 }
 
 // ReadEncodedDelta is ReadDelta without decoding a link tombstone.
-func (s *Set) ReadEncodedDelta(after uint64, maxTombstoneCount int) (*EncodedDelta, error) {
+func (s *Set) ReadEncodedDelta(after logpos.Sequence, maxTombstoneCount int) (*EncodedDelta, error) {
 	view, result := s.View(), Delta{After: after, Through: after}
 	err := view.scanAfter(after, func(delta Delta) bool {
 		part := delta.limit(maxTombstoneCount - len(result.Tombstones))
@@ -331,7 +332,7 @@ func (s *Set) Changed() <-chan struct{} { return s.changed.Changed() }
 
 // WaitFor returns a view that includes sequence. While it waits,
 // RequestedSequence asks for it. The error is status.Unavailable if ctx ends first.
-func (s *Set) WaitFor(ctx context.Context, sequence uint64) (*View, error) {
+func (s *Set) WaitFor(ctx context.Context, sequence logpos.Sequence) (*View, error) {
 	if view := s.View(); view.stamp.Sequence >= sequence {
 		return view, nil
 	}
@@ -344,7 +345,7 @@ func (s *Set) WaitFor(ctx context.Context, sequence uint64) (*View, error) {
 	return s.View(), nil
 }
 
-func (s *Set) addWaiters(sequence uint64, count int) {
+func (s *Set) addWaiters(sequence logpos.Sequence, count int) {
 	s.waiterMutex.Lock()
 	defer s.waiterMutex.Unlock()
 	if s.waiterCounts[sequence] += count; s.waiterCounts[sequence] == 0 {
@@ -353,10 +354,10 @@ func (s *Set) addWaiters(sequence uint64, count int) {
 }
 
 // RequestedSequence returns the highest sequence that a WaitFor call waits for, or 0.
-func (s *Set) RequestedSequence() uint64 {
+func (s *Set) RequestedSequence() logpos.Sequence {
 	s.waiterMutex.Lock()
 	defer s.waiterMutex.Unlock()
-	var highest uint64
+	var highest logpos.Sequence
 	for sequence := range s.waiterCounts {
 		highest = max(highest, sequence)
 	}

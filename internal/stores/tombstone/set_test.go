@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/zeebo/xxh3"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
@@ -39,10 +40,10 @@ func makeDigest(number uint64) record.SubjectDigest {
 }
 
 // makeDelta returns one erasure for each sequence in (after, through], of the subject with that number.
-func makeDelta(after, through uint64) Delta {
+func makeDelta(after, through logpos.Sequence) Delta {
 	delta := Delta{After: after, Through: through}
 	for sequence := after + 1; sequence <= through; sequence++ {
-		delta.Tombstones = append(delta.Tombstones, Tombstone{Sequence: sequence, Digest: makeDigest(sequence)})
+		delta.Tombstones = append(delta.Tombstones, Tombstone{Sequence: sequence, Digest: makeDigest(uint64(sequence))})
 	}
 	return delta
 }
@@ -65,7 +66,7 @@ func openTestSet(t testing.TB, env platform.Env) *Set {
 func checkView(t *testing.T, view *View, ledger Delta, random *rand.Rand) {
 	t.Helper()
 	visible := ledger.slice(0, view.Stamp().Sequence)
-	earliest := map[record.SubjectDigest]uint64{}
+	earliest := map[record.SubjectDigest]logpos.Sequence{}
 	for _, tombstone := range slices.Backward(visible.Tombstones) {
 		earliest[tombstone.Digest] = tombstone.Sequence
 	}
@@ -80,14 +81,14 @@ func checkView(t *testing.T, view *View, ledger Delta, random *rand.Rand) {
 			t.Fatalf("view %d: tombstone %d has sequence %d, expected %d", visible.Through, index, sequences[index], expected)
 		}
 	}
-	after := random.Uint64N(visible.Through + 1)
-	expected := visible.slice(after, visible.Through).Tombstones
+	after := random.Uint64N(uint64(visible.Through + 1))
+	expected := visible.slice(logpos.Sequence(after), visible.Through).Tombstones
 	var actual []record.SubjectDigest
-	require.NoError(t, view.ForEachAfter(after, func(digest record.SubjectDigest) { actual = append(actual, digest) }))
+	require.NoError(t, view.ForEachAfter(logpos.Sequence(after), func(digest record.SubjectDigest) { actual = append(actual, digest) }))
 	if !slices.EqualFunc(actual, expected, func(digest record.SubjectDigest, tombstone Tombstone) bool { return digest == tombstone.Digest }) {
 		t.Fatalf("view %d: ForEachAfter(%d) visited %d digests that differ from the expected %d", visible.Through, after, len(actual), len(expected))
 	}
-	if count := view.CountAfter(after); count < len(expected) {
+	if count := view.CountAfter(logpos.Sequence(after)); count < len(expected) {
 		t.Fatalf("view %d: CountAfter(%d) = %d, expected at least %d", visible.Through, after, count, len(expected))
 	}
 }
@@ -96,7 +97,7 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 	for seed := range uint64(6) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		ledger := Delta{Through: 1500}
-		for sequence := uint64(1); sequence <= ledger.Through; sequence++ {
+		for sequence := logpos.Sequence(1); sequence <= ledger.Through; sequence++ {
 			for range random.IntN(4) {
 				ledger.Tombstones = append(ledger.Tombstones, Tombstone{Sequence: sequence, Digest: makeDigest(random.Uint64N(2000))})
 			}
@@ -113,9 +114,9 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 		})
 		set := openTestSet(t, newTestEnv(errorfs.Wrap(fs, injector)))
 		oldView := set.View()
-		for head := uint64(0); head < ledger.Through; head = set.View().Stamp().Sequence {
+		for head := logpos.Sequence(0); head < ledger.Through; head = set.View().Stamp().Sequence {
 			isDiskFull.Store(random.IntN(5) == 0)
-			delta := ledger.slice(head-min(head, random.Uint64N(5)), min(ledger.Through, head+1+random.Uint64N(40)))
+			delta := ledger.slice(head-min(head, logpos.Sequence(random.Uint64N(5))), min(ledger.Through, head+1+logpos.Sequence(random.Uint64N(40))))
 			if err := set.Apply(delta); err == nil {
 				head = delta.Through
 			} else if !errors.Is(err, syscall.ENOSPC) {
@@ -133,10 +134,10 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 			if actual := set.View().Stamp().Sequence; actual != head {
 				t.Fatalf("seed %d: sequence = %d, expected %d", seed, actual, head)
 			}
-			after, maxCount := random.Uint64N(head+1), random.IntN(200)
-			actual, err := set.ReadDelta(after, maxCount)
+			after, maxCount := random.Uint64N(uint64(head+1)), random.IntN(200)
+			actual, err := set.ReadDelta(logpos.Sequence(after), maxCount)
 			require.NoError(t, err)
-			if expected := ledger.slice(after, head).limit(maxCount); actual.Through != expected.Through || !slices.Equal(actual.Tombstones, expected.Tombstones) {
+			if expected := ledger.slice(logpos.Sequence(after), head).limit(maxCount); actual.Through != expected.Through || !slices.Equal(actual.Tombstones, expected.Tombstones) {
 				t.Fatalf("seed %d: ReadDelta(%d, %d) ends at %d, expected %d", seed, after, maxCount, actual.Through, expected.Through)
 			}
 		}
@@ -155,8 +156,8 @@ func TestViewMissesNothingDuringGrowthAndMerges(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			for view := set.View(); view.Stamp().Sequence < lastSequence; view = set.View() {
 				head := view.Stamp().Sequence
-				for _, number := range []uint64{head, head + 1, 1 + random.Uint64N(lastSequence)} {
-					if _, found, err := view.Lookup(makeDigest(number)); err != nil || found != (number >= 1 && number <= head) {
+				for _, number := range []logpos.Sequence{head, head + 1, logpos.Sequence(1 + random.Uint64N(lastSequence))} {
+					if _, found, err := view.Lookup(makeDigest(uint64(number))); err != nil || found != (number >= 1 && number <= head) {
 						t.Errorf("view %d: Lookup(%d) = %t, %v", head, number, found, err)
 						return
 					}
@@ -164,7 +165,7 @@ func TestViewMissesNothingDuringGrowthAndMerges(t *testing.T) {
 			}
 		})
 	}
-	for after := uint64(0); after < lastSequence; after += 400 {
+	for after := logpos.Sequence(0); after < lastSequence; after += 400 {
 		require.NoError(t, set.Apply(makeDelta(after, after+400)))
 	}
 	readers.Wait()
@@ -174,7 +175,7 @@ func TestViewMissesNothingDuringGrowthAndMerges(t *testing.T) {
 func TestMaintenanceBoundsRunsAndFalsePositives(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		set := openTestSet(t, newTestEnv(vfs.NewMem()))
-		for after := uint64(0); after < 100_000; after += 1000 {
+		for after := logpos.Sequence(0); after < 100_000; after += 1000 {
 			require.NoError(t, set.Apply(makeDelta(after, after+1000)))
 			synctest.Wait()
 		}

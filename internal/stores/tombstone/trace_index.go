@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 // This file maintains linkState.runs and linkState.tables, which find the link entries of a trace.
@@ -41,8 +43,8 @@ func (s *linkState) prefetch(keys []linkSlot) {
 
 // listCandidateEntries returns, in order, the entries above the sequence after that may hold a trace with key.
 // The error is errClosed if a run of s has been replaced or has expired.
-func (s *linkState) listCandidateEntries(key linkSlot, after uint64) (entries []*linkEntry, err error) {
-	sequences := make([]uint64, 0, 4)
+func (s *linkState) listCandidateEntries(key linkSlot, after logpos.Sequence) (entries []*linkEntry, err error) {
+	sequences := make([]logpos.Sequence, 0, 4)
 	for _, r := range s.runs {
 		if r.through <= after {
 			continue
@@ -65,7 +67,7 @@ func (s *linkState) listCandidateEntries(key linkSlot, after uint64) (entries []
 }
 
 // indexEntry adds the entry with sequence and keys to the unpublished state.
-func (l *linkLog) indexEntry(state *linkState, sequence uint64, keys []linkSlot) {
+func (l *linkLog) indexEntry(state *linkState, sequence logpos.Sequence, keys []linkSlot) {
 	last := len(state.tables) - 1
 	switch {
 	case last < 0 || sequence-state.tables[last].after > maxSlotOffset:
@@ -106,7 +108,7 @@ func (l *linkLog) computeBitsPerSlot(state *linkState) float64 {
 
 // loadRuns opens the longest chain of intact runs from the first entry of state on, deletes the others, and indexes the remaining entries.
 func (l *linkLog) loadRuns(state *linkState, names []string) error {
-	type sequenceRange struct{ after, through uint64 }
+	type sequenceRange struct{ after, through logpos.Sequence }
 	var candidates []sequenceRange
 	for _, name := range names {
 		var found sequenceRange
@@ -117,7 +119,7 @@ func (l *linkLog) loadRuns(state *linkState, names []string) error {
 	slices.SortFunc(candidates, func(a, b sequenceRange) int {
 		return cmp.Or(cmp.Compare(a.after, b.after), cmp.Compare(b.through, a.through))
 	})
-	remaining, indexedThrough := state.entries, uint64(0)
+	remaining, indexedThrough := state.entries, logpos.Sequence(0)
 	for _, found := range candidates {
 		if len(remaining) > 0 && indexedThrough <= found.after && found.after < remaining[0].sequence && remaining[0].sequence <= found.through && found.through <= state.getLastEntry().sequence {
 			opened, err := openLinkRun(l.env.FS, l.directory, found.after, found.through, l.computeBitsPerSlot(state))

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -37,7 +38,7 @@ func TestLinkIndexStaysWithinItsMemoryLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const entryCount, linkCount, maxFilterBytes = 200, 500, 32 << 10
 		env, ledger, options := newTestEnv(vfs.NewMem()), makeLinkDelta(0, entryCount, linkCount), Options{FlushCount: linkCount, MaxLinkFilterBytes: maxFilterBytes}
-		for _, through := range []uint64{entryCount / 2, entryCount} {
+		for _, through := range []logpos.Sequence{entryCount / 2, entryCount} {
 			set, err := OpenWithOptions(env, testDirectory, [32]byte{}, options)
 			require.NoError(t, err)
 			for after := set.View().Stamp().Sequence; after < through; after++ {
@@ -85,7 +86,7 @@ func TestLinkRunsMatchModelAcrossGapsExpiryRestartsAndFullDisks(t *testing.T) {
 		random, ledger := rand.New(rand.NewPCG(seed, 0)), Delta{}
 		for range 3 * slotsPerBlock / 2 {
 			if random.IntN(150) == 0 {
-				ledger.Through += []uint64{maxSlotOffset - 20, MinSequenceGap}[random.IntN(2)]
+				ledger.Through += logpos.Sequence([]uint64{maxSlotOffset - 20, MinSequenceGap}[random.IntN(2)])
 			}
 			added := makeLinkDelta(ledger.Through, ledger.Through+1, 2+random.Uint64N(4))
 			added.Links[0].Trace, added.Links[0].IsShared = makeTrace(0), false

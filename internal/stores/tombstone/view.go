@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
@@ -34,7 +35,7 @@ type View struct {
 func (v *View) Stamp() watermark.Stamp { return v.stamp }
 
 // Truncate returns v without the tombstones after sequence. It keeps the rules of v.
-func (v *View) Truncate(sequence uint64) *View {
+func (v *View) Truncate(sequence logpos.Sequence) *View {
 	if sequence >= v.stamp.Sequence {
 		return v
 	}
@@ -53,17 +54,17 @@ func (v *View) Truncate(sequence uint64) *View {
 func (v *View) Matcher() *subject.Matcher { return v.rules.matcher }
 
 // Lookup returns the earliest erasure of digest, if its sequence is at most Stamp().Sequence.
-func (v *View) Lookup(digest record.SubjectDigest) (sequence uint64, found bool, err error) {
+func (v *View) Lookup(digest record.SubjectDigest) (sequence logpos.Sequence, found bool, err error) {
 	sequence, err = v.FindErasure([]record.SubjectDigest{digest})
 	return sequence, sequence != 0, err
 }
 
 // FindErasure returns the sequence of the earliest erasure of one of subjects, or 0.
-func (v *View) FindErasure(subjects []record.SubjectDigest) (earliestSequence uint64, err error) {
+func (v *View) FindErasure(subjects []record.SubjectDigest) (earliestSequence logpos.Sequence, err error) {
 	return v.findErasure(v.set.index.filter.Load(), subjects)
 }
 
-func (v *View) findErasure(current *filter, subjects []record.SubjectDigest) (earliestSequence uint64, err error) {
+func (v *View) findErasure(current *filter, subjects []record.SubjectDigest) (earliestSequence logpos.Sequence, err error) {
 	for index := range subjects {
 		if !current.mayContain(&subjects[index]) {
 			continue
@@ -82,7 +83,7 @@ func (v *View) findErasure(current *filter, subjects []record.SubjectDigest) (ea
 // FindErasures is FindErasure for the Subjects of each row, and faster than
 // calling that in a loop. It returns one sequence for each row, 0 if no
 // tombstone matches, reusing the capacity of buffer.
-func (v *View) FindErasures(buffer []uint64, rows []record.Row) (sequences []uint64, matchCount int, err error) {
+func (v *View) FindErasures(buffer []logpos.Sequence, rows []record.Row) (sequences []logpos.Sequence, matchCount int, err error) {
 	sequences = slices.Grow(buffer[:0], len(rows))[:len(rows)]
 	current := v.set.index.filter.Load()
 	for start := 0; start < len(rows); start += prefetchRowCount {
@@ -111,7 +112,7 @@ func (v *View) FindErasures(buffer []uint64, rows []record.Row) (sequences []uin
 
 // CountAfter returns the number of tombstones in (sequence, Stamp().Sequence].
 // For an old sequence it overestimates by at most a few thousand.
-func (v *View) CountAfter(sequence uint64) int {
+func (v *View) CountAfter(sequence logpos.Sequence) int {
 	if sequence >= v.recent.After {
 		return len(v.recent.Tombstones) - countThrough(v.recent.Tombstones, sequence)
 	}
@@ -120,12 +121,12 @@ func (v *View) CountAfter(sequence uint64) int {
 
 // ForEachAfter calls visit for each tombstone in (sequence, Stamp().Sequence], in
 // ledger order. A subject that was erased twice is visited twice.
-func (v *View) ForEachAfter(sequence uint64, visit func(record.SubjectDigest)) error {
+func (v *View) ForEachAfter(sequence logpos.Sequence, visit func(record.SubjectDigest)) error {
 	return v.ForEachTombstoneAfter(sequence, func(tombstone Tombstone) { visit(tombstone.Digest) })
 }
 
 // ForEachTombstoneAfter is ForEachAfter with the sequence of each tombstone.
-func (v *View) ForEachTombstoneAfter(sequence uint64, visit func(Tombstone)) error {
+func (v *View) ForEachTombstoneAfter(sequence logpos.Sequence, visit func(Tombstone)) error {
 	return v.scanAfter(sequence, func(delta Delta) bool {
 		for _, tombstone := range delta.Tombstones {
 			visit(tombstone)
@@ -134,13 +135,13 @@ func (v *View) ForEachTombstoneAfter(sequence uint64, visit func(Tombstone)) err
 	})
 }
 
-func (v *View) findCheckpoint(sequence uint64) checkpoint {
+func (v *View) findCheckpoint(sequence logpos.Sequence) checkpoint {
 	return v.checkpoints[sort.Search(len(v.checkpoints), func(index int) bool { return v.checkpoints[index].sequence > sequence })-1]
 }
 
 // scanAfter calls visit with consecutive parts of (after, Stamp().Sequence] until
 // it returns false. A part is valid during the call only.
-func (v *View) scanAfter(after uint64, visit func(Delta) bool) error {
+func (v *View) scanAfter(after logpos.Sequence, visit func(Delta) bool) error {
 	if after >= v.stamp.Sequence {
 		return nil
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/assembly/node"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/loadtools/verify"
 )
 
@@ -170,7 +171,7 @@ func (i Injector) downloadLostExport(attribute string) {
 }
 
 // RecoverControllers runs the offline recovery on survivor, which must be held down.
-func (i Injector) RecoverControllers(survivor *Machine) (keptSequence uint64) {
+func (i Injector) RecoverControllers(survivor *Machine) (keptSequence logpos.Sequence) {
 	i.Logf("operation: recover the controllers on %s", survivor.Name)
 	host := i.Network.AddHost(survivor.Name)
 	defer host.Kill()
@@ -231,7 +232,7 @@ func (i Injector) LoseControllerMajority(hasActiveRecorder bool) {
 		// If the lost controllers were no quorum, a running one has every commit, and no loss is excused.
 		voterCount := len(slices.DeleteFunc(slices.Clone(description.Nodes), func(n client.Node) bool { return !n.ControlVoter }))
 		if hasActiveRecorder && len(lost) > voterCount/2 {
-			i.ledgerLosses = append(i.ledgerLosses, verify.LedgerLoss{KeptUntil: keptUntil, KeptSequence: keptSequence, LostAt: time.Now()})
+			i.ledgerLosses = append(i.ledgerLosses, verify.LedgerLoss{KeptUntil: keptUntil, KeptSequence: uint64(keptSequence), LostAt: time.Now()})
 		}
 		i.faultSlots.Release(maxInjectorCount)
 		i.LedgerReservation.Store(nil)

@@ -4,6 +4,7 @@ package tombstonetest
 import (
 	"testing"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -20,7 +21,7 @@ func OpenSet(t testing.TB, env platform.Env, directory string) *tombstone.Set {
 }
 
 // ApplyErasure adds one erasure of digests to set, and returns its sequence.
-func ApplyErasure(t testing.TB, set *tombstone.Set, digests ...record.SubjectDigest) (sequence uint64) {
+func ApplyErasure(t testing.TB, set *tombstone.Set, digests ...record.SubjectDigest) (sequence logpos.Sequence) {
 	t.Helper()
 	sequence = set.View().Stamp().Sequence + 1
 	delta := tombstone.Delta{After: sequence - 1, Through: sequence}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/replicaset"
 	"github.com/torvik/tombline/internal/roles/controller"
@@ -83,7 +84,7 @@ type blockerSummaryKey struct {
 	needsDiscovery          bool
 }
 
-func (v *progressSnapshot) sortWatermarks() (sequences, rules []uint64) {
+func (v *progressSnapshot) sortWatermarks() (sequences, rules []logpos.Sequence) {
 	for index := range v.consumers {
 		sequences = append(sequences, v.consumers[index].watermark.Sequence)
 		rules = append(rules, v.consumers[index].watermark.Rules)

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -42,25 +43,25 @@ var listRemovalsMethod = transport.NewMethod[removalsRequest, removalsResponse](
 
 // removalsRequest holds the arguments of tombstone.Removals.Collect.
 type removalsRequest struct {
-	After      uint64 `json:"after"`
-	Through    uint64 `json:"through"`
-	MaxIDCount int    `json:"max_id_count"`
+	After      logpos.Sequence `json:"after"`
+	Through    logpos.Sequence `json:"through"`
+	MaxIDCount int             `json:"max_id_count"`
 	// Nodes, unless empty, makes the callee a delegate, which returns the distinct rows of those nodes.
 	Nodes []cluster.NodeID `json:"nodes,omitempty"`
 }
 
 type removalsResponse struct {
 	Erasures          []encodedRemovals `json:"erasures"`
-	IncompleteThrough uint64            `json:"incomplete_through"`
+	IncompleteThrough logpos.Sequence   `json:"incomplete_through"`
 	// ListedNodes has those of removalsRequest.Nodes that have responded.
 	ListedNodes []cluster.NodeID `json:"listed_nodes,omitempty"`
 }
 
 type encodedRemovals struct {
-	Sequence       uint64 `json:"sequence"`
-	IDs            []byte `json:"ids"`
-	UnconfirmedIDs []byte `json:"unconfirmed_ids,omitempty"`
-	IsTruncated    bool   `json:"is_truncated,omitempty"`
+	Sequence       logpos.Sequence `json:"sequence"`
+	IDs            []byte          `json:"ids"`
+	UnconfirmedIDs []byte          `json:"unconfirmed_ids,omitempty"`
+	IsTruncated    bool            `json:"is_truncated,omitempty"`
 }
 
 func appendRowIDs(ids []uint64, encoded []byte) []uint64 {
@@ -72,7 +73,7 @@ func appendRowIDs(ids []uint64, encoded []byte) []uint64 {
 
 // ServeRemovals lets the controller leader list the rows that this node has removed. Call it before
 // tombstones gets new entries. head is the newest sequence that the node knows.
-func ServeRemovals(t *transport.Transport, tombstones *tombstone.Set, head uint64) {
+func ServeRemovals(t *transport.Transport, tombstones *tombstone.Set, head logpos.Sequence) {
 	// The removals of an earlier process are lost.
 	tombstones.Removals().MarkIncomplete(max(tombstones.View().Stamp().Sequence, head))
 	listRemovalsMethod.Handle(t, func(ctx context.Context, _ cluster.NodeID, request *removalsRequest) (*removalsResponse, error) {
@@ -101,7 +102,7 @@ func listRemovals(tombstones *tombstone.Set, request *removalsRequest) *removals
 	return response
 }
 
-func (r *removalsResponse) addErasure(sequence uint64, rows *tombstone.RemovedRows) {
+func (r *removalsResponse) addErasure(sequence logpos.Sequence, rows *tombstone.RemovedRows) {
 	r.Erasures = append(r.Erasures, encodedRemovals{
 		Sequence: sequence, IDs: ledger.MakeKey("", rows.IDs...), UnconfirmedIDs: ledger.MakeKey("", rows.UnconfirmedIDs...), IsTruncated: rows.IsTruncated,
 	})
@@ -110,13 +111,13 @@ func (r *removalsResponse) addErasure(sequence uint64, rows *tombstone.RemovedRo
 // removalUnion merges the responses of several nodes.
 type removalUnion struct {
 	mutex             sync.Mutex
-	rowsBySequence    map[uint64]*tombstone.RemovedRows
-	incompleteThrough uint64
+	rowsBySequence    map[logpos.Sequence]*tombstone.RemovedRows
+	incompleteThrough logpos.Sequence
 	isListed          map[cluster.NodeID]bool
 }
 
 func newRemovalUnion() *removalUnion {
-	return &removalUnion{rowsBySequence: map[uint64]*tombstone.RemovedRows{}, isListed: map[cluster.NodeID]bool{}}
+	return &removalUnion{rowsBySequence: map[logpos.Sequence]*tombstone.RemovedRows{}, isListed: map[cluster.NodeID]bool{}}
 }
 
 // addResponse adds response, which covers nodes.
@@ -156,24 +157,24 @@ type removalCounter struct {
 	*Monitor
 	// A node that leaves takes its removals along, so they may be missing for the erasures
 	// through incompleteThrough, which were open when departedCount last changed.
-	incompleteThrough uint64
+	incompleteThrough logpos.Sequence
 	departedCount     int
 	// counted lists the rows of recent completions, oldest first. Copies of one row can
 	// credit different erasures, if those were open together.
 	counted []countedRows
 	// The erasures through uncomparedThrough may share rows with a completion that counted lacks. They get no count.
-	uncomparedThrough uint64
+	uncomparedThrough logpos.Sequence
 }
 
 // countedRows holds the sorted IDs that were counted for the erasures through a sequence, when the ledger ended at head.
 type countedRows struct {
 	ids           []uint64
-	through, head uint64
+	through, head logpos.Sequence
 }
 
 // countDistinctRows gives each row of removed to the earliest erasure that has it. sequences
 // ascends, and the erasures through after are completed.
-func (c *removalCounter) countDistinctRows(removed map[uint64]*tombstone.RemovedRows, sequences []uint64, after uint64) (counts []ledger.RemovalCount) {
+func (c *removalCounter) countDistinctRows(removed map[logpos.Sequence]*tombstone.RemovedRows, sequences []logpos.Sequence, after logpos.Sequence) (counts []ledger.RemovalCount) {
 	// A completion that was not committed is counted again.
 	c.counted = slices.DeleteFunc(c.counted, func(earlier countedRows) bool { return earlier.head <= after || earlier.through >= sequences[0] })
 	current := countedRows{through: sequences[len(sequences)-1], head: c.Ledger.Head()}
@@ -261,7 +262,7 @@ func (c *removalCounter) countRemovals(ctx context.Context, before ledger.State,
 		return nil, err
 	}
 	// The erasures of a fork have other sequences than their tombstones, and get no count.
-	var sequences []uint64
+	var sequences []logpos.Sequence
 	if err := ledger.ScanOpenErasures(c.Group, before, func(erasure ledger.Erasure) bool {
 		if erasure.Relocation.GetShift() == 0 && completed.Covers(erasure.GetRequiredStamp()) {
 			sequences = append(sequences, erasure.Sequence)
@@ -299,7 +300,7 @@ func (c *removalCounter) releaseRemovals(ctx context.Context, counted *ledger.Co
 	return err
 }
 
-func (c *removalCounter) collectRemovals(ctx context.Context, nodes []cluster.NodeID, request *removalsRequest) (removed map[uint64]*tombstone.RemovedRows, incompleteThrough uint64) {
+func (c *removalCounter) collectRemovals(ctx context.Context, nodes []cluster.NodeID, request *removalsRequest) (removed map[logpos.Sequence]*tombstone.RemovedRows, incompleteThrough logpos.Sequence) {
 	merged := newRemovalUnion()
 	cluster.CallDelegates(c.view, nodes, c.maxDirectCallCount, func(delegate cluster.NodeID, members []cluster.NodeID) {
 		ctx, cancel := context.WithTimeout(transport.WithFailover(ctx), removalTimeout)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
@@ -20,7 +21,7 @@ type requirement struct {
 // requirementFinder computes the requirements of the open erasures of one ledger state.
 type requirementFinder struct {
 	state      ledger.State
-	discovered uint64
+	discovered logpos.Sequence
 	discovery  consumerProgress
 	// batch is the first one that is not acknowledged, or nil.
 	batch *ledger.LinkBatch

@@ -2,6 +2,7 @@ package completion
 
 import (
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 )
@@ -14,7 +15,7 @@ const (
 )
 
 // ReadStatuses returns the status of each of sequences, or status.NotFound.
-func (m *Monitor) ReadStatuses(reader control.Reader, sequences []uint64) (*StatusList, error) {
+func (m *Monitor) ReadStatuses(reader control.Reader, sequences []logpos.Sequence) (*StatusList, error) {
 	finder := ledger.ErasureFinder{Reader: reader}
 	erasures := make([]ledger.Erasure, len(sequences))
 	for index, sequence := range sequences {
@@ -87,10 +88,10 @@ type StatusList struct {
 }
 
 type entryStatus struct {
-	Sequence  uint64 `json:"sequence"`
-	Reference string `json:"reference,omitempty"`
+	Sequence  logpos.Sequence `json:"sequence"`
+	Reference string          `json:"reference,omitempty"`
 	// Shift is that of its relocation.
-	Shift uint64 `json:"shift,omitempty"`
+	Shift logpos.Sequence `json:"shift,omitempty"`
 	// The times are Unix nanoseconds.
 	RequestedAt int64 `json:"requested_at"`
 	CompletedAt int64 `json:"completed_at,omitempty"`

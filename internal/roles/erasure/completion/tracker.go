@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/roles/controller"
 )
@@ -56,7 +57,7 @@ type progressSnapshot struct {
 	// minimum is the stamp that every consumer has acknowledged, at most head.
 	minimum watermark.Stamp
 	// sortedWatermarks serves getBlockerSummaryKey.
-	sortedWatermarks func() (sequences, rules []uint64)
+	sortedWatermarks func() (sequences, rules []logpos.Sequence)
 }
 
 func (v *progressSnapshot) getInterval() time.Duration {

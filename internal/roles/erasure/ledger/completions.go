@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/controller"
@@ -87,7 +88,7 @@ func (r *Replica) ApplyComplete(tx *control.Tx, request *CompleteRequest) (*bool
 	}
 	writer.State.Completed = added.Stamp
 	return new(true), errors.Join(
-		WriteValue(tx, MakeKey(CompletionPrefix, added.Stamp.Sequence, added.Stamp.Rules), added),
+		WriteValue(tx, MakeKey(CompletionPrefix, uint64(added.Stamp.Sequence), uint64(added.Stamp.Rules)), added),
 		recordAttestations(tx, added.Stamp),
 		cmp.Or(request.Removals, &CountedRemovals{}).writeCounts(tx),
 		r.Commit(writer),
@@ -116,7 +117,7 @@ func CiteAttestation(attestation controller.Attestation, stamp watermark.Stamp) 
 }
 
 // limitToDerivedLinks lowers completed to the Limit of each link batch above the sequence acknowledged.
-func limitToDerivedLinks(reader control.Reader, state State, acknowledged uint64, completed watermark.Stamp) (watermark.Stamp, error) {
+func limitToDerivedLinks(reader control.Reader, state State, acknowledged logpos.Sequence, completed watermark.Stamp) (watermark.Stamp, error) {
 	if acknowledged >= state.Links.DerivedThrough {
 		return completed, nil
 	}
@@ -168,8 +169,8 @@ type CitedAttestation struct {
 // findCompletion returns the first completion under prefix that covers required, or errNoCompletion.
 func findCompletion(reader control.Reader, prefix string, required watermark.Stamp) (result Completion, err error) {
 	decodeError := fmt.Errorf("%w for sequence %d", errNoCompletion, required.Sequence)
-	err = reader.Scan(MakeKey(prefix, required.Sequence), control.PrefixEnd([]byte(prefix)), false, func(key, encoded []byte) bool {
-		if GetLastNumber(key) < required.Rules {
+	err = reader.Scan(MakeKey(prefix, uint64(required.Sequence)), control.PrefixEnd([]byte(prefix)), false, func(key, encoded []byte) bool {
+		if GetLastNumber(key) < uint64(required.Rules) {
 			return true
 		}
 		decodeError = DecodeValue(key, encoded, &result)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -15,9 +16,9 @@ const MaxDeltaTombstoneCount = 32 << 10
 const tombstoneBytes = 17
 
 // ScanDeltas visits the stored deltas that end above the sequence after, in order, until visit returns false. They have no links.
-func ScanDeltas(reader control.Reader, after uint64, visit func(*tombstone.Delta) (bool, error)) error {
+func ScanDeltas(reader control.Reader, after logpos.Sequence, visit func(*tombstone.Delta) (bool, error)) error {
 	var visitError error
-	err := reader.Scan(MakeKey(DeltaPrefix, after+1), control.PrefixEnd([]byte(DeltaPrefix)), false, func(_, encoded []byte) (continues bool) {
+	err := reader.Scan(MakeKey(DeltaPrefix, uint64(after+1)), control.PrefixEnd([]byte(DeltaPrefix)), false, func(_, encoded []byte) (continues bool) {
 		var part tombstone.Delta
 		if visitError = part.UnmarshalBinary(encoded); visitError == nil && part.After > after {
 			visitError = fmt.Errorf("the ledger has a gap after sequence %d", after)
@@ -32,7 +33,7 @@ func ScanDeltas(reader control.Reader, after uint64, visit func(*tombstone.Delta
 
 // ReadDelta returns whole chunks, link entries and rule changes that follow sequence after. The
 // result can start before after.
-func ReadDelta(reader control.Reader, after uint64) (*tombstone.EncodedDelta, error) {
+func ReadDelta(reader control.Reader, after logpos.Sequence) (*tombstone.EncodedDelta, error) {
 	encoded, linkBytes := &tombstone.EncodedDelta{Delta: tombstone.Delta{After: after, Through: after}}, 0
 	result := &encoded.Delta
 	scanError := ScanDeltas(reader, after, func(part *tombstone.Delta) (bool, error) {
@@ -40,7 +41,7 @@ func ReadDelta(reader control.Reader, after uint64) (*tombstone.EncodedDelta, er
 		result.Tombstones = append(result.Tombstones, part.Tombstones...)
 		result.RuleChanges = append(result.RuleChanges, part.RuleChanges...)
 		if len(part.Tombstones) == 0 {
-			links, isStored, err := reader.Get(MakeKey(LinkPrefix, part.Through))
+			links, isStored, err := reader.Get(MakeKey(LinkPrefix, uint64(part.Through)))
 			if err != nil {
 				return false, err
 			} else if isStored {
@@ -56,7 +57,7 @@ func ReadDelta(reader control.Reader, after uint64) (*tombstone.EncodedDelta, er
 }
 
 // ScanTombstones visits the tombstones with a sequence in (after, through].
-func ScanTombstones(reader control.Reader, after, through uint64, visit func(tombstone.Tombstone) error) error {
+func ScanTombstones(reader control.Reader, after, through logpos.Sequence, visit func(tombstone.Tombstone) error) error {
 	return ScanDeltas(reader, after, func(part *tombstone.Delta) (bool, error) {
 		for _, erased := range part.Tombstones {
 			if erased.Sequence > after && erased.Sequence <= through {

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -21,21 +22,21 @@ const UnknownRules = math.MaxUint64
 type DownloadReport struct {
 	Export client.DownloadedExport `json:"export"`
 	// Sequences lists the open erasures that match a downloaded row.
-	Sequences []uint64 `json:"sequences"`
+	Sequences []logpos.Sequence `json:"sequences"`
 	// Fingerprints lists the subjects of the downloaded rows, for later erasures. Each is
 	// the first 8 bytes of a digest as a little-endian integer.
 	Fingerprints []uint64 `json:"fingerprints,omitempty"`
 	// Rules is the rule version under which the rows were matched.
-	Rules uint64 `json:"rules,omitempty"`
+	Rules logpos.Sequence `json:"rules,omitempty"`
 	// OwnerRules, unless nil, is the earlier version under which the rows got their owners.
-	OwnerRules *uint64 `json:"owner_rules,omitempty"`
+	OwnerRules *logpos.Sequence `json:"owner_rules,omitempty"`
 	// AnonymousTraces lists the traces of the downloaded rows without a subject or an owner,
 	// which are linked to every subject of their trace. IdentifiedTraces lists those of the
 	// other rows, which may name a value that prevents the link.
 	AnonymousTraces  TraceHashes `json:"anonymous_traces,omitempty"`
 	IdentifiedTraces TraceHashes `json:"identified_traces,omitempty"`
 	// CheckedSequence is the sequence through which no link tombstone erases those rows.
-	CheckedSequence uint64 `json:"checked_sequence,omitempty"`
+	CheckedSequence logpos.Sequence `json:"checked_sequence,omitempty"`
 	// IsUnchecked is set if Sequences and Fingerprints were found through IdentifiedTraces.
 	IsUnchecked bool `json:"is_unchecked,omitempty"`
 }
@@ -48,8 +49,8 @@ type RecordedDownload struct {
 	Export client.DownloadedExport `json:"export"`
 	// After is the sequence that was completed when the download was recorded. Only
 	// later receipts list it, so a receipt never changes.
-	After       uint64 `json:"after"`
-	IsUnchecked bool   `json:"is_unchecked,omitempty"`
+	After       logpos.Sequence `json:"after"`
+	IsUnchecked bool            `json:"is_unchecked,omitempty"`
 }
 
 // ListedDownload is the value of a key with DownloadPrefix.
@@ -70,7 +71,7 @@ func ApplyRecordDownload(tx *control.Tx, request *DownloadReport) (*struct{}, er
 		return nil, err
 	}
 	download := RecordedDownload{Export: request.Export, After: state.Completed.Sequence}
-	_, err = WriteIfAbsent(tx, append(MakeKey(DownloadRulesPrefix, *cmp.Or(request.OwnerRules, &request.Rules)), FormatDownloadID(request.Export)...), download)
+	_, err = WriteIfAbsent(tx, append(MakeKey(DownloadRulesPrefix, uint64(*cmp.Or(request.OwnerRules, &request.Rules))), FormatDownloadID(request.Export)...), download)
 	return &struct{}{}, cmp.Or(err, recordMatches(tx, *request), addTraceSets(tx, state.Head.Sequence, request))
 }
 
@@ -91,7 +92,7 @@ func recordMatches(tx *control.Tx, reports ...DownloadReport) error {
 			// The moved tombstones of a fork have no erasure under their sequence.
 			isMoved := status.Is(err, status.NotFound) && state.HasOpenRelocation() && sequence > state.Relocated.TombstonesAfter
 			if isMoved || err == nil && !state.Completed.Covers(erasure.GetRequiredStamp()) {
-				_, err = WriteIfAbsent(tx, append(MakeKey(DownloadPrefix, sequence), content...), ListedDownload{report.Export, report.IsUnchecked})
+				_, err = WriteIfAbsent(tx, append(MakeKey(DownloadPrefix, uint64(sequence)), content...), ListedDownload{report.Export, report.IsUnchecked})
 			}
 			if err != nil && !status.Is(err, status.NotFound) {
 				return err
@@ -158,7 +159,7 @@ func recordBlockedDownloads(tx *control.Tx, reports []DownloadReport) error {
 	if err != nil || len(reports) == 0 || state.Links.HeldThrough == 0 {
 		return err
 	}
-	var sequences []uint64
+	var sequences []logpos.Sequence
 	err = ScanOpenErasures(tx, state, func(erasure Erasure) bool {
 		if erasure.Sequence <= state.Links.HeldThrough {
 			sequences = append(sequences, erasure.Sequence)

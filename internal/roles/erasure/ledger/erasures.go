@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"strconv"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -31,7 +32,7 @@ func ScanOpenErasures(reader control.Reader, state State, visit func(Erasure) bo
 func (r *Relocation) MarksDuplicate() bool { return r != nil && r.IsDuplicate }
 
 // GetOriginalThrough returns the last sequence under which c was filed.
-func (c *Chunk) GetOriginalThrough() uint64 {
+func (c *Chunk) GetOriginalThrough() logpos.Sequence {
 	if c.Relocation == nil {
 		return c.GetThrough()
 	}
@@ -41,23 +42,23 @@ func (c *Chunk) GetOriginalThrough() uint64 {
 // Relocation is set on a chunk that came from a fork.
 type Relocation struct {
 	// Shift is the sequence of the tombstones of an erasure minus its own.
-	Shift uint64 `json:"shift"`
+	Shift logpos.Sequence `json:"shift"`
 	// Rules is a rule version that includes all rules of the fork.
-	Rules uint64 `json:"rules"`
+	Rules logpos.Sequence `json:"rules"`
 	// ForkID selects the completions of the fork. It is 0 if the erasures were renumbered.
 	ForkID uint64 `json:"fork_id,omitempty"`
 	// ForkRules is the Rules that the chunk had in that fork, if the fork had renumbered it.
-	ForkRules uint64 `json:"fork_rules,omitempty"`
+	ForkRules logpos.Sequence `json:"fork_rules,omitempty"`
 	// ListsLaterDownloads is false if an earlier release has added the chunk. Its receipts keep their bytes.
 	ListsLaterDownloads bool `json:"lists_later_downloads,omitempty"`
 	// OriginalThrough is the last sequence under which a renumbered chunk was filed, or 0.
-	OriginalThrough uint64 `json:"original_through,omitempty"`
+	OriginalThrough logpos.Sequence `json:"original_through,omitempty"`
 	// IsDuplicate is set if the ledger lists the same erasures under other IDs. Those of this chunk only resolve.
 	IsDuplicate bool `json:"is_duplicate,omitempty"`
 }
 
 // GetShift returns Shift. r may be nil.
-func (r *Relocation) GetShift() uint64 {
+func (r *Relocation) GetShift() logpos.Sequence {
 	if r == nil {
 		return 0
 	}
@@ -66,10 +67,10 @@ func (r *Relocation) GetShift() uint64 {
 
 // Chunk holds consecutive erasures of one command. Its key ends in its last sequence.
 type Chunk struct {
-	After       uint64      `json:"after"`
-	RequestedAt int64       `json:"requested_at"`
-	Entries     []Entry     `json:"entries"`
-	Relocation  *Relocation `json:"relocation,omitempty"`
+	After       logpos.Sequence `json:"after"`
+	RequestedAt int64           `json:"requested_at"`
+	Entries     []Entry         `json:"entries"`
+	Relocation  *Relocation     `json:"relocation,omitempty"`
 }
 
 // Entry is one erasure within a Chunk.
@@ -78,13 +79,13 @@ type Entry struct {
 	Keys         []string `json:"keys"`
 	SubjectCount int      `json:"count"`
 	// Rules is the rule version that the erasure needs backfilled.
-	Rules uint64 `json:"rules,omitempty"`
+	Rules logpos.Sequence `json:"rules,omitempty"`
 }
 
 // Erasure is an entry with the fields that its chunk holds for it.
 type Erasure struct {
 	Entry
-	Sequence    uint64
+	Sequence    logpos.Sequence
 	RequestedAt int64
 	Relocation  *Relocation
 }
@@ -98,14 +99,14 @@ func (e Erasure) GetRequiredStamp() watermark.Stamp {
 }
 
 // GetThrough returns the last sequence of c.
-func (c *Chunk) GetThrough() uint64 { return c.After + uint64(len(c.Entries)) }
+func (c *Chunk) GetThrough() logpos.Sequence { return c.After + logpos.Sequence(len(c.Entries)) }
 
-func (c *Chunk) contains(sequence uint64) bool {
+func (c *Chunk) contains(sequence logpos.Sequence) bool {
 	return c.After < sequence && sequence <= c.GetThrough()
 }
 
 // GetErasure returns the erasure with sequence, which c must contain.
-func (c *Chunk) GetErasure(sequence uint64) Erasure {
+func (c *Chunk) GetErasure(sequence logpos.Sequence) Erasure {
 	return Erasure{Entry: c.Entries[sequence-c.After-1], Sequence: sequence, RequestedAt: c.RequestedAt, Relocation: c.Relocation}
 }
 
@@ -126,8 +127,8 @@ func ParseChunkTime(encoded []byte) (requestedAt int64, isParsed bool) {
 }
 
 // ScanErasures visits the erasures with a sequence above after, in order, until visit returns false.
-func ScanErasures(reader control.Reader, after uint64, visit func(Erasure) bool) error {
-	return ScanValues(reader, []byte(EntryPrefix), MakeKey(EntryPrefix, after+1), func(current *Chunk) bool {
+func ScanErasures(reader control.Reader, after logpos.Sequence, visit func(Erasure) bool) error {
+	return ScanValues(reader, []byte(EntryPrefix), MakeKey(EntryPrefix, uint64(after+1)), func(current *Chunk) bool {
 		for sequence := max(after, current.After) + 1; sequence <= current.GetThrough(); sequence++ {
 			if !visit(current.GetErasure(sequence)) {
 				return false
@@ -144,9 +145,9 @@ type ErasureFinder struct {
 }
 
 // Find returns the erasure with sequence, or status.NotFound.
-func (f *ErasureFinder) Find(sequence uint64) (Erasure, error) {
+func (f *ErasureFinder) Find(sequence logpos.Sequence) (Erasure, error) {
 	if !f.current.contains(sequence) {
-		err := ScanValues(f.Reader, []byte(EntryPrefix), MakeKey(EntryPrefix, sequence), func(first *Chunk) bool {
+		err := ScanValues(f.Reader, []byte(EntryPrefix), MakeKey(EntryPrefix, uint64(sequence)), func(first *Chunk) bool {
 			f.current = *first
 			return false
 		})
@@ -161,7 +162,7 @@ func (f *ErasureFinder) Find(sequence uint64) (Erasure, error) {
 }
 
 // FindOpenStart returns a sequence at or below which every erasure is completed.
-func FindOpenStart(reader control.Reader, state State) (uint64, error) {
+func FindOpenStart(reader control.Reader, state State) (logpos.Sequence, error) {
 	after := state.Completed.Sequence
 	if state.HasOpenRelocation() {
 		after = min(after, state.Relocated.After)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -21,16 +22,16 @@ const DigestBytes = len(record.SubjectDigest{})
 
 // BatchRecord is the idempotency record of a FileRequest.
 type BatchRecord struct {
-	Payload         []byte `json:"payload"`
-	AttemptID       uint64 `json:"attempt_id"`
-	ReplayedThrough uint64 `json:"replayed_through"`
+	Payload         []byte          `json:"payload"`
+	AttemptID       uint64          `json:"attempt_id"`
+	ReplayedThrough logpos.Sequence `json:"replayed_through"`
 	// Differences holds each sequence of the outcome minus the previous one, which compresses well.
 	Differences []int64 `json:"differences"`
 	// Refusals is nil in a record that does not tell which requests Differences belongs to.
 	Refusals *BatchRefusals `json:"refusals,omitempty"`
 }
 
-func (w *Writer) appendErasure(request Filing) (sequence uint64, err error) {
+func (w *Writer) appendErasure(request Filing) (sequence logpos.Sequence, err error) {
 	if len(request.Digests) == 0 || len(request.Digests)%DigestBytes != 0 {
 		return 0, status.Errorf(status.InvalidArgument, "a filing has %d digest bytes, expected a positive multiple of %d", len(request.Digests), DigestBytes)
 	}
@@ -73,7 +74,7 @@ func (w *Writer) loadTokens(filings []Filing) error {
 
 // appendOnce appends request unless its idempotency key is in w.tokens. It returns
 // 0 if the key is there with another payload.
-func (w *Writer) appendOnce(request Filing) (uint64, error) {
+func (w *Writer) appendOnce(request Filing) (logpos.Sequence, error) {
 	if request.Token == nil {
 		return w.appendErasure(request)
 	}
@@ -85,10 +86,10 @@ func (w *Writer) appendOnce(request Filing) (uint64, error) {
 		if !request.Token.hasPayload(stored[:len(stored)-8]) {
 			return 0, nil
 		}
-		return GetLastNumber(stored), nil
+		return logpos.Sequence(GetLastNumber(stored)), nil
 	}
 	sequence, err := w.appendErasure(request)
-	w.tokens[key] = binary.BigEndian.AppendUint64(slices.Clip(request.Token.Payload), sequence)
+	w.tokens[key] = binary.BigEndian.AppendUint64(slices.Clip(request.Token.Payload), uint64(sequence))
 	w.indexWrites = append(w.indexWrites, keyValue{[]byte(key), w.tokens[key]})
 	return sequence, err
 }
@@ -118,7 +119,7 @@ func (r *Replica) ApplyFile(tx *control.Tx, request *FileRequest) (*FileResult, 
 	}
 	outcome := &FileResult{ReplayedThrough: writer.State.Head.Sequence}
 	batch = BatchRecord{Payload: request.Token.Payload, AttemptID: request.AttemptID, ReplayedThrough: outcome.ReplayedThrough, Refusals: request.Refusals}
-	var previous uint64
+	var previous logpos.Sequence
 	for _, item := range request.Filings {
 		sequence, err := writer.appendOnce(item)
 		if err != nil {
@@ -129,8 +130,8 @@ func (r *Replica) ApplyFile(tx *control.Tx, request *FileRequest) (*FileResult, 
 	}
 	if last := writer.State.Head.Sequence; last > outcome.ReplayedThrough {
 		err = audit.Append(tx, audit.Event{
-			Action: audit.ActionErase, Caller: request.Caller, Target: strconv.FormatUint(outcome.ReplayedThrough+1, 10),
-			Details: map[string]string{"last_sequence": strconv.FormatUint(last, 10)},
+			Action: audit.ActionErase, Caller: request.Caller, Target: strconv.FormatUint(uint64(outcome.ReplayedThrough+1), 10),
+			Details: map[string]string{"last_sequence": strconv.FormatUint(uint64(last), 10)},
 		})
 	}
 	return outcome, errors.Join(err, WriteValue(tx, batchKey, batch), r.Commit(writer))
@@ -150,9 +151,9 @@ func (b *BatchRecord) replay(request *FileRequest) (*FileResult, error) {
 	if b.AttemptID == request.AttemptID {
 		outcome.ReplayedThrough = b.ReplayedThrough
 	}
-	var sequence uint64
+	var sequence logpos.Sequence
 	for _, difference := range b.Differences {
-		sequence += uint64(difference)
+		sequence += logpos.Sequence(difference)
 		outcome.Sequences = append(outcome.Sequences, sequence)
 	}
 	return outcome, nil
@@ -195,7 +196,7 @@ type FileRequest struct {
 	Filings   []Filing `json:"filings"`
 	Caller    string   `json:"caller"`
 	// RuleVersion is the version under which Filings were digested. It is nil in a logged command of an earlier release.
-	RuleVersion *uint64 `json:"rule_version,omitempty"`
+	RuleVersion *logpos.Sequence `json:"rule_version,omitempty"`
 	// Refusals is set if the caller gave the batch a key.
 	Refusals *BatchRefusals `json:"refusals,omitempty"`
 }
@@ -203,11 +204,11 @@ type FileRequest struct {
 // FileResult is the result of the file command.
 type FileResult struct {
 	// Sequences has one element for each filing: 0 if its idempotency key has another payload.
-	Sequences []uint64 `json:"sequences"`
+	Sequences []logpos.Sequence `json:"sequences"`
 	// ReplayedThrough is the highest sequence that an earlier call had filed.
-	ReplayedThrough uint64 `json:"replayed_through"`
+	ReplayedThrough logpos.Sequence `json:"replayed_through"`
 	// RequiredRuleVersion, unless 0, is above FileRequest.RuleVersion. Nothing is filed then.
-	RequiredRuleVersion uint64 `json:"required_rule_version,omitempty"`
+	RequiredRuleVersion logpos.Sequence `json:"required_rule_version,omitempty"`
 	// Refusals is set in a replay. Sequences then belongs to the filings of the first call.
 	Refusals *BatchRefusals `json:"refusals,omitempty"`
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -21,8 +22,8 @@ const MinSequenceGap = tombstone.MinSequenceGap
 // SequenceGap is the sequences in (After, Through], which a recovery has skipped. Each node holds
 // a prefix of what the lost controllers issued there, so After rises as the ledger adopts it.
 type SequenceGap struct {
-	After   uint64 `json:"after"`
-	Through uint64 `json:"through"`
+	After   logpos.Sequence `json:"after"`
+	Through logpos.Sequence `json:"through"`
 	// IsUnconfirmed is set if the controllers only could not exclude a rollback, because a node was silent at their
 	// start. No rule change follows such a gap, since that starts a backfill. An entry in it starts the recovery.
 	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
@@ -59,8 +60,8 @@ func ListGaps(reader control.Reader, _ *struct{}) (*[]SequenceGap, error) {
 }
 
 // FindAdoptedDelta returns the first delta with AdoptedPrefix that ends at or after sequence, or an empty one.
-func FindAdoptedDelta(reader control.Reader, sequence uint64) (adopted tombstone.Delta, err error) {
-	scanError := reader.Scan(MakeKey(AdoptedPrefix, sequence), control.PrefixEnd([]byte(AdoptedPrefix)), false, func(_, value []byte) bool {
+func FindAdoptedDelta(reader control.Reader, sequence logpos.Sequence) (adopted tombstone.Delta, err error) {
+	scanError := reader.Scan(MakeKey(AdoptedPrefix, uint64(sequence)), control.PrefixEnd([]byte(AdoptedPrefix)), false, func(_, value []byte) bool {
 		err = adopted.UnmarshalBinary(value)
 		return false
 	})
@@ -70,16 +71,16 @@ func FindAdoptedDelta(reader control.Reader, sequence uint64) (adopted tombstone
 // ComputeUnusedSequence returns a sequence above those of every lost ledger that continued one
 // with head. Such a ledger may itself have skipped sequences, so a constant gap is not enough: the
 // result is at least the Unix time in microseconds, which rises faster than erasures can be filed.
-func ComputeUnusedSequence(head uint64, now time.Time) uint64 {
-	return max(head+MinSequenceGap, uint64(max(now.UnixMicro(), 0)))
+func ComputeUnusedSequence(head logpos.Sequence, now time.Time) logpos.Sequence {
+	return max(head+MinSequenceGap, logpos.Sequence(max(now.UnixMicro(), 0)))
 }
 
 // ComputeSkip is ComputeUnusedSequence at the time of the command. A head on the clock stays on it:
 // a ledger that ran ahead would leave later skips nothing to tell them from its own.
-func (w *Writer) ComputeSkip(head uint64) uint64 {
+func (w *Writer) ComputeSkip(head logpos.Sequence) logpos.Sequence {
 	// maxClockLead covers the entries of one instant, and the clocks of two leaders.
 	const maxClockLead = uint64(time.Second / time.Microsecond)
-	if now := uint64(max(w.Tx.Time().UnixMicro(), 0)); w.FollowsClock && now > MinSequenceGap && head < now+maxClockLead {
+	if now := logpos.Sequence(max(w.Tx.Time().UnixMicro(), 0)); w.FollowsClock && now > MinSequenceGap && head < now+logpos.Sequence(maxClockLead) {
 		return max(now, head+1)
 	}
 	return ComputeUnusedSequence(head, w.Tx.Time())
@@ -95,7 +96,7 @@ type MergeSource struct {
 
 // SkipRequest makes the ledger skip the sequences through Sequence, and those that may follow it.
 type SkipRequest struct {
-	Sequence uint64 `json:"sequence"`
+	Sequence logpos.Sequence `json:"sequence"`
 	// IsUnconfirmed is set if no node has shown that sequences are lost.
 	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
 	// LacksWitnesses makes an unconfirmed gap a read barrier too.
@@ -138,12 +139,12 @@ func (r *Replica) ApplySkip(tx *control.Tx, request *SkipRequest) (*struct{}, er
 
 // AppendGap records a gap beyond seenSequence and repeats the rules after it. Segments and logs can carry
 // a rule version from the gap, and wait until the tombstone set has one that is at least as high.
-func (w *Writer) AppendGap(seenSequence uint64) error {
+func (w *Writer) AppendGap(seenSequence logpos.Sequence) error {
 	return errors.Join(w.skipGap(seenSequence, false), w.AppendRuleChange(w.Rules.Rules, nil))
 }
 
 // skipGap records a gap beyond seenSequence and moves the head to its end. A confirmed gap confirms the earlier ones.
-func (w *Writer) skipGap(seenSequence uint64, isUnconfirmed bool) error {
+func (w *Writer) skipGap(seenSequence logpos.Sequence, isUnconfirmed bool) error {
 	gaps, err := ListGaps(w.Tx, nil)
 	if err != nil {
 		return err

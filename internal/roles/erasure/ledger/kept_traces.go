@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -14,21 +15,21 @@ const keptTracePrefix = "kept/"
 
 func addKeptTraces(tx *control.Tx, traces []tombstone.KeptTrace) {
 	for _, trace := range traces {
-		tx.Set(MakeKey(keptTracePrefix, trace.Erasure, trace.TraceHash), nil)
+		tx.Set(MakeKey(keptTracePrefix, uint64(trace.Erasure), trace.TraceHash), nil)
 	}
 }
 
 // countKeptTraces replaces the kept traces of each erasure that r.Stamp completes by
 // RemovalCount.KeptTraceCount, and deletes those that later arrivals have added to completed erasures.
 func (r *CountedRemovals) countKeptTraces(tx *control.Tx) error {
-	var sequences []uint64
-	hashesBySequence := map[uint64][]uint64{}
-	scanError := tx.Scan([]byte(keptTracePrefix), MakeKey(keptTracePrefix, r.Stamp.Sequence+1), false, func(key, _ []byte) bool {
+	var sequences []logpos.Sequence
+	hashesBySequence := map[logpos.Sequence][]uint64{}
+	scanError := tx.Scan([]byte(keptTracePrefix), MakeKey(keptTracePrefix, uint64(r.Stamp.Sequence+1)), false, func(key, _ []byte) bool {
 		sequence := GetLastNumber(key[:len(key)-8])
-		if hashesBySequence[sequence] == nil {
-			sequences = append(sequences, sequence)
+		if hashesBySequence[logpos.Sequence(sequence)] == nil {
+			sequences = append(sequences, logpos.Sequence(sequence))
 		}
-		hashesBySequence[sequence] = append(hashesBySequence[sequence], GetLastNumber(key))
+		hashesBySequence[logpos.Sequence(sequence)] = append(hashesBySequence[logpos.Sequence(sequence)], GetLastNumber(key))
 		return true
 	})
 	previous, err := ReadState(tx)
@@ -45,7 +46,7 @@ func (r *CountedRemovals) countKeptTraces(tx *control.Tx) error {
 		case !r.Stamp.Covers(erasure.GetRequiredStamp()):
 			continue
 		default:
-			key, count := MakeKey(removalCountPrefix, r.ID, sequence), RemovalCount{Sequence: sequence}
+			key, count := MakeKey(removalCountPrefix, r.ID, uint64(sequence)), RemovalCount{Sequence: sequence}
 			_, readError := ReadValue(tx, key, &count)
 			count.KeptTraceCount = uint64(len(hashesBySequence[sequence]))
 			if err := cmp.Or(readError, WriteValue(tx, key, count)); err != nil {
@@ -53,7 +54,7 @@ func (r *CountedRemovals) countKeptTraces(tx *control.Tx) error {
 			}
 		}
 		for _, hash := range hashesBySequence[sequence] {
-			tx.Delete(MakeKey(keptTracePrefix, sequence, hash))
+			tx.Delete(MakeKey(keptTracePrefix, uint64(sequence), hash))
 		}
 	}
 	return nil

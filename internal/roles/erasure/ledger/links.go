@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -33,8 +34,8 @@ const (
 // LinkBatch describes the link entries of one command.
 type LinkBatch struct {
 	// The erasures above After are not completed until the link entry Through is acknowledged.
-	After   uint64 `json:"after"`
-	Through uint64 `json:"through"`
+	After   logpos.Sequence `json:"after"`
+	Through logpos.Sequence `json:"through"`
 	// ExpiresAt and OldestPending are cluster uptimes. See discovery.Findings.
 	ExpiresAt     time.Duration `json:"expires_at"`
 	OldestPending time.Duration `json:"oldest_pending,omitempty"`
@@ -57,16 +58,16 @@ type AppendLinksRequest struct {
 	QueueID *uint64 `json:"queue_id,omitempty"`
 	// Downloads is the result of MatchTraceSets for Links and at least the sets with a Head below MatchedHead.
 	Downloads   []DownloadReport `json:"downloads,omitempty"`
-	MatchedHead uint64           `json:"matched_head,omitempty"`
+	MatchedHead logpos.Sequence  `json:"matched_head,omitempty"`
 	// KeptTraces is the result of tombstone.ListKeptTraces for Links.
 	KeptTraces []tombstone.KeptTrace `json:"kept_traces,omitempty"`
 }
 
 // DiscoveredRequest states that the tombstones in (After, Through] have their link entries.
 type DiscoveredRequest struct {
-	After    uint64 `json:"after"`
-	Through  uint64 `json:"through"`
-	LogsHash uint64 `json:"logs_hash"`
+	After    logpos.Sequence `json:"after"`
+	Through  logpos.Sequence `json:"through"`
+	LogsHash uint64          `json:"logs_hash"`
 	// Uptime is that of the cluster. For LinkDelay after it, a record can arrive whose
 	// naming record precedes a rule change, and so has no link row under the new rules.
 	Uptime    time.Duration `json:"uptime,omitempty"`
@@ -87,15 +88,15 @@ type UptimeRequest struct {
 func EncodeLinks(links []tombstone.Link) (encoded []byte, entryCount uint64, err error) {
 	for index := range links {
 		entryCount = uint64(index/tombstone.MaxEntryLinkCount) + 1
-		links[index].Sequence = entryCount
+		links[index].Sequence = logpos.Sequence(entryCount)
 	}
-	encoded, err = tombstone.Delta{Through: entryCount, Links: links}.AppendBinary(nil)
+	encoded, err = tombstone.Delta{Through: logpos.Sequence(entryCount), Links: links}.AppendBinary(nil)
 	return encoded, entryCount, err
 }
 
 // appendStoredLinks appends the link tombstones of the command that ended at the sequence through, unless they have expired.
-func appendStoredLinks(dst []tombstone.Link, reader control.Reader, through uint64) ([]tombstone.Link, error) {
-	encoded, found, err := reader.Get(MakeKey(LinkPrefix, through))
+func appendStoredLinks(dst []tombstone.Link, reader control.Reader, through logpos.Sequence) ([]tombstone.Link, error) {
+	encoded, found, err := reader.Get(MakeKey(LinkPrefix, uint64(through)))
 	if !found {
 		return dst, err
 	}
@@ -103,12 +104,12 @@ func appendStoredLinks(dst []tombstone.Link, reader control.Reader, through uint
 }
 
 // ScanLinkBatches visits the batches that end above the sequence after, in order, until visit returns false.
-func ScanLinkBatches(reader control.Reader, after uint64, visit func(*LinkBatch) bool) error {
-	return ScanValues(reader, []byte(LinkBatchPrefix), MakeKey(LinkBatchPrefix, after+1), visit)
+func ScanLinkBatches(reader control.Reader, after logpos.Sequence, visit func(*LinkBatch) bool) error {
+	return ScanValues(reader, []byte(LinkBatchPrefix), MakeKey(LinkBatchPrefix, uint64(after+1)), visit)
 }
 
 // FindLinkBatch returns the first batch that ends above the sequence after, or nil.
-func FindLinkBatch(reader control.Reader, after uint64) (first *LinkBatch, err error) {
+func FindLinkBatch(reader control.Reader, after logpos.Sequence) (first *LinkBatch, err error) {
 	err = ScanLinkBatches(reader, after, func(batch *LinkBatch) bool { first = batch; return false })
 	return first, err
 }
@@ -147,7 +148,7 @@ func (w *Writer) AppendLinks(request *AppendLinksRequest) error {
 		return w.addSharedTraces(request.SharedTraces)
 	}
 	batch, links := request.Batch, &w.State.Links
-	batch.Through = w.State.Head.Sequence + request.EntryCount
+	batch.Through = w.State.Head.Sequence + logpos.Sequence(request.EntryCount)
 	if request.QueueID != nil {
 		w.Tx.Delete(MakeKey(LinkQueuePrefix, *request.QueueID))
 	}
@@ -158,13 +159,13 @@ func (w *Writer) AppendLinks(request *AppendLinksRequest) error {
 		links.DerivedThrough = batch.Through
 	}
 	links.HighestAfter = max(links.HighestAfter, batch.After)
-	w.Tx.Set(MakeKey(LinkPrefix, batch.Through), request.Links)
+	w.Tx.Set(MakeKey(LinkPrefix, uint64(batch.Through)), request.Links)
 	addKeptTraces(w.Tx, request.KeptTraces)
 	newerSets, err := ListTraceSets(w.Tx, request.MatchedHead)
 	if err := cmp.Or(err, recordMatches(w.Tx, request.Downloads...), recordLinkedDownloads(w.Tx, newerSets, batch.Through)); err != nil {
 		return err
 	}
-	return errors.Join(w.SkipSequences(batch.Through), WriteValue(w.Tx, MakeKey(LinkBatchPrefix, batch.Through), batch))
+	return errors.Join(w.SkipSequences(batch.Through), WriteValue(w.Tx, MakeKey(LinkBatchPrefix, uint64(batch.Through)), batch))
 }
 
 // AdvanceDiscovered applies Commands.AdvanceDiscovered.
@@ -247,7 +248,7 @@ func (w *Writer) readKeyTimes() (map[string]int64, error) {
 
 // expireLinks deletes the oldest link entries. An empty entry carries the decision to the nodes.
 func (w *Writer) expireLinks(request *UptimeRequest) error {
-	var expired []uint64
+	var expired []logpos.Sequence
 	err := ScanLinkBatches(w.Tx, 0, func(batch *LinkBatch) bool {
 		canExpire := batch.CanExpire(w.State, request.Uptime, request.Horizon)
 		if canExpire {
@@ -259,8 +260,8 @@ func (w *Writer) expireLinks(request *UptimeRequest) error {
 		return err
 	}
 	for _, through := range expired {
-		w.Tx.Delete(MakeKey(LinkBatchPrefix, through))
-		w.Tx.Delete(MakeKey(LinkPrefix, through))
+		w.Tx.Delete(MakeKey(LinkBatchPrefix, uint64(through)))
+		w.Tx.Delete(MakeKey(LinkPrefix, uint64(through)))
 		w.State.Links.ExpiredThrough = max(w.State.Links.ExpiredThrough, through)
 	}
 	return errors.Join(expireSharedTraces(w.Tx, request.EvidenceCutoff), w.SkipSequences(w.State.Head.Sequence+1))

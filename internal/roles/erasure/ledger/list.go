@@ -7,6 +7,7 @@ import (
 	"unicode"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/replication/control"
 )
 
@@ -29,8 +30,8 @@ type ListRequest struct {
 	Start time.Time `json:"start,omitzero"`
 	End   time.Time `json:"end,omitzero"`
 	// Through is the highest sequence to list.
-	Through uint64 `json:"through"`
-	Limit   int    `json:"limit"`
+	Through logpos.Sequence `json:"through"`
+	Limit   int             `json:"limit"`
 }
 
 // FoldReference returns the letters and digits of text in lower case, so that "case 1042" finds CASE-1042.
@@ -71,13 +72,13 @@ func (r *ListRequest) selects(state State, erasure Erasure, foldsCase bool) bool
 
 // SelectPage returns the erasures of one page and erasure.listResponse.NextThrough. A clock jump or a restore
 // puts request times in any order, so it checks the time of every chunk (journal/decisions/erasure-ledger.md).
-func SelectPage(reader control.Reader, request *ListRequest) (erasures []Erasure, nextThrough uint64, err error) {
+func SelectPage(reader control.Reader, request *ListRequest) (erasures []Erasure, nextThrough logpos.Sequence, err error) {
 	state, stateError := ReadState(reader)
 	prefix, foldsCase, err := selectIndex(reader, request)
 	if err = cmp.Or(stateError, err); err != nil {
 		return nil, 0, err
 	}
-	after, through := uint64(0), min(request.Through, state.Head.Sequence)
+	after, through := logpos.Sequence(0), min(request.Through, state.Head.Sequence)
 	switch request.State {
 	case client.ErasureBlocked:
 		if after, err = FindOpenStart(reader, state); err != nil {
@@ -88,11 +89,11 @@ func SelectPage(reader control.Reader, request *ListRequest) (erasures []Erasure
 	}
 	var chunkError error
 	scanCount := 0
-	err = reader.Scan(MakeKey(prefix, after+1), MakeKey(prefix, max(after, through)+maxChunkEntryCount), true, func(key, value []byte) bool {
+	err = reader.Scan(MakeKey(prefix, uint64(after+1)), MakeKey(prefix, uint64(max(after, through)+maxChunkEntryCount)), true, func(key, value []byte) bool {
 		// A key of the reference index has no value, so its chunk is always decoded.
 		if requestedAt, isParsed := ParseChunkTime(value); isParsed && !request.containsTime(requestedAt) {
 			if scanCount >= maxListScanCount {
-				nextThrough = min(through, GetLastNumber(key))
+				nextThrough = min(through, logpos.Sequence(GetLastNumber(key)))
 				return false
 			}
 			scanCount += 1 + len(value)/skippedBytesPerScanCount

@@ -10,13 +10,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/testsupport/controltest"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
-func listAllSequences(reader control.Reader, request ListRequest) (sequences []uint64, pageCount int, err error) {
+func listAllSequences(reader control.Reader, request ListRequest) (sequences []logpos.Sequence, pageCount int, err error) {
 	for request.Through = math.MaxUint64; request.Through != 0 && err == nil; pageCount++ {
 		var erasures []Erasure
 		erasures, request.Through, err = SelectPage(reader, &request)
@@ -39,7 +40,7 @@ func TestPeriodFilterIsExactAfterClockJumps(t *testing.T) {
 	} {
 		controltest.RunFirstCommand(t, func(tx *control.Tx) (err error) {
 			random := rand.New(rand.NewPCG(1, 2))
-			var expected []uint64
+			var expected []logpos.Sequence
 			current := Chunk{Entries: make([]Entry, test.chunkEntryCount)}
 			for index := range test.chunkCount {
 				times := outsideTimes
@@ -50,7 +51,7 @@ func TestPeriodFilterIsExactAfterClockJumps(t *testing.T) {
 					}
 				}
 				current.RequestedAt = times[random.IntN(len(times))].UnixNano()
-				err = errors.Join(err, WriteValue(tx, MakeKey(EntryPrefix, current.GetThrough()), current))
+				err = errors.Join(err, WriteValue(tx, MakeKey(EntryPrefix, uint64(current.GetThrough())), current))
 				current.After = current.GetThrough()
 			}
 			stateError := WriteValue(tx, []byte(StateKey), State{Head: watermark.Stamp{Sequence: current.After}})
@@ -68,7 +69,7 @@ func FuzzParseChunkTime(f *testing.F) {
 	f.Add(uint64(math.MaxUint64), int64(1799416680000000000), strings.Repeat(`,"requested_at":1,`, 2), uint(0))
 	f.Fuzz(func(t *testing.T, after uint64, requestedAt int64, reference string, truncatedLength uint) {
 		ParseChunkTime([]byte(reference))
-		encoded, err := json.Marshal(Chunk{After: after, RequestedAt: requestedAt, Entries: []Entry{{Reference: reference}}})
+		encoded, err := json.Marshal(Chunk{After: logpos.Sequence(after), RequestedAt: requestedAt, Entries: []Entry{{Reference: reference}}})
 		require.NoError(t, err)
 		for version := range byte(valueVersion + 2) {
 			value := append([]byte{version}, encoded...)

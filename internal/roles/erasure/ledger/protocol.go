@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
 )
@@ -24,7 +25,7 @@ const (
 
 // SequenceRequest is a request or response that consists of one sequence.
 type SequenceRequest struct {
-	Sequence uint64 `json:"sequence"`
+	Sequence logpos.Sequence `json:"sequence"`
 }
 
 // CallLeader is control.Call with a timeout.
@@ -36,5 +37,5 @@ func CallLeader[Request, Response any](ctx context.Context, controllers *control
 
 // SequencesRequest is a request that consists of several sequences.
 type SequencesRequest struct {
-	Sequences []uint64 `json:"sequences"`
+	Sequences []logpos.Sequence `json:"sequences"`
 }

@@ -8,6 +8,7 @@ import (
 	"math"
 
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/logpos"
 
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -29,8 +30,8 @@ const (
 type ProvisionalState struct {
 	provisional.Version
 	// Sequence is that of provisional.Delta.
-	Sequence uint64 `json:"sequence,omitempty"`
-	IsOpen   bool   `json:"is_open,omitempty"`
+	Sequence logpos.Sequence `json:"sequence,omitempty"`
+	IsOpen   bool            `json:"is_open,omitempty"`
 	// MayLackEntries is set if the controllers may run on older disks from within the open epoch. It
 	// acts as a read barrier until the next epoch starts with one.
 	MayLackEntries bool `json:"may_lack_entries,omitempty"`

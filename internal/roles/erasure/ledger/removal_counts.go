@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/control"
 )
@@ -13,15 +14,15 @@ type removalSummary struct {
 	// ID is random and part of the keys of the counts, so no restore can add one to another completion.
 	ID uint64 `json:"id"`
 	// The counts of the tombstones through IncompleteThrough are lower bounds.
-	IncompleteThrough uint64 `json:"incomplete_through,omitempty"`
+	IncompleteThrough logpos.Sequence `json:"incomplete_through,omitempty"`
 }
 
 // RemovalCount is the value of a key with removalCountPrefix. An erasure that covers no stored row has none.
 // IsTruncated marks a lower bound.
 type RemovalCount struct {
-	Sequence    uint64 `json:"sequence"`
-	Count       uint64 `json:"count"`
-	IsTruncated bool   `json:"is_truncated,omitempty"`
+	Sequence    logpos.Sequence `json:"sequence"`
+	Count       uint64          `json:"count"`
+	IsTruncated bool            `json:"is_truncated,omitempty"`
 	// KeptTraceCount is set by the completion itself.
 	KeptTraceCount uint64 `json:"kept_trace_count,omitempty"`
 }
@@ -32,7 +33,7 @@ type CountedRemovals struct {
 	Stamp  watermark.Stamp `json:"stamp"`
 	Counts []RemovalCount  `json:"counts,omitempty"`
 	// OverlapsThrough, unless 0, is the last erasure to which another copy may credit a row of Counts.
-	OverlapsThrough uint64 `json:"overlaps_through,omitempty"`
+	OverlapsThrough logpos.Sequence `json:"overlaps_through,omitempty"`
 }
 
 // limitCompletion returns the stamp to complete, given that allowed may be: no erasure completes without its count.
@@ -45,7 +46,7 @@ func (r *CountedRemovals) limitCompletion(state State, allowed watermark.Stamp) 
 
 func (r *CountedRemovals) writeCounts(tx *control.Tx) error {
 	for _, count := range r.Counts {
-		if err := WriteValue(tx, MakeKey(removalCountPrefix, r.ID, count.Sequence), count); err != nil {
+		if err := WriteValue(tx, MakeKey(removalCountPrefix, r.ID, uint64(count.Sequence)), count); err != nil {
 			return err
 		}
 	}
@@ -58,7 +59,7 @@ func ReadRemovedRecords(reader control.Reader, erasure Erasure, first Completion
 		return client.RemovedRecords{}, nil
 	}
 	var stored RemovalCount
-	_, err := ReadValue(reader, MakeKey(removalCountPrefix, first.Removals.ID, erasure.Sequence), &stored)
+	_, err := ReadValue(reader, MakeKey(removalCountPrefix, first.Removals.ID, uint64(erasure.Sequence)), &stored)
 	// A completion of this ledger, unlike one of the fork, is at or above the moved tombstones.
 	tombstoneSequence := erasure.GetRequiredStamp().Sequence
 	isMoved := tombstoneSequence != erasure.Sequence && first.Stamp.Sequence >= tombstoneSequence

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/controller"
@@ -130,7 +131,7 @@ func (r *Replica) WaitUntil(ctx context.Context, condition func() bool) error {
 }
 
 // Head returns the newest sequence that this controller has applied.
-func (r *Replica) Head() uint64 { return r.state.Load().Head.Sequence }
+func (r *Replica) Head() logpos.Sequence { return r.state.Load().Head.Sequence }
 
 func (r *Replica) publishState(state State) {
 	r.state.Store(&state)

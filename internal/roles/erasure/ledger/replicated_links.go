@@ -5,6 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -23,7 +24,7 @@ func (w *Writer) addReplicatedLinks(deposit *store.LinkDeposit) error {
 		w.State.Links.LostAt = w.Tx.Time().UnixNano()
 		return nil
 	}
-	return WriteValue(w.Tx, MakeKey(replicatedLinksPrefix, deposit.Limit.Sequence, deposit.Limit.Rules, xxh3.Hash(deposit.Links)), deposit)
+	return WriteValue(w.Tx, MakeKey(replicatedLinksPrefix, uint64(deposit.Limit.Sequence), uint64(deposit.Limit.Rules), xxh3.Hash(deposit.Links)), deposit)
 }
 
 func (w *Writer) deleteReplicatedLinks(keys *[][]byte) error {
@@ -48,7 +49,7 @@ func ReadOldestReplicatedLinks(reader control.Reader) (keys [][]byte, deposits [
 // limitToReplicatedLinks lowers completed to the limit of each deposit.
 func limitToReplicatedLinks(reader control.Reader, state State, completed watermark.Stamp) (watermark.Stamp, error) {
 	err := reader.Scan([]byte(replicatedLinksPrefix), control.PrefixEnd([]byte(replicatedLinksPrefix)), false, func(key, _ []byte) bool {
-		limit := watermark.Stamp{Sequence: GetLastNumber(key[:len(key)-16]), Rules: GetLastNumber(key[:len(key)-8])}
+		limit := watermark.Stamp{Sequence: logpos.Sequence(GetLastNumber(key[:len(key)-16])), Rules: logpos.Sequence(GetLastNumber(key[:len(key)-8]))}
 		completed = completed.Min(limit).Max(state.Completed)
 		return completed != state.Completed
 	})

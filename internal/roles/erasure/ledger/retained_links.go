@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -31,8 +32,8 @@ type RetainedLinksUpdate struct {
 	Added   []byte `json:"added,omitempty"`
 	Deleted []byte `json:"deleted,omitempty"`
 	// CheckedSequence and AddedAt, as in ShareTracesRequest, are those of Added.
-	CheckedSequence uint64        `json:"checked_sequence,omitempty"`
-	AddedAt         time.Duration `json:"expires_at,omitempty"`
+	CheckedSequence logpos.Sequence `json:"checked_sequence,omitempty"`
+	AddedAt         time.Duration   `json:"expires_at,omitempty"`
 }
 
 // RetainedLink states that Trace names Owner.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/link"
@@ -52,7 +53,7 @@ func (r *Replica) ApplyAddRules(tx *control.Tx, request *RulesRequest) (*client.
 	}
 	if len(changedKeys) > 0 {
 		event := audit.Event{
-			Action: audit.ActionChangeRules, Caller: request.Caller, Target: strconv.FormatUint(writer.State.Head.Sequence+1, 10),
+			Action: audit.ActionChangeRules, Caller: request.Caller, Target: strconv.FormatUint(uint64(writer.State.Head.Sequence+1), 10),
 			Details: map[string]string{"changed_keys": strings.Join(changedKeys, ",")},
 		}
 		if err := errors.Join(writer.AppendRuleChange(extended, changedKeys), r.Commit(writer), audit.Append(tx, event)); err != nil {
@@ -72,9 +73,9 @@ func ReadKeyGroups(reader control.Reader) (link.KeyGroups, error) {
 type RuleState struct {
 	Rules subject.Rules `json:"rules"`
 	// Versions lists the sequence of every rule change.
-	Versions []uint64 `json:"versions"`
+	Versions []logpos.Sequence `json:"versions"`
 	// KeyVersions holds the newest version that added probes to each key.
-	KeyVersions map[string]uint64 `json:"key_versions"`
+	KeyVersions map[string]logpos.Sequence `json:"key_versions"`
 	// KeyTimes holds a time, in Unix nanoseconds, after which the arriving records have their links under the newest version of
 	// each key through linkState.Discovered. KeyUptimes holds that instant as an uptime until a discovery has passed it.
 	KeyTimes   map[string]int64         `json:"key_times,omitempty"`
@@ -88,7 +89,7 @@ func ReadRuleState(reader control.Reader) (RuleState, error) {
 	var rules RuleState
 	found, err := ReadValue(reader, []byte(RulesKey), &rules)
 	if !found && err == nil {
-		rules.KeyVersions = map[string]uint64{}
+		rules.KeyVersions = map[string]logpos.Sequence{}
 		rules.Rules, err = readInitialRules(reader)
 	}
 	return rules, err
@@ -98,7 +99,7 @@ func ReadRuleState(reader control.Reader) (RuleState, error) {
 func ReadRuleSet(reader control.Reader) (*client.RuleSet, error) {
 	state, stateError := ReadState(reader)
 	rules, err := ReadRuleState(reader)
-	return &client.RuleSet{Rules: rules.Rules, Version: state.Head.Rules, BackfilledVersion: state.Completed.Rules}, cmp.Or(stateError, err)
+	return &client.RuleSet{Rules: rules.Rules, Version: uint64(state.Head.Rules), BackfilledVersion: uint64(state.Completed.Rules)}, cmp.Or(stateError, err)
 }
 
 // RulesRequest is the request of Commands.AddRules.
@@ -106,11 +107,11 @@ type RulesRequest struct {
 	Addition subject.Rules `json:"addition"`
 	Caller   string        `json:"caller"`
 	// RuleVersion is the version against which the spellings of Addition were resolved. It is nil in a logged command of an earlier release.
-	RuleVersion *uint64 `json:"rule_version,omitempty"`
+	RuleVersion *logpos.Sequence `json:"rule_version,omitempty"`
 }
 
 // HasKeyChangeAfter reports whether a rule change with a sequence above after has changed a key.
-func (r *RuleState) HasKeyChangeAfter(after uint64) bool {
+func (r *RuleState) HasKeyChangeAfter(after logpos.Sequence) bool {
 	for _, version := range r.KeyVersions {
 		if version > after {
 			return true

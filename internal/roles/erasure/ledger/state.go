@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -17,8 +18,8 @@ var ErrRestoring = status.Errorf(status.Unavailable, "the erasure ledger is bein
 // RelocatedRange describes the erasures that restores have added from forks, until the completed stamp covers Stamp.
 type RelocatedRange struct {
 	// Their sequences are above After, and those of their tombstones above TombstonesAfter.
-	After           uint64          `json:"after"`
-	TombstonesAfter uint64          `json:"tombstones_after"`
+	After           logpos.Sequence `json:"after"`
+	TombstonesAfter logpos.Sequence `json:"tombstones_after"`
 	Stamp           watermark.Stamp `json:"stamp"`
 }
 
@@ -26,7 +27,7 @@ type RelocatedRange struct {
 func (s State) HasOpenRelocation() bool { return !s.Completed.Covers(s.Relocated.Stamp) }
 
 // GetOpenBarrier returns the sequence of the last read barrier, or 0 once its discovery has ended.
-func (s State) GetOpenBarrier() uint64 {
+func (s State) GetOpenBarrier() logpos.Sequence {
 	if s.Links.BarrierSequence <= s.GetLastDiscovered() {
 		return 0
 	}
@@ -46,10 +47,10 @@ type State struct {
 	IsRestoring bool `json:"is_restoring,omitempty"`
 	// RestoredSequence is the head at the end of the last restore. Completed does not
 	// advance to less, which would precede a restored completion and change its receipts.
-	RestoredSequence uint64         `json:"restored_sequence,omitempty"`
-	Relocated        RelocatedRange `json:"relocated,omitzero"`
+	RestoredSequence logpos.Sequence `json:"restored_sequence,omitempty"`
+	Relocated        RelocatedRange  `json:"relocated,omitzero"`
 	// CountsOverlapThrough is the highest CountedRemovals.OverlapsThrough.
-	CountsOverlapThrough uint64 `json:"counts_overlap_through,omitempty"`
+	CountsOverlapThrough logpos.Sequence `json:"counts_overlap_through,omitempty"`
 	// DownloadsLostAt is the time, in Unix nanoseconds, of the last CompleteRequest with HasLostDownloads.
 	DownloadsLostAt int64 `json:"downloads_lost_at,omitempty"`
 	// ControllersRecoveredAt is that of the last one with HasRecoveredControllers.
@@ -68,26 +69,26 @@ type linkState struct {
 	Since int64 `json:"since,omitempty"`
 	// Discovered is the sequence through which every tombstone has its link entries, for the
 	// partition logs that LogsHash identifies.
-	Discovered uint64 `json:"discovered,omitempty"`
-	LogsHash   uint64 `json:"logs_hash,omitempty"`
+	Discovered logpos.Sequence `json:"discovered,omitempty"`
+	LogsHash   uint64          `json:"logs_hash,omitempty"`
 	// HighestAfter is the highest LinkBatch.After. BlockingSequence is the end of the last
 	// batch with a lower one: nothing completes before it is acknowledged.
-	HighestAfter     uint64 `json:"highest_after,omitempty"`
-	BlockingSequence uint64 `json:"blocking_sequence,omitempty"`
+	HighestAfter     logpos.Sequence `json:"highest_after,omitempty"`
+	BlockingSequence logpos.Sequence `json:"blocking_sequence,omitempty"`
 	// ExpiredThrough is the last link entry that has expired.
-	ExpiredThrough uint64 `json:"expired_through,omitempty"`
+	ExpiredThrough logpos.Sequence `json:"expired_through,omitempty"`
 	// UnscannedSince, unless 0, is the uptime since which the search for late links has failed.
 	UnscannedSince time.Duration `json:"unscanned_since,omitempty"`
 	// DerivedThrough is the end of the last batch with a Limit.
-	DerivedThrough uint64 `json:"derived_through,omitempty"`
+	DerivedThrough logpos.Sequence `json:"derived_through,omitempty"`
 	// OutdatedThrough is discovery.History.OutdatedThrough for the rule changes through Discovered, without a margin.
 	OutdatedThrough time.Duration `json:"outdated_through,omitempty"`
 	// BarrierSequence is the last read barrier: reads wait until discovery has passed it.
-	BarrierSequence uint64 `json:"barrier_sequence,omitempty"`
+	BarrierSequence logpos.Sequence `json:"barrier_sequence,omitempty"`
 	// LostAt is the time of the last report of a damaged file of derived links or CompleteRequest with HasLostLinks, in Unix nanoseconds.
 	LostAt int64 `json:"lost_at,omitempty"`
 	// HeldThrough is the head at the last blockCompletions: nothing completes until discovery has passed it.
-	HeldThrough uint64 `json:"held_through,omitempty"`
+	HeldThrough logpos.Sequence `json:"held_through,omitempty"`
 }
 
 // HashLogs changes when a partition is added or its log is recovered. Such a log can take
@@ -101,7 +102,7 @@ func HashLogs(clusterMap *cluster.Map) uint64 {
 }
 
 // GetDiscovered returns the sequence after which the logs with logsHash need a discovery.
-func (s State) GetDiscovered(logsHash uint64) uint64 {
+func (s State) GetDiscovered(logsHash uint64) logpos.Sequence {
 	if logsHash != s.Links.LogsHash {
 		return s.Completed.Sequence
 	}
@@ -109,7 +110,9 @@ func (s State) GetDiscovered(logsHash uint64) uint64 {
 }
 
 // GetLastDiscovered returns the sequence through which a discovery has ended, for any partition logs.
-func (s State) GetLastDiscovered() uint64 { return max(s.Links.Discovered, s.Completed.Sequence) }
+func (s State) GetLastDiscovered() logpos.Sequence {
+	return max(s.Links.Discovered, s.Completed.Sequence)
+}
 
 // GetAcknowledged returns the committed minimum over the consumers.
 func (s State) GetAcknowledged() watermark.Stamp { return s.Acknowledged.Max(s.Completed) }

@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -44,7 +45,7 @@ func (h TraceHashes) GetHash(index int) uint64 {
 // can arrive, the leader replaces it with the subjects of its traces.
 type TraceSet struct {
 	// Head is the head sequence at the download, and Number a hash of the content.
-	Head   uint64                  `json:"head"`
+	Head   logpos.Sequence         `json:"head"`
 	Number uint64                  `json:"number"`
 	Export client.DownloadedExport `json:"export"`
 	// IsUnchecked is set for DownloadReport.IdentifiedTraces.
@@ -54,10 +55,10 @@ type TraceSet struct {
 	FinalLookupAt time.Duration `json:"final_lookup_at,omitempty"`
 }
 
-func (s *TraceSet) makeKey(prefix string) []byte { return MakeKey(prefix, s.Head, s.Number) }
+func (s *TraceSet) makeKey(prefix string) []byte { return MakeKey(prefix, uint64(s.Head), s.Number) }
 
 // addTraceSets stores the traces of report, and compares them with the link tombstones that its rows were not checked against.
-func addTraceSets(tx *control.Tx, head uint64, report *DownloadReport) error {
+func addTraceSets(tx *control.Tx, head logpos.Sequence, report *DownloadReport) error {
 	var sets []*TraceSet
 	for index, hashes := range [...]TraceHashes{report.AnonymousTraces, report.IdentifiedTraces} {
 		if len(hashes) == 0 {
@@ -85,8 +86,8 @@ func addTraceSets(tx *control.Tx, head uint64, report *DownloadReport) error {
 }
 
 // ListTraceSets returns the sets whose Head is at least minHead.
-func ListTraceSets(reader control.Reader, minHead uint64) (sets []*TraceSet, err error) {
-	err = ScanValues(reader, []byte(traceSetPrefix), MakeKey(traceSetPrefix, minHead), func(set *TraceSet) bool {
+func ListTraceSets(reader control.Reader, minHead logpos.Sequence) (sets []*TraceSet, err error) {
+	err = ScanValues(reader, []byte(traceSetPrefix), MakeKey(traceSetPrefix, uint64(minHead)), func(set *TraceSet) bool {
 		sets = append(sets, set)
 		return true
 	})
@@ -163,7 +164,7 @@ func (h TraceHashes) skipBelow(hash uint64) TraceHashes {
 }
 
 // recordLinkedDownloads compares sets with the link entries of the command that ended at the sequence through.
-func recordLinkedDownloads(tx *control.Tx, sets []*TraceSet, through uint64) error {
+func recordLinkedDownloads(tx *control.Tx, sets []*TraceSet, through logpos.Sequence) error {
 	if len(sets) == 0 {
 		return nil
 	}

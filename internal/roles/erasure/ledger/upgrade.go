@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/records/subject"
@@ -41,12 +42,12 @@ func GetMatcherVersion(clusterVersion version.Version) (newest int) {
 
 // upgradeRequest describes the ledger through sequence Head.
 type upgradeRequest struct {
-	Head uint64 `json:"head"`
+	Head logpos.Sequence `json:"head"`
 	// MatcherVersion and ErasedKeys are those of subject.Upgrade.
 	MatcherVersion int      `json:"matcher_version,omitempty"`
 	ErasedKeys     []string `json:"erased_keys"`
 	// LinkRangeEnds holds the last sequence of each consecutive range of link entries that is appended again.
-	LinkRangeEnds []uint64 `json:"link_range_ends,omitempty"`
+	LinkRangeEnds []logpos.Sequence `json:"link_range_ends,omitempty"`
 }
 
 // readInitialRules returns the rules of version 0. Those of an older cluster never
@@ -84,12 +85,12 @@ func prepareUpgrade(reader control.Reader, matcherVersion int) (*upgradeRequest,
 }
 
 // listKeysWithoutKeylessTombstones returns the subject keys of the erasures through head, unless the cluster has had KeylessMatcherVersion.
-func listKeysWithoutKeylessTombstones(reader control.Reader, head uint64) (erasedKeys []string, _ error) {
+func listKeysWithoutKeylessTombstones(reader control.Reader, head logpos.Sequence) (erasedKeys []string, _ error) {
 	if isNeeded, err := needsUpgrade(reader, KeylessMatcherVersion); err != nil || !isNeeded {
 		return nil, err
 	}
 	rules, rulesError := ReadRuleState(reader)
-	isErased, entryCount := map[string]bool{}, uint64(len(rules.Versions))
+	isErased, entryCount := map[string]bool{}, logpos.Sequence(len(rules.Versions))
 	err := ScanErasures(reader, 0, func(erasure Erasure) bool {
 		for _, key := range erasure.Keys {
 			isErased[key] = true
@@ -108,7 +109,7 @@ func listKeysWithoutKeylessTombstones(reader control.Reader, head uint64) (erase
 
 // ListErasingLinks returns the link tombstones, other than those of shared traces, of the first batches in the
 // sequences (after, through] that reach MaxCommandLinkCount of them, and the end of the last of those batches.
-func ListErasingLinks(reader control.Reader, after, through uint64) (links []tombstone.Link, end uint64, _ error) {
+func ListErasingLinks(reader control.Reader, after, through logpos.Sequence) (links []tombstone.Link, end logpos.Sequence, _ error) {
 	for end = after; len(links) < MaxCommandLinkCount; {
 		batch, err := FindLinkBatch(reader, end)
 		if batch == nil || batch.Through > through {
@@ -124,8 +125,8 @@ func ListErasingLinks(reader control.Reader, after, through uint64) (links []tom
 }
 
 // listLinkRangeEnds divides the unexpired link entries into ranges that each have a result of ListErasingLinks.
-func listLinkRangeEnds(reader control.Reader) (ends []uint64, _ error) {
-	for after := uint64(0); ; {
+func listLinkRangeEnds(reader control.Reader) (ends []logpos.Sequence, _ error) {
+	for after := logpos.Sequence(0); ; {
 		links, end, err := ListErasingLinks(reader, after, math.MaxUint64)
 		if len(links) == 0 || err != nil {
 			return ends, err
@@ -136,8 +137,8 @@ func listLinkRangeEnds(reader control.Reader) (ends []uint64, _ error) {
 
 // enqueueLinkRanges has the leader append the link tombstones through ends again, so that every consumer removes the records
 // that an older matcher kept in their traces. Each queued delta has only its range: no link entry expires before the queue is empty.
-func enqueueLinkRanges(tx *control.Tx, ends []uint64) error {
-	var after uint64
+func enqueueLinkRanges(tx *control.Tx, ends []logpos.Sequence) error {
+	var after logpos.Sequence
 	for _, end := range ends {
 		encoded, err := tombstone.Delta{After: after, Through: end}.AppendBinary(nil)
 		if err != nil {
@@ -165,8 +166,8 @@ func (r *Replica) applyUpgrade(tx *control.Tx, request *upgradeRequest) (*struct
 }
 
 // AuditUpgrade appends the audit event for the matcher upgrade with ruleVersion.
-func AuditUpgrade(tx *control.Tx, ruleVersion uint64) error {
-	return audit.Append(tx, audit.Event{Action: audit.ActionChangeRules, Caller: upgradeCaller, Target: strconv.FormatUint(ruleVersion, 10)})
+func AuditUpgrade(tx *control.Tx, ruleVersion logpos.Sequence) error {
+	return audit.Append(tx, audit.Event{Action: audit.ActionChangeRules, Caller: upgradeCaller, Target: strconv.FormatUint(uint64(ruleVersion), 10)})
 }
 
 // AppendUpgrade appends a rule change of every key, after which the tombstones of erasedKeys also match without their key.

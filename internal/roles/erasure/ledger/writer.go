@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -39,16 +40,16 @@ func (w *Writer) FlushChunk() error {
 		return nil
 	}
 	through := w.State.Head.Sequence
-	w.chunk.After, w.chunk.RequestedAt = through-uint64(len(w.chunk.Entries)), w.Tx.Time().UnixNano()
+	w.chunk.After, w.chunk.RequestedAt = through-logpos.Sequence(len(w.chunk.Entries)), w.Tx.Time().UnixNano()
 	previousReference := ""
 	for _, added := range w.chunk.Entries {
 		if added.Reference != "" && added.Reference != previousReference {
-			w.indexWrites = append(w.indexWrites, keyValue{key: MakeKey(ReferencePrefix, HashReference(added.Reference), through)})
+			w.indexWrites = append(w.indexWrites, keyValue{key: MakeKey(ReferencePrefix, HashReference(added.Reference), uint64(through))})
 			previousReference = added.Reference
 		}
 	}
 	err := errors.Join(
-		WriteValue(w.Tx, MakeKey(EntryPrefix, through), w.chunk),
+		WriteValue(w.Tx, MakeKey(EntryPrefix, uint64(through)), w.chunk),
 		w.WriteDelta(tombstone.Delta{After: w.chunk.After, Through: through, Tombstones: w.tombstones}),
 	)
 	w.chunk.Entries, w.tombstones = w.chunk.Entries[:0], w.tombstones[:0]
@@ -58,12 +59,12 @@ func (w *Writer) FlushChunk() error {
 // WriteDelta stores delta, which must start at the end of the previous one.
 func (w *Writer) WriteDelta(delta tombstone.Delta) error {
 	encoded, err := delta.AppendBinary(nil)
-	w.Tx.Set(MakeKey(DeltaPrefix, delta.Through), encoded)
+	w.Tx.Set(MakeKey(DeltaPrefix, uint64(delta.Through)), encoded)
 	return err
 }
 
 // SkipSequences raises the head to through, without an entry.
-func (w *Writer) SkipSequences(through uint64) error {
+func (w *Writer) SkipSequences(through logpos.Sequence) error {
 	if err := w.FlushChunk(); err != nil || through <= w.State.Head.Sequence {
 		return err
 	}

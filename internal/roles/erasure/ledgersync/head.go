@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -100,13 +101,13 @@ func (h *headReads) takeNext() *headRead {
 // the call. On return the map of this node has every partition that existed at the
 // call (I11), and its layout every commit (I12). The late links of every acknowledged batch have their link
 // tombstones through it, or are in ProvisionalSet (I14). Without a controller quorum the error is status.Unavailable.
-func (r *HeadReader) ReadHead(ctx context.Context) (uint64, error) {
+func (r *HeadReader) ReadHead(ctx context.Context) (logpos.Sequence, error) {
 	head, err := r.readSharedHead(ctx, true)
 	if err != nil {
 		return 0, err
 	}
 	if wait, isOptional := ctx.Value(barrierWaitKey{}).(*BarrierWait); isOptional {
-		var sequence uint64
+		var sequence logpos.Sequence
 		sequence, wait.Err = r.waitForBarrier(ctx, head, wait.Timeout)
 		return max(sequence, head.Sequence), nil
 	}
@@ -114,7 +115,7 @@ func (r *HeadReader) ReadHead(ctx context.Context) (uint64, error) {
 }
 
 // ReadDiscoveredHead is ReadHead that also covers the link tombstones of every erasure filed before the call.
-func (r *HeadReader) ReadDiscoveredHead(ctx context.Context) (uint64, error) {
+func (r *HeadReader) ReadDiscoveredHead(ctx context.Context) (logpos.Sequence, error) {
 	shared, err := r.readSharedHead(ctx, true)
 	if err != nil {
 		return 0, err
@@ -140,7 +141,7 @@ func WithBarrierWait(ctx context.Context, wait *BarrierWait) context.Context {
 
 // waitForBarrier returns the head sequence once discovery has passed the read barrier of head. Only then does it apply
 // the provisional entries: the barrier may stand for entries which this node has and the controllers have lost.
-func (r *HeadReader) waitForBarrier(ctx context.Context, head *Head, timeout time.Duration) (_ uint64, err error) {
+func (r *HeadReader) waitForBarrier(ctx context.Context, head *Head, timeout time.Duration) (_ logpos.Sequence, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for barrier := head.BarrierSequence; head.Discovered < barrier || head.MayLackLinks; {

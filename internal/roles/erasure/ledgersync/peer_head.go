@@ -9,6 +9,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -42,13 +43,13 @@ type peerHeadRequest struct {
 
 // peerHead has those fields of a Head that matter behind its read barrier.
 type peerHead struct {
-	Sequence    uint64
+	Sequence    logpos.Sequence
 	Provisional provisional.Delta
 }
 
 func (h *peerHead) listNumbers() [5]*uint64 {
 	delta := &h.Provisional
-	return [...]*uint64{&h.Sequence, &delta.Sequence, &delta.Epoch, &delta.AddedCount, &delta.RemovedCount}
+	return [...]*uint64{(*uint64)(&h.Sequence), (*uint64)(&delta.Sequence), (*uint64)(&delta.Epoch), &delta.AddedCount, &delta.RemovedCount}
 }
 
 func (h *peerHead) AppendBinary(dst []byte) ([]byte, error) {
@@ -82,9 +83,9 @@ func (r *HeadReader) getSharedRead(route peerRoute) *sharedRead {
 }
 
 // ReadHeadOnNode is ReadHead on peer, which may be this node. It advances the ProvisionalSet of both.
-func (r *HeadReader) ReadHeadOnNode(ctx context.Context, peer cluster.NodeID) (uint64, error) {
+func (r *HeadReader) ReadHeadOnNode(ctx context.Context, peer cluster.NodeID) (logpos.Sequence, error) {
 	route := peerRoute{peer: peer, origin: provisional.FindOrigin(ctx)}
-	return r.getSharedRead(route).readHead(ctx, func() (uint64, error) { return r.callPeer(ctx, route, r.entries.View().Version) })
+	return r.getSharedRead(route).readHead(ctx, func() (logpos.Sequence, error) { return r.callPeer(ctx, route, r.entries.View().Version) })
 }
 
 // pollRemoval is provisional.Set.Poll. It asks the controllers if peer is 0.
@@ -117,7 +118,7 @@ func (r *HeadReader) pollControllers(ctx context.Context, known provisional.Vers
 }
 
 // callPeer makes one round trip on route. known is a version that this node has had.
-func (r *HeadReader) callPeer(ctx context.Context, route peerRoute, known provisional.Version) (uint64, error) {
+func (r *HeadReader) callPeer(ctx context.Context, route peerRoute, known provisional.Version) (logpos.Sequence, error) {
 	request := &peerHeadRequest{Known: known, Origin: route.origin, IsPoll: route.isPoll}
 	head, err := readPeerHeadMethod.Call(transport.WithFailover(ctx), r.transport, transport.To(route.peer), request)
 	if err != nil {
@@ -147,7 +148,7 @@ func (r *HeadReader) handleReadPeerHead(ctx context.Context, _ cluster.NodeID, r
 	return &response, err
 }
 
-func (r *HeadReader) forwardToOrigin(ctx context.Context, request *peerHeadRequest) (uint64, error) {
+func (r *HeadReader) forwardToOrigin(ctx context.Context, request *peerHeadRequest) (logpos.Sequence, error) {
 	ctx, cancel := context.WithTimeout(ctx, originTimeout)
 	defer cancel()
 	if request.IsPoll {

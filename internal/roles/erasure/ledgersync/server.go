@@ -6,6 +6,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
@@ -20,7 +21,7 @@ var (
 )
 
 // readLinkedHeadMethod returns the head, and status.Unavailable while restored link tombstones have no sequence yet.
-var readLinkedHeadMethod = transport.NewMethod[struct{}, uint64]("erasure.read_linked_head")
+var readLinkedHeadMethod = transport.NewMethod[struct{}, logpos.Sequence]("erasure.read_linked_head")
 
 type headRequest struct {
 	Known        provisional.Version `json:"known,omitzero"`
@@ -29,19 +30,19 @@ type headRequest struct {
 
 // Head is one linearizable read of the ledger and the cluster map.
 type Head struct {
-	Sequence       uint64         `json:"sequence"`
-	PartitionCount int            `json:"partition_count"`
-	LayoutVersion  layout.Version `json:"layout_version"`
+	Sequence       logpos.Sequence `json:"sequence"`
+	PartitionCount int             `json:"partition_count"`
+	LayoutVersion  layout.Version  `json:"layout_version"`
 	// A read waits until Discovered has reached BarrierSequence.
-	BarrierSequence uint64 `json:"barrier_sequence,omitempty"`
-	Discovered      uint64 `json:"discovered,omitempty"`
+	BarrierSequence logpos.Sequence `json:"barrier_sequence,omitempty"`
+	Discovered      logpos.Sequence `json:"discovered,omitempty"`
 	// MayLackLinks is set while the controllers may have lost an acknowledged late link. It acts as an open read barrier.
 	MayLackLinks bool `json:"may_lack_links,omitempty"`
 	// Provisional continues the version in the request. It has no hashes without headRequest.NeedsEntries.
 	Provisional provisional.Delta `json:"provisional,omitzero"`
 }
 
-func readLinkedHead(reader control.Reader, _ *struct{}) (*uint64, error) {
+func readLinkedHead(reader control.Reader, _ *struct{}) (*logpos.Sequence, error) {
 	state, stateError := ledger.ReadState(reader)
 	queueID, err := ledger.FindQueueID(reader)
 	if state.IsRestoring || queueID != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 )
 
@@ -11,13 +12,14 @@ import (
 type sharedRead struct {
 	startedCount, pollCount atomic.Uint64
 	// lock is held during a round trip, and guards head, which is the result of the one with number.
-	lock         platform.Semaphore
-	number, head uint64
+	lock   platform.Semaphore
+	number uint64
+	head   logpos.Sequence
 }
 
 func newSharedRead() *sharedRead { return &sharedRead{lock: platform.NewSemaphore(1)} }
 
-func (s *sharedRead) readHead(ctx context.Context, fetchHead func() (uint64, error)) (uint64, error) {
+func (s *sharedRead) readHead(ctx context.Context, fetchHead func() (logpos.Sequence, error)) (logpos.Sequence, error) {
 	earlierCount := s.startedCount.Load()
 	if err := s.lock.Acquire(ctx); err != nil {
 		return 0, err

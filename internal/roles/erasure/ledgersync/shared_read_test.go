@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 func TestSharedReadCoversEveryEntryBeforeItsCall(t *testing.T) {
@@ -15,12 +17,12 @@ func TestSharedReadCoversEveryEntryBeforeItsCall(t *testing.T) {
 		const callerCount = 500
 		var ledgerHead, roundTripCount, failureCount atomic.Uint64
 		shared, random := newSharedRead(), rand.New(rand.NewPCG(1, 2))
-		fetchHead := func() (uint64, error) {
+		fetchHead := func() (logpos.Sequence, error) {
 			head := ledgerHead.Load()
 			if time.Sleep(10 * time.Millisecond); roundTripCount.Add(1)%5 == 0 {
 				return 0, errors.New("connection reset")
 			}
-			return head, nil
+			return logpos.Sequence(head), nil
 		}
 		var callers sync.WaitGroup
 		for range callerCount {
@@ -29,7 +31,7 @@ func TestSharedReadCoversEveryEntryBeforeItsCall(t *testing.T) {
 				expected := ledgerHead.Add(1)
 				if head, err := shared.readHead(t.Context(), fetchHead); err != nil {
 					failureCount.Add(1)
-				} else if head < expected {
+				} else if head < logpos.Sequence(expected) {
 					t.Errorf("the head is %d, expected at least %d", head, expected)
 				}
 			})

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -86,9 +87,9 @@ func (s *Syncer) Close() {
 }
 
 // ObserveHead makes the node fetch through sequence without waiting for a heartbeat.
-func (s *Syncer) ObserveHead(sequence uint64) {
-	for known := s.knownHead.Load(); sequence > known; known = s.knownHead.Load() {
-		if s.knownHead.CompareAndSwap(known, sequence) {
+func (s *Syncer) ObserveHead(sequence logpos.Sequence) {
+	for known := s.knownHead.Load(); sequence > logpos.Sequence(known); known = s.knownHead.Load() {
+		if s.knownHead.CompareAndSwap(known, uint64(sequence)) {
 			s.knownHeadChanged.Notify()
 		}
 	}
@@ -101,7 +102,7 @@ func (s *Syncer) runSync(ctx context.Context) {
 	var linkBuffer []tombstone.Link
 	for ctx.Err() == nil {
 		ledgerChanged, headChanged, requestChanged := s.agent.LedgerChanged(), s.knownHeadChanged.Changed(), s.tombstones.RequestChanged()
-		target := max(s.agent.LedgerHead(), s.agent.Completed().Sequence, s.knownHead.Load(), s.tombstones.RequestedSequence())
+		target := max(s.agent.LedgerHead(), s.agent.Completed().Sequence, logpos.Sequence(s.knownHead.Load()), s.tombstones.RequestedSequence())
 		after := s.tombstones.View().Stamp().Sequence
 		if after >= target {
 			select {
@@ -138,7 +139,7 @@ func (s *Syncer) applyDelta(encoded *tombstone.EncodedDelta, linkBuffer []tombst
 
 // fetchDelta returns entries that follow sequence after, from the first source
 // that has some. Peers come first while the controller is down.
-func (s *Syncer) fetchDelta(ctx context.Context, after, target uint64, isControllerDown *bool) (*tombstone.EncodedDelta, error) {
+func (s *Syncer) fetchDelta(ctx context.Context, after, target logpos.Sequence, isControllerDown *bool) (*tombstone.EncodedDelta, error) {
 	if delta := s.fetchFromTree(ctx, after, target-after >= bulkSequenceCount, *isControllerDown); delta != nil {
 		return delta, nil
 	}
@@ -159,7 +160,7 @@ func (s *Syncer) fetchDelta(ctx context.Context, after, target uint64, isControl
 }
 
 // fetchFromTree returns nil if this node has no parent, or has found no entry after the sequence after in time.
-func (s *Syncer) fetchFromTree(ctx context.Context, after uint64, isBulk, isControllerDown bool) *tombstone.EncodedDelta {
+func (s *Syncer) fetchFromTree(ctx context.Context, after logpos.Sequence, isBulk, isControllerDown bool) *tombstone.EncodedDelta {
 	fanOut, timeout, substituteCount := treeFanOut, parentTimeout, 1
 	if isBulk {
 		fanOut, timeout = bulkTreeFanOut, fetchTimeout
@@ -244,7 +245,7 @@ func (s *Syncer) registerMetrics() {
 }
 
 type deltaRequest struct {
-	After uint64 `json:"after"`
+	After logpos.Sequence `json:"after"`
 	// Wait asks a peer to fetch the next entry itself if it lacks it.
 	Wait bool `json:"wait,omitempty"`
 }

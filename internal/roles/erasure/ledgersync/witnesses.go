@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 )
@@ -26,19 +27,19 @@ const (
 // WitnessReport is a result of GetWitnessedSequence on the leader of a partition. A node gets batches of
 // all partitions, so without it nearly each one would make its own calls.
 type WitnessReport struct {
-	Sequence uint64
+	Sequence logpos.Sequence
 	// RequestedAt is a time of this node before that call.
 	RequestedAt time.Time
 }
 
 // Covers reports whether r replaces WaitForWitnesses for sequence.
-func (r WitnessReport) Covers(sequence uint64) bool {
+func (r WitnessReport) Covers(sequence logpos.Sequence) bool {
 	return r.Sequence >= sequence && time.Since(r.RequestedAt) < witnessValidity-maxReportedAge
 }
 
 // witnessResponse states that a node has had the ledger through sequence at or after time.
 type witnessResponse struct {
-	sequence uint64
+	sequence logpos.Sequence
 	time     time.Time
 }
 
@@ -65,7 +66,7 @@ func (s *Syncer) handleStoreEntries(ctx context.Context, from cluster.NodeID, re
 
 // WaitForWitnesses returns once ledger.WitnessCount log replicas of partition have stored the ledger through sequence.
 // If the controllers are restored from older snapshots, every quorum of that log then has a node that proves it (I14).
-func (s *Syncer) WaitForWitnesses(ctx context.Context, partition cluster.PartitionID, sequence uint64) error {
+func (s *Syncer) WaitForWitnesses(ctx context.Context, partition cluster.PartitionID, sequence logpos.Sequence) error {
 	replicas, err := s.listLogReplicas(partition)
 	if err != nil {
 		return err
@@ -74,7 +75,7 @@ func (s *Syncer) WaitForWitnesses(ctx context.Context, partition cluster.Partiti
 }
 
 // GetWitnessedSequence returns WitnessReport.Sequence for partition, or 0. It never waits, and keeps the result current while it is called.
-func (s *Syncer) GetWitnessedSequence(partition cluster.PartitionID) uint64 {
+func (s *Syncer) GetWitnessedSequence(partition cluster.PartitionID) logpos.Sequence {
 	replicas, _ := s.listLogReplicas(partition) // There is no witness without a replica.
 	if s.findWitnessedSequence(replicas, refreshAge) == 0 {
 		select {
@@ -119,14 +120,14 @@ func (s *Syncer) listLogReplicas(partition cluster.PartitionID) ([]cluster.Repli
 // isNoWitness is false for a joining or leaving replica, which can be a voter, and the only one beside the leader that is up.
 func isNoWitness(replica cluster.Replica) bool { return replica.State == cluster.ReplicaDestroying }
 
-func (s *Syncer) waitForReplicas(ctx context.Context, replicas []cluster.Replica, sequence uint64) error {
+func (s *Syncer) waitForReplicas(ctx context.Context, replicas []cluster.Replica, sequence logpos.Sequence) error {
 	if s.findWitnessedSequence(replicas, witnessValidity) >= max(sequence, 1) {
 		return nil
 	}
 	return s.callWitnesses(ctx, replicas, sequence)
 }
 
-func (s *Syncer) callWitnesses(ctx context.Context, replicas []cluster.Replica, sequence uint64) error {
+func (s *Syncer) callWitnesses(ctx context.Context, replicas []cluster.Replica, sequence logpos.Sequence) error {
 	replicas = slices.DeleteFunc(slices.Clone(replicas), isNoWitness)
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -156,8 +157,8 @@ func (s *Syncer) callWitnesses(ctx context.Context, replicas []cluster.Replica, 
 }
 
 // findWitnessedSequence returns the highest that ledger.WitnessCount of replicas have had within maxAge, or 0.
-func (s *Syncer) findWitnessedSequence(replicas []cluster.Replica, maxAge time.Duration) uint64 {
-	sequences := make([]uint64, 0, 8)
+func (s *Syncer) findWitnessedSequence(replicas []cluster.Replica, maxAge time.Duration) logpos.Sequence {
+	sequences := make([]logpos.Sequence, 0, 8)
 	for _, replica := range replicas {
 		if value, isFound := s.witnesses.Load(replica.Node); isFound && !isNoWitness(replica) && time.Since(value.(witnessResponse).time) < maxAge {
 			sequences = append(sequences, value.(witnessResponse).sequence)

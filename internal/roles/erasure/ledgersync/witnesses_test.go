@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/testsupport/peertest"
@@ -37,11 +38,11 @@ func runWitnessTest(t *testing.T, run func(*witnessCluster)) {
 			c.sequences[id].Store(10)
 			storeEntriesMethod.Handle(endpoint, func(_ context.Context, _ cluster.NodeID, request *ledger.SequenceRequest) (*ledger.SequenceRequest, error) {
 				stored := c.sequences[id].Load()
-				if stored < request.Sequence {
+				if stored < uint64(request.Sequence) {
 					return nil, status.Errorf(status.Conflict, "the witness lacks sequence %d", request.Sequence)
 				}
 				time.Sleep(time.Duration(c.responseDelay.Load()))
-				return &ledger.SequenceRequest{Sequence: stored}, nil
+				return &ledger.SequenceRequest{Sequence: logpos.Sequence(stored)}, nil
 			})
 		}
 		run(c)
@@ -54,7 +55,7 @@ func (c *witnessCluster) rollBack(nodes ...cluster.NodeID) {
 	}
 }
 
-func (c *witnessCluster) checkWitnessed(isExpected bool, sequence uint64, replicas []cluster.Replica) {
+func (c *witnessCluster) checkWitnessed(isExpected bool, sequence logpos.Sequence, replicas []cluster.Replica) {
 	c.Helper()
 	ctx, cancel := context.WithTimeout(c.Context(), time.Minute)
 	defer cancel()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -33,11 +34,11 @@ var (
 type Client struct {
 	control    *control.Client
 	signingKey ed25519.PrivateKey
-	formatID   func(sequence uint64) string
+	formatID   func(sequence logpos.Sequence) string
 }
 
 // NewClient derives the signing key from clusterKey. formatID returns the ID of an erasure.
-func NewClient(controlClient *control.Client, clusterKey [32]byte, formatID func(sequence uint64) string) *Client {
+func NewClient(controlClient *control.Client, clusterKey [32]byte, formatID func(sequence logpos.Sequence) string) *Client {
 	signingSeed := security.DeriveKey(clusterKey, "erasure receipt signature")
 	return &Client{control: controlClient, signingKey: ed25519.NewKeyFromSeed(signingSeed[:]), formatID: formatID}
 }
@@ -48,13 +49,13 @@ func (c *Client) GetReceiptKey() client.ReceiptKey {
 }
 
 // SignReceipts visits the receipt of each of sequences, until visit fails. The error is status.Conflict if one is not completed.
-func (c *Client) SignReceipts(ctx context.Context, sequences []uint64, visit func(*client.SignedReceipt) error) error {
+func (c *Client) SignReceipts(ctx context.Context, sequences []logpos.Sequence, visit func(*client.SignedReceipt) error) error {
 	receipts, err := ledger.CallLeader(ctx, c.control, ledger.ReadTimeout, getReceiptsMethod, &ledger.SequencesRequest{Sequences: sequences})
 	if err != nil {
 		return err
 	}
 	for _, receipt := range *receipts {
-		receipt.ErasureID = c.formatID(receipt.Sequence)
+		receipt.ErasureID = c.formatID(logpos.Sequence(receipt.Sequence))
 		message, err := json.Marshal(receipt)
 		if err != nil {
 			return fmt.Errorf("encode the receipt of sequence %d: %w", receipt.Sequence, err)

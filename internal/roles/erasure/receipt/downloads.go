@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -18,8 +19,8 @@ func listDownloads(reader control.Reader, erasure ledger.Erasure) (listed []ledg
 	if erasure.Relocation != nil && erasure.Relocation.ListsLaterDownloads {
 		bound = tombstoneSequence
 	}
-	for _, sequence := range slices.Compact([]uint64{erasure.Sequence, bound}) {
-		key := ledger.MakeKey(ledger.DownloadPrefix, sequence)
+	for _, sequence := range slices.Compact([]logpos.Sequence{erasure.Sequence, bound}) {
+		key := ledger.MakeKey(ledger.DownloadPrefix, uint64(sequence))
 		if err := ledger.ScanValues(reader, key, key, func(download *ledger.ListedDownload) bool {
 			listed = append(listed, *download)
 			return true
@@ -54,7 +55,7 @@ func listDownloads(reader control.Reader, erasure ledger.Erasure) (listed []ledg
 
 // listOlderRuleDownloads returns the downloads whose rows were matched under older rules than erasure needs, or under ledger.UnknownRules.
 // Rows that were removed before the rule change, by an erasure or with their export, cannot be matched again.
-func listOlderRuleDownloads(reader control.Reader, erasure ledger.Erasure, bound uint64) (exports []client.DownloadedExport, err error) {
+func listOlderRuleDownloads(reader control.Reader, erasure ledger.Erasure, bound logpos.Sequence) (exports []client.DownloadedExport, err error) {
 	var decodeError error
 	visit := func(key, encoded []byte) bool {
 		var download ledger.RecordedDownload
@@ -66,7 +67,7 @@ func listOlderRuleDownloads(reader control.Reader, erasure ledger.Erasure, bound
 	}
 	err = reader.Scan(ledger.MakeKey(ledger.DownloadRulesPrefix, ledger.UnknownRules), control.PrefixEnd([]byte(ledger.DownloadRulesPrefix)), false, visit)
 	if err == nil && decodeError == nil && erasure.Rules > 0 {
-		err = reader.Scan([]byte(ledger.DownloadRulesPrefix), ledger.MakeKey(ledger.DownloadRulesPrefix, erasure.Rules), false, visit)
+		err = reader.Scan([]byte(ledger.DownloadRulesPrefix), ledger.MakeKey(ledger.DownloadRulesPrefix, uint64(erasure.Rules)), false, visit)
 	}
 	return exports, cmp.Or(err, decodeError)
 }
@@ -102,7 +103,7 @@ func selectFirstDownloads(exports []client.DownloadedExport) []client.Downloaded
 }
 
 // getDownloadBound returns the completed sequence from which a download under older rules is too late for the receipt of the completed erasure.
-func getDownloadBound(reader control.Reader, erasure ledger.Erasure) (uint64, error) {
+func getDownloadBound(reader control.Reader, erasure ledger.Erasure) (logpos.Sequence, error) {
 	if erasure.Relocation == nil || !erasure.Relocation.ListsLaterDownloads {
 		return erasure.Sequence, nil
 	}

@@ -42,9 +42,9 @@ func readReceipt(reader control.Reader, state ledger.State, erasure ledger.Erasu
 		return nil, err
 	}
 	receipt := &client.Receipt{
-		Version: client.ReceiptVersion, Sequence: erasure.Sequence, Reference: erasure.Reference,
+		Version: client.ReceiptVersion, Sequence: uint64(erasure.Sequence), Reference: erasure.Reference,
 		RequestedAt: ledger.ConvertTime(erasure.RequestedAt), CompletedAt: ledger.ConvertTime(ledger.GetCompletionTime(erasure, first)),
-		SubjectKeys: erasure.Keys, SubjectCount: erasure.SubjectCount, RuleVersion: first.Stamp.Rules, Consumers: first.Consumers,
+		SubjectKeys: erasure.Keys, SubjectCount: erasure.SubjectCount, RuleVersion: uint64(first.Stamp.Rules), Consumers: first.Consumers,
 		AttestedDisks: []client.AttestedDisk{}, LinksLostAt: first.LinksLostAt,
 	}
 	if receipt.RemovedRecords, err = ledger.ReadRemovedRecords(reader, erasure, first); err != nil {

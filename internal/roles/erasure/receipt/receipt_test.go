@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -19,7 +20,7 @@ func TestReplayedCompletionKeepsItsReceipt(t *testing.T) {
 		fileError := ledgertest.FileOneErasure(r, tx)
 		_, completeError := r.ApplyComplete(tx, &ledger.CompleteRequest{Stamp: watermark.Stamp{Sequence: 1}})
 		startError := ledgertest.UpdateLedger(r, tx, func(w *ledger.Writer) error { return w.StartLinks(nil) })
-		receipts, err := readReceipts(tx, &ledger.SequencesRequest{Sequences: []uint64{1}})
+		receipts, err := readReceipts(tx, &ledger.SequencesRequest{Sequences: []logpos.Sequence{1}})
 		if receipt := (*receipts)[0]; err == nil && (receipt.LinkedSince != nil || receipt.LateLinks != "" || receipt.RemovedRecordCount != nil) {
 			t.Errorf("receipt = %+v, expected no statement about linked records and no count", receipt)
 		}

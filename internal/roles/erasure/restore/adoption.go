@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -19,7 +20,9 @@ var (
 )
 
 // MayContainGap reports whether the sequences in (after, through] can include skipped ones.
-func MayContainGap(after, through uint64) bool { return through-after >= ledger.MinSequenceGap }
+func MayContainGap(after, through logpos.Sequence) bool {
+	return through-after >= ledger.MinSequenceGap
+}
 
 // OfferTombstones gives the ledger the tombstones and rules that tombstones has from lost controllers.
 func OfferTombstones(ctx context.Context, controllers *control.Client, tombstones *tombstone.Set) error {
@@ -73,7 +76,7 @@ func (r *Recoverer) applyGapEntries(tx *control.Tx, delta *tombstone.Delta) (*[]
 			}
 		}
 		encoded, err := tombstone.Delta{After: selected.After, Through: selected.Through, Tombstones: selected.Tombstones}.AppendBinary(nil)
-		tx.Set(ledger.MakeKey(ledger.AdoptedPrefix, selected.Through), encoded)
+		tx.Set(ledger.MakeKey(ledger.AdoptedPrefix, uint64(selected.Through)), encoded)
 		return errors.Join(err, w.mergeDeltaInOrder(selected, gap.Source), w.appendRematch(gap.Source))
 	})
 }
@@ -139,16 +142,16 @@ func addCompatibleRules(current, lost subject.Rules) subject.Rules {
 // Their callers may have filed them after those rules were confirmed.
 func (w *mergeWriter) raiseRequiredRules() error {
 	after, err := ledger.FindOpenStart(w.Tx, w.State)
-	scanError := ledger.ScanValues(w.Tx, []byte(ledger.EntryPrefix), ledger.MakeKey(ledger.EntryPrefix, after+1), func(open *ledger.Chunk) bool {
+	scanError := ledger.ScanValues(w.Tx, []byte(ledger.EntryPrefix), ledger.MakeKey(ledger.EntryPrefix, uint64(after+1)), func(open *ledger.Chunk) bool {
 		for index, erasure := range open.Entries {
-			if w.State.Completed.Covers(open.GetErasure(open.After + uint64(index) + 1).GetRequiredStamp()) {
+			if w.State.Completed.Covers(open.GetErasure(open.After + logpos.Sequence(index) + 1).GetRequiredStamp()) {
 				continue
 			}
 			for _, key := range erasure.Keys {
 				open.Entries[index].Rules = max(open.Entries[index].Rules, w.Rules.KeyVersions[key])
 			}
 		}
-		err = errors.Join(err, ledger.WriteValue(w.Tx, ledger.MakeKey(ledger.EntryPrefix, open.GetThrough()), open))
+		err = errors.Join(err, ledger.WriteValue(w.Tx, ledger.MakeKey(ledger.EntryPrefix, uint64(open.GetThrough())), open))
 		return err == nil
 	})
 	return errors.Join(err, scanError)

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/controller"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
@@ -26,9 +27,9 @@ const (
 
 // Summary is the extent of a ledger.
 type Summary struct {
-	Sequence uint64
+	Sequence logpos.Sequence
 	// RestoredSequence is the head at the end of the last restore, or 0.
-	RestoredSequence uint64
+	RestoredSequence logpos.Sequence
 	// LastErasureAt is nil if the ledger has no erasure.
 	LastErasureAt *time.Time
 }
@@ -51,7 +52,7 @@ func isHistoryDigest(digest string) bool { return strings.HasPrefix(digest, hist
 
 // ReadHistory returns the digest of all deltas, and whether the ledger has every
 // tombstone and rule change of the copy that ended at copySequence with copyDigest.
-func ReadHistory(ctx context.Context, reader control.Reader, copySequence uint64, copyDigest string) (digest string, containsCopy bool, err error) {
+func ReadHistory(ctx context.Context, reader control.Reader, copySequence logpos.Sequence, copyDigest string) (digest string, containsCopy bool, err error) {
 	history := sha256.New()
 	formatDigest := func() string { return historyDigestPrefix + hex.EncodeToString(history.Sum(nil)) }
 	containsCopy = copySequence == 0
@@ -60,7 +61,7 @@ func ReadHistory(ctx context.Context, reader control.Reader, copySequence uint64
 		binary.BigEndian.PutUint64(length[:], uint64(len(pair.Value)))
 		history.Write(length[:])
 		history.Write(pair.Value)
-		if ledger.GetLastNumber(pair.Key) == copySequence {
+		if ledger.GetLastNumber(pair.Key) == uint64(copySequence) {
 			containsCopy = formatDigest() == copyDigest
 		}
 		return ctx.Err()
@@ -78,18 +79,18 @@ func ReadHistory(ctx context.Context, reader control.Reader, copySequence uint64
 }
 
 // hasDelta reports whether the ledger has the delta that ended at sequence and whose hexadecimal SHA-256 is digest.
-func hasDelta(reader control.Reader, sequence uint64, digest string) (bool, error) {
-	encoded, found, err := reader.Get(ledger.MakeKey(ledger.DeltaPrefix, sequence))
+func hasDelta(reader control.Reader, sequence logpos.Sequence, digest string) (bool, error) {
+	encoded, found, err := reader.Get(ledger.MakeKey(ledger.DeltaPrefix, uint64(sequence)))
 	if current := sha256.Sum256(encoded); err != nil || found && hex.EncodeToString(current[:]) == digest {
 		return err == nil, err
 	}
 	var moved movedDelta
-	found, err = ledger.ReadValue(reader, ledger.MakeKey(movedDeltaPrefix, sequence), &moved)
+	found, err = ledger.ReadValue(reader, ledger.MakeKey(movedDeltaPrefix, uint64(sequence)), &moved)
 	return found && hex.EncodeToString(moved.Digest) == digest, err
 }
 
 // FindRequestTimeAfter returns when the first erasure above sequence was filed, or nil if there is none.
-func FindRequestTimeAfter(reader control.Reader, sequence uint64) (requestedAt *time.Time, err error) {
+func FindRequestTimeAfter(reader control.Reader, sequence logpos.Sequence) (requestedAt *time.Time, err error) {
 	err = ledger.ScanErasures(reader, sequence, func(erasure ledger.Erasure) bool {
 		requestedAt = new(ledger.ConvertTime(erasure.RequestedAt))
 		return false
@@ -99,7 +100,7 @@ func FindRequestTimeAfter(reader control.Reader, sequence uint64) (requestedAt *
 
 // HasTombstonesAfter reports whether an entry above sequence has a tombstone, or the link tombstones of
 // an earlier one whose completion has waited for them. A tombstone that was adopted from the nodes has no erasure.
-func HasTombstonesAfter(reader control.Reader, sequence uint64) (isFound bool, _ error) {
+func HasTombstonesAfter(reader control.Reader, sequence logpos.Sequence) (isFound bool, _ error) {
 	state, stateError := ledger.ReadState(reader)
 	linkedThrough := sequence
 	err := ledger.ScanLinkBatches(reader, sequence, func(batch *ledger.LinkBatch) bool {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -18,15 +19,15 @@ const unsharedChunkPrefix = "unshared/"
 
 // recordOriginalChunk sets OriginalThrough and IsDuplicate of relocated, with which the ledger adds the chunk restored of a fork.
 // Its tombstones end at the sequence movedThrough.
-func recordOriginalChunk(tx *control.Tx, restored *ledger.Chunk, movedThrough uint64, isRenumbered bool, relocated *ledger.Relocation) error {
+func recordOriginalChunk(tx *control.Tx, restored *ledger.Chunk, movedThrough logpos.Sequence, isRenumbered bool, relocated *ledger.Relocation) error {
 	originalThrough := restored.GetOriginalThrough()
 	if isRenumbered || originalThrough != restored.GetThrough() {
 		relocated.OriginalThrough = originalThrough
 	}
-	indexKey := ledger.MakeKey(originalChunkPrefix, originalThrough, uint64(restored.RequestedAt))
+	indexKey := ledger.MakeKey(originalChunkPrefix, uint64(originalThrough), uint64(restored.RequestedAt))
 	_, listsRenumbered, indexError := tx.Get(indexKey)
 	var current ledger.Chunk
-	found, err := ledger.ReadValue(tx, ledger.MakeKey(ledger.EntryPrefix, originalThrough), &current)
+	found, err := ledger.ReadValue(tx, ledger.MakeKey(ledger.EntryPrefix, uint64(originalThrough)), &current)
 	listsOriginal := found && current.RequestedAt == restored.RequestedAt && current.GetOriginalThrough() == originalThrough && !current.Relocation.MarksDuplicate()
 	listsEqual, equalError := listsEqualChunk(tx, restored, movedThrough)
 	relocated.IsDuplicate = restored.Relocation.MarksDuplicate() || listsRenumbered || listsOriginal || listsEqual
@@ -37,9 +38,9 @@ func recordOriginalChunk(tx *control.Tx, restored *ledger.Chunk, movedThrough ui
 }
 
 // indexUnsharedChunks adds a key with unsharedChunkPrefix for each chunk above the sequence after.
-func indexUnsharedChunks(tx *control.Tx, after uint64) error {
+func indexUnsharedChunks(tx *control.Tx, after logpos.Sequence) error {
 	var keys [][]byte
-	err := tx.Scan(ledger.MakeKey(ledger.EntryPrefix, after+1), control.PrefixEnd([]byte(ledger.EntryPrefix)), false, func(key, value []byte) bool {
+	err := tx.Scan(ledger.MakeKey(ledger.EntryPrefix, uint64(after+1)), control.PrefixEnd([]byte(ledger.EntryPrefix)), false, func(key, value []byte) bool {
 		if requestedAt, isParsed := ledger.ParseChunkTime(value); isParsed {
 			keys = append(keys, ledger.MakeKey(unsharedChunkPrefix, uint64(requestedAt), ledger.GetLastNumber(key)))
 		}
@@ -52,8 +53,8 @@ func indexUnsharedChunks(tx *control.Tx, after uint64) error {
 }
 
 // listsEqualChunk reports whether an indexed chunk has the request time, the references and the tombstones of restored.
-func listsEqualChunk(reader control.Reader, restored *ledger.Chunk, movedThrough uint64) (isListed bool, err error) {
-	readTombstones := func(through uint64) (tombstones []tombstone.Tombstone) {
+func listsEqualChunk(reader control.Reader, restored *ledger.Chunk, movedThrough logpos.Sequence) (isListed bool, err error) {
+	readTombstones := func(through logpos.Sequence) (tombstones []tombstone.Tombstone) {
 		err = cmp.Or(err, ledger.ScanDeltas(reader, through-1, func(part *tombstone.Delta) (bool, error) {
 			tombstones = part.Tombstones
 			return false, nil

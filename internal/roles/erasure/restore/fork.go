@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
@@ -26,8 +27,8 @@ const (
 // later tombstones of the backup take new sequences.
 type fork struct {
 	// ID is the head before the first moved tombstone.
-	ID    uint64 `json:"id"`
-	After uint64 `json:"after"`
+	ID    uint64          `json:"id"`
+	After logpos.Sequence `json:"after"`
 	// HasOmittedRules is set if aliases of the backup contradict the rules.
 	HasOmittedRules bool `json:"has_omitted_rules,omitempty"`
 	// Source is nil unless restoreState.TracksRenumbering is set.
@@ -36,22 +37,22 @@ type fork struct {
 
 // movedDelta records that the delta of a backup whose encoding has Digest now ends at Through.
 type movedDelta struct {
-	Digest  []byte `json:"digest"`
-	ForkID  uint64 `json:"fork_id"`
-	Through uint64 `json:"through"`
+	Digest  []byte          `json:"digest"`
+	ForkID  uint64          `json:"fork_id"`
+	Through logpos.Sequence `json:"through"`
 }
 
 // renumberedChunk records that the erasures above After in a chunk of a fork have taken sequences that are higher by Shift.
 type renumberedChunk struct {
-	After uint64 `json:"after"`
-	Shift uint64 `json:"shift"`
+	After logpos.Sequence `json:"after"`
+	Shift logpos.Sequence `json:"shift"`
 }
 
-func (r *backupMerger) beginFork(after uint64) error {
+func (r *backupMerger) beginFork(after logpos.Sequence) error {
 	if err := r.AppendGap(r.Backup.Head.Sequence); err != nil {
 		return err
 	}
-	r.Fork = &fork{ID: r.State.Head.Sequence, After: after}
+	r.Fork = &fork{ID: uint64(r.State.Head.Sequence), After: after}
 	if r.TracksRenumbering {
 		var err error
 		if r.Fork.Source, err = r.newMergeSource(after); err != nil {
@@ -92,7 +93,7 @@ func (r *backupMerger) moveDelta(delta tombstone.Delta, encoded []byte) error {
 			return err
 		}
 	}
-	key, digest := ledger.MakeKey(movedDeltaPrefix, delta.Through), sha256.Sum256(encoded)
+	key, digest := ledger.MakeKey(movedDeltaPrefix, uint64(delta.Through)), sha256.Sum256(encoded)
 	var moved movedDelta
 	if _, err := ledger.ReadValue(r.Tx, key, &moved); err != nil {
 		return err
@@ -127,15 +128,15 @@ func (r *backupMerger) restoreForkedChunk(pair control.Pair) error {
 	through := restored.GetThrough()
 	deltaThrough := through + restored.Relocation.GetShift()
 	var moved movedDelta
-	if found, err := ledger.ReadValue(r.Tx, ledger.MakeKey(movedDeltaPrefix, deltaThrough), &moved); err != nil {
+	if found, err := ledger.ReadValue(r.Tx, ledger.MakeKey(movedDeltaPrefix, uint64(deltaThrough)), &moved); err != nil {
 		return err
 	} else if !found {
 		return r.Tx.SetIfAbsent(pair)
 	}
-	renumberedKey := ledger.MakeKey(renumberedChunkPrefix, r.Fork.ID, through)
+	renumberedKey := ledger.MakeKey(renumberedChunkPrefix, r.Fork.ID, uint64(through))
 	if moved.ForkID != r.Fork.ID {
 		// An earlier restore, possibly an interrupted one, has added the chunk.
-		earlier, found, err := r.Tx.Get(ledger.MakeKey(renumberedChunkPrefix, moved.ForkID, through))
+		earlier, found, err := r.Tx.Get(ledger.MakeKey(renumberedChunkPrefix, moved.ForkID, uint64(through)))
 		if found {
 			r.Tx.Set(renumberedKey, earlier)
 		}
@@ -163,7 +164,7 @@ func (r *backupMerger) restoreForkedChunk(pair control.Pair) error {
 		}
 		restored.After += moved.Through - through
 		for _, renumbered := range restored.Entries {
-			r.Tx.Set(ledger.MakeKey(ledger.ReferencePrefix, ledger.HashReference(renumbered.Reference), moved.Through), nil)
+			r.Tx.Set(ledger.MakeKey(ledger.ReferencePrefix, ledger.HashReference(renumbered.Reference), uint64(moved.Through)), nil)
 		}
 	case r.TracksRenumbering && restored.Relocation != nil && restored.Relocation.ForkID == 0 && restored.Relocation.Shift == 0:
 		relocated.Shift, relocated.ForkID, relocated.ForkRules = moved.Through-through, r.Fork.ID, restored.Relocation.Rules
@@ -173,22 +174,22 @@ func (r *backupMerger) restoreForkedChunk(pair control.Pair) error {
 		relocated.Shift, relocated.ForkID = moved.Through-through, r.Fork.ID
 	}
 	if restored.Relocation = relocated; r.TracksRenumbering {
-		added := ledger.RelocatedRange{After: restored.After, TombstonesAfter: r.Fork.ID, Stamp: r.State.Head}
+		added := ledger.RelocatedRange{After: restored.After, TombstonesAfter: logpos.Sequence(r.Fork.ID), Stamp: r.State.Head}
 		if earlier := r.State.Relocated; r.State.HasOpenRelocation() {
 			added.After, added.TombstonesAfter = min(added.After, earlier.After), min(added.TombstonesAfter, earlier.TombstonesAfter)
 		}
 		r.State.Relocated = added
 	}
-	return ledger.WriteValue(r.Tx, ledger.MakeKey(ledger.EntryPrefix, restored.GetThrough()), restored)
+	return ledger.WriteValue(r.Tx, ledger.MakeKey(ledger.EntryPrefix, uint64(restored.GetThrough())), restored)
 }
 
 // findRestoredSequence returns the sequence under which the ledger has the erasure of the backup with sequence, or 0.
-func (r *backupMerger) findRestoredSequence(sequence uint64) (uint64, error) {
+func (r *backupMerger) findRestoredSequence(sequence logpos.Sequence) (logpos.Sequence, error) {
 	if sequence <= r.Fork.After {
 		return sequence, nil
 	}
 	var renumbered *renumberedChunk
-	if err := ledger.ScanValues(r.Tx, ledger.MakeKey(renumberedChunkPrefix, r.Fork.ID), ledger.MakeKey(renumberedChunkPrefix, r.Fork.ID, sequence), func(first *renumberedChunk) bool {
+	if err := ledger.ScanValues(r.Tx, ledger.MakeKey(renumberedChunkPrefix, r.Fork.ID), ledger.MakeKey(renumberedChunkPrefix, r.Fork.ID, uint64(sequence)), func(first *renumberedChunk) bool {
 		renumbered = first
 		return false
 	}); err != nil {
@@ -210,12 +211,12 @@ func (r *backupMerger) restoreForkedPair(pair *control.Pair, field *[]byte, offs
 	if offset < 0 || offset+8 > len(*field) {
 		return rejectUndecodable(fmt.Errorf("ledger value %q has no sequence", pair.Key))
 	}
-	sequence, err := r.findRestoredSequence(binary.BigEndian.Uint64((*field)[offset:]))
+	sequence, err := r.findRestoredSequence(logpos.Sequence(binary.BigEndian.Uint64((*field)[offset:])))
 	if err != nil || sequence == 0 {
 		return err
 	}
 	*field = bytes.Clone(*field)
-	binary.BigEndian.PutUint64((*field)[offset:], sequence)
+	binary.BigEndian.PutUint64((*field)[offset:], uint64(sequence))
 	return r.Tx.SetIfAbsent(*pair)
 }
 
@@ -228,9 +229,9 @@ func (r *backupMerger) restoreForkedBatch(pair control.Pair) error {
 	if err := ledger.DecodeValue(pair.Key, pair.Value, &batch); err != nil {
 		return rejectUndecodable(err)
 	}
-	var original, previous uint64
+	var original, previous logpos.Sequence
 	for index, difference := range batch.Differences {
-		original += uint64(difference)
+		original += logpos.Sequence(difference)
 		sequence, err := r.findRestoredSequence(original)
 		if err != nil || sequence == 0 && original != 0 {
 			return err

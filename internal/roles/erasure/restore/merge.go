@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
@@ -72,7 +73,7 @@ func (w *mergeWriter) mergeDelta(delta tombstone.Delta) error {
 }
 
 // newMergeSource returns the state for a copy that shares the entries through the sequence after.
-func (w *mergeWriter) newMergeSource(after uint64) (*ledger.MergeSource, error) {
+func (w *mergeWriter) newMergeSource(after logpos.Sequence) (*ledger.MergeSource, error) {
 	source := &ledger.MergeSource{}
 	count := sort.Search(len(w.Rules.Versions), func(index int) bool { return w.Rules.Versions[index] > after })
 	if count == 0 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
@@ -38,7 +39,7 @@ func (r *Recoverer) AdoptDelta(ctx context.Context, delta *tombstone.Delta) erro
 // tombstones that the set of this node has and the ledger lacks, which include
 // those of every completed erasure, and then skips the lost sequences. It
 // returns the last sequence whose request the ledger has kept.
-func (r *Recoverer) RecoverLedger(ctx context.Context, tombstones *tombstone.Set) (keptSequence uint64, err error) {
+func (r *Recoverer) RecoverLedger(ctx context.Context, tombstones *tombstone.Set) (keptSequence logpos.Sequence, err error) {
 	endRecovery := r.Sequencer.BeginRecovery()
 	defer endRecovery()
 	keptSequence = r.Ledger.Head()
@@ -60,7 +61,7 @@ func (r *Recoverer) RecoverLedger(ctx context.Context, tombstones *tombstone.Set
 // SkipLostSequences moves the head beyond seenSequence and every other sequence that lost
 // controllers may have issued. Nodes may know those as scrubbed, so a new erasure under one
 // would complete early. During a restore the error is status.Unavailable.
-func (r *Recoverer) SkipLostSequences(ctx context.Context, seenSequence uint64) error {
+func (r *Recoverer) SkipLostSequences(ctx context.Context, seenSequence logpos.Sequence) error {
 	return ledger.Propose(ctx, r.Ledger.Commands.Skip, &ledger.SkipRequest{Sequence: seenSequence, RespectsRestore: true, FollowsClock: true, StartsEpoch: true})
 }
 

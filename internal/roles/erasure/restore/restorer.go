@@ -203,7 +203,7 @@ func (r *backupMerger) restoreLinks(pair control.Pair) error {
 	if current, _, err := r.Tx.Get(pair.Key); err != nil || bytes.Equal(current, pair.Value) {
 		return err
 	}
-	if r.Fork == nil && bytes.HasPrefix(pair.Key, []byte(ledger.LinkPrefix)) && ledger.GetLastNumber(pair.Key) <= r.State.Links.ExpiredThrough {
+	if r.Fork == nil && bytes.HasPrefix(pair.Key, []byte(ledger.LinkPrefix)) && ledger.GetLastNumber(pair.Key) <= uint64(r.State.Links.ExpiredThrough) {
 		return nil
 	}
 	var stored tombstone.Delta
@@ -220,7 +220,7 @@ func (r *backupMerger) restoreCompletion(pair control.Pair) error {
 		return rejectUndecodable(err)
 	}
 	if r.Fork != nil && restored.Stamp.Sequence > r.Fork.After {
-		pair.Key = ledger.MakeKey(ledger.ForkCompletionPrefix, r.Fork.ID, restored.Stamp.Sequence, restored.Stamp.Rules)
+		pair.Key = ledger.MakeKey(ledger.ForkCompletionPrefix, r.Fork.ID, uint64(restored.Stamp.Sequence), uint64(restored.Stamp.Rules))
 	} else if r.State.Completed.Covers(restored.Stamp) {
 		return nil
 	}

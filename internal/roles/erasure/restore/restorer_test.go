@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
@@ -57,7 +58,7 @@ func TestNoSequenceIsSkippedOrAdoptedDuringARestore(t *testing.T) {
 
 func TestMergeKeepsUnknownKeysAndTheFirstCompletion(t *testing.T) {
 	const unknownKey = "e/unknown"
-	completeThrough := func(r *ledger.Replica, tx *control.Tx, sequence uint64) error {
+	completeThrough := func(r *ledger.Replica, tx *control.Tx, sequence logpos.Sequence) error {
 		_, err := r.ApplyComplete(tx, &ledger.CompleteRequest{Stamp: watermark.Stamp{Sequence: sequence}})
 		return err
 	}

@@ -62,7 +62,7 @@ type testCluster struct {
 	// unbuiltRows is the link rows in the memory of each partition leader, and emptySpill the spill before its first cut.
 	unbuiltRows [testPartitionCount][]record.Row
 	emptySpill  *store.Store
-	discovered  uint64
+	discovered  logpos.Sequence
 	cursor      Cursor
 
 	mutex  sync.Mutex
@@ -217,18 +217,18 @@ func (c *testCluster) commitWindowThrough(frontier []logpos.Offset, rows []recor
 	return window
 }
 
-func (c *testCluster) getHead() uint64 { return c.tombstones.View().Stamp().Sequence }
+func (c *testCluster) getHead() logpos.Sequence { return c.tombstones.View().Stamp().Sequence }
 
-func (c *testCluster) eraseRider(rider int) uint64 {
+func (c *testCluster) eraseRider(rider int) logpos.Sequence {
 	return tombstonetest.ApplyErasure(c.t, c.tombstones, makeRider(rider).Digest)
 }
 
 // runPass returns the link tombstones that a pass through the sequence through commits.
-func (c *testCluster) runPass(through uint64) (links []tombstone.Link, err error) {
-	commit := func(_ context.Context, found Findings) (uint64, error) {
+func (c *testCluster) runPass(through logpos.Sequence) (links []tombstone.Link, err error) {
+	commit := func(_ context.Context, found Findings) (logpos.Sequence, error) {
 		delta := tombstone.Delta{After: c.getHead(), Links: found.Links}
 		for index := range delta.Links {
-			delta.Through = delta.After + 1 + uint64(index/tombstone.MaxEntryLinkCount)
+			delta.Through = delta.After + 1 + logpos.Sequence(index/tombstone.MaxEntryLinkCount)
 			delta.Links[index].Sequence = delta.Through
 		}
 		links = append(links, delta.Links...)
@@ -242,7 +242,7 @@ func (c *testCluster) runPass(through uint64) (links []tombstone.Link, err error
 }
 
 // expectTraces runs a pass, and expects one link tombstone for each of traces.
-func (c *testCluster) expectTraces(through uint64, traces ...int) []tombstone.Link {
+func (c *testCluster) expectTraces(through logpos.Sequence, traces ...int) []tombstone.Link {
 	c.t.Helper()
 	links, err := c.runPass(through)
 	require.NoError(c.t, err)

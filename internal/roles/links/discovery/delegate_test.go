@@ -9,6 +9,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -85,7 +86,7 @@ func TestMarkerSearchReadsStorageIfTheSpillResponseIsTooLarge(t *testing.T) {
 		var links []tombstone.Link
 		require.NoError(t, c.finder.ResolveMarkers(t.Context(), MarkerRequest{
 			Map: c.Map(), Markers: link.ListMarkers([]record.Row{makeLinkRow(1, marker)}),
-			Commit: func(_ context.Context, found Findings) (uint64, error) { links = found.Links; return 0, nil },
+			Commit: func(_ context.Context, found Findings) (logpos.Sequence, error) { links = found.Links; return 0, nil },
 		}))
 		if len(links) != 1 || !links[0].IsShared {
 			t.Errorf("tombstones = %+v, expected that of a shared trace", links)

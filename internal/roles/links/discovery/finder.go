@@ -101,14 +101,14 @@ type Request struct {
 	Map *cluster.Map
 	// The pass finds the traces of the subjects that were erased in (After, Through], and those
 	// with a pending marker of an erasure through Through. Head is the head of the ledger.
-	After, Through, Head uint64
+	After, Through, Head logpos.Sequence
 	// KeyGroups is that of the rules at Head.
 	KeyGroups link.KeyGroups
 	History   History
 	// Cursor is the result of an earlier pass. It is used if After equals Through.
 	Cursor Cursor
 	// Commit appends found to the ledger, and returns the new head. Calls do not overlap.
-	Commit func(ctx context.Context, found Findings) (head uint64, err error)
+	Commit func(ctx context.Context, found Findings) (head logpos.Sequence, err error)
 	// ScanQueuedMarkers, unless nil, visits the markers of the committed provisional entries. The
 	// pass leaves those to their own search, unless their erasure is in (After, Through].
 	ScanQueuedMarkers func(visit func([]link.Marker)) error

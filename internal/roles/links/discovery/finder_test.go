@@ -402,7 +402,7 @@ func BenchmarkHotRider(b *testing.B) {
 		c.commitWindow(rows)
 	}
 	linkCount := 0
-	request := Request{Map: c.Map(), Through: c.eraseRider(1), Head: 1, Commit: func(_ context.Context, found Findings) (uint64, error) {
+	request := Request{Map: c.Map(), Through: c.eraseRider(1), Head: 1, Commit: func(_ context.Context, found Findings) (logpos.Sequence, error) {
 		linkCount += len(found.Links)
 		return 1, nil
 	}}

@@ -35,9 +35,9 @@ var ErrBuildsLag = errors.New("the leader has not built the segments of its log 
 // leaderStep is a call to the leader of each partition: readUnstoredMethod if Traces is set,
 // a flush if TraceHashes is, and else the wait for the erasure entry with Sequence.
 type leaderStep struct {
-	Traces      []byte   `json:"-"`
-	TraceHashes []uint64 `json:"trace_hashes,omitempty"`
-	Sequence    uint64   `json:"sequence,omitempty"`
+	Traces      []byte          `json:"-"`
+	TraceHashes []uint64        `json:"trace_hashes,omitempty"`
+	Sequence    logpos.Sequence `json:"sequence,omitempty"`
 }
 
 // partitionStart names a partition, and the offset after which a pass reads it.

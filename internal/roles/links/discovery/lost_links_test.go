@@ -44,8 +44,10 @@ func TestRecordsReplaceLostLinkRows(t *testing.T) {
 				var settled []tombstone.Link
 				require.NoError(t, c.finder.ResolveMarkers(t.Context(), MarkerRequest{
 					Map: c.Map(), Markers: link.ListMarkers([]record.Row{marker}),
-					History: History{ListDigests: func(uint64) ([]record.SubjectDigest, error) { return []record.SubjectDigest{makeRider(2).Digest}, nil }},
-					Commit:  func(_ context.Context, found Findings) (uint64, error) { settled = found.Links; return 0, nil },
+					History: History{ListDigests: func(logpos.Sequence) ([]record.SubjectDigest, error) {
+						return []record.SubjectDigest{makeRider(2).Digest}, nil
+					}},
+					Commit: func(_ context.Context, found Findings) (logpos.Sequence, error) { settled = found.Links; return 0, nil },
 				}))
 				if len(settled) != 1 || !settled[0].IsShared {
 					t.Errorf("the marker gets the tombstones %+v, expected one that is shared", settled)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment/encoding"
@@ -25,7 +26,7 @@ type MarkerRequest struct {
 	// KeyGroups, History and Commit are as in Request.
 	KeyGroups link.KeyGroups
 	History   History
-	Commit    func(ctx context.Context, found Findings) (head uint64, err error)
+	Commit    func(ctx context.Context, found Findings) (head logpos.Sequence, err error)
 }
 
 // ResolveMarkers commits a link tombstone for each trace and key of request. Every value that was
@@ -64,7 +65,7 @@ func mergeMarkers(written []link.Marker) []row {
 		}
 		markers, added := &merged[len(merged)-1], owner{Owner: current.Owner}
 		if markers.arrival = max(markers.arrival, current.Arrival); link.GetKind(added.Owner) == link.Pending {
-			added.erasure = link.GetMarkerNumber(added.Owner)
+			added.erasure = logpos.Sequence(link.GetMarkerNumber(added.Owner))
 		}
 		if !slices.Contains(markers.owners, added) {
 			markers.owners = append(markers.owners, added)
@@ -106,7 +107,7 @@ func (p *pass) settleFoundMarkers(ctx context.Context) error {
 	if p.foundMarkers = nil; len(rows) == 0 {
 		return nil
 	}
-	return p.ResolveMarkers(ctx, MarkerRequest{Map: p.Map, Markers: link.ListMarkers(rows), KeyGroups: p.KeyGroups, History: p.History, Commit: func(ctx context.Context, found Findings) (_ uint64, err error) {
+	return p.ResolveMarkers(ctx, MarkerRequest{Map: p.Map, Markers: link.ListMarkers(rows), KeyGroups: p.KeyGroups, History: p.History, Commit: func(ctx context.Context, found Findings) (_ logpos.Sequence, err error) {
 		p.Head, err = p.Commit(ctx, found)
 		return 0, err
 	}})

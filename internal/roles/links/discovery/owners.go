@@ -149,7 +149,7 @@ func (f *Finder) readOwners(ctx context.Context, offsets []logpos.Offset, start 
 type SubjectRequest struct {
 	// Map has every partition, and Head is the head of the ledger.
 	Map  *cluster.Map
-	Head uint64
+	Head logpos.Sequence
 	// KeyGroups is that of the rules at Head.
 	KeyGroups link.KeyGroups
 	// TraceHashes holds sorted, distinct results of record.TraceDigest.Hash.

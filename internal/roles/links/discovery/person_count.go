@@ -3,6 +3,7 @@ package discovery
 import (
 	"slices"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 )
@@ -11,15 +12,15 @@ import (
 
 // digestCache calls History.ListDigests once for each erasure.
 type digestCache struct {
-	listDigests   func(erasure uint64) ([]record.SubjectDigest, error)
-	setsByErasure map[uint64]map[record.SubjectDigest]bool
+	listDigests   func(erasure logpos.Sequence) ([]record.SubjectDigest, error)
+	setsByErasure map[logpos.Sequence]map[record.SubjectDigest]bool
 }
 
-func newDigestCache(listDigests func(erasure uint64) ([]record.SubjectDigest, error)) *digestCache {
-	return &digestCache{listDigests, map[uint64]map[record.SubjectDigest]bool{}}
+func newDigestCache(listDigests func(erasure logpos.Sequence) ([]record.SubjectDigest, error)) *digestCache {
+	return &digestCache{listDigests, map[logpos.Sequence]map[record.SubjectDigest]bool{}}
 }
 
-func (c *digestCache) getDigestSet(erasure uint64) (map[record.SubjectDigest]bool, error) {
+func (c *digestCache) getDigestSet(erasure logpos.Sequence) (map[record.SubjectDigest]bool, error) {
 	if c.setsByErasure[erasure] == nil {
 		digests, err := c.listDigests(erasure)
 		if err != nil {

@@ -49,9 +49,9 @@ func TestTraceOfTheFirstReleaseIsSharedOnlyWithASecondPerson(t *testing.T) {
 				History: History{
 					OutdatedThrough: AnyArrival, UnlinkedBefore: math.MaxInt64,
 					CountUnlinkedErasures: func() (int, error) { return link.MaxValueCount, nil },
-					ListDigests:           func(uint64) ([]record.SubjectDigest, error) { return erasedDigests, nil },
+					ListDigests:           func(logpos.Sequence) ([]record.SubjectDigest, error) { return erasedDigests, nil },
 				},
-				Commit: func(_ context.Context, found Findings) (uint64, error) { links = found.Links; return 0, nil },
+				Commit: func(_ context.Context, found Findings) (logpos.Sequence, error) { links = found.Links; return 0, nil },
 			}))
 			if len(links) != 1 || links[0].IsShared != expected {
 				t.Errorf("tombstones = %+v with %q, expected one with IsShared %t", links, secondBody, expected)

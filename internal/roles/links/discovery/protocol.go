@@ -44,11 +44,11 @@ var errMalformedFrame = errors.New("a frame of link rows is truncated or malform
 
 type readRequest struct {
 	// Head is a ledger sequence whose link tombstones are applied to the rows.
-	Head uint64 `json:"head"`
+	Head logpos.Sequence `json:"head"`
 	// Without Traces, the request selects the rows with a pending marker or an owner that was
 	// erased in (After, Through], and the response has only their traces.
-	After   uint64 `json:"after"`
-	Through uint64 `json:"through"`
+	After   logpos.Sequence `json:"after"`
+	Through logpos.Sequence `json:"through"`
 	// Subjects, unless nil, is a concatenation of digests. Those that are not erased count as erased by Through, and
 	// no other owner does. With ReadsRecords and without Traces, the response is that of worker.addStoredOwners.
 	Subjects []byte `json:"subjects,omitempty"`
@@ -119,7 +119,7 @@ type row struct {
 // owner has the sequence of its erasure, or 0 unless it is an erased subject or a pending marker.
 type owner struct {
 	record.Owner
-	erasure uint64
+	erasure logpos.Sequence
 }
 
 func appendRow(dst []byte, r *row) []byte {
@@ -128,7 +128,7 @@ func appendRow(dst []byte, r *row) []byte {
 		dst = binary.AppendUvarint(dst, number)
 	}
 	for _, current := range r.owners {
-		dst = binary.AppendUvarint(binary.AppendUvarint(append(dst, current.Digest[:]...), uint64(current.Key)), current.erasure)
+		dst = binary.AppendUvarint(binary.AppendUvarint(append(dst, current.Digest[:]...), uint64(current.Key)), uint64(current.erasure))
 	}
 	return dst
 }
@@ -142,7 +142,7 @@ func (r *row) decode(input *codec.Decoder) {
 	for remaining := input.ReadUvarint(); remaining > 0 && !input.Failed; remaining-- {
 		var current owner
 		copy(current.Digest[:], input.ReadBytes(uint64(len(current.Digest))))
-		current.Key, current.erasure = record.KeyID(input.ReadCount(math.MaxUint32)), input.ReadUvarint()
+		current.Key, current.erasure = record.KeyID(input.ReadCount(math.MaxUint32)), logpos.Sequence(input.ReadUvarint())
 		r.owners = append(r.owners, current)
 	}
 }

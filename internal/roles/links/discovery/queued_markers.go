@@ -23,7 +23,7 @@ func (p *pass) listQueuedMarkers() (queued queuedMarkers, err error) {
 	}
 	err = p.ScanQueuedMarkers(func(markers []link.Marker) {
 		for _, marker := range markers {
-			if erasure := link.GetMarkerNumber(marker.Owner); erasure <= p.After || erasure > p.Through {
+			if erasure := link.GetMarkerNumber(marker.Owner); erasure <= uint64(p.After) || erasure > uint64(p.Through) {
 				queued = append(queued, hashMarker(marker.Trace, marker.Owner))
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -53,7 +54,7 @@ func TestPassLeavesOnlyQueuedMarkersOfOtherErasuresToTheirSearch(t *testing.T) {
 						visit(queue)
 						return nil
 					},
-					Commit: func(_ context.Context, found Findings) (uint64, error) {
+					Commit: func(_ context.Context, found Findings) (logpos.Sequence, error) {
 						for _, committed := range found.Links {
 							actual = append(actual, getTraceNumber(committed.Trace))
 						}

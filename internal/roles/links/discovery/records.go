@@ -26,7 +26,7 @@ type History struct {
 	// OutdatedThrough is an uptime after which no record has arrived under earlier rules, or 0 if none ever has.
 	OutdatedThrough time.Duration
 	// ListDigests returns those of the tombstones with the sequence erasure.
-	ListDigests func(erasure uint64) ([]record.SubjectDigest, error)
+	ListDigests func(erasure logpos.Sequence) ([]record.SubjectDigest, error)
 	// The cluster has recorded no link before UnlinkedBefore, in Unix nanoseconds. CountUnlinkedErasures
 	// returns how many subjects the first release has erased until then, or at least link.MaxValueCount.
 	UnlinkedBefore        uint64

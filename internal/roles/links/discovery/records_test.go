@@ -27,7 +27,10 @@ func TestTombstoneCoversTheOwnedRoundsBeforeARuleChange(t *testing.T) {
 			var links []tombstone.Link
 			_, err := c.finder.FindLinks(t.Context(), Request{
 				Map: c.Map(), Through: erasure, Head: erasure, History: History{OutdatedThrough: outdatedThrough},
-				Commit: func(_ context.Context, found Findings) (uint64, error) { links = found.Links; return erasure, nil },
+				Commit: func(_ context.Context, found Findings) (logpos.Sequence, error) {
+					links = found.Links
+					return erasure, nil
+				},
 			})
 			if require.NoError(t, err); len(links) != 1 || links[0].MayMatchRounds(0, 1) != isCovered {
 				t.Errorf("tombstones = %+v with OutdatedThrough %v, expected one whose cover of round 1 is %t", links, outdatedThrough, isCovered)
@@ -52,8 +55,10 @@ func TestStoredOwnersCountTowardsASharedTrace(t *testing.T) {
 			var links []tombstone.Link
 			require.NoError(t, c.finder.ResolveMarkers(t.Context(), MarkerRequest{
 				Map: c.Map(), Markers: link.ListMarkers([]record.Row{retained}), IsDerived: true,
-				History: History{ListDigests: func(uint64) ([]record.SubjectDigest, error) { return []record.SubjectDigest{makeRider(1).Digest}, nil }},
-				Commit:  func(_ context.Context, found Findings) (uint64, error) { links = found.Links; return 0, nil },
+				History: History{ListDigests: func(logpos.Sequence) ([]record.SubjectDigest, error) {
+					return []record.SubjectDigest{makeRider(1).Digest}, nil
+				}},
+				Commit: func(_ context.Context, found Findings) (logpos.Sequence, error) { links = found.Links; return 0, nil },
 			}))
 			if len(links) != 1 || links[0].IsShared != expected {
 				t.Errorf("tombstones = %+v with %d owners, expected one with IsShared %t", links, ownerCount, expected)
@@ -81,8 +86,8 @@ func TestSearchReadsPartitionRecordsUntilARoundHasPassedARuleChange(t *testing.T
 			var links []tombstone.Link
 			require.NoError(t, c.finder.ResolveMarkers(t.Context(), MarkerRequest{
 				Map: c.Map(), Markers: link.ListMarkers([]record.Row{written}),
-				History: History{OutdatedThrough: outdatedThrough, ListDigests: func(uint64) ([]record.SubjectDigest, error) { return nil, nil }},
-				Commit:  func(_ context.Context, found Findings) (uint64, error) { links = found.Links; return 0, nil },
+				History: History{OutdatedThrough: outdatedThrough, ListDigests: func(logpos.Sequence) ([]record.SubjectDigest, error) { return nil, nil }},
+				Commit:  func(_ context.Context, found Findings) (logpos.Sequence, error) { links = found.Links; return 0, nil },
 			}))
 			if len(links) != 1 || links[0].IsShared != isExpected {
 				t.Errorf("tombstones = %+v with OutdatedThrough %v, expected one with IsShared %t", links, outdatedThrough, isExpected)

@@ -23,7 +23,7 @@ func (f *Finder) InvalidateOwners(ctx context.Context, request Request, subjects
 	}
 	// An owner is released only for values that are counted, not for those that the first release may have erased.
 	request.History.UnlinkedBefore = 0
-	request.Commit = func(ctx context.Context, found Findings) (uint64, error) {
+	request.Commit = func(ctx context.Context, found Findings) (logpos.Sequence, error) {
 		links := slices.DeleteFunc(found.Links, func(erased tombstone.Link) bool { return !erased.IsShared && erased.Protection == 0 })
 		for index := range links {
 			links[index].ConvertToRelease()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -56,7 +57,7 @@ func TestSearchesAvoidASlowNodeAndFindTheSameLinks(t *testing.T) {
 					startedAt := time.Now()
 					require.NoError(t, c.finder.ResolveMarkers(t.Context(), MarkerRequest{
 						Map: c.Map(), Markers: link.ListMarkers(written),
-						Commit: func(_ context.Context, found Findings) (uint64, error) { links = found.Links; return 0, nil },
+						Commit: func(_ context.Context, found Findings) (logpos.Sequence, error) { links = found.Links; return 0, nil },
 					}))
 					isWrong := func(found tombstone.Link) bool { return found.IsShared != (getTraceNumber(found.Trace)%2 == 0) }
 					if len(links) != len(written) || slices.ContainsFunc(links, isWrong) {

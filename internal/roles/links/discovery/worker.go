@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -150,7 +151,7 @@ func (w *worker) addDerivedLinks(rows []record.Row) error {
 	return w.flushIfDue()
 }
 
-func (s *scan) findErasure(current record.Owner) (sequence uint64, err error) {
+func (s *scan) findErasure(current record.Owner) (sequence logpos.Sequence, err error) {
 	if len(s.subjects) > 0 {
 		if _, isErased, err := s.view.Lookup(current.Digest); !s.subjects[current.Digest] || isErased || err != nil {
 			return 0, err
@@ -159,7 +160,7 @@ func (s *scan) findErasure(current record.Owner) (sequence uint64, err error) {
 	}
 	switch link.GetKind(current) {
 	case link.Pending:
-		sequence = link.GetMarkerNumber(current)
+		sequence = logpos.Sequence(link.GetMarkerNumber(current))
 	case link.Subject:
 		sequence, _, err = s.erased.Lookup(current.Digest)
 	default:

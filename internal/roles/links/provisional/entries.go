@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -57,7 +58,7 @@ func (e Entries) GetArrival(index int) time.Duration {
 func (e Entries) AppendMarkers(dst []link.Marker) []link.Marker {
 	for index := range e.Count() {
 		entry := e[index*entryBytes:]
-		owner := link.NewPendingMarker(record.KeyID(binary.LittleEndian.Uint32(entry[keyOffset:])), binary.LittleEndian.Uint64(entry[erasureOffset:]))
+		owner := link.NewPendingMarker(record.KeyID(binary.LittleEndian.Uint32(entry[keyOffset:])), logpos.Sequence(binary.LittleEndian.Uint64(entry[erasureOffset:])))
 		dst = append(dst, link.Marker{Trace: e.GetTrace(index), Owner: owner, Arrival: e.GetArrival(index)})
 	}
 	return dst

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/internal/testsupport/simnet"
@@ -21,7 +22,7 @@ import (
 func makeDelta(version, known Version) Delta {
 	delta := Delta{Version: version}
 	for number := version.AddedCount - uint64(version.CountUnknown(known)) + 1; number <= version.AddedCount; number++ {
-		delta.AppendHash(1000*version.Epoch + number)
+		delta.AppendHash(uint64(1000*version.Epoch + logpos.Sequence(number)))
 	}
 	return delta
 }
@@ -70,7 +71,7 @@ func TestSetHasExactlyTheEntriesOfARisingVersion(t *testing.T) {
 				t.Fatalf("the version is %+v, expected at least %+v and %+v", view.Version, previous, required)
 			}
 			other := Version{Epoch: view.Epoch + 1}
-			if !slices.Equal(view.ComputeDelta(other).Hashes, makeDelta(view.Version, other).Hashes) || view.ContainsAny(1000*view.Epoch+view.AddedCount) == view.IsEmpty() {
+			if !slices.Equal(view.ComputeDelta(other).Hashes, makeDelta(view.Version, other).Hashes) || view.ContainsAny(uint64(1000*view.Epoch+logpos.Sequence(view.AddedCount))) == view.IsEmpty() {
 				t.Fatalf("version %+v has the hashes %v", view.Version, view.hashes)
 			}
 			views = append(views, view)
@@ -79,10 +80,10 @@ func TestSetHasExactlyTheEntriesOfARisingVersion(t *testing.T) {
 		for _, view := range views {
 			var expected []uint64
 			for number := view.RemovedCount + 1; number <= view.AddedCount; number++ {
-				expected = append(expected, 1000*view.Epoch+number)
+				expected = append(expected, uint64(1000*view.Epoch+logpos.Sequence(number)))
 			}
-			removed, later := 1000*view.Epoch+view.RemovedCount, 1000*view.Epoch+view.AddedCount+1
-			if !slices.Equal(view.ListHashes(), expected) || view.ContainsAny(later, removed) || view.ContainsAny(later, removed+1, removed) == view.IsEmpty() {
+			removed, later := 1000*view.Epoch+logpos.Sequence(view.RemovedCount), 1000*view.Epoch+logpos.Sequence(view.AddedCount)+1
+			if !slices.Equal(view.ListHashes(), expected) || view.ContainsAny(uint64(later), uint64(removed)) || view.ContainsAny(uint64(later), uint64(removed+1), uint64(removed)) == view.IsEmpty() {
 				t.Fatalf("version %+v has the hashes %v, expected %v", view.Version, view.ListHashes(), expected)
 			}
 		}
@@ -131,7 +132,7 @@ func FuzzApplyDelta(f *testing.F) {
 	f.Add(uint64(1), uint64(7), uint64(3), make([]byte, 2*hashBytes))
 	f.Fuzz(func(t *testing.T, epoch, addedCount, removedCount uint64, hashes []byte) {
 		view := new(View).apply(makeDelta(Version{1, 5, 2}, Version{}))
-		if next := view.apply(Delta{Version: Version{epoch, addedCount, removedCount}, Hashes: hashes}); next != nil && len(next.hashes) != hashBytes*next.CountEntries() {
+		if next := view.apply(Delta{Version: Version{logpos.Sequence(epoch), addedCount, removedCount}, Hashes: hashes}); next != nil && len(next.hashes) != hashBytes*next.CountEntries() {
 			t.Fatalf("version %+v has %d entries", next.Version, len(next.hashes))
 		}
 	})

@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/stores/segment/encoding"
 	"github.com/torvik/tombline/internal/stores/segment/match"
 )
@@ -31,9 +32,9 @@ const (
 // Version identifies a state of the queue. It has the entries with the numbers (RemovedCount, AddedCount].
 type Version struct {
 	// Epoch is a ledger sequence. Another epoch may reuse the numbers, because restored controllers can have lost some.
-	Epoch        uint64 `json:"epoch,omitempty"`
-	AddedCount   uint64 `json:"added_count,omitempty"`
-	RemovedCount uint64 `json:"removed_count,omitempty"`
+	Epoch        logpos.Sequence `json:"epoch,omitempty"`
+	AddedCount   uint64          `json:"added_count,omitempty"`
+	RemovedCount uint64          `json:"removed_count,omitempty"`
 }
 
 // IsAfter reports whether v is a later version than other.
@@ -62,7 +63,7 @@ type Delta struct {
 	Version
 	// Sequence is a ledger sequence that covers Epoch and the link tombstones of the removed entries. In
 	// an argument of Set.Apply that changes the epoch, it also covers those of the entries that the controllers have lost.
-	Sequence uint64 `json:"sequence,omitempty"`
+	Sequence logpos.Sequence `json:"sequence,omitempty"`
 	// Hashes has one element of AppendHash for each of the newest entries, in order.
 	Hashes []byte `json:"hashes,omitempty"`
 }
@@ -73,7 +74,7 @@ func (d *Delta) AppendHash(hash uint64) { d.Hashes = binary.BigEndian.AppendUint
 // View is one version of a Set. It is immutable.
 type View struct {
 	Version
-	sequence uint64
+	sequence logpos.Sequence
 	// hashes is Delta.Hashes for the whole queue. The next view appends to the same array.
 	hashes          []byte
 	getSortedHashes func() []uint64

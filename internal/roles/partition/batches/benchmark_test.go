@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
@@ -71,9 +72,9 @@ func BenchmarkStages(b *testing.B) {
 // and without what whole traces need, with 11 million link tombstones.
 func BenchmarkLinkCost(b *testing.B) {
 	set, links := openTombstones(b), make([]tombstone.Link, 100_000)
-	for after := uint64(0); after < 11_000; after += 100 {
+	for after := logpos.Sequence(0); after < 11_000; after += 100 {
 		for index := range links {
-			links[index].Sequence, links[index].Erasure = after+1+uint64(index/1000), 1
+			links[index].Sequence, links[index].Erasure = after+1+logpos.Sequence(index/1000), 1
 			binary.LittleEndian.PutUint64(links[index].Trace[:], rand.Uint64())
 		}
 		require.NoError(b, set.Apply(tombstone.Delta{After: after, Through: after + 100, Links: links}))

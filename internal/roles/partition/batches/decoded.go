@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/otlp"
@@ -45,7 +46,7 @@ type Decoded struct {
 	resentLinks []byte
 	resentDrops []logentry.DropCount
 	erasedLinks []erasedLink
-	sequences   []uint64
+	sequences   []logpos.Sequence
 	buffer      []byte
 }
 

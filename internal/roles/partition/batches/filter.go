@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -19,7 +20,7 @@ import (
 func (d *Decoded) Filter(view *tombstone.View, arrival time.Duration) (err error) {
 	hasDroppedService := d.listServices(view)
 	var lookupErr error
-	d.TokenCount, err = view.Matcher().FillLoggedNamings(&d.Batch, &d.namings, cmp.Or(d.ProbeLimit, subject.MaxProbeCount), func(token record.SubjectDigest) uint64 {
+	d.TokenCount, err = view.Matcher().FillLoggedNamings(&d.Batch, &d.namings, cmp.Or(d.ProbeLimit, subject.MaxProbeCount), func(token record.SubjectDigest) logpos.Sequence {
 		sequence, _, err := view.Lookup(token)
 		lookupErr = cmp.Or(lookupErr, err)
 		return sequence
@@ -138,7 +139,7 @@ func markMergedKeys(namings []record.Naming, groups link.KeyGroups) {
 }
 
 // chooseMarker returns the pending marker of key and sequence, unless the trace is known to be shared.
-func (d *Decoded) chooseMarker(traceID *[16]byte, key record.KeyID, sequence uint64) (record.Owner, error) {
+func (d *Decoded) chooseMarker(traceID *[16]byte, key record.KeyID, sequence logpos.Sequence) (record.Owner, error) {
 	// The stored rows of a retry may be from when none of its values was erased, and their link rows may be lost.
 	if d.IsDuplicate && link.IsShared(d.deriver.FindOwners(traceID), key) {
 		return link.NewSharedMarker(key), nil

@@ -42,7 +42,7 @@ func (l *Logged) Decode(dst *Linked, view *tombstone.View, filtered watermark.St
 		return err
 	}
 	// The store checks the inherited tokens, once for each resource and scope.
-	if dst.TokenCount, err = matcher.FillLoggedNamings(&dst.Batch, &dst.namings, cmp.Or(dst.ProbeLimit, UnlimitedProbes), func(record.SubjectDigest) uint64 { return 0 }); err != nil {
+	if dst.TokenCount, err = matcher.FillLoggedNamings(&dst.Batch, &dst.namings, cmp.Or(dst.ProbeLimit, UnlimitedProbes), func(record.SubjectDigest) logpos.Sequence { return 0 }); err != nil {
 		return err
 	}
 	// The matcher of an earlier release has missed subjects whose discovery is over.

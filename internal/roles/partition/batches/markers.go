@@ -3,6 +3,7 @@ package batches
 import (
 	"slices"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 )
@@ -32,7 +33,7 @@ func (d *Decoded) EncodePendingMarkers() (string, error) {
 // erasedLink states that trace names a subject of the erasure with sequence.
 type erasedLink struct {
 	trace    record.TraceDigest
-	sequence uint64
+	sequence logpos.Sequence
 }
 
 // EncodeErasedLinks returns AppendResponse.ErasedLinks for the filtered batch of d.

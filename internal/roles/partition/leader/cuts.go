@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/roles/partition/batches"
@@ -178,7 +179,7 @@ func (l *Leader) readErasureEntry(erased watermark.Stamp) ([]byte, watermark.Sta
 	return data, erased, err
 }
 
-func (l *Leader) isWitnessed(sequence uint64) bool {
+func (l *Leader) isWitnessed(sequence logpos.Sequence) bool {
 	ctx, cancel := context.WithTimeout(l.ctx, witnessTimeout)
 	defer cancel()
 	return l.node.Witnesses != nil && l.node.Witnesses.WaitForWitnesses(ctx, l.log.Partition, sequence) == nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/fairshare"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
@@ -32,8 +33,8 @@ type Config struct {
 
 // Witnesses tells how much of the ledger two log replicas of a partition have stored. ledgersync.Syncer implements it.
 type Witnesses interface {
-	GetWitnessedSequence(partition cluster.PartitionID) uint64
-	WaitForWitnesses(ctx context.Context, partition cluster.PartitionID, sequence uint64) error
+	GetWitnessedSequence(partition cluster.PartitionID) logpos.Sequence
+	WaitForWitnesses(ctx context.Context, partition cluster.PartitionID, sequence logpos.Sequence) error
 }
 
 // Node is the memory, the cores and the metrics that the leaders of a node share.

@@ -6,15 +6,17 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/stores/idempotency"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
 // DropCount is the number of records of one service in a batch that one erasure dropped at the Unix time seconds.
 type DropCount struct {
-	Sequence, Count uint64
-	Service         tombstone.ServiceID
-	Seconds         uint64
+	Sequence logpos.Sequence
+	Count    uint64
+	Service  tombstone.ServiceID
+	Seconds  uint64
 }
 
 // NewDropCount returns drop without its log offset.
@@ -26,7 +28,7 @@ func NewDropCount(drop idempotency.Drop) DropCount {
 func AppendDrops(dst []byte, drops []DropCount) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(drops)))
 	for _, drop := range drops {
-		for _, number := range [...]uint64{drop.Sequence, drop.Count, uint64(drop.Service), drop.Seconds} {
+		for _, number := range [...]uint64{uint64(drop.Sequence), drop.Count, uint64(drop.Service), drop.Seconds} {
 			dst = binary.AppendUvarint(dst, number)
 		}
 	}
@@ -36,7 +38,7 @@ func AppendDrops(dst []byte, drops []DropCount) []byte {
 // ReadDrops reads the drops of an entry with version.
 func ReadDrops(d *codec.Decoder, version byte) (drops []DropCount) {
 	for remaining := d.ReadUvarint(); remaining > 0 && !d.Failed; remaining-- {
-		drop := DropCount{Sequence: d.ReadUvarint(), Count: d.ReadUvarint()}
+		drop := DropCount{Sequence: logpos.Sequence(d.ReadUvarint()), Count: d.ReadUvarint()}
 		if version > 1 {
 			drop.Service, drop.Seconds = tombstone.ServiceID(d.ReadUvarint()), d.ReadUvarint()
 		}

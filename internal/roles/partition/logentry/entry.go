@@ -118,7 +118,7 @@ func EncodeUpdate(kind Kind, content Update) []byte {
 // EncodeErasure returns the KindErasure entry that raises the log to erased.
 func EncodeErasure(erased watermark.Stamp, delta *tombstone.Delta) ([]byte, error) {
 	data := []byte{Version, byte(KindErasure)}
-	return delta.AppendBinary(binary.AppendUvarint(binary.AppendUvarint(data, erased.Sequence), erased.Rules))
+	return delta.AppendBinary(binary.AppendUvarint(binary.AppendUvarint(data, uint64(erased.Sequence)), uint64(erased.Rules)))
 }
 
 // EncodeImport returns a KindImport entry.
@@ -162,7 +162,7 @@ func Decode(data []byte) (Entry, error) {
 	case KindDrops:
 		decoded.Drops = ReadDrops(&decoder, data[0])
 	case KindErasure:
-		decoded.Erased = watermark.Stamp{Sequence: decoder.ReadUvarint(), Rules: decoder.ReadUvarint()}
+		decoded.Erased = watermark.Stamp{Sequence: logpos.Sequence(decoder.ReadUvarint()), Rules: logpos.Sequence(decoder.ReadUvarint())}
 		decoded.Payload = decoder.Data
 	case KindCut, KindUpdate:
 		var update Update // A pointer into decoded would move every entry to the heap.

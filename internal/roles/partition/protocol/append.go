@@ -99,7 +99,7 @@ type AppendResponse struct {
 	// has logged. The sender must not get a success before they are committed as link tombstones (I14).
 	PendingMarkers string
 	// WitnessedSequence, which is set with PendingMarkers, is a ledger sequence that two log replicas have just had, or 0.
-	WitnessedSequence uint64
+	WitnessedSequence logpos.Sequence
 	// ErasedLinks, unless empty, is an encoded link row with a pending marker for each trace of a resent
 	// batch and each erasure whose subject that trace names. Each erasure with a drop has one without a trace.
 	ErasedLinks string

@@ -105,7 +105,7 @@ func (r *AppendResponse) AppendBinary(dst []byte) ([]byte, error) {
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.LogPartition)), uint64(r.LogOffset))
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.RecordCount)), uint64(r.DroppedCount))
 	dst = binary.AppendUvarint(dst, uint64(r.CommitWait))
-	dst = binary.AppendUvarint(codec.AppendSized(dst, []byte(r.PendingMarkers)), r.WitnessedSequence)
+	dst = binary.AppendUvarint(codec.AppendSized(dst, []byte(r.PendingMarkers)), uint64(r.WitnessedSequence))
 	return append(codec.AppendSized(dst, []byte(r.ErasedLinks)), r.MalformedCause...), nil
 }
 
@@ -136,7 +136,7 @@ func (r *AppendResponse) UnmarshalBinary(data []byte) error {
 		DroppedCount:      uint32(droppedCount),
 		MalformedCause:    string(trailer.Data),
 		PendingMarkers:    string(pendingMarkers),
-		WitnessedSequence: witnessedSequence,
+		WitnessedSequence: logpos.Sequence(witnessedSequence),
 		ErasedLinks:       string(erasedLinks),
 		PartialLossCount:  uint32(partialLossCount),
 		ArrivalSeconds:    arrivalSeconds,

@@ -74,7 +74,7 @@ func (t *Table) FindLogOffset(ctx context.Context, id protocol.Digest) (logpos.O
 }
 
 // ReadDropTotals returns the arriving records of each service that the erasure with sequence has dropped.
-func (t *Table) ReadDropTotals(sequence uint64) ([]idempotency.Drop, error) {
+func (t *Table) ReadDropTotals(sequence logpos.Sequence) ([]idempotency.Drop, error) {
 	// Reading memory first misses nothing that moves to the table meanwhile.
 	var increments []idempotency.Drop
 	t.log.Mutex.Lock()

@@ -20,13 +20,13 @@ import (
 type modelLog struct {
 	entries [][]byte
 	// sequenceByOffset has, for each batch with rows, the sequence of the last erasure entry before it.
-	sequenceByOffset map[logpos.Offset]uint64
+	sequenceByOffset map[logpos.Offset]logpos.Sequence
 	offsetByID       map[[16]byte]logpos.Offset
 }
 
 func generateLog(t *testing.T, random *rand.Rand) modelLog {
-	model := modelLog{sequenceByOffset: map[logpos.Offset]uint64{}, offsetByID: map[[16]byte]logpos.Offset{}}
-	var sequence uint64
+	model := modelLog{sequenceByOffset: map[logpos.Offset]logpos.Sequence{}, offsetByID: map[[16]byte]logpos.Offset{}}
+	var sequence logpos.Sequence
 	for offset := logpos.Offset(1); offset <= 200; offset++ {
 		var data []byte
 		switch random.IntN(10) {
@@ -70,7 +70,7 @@ func TestEachBatchIsInOneRangeWithTheStampBeforeIt(t *testing.T) {
 		machine.Unwritten.SetIndexed(true)
 		model.applyAfter(t, machine, 0)
 
-		sequenceByOffset, through := map[logpos.Offset]uint64{}, logpos.Offset(0)
+		sequenceByOffset, through := map[logpos.Offset]logpos.Sequence{}, logpos.Offset(0)
 		for _, cutRange := range machine.Unbuilt {
 			if cutRange.Offsets.After != through {
 				t.Fatalf("seed %d: a range starts after offset %d, expected %d", seed, cutRange.Offsets.After, through)

@@ -76,7 +76,7 @@ func (s *scan) runMasked(ctx context.Context) error {
 // the query or a row of its sources. s.caller reads the head, so a node that is cut off from the controllers can still respond.
 func (s *scan) confirmSources(ctx context.Context) (_ *provisional.View, err error) {
 	server, policy := s.server, s.program.Task.Links
-	needsHead, head := policy != nil && !server.confirmed.coversSources(s.sources), uint64(0)
+	needsHead, head := policy != nil && !server.confirmed.coversSources(s.sources), logpos.Sequence(0)
 	if needsHead {
 		if head, err = server.replicas.ReadHeadOnNode(ctx, s.caller); err != nil {
 			return nil, err

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/query"
@@ -18,7 +19,7 @@ import (
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
-func (n *testNode) ReadHeadOnNode(ctx context.Context, node cluster.NodeID) (uint64, error) {
+func (n *testNode) ReadHeadOnNode(ctx context.Context, node cluster.NodeID) (logpos.Sequence, error) {
 	n.headReadCount.Add(1)
 	return n.cluster.nodes[node].tombstones.View().Stamp().Sequence, n.refreshEntries(ctx, node)
 }

@@ -41,7 +41,7 @@ type Replicas interface {
 	// selection, under the layout with version.
 	OpenShards(ctx context.Context, ids iter.Seq[layout.ShardID], version layout.Version, selection *store.ShardSelection, visit ShardVisitor)
 	// ReadHeadOnNode has node read the ledger head linearizably, and advances the provisional.Set of this node to that read.
-	ReadHeadOnNode(ctx context.Context, node cluster.NodeID) (uint64, error)
+	ReadHeadOnNode(ctx context.Context, node cluster.NodeID) (logpos.Sequence, error)
 }
 
 // ShardVisitor receives either err or the snapshot of shard id, whose window has shardCount row shards.
@@ -127,7 +127,7 @@ func (s *Server) handleScan(ctx context.Context, caller cluster.NodeID, request 
 	})
 }
 
-func (s *Server) waitForView(ctx context.Context, sequence uint64) (*tombstone.View, error) {
+func (s *Server) waitForView(ctx context.Context, sequence logpos.Sequence) (*tombstone.View, error) {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	return s.tombstones.WaitFor(ctx, sequence)

@@ -33,11 +33,11 @@ const (
 type Task struct {
 	Operation Operation `json:"operation"`
 	// Sequence is the ledger sequence that the mask must cover, and Rules that of the newest rule change through it.
-	Sequence  uint64        `json:"sequence"`
-	Rules     uint64        `json:"rules,omitempty"`
-	Signal    record.Signal `json:"signal"`
-	StartTime uint64        `json:"start_time,omitempty"`
-	EndTime   uint64        `json:"end_time,omitempty"`
+	Sequence  logpos.Sequence `json:"sequence"`
+	Rules     logpos.Sequence `json:"rules,omitempty"`
+	Signal    record.Signal   `json:"signal"`
+	StartTime uint64          `json:"start_time,omitempty"`
+	EndTime   uint64          `json:"end_time,omitempty"`
 	// Filters holds the filters that are not in Subjects.
 	Filters  []expression.Filter        `json:"filters,omitempty"`
 	Subjects []expression.SubjectFilter `json:"subjects,omitempty"`

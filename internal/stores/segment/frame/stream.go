@@ -6,6 +6,8 @@ import (
 	"io"
 	"math"
 	"sync"
+
+	"github.com/torvik/tombline/internal/base/logpos"
 )
 
 const (
@@ -55,14 +57,14 @@ func (s *StreamWriter) WriteChunks(offset, length int64, fill func(chunk []byte,
 func NewStreamWriter(stream io.Writer) *StreamWriter { return &StreamWriter{stream: stream} }
 
 // WriteSequence states that the content so far and all later chunks are scrubbed to sequence.
-func (s *StreamWriter) WriteSequence(sequence uint64) error {
-	_, err := s.stream.Write(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, sequence), sequenceMarker))
+func (s *StreamWriter) WriteSequence(sequence logpos.Sequence) error {
+	_, err := s.stream.Write(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, uint64(sequence)), sequenceMarker))
 	return err
 }
 
 // ReceiveChunks writes the chunks of stream to file, through the one at offset 0. The first starts
 // at or before maxStart, and none leaves a gap. advance, unless nil, receives each sequence of WriteSequence.
-func ReceiveChunks(stream io.Reader, file io.WriterAt, maxStart uint64, advance func(sequence uint64) error) error {
+func ReceiveChunks(stream io.Reader, file io.WriterAt, maxStart uint64, advance func(sequence logpos.Sequence) error) error {
 	buffer := chunkPool.Get().(*[chunkHeaderBytes + MaxChunkBytes]byte)
 	defer chunkPool.Put(buffer)
 	for end := maxStart; ; {
@@ -71,7 +73,7 @@ func ReceiveChunks(stream io.Reader, file io.WriterAt, maxStart uint64, advance 
 		}
 		offset, length := binary.LittleEndian.Uint64(buffer[:]), binary.LittleEndian.Uint32(buffer[8:])
 		if length == sequenceMarker && advance != nil {
-			if err := advance(offset); err != nil {
+			if err := advance(logpos.Sequence(offset)); err != nil {
 				return err
 			}
 			continue

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/stores/segment"
@@ -21,7 +22,7 @@ type Mask struct {
 	// OnWork is called before rows of a page are examined, from any goroutine.
 	OnWork func()
 	// GetLaterPredicate returns the predicate without its Mask, and with only the candidates of the tombstones in (sequence, ViewStamp.Sequence], which is not empty.
-	GetLaterPredicate func(sequence uint64) (*Predicate, error)
+	GetLaterPredicate func(sequence logpos.Sequence) (*Predicate, error)
 }
 
 // maskState belongs to a FilePredicate with a Mask.
@@ -34,7 +35,7 @@ type maskState struct {
 }
 
 // getLaterPredicate returns p for only the candidates of its tombstones after sequence.
-func (p *FilePredicate) getLaterPredicate(sequence uint64) (*FilePredicate, error) {
+func (p *FilePredicate) getLaterPredicate(sequence logpos.Sequence) (*FilePredicate, error) {
 	later, isCached := p.masking.later.Load(sequence)
 	if !isCached {
 		predicate, err := p.Mask.GetLaterPredicate(sequence)
@@ -52,14 +53,14 @@ const hitSequenceBytes, pageMaskBytes = 40, 128
 // maskCache holds what the masks with one version of the rules have found in a file that is scrubbed to fileStamp. It has no value of a row.
 type maskCache struct {
 	fileStamp watermark.Stamp
-	rules     uint64
+	rules     logpos.Sequence
 	// searchLock is held while the indexes are searched.
 	searchLock platform.Semaphore
 
 	mutex sync.Mutex
 	// hitSequences has each page with a candidate of the tombstones through searchedSequence, and a bound of the last one.
-	searchedSequence uint64
-	hitSequences     map[uint32]uint64
+	searchedSequence logpos.Sequence
+	hitSequences     map[uint32]logpos.Sequence
 	pages            map[uint32]*pageMask
 	// hasErasedEntry is set once those tombstones may erase a dictionary entry.
 	hasErasedEntry bool
@@ -69,7 +70,7 @@ type maskCache struct {
 type pageMask struct {
 	extent frame.Extent
 	// The tombstones through sequence neither erase nor edit the rows in kept.
-	sequence     uint64
+	sequence     logpos.Sequence
 	erased, kept rowSet
 	// summary, unless nil, is the argument of StoreMaskSummary for erased.
 	summary []uint64
@@ -107,7 +108,7 @@ func getMaskCache(f *segment.File, predicate *FilePredicate) *maskCache {
 		earlier, sizeBytes := cache, segment.CacheEntryOverheadBytes
 		cache = &maskCache{
 			fileStamp: mask.FileStamp, rules: mask.ViewStamp.Rules, searchLock: platform.NewSemaphore(1),
-			searchedSequence: mask.FileStamp.Sequence, hitSequences: map[uint32]uint64{}, pages: map[uint32]*pageMask{},
+			searchedSequence: mask.FileStamp.Sequence, hitSequences: map[uint32]logpos.Sequence{}, pages: map[uint32]*pageMask{},
 		}
 		if hasSameRules {
 			sizeBytes += cache.copyUnscrubbedPages(earlier)
@@ -135,14 +136,14 @@ func (c *maskCache) copyUnscrubbedPages(earlier *maskCache) (sizeBytes int) {
 	return sizeBytes
 }
 
-func (c *maskCache) getSearchedSequence() uint64 {
+func (c *maskCache) getSearchedSequence() logpos.Sequence {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.searchedSequence
 }
 
 // keepsAllEntries reports whether the tombstones through sequence are known to erase no dictionary entry, which spares a search.
-func (c *maskCache) keepsAllEntries(sequence uint64) bool {
+func (c *maskCache) keepsAllEntries(sequence logpos.Sequence) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.searchedSequence >= sequence && !c.hasErasedEntry
@@ -199,7 +200,7 @@ func listMaskedPages(f *segment.File, predicate *FilePredicate) ([]uint32, error
 
 // findPage returns the known result for the page with number and extent, or nil. The page has no candidate of
 // the tombstones in (hitSequence, sequence], and none at all if hitSequence is 0.
-func (c *maskCache) findPage(number uint32, extent frame.Extent, sequence uint64) (known *pageMask, hitSequence uint64) {
+func (c *maskCache) findPage(number uint32, extent frame.Extent, sequence logpos.Sequence) (known *pageMask, hitSequence logpos.Sequence) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if known = c.pages[number]; known != nil && known.extent != extent {
@@ -306,7 +307,7 @@ func filterMaskedRows(f *segment.File, e *Evaluator, p *page.Page, selected []ui
 
 // classifyUnknownRows adds the rows of e.unknown to result. The tombstones through sequence neither erase nor edit them.
 // After an edit it adds only the erased ones, so that the next read edits its rows too.
-func (e *Evaluator) classifyUnknownRows(f *segment.File, p *page.Page, predicate *FilePredicate, sequence uint64, result *pageMask) error {
+func (e *Evaluator) classifyUnknownRows(f *segment.File, p *page.Page, predicate *FilePredicate, sequence logpos.Sequence, result *pageMask) error {
 	if len(e.unknown) == 0 {
 		return nil
 	}

@@ -3,6 +3,7 @@ package match
 import (
 	"sync/atomic"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment/encoding"
 	"github.com/torvik/tombline/internal/stores/segment/page"
@@ -100,7 +101,7 @@ type Predicate struct {
 	// NeedsCompleteRows makes Confirm receive the whole of each matching row that may name a subject.
 	NeedsCompleteRows bool
 	// Rules is the version of the rules of Confirm. In a file with older ones, any row may name a subject.
-	Rules uint64
+	Rules logpos.Sequence
 	// Mask, unless nil, lets the reads of a file share their results. A copy that matches other rows or reports them must not keep it.
 	Mask *Mask
 	// Change is set for a file that is indexed under older matching rules. A row then also
