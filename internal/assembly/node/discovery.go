@@ -13,7 +13,7 @@ func (n *node) newLinkConfig(registry *controller.Service) links.Config {
 		MaxDirectCallCount: n.MaxDirectCallCount,
 	})
 	return links.Config{
-		Finder: finder, Clock: clock, Horizon: horizon, Retention: n.getRetention, SettleDeposits: n.settleDeposits,
+		Finder: finder, Clock: clock, Horizon: horizon, Retention: n.getRetention, CommitReplicatedLinks: n.commitReplicatedLinks,
 		View: n.agent, MaxDirectCallCount: n.MaxDirectCallCount, MaxProvisionalCount: n.MaxProvisionalCount,
 	}
 }

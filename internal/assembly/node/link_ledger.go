@@ -35,10 +35,10 @@ func (l *linkLedger) HasLostLinks(after, through layout.Round) bool {
 	return false
 }
 
-// settleDeposits implements links.Config.SettleDeposits.
-func (n *node) settleDeposits(ctx context.Context, deposits []store.LinkDeposit) error {
+// commitReplicatedLinks implements links.Config.CommitReplicatedLinks.
+func (n *node) commitReplicatedLinks(ctx context.Context, linkBatches []store.ReplicatedLinkBatch) error {
 	if !n.isStarted.Load() {
 		return status.Errorf(status.Unavailable, "node %s is starting", n.Name)
 	}
-	return n.stores.SettleDeposits(ctx, deposits)
+	return n.stores.CommitReplicatedLinks(ctx, linkBatches)
 }

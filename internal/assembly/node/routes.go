@@ -32,7 +32,7 @@ import (
 // newMux returns the routes of a node that has joined, and its ingest service.
 func (n *node) newMux(ctx context.Context) (*api.Mux, *ingest.Service, error) {
 	ingestService, err := ingest.New(n.env, ingest.Config{
-		ClusterKey: n.agent.ClusterKey(), View: n.agent, Router: n.router, Transport: n.transport, SettlePendingMarkers: n.erasures.CommitLinkTombstones,
+		ClusterKey: n.agent.ClusterKey(), View: n.agent, Router: n.router, Transport: n.transport, CommitLinkTombstones: n.erasures.CommitLinkTombstones,
 		Meter: n.meter, Restorer: n.newRestorer(),
 		MustShedConnections: func() bool { return n.Config.MaxConnectionAge > 0 && n.agent.MustShedConnections() },
 	})

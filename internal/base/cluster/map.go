@@ -113,8 +113,8 @@ type Replica struct {
 	Node  NodeID       `json:"node"`
 	Epoch Epoch        `json:"epoch"`
 	State ReplicaState `json:"state"`
-	// Floor is the completed stamp at registration (I7).
-	Floor watermark.Stamp `json:"floor"`
+	// MinWatermark is the completed stamp at registration (I7).
+	MinWatermark watermark.Stamp `json:"floor"`
 	// IsRolledBack is set for a log replica that its node has inherited from a quarantined one.
 	// It may have forgotten votes and entries, so it runs only as the seed of a recovery (I5).
 	IsRolledBack bool `json:"is_rolled_back,omitempty"`
@@ -137,7 +137,7 @@ type Partition struct {
 	InitialStamp  watermark.Stamp `json:"initial_stamp"`
 	InitialSlots  []SlotRange     `json:"initial_slots,omitempty"`
 	InitialOffset logpos.Offset   `json:"initial_offset,omitempty"`
-	// InitialTailCount is the number of the last elements of StoredTails that a new log imports.
+	// InitialTailCount is the number of the last elements of StorageSuffixes that a new log imports.
 	InitialTailCount int `json:"initial_tail_count,omitempty"`
 	// LogRecoveryCount counts recoveries from a lost quorum. When it rises, the
 	// replica LogRecoverySeed makes itself the only voter.
@@ -146,10 +146,10 @@ type Partition struct {
 	// MayBeLostAfter holds, for each of those recoveries, the offset that its seed
 	// had applied. The later entries of that log may differ from what storage has.
 	MayBeLostAfter []logpos.Offset `json:"may_be_lost_after,omitempty"`
-	// KeptTails lists the recoveries whose seeds have valid idempotency records after MayBeLostAfter.
-	KeptTails []KeptTail `json:"kept_tails,omitempty"`
-	// StoredTails holds the offsets that storage had after an element of MayBeLostAfter. The recovered log imports their outcomes from storage.
-	StoredTails []OffsetRange `json:"stored_tails,omitempty"`
+	// RecoveredLogSuffixes lists the recoveries whose seeds have valid idempotency records after MayBeLostAfter.
+	RecoveredLogSuffixes []RecoveredLogSuffix `json:"kept_tails,omitempty"`
+	// StorageSuffixes holds the offsets that storage had after an element of MayBeLostAfter. The recovered log imports their outcomes from storage.
+	StorageSuffixes []OffsetRange `json:"stored_tails,omitempty"`
 	// LostThrough is the offset through which a recovery declared the records lost,
 	// because no storage replica was left. New storage replicas start after it.
 	LostThrough logpos.Offset `json:"lost_through,omitempty"`
@@ -165,8 +165,8 @@ type Partition struct {
 	AcceptedDamage []uint64 `json:"accepted_damage,omitempty"`
 }
 
-// KeptTail is the recovery at Index of Partition.MayBeLostAfter.
-type KeptTail struct {
+// RecoveredLogSuffix is the recovery at Index of Partition.MayBeLostAfter.
+type RecoveredLogSuffix struct {
 	Index int `json:"index"`
 	// Slots were assigned to the partition then. Another partition can have their records only from the seed.
 	Slots []SlotRange `json:"slots"`
@@ -175,11 +175,11 @@ type KeptTail struct {
 }
 
 // UnmarshalJSON also accepts a bare Index, as earlier builds wrote it.
-func (k *KeptTail) UnmarshalJSON(data []byte) error {
+func (k *RecoveredLogSuffix) UnmarshalJSON(data []byte) error {
 	if json.Unmarshal(data, &k.Index) == nil {
 		return nil
 	}
-	type fields KeptTail
+	type fields RecoveredLogSuffix
 	return json.Unmarshal(data, (*fields)(k))
 }
 
@@ -187,7 +187,7 @@ func (k *KeptTail) UnmarshalJSON(data []byte) error {
 // the offset through at one of the log recoveries with the indexes in [first, end).
 func (p *Partition) MayHaveStorageBeyond(through logpos.Offset, first, end uint64) bool {
 	for index := first; index < end; index++ {
-		if !slices.ContainsFunc(p.KeptTails, func(tail KeptTail) bool {
+		if !slices.ContainsFunc(p.RecoveredLogSuffixes, func(tail RecoveredLogSuffix) bool {
 			return uint64(tail.Index) == index && tail.StorageThrough != nil && *tail.StorageThrough <= through
 		}) {
 			return true

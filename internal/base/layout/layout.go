@@ -162,8 +162,8 @@ type Layout struct {
 	Attempt Round `json:"attempt"`
 	// Reserved is the last round that has started, or 0. Those above Attempt exist only in memory.
 	Reserved Round `json:"reserved,omitempty"`
-	// AttemptFloor is the completed stamp at the registration of Attempt.
-	AttemptFloor watermark.Stamp `json:"attempt_floor"`
+	// AttemptMinWatermark is the completed stamp at the registration of Attempt.
+	AttemptMinWatermark watermark.Stamp `json:"attempt_floor"`
 	// Frontier holds the last regrouped offset of each partition. Later partitions have 0.
 	Frontier []logpos.Offset `json:"frontier"`
 	// No round after OutdatedRound has a row that was logged under a rule version below Rules.

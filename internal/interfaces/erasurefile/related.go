@@ -42,8 +42,8 @@ const (
 	verdictNeutral verdict = iota
 	// verdictOwn: the record is about the person, and refers to nobody else.
 	verdictOwn
-	// verdictDoubt: the record may be about someone else.
-	verdictDoubt
+	// verdictAmbiguous: the record may be about someone else.
+	verdictAmbiguous
 	// verdictOthers: the record is about someone else.
 	verdictOthers
 )
@@ -141,7 +141,7 @@ func (h *handler) findRelated(ctx context.Context, view *tombstone.View, isRider
 			return err
 		}
 	}
-	f.doubtSecondAccounts()
+	f.markSecondAccountsAmbiguous()
 	candidates := f.listCandidates(inferred)
 	listed := candidates[:min(len(candidates), maxRelatedCount)]
 	for _, item := range candidates {
@@ -230,8 +230,8 @@ func (f *relatedFinder) hasDetachedAccount(found *recordIdentifiers) bool {
 	return hasAccount(true, true) != hasAccount(false, true) && hasAccount(!hasAccount(true, true), false)
 }
 
-// doubtSecondAccounts doubts the values of each key with isAccountKey of which the person would have several.
-func (f *relatedFinder) doubtSecondAccounts() {
+// markSecondAccountsAmbiguous doubts the values of each key with isAccountKey of which the person would have several.
+func (f *relatedFinder) markSecondAccountsAmbiguous() {
 	valueCounts := map[string]int{}
 	for _, item := range f.subjects {
 		valueCounts[item.Key]++
@@ -244,7 +244,7 @@ func (f *relatedFinder) doubtSecondAccounts() {
 	for _, item := range f.candidates {
 		// The verdicts of the records have settled personKey.
 		if item.isDirectAccount && item.Key != f.personKey && valueCounts[item.Key] > 1 {
-			item.verdict = max(item.verdict, verdictDoubt)
+			item.verdict = max(item.verdict, verdictAmbiguous)
 		}
 	}
 }
@@ -278,8 +278,8 @@ func (f *relatedFinder) listPeople(ctx context.Context) (map[record.SubjectDiges
 	return people, nil
 }
 
-// judgeRecord returns the verdict of found. ignored has the digests of the identifier in question, which is not someone else.
-func (f *relatedFinder) judgeRecord(found *recordIdentifiers, ignored []record.SubjectDigest) verdict {
+// classifyRecord returns the verdict of found. ignored has the digests of the identifier in question, which is not someone else.
+func (f *relatedFinder) classifyRecord(found *recordIdentifiers, ignored []record.SubjectDigest) verdict {
 	matcher, keyIDs := f.view.Matcher(), f.keyIDs
 	if f.hasPersonKey && f.isAboutPerson(found, f.personKey) {
 		keyIDs = keyIDs[:1] // A person can have a second device or address.
@@ -302,7 +302,7 @@ func (f *relatedFinder) judgeRecord(found *recordIdentifiers, ignored []record.S
 	}):
 		return verdictOthers
 	case !isAboutPerson && mayNameOther:
-		return verdictDoubt
+		return verdictAmbiguous
 	case !isAboutPerson, namesOther, mayNameOther, f.hasDetachedAccount(found), (found.isOtherPartyService || found.hasRoleWord) && !f.isOtherParty:
 		// The apps of both the rider and the driver write a record that names the two.
 		return verdictNeutral
@@ -314,7 +314,7 @@ func (f *relatedFinder) judgeRecord(found *recordIdentifiers, ignored []record.S
 func (f *relatedFinder) collectCandidates(ctx context.Context, item client.Subject) error {
 	tied, accountsByKey, isSubjectShared := map[*candidate]tyingServices{}, map[string]record.SubjectDigest{}, false
 	err := f.scanSubjectRecords(ctx, item, func(found *recordIdentifiers) bool {
-		recordVerdict := f.judgeRecord(found, nil)
+		recordVerdict := f.classifyRecord(found, nil)
 		isAboutPerson := f.isAboutPerson(found, "")
 		isSubjectShared = isSubjectShared || recordVerdict == verdictOthers && item.Key != f.personKey && isAboutPerson
 		for _, identifier := range found.attributes {
@@ -338,7 +338,7 @@ func (f *relatedFinder) collectCandidates(ctx context.Context, item client.Subje
 			case slices.Contains(f.reader.otherPartyKeys, identifier.key):
 				current.verdict = verdictOthers
 			case identifier.isOtherParty || !identifier.isCertain || f.isOtherParty && identifier.hasPersonWord:
-				current.verdict = max(current.verdict, recordVerdict, verdictDoubt)
+				current.verdict = max(current.verdict, recordVerdict, verdictAmbiguous)
 			case recordVerdict != verdictOwn:
 				current.verdict = max(current.verdict, recordVerdict)
 			case identifier.isDirect:
@@ -404,9 +404,9 @@ func (f *relatedFinder) examineOtherRecords(ctx context.Context, item *candidate
 		}
 		checkedCount := 0
 		if err := f.scanRecords(ctx, selection, func(found *recordIdentifiers) bool {
-			recordVerdict := f.judgeRecord(found, itemDigests)
+			recordVerdict := f.classifyRecord(found, itemDigests)
 			if checkedCount++; checkedCount > maxCheckedRecordCount || f.namesUnknownAccount(found) {
-				recordVerdict = max(recordVerdict, verdictDoubt)
+				recordVerdict = max(recordVerdict, verdictAmbiguous)
 			}
 			if recordVerdict != verdictOwn {
 				item.verdict = max(item.verdict, recordVerdict)

@@ -60,9 +60,9 @@ type Config struct {
 	Transport  *transport.Transport
 	Meter      *traffic.Meter
 	Restorer   *recovery.Restorer
-	// SettlePendingMarkers returns nil once no read can return a record that
+	// CommitLinkTombstones returns nil once no read can return a record that
 	// protocol.AppendResponse.PendingMarkers links, and otherwise status.Unavailable.
-	SettlePendingMarkers func(ctx context.Context, id cluster.PartitionID, markers string, witnessedSequence logpos.Sequence, sentAt time.Time) error
+	CommitLinkTombstones func(ctx context.Context, id cluster.PartitionID, markers string, witnessedSequence logpos.Sequence, sentAt time.Time) error
 	// MustShedConnections, unless nil, reports whether other nodes would serve the senders better. It must not block.
 	MustShedConnections func() bool
 	// MaxBodyBytes bounds a body, both before and after decompression.
@@ -152,7 +152,7 @@ func (s *Service) receive(source *requestBody, declaredBytes int64, encoding com
 	if err := memory.grow(requestOverheadBytes + parseExpansionFactor*len(response.PendingMarkers)); err != nil {
 		return nil, err
 	}
-	if err := s.config.SettlePendingMarkers(source.request.Context(), response.Partition, response.PendingMarkers, response.WitnessedSequence, sentAt); err != nil {
+	if err := s.config.CommitLinkTombstones(source.request.Context(), response.Partition, response.PendingMarkers, response.WitnessedSequence, sentAt); err != nil {
 		return nil, err
 	}
 	return response, nil

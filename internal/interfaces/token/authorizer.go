@@ -119,7 +119,7 @@ func (a *Authorizer) Authorize(token string, scope api.Scope) (string, error) {
 	}
 	if revoked.Origin.isEarlierToken(claims, scope) {
 		if revoked.Origin.isMissingLedgerProof(claims) {
-			a.noteMissingLedger()
+			a.recordMissingLedger()
 		}
 		return "", a.countLedgerRefusal(errEarlierLedger)
 	}

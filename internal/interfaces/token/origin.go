@@ -96,8 +96,8 @@ func (o Origin) isMissingLedgerProof(claims Claims) bool {
 	return !o.IsFreshStart && claims.OriginID != 0 && claims.OriginID != o.ID && claims.IssuedAt.Unix() <= o.FormedAt
 }
 
-// noteMissingLedger makes this node refuse every batch, and then the others.
-func (a *Authorizer) noteMissingLedger() {
+// recordMissingLedger makes this node refuse every batch, and then the others.
+func (a *Authorizer) recordMissingLedger() {
 	if !a.hasMissingLedgerProof.Swap(true) {
 		a.missingLedgerProven <- struct{}{} // It has room for this one value.
 	}

@@ -49,7 +49,7 @@ func (r reader) readOwner(start, end, wordCount int) {
 			r.joinedOwners = append(r.joinedOwners, keyOccurrence{r.source, span{start, end}})
 		} else if !isJoined && (!isLongerKey(text, start) || isQualifiedClass(text, start) && (text[suffixEnd] == '#' || text[suffixEnd] == '.')) {
 			direct.readOwnerValue(start, suffixEnd, valueStart, isLoose, isPlural)
-			r.noteSeries(valueStart, afterValue)
+			r.recordSeries(valueStart, afterValue)
 		}
 	}
 	if mayHaveField && r.enterLookup(start, valueStart) && r.enterSentenceObject(start, valueStart) {

@@ -69,7 +69,7 @@ func (r reader) readKey(start, end int) (hasLayout bool) {
 			r.readPickle(end+1, nil)
 		}
 		if valueStart, _ := r.skipOperator(skipIndex(text, end+1)); valueStart >= 0 {
-			r.noteSeries(valueStart, afterPlural)
+			r.recordSeries(valueStart, afterPlural)
 			r.readPlural(valueStart, skipIndex(text, end+1) > end+1)
 		}
 		return false
@@ -105,9 +105,9 @@ func (r reader) readKey(start, end int) (hasLayout bool) {
 		r.restrictToEarlierErasures(findingCount)
 	}
 	if !isHeader && isLoose && !isInStatement(text, start) {
-		r.noteSeries(valueStart, afterWords)
+		r.recordSeries(valueStart, afterWords)
 	} else if !isHeader {
-		r.noteSeries(valueStart, afterValue)
+		r.recordSeries(valueStart, afterValue)
 	}
 	return hasLayout || isHeader
 }

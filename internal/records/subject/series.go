@@ -31,8 +31,8 @@ type seriesStart struct {
 	kind   seriesKind
 }
 
-// noteSeries queues the series at offset for the last layer of the text. offset may be -1.
-func (r reader) noteSeries(offset int, kind seriesKind) {
+// recordSeries queues the series at offset for the last layer of the text. offset may be -1.
+func (r reader) recordSeries(offset int, kind seriesKind) {
 	if offset >= 0 {
 		r.series = append(r.series, seriesStart{r.source, offset, kind})
 	}

@@ -56,7 +56,7 @@ func TestFollowSkipsWhatTheDonorDropsAfterItsDescription(t *testing.T) {
 			return source, nil
 		})
 		for range 2 {
-			_, err := Donor{Transport: follower, Kind: Spill, Node: 1}.Follow(t.Context(), destination, watermark.Stamp{}, 0)
+			_, err := SourceReplica{Transport: follower, Kind: Spill, Node: 1}.Follow(t.Context(), destination, watermark.Stamp{}, 0)
 			require.NoError(t, err)
 		}
 		if current := destination.Status(); current.Start != 1 || current.Through != 2 {

@@ -36,15 +36,15 @@ type Repairer struct {
 	Partition cluster.PartitionID
 	Epoch     cluster.Epoch
 	Store     *store.Store
-	// Limiter and Layouts, if set, are those of each Donor.
+	// Limiter and Layouts, if set, are those of each SourceReplica.
 	Limiter *rate.Limiter
 	Layouts layout.View
 	// GetRecoveryCount returns the number of log recoveries that precede offset.
 	GetRecoveryCount func(offset logpos.Offset) uint64
-	// ConfirmStorage is the Confirm of each Donor that is a storage replica.
-	ConfirmStorage func(context.Context, Donor) error
-	// HasOtherHistory reports whether an undetected rollback has left donor and Store with different entries at or before offset.
-	HasOtherHistory func(ctx context.Context, donor Donor, offset logpos.Offset) (bool, error)
+	// ConfirmStorage is the Confirm of each SourceReplica that is a storage replica.
+	ConfirmStorage func(context.Context, SourceReplica) error
+	// HasOtherHistory reports whether an undetected rollback has left source replica and Store with different entries at or before offset.
+	HasOtherHistory func(ctx context.Context, sourceReplica SourceReplica, offset logpos.Offset) (bool, error)
 
 	unrepaired atomic.Pointer[[]cluster.Damage]
 }
@@ -93,20 +93,20 @@ func (r *Repairer) Run(ctx context.Context) {
 }
 
 // IsSpill reports whether d is the spill of a running log replica.
-func (d Donor) IsSpill() bool { return d.Kind.name == Spill.name }
+func (d SourceReplica) IsSpill() bool { return d.Kind.name == Spill.name }
 
 // peer is another replica of the partition.
 type peer struct {
-	Donor
+	SourceReplica
 	epoch cluster.Epoch
 }
 
 // listPeers returns the other members of placement, first those of the same kind.
 func (r *Repairer) listPeers(placement *cluster.Partition) (peers []peer) {
-	add := func(kind Kind, replicas []cluster.Replica, confirm func(context.Context, Donor) error) {
+	add := func(kind Kind, replicas []cluster.Replica, confirm func(context.Context, SourceReplica) error) {
 		for _, replica := range replicas {
 			if replica.Epoch != r.Epoch && (replica.State == cluster.ReplicaActive || replica.State == cluster.ReplicaJoining) {
-				peers = append(peers, peer{Donor{Transport: r.Transport, Kind: kind, Node: replica.Node, Partition: r.Partition, Limiter: r.Limiter, Layouts: r.Layouts, Confirm: confirm}, replica.Epoch})
+				peers = append(peers, peer{SourceReplica{Transport: r.Transport, Kind: kind, Node: replica.Node, Partition: r.Partition, Limiter: r.Limiter, Layouts: r.Layouts, Confirm: confirm}, replica.Epoch})
 			}
 		}
 	}
@@ -129,7 +129,7 @@ func (r *Repairer) describePeer(ctx context.Context, p peer, placement *cluster.
 	}
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
-	if hasOtherHistory, err := r.HasOtherHistory(ctx, p.Donor, offsets.Through); err != nil {
+	if hasOtherHistory, err := r.HasOtherHistory(ctx, p.SourceReplica, offsets.Through); err != nil {
 		return nil
 	} else if hasOtherHistory {
 		return new(Description)
@@ -169,7 +169,7 @@ func (r *Repairer) repairRange(ctx context.Context, offsets store.Range, state *
 			return true
 		}
 	}
-	// A donor that has failed to send an intact segment succeeds later, or finds it corrupt.
+	// A source replica that has failed to send an intact segment succeeds later, or finds it corrupt.
 	err := copyErr
 	if err == nil && adoptStart != nil {
 		err = adoptStart()

@@ -1,6 +1,6 @@
 // Package transfer copies segments between the stores of one partition on
 // different nodes: from spill to storage, to a new replica, for repair, and
-// from the replica that has merged them. The receiver names its floor and the donor
+// from the replica that has merged them. The receiver names its floor and the source replica
 // scrubs to it before sending (I7).
 package transfer
 
@@ -24,12 +24,12 @@ type describeRequest struct {
 	Partition cluster.PartitionID `json:"partition"`
 }
 
-// Description is the state of the store of a donor, which holds (Start, Through].
+// Description is the state of the store of a source replica, which holds (Start, Through].
 type Description struct {
 	Start   logpos.Offset `json:"start"`
 	Through logpos.Offset `json:"through"`
-	// Floor is covered by everything that the donor holds or will receive.
-	Floor watermark.Stamp `json:"floor"`
+	// MinWatermark is covered by everything that the source replica holds or will receive.
+	MinWatermark watermark.Stamp `json:"floor"`
 	// Regrouped is the offset through which a storage replica has dropped rows because shards hold them.
 	Regrouped logpos.Offset `json:"regrouped,omitempty"`
 	// Corrupt is store.Status.Corrupt.
@@ -48,7 +48,7 @@ func (d *Description) FindCorrupt(offset logpos.Offset) (store.Range, bool) {
 	return store.Range{}, false
 }
 
-// listIntact returns the parts of offsets that the donor holds and has not found corrupt.
+// listIntact returns the parts of offsets that the source replica holds and has not found corrupt.
 func (d *Description) listIntact(offsets store.Range) (parts []store.Range) {
 	after := max(offsets.After, d.Start)
 	addThrough := func(through logpos.Offset) {
@@ -136,7 +136,7 @@ func (k Kind) Serve(t *transport.Transport, layouts layout.View, getUnspilled fu
 		}
 		sourceStatus := source.Status()
 		return &Description{
-			Start: sourceStatus.Start, Through: sourceStatus.Through, Floor: source.Floor(), Corrupt: sourceStatus.Corrupt,
+			Start: sourceStatus.Start, Through: sourceStatus.Through, MinWatermark: source.MinWatermark(), Corrupt: sourceStatus.Corrupt,
 			Regrouped: min(sourceStatus.Start, getFrontier(layouts, request.Partition)), Unspilled: unspilled,
 		}, nil
 	})
@@ -160,8 +160,8 @@ func (k Kind) Serve(t *transport.Transport, layouts layout.View, getUnspilled fu
 	})
 }
 
-// Donor is a store on another node, or another store on this one.
-type Donor struct {
+// SourceReplica is a store on another node, or another store on this one.
+type SourceReplica struct {
 	Transport *transport.Transport
 	Kind      Kind
 	Node      cluster.NodeID
@@ -171,10 +171,10 @@ type Donor struct {
 	// Layouts is that of the receiving node. A storage replica needs it to adopt the start of the donor.
 	Layouts layout.View
 	// Confirm, if set, must succeed before each copy.
-	Confirm func(context.Context, Donor) error
+	Confirm func(context.Context, SourceReplica) error
 }
 
-// LimiterBurstBytes is the largest read from a donor with a Limiter.
+// LimiterBurstBytes is the largest read from a source replica with a Limiter.
 const LimiterBurstBytes = 1 << 20
 
 // LimitStream returns stream, slowed to the bytes per second of limiter unless that is nil.
@@ -199,19 +199,19 @@ func (s limitedStream) Read(buffer []byte) (int, error) {
 	return byteCount, s.limiter.WaitN(s.ctx, byteCount)
 }
 
-// ListDonors returns a donor for each of replicas that is active and not on this node.
-func (k Kind) ListDonors(t *transport.Transport, partition cluster.PartitionID, replicas []cluster.Replica) []Donor {
-	var donors []Donor
+// ListSourceReplicas returns a source replica for each of replicas that is active and not on this node.
+func (k Kind) ListSourceReplicas(t *transport.Transport, partition cluster.PartitionID, replicas []cluster.Replica) []SourceReplica {
+	var sourceReplicas []SourceReplica
 	for _, replica := range replicas {
 		if replica.State == cluster.ReplicaActive && replica.Node != t.LocalID() {
-			donors = append(donors, Donor{Transport: t, Kind: k, Node: replica.Node, Partition: partition})
+			sourceReplicas = append(sourceReplicas, SourceReplica{Transport: t, Kind: k, Node: replica.Node, Partition: partition})
 		}
 	}
-	return donors
+	return sourceReplicas
 }
 
 // WaitForMerge implements store.MergePeer.
-func (d Donor) WaitForMerge(ctx context.Context, first store.Range, through logpos.Offset) (store.Range, error) {
+func (d SourceReplica) WaitForMerge(ctx context.Context, first store.Range, through logpos.Offset) (store.Range, error) {
 	merged, err := d.Kind.merge.Call(transport.WithFailover(ctx), d.Transport, transport.To(d.Node), &mergeRequest{Partition: d.Partition, First: first, Through: through})
 	if err != nil {
 		return store.Range{}, err
@@ -220,16 +220,16 @@ func (d Donor) WaitForMerge(ctx context.Context, first store.Range, through logp
 }
 
 // Open returns the stream of the segment of d that starts offsets, scrubbed to minimum.
-func (d Donor) Open(ctx context.Context, offsets store.Range, minimum watermark.Stamp) (io.ReadCloser, error) {
+func (d SourceReplica) Open(ctx context.Context, offsets store.Range, minimum watermark.Stamp) (io.ReadCloser, error) {
 	return d.openStream(ctx, fetchRequest{Partition: d.Partition, Range: offsets, Minimum: minimum})
 }
 
 // openReadable returns the stream of store.Chain.SendReadable on d.
-func (d Donor) openReadable(ctx context.Context, offsets store.Range, minimum watermark.Stamp) (io.ReadCloser, error) {
+func (d SourceReplica) openReadable(ctx context.Context, offsets store.Range, minimum watermark.Stamp) (io.ReadCloser, error) {
 	return d.openStream(ctx, fetchRequest{Partition: d.Partition, Range: offsets, Minimum: minimum, IsSalvage: true})
 }
 
-func (d Donor) openStream(ctx context.Context, request fetchRequest) (io.ReadCloser, error) {
+func (d SourceReplica) openStream(ctx context.Context, request fetchRequest) (io.ReadCloser, error) {
 	if d.Confirm != nil {
 		if err := d.Confirm(ctx, d); err != nil {
 			return nil, err
@@ -244,9 +244,9 @@ func (d Donor) openStream(ctx context.Context, request fetchRequest) (io.ReadClo
 
 // CopyNext appends the next segment of d to destination. The segment ends at or
 // before through and is scrubbed to minimum and to the floor of destination.
-func (d Donor) CopyNext(ctx context.Context, destination *store.Store, through logpos.Offset, minimum watermark.Stamp) error {
+func (d SourceReplica) CopyNext(ctx context.Context, destination *store.Store, through logpos.Offset, minimum watermark.Stamp) error {
 	offsets := store.Range{After: destination.Status().Through, Through: through}
-	stream, err := d.Open(ctx, offsets, minimum.Max(destination.Floor()))
+	stream, err := d.Open(ctx, offsets, minimum.Max(destination.MinWatermark()))
 	if err == nil {
 		defer stream.Close()
 		err = destination.Receive(ctx, stream)
@@ -258,13 +258,13 @@ func (d Donor) CopyNext(ctx context.Context, destination *store.Store, through l
 }
 
 // Describe returns the state of the store of d.
-func (d Donor) Describe(ctx context.Context) (*Description, error) {
+func (d SourceReplica) Describe(ctx context.Context) (*Description, error) {
 	return d.Kind.describe.Call(ctx, d.Transport, transport.To(d.Node), &describeRequest{Partition: d.Partition})
 }
 
 // adoptStart drops the offsets of destination through offset, which d has dropped according to description.
 // It fails until the local layout has the round that took them: readers would take them for expired (I11).
-func (d Donor) adoptStart(destination *store.Store, description *Description, offset logpos.Offset) error {
+func (d SourceReplica) adoptStart(destination *store.Store, description *Description, offset logpos.Offset) error {
 	if frontier := getFrontier(d.Layouts, d.Partition); frontier < description.Regrouped {
 		return fmt.Errorf("node %s has regrouped partition %d through offset %d, the local layout only through %d", d.Node, d.Partition, description.Regrouped, frontier)
 	}
@@ -275,7 +275,7 @@ func (d Donor) adoptStart(destination *store.Store, description *Description, of
 // destination: it skips what d has dropped and copies at most one segment. Offsets through
 // maxSkippedOffset that are corrupt on d become a gap, which the Repairer of destination fills.
 // It returns the description of d from before the step.
-func (d Donor) Follow(ctx context.Context, destination *store.Store, minimum watermark.Stamp, maxSkippedOffset logpos.Offset) (*Description, error) {
+func (d SourceReplica) Follow(ctx context.Context, destination *store.Store, minimum watermark.Stamp, maxSkippedOffset logpos.Offset) (*Description, error) {
 	description, err := d.Describe(ctx)
 	if err != nil {
 		return nil, err

@@ -17,7 +17,7 @@ const (
 // PlanStep returns the next step towards a layout that is repaired and has nothing overdue, or nil. It
 // calls getExportRound, which returns the lowest Layout.Committed at the start of a live export, only if links are due to expire.
 func PlanStep(input Input, getExportRound func() layout.Round) *Delta {
-	d := newDraft(input.Layout)
+	d := newLayoutBuilder(input.Layout)
 	// While records arrive, RegisterRound decides about the zones: only it knows which nodes a round avoids.
 	isIdle := func() bool { return input.RegroupedThrough-d.FindOpenWindow().NewestArrival >= input.RoundInterval }
 	if input.mustCloseWindow() || input.hasOpenWindowLackingZone() && isIdle() {
@@ -38,7 +38,7 @@ func ComputeLinkExpiry(regroupedThrough, horizon time.Duration) time.Duration {
 	return regroupedThrough - horizon - max(horizon/linkSlackDivisor, minLinkSlack)
 }
 
-func (d *draft) expireLinks(input *Input, getExportRound func() layout.Round) {
+func (d *layoutBuilder) expireLinks(input *Input, getExportRound func() layout.Round) {
 	threshold := ComputeLinkExpiry(input.RegroupedThrough, input.LinkHorizon)
 	for index, window := range d.Windows {
 		if window.HasExpiredLinks || window.IsEmpty() {

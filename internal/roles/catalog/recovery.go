@@ -20,7 +20,7 @@ type ShardLoss struct {
 // (I8), and gives up the rows that are damaged in every copy. It leaves a shard alone while a
 // node that may have a copy is silent. The delta is nil if there is no loss.
 func RecoverShards(input Input) (*Delta, []ShardLoss) {
-	v, d := newInventory(&input), newDraft(input.Layout)
+	v, d := newInventory(&input), newLayoutBuilder(input.Layout)
 	var losses []ShardLoss
 	var acceptedIDs []uint64
 	hasSilentNode := FindSilentNode(input) != nil

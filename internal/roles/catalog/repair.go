@@ -27,16 +27,16 @@ type backlog struct {
 // repairer changes the nodes of the shards.
 type repairer struct {
 	inventory
-	draft    *draft
-	backlogs map[cluster.NodeID]backlog
+	layoutBuilder *layoutBuilder
+	backlogs      map[cluster.NodeID]backlog
 	// pendingSendBytes is what each node has yet to send.
 	pendingSendBytes map[cluster.NodeID]int64
 	// pool is nil until a shard needs a further copy.
 	pool *pool
 }
 
-func newRepairer(input *Input, d *draft) *repairer {
-	return &repairer{inventory: newInventory(input), draft: d, backlogs: map[cluster.NodeID]backlog{}, pendingSendBytes: map[cluster.NodeID]int64{}}
+func newRepairer(input *Input, d *layoutBuilder) *repairer {
+	return &repairer{inventory: newInventory(input), layoutBuilder: d, backlogs: map[cluster.NodeID]backlog{}, pendingSendBytes: map[cluster.NodeID]int64{}}
 }
 
 // shardLocation is a shard with the index of its window in the layout.
@@ -45,16 +45,16 @@ type shardLocation struct {
 	windowIndex int
 }
 
-func (d *draft) getShard(location shardLocation) *layout.Shard {
+func (d *layoutBuilder) getShard(location shardLocation) *layout.Shard {
 	return &d.Windows[location.windowIndex].Shards[location.Kind][location.Index]
 }
 
-func (d *draft) editShard(location shardLocation) *layout.Shard {
+func (d *layoutBuilder) editShard(location shardLocation) *layout.Shard {
 	d.editWindow(location.windowIndex)
 	return d.getShard(location)
 }
 
-func (d *draft) setNodes(location shardLocation, holders, joining []cluster.NodeID) {
+func (d *layoutBuilder) setNodes(location shardLocation, holders, joining []cluster.NodeID) {
 	if shard := d.getShard(location); !slices.Equal(shard.Holders, holders) || !slices.Equal(shard.Joining, joining) {
 		shard = d.editShard(location)
 		shard.Holders, shard.Joining, shard.Version = holders, joining, d.Version
@@ -76,27 +76,27 @@ func (r *repairer) isSettled(window *encodedWindow) bool {
 func (r *repairer) repairShards() {
 	incomplete := make([][]shardLocation, r.CopyCount+1)
 	for index, window := range r.Layout.encoded {
-		isClosed := r.draft.Windows[index].IsClosed
-		if !isClosed && window.IsEmpty() || window.ID <= r.draft.ExpiredThrough || r.isSettled(window) {
+		isClosed := r.layoutBuilder.Windows[index].IsClosed
+		if !isClosed && window.IsEmpty() || window.ID <= r.layoutBuilder.ExpiredThrough || r.isSettled(window) {
 			continue
 		}
 		for id, shard := range r.listIrregularShards(window) {
 			location := shardLocation{id, index}
 			retained := filterNodes(shard.Holders, r.isRetained)
 			if window.IsEmpty() {
-				r.draft.setNodes(location, retained, nil)
+				r.layoutBuilder.setNodes(location, retained, nil)
 				continue
 			}
-			if r.draft.getShard(location).IsLost || len(retained) == r.CopyCount && len(shard.Holders)+len(shard.Joining) == r.CopyCount && len(r.reports[id]) == 0 && !r.zones.lacksZone(retained) {
+			if r.layoutBuilder.getShard(location).IsLost || len(retained) == r.CopyCount && len(shard.Holders)+len(shard.Joining) == r.CopyCount && len(r.reports[id]) == 0 && !r.zones.lacksZone(retained) {
 				continue
 			}
 			r.applyReports(location)
 			r.removeRetiredNodes(location)
 			// In the open window, a round may depend on any node.
-			if isClosed || r.draft.Reserved <= r.draft.Committed {
+			if isClosed || r.layoutBuilder.Reserved <= r.layoutBuilder.Committed {
 				r.releaseNodes(location, nil)
 			}
-			shard = r.draft.getShard(location)
+			shard = r.layoutBuilder.getShard(location)
 			for _, node := range filterNodes(shard.Joining, r.isWorking) {
 				r.addBacklog(node, location)
 			}
@@ -114,7 +114,7 @@ func (r *repairer) repairShards() {
 
 // addBacklog ignores a copy that has no source now, because it would hold up the others.
 func (r *repairer) addBacklog(node cluster.NodeID, location shardLocation) {
-	shard := r.draft.getShard(location)
+	shard := r.layoutBuilder.getShard(location)
 	sources := r.listIntactHolders(location.ShardID, shard)
 	if len(sources) > 0 {
 		r.backlogs[node] = backlog{r.backlogs[node].shardCount + 1, r.backlogs[node].sizeBytes + shard.SizeBytes}
@@ -126,9 +126,9 @@ func (r *repairer) addBacklog(node cluster.NodeID, location shardLocation) {
 
 // applyReports records what the nodes state about the current placement of a shard.
 func (r *repairer) applyReports(location shardLocation) {
-	version := r.draft.getShard(location).Version
+	version := r.layoutBuilder.getShard(location).Version
 	for _, report := range r.reports[location.ShardID] {
-		shard := r.draft.getShard(location)
+		shard := r.layoutBuilder.getShard(location)
 		isJoining := slices.Contains(shard.Joining, report.node)
 		switch rank := slices.Index(shard.Holders, report.node); {
 		case report.Version < version:
@@ -138,22 +138,22 @@ func (r *repairer) applyReports(location shardLocation) {
 		case report.IsPartial && len(shard.Holders) == 0:
 			r.promoteNode(location, report.node)
 		case !isJoining && rank < 0 && (report.IsUnlisted || report.IsPartial) && len(r.listIntactHolders(location.ShardID, shard)) == 0:
-			r.draft.setNodes(location, shard.Holders, append(slices.Clip(shard.Joining), report.node))
+			r.layoutBuilder.setNodes(location, shard.Holders, append(slices.Clip(shard.Joining), report.node))
 		case rank == 0 && !report.IsCorrupt && report.SizeBytes != shard.SizeBytes:
-			r.draft.editShard(location).SizeBytes = report.SizeBytes
+			r.layoutBuilder.editShard(location).SizeBytes = report.SizeBytes
 		}
 	}
 }
 
 func (r *repairer) promoteNode(location shardLocation, node cluster.NodeID) {
-	shard := r.draft.getShard(location)
-	r.draft.setNodes(location, append(slices.Clip(shard.Holders), node), filterNodes(shard.Joining, func(other cluster.NodeID) bool { return other != node }))
+	shard := r.layoutBuilder.getShard(location)
+	r.layoutBuilder.setNodes(location, append(slices.Clip(shard.Holders), node), filterNodes(shard.Joining, func(other cluster.NodeID) bool { return other != node }))
 }
 
 // removeRetiredNodes removes the decommissioned nodes of a shard. A node that has inherited the
 // copy of a holder joins, or is the holder if that copy, which may lack rounds, is the last one.
 func (r *repairer) removeRetiredNodes(location shardLocation) {
-	shard := r.draft.getShard(location)
+	shard := r.layoutBuilder.getShard(location)
 	isRegistered := func(id cluster.NodeID) bool { return !r.getNode(id).Decommissioned }
 	holders, joining := filterNodes(shard.Holders, isRegistered), filterNodes(shard.Joining, isRegistered)
 	for _, id := range slices.Concat(shard.Holders, shard.Joining) {
@@ -166,7 +166,7 @@ func (r *repairer) removeRetiredNodes(location shardLocation) {
 			holders = append(holders, successor)
 		}
 	}
-	r.draft.setNodes(location, holders, joining)
+	r.layoutBuilder.setNodes(location, holders, joining)
 }
 
 // findSuccessor returns the node that has the shard directory of the node with id, or 0.
@@ -180,7 +180,7 @@ func (i *Input) findSuccessor(id cluster.NodeID) cluster.NodeID {
 // releaseNodes removes the joining nodes that will not finish, and the holders that others
 // have replaced. A suspect, or a node that is slow by excesses, replaces no other.
 func (r *repairer) releaseNodes(location shardLocation, excesses map[cluster.NodeID]float64) {
-	shard := r.draft.getShard(location)
+	shard := r.layoutBuilder.getShard(location)
 	intact := r.listIntactHolders(location.ShardID, shard)
 	if len(intact) == 0 {
 		return
@@ -201,10 +201,10 @@ func (r *repairer) releaseNodes(location shardLocation, excesses map[cluster.Nod
 			return len(firstIDs) < r.CopyCount && !isKept(id) && len(extendedIDs) > len(firstIDs) && r.isRetained(id) && r.isWorking(id)
 		}
 		holders := filterNodes(shard.Holders, func(id cluster.NodeID) bool { return isKept(id) || slices.Contains(intact, id) && addsZone(id) })
-		r.draft.setNodes(location, holders, filterNodes(shard.Joining, func(id cluster.NodeID) bool { return addsZone(id) && r.Nodes[id].Report.FreeBytes > 0 }))
+		r.layoutBuilder.setNodes(location, holders, filterNodes(shard.Joining, func(id cluster.NodeID) bool { return addsZone(id) && r.Nodes[id].Report.FreeBytes > 0 }))
 		return
 	}
-	r.draft.setNodes(location, shard.Holders, filterNodes(shard.Joining, func(id cluster.NodeID) bool {
+	r.layoutBuilder.setNodes(location, shard.Holders, filterNodes(shard.Joining, func(id cluster.NodeID) bool {
 		node := r.getNode(id)
 		// A former holder has the second copy of the earlier rounds, and would wipe it once no shard names it.
 		if (node.Draining || node.Quarantined) && !node.Decommissioned && len(filterNodes(shard.Holders, r.isRetained)) < MinCopyCount {
@@ -227,7 +227,7 @@ func (r *repairer) listRetainedMembers(shard *layout.Shard) (members []*member) 
 
 // addJoiningNode starts a further copy of a shard, unless the suitable nodes are busy.
 func (r *repairer) addJoiningNode(location shardLocation) {
-	shard := r.draft.getShard(location)
+	shard := r.layoutBuilder.getShard(location)
 	if !slices.ContainsFunc(r.listIntactHolders(location.ShardID, shard), func(id cluster.NodeID) bool { return r.pendingSendBytes[id] < maxSendBytes }) {
 		return
 	}
@@ -247,6 +247,6 @@ func (r *repairer) addJoiningNode(location shardLocation) {
 	selected := r.pool.selectNode(others, isSuitable, func(first, second *member) int { return cmp.Compare(getCost(first), getCost(second)) })
 	if selected != nil && !math.IsInf(getCost(selected), 1) {
 		r.addBacklog(selected.ID, location)
-		r.draft.setNodes(location, shard.Holders, append(slices.Clip(shard.Joining), selected.ID))
+		r.layoutBuilder.setNodes(location, shard.Holders, append(slices.Clip(shard.Joining), selected.ID))
 	}
 }

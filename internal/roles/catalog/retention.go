@@ -29,13 +29,13 @@ func (i *Input) mayLinkStoredRecords(window *layout.Window) bool {
 }
 
 // mayHaveExpiringRows reports whether a holder may still read the expired rows of window for their links under later rules (I13).
-func (d *draft) mayHaveExpiringRows(input *Input, window *layout.Window) bool {
+func (d *layoutBuilder) mayHaveExpiringRows(input *Input, window *layout.Window) bool {
 	return window.After < d.OutdatedRound && input.Uptime-window.NewestArrival < input.Retention+link.ComputeMaxExpiryDelay(input.Retention)
 }
 
 // expireWindows removes the row shards of the windows that have left retention, and those
 // windows unless an export, an expiring row or a record that no round has taken needs their links.
-func (d *draft) expireWindows(input *Input) {
+func (d *layoutBuilder) expireWindows(input *Input) {
 	isPinned := false
 	for index, window := range d.Windows {
 		hasRows := window.ID > d.RowsExpiredThrough

@@ -72,7 +72,7 @@ func ReserveRound(input Input, round Registration) (*Delta, Reservation, error) 
 	if err := checkNodeCount(nodeCount); err != nil {
 		return nil, Reservation{}, err
 	}
-	d := newDraft(input.Layout)
+	d := newLayoutBuilder(input.Layout)
 	d.Reserved, d.isChanged = max(d.Reserved, d.Attempt)+1, true
 	reservation := Reservation{Round: d.Reserved, ShardCounts: input.countShards(round, nodeCount), CopyCount: min(input.CopyCount, nodeCount), OpensWindow: true}
 	if open := d.FindOpenWindow(); input.canContinueWindow() && !input.isOutgrown(open, round) && !input.hasOutdatedShardCounts(open, reservation.ShardCounts) {
@@ -84,7 +84,7 @@ func ReserveRound(input Input, round Registration) (*Delta, Reservation, error) 
 // RegisterRound makes a reserved round the attempt, which no earlier one can commit after. It opens a
 // window if none is open or the open one does not suit the round. completed is the completed stamp.
 func RegisterRound(input Input, registration Registration, completed watermark.Stamp) (*Delta, error) {
-	d := newDraft(input.Layout)
+	d := newLayoutBuilder(input.Layout)
 	if registration.After != d.Committed || registration.Round <= d.Attempt || registration.Round > d.Reserved {
 		return nil, status.Errorf(status.Conflict, "round %d was planned after round %d, but round %d is committed, %d registered and %d reserved",
 			registration.Round, registration.After, d.Committed, d.Attempt, d.Reserved)
@@ -102,7 +102,7 @@ func RegisterRound(input Input, registration Registration, completed watermark.S
 		}
 		d.moveMergesOffSlowNodes(registration.Excesses)
 	}
-	d.Attempt, d.AttemptFloor, d.isChanged = registration.Round, completed, true
+	d.Attempt, d.AttemptMinWatermark, d.isChanged = registration.Round, completed, true
 	return d.buildDelta(), nil
 }
 
@@ -114,7 +114,7 @@ func CommitRound(input Input, commit *Commit) (*Delta, error) {
 	if err := input.checkCommit(commit); err != nil {
 		return nil, err
 	}
-	d := newDraft(input.Layout)
+	d := newLayoutBuilder(input.Layout)
 	window := d.editWindow(len(d.Windows) - 1)
 	input.extendPeriod(window, commit)
 	if window.IsEmpty() {
@@ -179,8 +179,8 @@ func (i *Input) checkCommit(commit *Commit) error {
 	}
 	current := i.Layout
 	window := current.FindOpenWindow()
-	if !commit.Stamp.Covers(current.AttemptFloor) {
-		return status.Errorf(status.Conflict, "round %d has the stamp %v, expected at least %v", commit.Round, commit.Stamp, current.AttemptFloor)
+	if !commit.Stamp.Covers(current.AttemptMinWatermark) {
+		return status.Errorf(status.Conflict, "round %d has the stamp %v, expected at least %v", commit.Round, commit.Stamp, current.AttemptMinWatermark)
 	}
 	for partition, offset := range current.Frontier {
 		if partition >= len(commit.Frontier) || commit.Frontier[partition] < offset {
@@ -203,7 +203,7 @@ func (i *Input) checkCommit(commit *Commit) error {
 
 // CloseWindow closes the open window. It returns nil if there is none.
 func CloseWindow(current *Snapshot) *Delta {
-	d := newDraft(current)
+	d := newLayoutBuilder(current)
 	d.closeWindow()
 	return d.buildDelta()
 }
@@ -211,7 +211,7 @@ func CloseWindow(current *Snapshot) *Delta {
 // SkipNumbers closes the open window, and continues the versions, rounds and window IDs
 // at the results of skip, which lost controllers have not reached.
 func SkipNumbers(current *Snapshot, skip func(last uint64) uint64) *Delta {
-	d := newDraft(current)
+	d := newLayoutBuilder(current)
 	d.Version, d.Attempt = layout.Version(skip(uint64(d.Version))), layout.Round(skip(uint64(max(d.Attempt, d.Reserved))))
 	d.LastWindow, d.isChanged = layout.WindowID(skip(uint64(d.LastWindow))), true
 	d.closeWindow()

@@ -50,7 +50,7 @@ func ListAttemptShards(input Input) (shardsByNode map[cluster.NodeID][]layout.Sh
 
 // SkipVersion continues the versions at the result of skip, so that no layout of lost controllers can replace current.
 func SkipVersion(current *Snapshot, skip func(last uint64) uint64) *Delta {
-	d := newDraft(current)
+	d := newLayoutBuilder(current)
 	d.Version, d.isChanged = layout.Version(skip(uint64(d.Version))), true
 	return d.buildDelta()
 }
@@ -58,7 +58,7 @@ func SkipVersion(current *Snapshot, skip func(last uint64) uint64) *Delta {
 // CommitSalvage commits the attempt with the rowCount rows that SalvageMethod has left in its runs. The
 // frontier stays, so later rounds regroup the other rows, and a recovery still reports what may be lost.
 func CommitSalvage(current *Snapshot, salvage layout.Salvage, rowCount int64, uptime time.Duration) *Delta {
-	d := newDraft(current)
+	d := newLayoutBuilder(current)
 	window := d.editWindow(len(d.Windows) - 1)
 	if window.IsEmpty() {
 		window.OldestArrival, window.FirstRoundArrival = window.OpenedAt, window.OpenedAt

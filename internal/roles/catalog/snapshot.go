@@ -90,16 +90,16 @@ func (s *Snapshot) applyJSON(data []byte) (*Snapshot, error) {
 	return s.Apply(&delta)
 }
 
-// draft is the next version of a layout in preparation.
-type draft struct {
+// layoutBuilder is the next version of a layout in preparation.
+type layoutBuilder struct {
 	layout.Layout
 	base *Snapshot
 	// isChanged is set by editWindow, and by the code that modifies the header.
 	isChanged bool
 }
 
-func newDraft(base *Snapshot) *draft {
-	d := &draft{Layout: base.Layout, base: base}
+func newLayoutBuilder(base *Snapshot) *layoutBuilder {
+	d := &layoutBuilder{Layout: base.Layout, base: base}
 	d.Version++
 	d.Windows = slices.Clone(d.Windows)
 	return d
@@ -107,7 +107,7 @@ func newDraft(base *Snapshot) *draft {
 
 // editWindow returns the window at index for modification. The node lists of its shards
 // stay shared with the base: replace them with setNodes.
-func (d *draft) editWindow(index int) *layout.Window {
+func (d *layoutBuilder) editWindow(index int) *layout.Window {
 	if d.Windows[index].Version != d.Version {
 		window := *d.Windows[index]
 		window.Version = d.Version
@@ -120,14 +120,14 @@ func (d *draft) editWindow(index int) *layout.Window {
 }
 
 // closeWindow closes the open window, if there is one.
-func (d *draft) closeWindow() {
+func (d *layoutBuilder) closeWindow() {
 	if d.FindOpenWindow() != nil {
 		d.editWindow(len(d.Windows) - 1).IsClosed = true
 	}
 }
 
 // buildDelta returns nil if d equals its base.
-func (d *draft) buildDelta() *Delta {
+func (d *layoutBuilder) buildDelta() *Delta {
 	if !d.isChanged {
 		return nil
 	}

@@ -20,7 +20,7 @@ func AddSubstitutes(input Input, substitution Substitution) (*Delta, error) {
 	if err := input.checkAttempt(substitution.Round); err != nil {
 		return nil, err
 	}
-	d := newDraft(input.Layout)
+	d := newLayoutBuilder(input.Layout)
 	r := newRepairer(&input, d)
 	isAvoided := func(node *member) bool { return substitution.AvoidedNodes[node.ID] }
 	for _, id := range substitution.Shards {
@@ -39,8 +39,8 @@ func AddSubstitutes(input Input, substitution Substitution) (*Delta, error) {
 
 // releaseOpenWindowNodes removes the nodes that the shards of the open window no longer need. No attempt may depend on them.
 func (r *repairer) releaseOpenWindowNodes(excesses map[cluster.NodeID]float64) {
-	windowIndex := len(r.draft.Windows) - 1
-	for id, shard := range r.draft.Windows[windowIndex].AllShards() {
+	windowIndex := len(r.layoutBuilder.Windows) - 1
+	for id, shard := range r.layoutBuilder.Windows[windowIndex].AllShards() {
 		if len(shard.Holders)+len(shard.Joining) > r.CopyCount {
 			r.releaseNodes(shardLocation{id, windowIndex}, excesses)
 		}
@@ -48,7 +48,7 @@ func (r *repairer) releaseOpenWindowNodes(excesses map[cluster.NodeID]float64) {
 }
 
 // moveMergesOffSlowNodes divides the rank of first holder of the open window again, if a slow node has it.
-func (d *draft) moveMergesOffSlowNodes(excesses map[cluster.NodeID]float64) {
+func (d *layoutBuilder) moveMergesOffSlowNodes(excesses map[cluster.NodeID]float64) {
 	slowExcesses := map[cluster.NodeID]float64{}
 	for node, excess := range excesses {
 		if excess >= layout.SlowExcess {

@@ -106,7 +106,7 @@ func TestWindowThatInheritsOutdatedShardCountsTakesOneRound(t *testing.T) {
 	}
 	round.Reservation = reserve()
 	m.Uptime += m.Window
-	m.applyDelta(RegisterRound(m.Input, round, m.Layout.AttemptFloor))
+	m.applyDelta(RegisterRound(m.Input, round, m.Layout.AttemptMinWatermark))
 	if next := reserve(); round.OpensWindow || !next.OpensWindow || next.ShardCounts[layout.RowShard] <= round.ShardCounts[layout.RowShard] {
 		t.Fatalf("the reservations are %+v and %+v, expected more shards in the second", round.Reservation, next)
 	}

@@ -29,7 +29,7 @@ func (s *Snapshot) findLastUsedWindow() *layout.Window {
 	return nil
 }
 
-func (d *draft) openWindow(input *Input, shardCounts [len(layout.ShardKinds)]int, excesses map[cluster.NodeID]float64) error {
+func (d *layoutBuilder) openWindow(input *Input, shardCounts [len(layout.ShardKinds)]int, excesses map[cluster.NodeID]float64) error {
 	p := newPool(input)
 	if err := checkNodeCount(len(p.candidates)); err != nil {
 		return err

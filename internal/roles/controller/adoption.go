@@ -92,7 +92,7 @@ func (s *state) checkHeldEpochs(heldEpochs []cluster.Epoch) error {
 }
 
 // closeAdoptionIfComplete ends the adoption once d awaits no node.
-func (d *draft) closeAdoptionIfComplete() {
+func (d *mapBuilder) closeAdoptionIfComplete() {
 	if !d.Header.Adoption.IsOpen {
 		return
 	}
@@ -107,7 +107,7 @@ func (d *draft) closeAdoptionIfComplete() {
 }
 
 func (l *leadership) adoptMap(ctx context.Context, from cluster.NodeID, request *AdoptRequest) (*struct{}, error) {
-	err := l.update(ctx, func(d *draft) error {
+	err := l.update(ctx, func(d *mapBuilder) error {
 		if d.base.needsAdoption(from, request.Credential) {
 			// Every replica would stop at a header with that version.
 			if err := l.transport.Release().CheckSupport(max(request.Map.ClusterVersion, d.Header.ClusterVersion)); err != nil {
@@ -125,7 +125,7 @@ func (l *leadership) adoptMap(ctx context.Context, from cluster.NodeID, request 
 		return nil, err
 	}
 	// A node whose map lacks one of its replicas stays awaited: it proves that a newer map exists.
-	return &struct{}{}, l.update(ctx, func(d *draft) error {
+	return &struct{}{}, l.update(ctx, func(d *mapBuilder) error {
 		if record, err := findCaller(d.base, from, request.Credential); err != nil || !record.isAwaited() {
 			return err
 		}
@@ -135,7 +135,7 @@ func (l *leadership) adoptMap(ctx context.Context, from cluster.NodeID, request 
 }
 
 // adoptLayout takes offered, which may be nil, if it continues the layout of d.
-func (d *draft) adoptLayout(offered *catalog.Delta) {
+func (d *mapBuilder) adoptLayout(offered *catalog.Delta) {
 	if offered != nil && offered.Header.Version > d.base.layout.Version {
 		if _, err := d.base.layout.Apply(offered); err == nil {
 			d.Layout, d.Header.Adoption.MustSkipLayoutNumbers = offered, true
@@ -144,7 +144,7 @@ func (d *draft) adoptLayout(offered *catalog.Delta) {
 }
 
 // adoptsLoss reports whether the map or the layout of d shows a loss that those of d.base lack.
-func (d *draft) adoptsLoss() bool {
+func (d *mapBuilder) adoptsLoss() bool {
 	for _, adopted := range d.Partitions {
 		known := cmp.Or(d.base.clusterMap.FindPartition(adopted.ID), new(cluster.Partition))
 		if adopted.LogRecoveryCount != known.LogRecoveryCount || adopted.GetLastLostOffset() != known.GetLastLostOffset() || !slices.Equal(adopted.AcceptedDamage, known.AcceptedDamage) {
@@ -169,7 +169,7 @@ func (d *draft) adoptsLoss() bool {
 }
 
 // mergeMap adds to d what is new in offered. It may modify offered.
-func (d *draft) mergeMap(offered *cluster.Map) {
+func (d *mapBuilder) mergeMap(offered *cluster.Map) {
 	d.adoptNodes(offered)
 	d.Header.ClusterVersion = max(d.Header.ClusterVersion, offered.ClusterVersion)
 	if known := d.Header.Settings; offered.Settings.IsFinal && (!known.IsFinal || offered.Settings.Version > known.Version) {
@@ -191,7 +191,7 @@ func (d *draft) mergeMap(offered *cluster.Map) {
 }
 
 // adoptNodes registers the unknown nodes of offered, and takes over what is permanent for the others.
-func (d *draft) adoptNodes(offered *cluster.Map) {
+func (d *mapBuilder) adoptNodes(offered *cluster.Map) {
 	for _, node := range offered.Nodes {
 		previous := d.findNode(node.ID)
 		if previous == nil {
@@ -207,7 +207,7 @@ func (d *draft) adoptNodes(offered *cluster.Map) {
 		}
 		if node.Decommissioned && !previous.Decommissioned {
 			record := d.editNode(node.ID)
-			record.Decommissioned, record.Dismissed, record.AttestedBy, record.AttestedAt = true, true, node.AttestedBy, node.AttestedAt
+			record.Decommissioned, record.IsDecommissionRequested, record.AttestedBy, record.AttestedAt = true, true, node.AttestedBy, node.AttestedAt
 			if record.AttestedDisk = node.AttestedDisk; node.AttestedBy != "" {
 				d.AdoptedAttestations = append(d.AdoptedAttestations, Attestation{NodeID: node.ID, NodeName: node.Name, AttestedBy: node.AttestedBy, Disk: node.AttestedDisk, Time: node.AttestedAt})
 			}
@@ -216,7 +216,7 @@ func (d *draft) adoptNodes(offered *cluster.Map) {
 }
 
 // replacePlacement takes the partitions and the slots of offered.
-func (d *draft) replacePlacement(offered *cluster.Map) {
+func (d *mapBuilder) replacePlacement(offered *cluster.Map) {
 	for _, current := range d.base.clusterMap.Partitions {
 		// A successor may have inherited a storage replica since the recovery.
 		for _, replica := range current.Storage {
@@ -245,7 +245,7 @@ func (d *draft) replacePlacement(offered *cluster.Map) {
 // extendPlacement adds the replicas on the nodes that only offered has, and its further
 // partitions. It serves a node that no other knew and that returns after the adoption has
 // closed, when the placement may have changed. checkHeldEpochs protects what cannot be added.
-func (d *draft) extendPlacement(offered *cluster.Map) {
+func (d *mapBuilder) extendPlacement(offered *cluster.Map) {
 	adoption, partitions := &d.Header.Adoption, slices.Clone(d.base.clusterMap.Partitions)
 	isAwaited := func(replica cluster.Replica) bool { return d.findNode(replica.Node).isAwaited() }
 	mergeReplicas := func(current, late []cluster.Replica) []cluster.Replica {
@@ -266,7 +266,7 @@ func (d *draft) extendPlacement(offered *cluster.Map) {
 }
 
 // setAdoptedPartitions adds to d those of partitions that differ, without the replicas of decommissioned nodes.
-func (d *draft) setAdoptedPartitions(partitions []cluster.Partition) {
+func (d *mapBuilder) setAdoptedPartitions(partitions []cluster.Partition) {
 	isRetired := func(replica cluster.Replica) bool { return d.findNode(replica.Node).Decommissioned }
 	for _, partition := range partitions {
 		partition.Log, partition.Storage = slices.DeleteFunc(slices.Clone(partition.Log), isRetired), slices.DeleteFunc(slices.Clone(partition.Storage), isRetired)

@@ -18,7 +18,7 @@ const lateNodeID = 4
 // controllers, which also has lateNodeID with a replica of partition 0 and of new partitions.
 func newRecoveredState(t *testing.T) (recovered, lost *state, heard *liveness) {
 	survivor, heard := newPlacedState(t, 3)
-	joined := commitDraft(t, survivor, func(d *draft) {
+	joined := commitDraft(t, survivor, func(d *mapBuilder) {
 		*d.editNode(lateNodeID) = nodeRecord{Node: cluster.Node{ID: lateNodeID, Roles: cluster.AllRoles}}
 		heard.recordJoin(lateNodeID)
 		partition := survivor.clusterMap.Partitions[0]
@@ -27,13 +27,13 @@ func newRecoveredState(t *testing.T) (recovered, lost *state, heard *liveness) {
 		d.Header.NextEpoch++
 	})
 	service := &Service{env: platform.NewSystemEnv()}
-	return commitDraft(t, survivor, func(d *draft) { service.prepareRecovery(d, 0, "test") }), addPartitions(t, joined, heard, 5), heard
+	return commitDraft(t, survivor, func(d *mapBuilder) { service.prepareRecovery(d, 0, "test") }), addPartitions(t, joined, heard, 5), heard
 }
 
 func addPartitions(t *testing.T, base *state, heard *liveness, count int) *state {
 	plan, err := placement.AddPartitions(heard.buildInput(base, time.Minute), count)
 	require.NoError(t, err)
-	return commitDraft(t, base, func(d *draft) { d.setPlan(plan) })
+	return commitDraft(t, base, func(d *mapBuilder) { d.setPlan(plan) })
 }
 
 // offerMap returns the state after the nodes with ids have each offered the map of source.
@@ -43,7 +43,7 @@ func offerMap(t *testing.T, current, source *state, ids ...cluster.NodeID) *stat
 	for _, id := range ids {
 		var offered cluster.Map
 		require.NoError(t, json.Unmarshal(encoded, &offered))
-		current = commitDraft(t, current, func(d *draft) {
+		current = commitDraft(t, current, func(d *mapBuilder) {
 			d.mergeMap(&offered)
 			d.editNode(id).AwaitsAdoption = false
 		})
@@ -77,11 +77,11 @@ func TestAdoptionKeepsTheNewestMapAndWaitsForItsNodes(t *testing.T) {
 
 func TestAdoptionKeepsAnAttestation(t *testing.T) {
 	recovered, lost, _ := newRecoveredState(t)
-	lost = commitDraft(t, lost, func(d *draft) {
+	lost = commitDraft(t, lost, func(d *mapBuilder) {
 		d.retireNode(3)
 		d.editNode(3).AttestedBy = "operator"
 	})
-	current := commitDraft(t, recovered, func(d *draft) {
+	current := commitDraft(t, recovered, func(d *mapBuilder) {
 		d.mergeMap(lost.clusterMap)
 		if len(d.AdoptedAttestations) != 1 || d.AdoptedAttestations[0].AttestedBy != "operator" {
 			t.Errorf("the adopted attestations are %+v, expected that of node 3", d.AdoptedAttestations)

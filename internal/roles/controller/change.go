@@ -30,18 +30,18 @@ type change struct {
 	AdoptedAttestations []Attestation `json:"adopted_attestations,omitempty"`
 }
 
-// draft is a change in preparation.
-type draft struct {
+// mapBuilder is a change in preparation.
+type mapBuilder struct {
 	change
 	base *state
 }
 
-func newDraft(base *state) *draft {
-	return &draft{base: base, change: change{Header: base.header, Nodes: map[cluster.NodeID]*nodeRecord{}}}
+func newMapBuilder(base *state) *mapBuilder {
+	return &mapBuilder{base: base, change: change{Header: base.header, Nodes: map[cluster.NodeID]*nodeRecord{}}}
 }
 
 // findNode returns the record of id as of d, or nil. The caller must not modify it.
-func (d *draft) findNode(id cluster.NodeID) *nodeRecord {
+func (d *mapBuilder) findNode(id cluster.NodeID) *nodeRecord {
 	if record, found := d.Nodes[id]; found {
 		return record
 	}
@@ -49,7 +49,7 @@ func (d *draft) findNode(id cluster.NodeID) *nodeRecord {
 }
 
 // editNode returns a record of id that the caller may modify.
-func (d *draft) editNode(id cluster.NodeID) *nodeRecord {
+func (d *mapBuilder) editNode(id cluster.NodeID) *nodeRecord {
 	if d.Nodes[id] == nil {
 		d.Nodes[id] = &nodeRecord{}
 		if record := d.base.nodes[id]; record != nil {
@@ -59,18 +59,18 @@ func (d *draft) editNode(id cluster.NodeID) *nodeRecord {
 	return d.Nodes[id]
 }
 
-func (d *draft) setPlan(plan placement.Plan) {
+func (d *mapBuilder) setPlan(plan placement.Plan) {
 	d.Partitions, d.Slots, d.Header.NextEpoch = plan.Partitions, plan.Slots, plan.NextEpoch
 }
 
 // retireNode unregisters every consumer of a node whose directory holds no data.
-func (d *draft) retireNode(id cluster.NodeID) {
+func (d *mapBuilder) retireNode(id cluster.NodeID) {
 	d.editNode(id).Decommissioned = true
 	d.setPlan(placement.RemoveNode(placement.Input{Map: d.base.clusterMap, NextEpoch: d.Header.NextEpoch}, id))
 }
 
 // assignVersions sets the versions of d, and reports whether d changes anything.
-func (d *draft) assignVersions() bool {
+func (d *mapBuilder) assignVersions() bool {
 	if len(d.Nodes) == 0 && len(d.Partitions) == 0 && d.Layout == nil && reflect.DeepEqual(d.Header, d.base.header) {
 		return false
 	}
@@ -102,14 +102,14 @@ func (d *draft) assignVersions() bool {
 	return true
 }
 
-// update calls prepare with a draft of the current state and commits the result,
+// update calls prepare with a mapBuilder of the current state and commits the result,
 // unless prepare fails or changes nothing. Updates run one at a time.
-func (s *Service) update(ctx context.Context, prepare func(*draft) error) error {
+func (s *Service) update(ctx context.Context, prepare func(*mapBuilder) error) error {
 	if err := s.updateSemaphore.Acquire(ctx); err != nil {
 		return err
 	}
 	defer s.updateSemaphore.Release()
-	d := newDraft(s.state.Load())
+	d := newMapBuilder(s.state.Load())
 	if err := prepare(d); err != nil || !d.assignVersions() {
 		return err
 	}
@@ -147,7 +147,7 @@ func (s *Service) applyChange(tx *control.Tx, change *change) (*struct{}, error)
 		for _, replicas := range [][]cluster.Replica{partition.Log, partition.Storage} {
 			for index := range replicas {
 				if replicas[index].Epoch >= previous.NextEpoch {
-					replicas[index].Floor = completed
+					replicas[index].MinWatermark = completed
 				}
 			}
 		}

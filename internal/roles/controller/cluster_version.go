@@ -50,7 +50,7 @@ func (l *leadership) finalizeUpgrade(ctx context.Context, _ cluster.NodeID, requ
 		return nil, err
 	}
 	response := &client.ClusterVersion{}
-	return response, l.update(ctx, func(d *draft) error {
+	return response, l.update(ctx, func(d *mapBuilder) error {
 		if err := d.base.checkAwaitedNodes(cluster.AllRoles...); err != nil {
 			return err
 		}
@@ -66,7 +66,7 @@ func (l *leadership) finalizeUpgrade(ctx context.Context, _ cluster.NodeID, requ
 
 // initializeVersion gives a new cluster the lowest version of its first leader, until its first placement.
 // A cluster of a release without versions gets the baseline. It stops a leader that does not support the result.
-func (s *Service) initializeVersion(d *draft) error {
+func (s *Service) initializeVersion(d *mapBuilder) error {
 	release := s.transport.Release()
 	if d.Header.ClusterVersion == 0 && len(d.base.nodes) == 0 {
 		d.Header.ClusterVersion = release.Versions.Min

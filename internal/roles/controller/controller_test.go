@@ -16,9 +16,9 @@ import (
 )
 
 // commitDraft returns the state after prepare, without a control group.
-func commitDraft(t testing.TB, base *state, prepare func(*draft)) *state {
+func commitDraft(t testing.TB, base *state, prepare func(*mapBuilder)) *state {
 	t.Helper()
-	d := &draft{base: base, change: change{Header: base.header, Nodes: map[cluster.NodeID]*nodeRecord{}}}
+	d := &mapBuilder{base: base, change: change{Header: base.header, Nodes: map[cluster.NodeID]*nodeRecord{}}}
 	prepare(d)
 	d.assignVersions()
 	next, err := base.apply(&d.change)
@@ -31,14 +31,14 @@ func commitDraft(t testing.TB, base *state, prepare func(*draft)) *state {
 // newPlacedState returns nodes 1 to nodeCount at boot 1, all up, with their first placement.
 func newPlacedState(t testing.TB, nodeCount int) (*state, *liveness) {
 	l := newLiveness()
-	registered := commitDraft(t, newEmptyState(), func(d *draft) {
+	registered := commitDraft(t, newEmptyState(), func(d *mapBuilder) {
 		for id := cluster.NodeID(1); int(id) <= nodeCount; id++ {
 			*d.editNode(id) = nodeRecord{Node: cluster.Node{ID: id, Roles: cluster.AllRoles}, Boot: 1}
 			l.recordJoin(id)
 		}
 		d.Header.NextEpoch = 1
 	})
-	return commitDraft(t, registered, func(d *draft) {
+	return commitDraft(t, registered, func(d *mapBuilder) {
 		plan, err := placement.AddPartitions(l.buildInput(registered, time.Minute), 0)
 		if err != nil {
 			t.Fatal(err)
@@ -57,12 +57,12 @@ func newTestLeadership(current *state, heard *liveness) *leadership {
 
 func TestDeltaFromEveryVersionYieldsCurrentMap(t *testing.T) {
 	placed, _ := newPlacedState(t, 9)
-	rebooted := commitDraft(t, placed, func(d *draft) { d.editNode(2).Boot++ })
+	rebooted := commitDraft(t, placed, func(d *mapBuilder) { d.editNode(2).Boot++ })
 	if rebooted.MapVersion != placed.MapVersion || rebooted.RegistryVersion != placed.RegistryVersion+1 {
 		t.Fatalf("header after a boot = %+v, expected only the registry version of %+v to rise", rebooted.header, placed.header)
 	}
-	retired := commitDraft(t, rebooted, func(d *draft) { d.retireNode(3) })
-	current := commitDraft(t, retired, func(d *draft) { d.editNode(4).PeerAddress = "moved:7000" })
+	retired := commitDraft(t, rebooted, func(d *mapBuilder) { d.retireNode(3) })
+	current := commitDraft(t, retired, func(d *mapBuilder) { d.editNode(4).PeerAddress = "moved:7000" })
 	if delta := current.buildDelta(retired.MapVersion); len(delta.Nodes) != 1 || len(delta.Partitions) != 0 || len(delta.Slots) != 0 {
 		t.Fatalf("delta = %+v, expected one node", delta)
 	}
@@ -121,7 +121,7 @@ func TestDrainCountsAReplacedNodeOnlyWhileItIsUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		placed, l := newPlacedState(t, 4)
 		// Node 4 has booted under the name of node 3.
-		current := commitDraft(t, placed, func(d *draft) { d.editNode(3).Replaced = true })
+		current := commitDraft(t, placed, func(d *mapBuilder) { d.editNode(3).Replaced = true })
 		if err := checkRemainingNodes(current, l.listStatuses(current), current.nodes[4], 2); err != nil {
 			t.Fatalf("drain while node 3 is up: %v", err)
 		}

@@ -71,7 +71,7 @@ func (s *Service) initializeRegistry(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.update(ctx, func(d *draft) error {
+	return s.update(ctx, func(d *mapBuilder) error {
 		if mayBeRolledBack {
 			d.Header.MayBeRolledBack = true
 		}

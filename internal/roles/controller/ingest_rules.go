@@ -85,7 +85,7 @@ func (l *leadership) changeIngestRules(ctx context.Context, edit func(*settings.
 		return nil, err
 	}
 	rules := new(settings.IngestRules)
-	return rules, l.update(ctx, func(d *draft) error {
+	return rules, l.update(ctx, func(d *mapBuilder) error {
 		*rules = d.base.IngestRules
 		rules.TokenLimits, rules.ServiceDrops = slices.Clone(rules.TokenLimits), slices.Clone(rules.ServiceDrops)
 		event := edit(rules)

@@ -121,7 +121,7 @@ func (l *leadership) commitJoins(ctx context.Context) {
 
 func (l *leadership) commitJoinBatch(ctx context.Context, batch []*pendingJoin) {
 	refusals := make([]error, len(batch))
-	err := l.update(ctx, func(d *draft) error {
+	err := l.update(ctx, func(d *mapBuilder) error {
 		idsByName := map[string][]cluster.NodeID{}
 		for id, record := range d.base.nodes {
 			if !record.Decommissioned {
@@ -143,7 +143,7 @@ func (l *leadership) commitJoinBatch(ctx context.Context, batch []*pendingJoin) 
 }
 
 // prepareJoin adds one boot to d. sameName lists the nodes with the name of the request.
-func (l *leadership) prepareJoin(d *draft, request *JoinRequest, sameName []cluster.NodeID) error {
+func (l *leadership) prepareJoin(d *mapBuilder, request *JoinRequest, sameName []cluster.NodeID) error {
 	if err := checkCredential(d.base, request.Credential); err != nil {
 		return err
 	}
@@ -189,7 +189,7 @@ func (l *leadership) prepareJoin(d *draft, request *JoinRequest, sameName []clus
 }
 
 // confirmRegistrations clears IsProvisional for each node that every controller has stored in its map.
-func (l *leadership) confirmRegistrations(d *draft, conditions map[cluster.NodeID]placement.NodeCondition) {
+func (l *leadership) confirmRegistrations(d *mapBuilder, conditions map[cluster.NodeID]placement.NodeCondition) {
 	storedVersion := d.base.MapVersion
 	for id, record := range d.base.nodes {
 		if record.HasRole(cluster.RoleController) && !conditions[id].Unusable {
@@ -204,7 +204,7 @@ func (l *leadership) confirmRegistrations(d *draft, conditions map[cluster.NodeI
 }
 
 func (l *leadership) quarantineNode(ctx context.Context, from cluster.NodeID, credential *Credential) (*Verdict, error) {
-	err := l.update(ctx, func(d *draft) error {
+	err := l.update(ctx, func(d *mapBuilder) error {
 		record, err := findCaller(d.base, from, *credential)
 		if err == nil && !record.Quarantined && !record.Decommissioned {
 			d.editNode(from).Quarantined = true
@@ -220,7 +220,7 @@ func (l *leadership) quarantineNode(ctx context.Context, from cluster.NodeID, cr
 }
 
 func (l *leadership) confirmWipe(ctx context.Context, from cluster.NodeID, request *ConfirmWipeRequest) (*struct{}, error) {
-	return &struct{}{}, l.update(ctx, func(d *draft) error {
+	return &struct{}{}, l.update(ctx, func(d *mapBuilder) error {
 		record, err := findCaller(d.base, request.Node, request.Credential)
 		switch {
 		case status.Is(err, status.NotFound) && d.base.RecoveredMapVersion != 0 && !d.base.Adoption.IsOpen:
@@ -240,7 +240,7 @@ func (l *leadership) confirmWipe(ctx context.Context, from cluster.NodeID, reque
 
 // inheritStorage retires predecessor and registers its replicas for
 // successor in one step, so that their files always have a consumer (I6).
-func (d *draft) inheritStorage(predecessor *nodeRecord, successor cluster.NodeID) error {
+func (d *mapBuilder) inheritStorage(predecessor *nodeRecord, successor cluster.NodeID) error {
 	for _, role := range []cluster.Role{cluster.RoleStorage, cluster.RoleCollector} {
 		if record := d.findNode(successor); record == nil || predecessor.HasRole(role) && !record.HasRole(role) {
 			return status.Errorf(status.InvalidArgument, "the data directory of %s holds replicas, so it must join with the %s role", predecessor.Name, role)
@@ -248,8 +248,8 @@ func (d *draft) inheritStorage(predecessor *nodeRecord, successor cluster.NodeID
 	}
 	retired := d.editNode(predecessor.ID)
 	retired.Decommissioned, retired.Successor = true, successor
-	if predecessor.Dismissed {
-		d.editNode(successor).Dismissed = true
+	if predecessor.IsDecommissionRequested {
+		d.editNode(successor).IsDecommissionRequested = true
 	}
 	d.setPlan(placement.InheritStorage(placement.Input{Map: d.base.clusterMap, NextEpoch: d.Header.NextEpoch}, predecessor.ID, successor))
 	return nil

@@ -75,9 +75,9 @@ func (s *Service) CloseWindow(ctx context.Context) (*layout.Layout, error) {
 	return s.updateLayout(ctx, func(input catalog.Input) (*catalog.Delta, error) { return catalog.CloseWindow(input.Layout), nil })
 }
 
-// NoteRegrouped states that every row of every partition that arrived before uptime is in a
+// RecordRegrouped states that every row of every partition that arrived before uptime is in a
 // committed round. Links expire by it, so call it after each round and while there is nothing to regroup.
-func (s *Service) NoteRegrouped(uptime time.Duration) {
+func (s *Service) RecordRegrouped(uptime time.Duration) {
 	if l := s.leadership.Load(); l != nil {
 		l.regroupedThrough.Store(int64(uptime))
 	}
@@ -90,7 +90,7 @@ func (s *Service) updateLayout(ctx context.Context, plan func(catalog.Input) (*c
 		return nil, status.Errorf(status.NotLeader, "controller %s has not taken over", s.localID)
 	}
 	var next *catalog.Snapshot
-	err := s.update(ctx, func(d *draft) (err error) {
+	err := s.update(ctx, func(d *mapBuilder) (err error) {
 		if !l.liveness.detectFailures(d.base) || d.Header.Adoption.IsOpen || d.Header.Adoption.MustSkipLayoutNumbers {
 			return errLayoutNotCurrent
 		}
@@ -165,13 +165,13 @@ func (l *leadership) advanceDroppedRound(clusterMap *cluster.Map, current *layou
 }
 
 // planLayout adds the next step of the layout to d.
-func (l *leadership) planLayout(d *draft, conditions placement.Input, input catalog.Input) {
+func (l *leadership) planLayout(d *mapBuilder, conditions placement.Input, input catalog.Input) {
 	if d.Header.Adoption.MustSkipLayoutNumbers {
 		var err error
 		if d.Layout, err = l.planSalvage(conditions, input); d.Layout == nil && err == nil {
 			d.Layout, d.Header.Adoption.MustSkipLayoutNumbers = catalog.SkipNumbers(input.Layout, l.skipLostNumbers), false
 		}
-		l.noteSalvageDelay(err)
+		l.recordSalvageDelay(err)
 		return
 	}
 	getExportPin := func() catalog.LinkPin {

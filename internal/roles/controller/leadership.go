@@ -40,7 +40,7 @@ type leadership struct {
 	mapBandwidth, statusBandwidth, layoutBandwidth bandwidth
 	// planNow wakes the planner before planInterval has passed.
 	planNow chan struct{}
-	// regroupedThrough is the last argument of NoteRegrouped.
+	// regroupedThrough is the last argument of RecordRegrouped.
 	regroupedThrough atomic.Int64
 	// exportPin caches Config.ReadExportPin for the planner.
 	exportPin        catalog.LinkPin
@@ -83,7 +83,7 @@ func (s *Service) runLeadership(ctx context.Context) {
 
 // initializeHeader generates the ID and the key of a new cluster. Otherwise it
 // wraps the key again, which completes a rotation of the secret.
-func (s *Service) initializeHeader(d *draft) error {
+func (s *Service) initializeHeader(d *mapBuilder) error {
 	if d.Header.ClusterID == 0 {
 		key := security.GenerateSecret().DeriveKey("cluster key")
 		d.Header = newHeader(platform.RandomUint64()|1, s.config.Secret.WrapKey(key))
@@ -127,7 +127,7 @@ func (l *leadership) runPlanner(ctx context.Context, term uint64) {
 		if !l.liveness.detectFailures(current) || l.mapBandwidth.isBusy() {
 			continue
 		}
-		err := l.update(ctx, func(d *draft) error {
+		err := l.update(ctx, func(d *mapBuilder) error {
 			d.followFiles(l.group.Raft().Status().Voters)
 			l.advanceUptimeOrigin(d)
 			input := l.buildInput(d.base)
@@ -200,7 +200,7 @@ func (l *leadership) logReplicaChanges(previous, next *cluster.Map) {
 
 // reconcileControlGroup takes one step towards the expected members of the control
 // group, and keeps ControlMember set from before a node is added until it is removed.
-func (l *leadership) reconcileControlGroup(d *draft, input placement.Input, term uint64) {
+func (l *leadership) reconcileControlGroup(d *mapBuilder, input placement.Input, term uint64) {
 	members := l.listControlMembers()
 	// An initial voter is a member before it has registered.
 	keepUnregistered := time.Since(l.liveness.start) < d.base.Settings.RepairDelay
@@ -251,9 +251,9 @@ func selectControlMembers(current *state, input placement.Input, members []uint6
 // left the control group and every replica and shard on it has been released (I4, I5). Without a spare
 // storage node or a second copy that never happens, so a quarantined node then keeps its segments.
 // One that blocks a recovery also keeps its logs, which may have no leader to release them.
-func permitWipes(d *draft, layoutInput catalog.Input) {
+func permitWipes(d *mapBuilder, layoutInput catalog.Input) {
 	for id, record := range d.base.nodes {
-		if (!record.Dismissed && !record.Quarantined) || record.MayWipe || record.Decommissioned || d.findNode(id).ControlMember {
+		if (!record.IsDecommissionRequested && !record.Quarantined) || record.MayWipe || record.Decommissioned || d.findNode(id).ControlMember {
 			continue
 		}
 		isNeeded := func(replica cluster.Replica) bool {
@@ -274,7 +274,7 @@ func permitWipes(d *draft, layoutInput catalog.Input) {
 
 func countUsableStorageNodes(current *state) (count int) {
 	for _, record := range current.nodes {
-		if record.HasRole(cluster.RoleStorage) && !record.Quarantined && !record.Dismissed && !record.Decommissioned && !record.Replaced {
+		if record.HasRole(cluster.RoleStorage) && !record.Quarantined && !record.IsDecommissionRequested && !record.Decommissioned && !record.Replaced {
 			count++
 		}
 	}

@@ -332,7 +332,7 @@ func (l *liveness) listStatuses(current *state) map[cluster.NodeID]NodeStatus {
 			nodeStatus.State = StateDecommissioned
 		case c.isDown || nodeStatus.Replaced:
 			nodeStatus.State = StateDown
-		case record.Dismissed:
+		case record.IsDecommissionRequested:
 			nodeStatus.State = StateDraining
 		case nodeStatus.Report == nil || !nodeStatus.Report.Serving:
 			nodeStatus.State = StateRecovering
@@ -364,7 +364,7 @@ func (l *liveness) buildInput(current *state, repairDelay time.Duration) placeme
 			Up:       c.isUp(),
 			Down:     c.isDown,
 			Slow:     !c.lastSlow.IsZero() && time.Since(c.lastSlow) < slowHoldTime || c.replacedAt.After(c.lastHeard),
-			Draining: record.Dismissed,
+			Draining: record.IsDecommissionRequested,
 			Lost:     c.isDown && l.getSilenceLocked(c) > repairDelay,
 			Unusable: record.Quarantined || record.Decommissioned || (record.Replaced && !c.isUp()),
 		}

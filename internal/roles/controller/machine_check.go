@@ -66,7 +66,7 @@ func (l *leadership) checkMachine(ctx context.Context, record *nodeRecord) (outc
 	request := &DecommissionRequest{Node: record.ID, Caller: machineCheckCaller, DecommissionRequest: client.DecommissionRequest{
 		DiskDestroyed: true, AttestedBy: machineCheckCaller + " " + l.config.MachineChecker.DescribeSource(),
 	}}
-	err = l.update(ctx, func(d *draft) error {
+	err = l.update(ctx, func(d *mapBuilder) error {
 		current := d.findNode(record.ID)
 		if c := l.liveness.getContactCopy(record.ID); !c.isDown || !c.lastHeard.Equal(lastHeard) || current.Boot != record.Boot || current.Replaced != record.Replaced {
 			return errNodeChanged

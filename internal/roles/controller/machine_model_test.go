@@ -59,7 +59,7 @@ type machineModel struct {
 
 func newMachineModel(t *testing.T, seed uint64, nodeCount int, scenario modelScenario) *machineModel {
 	m := &machineModel{liveness: newLiveness(), random: rand.New(rand.NewPCG(seed, 0)), balancerRandom: rand.New(rand.NewPCG(seed, 1)), modelScenario: scenario}
-	registered := commitDraft(t, newEmptyState(), func(d *draft) {
+	registered := commitDraft(t, newEmptyState(), func(d *mapBuilder) {
 		for id := cluster.NodeID(1); int(id) <= nodeCount; id++ {
 			*d.editNode(id) = nodeRecord{Node: cluster.Node{ID: id, Roles: cluster.AllRoles, PeerAddress: fmt.Sprintf("host-%d:1", id), Zone: fmt.Sprint(id % 3)}, Boot: 1}
 			m.liveness.recordJoin(id)
@@ -70,7 +70,7 @@ func newMachineModel(t *testing.T, seed uint64, nodeCount int, scenario modelSce
 		}
 		d.Header.NextEpoch = 1
 	})
-	m.current = commitDraft(t, registered, func(d *draft) {
+	m.current = commitDraft(t, registered, func(d *mapBuilder) {
 		plan, err := placement.AddPartitions(m.liveness.buildInput(registered, time.Minute), 0)
 		if err != nil {
 			t.Fatal(err)
@@ -164,7 +164,7 @@ func (m *machineModel) runStep(t *testing.T) {
 		}
 	}
 	m.liveness.detectFailures(m.current)
-	m.current = commitDraft(t, m.current, func(d *draft) { d.setPlan(placement.PlanStep(m.liveness.buildInput(m.current, time.Minute))) })
+	m.current = commitDraft(t, m.current, func(d *mapBuilder) { d.setPlan(placement.PlanStep(m.liveness.buildInput(m.current, time.Minute))) })
 	for index, partition := range m.current.clusterMap.Partitions {
 		if leader := partition.GetPreferredNode(); leader != clusterMap.Partitions[index].GetPreferredNode() {
 			m.terms[index]++

@@ -80,7 +80,7 @@ func (l *leadership) decommissionNode(ctx context.Context, _ cluster.NodeID, req
 	if err := l.waitForLiveness(ctx, ids...); err != nil {
 		return nil, err
 	}
-	if err := l.update(ctx, func(d *draft) error { return l.prepareDecommission(d, request, "") }); err != nil {
+	if err := l.update(ctx, func(d *mapBuilder) error { return l.prepareDecommission(d, request, "") }); err != nil {
 		return nil, err
 	}
 	l.requestPlan()
@@ -89,7 +89,7 @@ func (l *leadership) decommissionNode(ctx context.Context, _ cluster.NodeID, req
 }
 
 // prepareDecommission adds request to d. confirmation is the response of the machine check that has made it, or "".
-func (l *leadership) prepareDecommission(d *draft, request *DecommissionRequest, confirmation string) error {
+func (l *leadership) prepareDecommission(d *mapBuilder, request *DecommissionRequest, confirmation string) error {
 	record := d.findNode(request.Node)
 	c := l.liveness.getContactCopy(request.Node)
 	event := &audit.Event{Action: audit.ActionDecommission, Caller: request.Caller, Target: record.ID.String(), Details: map[string]string{"name": record.Name}}
@@ -110,7 +110,7 @@ func (l *leadership) prepareDecommission(d *draft, request *DecommissionRequest,
 		if disk.WasEncrypted != nil {
 			event.Details["disk_encrypted"] = fmt.Sprint(*disk.WasEncrypted)
 		}
-	case record.Dismissed && (record.MayWipe || c.isUp()):
+	case record.IsDecommissionRequested && (record.MayWipe || c.isUp()):
 		return nil
 	case !c.isUp():
 		return status.Errorf(status.Conflict, `node %s is down and cannot wipe its disk: start it, or attest with {"disk_destroyed": true, "attested_by": "..."}, or with disk_fate if it is lost or stolen`, record.Name)
@@ -119,7 +119,7 @@ func (l *leadership) prepareDecommission(d *draft, request *DecommissionRequest,
 			return err
 		}
 	}
-	d.editNode(request.Node).Dismissed = true
+	d.editNode(request.Node).IsDecommissionRequested = true
 	d.AuditEvent = event
 	return nil
 }
@@ -145,7 +145,7 @@ func checkRemainingNodes(current *state, statuses map[cluster.NodeID]NodeStatus,
 	for _, role := range leaving.Roles {
 		remainingCount := 0
 		for _, record := range current.nodes {
-			if record.ID != leaving.ID && record.HasRole(role) && !record.Dismissed && !record.Decommissioned && !statuses[record.ID].Replaced {
+			if record.ID != leaving.ID && record.HasRole(role) && !record.IsDecommissionRequested && !record.Decommissioned && !statuses[record.ID].Replaced {
 				remainingCount++
 			}
 		}
@@ -174,7 +174,7 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 	recovery := &client.Recovery{Partition: uint32(request.Partition)}
 	// refusal is the answer after a change that only prepares the recovery.
 	var refusal error
-	err := l.update(ctx, func(d *draft) error {
+	err := l.update(ctx, func(d *mapBuilder) error {
 		previous, err := listRecoveries(l.group)
 		if err != nil {
 			return err
@@ -288,7 +288,7 @@ func (l *leadership) setPartitionCount(ctx context.Context, _ cluster.NodeID, re
 			return nil, err
 		}
 	}
-	return request, l.update(ctx, func(d *draft) error {
+	return request, l.update(ctx, func(d *mapBuilder) error {
 		if err := d.base.checkAwaitedNodes(cluster.AllRoles...); err != nil {
 			return err
 		}

@@ -18,7 +18,7 @@ const recoveryGap = 1 << 24
 // RecoverRegistry follows control.Group.Recover on the leader. It moves every counter
 // beyond those of the lost controllers, makes each node restart, and opens an adoption.
 func (s *Service) RecoverRegistry(ctx context.Context) error {
-	return s.update(ctx, func(d *draft) error {
+	return s.update(ctx, func(d *mapBuilder) error {
 		s.prepareRecovery(d, 0, "offline")
 		return nil
 	})
@@ -34,7 +34,7 @@ func (s *Service) skipLostNumbers(last uint64) uint64 {
 }
 
 // prepareRecovery opens an adoption in d. seenMapVersion is a version that a node holds, or 0.
-func (s *Service) prepareRecovery(d *draft, seenMapVersion uint64, caller string) {
+func (s *Service) prepareRecovery(d *mapBuilder, seenMapVersion uint64, caller string) {
 	unused := s.skipLostNumbers(max(d.Header.MapVersion, seenMapVersion, uint64(d.Header.NextEpoch)))
 	adoption := &d.Header.Adoption
 	adoption.MustSkipLayoutNumbers = true
@@ -80,7 +80,7 @@ func (l *leadership) recoverFromRollback(ctx context.Context, isBehind func() bo
 		return err
 	}
 	// The timeout of the caller must not separate the two steps.
-	return l.update(l.ctx, func(d *draft) error {
+	return l.update(l.ctx, func(d *mapBuilder) error {
 		if !isBehind() {
 			return nil
 		}
@@ -134,7 +134,7 @@ func (s *Service) WaitForRollbackCheck(ctx context.Context) (isConfirmed bool, e
 
 // EndRollbackCheck calls skipSequences and then commits the end of the check, unless it has ended.
 func (s *Service) EndRollbackCheck(ctx context.Context, skipSequences func() error) error {
-	return s.update(ctx, func(d *draft) error {
+	return s.update(ctx, func(d *mapBuilder) error {
 		if !d.Header.MayBeRolledBack {
 			return nil
 		}

@@ -94,8 +94,8 @@ func (l *leadership) finishSalvage(input catalog.Input, result salvageResult, ha
 	return catalog.CommitSalvage(input.Layout, result.Salvage, result.rowCount, input.Uptime), nil
 }
 
-// noteSalvageDelay records err, a result of planSalvage, and logs it if it is new.
-func (l *leadership) noteSalvageDelay(err error) {
+// recordSalvageDelay records err, a result of planSalvage, and logs it if it is new.
+func (l *leadership) recordSalvageDelay(err error) {
 	if err != nil && fmt.Sprint(err) != fmt.Sprint(l.salvage.delay) {
 		l.env.Logger.Warn("the layout waits for the salvage of the last round", "error", err)
 	}

@@ -18,7 +18,7 @@ import (
 const fileCaller = "configuration"
 
 // listFiles returns the files that the controllers, or the other nodes, have reported as of d, and the names of those that have not.
-func (d *draft) listFiles(ofControllers bool) (files []settings.Values, silentNames []string) {
+func (d *mapBuilder) listFiles(ofControllers bool) (files []settings.Values, silentNames []string) {
 	addRecord := func(record *nodeRecord) {
 		switch {
 		case record.HasRole(cluster.RoleController) != ofControllers || record.Decommissioned:
@@ -40,7 +40,7 @@ func (d *draft) listFiles(ofControllers bool) (files []settings.Values, silentNa
 }
 
 // listControllerFiles is listFiles for the controllers, with sorted names. An initial voter is one before it has registered.
-func (d *draft) listControllerFiles(voters []uint64) (files []settings.Values, awaitedNames []string) {
+func (d *mapBuilder) listControllerFiles(voters []uint64) (files []settings.Values, awaitedNames []string) {
 	files, awaitedNames = d.listFiles(true)
 	for _, voter := range voters {
 		if d.findNode(cluster.NodeID(voter)) == nil {
@@ -53,7 +53,7 @@ func (d *draft) listControllerFiles(voters []uint64) (files []settings.Values, a
 
 // followFiles adds to d what the files of the controllers decide: the largest values until the
 // settings are final, and at any time the values of a majority that delete nothing.
-func (d *draft) followFiles(voters []uint64) {
+func (d *mapBuilder) followFiles(voters []uint64) {
 	files, awaitedNames := d.listControllerFiles(voters)
 	next := &d.Header.Settings
 	// Lost controllers may have committed other settings.
@@ -95,7 +95,7 @@ func followMajority[Value comparable](committed *settings.Values, files []settin
 }
 
 // auditSettings records each setting that d changes.
-func (d *draft) auditSettings(caller string) {
+func (d *mapBuilder) auditSettings(caller string) {
 	d.AuditEvent = &audit.Event{Action: audit.ActionChangeSettings, Caller: caller, Target: "cluster", Details: map[string]string{}}
 	for _, difference := range d.base.Settings.ListDifferences(d.Header.Settings.Values) {
 		d.AuditEvent.Details[difference.Name], d.AuditEvent.Details["previous_"+difference.Name] = difference.FileValue, difference.ClusterValue
@@ -158,7 +158,7 @@ func (s *Service) checkSettingsFinal(current *state) error {
 	if current.Settings.IsFinal {
 		return nil
 	}
-	_, awaitedNames := newDraft(current).listControllerFiles(s.group.Raft().Status().Voters)
+	_, awaitedNames := newMapBuilder(current).listControllerFiles(s.group.Raft().Status().Voters)
 	if len(awaitedNames) == 0 {
 		return status.Errorf(status.Unavailable, "the settings are being committed")
 	}

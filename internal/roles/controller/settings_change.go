@@ -67,7 +67,7 @@ func (l *leadership) changeSettings(ctx context.Context, _ cluster.NodeID, reque
 		return nil, status.Errorf(status.Conflict, "nothing was changed. %s To accept that, repeat the request with confirm (--confirm)", change.Description)
 	}
 	change.Applied = true
-	return change, l.update(ctx, func(d *draft) error {
+	return change, l.update(ctx, func(d *mapBuilder) error {
 		if d.base.clusterMap.GetSettings() != current.Settings {
 			return status.Errorf(status.Conflict, "the settings have changed during the request: repeat it")
 		}

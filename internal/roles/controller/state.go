@@ -89,9 +89,9 @@ type nodeRecord struct {
 	File    *settings.Values `json:"file,omitempty"`
 	// Replaced is set when another directory has booted under the same name since Boot.
 	Replaced bool `json:"replaced,omitempty"`
-	// Dismissed is set once an operator has decommissioned the node. It drains
+	// IsDecommissionRequested is set once an operator has decommissioned the node. It drains
 	// until Node.Decommissioned is set.
-	Dismissed bool `json:"dismissed,omitempty"`
+	IsDecommissionRequested bool `json:"dismissed,omitempty"`
 	// MayWipe is set once the cluster needs nothing that the directory holds.
 	MayWipe bool `json:"may_wipe,omitempty"`
 	// KeepsStorage exempts from MayWipe the replicas and the shards, which no other node can take.
@@ -109,7 +109,7 @@ func (r *nodeRecord) getVerdict() Verdict {
 	switch {
 	case r.KeepsStorage && !r.Decommissioned:
 		return VerdictKeepStorage
-	case mustWipe && r.Dismissed:
+	case mustWipe && r.IsDecommissionRequested:
 		return VerdictDecommission
 	case mustWipe:
 		return VerdictWipe

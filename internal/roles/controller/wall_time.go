@@ -17,7 +17,7 @@ func (s *Service) getUptimeOrigin() time.Time {
 }
 
 // advanceUptimeOrigin sets header.UptimeOrigin to the current origin once every record that arrived under an earlier one is regrouped.
-func (l *leadership) advanceUptimeOrigin(d *draft) {
+func (l *leadership) advanceUptimeOrigin(d *mapBuilder) {
 	origin := l.getUptimeOrigin()
 	if origin.Sub(l.lastOrigin.origin).Abs() > maxOriginDrift {
 		l.lastOrigin = originChange{origin: origin, observedAt: l.config.Clock.GetUptime()}

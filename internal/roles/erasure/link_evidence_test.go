@@ -153,7 +153,7 @@ func TestErasureNamesTheConsumerThatLacksItsDerivedLinks(t *testing.T) {
 		erasure := node.erase("user.id", "r-1")
 		time.Sleep(5 * time.Second)
 		derived := record.Row{Signal: record.Links, TraceID: makeTrace(1), Owners: []record.Owner{link.NewPendingMarker(0, 1)}}
-		require.NoError(t, node.ledger.Links.SettleDerivedLinks(t.Context(), []record.Row{derived}, watermark.Stamp{}))
+		require.NoError(t, node.ledger.Links.CommitDerivedLinks(t.Context(), []record.Row{derived}, watermark.Stamp{}))
 		node.holdBack(cluster.ConsumerReader, watermark.Stamp{Sequence: 1})
 		time.Sleep(5 * time.Second)
 		expectBlocker(t, node.getStatus(erasure), node.name, "in_progress", false)

@@ -146,7 +146,7 @@ func (d *Download) markDownloaded() error {
 }
 
 // markWithdrawnLocked tells the catalog that p is withdrawn, if it may have been downloaded. The caller holds the lock of p.
-func (e *heldExport) markWithdrawnLocked(ctx context.Context, p *part) error {
+func (e *localExport) markWithdrawnLocked(ctx context.Context, p *part) error {
 	if len(p.Downloads) == 0 {
 		return nil
 	}

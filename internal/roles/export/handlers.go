@@ -70,7 +70,7 @@ type scanInput struct {
 }
 
 // create fixes the rows of request and adds e to the catalog. Neither a later record nor a later expiry changes them.
-func (e *heldExport) create(ctx context.Context, request *Request, view *tombstone.View) (created *entry, input scanInput, err error) {
+func (e *localExport) create(ctx context.Context, request *Request, view *tombstone.View) (created *entry, input scanInput, err error) {
 	config := &e.manager.config
 	ctx, cancel := context.WithTimeout(ctx, creationTimeout)
 	defer cancel()
@@ -105,7 +105,7 @@ func (e *heldExport) create(ctx context.Context, request *Request, view *tombsto
 }
 
 // flushPartitions returns the last offsets of the rows, and of their links, in at least partitionCount partitions.
-func (e *heldExport) flushPartitions(ctx context.Context, partitionCount int) (offsets, linkOffsets []logpos.Offset, err error) {
+func (e *localExport) flushPartitions(ctx context.Context, partitionCount int) (offsets, linkOffsets []logpos.Offset, err error) {
 	engine := e.manager.config.Engine
 	offsets, err = engine.FlushPartitions(ctx)
 	// The map of the holder can be older than that of the node that took the request.
@@ -123,7 +123,7 @@ func (e *heldExport) flushPartitions(ctx context.Context, partitionCount int) (o
 }
 
 // admit registers e, within the limits, and counts one goroutine for it.
-func (m *Manager) admit(e *heldExport) error {
+func (m *Manager) admit(e *localExport) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	switch {
@@ -141,7 +141,7 @@ func (m *Manager) admit(e *heldExport) error {
 }
 
 // useExport calls use with the export and a view that covers the sequence of request.
-func (m *Manager) useExport(ctx context.Context, request *exportRequest, use func(*heldExport, *tombstone.View) error) error {
+func (m *Manager) useExport(ctx context.Context, request *exportRequest, use func(*localExport, *tombstone.View) error) error {
 	view, err := m.waitForView(ctx, request.Sequence)
 	if err != nil {
 		return err
@@ -160,7 +160,7 @@ func (m *Manager) useExport(ctx context.Context, request *exportRequest, use fun
 }
 
 func (m *Manager) handleDescribe(ctx context.Context, caller cluster.NodeID, request *exportRequest) (result *progress, err error) {
-	err = m.useExport(ctx, request, func(e *heldExport, _ *tombstone.View) error {
+	err = m.useExport(ctx, request, func(e *localExport, _ *tombstone.View) error {
 		result = e.describeWithLinks(ctx, caller)
 		return nil
 	})
@@ -168,14 +168,14 @@ func (m *Manager) handleDescribe(ctx context.Context, caller cluster.NodeID, req
 }
 
 func (m *Manager) handleDestroy(ctx context.Context, _ cluster.NodeID, request *exportRequest) (*struct{}, error) {
-	return &struct{}{}, m.useExport(ctx, request, func(e *heldExport, _ *tombstone.View) error {
+	return &struct{}{}, m.useExport(ctx, request, func(e *localExport, _ *tombstone.View) error {
 		e.stop(errRemoved)
 		return e.destroy(ctx)
 	})
 }
 
 func (m *Manager) handleCheck(ctx context.Context, caller cluster.NodeID, request *partRequest) (info *PartInfo, err error) {
-	err = m.useExport(ctx, &request.exportRequest, func(e *heldExport, _ *tombstone.View) (err error) {
+	err = m.useExport(ctx, &request.exportRequest, func(e *localExport, _ *tombstone.View) (err error) {
 		if !request.IsRecheck {
 			err = e.waitForLinksOfPart(ctx, caller, request.PartID)
 		}
@@ -188,7 +188,7 @@ func (m *Manager) handleCheck(ctx context.Context, caller cluster.NodeID, reques
 }
 
 func (m *Manager) handleRead(ctx context.Context, _ cluster.NodeID, request *partRequest, output io.Writer) error {
-	return m.useExport(ctx, &request.exportRequest, func(e *heldExport, view *tombstone.View) error {
+	return m.useExport(ctx, &request.exportRequest, func(e *localExport, view *tombstone.View) error {
 		if _, err := e.admitPart(ctx, request, view); err != nil {
 			return err
 		}

@@ -84,7 +84,7 @@ type Manager struct {
 	renderSlots platform.Semaphore
 	// largeRenderSlot admits one part with a large record at a time, also for a replacement.
 	largeRenderSlot platform.Semaphore
-	// startSlots and isMemoryLow serve heldExport.waitForStart.
+	// startSlots and isMemoryLow serve localExport.waitForStart.
 	startSlots  platform.Semaphore
 	isMemoryLow func() bool
 
@@ -98,7 +98,7 @@ type Manager struct {
 	filterLayerBytes atomic.Int64
 
 	mutex        sync.Mutex
-	exports      map[string]*heldExport
+	exports      map[string]*localExport
 	runningCount int
 	watermark    watermark.Stamp
 }
@@ -109,7 +109,7 @@ type Manager struct {
 func Open(env platform.Env, config Config) (*Manager, error) {
 	m := &Manager{
 		env: env, config: config, workerCount: min(runtime.GOMAXPROCS(0), maxWorkerCount),
-		exports: map[string]*heldExport{}, startSlots: platform.NewSemaphore(countStartSlots()), isMemoryLow: platform.IsMemoryLow,
+		exports: map[string]*localExport{}, startSlots: platform.NewSemaphore(countStartSlots()), isMemoryLow: platform.IsMemoryLow,
 	}
 	m.renderSlots, m.largeRenderSlot = platform.NewSemaphore(m.workerCount), platform.NewSemaphore(1)
 	var err error
@@ -192,7 +192,7 @@ func (m *Manager) Watermark() watermark.Stamp {
 // Changed returns a channel that is closed when Watermark next rises.
 func (m *Manager) Changed() <-chan struct{} { return m.changed.Changed() }
 
-func (m *Manager) listExports() []*heldExport {
+func (m *Manager) listExports() []*localExport {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return slices.Collect(maps.Values(m.exports))
@@ -269,7 +269,7 @@ func (m *Manager) retryUntilDone(ctx context.Context, action string, attempt fun
 var errRemoved = errors.New("the export was deleted or has expired")
 
 // supervise keeps the catalog and the files of e in agreement until e is gone.
-func (m *Manager) supervise(e *heldExport) {
+func (m *Manager) supervise(e *localExport) {
 	for reportedCount := -1; e.ctx.Err() == nil; {
 		var (
 			stored *entry

@@ -42,7 +42,7 @@ func (h *outputHasher) formatSHA256() string { return hex.EncodeToString(h.whole
 
 // verifyOutputLocked checks the downloadable file of p against the manifest, and restores
 // its chunk checksums. The caller holds the lock of p.
-func (e *heldExport) verifyOutputLocked(p *part) error {
+func (e *localExport) verifyOutputLocked(p *part) error {
 	file, err := e.manager.env.FS.Open(e.getOutputPath(&p.version))
 	if err != nil {
 		return err
@@ -62,7 +62,7 @@ func (e *heldExport) verifyOutputLocked(p *part) error {
 }
 
 // readChunk fills chunk from start, a multiple of chunkBytes, of the downloadable file of v, and verifies it.
-func (e *heldExport) readChunk(v *version, start int64, chunk []byte) error {
+func (e *localExport) readChunk(v *version, start int64, chunk []byte) error {
 	file, err := e.manager.env.FS.Open(e.getOutputPath(v))
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: part %s is missing", errDamagedOutput, v.ID)
@@ -82,7 +82,7 @@ func (e *heldExport) readChunk(v *version, start int64, chunk []byte) error {
 // copyPart writes the verified bytes of an admitted part from offset on, until the part
 // is withdrawn. Damage fails the export. It holds the file open only while it reads, so
 // a stalled receiver keeps no removed file on the disk.
-func (e *heldExport) copyPart(partID string, offset int64, output io.Writer) error {
+func (e *localExport) copyPart(partID string, offset int64, output io.Writer) error {
 	buffer := make([]byte, chunkBytes)
 	for {
 		_, v, err := e.findPart(partID)

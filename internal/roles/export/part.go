@@ -40,7 +40,7 @@ type version struct {
 type part struct {
 	// downloadLock admits one first download at a time. It is taken before lock.
 	lock, downloadLock platform.Semaphore
-	// A writer of version or isWithdrawn holds both lock and heldExport.mutex.
+	// A writer of version or isWithdrawn holds both lock and localExport.mutex.
 	version
 	isWithdrawn bool
 
@@ -55,16 +55,16 @@ func newPart(v version) *part {
 	return &part{lock: platform.NewSemaphore(1), downloadLock: platform.NewSemaphore(1), version: v}
 }
 
-func (e *heldExport) getSourcePath(v *version) string {
+func (e *localExport) getSourcePath(v *version) string {
 	return e.manager.env.FS.PathJoin(e.directory, v.ID+sourceSuffix)
 }
 
-func (e *heldExport) getOutputPath(v *version) string {
+func (e *localExport) getOutputPath(v *version) string {
 	return e.manager.env.FS.PathJoin(e.directory, v.ID+client.GetFileSuffix(e.format))
 }
 
 // limitView returns view for the rows of e, which were stored and masked at e.readSequence.
-func (e *heldExport) limitView(view *tombstone.View) *tombstone.View {
+func (e *localExport) limitView(view *tombstone.View) *tombstone.View {
 	if view = view.SkipCheckedLinks(e.readSequence); e.matcherVersion <= subject.LastLegacyMatcherVersion {
 		return view // Its manifest lacks that sequence, so its rows may have arrived after any entry.
 	}
@@ -72,7 +72,7 @@ func (e *heldExport) limitView(view *tombstone.View) *tombstone.View {
 }
 
 // removeErasedRows removes the rows of e and the exemplars that view erases, in the array of rows.
-func (e *heldExport) removeErasedRows(rows []record.Row, view *tombstone.View) (kept []record.Row, isChanged bool, err error) {
+func (e *localExport) removeErasedRows(rows []record.Row, view *tombstone.View) (kept []record.Row, isChanged bool, err error) {
 	sequences, isChanged, err := e.limitView(view).CheckRows(nil, rows)
 	if err != nil || !isChanged {
 		return rows, false, err
@@ -103,7 +103,7 @@ func (p *part) mayBeTouchedLocked(view *tombstone.View) (mayMatch bool, err erro
 
 // examineLocked either raises the stamp of p to that of view or withdraws p. The
 // caller holds the lock of p.
-func (e *heldExport) examineLocked(ctx context.Context, p *part, view *tombstone.View) error {
+func (e *localExport) examineLocked(ctx context.Context, p *part, view *tombstone.View) error {
 	if p.isWithdrawn || (p.filter != nil && p.stamp.Covers(view.Stamp())) {
 		return nil
 	}
@@ -152,14 +152,14 @@ func (e *heldExport) examineLocked(ctx context.Context, p *part, view *tombstone
 }
 
 // makeEmptyFilter returns a filter with room for the rows that p has or expects.
-func (e *heldExport) makeEmptyFilter(p *part) *subjectFilter {
+func (e *localExport) makeEmptyFilter(p *part) *subjectFilter {
 	if p.SHA256 == "" {
 		return e.manager.newSubjectFilter(p.filter.expectedRowCount)
 	}
 	return e.manager.newSubjectFilter(p.RowCount)
 }
 
-func (e *heldExport) withdraw(p *part) {
+func (e *localExport) withdraw(p *part) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	p.isWithdrawn = true
@@ -174,7 +174,7 @@ func (e *heldExport) withdraw(p *part) {
 // filterSourceLocked calls write, unless that is nil, with each block of p without its erased rows, and
 // adds the others to filter, unless that is nil. If p was downloaded, it then reports that to each
 // erasure that matches a row. The caller holds the lock of p.
-func (e *heldExport) filterSourceLocked(ctx context.Context, p *part, view *tombstone.View, filter *subjectFilter, write func(rowCount int, block []byte) error) error {
+func (e *localExport) filterSourceLocked(ctx context.Context, p *part, view *tombstone.View, filter *subjectFilter, write func(rowCount int, block []byte) error) error {
 	if err := e.markWithdrawnLocked(ctx, p); err != nil {
 		return err
 	}
@@ -215,7 +215,7 @@ func (e *heldExport) filterSourceLocked(ctx context.Context, p *part, view *tomb
 
 // replaceLocked filters the withdrawn part p into a new version and removes the files
 // of the old one. The caller holds the lock of p.
-func (e *heldExport) replaceLocked(ctx context.Context, p *part) error {
+func (e *localExport) replaceLocked(ctx context.Context, p *part) error {
 	env, view := e.manager.env, e.manager.config.Tombstones.View()
 	if err := e.recordNewSubjectsLocked(ctx, p, view); err != nil {
 		return err
@@ -260,7 +260,7 @@ func (e *heldExport) replaceLocked(ctx context.Context, p *part) error {
 }
 
 // scrub makes p free of the subjects that view erases.
-func (e *heldExport) scrub(p *part, view *tombstone.View) error {
+func (e *localExport) scrub(p *part, view *tombstone.View) error {
 	return e.checkPart(e.ctx, p, view, func() error {
 		if !p.isWithdrawn {
 			return e.recordNewSubjectsLocked(e.ctx, p, view)

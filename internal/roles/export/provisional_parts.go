@@ -14,7 +14,7 @@ import (
 
 // findProvisionalEntries returns the current entries if a part that isSelected accepts has a trace of them, else nil.
 // caller reads the ledger head. A tombstone view that is taken afterwards has the link tombstones of all other late links.
-func (e *heldExport) findProvisionalEntries(ctx context.Context, caller cluster.NodeID, isSelected func(*part) bool) (*provisional.View, error) {
+func (e *localExport) findProvisionalEntries(ctx context.Context, caller cluster.NodeID, isSelected func(*part) bool) (*provisional.View, error) {
 	if e.signal == record.Metrics || !e.hasManifest() {
 		return nil, nil
 	}
@@ -41,7 +41,7 @@ func (e *heldExport) findProvisionalEntries(ctx context.Context, caller cluster.
 }
 
 // waitForLinksOfPart returns once the tombstone set has the link tombstone of each acknowledged late link of the part with partID.
-func (e *heldExport) waitForLinksOfPart(ctx context.Context, caller cluster.NodeID, partID string) error {
+func (e *localExport) waitForLinksOfPart(ctx context.Context, caller cluster.NodeID, partID string) error {
 	requested, _, err := e.findPart(partID)
 	if err != nil {
 		return err
@@ -54,7 +54,7 @@ func (e *heldExport) waitForLinksOfPart(ctx context.Context, caller cluster.Node
 }
 
 // describeWithLinks is describe, under which e is not ready while a part has a provisional trace.
-func (e *heldExport) describeWithLinks(ctx context.Context, caller cluster.NodeID) *progress {
+func (e *localExport) describeWithLinks(ctx context.Context, caller cluster.NodeID) *progress {
 	waitContext, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
 	// The parts of an export that is published during the wait are not checked.

@@ -31,7 +31,7 @@ func newRenderer(output io.Writer, signal record.Signal, format string) renderer
 
 // render durably writes the downloadable file of v from its source file, and
 // sets its size and checksums. The caller synchronizes the directory.
-func (e *heldExport) render(ctx context.Context, v *version) error {
+func (e *localExport) render(ctx context.Context, v *version) error {
 	fs := e.manager.env.FS
 	// A power loss must not leave a torn file without the source from which an audit reads its rows.
 	if err := errors.Join(syncFile(fs, e.getSourcePath(v)), platform.SyncDirectory(fs, e.directory)); err != nil {

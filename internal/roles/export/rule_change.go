@@ -18,7 +18,7 @@ var errOlderRules = errors.New("the export precedes a change of the matching rul
 
 // checkOwnerRulesLocked returns errOlderRules if retention may remove the only evidence of a
 // link of a row of p. The caller holds the lock of p, which is examined.
-func (e *heldExport) checkOwnerRulesLocked(p *part) error {
+func (e *localExport) checkOwnerRulesLocked(p *part) error {
 	retention := min(e.manager.config.Retention.Get(), cmp.Or(e.minRetention, settings.Unlimited))
 	if p.stamp.Rules <= e.ownerRules || e.oldestArrival == nil || retention == 0 ||
 		e.manager.config.GetUptime() < *e.oldestArrival+retention-min(retention/10, maxExpiryMargin) {

@@ -59,10 +59,10 @@ func TestLaterRuleKeepsNoExportedRowFromAnEarlierErasure(t *testing.T) {
 		rows := []record.Row{{Signal: record.Logs, TraceID: [16]byte{1}, Body: wire.AppendBytes(nil, 1, "driver.id=d-1"), Owners: []record.Owner{owner}}}
 		set.View().Matcher().SetSubjects(&rows[0])
 		// A manifest of 7554404 does not tell whether the row arrived after the rule.
-		if kept, _, err := new(heldExport).removeErasedRows(slices.Clone(rows), set.View()); len(kept) != 1 || err != nil {
+		if kept, _, err := new(localExport).removeErasedRows(slices.Clone(rows), set.View()); len(kept) != 1 || err != nil {
 			t.Errorf("an export of an older matcher keeps %d rows of %v with the error %v, expected 1", len(kept), owner, err)
 		}
-		if kept, _, err := (&heldExport{matcherVersion: subject.MatcherVersion}).removeErasedRows(rows, set.View()); len(kept) != expectedCount || err != nil {
+		if kept, _, err := (&localExport{matcherVersion: subject.MatcherVersion}).removeErasedRows(rows, set.View()); len(kept) != expectedCount || err != nil {
 			t.Errorf("removeErasedRows keeps %d rows of %v with the error %v, expected %d", len(kept), owner, err, expectedCount)
 		}
 	}

@@ -30,18 +30,18 @@ func countStartSlots() int {
 }
 
 // waitForStart returns when the node has memory for e. The caller calls release when e is written.
-func (e *heldExport) waitForStart(ctx context.Context) (release func(), err error) {
+func (e *localExport) waitForStart(ctx context.Context) (release func(), err error) {
 	const source = "its rows"
 	m := e.manager
-	defer e.noteOutage(source, nil)
+	defer e.recordOutage(source, nil)
 	if !m.startSlots.TryAcquire() {
-		e.noteOutage(source, errors.New("the holder starts other exports first"))
+		e.recordOutage(source, errors.New("the holder starts other exports first"))
 		if err := m.startSlots.Acquire(ctx); err != nil {
 			return nil, err
 		}
 	}
 	for startedAt := time.Now(); err == nil && m.isMemoryLow(); {
-		if e.noteOutage(source, errNoMemory); time.Since(startedAt) > memoryTimeout {
+		if e.recordOutage(source, errNoMemory); time.Since(startedAt) > memoryTimeout {
 			err = errNoMemory
 		} else {
 			err = platform.Sleep(ctx, retryDelay)

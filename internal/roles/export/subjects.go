@@ -98,7 +98,7 @@ func (f *subjectFilter) addRows(view *tombstone.View, rows []record.Row) {
 
 // listFingerprintsLocked returns those of the subjects of p under the rules of view, or under
 // newer ones. The caller holds the lock of p.
-func (e *heldExport) listFingerprintsLocked(ctx context.Context, p *part, view *tombstone.View) ([]uint64, error) {
+func (e *localExport) listFingerprintsLocked(ctx context.Context, p *part, view *tombstone.View) ([]uint64, error) {
 	if p.filter != nil && p.filter.fingerprints != nil && p.stamp.Rules >= view.Stamp().Rules {
 		return p.filter.fingerprints.compact(), nil
 	}
@@ -114,7 +114,7 @@ func (e *heldExport) listFingerprintsLocked(ctx context.Context, p *part, view *
 
 // buildReportLocked returns what the ledger needs to know of download, for the receipts of erasures that come
 // after the files are gone. It shares no memory with p. The caller holds the lock of p, which is examined.
-func (e *heldExport) buildReportLocked(ctx context.Context, p *part, view *tombstone.View, download client.DownloadedExport) (*ledger.DownloadReport, error) {
+func (e *localExport) buildReportLocked(ctx context.Context, p *part, view *tombstone.View, download client.DownloadedExport) (*ledger.DownloadReport, error) {
 	fingerprints, err := e.listFingerprintsLocked(ctx, p, view)
 	report := &ledger.DownloadReport{
 		Export: download, Fingerprints: slices.Clone(fingerprints), Rules: view.Stamp().Rules, CheckedSequence: p.stamp.Sequence,
@@ -129,7 +129,7 @@ func (e *heldExport) buildReportLocked(ctx context.Context, p *part, view *tombs
 
 // recordNewSubjectsLocked records the subjects of the downloads of p again if view has newer
 // rules. The caller holds the lock of p.
-func (e *heldExport) recordNewSubjectsLocked(ctx context.Context, p *part, view *tombstone.View) error {
+func (e *localExport) recordNewSubjectsLocked(ctx context.Context, p *part, view *tombstone.View) error {
 	if len(p.Downloads) == 0 || p.RecordedRules >= view.Stamp().Rules {
 		return nil
 	}
@@ -146,7 +146,7 @@ func (e *heldExport) recordNewSubjectsLocked(ctx context.Context, p *part, view 
 }
 
 // reportDownloads calls Config.RecordDownload with report for each download of p until it succeeds.
-func (e *heldExport) reportDownloads(ctx context.Context, p *part, report ledger.DownloadReport) error {
+func (e *localExport) reportDownloads(ctx context.Context, p *part, report ledger.DownloadReport) error {
 	return e.manager.retryUntilDone(ctx, "report a downloaded export", func(ctx context.Context) error {
 		for _, download := range p.Downloads {
 			report.Export = download

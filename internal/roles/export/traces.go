@@ -42,7 +42,7 @@ func (p *part) mayHaveErasedTraceLocked(view *tombstone.View) (mayMatch bool, er
 	err = view.ForEachLinkAfter(p.stamp.Sequence, func(erased *tombstone.Link) {
 		for _, hashes := range lists {
 			_, isFound := slices.BinarySearch(hashes, erased.Trace.Hash())
-			mayMatch = mayMatch || isFound && (!erased.IsShared || erased.ReleasesOwner)
+			mayMatch = mayMatch || isFound && (!erased.IsShared || erased.InvalidatesOwner)
 		}
 	})
 	return mayMatch, err
@@ -111,7 +111,7 @@ const personKeyMatcherVersion = 3
 
 // checkOwners returns errOlderOwners if an older matcher may have removed an owner of one of rows that matcher
 // leaves. A row with an identity of user.id that is no affixed ID is linked to no owner.
-func (e *heldExport) checkOwners(matcher *subject.Matcher, rows []record.Row) error {
+func (e *localExport) checkOwners(matcher *subject.Matcher, rows []record.Row) error {
 	var named []record.Owner
 	groups := matcher.KeyGroups()
 	isMention := func(owner record.Owner) bool { return groups.GetGroup(owner.Key).Level == link.Mention }

@@ -49,7 +49,7 @@ func TestRowWithAnAffixedIDKeepsTheOwnerOfItsStem(t *testing.T) {
 		if slices.Contains(rows[0].Owners, rider) != expected || slices.Contains(rows[0].Owners, other) {
 			t.Errorf("the row of %s has the owners %v, expected no other rider, and its stem among them: %t", value, rows[0].Owners, expected)
 		}
-		if err := new(heldExport).checkOwners(set.View().Matcher(), rows); expected && !errors.Is(err, errOlderOwners) {
+		if err := new(localExport).checkOwners(set.View().Matcher(), rows); expected && !errors.Is(err, errOlderOwners) {
 			t.Errorf("checkOwners = %v for %s in an export of an older matcher, expected %v", err, value, errOlderOwners)
 		}
 	}
@@ -65,7 +65,7 @@ func TestRowWithAnAffixedIDGoesWithAnErasureOfItsStemAndAnotherOwner(t *testing.
 		}
 		tombstones := []tombstone.Tombstone{{Sequence: 1, Digest: address.Digest}, {Sequence: 1, Digest: digestRider(t, set.View().Matcher(), erasedID)}}
 		require.NoError(t, set.Apply(tombstone.Delta{Through: 1, Tombstones: tombstones}))
-		if kept, _, err := new(heldExport).removeErasedRows(rows, set.View()); len(kept) != expectedRowCount || err != nil {
+		if kept, _, err := new(localExport).removeErasedRows(rows, set.View()); len(kept) != expectedRowCount || err != nil {
 			t.Errorf("the erasure of the address and %s keeps %d rows, %v, expected %d", erasedID, len(kept), err, expectedRowCount)
 		}
 	}

@@ -43,7 +43,7 @@ var errDiskLow = errors.New("the disk of the holder has reached its reserve")
 // writer produces the parts of one export. It sends each row to a bucket by its
 // clustering key, so that an erasure touches the parts of one bucket only.
 type writer struct {
-	export  *heldExport
+	export  *localExport
 	request *Request
 	buckets []bucket
 	// filterRowCount is the number of rows that the filter of a new part is sized for.
@@ -69,7 +69,7 @@ type bucket struct {
 }
 
 // write reads the rows of input and publishes e.
-func (e *heldExport) write(request *Request, view *tombstone.View, input scanInput) error {
+func (e *localExport) write(request *Request, view *tombstone.View, input scanInput) error {
 	engine := e.manager.config.Engine
 	if err := platform.CreateDirectory(e.manager.env.FS, e.directory); err != nil {
 		return err
@@ -157,7 +157,7 @@ func (w *writer) copyRows(input scanInput) error {
 	})
 	group.Go(func() error {
 		defer close(scanned)
-		return manager.config.Engine.ScanOffsets(ctx, input.plan, w.export.noteOutage, func(rows []record.Row) error {
+		return manager.config.Engine.ScanOffsets(ctx, input.plan, w.export.recordOutage, func(rows []record.Row) error {
 			addChunk := func(chunk []record.Row) error { return sendChunk(ctx, scanned, chunk) }
 			if measureChunk(rows) > execute.LargeFrameBytes {
 				// The queues are bounded in chunks, not in bytes. The engine decodes no other large record meanwhile.

@@ -44,8 +44,8 @@ func (c *Client) WaitForDiscovery(ctx context.Context, sequence logpos.Sequence)
 	return head.Sequence, nil
 }
 
-// SettleDerivedLinks implements store.LinkLedger.
-func (c *Client) SettleDerivedLinks(ctx context.Context, rows []record.Row, limit watermark.Stamp) error {
+// CommitDerivedLinks implements store.LinkLedger.
+func (c *Client) CommitDerivedLinks(ctx context.Context, rows []record.Row, limit watermark.Stamp) error {
 	_, err := ledger.CallLeader(ctx, c.control, derivedLinksTimeout, resolveDerivedLinksMethod, &derivedLinksRequest{Rows: record.AppendBatch(nil, rows), Limit: limit})
 	return err
 }

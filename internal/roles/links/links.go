@@ -41,8 +41,8 @@ type Config struct {
 	MaxDirectCallCount int
 	// MaxProvisionalCount bounds the provisional entries. 0 is the default.
 	MaxProvisionalCount int
-	// SettleDeposits is store.Manager.SettleDeposits of this node.
-	SettleDeposits func(ctx context.Context, deposits []store.LinkDeposit) error
+	// CommitReplicatedLinks is store.Manager.CommitReplicatedLinks of this node.
+	CommitReplicatedLinks func(ctx context.Context, linkBatches []store.ReplicatedLinkBatch) error
 }
 
 // Register registers the methods and the leader's loops of this package. Call it before the control group starts.

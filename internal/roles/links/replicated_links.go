@@ -11,26 +11,26 @@ import (
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
-var replicateLinksMethod = transport.NewMethod[store.LinkDeposit, struct{}]("erasure.deposit_links")
+var replicateLinksMethod = transport.NewMethod[store.ReplicatedLinkBatch, struct{}]("erasure.deposit_links")
 
-// DepositDerivedLinks implements store.LinkLedger.
-func (c *Client) DepositDerivedLinks(ctx context.Context, deposit *store.LinkDeposit) error {
-	_, err := control.Call(ctx, c.control, replicateLinksMethod, deposit)
+// ReplicateDerivedLinks implements store.LinkLedger.
+func (c *Client) ReplicateDerivedLinks(ctx context.Context, linkBatch *store.ReplicatedLinkBatch) error {
+	_, err := control.Call(ctx, c.control, replicateLinksMethod, linkBatch)
 	return err
 }
 
-func (s *evidenceStore) handleReplicateLinks(ctx context.Context, _ cluster.NodeID, deposit *store.LinkDeposit) (*struct{}, error) {
-	return s.Ledger.Commands.AddDeposit.Propose(ctx, deposit)
+func (s *evidenceStore) handleReplicateLinks(ctx context.Context, _ cluster.NodeID, linkBatch *store.ReplicatedLinkBatch) (*struct{}, error) {
+	return s.Ledger.Commands.AddReplicatedLinks.Propose(ctx, linkBatch)
 }
 
 // runReplicatedLinkResolution settles and deletes deposits while this controller leads.
 func (s *evidenceStore) runReplicatedLinkResolution(ctx context.Context) {
 	for backoff := (platform.Backoff{Min: ledger.MinRetryDelay, Max: ledger.MaxRetryDelay}); ctx.Err() == nil; {
 		ledgerChanged := s.Ledger.Changed()
-		keys, deposits, err := ledger.ReadOldestReplicatedLinks(s.Group)
+		keys, linkBatches, err := ledger.ReadOldestReplicatedLinks(s.Group)
 		if err == nil && len(keys) > 0 {
-			if err = s.config.SettleDeposits(ctx, deposits); err == nil {
-				err = ledger.Propose(ctx, s.Ledger.Commands.DeleteDeposits, &keys)
+			if err = s.config.CommitReplicatedLinks(ctx, linkBatches); err == nil {
+				err = ledger.Propose(ctx, s.Ledger.Commands.DeleteReplicatedLinks, &keys)
 			}
 		}
 		if err != nil {

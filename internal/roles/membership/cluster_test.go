@@ -247,7 +247,7 @@ func TestCompletedAdvancesOnlyUnderUnchangedRegistry(t *testing.T) {
 			return len(state.Slots) == 8 && !slices.ContainsFunc(state.Slots, func(slots client.SlotRange) bool { return slots.MovingFrom != nil })
 		})
 		agent := c.getBoot("n4").agent
-		if added := agent.Map().Partitions[7]; added.InitialStamp != stamp || added.Log[0].Floor != stamp || added.Storage[0].Floor != stamp || agent.Completed() != stamp {
+		if added := agent.Map().Partitions[7]; added.InitialStamp != stamp || added.Log[0].MinWatermark != stamp || added.Storage[0].MinWatermark != stamp || agent.Completed() != stamp {
 			c.t.Fatalf("new partition = %+v, expected the stamp and floors %v", added, stamp)
 		}
 	})

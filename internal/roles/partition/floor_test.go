@@ -56,7 +56,7 @@ func runWithLeaderlessReplica(t *testing.T, completed, floor watermark.Stamp, te
 		View: view, Router: routing.NewRouter(view), Raft: raftHost, Stores: stores, Tombstones: tombstones, Clock: clusterclock.New(0), ReportSoon: func() {},
 	}, database)
 	host.failedProbes.Store(&failedProbeCounts{})
-	r, err := host.openReplica(&cluster.Partition{}, cluster.Replica{Epoch: 1, Floor: floor}, "/replica")
+	r, err := host.openReplica(&cluster.Partition{}, cluster.Replica{Epoch: 1, MinWatermark: floor}, "/replica")
 	require.NoError(t, err)
 	defer r.Close()
 	test(r)
@@ -64,7 +64,7 @@ func runWithLeaderlessReplica(t *testing.T, completed, floor watermark.Stamp, te
 
 func TestSpillFloorCoversRegistrationAndCompletedStamp(t *testing.T) {
 	runWithLeaderlessReplica(t, watermark.Stamp{Sequence: 5, Rules: 3}, watermark.Stamp{Sequence: 7}, func(r *replica) {
-		if actual, expected := r.spill.Store.Floor(), (watermark.Stamp{Sequence: 7, Rules: 3}); actual != expected {
+		if actual, expected := r.spill.Store.MinWatermark(), (watermark.Stamp{Sequence: 7, Rules: 3}); actual != expected {
 			t.Fatalf("Floor() = %+v, expected %+v", actual, expected)
 		}
 	})

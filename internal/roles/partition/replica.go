@@ -125,7 +125,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 	r.log.Mutex.Lock()
 	if r.reportedStamp = r.log.Checkpoint.Erased; hasOverwrittenEntries {
 		// The checkpoint may have passed erasures that were waiting for those entries before the restart.
-		r.reportedStamp = r.reportedStamp.Min(registration.Floor.Max(h.View.Completed()))
+		r.reportedStamp = r.reportedStamp.Min(registration.MinWatermark.Max(h.View.Completed()))
 	}
 	r.log.Mutex.Unlock()
 	r.startWorkers()
@@ -135,7 +135,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 func (h *Host) newReplica(partition *cluster.Partition, epoch cluster.Epoch, table *idempotency.Table, tableThrough logpos.Offset, segments *store.Store) *replica {
 	log := &raftlog.Log{Node: h.node, Logger: h.env.Logger.With("partition", partition.ID, "epoch", epoch), Epoch: epoch}
 	log.Config = state.Config{
-		Partition: partition.ID, RecoveryCount: partition.LogRecoveryCount, StorageSuffixes: partition.StoredTails,
+		Partition: partition.ID, RecoveryCount: partition.LogRecoveryCount, StorageSuffixes: partition.StorageSuffixes,
 		ReplacedOffsets: state.FindReplacedOffsets(partition, epoch, segments.Status().Through, tableThrough),
 	}
 	r := &replica{host: h, log: log, table: raftlog.NewTable(log, table), openedTableThrough: tableThrough}
@@ -184,7 +184,7 @@ func (h *Host) openSpillStore(partition cluster.PartitionID, registration cluste
 		return segments, nil
 	}
 	return h.Stores.Open(h.env.FS.PathJoin(directory, spillDirectoryName),
-		store.Options{Partition: uint32(partition), Floor: registration.Floor.Max(h.View.Completed()), IsDiskLow: h.Disk.IsLow, Spill: true})
+		store.Options{Partition: uint32(partition), MinWatermark: registration.MinWatermark.Max(h.View.Completed()), IsDiskLow: h.Disk.IsLow, Spill: true})
 }
 
 // getRegroupedIndex returns the index through which the shards hold the log. A leader

@@ -97,18 +97,18 @@ func (p *planner) planSlots() {
 		if slotCounts[recipient] >= share || !isAvailable(recipient) {
 			continue
 		}
-		donor := -1
+		sourceReplica := -1
 		for index, slotCount := range slotCounts {
-			if slotCount > share && (donor < 0 || slotCount > slotCounts[donor]) && isAvailable(index) {
-				donor = index
+			if slotCount > share && (sourceReplica < 0 || slotCount > slotCounts[sourceReplica]) && isAvailable(index) {
+				sourceReplica = index
 			}
 		}
-		if donor < 0 {
+		if sourceReplica < 0 {
 			break
 		}
-		isBusy[recipient], isBusy[donor], isChanged = true, true, true
+		isBusy[recipient], isBusy[sourceReplica], isChanged = true, true, true
 		var moving cluster.SlotAssignment
-		slots, moving = moveSlots(slots, cluster.PartitionID(donor), cluster.PartitionID(recipient), min(share-slotCounts[recipient], slotCounts[donor]-share))
+		slots, moving = moveSlots(slots, cluster.PartitionID(sourceReplica), cluster.PartitionID(recipient), min(share-slotCounts[recipient], slotCounts[sourceReplica]-share))
 		editPartitions(moving)
 	}
 	if isChanged {
@@ -117,15 +117,15 @@ func (p *planner) planSlots() {
 }
 
 // moveSlots assigns at most maxCount slots from the end of the largest range of
-// donor to recipient. It returns the new slots and the moving range.
-func moveSlots(slots []cluster.SlotAssignment, donor, recipient cluster.PartitionID, maxCount int) ([]cluster.SlotAssignment, cluster.SlotAssignment) {
+// source replica to recipient. It returns the new slots and the moving range.
+func moveSlots(slots []cluster.SlotAssignment, sourceReplica, recipient cluster.PartitionID, maxCount int) ([]cluster.SlotAssignment, cluster.SlotAssignment) {
 	largest := -1
 	for index, assignment := range slots {
-		if assignment.Partition == donor && (largest < 0 || countSlots(assignment.SlotRange) > countSlots(slots[largest].SlotRange)) {
+		if assignment.Partition == sourceReplica && (largest < 0 || countSlots(assignment.SlotRange) > countSlots(slots[largest].SlotRange)) {
 			largest = index
 		}
 	}
-	moving := cluster.SlotAssignment{SlotRange: slots[largest].SlotRange, Partition: recipient, MovingFrom: &donor}
+	moving := cluster.SlotAssignment{SlotRange: slots[largest].SlotRange, Partition: recipient, MovingFrom: &sourceReplica}
 	if countSlots(moving.SlotRange) <= maxCount {
 		slots[largest] = moving
 		return slots, moving

@@ -90,7 +90,7 @@ type Input struct {
 	isReplacedEarly map[cluster.Epoch]bool
 }
 
-// Plan is a change of the map. The caller sets Partition.Version, and the Floor
+// Plan is a change of the map. The caller sets Partition.Version, and the MinWatermark
 // and InitialStamp of what is new.
 type Plan struct {
 	// Partitions holds the changed and the new partitions, sorted by ID.

@@ -93,16 +93,16 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 		}
 	}
 	if loss.Seed != 0 {
-		kept := cluster.KeptTail{Index: len(partition.MayBeLostAfter) - 1}
+		kept := cluster.RecoveredLogSuffix{Index: len(partition.MayBeLostAfter) - 1}
 		for _, assignment := range filter(p.Map.Slots, func(assignment cluster.SlotAssignment) bool { return assignment.Partition == id }) {
 			kept.Slots = append(kept.Slots, assignment.SlotRange)
 		}
 		if countIf(storageSurvivors, p.isReported) == countIf(partition.Storage, isMember) {
 			kept.StorageThrough = new(storageThrough)
 		}
-		partition.KeptTails = append(slices.Clone(partition.KeptTails), kept)
+		partition.RecoveredLogSuffixes = append(slices.Clone(partition.RecoveredLogSuffixes), kept)
 		if tail := (cluster.OffsetRange{After: loss.MayBeLostAfter, Through: max(storageThrough, p.getStorageStart(partition))}); tail.After < tail.Through {
-			partition.StoredTails = append(slices.Clone(partition.StoredTails), tail)
+			partition.StorageSuffixes = append(slices.Clone(partition.StorageSuffixes), tail)
 		}
 	}
 	if loss.IsLogLost {
@@ -175,7 +175,7 @@ func addInitialTails(partition *cluster.Partition, logStart, storageThrough logp
 	tails = filter(tails, func(tail cluster.OffsetRange) bool {
 		return tail.After < tail.Through && partitionrpc.GetRecoveryCount(tail.After) == partitionrpc.GetRecoveryCount(tail.Through)
 	})
-	partition.StoredTails, partition.InitialTailCount = slices.Concat(partition.StoredTails, tails), len(tails)
+	partition.StorageSuffixes, partition.InitialTailCount = slices.Concat(partition.StorageSuffixes, tails), len(tails)
 }
 
 // AddShardLoss returns plan, which may be empty, with the loss of any part of the regrouped batches, or with isTotal of all.

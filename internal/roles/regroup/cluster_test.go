@@ -108,8 +108,8 @@ type testCluster struct {
 	// workerCount, from 1 to nodeCount, is the least number of link shards of a new window.
 	workerCount int64
 	model
-	driverLog   strings.Builder
-	notedUptime time.Duration
+	driverLog      strings.Builder
+	recordedUptime time.Duration
 	// laggingPartitions is set where the storage replicas are not current.
 	laggingPartitions [partitionCount]atomic.Bool
 
@@ -180,8 +180,8 @@ func (c *testCluster) startNode(id cluster.NodeID, pageBytes int) {
 	})
 }
 
-func (c *testCluster) Map() *cluster.Map                  { return &c.clusterMap }
-func (c *testCluster) NoteRegrouped(uptime time.Duration) { c.notedUptime = uptime }
+func (c *testCluster) Map() *cluster.Map                    { return &c.clusterMap }
+func (c *testCluster) RecordRegrouped(uptime time.Duration) { c.recordedUptime = uptime }
 
 func (c *testCluster) buildInput() catalog.Input {
 	input := catalog.Input{

@@ -68,7 +68,7 @@ func (d *Driver) finishCompaction(ctx context.Context, request *compaction, comm
 	return nil
 }
 
-func (d *Driver) noteCommit(sizeBytes int64) {
+func (d *Driver) observeCommit(sizeBytes int64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.lastRoundBytes, d.lastCommitTime = sizeBytes, time.Now()

@@ -46,7 +46,7 @@ type Registry interface {
 	RegisterRound(ctx context.Context, registration catalog.Registration) (*layout.Layout, error)
 	CommitRound(ctx context.Context, commit *catalog.Commit) (*layout.Layout, error)
 	CloseWindow(ctx context.Context) (*layout.Layout, error)
-	NoteRegrouped(uptime time.Duration)
+	RecordRegrouped(uptime time.Duration)
 }
 
 // DriverConfig is what a Driver needs.
@@ -105,8 +105,8 @@ type term struct {
 	lastNodeFailure time.Time
 	// regroupedThrough holds for each partition an uptime before which all its rows are committed.
 	regroupedThrough []time.Duration
-	// notedUptime is the minimum of regroupedThrough.
-	notedUptime time.Duration
+	// recordedUptime is the minimum of regroupedThrough.
+	recordedUptime time.Duration
 	// flushes holds those of the last rounds, oldest first. The newest may be in progress.
 	flushes []*flush
 	// ruleFlush, unless nil, is the first flush that a round has used with its loggedRules and its recoveryCount.
@@ -200,7 +200,7 @@ func (t *term) runStep(ctx context.Context) (hasBacklog bool, err error) {
 		err = t.finishCompaction(ctx, r.compaction, r.plan)
 	}
 	if err != nil && ctx.Err() == nil {
-		t.noteFailure(err)
+		t.recordFailure(err)
 	}
 	request := t.getCompaction()
 	return r.hasBacklog || request != nil && request != r.compaction, err
@@ -222,16 +222,16 @@ func (t *term) runIdleStep(ctx context.Context, current *layout.Layout, idle *pl
 	}
 	flushed, err := t.flushPartitions(ctx, len(idle.ranges), t.getMaxCutDelay(), flushTimeout)
 	if err == nil {
-		t.noteRegrouped(idle, flushed, now)
+		t.recordRegrouped(idle, flushed, now)
 	}
 	return err
 }
 
-// noteRegrouped follows the commit of committed. flushed is the result of a flush after the uptime flushedAt.
-func (t *term) noteRegrouped(committed *plan, flushed []logpos.Offset, flushedAt time.Duration) {
+// recordRegrouped follows the commit of committed. flushed is the result of a flush after the uptime flushedAt.
+func (t *term) recordRegrouped(committed *plan, flushed []logpos.Offset, flushedAt time.Duration) {
 	for len(t.regroupedThrough) < len(flushed) {
 		// The partition did not exist at the last note.
-		t.regroupedThrough = append(t.regroupedThrough, t.notedUptime)
+		t.regroupedThrough = append(t.regroupedThrough, t.recordedUptime)
 	}
 	for partition, offset := range flushed {
 		var uptime time.Duration
@@ -243,11 +243,11 @@ func (t *term) noteRegrouped(committed *plan, flushed []logpos.Offset, flushedAt
 		}
 		t.regroupedThrough[partition] = max(t.regroupedThrough[partition], uptime)
 	}
-	t.notedUptime = slices.Min(t.regroupedThrough)
+	t.recordedUptime = slices.Min(t.regroupedThrough)
 	if t.exchanged != nil {
-		t.Registry.NoteRegrouped(min(t.notedUptime, t.exchanged.notedUptime))
+		t.Registry.RecordRegrouped(min(t.recordedUptime, t.exchanged.recordedUptime))
 	} else {
-		t.Registry.NoteRegrouped(t.notedUptime)
+		t.Registry.RecordRegrouped(t.recordedUptime)
 	}
 }
 
@@ -256,7 +256,7 @@ func (p *plan) reaches(partition int, offset logpos.Offset) bool {
 	return max(p.ranges[partition].Offsets.Through, p.replicas[partition].Offsets.After) >= offset
 }
 
-func (t *term) noteFailure(err error) {
+func (t *term) recordFailure(err error) {
 	t.rounds.WithLabelValues("failed").Inc()
 	if errors.Is(err, errInconsistent) {
 		t.logger.Error("a round of regrouping is inconsistent and is repeated", "error", err)

@@ -46,14 +46,14 @@ func (t *term) runExchange(ctx context.Context, previous *round) (*round, error)
 	if err == nil {
 		return r, nil
 	} else if ctx.Err() == nil {
-		t.noteFailure(err)
+		t.recordFailure(err)
 	}
 	return nil, err
 }
 
 func (t *term) planNextRound(ctx context.Context, previous *round) (r *round, err error) {
 	r = &round{
-		driver: t.Driver, compaction: t.getCompaction(), current: t.Registry.Layout(), startedAt: time.Now(), phaseStartedAt: time.Now(), notedUptime: t.notedUptime,
+		driver: t.Driver, compaction: t.getCompaction(), current: t.Registry.Layout(), startedAt: time.Now(), phaseStartedAt: time.Now(), recordedUptime: t.recordedUptime,
 		isFinished: make(chan struct{}), nodeFailures: newNodeFailures(),
 	}
 	r.input = &planInput{
@@ -152,7 +152,7 @@ func (r *round) setLookaheads(ctx context.Context, flushed []logpos.Offset) erro
 		request := &lookaheadRequest{replicaRequest{input.Partition, input.Offsets.After, max(flushed[partition], input.Offsets.Through)}, newestOrder, d.Delay.Get()}
 		lookahead, err := callNode(ctx, d.Transport, next.sources[partition], lookaheadMethod, request)
 		if err != nil && ctx.Err() == nil {
-			_ = r.noteLoss(ctx, next.sources[partition], err)
+			_ = r.recordLoss(ctx, next.sources[partition], err)
 			// The link scans of that source will read from these nodes.
 			if others := r.listOtherReplicas(input.Partition); len(others) > 0 {
 				lookahead, err = callNode(transport.WithFailover(ctx), d.Transport, others[0], lookaheadMethod, request)
@@ -211,7 +211,7 @@ func (t *term) exchangeRows(ctx context.Context, r, previous *round) (err error)
 				t.executions.Go(func() {
 					// The commit ends the call with an error that has no suspect.
 					if _, err := callTask(attemptCtx, t.Transport, node, executeMethod, &executeRequest{r.newTaskRequest(), stamp}); !asFailure(node, err).endsRound() {
-						_ = r.noteLoss(attemptCtx, node, err)
+						_ = r.recordLoss(attemptCtx, node, err)
 					}
 				})
 			}
@@ -249,7 +249,7 @@ func (r *round) prepareNodes(ctx context.Context, reserved *layout.Layout) (stam
 	// No window from MinLinkArrival on can lose its links during the round, so discovery finds whatever the join copies.
 	template := prepareRequest{
 		Round: r.registration.Round, After: r.registration.After, Version: reserved.Version, ShardCounts: r.registration.ShardCounts, Sources: r.listSources(),
-		OldestArrival: r.oldestArrival, NewestArrival: r.newestArrival, MinLinkArrival: catalog.ComputeLinkExpiry(r.notedUptime, r.driver.LinkHorizon.Get()) + 1,
+		OldestArrival: r.oldestArrival, NewestArrival: r.newestArrival, MinLinkArrival: catalog.ComputeLinkExpiry(r.recordedUptime, r.driver.LinkHorizon.Get()) + 1,
 		IsSmallest: r.input.limitDivisor == maxLimitDivisor, IsBehind: r.driver.isBehind(r.plan), OmitsOwners: r.omitsOwners,
 	}
 	// A lost link row may have had the ninth value of any trace. Discovery counts those from the records.
@@ -273,7 +273,7 @@ func (r *round) prepareNodes(ctx context.Context, reserved *layout.Layout) (stam
 		}
 		// After so short a silence, it is worth asking the node for its copies.
 		cause := asFailure(nodes[index], err)
-		if cause.IsSilent = false; !r.noteLoss(ctx, nodes[index], cause).endsRound() {
+		if cause.IsSilent = false; !r.recordLoss(ctx, nodes[index], cause).endsRound() {
 			err = nil
 		}
 		return watermark.Stamp{}, err
@@ -311,7 +311,7 @@ func (r *round) splitSources(ctx context.Context, replacedSources []cluster.Node
 	results, errs := make([]*splitResult, len(sources)), make([]error, len(sources))
 	callWithDeadlines(r.countRows(sources), r.minLateDuration, func(index int) {
 		results[index], errs[index] = runOnNode(ctx, r, sources[index], splitMethod, request)
-		if errs[index] != nil && r.noteFailure(ctx, sources[index], errs[index]).endsRound() {
+		if errs[index] != nil && r.recordFailure(ctx, sources[index], errs[index]).endsRound() {
 			cancel()
 		}
 	}, func(index int) {

@@ -46,8 +46,8 @@ func (f *nodeFailures) updateCutLinks() {
 	}
 }
 
-// noteFailure records the error of a call to node, unless that only follows the end of ctx.
-func (r *round) noteFailure(ctx context.Context, node cluster.NodeID, err error) *failure {
+// recordFailure records the error of a call to node, unless that only follows the end of ctx.
+func (r *round) recordFailure(ctx context.Context, node cluster.NodeID, err error) *failure {
 	cause := asFailure(node, err)
 	if ctx.Err() != nil {
 		return cause
@@ -60,14 +60,14 @@ func (r *round) noteFailure(ctx context.Context, node cluster.NodeID, err error)
 	}
 	if !cause.endsRound() {
 		r.suspectedNodes[cause.Suspect] = true
-		r.driver.noteFailureTime(cause.Suspect)
+		r.driver.recordFailureTime(cause.Suspect)
 	}
 	return cause
 }
 
-// noteLoss is noteFailure for a node that has no attempt, or cannot be reached.
-func (r *round) noteLoss(ctx context.Context, node cluster.NodeID, err error) *failure {
-	cause := r.noteFailure(ctx, node, err)
+// recordLoss is recordFailure for a node that has no attempt, or cannot be reached.
+func (r *round) recordLoss(ctx context.Context, node cluster.NodeID, err error) *failure {
+	cause := r.recordFailure(ctx, node, err)
 	if ctx.Err() == nil && cause.Suspect == node {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -78,8 +78,8 @@ func (r *round) noteLoss(ctx context.Context, node cluster.NodeID, err error) *f
 	return cause
 }
 
-// noteReport records that a task of reporter could not read from cause.Suspect, and waits briefly for that node to count as lost.
-func (r *round) noteReport(ctx context.Context, reporter cluster.NodeID, cause *failure) {
+// observeReport records that a task of reporter could not read from cause.Suspect, and waits briefly for that node to count as lost.
+func (r *round) observeReport(ctx context.Context, reporter cluster.NodeID, cause *failure) {
 	waitCtx, cancel := context.WithTimeout(ctx, lossNoticeDelay)
 	defer cancel()
 	if r.changed.WaitUntil(waitCtx, func() bool { return r.isLost(cause.Suspect) || r.isCut(reporter, cause.Suspect) }) == nil || !cause.IsSilent {
@@ -93,7 +93,7 @@ func (r *round) noteReport(ctx context.Context, reporter cluster.NodeID, cause *
 	r.updateCutLinks()
 	r.mutex.Unlock()
 	if r.changed.Notify(); reporterCount > 1 {
-		_ = r.noteLoss(ctx, cause.Suspect, cause)
+		_ = r.recordLoss(ctx, cause.Suspect, cause)
 	}
 }
 
@@ -163,7 +163,7 @@ func runOnNode[Request, Result any](ctx context.Context, r *round, node cluster.
 		return nil, loss
 	}
 	if cause := asFailure(node, err); cause.Suspect != node && !cause.endsRound() {
-		r.noteReport(ctx, node, cause)
+		r.observeReport(ctx, node, cause)
 	}
 	return nil, err
 }

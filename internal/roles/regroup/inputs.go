@@ -150,7 +150,7 @@ func (c *collection) collectElsewhere(ctx context.Context, late cluster.NodeID, 
 func (c *collection) callCollect(ctx context.Context, node cluster.NodeID, request *collectRequest) bool {
 	result, err := runOnNode(ctx, c.round, node, collectMethod, request)
 	if err != nil {
-		_ = c.noteFailure(ctx, node, err)
+		_ = c.recordFailure(ctx, node, err)
 		return false
 	}
 	c.mutex.Lock()
@@ -160,7 +160,7 @@ func (c *collection) callCollect(ctx context.Context, node cluster.NodeID, reque
 	c.mutex.Unlock()
 	platform.RunConcurrently(len(result.SourceFailures), len(result.SourceFailures), func(index int) {
 		cause := result.SourceFailures[index]
-		c.noteReport(ctx, node, cause)
+		c.observeReport(ctx, node, cause)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if c.reporters[cause.Suspect] == nil {

@@ -148,9 +148,9 @@ func (r *round) copyJoin(ctx context.Context, linkShard int, preferred []cluster
 		result, err := runOnNode(callCtx, r, node, collectMethod, &collectRequest{taskRequest: r.newTaskRequest(), Joins: map[uint32]joinLocation{uint32(linkShard): location}})
 		switch {
 		case err != nil:
-			_ = r.noteFailure(callCtx, node, err)
+			_ = r.recordFailure(callCtx, node, err)
 		case len(result.JoinFailures) > 0:
-			r.noteReport(ctx, node, result.JoinFailures[0])
+			r.observeReport(ctx, node, result.JoinFailures[0])
 		default:
 			r.mutex.Lock()
 			r.joins[linkShard].nodes = append(r.joins[linkShard].nodes, node)

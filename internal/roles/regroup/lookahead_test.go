@@ -150,15 +150,15 @@ func TestLinksExpireOnlyBehindWholeSegmentsOfCurrentReplicas(t *testing.T) {
 		if err != nil || !hasBacklog || c.Layout().GetFrontier(0) > 30 {
 			t.Fatalf("runStep() = %t, %v with the frontier %v, expected a round with part of the segment", hasBacklog, err, c.Layout().Frontier)
 		}
-		if c.term.notedUptime > firstArrival {
-			t.Errorf("the rows are noted as regrouped through %v, expected at most the arrival %v of the first", c.term.notedUptime, firstArrival)
+		if c.term.recordedUptime > firstArrival {
+			t.Errorf("the rows are noted as regrouped through %v, expected at most the arrival %v of the first", c.term.recordedUptime, firstArrival)
 		}
 
 		lagging := &plan{ranges: make([]sourceRange, 1), replicas: []*replicaDescription{{}}, orders: make([]time.Duration, 1), wholeOrders: make([]time.Duration, 1)}
 		lagging.addPart(0, &part{Order: 3 * time.Hour})
 		c.term.regroupedThrough = []time.Duration{time.Hour}
-		if c.term.noteRegrouped(lagging, []logpos.Offset{1}, 4*time.Hour); c.term.notedUptime != time.Hour {
-			t.Errorf("a lagging replica is regrouped through %v, expected 1h", c.term.notedUptime)
+		if c.term.recordRegrouped(lagging, []logpos.Offset{1}, 4*time.Hour); c.term.recordedUptime != time.Hour {
+			t.Errorf("a lagging replica is regrouped through %v, expected 1h", c.term.recordedUptime)
 		}
 	})
 }

@@ -14,8 +14,8 @@ func TestRoundSurvivesTheLossOfBothCollectorsOneAfterAnother(t *testing.T) {
 	for seed := range uint64(2 * nodeCount) {
 		runWithCluster(t, seed, func(t *testing.T, c *testCluster) {
 			c.prepareRound()
-			c.term.noteFailureTime(1)
-			c.term.noteFailureTime(2)
+			c.term.recordFailureTime(1)
+			c.term.recordFailureTime(2)
 			first := cluster.NodeID(1 + seed%nodeCount)
 			second := (first+cluster.NodeID(seed/nodeCount))%nodeCount + 1
 			lossDelays := map[cluster.NodeID]time.Duration{first: 100 * time.Millisecond, second: 600 * time.Millisecond}

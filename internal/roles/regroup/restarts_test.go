@@ -72,7 +72,7 @@ func TestRestartFailsNoStepAndLeavesNoSuspect(t *testing.T) {
 
 func TestRoundsDoNotGrowDirectlyAfterANodeFailure(t *testing.T) {
 	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
-		c.term.noteFailure(&failure{Suspect: 1})
+		c.term.recordFailure(&failure{Suspect: 1})
 		for _, expected := range []float64{2, 1} {
 			if c.term.adjustLimit(&plan{hasBacklog: true}, c.term.limitDivisor, time.Second, false); c.term.limitDivisor != expected {
 				t.Fatalf("limitDivisor = %v, expected %v", c.term.limitDivisor, expected)

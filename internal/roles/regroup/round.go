@@ -39,8 +39,8 @@ type round struct {
 	// The remaining fields are unused if the plan has no parts.
 	registration catalog.Registration
 	flushed      *flush
-	// notedUptime decides which windows the joins read. Their links must not expire before the commit.
-	notedUptime time.Duration
+	// recordedUptime decides which windows the joins read. Their links must not expire before the commit.
+	recordedUptime time.Duration
 	// With isProtected, the results of the exchange are copied to a second node, so that the round survives the loss of one.
 	isProtected bool
 	// hasPlannedBacklog is hasBacklog before any source was stopped or omitted.
@@ -144,7 +144,7 @@ func (t *term) finishRound(ctx context.Context, r *round) error {
 		r.cancel()
 	} else {
 		time.AfterFunc(releaseTimeout, r.cancel)
-		t.noteCommit(r.sizeBytes)
+		t.observeCommit(r.sizeBytes)
 		t.roundDuration.Observe(time.Since(r.startedAt).Seconds())
 	}
 	successor.Wait()
@@ -161,7 +161,7 @@ func (t *term) finishRound(ctx context.Context, r *round) error {
 	}
 	t.hasLastCommitted = true
 	t.clearSuspects(w.listSucceededNodes())
-	t.noteRegrouped(r.plan, r.flushed.offsets, r.flushed.startedAt)
+	t.recordRegrouped(r.plan, r.flushed.offsets, r.flushed.startedAt)
 	duration := r.exchangeDuration + writeDuration
 	if t.exchanged != nil {
 		duration = max(r.exchangeDuration, writeDuration)

@@ -395,8 +395,8 @@ func TestLinksExpireOnlyBehindEveryPartition(t *testing.T) {
 		c.logRandomBatches(10)
 		c.compact()
 		c.advanceTime(13 * time.Hour)
-		if _, err := c.term.runStep(t.Context()); err != nil || c.term.notedUptime != c.clock.GetUptime() {
-			t.Fatalf("runStep() = %v and noted %v while idle, expected %v", err, c.term.notedUptime, c.clock.GetUptime())
+		if _, err := c.term.runStep(t.Context()); err != nil || c.term.recordedUptime != c.clock.GetUptime() {
+			t.Fatalf("runStep() = %v and noted %v while idle, expected %v", err, c.term.recordedUptime, c.clock.GetUptime())
 		}
 		// The spill of a partition has a row that storage lacks.
 		arrival := c.clock.GetUptime()
@@ -404,8 +404,8 @@ func TestLinksExpireOnlyBehindEveryPartition(t *testing.T) {
 			return c.partitions[id].offsets.Through + logpos.Offset(id/3), nil
 		}
 		c.advanceTime(time.Hour)
-		if _, err := c.term.runStep(t.Context()); err != nil || c.term.notedUptime != arrival {
-			t.Fatalf("runStep() = %v and noted %v, expected %v", err, c.term.notedUptime, arrival)
+		if _, err := c.term.runStep(t.Context()); err != nil || c.term.recordedUptime != arrival {
+			t.Fatalf("runStep() = %v and noted %v, expected %v", err, c.term.recordedUptime, arrival)
 		}
 	})
 }

@@ -286,8 +286,8 @@ func (w *runWriter) runPass(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// buildRuns calls noteBuilt for each of runs that one of its candidates has built.
-func (w *runWriter) buildRuns(ctx context.Context, runs []*pendingRun, candidates [][]cluster.NodeID, noteBuilt func(*pendingRun, cluster.NodeID)) error {
+// buildRuns calls recordBuilt for each of runs that one of its candidates has built.
+func (w *runWriter) buildRuns(ctx context.Context, runs []*pendingRun, candidates [][]cluster.NodeID, recordBuilt func(*pendingRun, cluster.NodeID)) error {
 	errs, err := runTasks(ctx, w.round, candidates, func(index int, node cluster.NodeID) bool { return w.hasInputs(runs[index], node) }, func(ctx context.Context, index int, node cluster.NodeID) (*buildResult, error) {
 		request := &buildRequest{taskRequest: w.newTaskRequest(), OmittedSources: w.omittedSources}
 		if _, request.runRequest = w.findShard(runs[index]); request.Shard.Kind == layout.LinkShard {
@@ -307,7 +307,7 @@ func (w *runWriter) buildRuns(ctx context.Context, runs []*pendingRun, candidate
 			}
 		}
 		w.mutex.Unlock()
-		noteBuilt(run, finished.node)
+		recordBuilt(run, finished.node)
 	})
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -374,14 +374,14 @@ func (w *runWriter) copyRunTo(ctx context.Context, run *pendingRun, sender, node
 		return true
 	}
 	if cause := asFailure(node, err); cause.Suspect == sender {
-		w.noteReport(ctx, node, cause)
+		w.observeReport(ctx, node, cause)
 	} else if w.hasFailed(sender) && !w.hasFailed(node) {
 		err = &failure{Suspect: sender, Message: err.Error()}
 	}
 	if known := w.findCopyFailure(sender, node); known != nil {
 		err = known
 	}
-	cause := w.noteFailure(ctx, node, err)
+	cause := w.recordFailure(ctx, node, err)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.lastError = cause; cause.Suspect == sender {

@@ -104,7 +104,7 @@ func (s *scanSet) scanSource(ctx context.Context, source cluster.NodeID, lateSig
 	if err == nil {
 		return nil
 	}
-	if isOvertaken := scanCtx.Err() != nil; !isOvertaken && s.noteFailure(ctx, source, err).endsRound() {
+	if isOvertaken := scanCtx.Err() != nil; !isOvertaken && s.recordFailure(ctx, source, err).endsRound() {
 		return err
 	}
 	close(hasFailed)

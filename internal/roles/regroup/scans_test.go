@@ -108,7 +108,7 @@ func TestAbandonedJoinDoesNotReplaceACollectedOne(t *testing.T) {
 	for seed := range uint64(nodeCount) {
 		runWithCluster(t, seed, func(t *testing.T, c *testCluster) {
 			c.prepareRound()
-			c.term.noteFailureTime(driverID)
+			c.term.recordFailureTime(driverID)
 			lost := c.nodes[seed]
 			var abandonedCount atomic.Int64
 			for _, n := range c.nodes {
@@ -143,7 +143,7 @@ func TestCutLinkCostsARoundOneTimeout(t *testing.T) {
 	for seed := range uint64(nodeCount) {
 		runWithCluster(t, seed, func(t *testing.T, c *testCluster) {
 			c.prepareRound()
-			c.term.noteFailureTime(driverID)
+			c.term.recordFailureTime(driverID)
 			c.network.Partition([]string{peertest.GetHostName(c.nodes[seed].id)}, []string{peertest.GetHostName(c.nodes[(seed+1)%nodeCount].id)})
 			startedAt := time.Now()
 			if c.requireCommit(); time.Since(startedAt) > 7*time.Second {
@@ -164,7 +164,7 @@ func TestBuildsReadTheSlicesOfSeveralCollections(t *testing.T) {
 		_, err := c.term.flushPartitions(t.Context(), partitionCount, 0, flushTimeout)
 		require.NoError(t, err)
 		c.advanceTime(time.Minute)
-		c.term.noteFailureTime(driverID)
+		c.term.recordFailureTime(driverID)
 		c.nodes[0].interceptTasks(func(name string, running *task, _ bool) error {
 			if name == "collect" && c.Layout().Attempt == running.Round {
 				return platform.Sleep(running.ctx, executionTimeout)
@@ -184,8 +184,8 @@ func TestRunOfALostBuilderIsBuiltAgainFromCollectedSlices(t *testing.T) {
 	for seed := range uint64(nodeCount) {
 		runWithCluster(t, seed, func(t *testing.T, c *testCluster) {
 			c.prepareRound()
-			c.term.noteFailureTime(1)
-			c.term.noteFailureTime(2)
+			c.term.recordFailureTime(1)
+			c.term.recordFailureTime(2)
 			lost := c.nodes[seed]
 			var once sync.Once
 			for _, n := range c.nodes {

@@ -57,8 +57,8 @@ func isLate(startedAt time.Time, expectedDuration, factor float64, minDuration t
 }
 
 // callWithDeadlines calls call concurrently for each index of sizes, to which its duration should be
-// proportional. Once half of the calls have returned, it calls noteLate once for each that is late.
-func callWithDeadlines(sizes []float64, minDuration time.Duration, call, noteLate func(index int)) {
+// proportional. Once half of the calls have returned, it calls recordLate once for each that is late.
+func callWithDeadlines(sizes []float64, minDuration time.Duration, call, recordLate func(index int)) {
 	startedAt, finished := time.Now(), make(chan int, len(sizes))
 	for index := range sizes {
 		go func() {
@@ -82,7 +82,7 @@ func callWithDeadlines(sizes []float64, minDuration time.Duration, call, noteLat
 			for index, size := range sizes {
 				if !isSettled[index] && isLate(startedAt, unitDuration*max(size, medianSize, 1), lateFactor, minDuration) {
 					isSettled[index] = true
-					noteLate(index)
+					recordLate(index)
 				}
 			}
 		}
@@ -183,7 +183,7 @@ func runTasks[Result any](ctx context.Context, r *round, candidates [][]cluster.
 				s.candidates[task.index] = slices.DeleteFunc(s.candidates[task.index], func(node cluster.NodeID) bool { return node == task.node })
 				s.restrictedNodes[task.node] = true
 				r.driver.countEvent("failed")
-				cause := r.noteFailure(ctx, task.node, task.err)
+				cause := r.recordFailure(ctx, task.node, task.err)
 				if errs[task.index] = cause; cause.endsRound() {
 					return errs, cause
 				} else if cause.Suspect != task.node && !r.isCut(task.node, cause.Suspect) {

@@ -24,7 +24,7 @@ type suspicion struct {
 	lastFailure  time.Time
 }
 
-func (d *Driver) noteFailureTime(node cluster.NodeID) {
+func (d *Driver) recordFailureTime(node cluster.NodeID) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.failureTimes[node] = time.Now()

@@ -97,7 +97,7 @@ func TestRoundCommitsWhenANodeIsLostInAnyTask(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				runWithCluster(t, seed, func(_ *testing.T, c *testCluster) {
 					c.prepareRound()
-					c.term.noteFailureTime(driverID)
+					c.term.recordFailureTime(driverID)
 					lost, isRestart, isAfterTask := c.nodes[seed%nodeCount], seed/3%2 == 0, seed/6 == 1
 					var once sync.Once
 					lost.interceptTasks(func(taskName string, running *task, isFinished bool) error {
@@ -134,8 +134,8 @@ func TestRoundCommitsWhenANodeIsLostInAnyTask(t *testing.T) {
 func TestFullyProtectedRoundBuildsWithoutItsSources(t *testing.T) {
 	runWithCluster(t, 1, func(_ *testing.T, c *testCluster) {
 		c.prepareRound()
-		c.term.noteFailureTime(1)
-		c.term.noteFailureTime(2)
+		c.term.recordFailureTime(1)
+		c.term.recordFailureTime(2)
 		for _, n := range c.nodes {
 			n.interceptTasks(func(name string, running *task, _ bool) error {
 				if name == "build" {
@@ -253,8 +253,8 @@ func TestSuccessorKeepsTheLinksThatItsJoinsHaveRead(t *testing.T) {
 		require.NoError(t, err)
 		_, err = c.term.runStep(t.Context())
 		require.NoError(t, err)
-		if c.term.exchanged == nil || c.notedUptime != c.term.exchanged.notedUptime || c.notedUptime >= c.term.notedUptime {
-			t.Fatalf("the links may expire by %v, expected the uptime of a successor, before %v", c.notedUptime, c.term.notedUptime)
+		if c.term.exchanged == nil || c.recordedUptime != c.term.exchanged.recordedUptime || c.recordedUptime >= c.term.recordedUptime {
+			t.Fatalf("the links may expire by %v, expected the uptime of a successor, before %v", c.recordedUptime, c.term.recordedUptime)
 		}
 	})
 }

@@ -150,7 +150,7 @@ func (t *traceTable) addDisplaced(trace *traceState, key record.KeyID, owners []
 
 func isPending(owner record.Owner) bool { return link.GetKind(owner) == link.Pending }
 
-func (trace *traceState) noteArrival(owners []record.Owner, arrivalSeconds uint32) {
+func (trace *traceState) observeArrival(owners []record.Owner, arrivalSeconds uint32) {
 	if len(owners) > 0 {
 		trace.oldestSeconds = min(trace.oldestSeconds, arrivalSeconds)
 	}
@@ -161,7 +161,7 @@ func (trace *traceState) noteArrival(owners []record.Owner, arrivalSeconds uint3
 
 // addLink adds a link row of a partition.
 func (t *traceTable) addLink(trace *traceState, owners []record.Owner, arrivalSeconds uint32) {
-	trace.noteArrival(owners, arrivalSeconds)
+	trace.observeArrival(owners, arrivalSeconds)
 	t.setOwners(trace, link.MergeOwners(append(t.scratch[:0], t.getOwners(trace)...), owners), owners)
 }
 
@@ -174,7 +174,7 @@ func (t *traceTable) addHistory(trace *traceState, previous *historyRow, round l
 			merged = link.AddOwner(merged, link.NewLateMarker(owner.Key, uint64(previous.firstRound)))
 		}
 	}
-	trace.noteArrival(previous.owners, previous.arrivalSeconds)
+	trace.observeArrival(previous.owners, previous.arrivalSeconds)
 	trace.roundSpan, t.hasHistory = uint32(min(round-previous.firstRound, math.MaxUint32)), true
 	t.setOwners(trace, merged, nil)
 }

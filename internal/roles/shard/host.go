@@ -64,28 +64,28 @@ type Host struct {
 
 	// mutex is taken before the locks of set, and is not held during I/O.
 	mutex  sync.Mutex
-	shards map[layout.ShardID]*heldShard
-	// heldWindows caches the chains that OpenShards needs.
-	heldWindows map[layout.WindowID]heldWindow
+	shards map[layout.ShardID]*localShard
+	// localWindows caches the chains that OpenShards needs.
+	localWindows map[layout.WindowID]localWindow
 	// scheduled holds the shards that have a job.
-	scheduled map[layout.ShardID]*heldShard
+	scheduled map[layout.ShardID]*localShard
 	reports   map[layout.ShardID]layout.ShardReport
 	// mergeableThrough is the last round that was committed at least layout.GracePeriod ago.
 	mergeableThrough layout.Round
-	// owedMergeBytes is the sum of heldShard.owedMergeBytes.
-	owedMergeBytes int64
+	// pendingMergeBytes is the sum of localShard.pendingMergeBytes.
+	pendingMergeBytes int64
 }
 
 // Start opens the shards of the node and follows the layout.
 func Start(env platform.Env, config Config) (*Host, error) {
-	set, err := config.Stores.OpenSet(config.Directory, store.SetOptions{Floor: config.View.Completed(), IsDiskLow: config.IsDiskLow})
+	set, err := config.Stores.OpenSet(config.Directory, store.SetOptions{MinWatermark: config.View.Completed(), IsDiskLow: config.IsDiskLow})
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	h := &Host{
-		config: config, logger: env.Logger, set: set, cancel: cancel, heldWindows: map[layout.WindowID]heldWindow{},
-		shards: map[layout.ShardID]*heldShard{}, scheduled: map[layout.ShardID]*heldShard{}, reports: map[layout.ShardID]layout.ShardReport{},
+		config: config, logger: env.Logger, set: set, cancel: cancel, localWindows: map[layout.WindowID]localWindow{},
+		shards: map[layout.ShardID]*localShard{}, scheduled: map[layout.ShardID]*localShard{}, reports: map[layout.ShardID]layout.ShardReport{},
 	}
 	for _, name := range set.ListShardNames() {
 		id, isValid := parseShardID(name)
@@ -221,9 +221,9 @@ func (h *Host) getAssignedChain(id layout.ShardID) (store.Shard, error) {
 }
 
 // addShardLocked returns the state of shard id, which it creates if the node has none.
-func (h *Host) addShardLocked(id layout.ShardID) *heldShard {
+func (h *Host) addShardLocked(id layout.ShardID) *localShard {
 	if h.shards[id] == nil {
-		h.shards[id] = &heldShard{id: id, chain: h.set.GetShard(id.String())}
+		h.shards[id] = &localShard{id: id, chain: h.set.GetShard(id.String())}
 	}
 	return h.shards[id]
 }

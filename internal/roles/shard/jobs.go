@@ -77,19 +77,19 @@ func (j job) getPool() jobPool {
 	}
 }
 
-// heldShard is the state of one local copy.
-type heldShard struct {
+// localShard is the state of one local copy.
+type localShard struct {
 	id    layout.ShardID
 	chain store.Shard
 	// isSalvaged is set once jobSalvage has succeeded.
 	isSalvaged atomic.Bool
 
 	// Host.mutex guards these fields.
-	job            job
-	isRunning      bool
-	retryDelay     time.Duration
-	nextTime       time.Time
-	owedMergeBytes int64
+	job               job
+	isRunning         bool
+	retryDelay        time.Duration
+	nextTime          time.Time
+	pendingMergeBytes int64
 	// The window is idle from idleTime on, unless it gets a round after lastRound.
 	lastRound layout.Round
 	idleTime  time.Time
@@ -112,7 +112,7 @@ type heldShard struct {
 
 // planLocked compares held with the current layout, and updates its job and its report.
 // A running job does that when it ends.
-func (h *Host) planLocked(held *heldShard) {
+func (h *Host) planLocked(held *localShard) {
 	current := h.config.Layouts.Layout()
 	next := job{assignment: h.findAssignment(current, held.id), salvage: held.findDueSalvage(current)}
 	if next.role >= roleUnlisted && next.salvage == nil {
@@ -123,8 +123,8 @@ func (h *Host) planLocked(held *heldShard) {
 	}
 	segments, attempt := held.chain.ListSegments()
 	corrupt := held.chain.Status().Corrupt
-	h.owedMergeBytes -= held.owedMergeBytes
-	held.owedMergeBytes = 0
+	h.pendingMergeBytes -= held.pendingMergeBytes
+	held.pendingMergeBytes = 0
 	switch {
 	case next.role == roleUnknown:
 	case next.role == roleObsolete && held.id.Kind == layout.RowShard && held.id.Window <= current.RowsExpiredThrough && h.mayPrecedeRules(current, segments):
@@ -146,7 +146,7 @@ func (h *Host) planLocked(held *heldShard) {
 	default:
 		h.planMerge(held, &next, segments)
 	}
-	h.owedMergeBytes += held.owedMergeBytes
+	h.pendingMergeBytes += held.pendingMergeBytes
 	if next.kind != held.job.kind {
 		held.retryDelay, held.nextTime = 0, time.Time{}
 	}
@@ -194,7 +194,7 @@ func (h *Host) startDueJobs(ctx context.Context) (delay time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	freeCounts := [...]int{poolTransfer: maxTransferCount, poolMerge: maxMergeCount, poolExpiry: maxExpiryCount}
-	var due []*heldShard
+	var due []*localShard
 	now := time.Now()
 	for _, held := range h.scheduled {
 		switch remaining := max(held.nextTime.Sub(now), held.job.earliestTime.Sub(now)); {
@@ -207,7 +207,7 @@ func (h *Host) startDueJobs(ctx context.Context) (delay time.Duration) {
 		}
 	}
 	// Retries come last, so that failing jobs cannot starve the others.
-	slices.SortFunc(due, func(a, b *heldShard) int {
+	slices.SortFunc(due, func(a, b *localShard) int {
 		return cmp.Or(a.nextTime.Compare(b.nextTime), cmp.Compare(b.id.Window, a.id.Window), cmp.Compare(b.id.Kind, a.id.Kind), cmp.Compare(a.id.Index, b.id.Index))
 	})
 	for _, held := range due {
@@ -223,7 +223,7 @@ func (h *Host) startDueJobs(ctx context.Context) (delay time.Duration) {
 // errNotReady is the error of a job that waits for another node.
 var errNotReady = errors.New("another node is not ready")
 
-func (h *Host) runJob(ctx context.Context, held *heldShard, started job) error {
+func (h *Host) runJob(ctx context.Context, held *localShard, started job) error {
 	switch started.kind {
 	case jobExpire:
 		if err := held.chain.RetainExpiringLinks(ctx, math.MaxUint64, held.expiryTime); err != nil {
@@ -248,7 +248,7 @@ func (h *Host) runJob(ctx context.Context, held *heldShard, started job) error {
 	return h.mergeLocally(ctx, held, started)
 }
 
-func (h *Host) finishJob(ctx context.Context, held *heldShard, err error) {
+func (h *Host) finishJob(ctx context.Context, held *localShard, err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	defer h.jobsChanged.Notify()

@@ -72,15 +72,15 @@ func findFullTier(segments []store.SegmentInfo, fanIn int, maxBytes int64) []sto
 }
 
 // planMerge sets next to the merge that is due among the intact segments of held, if
-// any, and held.owedMergeBytes to the input of those that its window will need.
-func (h *Host) planMerge(held *heldShard, next *job, segments []store.SegmentInfo) {
+// any, and held.pendingMergeBytes to the input of those that its window will need.
+func (h *Host) planMerge(held *localShard, next *job, segments []store.SegmentInfo) {
 	isLinkShard := held.id.Kind == layout.LinkShard
 	if isLinkShard && next.window.HasExpiredLinks && len(segments) > 0 && (len(segments) > 1 || segments[0].Level < store.FilteredLevel) {
-		next.kind, next.inputs, held.owedMergeBytes = jobFilter, getRounds(segments), sumSizes(segments)
+		next.kind, next.inputs, held.pendingMergeBytes = jobFilter, getRounds(segments), sumSizes(segments)
 		return
 	}
 	if findFitting(segments, maxBlockBytes) != nil {
-		held.owedMergeBytes = sumSizes(segments)
+		held.pendingMergeBytes = sumSizes(segments)
 	}
 	chooseInputs := func(maxBytes int64) []store.SegmentInfo {
 		switch {
@@ -115,7 +115,7 @@ func (h *Host) planMerge(held *heldShard, next *job, segments []store.SegmentInf
 
 // copyMerged replaces local segments with one that the first holder has merged, which costs
 // a quarter of a merge. Nothing depends on that node: if it fails, the next job merges locally.
-func (h *Host) copyMerged(ctx context.Context, held *heldShard, started job) error {
+func (h *Host) copyMerged(ctx context.Context, held *localShard, started job) error {
 	if held.peerWaitStart.IsZero() {
 		held.peerWaitStart = time.Now()
 	}
@@ -147,7 +147,7 @@ func isMergeOf(offered store.SegmentInfo, local []store.SegmentInfo) bool {
 }
 
 // mergeLocally runs a jobMerge or a jobFilter.
-func (h *Host) mergeLocally(ctx context.Context, held *heldShard, started job) error {
+func (h *Host) mergeLocally(ctx context.Context, held *localShard, started job) error {
 	if started.kind == jobFilter {
 		return held.chain.Filter(ctx, started.inputs, func(row *record.Row) bool { return link.IsRetained(row.Owners) })
 	}

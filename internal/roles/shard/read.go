@@ -20,7 +20,7 @@ func (h *Host) OpenShards(ctx context.Context, ids iter.Seq[layout.ShardID], ver
 	var (
 		through   = layout.Round(selection.Offsets.Through)
 		selector  = h.set.NewShardSelector(selection)
-		window    heldWindow
+		window    localWindow
 		windowErr error
 	)
 	for id := range ids {
@@ -45,9 +45,9 @@ func (h *Host) OpenShards(ctx context.Context, ids iter.Seq[layout.ShardID], ver
 	}
 }
 
-// heldWindow is the row shards that one version of a window assigns to this node. It is
+// localWindow is the row shards that one version of a window assigns to this node. It is
 // immutable. A chain that is removed later reports its rounds as missing.
-type heldWindow struct {
+type localWindow struct {
 	id      layout.WindowID
 	version layout.Version
 	through layout.Round
@@ -55,7 +55,7 @@ type heldWindow struct {
 	chains []store.Shard
 }
 
-func (w *heldWindow) getChain(index uint32) store.Shard {
+func (w *localWindow) getChain(index uint32) store.Shard {
 	if int(index) >= len(w.chains) {
 		return store.Shard{}
 	}
@@ -63,7 +63,7 @@ func (w *heldWindow) getChain(index uint32) store.Shard {
 }
 
 // waitForWindow returns window id once this node knows of all its rounds up to through.
-func (h *Host) waitForWindow(ctx context.Context, id layout.WindowID, through layout.Round) (heldWindow, error) {
+func (h *Host) waitForWindow(ctx context.Context, id layout.WindowID, through layout.Round) (localWindow, error) {
 	var window *layout.Window
 	current, err := h.waitForLayout(ctx, func(l *layout.Layout) bool {
 		window = l.FindWindow(id)
@@ -73,15 +73,15 @@ func (h *Host) waitForWindow(ctx context.Context, id layout.WindowID, through la
 		err = status.Errorf(status.StaleLayout, "layout version %d has no window %d", current.Version, id)
 	}
 	if err != nil {
-		return heldWindow{id: id}, err
+		return localWindow{id: id}, err
 	}
 	h.mutex.Lock()
-	held := h.heldWindows[id]
+	held := h.localWindows[id]
 	h.mutex.Unlock()
 	if held.id == id && held.version == window.Version && held.through == window.Through {
 		return held, nil
 	}
-	held = heldWindow{id, window.Version, window.Through, make([]store.Shard, len(window.Shards[layout.RowShard]))}
+	held = localWindow{id, window.Version, window.Through, make([]store.Shard, len(window.Shards[layout.RowShard]))}
 	for index, placement := range window.Shards[layout.RowShard] {
 		if slices.Contains(placement.Holders, h.config.View.LocalID()) {
 			// After an error, OpenShards asks again and reports it.
@@ -90,9 +90,9 @@ func (h *Host) waitForWindow(ctx context.Context, id layout.WindowID, through la
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.heldWindows[id] = held
-	if len(h.heldWindows) > len(current.Windows) {
-		maps.DeleteFunc(h.heldWindows, func(id layout.WindowID, _ heldWindow) bool { return id <= current.ExpiredThrough })
+	h.localWindows[id] = held
+	if len(h.localWindows) > len(current.Windows) {
+		maps.DeleteFunc(h.localWindows, func(id layout.WindowID, _ localWindow) bool { return id <= current.ExpiredThrough })
 	}
 	return held, nil
 }

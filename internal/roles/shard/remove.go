@@ -10,7 +10,7 @@ import (
 
 // releaseShard removes a copy that the layout does not name, once it has at least two holders and each has all
 // of its rounds. The layout alone is no proof: controllers that were recovered may have an old one.
-func (h *Host) releaseShard(ctx context.Context, held *heldShard, assigned assignment) error {
+func (h *Host) releaseShard(ctx context.Context, held *localShard, assigned assignment) error {
 	segments, attempt := held.chain.ListSegments()
 	if attempt > uint64(h.config.Layouts.Layout().Attempt) {
 		return fmt.Errorf("the layout does not know round %d", attempt)
@@ -34,7 +34,7 @@ func (h *Host) releaseShard(ctx context.Context, held *heldShard, assigned assig
 }
 
 // removeShard deletes the local copy, unless the layout has named this node again.
-func (h *Host) removeShard(ctx context.Context, held *heldShard) error {
+func (h *Host) removeShard(ctx context.Context, held *localShard) error {
 	isListed := func() bool { return h.findAssignment(h.config.Layouts.Layout(), held.id).isListed() }
 	if isListed() {
 		return nil

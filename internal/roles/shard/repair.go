@@ -16,7 +16,7 @@ import (
 
 // repairShard copies the damaged and missing rounds of held from the other copies. A holder
 // salvages those that no copy has intact.
-func (h *Host) repairShard(ctx context.Context, held *heldShard, assigned assignment) error {
+func (h *Host) repairShard(ctx context.Context, held *localShard, assigned assignment) error {
 	if assigned.role == roleJoining && h.config.IsDiskLow() {
 		return errDiskLow
 	}
@@ -36,7 +36,7 @@ func (h *Host) repairShard(ctx context.Context, held *heldShard, assigned assign
 			return nil
 		}
 	}
-	// A donor that has failed to send an intact segment succeeds later, or finds it corrupt.
+	// A source replica that has failed to send an intact segment succeeds later, or finds it corrupt.
 	if copyErr != nil || assigned.role == roleJoining {
 		return cmp.Or(copyErr, describeErr, errNotReady)
 	}
@@ -51,7 +51,7 @@ func (h *Host) listPeers(id layout.ShardID, placement *layout.Shard) []cluster.N
 }
 
 // copyCorruptRounds replaces the corrupt ranges of held that the offered segments of node cover.
-func (h *Host) copyCorruptRounds(ctx context.Context, held *heldShard, node cluster.NodeID, offered []store.SegmentInfo) error {
+func (h *Host) copyCorruptRounds(ctx context.Context, held *localShard, node cluster.NodeID, offered []store.SegmentInfo) error {
 	open := h.newOpener(node, fetchRequest{Shard: held.id}, h.config.RebuildLimiter)
 	local, _ := held.chain.ListSegments()
 	current := held.chain.Status()
@@ -96,7 +96,7 @@ func groupAligned(offered, local []store.SegmentInfo) (groups [][]store.SegmentI
 }
 
 // salvageShard salvages each corrupt range of held. descriptions is nil for the peers that are unreachable.
-func (h *Host) salvageShard(ctx context.Context, held *heldShard, peers []cluster.NodeID, descriptions []*description) (err error) {
+func (h *Host) salvageShard(ctx context.Context, held *localShard, peers []cluster.NodeID, descriptions []*description) (err error) {
 	previous := held.salvagers
 	held.salvagers = map[store.Range]*transfer.Salvager{}
 	for _, rounds := range held.chain.Status().Corrupt {

@@ -33,7 +33,7 @@ func (h *Host) AddToReport(report *cluster.Report) {
 	defer h.mutex.Unlock()
 	current := h.set.Status()
 	report.StoredBytes += current.StoredBytes
-	report.PendingCompactionBytes += current.PendingCompactionBytes + h.owedMergeBytes + h.set.CountPendingLocatorBytes()
+	report.PendingCompactionBytes += current.PendingCompactionBytes + h.pendingMergeBytes + h.set.CountPendingLocatorBytes()
 	report.Serving = report.Serving && current.IntactScrubbed.Covers(h.config.View.Completed())
 }
 
@@ -52,7 +52,7 @@ func (h *Host) ListReports() []layout.ShardReport {
 }
 
 // updateReportLocked derives the report of held from its planned job.
-func (h *Host) updateReportLocked(held *heldShard, sizeBytes int64, corrupt []store.Range) {
+func (h *Host) updateReportLocked(held *localShard, sizeBytes int64, corrupt []store.Range) {
 	_, wasReported := h.reports[held.id]
 	delete(h.reports, held.id)
 	planned := held.job

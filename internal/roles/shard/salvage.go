@@ -29,7 +29,7 @@ func (h *Host) salvageRuns(ctx context.Context, _ cluster.NodeID, request *catal
 
 // salvageRun filters the run of salvage.Round, and keeps every link row, because a repeated one has no
 // effect. It drops a run that is corrupt or of an earlier attempt, which is then repaired as a missing one.
-func salvageRun(ctx context.Context, held *heldShard, salvage *layout.Salvage) (rowCount int64, err error) {
+func salvageRun(ctx context.Context, held *localShard, salvage *layout.Salvage) (rowCount int64, err error) {
 	err = held.chain.FilterAttempt(ctx, uint64(salvage.Round), func(row *record.Row) bool {
 		if held.id.Kind == layout.LinkShard {
 			return true
@@ -48,7 +48,7 @@ func salvageRun(ctx context.Context, held *heldShard, salvage *layout.Salvage) (
 
 // findDueSalvage returns the salvage of current that held must apply before its run counts as committed, or nil.
 // A quarantined node has missed catalog.SalvageMethod, and filtering twice has no effect.
-func (held *heldShard) findDueSalvage(current *layout.Layout) *layout.Salvage {
+func (held *localShard) findDueSalvage(current *layout.Layout) *layout.Salvage {
 	for index, salvage := range current.Salvages {
 		if salvage.Window != held.id.Window || held.isSalvaged.Load() {
 			continue

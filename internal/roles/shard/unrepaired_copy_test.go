@@ -17,7 +17,7 @@ import (
 // countIndexedRows counts the rows of the row shard as a query does, from the count index where possible.
 func (n *testNode) countIndexedRows() (rowCount int, err error) {
 	c := n.owner
-	selection := &store.ShardSelection{Selection: store.Selection{Signal: record.Traces, UsesTally: true, OmitTime: true, OmitPosition: true}, View: c.tombstones.View()}
+	selection := &store.ShardSelection{Selection: store.Selection{Signal: record.Traces, UsesGroupCounts: true, OmitTime: true, OmitPosition: true}, View: c.tombstones.View()}
 	selection.Offsets.Through = logpos.Offset(c.layout.Committed)
 	n.OpenShards(c.t.Context(), slices.Values([]layout.ShardID{rowShard}), c.layout.Version, selection, func(_ layout.ShardID, _ int, snapshot *store.Snapshot, openErr error) {
 		if err = openErr; err != nil {
@@ -26,18 +26,18 @@ func (n *testNode) countIndexedRows() (rowCount int, err error) {
 		defer snapshot.Release()
 		plan, planErr := snapshot.Plan(selection.Selection, selection.View)
 		require.NoError(c.t, planErr)
-		buffer, tally := new(store.PageBuffer), new(store.Tally)
+		buffer, groupCounts := new(store.PageBuffer), new(store.GroupCounts)
 		for _, page := range plan.Pages {
-			rows, pageErr := plan.TallyPage(page, buffer, tally, nil)
+			rows, pageErr := plan.CountPage(page, buffer, groupCounts, nil)
 			require.NoError(c.t, pageErr)
 			rowCount += len(rows)
 		}
-		tally.Flush()
+		groupCounts.Flush()
 		addRows := func(_ *record.Row, count uint64) error {
 			rowCount += int(count)
 			return nil
 		}
-		err = errors.Join(plan.ForEachTallied(buffer, tally, addRows), tally.ForEachService(addRows))
+		err = errors.Join(plan.ForEachTallied(buffer, groupCounts, addRows), groupCounts.ForEachService(addRows))
 	})
 	return rowCount, err
 }

@@ -69,19 +69,19 @@ func (h *Host) handleConfirmHistory(ctx context.Context, _ cluster.NodeID, parti
 	return &struct{}{}, h.ConfirmHistory(ctx, *partition)
 }
 
-// confirmDonor is the transfer.Donor.Confirm of another storage replica. A copy
+// confirmSourceReplica is the transfer.SourceReplica.Confirm of another storage replica. A copy
 // of its lost history would stand in for the records of the log at those offsets (I4).
-func confirmDonor(ctx context.Context, donor transfer.Donor) error {
-	_, err := confirmHistoryMethod.Call(transport.WithFailover(ctx), donor.Transport, transport.To(donor.Node), &donor.Partition)
+func confirmSourceReplica(ctx context.Context, sourceReplica transfer.SourceReplica) error {
+	_, err := confirmHistoryMethod.Call(transport.WithFailover(ctx), sourceReplica.Transport, transport.To(sourceReplica.Node), &sourceReplica.Partition)
 	return err
 }
 
-// confirmRepairDonor is confirmDonor while r has a leader. A recovery of the log waits for repairs.
-func (r *replica) confirmRepairDonor(ctx context.Context, donor transfer.Donor) error {
+// confirmRepairSource is confirmSourceReplica while r has a leader. A recovery of the log waits for repairs.
+func (r *replica) confirmRepairSource(ctx context.Context, sourceReplica transfer.SourceReplica) error {
 	if !r.isRecentlyCompared() {
 		return nil
 	}
-	return confirmDonor(ctx, donor)
+	return confirmSourceReplica(ctx, sourceReplica)
 }
 
 // GetHistory returns the history of the storage replica of partition, or the zero value without one.

@@ -31,9 +31,9 @@ func (r *replica) copyFailedSpills(ctx context.Context) error {
 
 // copyFromFailedSpill appends at most one segment, if log has failed and is ahead.
 func (r *replica) copyFromFailedSpill(ctx context.Context, placement *cluster.Partition, log cluster.Replica) error {
-	donor := transfer.Donor{Transport: r.host.Transport, Kind: transfer.FailedSpill, Node: log.Node, Partition: r.partition}
+	sourceReplica := transfer.SourceReplica{Transport: r.host.Transport, Kind: transfer.FailedSpill, Node: log.Node, Partition: r.partition}
 	through := r.store.Status().Through
-	description, err := describeDonor(ctx, donor)
+	description, err := describeSourceReplica(ctx, sourceReplica)
 	switch isAhead := err == nil && description.Through > through; {
 	case !isAhead:
 		return nil
@@ -45,7 +45,7 @@ func (r *replica) copyFromFailedSpill(ctx context.Context, placement *cluster.Pa
 	if err := r.copyFailedOutcomes(ctx, log, description.Through); err != nil {
 		return err
 	}
-	return donor.CopyNext(ctx, r.store, description.Through, r.getPassed())
+	return sourceReplica.CopyNext(ctx, r.store, description.Through, r.getPassed())
 }
 
 // copyFailedOutcomes stores the outcomes of the segments through the offset through, which a recovered log imports.

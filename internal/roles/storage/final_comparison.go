@@ -113,7 +113,7 @@ func (r *replica) compareReleased(ctx context.Context, registration cluster.Repl
 	if err != nil || response.DivergedAfter == nil {
 		return err
 	}
-	options := store.Options{Partition: uint32(r.partition), Floor: registration.Floor.Max(r.host.View.Completed()), IsDiskLow: r.host.Disk.IsLow, DefersMerges: true}
+	options := store.Options{Partition: uint32(r.partition), MinWatermark: registration.MinWatermark.Max(r.host.View.Completed()), IsDiskLow: r.host.Disk.IsLow, DefersMerges: true}
 	if r.store, err = r.host.Stores.Open(directory, options); err != nil {
 		return err
 	}

@@ -38,10 +38,10 @@ func TestStoreFloorCoversRegistrationAndCompletedStamp(t *testing.T) {
 
 	view := leaderlessView{completed: watermark.Stamp{Sequence: 5, Rules: 3}}
 	host := &Host{comparisons: newFinalComparisons(), env: env, Config: Config{View: view, Layouts: new(layout.Publisher), Router: routing.NewRouter(view), Stores: stores, Clock: clusterclock.New(0)}}
-	r, err := host.openReplica(&cluster.Partition{}, cluster.Replica{Epoch: 1, Floor: watermark.Stamp{Sequence: 7}}, "/replica")
+	r, err := host.openReplica(&cluster.Partition{}, cluster.Replica{Epoch: 1, MinWatermark: watermark.Stamp{Sequence: 7}}, "/replica")
 	require.NoError(t, err)
 	defer r.Close()
-	if actual, expected := r.store.Floor(), (watermark.Stamp{Sequence: 7, Rules: 3}); actual != expected {
+	if actual, expected := r.store.MinWatermark(), (watermark.Stamp{Sequence: 7, Rules: 3}); actual != expected {
 		t.Fatalf("Floor() = %+v, expected %+v", actual, expected)
 	}
 }

@@ -80,8 +80,8 @@ type replica struct {
 func (h *Host) openReplica(placement *cluster.Partition, registration cluster.Replica, directory string) (*replica, error) {
 	h.comparisons.abortComparison(registration.Epoch)
 	segments, err := h.Stores.Open(directory, store.Options{
-		Partition: uint32(placement.ID),
-		Floor:     registration.Floor.Max(h.View.Completed()), Retention: h.Retention, GetExpiryTime: h.Clock.GetExpiryTime,
+		Partition:    uint32(placement.ID),
+		MinWatermark: registration.MinWatermark.Max(h.View.Completed()), Retention: h.Retention, GetExpiryTime: h.Clock.GetExpiryTime,
 		MayExpire:       h.newExpiryCheck(placement.ID),
 		IsDiskLow:       h.Disk.IsLow,
 		DefersMerges:    h.IsRegrouping,
@@ -103,7 +103,7 @@ func (h *Host) openReplica(placement *cluster.Partition, registration cluster.Re
 	r.isUncompared.Store(outcomes.history.Through > segments.Status().Start)
 	r.repairer = &transfer.Repairer{
 		Logger: r.logger, Transport: h.Transport, View: h.View, Kind: transfer.Storage, Partition: r.partition, Epoch: r.epoch,
-		Store: segments, Limiter: h.RebuildLimiter, Layouts: h.Layouts, GetRecoveryCount: partitionrpc.GetRecoveryCount, ConfirmStorage: r.confirmRepairDonor,
+		Store: segments, Limiter: h.RebuildLimiter, Layouts: h.Layouts, GetRecoveryCount: partitionrpc.GetRecoveryCount, ConfirmStorage: r.confirmRepairSource,
 		HasOtherHistory: partitionrpc.NewHistoryCheck(outcomes.getHistory),
 	}
 	r.workers.Go(func() { r.runPull(ctx) })
@@ -129,7 +129,7 @@ func (h *Host) chooseMergePeer(id cluster.PartitionID, offsets store.Range) stor
 	if node == h.Transport.LocalID() || h.View.IsDown(node) {
 		return nil
 	}
-	return transfer.Donor{Transport: h.Transport, Kind: transfer.Storage, Node: node, Partition: id, Confirm: confirmDonor}
+	return transfer.SourceReplica{Transport: h.Transport, Kind: transfer.Storage, Node: node, Partition: id, Confirm: confirmSourceReplica}
 }
 
 // IsOutdated implements replicaset.Instance.
@@ -194,16 +194,16 @@ func (r *replica) raisePassed(stamp watermark.Stamp) {
 
 // listPeers returns the active replicas and, if crossesRecovery, then the joining ones. A joining replica
 // may have copied records that the log or the other replicas have lost, and discovery reads one copy for all.
-func (r *replica) listPeers(crossesRecovery bool) []transfer.Donor {
+func (r *replica) listPeers(crossesRecovery bool) []transfer.SourceReplica {
 	replicas := r.host.View.Map().FindPartition(r.partition).Storage
-	peers := transfer.Storage.ListDonors(r.host.Transport, r.partition, replicas)
+	peers := transfer.Storage.ListSourceReplicas(r.host.Transport, r.partition, replicas)
 	for _, peer := range replicas {
 		if crossesRecovery && peer.State == cluster.ReplicaJoining && peer.Epoch != r.epoch {
-			peers = append(peers, transfer.Donor{Transport: r.host.Transport, Kind: transfer.Storage, Node: peer.Node, Partition: r.partition})
+			peers = append(peers, transfer.SourceReplica{Transport: r.host.Transport, Kind: transfer.Storage, Node: peer.Node, Partition: r.partition})
 		}
 	}
 	for index := range peers {
-		peers[index].Limiter, peers[index].Layouts, peers[index].Confirm = r.host.RebuildLimiter, r.host.Layouts, confirmDonor
+		peers[index].Limiter, peers[index].Layouts, peers[index].Confirm = r.host.RebuildLimiter, r.host.Layouts, confirmSourceReplica
 	}
 	return peers
 }
@@ -285,8 +285,8 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 	if spill.Through > through {
 		if !r.canTakeSegment(start) {
 			// Space may be freed only by expiry. Erasures need not wait: each later segment is scrubbed to the floor (I7).
-			if description, err := describeDonor(ctx, r.getSpill(leader)); err == nil {
-				r.raisePassed(description.Floor)
+			if description, err := describeSourceReplica(ctx, r.getSpill(leader)); err == nil {
+				r.raisePassed(description.MinWatermark)
 			}
 			return replicaset.CauseDiskFull, errDiskLow
 		}
@@ -354,14 +354,14 @@ func (r *replica) canTakeSegment(frontier logpos.Offset) bool {
 	return len(parts) == 0 || parts[len(parts)-1].Arrival-parts[0].Arrival < minBacklogSpan
 }
 
-func (r *replica) getSpill(leader cluster.NodeID) transfer.Donor {
-	return transfer.Donor{Transport: r.host.Transport, Kind: transfer.Spill, Node: leader, Partition: r.partition}
+func (r *replica) getSpill(leader cluster.NodeID) transfer.SourceReplica {
+	return transfer.SourceReplica{Transport: r.host.Transport, Kind: transfer.Spill, Node: leader, Partition: r.partition}
 }
 
-func describeDonor(ctx context.Context, donor transfer.Donor) (*transfer.Description, error) {
+func describeSourceReplica(ctx context.Context, sourceReplica transfer.SourceReplica) (*transfer.Description, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxRetryDelay)
 	defer cancel()
-	return donor.Describe(ctx)
+	return sourceReplica.Describe(ctx)
 }
 
 // pollLeader completes request with the identity and the stamp of r, and sends it.
@@ -385,9 +385,9 @@ func (r *replica) copyFromSpill(ctx context.Context, leader cluster.NodeID, thro
 	}
 	// A corrupt segment may wait for an operator. The spill has passed the erasure entries
 	// through its floor, so those erasures need not wait too.
-	if description, err := describeDonor(ctx, r.getSpill(leader)); err == nil {
+	if description, err := describeSourceReplica(ctx, r.getSpill(leader)); err == nil {
 		if _, isCorrupt := description.FindCorrupt(r.store.Status().Through + 1); isCorrupt {
-			r.raisePassed(description.Floor)
+			r.raisePassed(description.MinWatermark)
 		}
 	}
 	return copyErr
@@ -396,7 +396,7 @@ func (r *replica) copyFromSpill(ctx context.Context, leader cluster.NodeID, thro
 // copyFromPeer copies one segment from one of peers that is ahead. It fails if a
 // peer that may be ahead is down or cannot be read, or if isRequired and none is ahead.
 // A replica that crossed a log recovery without that peer would lack records that the peer returns.
-func (r *replica) copyFromPeer(ctx context.Context, peers []transfer.Donor, isRequired bool) error {
+func (r *replica) copyFromPeer(ctx context.Context, peers []transfer.SourceReplica, isRequired bool) error {
 	through := r.store.Status().Through
 	var errs []error
 	for _, peer := range peers {
@@ -416,7 +416,7 @@ func (r *replica) copyFromPeer(ctx context.Context, peers []transfer.Donor, isRe
 		if r.store.Status().Through > through {
 			// The peer has passed the erasure entries for the records that are still to
 			// come from it, so a rebuild of hours does not hold erasures back.
-			r.raisePassed(description.Floor)
+			r.raisePassed(description.MinWatermark)
 			return nil
 		}
 	}

@@ -49,8 +49,8 @@ func TestLogRecoveryIsNotCrossedWhileAPeerIsDown(t *testing.T) {
 	require.NoError(t, err)
 
 	r := &replica{host: &Host{Config: Config{View: allDownView{}}}, store: segments}
-	require.NoError(t, r.copyFromPeer(t.Context(), []transfer.Donor{{Node: 3}}, false))
-	if err := r.copyFromPeer(t.Context(), []transfer.Donor{{Node: 2}}, false); err == nil {
+	require.NoError(t, r.copyFromPeer(t.Context(), []transfer.SourceReplica{{Node: 3}}, false))
+	if err := r.copyFromPeer(t.Context(), []transfer.SourceReplica{{Node: 2}}, false); err == nil {
 		t.Fatal("copyFromPeer() = nil, expected an error, since nil lets the replica continue from the spill")
 	}
 }
@@ -86,12 +86,12 @@ func TestLogRecoveryIsCrossedWithTheRecordsOfAJoiningPeer(t *testing.T) {
 	}
 	local, peer := startNode(1), startNode(2)
 	for kind, through := range map[*transfer.Kind]logpos.Offset{&transfer.Storage: lostOffset, &transfer.Spill: recoveredOffset} {
-		donor, err := peer.Stores.Open(fmt.Sprint("/", through), store.Options{})
+		sourceReplica, err := peer.Stores.Open(fmt.Sprint("/", through), store.Options{})
 		require.NoError(t, err)
 		builder := build.NewBuilder()
 		builder.Add([]record.Row{{Signal: record.Logs, Time: 1, Position: record.Position{Offset: through}}})
-		require.NoError(t, donor.Build(t.Context(), builder, store.Range{Through: through}, watermark.Stamp{}, time.Now(), 0))
-		kind.Serve(peer.Transport, peer.Layouts, nil, func(cluster.PartitionID) (*store.Store, error) { return donor, nil })
+		require.NoError(t, sourceReplica.Build(t.Context(), builder, store.Range{Through: through}, watermark.Stamp{}, time.Now(), 0))
+		kind.Serve(peer.Transport, peer.Layouts, nil, func(cluster.PartitionID) (*store.Store, error) { return sourceReplica, nil })
 	}
 	partitionrpc.PollMethod.Handle(peer.Transport, func(context.Context, cluster.NodeID, *partitionrpc.PollRequest) (*partitionrpc.PollResponse, error) {
 		return &partitionrpc.PollResponse{Through: recoveredOffset}, nil

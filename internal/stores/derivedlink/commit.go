@@ -31,14 +31,14 @@ type Ledger interface {
 	HasLostLinks(after, through layout.Round) bool
 	// WaitForDiscovery returns the head of the ledger once discovery has passed sequence. HasLostLinks then covers every earlier recovery.
 	WaitForDiscovery(ctx context.Context, sequence logpos.Sequence) (head logpos.Sequence, err error)
-	// SettleDerivedLinks commits a link tombstone for each pending marker of rows.
+	// CommitDerivedLinks commits a link tombstone for each pending marker of rows.
 	// Nothing beyond limit completes before every consumer has applied those.
-	SettleDerivedLinks(ctx context.Context, rows []record.Row, limit watermark.Stamp) error
+	CommitDerivedLinks(ctx context.Context, rows []record.Row, limit watermark.Stamp) error
 	// RetainLinks keeps the links of rows that have no link row, for the erasures of their subjects. None of
 	// those is erased through checkedSequence, and it skips the ones that have been erased since.
 	RetainLinks(ctx context.Context, rows []record.Row, checkedSequence logpos.Sequence) error
-	// DepositDerivedLinks commits batch. The controller leader passes it to Committer.CommitBatches.
-	DepositDerivedLinks(ctx context.Context, batch *ReplicatedBatch) error
+	// ReplicateDerivedLinks commits batch. The controller leader passes it to Committer.CommitBatches.
+	ReplicateDerivedLinks(ctx context.Context, batch *ReplicatedBatch) error
 }
 
 // Committer has the Ledger commit the link tombstones that derived links lack.
@@ -140,5 +140,5 @@ func (c *Committer) commitErasedLinks(ctx context.Context, links []derivedLink, 
 	if len(rows) == 0 {
 		return nil
 	}
-	return ledger.SettleDerivedLinks(ctx, rows, limit)
+	return ledger.CommitDerivedLinks(ctx, rows, limit)
 }

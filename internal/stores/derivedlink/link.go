@@ -54,7 +54,7 @@ func (d *derivedLink) isCommitted(view *tombstone.View) (bool, error) {
 // A shared trace needs one for each erasure, because receipts count those.
 func (d *derivedLink) isCoveredBy(groups link.KeyGroups, found *tombstone.Link) bool {
 	switch {
-	case found.Erasure != logpos.Sequence(link.GetMarkerNumber(d.marker)) || found.ReleasesOwner:
+	case found.Erasure != logpos.Sequence(link.GetMarkerNumber(d.marker)) || found.InvalidatesOwner:
 		return false
 	case found.IsShared:
 		return found.Owner.Key == d.marker.Key
@@ -114,7 +114,7 @@ func isResolvedByRound(view *tombstone.View, row *record.Row, trace record.Trace
 		return isResolved, nil
 	}
 	links, err := view.FindOwnerLinks(trace, []record.Owner{named})
-	return !slices.ContainsFunc(links, func(found tombstone.Link) bool { return found.ReleasesOwner && !found.IsVetoed }), err
+	return !slices.ContainsFunc(links, func(found tombstone.Link) bool { return found.InvalidatesOwner && !found.IsVetoed }), err
 }
 
 // AddEditedLinkRow queues the pending markers that view has added to the link row, which had storedOwners.

@@ -77,7 +77,7 @@ var errNotReplicated = errors.New("the ledger has not taken the derived links")
 func (q *Queue) sendBatch(ctx context.Context, batch *ReplicatedBatch) error {
 	ctx, cancel := context.WithTimeout(ctx, replicationTimeout)
 	defer cancel()
-	if err := q.config.Committer.Ledger.DepositDerivedLinks(ctx, batch); err != nil {
+	if err := q.config.Committer.Ledger.ReplicateDerivedLinks(ctx, batch); err != nil {
 		return errors.Join(errNotReplicated, err)
 	}
 	return nil

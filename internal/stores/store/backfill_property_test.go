@@ -88,17 +88,17 @@ func countStore(t *testing.T, s *Store) (rowCount int) {
 		return nil
 	}
 	for _, signal := range record.Signals {
-		plan, err := snapshot.Plan(Selection{Signal: signal, UsesTally: true, OmitTime: true, OmitPosition: true}, s.manager.tombstones.View())
+		plan, err := snapshot.Plan(Selection{Signal: signal, UsesGroupCounts: true, OmitTime: true, OmitPosition: true}, s.manager.tombstones.View())
 		require.NoError(t, err)
-		buffer, tally := new(PageBuffer), new(Tally)
+		buffer, groupCounts := new(PageBuffer), new(GroupCounts)
 		for _, page := range plan.Pages {
-			rows, err := plan.TallyPage(page, buffer, tally, nil)
+			rows, err := plan.CountPage(page, buffer, groupCounts, nil)
 			require.NoError(t, err)
 			rowCount += len(rows)
 		}
-		tally.Flush()
-		require.NoError(t, plan.ForEachTallied(buffer, tally, addRows))
-		require.NoError(t, tally.ForEachService(addRows))
+		groupCounts.Flush()
+		require.NoError(t, plan.ForEachTallied(buffer, groupCounts, addRows))
+		require.NoError(t, groupCounts.ForEachService(addRows))
 	}
 	return rowCount
 }

@@ -24,7 +24,7 @@ func (c *Chain) buildPendingFile(ctx context.Context, builder *build.Builder, of
 	var view *tombstone.View
 	var result watermark.Stamp
 	for d == nil {
-		minWatermark := s.Floor()
+		minWatermark := s.MinWatermark()
 		if view = s.manager.tombstones.View(); !stamp.Covers(minWatermark) {
 			if view, err = s.waitForStamp(ctx, minWatermark); err != nil {
 				return nil, err
@@ -33,7 +33,7 @@ func (c *Chain) buildPendingFile(ctx context.Context, builder *build.Builder, of
 		if result = view.Stamp(); stamp.Rules >= result.Rules {
 			result = result.Max(stamp)
 		}
-		if d = s.pending.admitFile(result); d == nil && s.Floor() == minWatermark {
+		if d = s.pending.admitFile(result); d == nil && s.MinWatermark() == minWatermark {
 			// stamp covers the minimum watermark, but the view has newer rules and an older sequence.
 			stamp = stamp.Min(view.Stamp())
 		}

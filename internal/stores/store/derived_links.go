@@ -7,11 +7,11 @@ import (
 	"github.com/torvik/tombline/internal/stores/derivedlink"
 )
 
-// LinkDeposit is a copy of derived links in the ledger.
-type LinkDeposit = derivedlink.ReplicatedBatch
+// ReplicatedLinkBatch is a copy of derived links in the ledger.
+type ReplicatedLinkBatch = derivedlink.ReplicatedBatch
 
-// SettleDeposits is derivedlink.Committer.CommitBatches.
-func (m *Manager) SettleDeposits(ctx context.Context, batches []derivedlink.ReplicatedBatch) error {
+// CommitReplicatedLinks is derivedlink.Committer.CommitBatches.
+func (m *Manager) CommitReplicatedLinks(ctx context.Context, batches []derivedlink.ReplicatedBatch) error {
 	return m.linkCommitter.CommitBatches(ctx, batches)
 }
 

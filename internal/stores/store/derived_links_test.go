@@ -35,7 +35,7 @@ func (l *recordingLinkLedger) WaitForDiscovery(_ context.Context, sequence logpo
 	return sequence, nil
 }
 
-func (l *recordingLinkLedger) SettleDerivedLinks(_ context.Context, rows []record.Row, _ watermark.Stamp) error {
+func (l *recordingLinkLedger) CommitDerivedLinks(_ context.Context, rows []record.Row, _ watermark.Stamp) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, row := range rows {

@@ -64,7 +64,7 @@ func (p *partitionLoader) addBatch(b *testing.B, rows []record.Row) error {
 		return nil
 	}
 	defer p.builder.Reset()
-	return p.store.Build(b.Context(), &p.builder, Range{After: p.store.Status().Through, Through: p.offset}, p.store.Floor(), testEpoch, 0)
+	return p.store.Build(b.Context(), &p.builder, Range{After: p.store.Status().Through, Through: p.offset}, p.store.MinWatermark(), testEpoch, 0)
 }
 
 func loadBenchmarkNode(b *testing.B) *benchmarkNode {

@@ -172,7 +172,7 @@ func openStream(from *Store, offsets Range, minimum watermark.Stamp) (io.ReadClo
 func copySegments(t testing.TB, from, to *Store) {
 	t.Helper()
 	for to.Status().Through < from.Status().Through {
-		stream, err := openStream(from, Range{After: to.Status().Through, Through: math.MaxUint64}, to.Floor())
+		stream, err := openStream(from, Range{After: to.Status().Through, Through: math.MaxUint64}, to.MinWatermark())
 		require.NoError(t, err)
 		require.NoError(t, to.Receive(context.Background(), stream))
 	}

@@ -22,8 +22,8 @@ const (
 	maskPauseFactor = 4
 )
 
-// NoteSlowCommit states that a batch has waited for the CPU or the disk longer than usual.
-func (m *Manager) NoteSlowCommit() { m.lastSlowCommitTime.Store(new(time.Now())) }
+// RecordSlowCommit states that a batch has waited for the CPU or the disk longer than usual.
+func (m *Manager) RecordSlowCommit() { m.lastSlowCommitTime.Store(new(time.Now())) }
 
 // YieldToCommits follows work that no request waits for, and sleeps while commits are slow.
 func (m *Manager) YieldToCommits(work time.Duration) {

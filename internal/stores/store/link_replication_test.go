@@ -11,8 +11,8 @@ import (
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
-// DepositDerivedLinks commits batch at once.
-func (l *recordingLinkLedger) DepositDerivedLinks(ctx context.Context, batch *derivedlink.ReplicatedBatch) error {
+// ReplicateDerivedLinks commits batch at once.
+func (l *recordingLinkLedger) ReplicateDerivedLinks(ctx context.Context, batch *derivedlink.ReplicatedBatch) error {
 	if _, err := l.WaitForDiscovery(ctx, 0); err != nil {
 		return err
 	}

@@ -146,7 +146,7 @@ type Manager struct {
 	addedRows   rowRate
 	// lastMaskTime is when a read has last examined rows for a mask, in Unix nanoseconds.
 	lastMaskTime atomic.Int64
-	// These belong to IsIngesting, NoteRoundWork, ChargeScan and the yielders.
+	// These belong to IsIngesting, RecordRoundWork, ChargeScan and the yielders.
 	lastRoundWork atomic.Pointer[roundWork]
 	scanThrottle  platform.Throttle
 	lastBuildTime atomic.Pointer[time.Time]

@@ -20,22 +20,22 @@ import (
 func (f *fixture) countBySecond(startTime, endTime uint64, interrupt func()) map[uint64]uint64 {
 	snapshot := f.Snapshot()
 	defer snapshot.Release()
-	selection := Selection{Signal: record.Traces, StartTime: startTime, EndTime: endTime, UsesTally: true, OmitPosition: true, StepSeconds: 1}
+	selection := Selection{Signal: record.Traces, StartTime: startTime, EndTime: endTime, UsesGroupCounts: true, OmitPosition: true, StepSeconds: 1}
 	plan, err := snapshot.Plan(selection, f.ledger.set.View())
 	require.NoError(f.t, err)
 	interrupt()
 	var buffer PageBuffer
-	var tally Tally
+	var groupCounts GroupCounts
 	counts := map[uint64]uint64{}
 	for _, page := range plan.Pages {
-		rows, err := plan.TallyPage(page, &buffer, &tally, nil)
+		rows, err := plan.CountPage(page, &buffer, &groupCounts, nil)
 		require.NoError(f.t, err)
 		for _, row := range rows {
 			counts[row.Time/uint64(time.Second)]++
 		}
 	}
-	tally.Flush()
-	require.NoError(f.t, plan.ForEachTallied(&buffer, &tally, func(row *record.Row, count uint64) error {
+	groupCounts.Flush()
+	require.NoError(f.t, plan.ForEachTallied(&buffer, &groupCounts, func(row *record.Row, count uint64) error {
 		counts[row.Time/uint64(time.Second)] += count
 		return nil
 	}))

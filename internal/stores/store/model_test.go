@@ -197,13 +197,13 @@ func (m *model) advanceReplica() {
 		err = m.build(m.replica, through)
 	} else {
 		var stream bytes.Buffer
-		minWatermark := m.replica.Floor()
+		minWatermark := m.replica.MinWatermark()
 		require.NoError(m.t, m.spill.Send(context.Background(), &stream, Range{After: after, Through: through}, minWatermark))
 		if m.random.IntN(4) == 0 {
 			m.erase()
 			time.Sleep(time.Duration(m.random.IntN(1000)) * time.Millisecond)
 		}
-		if err = m.replica.Receive(context.Background(), &stream); m.replica.Floor() != minWatermark {
+		if err = m.replica.Receive(context.Background(), &stream); m.replica.MinWatermark() != minWatermark {
 			return // The minimum watermark may have passed the stream.
 		}
 	}

@@ -46,15 +46,15 @@ func (m *Manager) GetMaxPacingDelay() time.Duration {
 	return 2 * maxPacedTime
 }
 
-// roundWork holds the time and the argument of a call of NoteRoundWork.
+// roundWork holds the time and the argument of a call of RecordRoundWork.
 type roundWork struct {
 	time     time.Time
 	isBehind bool
 }
 
-// NoteRoundWork states that a round is computing. For maxRoundWorkGap, that limits the merges of runs as ingest does,
+// RecordRoundWork states that a round is computing. For maxRoundWorkGap, that limits the merges of runs as ingest does,
 // and scans too if isBehind. Every node waits for the slowest in each phase, and that time is left to them.
-func (m *Manager) NoteRoundWork(isBehind bool) {
+func (m *Manager) RecordRoundWork(isBehind bool) {
 	m.lastRoundWork.Store(&roundWork{time.Now(), isBehind})
 }
 

@@ -65,7 +65,7 @@ func TestBackgroundWorkYieldsOnlyAfterASlowCommit(t *testing.T) {
 			}
 		}
 		expectDelay("without a slow commit", false)
-		manager.NoteSlowCommit()
+		manager.RecordSlowCommit()
 		expectDelay("after a slow commit", true)
 		time.Sleep(slowCommitHoldTime)
 		expectDelay("after slowCommitHoldTime", false)

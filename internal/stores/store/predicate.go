@@ -111,7 +111,7 @@ func (s *erasureScope) getPredicate(subjects, traces *hashList) *match.Predicate
 			return hasErasedSubject(s.view, []record.SubjectDigest{owner.Digest})
 		},
 	}
-	if s.list.hasReleasedOwner {
+	if s.list.hasInvalidatedOwner {
 		predicate.MatchOwner = nil // The trace of a row decides about its owners.
 	}
 	if traces.isOverflowed {

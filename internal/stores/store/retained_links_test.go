@@ -22,7 +22,7 @@ type erasingLinkLedger struct {
 	erasures map[uint64]bool
 }
 
-func (l *erasingLinkLedger) SettleDerivedLinks(_ context.Context, rows []record.Row, _ watermark.Stamp) error {
+func (l *erasingLinkLedger) CommitDerivedLinks(_ context.Context, rows []record.Row, _ watermark.Stamp) error {
 	for _, row := range rows {
 		if link.GetKind(row.Owners[0]) == link.Pending {
 			l.erasures[link.GetMarkerNumber(row.Owners[0])] = true

@@ -37,7 +37,7 @@ func TestScanSleepsOnlyWhileARoundThatIsBehindComputes(t *testing.T) {
 			"waiting for a peer": {true, maxRoundWorkGap, false},
 		} {
 			var manager Manager
-			manager.NoteRoundWork(test.isBehind)
+			manager.RecordRoundWork(test.isBehind)
 			time.Sleep(test.idleTime)
 			startedAt := time.Now()
 			for range 1024 {

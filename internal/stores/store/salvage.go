@@ -132,7 +132,7 @@ func (c *Chain) Salvage(ctx context.Context, corrupt Range, sources []OpenStream
 		metadata.Arrival = c.set.env.Now().UnixNano()
 		metadata.ArrivalSpan = time.Duration(metadata.Arrival)
 	}
-	view, err := c.set.waitForStamp(ctx, minimum.Max(c.set.Floor()))
+	view, err := c.set.waitForStamp(ctx, minimum.Max(c.set.MinWatermark()))
 	if err != nil {
 		return err
 	}
@@ -166,7 +166,7 @@ func (c *Chain) Salvage(ctx context.Context, corrupt Range, sources []OpenStream
 
 // receiveReadable receives the stream of SendReadable for offsets.
 func (p *pendingFileSet) receiveReadable(ctx context.Context, offsets Range, open OpenStream) (d *pendingFile, report salvage.DamageReport, err error) {
-	stream, err := open(ctx, offsets, p.set.Floor())
+	stream, err := open(ctx, offsets, p.set.MinWatermark())
 	if err != nil {
 		return nil, report, err
 	}

@@ -20,9 +20,9 @@ import (
 
 // SetOptions are the parameters of a Set.
 type SetOptions struct {
-	// Floor is the lowest stamp to admit. It is raised to the stamp of the
+	// MinWatermark is the lowest stamp to admit. It is raised to the stamp of the
 	// tombstone set, which covers whatever the set acknowledged before a restart.
-	Floor watermark.Stamp
+	MinWatermark watermark.Stamp
 	// IsDiskLow, unless nil, reports whether a backfill must not let segments grow.
 	IsDiskLow func() bool
 
@@ -114,7 +114,7 @@ type setComponents struct {
 func (m *Manager) newSet(directory string, options SetOptions) *Set {
 	s := &Set{
 		manager: m, env: m.env, directory: &storedir.Directory{Env: m.env, Path: directory}, isDiskLow: options.IsDiskLow,
-		closed: make(chan struct{}), minWatermark: options.Floor.Max(m.tombstones.View().Stamp()),
+		closed: make(chan struct{}), minWatermark: options.MinWatermark.Max(m.tombstones.View().Stamp()),
 		segments: map[SegmentID]*entry{}, classes: map[stampClass]*classMembers{}, retired: map[*entry]struct{}{},
 		chains: map[string]*Chain{}, corruptChains: map[*Chain]struct{}{}, damagedNames: map[string]struct{}{},
 	}

@@ -26,8 +26,8 @@ type Selection = scan.Selection
 // PageBuffer holds decoded rows. The zero value is ready for use.
 type PageBuffer = scan.PageBuffer
 
-// Tally holds the counts of one goroutine for Plan.TallyPage.
-type Tally = scan.Tally
+// GroupCounts holds the counts of one goroutine for Plan.CountPage.
+type GroupCounts = scan.GroupCounts
 
 // Classifier numbers the classes of rows for one goroutine.
 type Classifier = scan.Classifier
@@ -299,19 +299,19 @@ func (p *Plan) HasEveryClass() bool {
 	return p.incompleteCount == 0 && !slices.ContainsFunc(p.scans, func(s *scan.Scan) bool { return !s.HasEveryClass() })
 }
 
-// TallyPage is ReadPage, except that it adds to tally the rows that it can count
+// CountPage is ReadPage, except that it adds to tally the rows that it can count
 // without building them. Of the others it returns what classifier, which may be nil, states.
-func (p *Plan) TallyPage(page PageRef, buffer *PageBuffer, tally *Tally, classifier *Classifier) ([]record.Row, error) {
-	rows, err := p.scans[page.scanIndex].TallyPage(page.Number, buffer, tally, classifier)
+func (p *Plan) CountPage(page PageRef, buffer *PageBuffer, groupCounts *GroupCounts, classifier *Classifier) ([]record.Row, error) {
+	rows, err := p.scans[page.scanIndex].CountPage(page.Number, buffer, groupCounts, classifier)
 	return rows, p.set.checkReadError(p.entries[page.scanIndex], err)
 }
 
-// ForEachTallied calls visit with the rows that TallyPage has counted, after every
-// Tally is flushed. Each row stands for count rows, and is valid during the call.
+// ForEachTallied calls visit with the rows that CountPage has counted, after every
+// GroupCounts is flushed. Each row stands for count rows, and is valid during the call.
 // Some rows go to tally instead, for its ForEachService.
-func (p *Plan) ForEachTallied(buffer *PageBuffer, tally *Tally, visit func(row *record.Row, count uint64) error) error {
+func (p *Plan) ForEachTallied(buffer *PageBuffer, groupCounts *GroupCounts, visit func(row *record.Row, count uint64) error) error {
 	for index, scan := range p.scans {
-		if err := scan.ForEachTallied(buffer, tally, visit); err != nil {
+		if err := scan.ForEachTallied(buffer, groupCounts, visit); err != nil {
 			return p.set.checkReadError(p.entries[index], err)
 		}
 	}

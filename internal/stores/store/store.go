@@ -16,9 +16,9 @@ import (
 type Options struct {
 	// Partition is the one whose log the store follows.
 	Partition uint32
-	// Floor and IsDiskLow are those of SetOptions.
-	Floor     watermark.Stamp
-	IsDiskLow func() bool
+	// MinWatermark and IsDiskLow are those of SetOptions.
+	MinWatermark watermark.Stamp
+	IsDiskLow    func() bool
 	// Retention is the time after its arrival at which a row is dropped; 0 is never.
 	Retention settings.Duration
 	// GetExpiryTime is the clock of Retention. It returns the zero time while it is unknown.
@@ -57,7 +57,7 @@ type Store struct {
 // Open opens or creates the store in directory.
 func (m *Manager) Open(directory string, options Options) (*Store, error) {
 	options.DefersMerges = options.DefersMerges || options.Spill
-	set, err := m.loadSet(directory, SetOptions{Floor: options.Floor, IsDiskLow: options.IsDiskLow, isSpill: options.Spill})
+	set, err := m.loadSet(directory, SetOptions{MinWatermark: options.MinWatermark, IsDiskLow: options.IsDiskLow, isSpill: options.Spill})
 	if err != nil {
 		return nil, err
 	}

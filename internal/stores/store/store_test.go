@@ -183,7 +183,7 @@ func TestReceiveRefusesAStampBelowTheMinWatermarkBeforeWriting(t *testing.T) {
 	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
 		sender := openStore(t, vfs.NewMem(), f.ledger, Config{}, Options{})
 		f.rows = appendSegments(t, sender, f.source, 1, 5)
-		stale, err := openStream(sender, Range{Through: math.MaxUint64}, f.Floor())
+		stale, err := openStream(sender, Range{Through: math.MaxUint64}, f.MinWatermark())
 		require.NoError(t, err)
 		f.eraseStoredRider()
 		if acknowledged := f.Acknowledge(watermark.Unbounded); acknowledged.Sequence != 1 {
@@ -457,7 +457,7 @@ func TestRetentionIgnoresUnknownTimes(t *testing.T) {
 	}
 	runWithStore(t, Config{}, Options{Retention: settings.Fixed(time.Hour), GetExpiryTime: getExpiryTime}, func(t *testing.T, f *fixture) {
 		for index, arrival := range []time.Time{time.Now().AddDate(1, 0, 0), time.Now()} {
-			if err := f.Build(t.Context(), nil, Range{After: logpos.Offset(index), Through: logpos.Offset(index + 1)}, f.Floor(), arrival, 0); err != nil {
+			if err := f.Build(t.Context(), nil, Range{After: logpos.Offset(index), Through: logpos.Offset(index + 1)}, f.MinWatermark(), arrival, 0); err != nil {
 				t.Fatal(err)
 			}
 		}

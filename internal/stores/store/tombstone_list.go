@@ -89,8 +89,8 @@ type tombstoneList struct {
 	// subjects includes the owners that the link tombstones resolve. Of those, recordSubjects has only the released ones,
 	// since only link rows lose the others.
 	subjects, recordSubjects, traces hashList
-	// hasReleasedOwner is set if one of the link tombstones has ReleasesOwner.
-	hasReleasedOwner bool
+	// hasInvalidatedOwner is set if one of the link tombstones has InvalidatesOwner.
+	hasInvalidatedOwner bool
 	// Only regrouped, which is sorted by hash, can match in the rounds through committedRound. listed spans their rounds, and unlisted those of the traces beyond the limit.
 	committedRound   layout.Round
 	regrouped        []regroupedTrace
@@ -113,7 +113,7 @@ func extendTombstoneList(earlier *tombstoneList, view *tombstone.View, limit int
 	after := earlier.through
 	l := &tombstoneList{
 		after: earlier.after, through: view.Stamp().Sequence, tombstoneCount: earlier.tombstoneCount + countTombstones(view, after),
-		hasReleasedOwner: earlier.hasReleasedOwner, committedRound: earlier.committedRound, listed: earlier.listed, unlisted: earlier.unlisted,
+		hasInvalidatedOwner: earlier.hasInvalidatedOwner, committedRound: earlier.committedRound, listed: earlier.listed, unlisted: earlier.unlisted,
 	}
 	addRecordSubject := func(digest record.SubjectDigest) { l.recordSubjects.add(segment.FingerprintSubject(digest), limit) }
 	if l.recordSubjects.isOverflowed = view.CountAfter(after) > limit; !l.recordSubjects.isOverflowed {
@@ -132,8 +132,8 @@ func extendTombstoneList(earlier *tombstoneList, view *tombstone.View, limit int
 			lastOwner = erased.Owner
 			addSubject(lastOwner.Digest)
 		}
-		if erased.ReleasesOwner {
-			l.hasReleasedOwner = true
+		if erased.InvalidatesOwner {
+			l.hasInvalidatedOwner = true
 			addRecordSubject(erased.Owner.Digest)
 		}
 		if !erased.IsShared {

@@ -141,7 +141,7 @@ func (p *pendingFileSet) receiveFile(ctx context.Context, r io.Reader, checkOffs
 	}
 	d := p.admitFile(metadata.Stamp)
 	if d == nil {
-		return nil, status.Errorf(status.Unavailable, "segment stamp %v is below the minimum watermark %v", metadata.Stamp, p.set.Floor())
+		return nil, status.Errorf(status.Unavailable, "segment stamp %v is below the minimum watermark %v", metadata.Stamp, p.set.MinWatermark())
 	}
 	if onAdmission != nil {
 		onAdmission(d)

@@ -23,8 +23,8 @@ func (s *Set) Acknowledge(limit watermark.Stamp) watermark.Stamp {
 	return acknowledged
 }
 
-// Floor returns the stamp that a new segment must cover.
-func (s *Set) Floor() watermark.Stamp {
+// MinWatermark returns the stamp that a new segment must cover.
+func (s *Set) MinWatermark() watermark.Stamp {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.minWatermark

@@ -19,7 +19,7 @@ func TestOpenedStoreRefusesAStampBelowItsMinWatermark(t *testing.T) {
 		advanced := newLedger(t)
 		advanced.erase(advanced.digestSubject("user.id", "r-1"))
 		for _, receiver := range []*Store{
-			openStore(t, vfs.NewMem(), newLedger(t), Config{}, Options{Floor: watermark.Stamp{Sequence: 1}}),
+			openStore(t, vfs.NewMem(), newLedger(t), Config{}, Options{MinWatermark: watermark.Stamp{Sequence: 1}}),
 			openStore(t, vfs.NewMem(), advanced, Config{}, Options{}),
 		} {
 			stale, err := openStream(sender.Store, Range{Through: math.MaxUint64}, watermark.Stamp{})

@@ -115,7 +115,7 @@ func (v *View) checkLinks(row *record.Row, links []Link) (logpos.Sequence, error
 // forEachLinkedErasure visits the erasure of each owner of row, and of each of links, to which row is
 // linked. It returns the owners that are neither erased nor released, in new memory if they are not all.
 func (v *View) forEachLinkedErasure(row *record.Row, links []Link, visit func(sequence logpos.Sequence)) (owners []record.Owner, err error) {
-	if owners, err = v.removeReleasedOwners(row.Owners, links); err != nil {
+	if owners, err = v.removeInvalidatedOwners(row.Owners, links); err != nil {
 		return nil, err
 	}
 	check := linkCheck{view: v, row: row}

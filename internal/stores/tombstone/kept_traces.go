@@ -20,7 +20,7 @@ func ListKeptTraces(links []Link) []KeptTrace {
 	for index := range links {
 		current := &links[index]
 		trace := KeptTrace{current.Erasure, current.Trace.Hash()}
-		if (current.IsShared || current.Protection != 0) && !current.IsVetoed && !current.ReleasesOwner && !current.IsSubjectLink() && !isKept[trace] {
+		if (current.IsShared || current.Protection != 0) && !current.IsVetoed && !current.InvalidatesOwner && !current.IsSubjectLink() && !isKept[trace] {
 			kept, isKept[trace] = append(kept, trace), true
 		}
 	}

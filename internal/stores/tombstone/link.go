@@ -39,9 +39,9 @@ type Link struct {
 	IsShared bool
 	// IsVetoed is set with IsShared unless the cause is link.SharedTrace. The link rows then get no shared marker.
 	IsVetoed bool
-	// ReleasesOwner is set with IsShared if the tombstone precedes the erasure of Owner, which would
+	// InvalidatesOwner is set with IsShared if the tombstone precedes the erasure of Owner, which would
 	// remove the records that carry it. Those lose Owner.
-	ReleasesOwner bool
+	InvalidatesOwner bool
 	// Protection is that of the trace against the erasure of Owner.
 	Protection link.Protection
 }
@@ -92,9 +92,9 @@ const (
 	linkIsShared
 	// linkFirstAccountKey is the lowest bit of link.ProtectsAccounts.
 	linkFirstAccountKey
-	linkReleasesOwner = linkFirstAccountKey << len(link.AccountKeyNames)
+	linkInvalidatesOwner = linkFirstAccountKey << len(link.AccountKeyNames)
 	// linkHasExtension is set if a second byte of flags follows. That has linkIsVetoed and the other bits of Protection.
-	linkHasExtension = linkReleasesOwner << 1
+	linkHasExtension = linkInvalidatesOwner << 1
 	linkIsVetoed     = 1
 )
 
@@ -117,7 +117,7 @@ func appendLinks(dst []byte, links []Link) []byte {
 			current.SettledThrough != previous.SettledThrough || current.CommittedRound != previous.CommittedRound
 		hasRounds := current.FirstRound != 0 || current.LastRound != 0
 		flags := codec.EncodeBool(hasHeader)*linkHasHeader | codec.EncodeBool(hasRounds)*linkHasRounds | codec.EncodeBool(current.IsShared)*linkIsShared
-		flags |= codec.EncodeBool(current.ReleasesOwner)*linkReleasesOwner | byte(current.Protection&link.ProtectsAccounts)*linkFirstAccountKey
+		flags |= codec.EncodeBool(current.InvalidatesOwner)*linkInvalidatesOwner | byte(current.Protection&link.ProtectsAccounts)*linkFirstAccountKey
 		if extension := current.encodeExtension(); extension == 0 {
 			dst = append(dst, flags)
 		} else {
@@ -163,7 +163,7 @@ func (l *Link) decode(input *codec.Decoder) {
 	}
 	copy(l.Trace[:], input.ReadBytes(uint64(len(l.Trace))))
 	l.FirstRound, l.LastRound = 0, 0
-	l.IsShared, l.IsVetoed, l.ReleasesOwner = flags&linkIsShared != 0, extension&linkIsVetoed != 0, flags&linkReleasesOwner != 0
+	l.IsShared, l.IsVetoed, l.InvalidatesOwner = flags&linkIsShared != 0, extension&linkIsVetoed != 0, flags&linkInvalidatesOwner != 0
 	l.Protection = link.Protection(flags/linkFirstAccountKey)&link.ProtectsAccounts | link.Protection(extension)&^link.ProtectsAccounts
 	if flags&linkHasRounds != 0 {
 		l.LastRound = l.CommittedRound - layout.Round(input.ReadZigzag())

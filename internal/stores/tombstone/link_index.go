@@ -16,7 +16,7 @@ type linkIndex struct {
 	unshared      []int
 	sharedByOwner map[record.Owner][]int
 	sharedByKey   map[record.KeyID][]int
-	// releasesByProtection has those with ReleasesOwner, by their Protection.
+	// releasesByProtection has those with InvalidatesOwner, by their Protection.
 	releasesByProtection map[link.Protection][]int
 }
 
@@ -24,7 +24,7 @@ func newLinkIndex(links []Link) *linkIndex {
 	x := &linkIndex{sharedByOwner: make(map[record.Owner][]int, len(links)), sharedByKey: map[record.KeyID][]int{}}
 	x.releasesByProtection = map[link.Protection][]int{}
 	for index := range links {
-		if protection := links[index].Protection; links[index].ReleasesOwner && protection != 0 {
+		if protection := links[index].Protection; links[index].InvalidatesOwner && protection != 0 {
 			x.releasesByProtection[protection] = append(x.releasesByProtection[protection], index)
 		}
 		if owner := links[index].Owner; links[index].IsShared {

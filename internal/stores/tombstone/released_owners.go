@@ -12,28 +12,28 @@ import (
 // unusedKeyID is that of no subject key, because none has a control character.
 var unusedKeyID = subject.ComputeKeyID("\x00variant")
 
-// ConvertToRelease sets l.ReleasesOwner. If its Owner is linked to the trace,
+// ConvertToRelease sets l.InvalidatesOwner. If its Owner is linked to the trace,
 // l gets one that no row has, so that it states nothing but its Protection.
 func (l *Link) ConvertToRelease() {
 	if !l.IsShared {
 		l.Owner = record.Owner{Key: unusedKeyID, Digest: record.SubjectDigest(l.Trace)}
 	}
-	l.IsShared, l.ReleasesOwner = true, true
+	l.IsShared, l.InvalidatesOwner = true, true
 }
 
 // findReleasedProtection returns the one that links, the tombstones of one trace, state before the erasure with sequence.
 func findReleasedProtection(links []Link, sequence logpos.Sequence) (protection link.Protection) {
 	for index := range links {
-		if found := &links[index]; found.ReleasesOwner && found.Sequence < sequence {
+		if found := &links[index]; found.InvalidatesOwner && found.Sequence < sequence {
 			protection |= found.Protection
 		}
 	}
 	return protection
 }
 
-// removeReleasedOwners returns owners, those of a record of the trace of links, without the
+// removeInvalidatedOwners returns owners, those of a record of the trace of links, without the
 // ones that a link tombstone has released before their erasure. A shorter result is in new memory.
-func (v *View) removeReleasedOwners(owners []record.Owner, links []Link) ([]record.Owner, error) {
+func (v *View) removeInvalidatedOwners(owners []record.Owner, links []Link) ([]record.Owner, error) {
 	if len(owners) == 0 || !slices.ContainsFunc(links, func(found Link) bool { return found.IsShared }) {
 		return owners, nil
 	}
@@ -43,7 +43,7 @@ func (v *View) removeReleasedOwners(owners []record.Owner, links []Link) ([]reco
 	}
 	for _, found := range links {
 		index := slices.Index(owners, found.Owner)
-		if !found.ReleasesOwner || index < 0 {
+		if !found.InvalidatesOwner || index < 0 {
 			continue
 		}
 		sequence, isErased, err := v.Lookup(found.Owner.Digest)

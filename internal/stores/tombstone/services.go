@@ -120,8 +120,8 @@ func (v *View) mayHoldErasedSubject(text string) bool {
 	rules := v.Matcher().Rules()
 	for start := range len(text) {
 		for end := start + 1; end <= len(text); end++ {
-			isGlued := isBoundary[start] != isBoundary[end] && end-start >= minGluedValueBytes
-			if areWords := isBoundary[start] && isBoundary[end]; !areWords && !isGlued {
+			isAffixed := isBoundary[start] != isBoundary[end] && end-start >= minGluedValueBytes
+			if areWords := isBoundary[start] && isBoundary[end]; !areWords && !isAffixed {
 				continue
 			}
 			for _, rule := range rules.Keys {

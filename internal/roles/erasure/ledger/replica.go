@@ -68,16 +68,16 @@ type Commands struct {
 	Skip     control.Command[SkipRequest, struct{}]
 	Upgrade  control.Command[upgradeRequest, struct{}]
 
-	StartLinks          control.Command[struct{}, struct{}]
-	AppendLinks         control.Command[AppendLinksRequest, struct{}]
-	AdvanceDiscovered   control.Command[DiscoveredRequest, struct{}]
-	SetUnscannedSince   control.Command[UptimeRequest, struct{}]
-	ExpireLinks         control.Command[UptimeRequest, struct{}]
-	AppendBarrier       control.Command[struct{}, struct{}]
-	HoldCompletions     control.Command[BlockRequest, struct{}]
-	UpdateRetainedLinks control.Command[RetainedLinksUpdate, struct{}]
-	AddDeposit          control.Command[store.LinkDeposit, struct{}]
-	DeleteDeposits      control.Command[[][]byte, struct{}]
+	StartLinks            control.Command[struct{}, struct{}]
+	AppendLinks           control.Command[AppendLinksRequest, struct{}]
+	AdvanceDiscovered     control.Command[DiscoveredRequest, struct{}]
+	SetUnscannedSince     control.Command[UptimeRequest, struct{}]
+	ExpireLinks           control.Command[UptimeRequest, struct{}]
+	AppendBarrier         control.Command[struct{}, struct{}]
+	HoldCompletions       control.Command[BlockRequest, struct{}]
+	UpdateRetainedLinks   control.Command[RetainedLinksUpdate, struct{}]
+	AddReplicatedLinks    control.Command[store.ReplicatedLinkBatch, struct{}]
+	DeleteReplicatedLinks control.Command[[][]byte, struct{}]
 
 	Provisional ProvisionalCommands
 
@@ -101,16 +101,16 @@ func (r *Replica) registerCommands(group *control.Group) {
 		Skip:     control.RegisterCommand(group, "erasure.skip", r.ApplySkip),
 		Upgrade:  control.RegisterCommand(group, "erasure.upgrade_matcher", r.applyUpgrade),
 
-		StartLinks:          registerLinkCommand(r, group, "erasure.start_links", (*Writer).StartLinks),
-		AppendLinks:         registerLinkCommand(r, group, "erasure.append_links", (*Writer).AppendLinks),
-		AdvanceDiscovered:   registerLinkCommand(r, group, "erasure.advance_discovered", (*Writer).AdvanceDiscovered),
-		SetUnscannedSince:   registerLinkCommand(r, group, "erasure.set_unscanned_since", (*Writer).setUnscannedSince),
-		ExpireLinks:         registerLinkCommand(r, group, "erasure.expire_links", (*Writer).expireLinks),
-		AppendBarrier:       registerLinkCommand(r, group, "erasure.append_barrier", (*Writer).appendBarrier),
-		HoldCompletions:     registerLinkCommand(r, group, "erasure.hold_completions", (*Writer).blockCompletions),
-		UpdateRetainedLinks: registerLinkCommand(r, group, "erasure.update_retained_links", (*Writer).updateRetainedLinks),
-		AddDeposit:          registerLinkCommand(r, group, "erasure.deposit_links", (*Writer).addReplicatedLinks),
-		DeleteDeposits:      registerLinkCommand(r, group, "erasure.delete_deposits", (*Writer).deleteReplicatedLinks),
+		StartLinks:            registerLinkCommand(r, group, "erasure.start_links", (*Writer).StartLinks),
+		AppendLinks:           registerLinkCommand(r, group, "erasure.append_links", (*Writer).AppendLinks),
+		AdvanceDiscovered:     registerLinkCommand(r, group, "erasure.advance_discovered", (*Writer).AdvanceDiscovered),
+		SetUnscannedSince:     registerLinkCommand(r, group, "erasure.set_unscanned_since", (*Writer).setUnscannedSince),
+		ExpireLinks:           registerLinkCommand(r, group, "erasure.expire_links", (*Writer).expireLinks),
+		AppendBarrier:         registerLinkCommand(r, group, "erasure.append_barrier", (*Writer).appendBarrier),
+		HoldCompletions:       registerLinkCommand(r, group, "erasure.hold_completions", (*Writer).blockCompletions),
+		UpdateRetainedLinks:   registerLinkCommand(r, group, "erasure.update_retained_links", (*Writer).updateRetainedLinks),
+		AddReplicatedLinks:    registerLinkCommand(r, group, "erasure.deposit_links", (*Writer).addReplicatedLinks),
+		DeleteReplicatedLinks: registerLinkCommand(r, group, "erasure.delete_deposits", (*Writer).deleteReplicatedLinks),
 
 		Provisional: r.registerProvisionalCommands(group),
 

@@ -12,19 +12,19 @@ import (
 )
 
 const (
-	// A key with replicatedLinksPrefix ends in the limit of a store.LinkDeposit and a hash of its links.
+	// A key with replicatedLinksPrefix ends in the limit of a store.ReplicatedLinkBatch and a hash of its links.
 	// Deposits concern only the stored records of this cluster, so they are outside KeyPrefix and its backups.
 	replicatedLinksPrefix = "deposits/"
 	// Deposits share one search until they have maxResolvedBatchBytes.
 	maxResolvedBatchBytes = 128 << 10
 )
 
-func (w *Writer) addReplicatedLinks(deposit *store.LinkDeposit) error {
-	if deposit.IsLost {
+func (w *Writer) addReplicatedLinks(linkBatch *store.ReplicatedLinkBatch) error {
+	if linkBatch.IsLost {
 		w.State.Links.LostAt = w.Tx.Time().UnixNano()
 		return nil
 	}
-	return WriteValue(w.Tx, MakeKey(replicatedLinksPrefix, uint64(deposit.Limit.Sequence), uint64(deposit.Limit.Rules), xxh3.Hash(deposit.Links)), deposit)
+	return WriteValue(w.Tx, MakeKey(replicatedLinksPrefix, uint64(linkBatch.Limit.Sequence), uint64(linkBatch.Limit.Rules), xxh3.Hash(linkBatch.Links)), linkBatch)
 }
 
 func (w *Writer) deleteReplicatedLinks(keys *[][]byte) error {
@@ -35,15 +35,15 @@ func (w *Writer) deleteReplicatedLinks(keys *[][]byte) error {
 }
 
 // ReadOldestReplicatedLinks returns the first batches that reach maxResolvedBatchBytes, and their keys.
-func ReadOldestReplicatedLinks(reader control.Reader) (keys [][]byte, deposits []store.LinkDeposit, err error) {
+func ReadOldestReplicatedLinks(reader control.Reader) (keys [][]byte, linkBatches []store.ReplicatedLinkBatch, err error) {
 	sizeBytes := 0
 	scanError := reader.Scan([]byte(replicatedLinksPrefix), control.PrefixEnd([]byte(replicatedLinksPrefix)), false, func(key, value []byte) bool {
-		var deposit store.LinkDeposit
-		err = DecodeValue(key, value, &deposit)
-		keys, deposits, sizeBytes = append(keys, append([]byte(nil), key...)), append(deposits, deposit), sizeBytes+len(deposit.Links)
+		var linkBatch store.ReplicatedLinkBatch
+		err = DecodeValue(key, value, &linkBatch)
+		keys, linkBatches, sizeBytes = append(keys, append([]byte(nil), key...)), append(linkBatches, linkBatch), sizeBytes+len(linkBatch.Links)
 		return err == nil && sizeBytes < maxResolvedBatchBytes
 	})
-	return keys, deposits, errors.Join(err, scanError)
+	return keys, linkBatches, errors.Join(err, scanError)
 }
 
 // limitToReplicatedLinks lowers completed to the limit of each deposit.

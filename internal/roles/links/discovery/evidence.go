@@ -119,7 +119,7 @@ func (e *evidence) appendLinks(dst []tombstone.Link, trace record.TraceDigest, u
 	}
 	for _, merged := range e.listMergedOwners(groups) {
 		dst = append(dst, tombstone.Link{
-			Erasure: merged.erasure, Owner: merged.Owner, Trace: trace, IsShared: true, IsVetoed: !groups.IsShared(e.owners, merged.Key), ReleasesOwner: true,
+			Erasure: merged.erasure, Owner: merged.Owner, Trace: trace, IsShared: true, IsVetoed: !groups.IsShared(e.owners, merged.Key), InvalidatesOwner: true,
 		})
 	}
 	return dst

@@ -240,7 +240,7 @@ func (p *pass) resolveBufferedTraces(ctx context.Context) error {
 			p.Head, err = p.Commit(ctx, found)
 		}
 		if err == nil {
-			err = p.settleFoundMarkers(ctx)
+			err = p.commitFoundMarkers(ctx)
 		}
 		if err != nil {
 			return err

@@ -100,9 +100,9 @@ func (e *evidence) takePendingMarkers(dst []record.Row, trace record.TraceDigest
 	return append(dst, taken)
 }
 
-// settleFoundMarkers commits the link tombstones of the pending markers that p has found. The offsets of p
+// commitFoundMarkers commits the link tombstones of the pending markers that p has found. The offsets of p
 // are no consistent cut: they can have a marker, and lack values that were acknowledged before it.
-func (p *pass) settleFoundMarkers(ctx context.Context) error {
+func (p *pass) commitFoundMarkers(ctx context.Context) error {
 	rows := p.foundMarkers
 	if p.foundMarkers = nil; len(rows) == 0 {
 		return nil

@@ -14,7 +14,7 @@ import (
 
 const digestBytes = len(record.SubjectDigest{})
 
-// InvalidateOwners commits a link tombstone with ReleasesOwner for each shared trace from before the rule change request.Through
+// InvalidateOwners commits a link tombstone with InvalidatesOwner for each shared trace from before the rule change request.Through
 // that has an owner among subjects, a concatenation of digests that are not erased yet. It ignores request.After and request.Cursor.
 func (f *Finder) InvalidateOwners(ctx context.Context, request Request, subjects []byte) error {
 	pinned, commit := f.GetLayout(), request.Commit

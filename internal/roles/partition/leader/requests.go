@@ -156,7 +156,7 @@ func (l *Leader) appendGroup(ctx context.Context, members []protocol.AppendReque
 // observeCommitLatency slows the background work of the node if the batches of arrivedAt are acknowledged late.
 func (l *Leader) observeCommitLatency(arrivedAt time.Time) {
 	if time.Since(arrivedAt) > l.log.Group.GetCommitDelay()+commitAllowance {
-		l.log.Stores.NoteSlowCommit()
+		l.log.Stores.RecordSlowCommit()
 	}
 }
 

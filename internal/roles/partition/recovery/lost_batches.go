@@ -35,10 +35,10 @@ func MayBeLost(clusterMap *cluster.Map, local cluster.PartitionID, idempotencyRe
 	}
 	for index, kept := range origin.MayBeLostAfter {
 		// An imported record may be from a lost log instead of the seed.
-		isFromSeed := slices.ContainsFunc(origin.KeptTails, func(tail cluster.KeptTail) bool {
+		isFromSeed := slices.ContainsFunc(origin.RecoveredLogSuffixes, func(tail cluster.RecoveredLogSuffix) bool {
 			return tail.Index == index && (idempotencyRecord.Partition == local || state.SlotSet(tail.Slots).Contains(idempotency.GetSlot(idempotencyRecord.ID)))
 		})
-		isStored := slices.ContainsFunc(origin.StoredTails, func(tail cluster.OffsetRange) bool {
+		isStored := slices.ContainsFunc(origin.StorageSuffixes, func(tail cluster.OffsetRange) bool {
 			return tail.After == kept && tail.Contains(idempotencyRecord.Offset)
 		})
 		if uint64(index) >= partitionrpc.GetRecoveryCount(idempotencyRecord.Offset) && idempotencyRecord.Offset > kept && !isFromSeed && !isStored {
@@ -61,7 +61,7 @@ var IsKeptMethod = transport.NewMethod[KeptRequest, bool]("partition.is_kept")
 // IsKeptByOrigin decides about idempotencyRecord, for which MayBeLost is true. A slot that was moving
 // at a recovery has records from the seed and from the lost logs, and only their partition can tell them apart.
 func IsKeptByOrigin(ctx context.Context, log *raftlog.Log, idempotencyRecord *idempotency.Record) (isKept bool, err error) {
-	if origin := log.View.Map().FindPartition(idempotencyRecord.Partition); origin == nil || origin.ID == log.Partition || len(origin.KeptTails) == 0 {
+	if origin := log.View.Map().FindPartition(idempotencyRecord.Partition); origin == nil || origin.ID == log.Partition || len(origin.RecoveredLogSuffixes) == 0 {
 		return false, nil
 	}
 	request := &KeptRequest{Partition: idempotencyRecord.Partition, ID: idempotencyRecord.ID, Offset: idempotencyRecord.Offset}

@@ -160,7 +160,7 @@ func (r *Restorer) checkReplicasIntact(ctx context.Context, kind transfer.Kind, 
 		if member.State != cluster.ReplicaActive {
 			continue
 		}
-		description, err := transfer.Donor{Transport: r.Transport, Kind: kind, Node: member.Node, Partition: part.Partition}.Describe(ctx)
+		description, err := transfer.SourceReplica{Transport: r.Transport, Kind: kind, Node: member.Node, Partition: part.Partition}.Describe(ctx)
 		if err != nil {
 			return err
 		}

@@ -28,7 +28,7 @@ const (
 // CommitFunc proposes the entry data, followed by a cut if mustCut, and waits until it is applied.
 type CommitFunc func(data []byte, mustCut bool) error
 
-// ImportStorageSuffixes imports each pending element of cluster.Partition.StoredTails, until ctx, that of a leader, ends.
+// ImportStorageSuffixes imports each pending element of cluster.Partition.StorageSuffixes, until ctx, that of a leader, ends.
 func ImportStorageSuffixes(ctx context.Context, log *raftlog.Log, table *raftlog.Table, commitEntry CommitFunc) {
 	for ctx.Err() == nil {
 		log.Mutex.Lock()

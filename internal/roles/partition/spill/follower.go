@@ -90,8 +90,8 @@ func (w *Writer) copySegment(cutRange *state.Range) bool {
 			}
 		}
 	})
-	donor := transfer.Donor{Transport: w.log.Transport, Kind: transfer.Spill, Node: leader, Partition: w.log.Partition}
-	err := donor.CopyNext(ctx, w.Store, cutRange.Offsets.Through, cutRange.Filtered)
+	sourceReplica := transfer.SourceReplica{Transport: w.log.Transport, Kind: transfer.Spill, Node: leader, Partition: w.log.Partition}
+	err := sourceReplica.CopyNext(ctx, w.Store, cutRange.Offsets.Through, cutRange.Filtered)
 	// The code OutOfRange means that the leader has not built the segment yet, or has dropped it.
 	if err != nil && !status.Is(err, status.OutOfRange) {
 		w.log.Logger.Debug("the segment of the leader was not copied", "error", err)
@@ -114,12 +114,12 @@ func (w *Writer) CopyForSnapshot(ctx context.Context, from cluster.NodeID, snaps
 	if err := w.Store.DropThrough(snapshot.Durable); err != nil {
 		return err
 	}
-	donor := transfer.Donor{Transport: w.log.Transport, Kind: transfer.Spill, Node: from, Partition: w.log.Partition}
+	sourceReplica := transfer.SourceReplica{Transport: w.log.Transport, Kind: transfer.Spill, Node: from, Partition: w.log.Partition}
 	for w.Store.Status().Through < snapshot.CutOffset {
 		if err := w.checkSpillSpace(0); err != nil {
 			return err
 		}
-		description, err := donor.Follow(ctx, w.Store, w.Store.Floor(), snapshot.CutOffset)
+		description, err := sourceReplica.Follow(ctx, w.Store, w.Store.MinWatermark(), snapshot.CutOffset)
 		if err != nil {
 			return err
 		}

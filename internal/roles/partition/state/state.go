@@ -40,7 +40,7 @@ type State struct {
 	Terms partitionrpc.Terms `json:"terms,omitempty"`
 	// Replicated is an offset that three log replicas hold. Storage keeps the outcomes of the later entries.
 	Replicated logpos.Offset `json:"replicated,omitempty"`
-	// ImportedTailCount counts the elements of cluster.Partition.StoredTails that the log has imported.
+	// ImportedTailCount counts the elements of cluster.Partition.StorageSuffixes that the log has imported.
 	ImportedTailCount int `json:"imported_tail_count,omitempty"`
 }
 
@@ -49,7 +49,7 @@ func NewInitial(partition *cluster.Partition) State {
 	initial := State{
 		Version: stateVersion, Offset: multiraft.BootstrapIndex, Erased: partition.InitialStamp,
 		CutOffset: partition.InitialOffset, ErasedCutOffset: partition.InitialOffset, Durable: partition.InitialOffset,
-		ImportedTailCount: len(partition.StoredTails) - partition.InitialTailCount,
+		ImportedTailCount: len(partition.StorageSuffixes) - partition.InitialTailCount,
 	}
 	for _, slots := range partition.InitialSlots {
 		initial.OpenSlots = initial.OpenSlots.add(slots)

@@ -51,7 +51,7 @@ func (c *rowCounter) addRows(row *record.Row, count uint64) error {
 	return nil
 }
 
-// addPage adds the result of TallyPage.
+// addPage adds the result of CountPage.
 func (c *rowCounter) addPage(rows []record.Row) (err error) {
 	c.beginPage()
 	classifier := &c.classifier
@@ -89,19 +89,19 @@ func (c *rowCounter) addTo(s *scan) error {
 	return s.takeGroupsLocked(&c.grouper.Groups)
 }
 
-// tallyPool holds empty tallies. Growing a new one to 4,000 services costs more than counting ten runs.
-var tallyPool = sync.Pool{New: func() any { return new(store.Tally) }}
+// groupCountsPool holds empty tallies. Growing a new one to 4,000 services costs more than counting ten runs.
+var groupCountsPool = sync.Pool{New: func() any { return new(store.GroupCounts) }}
 
 // count lets the store tally rows from the count index or by dictionary ID where it
 // can, and otherwise classify them. It evaluates each distinct value or class once.
 func (s *scan) count(ctx context.Context, plans []plannedPart) error {
 	pages := listPages(plans)
 	err := s.runWorkers(ctx, len(pages), func() worker {
-		counter, tally := s.newRowCounter(s.program.NewEvaluator()), new(store.Tally)
+		counter, groupCounts := s.newRowCounter(s.program.NewEvaluator()), new(store.GroupCounts)
 		return worker{
 			process: func(index int, buffer *store.PageBuffer) error {
 				rows, err := s.readPage(pages, index, buffer, func(ref store.PageRef, buffer *store.PageBuffer) ([]record.Row, error) {
-					return pages[index].plan.TallyPage(ref, buffer, tally, &counter.classifier)
+					return pages[index].plan.CountPage(ref, buffer, groupCounts, &counter.classifier)
 				})
 				if err != nil {
 					return err
@@ -116,7 +116,7 @@ func (s *scan) count(ctx context.Context, plans []plannedPart) error {
 				return err
 			},
 			finish: func() error {
-				tally.Flush()
+				groupCounts.Flush()
 				return counter.addTo(s)
 			},
 		}
@@ -125,20 +125,20 @@ func (s *scan) count(ctx context.Context, plans []plannedPart) error {
 		return err
 	}
 	return s.runWorkers(ctx, len(plans), func() worker {
-		counter, tally := s.newRowCounter(s.program.NewIndexEvaluator()), tallyPool.Get().(*store.Tally)
+		counter, groupCounts := s.newRowCounter(s.program.NewIndexEvaluator()), groupCountsPool.Get().(*store.GroupCounts)
 		return worker{
 			process: func(index int, buffer *store.PageBuffer) error {
 				counter.beginPage()
 				return s.collectGroups(&counter.grouper.Groups, func() error {
-					if err := plans[index].plan.ForEachTallied(buffer, tally, counter.addRows); err != nil {
+					if err := plans[index].plan.ForEachTallied(buffer, groupCounts, counter.addRows); err != nil {
 						return fmt.Errorf("count %v: %w", plans[index].source, err)
 					}
 					return nil
 				})
 			},
 			finish: func() error {
-				s.services.TakeServices(tally)
-				tallyPool.Put(tally)
+				s.services.TakeServices(groupCounts)
+				groupCountsPool.Put(groupCounts)
 				if s.services.MeasureServices() >= maxWorkerGroupBytes {
 					if err := s.countServices(); err != nil {
 						return err

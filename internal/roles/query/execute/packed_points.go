@@ -34,7 +34,7 @@ func (s *scan) streamPackedPoints(ctx context.Context, plans []plannedPart) erro
 			plan := pages[index].plan
 			packer.classifier.Reset()
 			rows, err := s.readPage(pages, index, buffer, func(ref store.PageRef, buffer *store.PageBuffer) ([]record.Row, error) {
-				rows, err := plan.TallyPage(ref, buffer, nil, &packer.classifier)
+				rows, err := plan.CountPage(ref, buffer, nil, &packer.classifier)
 				// Deltas add up, so each needs its position to be delivered once.
 				if len(packer.classifier.Classes) > 0 && slices.ContainsFunc(rows, func(row record.Row) bool { return row.IsDelta() }) {
 					packer.classifier.Classes = packer.classifier.Classes[:0]
@@ -50,7 +50,7 @@ func (s *scan) streamPackedPoints(ctx context.Context, plans []plannedPart) erro
 	})
 }
 
-// packMatches takes the result of TallyPage. Its result is valid until the next call.
+// packMatches takes the result of CountPage. Its result is valid until the next call.
 func (p *pointPacker) packMatches(rows []record.Row) []record.Row {
 	p.evaluator.BeginPage()
 	classifier, matches := &p.classifier, rows[:0]

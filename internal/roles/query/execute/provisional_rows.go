@@ -134,7 +134,7 @@ func (s *scan) probeLookup(ctx context.Context, entries *provisional.View) error
 // probeRows calls visit, concurrently, for the matches of the task that traces selects, or for all if that is nil.
 func (s *scan) probeRows(ctx context.Context, traces *store.TraceFilter, visit func(*record.Row) error) error {
 	original, probe := s.program, *s.program
-	probe.Selection.UsesTally, probe.Selection.DistinctKey = false, nil
+	probe.Selection.UsesGroupCounts, probe.Selection.DistinctKey = false, nil
 	probe.Selection.Columns |= segment.ColumnTraceID
 	s.program, s.traces = &probe, traces
 	defer func() {

@@ -61,7 +61,7 @@ type scan struct {
 	result      *partialResult
 	resultBytes int
 	// services holds what the count indexes have added to a count, until countServices.
-	services store.Tally
+	services store.GroupCounts
 	// minDuration is the least duration that can still reach the result of task.Search.SlowestFirst.
 	minDuration uint64
 	// sent serves task.Stream.Distinct.
@@ -116,7 +116,7 @@ func (s *scan) runOnce(ctx context.Context) error {
 func (s *scan) discardResult() {
 	if s.hasRun {
 		s.memory.discardUsage()
-		s.hasRun, s.result, s.resultBytes, s.services, s.minDuration = false, newPartialResult(s.program.Task), 0, store.Tally{}, 0
+		s.hasRun, s.result, s.resultBytes, s.services, s.minDuration = false, newPartialResult(s.program.Task), 0, store.GroupCounts{}, 0
 	}
 }
 
@@ -168,7 +168,7 @@ func (s *scan) readParts(ctx context.Context, maxPartCount int, read func(contex
 
 func (s *scan) readBatches(ctx context.Context, parts []sourcePart, maxPartCount int, read func(context.Context, []plannedPart) error) error {
 	maxPageCount, selection := maxPagesPerPlan, &s.program.Selection
-	isCountedByIndex := selection.UsesTally && selection.NeedsOnlyServiceName && selection.Columns&^indexedColumns == 0
+	isCountedByIndex := selection.UsesGroupCounts && selection.NeedsOnlyServiceName && selection.Columns&^indexedColumns == 0
 	if !isCountedByIndex && len(selection.ServiceNames) == 0 && s.traces == nil && !s.readsOnlyCover {
 		maxPageCount = maxPagesPerUnindexedPlan
 	}

@@ -72,7 +72,7 @@ func Compile(task *Task, view *tombstone.View) (*Program, error) {
 		// Only with its start does a duration show that the span has no valid end.
 		needsTime := p.NeedsTime || task.Count.Step != 0 || p.Selection.Columns&segment.ColumnDuration != 0
 		p.Selection.OmitTime, p.Selection.OmitPosition = !needsTime, true
-		p.Selection.UsesTally = task.Operation == OperationCount
+		p.Selection.UsesGroupCounts = task.Operation == OperationCount
 	}
 	if step := uint64(task.Count.Step); step > 0 && step%uint64(time.Second) == 0 && task.Count.StepOrigin%uint64(time.Second) == 0 {
 		p.Selection.StepSeconds, p.Selection.StepPhaseSeconds = step/uint64(time.Second), task.Count.StepOrigin%step/uint64(time.Second)

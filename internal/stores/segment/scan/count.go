@@ -15,20 +15,20 @@ import (
 // A tally counts rows by dictionary ID, so that a count builds one record.Row for
 // each distinct value of a segment instead of one for each row.
 
-// Tally holds the counts of one goroutine until it moves to another Scan or calls
+// GroupCounts holds the counts of one goroutine until it moves to another Scan or calls
 // Flush. The zero value is ready for use.
-type Tally struct {
+type GroupCounts struct {
 	scan   *Scan
 	counts []uint32
 	countindex.ServiceCounts
 }
 
 // Flush hands the counts of t to their Scan.
-func (t *Tally) Flush() {
+func (t *GroupCounts) Flush() {
 	if t.scan == nil {
 		return
 	}
-	total := &t.scan.tally
+	total := &t.scan.groupCounts
 	total.mutex.Lock()
 	defer total.mutex.Unlock()
 	if total.counts == nil {
@@ -65,10 +65,10 @@ type scanTally struct {
 	unreadPageCount int
 }
 
-// isWholeCount reports whether s tallies all rows of its signal, by resource or by nothing.
+// isWholeCount reports whether s groupCounts all rows of its signal, by resource or by nothing.
 func (s *Scan) isWholeCount() bool {
 	selection, header := s.selection, s.file.Header()
-	if columns, isPossible := s.getTallyColumns(); !isPossible || columns&^page.ColumnResource != 0 || !selection.CanMatch(header) {
+	if columns, isPossible := s.getGroupCountColumns(); !isPossible || columns&^page.ColumnResource != 0 || !selection.CanMatch(header) {
 		return false
 	}
 	summary := &header.Signals[selection.Signal-1]
@@ -80,47 +80,47 @@ func (s *Scan) isWholeCount() bool {
 // forEachUncountedPage is ForEachPage if isWholeCount. It takes the counts from the
 // header or from the Cache where it can.
 func (s *Scan) forEachUncountedPage(visit func(PageSummary), visitEntry func(number uint32, entry *page.Entry)) error {
-	f, selection, tally := s.file, s.selection, &s.tally
+	f, selection, groupCounts := s.file, s.selection, &s.groupCounts
 	return f.WithSharedLock(func() error {
 		summary := &f.Header().Signals[selection.Signal-1]
 		if selection.Columns == 0 {
-			tally.counts = []uint32{uint32(summary.RowCount)}
+			groupCounts.counts = []uint32{uint32(summary.RowCount)}
 			return nil
 		}
 		cached, _ := f.Cache.Services.Get(segment.CacheKey{File: f, Slot: segment.GetSlot(segment.SlotCounts, selection.Signal, 0)}).(*segmentCounts)
 		if cached != nil && slices.Equal(cached.attributeKeys, selection.AttributeKeys) &&
 			slices.Equal(cached.nestedKeys, selection.NestedKeys) && cached.fallbackColumns == selection.FallbackColumns {
-			tally.isCached, tally.counts = true, slices.Clone(cached.counts)
+			groupCounts.isCached, groupCounts.counts = true, slices.Clone(cached.counts)
 			for _, number := range cached.uncountedPages {
 				visit(PageSummary{Number: number, MinTime: summary.MinTime, MaxTime: summary.MaxTime})
 			}
 			return nil
 		}
-		tally.isCacheable, tally.generation, tally.attributeKeys = selection.Columns&page.ColumnResource != 0, f.Generation(), selection.AttributeKeys
+		groupCounts.isCacheable, groupCounts.generation, groupCounts.attributeKeys = selection.Columns&page.ColumnResource != 0, f.Generation(), selection.AttributeKeys
 		return f.ForEachPageEntry(summary.FirstPage, summary.EndPage, func(number uint32, entry *page.Entry) {
-			tally.unreadPageCount++
+			groupCounts.unreadPageCount++
 			visitEntry(number, entry)
 		})
 	})
 }
 
 // HasTallied reports whether ForEachPage has left out rows that ForEachTallied reports.
-func (s *Scan) HasTallied() bool { return s.tally.counts != nil || s.indexedCount != nil }
+func (s *Scan) HasTallied() bool { return s.groupCounts.counts != nil || s.indexedCount != nil }
 
 // cacheCounts requires the read lock.
 func (s *Scan) cacheCounts() {
-	f, tally := s.file, &s.tally
-	if tally.isCacheable && tally.unreadPageCount == 0 && tally.generation == f.Generation() {
-		slices.Sort(tally.uncountedPages)
-		cached := &segmentCounts{slices.Clone(tally.counts), tally.uncountedPages, tally.attributeKeys, s.selection.NestedKeys, s.selection.FallbackColumns}
+	f, groupCounts := s.file, &s.groupCounts
+	if groupCounts.isCacheable && groupCounts.unreadPageCount == 0 && groupCounts.generation == f.Generation() {
+		slices.Sort(groupCounts.uncountedPages)
+		cached := &segmentCounts{slices.Clone(groupCounts.counts), groupCounts.uncountedPages, groupCounts.attributeKeys, s.selection.NestedKeys, s.selection.FallbackColumns}
 		f.Cache.Services.Replace(segment.CacheKey{File: f, Slot: segment.GetSlot(segment.SlotCounts, s.selection.Signal, 0)}, cached, int64(4*(len(cached.counts)+cap(cached.uncountedPages))+segment.CacheEntryOverheadBytes))
 	}
 }
 
-// getTallyColumns returns the symbol column that rows are counted by, or 0 for none.
+// getGroupCountColumns returns the symbol column that rows are counted by, or 0 for none.
 // isPossible is false if the rows of the selection can differ in another column
 // than that one and the attributes.
-func (s *Scan) getTallyColumns() (columns page.Columns, isPossible bool) {
+func (s *Scan) getGroupCountColumns() (columns page.Columns, isPossible bool) {
 	selection := s.selection
 	columns = selection.Columns & page.AllColumns
 	if selection.Status != nil {
@@ -129,35 +129,35 @@ func (s *Scan) getTallyColumns() (columns page.Columns, isPossible bool) {
 	if selection.AttributeKeys != nil {
 		columns &^= page.ColumnAttributes
 	}
-	return columns, selection.UsesTally && selection.OmitTime && selection.OmitPosition && columns&^page.SymbolColumns == 0 && columns&(columns-1) == 0
+	return columns, selection.UsesGroupCounts && selection.OmitTime && selection.OmitPosition && columns&^page.SymbolColumns == 0 && columns&(columns-1) == 0
 }
 
-// TallyPage is ReadPage, except that it adds to tally the rows that it can count
+// CountPage is ReadPage, except that it adds to tally the rows that it can count
 // without building them. ForEachTallied reports those. Of the others it returns what classifier, which may be nil, states.
-func (s *Scan) TallyPage(number uint32, buffer *PageBuffer, tally *Tally, classifier *Classifier) ([]record.Row, error) {
+func (s *Scan) CountPage(number uint32, buffer *PageBuffer, groupCounts *GroupCounts, classifier *Classifier) ([]record.Row, error) {
 	if number&maskedPageBit != 0 {
 		if classifier != nil {
 			classifier.Classes = classifier.Classes[:0]
 		}
 		return nil, s.indexedCount.ReadMaskedPage(int(number-maskedPageBit), &buffer.Page, &buffer.Evaluator)
 	}
-	if _, isPossible := s.getTallyColumns(); !isPossible {
-		tally = nil
+	if _, isPossible := s.getGroupCountColumns(); !isPossible {
+		groupCounts = nil
 	}
-	rows, err := s.readPage(number, s.getColumns(), s.selection.AttributeKeys, buffer, tally, classifier)
-	if err == nil && s.tally.isCacheable {
-		s.tally.mutex.Lock()
-		defer s.tally.mutex.Unlock()
-		if s.tally.unreadPageCount--; len(rows) > 0 || classifier != nil && len(classifier.Classes) > 0 {
-			s.tally.uncountedPages = append(s.tally.uncountedPages, number)
+	rows, err := s.readPage(number, s.getColumns(), s.selection.AttributeKeys, buffer, groupCounts, classifier)
+	if err == nil && s.groupCounts.isCacheable {
+		s.groupCounts.mutex.Lock()
+		defer s.groupCounts.mutex.Unlock()
+		if s.groupCounts.unreadPageCount--; len(rows) > 0 || classifier != nil && len(classifier.Classes) > 0 {
+			s.groupCounts.uncountedPages = append(s.groupCounts.uncountedPages, number)
 		}
 	}
 	return rows, err
 }
 
 // tallyRows returns those of selected that it has not counted. It requires the read lock.
-func (s *Scan) tallyRows(p *page.Page, selected []uint16, tally *Tally) ([]uint16, error) {
-	columns, _ := s.getTallyColumns()
+func (s *Scan) tallyRows(p *page.Page, selected []uint16, groupCounts *GroupCounts) ([]uint16, error) {
+	columns, _ := s.getGroupCountColumns()
 	if err := s.file.DecodePage(p, columns); err != nil {
 		return nil, err
 	}
@@ -165,15 +165,15 @@ func (s *Scan) tallyRows(p *page.Page, selected []uint16, tally *Tally) ([]uint1
 	if columns != 0 {
 		idLimit = p.Dictionaries[column].GetIDLimit()
 	}
-	if s.tally.isCached {
+	if s.groupCounts.isCached {
 		return slices.DeleteFunc(selected, func(index uint16) bool { return p.Rows[index].Symbols[column]&page.InlineSymbol == 0 }), nil
 	}
-	if tally.scan != s {
-		tally.Flush()
-		tally.scan, tally.counts = s, encoding.Resize(tally.counts, idLimit)
-		clear(tally.counts)
+	if groupCounts.scan != s {
+		groupCounts.Flush()
+		groupCounts.scan, groupCounts.counts = s, encoding.Resize(groupCounts.counts, idLimit)
+		clear(groupCounts.counts)
 	}
-	counts, remaining := tally.counts, selected[:0]
+	counts, remaining := groupCounts.counts, selected[:0]
 	if columns == 0 {
 		counts[0] += uint32(len(selected))
 		return remaining, nil
@@ -188,15 +188,15 @@ func (s *Scan) tallyRows(p *page.Page, selected []uint16, tally *Tally) ([]uint1
 	return remaining, nil
 }
 
-// ForEachTallied calls visit with each distinct row that TallyPage has counted,
-// after every Tally is flushed, and at most once. The row is valid during the call, its slices for
+// ForEachTallied calls visit with each distinct row that CountPage has counted,
+// after every GroupCounts is flushed, and at most once. The row is valid during the call, its slices for
 // ever. It may leave out rows that were scrubbed after they were counted. It adds some rows to
 // tally instead, whose ForEachService reports them.
-func (s *Scan) ForEachTallied(buffer *PageBuffer, tally *Tally, visit func(row *record.Row, count uint64) error) error {
-	counts, f := s.tally.counts, s.file
+func (s *Scan) ForEachTallied(buffer *PageBuffer, groupCounts *GroupCounts, visit func(row *record.Row, count uint64) error) error {
+	counts, f := s.groupCounts.counts, s.file
 	if s.indexedCount != nil {
 		if err := f.WithSharedLock(func() error {
-			return s.indexedCount.Report(&buffer.Page, &buffer.Evaluator, &tally.ServiceCounts, visit)
+			return s.indexedCount.Report(&buffer.Page, &buffer.Evaluator, &groupCounts.ServiceCounts, visit)
 		}); err != nil {
 			return err
 		}
@@ -208,7 +208,7 @@ func (s *Scan) ForEachTallied(buffer *PageBuffer, tally *Tally, visit func(row *
 	if s.selection.Status != nil {
 		row.Status = *s.selection.Status
 	}
-	columns, _ := s.getTallyColumns()
+	columns, _ := s.getGroupCountColumns()
 	if columns == 0 && counts[0] == 0 {
 		return nil
 	}
@@ -244,4 +244,4 @@ func (s *Scan) ForEachTallied(buffer *PageBuffer, tally *Tally, visit func(row *
 }
 
 // TakeServices moves the counts by service of other into t.
-func (t *Tally) TakeServices(other *Tally) { t.TakeCounts(&other.ServiceCounts) }
+func (t *GroupCounts) TakeServices(other *GroupCounts) { t.TakeCounts(&other.ServiceCounts) }

@@ -66,7 +66,7 @@ func TestCountsAreCachedUntilAScrub(t *testing.T) {
 // number of pages that it read. isMasked hides every third rider.
 func checkTally(t *testing.T, f *segment.File, rows []record.Row, selection scan.Selection, isMasked bool, getKey func(*record.Row) string) int {
 	t.Helper()
-	selection.Signal, selection.UsesTally, selection.OmitTime, selection.OmitPosition = record.Traces, true, true, true
+	selection.Signal, selection.UsesGroupCounts, selection.OmitTime, selection.OmitPosition = record.Traces, true, true, true
 	var erased *match.Predicate
 	if isMasked {
 		erased = segmenttest.NewRiderPredicate(segmenttest.ListEveryThirdRider()...)
@@ -78,7 +78,7 @@ func checkTally(t *testing.T, f *segment.File, rows []record.Row, selection scan
 		}
 	}
 	scan := scan.New(f, &selection, nil, erased)
-	actual, pageCount := segmenttest.TallyRows(t, scan, getKey, func() {})
+	actual, pageCount := segmenttest.CountGroupRows(t, scan, getKey, func() {})
 	if !maps.Equal(actual, expected) || !scan.HasTallied() {
 		t.Fatalf("selection %+v: HasTallied() = %t, and %d groups differ from the %d expected", selection, scan.HasTallied(), len(actual), len(expected))
 	}

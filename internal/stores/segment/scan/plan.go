@@ -16,7 +16,7 @@ import (
 type PageSummary struct {
 	// MinTime and MaxTime bound the times of the rows that pass the hints, inclusive.
 	MinTime, MaxTime uint64
-	// MaxDuration bounds Row.Duration, unless the Selection has UsesTally or a DistinctKey.
+	// MaxDuration bounds Row.Duration, unless the Selection has UsesGroupCounts or a DistinctKey.
 	MaxDuration uint64
 	// offset and length locate the bytes that reading the page starts with. length is 0 if they are unknown.
 	offset int64
@@ -81,7 +81,7 @@ func (s *Scan) ForEachPage(visit func(PageSummary)) error {
 	visitor := pageVisitor{scan: s, readsDetail: s.getEagerColumns(s.getColumns(), selection.AttributeKeys)&page.DetailColumns != 0, visit: visit}
 	if s.listsPagesByService() {
 		// A search fetches most of these pages. Reading a detail frame on demand would start the readahead of the kernel.
-		visitor.readsDetail, visitor.detailKeys = visitor.readsDetail || !selection.UsesTally, s.attributeKeys
+		visitor.readsDetail, visitor.detailKeys = visitor.readsDetail || !selection.UsesGroupCounts, s.attributeKeys
 	}
 	if selection.DistinctKey != nil {
 		return s.forEachDistinctPage(visitor)
@@ -161,10 +161,10 @@ func (s *Scan) listsPagesByService() bool {
 	return s.serviceByTable != nil && s.file.Header().Times.ResourceServices.Count > 0
 }
 
-// canUseCountIndex reports whether s tallies rows by no more than the count index knows.
+// canUseCountIndex reports whether s groupCounts rows by no more than the count index knows.
 func (s *Scan) canUseCountIndex() bool {
 	selection, header := s.selection, s.file.Header()
-	if !selection.UsesTally || !selection.OmitPosition || !selection.CanMatch(header) || header.Counts.Services.Count == 0 {
+	if !selection.UsesGroupCounts || !selection.OmitPosition || !selection.CanMatch(header) || header.Counts.Services.Count == 0 {
 		return false
 	}
 	columns := selection.Columns & page.AllColumns &^ page.ColumnStatus

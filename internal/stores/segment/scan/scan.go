@@ -37,7 +37,7 @@ type Scan struct {
 	listedCount, firstListed, lastListed uint32
 	prefetchedEnd                        atomic.Int64
 
-	tally scanTally
+	groupCounts scanTally
 	// indexedCount is set by ForEachPage if the count index answers a part of the scan.
 	indexedCount *countindex.Count
 }
@@ -118,7 +118,7 @@ const sequentialPrefetchBytes = 96 << 10
 // isSequential reports whether s reads, in their order, most of the pages between its first and its last.
 func (s *Scan) isSequential() bool {
 	const minPageCount = 64
-	return s.selection.UsesTally && s.listedCount >= minPageCount && 3*s.listedCount >= 2*(s.lastListed-s.firstListed)
+	return s.selection.UsesGroupCounts && s.listedCount >= minPageCount && 3*s.listedCount >= 2*(s.lastListed-s.firstListed)
 }
 
 // PrefetchPage starts to read page from the disk, unless it is in the page cache.
@@ -147,7 +147,7 @@ func (s *Scan) ReadFullPage(number uint32, buffer *PageBuffer) ([]record.Row, er
 }
 
 // readPage counts rows in tally instead of returning them, unless tally is nil. classifier may be nil too.
-func (s *Scan) readPage(number uint32, columns page.Columns, attributeKeys []string, buffer *PageBuffer, tally *Tally, classifier *Classifier) ([]record.Row, error) {
+func (s *Scan) readPage(number uint32, columns page.Columns, attributeKeys []string, buffer *PageBuffer, groupCounts *GroupCounts, classifier *Classifier) ([]record.Row, error) {
 	if classifier != nil {
 		classifier.Classes = classifier.Classes[:0]
 	}
@@ -184,11 +184,11 @@ func (s *Scan) readPage(number uint32, columns page.Columns, attributeKeys []str
 		if buffer.fallbackRows, err = s.retainBySymbol(p, &s.fallback, append(buffer.fallbackRows[:0], selected...)); err != nil {
 			return nil, err
 		} else if len(buffer.fallbackRows) > 0 {
-			columns, tally, classifier = columns|s.selection.FallbackColumns, nil, nil
+			columns, groupCounts, classifier = columns|s.selection.FallbackColumns, nil, nil
 		}
 	}
-	if tally != nil && columns&page.ColumnAttributes == 0 {
-		if selected, err = s.tallyRows(p, selected, tally); err != nil || len(selected) == 0 {
+	if groupCounts != nil && columns&page.ColumnAttributes == 0 {
+		if selected, err = s.tallyRows(p, selected, groupCounts); err != nil || len(selected) == 0 {
 			return nil, err
 		}
 	}

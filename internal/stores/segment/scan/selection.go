@@ -43,9 +43,9 @@ type Selection struct {
 	OmitTime, OmitPosition bool
 	// AttributeKeys lists the only keys needed in Row.Attributes; nil is all.
 	AttributeKeys []string
-	// UsesTally states that every page is read with TallyPage, and the remaining rows
+	// UsesGroupCounts states that every page is read with CountPage, and the remaining rows
 	// with ForEachTallied. ForEachPage may then leave out rows that are counted already.
-	UsesTally bool
+	UsesGroupCounts bool
 	// NeedsOnlyServiceName lets ForEachTallied report a row with another resource
 	// that has the same service.name.
 	NeedsOnlyServiceName bool
@@ -56,7 +56,7 @@ type Selection struct {
 	// bucket. Buckets start at StepPhaseSeconds, which is lower, plus a multiple of it.
 	StepSeconds, StepPhaseSeconds uint64
 
-	// Projection, unless nil, lets TallyPage and ReadDistinctRows return one row of each class.
+	// Projection, unless nil, lets CountPage and ReadDistinctRows return one row of each class.
 	Projection *Projection
 	// DistinctKey, unless nil, states that every page is read with ReadDistinctRows. It
 	// is equal only for selections that differ in nothing but their times and offsets.

@@ -128,12 +128,12 @@ func ScrubFile(f *segment.File, erased *match.Predicate) error {
 //go:embed testdata/version1.seg
 var Version1Segment []byte
 
-// TallyRows returns the counts of selection by getKey, and the number of pages read. It calls
+// CountGroupRows returns the counts of selection by getKey, and the number of pages read. It calls
 // interrupt between listing the pages and reading them.
-func TallyRows(t testing.TB, rowScan *scan.Scan, getKey func(*record.Row) string, interrupt func()) (map[string]uint64, int) {
+func CountGroupRows(t testing.TB, rowScan *scan.Scan, getKey func(*record.Row) string, interrupt func()) (map[string]uint64, int) {
 	var numbers []uint32
 	var buffer scan.PageBuffer
-	var tallies [2]scan.Tally
+	var groupCounts [2]scan.GroupCounts
 	counts := map[string]uint64{}
 	addRows := func(r *record.Row, count uint64) error {
 		counts[getKey(r)] += count
@@ -142,16 +142,16 @@ func TallyRows(t testing.TB, rowScan *scan.Scan, getKey func(*record.Row) string
 	require.NoError(t, rowScan.ForEachPage(func(page scan.PageSummary) { numbers = append(numbers, page.Number) }))
 	interrupt()
 	for _, number := range numbers {
-		remaining, err := rowScan.TallyPage(number, &buffer, &tallies[number%2], nil)
+		remaining, err := rowScan.CountPage(number, &buffer, &groupCounts[number%2], nil)
 		require.NoError(t, err)
 		for index := range remaining {
 			counts[getKey(&remaining[index])]++
 		}
 	}
-	tallies[0].Flush()
-	tallies[1].Flush()
-	require.NoError(t, rowScan.ForEachTallied(&buffer, &tallies[0], addRows))
-	require.NoError(t, tallies[0].ForEachService(addRows))
+	groupCounts[0].Flush()
+	groupCounts[1].Flush()
+	require.NoError(t, rowScan.ForEachTallied(&buffer, &groupCounts[0], addRows))
+	require.NoError(t, groupCounts[0].ForEachService(addRows))
 	return counts, len(numbers)
 }
 

@@ -67,7 +67,7 @@ func generateCountedRows(seed uint64, count int) []record.Row {
 }
 
 func newCountSelection(signal record.Signal) scan.Selection {
-	return scan.Selection{Signal: signal, UsesTally: true, OmitTime: true, OmitPosition: true, NeedsOnlyServiceName: true}
+	return scan.Selection{Signal: signal, UsesGroupCounts: true, OmitTime: true, OmitPosition: true, NeedsOnlyServiceName: true}
 }
 
 // checkRandomCount compares a random count of f, less the riders in masked, with rows.
@@ -114,7 +114,7 @@ func checkRandomCount(t *testing.T, random *rand.Rand, f *segment.File, rows []r
 			}
 		}
 		const unselectedKey = "another service"
-		actual, _ := segmenttest.TallyRows(t, scan.New(f, &selection, nil, erased), func(r *record.Row) string {
+		actual, _ := segmenttest.CountGroupRows(t, scan.New(f, &selection, nil, erased), func(r *record.Row) string {
 			if isSelected(r) {
 				return getKey(r)
 			}
@@ -247,7 +247,7 @@ func TestCountReadsOnlyThePagesOfACutSecond(t *testing.T) {
 	for startTime, expectedCount := range map[uint64]int{0: 0, countTestEpoch + 7*page.NanosecondsPerSecond: 0, rows[0].Time + page.NanosecondsPerSecond: 0, rows[0].Time: 1} {
 		selection := newCountSelection(record.Traces)
 		selection.Columns, selection.StartTime = page.ColumnResource|page.ColumnStatus, startTime
-		if _, pageCount := segmenttest.TallyRows(t, scan.New(f, &selection, nil, nil), func(*record.Row) string { return "" }, func() {}); pageCount != expectedCount {
+		if _, pageCount := segmenttest.CountGroupRows(t, scan.New(f, &selection, nil, nil), func(*record.Row) string { return "" }, func() {}); pageCount != expectedCount {
 			t.Fatalf("a count from %d read %d pages, expected %d", startTime, pageCount, expectedCount)
 		}
 	}
@@ -264,7 +264,7 @@ func TestCountOfOneServiceFindsItInAnyBlock(t *testing.T) {
 	for _, sample := range spans[:60] {
 		selection := newCountSelection(record.Traces)
 		selection.Columns, selection.ServiceNames = page.ColumnResource, []string{string(record.ServiceName(sample.Resource))}
-		actual, _ := segmenttest.TallyRows(t, scan.New(f, &selection, nil, nil), getService, func() {})
+		actual, _ := segmenttest.CountGroupRows(t, scan.New(f, &selection, nil, nil), getService, func() {})
 		selected := expected
 		if service := getService(&sample); selection.ServiceNames[0] != "" {
 			selected = map[string]uint64{service: expected[service]}
@@ -343,7 +343,7 @@ func FuzzCountBlock(f *testing.F) {
 			selection := newCountSelection(record.Traces)
 			selection.Columns, selection.StartTime, selection.OmitTime, selection.StepSeconds = page.ColumnResource, countTestEpoch+1, step == 0, step
 			if rowScan := scan.New(file, &selection, nil, segmenttest.NewRiderPredicate(1, 2)); rowScan.ForEachPage(func(scan.PageSummary) {}) == nil {
-				_ = rowScan.ForEachTallied(new(scan.PageBuffer), new(scan.Tally), func(*record.Row, uint64) error { return nil })
+				_ = rowScan.ForEachTallied(new(scan.PageBuffer), new(scan.GroupCounts), func(*record.Row, uint64) error { return nil })
 			}
 		}
 		_, _ = segmenttest.ScanRows(file, scan.Selection{ServiceNames: []string{"service-1"}}, nil)

@@ -28,13 +28,13 @@ func (h History) DiffersThrough(other History, offset logpos.Offset) bool {
 }
 
 // NewHistoryCheck returns the transfer.Repairer.HasOtherHistory of the replica that getHistory describes.
-func NewHistoryCheck(getHistory func() History) func(context.Context, transfer.Donor, logpos.Offset) (bool, error) {
-	return func(ctx context.Context, donor transfer.Donor, offset logpos.Offset) (bool, error) {
+func NewHistoryCheck(getHistory func() History) func(context.Context, transfer.SourceReplica, logpos.Offset) (bool, error) {
+	return func(ctx context.Context, sourceReplica transfer.SourceReplica, offset logpos.Offset) (bool, error) {
 		method := StorageHistoryMethod
-		if donor.IsSpill() {
+		if sourceReplica.IsSpill() {
 			method = LogHistoryMethod
 		}
-		other, err := method.Call(ctx, donor.Transport, transport.To(donor.Node), &donor.Partition)
+		other, err := method.Call(ctx, sourceReplica.Transport, transport.To(sourceReplica.Node), &sourceReplica.Partition)
 		return err == nil && getHistory().DiffersThrough(*other, offset), err
 	}
 }

@@ -26,8 +26,8 @@ const (
 	manifestMagic = "TXM1"
 )
 
-// heldExport is an export on its holder.
-type heldExport struct {
+// localExport is an export on its holder.
+type localExport struct {
 	manager   *Manager
 	id        string
 	directory string
@@ -100,8 +100,8 @@ func decodeManifest(data []byte) (*manifest, error) {
 	return content, json.Unmarshal(payload, content)
 }
 
-func (m *Manager) newHeldExport(id string, signal record.Signal, format string) *heldExport {
-	e := &heldExport{
+func (m *Manager) newHeldExport(id string, signal record.Signal, format string) *localExport {
+	e := &localExport{
 		manager: m, id: id, directory: m.env.FS.PathJoin(m.config.Directory, id), signal: signal, format: format, matcherVersion: subject.MatcherVersion,
 		written: make(chan struct{}), manifestLock: platform.NewSemaphore(1), destroyLock: platform.NewSemaphore(1),
 	}
@@ -110,7 +110,7 @@ func (m *Manager) newHeldExport(id string, signal record.Signal, format string) 
 }
 
 // loadExport reads the manifest of id and removes the files that it does not list.
-func (m *Manager) loadExport(id string) (*heldExport, error) {
+func (m *Manager) loadExport(id string) (*localExport, error) {
 	fs := m.env.FS
 	data, err := platform.ReadFile(fs, fs.PathJoin(m.config.Directory, id, manifestName))
 	if err != nil {
@@ -163,7 +163,7 @@ func (m *Manager) removeExportDirectory(directory string) error {
 
 // writeManifest makes the current parts durable. Before the export is published
 // it does nothing, unless publish is set.
-func (e *heldExport) writeManifest(ctx context.Context, publish bool) error {
+func (e *localExport) writeManifest(ctx context.Context, publish bool) error {
 	if err := e.manifestLock.Acquire(ctx); err != nil {
 		return err
 	}
@@ -195,25 +195,25 @@ func (e *heldExport) writeManifest(ctx context.Context, publish bool) error {
 	return err
 }
 
-func (e *heldExport) hasManifest() bool {
+func (e *localExport) hasManifest() bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	return e.isPublished
 }
 
-func (e *heldExport) countWithdrawnRevisions() int {
+func (e *localExport) countWithdrawnRevisions() int {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	return e.withdrawnRevisionCount
 }
 
-func (e *heldExport) listParts() []*part {
+func (e *localExport) listParts() []*part {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	return slices.Clone(e.parts)
 }
 
-func (e *heldExport) countRows() (rowCount int64) {
+func (e *localExport) countRows() (rowCount int64) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, p := range e.parts {
@@ -222,8 +222,8 @@ func (e *heldExport) countRows() (rowCount int64) {
 	return rowCount
 }
 
-// noteOutage is a query.OutageFunc.
-func (e *heldExport) noteOutage(source string, cause error) {
+// recordOutage is a query.OutageFunc.
+func (e *localExport) recordOutage(source string, cause error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if cause == nil {
@@ -237,7 +237,7 @@ func (e *heldExport) noteOutage(source string, cause error) {
 }
 
 // fail stops e with cause as its reason, unless it is stopped already.
-func (e *heldExport) fail(cause error) {
+func (e *localExport) fail(cause error) {
 	if e.ctx.Err() == nil {
 		e.manager.env.Logger.Warn("export failed", "export", e.id, "error", cause)
 		e.stop(cause)
@@ -246,7 +246,7 @@ func (e *heldExport) fail(cause error) {
 
 // checkPart examines p for a reader with view, and then calls use, unless that
 // is nil, with the lock of p held.
-func (e *heldExport) checkPart(ctx context.Context, p *part, view *tombstone.View, use func() error) error {
+func (e *localExport) checkPart(ctx context.Context, p *part, view *tombstone.View, use func() error) error {
 	if err := p.lock.Acquire(ctx); err != nil {
 		return err
 	}
@@ -274,7 +274,7 @@ func (e *heldExport) checkPart(ctx context.Context, p *part, view *tombstone.Vie
 const describeTimeout = 2 * time.Second
 
 // describe reports e as ready only if every part is checked to view.
-func (e *heldExport) describe(ctx context.Context, view *tombstone.View) *progress {
+func (e *localExport) describe(ctx context.Context, view *tombstone.View) *progress {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
 	isSettled := func() bool {
@@ -309,7 +309,7 @@ func (e *heldExport) describe(ctx context.Context, view *tombstone.View) *progre
 }
 
 // findPart returns the part that has the ID partID and is not withdrawn.
-func (e *heldExport) findPart(partID string) (*part, version, error) {
+func (e *localExport) findPart(partID string) (*part, version, error) {
 	if e.ctx.Err() != nil {
 		return nil, version{}, errUnknownExport
 	}
@@ -324,7 +324,7 @@ func (e *heldExport) findPart(partID string) (*part, version, error) {
 }
 
 // admitPart returns the part of request if it holds no record that view erases.
-func (e *heldExport) admitPart(ctx context.Context, request *partRequest, view *tombstone.View) (*PartInfo, error) {
+func (e *localExport) admitPart(ctx context.Context, request *partRequest, view *tombstone.View) (*PartInfo, error) {
 	p, found, err := e.findPart(request.PartID)
 	if err != nil {
 		return nil, err
@@ -372,7 +372,7 @@ func (e *heldExport) admitPart(ctx context.Context, request *partRequest, view *
 }
 
 // addDownloadLocked durably adds the download of report, which the ledger has, to p. The caller holds the lock of p.
-func (e *heldExport) addDownloadLocked(p *part, report *ledger.DownloadReport) error {
+func (e *localExport) addDownloadLocked(p *part, report *ledger.DownloadReport) error {
 	e.mutex.Lock()
 	if p.Downloads = append(p.Downloads, report.Export); len(p.Downloads) == 1 {
 		p.RecordedRules = report.Rules
@@ -387,7 +387,7 @@ func (e *heldExport) addDownloadLocked(p *part, report *ledger.DownloadReport) e
 
 // destroy durably removes the files of e, which is stopped. It first reports
 // the downloaded parts that pending erasures touch.
-func (e *heldExport) destroy(ctx context.Context) error {
+func (e *localExport) destroy(ctx context.Context) error {
 	if err := e.destroyLock.Acquire(ctx); err != nil {
 		return err
 	}
