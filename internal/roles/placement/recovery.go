@@ -359,15 +359,15 @@ func hasQuorum(voters []cluster.Epoch, survivors []cluster.Replica) bool {
 	return countIf(survivors, func(replica cluster.Replica) bool { return slices.Contains(voters, replica.Epoch) }) > len(voters)/2
 }
 
-// selectSeed returns the survivor with the most recent log, a member if one has a log.
+// selectSeed returns the survivor with the most recent log, a member among equal ones. A leaving
+// replica votes until its leader has removed it, so it can be the last of a commit's quorum.
 func (p *planner) selectSeed(survivors []cluster.Replica) (cluster.Replica, bool) {
 	candidates := filter(survivors, func(replica cluster.Replica) bool { return p.Replicas[replica.Epoch].LastIndex > 0 })
-	if slices.ContainsFunc(candidates, isMember) {
-		candidates = filter(candidates, isMember)
-	}
 	if len(candidates) == 0 {
 		return cluster.Replica{}, false
 	}
+	// MaxFunc returns the first maximum.
+	candidates = append(filter(candidates, isMember), candidates...)
 	return slices.MaxFunc(candidates, func(first, second cluster.Replica) int {
 		firstReport, secondReport := p.Replicas[first.Epoch], p.Replicas[second.Epoch]
 		return cmp.Or(cmp.Compare(firstReport.LastTerm, secondReport.LastTerm), cmp.Compare(firstReport.LastIndex, secondReport.LastIndex))
