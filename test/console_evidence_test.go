@@ -11,6 +11,7 @@ import (
 )
 
 func TestConsoleGivesEvidence(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	browser := harness.StartBrowser(t)
 	cluster := harness.StartCluster(t, harness.Options{NodeCount: 4, Config: "cut_interval: 300ms\n"})

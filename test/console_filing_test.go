@@ -103,6 +103,7 @@ func expectErased(t *testing.T, node *harness.Node, isExpected bool, key, value 
 }
 
 func TestConsoleFilesOnlyWhatWasReviewed(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	browser := harness.StartBrowser(t)
 	node := harness.StartCluster(t, harness.Options{Config: "cut_interval: 300ms\n"}).Nodes[0]

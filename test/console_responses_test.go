@@ -12,6 +12,7 @@ import (
 )
 
 func TestConsoleShowsCurrentAnswers(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	browser := harness.StartBrowser(t)
 	cluster := harness.StartCluster(t, harness.Options{PartitionCount: 1, Config: "cut_interval: 300ms\n"})

@@ -24,6 +24,7 @@ import (
 )
 
 func TestDamagedRedoLogIsRepairedWithoutASpareNode(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	cluster, collectors, storage := startClusterWithStorageNodes(t, "cut_interval: 300ms\n")
 	entry, sent := collectors[0], newSentRecords(workload.Config{Seed: 6})
@@ -88,6 +89,7 @@ func startClusterOnSmallDisks(t *testing.T, config string) (*harness.Cluster, []
 }
 
 func TestFullDiskAcknowledgesNothingAndHeals(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	cluster, fillerPaths := startClusterOnSmallDisks(t, "cut_interval: 300ms\n")
 	entry, sent := cluster.Nodes[0], newSentRecords(workload.Config{Seed: 7})

@@ -30,6 +30,10 @@ On 32 shared cores `go test ./test` takes 137 s, because the tests that load the
 | `GOMAXPROCS=1` for the nodes | 14.8 to 13.9 CPU-seconds in one test; a node raises it to 2. |
 | `GOGC` of 150 or 800 instead of 400 in the simulation | 11% more CPU; 4% less, with 47% more memory |
 
+## At 49a5ab48
+
+The suite had grown to 103 packages. On two cores that other programs shared, at a load average near 100, it took 12m21s and 1,027 CPU-seconds, of which the tests had 904: 240 in `test`, 148 in the simulation and 127 in `assembly/node`. Even two free cores would need 8.6 minutes at that cost. So 12 of the 16 default seeds, two fault tests that wait for 30 s and three console tests now need `-slow`, with which CI runs them as before.
+
 ## Three flakes
 
 | Test | Cause | Fix |

@@ -7,10 +7,13 @@ import (
 
 var runsSlowTests = flag.Bool("slow", false, "also run the slow fault tests")
 
+// IsSlowRun reports whether the flag -slow is set.
+func IsSlowRun() bool { return *runsSlowTests }
+
 // SkipUnlessSlow skips t unless the flag -slow is set.
 func SkipUnlessSlow(t testing.TB) {
 	t.Helper()
-	if !*runsSlowTests {
+	if !IsSlowRun() {
 		t.Skip("slow fault test: run it with -slow")
 	}
 }

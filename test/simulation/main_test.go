@@ -20,11 +20,12 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/testsupport/simulator"
+	"github.com/torvik/tombline/test/harness"
 )
 
 var (
 	firstSeed    = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
-	seedCount    = flag.Uint64("seed-count", 16, "number of seeds of TestSeeds")
+	seedCount    = flag.Uint64("seed-count", 0, "number of seeds of TestSeeds (default 4, or 16 with -slow)")
 	logDirectory = flag.String("log-directory", "", "existing directory that keeps the event log of each failed seed")
 	scenarioName = flag.String("scenario", "", "name of a scenario of TestRegressions that replaces the random faults")
 	workerLog    = flag.String("worker-log", "", "run -first-seed in this process and write its event log to this file")
@@ -51,7 +52,11 @@ func TestSeeds(t *testing.T) {
 			t.Logf("%9d  %s", totals[name], name)
 		}
 	})
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	defaultCount := uint64(4)
+	if harness.IsSlowRun() {
+		defaultCount = 16
+	}
+	for seed := *firstSeed; seed < *firstSeed+cmp.Or(*seedCount, defaultCount); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			seedTotals := runSeedProcess(t, seed, *scenarioName)
