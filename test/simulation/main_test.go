@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -37,6 +38,9 @@ const (
 	printedEventCount = 100
 	totalsPrefix      = "totals: "
 )
+
+// outlinePattern matches the events that are printed from the whole log of a failed seed.
+var outlinePattern = regexp.MustCompile(`^ *[0-9.]+ (operation|fault)|msg="(replica changed|leadership changed|recovered a partition)"`)
 
 // TestSeeds runs each seed in a process of its own. That ties a panic to its seed,
 // and the pooled Parquet decoders hold channels, which cannot move between bubbles.
@@ -97,8 +101,10 @@ func runSeedProcess(t *testing.T, seed uint64, scenarioName string) (totals map[
 	if err != nil {
 		events, _ := os.ReadFile(logFile.Name()) // The failure is reported also without them.
 		lines := strings.SplitAfter(string(events), "\n")
-		t.Fatalf("seed %d fails: %v\n%s\nthe end of %s:\n%s\nrepeat with: go test ./test/simulation -run TestSeeds -first-seed %d -scenario %q -seed-count 1 -count 20",
-			seed, err, output, filepath.Base(logFile.Name()), strings.Join(lines[max(0, len(lines)-printedEventCount):], ""), seed, scenarioName)
+		lastStart := max(0, len(lines)-printedEventCount)
+		outline := slices.DeleteFunc(slices.Clone(lines[:lastStart]), func(line string) bool { return !outlinePattern.MatchString(line) })
+		t.Fatalf("seed %d fails: %v\n%s\nthe faults and replica changes of %s:\n%s\nits end:\n%s\nrepeat with: go test ./test/simulation -run TestSeeds -first-seed %d -scenario %q -seed-count 1 -count 20",
+			seed, err, output, filepath.Base(logFile.Name()), strings.Join(outline, ""), strings.Join(lines[lastStart:], ""), seed, scenarioName)
 	}
 	_, encoded, _ := strings.Cut(string(output), totalsPrefix)
 	if err := json.NewDecoder(strings.NewReader(encoded)).Decode(&totals); err != nil {
