@@ -52,6 +52,7 @@ type follower struct {
 	emptyAppendTick uint64
 	// snapshotNumber identifies the newest snapshot that was sent.
 	snapshotNumber uint64
+	latency        acknowledgementLatency
 }
 
 func (l *leadership) getFollower(replicaID uint64) *follower {

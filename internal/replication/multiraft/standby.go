@@ -17,9 +17,15 @@ const (
 	// standbyWindowTicks is the period over which the load is measured.
 	standbyWindowTicks = 10
 	// The standby gets all its entries when the other follower owes an acknowledgement for
-	// minStallTimeout plus the time that sending them takes at catchUpBytesPerSecond.
+	// minStallTimeout plus the time that sending them takes at catchUpBytesPerSecond, plus stallLatencyFactor
+	// times the latency of the standby. That is high if the leader itself is slow, and catching up would add to its load.
 	minStallTimeout       = 50 * time.Millisecond
+	stallLatencyFactor    = 3
 	catchUpBytesPerSecond = 100 << 20
+	// The faster follower is the primary if their latencies differ by minLatencyGain.
+	minLatencyGain = 8 * time.Millisecond
+	// The latency of the standby loses 1/latencyDecayDivisor in each window, so that a slow primary is compared with it again.
+	latencyDecayDivisor = 64
 	// The pauses before a group has a standby again.
 	pauseAfterChange  = 3 * time.Second
 	pauseAfterTimeout = 30 * time.Second
@@ -43,18 +49,15 @@ type standby struct {
 	isActive bool
 	// replicaID and primaryID are the two followers. They stay set while the standby catches up.
 	replicaID, primaryID uint64
-	// isSwapped changes when a primary stalls, which makes it the next standby.
-	isSwapped bool
+	// isSwapped is set if the default primary has stalled last. It decides between followers of equal latency.
+	isSwapped, isPrimaryDefault bool
 	// held continues the log after sentIndex, which has sentTerm.
 	held                []heldEntry
 	heldBytes           int64
 	sentIndex, sentTerm uint64
 	// requiredHistory replaces leadership.commitHistory for replicaID.
 	requiredHistory [caughtUpTicks]uint64
-	// The primary has owed the acknowledgement of awaitedIndex since awaitedSince.
-	awaitedIndex uint64
-	awaitedSince time.Time
-	pausedUntil  time.Time
+	pausedUntil     time.Time
 	// windowBytes is the data that was proposed in the current window.
 	windowBytes int64
 }
@@ -139,24 +142,31 @@ func (r *replica) inspectFollowers(replicaID uint64) (matchIndex uint64, isStead
 	return matchIndex, memberCount == 3 && steadyCount == 3 && r.node.BasicStatus().LeadTransferee == raft.None
 }
 
+func (r *replica) mayHaveStandby() bool {
+	return r.host.config.StandbyBytesPerSecond > 0 && r.config.Standby.ReduceEntry != nil
+}
+
 // updateStandby sends the entries that can be reduced, or all if the standby is needed.
 func (r *replica) updateStandby() {
 	s := &r.leadership.standby
-	if !s.isActive {
+	if !r.mayHaveStandby() {
+		return
+	}
+	now := time.Now()
+	if r.measureLatencies(now); !s.isActive {
 		return
 	}
 	r.releaseEntries(r.config.Standby.ReduceEntry)
-	now := time.Now()
-	matchIndex, isSteady := r.inspectFollowers(s.primaryID)
-	if matchIndex >= s.awaitedIndex {
-		s.awaitedIndex, s.awaitedSince = r.lastIndex, now
-	}
+	_, isSteady := r.inspectFollowers(raft.None)
+	primary, standbyLatency := &r.leadership.getFollower(s.primaryID).latency, r.leadership.getFollower(s.replicaID).latency.mean
 	switch {
 	case !isSteady:
 		r.endStandby(pauseAfterChange)
-	case now.Sub(s.awaitedSince) > minStallTimeout+time.Duration(s.heldBytes)*time.Second/catchUpBytesPerSecond:
+	case primary.getWaitTime(now) > minStallTimeout+stallLatencyFactor*standbyLatency+time.Duration(s.heldBytes)*time.Second/catchUpBytesPerSecond:
 		r.endStandby(pauseAfterChange)
-		s.isSwapped = !s.isSwapped
+		s.isSwapped = s.isPrimaryDefault
+	case primary.mean > 2*(standbyLatency+minLatencyGain):
+		r.endStandby(pauseAfterChange)
 	case len(s.held) > 0 && now.Sub(s.held[0].since) > r.config.Standby.MaxDelay:
 		r.endStandby(pauseAfterTimeout)
 	}
@@ -169,11 +179,14 @@ func (r *replica) tickStandby() {
 		requiredIndex = min(requiredIndex, s.sentIndex)
 	}
 	s.requiredHistory[r.tickCount%caughtUpTicks] = requiredIndex
-	if r.tickCount%standbyWindowTicks != 0 || r.host.config.StandbyBytesPerSecond == 0 || r.config.Standby.ReduceEntry == nil {
+	if r.tickCount%standbyWindowTicks != 0 || !r.mayHaveStandby() {
 		return
 	}
 	load := float64(s.windowBytes) / (standbyWindowTicks * r.host.config.TickInterval).Seconds() / float64(r.host.config.StandbyBytesPerSecond)
-	s.windowBytes = 0
+	if s.windowBytes = 0; s.isActive {
+		latency := &r.leadership.getFollower(s.replicaID).latency
+		latency.mean -= latency.mean / latencyDecayDivisor
+	}
 	if s.isActive && load < 0.5 {
 		r.endStandby(0)
 	} else if !s.isActive && load >= 1 && !time.Now().Before(s.pausedUntil) {
@@ -198,9 +211,10 @@ func (r *replica) startStandby() {
 	})
 	s, leaderIndex := &r.leadership.standby, slices.Index(members, r.config.ReplicaID)
 	s.primaryID, s.replicaID = members[(leaderIndex+1)%3], members[(leaderIndex+2)%3]
-	if s.isSwapped {
+	gain := r.leadership.getFollower(s.primaryID).latency.mean - r.leadership.getFollower(s.replicaID).latency.mean
+	if s.isPrimaryDefault = gain < -minLatencyGain || gain <= minLatencyGain && !s.isSwapped; !s.isPrimaryDefault {
 		s.primaryID, s.replicaID = s.replicaID, s.primaryID
 	}
-	s.isActive, s.awaitedIndex = true, 0
+	s.isActive = true
 	s.sentIndex, _ = r.inspectFollowers(s.replicaID)
 }

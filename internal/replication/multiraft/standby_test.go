@@ -80,3 +80,23 @@ func TestStandbyCatchesUpWhenItIsNeeded(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowerFollowerBecomesTheStandby(t *testing.T) {
+	runWithStandby(t, func(c *testCluster, leader, primary, standby *testNode) {
+		for _, step := range []struct {
+			slow, fast *testNode
+			seconds    int
+		}{{primary, standby, 7}, {standby, primary, 100}} {
+			slow, fast := step.slow, step.fast
+			fast.syncDelay.Store(0)
+			slow.syncDelay.Store(int64(35 * time.Millisecond))
+			for range step.seconds {
+				c.reducibleIndex.Store(uint64(leader.group.Status().LastIndex))
+				writeFor(c, leader, time.Second)
+			}
+			if lastIndex := leader.group.Status().LastIndex; fast.group.Status().LastIndex != lastIndex || slow.group.Status().LastIndex > lastIndex-50 {
+				t.Fatalf("last indexes are %d, %d and %d, expected only the slow follower to lag", lastIndex, fast.group.Status().LastIndex, slow.group.Status().LastIndex)
+			}
+		}
+	})
+}
