@@ -69,3 +69,15 @@ The model now stalls the senders for one second in 15. Handovers a partition and
 At 70% with bursts, round-robin, the first and the last row have 6.2 with 19% and 6.6 with 11%. A node whose probes show long pauses is never excused.
 
 **Wrong guess:** that a saturated leader builds late, so that its followers copy every segment and add to its load. Three local collectors at 1.4 times their capacity copied none. The extra bytes on separate machines more likely follow lagging storage.
+
+## Faults on local processes
+
+`scripts/measure-collector-faults --emulate-machines`, with all of these changes, erased senders and exact counts, on four cores of a busy machine. No earlier build ran beside them.
+
+| Fault | Collectors, busy | Result |
+|---|---|---|
+| Stutter, three runs | 9, 58 to 62% | p99 after 5 s: 173, 912 and 150 ms. Slowest batch: 1.8, 2.1 and 1.7 s. |
+| One group at a third of its CPU time | 9, 54% | 96% of the goodput; p99 5.9 s |
+| A zone cut off for a minute | 12, 69% | Full goodput with a p99 of 4.2 s, because the rest was saturated. The p99 rose to 12 s after the heal, and was under 100 ms from about 20 s after it. |
+
+**150 ms within 5 s of a stutter is still missed.** A takeover decodes and builds about 3 s of the log again. The old leader could cut, build that from its rows and let the new one copy it, which by the profile would save about half of a takeover. That was not built.
