@@ -35,8 +35,9 @@ const (
 	// stepDuration shapes the restarts: the load runs that long without a node, and again with it. No check depends on it.
 	stepDuration = 3 * time.Second
 	peakDuration = 15 * time.Second
-	// countInterval keeps the counts, each of which scans every record, from slowing the delivery.
-	countInterval = time.Second
+	// A count scans every record. A pause of countPauseFactor times its duration leaves the CPU to the delivery.
+	countPauseFactor = 10
+	maxCountPause    = 20 * time.Second
 )
 
 // Rounds and windows are short, so that every step restarts a node that holds shards.
@@ -321,7 +322,8 @@ func (c *rollingCluster) compareStoredCounts(source string, sent *load.ServicesR
 		var request client.CountRequest
 		request.Signal, request.Filters = string(signal), []client.Filter{{Key: workload.RunKey, Op: "eq", Value: sent.RunIDs[0]}}
 		expectedCount, start := sent.ExpectedCounts[string(signal)], time.Now()
-		for ; ; time.Sleep(countInterval) {
+		for {
+			countStart := time.Now()
 			response, err := c.admin.Count(c.t.Context(), request)
 			if err == nil && (expectedCount == 0 || int64(response.Count) != expectedCount) {
 				err = fmt.Errorf("the count is %d, expected %d and more than 0", response.Count, expectedCount)
@@ -334,6 +336,7 @@ func (c *rollingCluster) compareStoredCounts(source string, sent *load.ServicesR
 				c.t.Errorf("%s of %s after %v: %v", signal, source, harness.Timeout, err)
 				break
 			}
+			time.Sleep(min(countPauseFactor*time.Since(countStart), maxCountPause))
 		}
 	}
 }

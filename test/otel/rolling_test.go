@@ -64,13 +64,14 @@ func hasNextSegmentFormat(node *harness.Node) (isFound bool) {
 // earlierErasure is a rider who is erased before the finalization, with one record that only the next matcher assigns to them.
 type earlierErasure struct {
 	*rollingCluster
-	rider string
+	// traceID lets a count find that record without a scan of the whole store.
+	rider, traceID string
 }
 
 func (c *rollingCluster) eraseBeforeNextMatcher() earlierErasure {
-	e := earlierErasure{c, "rider"}
-	request := json.RawMessage(fmt.Sprintf(`{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"attributes": [{"key": %q, "value": {"stringValue": %q}}]}]}]}]}`,
-		harness.NextReleaseAlias, e.rider))
+	e := earlierErasure{c, "rider", getTraceID(0)}
+	request := json.RawMessage(fmt.Sprintf(`{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"traceId": %q, "attributes": [{"key": %q, "value": {"stringValue": %q}}]}]}]}]}`,
+		e.traceID, harness.NextReleaseAlias, e.rider))
 	harness.Retry(c.t, func(ctx context.Context) (any, error) {
 		return nil, c.admin.DoJSON(ctx, http.MethodPost, "/v1/logs", request, nil, client.WithIdempotencyKey("next-matcher"))
 	})
@@ -81,7 +82,7 @@ func (c *rollingCluster) eraseBeforeNextMatcher() earlierErasure {
 func (e earlierErasure) requireRecordCount(expectedCount int) {
 	e.t.Helper()
 	var request client.CountRequest
-	request.Signal, request.Filters = string(client.SignalLogs), []client.Filter{{Key: harness.NextReleaseAlias, Op: "eq", Value: e.rider}}
+	request.Signal, request.Filters = string(client.SignalLogs), []client.Filter{{Key: "trace_id", Op: "eq", Value: e.traceID}}
 	for index, node := range e.Nodes {
 		response := harness.Retry(e.t, func(ctx context.Context) (*client.CountResponse, error) {
 			return e.newClient(index).Count(ctx, request)
