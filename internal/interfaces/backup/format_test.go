@@ -12,6 +12,8 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/security"
+	"github.com/torvik/tombline/internal/base/version"
+	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -144,4 +146,13 @@ func FuzzReader(f *testing.F) {
 		_, _ = decodePairs(data)
 		_ = new(blockRequest).UnmarshalBinary(data)
 	})
+}
+
+func TestBackupOfALaterMatcherIsRefused(t *testing.T) {
+	for matcherVersion := range subject.MatcherVersion + 2 {
+		err := (&beginRequest{header: header{LedgerMatcherVersion: matcherVersion}}).checkMatcherVersion(version.Baseline)
+		if isRefused := matcherVersion > subject.MatcherVersion; (err != nil) != isRefused {
+			t.Errorf("checkMatcherVersion() = %v for version %d, expected an error: %t", err, matcherVersion, isRefused)
+		}
+	}
 }

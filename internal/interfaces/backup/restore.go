@@ -13,6 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -95,11 +96,19 @@ func readPosition(reader control.Reader, backupID string) (*restorePosition, *re
 	return &restorePosition{NextBlockIndex: progress.NextBlockIndex}, progress, nil
 }
 
+// checkMatcherVersion refuses erasures that a cluster with clusterVersion would apply to fewer records than their own did.
+func (r *beginRequest) checkMatcherVersion(clusterVersion version.Version) error {
+	if supported := ledger.GetMatcherVersion(clusterVersion); r.LedgerMatcherVersion > supported {
+		return status.Errorf(status.InvalidArgument, "the erasures of the backup have matcher version %d, but this cluster has %d: install a newer release and finalize the upgrade",
+			r.LedgerMatcherVersion, supported)
+	}
+	return nil
+}
+
 // handleBegin compares the keys, which a command cannot: its result must not depend on the secret file.
 func (s *Service) handleBegin(ctx context.Context, _ cluster.NodeID, request *beginRequest) (*restorePosition, error) {
-	if supported := ledger.GetMatcherVersion(cmp.Or(s.transport.ClusterVersion(), s.transport.Release().Versions.Max)); request.LedgerMatcherVersion > supported {
-		return nil, status.Errorf(status.InvalidArgument, "the erasures of the backup have matcher version %d, but this cluster has %d: install a newer release and finalize the upgrade",
-			request.LedgerMatcherVersion, supported)
+	if err := request.checkMatcherVersion(cmp.Or(s.transport.ClusterVersion(), s.transport.Release().Versions.Max)); err != nil {
+		return nil, err
 	}
 	checked := *request
 	checked.TracksRenumbering, checked.MatcherVersion = true, subject.MatcherVersion
