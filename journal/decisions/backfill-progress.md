@@ -22,4 +22,4 @@ Counting only the fingerprints that a row lacks is a small change, but not enoug
 - One pass means marking a page as unaffected when its rows lack no fingerprint. Scans and the patch would then skip it, but a row with an unchanged fingerprint can match an earlier tombstone only under the new matcher.
 - A patch only adds fingerprints. A rewrite also drops those that the new matcher no longer finds.
 
-The next step is a differential test of patched against rewritten segments of 0.3.0, with tombstones from before the upgrade.
+[matcher-upgrade-scan.md](matcher-upgrade-scan.md) has the design that followed.
