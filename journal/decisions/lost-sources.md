@@ -69,6 +69,18 @@ dfc207fb has the last two. A busy machine gave 39, 19 and 19% with such pauses, 
 
 A round now lasts about 25 s, in which three or four of the nine nodes restart. Two or three rounds of a run fail. Most lose both nodes that have collected a shard before its run has a copy, which also discards their successor. The others lose both replicas of a partition, or one while the other is starting. The next step is to copy collected slices on to a substitute after the first loss, and to wait a few seconds for a node that restarts with the only copy of a run.
 
+### Relayed slices
+
+ce592d71 has the first of those steps. While failures are frequent, the last node with the slices of a shard passes them to a third. The layout lists that node only if it has to build, because a substitute copies the whole shard. The same check, on a machine at a load of 60 to 110:
+
+| | Regrouped, % | Failed rounds |
+|---|---|---|
+| Without; the first pair side by side, the others alternately | 24, 16, 46, 29 | 4, 3, 2, 4 |
+| **Kept:** with the relay | 23, 30, 42, 44 | 4, 1, 1, 2 |
+| With the relay, one earlier run by itself | 61 | 0 |
+
+Fewer rounds fail, but the gain in rows is within the noise, and **four of five runs still miss 50%.** Five of the eight failures lost both replicas of a partition during an exchange, and three the slices of a shard. The relay starts only once two nodes have failed within 30 s. In the run of 30%, about half of the planned rows were not committed, and an exchange took 15 to 20 s for 1 to 2.7 million rows. The next steps are to let a restarted node scan link rows for the current round, and to let the other replica split for a lost source.
+
 ## Among 400 storage nodes
 
 | | Basis | At 400 |
