@@ -14,10 +14,22 @@ func AuditFile(fs vfs.FS, path string, visit func(entryData []byte)) error {
 	if err != nil {
 		return fmt.Errorf("audit log file %s: %w", path, err)
 	}
-	searchFrames(data, 0, func(_ int, found frame, _ bool) {
-		if found.kind == entryFrame && found.entryType == 0 && len(found.payload) > 0 {
-			visit(found.payload)
+	AuditEntries(data, func(_ uint64, entryData []byte) {
+		if len(entryData) > 0 {
+			visit(entryData)
 		}
 	})
 	return nil
+}
+
+// AuditEntries is AuditFile for the content of a file. It also visits the entries without data and the changes of configuration, with empty entryData.
+func AuditEntries(data []byte, visit func(index uint64, entryData []byte)) {
+	searchFrames(data, 0, func(_ int, found frame, _ bool) {
+		if found.entryType != 0 {
+			found.payload = nil
+		}
+		if found.kind == entryFrame {
+			visit(found.index, found.payload)
+		}
+	})
 }

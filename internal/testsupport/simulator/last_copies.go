@@ -69,7 +69,7 @@ func (s *simulation) listReadablePositions() readablePositions {
 	s.AuditMutex.Lock()
 	defer s.AuditMutex.Unlock()
 	anywhere, _ := s.findHoldersLocked(true, IsRecordPath)
-	listPositions := func(isCounted func(path string) bool) map[string]bool {
+	listPositions := func(isCounted func(path string) bool, otherIDs map[int64]bool) map[string]bool {
 		// The audit finds the ID of a record whose other fields are destroyed. recoverDamagedPage checks the intact pages of such files.
 		holders, _ := s.findHoldersLocked(false, func(path string) bool {
 			_, isFlipped := s.flippedPaths.Load(path)
@@ -78,17 +78,19 @@ func (s *simulation) listReadablePositions() readablePositions {
 		isReadable := map[string]bool{}
 		for id, position := range s.acknowledged {
 			if wasReadable, isKnown := isReadable[position]; anywhere[id] != 0 {
-				isReadable[position] = holders[id] != 0 && (wasReadable || !isKnown)
+				isReadable[position] = (holders[id] != 0 || otherIDs[id]) && (wasReadable || !isKnown)
 			}
 		}
 		return isReadable
 	}
-	isLogPath := func(path string) bool { return strings.HasPrefix(path, GetDirectoryPath(datadir.Log)) }
+	isSpillPath := func(path string) bool {
+		return strings.HasPrefix(path, GetDirectoryPath(datadir.Log)) && IsSegmentPath(path)
+	}
 	return readablePositions{
-		inLogs:    listPositions(isLogPath),
-		inSpills:  listPositions(func(path string) bool { return isLogPath(path) && IsSegmentPath(path) }),
-		inStorage: listPositions(func(path string) bool { return strings.HasPrefix(path, GetDirectoryPath(datadir.Storage)) }),
-		inShards:  listPositions(IsShardPath),
+		inLogs:    listPositions(isSpillPath, s.listLoggedIDs()),
+		inSpills:  listPositions(isSpillPath, nil),
+		inStorage: listPositions(func(path string) bool { return strings.HasPrefix(path, GetDirectoryPath(datadir.Storage)) }, nil),
+		inShards:  listPositions(IsShardPath, nil),
 	}
 }
 

@@ -1,0 +1,18 @@
+# The simulation counted an overwritten entry as a copy
+
+**Found by** the default seed 14, which failed in about 1 of 100 runs with `missing_record`.
+
+**A wrong guess.** We first blamed [a leaving log](recovery-ignores-a-leaving-log.md), which was a real fault, and 150 repetitions had not failed again. But the replicas that the recovery had discarded were registered only after the loss. Placement is random, so we ended each run early unless the two doomed nodes shared a log. With that fault fixed, 9 of 796 starts still failed.
+
+**What happens.** A leader can receive but not send. It logs a batch, and is deposed. The receiving node retries with the new leader, which commits the batch on the two other disks and overwrites the first entry. Within the next second both of those disks are destroyed. `recover` continues from the deposed leader and reports the offsets that may be lost, which include the batch.
+
+The check excuses a reported loss only if no surviving disk has the records. It searched log files by their frames, as `inspect` does, and so found the overwritten entry.
+
+| Option | Outcome |
+|---|---|
+| Resend overwritten entries after a recovery | It would save such a batch. But the resend relies on the history of the same log, which a recovery ends, and it would need its own rules for positions, drop counts and duplicates. Not built. |
+| **Count only the entries that no later frame replaces** | The check then asks what the manual promises: both disks of the batch are lost, and the loss is reported. `recover` already reports overwritten entries as lost, by design. |
+
+So a fault test was changed, and the product was not. It excuses one more case: the only surviving copy is an overwritten entry, two disks are destroyed, and the report covers the offset. The search for erased bytes still reads every frame.
+
+**Test.** `last-copy-in-an-overwritten-entry` builds that state and requires the records or the report. It failed in 1 of 20 seeds with the former check, and in none now.
