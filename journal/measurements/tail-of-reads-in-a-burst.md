@@ -14,3 +14,7 @@ The slow count comes five or six seconds after the burst, presumably when discov
 Two things add to it. A node shows no progress while it searches the indexes of a segment, so some scans were duplicated on the other replica, with a cold cache: 15% of the time of the slow scans in the first run. And the search for late links slows on the same busy nodes.
 
 **Next.** Report progress during that search. Beyond that, the count needs the rows of each linked trace by second and service without their pages, which no index has.
+
+## After the changes for late links
+
+The same command, alternately at ad04c715 and f4496502, on four cores of a guest at load averages of 48 to 93 with stolen time. The p99 was 0.86, 4.4 and 22 s against 2.8, 28 and 31 s, and only the last run of the older build had failures, 19 of 225. The host decides these figures. They show that [waiting for a long queue](../decisions/late-links-under-overload.md#reads) has not made the burst worse, and not that the target is met. Progress during the search of a mask is still not reported.
