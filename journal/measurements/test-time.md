@@ -32,7 +32,7 @@ On 32 shared cores `go test ./test` takes 137 s, because the tests that load the
 
 ## At 49a5ab48
 
-The suite had grown to 103 packages. On two cores that other programs shared, at a load average near 100, it took 12m21s and 1,027 CPU-seconds, of which the tests had 904: 240 in `test`, 148 in the simulation and 127 in `assembly/node`. Even two free cores would need 8.6 minutes at that cost. So 12 of the 16 default seeds, two fault tests that wait for 30 s and three console tests now need `-slow`, with which CI runs them as before.
+The suite had grown to 103 packages. On two cores that other programs shared, at a load average near 100, it took 12m21s and 1,027 CPU-seconds, of which the tests had 904: 240 in `test`, 148 in the simulation and 127 in `assembly/node`. Even two free cores would need 8.6 minutes at that cost. So 12 of the 16 default seeds, two fault tests that wait for 30 s and three console tests now need `-slow`, with which CI runs them as before. At 24c1f59e it then took 9m13s and 820 CPU-seconds, again on shared cores, at a load average of about 70. Each figure is one run with a warm build cache.
 
 ## Three flakes
 
