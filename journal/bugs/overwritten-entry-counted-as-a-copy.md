@@ -2,7 +2,7 @@
 
 **Found by** the default seed 14, which failed in about 1 of 100 runs with `missing_record`.
 
-**A wrong guess.** We first blamed [a leaving log](recovery-ignores-a-leaving-log.md), which was a real fault, and 150 repetitions had not failed again. But the replicas that the recovery had discarded were registered only after the loss. Placement is random, so we ended each run early unless the two doomed nodes shared a log. With that fault fixed, 9 of 796 starts still failed.
+**A wrong guess.** We first blamed [a leaving log](recovery-ignores-a-leaving-log.md), which was a real fault, and 150 repetitions had not failed again. But the replicas that the recovery had discarded were registered only after the loss. Placement is random, so we ended each run early unless the two doomed nodes shared a log. With that fault fixed, 9 of the 232 runs that went to their end still failed.
 
 **What happens.** A leader can receive but not send. It logs a batch, and is deposed. The receiving node retries with the new leader, which commits the batch on the two other disks and overwrites the first entry. Within the next second both of those disks are destroyed. `recover` continues from the deposed leader and reports the offsets that may be lost, which include the batch.
 
@@ -15,4 +15,4 @@ The check excuses a reported loss only if no surviving disk has the records. It 
 
 So a fault test was changed, and the product was not. It excuses one more case: the only surviving copy is an overwritten entry, two disks are destroyed, and the report covers the offset. The search for erased bytes still reads every frame.
 
-**Test.** `last-copy-in-an-overwritten-entry` builds that state and requires the records or the report. It failed in 1 of 20 seeds with the former check, and in none now.
+**Test.** `last-copy-in-an-overwritten-entry` builds that state and requires the records or the report. It failed in 1 of 20 seeds with the former check, and in none now; it does not assert that the entry was overwritten. Seed 14, filtered as above, passed 220 of 220. The independent review found the check as strict as the promises, and less strict than before by that one case.

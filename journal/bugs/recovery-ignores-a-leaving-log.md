@@ -4,7 +4,7 @@
 
 **Symptom.** Two disks of a partition were destroyed. `recover` continued from a log that had applied offset 33, and reported that later batches may be lost. The batch at offset 37 was gone, and with it the link of two other records. The simulation allows that only if no surviving disk has the batch.
 
-**Cause, inferred from that log.** A network partition had separated the chosen survivor from the three other voters, so another survivor must have had the batch. The planner had one reason to skip a longer log: it preferred a member to a replica in the state `leaving`. But such a replica votes until the leader has heard of its release, and this leader was cut off from the controller. The preference came with the first recovery without any member, in which leaving replicas were only a fallback. It is in 0.3.0 too, and against the manual.
+**What we inferred from that log, wrongly for this seed.** A network partition had separated the chosen survivor from the three other voters, so another survivor must have had the batch. The planner had one reason to skip a longer log: it preferred a member to a replica in the state `leaving`. But such a replica votes until the leader has heard of its release, and this leader was cut off from the controller. The preference came with the first recovery without any member, in which leaving replicas were only a fallback. It is in 0.3.0 too, and against the manual.
 
 | Guess | Why not |
 |---|---|
