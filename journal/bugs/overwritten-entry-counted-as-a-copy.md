@@ -15,4 +15,4 @@ The check excuses a reported loss only if no surviving disk has the records. It 
 
 So a fault test was changed, and the product was not. It excuses one more case: the only surviving copy is an overwritten entry, two disks are destroyed, and the report covers the offset. The search for erased bytes still reads every frame.
 
-**Test.** `last-copy-in-an-overwritten-entry` builds that state and requires the records or the report. It failed in 1 of 20 seeds with the former check, and in none now; it does not assert that the entry was overwritten. Seed 14, filtered as above, passed 220 of 220. The independent review found the check as strict as the promises, and less strict than before by that one case.
+**Test.** `last-copy-in-an-overwritten-entry` builds that state and requires the records or the report. It failed in 1 of 20 seeds with the former check, and in none now; it does not assert that the entry was overwritten. Seed 14, filtered as above, passed 267 of 267. The independent review found the check as strict as the promises, and less strict than before by that one case.

@@ -14,6 +14,7 @@ Processes on one machine have no tunnel, no stolen time, no disk of their own an
 | 260 nodes again, the share of 300 machines | Do the controllers hold the late links of 6M records/s, which collapsed them at 3.6M? Do handovers by predicted load end the waits of seconds? Both decide whether 1,000 machines are worth starting. |
 | 300 machines, generators among them | With overlapping searches for late links, passes that skip the queue, and handovers only off saturated nodes: do they hold 6M records/s with erased senders, reads, erasures and losses? One machine showed each fix with the late links of 20M records/s, but not their sum among 280 nodes with stolen time. Does shedding connections shorten the p99 of senders behind a balancer? This is the condition for starting 1,000. |
 | 300 machines again, with the final code | The first run held 6M records/s only behind a balancer, without reads and losses, and with a p99 of seconds. Do fewer handovers, fewer calls to a slow controller leader and 19 query nodes as delegates hold it for five minutes with reads, erasures and a loss each minute? Which p99 do they have at Torvik's 3.1M? |
+| The same, with four cores for each controller | The leader's core was saturated at both rates, on two machines in turn, and its profile is flat. Is it the bottleneck, so that larger controllers are the remedy that the manual should give, or does another limit follow at once? Only the controllers change. |
 
 The load is that of the manual: stock gRPC senders with gzip, TLS, 5% retries and 0.25% erased senders. One more machine files the brief's erasures, reads, exports, runs `verify`, and runs 100 phones that buffer to disk. Retention is 8 minutes, so a window lasts 48 s, and `link_horizon` is 3 minutes. A mock `machine_check` confirms the machines that the test has destroyed.
 
