@@ -122,3 +122,41 @@ c0f15498 on the same shape, with 129 partitions. It has handovers by predicted l
 4. **The upper delegates are the query nodes,** which also coordinate the reads, and had up to 1.5 GB of anonymous memory.
 
 Without erased senders an earlier build stored 6.0M/s on this shape. The hosts differed too: the median collector lost 13% of its time, against 5%.
+
+## 300 machines
+
+Three clusters, with 16 generators of four cores and one prober. [Overlapping searches](../decisions/late-links-under-overload.md), [passes that skip the queue](../decisions/erasure-time-at-scale.md), [fewer handovers](../decisions/settling-handovers.md) and [shed connections](../decisions/shedding-connections.md) are new. `--routing balancer` dials a random collector whenever one closes a connection, as a TCP load balancer would. The rows differ in more than one change, so they give no change's own gain, except the last pair of clusters, which differ only in the controllers and in their hosts.
+
+### 391902d4: 2 query nodes, 165 collectors, 113 storage nodes
+
+| Load at 6M records/s | Stored | Ack p50, p99 | |
+|---|--:|---|---|
+| Round-robin, erased senders, reads and erasures, 120 s | 5.5M/s | 3.4 s, 18 s | 74 of 206 reads failed; erasures within 126 s; no violation |
+| Balancer, no erased senders, 50 s | All | 49 ms, 1.4 s | 0.2 to 0.5 s after the first 20 s |
+| Balancer, erased senders, no reads, 80 s | All | 160 ms, 2.6 s | |
+
+Counts were not compared. The median collector was 62% busy, but the controller leader 88 to 94%, and it sent up to 24 MB/s.
+
+### 6e405934: 19 query nodes, 160 collectors, 101 storage nodes
+
+All with the balancer, erased senders, reads, erasures, exports and phones. Each 6M run follows its 3.1M run within seconds, and loses a collector, a storage node and the process of the controller leader.
+
+| Cores of a controller | Offered | Stored | Ack p50, p99 | Erasures: median, longest | Reads failed | Leader: machine busy, process, in % of a core |
+|--:|---|--:|---|---|---|---|
+| 1 | 3.1M/s, 100 s | Fell behind | 367 ms, 8.5 s | 54 s, 74 s | 1 of 111 | 99, 31 |
+| 1 | 6M/s, 300 s | 5.4M/s | 11 s, 23 s | 185 s, 318 s | 124 of 343 | 99, 42 |
+| 4 | 3.1M/s, 100 s | All | 72 ms, 374 ms | 32 s, 40 s | 0 of 110 | 146, 47 |
+| 4 | 6M/s, 270 s | All | 116 ms, 2.7 s | 92 s, 161 s | 21 of 318 | 288, 65 |
+
+- **Promises.** The counts of both 6M runs are exact; those of the 3.1M runs were not compared. `verify` found no wrong answer. With one-core controllers it reported one `liveness` violation, an export that was not ready after five minutes, and the phones gave up on an erasure after three. The overload and the lost storage node both fall into that wait, and I did not separate them.
+- **One core is too little for the leader of 283 nodes.** Two of three batches wait for it, so its queue is everybody's latency. I first blamed its host, and killed the leader 20 s into the 6M run instead of near its end. The next one saturated too. Its profile is flat: JSON 16%, searches 12%, reads of the ledger head 8%, writes to sockets 8%. The tunnel and stolen time take more than the process.
+- **More query nodes did not help the leader.** The run before had 2, and one core held 6M there without reads. I have no run that separates the delegates from the reads and the hosts.
+- **With four cores the rate holds, and the p99 does not.** At 3.1M it was 195 to 330 ms after the first 20 s, on collectors that were half busy; one generator had 56% of its time stolen, which counts as latency. At 6M about 4 of 160 collectors were saturated at any time, and leaderships moved 623 times, 4.5 for each partition. The model had predicted under 1.
+- **Reads and erasures wait for searches.** 110,000 to 170,000 entries were provisional, which is 7 to 12 s of late links. Each search needs an answer from every partition leader, so also from the saturated ones.
+- **A steady backlog is not shown.** One sample of 30 s had two rounds, with 2.5M rows/s. Storage nodes were 70% busy.
+
+**300 one-core machines do not hold their share, so 1,000 were not started.** At 20M records/s the leader would have 3.3 times the late links and the nodes, and each search would meet about 13 saturated leaders. What to build next, in order:
+
+1. Take the late links off the controller leader: shard the provisional entries, or search on the followers, which were under half busy.
+2. Let a search end for each partition by itself.
+3. Shed batches from a saturated partition, which needs a rule that a rollback cannot store a retry twice.
