@@ -1,6 +1,6 @@
 # Journal
 
-An entry describes the code of its day, with the options that lost and the wrong guesses. The [manual](../README.md) describes the current product. `scripts/index-journal` writes this page.
+An entry describes the code of its day, with the options that lost and the wrong guesses. The [manual](../README.md) describes the current product. Entries name releases by their commits: `e9dc277` is 0.1.0, `7554404` is 0.2.0 and `52f0016` is 0.3.0. `scripts/index-journal` writes this page.
 
 ## Decisions
 
@@ -33,6 +33,7 @@ A problem, the options with their numbers, and the choice.
 - [Equal requests without an ingest ID: the payload alone decides](decisions/equal-requests-by-payload.md)
 - [The erasure ledger and completion](decisions/erasure-ledger.md)
 - [The erasure package is split by job](decisions/erasure-package-split.md)
+- [Erasures and sweeps among 100 storage nodes](decisions/erasure-time-at-scale.md)
 - [Erasing an exemplar without its data point](decisions/exemplar-erasure.md)
 - [Export parts](decisions/export-parts.md)
 - [Speed of exports](decisions/export-speed.md)
@@ -50,6 +51,7 @@ A problem, the options with their numbers, and the choice.
 - [Searches and counts of the last hour](decisions/last-hour-queries.md)
 - [Finding a late leader by its real appends](decisions/late-leaders.md)
 - [Erased senders still doubled the acknowledgement time](decisions/late-link-acknowledgements.md)
+- [Late links under overload](decisions/late-links-under-overload.md)
 - [A child span that was queryable after its root was dropped](decisions/late-links.md)
 - [Ledger backup](decisions/ledger-backup.md)
 - [One rule for links, by level](decisions/link-rule-by-level.md)
@@ -64,6 +66,7 @@ A problem, the options with their numbers, and the choice.
 - [A lost source costs only its own rows](decisions/lost-sources.md)
 - [Attesting dead machines without a person](decisions/machine-check.md)
 - [The matcher and the parser on instrumented traffic](decisions/matcher-on-instrumented-traffic.md)
+- [The scan after an upgrade of the matcher](decisions/matcher-upgrade-scan.md)
 - [Mentions in text](decisions/mentions-in-text.md)
 - [Merges under erasures](decisions/merges-under-erasure.md)
 - [Messages, fsyncs and copies on one-core nodes](decisions/messages-and-copies.md)
@@ -79,6 +82,7 @@ A problem, the options with their numbers, and the choice.
 - [Permanent refusals and false successes in ingest](decisions/permanent-refusals.md)
 - [The cost of a phone's request](decisions/phone-requests.md)
 - [Placement and map distribution](decisions/placement.md)
+- [Choosing the primary follower by its latency](decisions/primary-by-latency.md)
 - [One unresolved late link hid every span and log record](decisions/provisional-entries.md)
 - [Query execution](decisions/query-execution.md)
 - [Indexes for reads](decisions/read-indexes.md)
@@ -88,6 +92,7 @@ A problem, the options with their numbers, and the choice.
 - [Regrouping stored rows by owner](decisions/regrouping.md)
 - [Counting the records that an erasure removes](decisions/removal-count.md)
 - [Live traffic beside a replay storm](decisions/replay-storm.md)
+- [Retention by signal](decisions/retention-by-signal.md)
 - [`--include-related` needs a declaration](decisions/rider-services.md)
 - [Detecting a rolled-back data directory](decisions/rollback-detection.md)
 - [Rounds as tasks](decisions/round-tasks.md)
@@ -101,7 +106,9 @@ A problem, the options with their numbers, and the choice.
 - [Cost of building, merging and copying segments](decisions/segment-write-path.md)
 - [Series in text](decisions/series-in-text.md)
 - [Service search and grouped counts](decisions/service-search.md)
+- [Handovers that settle](decisions/settling-handovers.md)
 - [Committing the layout and placing shards](decisions/shard-placement.md)
+- [Shedding connections instead of batches](decisions/shedding-connections.md)
 - [The cluster simulation](decisions/simulation.md)
 - [A slow collector, for clients that cannot steer](decisions/slow-collectors.md)
 - [Spare collectors and chains of handovers](decisions/spare-collectors.md)
@@ -111,6 +118,7 @@ A problem, the options with their numbers, and the choice.
 - [Time tables](decisions/time-tables.md)
 - [The tombstone set](decisions/tombstone-set.md)
 - [How tombstones, watermarks and idempotency records interact](decisions/tombstones-watermarks-idempotency.md)
+- [Types for offsets, sequences and Raft indexes](decisions/typed-positions.md)
 - [Value patterns](decisions/value-pattern.md)
 - [Reading a value near its key](decisions/values-near-keys.md)
 - [A placeholder or an expression kept a linked record](decisions/values-that-identify-nobody.md)
@@ -131,13 +139,17 @@ Benchmarks, fault campaigns and reviews.
 - [The failures of scale, at size](measurements/failures-of-scale.md)
 - [Fault tests on separate machines](measurements/fault-tests.md)
 - [Faults at peak load](measurements/faults-at-peak.md)
+- [Figures of 0.2.0, as the manual had them](measurements/figures-of-0.2.0.md)
 - [Figures between e9dc277 and 9de10fd](measurements/figures-while-regrouping.md)
+- [The final comparison with 0.3.0](measurements/final-comparison.md)
+- [The independent check of 6e405934](measurements/final-independent-check.md)
 - [Final review](measurements/final-review.md)
 - [Following the manual as a new user](measurements/first-installation.md)
 - [Fuzzing](measurements/fuzzing.md)
 - [48 to 192 nodes with 720 windows](measurements/growth-with-720-windows.md)
 - [Queries for an incident](measurements/incident-queries.md)
 - [What the independent checks covered](measurements/independent-checks.md)
+- [The last tuning of the write path](measurements/last-tuning.md)
 - [What our libraries, protocols and kernel require](measurements/library-obligations.md)
 - [One-core machines, after credits, delegates and rounds as tasks](measurements/one-core-machines.md)
 - [Why most reads failed under overload and power losses](measurements/reads-under-power-losses.md)
@@ -303,8 +315,10 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A lookup trusted an erasure under a merged exempt key](bugs/lookup-after-exempt-merge.md)
 - [The trips under `tripsByUserId` counted as riders](bugs/lookup-results-name-riders.md)
 - [The reported period of a loss is late after an outage](bugs/loss-period-after-an-outage.md)
+- [The reported period of a loss started after its first records](bugs/loss-period-starts-late.md)
 - [Two losses that `recover` did not state](bugs/losses-that-recover-omitted.md)
 - [A replaced controller kept its vote](bugs/lost-controller-vote.md)
+- [A node dropped a lost provisional entry before it had its link tombstone](bugs/lost-entry-left-before-its-link.md)
 - [A lost link page let an erasure destroy a shared trace](bugs/lost-link-page.md)
 - [A recovery of the controllers loses a read barrier](bugs/lost-read-barrier.md)
 - [Receipts lost `links_lost_at` with the controllers](bugs/lost-recovery-reports.md)
@@ -332,6 +346,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Erasures removed shared traces from before a rule change](bugs/outdated-shared-traces.md)
 - [A restore that no witness saw took the last 100 ms](bugs/overwritten-acknowledged-batch.md)
 - [An overwritten batch blocked erasures on nearly full disks](bugs/overwritten-batch-on-full-disks.md)
+- [The simulation counted an overwritten entry as a copy](bugs/overwritten-entry-counted-as-a-copy.md)
 - [A failed attempt to erase the rider's own address in a job of addresses](bugs/own-address-in-a-job.md)
 - [An owner from before an alias erased the summary of a shared trace](bugs/owner-before-an-alias.md)
 - [Paging across an unwitnessed rollback repeated or skipped records](bugs/paging-across-a-rollback.md)
@@ -359,9 +374,11 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [`recover` reported regrouped records as destroyed](bugs/recover-reports-regrouped-records.md)
 - [A recovery of the controllers lost an accepted erasure that a survivor had](bugs/recovery-copies-the-log.md)
 - [A recovery of the controllers removed other people's records](bugs/recovery-forgets-protecting-rules.md)
+- [`recover` passed over the most recent log](bugs/recovery-ignores-a-leaving-log.md)
 - [A recovery on a controller that the group had replaced](bugs/recovery-on-a-replaced-controller.md)
 - [Recovery from faults at 70% of the peak rate](bugs/recovery-under-load.md)
 - [A reference kept the identifier of another row](bugs/reference-holds-value-of-another-row.md)
+- [A repeated erasure completed before a late link that preceded it](bugs/refiled-erasure-before-its-late-link.md)
 - [Filing a file again after a merge of keys filed nothing](bugs/refiling-after-a-merge.md)
 - [A UUID without dashes and a number with separators were other riders](bugs/reformatted-ids-survive.md)
 - [A cluster on new machines accepts a recent offline token](bugs/reformed-cluster-offline-token.md)
@@ -370,6 +387,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [One regular expression blocked all reads](bugs/regex-query-blocks-all-reads.md)
 - [Related identifiers were missing, or wrongly shared](bugs/related-identifiers-are-missed.md)
 - [Related identifiers erased other people](bugs/related-identifiers-erase-others.md)
+- [Leads that had never been tried](bugs/remaining-leads.md)
 - [A record that was removed before its alias leaves no link](bugs/removal-before-an-alias.md)
 - [Receipts gave wrong counts as exact](bugs/removed-count-is-wrong.md)
 - [A renumbered erasure lost its idempotency key](bugs/renumbered-idempotency-keys.md)

@@ -16,7 +16,7 @@ Processes on one machine have no tunnel, no stolen time, no disk of their own an
 | 300 machines again, with the final code | The first run held 6M records/s only behind a balancer, without reads and losses, and with a p99 of seconds. Do fewer handovers, fewer calls to a slow controller leader and 19 query nodes as delegates hold it for five minutes with reads, erasures and a loss each minute? Which p99 do they have at Torvik's 3.1M? |
 | The same, with four cores for each controller | The leader's core was saturated at both rates, on two machines in turn, and its profile is flat. Is it the bottleneck, so that larger controllers are the remedy that the manual should give, or does another limit follow at once? Only the controllers change. |
 
-The load is that of the manual: stock gRPC senders with gzip, TLS, 5% retries and 0.25% erased senders. One more machine files the brief's erasures, reads, exports, runs `verify`, and runs 100 phones that buffer to disk. Retention is 8 minutes, so a window lasts 48 s, and `link_horizon` is 3 minutes. A mock `machine_check` confirms the machines that the test has destroyed.
+The load is that of the manual: stock gRPC senders with gzip, TLS, 5% retries and 0.25% erased senders. One more machine files Torvik's erasures, reads, exports, runs `verify`, and runs 100 phones that buffer to disk. Retention is 8 minutes, so a window lasts 48 s, and `link_horizon` is 3 minutes. A mock `machine_check` confirms the machines that the test has destroyed.
 
 ## 34 nodes at 600,000 records/s
 
@@ -99,7 +99,7 @@ ee816d5d on 3 controllers, 1 query node, 56 collectors with 48 partitions, and 4
 - **The collapse is gone.** The controller leader is half busy at every rate.
 - **The tree costs 50 ms at the median.** A batch waits for its commit, then for the cycle of each of two delegates, then for that of the leader. The only upper delegate had a quarter of its time stolen.
 - **The spares are the slow machines.** A collector that has lost its leadership becomes a spare, and a later chain of handovers ends there. Six were 70 to 90% busy without a leadership, got one, and were then near 100% for 30 to 45 s. Those leaders cause the waits of seconds. There were 96 handovers in 170 s.
-- **A round-robin sender also meets the slowest receiver.** One collector in 56 is 1.8% of the requests, so the p99 is that of the slowest machine, whatever leads. On this pool, that may exclude 100 ms at any rate.
+- **A round-robin sender also meets the slowest receiver.** One collector in 56 is 1.8% of the requests, so the p99 is that of the slowest machine, whatever leads. On these machines, that may exclude 100 ms at any rate.
 
 ## 260 nodes with erased senders
 
