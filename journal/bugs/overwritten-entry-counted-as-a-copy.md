@@ -16,3 +16,11 @@ The check excuses a reported loss only if no surviving disk has the records. It 
 So a fault test was changed, and the product was not. It excuses one more case: the only surviving copy is an overwritten entry, two disks are destroyed, and the report covers the offset. The search for erased bytes still reads every frame.
 
 **Test.** `last-copy-in-an-overwritten-entry` builds that state and requires the records or the report. It failed in 1 of 20 seeds with the former check, and in none now; it does not assert that the entry was overwritten. Seed 14, filtered as above, passed 267 of 267. The independent review found the check as strict as the promises, and less strict than before by that one case.
+
+## The same with a copied spill
+
+`killed-seed-with-the-spill-of-a-snapshot` then failed in a run of CI, and in about 1 of 100 repetitions. An isolated leader logs a batch and responds with 503. Its successor acknowledges the retry 16 to 26 s later, after its last checkpoint. The deposed leader copies the successor's spill, but cannot write the snapshot to its log, and then the other two disks are destroyed. The recovery takes the spill for the offsets of the uncommitted entries, and reports the later ones as possibly lost. A retry afterwards is stored anew.
+
+The first attempt is still a frame of the log, although the spill has replaced it. The check now also leaves out an entry whose offset is in an undamaged segment of the same replica's spill. If that entry was committed, the segment has its records, and they count as before.
+
+**Wrong guess.** The first correction followed one failure and not its rule: an entry that lost its offset is no copy, however it was replaced.
