@@ -21,6 +21,14 @@ So a fault test was changed, and the product was not. It excuses one more case: 
 
 `killed-seed-with-the-spill-of-a-snapshot` then failed in a run of CI, and in about 1 of 100 repetitions. An isolated leader logs a batch and responds with 503. Its successor acknowledges the retry 16 to 26 s later, after its last checkpoint. The deposed leader copies the successor's spill, but cannot write the snapshot to its log, and then the other two disks are destroyed. The recovery takes the spill for the offsets of the uncommitted entries, and reports the later ones as possibly lost. A retry afterwards is stored anew.
 
-The first attempt is still a frame of the log, although the spill has replaced it. The check now also leaves out an entry whose offset is in an undamaged segment of the same replica's spill. If that entry was committed, the segment has its records, and they count as before.
+The first attempt is still a frame of the log, although the spill has replaced it. The check now also leaves out an entry whose offset is in an undamaged segment of the same replica's spill. If that entry was committed, the segment counts in its place. The scenario failed in 5 of 400 runs before, and in 0 of 500 with the first version of this change.
+
+**The independent review** agreed that the check was at fault, and found three things:
+
+- A segment that spans a recovery hid earlier committed entries. Such a segment no longer counts.
+- The manual's "newest 3 s" was false while storage is down: these batches were 8 s old. It is corrected.
+- A batch counts as surviving only with all its records. So one that has lost some in the spill, probably to an erasure, is excusable within a reported loss. That weakness is old, but replaced entries had partly masked it. **Not fixed.**
+
+It also saw `damaged-link-pages-of-spills` time out while filing an erasure, with the seeds 1 to 4 instead of its own.
 
 **Wrong guess.** The first correction followed one failure and not its rule: an entry that lost its offset is no copy, however it was replaced.

@@ -18,10 +18,11 @@ import (
 type offsetRange struct{ after, through logpos.Offset }
 
 // isInSpill reports whether one of the ascending segments has the offset of the entry at index, in the log of the last.
+// A segment that starts before the last recovery does not count.
 func isInSpill(segments []offsetRange, index uint64) bool {
 	return slices.ContainsFunc(segments, func(offsets offsetRange) bool {
 		offset := partitionrpc.ComputeOffset(partitionrpc.GetRecoveryCount(segments[len(segments)-1].through), logpos.Index(index))
-		return offsets.after < offset && offset <= offsets.through
+		return offsets.after >= partitionrpc.GetRecoveryOffset(offset) && offsets.after < offset && offset <= offsets.through
 	})
 }
 
