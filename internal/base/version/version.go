@@ -20,7 +20,7 @@ type Version uint32
 const Baseline Version = 1
 
 // Supported is the Range of this build. A release that adds a Gate raises Max by one.
-var Supported = Range{Min: Baseline, Max: 2}
+var Supported = Range{Min: Baseline, Max: 3}
 
 // Range is the cluster versions from Min to Max, both inclusive.
 type Range struct {
