@@ -27,6 +27,9 @@ type join struct {
 	// mutex guards table while the sources send. It is not held during I/O.
 	mutex sync.Mutex
 	table *traceTable
+	// laterMentions holds an owner list with the mentions in the lookahead of a trace, which no flush follows. groups tells those.
+	laterMentions map[record.TraceDigest][]record.Owner
+	groups        link.KeyGroups
 	// inputs has an element for each of prepareRequest.Sources, and then for each link scan.
 	inputs []joinInput
 }
@@ -59,15 +62,18 @@ func (j *join) addMessage(input *joinInput, message []byte, isLookahead bool) er
 		j.table.prefetch(digests[:count])
 		for index := range count {
 			var trace *traceState
+			owners := input.owners[ownerEnds[index]:ownerEnds[index+1]]
 			if isLookahead {
-				trace = j.table.findTrace(&digests[index])
+				if trace = j.table.findTrace(&digests[index]); trace != nil {
+					owners = j.deferMentions(trace, owners)
+				}
 			} else if traceIndex := j.table.addTrace(&digests[index]); hasLinks {
 				trace = &j.table.traces[traceIndex]
 			} else {
 				input.traceIndexes = append(input.traceIndexes, traceIndex)
 			}
 			if trace != nil {
-				j.table.addLink(trace, input.owners[ownerEnds[index]:ownerEnds[index+1]], arrivals[index])
+				j.table.addLink(trace, owners, arrivals[index])
 			}
 		}
 	}
@@ -75,6 +81,26 @@ func (j *join) addMessage(input *joinInput, message []byte, isLookahead bool) er
 		return errInvalidMessage
 	}
 	return nil
+}
+
+// deferMentions moves the mentions among owners, those of a link row of the lookahead, to j.laterMentions. It overwrites owners.
+func (j *join) deferMentions(trace *traceState, owners []record.Owner) []record.Owner {
+	return slices.DeleteFunc(owners, func(owner record.Owner) bool {
+		isMention := j.groups.IsMention(owner)
+		if isMention {
+			j.laterMentions[trace.digest] = link.AddOwner(j.laterMentions[trace.digest], owner)
+		}
+		return isMention
+	})
+}
+
+// countLaterMentions follows traceTable.addHistory. A mention that it omits is late in the round that takes its link row.
+func (j *join) countLaterMentions(pace func()) {
+	for digest, mentions := range j.laterMentions {
+		trace := j.table.findTrace(&digest)
+		j.table.setOwners(trace, j.groups.MergeLaterRead(j.table.getOwners(trace), mentions), mentions)
+		pace()
+	}
 }
 
 func (j *join) readSection(input *joinInput, isLookahead bool) (err error) {
@@ -136,7 +162,8 @@ func (t *task) receiveTraces(request *joinRequest, j *join) error {
 
 // joinTraces prepares the streams of ownersMethod and linksMethod for one link shard.
 func (t *task) joinTraces(request *joinRequest) (*joinResult, error) {
-	j, shardCount := &join{table: newTraceTable()}, t.ShardCounts[layout.LinkShard]
+	j := &join{table: newTraceTable(), laterMentions: map[record.TraceDigest][]record.Owner{}, groups: t.view.Matcher().KeyGroups()}
+	shardCount := t.ShardCounts[layout.LinkShard]
 	// The other sources have about as many rows as this node.
 	j.table.reserve(int(t.countSourceRows()) * min(len(t.Sources), shardCount) / shardCount / longTraceRowCount)
 	if err := t.receiveTraces(request, j); err != nil {
@@ -150,10 +177,11 @@ func (t *task) joinTraces(request *joinRequest) (*joinResult, error) {
 	}
 	pacer = t.startPacer()
 	defer pacer.stop()
+	j.countLaterMentions(pacer.yieldIfDue)
 	result := &joinResult{HasOmittedOwners: j.table.addLateMarkers(t.Round, t.omitsOwnersOf, pacer.yieldIfDue)}
 	output := &joinOutput{ownerLists: make([][]byte, len(t.Sources))}
 	for index := range output.ownerLists {
-		output.ownerLists[index] = j.encodeOwners(&j.inputs[index], t.view.Matcher().KeyGroups(), t.omitsOwnersOf, pacer.yieldIfDue)
+		output.ownerLists[index] = j.encodeOwners(&j.inputs[index], t.omitsOwnersOf, pacer.yieldIfDue)
 	}
 	output.linkRows = encodeLinkRows(j.table, digests, t.Round, t.OldestArrival, pacer.yieldIfDue)
 	t.setJoinOutput(joinKey{request.LinkShard, t.host.localID}, output)
@@ -167,7 +195,7 @@ func (a *attempt) omitsOwnersOf(trace *traceState, owners []record.Owner) bool {
 	return a.OmitsOwners || isOutdated || len(owners) > maxStoredOwnerCount || len(owners) > 1 && a.view.Matcher().KeyGroups().MayBecomeShared(owners)
 }
 
-func (j *join) encodeOwners(input *joinInput, groups link.KeyGroups, omitsOwners func(*traceState, []record.Owner) bool, pace func()) []byte {
+func (j *join) encodeOwners(input *joinInput, omitsOwners func(*traceState, []record.Owner) bool, pace func()) []byte {
 	var encoder record.OwnerCodec
 	var subjects []record.Owner
 	var lists [1 << 10][]record.Owner
@@ -179,7 +207,7 @@ func (j *join) encodeOwners(input *joinInput, groups link.KeyGroups, omitsOwners
 		}
 		for position, owners := range lists[:len(indexes)] {
 			if subjects = subjects[:0]; !omitsOwners(&j.table.traces[indexes[position]], owners) {
-				subjects = groups.AppendSubjects(subjects, owners)
+				subjects = j.groups.AppendSubjects(subjects, owners)
 			}
 			message = encoder.AppendOwners(message, subjects)
 		}

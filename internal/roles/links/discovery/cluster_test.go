@@ -234,7 +234,7 @@ func (c *testCluster) runPass(through logpos.Sequence) (links []tombstone.Link, 
 		links = append(links, delta.Links...)
 		return delta.Through, c.tombstones.Apply(delta)
 	}
-	request := Request{Map: c.Map(), After: c.discovered, Through: through, Head: c.getHead(), Cursor: c.cursor, Commit: commit}
+	request := Request{Map: c.Map(), After: c.discovered, Through: through, Head: c.getHead(), KeyGroups: c.tombstones.View().Matcher().KeyGroups(), Cursor: c.cursor, Commit: commit}
 	if c.cursor, err = c.finder.FindLinks(context.Background(), request); err == nil {
 		c.discovered = through
 	}

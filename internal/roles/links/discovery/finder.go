@@ -7,7 +7,7 @@
 //     or fails. It may return a row twice. On the leader, it follows the rounds that overtake it.
 //   - A trace gets a tombstone for an erasure only after every partition has been read through
 //     the entry of that erasure, so all values that were acknowledged before it count (I13).
-//     For a pending marker, all values that were acknowledged before the marker count.
+//     For a pending marker or a mention, all values that were acknowledged before it count.
 //   - Rows are masked by the link tombstones of the ledger, so a repeated pass finds only the remainder.
 package discovery
 
@@ -284,6 +284,9 @@ func (p *pass) resolveTraces(ctx context.Context, traces []record.TraceDigest) (
 		}
 	}
 	pinned, err := p.readEvidence(ctx, request, summariesByTrace)
+	if err == nil && p.writtenMarkers == nil {
+		err = p.confirmErasedMentions(ctx, traces, summariesByTrace)
+	}
 	if err == nil {
 		err = p.addRecordEvidence(ctx, traces, summariesByTrace)
 	}

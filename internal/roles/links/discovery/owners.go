@@ -121,7 +121,7 @@ func (f *Finder) hasLostLinksSince(initial *layout.Layout, initialMap *cluster.M
 // readOwners completes each value of ownersByTrace with the subjects in the link rows after start and through offsets,
 // and with those that history requires. It returns pass.expiredOffsets.
 func (f *Finder) readOwners(ctx context.Context, offsets []logpos.Offset, start Cursor, history History, view *tombstone.View, ownersByTrace map[record.TraceDigest][]record.Owner) (map[cluster.PartitionID]logpos.Offset, error) {
-	p := &pass{Finder: f, Request: Request{Map: f.View.Map(), Head: view.Stamp().Sequence, History: history}, expiredOffsets: map[cluster.PartitionID]logpos.Offset{}}
+	p := &pass{Finder: f, Request: Request{Map: f.View.Map(), Head: view.Stamp().Sequence, KeyGroups: view.Matcher().KeyGroups(), History: history}, expiredOffsets: map[cluster.PartitionID]logpos.Offset{}}
 	p.offsets = make([]logpos.Offset, len(p.Map.Partitions))
 	copy(p.offsets, offsets)
 	for _, placement := range p.Map.Partitions {
@@ -133,8 +133,13 @@ func (f *Finder) readOwners(ctx context.Context, offsets []logpos.Offset, start 
 		if _, err := p.readRows(ctx, request, start, collectOwners(ownersByTrace)); err != nil {
 			return nil, err
 		}
+	}
+	if err := p.confirmMentions(ctx, start, ownersByTrace); err != nil {
+		return nil, err
+	}
+	for traces := range slices.Chunk(sorted, maxRequestTraceCount) {
 		if history.OutdatedThrough != 0 {
-			if err := p.addOutdatedOwners(ctx, traces, request.Traces, ownersByTrace); err != nil {
+			if err := p.addOutdatedOwners(ctx, traces, encodeHashes(traces), ownersByTrace); err != nil {
 				return nil, err
 			}
 		}
@@ -161,7 +166,7 @@ type SubjectRequest struct {
 // FindSubjects returns the subjects of each trace of request by its hash. Under load it waits for
 // a cut of every partition, however few those traces are.
 func (f *Finder) FindSubjects(ctx context.Context, request SubjectRequest) (map[uint64][]record.Owner, error) {
-	p := &pass{Finder: f, Request: Request{Map: request.Map, Through: request.Head, Head: request.Head}, maxArrival: request.MaxArrival, isOnLeader: true}
+	p := &pass{Finder: f, Request: Request{Map: request.Map, Through: request.Head, Head: request.Head, KeyGroups: request.KeyGroups}, maxArrival: request.MaxArrival, isOnLeader: true}
 	if err := p.waitForErasureEntries(ctx); err != nil {
 		return nil, err
 	}
@@ -172,6 +177,9 @@ func (f *Finder) FindSubjects(ctx context.Context, request SubjectRequest) (map[
 			traces = binary.BigEndian.AppendUint64(traces, hash)
 		}
 		if _, err := p.readRows(ctx, readRequest{Traces: traces}, Cursor{}, collectOwners(ownersByTrace)); err != nil {
+			return nil, err
+		}
+		if err := p.confirmMentions(ctx, Cursor{}, ownersByTrace); err != nil {
 			return nil, err
 		}
 		for trace, owners := range ownersByTrace {

@@ -1,0 +1,56 @@
+package discovery
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+func makeIdentity(rider int) record.Owner {
+	return record.Owner{Key: link.PersonKey, Digest: makeDigest(rider)}
+}
+
+func makeMention(rider int) record.Owner {
+	return record.Owner{Key: subject.ComputeKeyID("user.id\x00probable"), Digest: makeDigest(rider)}
+}
+
+// makeTraceLinkRow is makeLinkRow for the trace whose ID starts with the byte trace.
+func (c *testCluster) makeTraceLinkRow(trace byte, owners ...record.Owner) record.Row {
+	linkRow := makeLinkRow(0, owners...)
+	linkRow.TraceID = c.tombstones.View().Digester().DigestTrace(&[16]byte{trace})
+	return linkRow
+}
+
+func TestPassReadsTheUncutIdentityThatPrecedesAMention(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		// Partition 0 has logged the erasure, and then the identity. Partition 1 has logged the mentions before the erasure.
+		c.unbuiltRows[0] = []record.Row{makeLinkRow(1, makeIdentity(2))}
+		c.cutSegment(1, []record.Row{makeLinkRow(1, makeMention(1)), makeLinkRow(2, makeMention(1))}, 2, 3)
+		for _, found := range c.expectTraces(c.eraseRider(1), 1, 2) {
+			if isExpected := getTraceNumber(found.Trace) == 1; found.IsVetoed != isExpected || found.IsShared != isExpected {
+				t.Errorf("tombstone = %+v, expected IsVetoed and IsShared %t", found, isExpected)
+			}
+		}
+	})
+}
+
+func TestExportAndReceiptReadTheUncutIdentityThatPrecedesAMention(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		// The uncut mention in trace 2 may follow an identity that no read has.
+		c.unbuiltRows[0] = []record.Row{c.makeTraceLinkRow(1, makeIdentity(2)), c.makeTraceLinkRow(2, makeMention(3))}
+		c.cutSegment(1, []record.Row{c.makeTraceLinkRow(1, makeMention(1)), c.makeTraceLinkRow(2, makeMention(1))}, 2, 3)
+		for trace, expected := range map[byte][]record.Owner{1: {makeIdentity(2)}, 2: {makeMention(1)}} {
+			view, rows := c.tombstones.View(), []record.Row{{Signal: record.Logs, TraceID: [16]byte{trace}, Position: record.Position{Partition: 1, Offset: 1}}}
+			require.NoError(t, c.finder.NewOwnerResolver(c.offsets[:]).ResolveOwners(t.Context(), view, [][]record.Row{rows}))
+			hash := view.Digester().HashTrace(&rows[0].TraceID)
+			subjects, err := c.finder.FindSubjects(t.Context(), SubjectRequest{Map: c.Map(), KeyGroups: view.Matcher().KeyGroups(), TraceHashes: []uint64{hash}})
+			if require.NoError(t, err); !slices.Equal(rows[0].Owners, expected) || !slices.Equal(subjects[hash], expected) {
+				t.Errorf("trace %d has the owners %v and the subjects %v, expected %v", trace, rows[0].Owners, subjects[hash], expected)
+			}
+		}
+	})
+}
