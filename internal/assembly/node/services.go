@@ -90,7 +90,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	n.onClose(n.readers.Close)
 	n.consumers = append(n.consumers, watermarkConsumer{n.agent, cluster.ConsumerReader, n.readers.Watermark})
 	finder := discovery.NewFinder(discovery.Config{
-		Transport: n.transport, View: n.agent, GetLayout: n.layouts.Layout, ReadHistory: n.erasures.ReadLinkHistory,
+		Transport: n.transport, View: n.agent, GetLayout: n.layouts.Layout, ReadHistory: n.erasures.ReadLinkHistory, ReadHead: n.erasures.ReadHead,
 		Clock: n.identity.Clock(), Horizon: n.getLinkHorizon, Retention: n.getRetention, MaxDirectCallCount: n.MaxDirectCallCount,
 	})
 	n.stores = store.NewManager(n.env, n.tombstones, store.Config{

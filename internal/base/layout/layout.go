@@ -14,6 +14,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -79,7 +80,8 @@ type Window struct {
 	Version Version
 	// Each shard holds the rounds in (After, Through].
 	After, Through Round
-	// OldestArrival and NewestArrival bound the arrival of the rows, in cluster uptime.
+	// OldestArrival and NewestArrival are cluster uptimes. No row has arrived after the latter. One may precede the former,
+	// by the span of a merged segment or by an outage of the controllers.
 	OldestArrival, NewestArrival time.Duration
 	// OldestUnixTime and NewestUnixTime bound it in seconds of wall time. They are read with GetPeriod.
 	OldestUnixTime, NewestUnixTime int64
@@ -193,6 +195,14 @@ type Layout struct {
 // HasLostLinks reports whether a recovery has given up link rows of window. Only its records then show which traces are shared.
 func (l *Layout) HasLostLinks(window *Window) bool {
 	return slices.Contains(l.DamagedLinkWindows, window.ID) || slices.ContainsFunc(window.Shards[LinkShard], func(shard Shard) bool { return shard.IsLost })
+}
+
+// FindOutdatedRound returns a round after which none has a row that was logged before the rule version rules.
+func (l *Layout) FindOutdatedRound(rules logpos.Sequence) Round {
+	if l.Rules < rules {
+		return math.MaxUint64
+	}
+	return l.OutdatedRound
 }
 
 // GetFrontier returns the last regrouped offset of partition.

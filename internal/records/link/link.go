@@ -36,9 +36,14 @@ func ComputeSettledThrough(now, horizon time.Duration) time.Duration {
 }
 
 // ComputeRetention returns the age until which a link row can have a linked record that no round has taken.
-// Such a record expires with the newest one of its merged segment, which is up to an hour or a tenth of retention later.
+// Such a record expires with the newest one of its merged segment.
 func ComputeRetention(retention, horizon time.Duration) time.Duration {
-	return retention + min(horizon, retention) + min(time.Hour, retention/10)
+	return retention + min(horizon, retention) + ComputeMaxSegmentSpan(retention)
+}
+
+// ComputeMaxSegmentSpan returns the most time between the arrivals of two records in one merged segment of a partition.
+func ComputeMaxSegmentSpan(retention time.Duration) time.Duration {
+	return min(time.Hour, retention/10)
 }
 
 // ComputeMaxExpiryDelay returns how long a node may keep expired records to retain their links. It outlasts a restart and a failover.

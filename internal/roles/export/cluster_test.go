@@ -126,7 +126,7 @@ func (c *testCluster) PlanScan(_ context.Context, _ *tombstone.View, request que
 	return &execute.ScanPlan{OffsetScanRequest: request}, nil
 }
 
-func (c *testCluster) ScanOffsets(ctx context.Context, selected *execute.ScanPlan, reportOutage execute.OutageFunc, visit func([]record.Row) error) error {
+func (c *testCluster) ScanOffsets(ctx context.Context, selected *execute.ScanPlan, reportOutage execute.OutageFunc, visit execute.VisitFunc) error {
 	if expectedCount := int(c.partitionCount.Load()); len(selected.Offsets) < expectedCount {
 		return fmt.Errorf("the export reads %d partitions, expected %d", len(selected.Offsets), expectedCount)
 	}
@@ -142,7 +142,7 @@ func (c *testCluster) ScanOffsets(ctx context.Context, selected *execute.ScanPla
 				return ctx.Err()
 			}
 		}
-		if err := visit(chunk); err != nil {
+		if err := visit(chunk, 0); err != nil {
 			return err
 		}
 	}
@@ -153,7 +153,7 @@ func (c *testCluster) LoadHistory(context.Context) (time.Duration, error) { retu
 
 func (c *testCluster) NeedsOwners(*record.Row) bool { return false }
 
-func (c *testCluster) ResolveOwners(context.Context, *tombstone.View, [][]record.Row) error {
+func (c *testCluster) ResolveOwners(context.Context, *tombstone.View, []discovery.Chunk) error {
 	return errors.New("ResolveOwners is called although no row needs owners")
 }
 

@@ -22,7 +22,6 @@ import (
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
-	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
@@ -47,7 +46,7 @@ type Engine interface {
 	FlushPartitions(ctx context.Context) ([]logpos.Offset, error)
 	Count(ctx context.Context, view *tombstone.View, request query.CountRequest) (*query.CountResult, error)
 	PlanScan(ctx context.Context, view *tombstone.View, request query.OffsetScanRequest) (*execute.ScanPlan, error)
-	ScanOffsets(ctx context.Context, plan *execute.ScanPlan, reportOutage execute.OutageFunc, visit func([]record.Row) error) error
+	ScanOffsets(ctx context.Context, plan *execute.ScanPlan, reportOutage execute.OutageFunc, visit execute.VisitFunc) error
 }
 
 // Config holds the dependencies of a Manager.

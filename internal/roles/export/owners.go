@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/links/discovery"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -47,7 +48,7 @@ type ownerStage struct {
 
 // resolveChunks passes each chunk of input to output, in any order. A lookup reads from every
 // storage node, so the chunks that need one are batched, and the others do not wait for them.
-func (s *ownerStage) resolveChunks(ctx context.Context, input <-chan []record.Row, output chan<- []record.Row) error {
+func (s *ownerStage) resolveChunks(ctx context.Context, input <-chan discovery.Chunk, output chan<- []record.Row) error {
 	group, ctx := errgroup.WithContext(ctx)
 	slots := make(chan struct{}, lookupConcurrency)
 	group.Go(func() error {
@@ -67,7 +68,7 @@ func (s *ownerStage) resolveChunks(ctx context.Context, input <-chan []record.Ro
 
 // collectBatch returns chunks that need a lookup, with one of slots acquired, or none at the end
 // of input. It sends the other chunks to output. A batch that waits for a slot grows until it is full.
-func (s *ownerStage) collectBatch(ctx context.Context, input <-chan []record.Row, output chan<- []record.Row, slots chan<- struct{}) (chunks [][]record.Row, err error) {
+func (s *ownerStage) collectBatch(ctx context.Context, input <-chan discovery.Chunk, output chan<- []record.Row, slots chan<- struct{}) (chunks []discovery.Chunk, err error) {
 	var (
 		sizeBytes int
 		delay     <-chan time.Time
@@ -82,15 +83,15 @@ func (s *ownerStage) collectBatch(ctx context.Context, input <-chan []record.Row
 				return nil, nil
 			case !isOpen:
 				input, dueSlots = nil, slots
-			case !s.needsLookup(chunk):
-				if err := sendChunk(ctx, output, chunk); err != nil {
+			case !s.needsLookup(chunk.Rows):
+				if err := sendChunk(ctx, output, chunk.Rows); err != nil {
 					return nil, err
 				}
 			default:
 				if chunks = append(chunks, chunk); len(chunks) == 1 {
 					delay = time.After(lookupDelay)
 				}
-				if sizeBytes += measureChunk(chunk); sizeBytes >= s.getBatchBytes() {
+				if sizeBytes += measureChunk(chunk.Rows); sizeBytes >= s.getBatchBytes() {
 					input, dueSlots = nil, slots
 				}
 			}
@@ -113,32 +114,32 @@ func (s *ownerStage) needsLookup(chunk []record.Row) bool {
 	return false
 }
 
-func (s *ownerStage) lookUpOwners(ctx context.Context, chunks [][]record.Row) error {
+func (s *ownerStage) lookUpOwners(ctx context.Context, chunks []discovery.Chunk) error {
 	for startedAt := time.Now(); ; {
 		err := s.resolver.ResolveOwners(ctx, s.getView(), chunks)
 		if err == nil {
 			return nil
 		}
-		if errors.Is(err, discovery.ErrLinksLost) || time.Since(startedAt) > linkOutageTimeout || platform.Sleep(ctx, retryDelay) != nil {
+		if errors.Is(err, discovery.ErrLinksLost) || status.Is(err, status.Gone) || time.Since(startedAt) > linkOutageTimeout || platform.Sleep(ctx, retryDelay) != nil {
 			return fmt.Errorf("read the owners of the exported rows: %w", err)
 		}
 	}
 }
 
-func (s *ownerStage) resolveBatch(ctx context.Context, chunks [][]record.Row, output chan<- []record.Row) error {
+func (s *ownerStage) resolveBatch(ctx context.Context, chunks []discovery.Chunk, output chan<- []record.Row) error {
 	if err := s.lookUpOwners(ctx, chunks); err != nil {
 		return err
 	}
 	for index, chunk := range chunks {
-		chunks[index] = nil
-		if err := sendChunk(ctx, output, chunk); err != nil {
+		chunks[index].Rows = nil
+		if err := sendChunk(ctx, output, chunk.Rows); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func sendChunk(ctx context.Context, output chan<- []record.Row, chunk []record.Row) error {
+func sendChunk[Chunk any](ctx context.Context, output chan<- Chunk, chunk Chunk) error {
 	select {
 	case output <- chunk:
 		return nil

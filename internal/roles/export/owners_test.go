@@ -22,9 +22,10 @@ const (
 
 // stageFixture is the resolver of a running ownerStage. Rows with a trace ID need owners.
 type stageFixture struct {
-	input, output chan []record.Row
-	result        chan error
-	lookupCount   atomic.Int64
+	input       chan discovery.Chunk
+	output      chan []record.Row
+	result      chan error
+	lookupCount atomic.Int64
 	// lookupErrors holds the results of the first lookups.
 	lookupErrors []error
 }
@@ -33,28 +34,28 @@ func (*stageFixture) LoadHistory(context.Context) (time.Duration, error) { retur
 
 func (*stageFixture) NeedsOwners(row *record.Row) bool { return row.TraceID != [16]byte{} }
 
-func (f *stageFixture) ResolveOwners(_ context.Context, _ *tombstone.View, chunks [][]record.Row) error {
+func (f *stageFixture) ResolveOwners(_ context.Context, _ *tombstone.View, chunks []discovery.Chunk) error {
 	index := int(f.lookupCount.Add(1)) - 1
 	time.Sleep(testLookupLatency)
 	if index < len(f.lookupErrors) {
 		return f.lookupErrors[index]
 	}
 	for _, chunk := range chunks {
-		chunk[1].Owners = []record.Owner{{Key: 1}}
+		chunk.Rows[1].Owners = []record.Owner{{Key: 1}}
 	}
 	return nil
 }
 
 // makeChunk returns two rows, of which the second has trace.
-func makeChunk(number int, trace byte) []record.Row {
-	return []record.Row{{Time: uint64(number)}, {TraceID: [16]byte{trace}}}
+func makeChunk(number int, trace byte) discovery.Chunk {
+	return discovery.Chunk{Rows: []record.Row{{Time: uint64(number)}, {TraceID: [16]byte{trace}}}}
 }
 
 func startStage(t *testing.T, lookupErrors ...error) *stageFixture {
-	f := &stageFixture{input: make(chan []record.Row), output: make(chan []record.Row), result: make(chan error, 1), lookupErrors: lookupErrors}
+	f := &stageFixture{input: make(chan discovery.Chunk), output: make(chan []record.Row), result: make(chan error, 1), lookupErrors: lookupErrors}
 	stage := &ownerStage{
 		resolver: f, getView: func() *tombstone.View { return nil },
-		getBatchBytes: func() int { return testBatchChunkCount * measureChunk(makeChunk(0, 1)) },
+		getBatchBytes: func() int { return testBatchChunkCount * measureChunk(makeChunk(0, 1).Rows) },
 	}
 	go func() {
 		defer close(f.output)

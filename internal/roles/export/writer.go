@@ -12,10 +12,12 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/roles/links/discovery"
 	"github.com/torvik/tombline/internal/roles/query"
 	"github.com/torvik/tombline/internal/roles/query/execute"
 	"github.com/torvik/tombline/internal/stores/segment"
@@ -149,7 +151,7 @@ func (w *writer) copyRows(input scanInput) error {
 			return nil
 		})
 	}
-	scanned := make(chan []record.Row, manager.workerCount)
+	scanned := make(chan discovery.Chunk, manager.workerCount)
 	stage := &ownerStage{resolver: input.resolver, getView: manager.config.Tombstones.View, getBatchBytes: manager.getLookupBatchBytes}
 	group.Go(func() error {
 		defer close(batches)
@@ -157,24 +159,24 @@ func (w *writer) copyRows(input scanInput) error {
 	})
 	group.Go(func() error {
 		defer close(scanned)
-		return manager.config.Engine.ScanOffsets(ctx, input.plan, w.export.recordOutage, func(rows []record.Row) error {
-			addChunk := func(chunk []record.Row) error { return sendChunk(ctx, scanned, chunk) }
+		return manager.config.Engine.ScanOffsets(ctx, input.plan, w.export.recordOutage, func(rows []record.Row, afterRound layout.Round) error {
+			addChunk := func(chunk discovery.Chunk) error { return sendChunk(ctx, scanned, chunk) }
 			if measureChunk(rows) > execute.LargeFrameBytes {
 				// The queues are bounded in chunks, not in bytes. The engine decodes no other large record meanwhile.
-				addChunk = func(chunk []record.Row) error {
-					if stage.needsLookup(chunk) {
-						if err := stage.lookUpOwners(ctx, [][]record.Row{chunk}); err != nil {
+				addChunk = func(chunk discovery.Chunk) error {
+					if stage.needsLookup(chunk.Rows) {
+						if err := stage.lookUpOwners(ctx, []discovery.Chunk{chunk}); err != nil {
 							return err
 						}
 					}
-					return w.addRows(ctx, chunk, make([][]int, len(w.buckets)))
+					return w.addRows(ctx, chunk.Rows, make([][]int, len(w.buckets)))
 				}
 			}
 			for chunk := range slices.Chunk(rows, chunkRowCount) {
 				if err := limiter.WaitN(ctx, len(chunk)); err != nil {
 					return err
 				}
-				if err := addChunk(chunk); err != nil {
+				if err := addChunk(discovery.Chunk{Rows: chunk, AfterRound: afterRound}); err != nil {
 					return err
 				}
 			}

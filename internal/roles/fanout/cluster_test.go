@@ -241,7 +241,7 @@ func (c *modelCluster) streamAll(bulk *BulkOptions, observeCount func(int)) (pos
 		Call: func(ctx context.Context, call *Call, receiver *Receiver) (Report, error) {
 			return c.respond(ctx, call, func(position record.Position) error { return receiver.DeliverRows([]record.Row{{Position: position}}) })
 		},
-		Visit: func(rows []record.Row) error {
+		Visit: func(rows []record.Row, _ layout.Round) error {
 			mutex.Lock()
 			defer mutex.Unlock()
 			if positions = append(positions, rows[0].Position); observeCount != nil {

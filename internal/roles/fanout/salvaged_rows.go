@@ -36,13 +36,13 @@ func (s *runningStream) runSalvagePass(ctx context.Context, pinned *layout.Layou
 		return nil
 	}
 	var salvaged positionSet
-	err := s.runPass(ctx, pin, s.listShardTargets(pinned, windows), func(rows []record.Row) error {
+	err := s.runPass(ctx, pin, s.listShardTargets(pinned, windows), func(rows []record.Row, afterRound layout.Round) error {
 		s.mutex.Lock()
 		for index := range rows {
 			salvaged.add(rows[index].Position)
 		}
 		s.mutex.Unlock()
-		return s.Visit(rows)
+		return s.Visit(rows, afterRound)
 	})
 	s.delivered = salvaged
 	s.delivered.sort()

@@ -35,12 +35,15 @@ const (
 // and nil once that responds again. It is called concurrently.
 type OutageFunc func(source string, cause error)
 
+// VisitFunc receives rows that no round through afterRound has taken.
+type VisitFunc func(rows []record.Row, afterRound layout.Round) error
+
 // Stream describes a read that delivers its rows as they arrive. It is not hedged.
 type Stream struct {
 	// Call is Operation.Call for a call that passes its rows to receiver.
 	Call func(ctx context.Context, call *Call, receiver *Receiver) (Report, error)
 	// Visit owns the rows, is called concurrently, and ends the stream by returning an error.
-	Visit func([]record.Row) error
+	Visit VisitFunc
 	// LargeFrameSlot is held for each Receiver.AdmitLargeFrame.
 	LargeFrameSlot platform.Semaphore
 	// PrefersLocalCopy is that of Policy.
@@ -143,7 +146,7 @@ func (s *runningStream) listShardTargets(pinned *layout.Layout, windows []*layou
 }
 
 // runPass streams targets to visit, the partitions of each node before its shards.
-func (s *runningStream) runPass(ctx context.Context, pin Pin, targets []Target, visit func([]record.Row) error) error {
+func (s *runningStream) runPass(ctx context.Context, pin Pin, targets []Target, visit VisitFunc) error {
 	concurrency, nodeConcurrency := streamConcurrency, streamConcurrency
 	if s.Bulk != nil {
 		concurrency, nodeConcurrency = bulkConcurrency, bulkNodeConcurrency

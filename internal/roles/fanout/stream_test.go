@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
@@ -94,7 +95,7 @@ func TestLargeTargetWaitsForASlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		stream := &runningStream{Stream: Stream{Bulk: &BulkOptions{ReportOutage: ignoreOutage}}, largeTargetSlots: platform.NewSemaphore(1)}
 		newTarget := func() *targetStream {
-			return &targetStream{runningStream: stream, visit: func([]record.Row) error { return nil }, lock: platform.NewSemaphore(1)}
+			return &targetStream{runningStream: stream, visit: func([]record.Row, layout.Round) error { return nil }, lock: platform.NewSemaphore(1)}
 		}
 		first, second := newTarget(), newTarget()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

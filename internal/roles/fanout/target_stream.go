@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
@@ -13,8 +14,9 @@ import (
 // targetStream is the state of one target of a pass.
 type targetStream struct {
 	*runningStream
-	name  string
-	visit func([]record.Row) error
+	name       string
+	visit      VisitFunc
+	afterRound layout.Round
 	// lock guards the fields below, and is held while rows are visited.
 	lock platform.Semaphore
 	// deliveredAt is when visit last returned, or when the stream began.
@@ -35,7 +37,7 @@ func (t *targetStream) visitRows(ctx context.Context, rows []record.Row, deliver
 		rows = slices.DeleteFunc(rows, func(row record.Row) bool { return t.delivered.contains(row.Position) })
 	}
 	if len(rows) > 0 {
-		err = t.visit(rows)
+		err = t.visit(rows, t.afterRound)
 	}
 	t.deliveredAt = time.Now()
 	return err
@@ -70,12 +72,26 @@ func (t *targetStream) setOutage(cause error) {
 	t.hasOutage = cause != nil
 }
 
+// findPrecedingRound returns a round that precedes every row of whole under pin.
+func (s *runningStream) findPrecedingRound(pin Pin, whole Target) layout.Round {
+	if whole.IsPartition() {
+		return layout.Round(pin.Rounds.Through)
+	}
+	afterRound := layout.Round(pin.Rounds.After)
+	if window := s.getLayout().FindWindow(whole.Shards.GetFirst().Window); window != nil {
+		return max(afterRound, window.After)
+	}
+	return afterRound
+}
+
 // streamTarget adds whole to s.stale, or its results to s.report.
-func (s *runningStream) streamTarget(ctx context.Context, pin Pin, whole Target, visit func([]record.Row) error) error {
+func (s *runningStream) streamTarget(ctx context.Context, pin Pin, whole Target, visit VisitFunc) error {
 	if whole.IsPartition() {
 		pin.PartitionOffsets = nil
 	}
-	stream := &targetStream{runningStream: s, name: whole.String(), visit: visit, lock: platform.NewSemaphore(1), deliveredAt: time.Now()}
+	stream := &targetStream{
+		runningStream: s, name: whole.String(), visit: visit, afterRound: s.findPrecedingRound(pin, whole), lock: platform.NewSemaphore(1), deliveredAt: time.Now(),
+	}
 	defer func() {
 		if stream.setOutage(nil); stream.hasLargeSlot {
 			s.largeTargetSlots.Release()

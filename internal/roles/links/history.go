@@ -103,7 +103,7 @@ func (s *Searcher) GetLinkRules() (version logpos.Sequence, isLogged bool) {
 func (s *Searcher) GetHistory() discovery.History {
 	since := cmp.Or(s.Ledger.State().Links.Since, math.MaxInt64)
 	return discovery.History{
-		OutdatedThrough: s.getOutdatedThrough(), ListDigests: s.listDigests, SharedTraces: sharedTraceStore{s},
+		OutdatedThrough: s.getOutdatedThrough(), Rules: s.Ledger.State().Head.Rules, ListDigests: s.listDigests, SharedTraces: sharedTraceStore{s},
 		UnlinkedBefore: uint64(since), CountUnlinkedErasures: func() (int, error) { return countUnlinkedErasures(s.Group, since) },
 		ReadRetainedOwners: func(traces []record.TraceDigest) (map[record.TraceDigest][]record.Owner, error) {
 			return ledger.ReadRetainedOwners(s.Group, traces)

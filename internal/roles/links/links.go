@@ -73,5 +73,6 @@ func (c Config) computeEvidenceCutoff() time.Duration {
 	if c.Retention.Get() == 0 {
 		return 0
 	}
-	return max(c.Clock.GetUptime()-link.ComputeRetention(c.Retention.Get(), c.Horizon.Get()), 0)
+	// A record expires with its window, which spans up to a tenth of the retention.
+	return max(c.Clock.GetUptime()-link.ComputeRetention(c.Retention.Get(), c.Horizon.Get())-c.Retention.Get()/10, 0)
 }

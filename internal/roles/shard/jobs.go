@@ -162,7 +162,7 @@ func (h *Host) planLocked(held *localShard) {
 
 // mayPrecedeRules reports whether a row of segments may have been logged before the last rule change.
 func (h *Host) mayPrecedeRules(current *layout.Layout, segments []store.SegmentInfo) bool {
-	return len(segments) == 0 || segments[0].Offsets.After < logpos.Offset(current.OutdatedRound) || current.Rules < h.config.Tombstones.View().Stamp().Rules
+	return len(segments) == 0 || layout.Round(segments[0].Offsets.After) < current.FindOutdatedRound(h.config.Tombstones.View().Stamp().Rules)
 }
 
 // findLastFailedAttempt returns the round through which no uncommitted run of window can commit.

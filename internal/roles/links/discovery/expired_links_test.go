@@ -19,7 +19,7 @@ func TestOwnersAreNotResolvedForARowThatHasExpired(t *testing.T) {
 			require.NoError(t, opened.DropThrough(1))
 		}
 		for offset, expected := range map[logpos.Offset]error{1: ErrLinksLost, 2: nil} {
-			chunks := [][]record.Row{{{Signal: record.Logs, TraceID: [16]byte{1}, Position: record.Position{Offset: offset}}}}
+			chunks := []Chunk{{Rows: []record.Row{{Signal: record.Logs, TraceID: [16]byte{1}, Position: record.Position{Offset: offset}}}}}
 			if err := resolver.ResolveOwners(t.Context(), c.tombstones.View(), chunks); !errors.Is(err, expected) {
 				t.Errorf("ResolveOwners of offset %d = %v, expected %v", offset, err, expected)
 			}

@@ -85,7 +85,8 @@ func (l *expiryLookup) chargeBudget(lookupTime time.Duration, foundCount int) {
 func (f *Finder) selectStoredTraces(ctx context.Context, traces []record.TraceDigest, expiring record.Position) ([]record.TraceDigest, error) {
 	p := &pass{Finder: f, Request: Request{Map: f.View.Map()}}
 	// No later window is within a horizon of an expired record.
-	p.recordArrivals = &arrivalRange{-AnyArrival, link.ComputeSettledThrough(f.Clock.GetUptime()-f.Retention.Get()+f.Horizon.Get(), f.Horizon.Get())}
+	lastArrival := f.Clock.GetUptime() - f.Retention.Get() + f.Horizon.Get() + link.ComputeMaxSegmentSpan(f.Retention.Get())
+	p.recordArrivals = &arrivalRange{first: -AnyArrival, last: link.ComputeSettledThrough(lastArrival, f.Horizon.Get())}
 	if err := p.flushLogs(ctx, slices.Sorted(slices.Values(listHashes(traces)))); err != nil {
 		return nil, err
 	}

@@ -171,7 +171,7 @@ func TestTombstoneCoversTheRoundThatOvertookItsRead(t *testing.T) {
 func TestOwnersAreNotResolvedIfTheFrontierPassesARead(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		c.regroupBeforeEachRead(makeLinkRow(1, makeRider(1)))
-		chunks := [][]record.Row{{{Signal: record.Logs, TraceID: [16]byte{1}, Position: record.Position{Offset: 1}}}}
+		chunks := []Chunk{{Rows: []record.Row{{Signal: record.Logs, TraceID: [16]byte{1}, Position: record.Position{Offset: 1}}}}}
 		if err := c.finder.NewOwnerResolver(c.offsets[:]).ResolveOwners(t.Context(), c.tombstones.View(), chunks); !status.Is(err, status.StaleLayout) {
 			t.Errorf("ResolveOwners() = %v, expected %v", err, status.StaleLayout)
 		}
@@ -332,7 +332,7 @@ func TestOwnersAreNotResolvedAcrossALossOfLinks(t *testing.T) {
 	} {
 		runWithCluster(t, func(t *testing.T, c *testCluster) {
 			c.cutSegment(0, []record.Row{makeLinkRow(1, makeRider(1))}, 2, 3)
-			chunks := [][]record.Row{{{Signal: record.Logs, TraceID: [16]byte{1}, Position: record.Position{Offset: 1}}}}
+			chunks := []Chunk{{Rows: []record.Row{{Signal: record.Logs, TraceID: [16]byte{1}, Position: record.Position{Offset: 1}}}}}
 			resolve := c.finder.NewOwnerResolver(c.offsets[:]).ResolveOwners
 			require.NoError(t, resolve(t.Context(), c.tombstones.View(), chunks))
 			loseLinks(c)

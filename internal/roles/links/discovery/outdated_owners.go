@@ -2,12 +2,14 @@ package discovery
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/fanout"
 )
 
 // While records from before a rule change are stored, neither link rows nor stored owners have every subject of a trace.
@@ -47,7 +49,25 @@ func findOldestArrival(pinned *layout.Layout) (_ time.Duration, hasWindow bool) 
 // mayStoreOutdatedRecords reports whether a record that arrived by outdatedThrough may be stored under the layout pinned.
 func (f *Finder) mayStoreOutdatedRecords(pinned *layout.Layout, outdatedThrough time.Duration) bool {
 	oldestArrival, hasWindow := findOldestArrival(pinned)
-	return f.Retention.Get() == 0 || hasWindow && oldestArrival <= outdatedThrough || f.Clock.GetUptime()-link.ComputeRetention(f.Retention.Get(), f.Horizon.Get()) <= outdatedThrough
+	return f.Retention.Get() == 0 || hasWindow && (oldestArrival <= outdatedThrough || pinned.GetLastExpiredRound() < pinned.OutdatedRound) ||
+		f.Clock.GetUptime()-link.ComputeRetention(f.Retention.Get(), f.Horizon.Get()) <= outdatedThrough
+}
+
+// checkOutdatedRecords follows the lookup of chunks, and fails if their rows may have expired before its end. The records
+// that name their subjects have then expired too, and left no link: retention retains one only for a trace that is still stored.
+func (r *ownerResolver) checkOutdatedRecords(ctx context.Context, chunks []Chunk) error {
+	if r.history.OutdatedThrough == 0 {
+		return nil
+	}
+	// A node with a newer layout than this one reads an expired shard as empty.
+	if _, err := r.finder.ReadHead(ctx); err != nil {
+		return err
+	}
+	expiredRound := r.finder.GetLayout().GetLastExpiredRound()
+	if slices.ContainsFunc(chunks, func(chunk Chunk) bool { return chunk.AfterRound < expiredRound }) {
+		return fanout.NewRemovedRowsError(fmt.Sprintf("round %d", expiredRound))
+	}
+	return nil
 }
 
 // addOutdatedOwners adds to ownersByTrace, which has the link rows of the sorted traces, the values that those
@@ -57,7 +77,7 @@ func (p *pass) addOutdatedOwners(ctx context.Context, traces []record.TraceDiges
 	for _, trace := range traces {
 		summariesByTrace[trace] = &evidence{owners: ownersByTrace[trace]}
 	}
-	if err := p.readRecords(ctx, traces, encodedTraces, &arrivalRange{-AnyArrival, p.History.OutdatedThrough}, summariesByTrace); err != nil {
+	if err := p.readRecords(ctx, traces, encodedTraces, p.newOutdatedRange(-AnyArrival), summariesByTrace); err != nil {
 		return err
 	}
 	if err := p.readDerivedLinks(ctx, encodedTraces, summariesByTrace); err != nil {

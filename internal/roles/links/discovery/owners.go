@@ -21,6 +21,12 @@ import (
 // ErrLinksLost is the permanent error of an OwnerResolver whose rows may have outlived their link rows.
 var ErrLinksLost = errors.New("link rows have expired, or a recovery has declared them lost, since the read has started")
 
+// Chunk is rows that no round through AfterRound has taken.
+type Chunk struct {
+	Rows       []record.Row
+	AfterRound layout.Round
+}
+
 // OwnerResolver finds the owners of rows that were read before they were regrouped, whose round has omitted them,
 // or whose trace may precede a rule change. It is safe for concurrent use after LoadHistory.
 type OwnerResolver interface {
@@ -30,8 +36,8 @@ type OwnerResolver interface {
 	// NeedsOwners reports whether ResolveOwners looks row up.
 	NeedsOwners(row *record.Row) bool
 	// ResolveOwners sets the Owners of the rows of chunks that need them, as link.KeyGroups.SelectRecordOwners selects them. It reads from every
-	// storage node and waits for the slowest, however few those rows are.
-	ResolveOwners(ctx context.Context, view *tombstone.View, chunks [][]record.Row) error
+	// storage node and waits for the slowest, however few those rows are. It fails with status.Gone if retention has removed records that may have their owners.
+	ResolveOwners(ctx context.Context, view *tombstone.View, chunks []Chunk) error
 }
 
 type ownerResolver struct {
@@ -70,12 +76,12 @@ func (r *ownerResolver) NeedsOwners(row *record.Row) bool {
 		(!r.hasLostLinks || !r.isRegrouped(row))
 }
 
-func (r *ownerResolver) ResolveOwners(ctx context.Context, view *tombstone.View, chunks [][]record.Row) error {
+func (r *ownerResolver) ResolveOwners(ctx context.Context, view *tombstone.View, chunks []Chunk) error {
 	var unresolved []*record.Row
 	ownersByTrace := map[record.TraceDigest][]record.Owner{}
-	for _, rows := range chunks {
-		for index := range rows {
-			if row := &rows[index]; r.NeedsOwners(row) {
+	for _, chunk := range chunks {
+		for index := range chunk.Rows {
+			if row := &chunk.Rows[index]; r.NeedsOwners(row) {
 				trace := view.Digester().DigestTrace(&row.TraceID)
 				unresolved, ownersByTrace[trace] = append(unresolved, row), link.MergeOwners(ownersByTrace[trace], row.Owners)
 			}
@@ -94,6 +100,9 @@ func (r *ownerResolver) ResolveOwners(ctx context.Context, view *tombstone.View,
 	}
 	if slices.ContainsFunc(unresolved, hasExpired) || len(unresolved) > 0 && r.finder.hasLostLinksSince(r.initial, r.initialMap) {
 		return ErrLinksLost
+	}
+	if err := r.checkOutdatedRecords(ctx, chunks); err != nil {
+		return err
 	}
 	for _, row := range unresolved {
 		row.Owners = ownersByTrace[view.Digester().DigestTrace(&row.TraceID)]
@@ -121,6 +130,7 @@ func (f *Finder) hasLostLinksSince(initial *layout.Layout, initialMap *cluster.M
 // readOwners completes each value of ownersByTrace with the subjects in the link rows after start and through offsets,
 // and with those that history requires. It returns pass.expiredOffsets.
 func (f *Finder) readOwners(ctx context.Context, offsets []logpos.Offset, start Cursor, history History, view *tombstone.View, ownersByTrace map[record.TraceDigest][]record.Owner) (map[cluster.PartitionID]logpos.Offset, error) {
+	history.Rules = view.Stamp().Rules
 	p := &pass{Finder: f, Request: Request{Map: f.View.Map(), Head: view.Stamp().Sequence, KeyGroups: view.Matcher().KeyGroups(), History: history}, expiredOffsets: map[cluster.PartitionID]logpos.Offset{}}
 	p.offsets = make([]logpos.Offset, len(p.Map.Partitions))
 	copy(p.offsets, offsets)

@@ -25,6 +25,8 @@ const AnyArrival time.Duration = math.MaxInt64
 type History struct {
 	// OutdatedThrough is an uptime after which no record has arrived under earlier rules, or 0 if none ever has.
 	OutdatedThrough time.Duration
+	// Rules is the newest rule version.
+	Rules logpos.Sequence
 	// ListDigests returns those of the tombstones with the sequence erasure.
 	ListDigests func(erasure logpos.Sequence) ([]record.SubjectDigest, error)
 	// The cluster has recorded no link before UnlinkedBefore, in Unix nanoseconds. CountUnlinkedErasures
@@ -37,11 +39,20 @@ type History struct {
 	ReadRetainedOwners func(traces []record.TraceDigest) (map[record.TraceDigest][]record.Owner, error)
 }
 
-// arrivalRange is the cluster uptimes in [first, last].
-type arrivalRange struct{ first, last time.Duration }
+// arrivalRange is the cluster uptimes from first until both last and the rows of lastRound.
+type arrivalRange struct {
+	first, last time.Duration
+	lastRound   layout.Round
+}
 
 func (r *arrivalRange) overlaps(window *layout.Window) bool {
-	return window.NewestArrival >= r.first && window.OldestArrival <= r.last
+	return window.NewestArrival >= r.first && (window.OldestArrival <= r.last || window.After < r.lastRound)
+}
+
+// newOutdatedRange returns the arrivals from first until the last rule change. Only the rounds
+// bound those records with certainty, because a row can precede the OldestArrival of its window.
+func (p *pass) newOutdatedRange(first time.Duration) *arrivalRange {
+	return &arrivalRange{first, p.History.OutdatedThrough, p.GetLayout().FindOutdatedRound(p.History.Rules)}
 }
 
 // addRecordEvidence adds the records that may lack link rows to the summaries of those of the sorted traces that would lose records.
@@ -112,10 +123,10 @@ func (p *pass) selectErasedTraces(traces []record.TraceDigest, summariesByTrace 
 		}
 	}
 	if selected = encodeHashes(erased); p.isDerived {
-		return selected, &arrivalRange{-AnyArrival, AnyArrival}
+		return selected, &arrivalRange{first: -AnyArrival, last: AnyArrival}
 	}
 	// A link reaches back one horizon, and the values that keep those records one more.
-	return selected, &arrivalRange{oldestArrival - 2*p.Horizon.Get(), p.History.OutdatedThrough}
+	return selected, p.newOutdatedRange(oldestArrival - 2*p.Horizon.Get())
 }
 
 // listValues returns the subjects of key among e.owners.

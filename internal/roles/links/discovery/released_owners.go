@@ -69,7 +69,7 @@ func (p *pass) findOutdatedTraces(ctx context.Context) error {
 	if _, err := p.readRows(ctx, readRequest{MaxArrival: p.History.OutdatedThrough}, Cursor{}, addTrace); err != nil {
 		return err
 	}
-	p.recordArrivals = &arrivalRange{-AnyArrival, p.History.OutdatedThrough}
+	p.recordArrivals = p.newOutdatedRange(-AnyArrival)
 	defer func() { p.recordArrivals = nil }()
 	_, err := p.readRows(ctx, readRequest{ReadsRecords: true}, Cursor{offsets: p.offsets}, addTrace)
 	return err

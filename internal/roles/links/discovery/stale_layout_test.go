@@ -12,9 +12,9 @@ import (
 
 func TestOwnersAreNotResolvedUnderAStaleLayout(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
-		chunks := [][]record.Row{{{Signal: record.Logs, TraceID: [16]byte{1}, Position: record.Position{Offset: 1}}}}
+		chunks := []Chunk{{Rows: []record.Row{{Signal: record.Logs, TraceID: [16]byte{1}, Position: record.Position{Offset: 1}}}}}
 		rows := []record.Row{makeLinkRow(1, makeRider(1))}
-		rows[0].TraceID = c.tombstones.View().Digester().DigestTrace(&chunks[0][0].TraceID)
+		rows[0].TraceID = c.tombstones.View().Digester().DigestTrace(&chunks[0].Rows[0].TraceID)
 		c.cutSegment(0, rows, 2, 3)
 		known := c.layouts.Layout()
 		c.finder.GetLayout = func() *layout.Layout { return known }
@@ -26,12 +26,12 @@ func TestOwnersAreNotResolvedUnderAStaleLayout(t *testing.T) {
 			}
 		}
 		if err := resolver.ResolveOwners(t.Context(), c.tombstones.View(), chunks); !status.Is(err, status.StaleLayout) {
-			t.Fatalf("ResolveOwners = %v with the owners %v, expected %s", err, chunks[0][0].Owners, status.StaleLayout)
+			t.Fatalf("ResolveOwners = %v with the owners %v, expected %s", err, chunks[0].Rows[0].Owners, status.StaleLayout)
 		}
 		known = c.layouts.Layout()
 		require.NoError(t, resolver.ResolveOwners(t.Context(), c.tombstones.View(), chunks))
-		if expected := []record.Owner{makeRider(1)}; !slices.Equal(chunks[0][0].Owners, expected) {
-			t.Fatalf("the owners are %v, expected %v", chunks[0][0].Owners, expected)
+		if expected := []record.Owner{makeRider(1)}; !slices.Equal(chunks[0].Rows[0].Owners, expected) {
+			t.Fatalf("the owners are %v, expected %v", chunks[0].Rows[0].Owners, expected)
 		}
 	})
 }

@@ -21,7 +21,8 @@ func (e *Engine) ScanBatch(ctx context.Context, view *tombstone.View, selected q
 		return err
 	}
 	_, err = e.coordinate(ctx, task, 0, func(ctx context.Context, pinned *layout.Layout, _ []fanout.Target) (fanout.Report, error) {
-		return e.coordinator.RunStream(ctx, e.newStream(task, visit), pinned, []fanout.Target{fanout.NewOffsetTarget(partition, offset-1, offset)})
+		stream := e.newStream(task, func(rows []record.Row, _ layout.Round) error { return visit(rows) })
+		return e.coordinator.RunStream(ctx, stream, pinned, []fanout.Target{fanout.NewOffsetTarget(partition, offset-1, offset)})
 	})
 	return err
 }

@@ -17,6 +17,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/loadtools/workload"
@@ -349,7 +350,7 @@ func TestScanOffsetsSurvivesFailures(t *testing.T) {
 			scanned []string
 			outage  sync.Once
 		)
-		require.NoError(t, c.engine.ScanOffsets(context.Background(), c.planScan(query.OffsetScanRequest{Query: query.Query{Signal: record.Traces}, Offsets: offsets}), reportOutage, func(rows []record.Row) error {
+		require.NoError(t, c.engine.ScanOffsets(context.Background(), c.planScan(query.OffsetScanRequest{Query: query.Query{Signal: record.Traces}, Offsets: offsets}), reportOutage, func(rows []record.Row, _ layout.Round) error {
 			if scanned = append(scanned, formatRows(rows)...); len(scanned) > 200 {
 				outage.Do(func() {
 					c.nodes[firstStorageID].host.Kill()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/query"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -24,7 +25,7 @@ func TestScanOffsetsVisitsOneLargeRecordAtATime(t *testing.T) {
 		plan, err := c.engine.PlanScan(context.Background(), c.getView(), query.OffsetScanRequest{Query: query.Query{Signal: record.Traces}, Offsets: c.offsets})
 		require.NoError(t, err)
 		var visitCount, rowCount atomic.Int32
-		require.NoError(t, c.engine.ScanOffsets(context.Background(), plan, func(string, error) {}, func(rows []record.Row) error {
+		require.NoError(t, c.engine.ScanOffsets(context.Background(), plan, func(string, error) {}, func(rows []record.Row, _ layout.Round) error {
 			if count := visitCount.Add(1); count > 1 {
 				t.Errorf("%d large records are in memory, expected 1", count)
 			}

@@ -163,7 +163,7 @@ func TestScanOffsetsFollowsRounds(t *testing.T) {
 		expected := c.selectRows(record.Traces, nil)
 		var scanned []record.Row
 		lock := platform.NewSemaphore(1)
-		require.NoError(c.t, c.engine.ScanOffsets(context.Background(), c.planScan(request), func(string, error) {}, func(rows []record.Row) error {
+		require.NoError(c.t, c.engine.ScanOffsets(context.Background(), c.planScan(request), func(string, error) {}, func(rows []record.Row, _ layout.Round) error {
 			lock.AcquireUninterruptibly()
 			defer lock.Release()
 			// The streams of the partitions fail after their rows have been merged into blocks.

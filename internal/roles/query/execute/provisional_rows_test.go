@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/links/provisional"
@@ -149,7 +150,7 @@ func TestExportScanOutlastsProvisionalTracesAndOmitsNoRow(t *testing.T) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			hasOutage = true
-		}, func(rows []record.Row) error {
+		}, func(rows []record.Row, _ layout.Round) error {
 			mutex.Lock()
 			defer mutex.Unlock()
 			lines = append(lines, formatRows(rows)...)

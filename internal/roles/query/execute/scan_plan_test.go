@@ -71,7 +71,7 @@ func TestScanOffsetsFailsIfMatchesExpireBeforeTheyAreRead(t *testing.T) {
 				test.expire(c)
 				var mutex sync.Mutex
 				scan := func(plan *ScanPlan) (rowCount int, err error) {
-					err = c.engine.ScanOffsets(context.Background(), plan, func(string, error) {}, func(rows []record.Row) error {
+					err = c.engine.ScanOffsets(context.Background(), plan, func(string, error) {}, func(rows []record.Row, _ layout.Round) error {
 						mutex.Lock()
 						defer mutex.Unlock()
 						rowCount += len(rows)

@@ -45,7 +45,7 @@ func (e *Engine) Scan(ctx context.Context, view *tombstone.View, request query.S
 		rowCount  int
 		visitErr  error
 	)
-	visitSerially := func(rows []record.Row) error {
+	visitSerially := func(rows []record.Row, _ layout.Round) error {
 		visitLock.AcquireUninterruptibly()
 		defer visitLock.Release()
 		if rowCount += len(rows); visitErr == nil && request.MaxRowCount > 0 && rowCount > request.MaxRowCount {
@@ -69,13 +69,16 @@ func NewTooManyRowsError(maxRowCount int) error {
 }
 
 // newStream returns the interactive stream of task.
-func (e *Engine) newStream(task *plan.Task, visit func([]record.Row) error) fanout.Stream {
+func (e *Engine) newStream(task *plan.Task, visit fanout.VisitFunc) fanout.Stream {
 	client := &scanClient{transport: e.transport, task: task}
 	return fanout.Stream{Call: client.streamRows, Visit: visit, LargeFrameSlot: e.largeQueryFrameSlot, PrefersLocalCopy: task.IsLookup()}
 }
 
 // OutageFunc is that of ScanOffsets.
 type OutageFunc = fanout.OutageFunc
+
+// VisitFunc is that of ScanOffsets.
+type VisitFunc = fanout.VisitFunc
 
 // FlushPartitions returns, for each partition in the order of IDs, a readable
 // offset that no record acknowledged before the call exceeds. It retries until ctx ends.
@@ -118,7 +121,7 @@ func (e *Engine) FlushPartitions(ctx context.Context) ([]logpos.Offset, error) {
 // recovery has removed rows before they were read. It has no timeout, continues on another copy when one
 // fails, and follows rows that a round moves. visit owns the rows and is called concurrently. The rows are
 // masked by the view of plan, and not necessarily by later erasures.
-func (e *Engine) ScanOffsets(ctx context.Context, plan *ScanPlan, reportOutage OutageFunc, visit func([]record.Row) error) error {
+func (e *Engine) ScanOffsets(ctx context.Context, plan *ScanPlan, reportOutage OutageFunc, visit VisitFunc) error {
 	stream := e.newStream(plan.task, visit)
 	stream.Call = (&scanClient{transport: e.transport, task: plan.task}).streamAllRows
 	stream.LargeFrameSlot, stream.Bulk = e.largeExportFrameSlot, &fanout.BulkOptions{Windows: plan.windows, ReportOutage: reportOutage}
