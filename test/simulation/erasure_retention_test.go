@@ -9,8 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/assembly/config"
 	"github.com/torvik/tombline/internal/base/datadir"
@@ -33,8 +31,7 @@ func sendLinkedRecord(i simulator.Injector) {
 }
 
 func sendNamingRecord(i simulator.Injector) {
-	body := protowire.AppendString(protowire.AppendTag(nil, 1, protowire.BytesType), linkedSubject.Key+"="+linkedSubject.Value)
-	deliverLogs(i, []record.Row{{Signal: record.Logs, TraceID: [16]byte{1, 2, 3}, Time: 1, Body: body}})
+	deliverLogs(i, []record.Row{newNamingRow([16]byte{1, 2, 3})})
 }
 
 // listLinkedRecordPaths returns the segments of all disks that hold the linked record.

@@ -62,9 +62,9 @@ func (h *Host) openReplica(ctx context.Context, request replicaRequest, deadline
 
 // orderParts sets the Order of each of listed. The cluster clock stops while the controllers are
 // down and the collectors extrapolate it, so their arrivals go back by the length of that outage.
-// Moving the earlier ones back by as much keeps the order among partitions.
-func orderParts(listed []store.Part, now time.Duration) []part {
-	parts, next, shift := make([]part, len(listed)), now, time.Duration(0)
+// Moving the earlier ones back by as much keeps the order among partitions. All of listed were stored at the uptime listedAt.
+func orderParts(listed []store.Part, listedAt, now time.Duration) []part {
+	parts, next, shift := make([]part, len(listed)), listedAt, time.Duration(0)
 	for index, current := range slices.Backward(listed) {
 		if lead := current.Arrival - shift - next; lead > maxClockSkew {
 			shift += lead
@@ -79,7 +79,25 @@ func orderParts(listed []store.Part, now time.Duration) []part {
 	return parts
 }
 
-func (h *Host) getUptime() time.Duration { return time.Duration(h.Clock.Now().UnixNano()) }
+// listing holds the first uptime at which a storage replica has ended at the offset through.
+type listing struct {
+	through  logpos.Offset
+	listedAt time.Duration
+}
+
+// listOrderedParts returns the parts of snapshot, a replica of partition, after the offset start. The
+// last part keeps its Order from call to call, so it becomes due although its arrival lies in the future.
+func (h *Host) listOrderedParts(snapshot *store.Snapshot, partition cluster.PartitionID, start logpos.Offset) []part {
+	now := time.Duration(h.Clock.Now().UnixNano())
+	current := listing{snapshot.Through(), now}
+	h.mutex.Lock()
+	if known := h.listings[partition]; known.through == current.through {
+		current.listedAt = min(known.listedAt, now)
+	}
+	h.listings[partition] = current
+	h.mutex.Unlock()
+	return orderParts(snapshot.ListParts(start), current.listedAt, now)
+}
 
 func (h *Host) describeReplicas(ctx context.Context, _ cluster.NodeID, request *describeRequest) (*description, error) {
 	maxWeight, deadline := int64(float64(h.maxWeight)/request.LimitDivisor), time.Now().Add(catchUpTimeout)
@@ -105,7 +123,7 @@ func (h *Host) describeReplica(ctx context.Context, request replicaRequest, limi
 	start := max(request.Frontier, snapshot.Start())
 	described := replicaDescription{Partition: request.Partition, Offsets: store.Range{After: start, Through: max(start, snapshot.Through())}, IsCurrent: isCurrent}
 	intactThrough, weight, wasFull := start, int64(0), false
-	for _, whole := range orderParts(snapshot.ListParts(start), h.getUptime()) {
+	for _, whole := range h.listOrderedParts(snapshot, request.Partition, start) {
 		// The planner needs the arrival of the segment after the one that exceeds the limit.
 		if intactThrough, described.NewestOrder = whole.Offsets.Through, whole.Order; wasFull || len(described.Parts) >= cmp.Or(h.MaxDescribedPartCount, maxDescribedPartCount) {
 			continue
@@ -133,7 +151,7 @@ func (h *Host) findLookahead(ctx context.Context, _ cluster.NodeID, request *loo
 		return nil, err
 	}
 	defer snapshot.Release()
-	parts, intactThrough := orderParts(snapshot.ListParts(request.Frontier), h.getUptime()), max(snapshot.Start(), min(request.Frontier, snapshot.Through()))
+	parts, intactThrough := h.listOrderedParts(snapshot, request.Partition, request.Frontier), max(snapshot.Start(), min(request.Frontier, snapshot.Through()))
 	if len(parts) > 0 {
 		intactThrough = parts[len(parts)-1].Offsets.Through
 	}

@@ -71,13 +71,14 @@ type Host struct {
 
 	mutex    sync.Mutex
 	attempts map[layout.Round]*attempt
+	listings map[cluster.PartitionID]listing
 }
 
 // StartHost serves the calls of the driver and of other hosts.
 func StartHost(env platform.Env, config HostConfig) *Host {
 	h := &Host{
 		HostConfig: config, localID: config.Transport.LocalID(), slots: platform.NewSemaphore(maxAttemptCount), maxWeight: getMaxWeight(),
-		attempts: map[layout.Round]*attempt{}, startedAt: time.Now(),
+		attempts: map[layout.Round]*attempt{}, listings: map[cluster.PartitionID]listing{}, startedAt: time.Now(),
 	}
 	h.workPerRow.Store(int64(initialWorkPerRow))
 	h.maxBuilderBytes = min(int(h.maxWeight)*builderWeightFactor, maxBuilderBytes)

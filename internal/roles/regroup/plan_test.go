@@ -21,7 +21,7 @@ func listParts(sizeBytes int64, nowMinutes time.Duration, arrivalMinutes ...time
 	for index, minutes := range arrivalMinutes {
 		listed = append(listed, store.Part{Offsets: store.Range{After: logpos.Offset(index), Through: logpos.Offset(index) + 1}, SizeBytes: sizeBytes, Arrival: minutes * time.Minute})
 	}
-	return orderParts(listed, nowMinutes*time.Minute)
+	return orderParts(listed, nowMinutes*time.Minute, nowMinutes*time.Minute)
 }
 
 func TestOrderRemovesJumpsOfTheClock(t *testing.T) {

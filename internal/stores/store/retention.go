@@ -59,6 +59,9 @@ type expirer struct {
 	store *Store
 	// linksRetainedThrough is the last offset that it has passed to RetainExpiringLinks.
 	linksRetainedThrough logpos.Offset
+	// The segments through observedThrough were stored when correctArrivals read the expiry time observedAt.
+	observedThrough logpos.Offset
+	observedAt      time.Time
 }
 
 // runRetention expires rows, on a full disk in the space of the reserve.
@@ -71,7 +74,8 @@ func (x *expirer) runRetention(ctx context.Context) (time.Duration, error) {
 		return delay, err
 	}
 	x.resizeReserve()
-	return delay, nil
+	correctionDelay, err := x.correctArrivals(ctx)
+	return min(delay, correctionDelay), err
 }
 
 // expireRows removes the expired records, and their link rows once the records that those link have expired too (I13).

@@ -45,7 +45,7 @@ func TestExportAndReceiptReadTheUncutIdentityThatPrecedesAMention(t *testing.T) 
 		c.cutSegment(1, []record.Row{c.makeTraceLinkRow(1, makeMention(1)), c.makeTraceLinkRow(2, makeMention(1))}, 2, 3)
 		for trace, expected := range map[byte][]record.Owner{1: {makeIdentity(2)}, 2: {makeMention(1)}} {
 			view, rows := c.tombstones.View(), []record.Row{{Signal: record.Logs, TraceID: [16]byte{trace}, Position: record.Position{Partition: 1, Offset: 1}}}
-			require.NoError(t, c.finder.NewOwnerResolver(c.offsets[:]).ResolveOwners(t.Context(), view, [][]record.Row{rows}))
+			require.NoError(t, c.finder.NewOwnerResolver(c.offsets[:]).ResolveOwners(t.Context(), view, []Chunk{{Rows: rows}}))
 			hash := view.Digester().HashTrace(&rows[0].TraceID)
 			subjects, err := c.finder.FindSubjects(t.Context(), SubjectRequest{Map: c.Map(), KeyGroups: view.Matcher().KeyGroups(), TraceHashes: []uint64{hash}})
 			if require.NoError(t, err); !slices.Equal(rows[0].Owners, expected) || !slices.Equal(subjects[hash], expected) {
