@@ -91,6 +91,31 @@ type SignedReceipt struct {
 	Signature []byte `json:"signature"`
 }
 
+// UnmarshalJSON refuses a repeated or unknown member, and one in another letter case. With
+// such a member, other JSON readers would show content that the signature does not cover.
+func (s *SignedReceipt) UnmarshalJSON(data []byte) error {
+	unread := map[string]any{"receipt": &s.Receipt, "algorithm": &s.Algorithm, "public_key": &s.PublicKey, "signature": &s.Signature}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	if token, err := decoder.Token(); err != nil || token != json.Delim('{') {
+		return errors.New("a signed receipt is a JSON object")
+	}
+	for decoder.More() {
+		token, err := decoder.Token()
+		if err != nil {
+			return err
+		}
+		name, _ := token.(string)
+		if unread[name] == nil {
+			return fmt.Errorf("the member %q is repeated or not signed, expected receipt, algorithm, public_key and signature once each", name)
+		}
+		if err := decoder.Decode(unread[name]); err != nil {
+			return fmt.Errorf("the member %s: %w", name, err)
+		}
+		delete(unread, name)
+	}
+	return nil
+}
+
 // Verify returns the receipt if trustedKey signed it. It needs no cluster. The key
 // within s only names the signer: take trustedKey from GetReceiptKey and keep it.
 func (s *SignedReceipt) Verify(trustedKey ed25519.PublicKey) (*Receipt, error) {

@@ -30,3 +30,17 @@ func TestReceiptVerifiesAfterAFormatterUnescapesIt(t *testing.T) {
 		t.Error("a receipt with a changed reference is valid")
 	}
 }
+
+func TestSignedReceiptRefusesMembersThatAreNotSigned(t *testing.T) {
+	const members = `"receipt":{"reference":"CASE-1"},"algorithm":"ed25519","public_key":"AQ==","signature":"Ag=="`
+	var signed client.SignedReceipt
+	require.NoError(t, json.Unmarshal([]byte("{"+members+"}"), &signed))
+	if encoded, err := json.Marshal(signed); err != nil || string(encoded) != "{"+members+"}" {
+		t.Errorf("the receipt is encoded as %s with the error %v, expected its input", encoded, err)
+	}
+	for _, name := range []string{"receipt", "Receipt", `r\u0065ceipt`, "reference"} {
+		if err := json.Unmarshal([]byte(`{"`+name+`":{"reference":"CASE-2"},`+members+"}"), new(client.SignedReceipt)); err == nil {
+			t.Errorf("a receipt with the further member %s is decoded", name)
+		}
+	}
+}
