@@ -197,9 +197,16 @@ func (n *Node) InspectSubjects(subjects []client.Subject) (matchCount int, repor
 	command.Stderr = &stderr
 	output, err := command.Output()
 	var result struct {
-		MatchCount *int `json:"match_count"`
+		MatchCount   *int     `json:"match_count"`
+		DamagedFiles []string `json:"damaged_files"`
 	}
-	if json.Unmarshal(output, &result) != nil || result.MatchCount == nil || command.ProcessState.ExitCode() != min(*result.MatchCount, 1) {
+	isDecoded, expectedCode := json.Unmarshal(output, &result) == nil && result.MatchCount != nil, 0
+	if isDecoded && *result.MatchCount > 0 {
+		expectedCode = 1
+	} else if len(result.DamagedFiles) > 0 {
+		expectedCode = 2 // The node has stopped within a write.
+	}
+	if !isDecoded || command.ProcessState.ExitCode() != expectedCode {
 		n.t.Fatalf("inspect of node %s: %v\n%s%s", n.Name, err, output, &stderr)
 	}
 	return *result.MatchCount, string(output)

@@ -18,6 +18,9 @@ const (
 	Revocations = "revocations"
 )
 
+// OverwrittenEntries is the file of a log replica with the entries that await their resend.
+const OverwrittenEntries = "overwritten"
+
 // DeriveDigestKey returns the key of the subject digests in tombstones and indexes.
 func DeriveDigestKey(clusterKey [32]byte) [32]byte {
 	return security.DeriveKey(clusterKey, "subject digest")

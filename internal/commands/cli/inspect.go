@@ -3,6 +3,7 @@ package cli
 import (
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -12,7 +13,7 @@ import (
 )
 
 func newInspectCommand() *cobra.Command {
-	options := inspect.Options{FS: vfs.Default}
+	options := inspect.Options{FS: vfs.Default, RereadDelay: 200 * time.Millisecond}
 	var subjects []string
 	var secretPath string
 	command := &cobra.Command{
@@ -29,7 +30,11 @@ lacks the new rules: give each new alias as a further --subject.
 "occurrences" lists, by field and attribute key, each occurrence of the value in the
 decoded data in any letter case, whether or not the matching rules find it there.
 
-The exit code is 0 without a match, 1 with one, and 2 if the audit could not be done.`,
+"damaged_files" lists the files with bytes that may hold records and do not decode, such as
+a torn write. A node repairs or removes them when it runs.
+
+The exit code is 1 with a match. Without one it is 2 if the audit could not be done or a file
+is damaged, and else 0.`,
 		Example: "  tombline inspect --data-dir data/n1 --subject user.id=r-1 --secret-file data/secret",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -59,10 +64,16 @@ The exit code is 0 without a match, 1 with one, and 2 if the audit could not be 
 			if report.FileCount == 0 && len(report.DataDirectories) == 0 {
 				return newUsageError("--data-dir %s has no file to audit; check that its volume is mounted", options.DataDirectory)
 			}
-			if err := printJSON(command.OutOrStdout(), report); err != nil || report.MatchCount == 0 {
+			if err := printJSON(command.OutOrStdout(), report); err != nil {
 				return err
 			}
-			return &exitError{code: exitFailure}
+			switch {
+			case report.MatchCount > 0:
+				return &exitError{code: exitFailure}
+			case len(report.DamagedFiles) > 0:
+				return newUsageError("the audit is incomplete: parts of the %d damaged_files do not decode", len(report.DamagedFiles))
+			}
+			return nil
 		},
 	}
 	flags := command.Flags()

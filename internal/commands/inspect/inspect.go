@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -45,6 +46,8 @@ type Options struct {
 	Subjects []Subject
 	// Secret, if set, adds the keyed indexes, the owners and the link rows to the audit.
 	Secret *security.Secret
+	// RereadDelay, if positive, precedes each further read of a damaged file, which a running node may be writing.
+	RereadDelay time.Duration
 }
 
 // FileMatches counts the matches in one file.
@@ -56,7 +59,7 @@ type FileMatches struct {
 	IndexCount      int    `json:"index_count"`
 	// LinkCount counts the link rows and the records that have a subject as an owner. It needs Options.Secret.
 	LinkCount int `json:"link_count"`
-	// TextCount counts the clear-text values in a file that should hold no record.
+	// TextCount counts the clear-text values in a file that should hold no record, and in the unreadable bytes of a log.
 	TextCount int `json:"text_count"`
 }
 
@@ -75,6 +78,8 @@ type Report struct {
 	DataDirectories []string `json:"data_directories"`
 	// Files lists the files with a match.
 	Files []FileMatches `json:"files"`
+	// DamagedFiles lists the paths of the files with bytes that may hold records or index entries, and that do not decode.
+	DamagedFiles []string `json:"damaged_files"`
 	// Occurrences lists where the values are in decoded records and dictionaries, whether
 	// or not they match. They are no part of MatchCount: a number may also name a trip.
 	OccurrenceCount int          `json:"occurrence_count"`
@@ -98,7 +103,7 @@ func Run(options Options) (*Report, error) {
 	if _, err := options.FS.Stat(options.DataDirectory); err != nil {
 		return nil, fmt.Errorf("data directory: %w", err)
 	}
-	a := &auditor{Options: options, report: Report{IndexesAudited: options.Secret != nil, Files: []FileMatches{}}}
+	a := &auditor{Options: options, report: Report{IndexesAudited: options.Secret != nil, Files: []FileMatches{}, DamagedFiles: []string{}}}
 	a.values, a.occurrences = newValueSet(options.Subjects), occurrenceTable{}
 	var err error
 	if a.report.DataDirectories, err = a.findDataDirectories(); err != nil {
@@ -125,6 +130,7 @@ func Run(options Options) (*Report, error) {
 		err = errors.Join(err, audit())
 	}
 	slices.SortFunc(a.report.Files, func(a, b FileMatches) int { return strings.Compare(a.Path, b.Path) })
+	slices.Sort(a.report.DamagedFiles)
 	a.report.Occurrences = a.occurrences.listSorted()
 	return &a.report, err
 }
@@ -186,6 +192,11 @@ func wrapAuditError(path string, err error) error {
 
 func (a *auditor) auditFile(path string, elements []string) error {
 	matches := FileMatches{Path: strings.Join(elements, "/")}
+	// This comes first, so that the audit follows the end of a write.
+	isDamaged, unreadableParts, err := a.findLastingDamage(path, elements)
+	if err != nil {
+		return err
+	}
 	var batch record.Batch
 	decodedCount := 0
 	rows := a.newRowAuditor()
@@ -217,7 +228,7 @@ func (a *auditor) auditFile(path string, elements []string) error {
 	auditRecords := func() error {
 		err := errors.Join(
 			wal.AuditFile(a.FS, path, func(entryData []byte) {
-				// An entry that does not decode is torn or belongs to the control group.
+				// An entry that does not decode is damaged or belongs to the control group.
 				if logentry.DecodeRows(&batch, entryData) == nil {
 					for index := range batch.Rows {
 						visitRow(&batch.Rows[index])
@@ -237,12 +248,16 @@ func (a *auditor) auditFile(path string, elements []string) error {
 		case slices.Contains(elements, datadir.Exports), a.isBelow(path, datadir.Exports):
 			err = export.AuditFile(a.FS, path, visitRow)
 		case a.isBelow(path, datadir.Log), a.isBelow(path, datadir.Storage), a.isBelow(path, datadir.Shards):
+			for _, part := range unreadableParts {
+				matches.TextCount += countClearText(part, a.Subjects)
+			}
 		default:
-			matches.TextCount, err = countClearText(a.FS, path, a.Subjects)
+			var data []byte
+			data, err = platform.ReadFile(a.FS, path)
+			matches.TextCount = countClearText(data, a.Subjects)
 		}
 		return err
 	}
-	var err error
 	// A locator run can be larger than the memory, and the other audits read a whole file.
 	if a.isLocatorRun(path) {
 		isExempt = maps.Clone(a.exemptFingerprints)
@@ -262,7 +277,9 @@ func (a *auditor) auditFile(path string, elements []string) error {
 		a.report.OccurrenceCount += occurrence.Count
 	}
 	maps.Copy(a.exemptFingerprints, isExempt)
-	a.report.FileCount++
+	if a.report.FileCount++; isDamaged {
+		a.report.DamagedFiles = append(a.report.DamagedFiles, matches.Path)
+	}
 	a.report.DecodedRecordCount += decodedCount
 	if matches.sum() > 0 {
 		a.report.MatchCount += matches.sum()

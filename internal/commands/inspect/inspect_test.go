@@ -75,4 +75,12 @@ func TestLocatorEntryMatchesUnlessItsValueIsExempt(t *testing.T) {
 	if err := a.auditFile(path, nil); err != nil || a.report.MatchCount != 1 {
 		t.Fatalf("two audits found %d matches and %v, expected 1 by the first", a.report.MatchCount, err)
 	}
+	require.NoError(t, a.auditFile(path, nil))
+	if len(a.report.DamagedFiles) > 0 {
+		t.Fatalf("DamagedFiles = %q for an intact run, expected none", a.report.DamagedFiles)
+	}
+	_, err = file.WriteAt([]byte{0xff}, 4096+100)
+	if err = errors.Join(err, a.auditFile(path, nil)); err != nil || len(a.report.DamagedFiles) != 1 {
+		t.Fatalf("DamagedFiles = %q with the error %v after a change of a block, expected the run", a.report.DamagedFiles, err)
+	}
 }

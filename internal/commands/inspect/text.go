@@ -3,22 +3,13 @@ package inspect
 import (
 	"bytes"
 	"strings"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/torvik/tombline/internal/base/platform"
 )
 
 // minTextValueBytes is the length below which a value occurs in binary files by chance.
 const minTextValueBytes = 8
 
-// countClearText returns how often the file at path holds the value of one of
-// subjects as a whole token. It is meant for the small files that hold no records.
-func countClearText(fs vfs.FS, path string, subjects []Subject) (matchCount int, err error) {
-	data, err := platform.ReadFile(fs, path)
-	if err != nil {
-		return 0, err
-	}
+// countClearText returns how often data holds the value of one of subjects as a whole token.
+func countClearText(data []byte, subjects []Subject) (matchCount int) {
 	for _, target := range subjects {
 		value := []byte(strings.TrimSpace(target.Value))
 		for start := 0; len(value) >= minTextValueBytes; {
@@ -31,7 +22,7 @@ func countClearText(fs vfs.FS, path string, subjects []Subject) (matchCount int,
 			}
 		}
 	}
-	return matchCount, nil
+	return matchCount
 }
 
 func isWholeToken(data []byte, start, end int) bool {

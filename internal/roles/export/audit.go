@@ -60,6 +60,11 @@ func AuditFile(fs vfs.FS, path string, visit func(*record.Row)) error {
 	return confirmDamage(fs, path, data, errCorruptBlock, visit)
 }
 
+// HasUnreadableRows reports whether the file at path with the content data is a source file with a damaged or unfinished block.
+func HasUnreadableRows(path string, data []byte) bool {
+	return strings.HasSuffix(path, sourceSuffix) && len(bytes.TrimLeft(skipIntactBlocks(data), "\x00")) > 0
+}
+
 // confirmDamage returns cause if the file at path still holds data. A running node may have
 // written or removed it and the other files of its part since data was read.
 func confirmDamage(fs vfs.FS, path string, data []byte, cause error, visit func(*record.Row)) error {
@@ -77,14 +82,17 @@ func isChecksumListed(fs vfs.FS, path string, data []byte) bool {
 
 func isSourceIntact(fs vfs.FS, path string) bool {
 	data, err := platform.ReadFile(fs, path)
+	return err == nil && len(skipIntactBlocks(data)) == 0
+}
+
+// skipIntactBlocks returns data from its first byte that starts no intact block.
+func skipIntactBlocks(data []byte) []byte {
 	var batch record.Batch
-	for err == nil && len(data) > 0 {
-		if err = decodeBlock(&batch, data); err == nil {
-			size, _ := measureBlock(data) // decodeBlock has validated it.
-			data = data[size:]
-		}
+	for len(data) > 0 && decodeBlock(&batch, data) == nil {
+		size, _ := measureBlock(data) // decodeBlock has validated it.
+		data = data[size:]
 	}
-	return err == nil
+	return data
 }
 
 func visitRows(rows []record.Row, visit func(*record.Row)) {

@@ -2,6 +2,7 @@ package locator
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -81,23 +82,50 @@ func decodeBlock(dst []Entry, block []byte) (_ []Entry, h blockHeader, isIntact 
 // AuditFile visits each subject fingerprint in the intact blocks of the file at path. It
 // needs no header, so it also reads a run that is being written.
 func AuditFile(filesystem vfs.FS, path string, visit func(fingerprint uint64)) error {
+	var entries []Entry
+	return forEachRawBlock(filesystem, path, func(_ int, block []byte) {
+		var header blockHeader
+		entries, header, _ = decodeBlock(entries[:0], block)
+		for index := 0; header.kind == Subjects && index < len(entries); index++ {
+			visit(entries[index].Key())
+		}
+	})
+}
+
+// HasDamagedBlock reports whether AuditFile skips a block of the file at path that is neither zero nor a part of the header.
+func HasDamagedBlock(filesystem vfs.FS, path string) (isDamaged bool, err error) {
+	var (
+		entries     []Entry
+		headerBytes int
+	)
+	err = forEachRawBlock(filesystem, path, func(offset int, block []byte) {
+		var first header
+		if _, err := binary.Decode(block, littleEndian, &first); err == nil && offset == 0 && string(first.Magic[:]) == headerMagic && first.MemberCount <= MaxMemberCount {
+			headerBytes = first.getSizeBytes()
+		}
+		var isIntact bool
+		entries, _, isIntact = decodeBlock(entries[:0], block)
+		isDamaged = isDamaged || !isIntact && offset >= headerBytes && len(bytes.TrimLeft(block, "\x00")) > 0
+	})
+	return isDamaged, err
+}
+
+// forEachRawBlock visits each block of the file at path, the last one padded with zeros.
+func forEachRawBlock(filesystem vfs.FS, path string, visit func(offset int, block []byte)) error {
 	file, err := filesystem.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	reader, block := bufio.NewReaderSize(file, 64*blockBytes), make([]byte, blockBytes)
-	var entries []Entry
-	for {
-		if _, err := io.ReadFull(reader, block); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+	for offset := 0; ; offset += blockBytes {
+		readBytes, err := io.ReadFull(reader, block)
+		if errors.Is(err, io.EOF) {
 			return nil
-		} else if err != nil {
+		} else if err != nil && !errors.Is(err, io.ErrUnexpectedEOF) {
 			return err
 		}
-		var header blockHeader
-		entries, header, _ = decodeBlock(entries[:0], block)
-		for index := 0; header.kind == Subjects && index < len(entries); index++ {
-			visit(entries[index].Key())
-		}
+		clear(block[readBytes:])
+		visit(offset, block)
 	}
 }

@@ -45,6 +45,23 @@ type File struct {
 // Open reads the header of file, and takes ownership of file if it succeeds.
 // indexKey and findTokens are those of its build.WriterOptions.
 func Open(file vfs.File, cache *Cache, indexKey uint64, findTokens TokenFinder) (*File, error) {
+	f, err := openWithAnyKey(file, cache, indexKey, findTokens)
+	if err == nil && f.Header().IndexKeyCheck != ComputeIndexKeyCheck(indexKey) {
+		return nil, errors.New("segment was written with another index key")
+	}
+	return f, err
+}
+
+// VerifyFile is File.Verify for a reader without the index key.
+func VerifyFile(file vfs.File) error {
+	f, err := openWithAnyKey(file, NewCache(0), 0, nil)
+	if err != nil {
+		return err
+	}
+	return f.Verify(nil)
+}
+
+func openWithAnyKey(file vfs.File, cache *Cache, indexKey uint64, findTokens TokenFinder) (*File, error) {
 	f := &File{Frames: frame.NewFile(file), Cache: cache, IndexKey: indexKey, FindTokens: findTokens, lock: semaphore.NewWeighted(exclusiveWeight)}
 	sizeBytes, err := f.Frames.ReadSize()
 	if err != nil {
@@ -60,9 +77,6 @@ func Open(file vfs.File, cache *Cache, indexKey uint64, findTokens TokenFinder) 
 	}
 	if err := header.validate(sizeBytes); err != nil {
 		return nil, err
-	}
-	if header.IndexKeyCheck != ComputeIndexKeyCheck(indexKey) {
-		return nil, errors.New("segment was written with another index key")
 	}
 	header.Summary = f.readTimeSummary(header.Times.Summary)
 	f.header.Store(header)

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,6 +21,24 @@ func AuditFile(fs vfs.FS, path string, visit func(entryData []byte)) error {
 		}
 	})
 	return nil
+}
+
+// ListUnreadable returns the parts of data, the content of a file, that are outside its intact frames and not only zeros.
+func ListUnreadable(data []byte) (parts [][]byte) {
+	intactEnd := 0
+	addPart := func(end int) {
+		if part := bytes.Trim(data[intactEnd:end], "\x00"); len(part) > 0 {
+			parts = append(parts, part)
+		}
+	}
+	searchFrames(data, 0, func(offset int, found frame, isPayloadValid bool) {
+		if isPayloadValid {
+			addPart(offset)
+			intactEnd = offset + frameHeaderBytes + len(found.payload)
+		}
+	})
+	addPart(len(data))
+	return parts
 }
 
 // AuditEntries is AuditFile for the content of a file. It also visits the entries without data and the changes of configuration, with empty entryData.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/replication/multiraft"
@@ -16,7 +17,7 @@ import (
 	"github.com/torvik/tombline/internal/stores/wal"
 )
 
-const overwrittenFileName = "overwritten"
+const overwrittenFileName = datadir.OverwrittenEntries
 
 // overwrittenFile keeps UncommittedEntries across a restart; docs/internals/format/partition-log.md has the layout.
 type overwrittenFile struct {

@@ -116,6 +116,28 @@ func ForEachPayload(data []byte, kind Kind, visit func(payload, following []byte
 	}
 }
 
+// HasDamagedFrame reports whether data has the magic of a frame that is not intact, outside all intact ones.
+func HasDamagedFrame(data []byte) bool {
+	for {
+		start := bytes.Index(data, []byte(Magic))
+		if start < 0 {
+			return false
+		}
+		if data = data[start:]; len(data) < HeaderBytes {
+			return true
+		}
+		if payload, err := Parse(data, GetKind(data)); err == nil {
+			data = data[HeaderBytes+len(payload):]
+			continue
+		}
+		// A table can hold the magic by chance, but hardly with a valid version and kind.
+		if data[12] != 0 && data[12] <= formatVersion && GetKind(data) != 0 && GetKind(data) <= KindValueFilters {
+			return true
+		}
+		data = data[len(Magic):]
+	}
+}
+
 // EncodeFixed returns a frame that holds values, which have fixed sizes.
 func EncodeFixed(kind Kind, values ...any) []byte {
 	frame := Begin(nil, kind)
