@@ -89,9 +89,52 @@ func newExpiredLinkScenario(regroupInterval time.Duration, finish func(simulator
 	return expiredLink
 }
 
+func raiseLinkHorizon(i simulator.Injector) {
+	i.RetryUntilSuccess("a longer link horizon", func(ctx context.Context, c *client.Client) error {
+		_, err := c.ChangeSettings(ctx, client.SettingsRequest{LinkHorizon: "1h"})
+		return err
+	})
+}
+
+// linkDownloadAfterRaise names the subject of a downloaded record beyond the horizon of that download, and within the raised one.
+func linkDownloadAfterRaise(i simulator.Injector) {
+	deleteExports(i, i.ListMachines()[0].NewClient())
+	sendLinkedRecord(i)
+	exportID := downloadLinkedRecord(i)
+	deleteExports(i, i.ListMachines()[0].NewClient())
+	i.Sleep(10 * time.Second)
+	raiseLinkHorizon(i)
+	i.Sleep(3 * i.Config.LinkHorizon)
+	sendNamingRecord(i)
+	receipt := waitForReceipt(i, simulator.RuleChange{Injector: i}.FileErasure(linkedSubject))
+	if !slices.ContainsFunc(receipt.DownloadedExports, func(download client.DownloadedExport) bool { return download.ExportID == exportID }) {
+		i.Failf("the receipt has the downloads %v, expected %s", receipt.DownloadedExports, exportID)
+	}
+}
+
+// linkRecordAfterRaise sends a linked record within the raised horizon of a link that has expired before the raise.
+func linkRecordAfterRaise(i simulator.Injector) {
+	deleteExports(i, i.ListMachines()[0].NewClient())
+	sendNamingRecord(i)
+	i.Sleep(3 * i.Config.LinkHorizon)
+	raiseLinkHorizon(i)
+	i.Sleep(5 * time.Second)
+	sendLinkedRecord(i)
+	sentAt := time.Now()
+	receipt := waitForReceipt(i, simulator.RuleChange{Injector: i}.FileErasure(linkedSubject))
+	if receipt.LinkedSince.Before(sentAt) {
+		requireCount(i, client.CountRequest{QueryRequest: client.QueryRequest{Selection: linkedSelection}}, 0)
+	} else if delay := receipt.LinkedSince.Sub(sentAt); delay > time.Hour+time.Minute {
+		i.Failf("linked_since is %s after the raise, expected at most the horizon", delay)
+	}
+}
+
 func init() {
 	scenarios["linked-record-outlives-naming-record"] = newExpiredLinkScenario(time.Second, checkLinkOfExpiredRecord)
 	scenarios["linked-record-outlives-naming-record-without-rounds"] = newExpiredLinkScenario(0, checkLinkOfExpiredRecord)
 	scenarios["linked-record-outlives-aliased-record"] = newExpiredLinkScenario(time.Second, checkAliasOfExpiredRecord)
 	scenarios["linked-record-outlives-aliased-record-without-rounds"] = newExpiredLinkScenario(0, checkAliasOfExpiredRecord)
+	for name, finish := range map[string]func(simulator.Injector){"download-before-a-raised-horizon": linkDownloadAfterRaise, "link-before-a-raised-horizon": linkRecordAfterRaise} {
+		scenarios[name] = simulator.Scenario{Configure: configureShortHorizon, Run: func(i simulator.Injector) { i.Sleep(5 * time.Second) }, Finish: finish}
+	}
 }

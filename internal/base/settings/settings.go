@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/torvik/tombline/internal/base/version"
 )
 
 // Unlimited stands for a period that never ends. The sum of two does not overflow.
@@ -75,6 +77,34 @@ type Committed struct {
 	IsFinal bool `json:"is_final,omitempty"`
 	// ExpiredThrough is the arrival, in cluster uptime, through which records had expired when Retention was last raised.
 	ExpiredThrough time.Duration `json:"expired_through,omitempty"`
+	// HorizonRaise is zero unless a command has raised LinkHorizon.
+	HorizonRaise HorizonRaise `json:"horizon_raise,omitzero" gate:"a longer link_horizon"`
+}
+
+// HorizonRaiseGate covers Committed.HorizonRaise.
+var HorizonRaiseGate = version.NewGate("a longer link_horizon", 3)
+
+// HorizonRaise holds the effects of the raises of the link horizon so far.
+type HorizonRaise struct {
+	// Uptime is that of the last raise.
+	Uptime time.Duration `json:"uptime"`
+	// A record that arrives by the uptime UnlinkedThrough can be within the horizon of a link that has expired
+	// under a shorter one. UnlinkedThroughTime is that in Unix nanoseconds, if the controllers stay up.
+	UnlinkedThrough     time.Duration `json:"unlinked_through,omitempty"`
+	UnlinkedThroughTime int64         `json:"unlinked_through_time,omitempty"`
+}
+
+// RaiseHorizon returns HorizonRaise after a raise of LinkHorizon to horizon, at uptime and the wall time now.
+func (c Committed) RaiseHorizon(horizon, uptime time.Duration, now time.Time) HorizonRaise {
+	raise := c.HorizonRaise
+	// A node applies the raise within applicationDelay.
+	const applicationDelay = time.Minute
+	if raise.Uptime = uptime; uptime+applicationDelay > c.LinkHorizon {
+		increase := min(horizon, Unlimited) - c.LinkHorizon + applicationDelay
+		raise.UnlinkedThrough = max(raise.UnlinkedThrough, uptime+increase)
+		raise.UnlinkedThroughTime = max(raise.UnlinkedThroughTime, now.Add(increase).UnixNano())
+	}
+	return raise
 }
 
 // GetRetention returns the age at which a record expires at uptime. After a raise it grows with uptime

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,7 +15,9 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 )
 
 const (
@@ -59,6 +62,10 @@ func (l *leadership) changeSettings(ctx context.Context, _ cluster.NodeID, reque
 	if nodeCount := countUsableStorageNodes(current); next.StorageCopies > max(current.Settings.StorageCopies, nodeCount) {
 		return nil, status.Errorf(status.Conflict, "storage_copies is %d, but the cluster has %d storage nodes", next.StorageCopies, nodeCount)
 	}
+	isHorizonRaised := next.LinkHorizon > current.Settings.LinkHorizon
+	if err := settings.HorizonRaiseGate.Check(current.ClusterVersion); err != nil && isHorizonRaised {
+		return nil, err
+	}
 	change := l.describeChange(ctx, current, next)
 	if request.DryRun {
 		return change, nil
@@ -77,6 +84,9 @@ func (l *leadership) changeSettings(ctx context.Context, _ cluster.NodeID, reque
 		if uptime := l.config.Clock.GetUptime(); next.Retention > current.Settings.Retention {
 			d.Header.Settings.ExpiredThrough = max(uptime-current.Settings.GetRetention(uptime), 0)
 		}
+		if isHorizonRaised {
+			d.Header.Settings.HorizonRaise = current.Settings.RaiseHorizon(next.LinkHorizon, l.config.Clock.GetUptime(), l.env.Now())
+		}
 		d.Header.Settings.Values = next
 		d.auditSettings(request.Caller)
 		if next.Retention < current.Settings.Retention {
@@ -84,6 +94,18 @@ func (l *leadership) changeSettings(ctx context.Context, _ cluster.NodeID, reque
 		}
 		return nil
 	})
+}
+
+// ReadUnlinkedThrough returns the arrival, in Unix nanoseconds, through which a record may lack a link
+// that expired before a raise of the link horizon, or 0.
+func ReadUnlinkedThrough(reader control.Reader) (int64, error) {
+	current, err := readValue[header](reader, headerKey)
+	raise := current.Settings.HorizonRaise
+	if raise.UnlinkedThrough == 0 || current.UptimeOrigin.IsZero() {
+		return raise.UnlinkedThroughTime, err
+	}
+	// An outage of the controllers postpones it.
+	return max(raise.UnlinkedThroughTime, current.UptimeOrigin.Add(raise.UnlinkedThrough).UnixNano()), err
 }
 
 // describeChange returns the effects of replacing the settings of current with next.
@@ -96,7 +118,8 @@ func (l *leadership) describeChange(ctx context.Context, current *state, next se
 		effects = append(effects, fmt.Sprintf("A retention of %s instead of %s permanently deletes the records that are older: up to %d now.",
 			change.Settings.Retention, change.Previous.Retention, change.MaxExpiringRecordCount))
 		if change.UncountedPartitionCount > 0 {
-			effects = append(effects, fmt.Sprintf("That count lacks the records of %d partitions that are not regrouped, because no storage replica responds.",
+			effects = append(effects, fmt.Sprintf("That count lacks the records of %d partitions that are not regrouped, "+
+				"because their leader or every storage replica does not respond, or an upgrade is not finalized.",
 				change.UncountedPartitionCount))
 		}
 	}
@@ -112,41 +135,52 @@ func (l *leadership) describeChange(ctx context.Context, current *state, next se
 }
 
 // countRecordsThrough returns an upper bound of the stored records that arrived at or before the uptime arrival.
-// It lacks the records of uncountedCount partitions that are not regrouped.
+// It lacks records of uncountedCount partitions that are not regrouped. It reads the copies in the order in which
+// records pass through them, so it misses none that moves meanwhile.
 func (l *leadership) countRecordsThrough(ctx context.Context, current *state, arrival time.Duration) (recordCount int64, uncountedCount int) {
-	for _, window := range current.layout.Windows {
-		if window.ID > current.layout.RowsExpiredThrough && window.OldestArrival <= arrival {
-			recordCount += window.RowCount
-		}
-	}
+	var (
+		calls errgroup.Group
+		mutex sync.Mutex
+	)
+	calls.SetLimit(maxCountCallCount)
 	ctx, cancel := context.WithTimeout(transport.WithFailover(ctx), countTimeout)
 	defer cancel()
-	counts := make([]*int64, len(current.clusterMap.Partitions))
-	var calls errgroup.Group
-	calls.SetLimit(maxCountCallCount)
-	for index, partition := range current.clusterMap.Partitions {
+	for _, partition := range current.clusterMap.Partitions {
 		calls.Go(func() error {
 			request := &CountRecordsRequest{Partition: partition.ID, Frontier: current.layout.GetFrontier(partition.ID), Arrival: arrival}
-			for _, replica := range partition.Storage {
-				if replica.State != cluster.ReplicaActive {
-					continue
-				}
-				// One replica may lag.
-				count, err := CountRecordsMethod.Call(ctx, l.transport, transport.To(replica.Node), request)
-				if err == nil && (counts[index] == nil || *count > *counts[index]) {
-					counts[index] = count
-				}
+			spillCount, hasSpill := countOnReplicas(partition.Log, func(node cluster.NodeID) (*int64, error) {
+				return partitionrpc.CountSpillMethod.Call(ctx, l.transport, transport.To(node), (*partitionrpc.CountSpillRequest)(request))
+			})
+			storedCount, hasStorage := countOnReplicas(partition.Storage, func(node cluster.NodeID) (*int64, error) {
+				return CountRecordsMethod.Call(ctx, l.transport, transport.To(node), request)
+			})
+			mutex.Lock()
+			defer mutex.Unlock()
+			if recordCount += spillCount + storedCount; !hasSpill || !hasStorage {
+				uncountedCount++
 			}
 			return nil
 		})
 	}
 	_ = calls.Wait() // No call returns an error.
-	for _, count := range counts {
-		if count == nil {
-			uncountedCount++
-		} else {
-			recordCount += *count
+	newest := l.state.Load().layout
+	for _, window := range newest.Windows {
+		if window.ID > newest.RowsExpiredThrough && window.OldestArrival <= arrival {
+			recordCount += window.RowCount
 		}
 	}
 	return recordCount, uncountedCount
+}
+
+// countOnReplicas returns the highest response of the active replicas, because one may lag.
+func countOnReplicas(replicas []cluster.Replica, call func(cluster.NodeID) (*int64, error)) (maxCount int64, hasResponse bool) {
+	for _, replica := range replicas {
+		if replica.State != cluster.ReplicaActive {
+			continue
+		}
+		if count, err := call(replica.Node); err == nil {
+			maxCount, hasResponse = max(maxCount, *count), true
+		}
+	}
+	return maxCount, hasResponse
 }

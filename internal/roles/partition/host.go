@@ -173,6 +173,7 @@ func (h *Host) registerMethods() {
 	})
 	handleOnReplica(h, handoverMethod, func(request *handoverRequest) cluster.PartitionID { return request.Partition }, (*replica).handleHandover)
 	handleOnReplica(h, protocol.FirstTermMethod, func(partition *cluster.PartitionID) cluster.PartitionID { return *partition }, (*replica).handleFirstTerm)
+	partitionrpc.CountSpillMethod.Handle(h.Transport, h.countSpilledRecords)
 	partitionrpc.FailedOutcomesMethod.Handle(h.Transport, h.readFailedOutcomes)
 	partitionrpc.LogHistoryMethod.Handle(h.Transport, func(_ context.Context, _ cluster.NodeID, partition *cluster.PartitionID) (*partitionrpc.History, error) {
 		return new(h.GetHistory(*partition)), nil
@@ -204,6 +205,15 @@ func (h *Host) OpenSpill(ctx context.Context, partition cluster.PartitionID) (*s
 		return nil, err
 	}
 	return current.OpenSpill(ctx)
+}
+
+func (h *Host) countSpilledRecords(ctx context.Context, _ cluster.NodeID, request *partitionrpc.CountSpillRequest) (*int64, error) {
+	snapshot, err := h.OpenSpill(ctx, request.Partition)
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Release()
+	return new(snapshot.CountRecordsThrough(max(request.Frontier, snapshot.Start()), request.Arrival)), nil
 }
 
 // OpenSpillThrough is OpenSpill for a reader that needs no offset above through. It succeeds while later builds lag.

@@ -65,7 +65,10 @@ func (r *Replica) ApplyComplete(tx *control.Tx, request *CompleteRequest) (*bool
 	added := Completion{Stamp: request.Stamp, CompletedAt: tx.Time().UnixNano(), Consumers: request.Consumers, DownloadsLostAt: writer.State.DownloadsLostAt}
 	added.ControllersRecoveredAt = writer.State.ControllersRecoveredAt
 	if request.LogsHash != 0 {
-		added.LinkedSince = writer.State.Links.Since
+		if added.LinkedSince, err = controller.ReadUnlinkedThrough(tx); err != nil {
+			return nil, err
+		}
+		added.LinkedSince = max(added.LinkedSince, writer.State.Links.Since)
 		if added.KeyTimes, err = writer.readKeyTimes(); err != nil {
 			return nil, err
 		}
@@ -147,7 +150,7 @@ type Completion struct {
 	Stamp       watermark.Stamp `json:"stamp"`
 	CompletedAt int64           `json:"completed_at"`
 	Consumers   map[string]int  `json:"consumers"`
-	// LinkedSince is linkState.Since, or 0 in a completion that did not wait for linked records.
+	// LinkedSince is the later of linkState.Since and controller.ReadUnlinkedThrough, or 0 in a completion that did not wait for linked records.
 	LinkedSince int64 `json:"linked_since,omitempty"`
 	// KeyTimes is RuleState.KeyTimes.
 	KeyTimes map[string]int64 `json:"key_times,omitempty"`
