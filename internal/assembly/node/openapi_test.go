@@ -43,12 +43,12 @@ type testCluster struct {
 	token   string
 }
 
-func startTestCluster(t *testing.T) *testCluster {
+func startTestCluster(t *testing.T, edits ...func(*Options)) *testCluster {
 	network, secret := simnet.New(1), security.GenerateSecret()
-	first := startSecuredNode(t, network, "a", cluster.AllRoles, secret)
-	startSecuredNode(t, network, "b", cluster.AllRoles, secret)
-	startSecuredNode(t, network, "c", cluster.AllRoles, secret)
-	member := startSecuredNode(t, network, "member", []cluster.Role{cluster.RoleQuery}, secret)
+	first := startSecuredNode(t, network, "a", cluster.AllRoles, secret, edits...)
+	startSecuredNode(t, network, "b", cluster.AllRoles, secret, edits...)
+	startSecuredNode(t, network, "c", cluster.AllRoles, secret, edits...)
+	member := startSecuredNode(t, network, "member", []cluster.Role{cluster.RoleQuery}, secret, edits...)
 	time.Sleep(20 * time.Second)
 	claims, err := token.NewClaims("test", api.AllScopes, time.Now(), 0)
 	if err != nil {

@@ -11,7 +11,8 @@ import (
 
 func TestFileIsFiledAgainOnceAfterItsExemptKeyBecomesAnAlias(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := startTestCluster(t)
+		// From cluster version 3 on, the merge extends the first erasure.
+		c := startTestCluster(t, withVersions(1, 2))
 		fileRows := func(expectedReplays ...bool) []client.ErasureFileRow {
 			t.Helper()
 			content := encodeBase64("reference,driver.id,user.id\nCASE-1,d-1000050,\nCASE-2,,r-1000051\nCASE-3,,r-1000051\n")
@@ -35,5 +36,20 @@ func TestFileIsFiledAgainOnceAfterItsExemptKeyBecomesAnAlias(t *testing.T) {
 			t.Errorf("the repeated row has the erasure %s, expected %s", second[0].ID, first[0].ID)
 		}
 		c.expectLogCount(0)
+	})
+}
+
+func TestMergeOfAnExemptKeyExtendsItsErasures(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const subjects = `{"subjects":[{"key":"driver.id","value":"d-1000050"}]}`
+		c := startTestCluster(t)
+		c.postExpectingText("/rules", `{"keys":[{"key":"driver.id"}],"exempt_keys":["driver.id"]}`, http.StatusOK, "")
+		c.expectIngest("first", formatLogs("", `{"body":{"stringValue":"paid d-1000050"}}`, 1), false)
+		c.postExpectingText("/erasures", subjects, http.StatusAccepted, "")
+		time.Sleep(10 * time.Second)
+		c.expectLogCount(1)
+		c.postExpectingText("/rules", `{"keys":[{"key":"user.id","aliases":["driver.id"]}]}`, http.StatusOK, "")
+		c.expectLogCount(0)
+		c.postExpectingText("/erasures/lookup", subjects, http.StatusOK, `"is_erased":true`)
 	})
 }

@@ -28,14 +28,18 @@ import (
 var publicRoutes = []string{"GET /healthz", "GET /readyz", "GET /metrics", "GET /api/v1/receipt-key", "GET /{$}", "GET /console/{file...}"}
 
 // startSecuredNode runs a node that joins the controllers a, b and c, until t ends.
-func startSecuredNode(t *testing.T, network *simnet.Network, name string, roles []cluster.Role, secret security.Secret) *node {
+func startSecuredNode(t *testing.T, network *simnet.Network, name string, roles []cluster.Role, secret security.Secret, edits ...func(*Options)) *node {
 	settings := config.Default()
 	settings.Join = []string{"a:4319", "b:4319", "c:4319"}
-	n := newNode(network.AddHost(name).NewEnv(vfs.NewMem()), Options{
+	options := Options{
 		Name: name, Roles: roles, DataDirectory: "/data", Secret: secret, Config: settings,
 		GRPCListen: name + ":4317", HTTPListen: name + ":4318", PeerListen: name + ":4319",
 		GRPCAdvertise: name + ":4317", HTTPAdvertise: name + ":4318", PeerAdvertise: name + ":4319",
-	})
+	}
+	for _, edit := range edits {
+		edit(&options)
+	}
+	n := newNode(network.AddHost(name).NewEnv(vfs.NewMem()), options)
 	stopped := make(chan error)
 	go func() {
 		if err := n.run(t.Context()); t.Context().Err() == nil {

@@ -68,6 +68,8 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 		FlushCount:   n.TombstoneFlushCount,
 		IndexKey:     datadir.DeriveIndexKey(clusterKey),
 		OnCorruption: func(err error) { stop(fmt.Errorf("%w: %w", err, membership.ErrRestart)) },
+
+		GetInitialMatcherVersion: func() int { return n.agent.Map().InitialMatcherVersion },
 	}
 	if n.tombstones, err = tombstone.OpenWithOptions(n.env, n.getPath(datadir.Tombstones), datadir.DeriveDigestKey(clusterKey), tombstoneOptions); err != nil {
 		return err

@@ -20,12 +20,13 @@ const maxDeltaBytes = 64 << 20
 // Delta holds what differs between an earlier map and the map with Version.
 // Nodes and partitions never disappear from a map, so it only adds and replaces.
 type Delta struct {
-	Version            uint64               `json:"version"`
-	ProvisionalVersion uint64               `json:"provisional_version,omitempty"`
-	ClusterVersion     version.Version      `json:"cluster_version,omitempty"`
-	Settings           settings.Committed   `json:"settings,omitzero"`
-	IngestRules        settings.IngestRules `json:"ingest_rules,omitzero"`
-	Nodes              []Node               `json:"nodes,omitempty"`
+	Version               uint64               `json:"version"`
+	ProvisionalVersion    uint64               `json:"provisional_version,omitempty"`
+	ClusterVersion        version.Version      `json:"cluster_version,omitempty"`
+	InitialMatcherVersion int                  `json:"initial_matcher_version,omitempty"`
+	Settings              settings.Committed   `json:"settings,omitzero"`
+	IngestRules           settings.IngestRules `json:"ingest_rules,omitzero"`
+	Nodes                 []Node               `json:"nodes,omitempty"`
 	// Partitions is sorted by ID.
 	Partitions []Partition `json:"partitions,omitempty"`
 	// Slots replaces Map.Slots unless it is empty.
@@ -35,7 +36,7 @@ type Delta struct {
 // Apply returns the map that results from delta. It does not modify m.
 func (m *Map) Apply(delta Delta) (*Map, error) {
 	next := *m
-	next.Version, next.ProvisionalVersion = delta.Version, delta.ProvisionalVersion
+	next.Version, next.ProvisionalVersion, next.InitialMatcherVersion = delta.Version, delta.ProvisionalVersion, delta.InitialMatcherVersion
 	next.ClusterVersion, next.Settings, next.IngestRules = delta.ClusterVersion, delta.Settings, delta.IngestRules
 	if len(delta.Nodes) > 0 {
 		// The stable sort keeps the node of delta in front of the one that it replaces.

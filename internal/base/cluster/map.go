@@ -278,6 +278,8 @@ type Map struct {
 	ProvisionalVersion uint64 `json:"provisional_version,omitempty"`
 	// ClusterVersion is 0 in a map that an earlier release has stored.
 	ClusterVersion version.Version `json:"cluster_version,omitempty"`
+	// InitialMatcherVersion is that of the subject matcher of the first records, if the first partitions had cluster version 3 or above.
+	InitialMatcherVersion int `json:"initial_matcher_version,omitempty"`
 	// Settings is read with GetSettings.
 	Settings    settings.Committed   `json:"settings,omitzero"`
 	IngestRules settings.IngestRules `json:"ingest_rules,omitzero"`

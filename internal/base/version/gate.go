@@ -32,6 +32,9 @@ func NewGate(name string, opensAt Version) Gate {
 // IsOpen reports whether every node of a cluster with clusterVersion supports g.
 func (g Gate) IsOpen(clusterVersion Version) bool { return clusterVersion >= g.version }
 
+// GetVersion returns the lowest cluster version at which g is open.
+func (g Gate) GetVersion() Version { return max(g.version, Baseline) }
+
 // Check returns a status.Conflict unless g is open.
 func (g Gate) Check(clusterVersion Version) error {
 	if g.IsOpen(clusterVersion) {

@@ -111,7 +111,7 @@ func (s *Service) handleBegin(ctx context.Context, _ cluster.NodeID, request *be
 		return nil, err
 	}
 	checked := *request
-	checked.TracksRenumbering, checked.MatcherVersion = true, subject.MatcherVersion
+	checked.TracksRenumbering, checked.MatcherVersion = true, ledger.GetMatcherVersion(s.transport.Release().Versions.Max)
 	checked.LedgerMatcherVersion = max(request.LedgerMatcherVersion, subject.UnstatedMatcherVersion)
 	switch clusterKey, err := control.ReadLinearizably(ctx, s.group, s.readClusterKey); {
 	case errors.Is(err, errNotFormed):

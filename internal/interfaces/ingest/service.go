@@ -16,6 +16,7 @@ package ingest
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"log/slog"
@@ -28,6 +29,7 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
@@ -225,6 +227,8 @@ func (s *Service) submit(ctx context.Context, memory *reservation, request submi
 		PayloadDigest: s.digester.digestPayload(request.signal, request.body),
 		Body:          request.body,
 		Gzip:          request.gzip,
+
+		SendsRejectedRows: subject.TraceMatcherGate.IsOpen(s.config.View.Map().ClusterVersion),
 	}
 	forwarded.ID = forwarded.PayloadDigest
 	if !forwarded.IDIsDerived {
@@ -251,15 +255,9 @@ func (s *Service) submit(ctx context.Context, memory *reservation, request submi
 // convertAndAppend completes forwarded, which has the digests and the body of request, and returns the answer of its leader.
 func (s *Service) convertAndAppend(ctx context.Context, memory *reservation, request submission, forwarded *protocol.AppendRequest) (*protocol.AppendResponse, error) {
 	if request.isJSON && len(request.body) > 0 {
-		err := memory.grow(jsonExpansionFactor * len(request.body))
-		if err != nil {
+		var err error
+		if forwarded.Body, err = s.convertJSON(memory, request); err != nil {
 			return nil, err
-		}
-		if forwarded.Body, err = otlp.ConvertJSON(request.signal, request.body); err != nil {
-			return nil, err
-		}
-		if len(forwarded.Body) > s.config.MaxBodyBytes {
-			return nil, s.newTooLargeError("converted to protobuf, the body")
 		}
 	}
 	recordCount := otlp.CountRecords(request.signal, forwarded.Body)
@@ -274,6 +272,21 @@ func (s *Service) convertAndAppend(ctx context.Context, memory *reservation, req
 		return nil, err
 	}
 	return s.appendRequest(ctx, memory, request.permit, forwarded, len(request.body))
+}
+
+// convertJSON returns the protobuf form of the body of request. If that is the larger one, it reserves more memory and starts again.
+func (s *Service) convertJSON(memory *reservation, request submission) ([]byte, error) {
+	const growthFactor = 4
+	for reservedBytes, maxBytes := 0, len(request.body); reservedBytes < s.config.MaxBodyBytes; reservedBytes, maxBytes = maxBytes, growthFactor*maxBytes {
+		maxBytes = min(maxBytes, s.config.MaxBodyBytes)
+		if err := memory.grow(jsonExpansionFactor * (maxBytes - reservedBytes)); err != nil {
+			return nil, err
+		}
+		if body, err := otlp.ConvertJSONWithin(request.signal, request.body, maxBytes); !errors.Is(err, otlp.ErrOutputLimit) {
+			return body, err
+		}
+	}
+	return nil, s.newTooLargeError("converted to protobuf, the body")
 }
 
 // appendRequest returns the answer of the leader to forwarded, whose sender's body has bodyBytes.
@@ -336,6 +349,6 @@ func convertAppendError(err error, isIDDerived bool) error {
 	}
 }
 
-func (s *Service) newTooLargeError(subject string) error {
-	return status.Errorf(status.TooLarge, "%s exceeds the limit of %d bytes: send smaller batches", subject, s.config.MaxBodyBytes)
+func (s *Service) newTooLargeError(description string) error {
+	return status.Errorf(status.TooLarge, "%s exceeds the limit of %d bytes: send smaller batches", description, s.config.MaxBodyBytes)
 }

@@ -15,6 +15,14 @@ import (
 // A malformed ID, excessive nesting or a value of the wrong type becomes protobuf with a defect,
 // so that Parse rejects only the records that it concerns. An error is status.InvalidArgument.
 func ConvertJSON(signal record.Signal, body []byte) ([]byte, error) {
+	return ConvertJSONWithin(signal, body, math.MaxInt)
+}
+
+// ErrOutputLimit is the error of ConvertJSONWithin for a result above its maxBytes.
+var ErrOutputLimit = errors.New("the protobuf form of the JSON request exceeds maxBytes")
+
+// ConvertJSONWithin is ConvertJSON that stops at ErrOutputLimit, or at ErrTooManyRows. Two bytes of JSON can take 16 of protobuf.
+func ConvertJSONWithin(signal record.Signal, body []byte, maxBytes int) ([]byte, error) {
 	body = bytes.TrimSpace(bytes.TrimPrefix(body, []byte("\ufeff")))
 	if len(body) == 0 {
 		return nil, nil
@@ -30,9 +38,11 @@ func ConvertJSON(signal record.Signal, body []byte) ([]byte, error) {
 	if body[0] != '{' {
 		return nil, status.Errorf(status.InvalidArgument, "invalid OTLP JSON: the request is not an object")
 	}
-	c := converter{input: body, output: make([]byte, 0, len(body)/2)}
-	c.convertEnvelope(signal.Envelope().Request)
-	if c.firstDefect != nil && !c.hasIntactRecord {
+	c := converter{input: body, output: make([]byte, 0, len(body)/2), maxBytes: maxBytes}
+	switch c.convertEnvelope(signal.Envelope().Request); {
+	case c.limitError != nil:
+		return nil, c.limitError
+	case c.firstDefect != nil && !c.hasIntactRecord:
 		return nil, c.firstDefect
 	}
 	return c.output, nil
@@ -48,6 +58,23 @@ type converter struct {
 	hasIntactRecord bool
 	// recordCount counts the records in output, those with a defect included.
 	recordCount int
+	maxBytes    int
+	// limitError ends the conversion, and leaves offset and output invalid.
+	limitError error
+}
+
+// hasElement reports whether the conversion continues within the object or array that the token closing ends.
+func (c *converter) hasElement(closing byte) bool {
+	switch {
+	case c.limitError != nil:
+	case c.recordCount > MaxRowCount:
+		c.limitError = ErrTooManyRows
+	case len(c.output) > c.maxBytes:
+		c.limitError = ErrOutputLimit
+	default:
+		return c.peekToken() != closing
+	}
+	return false
 }
 
 // peekToken skips white space, commas and colons, and returns the first byte of the next token.
@@ -123,7 +150,7 @@ func (c *converter) convertObject(message *wire.Message, depth int) {
 		}
 	}
 	hasOneofValue := false
-	for c.offset++; c.peekToken() != '}'; {
+	for c.offset++; c.hasElement('}'); {
 		descriptor, start := findDescriptorByName(message, c.readText()), len(c.output)
 		if c.convertMember(descriptor, depth); descriptor == nil || descriptor.Label != wire.Oneof {
 			continue
@@ -154,8 +181,10 @@ func (c *converter) convertMember(descriptor *wire.Descriptor, depth int) {
 		c.convertField(descriptor, depth)
 	case first == '[':
 		c.convertArray(descriptor, depth)
-	case !isEmptyCollection(c.readValue()):
-		c.appendTypeDefect(descriptor)
+	default:
+		if value := c.readValue(); !isEmptyCollection(value) {
+			c.appendDefectiveValue(descriptor, value)
+		}
 	}
 }
 
@@ -169,7 +198,7 @@ func findDescriptorByName(message *wire.Message, name []byte) *wire.Descriptor {
 }
 
 func (c *converter) convertArray(descriptor *wire.Descriptor, depth int) {
-	for c.offset++; c.peekToken() != ']'; {
+	for c.offset++; c.hasElement(']'); {
 		if c.peekToken() != 'n' {
 			c.convertField(descriptor, depth)
 			continue
@@ -186,6 +215,7 @@ func (c *converter) convertArray(descriptor *wire.Descriptor, depth int) {
 
 func (c *converter) convertField(descriptor *wire.Descriptor, depth int) {
 	first, isValid := c.peekToken(), true
+	start := c.offset
 	switch kind := descriptor.Kind; {
 	case kind == wire.KindTraceID || kind == wire.KindSpanID:
 		c.convertID(descriptor)
@@ -210,8 +240,17 @@ func (c *converter) convertField(descriptor *wire.Descriptor, depth int) {
 		isValid = c.convertScalar(descriptor)
 	}
 	if !isValid {
-		c.appendTypeDefect(descriptor)
+		c.appendDefectiveValue(descriptor, c.input[start:c.offset])
 	}
+}
+
+// appendDefectiveValue is appendTypeDefect for value, which may name a subject. It keeps the content of a string, or else the JSON.
+func (c *converter) appendDefectiveValue(descriptor *wire.Descriptor, value []byte) {
+	c.appendTypeDefect(descriptor)
+	if value[0] == '"' {
+		value = (&converter{input: value}).readText()
+	}
+	c.output = wire.AppendBytes(c.output, defectTextNumber, value)
 }
 
 func (c *converter) beginMessage(descriptor *wire.Descriptor) (field wire.OpenField) {

@@ -62,7 +62,7 @@ func (c *converter) convertEnvelope(message *wire.Message) {
 	isRequest := c.offset == 0
 	var hasChildren, hasUnknownContent bool
 	var otherSignal record.Signal
-	for c.offset++; c.peekToken() != '}'; {
+	for c.offset++; c.hasElement('}'); {
 		name := c.readText()
 		descriptor := findDescriptorByName(message, name)
 		if descriptor == nil {
@@ -135,7 +135,7 @@ func (c *converter) convertChildren(descriptor *wire.Descriptor) {
 	case first == 'n' || descriptor.Label != wire.Repeated:
 		c.convertChild(descriptor)
 	case first == '[':
-		for c.offset++; c.peekToken() != ']'; {
+		for c.offset++; c.hasElement(']'); {
 			c.convertChild(descriptor)
 		}
 		c.offset++

@@ -82,7 +82,9 @@ func (c *converter) convertBytes(descriptor *wire.Descriptor) (isValid bool) {
 	} else {
 		decoded, isValid = decodeByteList(c.readValue())
 	}
-	c.output = wire.AppendBytes(c.output, descriptor.Number, decoded)
+	if isValid {
+		c.output = wire.AppendBytes(c.output, descriptor.Number, decoded)
+	}
 	return isValid
 }
 

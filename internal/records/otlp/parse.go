@@ -30,6 +30,9 @@ const (
 // Its value is the number of the malformed field, envelopeDefect or 0. Protobuf reserves 19999, so no sender uses it.
 const defectNumber = 19999
 
+// defectTextNumber may follow defectNumber, with the JSON value that had the wrong type.
+const defectTextNumber = defectNumber - 1
+
 // envelopeDefect marks a record that stands for a JSON value of the wrong type around the records.
 const envelopeDefect = defectNumber
 
@@ -39,6 +42,8 @@ type ParseResult struct {
 	RejectedCount int
 	// RejectedCause is the cause of the first rejection.
 	RejectedCause string
+	// RejectedRowCount is the number of rows that ParseWithRejected has added.
+	RejectedRowCount int
 	// IsLossless is true if every byte of the request, but for framing and default values, is in a row.
 	// A request is not if it has an unknown or overridden field, a rejected record or a group without a record.
 	IsLossless bool
@@ -57,8 +62,9 @@ type parser struct {
 		cause rejection
 	}
 	inheritedBytes, metricScopeBytes int
-	// isStored is set by ParseStored.
-	isStored bool
+	// isStored is set by ParseStored, and keepsRejected by ParseWithRejected.
+	isStored, keepsRejected bool
+	rejectedRows            []record.Row
 }
 
 // Parse replaces dst.Rows with the records of body, a protobuf
@@ -66,25 +72,26 @@ type parser struct {
 // not allocate once dst has grown. An error has the code
 // status.InvalidArgument or status.TooLarge, and leaves dst empty.
 func Parse(dst *record.Batch, signal record.Signal, body []byte) (ParseResult, error) {
-	return parseBody(dst, signal, body, false)
+	return parseBody(dst, signal, body, parser{})
 }
 
 // ParseStored is Parse for a body whose records were accepted, possibly by an earlier release.
 // It keeps a record that has the form of another signal, so that the row indexes stay the same.
 func ParseStored(dst *record.Batch, signal record.Signal, body []byte) error {
-	_, err := parseBody(dst, signal, body, true)
+	_, err := parseBody(dst, signal, body, parser{isStored: true})
 	return err
 }
 
-func parseBody(dst *record.Batch, signal record.Signal, body []byte, isStored bool) (ParseResult, error) {
+// parseBody takes a parser with only its options.
+func parseBody(dst *record.Batch, signal record.Signal, body []byte, p parser) (ParseResult, error) {
 	dst.Reset()
 	if !slices.Contains(record.Signals[:], signal) {
 		return ParseResult{}, status.Errorf(status.InvalidArgument, "unknown signal %d", signal)
 	}
-	p := parser{rows: dst.Rows, buffer: slices.Grow(dst.Buffer, len(body)), isStored: isStored}
+	p.rows, p.buffer = dst.Rows, slices.Grow(dst.Buffer, len(body))
 	p.inherited.signal, p.result.IsLossless = signal, true
 	err := p.parseRequest(body)
-	dst.Rows, dst.Buffer = p.rows, p.buffer
+	dst.Rows, dst.Buffer, p.result.RejectedRowCount = append(p.rows, p.rejectedRows...), p.buffer, len(p.rejectedRows)
 	if err != nil {
 		dst.Reset()
 		return ParseResult{}, err
@@ -135,7 +142,7 @@ func forEachPayload(data []byte, number int, parse func([]byte) error) error {
 }
 
 // appendHeader appends the fields of data other than omitted to p.buffer. If
-// they are beyond a limit, it appends nothing and sets p.inherited.cause.
+// they are beyond a limit, it sets p.inherited.cause and appends only what the rejected rows need.
 func (p *parser) appendHeader(message *wire.Message, data []byte, omitted uint32) error {
 	p.result.IsLossless = p.result.IsLossless && isCanonicalExcept(message, data, 0, omitted)
 	extended, err := appendCanonical(p.buffer, message, data, 0, omitted)
@@ -146,7 +153,9 @@ func (p *parser) appendHeader(message *wire.Message, data []byte, omitted uint32
 		p.buffer = extended
 	} else if cause, ok := errors.AsType[rejection](err); ok {
 		p.discardAppended(extended)
-		p.inherited.cause, err = cause, nil
+		if p.inherited.cause, err = cause, nil; p.keepsRejected {
+			p.buffer = appendReadable(p.buffer, message, data, 0, omitted)
+		}
 	}
 	return err
 }
@@ -275,10 +284,10 @@ func (p *parser) rejectPoints(data []byte, cause rejection) {
 // parseRecord appends the row of a span, log record or data point, or counts its rejection.
 func (p *parser) parseRecord(layout *layout, data []byte) error {
 	if p.inherited.cause != "" {
-		return p.rejectRecord(p.inherited.cause)
+		return p.rejectReadableRecord(layout, data, p.inherited.cause)
 	}
 	if len(data) > MaxRecordBytes {
-		return p.rejectRecord(errRecordTooLarge)
+		return p.rejectReadableRecord(layout, data, errRecordTooLarge)
 	}
 	if len(p.rows) == MaxRowCount {
 		return ErrTooManyRows
@@ -295,9 +304,9 @@ func (p *parser) parseRecord(layout *layout, data []byte) error {
 		if cause, ok := errors.AsType[rejection](err); ok {
 			p.rows = p.rows[:len(p.rows)-1]
 			if p.discardAppended(extended); isOtherSignal(p.inherited.signal, data) {
-				cause = errOtherSignal
+				return p.rejectRecord(errOtherSignal)
 			}
-			return p.rejectRecord(cause)
+			return p.rejectReadableRecord(layout, data, cause)
 		} else if err != nil {
 			return err
 		}

@@ -12,6 +12,16 @@ type respelledAlias struct {
 	spelling        string
 }
 
+// ResolveAddition returns the argument of Extend for the rules that an operator adds: with the
+// spellings of r, without the patterns that r has, and such that no merge narrows a key.
+func (r Rules) ResolveAddition(addition Rules) (Rules, error) {
+	resolved, err := r.ResolveSpellings(addition)
+	if err != nil {
+		return Rules{}, err
+	}
+	return r.keepMergedKeysUnrestricted(r.OmitKnownAlternatives(resolved)), nil
+}
+
 // ResolveSpellings returns addition with each key spelled as r, or an earlier key of addition, spells it. Extend
 // compares keys exactly, as it must for the commands of existing logs, so device_id would become a key beside device.id.
 // An alias that spells another key is status.InvalidArgument, since a merge is permanent and must be explicit.

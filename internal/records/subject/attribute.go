@@ -163,8 +163,9 @@ func (s *scanner) probeAttribute(key []byte, value record.Value) (hasProbedToken
 		}
 	})
 	remainingProbes, outerDependencies := s.remainingProbes, s.dependencies
-	s.dependencies = 0
-	if s.scanText(key); !isMatched && s.dependencies == 0 && s.remainingProbes == remainingProbes && remainingProbes >= 0 && len(s.path) == 0 && !s.matcher.isExemptKey(key) {
+	s.dependencies, s.isInKey = 0, true
+	s.scanText(key)
+	if s.isInKey = false; !isMatched && s.dependencies == 0 && s.remainingProbes == remainingProbes && remainingProbes >= 0 && len(s.path) == 0 && !s.matcher.isExemptKey(key) {
 		s.inertKeys.addKey(key)
 	}
 	s.dependencies |= outerDependencies

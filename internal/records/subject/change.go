@@ -7,8 +7,13 @@ import "slices"
 // Each but the userSpellings is matched independently of the others, so
 // in any record m finds exactly the subjects that older or the result finds.
 // The result must not be used to resolve a key or digest a subject.
+// It is m itself after the merge of an exempt key, whose tombstones then match any token.
 func (m *Matcher) Subtract(older Rules) *Matcher {
+	if m.GetVersion() >= TraceMatcherVersion && !slices.Equal(older.listMergedExemptKeys(), m.rules.listMergedExemptKeys()) {
+		return m
+	}
 	added := &Matcher{spellings: map[string]*pattern{}, tokenDigester: m.tokenDigester}
+	added.history.GetInitialVersion = m.GetVersion
 	isChanged := func(current *pattern) bool {
 		_, isKnown := older.resolveKey(current.spelling)
 		if current.markerKind != "" {

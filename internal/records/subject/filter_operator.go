@@ -13,6 +13,11 @@ var (
 
 // skipFilterOperator returns the offset of the value after the operator at offset, or -1, and the best rank of that value.
 func skipFilterOperator(text []byte, offset int) (valueStart int, valueRank rank) {
+	return skipOperatorAndDot(text, offset, false)
+}
+
+// skipOperatorAndDot is skipFilterOperator. With followsColumn, ambiguousFilterOperators count too.
+func skipOperatorAndDot(text []byte, offset int, followsColumn bool) (valueStart int, valueRank rank) {
 	isNegated := hasPrefixAt(text, offset, "not.")
 	if isNegated {
 		offset += len("not.")
@@ -23,7 +28,7 @@ func skipFilterOperator(text []byte, offset int) (valueStart int, valueRank rank
 	}
 	switch name := text[offset:end]; {
 	case getByte(text, end) != '.':
-	case !filterOperators.contains(name) && (!ambiguousFilterOperators.contains(name) || !isNegated && !startsQueryValue(text, offset)):
+	case !filterOperators.contains(name) && (!ambiguousFilterOperators.contains(name) || !isNegated && !followsColumn && !startsQueryValue(text, offset)):
 	case !isNegated && string(name) == "eq":
 		return end + 1, rankInText
 	case !isNegated && patternFilterOperators.contains(name):
@@ -32,6 +37,25 @@ func skipFilterOperator(text []byte, offset int) (valueStart int, valueRank rank
 		return end + 1, rankComparison
 	}
 	return -1, 0
+}
+
+// readDottedCondition reads the values in or=(user_id.eq.7,user_id.in.(8,9)) for the key that ends at end.
+func (r reader) readDottedCondition(end int) {
+	if r.text[end] != '.' || r.version < TraceMatcherVersion {
+		return
+	}
+	valueStart, valueRank := skipOperatorAndDot(r.text, end+1, true)
+	switch {
+	case hasPrefixAt(r.text, end, ".in.("):
+		valueStart = end + len(".in.")
+	case hasPrefixAt(r.text, end, ".not.in.("):
+		valueStart, valueRank = end+len(".not.in."), rankComparison
+	// In the key user_id.eq.1 of an attribute, the number is an index.
+	case valueStart < 0 || r.isInKey:
+		return
+	}
+	r.rank = max(r.rank, valueRank)
+	r.readValue(valueStart)
 }
 
 // startsQueryValue reports whether offset follows "?name=" or "&name=".

@@ -175,7 +175,7 @@ func (s *scanner) probeNormalized(source *pattern, value []byte, valueRank rank)
 		s.recordPrefixedIdentity(source, value)
 	}
 	valueRank = limitRank(max(valueRank, s.minRank, source.minRank, rankPrefixedValue(s.keyPrefix, value)), value, SyntaxWhole)
-	if valueRank < rankUncounted && s.mayBeOperatorAccount(source, valueRank) {
+	if valueRank < rankUncounted && (s.mayBeOperatorAccount(source, valueRank) || s.isFixedValue(source, value)) {
 		valueRank = rankUncounted
 	}
 	if s.acceptVariant != nil && valueRank < rankUncounted && s.isAcceptedVariant(source, value) {
@@ -218,7 +218,7 @@ func (s *scanner) probeNormalized(source *pattern, value []byte, valueRank rank)
 	if source.impliesToken && isDistinctive(value, &s.valueTokens) {
 		s.findings = append(s.findings, finding{digest: s.matcher.tokenDigester.digestValue(value), rank: rankRecordOnly})
 	}
-	if len(s.matcher.upgradeDigesters) > 0 && source.digestsToken() && isDistinctive(value, &s.valueTokens) {
+	if len(s.matcher.upgradeDigesters)+len(s.matcher.mergedExemptDigesters) > 0 && source.digestsToken() && isDistinctive(value, &s.valueTokens) {
 		s.probeUpgradedKeys(value)
 	}
 }
@@ -259,7 +259,8 @@ func (s *scanner) probeNormalizedToken(token []byte) {
 	s.probeUpgradedKeys(token)
 }
 
-// probeUpgradedKeys records the distinctive token under each of Upgrade.ErasedKeys under which it was erased.
+// probeUpgradedKeys records the distinctive token under each key under which it was erased without a
+// tombstone for the token: those of Upgrade.ErasedKeys, and the exempt keys that are merged.
 func (s *scanner) probeUpgradedKeys(token []byte) {
 	m := s.matcher
 	for index := range m.upgradeDigesters {
@@ -267,6 +268,11 @@ func (s *scanner) probeUpgradedKeys(token []byte) {
 		through := min(cmp.Or(s.exemptSince, math.MaxUint64), cmp.Or(m.history.ExemptSince[m.rules.Keys[digester.keyIndex].Key], math.MaxUint64))
 		// No index lists these digests: a record with one is erased as soon as it is matched.
 		if digest := digester.digestValue(token); s.wasErased(digest, through) {
+			s.findings = append(s.findings, finding{digest: digest, rank: rankRecordOnly})
+		}
+	}
+	for index := 0; index < len(m.mergedExemptDigesters) && s.version >= TraceMatcherVersion; index++ {
+		if digest := m.mergedExemptDigesters[index].digestValue(token); s.wasErased(digest, cmp.Or(s.exemptSince, math.MaxUint64)) {
 			s.findings = append(s.findings, finding{digest: digest, rank: rankRecordOnly})
 		}
 	}

@@ -52,7 +52,7 @@ func (s *scanner) scanCached(kind fieldKind, content []byte, scan func()) {
 			s.cache = new(findingCache)
 		}
 	}
-	if s.cache == nil || len(s.path) > 0 || s.exemptSince != 0 || s.acceptVariant != nil || s.selected != nil || len(s.keyPrefix) > 0 {
+	if s.cache == nil || len(s.path) > 0 || s.exemptSince != 0 || s.acceptVariant != nil || s.selected != nil || len(s.keyPrefix) > 0 || s.isInKey {
 		scan()
 		return
 	}

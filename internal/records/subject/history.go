@@ -8,12 +8,20 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/torvik/tombline/internal/base/logpos"
+	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
-// MatcherVersion is the matcher of every cluster version. A release that finds or names other subjects under the same
-// rules keeps it, and does so only under an Upgrade with a higher version, which follows the finalization (ledger.matcherGates).
+// MatcherVersion is the matcher of every cluster version. A release that finds or names other subjects under the same rules
+// keeps it, and does so only if Matcher.GetVersion is higher, which needs the cluster version in ledger.matcherGates.
 const MatcherVersion = 4
+
+// TraceMatcherVersion brought otlp.ResolveTraceID, the links of rejected records, fixed words,
+// dotted operators, the placeholders in lists, and the keyless matches of an exempt key that is merged.
+const TraceMatcherVersion = 5
+
+// TraceMatcherGate opens with the cluster version whose nodes all implement TraceMatcherVersion.
+var TraceMatcherGate = version.NewGate("matcher version 5", 3)
 
 // LastLegacyMatcherVersion is that of release 0.2.0. Its erasures keep some matches and links that later ones lack.
 const LastLegacyMatcherVersion = 2
@@ -53,9 +61,12 @@ func (r Rules) ReplacesLegacyMatcher(earlier Rules) bool {
 	return r.GetLegacyEnd() > 0 && hasUpgrade(r) && !hasUpgrade(earlier)
 }
 
-// ApplyUpgrade returns r with upgrade and the default aliases that it lacks.
+// ApplyUpgrade returns r with upgrade and the default aliases that it lacks. From TraceMatcherVersion on, it undoes the patterns that merges have imposed.
 func (r Rules) ApplyUpgrade(upgrade Upgrade) Rules {
-	upgraded := r.addSynonyms()
+	upgraded := r.addSynonyms().clone()
+	if upgrade.MatcherVersion >= TraceMatcherVersion {
+		upgraded.undoImposedPatterns()
+	}
 	upgraded.Upgrade = &upgrade
 	return upgraded
 }
@@ -67,6 +78,21 @@ type History struct {
 	ExemptSince map[string]logpos.Sequence
 	// HasTombstone reports whether digest may have a tombstone with at most sequence. nil stands for no tombstones.
 	HasTombstone func(digest record.SubjectDigest, sequence logpos.Sequence) bool
+	// GetInitialVersion returns the matcher of the first records of the cluster, which is decided before they
+	// arrive. A lower result stands for MatcherVersion, and nil for the newest matcher.
+	GetInitialVersion func() int
+}
+
+// GetVersion returns the matcher version that m implements.
+func (m *Matcher) GetVersion() int {
+	if m.history.GetInitialVersion == nil {
+		return TraceMatcherVersion
+	}
+	current := max(m.history.GetInitialVersion(), MatcherVersion)
+	if upgrade := m.rules.Upgrade; upgrade != nil {
+		return max(current, upgrade.MatcherVersion)
+	}
+	return current
 }
 
 // wasErased reports whether digest may have a tombstone with at most sequence.
@@ -114,12 +140,12 @@ func (m *Matcher) isExemptKey(key []byte) bool {
 func (s *scanner) enterAttribute(key []byte) (outerExemptSince logpos.Sequence) {
 	outerExemptSince = s.exemptSince
 	if s.matcher.isExemptKey(key) {
-		version, isKnown := s.matcher.history.ExemptSince[string(key)]
+		ruleVersion, isKnown := s.matcher.history.ExemptSince[string(key)]
 		if !isKnown {
-			version = math.MaxUint64
+			ruleVersion = math.MaxUint64
 		}
-		if s.exemptSince == 0 || version < s.exemptSince {
-			s.exemptSince, s.exemptKey = version, key
+		if s.exemptSince == 0 || ruleVersion < s.exemptSince {
+			s.exemptSince, s.exemptKey = ruleVersion, key
 		}
 	}
 	return outerExemptSince

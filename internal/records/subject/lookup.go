@@ -25,7 +25,7 @@ func (m *Matcher) ListCoveringDigests(key, value string) ([]record.SubjectDigest
 }
 
 // ListSufficientDigests returns the digests of which each, if erased, removes every record that erasing the subject
-// would. That excludes a merged key that was exempt, and includes the form NFD, in which the first matcher could file a value.
+// would. That includes the form NFD, in which the first matcher could file a value. Before TraceMatcherVersion it excludes a merged key that was exempt.
 func (m *Matcher) ListSufficientDigests(key, value string) ([]record.SubjectDigest, error) {
 	digests, err := m.ListTombstones(key, value)
 	if err != nil {
@@ -36,7 +36,8 @@ func (m *Matcher) ListSufficientDigests(key, value string) ([]record.SubjectDige
 		normalized := normalizeValue(form.Bytes([]byte(value)), new([]byte))
 		matchesWithoutKey := isDistinctive(normalized, new([]span)) && m.rules.matchesWithoutKey(spelling.probedKeys[0])
 		for index, probedKey := range spelling.probedKeys {
-			if digest := spelling.digesters[index].digestValue(normalized); !slices.Contains(digests, digest) && (!matchesWithoutKey || m.rules.matchesWithoutKey(probedKey)) {
+			isSufficient := !matchesWithoutKey || m.rules.matchesWithoutKey(probedKey) || m.GetVersion() >= TraceMatcherVersion && CheckKey(probedKey) == nil
+			if digest := spelling.digesters[index].digestValue(normalized); isSufficient && !slices.Contains(digests, digest) {
 				digests = append(digests, digest)
 			}
 		}

@@ -30,6 +30,8 @@ const (
 	MaxProbeCount = 4 << 20
 	// bytesPerProbe makes a long value count as several occurrences, so that the limit also bounds time.
 	bytesPerProbe = 32
+	// probesPerOccurrence is how often several readers may find one value of a row at the cost of one occurrence.
+	probesPerOccurrence = 4
 )
 
 // pattern is a spelling of a subject key, or the text of a marker.
@@ -106,7 +108,9 @@ type Matcher struct {
 	tokenDigester digester
 	// upgradeDigesters are those of Upgrade.ErasedKeys.
 	upgradeDigesters []digester
-	history          History
+	// mergedExemptDigesters are those of listMergedExemptKeys.
+	mergedExemptDigesters []digester
+	history               History
 
 	// scanners is not shared with other rules, because a scanner keeps its inertKeys.
 	scanners *sync.Pool
@@ -126,6 +130,9 @@ func NewMatcher(digestKey [32]byte, rules Rules) (*Matcher, error) {
 		if rules.Upgrade != nil && slices.Contains(rules.Upgrade.ErasedKeys, rule.Key) && rule.Key != tokenKey && CheckKey(rule.Key) == nil {
 			m.upgradeDigesters = append(m.upgradeDigesters, added)
 		}
+	}
+	for _, key := range rules.listMergedExemptKeys() {
+		m.mergedExemptDigesters = append(m.mergedExemptDigesters, digesterByKey[key])
 	}
 	m.tokenDigester = digesterByKey[tokenKey]
 	patternByKey, isOtherParty := map[string]pattern{}, rules.findOtherPartyKeys()
@@ -314,8 +321,11 @@ func (s *scanner) fillBatch(batch *record.Batch, namings *[]record.Naming) (omit
 	}
 	digests, probeLimit := batch.Digests[:0], s.remainingProbes
 	for index := 0; index < len(batch.Rows) && s.remainingProbes >= 0; index++ {
-		row, start := &batch.Rows[index], len(digests)
+		row, start, remainingProbes := &batch.Rows[index], len(digests), s.remainingProbes
 		findings := s.scanRow(row)
+		if s.remainingProbes >= 0 {
+			s.remainingProbes = remainingProbes - max(len(findings), (remainingProbes-s.remainingProbes)/probesPerOccurrence)
+		}
 		digests = appendAndCountSubjects(digests, row, findings)
 		row.Subjects = record.SliceFrom(digests, start)
 		if namings != nil && len(findings) > 0 && row.CanLink() {

@@ -32,6 +32,7 @@ type reader struct {
 // startReader returns a reader for an occurrence of source in l, and selects the lookahead of source.
 func (s *scanner) startReader(l *layer, source *pattern) reader {
 	s.lookahead.selectBudget(source.budgetIndex)
+	s.placeholderCount = 0
 	return reader{scanner: s, layer: l, source: source, rank: rankInText}
 }
 
@@ -64,6 +65,7 @@ func (r reader) readKey(start, end int) (hasLayout bool) {
 	if text[end] == pickleMemoize {
 		r.readPickle(end, nil)
 	}
+	r.readDottedCondition(end)
 	if toLower(text[end]) == 's' && r.source.words != nil {
 		if getByte(text, end+1) == pickleMemoize {
 			r.readPickle(end+1, nil)

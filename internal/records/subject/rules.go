@@ -46,7 +46,7 @@ type KeyRule struct {
 	Key     string   `json:"key" yaml:"key"`
 	Aliases []string `json:"aliases,omitempty" yaml:"aliases,omitempty"`
 	// ValuePattern, unless empty, is an RE2 expression for the whole of each ID. Another value links nothing and keeps no record, and
-	// cannot be erased. It is empty by default, because only the operator knows the form (journal/decisions/value-pattern.md).
+	// only a literal erasure takes it. It is empty by default, because only the operator knows the form (journal/decisions/value-pattern.md).
 	// Set it if the key also holds other values, such as logins beside numbers. Extend adds a further one as an alternative.
 	ValuePattern string `json:"value_pattern,omitempty" yaml:"value_pattern,omitempty"`
 }
@@ -227,6 +227,14 @@ func (r Rules) listProbedKeys(spelling string) []string {
 // matchesWithoutKey reports whether the distinctive values of the subject key match under any other key.
 func (r Rules) matchesWithoutKey(key string) bool {
 	return !slices.Contains(r.ExemptKeys, key) && CheckKey(key) == nil
+}
+
+// listMergedExemptKeys returns the exempt subject keys that have become aliases of a key that matchesWithoutKey.
+func (r Rules) listMergedExemptKeys() []string {
+	return slices.DeleteFunc(slices.Clone(r.ExemptKeys), func(key string) bool {
+		owner, _ := r.resolveKey(key)
+		return r.findKey(key) < 0 || CheckKey(key) != nil || !r.matchesWithoutKey(owner)
+	})
 }
 
 func (r Rules) checkPatternCount() error {

@@ -45,7 +45,9 @@ type scanner struct {
 	acceptVariant func(Variant) bool
 	hasVariant    bool
 
-	matcher  *Matcher
+	matcher *Matcher
+	// version is Matcher.GetVersion, under which the caches were filled.
+	version  int
 	findings []finding
 	// remainingProbes is negative once the caller's limit is exceeded; scanning then stops.
 	remainingProbes int
@@ -60,6 +62,8 @@ type scanner struct {
 	minRank, tokenRank rank
 	// dependencies accumulates. A cache clears it before a scan, and keeps no result that has one.
 	dependencies dependencies
+	// isInKey is set while the key of an attribute is read as a text.
+	isInKey bool
 	// keyPrefix precedes the spelling in the key whose values are being read, as "has_" does in has_user_id.
 	keyPrefix []byte
 	// exemptSince, unless 0, is the rule version from which the current attribute is exempt.
@@ -81,6 +85,8 @@ type scanner struct {
 	readSpellings            []*pattern
 	unreadKeys, joinedOwners []keyOccurrence
 	series                   []seriesStart
+	// placeholderCount counts the listed placeholders of the current reader.
+	placeholderCount int
 	// namedValueCount counts the values that syntax has assigned to a key.
 	namedValueCount int
 	// prefixedIdentities holds the hashes of the values of recordPrefixedIdentity.
@@ -104,8 +110,8 @@ type scanner struct {
 
 func acquireScanner(matcher *Matcher, probeLimit int) *scanner {
 	s, isPooled := matcher.scanners.Get().(*scanner)
-	if !isPooled {
-		s = new(scanner)
+	if version := matcher.GetVersion(); !isPooled || s.version != version {
+		s = &scanner{version: version}
 	}
 	s.matcher, s.remainingProbes, s.tokenRank = matcher, probeLimit, rankRecordOnly
 	return s

@@ -33,6 +33,35 @@ func skipPlaceholder(text []byte, offset int) (end int, name []byte) {
 	return -1, nil
 }
 
+// maxReadPlaceholderCount is how many placeholders after one key are read as values, for the sake of a literal erasure.
+// With all of them, an ordinary batch of SQL statements would exceed MaxProbeCount.
+const maxReadPlaceholderCount = 2
+
+// skipListedPlaceholder returns the offset after the element of a list at start, if that is a placeholder which
+// no ID resembles, such as ?, $7 and @p7, and follows maxReadPlaceholderCount others. Otherwise it returns -1.
+func (r reader) skipListedPlaceholder(start int) int {
+	if r.version < TraceMatcherVersion || strings.IndexByte(placeholderSigns, getByte(r.text, start)) < 0 {
+		return -1
+	}
+	end, name := skipPlaceholder(r.text, start)
+	if end < 0 {
+		return -1
+	}
+	if hasPrefixAt(r.text, end, "::") {
+		end = skipName(r.text, end+len("::"))
+	}
+	stem := bytes.TrimRight(name, "0123456789_")
+	number := name[len(bytes.TrimRight(name, "0123456789")):]
+	isPlaceholder := r.text[start] == '%' || len(number) <= len("65535") && (len(stem) == 0 || variableStems.contains(stem) || identifierSuffixes.containsLastWord(stem))
+	if following := getByte(r.text, skipSpace(r.text, end)); !isPlaceholder || following != ',' && following != ')' {
+		return -1
+	}
+	if r.placeholderCount++; r.placeholderCount <= maxReadPlaceholderCount {
+		return -1
+	}
+	return end
+}
+
 // binding gives the placeholder at an offset of a text the value at another.
 type binding struct {
 	placeholder, value int

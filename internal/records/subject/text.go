@@ -196,8 +196,10 @@ func (s *scanner) scanPatterns(l *layer) (mayHavePath bool) {
 				r.readOwner(offset, end, wordCount)
 			case candidate.markerKind == MarkerAfter:
 				start := skipClass(text, end, classSpace)
+				r.rank = r.rankMarkedValue(start)
 				r.readSeparatedValue(start, start, false)
 			case candidate.markerKind == MarkerPrefix:
+				r.rank = r.rankMarkedValue(offset)
 				r.probeUnquoted(text, offset, end)
 			case r.enterQualifiedColumn(offset, end):
 				r.readWholeKey(offset, end)
@@ -245,7 +247,10 @@ func (r reader) probeTextValue(start int) {
 		if class, _ := classify(l.text, offset); class&(classDelimiter|classQuote) == classDelimiter {
 			return
 		}
-		end := r.probeElement(offset)
+		end := r.skipListedPlaceholder(offset)
+		if end < 0 {
+			end = r.probeElement(offset)
+		}
 		if end < 0 {
 			return
 		}

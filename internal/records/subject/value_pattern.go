@@ -16,6 +16,9 @@ import (
 // maxValuePatternBytes is the longest value_pattern of a key, with all its alternatives.
 const maxValuePatternBytes = 1024
 
+// anyValuePattern is the alternative that undoes a value pattern.
+const anyValuePattern = ".+"
+
 // compileValuePattern returns the expression that accepts the whole values which one of alternatives matches, or nil if there is none.
 func compileValuePattern(alternatives ...string) (*regexp.Regexp, error) {
 	if len(alternatives) == 0 {
@@ -55,6 +58,88 @@ func widenValuePattern(current, added string) string {
 		return current
 	default:
 		return alternative + current
+	}
+}
+
+// splitValuePattern returns the patterns that widenValuePattern has joined in valuePattern, the oldest first.
+func splitValuePattern(valuePattern string) []string {
+	const opening, separator = "(?:", ")|"
+	isValid := func(part string) bool { return part != "" && checkValuePattern(KeyRule{ValuePattern: part}) == nil }
+	for end := len(opening); strings.HasPrefix(valuePattern, opening) && end < len(valuePattern); end++ {
+		if newest := valuePattern[len(opening):end]; strings.HasPrefix(valuePattern[end:], separator) && isValid(newest) && isValid(valuePattern[end+len(separator):]) {
+			return append(splitValuePattern(valuePattern[end+len(separator):]), splitValuePattern(newest)...)
+		}
+	}
+	return []string{valuePattern}
+}
+
+// listMissingAlternatives returns a KeyRule for each alternative of the value pattern of rule that would widen its key in r.
+func (r Rules) listMissingAlternatives(rule KeyRule) (missing []KeyRule) {
+	if rule.ValuePattern == "" {
+		return nil
+	}
+	var known []string
+	if _, isKnown := r.resolveKey(rule.Key); isKnown {
+		for _, valuePattern := range r.listValuePatterns(rule.Key) {
+			known = append(known, splitValuePattern(valuePattern)...)
+		}
+	}
+	for _, alternative := range splitValuePattern(rule.ValuePattern) {
+		if !slices.Contains(known, alternative) && !slices.Contains(known, anyValuePattern) {
+			known, missing = append(known, alternative), append(missing, KeyRule{Key: rule.Key, ValuePattern: alternative})
+		}
+	}
+	return missing
+}
+
+// OmitKnownAlternatives returns addition with only those alternatives of its value patterns that r lacks. Extend compares
+// whole patterns, as it must for the commands of existing logs, so it would nest one that contains the current pattern.
+func (r Rules) OmitKnownAlternatives(addition Rules) Rules {
+	reduced := addition.clone()
+	for index, rule := range addition.Keys {
+		if checkValuePattern(rule) != nil {
+			continue // Extend reports it.
+		}
+		reduced.Keys[index].ValuePattern = ""
+		for _, alternative := range r.listMissingAlternatives(rule) {
+			reduced.Keys[index].ValuePattern = widenValuePattern(reduced.Keys[index].ValuePattern, alternative.ValuePattern)
+		}
+	}
+	return reduced
+}
+
+// keepMergedKeysUnrestricted returns addition with anyValuePattern for each key of r without a value pattern that a merge
+// would give the pattern of another key. It leaves a key for which, or for whose new owner, addition declares the first pattern.
+func (r Rules) keepMergedKeysUnrestricted(addition Rules) Rules {
+	extended, _, err := r.Extend(addition)
+	if err != nil {
+		return addition
+	}
+	isUnrestricted := func(key string) bool { return r.findKey(key) < 0 || len(r.listValuePatterns(key)) == 0 }
+	isDeclared := func(key string) bool {
+		return isUnrestricted(key) && slices.ContainsFunc(addition.Keys, func(rule KeyRule) bool {
+			declaredKey, _ := r.resolveKey(rule.Key)
+			return rule.ValuePattern != "" && declaredKey == key
+		})
+	}
+	widened := addition.clone()
+	for _, rule := range r.Keys {
+		key, _ := r.resolveKey(rule.Key)
+		owner, _ := extended.resolveKey(key)
+		isMerged := len(extended.listProbedKeys(key)) > len(r.listProbedKeys(key))
+		if key == rule.Key && isMerged && isUnrestricted(key) && len(extended.listValuePatterns(key)) > 0 && !isDeclared(key) && !isDeclared(owner) {
+			widened.Keys = append(widened.Keys, KeyRule{Key: owner, ValuePattern: anyValuePattern})
+		}
+	}
+	return widened
+}
+
+// undoImposedPatterns gives anyValuePattern to each key whose only value patterns are those of merged keys. Earlier releases have left those.
+func (r Rules) undoImposedPatterns() {
+	for index, rule := range r.Keys {
+		if key, _ := r.resolveKey(rule.Key); key == rule.Key && rule.ValuePattern == "" && len(r.listValuePatterns(key)) > 0 {
+			r.Keys[index].ValuePattern = anyValuePattern
+		}
 	}
 }
 

@@ -58,6 +58,9 @@ func (r reader) readScalar(start int) int {
 	if hasClass(r.text, start, classQuote) {
 		return max(r.probeElement(start), start+1)
 	}
+	if end := r.skipListedPlaceholder(start); end >= 0 {
+		return end
+	}
 	limit := start
 	for spaceCount := 0; spaceCount < maxReadingCount; spaceCount++ {
 		if limit = r.skipScalar(limit); getByte(r.text, limit) != ' ' || isDigit(getByte(r.text, start)) {

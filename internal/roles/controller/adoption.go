@@ -172,6 +172,7 @@ func (d *mapBuilder) adoptsLoss() bool {
 func (d *mapBuilder) mergeMap(offered *cluster.Map) {
 	d.adoptNodes(offered)
 	d.Header.ClusterVersion = max(d.Header.ClusterVersion, offered.ClusterVersion)
+	d.Header.MatcherVersion = max(d.Header.MatcherVersion, offered.InitialMatcherVersion)
 	if known := d.Header.Settings; offered.Settings.IsFinal && (!known.IsFinal || offered.Settings.Version > known.Version) {
 		d.Header.Settings = offered.Settings
 	}

@@ -11,6 +11,8 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/version"
+	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/audit"
 )
 
@@ -72,9 +74,35 @@ func (s *Service) initializeVersion(d *mapBuilder) error {
 		d.Header.ClusterVersion = release.Versions.Min
 	}
 	d.Header.ClusterVersion = max(d.Header.ClusterVersion, version.Baseline)
+	// A restore has given the ledger a matcher that older releases lack.
+	if d.Header.getInitialMatcherVersion() != 0 {
+		d.Header.ClusterVersion = max(d.Header.ClusterVersion, subject.TraceMatcherGate.GetVersion())
+	}
 	err := release.CheckSupport(d.Header.ClusterVersion)
 	if err != nil {
 		s.env.Fail(err)
 	}
 	return err
+}
+
+// ReadClusterVersion returns the committed cluster version, which is 0 before the formation. A command may depend on it.
+func ReadClusterVersion(reader control.Reader) (version.Version, error) {
+	current, err := readValue[header](reader, headerKey)
+	return current.ClusterVersion, err
+}
+
+// chooseInitialVersions sets the cluster version and the matcher of the first partitions. No record precedes them, so the matcher needs no rule change.
+func (l *leadership) chooseInitialVersions(d *mapBuilder) {
+	d.Header.ClusterVersion, _ = d.base.findCommonVersion(l.listControlMembers())
+	if subject.TraceMatcherGate.IsOpen(d.Header.ClusterVersion) && d.Header.MatcherVersion == subject.MatcherVersion {
+		d.Header.MatcherVersion = subject.TraceMatcherVersion
+	}
+}
+
+// getInitialMatcherVersion returns cluster.Map.InitialMatcherVersion.
+func (h *header) getInitialMatcherVersion() int {
+	if h.MatcherVersion < subject.TraceMatcherVersion {
+		return 0
+	}
+	return h.MatcherVersion
 }

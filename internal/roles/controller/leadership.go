@@ -155,7 +155,7 @@ func (l *leadership) runPlanner(ctx context.Context, term uint64) {
 				return nil // Too few collectors or storage nodes have joined.
 			}
 			d.setPlan(plan)
-			d.Header.ClusterVersion, _ = d.base.findCommonVersion(l.listControlMembers())
+			l.chooseInitialVersions(d)
 			return err
 		})
 		if err != nil && ctx.Err() == nil {

@@ -75,6 +75,7 @@ func (h *header) checkFormat(release version.Release) error {
 func (h *header) newDelta() cluster.Delta {
 	return cluster.Delta{
 		Version: h.MapVersion, ProvisionalVersion: h.Adoption.getProvisionalVersion(), ClusterVersion: h.ClusterVersion, Settings: h.Settings, IngestRules: h.IngestRules,
+		InitialMatcherVersion: h.getInitialMatcherVersion(),
 	}
 }
 

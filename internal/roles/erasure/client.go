@@ -121,7 +121,7 @@ func (c *Client) AddRules(ctx context.Context, addition subject.Rules) (*client.
 			return nil, err
 		}
 		request := &ledger.RulesRequest{Caller: cmp.Or(api.GetCaller(ctx), configurationCaller), RuleVersion: new(logpos.Sequence(rules.Version))}
-		if request.Addition, err = rules.ResolveSpellings(addition); err != nil {
+		if request.Addition, err = rules.ResolveAddition(addition); err != nil {
 			return nil, err
 		}
 		if rules, err = control.Call(ctx, c.control, addRulesMethod, request); err == nil {
@@ -135,11 +135,34 @@ func (c *Client) AddRules(ctx context.Context, addition subject.Rules) (*client.
 
 // EnsureRules is AddRules for configured rules. It needs no controller if this node already has them.
 func (c *Client) EnsureRules(ctx context.Context, configured subject.Rules) error {
-	if _, changedKeys, err := c.tombstones.View().Matcher().Rules().Extend(configured); err == nil && len(changedKeys) == 0 {
+	if isMissing, err := c.compareRules(configured); err == nil && !isMissing {
 		return nil
 	}
 	_, err := c.AddRules(ctx, configured)
 	return err
+}
+
+// CheckRules returns status.InvalidArgument if configured contradicts a rule change that this node has.
+// Before the first one, only the ledger can tell its initial rules.
+func (c *Client) CheckRules(configured subject.Rules) (err error) {
+	if c.tombstones.View().Stamp().Rules > 0 {
+		_, err = c.compareRules(configured)
+	}
+	return err
+}
+
+// compareRules reports whether the rules of this node lack a part of addition.
+func (c *Client) compareRules(addition subject.Rules) (isMissing bool, err error) {
+	current := c.tombstones.View().Matcher().Rules()
+	// An earlier release may have stored what ResolveAddition refuses.
+	if _, changedKeys, err := current.Extend(addition); err == nil && len(changedKeys) == 0 {
+		return false, nil
+	}
+	if addition, err = current.ResolveAddition(addition); err != nil {
+		return false, err
+	}
+	_, changedKeys, err := current.Extend(addition)
+	return len(changedKeys) > 0, err
 }
 
 // GetErasure returns the status of the erasure with id.

@@ -84,8 +84,9 @@ func validateRequest(matcher *subject.Matcher, request *client.ErasureRequest) e
 		if _, isKey := matcher.ResolveKey(value); isKey && !request.Literal && GetIdentifierForm(value) == "" {
 			return status.Errorf(status.InvalidArgument, "subjects[%d].value is the name of a subject key; if it is a real identifier, set literal", index)
 		}
-		if !matcher.AcceptsValue(item.Key, value) {
-			return status.Errorf(status.InvalidArgument, "subjects[%d].value does not fit the value_pattern of its key; if it is a real identifier, add a pattern for it to the rules", index)
+		// An erasure that had preceded the pattern is filed again after a restore.
+		if !matcher.AcceptsValue(item.Key, value) && !request.Literal {
+			return status.Errorf(status.InvalidArgument, "subjects[%d].value does not fit the value_pattern of its key; if it is a real identifier, add a pattern for it to the rules, or set literal", index)
 		}
 		if err := CheckValue(value); err != nil && !request.Literal {
 			return status.Errorf(status.InvalidArgument, "subjects[%d].value %v; if it is a real identifier, set literal", index, err)

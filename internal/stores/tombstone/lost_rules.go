@@ -31,7 +31,7 @@ func (c *linkCheck) preventsLinkUnderLostRules(key record.KeyID, protection link
 	if err != nil || current.Rules.ReplacesLegacyMatcher(lost.Rules) || !matcher.KeyGroups().KeepsRecord(matcher.AppendNamedSubjects(nil, c.row), key, protection) {
 		return false, err
 	}
-	_, missingKeys, conflict := current.Rules.Extend(lost.Rules)
+	_, missingKeys, conflict := current.Rules.Extend(current.Rules.OmitKnownAlternatives(lost.Rules))
 	c.earlier = matcher
 	return len(missingKeys) > 0 && conflict == nil, nil
 }

@@ -21,7 +21,7 @@ type ruleVersions struct {
 
 // compileRules takes the default rules as version 0, then every rule change of a prefix of the ledger.
 func (s *Set) compileRules(changes []RuleChange) (*ruleVersions, error) {
-	history := subject.History{ExemptSince: map[string]logpos.Sequence{}, HasTombstone: s.mayHaveTombstone}
+	history := subject.History{ExemptSince: map[string]logpos.Sequence{}, HasTombstone: s.mayHaveTombstone, GetInitialVersion: s.getInitialMatcherVersion}
 	rules := changes[len(changes)-1].Rules
 	for _, change := range slices.Backward(changes) {
 		for _, key := range change.Rules.ExemptKeys {
@@ -55,7 +55,7 @@ func (s *Set) BaseMatcher() *subject.Matcher {
 	if err != nil {
 		panic(err) // The base rules are valid.
 	}
-	return matcher
+	return matcher.WithHistory(subject.History{GetInitialVersion: func() int { return subject.MatcherVersion }})
 }
 
 // MatcherAt returns the matcher of the rules with version. For an unknown version it is Matcher.

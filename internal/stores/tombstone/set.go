@@ -48,6 +48,8 @@ type Set struct {
 	removals  Removals
 	services  serviceNames
 
+	getInitialMatcherVersion func() int
+
 	// writeLock serializes changes. It guards writeError,
 	// which is set by Close or a failed fsync.
 	writeLock  platform.Semaphore
@@ -80,6 +82,8 @@ type Options struct {
 	// OnCorruption is called at the first read of a damaged file, and must not block. Such
 	// reads fail until the set is opened again, which repairs it. Default platform.Env.Fail.
 	OnCorruption func(error)
+	// GetInitialMatcherVersion is subject.History.GetInitialVersion.
+	GetInitialMatcherVersion func() int
 }
 
 // OpenWithOptions is Open with options.
@@ -95,7 +99,7 @@ func OpenWithOptions(env platform.Env, directory string, digestKey [32]byte, opt
 		return nil, fmt.Errorf("open tombstone journal in %s: %w", directory, err)
 	}
 	s := &Set{
-		env: env, digestKey: digestKey, journal: journal, onCorruption: options.OnCorruption,
+		env: env, digestKey: digestKey, journal: journal, onCorruption: options.OnCorruption, getInitialMatcherVersion: options.GetInitialMatcherVersion,
 		index: index{env: env, directory: directory, flushCount: cmp.Or(options.FlushCount, defaultFlushCount), memoryTable: map[record.SubjectDigest]logpos.Sequence{}},
 		links: linkLog{
 			env: env, directory: directory, flushCount: cmp.Or(options.FlushCount, defaultLinkFlushCount),

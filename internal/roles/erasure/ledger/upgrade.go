@@ -27,8 +27,9 @@ const (
 )
 
 // matcherGates holds each matcher that this build implements, with the gate from which a cluster applies it. Nodes of two
-// releases must find the same subjects, so a later matcher takes effect only under rules whose Upgrade has its version.
-var matcherGates = map[int]version.Gate{subject.MatcherVersion: {}}
+// releases must find the same subjects, so a later matcher takes effect only in a cluster that has had it from its first
+// partitions on, or under rules whose Upgrade has its version.
+var matcherGates = map[int]version.Gate{subject.MatcherVersion: {}, subject.TraceMatcherVersion: subject.TraceMatcherGate}
 
 // GetMatcherVersion returns the newest matcher that every node of a cluster with clusterVersion implements.
 func GetMatcherVersion(clusterVersion version.Version) (newest int) {

@@ -10,6 +10,7 @@ import (
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/roles/controller"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -65,9 +66,16 @@ func (r *backupMerger) beginFork(after logpos.Sequence) error {
 	if r.BackupRules == nil {
 		return nil
 	}
-	_, _, conflict := r.Rules.Rules.Extend(r.BackupRules.Rules)
+	clusterVersion, err := controller.ReadClusterVersion(r.Tx)
+	if err != nil {
+		return err
+	}
+	rules, compared := r.BackupRules.Rules, r.BackupRules.Rules
+	if idempotentMergeGate.IsOpen(clusterVersion) {
+		compared = r.Rules.Rules.OmitKnownAlternatives(rules)
+	}
+	_, _, conflict := r.Rules.Rules.Extend(compared)
 	r.Fork.HasOmittedRules = conflict != nil
-	rules := r.BackupRules.Rules
 	if !r.TracksRenumbering {
 		return r.mergeRules(addCompatibleRules(r.Rules.Rules, rules))
 	}

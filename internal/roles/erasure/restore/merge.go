@@ -5,11 +5,15 @@ import (
 	"sort"
 
 	"github.com/torvik/tombline/internal/base/logpos"
+	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/roles/controller"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
+
+var idempotentMergeGate = version.NewGate("the idempotent merge of rules", 3)
 
 // mergeWriter appends the entries of another copy of the ledger within one command.
 type mergeWriter struct{ *ledger.Writer }
@@ -27,6 +31,21 @@ func (w *mergeWriter) mergeRules(rules subject.Rules) error {
 // mergeCompatibleRules is mergeRules for the rules of another copy of the ledger. It keeps
 // every key of that copy, and omits the rules that contradict the current ones.
 func (w *mergeWriter) mergeCompatibleRules(rules subject.Rules) error {
+	if clusterVersion, err := controller.ReadClusterVersion(w.Tx); err != nil {
+		return err
+	} else if !idempotentMergeGate.IsOpen(clusterVersion) {
+		return w.extendByCompatibleRules(rules)
+	}
+	if merged, changedKeys := w.Rules.Rules.Merge(rules); len(changedKeys) > 0 {
+		if err := w.AppendRuleChange(merged, changedKeys); err != nil {
+			return err
+		}
+	}
+	return w.mergeUpgrade(rules.Upgrade)
+}
+
+// extendByCompatibleRules is mergeCompatibleRules as earlier releases apply it. It can nest a value pattern in itself.
+func (w *mergeWriter) extendByCompatibleRules(rules subject.Rules) error {
 	base, changedKeys := w.Rules.Rules.AdoptKeys(rules)
 	compatible := addCompatibleRules(base, rules)
 	// If another rule is omitted, addCompatibleRules omits these too.

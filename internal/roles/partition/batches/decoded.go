@@ -4,6 +4,7 @@ package batches
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -41,6 +42,10 @@ type Decoded struct {
 	// DroppedLinks is the encoded link rows of the removed rows, or nil. It includes resentLinks.
 	DroppedLinks []byte
 
+	// rejectedRows are the records that only link their traces.
+	rejectedRows []record.Row
+	// hasResolvedTraces is set once a row has another TraceID than in the request.
+	hasResolvedTraces bool
 	// isResent is set for a batch of a lost history, which gets erasedLinks.
 	isResent    bool
 	resentLinks []byte
@@ -61,6 +66,7 @@ func (d *Decoded) reset() {
 	clear(d.Services)
 	d.Services, d.DroppedCount = d.Services[:0], 0
 	d.isResent, d.resentLinks, d.resentDrops, d.erasedLinks = false, nil, nil, nil
+	d.rejectedRows, d.hasResolvedTraces = nil, false
 }
 
 // Release recycles the buffers of d. The next request finds them in the CPU cache.
@@ -77,9 +83,21 @@ func (d *Decoded) Load(request *protocol.AppendRequest, resend *protocol.ResendR
 	if d.reset(); resend != nil {
 		d.isResent, d.resentLinks, d.resentDrops = true, resend.DroppedLinks, resend.Drops
 	}
-	d.Parsed, err = request.DecodeRows(&d.Batch)
+	if d.Parsed, err = request.DecodeRows(&d.Batch); err != nil {
+		return err
+	}
+	if d.Parsed.RejectedRowCount > len(d.Batch.Rows) {
+		return fmt.Errorf("%w: %d of %d rows are rejected", record.ErrCorruptBatch, d.Parsed.RejectedRowCount, len(d.Batch.Rows))
+	}
+	d.separateRejectedRows(len(d.Batch.Rows) - d.Parsed.RejectedRowCount)
 	d.IsRepeatable = request.IDIsDerived && mayBeEmittedTwice(d.Batch.Rows)
-	return err
+	return nil
+}
+
+// separateRejectedRows moves the rows after the first acceptedCount to d.rejectedRows.
+func (d *Decoded) separateRejectedRows(acceptedCount int) {
+	d.rejectedRows = append(d.rejectedRows, d.Batch.Rows[acceptedCount:]...)
+	d.Batch.Rows = slices.Delete(d.Batch.Rows, acceptedCount, len(d.Batch.Rows))
 }
 
 // HasContent reports whether the entry of d adds a row or a link row to a segment.
@@ -92,11 +110,11 @@ func (d *Decoded) EncodeEntry(request *protocol.AppendRequest, idempotencyRecord
 		drops = logentry.CombineDrops(slices.Concat(d.resentDrops, drops))
 	}
 	d.buffer = logentry.AppendBatchHeader(d.buffer[:0], idempotencyRecord, !d.IsRepeatable, drops, d.DroppedLinks, len(d.Batch.Rows))
-	switch {
+	switch isUnchanged := !d.IsModified && !d.hasResolvedTraces && d.Parsed.RejectedRowCount == 0; {
 	case len(d.Batch.Rows) == 0:
-	case request.Gzip != nil && d.Parsed.IsLossless && !d.IsModified:
+	case request.Gzip != nil && d.Parsed.IsLossless && isUnchanged:
 		return logentry.EncodeGzipBatch(d.buffer, request.Signal, request.Gzip)
-	case request.Rows != nil && !d.IsModified:
+	case request.Rows != nil && isUnchanged:
 		return bytes.Join([][]byte{d.buffer, request.Rows.Payload}, nil)
 	default:
 		d.buffer = record.AppendBatch(d.buffer, d.Batch.Rows)

@@ -8,6 +8,7 @@ import (
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
@@ -15,10 +16,15 @@ import (
 )
 
 // Filter removes the rows and exemplars that view erases and the rows that a removed row
-// links, and counts the rows for their erasures. It makes no remote call (I3). It must not
-// be repeated once d.isModified, because it needs every naming row of the batch.
+// links, and counts the rows for their erasures. A rejected record leaves its link row, as a removed row does. It
+// makes no remote call (I3). It must not be repeated once d.IsModified, because it needs every naming row of the batch.
 func (d *Decoded) Filter(view *tombstone.View, arrival time.Duration) (err error) {
-	hasDroppedService := d.listServices(view)
+	hasDroppedService, acceptedCount := d.listServices(view), len(d.Batch.Rows)
+	if view.Matcher().GetVersion() >= subject.TraceMatcherVersion {
+		d.hasResolvedTraces = otlp.ResolveTraceIDs(d.Batch.Rows) || d.hasResolvedTraces
+		d.Batch.Rows, d.rejectedRows = append(d.Batch.Rows, d.rejectedRows...), nil
+	}
+	hasRejectedRow := len(d.Batch.Rows) > acceptedCount
 	var lookupErr error
 	d.TokenCount, err = view.Matcher().FillLoggedNamings(&d.Batch, &d.namings, cmp.Or(d.ProbeLimit, subject.MaxProbeCount), func(token record.SubjectDigest) logpos.Sequence {
 		sequence, _, err := view.Lookup(token)
@@ -26,16 +32,20 @@ func (d *Decoded) Filter(view *tombstone.View, arrival time.Duration) (err error
 		return sequence
 	})
 	if err = cmp.Or(lookupErr, err); err != nil {
+		d.separateRejectedRows(acceptedCount) // The caller may try again with a higher limit.
 		return err
 	}
 	d.View = view
-	if d.sequences, d.IsModified, err = view.CheckRows(d.sequences, d.Batch.Rows); err != nil || !d.IsModified && len(d.resentLinks) == 0 && !hasDroppedService {
+	if d.sequences, d.IsModified, err = view.CheckRows(d.sequences, d.Batch.Rows); err != nil || !d.IsModified && len(d.resentLinks) == 0 && !hasDroppedService && !hasRejectedRow {
 		return err
 	}
 	if err := d.markLinkedRows(); err != nil {
 		return err
 	}
 	d.markDroppedRows()
+	for index := acceptedCount; index < len(d.sequences); index++ {
+		d.sequences[index], d.IsModified = droppedSequence, true
+	}
 	if err := d.encodeDroppedLinks(arrival); err != nil {
 		return err
 	}
@@ -46,11 +56,11 @@ func (d *Decoded) Filter(view *tombstone.View, arrival time.Duration) (err error
 // FilterInParts is filter for a duplicate, which gets its response whatever the rules have become since its
 // first arrival. It divides the rows until each part is within the limit, and sets only the drops and their links.
 func (d *Decoded) FilterInParts(filter func(*Decoded) error) error {
-	rows := d.Batch.Rows
+	rows := slices.Concat(d.Batch.Rows, d.rejectedRows)
 	var links LinkRowMerger
-	for _, half := range [...][]record.Row{rows[:len(rows)/2], rows[len(rows)/2:]} {
-		part := &Decoded{Linked: Linked{Batch: record.Batch{Rows: slices.Clone(half)}}, isResent: d.isResent}
-		if len(half) == 1 {
+	for _, half := range [...]struct{ start, end int }{{0, len(rows) / 2}, {len(rows) / 2, len(rows)}} {
+		part := &Decoded{Linked: Linked{Batch: record.Batch{Rows: rows[half.start:half.end:half.end]}}, isResent: d.isResent}
+		if part.separateRejectedRows(min(max(len(d.Batch.Rows), half.start), half.end) - half.start); half.end-half.start == 1 {
 			part.ProbeLimit = UnlimitedProbes
 		}
 		err := filter(part)

@@ -37,7 +37,7 @@ func (f *serviceFinder) findService(view *tombstone.View, resource []byte) tombs
 	return f.current
 }
 
-// droppedSequence marks a row of a dropped service in Decoded.sequences. Like an erased row, it leaves its link row (I13).
+// droppedSequence marks a row of a dropped service or of a rejected record in Decoded.sequences. Like an erased row, it leaves its link row (I13).
 const droppedSequence = math.MaxUint64
 
 // listServices sets d.Services, and reports whether d.Rules drops one. The rows of a resource share its bytes, so it compares only addresses.

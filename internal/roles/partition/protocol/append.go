@@ -56,6 +56,9 @@ type AppendRequest struct {
 	PayloadDigest Digest
 	// CallerHash identifies the name of the sender's token, for its share of an overloaded leader.
 	CallerHash uint32
+	// SendsRejectedRows, which is not sent, makes AppendBinary include the rows that otlp.ParseWithRejected
+	// adds. It needs subject.TraceMatcherGate, because an earlier release would store them.
+	SendsRejectedRows bool
 	// Credit is set by the Forwarder. HoldObserver, unless nil, is for it, and is not sent.
 	Credit       Credit
 	HoldObserver HoldObserver
@@ -162,6 +165,7 @@ func (r *AppendRequest) CanTravelAsGzip() bool {
 }
 
 // DecodeRows replaces the content of dst with the records of r, which has its Body or Rows. They alias r.
+// The last RejectedRowCount of them must not be stored.
 func (r *AppendRequest) DecodeRows(dst *record.Batch) (otlp.ParseResult, error) {
 	if r.Rows != nil {
 		return r.Rows.Parsed, record.DecodeBatch(dst, r.Rows.Payload)
@@ -169,5 +173,5 @@ func (r *AppendRequest) DecodeRows(dst *record.Batch) (otlp.ParseResult, error) 
 	dst.Rows = slices.Grow(dst.Rows[:0], int(min(r.RecordCount, otlp.MaxRowCount)))
 	// The rows would keep each buffer alive that growing leaves behind.
 	dst.Buffer = slices.Grow(dst.Buffer[:0], len(r.Body)+r.ScopeCopyBytes)
-	return otlp.Parse(dst, r.Signal, r.Body)
+	return otlp.ParseWithRejected(dst, r.Signal, r.Body)
 }

@@ -53,12 +53,16 @@ func (r *AppendRequest) AppendBinary(dst []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return record.AppendBatch(r.appendSummary(dst, parsed), batch.Rows), nil
+	rows := batch.Rows
+	if !r.SendsRejectedRows {
+		rows, parsed.RejectedRowCount = rows[:len(rows)-parsed.RejectedRowCount], 0
+	}
+	return record.AppendBatch(r.appendSummary(dst, parsed), rows), nil
 }
 
 func (r *AppendRequest) appendSummary(dst []byte, parsed otlp.ParseResult) []byte {
 	for _, number := range [...]int{
-		int(r.Credit.GrantID), int(r.Credit.Bytes), int(r.RecordCount), r.GetBodyBytes(), parsed.RejectedCount, len(parsed.RejectedCause),
+		int(r.Credit.GrantID), int(r.Credit.Bytes), int(r.RecordCount), r.GetBodyBytes(), parsed.RejectedRowCount<<32 | parsed.RejectedCount, len(parsed.RejectedCause),
 	} {
 		dst = binary.AppendUvarint(dst, uint64(number))
 	}
@@ -76,11 +80,9 @@ func (r *AppendRequest) UnmarshalBinary(data []byte) error {
 	decoder := codec.Decoder{Data: data[appendRequestHeaderBytes:]}
 	r.Credit = Credit{GrantID: decoder.ReadUvarint(), Bytes: int64(uint32(decoder.ReadUvarint()))}
 	r.RecordCount = uint32(decoder.ReadUvarint())
-	r.Rows = &EncodedRows{
-		BodyBytes: int(uint32(decoder.ReadUvarint())),
-		Parsed:    otlp.ParseResult{RejectedCount: int(uint32(decoder.ReadUvarint()))},
-	}
-	r.Rows.Parsed.RejectedCause = string(decoder.ReadSized())
+	r.Rows = &EncodedRows{BodyBytes: int(uint32(decoder.ReadUvarint()))}
+	rejectedCounts := decoder.ReadUvarint()
+	r.Rows.Parsed = otlp.ParseResult{RejectedCount: int(uint32(rejectedCounts)), RejectedRowCount: int(rejectedCounts >> 32), RejectedCause: string(decoder.ReadSized())}
 	if r.Rows.Payload = decoder.Data; decoder.Failed {
 		return errTruncatedMessage
 	}

@@ -143,8 +143,9 @@ func selectPeriods(rows []record.Row) (selections []BatchSelection) {
 // rowCounts is a multiset of rows. Ordinals cannot identify them, because they skip the records that were dropped on arrival.
 type rowCounts map[[sha256.Size]byte]int
 
-// digestRow ignores the exemplars of row, which an erasure can remove.
+// digestRow ignores the exemplars of row, which an erasure can remove, and whether its trace ID is resolved yet.
 func digestRow(row record.Row) [sha256.Size]byte {
+	row.TraceID = otlp.ResolveTraceID(&row)
 	row.RemoveExemplars(func(*record.Row) bool { return true })
 	return sha256.Sum256(otlp.AppendRequest(nil, row.Signal, []record.Row{row}))
 }

@@ -1,0 +1,100 @@
+package otlp_test
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/torvik/tombline/internal/records/otlp"
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+const longTraceID, shortTraceID, absentTraceID = "5b8efff798038103d269b633813fc60c", "0000000000000000d269b633813fc60c", "00000000000000000000000000000000"
+
+func expectResolvedTraceID(t *testing.T, description string, rows []record.Row, expected string) {
+	t.Helper()
+	parsed := rows[0].TraceID
+	isChanged := otlp.ResolveTraceIDs(rows)
+	if actual := hex.EncodeToString(rows[0].TraceID[:]); actual != expected || isChanged != (parsed != rows[0].TraceID) || otlp.ResolveTraceIDs(rows) {
+		t.Errorf("%s: trace ID %s and isChanged %t, expected %s and no second change", description, actual, isChanged, expected)
+	}
+}
+
+func TestTextWithTheLengthOfABinaryTraceIDIsRead(t *testing.T) {
+	expectedIDs := map[string]string{"d269b633813fc60c": shortTraceID, "D269B633813FC60C": shortTraceID, "request-00000017": hex.EncodeToString([]byte("request-00000017"))}
+	for _, placeholder := range []string{"no-trace", "NO_TRACE", "untraced", "(absent)", "%traceId", "00000000", "--------", "0000000000000000", "trace-id-not-set", "${trace.traceId}", "no active trace."} {
+		expectedIDs[placeholder] = absentTraceID
+	}
+	for payload, expected := range expectedIDs {
+		for signal, data := range map[record.Signal][]byte{
+			record.Logs: slices.Concat(encodeFixed(1, 5), encodeString(9, payload)), record.Traces: slices.Concat(encodeString(1, payload), encodeFixed(7, 5)),
+		} {
+			rows, _ := parseRows(t, signal, encodeRequest(nil, nil, data))
+			expectResolvedTraceID(t, payload, rows, expected)
+		}
+	}
+}
+
+func TestRandomTraceIDOf64BitsIsNoPlaceholder(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 200_000 {
+		row := record.Row{Signal: record.Logs}
+		// Only lower-case letters, which is the worst case.
+		for index := 8; index < len(row.TraceID); index++ {
+			row.TraceID[index] = byte('f' + random.IntN(21))
+		}
+		binary.BigEndian.PutUint64(row.SpanID[:], random.Uint64()|1<<63)
+		if otlp.ResolveTraceID(&row) != row.TraceID {
+			t.Fatalf("the record with the span ID %x has lost its trace %x", row.SpanID, row.TraceID)
+		}
+	}
+}
+
+func TestTraceIDOfAnAttributeOrAFieldIsRead(t *testing.T) {
+	makeAttribute := func(key, text string) string {
+		return fmt.Sprintf(`"attributes":[{"key":"a"},{"key":%q,"value":{"stringValue":%q}}]`, key, text)
+	}
+	makeBody := func(text string) string {
+		return fmt.Sprintf(`"body":{"stringValue":%q}`, strings.ReplaceAll(text, "ID!", longTraceID))
+	}
+	for fields, expected := range map[string]string{
+		makeAttribute("trace_id", longTraceID): longTraceID, makeAttribute("traceId", "d269b633813fc60c"): shortTraceID, makeAttribute("TRACE.ID", longTraceID): longTraceID,
+		makeAttribute("trace_id", "5b8efff7-9803-8103-d269-b633813fc60c"):                                      longTraceID,
+		`"attributes":[{"key":"trace_id","value":{"bytesValue":"W47/95gDgQPSabYzgT/GDA=="}}]`:                  longTraceID,
+		`"body":{"kvlistValue":{"values":[{"key":"trace_id","value":{"stringValue":"` + longTraceID + `"}}]}}`: longTraceID,
+		makeBody(`{"level":30,"msg":"a \"}{","err":{"trace_id":"d269b633813fc60c"},"trace_id":"ID!"}`):         longTraceID,
+		makeBody(` { "traceId" : "ID!", "msg": "cut`):                                                          longTraceID,
+		makeAttribute("trace_id", "none") + "," + makeBody(`{"trace_id":"ID!"}`):                               longTraceID,
+		`"traceId":"none",` + makeAttribute("trace_id", longTraceID):                                           longTraceID,
+		`"traceId":"d269b633813fc60c",` + makeAttribute("trace_id", longTraceID):                               shortTraceID,
+		makeAttribute("trace_id", "d269b633813fc60c") + "," + makeBody(`{"trace_id":"ID!"}`):                   shortTraceID,
+
+		makeAttribute("parent_trace_id", longTraceID): absentTraceID, makeAttribute("trace_id", absentTraceID): absentTraceID,
+		makeAttribute("trace_id", "no-trace"): absentTraceID, makeAttribute("trace_id", "trace-id-not-available"): absentTraceID, makeAttribute("trace_id", "17"): absentTraceID,
+		makeBody(`{"link":{"trace_id":"ID!"}}`): absentTraceID, makeBody(`{"key":"trace_id","value":"ID!"}`): absentTraceID, makeBody(`{"trace_id":null,"id":"ID!"}`): absentTraceID,
+		makeBody(`{"trace_id":["ID!"]}`): absentTraceID, makeBody(`{} "trace_id":"ID!"`): absentTraceID, makeBody(`{"trace_id":"ID!`): absentTraceID,
+	} {
+		rows, _ := parseJSON(t, record.Logs, `{"resourceLogs":[{"scopeLogs":[{"logRecords":[{`+fields+`}]}]}]}`)
+		expectResolvedTraceID(t, fields, rows, expected)
+	}
+}
+
+func TestJSONConversionStopsAtItsLimits(t *testing.T) {
+	const elementCount = 2 * otlp.MaxRowCount
+	elements := strings.Repeat("1,", elementCount) + "1"
+	for body, expected := range map[string]error{
+		`{"resourceMetrics":[` + elements + `]}`:                                                  otlp.ErrOutputLimit,
+		wrapMetric(`{"histogram":{"dataPoints":[{"bucketCounts":[` + elements + `]}]}}`):          otlp.ErrOutputLimit,
+		wrapMetric(`{"gauge":{"dataPoints":[{"attributes":[` + elements + `]}]}}`):                otlp.ErrOutputLimit,
+		wrapMetric(`{"gauge":{"dataPoints":[` + strings.ReplaceAll(elements, "1", "{ }") + `]}}`): otlp.ErrTooManyRows,
+	} {
+		if _, err := otlp.ConvertJSONWithin(record.Metrics, []byte(body), len(body)); !errors.Is(err, expected) {
+			t.Errorf("%.110s: error %v, expected %v", body, err, expected)
+		}
+	}
+}

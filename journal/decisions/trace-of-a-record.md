@@ -1,0 +1,27 @@
+# The trace of a record
+
+**Problem.** A log record [can state its trace in text](../bugs/trace-id-in-text.md), and a text can have the length of a binary ID.
+
+## Where it is decided
+
+| Option | Result |
+|---|---|
+| In the parser | It runs on the receiving node, on the leader and, for a gzip body, on each follower, with different releases and no rule version. |
+| At each use, leaving the field empty | Indexes, rounds, queries and exports all read the field. |
+| **On the leader, from the parsed row, under the matcher version of its rules** | Chosen. The entry has the result, so no format changes and no replica can disagree. |
+
+## Placeholders of 8 bytes
+
+The manual defined a placeholder as up to 10 characters without a digit other than 0. Applied to 8 bytes, that also takes real IDs of 64-bit tracers out of their traces, which keeps addresses.
+
+| Rule | Share of random 64-bit IDs, computed |
+|---|--:|
+| Printable, without a digit | 1.6 in 10,000 |
+| Words, with at most two capitals | about 1 in a million |
+| The same, but beside a random span ID only with `trace` in it | below 1 in a billion for those records |
+
+The last was chosen. The remainder are equal bytes: `untraced` is a valid ID. For 16 bytes the share is below 1 in 10^12, and that of 16 hex digits 1 in 10^17.
+
+## Which keys
+
+Only the whole key `trace_id`, and only at the top level of a body. `parent_trace_id` or a nested `link` names another trace, whose erasure must not take the record. The field of OTLP precedes an attribute, because an SDK has set it from the context.
