@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -98,7 +99,10 @@ func cutControllerLeaderFromStorage(i simulator.Injector) {
 		defer i.BlockLink(storage.Name, leader.Name)()
 	}
 	i.Sleep(25 * time.Second)
-	if description := waitForHealth(i, 0, func(health client.Health) bool { return health.Data.State == client.DataSafe }); description != nil && description.ControllerLeader == leader.Name {
+	// This text appears only if no copy and no controller is missing.
+	expectedText := regexp.MustCompile(fmt.Sprintf(`^The records are readable, but erasures may be blocked\. Node (%[1]s cannot connect to \w+|\w+ cannot connect to %[1]s),`, leader.Name))
+	description := waitForHealth(i, 0, func(health client.Health) bool { return expectedText.MatchString(health.Data.Description) })
+	if description != nil && description.ControllerLeader == leader.Name {
 		i.Failf("%s still leads the controllers", leader.Name)
 	}
 }

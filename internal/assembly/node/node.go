@@ -93,6 +93,7 @@ type node struct {
 	controllerService atomic.Pointer[controller.Service]
 	// isSuperseded is set if another controller was recovered.
 	isSuperseded bool
+	writeMonitor *platform.WriteMonitor
 	services
 	// mux holds the routes once the node serves clients.
 	mux *api.Mux
@@ -137,10 +138,11 @@ func decideExit(isShuttingDown bool, runError, closeError error) (bool, error) {
 
 func newNode(env platform.Env, options Options) *node {
 	registry := newRegistry()
-	env.Metrics = registry
+	writeMonitor := platform.NewWriteMonitor(env.FS, options.DataDirectory)
+	env.Metrics, env.FS = registry, writeMonitor
 	file := options.Config
 	options.Config = config.Config{}
-	return &node{Options: options, Config: file.Local, fileSettings: file.GetSettings(), env: env, registry: registry, closed: make(chan struct{})}
+	return &node{Options: options, Config: file.Local, fileSettings: file.GetSettings(), env: env, registry: registry, writeMonitor: writeMonitor, closed: make(chan struct{})}
 }
 
 func (n *node) onClose(closer func() error) { n.closers = append(n.closers, closer) }

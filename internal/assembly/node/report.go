@@ -45,6 +45,7 @@ func (n *node) collectReport() cluster.Report {
 		report.Acknowledgements = append(report.Acknowledgements, consumer.Acknowledge()...)
 		consumer.AddToReport(&report)
 	}
+	n.addWriteStalls(&report)
 	if n.collector != nil {
 		report.IngestRefusal = n.collector.DescribeRefusal()
 	}

@@ -1,10 +1,12 @@
 package cluster
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/diskspace"
 	"github.com/torvik/tombline/internal/base/logpos"
+	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/base/watermark"
 )
 
@@ -173,6 +175,20 @@ func (r *Report) AddWriteError(epoch Epoch, tracker *diskspace.ErrorTracker) {
 	}
 }
 
+// StalledLinkGate covers the checks of stalled links and their reports.
+var StalledLinkGate = version.NewGate("a stalled link", 3)
+
+// StalledLink states that a connection to Peer failed Age ago, and that no check of the link has succeeded since.
+type StalledLink struct {
+	Peer NodeID        `json:"peer"`
+	Age  time.Duration `json:"age"`
+	// FailedCheckAge is the time since the start of the last check that has failed, or 0.
+	FailedCheckAge time.Duration `json:"failed_check_age,omitempty"`
+}
+
+// Compare orders links by Peer.
+func (l StalledLink) Compare(other StalledLink) int { return cmp.Compare(l.Peer, other.Peer) }
+
 // BackfillProgress describes the scan of the segments of one node under newer matching rules.
 type BackfillProgress struct {
 	// ScannedBytes were scanned in Duration, since the scan or the process started.
@@ -195,6 +211,8 @@ type Report struct {
 	// IsDiskLow is set below the disk reserve.
 	IsDiskLow   bool         `json:"is_disk_low,omitempty"`
 	WriteErrors []WriteError `json:"write_errors,omitempty"`
+	// StalledLinks lists the peers to which the connections of the node fail, also those that are down.
+	StalledLinks []StalledLink `json:"stalled_links,omitzero" gate:"a stalled link"`
 	// IngestRefusal, unless empty, is why the node has no room for a batch.
 	IngestRefusal string `json:"ingest_refusal,omitempty"`
 	// CPUSeconds is the CPU time that the process has used.

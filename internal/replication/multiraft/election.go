@@ -42,6 +42,9 @@ func (r *replica) campaignAfterLease(leaderID uint64) {
 
 // sendVoteRequest sends m, a MsgVote or MsgPreVote, with the term history of the log.
 func (r *replica) sendVoteRequest(m *raftpb.Message) {
+	if r.isCampaignPaused(m) {
+		return
+	}
 	if m.GetType() == raftpb.MsgVote {
 		if m.GetTerm() != r.state.Term {
 			return // stepElection has skipped that term.

@@ -34,6 +34,8 @@ type leadership struct {
 	followers  map[uint64]*follower
 	// commitHistory is a ring of the commit index at each tick.
 	commitHistory [caughtUpTicks]uint64
+	// Entries after lastCommitIndex have waited for commitStallTicks. The links to a quorum have been stalled for linkStallTicks.
+	lastCommitIndex, commitStallTicks, linkStallTicks uint64
 	// configurationIndex is the index of the last change that was proposed.
 	configurationIndex uint64
 	standby            standby
@@ -47,6 +49,8 @@ type leadership struct {
 
 type follower struct {
 	lastContactTick uint64
+	// isStalled is set while the link to the follower is stalled, although its heartbeats may pass.
+	isStalled bool
 	// emptyAppend is the newest append without entries that is held back, since emptyAppendTick.
 	emptyAppend     *raftpb.Message
 	emptyAppendTick uint64
@@ -124,7 +128,9 @@ func (r *replica) tickLeader() {
 	l := r.leadership
 	l.commitHistory[r.tickCount%caughtUpTicks] = r.state.Commit
 	r.tickStandby()
-	for _, peer := range l.followers {
+	for id, peer := range l.followers {
+		node, isKnown := r.resolveNode(id)
+		peer.isStalled = isKnown && r.host.transport.IsStalled(node)
 		if peer.emptyAppend != nil && r.tickCount > peer.emptyAppendTick+1 {
 			r.send(peer.emptyAppend)
 			peer.emptyAppend = nil
@@ -140,10 +146,15 @@ func (r *replica) tickLeader() {
 	if r.diskStallTicks >= maxDiskStallTicks && r.state.Commit > r.dispatchedIndex {
 		r.transferToBestVoter(r.getConfiguration().GetVoters())
 	}
+	r.stepDownIfStalled()
 }
 
 func (r *replica) isActive(replicaID uint64) bool {
-	return replicaID == r.config.ReplicaID || r.tickCount-r.leadership.getFollower(replicaID).lastContactTick <= activeTicks
+	if replicaID == r.config.ReplicaID {
+		return true
+	}
+	peer := r.leadership.getFollower(replicaID)
+	return r.tickCount-peer.lastContactTick <= activeTicks && !peer.isStalled
 }
 
 // measureProgress sets minActiveMatch and minMatch, and appends the members that have caught up, in order.

@@ -53,6 +53,10 @@ type replica struct {
 	// isTransferElection tells whether a leader has asked for the last campaign.
 	isTransferElection bool
 
+	// stepDownIfStalled sets these. hasLeftStalledTerm lasts until the replica leads with working links.
+	hasLeftStalledTerm      bool
+	campaignPausedUntilTick uint64
+
 	tickCount, leaderlessTicks uint64
 	// leaderMessageTick is the tickCount at the last message of a leader.
 	leaderMessageTick uint64

@@ -36,12 +36,16 @@ func (t *leaderTracker) observeLeader(term, tick uint64) {
 func (r *replica) stepDownAfterPause() {
 	now := time.Now()
 	if r.leadership != nil && now.Sub(r.iteratedAt) > maxStepDownTicks*r.host.config.TickInterval {
-		// The first check marks every follower as inactive.
-		for range 2 {
-			r.step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalApplyThread)})
-		}
+		r.stepDown()
 	}
 	r.iteratedAt = now
+}
+
+// stepDown fails the quorum check of Raft. The first check marks every follower as inactive.
+func (r *replica) stepDown() {
+	for range 2 {
+		r.step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalApplyThread)})
+	}
 }
 
 func (r *replica) isLeaderIgnored(term uint64) bool {

@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -170,6 +171,8 @@ type SourceReplica struct {
 	Limiter *rate.Limiter
 	// Layouts is that of the receiving node. A storage replica needs it to adopt the start of the donor.
 	Layouts layout.View
+	// ReadTimeout, unless 0, ends a copy with ErrReadTimeout once the source has sent nothing for that long.
+	ReadTimeout time.Duration
 	// Confirm, if set, must succeed before each copy.
 	Confirm func(context.Context, SourceReplica) error
 }
@@ -238,6 +241,9 @@ func (d SourceReplica) openStream(ctx context.Context, request fetchRequest) (io
 	stream, err := d.Kind.fetch.Open(ctx, d.Transport, transport.To(d.Node), &request)
 	if err != nil {
 		return nil, err
+	}
+	if d.ReadTimeout > 0 {
+		stream = timedStream{stream, d.ReadTimeout}
 	}
 	return LimitStream(ctx, stream, d.Limiter), nil
 }

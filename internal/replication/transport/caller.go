@@ -67,14 +67,14 @@ func appendPayload[T any](buffer *bufferpool.Buffer, h *sizeHint, name string, v
 	return nil
 }
 
-// startCall queues request on a connection of class and registers call.
-func (t *Transport) startCall(ctx context.Context, target Target, class trafficClass, call *pendingCall, request *bufferpool.Buffer) (*connection, uint64, error) {
+// startCall queues request on the connection of key and registers call.
+func (t *Transport) startCall(ctx context.Context, key route, call *pendingCall, request *bufferpool.Buffer) (*connection, uint64, error) {
 	if err := ctx.Err(); err != nil {
-		return nil, 0, newContextError(target, call.name, err)
+		return nil, 0, newContextError(key.target, call.name, err)
 	}
 	call.canFailOver = ctx.Value(failoverKey{}) != nil
 	for {
-		c, err := t.getConnection(route{target: target, class: class})
+		c, err := t.getConnection(key)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -116,7 +116,7 @@ func (t *Transport) call(ctx context.Context, target Target, name string, reques
 		class = classBulk
 	}
 	call := &pendingCall{name: name, done: make(chan struct{})}
-	c, id, err := t.startCall(ctx, target, class, call, request)
+	c, id, err := t.startCall(ctx, route{target: target, class: class}, call, request)
 	if err != nil {
 		return nil, err
 	}

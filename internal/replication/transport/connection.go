@@ -89,6 +89,7 @@ func (c *connection) runOutgoing() {
 		return
 	}
 	c.transport.recordDialFailure(c.route.target.ID)
+	c.transport.recordStall(c.route)
 	if errors.Is(err, errOtherNode) || errors.Is(err, errOtherRelease) {
 		c.fail(err)
 		_ = platform.Sleep(c.transport.ctx, otherNodeRedialDelay)
@@ -192,6 +193,9 @@ func (c *connection) performHandshake(socket net.Conn) (*link, error) {
 		return nil, err
 	}
 	t.recordAnnouncement(c.peer.id, c.peer.address)
+	if c.route.channel != checkChannel && c.peer.channel != checkChannel {
+		t.requestCheck(c.peer.id)
+	}
 	c.mutex.Lock()
 	c.monitor.isEstablished = true
 	c.mutex.Unlock()

@@ -168,7 +168,7 @@ func (m StreamMethod[Request]) Open(ctx context.Context, t *Transport, target Ta
 	}
 	t.callCounts.WithLabelValues(m.name).Inc()
 	reader := &streamReader{readable: make(chan struct{}, 1)}
-	if _, _, err := t.startCall(ctx, target, classBulk, &pendingCall{name: m.name, stream: reader}, encoded); err != nil {
+	if _, _, err := t.startCall(ctx, route{target: target, class: classBulk}, &pendingCall{name: m.name, stream: reader}, encoded); err != nil {
 		return nil, err
 	}
 	reader.stopWatching = context.AfterFunc(ctx, func() { reader.abort(newContextError(target, m.name, ctx.Err())) })

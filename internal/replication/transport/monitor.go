@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"io"
 	"time"
 )
@@ -114,6 +115,9 @@ func (c *connection) checkPeer() {
 		c.isReplaceable.Store(true)
 	}
 	c.mutex.Unlock()
+	if errors.Is(err, errUnresponsive) {
+		c.transport.recordStall(c.route)
+	}
 	if err != nil {
 		c.close(err)
 	}

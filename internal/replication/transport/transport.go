@@ -10,7 +10,7 @@
 //     one with an unknown JSON field fails instead of losing that field.
 //   - Calls, streams and each message channel use separate connections, so bulk
 //     traffic does not delay Raft.
-//   - A connection is probed only while an answer is expected, and closed when idle.
+//   - A connection is probed only while an answer is expected, and closed when idle. A link is checked only after it has failed.
 //   - No mutex is held while waiting for the network.
 package transport
 
@@ -80,7 +80,7 @@ func (target Target) String() string {
 type route struct {
 	target Target
 	class  trafficClass
-	// channel is set for classMessages.
+	// channel is set for classMessages, and is checkChannel for the check of a link.
 	channel string
 }
 
@@ -125,6 +125,7 @@ type Transport struct {
 	outgoing    map[route]*connection
 	connections map[*connection]struct{}
 	announced   map[cluster.NodeID]announcedAddress
+	stalls      map[cluster.NodeID]*stall
 }
 
 // New listens on config.ListenAddress and serves until Close.
@@ -161,8 +162,12 @@ func New(env platform.Env, config Config) (*Transport, error) {
 		outgoing:    make(map[route]*connection),
 		connections: make(map[*connection]struct{}),
 		announced:   make(map[cluster.NodeID]announcedAddress),
+		stalls:      make(map[cluster.NodeID]*stall),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	checkMethod.Handle(t, func(_ context.Context, _ cluster.NodeID, request *checkPayload) (*checkPayload, error) {
+		return request, nil
+	})
 	t.goroutines.Go(t.acceptConnections)
 	return t, nil
 }

@@ -301,11 +301,11 @@ func (l *leadership) logDelays(clusterMap *cluster.Map, previous, nodes map[clus
 }
 
 // handOverIfDelayed passes the leadership of the control group on, because late links wait for its commits.
-// It does so once this node is delayed, and clusterMap has moved its partitions.
+// It does so once this node is delayed or has a slow disk, and clusterMap has moved its partitions.
 func (l *leadership) handOverIfDelayed(clusterMap *cluster.Map, nodes map[cluster.NodeID]placement.NodeCondition) {
 	raftStatus := l.group.Raft().Status()
 	self := cluster.NodeID(raftStatus.Leader)
-	if !nodes[self].Delayed || slices.ContainsFunc(clusterMap.Partitions, func(partition cluster.Partition) bool { return partition.GetPreferredNode() == self }) {
+	if !nodes[self].Delayed && !nodes[self].Slow || slices.ContainsFunc(clusterMap.Partitions, func(partition cluster.Partition) bool { return partition.GetPreferredNode() == self }) {
 		return
 	}
 	for _, voter := range raftStatus.Voters {

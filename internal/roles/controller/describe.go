@@ -94,7 +94,7 @@ func (l *leadership) describeCluster(ctx context.Context, _ cluster.NodeID, _ *s
 			First: uint16(slots.First), Last: uint16(slots.Last), Partition: uint32(slots.Partition), MovingFrom: (*uint32)(slots.MovingFrom),
 		})
 	}
-	description.Health = assessHealth(description)
+	description.Health = assessHealth(description, l.liveness.describeBrokenLinks(current))
 	description.Health.Configuration = assessConfiguration(description.Nodes, l.checkSettingsFinal(current))
 	return description, nil
 }

@@ -10,7 +10,8 @@ import (
 )
 
 // assessHealth derives from the other members of description whether the data is safe and writes are accepted.
-func assessHealth(description *client.Cluster) client.Health {
+// brokenLinks is the result of describeBrokenLinks.
+func assessHealth(description *client.Cluster, brokenLinks string) client.Health {
 	nodes := make(map[string]*client.Node, len(description.Nodes))
 	refusalsByName := map[string]string{}
 	for index := range description.Nodes {
@@ -42,10 +43,10 @@ func assessHealth(description *client.Cluster) client.Health {
 			degradedCount++
 		}
 	}
-	return client.Health{Data: assessData(description, unavailableCount, degradedCount), Writes: assessWrites(description, refusals)}
+	return client.Health{Data: assessData(description, unavailableCount, degradedCount, brokenLinks), Writes: assessWrites(description, refusals)}
 }
 
-func assessData(description *client.Cluster, unavailableCount, degradedCount int) client.Condition {
+func assessData(description *client.Cluster, unavailableCount, degradedCount int, brokenLinks string) client.Condition {
 	shards, loss := description.Layout.ShardCounts, ""
 	formatShare := func(partitionCount, shardCount int) string {
 		share := fmt.Sprintf("%d of %d partitions", partitionCount, len(description.Partitions))
@@ -57,19 +58,19 @@ func assessData(description *client.Cluster, unavailableCount, degradedCount int
 	if shards.LostCount > 0 {
 		loss = fmt.Sprintf(" A recovery has declared %d of %d shards lost.", shards.LostCount, shards.ShardCount)
 	}
-	writeErrors := describeWriteErrors(description.Nodes)
+	faults := describeWriteErrors(description.Nodes) + brokenLinks
 	switch {
 	case unavailableCount+shards.UnreadableCount > 0:
 		return client.Condition{State: client.DataUnavailable, Description: "Records of " + formatShare(unavailableCount, shards.UnreadableCount) +
-			" cannot be read. Queries fail or are partial until a copy returns. Keep the disks of the nodes that are down." + writeErrors + loss}
+			" cannot be read. Queries fail or are partial until a copy returns. Keep the disks of the nodes that are down." + faults + loss}
 	case degradedCount+shards.UnderReplicatedCount > 0:
 		return client.Condition{State: client.DataDegraded, Description: "The records are readable, but " + formatShare(degradedCount, shards.UnderReplicatedCount) +
-			" lack a copy, or one in another zone. Do not stop another node until they have it again." + writeErrors + loss}
+			" lack a copy, or one in another zone. Do not stop another node until they have it again." + faults + loss}
 	case lacksSpareVoter(description.Nodes):
 		return client.Condition{State: client.DataDegraded, Description: "The records are readable, but the loss of one more controller would stop reads and erasures. " +
-			"Do not stop another node until those that are down are back or replaced." + writeErrors + loss}
-	case writeErrors != "":
-		return client.Condition{State: client.DataDegraded, Description: "The records are readable, but erasures may be blocked." + writeErrors + loss}
+			"Do not stop another node until those that are down are back or replaced." + faults + loss}
+	case faults != "":
+		return client.Condition{State: client.DataDegraded, Description: "The records are readable, but erasures may be blocked." + faults + loss}
 	case loss != "":
 		return client.Condition{State: client.DataLost, Description: "The remaining records have all of their copies." + loss}
 	}

@@ -41,7 +41,7 @@ func TestAssessHealth(t *testing.T) {
 		}
 		description.Partitions = []client.Partition{{Leader: "n0", Log: replicas, Storage: replicas[:2]}, {Leader: "n1", Log: replicas, Storage: replicas[:2]}}
 		test.change(description)
-		if health := assessHealth(description); health.Data.State+" "+health.Writes.State != test.expected || !strings.Contains(fmt.Sprint(health), test.expectedText) {
+		if health := assessHealth(description, ""); health.Data.State+" "+health.Writes.State != test.expected || !strings.Contains(fmt.Sprint(health), test.expectedText) {
 			t.Errorf("%s: assessHealth() = %+v, expected %q with %q", test.name, health, test.expected, test.expectedText)
 		}
 	}

@@ -47,6 +47,8 @@ type NodeStatus struct {
 	// Replaced is set while the node is down and another directory has its name.
 	Replaced    bool
 	Quarantined bool
+	// IsCutOff is set if the node sends heartbeats, but is the likely cause of a broken link.
+	IsCutOff bool
 }
 
 // contact is what one leadership has heard from one node.
@@ -64,6 +66,10 @@ type contact struct {
 	replacedAt time.Time
 	// returnedAt is zero unless this leader has counted the node as down.
 	returnedAt time.Time
+	// No heartbeat has been overdue, and the node has not restarted, since punctualSince.
+	punctualSince time.Time
+	// unreachablePeers lists the broken links from the node. It is replaced, never modified.
+	unreachablePeers []cluster.NodeID
 	// downCounter is the value of liveness.version.Counter when either last changed.
 	downCounter uint64
 }
@@ -180,13 +186,17 @@ func (l *liveness) recordHeartbeat(clusterMap *cluster.Map, id cluster.NodeID, r
 	if slices.Compare([]uint64{request.Boot, request.Sequence}, []uint64{c.boot, c.sequence}) < 0 {
 		return false
 	}
+	_, interval := GetHeartbeatTiming(len(clusterMap.Nodes))
+	if !c.isUp() || c.boot != request.Boot || l.isOverdueLocked(c, interval) {
+		c.punctualSince = time.Now()
+	}
 	l.recordContactLocked(c, request.Report != nil && request.Report.Serving)
 	c.boot, c.sequence, c.report, c.syncLatency = request.Boot, request.Sequence, request.Report, request.SyncLatency
 	c.generation, c.shardReport = max(c.generation, request.Generation), request.ShardReport
 	if c.mapVersion = request.MapVersion; !request.IsMapUnstored {
 		c.storedMapVersion = request.StoredMapVersion
 	}
-	if request.Report == nil {
+	if l.updateBrokenLinksLocked(c, interval); request.Report == nil {
 		return false
 	}
 	if request.Report.IsDiskLow || len(request.Report.WriteErrors) > 0 {
@@ -200,7 +210,7 @@ func (l *liveness) recordHeartbeat(clusterMap *cluster.Map, id cluster.NodeID, r
 		// A recovery can lower the term.
 		hint := l.leaders[partition.ID]
 		if report.Term < hint.term && hint.recoveryCount == partition.LogRecoveryCount {
-			if _, interval := GetHeartbeatTiming(len(clusterMap.Nodes)); !hint.recordLowerTerm(report.Term, 3*interval) {
+			if !hint.recordLowerTerm(report.Term, 3*interval) {
 				l.leaders[partition.ID] = hint
 				continue
 			}
@@ -283,6 +293,11 @@ func (l *liveness) getSilenceLocked(c *contact) time.Duration {
 	return time.Since(c.lastHeard)
 }
 
+// isOverdueLocked reports whether c is up and has missed a heartbeat. The caller holds the mutex.
+func (l *liveness) isOverdueLocked(c *contact, heartbeatInterval time.Duration) bool {
+	return c.isUp() && l.getSilenceLocked(c) > heartbeatInterval*3/2
+}
+
 // detectFailures marks the silent nodes as down and the slow ones as slow. It
 // reports whether every node is known to be up or down.
 func (l *liveness) detectFailures(current *state) bool {
@@ -323,10 +338,10 @@ func findMedian[Value time.Duration | float64](values []Value) Value {
 func (l *liveness) listStatuses(current *state) map[cluster.NodeID]NodeStatus {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	statuses := make(map[cluster.NodeID]NodeStatus, len(current.nodes))
+	statuses, links := make(map[cluster.NodeID]NodeStatus, len(current.nodes)), l.listBrokenLinksLocked(current)
 	for id, record := range current.nodes {
 		c := l.getContactLocked(id)
-		nodeStatus := NodeStatus{Report: c.getReport(record), LastHeard: c.lastHeard, State: StateUp, Replaced: record.Replaced && !c.isUp(), Quarantined: record.Quarantined}
+		nodeStatus := NodeStatus{Report: c.getReport(record), LastHeard: c.lastHeard, State: StateUp, Replaced: record.Replaced && !c.isUp(), Quarantined: record.Quarantined, IsCutOff: links.IsLikelyCause(id)}
 		switch {
 		case record.Decommissioned:
 			nodeStatus.State = StateDecommissioned
@@ -360,7 +375,7 @@ func (l *liveness) buildInput(current *state, repairDelay time.Duration) placeme
 	for id, record := range current.nodes {
 		c := l.getContactLocked(id)
 		condition := placement.NodeCondition{
-			Overdue:  c.isUp() && l.getSilenceLocked(c) > interval*3/2,
+			Overdue:  l.isOverdueLocked(c, interval),
 			Up:       c.isUp(),
 			Down:     c.isDown,
 			Slow:     !c.lastSlow.IsZero() && time.Since(c.lastSlow) < slowHoldTime || c.replacedAt.After(c.lastHeard),
@@ -370,12 +385,12 @@ func (l *liveness) buildInput(current *state, repairDelay time.Duration) placeme
 		}
 		c.delay.addToCondition(time.Now(), &condition)
 		if report := c.getReport(record); condition.Up && report != nil {
-			condition.Stable = report.Serving && !condition.Slow && time.Since(c.upSince) > stableDelay
+			condition.Stable = report.Serving && !condition.Slow && time.Since(c.upSince) > stableDelay && !l.mayHaveBrokenLinkLocked(c)
 			condition.HasJustReturned = time.Since(c.returnedAt) < returnSpread
 			condition.AvailableBytes, condition.DiskLow = report.DiskAvailableBytes, report.IsDiskLow
 			condition.HadDiskDefect = !c.lastDiskDefect.IsZero() && time.Since(c.lastDiskDefect) < slowHoldTime
 			for _, writeError := range report.WriteErrors {
-				input.WriteErrorAges[writeError.Epoch] = writeError.Age
+				input.WriteErrorAges[writeError.Epoch] = max(input.WriteErrorAges[writeError.Epoch], writeError.Age)
 			}
 			if isDedicated[id] {
 				condition.Load = report.Load
@@ -391,5 +406,6 @@ func (l *liveness) buildInput(current *state, repairDelay time.Duration) placeme
 		}
 		input.Nodes[id] = condition
 	}
+	input.BrokenLinks = l.listBrokenLinksLocked(current)
 	return input
 }

@@ -11,11 +11,12 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transport"
 )
 
 const (
-	// While nodes are down, the leader compares its reach with that of the other voters every reachInterval.
+	// While nodes are down or its links to them are broken, the leader compares its reach with that of the other voters every reachInterval.
 	reachInterval = 3 * time.Second
 	// maxReachSampleCount bounds the nodes that are down and that one comparison probes.
 	maxReachSampleCount = 4
@@ -24,8 +25,17 @@ const (
 	reachCallTimeout    = 15 * time.Second
 )
 
-// PingMethod is served by every node.
-var PingMethod = transport.NewMethod[struct{}, struct{}]("controller.ping")
+var pingMethod = transport.NewMethod[struct{}, struct{}]("controller.ping")
+
+// ServePings makes t respond to the pings of a controller, unless its own link to that controller is stalled. Every node must call it.
+func ServePings(t *transport.Transport) {
+	pingMethod.Handle(t, func(_ context.Context, from cluster.NodeID, _ *struct{}) (*struct{}, error) {
+		if t.IsStalled(from) {
+			return nil, status.Errorf(status.Unavailable, "node %s cannot connect to node %s", t.LocalID(), from)
+		}
+		return &struct{}{}, nil
+	})
+}
 
 // reachMethod has a controller ping nodes.
 var reachMethod = transport.NewMethod[reachRequest, reachResponse]("controller.reach")
@@ -46,7 +56,7 @@ func (s *Service) handleReach(ctx context.Context, _ cluster.NodeID, request *re
 		probes.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, reachProbeTimeout)
 			defer cancel()
-			if _, err := PingMethod.Call(ctx, s.transport, transport.To(node), &struct{}{}); err == nil {
+			if _, err := pingMethod.Call(ctx, s.transport, transport.To(node), &struct{}{}); err == nil && !s.transport.IsStalled(node) {
 				reachedCount.Add(1)
 			}
 			return nil
@@ -82,12 +92,13 @@ func (l *leadership) handOverForReach(ctx context.Context) {
 	}
 }
 
-// findVoterWithMoreReach returns 0, or a voter that reaches every node that is up, and more
-// of the others than this one. So two leaders with different gaps do not alternate.
+// findVoterWithMoreReach returns 0, or a voter that reaches every node that is up and that this one reaches,
+// and more of the others. So two leaders with different gaps do not alternate.
 func (l *leadership) findVoterWithMoreReach(ctx context.Context) cluster.NodeID {
 	var up, down []cluster.NodeID
+	links := l.liveness.listBrokenLinks(l.state.Load())
 	for id, node := range l.liveness.listStatuses(l.state.Load()) {
-		if node.State == StateDown && !node.Replaced {
+		if node.State == StateDown && !node.Replaced || links[l.localID][id] > 0 {
 			down = append(down, id)
 		} else if node.State != StateDown && node.State != StateDecommissioned {
 			up = append(up, id)

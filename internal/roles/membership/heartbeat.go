@@ -42,7 +42,9 @@ func (a *Agent) Run(ctx context.Context, collect func() cluster.Report) error {
 			return a.applyVerdict(controller.VerdictQuarantine)
 		}
 		start := time.Now()
-		response, peerDelta, err := a.sendHeartbeat(ctx, new(collect()))
+		report := collect()
+		report.StalledLinks = a.listStalledLinks()
+		response, peerDelta, err := a.sendHeartbeat(ctx, &report)
 		switch {
 		case ctx.Err() != nil:
 			return nil

@@ -28,7 +28,7 @@ func (a *Agent) Join(ctx context.Context, t *transport.Transport, client *contro
 	a.config.Node.PeerAddress = cmp.Or(a.config.Node.PeerAddress, t.Address())
 	a.setAddress(a.LocalID(), a.config.Node.PeerAddress)
 	probeMethod.Handle(t, a.handleProbe)
-	controller.PingMethod.Handle(t, func(context.Context, cluster.NodeID, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
+	controller.ServePings(t)
 	t.HandleMessages(generationChannel, a.receiveGeneration)
 
 	if a.identity.content.Load().Quarantined {

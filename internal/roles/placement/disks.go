@@ -5,7 +5,7 @@ import (
 )
 
 // listCandidates returns the nodes that can take replicas of kind k, sorted by ID.
-// It leaves out those with a full or failing disk if enough others remain, which isSelective reports.
+// It leaves out those that are cut off or have a full or failing disk if enough others remain, which isSelective reports.
 func (i Input) listCandidates(k kind) (candidates []*cluster.Node, isSelective bool) {
 	for index := range i.Map.Nodes {
 		node := &i.Map.Nodes[index]
@@ -13,27 +13,29 @@ func (i Input) listCandidates(k kind) (candidates []*cluster.Node, isSelective b
 			candidates = append(candidates, node)
 		}
 	}
-	if writable := filter(candidates, func(node *cluster.Node) bool { return !i.Nodes[node.ID].HadDiskDefect }); len(writable) >= k.replicaCount {
+	if writable := filter(candidates, func(node *cluster.Node) bool {
+		return !i.Nodes[node.ID].HadDiskDefect && !i.BrokenLinks.isCutOff(node.ID)
+	}); len(writable) >= k.replicaCount {
 		candidates, isSelective = writable, true
 	}
 	return candidates, isSelective
 }
 
-// findUnwritable returns the replicas whose writes have failed for the repair delay, if
-// other disks can take them. Their files are intact, so they stay until the replacement is synced.
-func (i Input) findUnwritable() map[cluster.Epoch]bool {
-	isUnwritable := map[cluster.Epoch]bool{}
+// findStuckReplicas returns the replicas that have been unable to write or to reach their leader for the repair delay, if
+// other nodes can take them. Their files are intact, so they stay until the replacement is synced.
+func (i Input) findStuckReplicas() map[cluster.Epoch]bool {
+	isStuck := map[cluster.Epoch]bool{}
 	for _, k := range i.listKinds() {
-		if _, isSelective := i.listCandidates(k); !isSelective || len(i.WriteErrorAges) == 0 {
+		if _, isSelective := i.listCandidates(k); !isSelective || len(i.WriteErrorAges)+len(i.BrokenLinks) == 0 {
 			continue
 		}
 		for index := range i.Map.Partitions {
 			for _, replica := range *k.selectReplicas(&i.Map.Partitions[index]) {
-				if i.WriteErrorAges[replica.Epoch] > i.RepairDelay {
-					isUnwritable[replica.Epoch] = true
+				if max(i.WriteErrorAges[replica.Epoch], i.getCutOffAge(&i.Map.Partitions[index], replica)) > i.RepairDelay {
+					isStuck[replica.Epoch] = true
 				}
 			}
 		}
 	}
-	return isUnwritable
+	return isStuck
 }

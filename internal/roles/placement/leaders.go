@@ -183,27 +183,26 @@ func (p *planner) canLead(replica cluster.Replica) bool {
 
 // isBestLeader reports whether replica can lead partition, and no other replica could with fewer defects.
 func (p *planner) isBestLeader(partition *cluster.Partition, replica cluster.Replica) bool {
-	defectCount := p.countDefects(replica)
+	defectCount := p.countDefects(partition, replica)
 	return p.canLead(replica) && (defectCount == 0 || !slices.ContainsFunc(partition.Log, func(other cluster.Replica) bool {
 		_, isReported := p.Replicas[other.Epoch]
-		return isReported && p.canLead(other) && p.countDefects(other) < defectCount
+		return isReported && p.canLead(other) && p.countDefects(partition, other) < defectCount
 	}))
 }
 
-// countDefects counts the storage nodes that reach the controller but not the log replica.
+// countDefects weighs the broken links of the log replica.
 // A disk below its reserve outweighs them all, because it stops ingest. A failing write, which
 // stops reads too, outweighs that, and an unusable idempotency table outweighs everything.
-func (p *planner) countDefects(replica cluster.Replica) int {
-	report := p.Replicas[replica.Epoch]
+func (p *planner) countDefects(partition *cluster.Partition, replica cluster.Replica) int {
 	switch {
-	case report.NeedsPeer:
+	case p.Replicas[replica.Epoch].NeedsPeer:
 		return math.MaxInt
 	case p.WriteErrorAges[replica.Epoch] > 0:
 		return math.MaxInt - 1
 	case p.Nodes[replica.Node].DiskLow:
 		return math.MaxInt - 2
 	}
-	return countIf(report.UnreachableStorage, func(node cluster.NodeID) bool { return p.Nodes[node].Stable && !p.Nodes[node].Overdue })
+	return p.weighBrokenLinks(partition, replica)
 }
 
 func (b *leaderBalancer) assign(partition *cluster.Partition, replica cluster.Replica) {

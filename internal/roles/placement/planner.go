@@ -79,6 +79,8 @@ type Input struct {
 	// WriteErrorAges tells for how long the writes of a replica have failed. After RepairDelay it is replaced.
 	WriteErrorAges map[cluster.Epoch]time.Duration
 	RepairDelay    time.Duration
+	// BrokenLinks moves leaderships. A replica that is cut off from its leader for RepairDelay is replaced.
+	BrokenLinks BrokenLinks
 	// Layout supplies the frontier, at or below which no replica holds a needed record.
 	Layout layout.Layout
 	// StorageCopyCount of 0 means StorageReplicaCount.
@@ -86,7 +88,7 @@ type Input struct {
 	// IsRegrouping is set if rounds keep the storage replicas short.
 	IsRegrouping bool
 
-	// isReplacedEarly holds the results of findReplacedEarly and findUnwritable while a plan is computed.
+	// isReplacedEarly holds the results of findReplacedEarly and findStuckReplicas while a plan is computed.
 	isReplacedEarly map[cluster.Epoch]bool
 }
 
@@ -104,7 +106,7 @@ type Plan struct {
 // plan has no Partitions if there is nothing to do.
 func PlanStep(input Input) Plan {
 	input.isReplacedEarly = input.findReplacedEarly()
-	maps.Copy(input.isReplacedEarly, input.findUnwritable())
+	maps.Copy(input.isReplacedEarly, input.findStuckReplicas())
 	p := newPlanner(input)
 	for _, k := range p.listKinds() {
 		for index := range p.partitions {

@@ -67,7 +67,7 @@ func groupByZone(nodes []*cluster.Node) (zones [][]*cluster.Node) {
 }
 
 // selectSurplus returns the replica of retained that is needed least: one that is
-// down or cannot write, else one that shares a zone, else a log on a delayed node, else the oldest on the most loaded node.
+// down, cut off or cannot write, else one that shares a zone, else a log on a delayed node, else the oldest on the most loaded node.
 // A replica that is catching up is never surplus.
 func (p *planner) selectSurplus(pool *pool, retained []cluster.Replica) (surplus cluster.Replica, found bool) {
 	var highestScore []int
@@ -80,7 +80,7 @@ func (p *planner) selectSurplus(pool *pool, retained []cluster.Replica) (surplus
 		if pool.isLog() && p.Nodes[replica.Node].Delayed {
 			score[2] = 1
 		}
-		if isUp && p.WriteErrorAges[replica.Epoch] == 0 {
+		if isUp && p.WriteErrorAges[replica.Epoch] == 0 && !p.BrokenLinks.isCutOff(replica.Node) {
 			score[0] = 0
 		}
 		if slices.Compare(score, highestScore) > 0 {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -34,8 +35,10 @@ const (
 	// catchUpTimeout is how long a query waits for an offset that another replica has shown.
 	catchUpTimeout = 300 * time.Millisecond
 	pollTimeout    = 10 * time.Second
-	minRetryDelay  = 50 * time.Millisecond
-	maxRetryDelay  = time.Second
+	// minPeerReadTimeout doubles at each timeout, because a peer scrubs a segment before it sends the first byte.
+	minPeerReadTimeout = 10 * time.Second
+	minRetryDelay      = 50 * time.Millisecond
+	maxRetryDelay      = time.Second
 	// A replica with minBacklogSpan of arrivals above the frontier supplies a round without further segments.
 	minBacklogSpan = layout.LookaheadMargin + 30*time.Second
 )
@@ -63,6 +66,9 @@ type replica struct {
 	// hasDiverged is set until repairDivergence succeeds. It has resent the batches through resentThrough.
 	hasDiverged   atomic.Bool
 	resentThrough logpos.Offset
+	// stalledPeer caused the last of peerTimeoutCount timeouts, and is asked last. Only the pull loop uses them.
+	stalledPeer      cluster.NodeID
+	peerTimeoutCount int
 	// isUncompared is set if store had segments at open, until a leader has answered a poll.
 	isUncompared atomic.Bool
 
@@ -399,6 +405,9 @@ func (r *replica) copyFromSpill(ctx context.Context, leader cluster.NodeID, thro
 func (r *replica) copyFromPeer(ctx context.Context, peers []transfer.SourceReplica, isRequired bool) error {
 	through := r.store.Status().Through
 	var errs []error
+	if index := slices.IndexFunc(peers, func(peer transfer.SourceReplica) bool { return peer.Node == r.stalledPeer }); index >= 0 {
+		peers = slices.Concat(peers[:index], peers[index+1:], peers[index:index+1])
+	}
 	for _, peer := range peers {
 		// A quarantined peer never answers again, and is released only after this replica has caught up.
 		if r.host.View.Map().FindNode(peer.Node).Quarantined {
@@ -408,7 +417,13 @@ func (r *replica) copyFromPeer(ctx context.Context, peers []transfer.SourceRepli
 			errs = append(errs, fmt.Errorf("node %s is down and may hold records of partition %d after offset %d", peer.Node, r.partition, through))
 			continue
 		}
+		if len(peers) > 1 {
+			peer.ReadTimeout = minPeerReadTimeout << r.peerTimeoutCount
+		}
 		description, err := peer.Follow(ctx, r.store, r.getPassed(), logpos.Offset(r.spillStart.Load()))
+		if errors.Is(err, transfer.ErrReadTimeout) {
+			r.stalledPeer, r.peerTimeoutCount = peer.Node, r.peerTimeoutCount+1
+		}
 		if err != nil {
 			errs = append(errs, err)
 			continue

@@ -24,9 +24,10 @@ type packet struct {
 
 // connection is one endpoint of a connection.
 type connection struct {
-	host    *Host
-	address address
-	peer    *connection
+	host     *Host
+	address  address
+	peer     *connection
+	isDialer bool
 	// inbox holds what the peer has sent and this endpoint has not read.
 	inbox      []packet
 	inboxBytes int
@@ -39,8 +40,8 @@ type connection struct {
 
 func (c *connection) enqueue(sent packet) {
 	n := c.host.network
-	if !n.blockedLinks[link{c.peer.host.name, c.host.name}] {
-		sent.arrival = time.Now().Add(n.drawLatency())
+	if !c.isBlocked(&sent) {
+		sent.arrival = n.reserveBandwidth(link{c.peer.host.name, c.host.name}, len(sent.data)).Add(n.drawLatency())
 	}
 	if sent.isReset {
 		// A reset discards the data that has not arrived.

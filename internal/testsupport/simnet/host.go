@@ -93,12 +93,12 @@ func (h *Host) Dial(ctx context.Context, text string) (net.Conn, error) {
 		case time.Now().Before(established):
 			n.wait(&n.topology, ctx.Done(), established)
 		case h.state == hostPaused, target != nil && target.state == hostCrashed,
-			n.blockedLinks[link{h.name, remote.host}], n.blockedLinks[link{remote.host, h.name}]:
+			n.blockedLinks[link{h.name, remote.host}], n.blockedLinks[link{remote.host, h.name}], n.getFault(link{h.name, remote.host}).DropsConnections:
 			n.wait(&n.topology, ctx.Done())
 		case target == nil || target.listeners[remote.port] == nil:
 			return nil, newOpError("dial", remote, syscall.ECONNREFUSED)
 		default:
-			client := &connection{host: h, address: address{h.name, h.allocatePort()}}
+			client := &connection{host: h, address: address{h.name, h.allocatePort()}, isDialer: true}
 			server := &connection{host: target, address: remote, peer: client}
 			client.peer = server
 			n.connections = append(n.connections, client, server)

@@ -22,6 +22,7 @@ type Network struct {
 	minLatency, maxLatency time.Duration
 	hosts                  map[string]*Host
 	blockedLinks           map[link]bool
+	linkFaults             map[link]*linkState
 	// connections lists the open endpoints in the order of their creation.
 	connections []*connection
 	// topology is notified when hosts, listeners or links change.
@@ -38,6 +39,7 @@ func New(seed uint64) *Network {
 		maxLatency:   500 * time.Microsecond,
 		hosts:        map[string]*Host{},
 		blockedLinks: map[link]bool{},
+		linkFaults:   map[link]*linkState{},
 	}
 }
 
@@ -96,9 +98,9 @@ func (n *Network) Isolate(name string) {
 	})
 }
 
-// Heal unblocks every link.
+// Heal unblocks every link, and ends each LinkFault.
 func (n *Network) Heal() {
-	n.changeLinks(func() { clear(n.blockedLinks) })
+	n.changeLinks(func() { clear(n.blockedLinks); clear(n.linkFaults) })
 }
 
 // ResetConnections resets both ends of every connection of the host called name.
@@ -128,11 +130,10 @@ func (n *Network) changeLinks(change func()) {
 	now := time.Now()
 	change()
 	for _, endpoint := range n.connections {
-		isBlocked := n.blockedLinks[link{endpoint.peer.host.name, endpoint.host.name}]
 		arrival := now.Add(n.drawLatency())
 		for index := range endpoint.inbox {
 			packet := &endpoint.inbox[index]
-			if isBlocked && packet.arrival.After(now) {
+			if isBlocked := endpoint.isBlocked(packet); isBlocked && packet.arrival.After(now) {
 				packet.arrival = time.Time{}
 			} else if !isBlocked && packet.arrival.IsZero() {
 				packet.arrival = arrival

@@ -17,8 +17,15 @@ import (
 	"github.com/torvik/tombline/internal/roles/controller"
 )
 
-// operatorDelay is the time without progress after which a blocker needs an operator.
-const operatorDelay = time.Minute
+const (
+	// operatorDelay is the time without progress after which a blocker needs an operator.
+	operatorDelay = time.Minute
+	// cutOffDelay is the time without progress after which a broken link of its node explains a blocker with one of inputCauses.
+	cutOffDelay = 5 * time.Second
+)
+
+// inputCauses are those of a consumer that waits for another node.
+var inputCauses = []string{replicaset.CauseNoLeader, replicaset.CauseLagging, causeInProgress, causeLinksUnreadable}
 
 // The causes that the controller determines. A consumer reports the others itself.
 const (
@@ -138,6 +145,8 @@ func (v *progressSnapshot) diagnose(consumer *consumerProgress, required waterma
 		result.cause = causeQuarantined
 	case node.Report == nil:
 		result.cause = causeRecovering
+	case node.IsCutOff && result.stalledFor >= cutOffDelay && slices.Contains(inputCauses, result.cause):
+		result.cause = causeUnreachable
 	}
 	return result
 }

@@ -1,0 +1,59 @@
+package multiraft
+
+import (
+	"testing"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/version"
+	"github.com/torvik/tombline/internal/testsupport/peertest"
+	"github.com/torvik/tombline/internal/testsupport/require"
+	"github.com/torvik/tombline/internal/testsupport/simnet"
+)
+
+// waitForCheckedLeader returns the leader after a first commit, with the checks of stalled links enabled on each node.
+func (c *testCluster) waitForCheckedLeader() *testNode {
+	for _, node := range c.nodes {
+		node.transport.RaiseClusterVersion(version.GetRelease().Versions.Max)
+	}
+	leader := c.waitForLeader()
+	require.NoError(c.t, leader.write(time.Second))
+	time.Sleep(time.Second)
+	return leader
+}
+
+func TestLeaderWhoseLargePacketsAreLostIsReplaced(t *testing.T) {
+	for _, maxPacketBytes := range []int{1400, 4000} {
+		runCluster(t, 1, 3, func(c *testCluster) {
+			leader := c.waitForCheckedLeader()
+			for id := range c.nodes {
+				c.network.SetLinkFault(peertest.GetHostName(leader.id), peertest.GetHostName(id), simnet.LinkFault{MaxPacketBytes: maxPacketBytes})
+			}
+			_, err := leader.propose('D', 8000)
+			require.NoError(t, err)
+			time.Sleep(15 * time.Second)
+			successor := c.waitForLeader()
+			if successor == leader {
+				t.Fatalf("with packets of at most %d bytes, node %d still leads", maxPacketBytes, leader.id)
+			}
+			require.NoError(t, successor.write(time.Second))
+			c.network.Heal()
+		})
+	}
+}
+
+func TestLeaderWithSlowFollowersStays(t *testing.T) {
+	runCluster(t, 1, 3, func(c *testCluster) {
+		leader := c.waitForCheckedLeader()
+		term := leader.group.Status().Term
+		for _, node := range c.nodes {
+			if node != leader {
+				node.syncDelay.Store(int64(30 * time.Second))
+				defer node.syncDelay.Store(0)
+			}
+		}
+		require.NoError(t, leader.write(time.Minute))
+		if after := leader.group.Status(); !after.IsLeader || after.Term != term {
+			t.Errorf("status is %+v, expected a leader in term %d", after, term)
+		}
+	})
+}
