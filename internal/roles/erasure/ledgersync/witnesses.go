@@ -1,6 +1,7 @@
 package ledgersync
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/logpos"
+	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 )
@@ -153,7 +155,8 @@ func (s *Syncer) callWitnesses(ctx context.Context, replicas []cluster.Replica, 
 			return nil
 		}
 	}
-	return errors.Join(errs...)
+	// The map of this node can be so old that it has fewer replicas than a commit needs.
+	return cmp.Or(errors.Join(errs...), status.Errorf(status.Unavailable, "the map of this node has %d log replicas, expected %d", len(replicas), ledger.WitnessCount))
 }
 
 // findWitnessedSequence returns the highest that ledger.WitnessCount of replicas have had within maxAge, or 0.

@@ -136,3 +136,10 @@ func TestRefreshReportsWhatTwoWitnessesHaveWithoutAWait(t *testing.T) {
 		}
 	})
 }
+
+func TestOneReplicaIsNoQuorumOfWitnesses(t *testing.T) {
+	runWitnessTest(t, func(c *witnessCluster) {
+		c.checkWitnessed(false, 0, listReplicas(2))
+		c.checkWitnessed(false, 0, nil)
+	})
+}
