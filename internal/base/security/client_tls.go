@@ -66,10 +66,7 @@ func (s Secret) EncodeAuthority() (encoded []byte, err error) {
 // a new certificate for loopback and for hosts: DNS names or IP addresses.
 // The previous secret signs it until it is retired, since clients may know only that authority.
 func (s Secret) NewServerTLSConfig(hosts []string) (*tls.Config, error) {
-	if previous, found := s.GetPrevious(); found {
-		s = previous
-	}
-	signer, err := s.deriveAuthority()
+	signer, err := s.GetOldestAccepted().deriveAuthority()
 	if err != nil {
 		return nil, err
 	}

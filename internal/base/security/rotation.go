@@ -50,6 +50,15 @@ func (s Secret) GetPrevious() (previous Secret, found bool) {
 	return Secret{key: s.previousKey}, s.previousKey != [32]byte{}
 }
 
+// GetOldestAccepted returns the previous secret until that is retired, and else s. The file of
+// every step of a rotation has it, so what it signs or wraps outlasts an undo.
+func (s Secret) GetOldestAccepted() Secret {
+	if previous, found := s.GetPrevious(); found {
+		return previous
+	}
+	return s
+}
+
 // ListAccepted returns the secrets whose nodes and tokens are accepted, the current one first.
 func (s Secret) ListAccepted() []Secret {
 	if !s.isRotating() {

@@ -72,8 +72,12 @@ func initializeDirectory(directory string, report func(outcome, path string)) er
 		return err
 	}
 	report("created", authorityPath)
+	return ensureAdminToken(directory, secret, report)
+}
 
-	tokenPath := filepath.Join(directory, adminTokenFileName)
+// ensureAdminToken creates the admin token of directory unless it exists, and reports the file.
+func ensureAdminToken(directory string, secret security.Secret, report func(outcome, path string)) error {
+	secretPath, tokenPath := filepath.Join(directory, secretFileName), filepath.Join(directory, adminTokenFileName)
 	signer := token.NewSigner(secret)
 	if existing, err := client.ReadTokenFile(tokenPath); err == nil {
 		if _, err := signer.Verify(existing); err != nil {

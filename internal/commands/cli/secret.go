@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -17,17 +18,19 @@ import (
 func newSecretCommand() *cobra.Command {
 	command := newGroupCommand("secret", "Rotate the cluster secret without stopping the cluster", "  tombline secret prepare --dir credentials")
 	command.Long = `Run prepare, activate and retire in this order, in the directory of "tombline init". After each,
-copy cluster.secret to every node and restart the nodes one at a time. Repeating a step changes nothing.`
+copy cluster.secret to every node and restart the nodes one at a time. Repeating a step changes nothing.
+Each step keeps the files that it replaces, as NAME.before-STEP, for an undo.`
 	prepare := func(secret security.Secret) (security.Secret, error) {
 		return secret.Prepare(security.GenerateDatedSecret(time.Now()))
 	}
 	command.AddCommand(
 		newRotationStepCommand("prepare", "Create the next secret, which the nodes then accept too", prepare,
-			`Then run "tombline secret activate".`),
+			`Replace each saved copy of that file too: after the rotation, the earlier one restores no new ledger backup.
+Then run "tombline secret activate".`),
 		newRotationStepCommand("activate", "Use the next secret, and still accept the previous one", security.Secret.Activate,
 			`Then give every client the new ca.pem and a new token, and run "tombline secret retire".`),
 		newRotationStepCommand("retire", "Stop accepting the previous secret and its tokens", security.Secret.Retire,
-			"That ends the rotation."),
+			`ca.pem still has both authorities. After the last restart, run "tombline init" in that directory to remove the old one.`),
 	)
 	return command
 }
@@ -38,24 +41,21 @@ func newRotationStepCommand(name, summary string, advance func(security.Secret) 
 		Use: name, Short: summary, Example: "  tombline secret " + name + " --dir credentials", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			secretPath := filepath.Join(directory, secretFileName)
-			secret, err := security.LoadSecret(secretPath)
+			earlier, err := security.LoadSecret(secretPath)
 			if err != nil {
 				return err
 			}
-			if secret, err = advance(secret); err != nil {
+			secret, err := advance(earlier)
+			if err != nil {
 				return fmt.Errorf("%s: %w", secretPath, err)
 			}
-			if err := errors.Join(secret.ReplaceFile(secretPath), removePreviousAdminToken(directory, secret)); err != nil {
+			if err := writeRotationStep(directory, ".before-"+name, earlier, secret); err != nil {
 				return err
 			}
-			if err := initializeDirectory(directory, func(string, string) {}); err != nil {
-				return err
-			}
-			current, next, previous := secret.ComputeFingerprints()
 			_, err = fmt.Fprintf(command.OutOrStdout(), `Copy %s to every node, and restart them one at a time, until each reports
-  tombline_secret_info{current=%q,next=%q,previous=%q}
+  tombline_secret_info{%s}
 %s
-`, secretPath, current, next, previous, nextStep)
+`, secretPath, formatFingerprints(secret), nextStep)
 			return err
 		},
 	}
@@ -63,13 +63,38 @@ func newRotationStepCommand(name, summary string, advance func(security.Secret) 
 	return command
 }
 
-// removePreviousAdminToken removes the admin token of directory if the previous secret has signed it.
-func removePreviousAdminToken(directory string, secret security.Secret) error {
-	path := filepath.Join(directory, adminTokenFileName)
-	previous, isRotating := secret.GetPrevious()
-	text, _ := client.ReadTokenFile(path) // initializeDirectory handles a missing or unreadable file.
-	if _, err := token.NewSigner(previous).Verify(text); isRotating && err == nil {
-		return os.Remove(path)
+// writeRotationStep replaces the files of directory, whose secret is earlier, with those of secret. It
+// keeps the replaced secret and token under their names with undoSuffix.
+func writeRotationStep(directory, undoSuffix string, earlier, secret security.Secret) error {
+	secretPath, tokenPath := filepath.Join(directory, secretFileName), filepath.Join(directory, adminTokenFileName)
+	if formatFingerprints(secret) != formatFingerprints(earlier) {
+		if err := os.Remove(secretPath + undoSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if err := earlier.WriteFile(secretPath + undoSuffix); err != nil {
+			return err
+		}
 	}
-	return nil
+	if err := secret.ReplaceFile(secretPath); err != nil {
+		return err
+	}
+	// The token of the previous secret is about to end, and that of an undone rotation has ended.
+	if text, err := client.ReadTokenFile(tokenPath); err == nil {
+		if _, err := token.NewSigner(secret.ListAccepted()[0]).Verify(text); err != nil {
+			if err := os.Rename(tokenPath, tokenPath+undoSuffix); err != nil {
+				return err
+			}
+		}
+	}
+	// Nodes serve the old authority until they restart with the retired secret.
+	if len(secret.ListAccepted()) > 1 {
+		return initializeDirectory(directory, func(string, string) {})
+	}
+	return ensureAdminToken(directory, secret, func(string, string) {})
+}
+
+// formatFingerprints returns the labels of tombline_secret_info on a node with secret.
+func formatFingerprints(secret security.Secret) string {
+	current, next, previous := secret.ComputeFingerprints()
+	return fmt.Sprintf("current=%q,next=%q,previous=%q", current, next, previous)
 }
