@@ -159,7 +159,7 @@ groups:
         expr: sum by (reason) (increase(tombline_auth_refusals_total{scope="ingest"}[15m])) > 0
         labels: {severity: critical}
         annotations:
-          summary: "Senders get 401 or 403 ({{ $labels.reason }}) and discard their batches."
+          summary: "Senders are refused ({{ $labels.reason }}) and discard their batches."
           runbook: docs/operations/runbook.md#tomblinesendertokenrefused
 
       - alert: TomblineBatchesRejected

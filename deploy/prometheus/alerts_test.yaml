@@ -253,7 +253,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, reason: expired}
             exp_annotations:
-              summary: "Senders get 401 or 403 (expired) and discard their batches."
+              summary: "Senders are refused (expired) and discard their batches."
               runbook: docs/operations/runbook.md#tomblinesendertokenrefused
 
   - interval: 1m

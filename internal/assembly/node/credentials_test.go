@@ -60,6 +60,9 @@ func TestTokenExpiriesAndRefusalsAreExported(t *testing.T) {
 			c.sendRequest("b", http.MethodPost, "/v1/traces", testSpan, http.StatusUnauthorized)
 			expectSample("b", true, fmt.Sprintf(`tombline_auth_refusals_total{reason=%q,scope="ingest"} 1`, reason))
 		}
+		c.token = adminToken
+		c.sendRequest("b", http.MethodPost, "/v1/traces/v1/traces", testSpan, http.StatusNotFound)
+		expectSample("b", true, `tombline_auth_refusals_total{reason="path",scope="ingest"} 1`)
 	})
 }
 

@@ -189,6 +189,9 @@ func TestGRPCProbesNeedNoTokenAndExportsNoOtherTenant(t *testing.T) {
 		if err := c.exportSpan(c.newBalancer("a").dialGRPC(t), time.Minute, "x-scope-orgid", "maps"); grpcstatus.Code(err) != codes.InvalidArgument {
 			t.Errorf("an export as a tenant returns %v, expected InvalidArgument", err)
 		}
+		if _, metrics := c.sendRequest("a", http.MethodGet, "/metrics", "", http.StatusOK); !strings.Contains(string(metrics), `tombline_auth_refusals_total{reason="tenant",scope="ingest"} 1`) {
+			t.Error("the batch of another tenant is not counted as refused")
+		}
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -50,7 +51,7 @@ type Authorizer interface {
 // Config configures a Mux. The zero value refuses every route with a scope.
 type Config struct {
 	Authorizer Authorizer
-	// RecordRefusal, unless it is nil, receives each error of a token, or of its absence.
+	// RecordRefusal, unless it is nil, receives each error of a token, or of its absence, ErrOtherTenant, and ErrUnknownPath for a batch.
 	RecordRefusal func(Scope, error)
 	// CheckIngest, unless it is nil, can refuse an authorized request for ScopeIngest, also with Dev.
 	CheckIngest func() error
@@ -128,7 +129,7 @@ func (m *Mux) addRoute(route Route, writeError ErrorWriter, handler Handler) {
 		}
 		caller, err := m.authorizeRequest(r, scope)
 		if err == nil && scope != ScopeNone {
-			err = m.CheckTenant(r.Header)
+			err = m.CheckTenant(r.Header, scope)
 		}
 		if err != nil {
 			writeFailure(err)
@@ -156,13 +157,19 @@ func (m *Mux) ServeHTTP(w http.ResponseWriter, r *http.Request) { m.mux.ServeHTT
 // metadata of that name, and returns the caller.
 func (m *Mux) Authorize(authorization string, scope Scope) (string, error) {
 	caller, err := m.identifyCaller(authorization, scope)
-	if err != nil && m.config.RecordRefusal != nil {
-		m.config.RecordRefusal(scope, err)
+	if err != nil {
+		m.recordRefusal(scope, err)
 	}
 	if err == nil && scope == ScopeIngest && m.config.CheckIngest != nil {
 		err = m.config.CheckIngest()
 	}
 	return caller, err
+}
+
+func (m *Mux) recordRefusal(scope Scope, err error) {
+	if m.config.RecordRefusal != nil {
+		m.config.RecordRefusal(scope, err)
+	}
 }
 
 func (m *Mux) identifyCaller(authorization string, scope Scope) (string, error) {
@@ -223,6 +230,15 @@ func setSecurityHeaders(header http.Header) {
 	header.Set("X-Content-Type-Options", "nosniff")
 }
 
+// ErrUnknownPath is the error of a request whose path has no route.
+var ErrUnknownPath = status.Errorf(status.NotFound, "no endpoint has this path")
+
+// isBatch reports whether r looks like the request of an OTLP exporter with a wrong endpoint.
+func isBatch(r *http.Request) bool {
+	return r.Method == http.MethodPost &&
+		(r.Header.Get("Content-Type") == "application/x-protobuf" || slices.Contains([]string{"traces", "logs", "metrics"}, path.Base(r.URL.Path)))
+}
+
 // serveUnmatched answers 405 if another method has a route for the path, else 404.
 func (m *Mux) serveUnmatched(w http.ResponseWriter, r *http.Request) {
 	setSecurityHeaders(w.Header())
@@ -234,8 +250,11 @@ func (m *Mux) serveUnmatched(w http.ResponseWriter, r *http.Request) {
 			allowed = append(allowed, method)
 		}
 	}
+	if isBatch(r) {
+		m.recordRefusal(ScopeIngest, ErrUnknownPath)
+	}
 	if len(allowed) == 0 {
-		WriteError(w, r, status.Errorf(status.NotFound, "no endpoint has this path"))
+		WriteError(w, r, ErrUnknownPath)
 		return
 	}
 	w.Header().Set("Allow", strings.Join(allowed, ", "))

@@ -13,14 +13,16 @@ const tenantHeader = "X-Scope-Orgid"
 // singleTenantIDs are the tenant IDs that those three use without multi-tenancy, and the empty value.
 var singleTenantIDs = []string{"fake", "anonymous", "single-tenant", ""}
 
-var errOtherTenant = status.Errorf(status.InvalidArgument, "X-Scope-OrgID names a tenant, but a cluster does not separate tenants: "+
+// ErrOtherTenant is the error of CheckTenant.
+var ErrOtherTenant = status.Errorf(status.InvalidArgument, "X-Scope-OrgID names a tenant, but a cluster does not separate tenants: "+
 	"remove the header, or set tenant_id in the configuration if the whole cluster belongs to that tenant")
 
-// CheckTenant refuses a request that expects to be isolated from other tenants. header may hold gRPC metadata.
-func (m *Mux) CheckTenant(header http.Header) error {
+// CheckTenant refuses a request for scope that expects to be isolated from other tenants. header may hold gRPC metadata.
+func (m *Mux) CheckTenant(header http.Header, scope Scope) error {
 	for _, tenantID := range header[tenantHeader] {
 		if tenantID != m.config.TenantID && !slices.Contains(singleTenantIDs, tenantID) {
-			return errOtherTenant
+			m.recordRefusal(scope, ErrOtherTenant)
+			return ErrOtherTenant
 		}
 	}
 	return nil

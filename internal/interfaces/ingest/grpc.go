@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"cmp"
 	"crypto/tls"
 	"encoding/base64"
 	"encoding/binary"
@@ -82,7 +81,10 @@ func (s *Service) serveGRPC(w http.ResponseWriter, r *http.Request, mux *api.Mux
 
 func (s *Service) serveGRPCExport(w http.ResponseWriter, r *http.Request, mux *api.Mux, signal record.Signal, start time.Time) error {
 	caller, err := mux.Authorize(r.Header.Get("Authorization"), api.ScopeIngest)
-	if err = cmp.Or(err, mux.CheckTenant(r.Header)); err != nil {
+	if err == nil {
+		err = mux.CheckTenant(r.Header, api.ScopeIngest)
+	}
+	if err != nil {
 		return err
 	}
 	source := newRequestBody(w, r, start)

@@ -34,6 +34,8 @@ const (
 	reasonExpired = "expired"
 	reasonRevoked = "revoked"
 	reasonScope   = "scope"
+	reasonTenant  = "tenant"
+	reasonPath    = "path"
 )
 
 // The name of a token is no label: it may name a person (I10).
@@ -72,10 +74,10 @@ type monitor struct {
 func newMonitor(env platform.Env, isRevoked func(ID) bool) *monitor {
 	m := &monitor{env: env, isRevoked: isRevoked, logLimiters: map[refusalKind]*rate.Sometimes{}, expiries: map[ID]expiryEntry{}}
 	m.refusals = promauto.With(env.Metrics).NewCounterVec(prometheus.CounterOpts{
-		Name: "tombline_auth_refusals_total", Help: "Requests refused with 401 or 403, by the scope that they needed and the fault of their token.",
+		Name: "tombline_auth_refusals_total", Help: "Requests refused for their token, tenant or path, by the scope that they needed and the reason.",
 	}, []string{"scope", "reason"})
 	for _, scope := range append([]api.Scope{api.ScopeAny}, api.AllScopes...) {
-		for _, reason := range []string{reasonMissing, reasonInvalid, reasonExpired, reasonRevoked, reasonScope} {
+		for _, reason := range []string{reasonMissing, reasonInvalid, reasonExpired, reasonRevoked, reasonScope, reasonTenant, reasonPath} {
 			// increase() misses the first refusals of a series that did not start at 0.
 			m.refusals.WithLabelValues(string(scope), reason)
 			m.logLimiters[refusalKind{scope, reason}] = &rate.Sometimes{Interval: refusalLogInterval}
@@ -102,17 +104,21 @@ func (m *monitor) recordPreviousSecret(claims Claims) {
 	m.previousSecretLog.Do(func() { m.env.Logger.Warn("a token of the previous secret is still in use", "id", claims.ID) })
 }
 
-// RecordRefusal counts and logs a request for scope that failed with err, if that is a 401 or 403.
+// RecordRefusal counts and logs a request for scope that failed with err, if that is a 401 or 403, or concerns its tenant or path.
 func (a *Authorizer) RecordRefusal(scope api.Scope, err error) {
 	reason := reasonMissing
 	if refusal, ok := errors.AsType[refusalError](err); ok {
 		reason = refusal.reason
+	} else if errors.Is(err, api.ErrOtherTenant) {
+		reason = reasonTenant
+	} else if errors.Is(err, api.ErrUnknownPath) {
+		reason = reasonPath
 	} else if !status.Is(err, status.Unauthenticated) {
 		return
 	}
 	a.monitor.refusals.WithLabelValues(string(scope), reason).Inc()
 	a.monitor.logLimiters[refusalKind{scope, reason}].Do(func() {
-		a.env.Logger.Warn("refusing requests because of their token", "scope", scope, "reason", reason, "error", err)
+		a.env.Logger.Warn("refusing requests because of their token, tenant or path", "scope", scope, "reason", reason, "error", err)
 	})
 }
 
