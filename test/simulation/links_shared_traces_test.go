@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/assembly/config"
 	"github.com/torvik/tombline/internal/base/cluster"
-	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/testsupport/simulator"
@@ -38,16 +36,7 @@ func sendJob(i simulator.Injector, riderFormat, linkedBody, otherBody string) {
 func regroupJobBeforeAlias(i simulator.Injector) {
 	deleteExports(i, i.ListMachines()[0].NewClient())
 	sendJob(i, laterAlias+"=other-%d", "summary", linkedSubject.Key+"="+linkedSubject.Value)
-	i.Sleep(20 * time.Second)
-	round := readNewestLayout(i).Committed
-	i.RetryUntilSuccess("the expiry of the link rows", func(context.Context, *client.Client) error {
-		deliverLogs(i, []record.Row{{Signal: record.Logs, Time: uint64(time.Now().UnixNano())}})
-		if slices.ContainsFunc(readNewestLayout(i).Windows, func(window *layout.Window) bool { return window.After < round && !window.HasExpiredLinks }) {
-			return fmt.Errorf("a window before round %d has link rows, expected none", round)
-		}
-		return nil
-	})
-	i.Sleep(30 * time.Second)
+	waitForLinkExpiry(i)
 	addAlias(i, laterAlias)
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/roles/erasure"
@@ -33,6 +34,10 @@ func (l *linkLedger) HasLostLinks(after, through layout.Round) bool {
 		}
 	}
 	return false
+}
+
+func (l *linkLedger) MayPrecedeRules(after layout.Round, version logpos.Sequence) bool {
+	return after < l.layouts.Layout().FindOutdatedRound(version)
 }
 
 // commitReplicatedLinks implements links.Config.CommitReplicatedLinks.

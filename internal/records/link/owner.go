@@ -24,6 +24,8 @@ const (
 	Pending
 	// Late means that rows of the trace were regrouped without one of the subjects of the key.
 	Late
+	// Withdrawn means that a record of the trace no longer names an identity. No link row has it.
+	Withdrawn
 )
 
 // IsMarker reports whether k does not count towards MaxValueCount.
@@ -31,10 +33,11 @@ func (k Kind) IsMarker() bool { return k > Bound }
 
 // A bound or a marker is one of these 8-byte prefixes, which decides its fingerprint, and a big-endian number.
 const (
-	boundPrefix   = "compared"
-	sharedPrefix  = "shared\x00\x00"
-	pendingPrefix = "pending\x00"
-	latePrefix    = "latelink"
+	boundPrefix     = "compared"
+	sharedPrefix    = "shared\x00\x00"
+	pendingPrefix   = "pending\x00"
+	latePrefix      = "latelink"
+	withdrawnPrefix = "withdraw"
 )
 
 func newMarker(prefix string, key record.KeyID, number uint64) record.Owner {
@@ -73,6 +76,8 @@ func GetKind(owner record.Owner) Kind {
 		return Pending
 	case latePrefix:
 		return Late
+	case withdrawnPrefix:
+		return Withdrawn
 	}
 	return Subject
 }

@@ -143,11 +143,12 @@ func (g KeyGroups) AppendSubjects(dst, owners []record.Owner) []record.Owner {
 	return dst
 }
 
-// SelectRecordOwners is AppendSubjects in new memory, with the Shared markers that FindProtection needs for those subjects.
+// SelectRecordOwners is AppendSubjects in new memory, with the Shared markers of the values that count. A record
+// with those owners has the verdict and the Protection of its trace, also once the other records have expired.
 func (g KeyGroups) SelectRecordOwners(owners []record.Owner) []record.Owner {
 	selected := g.AppendSubjects(nil, owners)
-	for index, marker := range owners {
-		if GetKind(marker) == Shared && slices.ContainsFunc(selected, func(subject record.Owner) bool { return g.FindProtection(owners[index:index+1], subject.Key) != 0 }) {
+	for _, marker := range owners {
+		if GetKind(marker) == Shared && !g.GetGroup(marker.Key).IsUncounted {
 			selected = AddOwner(selected, marker)
 		}
 	}

@@ -96,6 +96,10 @@ func (r reader) readBareList(start int, allowsSpace bool) (hasCommas bool) {
 	if end < 0 || isOneNumber(r.text, start) || !r.consumeLookahead(end-start) {
 		return false
 	}
+	if r.matcher.isLegacyReader {
+		first, _ := findListElement(r.text, start)
+		r.probe(r.source, first, r.rank)
+	}
 	r.probeListElements(r.source, r.text[:end], start, r.rank)
 	return bytes.IndexByte(r.text[start:end], ',') >= 0
 }

@@ -112,6 +112,9 @@ type Matcher struct {
 	mergedExemptDigesters []digester
 	history               History
 
+	// isLegacyReader makes the first element of a list without brackets an identity. Only a LegacyReader sets it.
+	isLegacyReader bool
+
 	// scanners is not shared with other rules, because a scanner keeps its inertKeys.
 	scanners *sync.Pool
 }

@@ -68,7 +68,7 @@ func (e *localExport) limitView(view *tombstone.View) *tombstone.View {
 	if view = view.SkipCheckedLinks(e.readSequence); e.matcherVersion <= subject.LastLegacyMatcherVersion {
 		return view // Its manifest lacks that sequence, so its rows may have arrived after any entry.
 	}
-	return view.LimitToStoredRecords(e.readSequence)
+	return view.LimitToStoredRecords(e.readSequence).TrustResolvedOwners(e.ownerRules)
 }
 
 // removeErasedRows removes the rows of e and the exemplars that view erases, in the array of rows.

@@ -7,17 +7,30 @@ import (
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
 // errLinksExpired means that rows which wait in memory can no longer be checked.
 var errLinksExpired = errors.New("the export has been running for longer than link_horizon: split its time range, or raise rows_per_second")
 
+func isSubject(owner record.Owner) bool { return link.GetKind(owner) == link.Subject }
+
+// findClusteringKey is segment.FindClusteringKey without the Shared markers of row, which are equal for all traces.
+func findClusteringKey(row *record.Row) (fingerprint uint64, isFound bool) {
+	if len(row.Owners) == 0 || isSubject(row.Owners[0]) {
+		return segment.FindClusteringKey(row)
+	}
+	unmarked := *row
+	unmarked.Owners = slices.DeleteFunc(slices.Clone(row.Owners), func(owner record.Owner) bool { return !isSubject(owner) })
+	return segment.FindClusteringKey(&unmarked)
+}
+
 // addTraces adds the hash of the trace of each of rows.
 func (f *subjectFilter) addTraces(digester link.Digester, rows []record.Row) {
 	for index := range rows {
 		row, list := &rows[index], &f.identifiedTraces
-		if len(row.Subjects)+len(row.Owners) == 0 {
+		if len(row.Subjects) == 0 && !slices.ContainsFunc(row.Owners, isSubject) {
 			list = &f.anonymousTraces
 		}
 		if row.CanLink() {
@@ -48,7 +61,7 @@ func (p *part) mayHaveErasedTraceLocked(view *tombstone.View) (mayMatch bool, er
 	return mayMatch, err
 }
 
-// removeUnlinkedOwners leaves each of rows only the owners that it is linked to, so that the
+// removeUnlinkedOwners leaves each of rows only its Shared markers and the owners that it is linked to, so that the
 // erasure of another neither withdraws its part nor lists its download. namings refer to rows.
 func removeUnlinkedOwners(view *tombstone.View, rows []record.Row, namings []record.Naming) (err error) {
 	var named, kept []record.Owner
@@ -58,13 +71,12 @@ func removeUnlinkedOwners(view *tombstone.View, rows []record.Row, namings []rec
 			named = append(named, namings[0].Owner)
 		}
 		row, start := &rows[rowIndex], len(kept)
-		if len(named) == 0 && !link.IsRetained(row.Owners) {
+		if len(named) == 0 {
 			continue
 		}
 		for _, owner := range row.Owners {
 			switch protection := groups.FindProtection(row.Owners, owner.Key); {
-			case link.GetKind(owner) != link.Subject:
-			case !groups.KeepsRecord(named, owner.Key, protection):
+			case !isSubject(owner) || !groups.KeepsRecord(named, owner.Key, protection):
 				kept = append(kept, owner)
 			case !slices.Contains(row.NamedSubjects(), owner.Digest):
 				if kept, err = appendStemOwners(kept, start, view, row, owner, protection); err != nil {

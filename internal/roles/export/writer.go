@@ -20,7 +20,6 @@ import (
 	"github.com/torvik/tombline/internal/roles/links/discovery"
 	"github.com/torvik/tombline/internal/roles/query"
 	"github.com/torvik/tombline/internal/roles/query/execute"
-	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -224,7 +223,7 @@ func (w *writer) matchAndAddRows(ctx context.Context, rows []record.Row, indexes
 	batchHash := w.batchCount.Add(1)
 	for index := range rows {
 		hash := batchHash
-		if fingerprint, isFound := segment.FindClusteringKey(&rows[index]); isFound {
+		if fingerprint, isFound := findClusteringKey(&rows[index]); isFound {
 			hash = fingerprint
 		}
 		indexes := &indexesByBucket[hash%uint64(len(w.buckets))]

@@ -29,6 +29,8 @@ const maxBatchLinkCount = 1 << 12
 type Ledger interface {
 	// HasLostLinks reports whether a recovery has declared link rows lost that a record in the rounds (after, through] may need.
 	HasLostLinks(after, through layout.Round) bool
+	// MayPrecedeRules reports whether a record in the rounds that follow after may have its owners from rules before version.
+	MayPrecedeRules(after layout.Round, version logpos.Sequence) bool
 	// WaitForDiscovery returns the head of the ledger once discovery has passed sequence. HasLostLinks then covers every earlier recovery.
 	WaitForDiscovery(ctx context.Context, sequence logpos.Sequence) (head logpos.Sequence, err error)
 	// CommitDerivedLinks commits a link tombstone for each pending marker of rows.
@@ -121,7 +123,9 @@ func (c *Committer) commitErasedLinks(ctx context.Context, links []derivedLink, 
 	var rows []record.Row
 	isLostByRounds := map[[2]layout.Round]bool{}
 	for _, derived := range links {
-		if rounds := [...]layout.Round{derived.afterRound, derived.throughRound}; derived.isInLinkShard {
+		// The identity that has vetoed a mention in its round may be none now.
+		mayLackOwner := view.Matcher().KeyGroups().GetGroup(derived.marker.Key).Level == link.Mention && ledger.MayPrecedeRules(derived.afterRound, view.Stamp().Rules)
+		if rounds := [...]layout.Round{derived.afterRound, derived.throughRound}; derived.isInLinkShard && !mayLackOwner {
 			if _, isKnown := isLostByRounds[rounds]; !isKnown {
 				isLostByRounds[rounds] = ledger.HasLostLinks(rounds[0], rounds[1])
 			}

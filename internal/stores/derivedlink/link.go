@@ -25,7 +25,7 @@ type derivedLink struct {
 	named  []record.Owner
 	// The record was in the rounds (afterRound, throughRound], or not regrouped if throughRound is 0.
 	afterRound, throughRound layout.Round
-	// isInLinkShard is set if a round has stored the link, so that only a loss keeps it from discovery.
+	// isInLinkShard is set if a round has stored the link. Only a loss, or for a mention an outdated veto, keeps it from discovery.
 	isInLinkShard bool
 }
 
@@ -95,7 +95,9 @@ func (q *Queue) AddErasedRecord(view *tombstone.View, row *record.Row) error {
 			continue
 		}
 		if derived.marker = link.NewPendingMarker(owner.Key, sequence); derived.named == nil {
-			derived.named = link.MergeOwners(nil, named)
+			if derived.named, err = ListEvidence(view, row, named); err != nil {
+				return err
+			}
 		}
 		if derived.isInLinkShard, err = isResolvedByRound(view, row, derived.trace, owner); err != nil {
 			return err
@@ -105,6 +107,16 @@ func (q *Queue) AddErasedRecord(view *tombstone.View, row *record.Row) error {
 		}
 	}
 	return q.addRetainedLinks(view, row, derived, named)
+}
+
+// ListEvidence returns the owner list of row, which names named, with its link.Withdrawn markers. A record
+// that has nothing but identities leaves none: its removal takes the trace along, or that is shared.
+func ListEvidence(view *tombstone.View, row *record.Row, named []record.Owner) ([]record.Owner, error) {
+	owners, groups := link.MergeOwners(nil, named), view.Matcher().KeyGroups()
+	if !slices.ContainsFunc(named, func(owner record.Owner) bool { return !groups.IsCountedIdentity(owner) }) {
+		return owners, nil
+	}
+	return view.AddWithdrawnMarkers(owners, row)
 }
 
 // isResolvedByRound reports whether the Owners of row, a record of trace that names named, decide that link.

@@ -30,7 +30,10 @@ func (q *Queue) addRetainedLinks(view *tombstone.View, row *record.Row, derived 
 		if _, isErased, err := view.Lookup(owner.Digest); err != nil {
 			return err
 		} else if !isErased && !groups.IsResolved(row.Owners, owner) {
-			derived.marker, derived.named, derived.isInLinkShard = retainedMarker, link.MergeOwners(nil, named), false
+			derived.marker, derived.isInLinkShard = retainedMarker, false
+			if derived.named, err = ListEvidence(view, row, named); err != nil {
+				return err
+			}
 			return q.enqueueUnlessCommitted(derived)
 		}
 	}

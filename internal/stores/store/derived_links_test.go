@@ -20,10 +20,14 @@ import (
 
 // recordingLinkLedger is a derivedlink.Ledger that lists the traces which it has committed.
 type recordingLinkLedger struct {
-	hasLostLinks, isUnavailable bool
-	mutex                       sync.Mutex
-	traces                      [][16]byte
-	lossCount                   atomic.Int64
+	hasLostLinks, isUnavailable, precedesRules bool
+	mutex                                      sync.Mutex
+	traces                                     [][16]byte
+	lossCount                                  atomic.Int64
+}
+
+func (l *recordingLinkLedger) MayPrecedeRules(layout.Round, logpos.Sequence) bool {
+	return l.precedesRules
 }
 
 func (l *recordingLinkLedger) HasLostLinks(_, _ layout.Round) bool { return l.hasLostLinks }

@@ -12,6 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/stores/derivedlink"
 )
 
 // A record that precedes a rule change can be the only evidence of its links, and its linked records can expire up to
@@ -100,7 +101,11 @@ func (c *Chain) queueExpiringLinks(ctx context.Context, through logpos.Offset) e
 			named = view.Matcher().AppendNamedSubjects(named[:0], row)
 			if slices.ContainsFunc(named, func(owner record.Owner) bool { return !view.Matcher().KeyGroups().IsResolved(row.Owners, owner) }) {
 				trace := view.Digester().DigestTrace(&row.TraceID)
-				expiring.namedByTrace[trace] = link.MergeOwners(expiring.namedByTrace[trace], named)
+				evidence, err := derivedlink.ListEvidence(view, row, named)
+				if err != nil {
+					return err
+				}
+				expiring.namedByTrace[trace] = link.MergeOwners(expiring.namedByTrace[trace], evidence)
 			}
 			if len(expiring.namedByTrace) < maxExpiringTraceCount {
 				return ctx.Err()

@@ -142,10 +142,11 @@ func (v *View) forEachLinkedErasure(row *record.Row, links []Link, visit func(se
 	}
 	for index := range links {
 		found := &links[index]
-		if !v.scope.isErasedBy(found) {
+		if !v.scope.isErasedBy(found) || v.isRefutedByOwners(found, row.Owners) {
 			continue
 		}
-		if isLinked, err := check.isLinked(found.Owner.Key, found.Protection, found.Erasure, found.Sequence); err != nil {
+		protection := found.Protection | v.Matcher().KeyGroups().FindProtection(row.Owners, found.Owner.Key)
+		if isLinked, err := check.isLinked(found.Owner.Key, protection, found.Erasure, found.Sequence); err != nil {
 			return nil, err
 		} else if isLinked {
 			visit(found.Erasure)

@@ -3,6 +3,9 @@ package tombstone
 import (
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/logpos"
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
 )
 
 // linkScope describes the records that a view checks. A link tombstone leaves the records of its trace in other
@@ -15,6 +18,9 @@ type linkScope struct {
 	// If isStored is set, the records were stored before the entries above storedSequence.
 	storedSequence logpos.Sequence
 	isStored       bool
+	// If hasResolvedOwners is set, the Owners of the records come from all of their trace under the rule version ownerRules.
+	ownerRules        logpos.Sequence
+	hasResolvedOwners bool
 }
 
 // isErasedBy reports whether erased applies to the linked records of its trace in s.
@@ -47,4 +53,24 @@ func (v *View) SkipCheckedLinks(sequence logpos.Sequence) *View {
 	limited := *v
 	limited.scope.checkedSequence = sequence
 	return &limited
+}
+
+// TrustResolvedOwners returns v for records that have no other copy, and whose Owners are a result of
+// link.KeyGroups.SelectRecordOwners under the rule version rules. Those outlive the evidence that discovery can read.
+func (v *View) TrustResolvedOwners(rules logpos.Sequence) *View {
+	limited := *v
+	limited.scope.ownerRules, limited.scope.hasResolvedOwners = rules, true
+	return &limited
+}
+
+// isRefutedByOwners reports whether owners, those of a record, show that the Owner of erased is not linked to its trace.
+func (v *View) isRefutedByOwners(erased *Link, owners []record.Owner) bool {
+	if !v.scope.hasResolvedOwners {
+		return false
+	}
+	// A later rule can withdraw the identity of a veto, and leaves a trace shared. No export removes
+	// withdrawn identities before the cluster version that brings subject.TraceMatcherVersion.
+	isCurrent := v.scope.ownerRules == v.stamp.Rules && (v.stamp.Rules == 0 || v.Matcher().GetVersion() >= subject.TraceMatcherVersion)
+	verdict := v.Matcher().KeyGroups().DecideLink(owners, erased.Owner.Key)
+	return verdict == link.SharedTrace || verdict == link.Vetoed && isCurrent
 }

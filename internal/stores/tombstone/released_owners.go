@@ -6,17 +6,13 @@ import (
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/records/subject"
 )
-
-// unusedKeyID is that of no subject key, because none has a control character.
-var unusedKeyID = subject.ComputeKeyID("\x00variant")
 
 // ConvertToRelease sets l.InvalidatesOwner. If its Owner is linked to the trace,
 // l gets one that no row has, so that it states nothing but its Protection.
 func (l *Link) ConvertToRelease() {
 	if !l.IsShared {
-		l.Owner = record.Owner{Key: unusedKeyID, Digest: record.SubjectDigest(l.Trace)}
+		l.Owner = record.Owner{Key: link.UnusedKey, Digest: record.SubjectDigest(l.Trace)}
 	}
 	l.IsShared, l.InvalidatesOwner = true, true
 }

@@ -17,6 +17,9 @@ type ruleVersions struct {
 	addedSince sync.Map
 	// earlier caches the results of View.MatcherAt by version.
 	earlier sync.Map
+	// legacyReader caches the result of getLegacyReader.
+	legacyReader     *subject.LegacyReader
+	legacyReaderOnce sync.Once
 }
 
 // compileRules takes the default rules as version 0, then every rule change of a prefix of the ledger.

@@ -38,6 +38,8 @@ type evidence struct {
 	// owners is the merged owner list.
 	owners []record.Owner
 	erased []erasedOwner
+	// named is the part of owners that addCurrentOwners has added, and withdrawn what removeWithdrawnIdentities has removed.
+	named, withdrawn []record.Owner
 	// storedMarkers holds the Shared markers that a stored link row has.
 	storedMarkers []record.Owner
 	// written is the owners of the argument of keepWrittenMarkers.
@@ -114,7 +116,7 @@ func (e *evidence) appendLinks(dst []tombstone.Link, trace record.TraceDigest, u
 		found := tombstone.Link{
 			Erasure: erased.erasure, Owner: erased.Owner, Trace: trace, FirstRound: rounds.first, LastRound: rounds.last, Protection: groups.FindProtection(e.owners, erased.Key),
 		}
-		found.SetVerdict(groups.DecideLink(e.owners, erased.Key))
+		found.SetVerdict(e.decideLink(groups, erased.Owner))
 		dst = append(dst, found)
 	}
 	for _, merged := range e.listMergedOwners(groups) {

@@ -279,6 +279,11 @@ func (p *pass) resolveTraces(ctx context.Context, traces []record.TraceDigest) (
 		if written != nil {
 			summaries[index].addRow(&written[index])
 		}
+		if p.isDerived {
+			for _, named := range written[index].owners {
+				summaries[index].addCurrentOwners(named.Owner)
+			}
+		}
 	}
 	if p.writtenMarkers != nil {
 		if err := p.readUnstoredLinks(ctx, request.Traces, collectEvidence(summariesByTrace)); err != nil {
@@ -286,8 +291,11 @@ func (p *pass) resolveTraces(ctx context.Context, traces []record.TraceDigest) (
 		}
 	}
 	pinned, err := p.readEvidence(ctx, request, summariesByTrace)
-	if err == nil && p.writtenMarkers == nil {
+	if err == nil && p.writtenMarkers == nil && p.subjects == nil {
 		err = p.confirmErasedMentions(ctx, traces, summariesByTrace)
+	}
+	if err == nil {
+		err = p.addExpiredEvidence(ctx, pinned, traces, summariesByTrace)
 	}
 	if err == nil {
 		err = p.addRecordEvidence(ctx, traces, summariesByTrace)

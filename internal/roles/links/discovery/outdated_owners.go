@@ -80,6 +80,9 @@ func (p *pass) addOutdatedOwners(ctx context.Context, traces []record.TraceDiges
 	if err := p.readRecords(ctx, traces, encodedTraces, p.newOutdatedRange(-AnyArrival), summariesByTrace); err != nil {
 		return err
 	}
+	if err := p.reviewContestedTraces(ctx, traces, -AnyArrival, summariesByTrace); err != nil {
+		return err
+	}
 	if err := p.readDerivedLinks(ctx, encodedTraces, summariesByTrace); err != nil {
 		return err
 	}
@@ -97,10 +100,11 @@ func (p *pass) addOutdatedOwners(ctx context.Context, traces []record.TraceDiges
 	}
 	for _, current := range stored.Rows {
 		if summary := summariesByTrace[current.TraceID]; summary != nil {
-			summary.owners = link.MergeOwners(summary.owners, current.Owners)
+			summary.addCurrentOwners(current.Owners...)
 		}
 	}
 	for trace, summary := range summariesByTrace {
+		summary.removeWithdrawnIdentities(p.KeyGroups)
 		if err := summary.addUnlinkedErasures(func() (int, error) { return history.UnlinkedErasureCount, nil }, nil); err != nil {
 			return err
 		}

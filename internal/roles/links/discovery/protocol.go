@@ -62,6 +62,9 @@ type readRequest struct {
 	Nodes         []nodeRequest  `json:"nodes"`
 	// ReadsRecords selects the link rows that the records of Traces would have, in place of the stored ones.
 	ReadsRecords bool `json:"reads_records,omitempty"`
+	// ReviewsRecords is set with ReadsRecords. With Traces, the response is that of worker.addReviewedRecords.
+	// Without, it also has the rows with isSettled.
+	ReviewsRecords bool `json:"reviews_records,omitzero" gate:"discovery.record_review"`
 	// UnlinkedBefore is that of History.
 	UnlinkedBefore uint64 `json:"unlinked_before,omitempty"`
 }
@@ -114,7 +117,15 @@ type row struct {
 	owners []owner
 	// isUnlinked is set for a record with a time before readRequest.UnlinkedBefore.
 	isUnlinked bool
+	// isSettled is set for a record that shows no cause to release its owners.
+	isSettled bool
 }
+
+// The flags of an encoded row.
+const (
+	rowIsUnlinked = 1 << iota
+	rowIsSettled
+)
 
 // owner has the sequence of its erasure, or 0 unless it is an erased subject or a pending marker.
 type owner struct {
@@ -123,7 +134,7 @@ type owner struct {
 }
 
 func appendRow(dst []byte, r *row) []byte {
-	dst = append(append(dst, rowRecord, codec.EncodeBool(r.isUnlinked)), r.trace[:]...)
+	dst = append(append(dst, rowRecord, codec.EncodeBool(r.isUnlinked)*rowIsUnlinked|codec.EncodeBool(r.isSettled)*rowIsSettled), r.trace[:]...)
 	for _, number := range [...]uint64{uint64(r.arrival), uint64(r.rounds.first), uint64(r.rounds.last), uint64(len(r.owners))} {
 		dst = binary.AppendUvarint(dst, number)
 	}
@@ -135,7 +146,8 @@ func appendRow(dst []byte, r *row) []byte {
 
 // decode reuses the memory of r.owners.
 func (r *row) decode(input *codec.Decoder) {
-	r.isUnlinked = input.ReadUint8() != 0
+	flags := input.ReadUint8()
+	r.isUnlinked, r.isSettled = flags&rowIsUnlinked != 0, flags&rowIsSettled != 0
 	copy(r.trace[:], input.ReadBytes(uint64(traceBytes)))
 	r.arrival, r.owners = time.Duration(input.ReadUvarint()), r.owners[:0]
 	r.rounds = roundRange{layout.Round(input.ReadUvarint()), layout.Round(input.ReadUvarint())}

@@ -55,7 +55,7 @@ func (p *pass) newOutdatedRange(first time.Duration) *arrivalRange {
 	return &arrivalRange{first, p.History.OutdatedThrough, p.GetLayout().FindOutdatedRound(p.History.Rules)}
 }
 
-// addRecordEvidence adds the records that may lack link rows to the summaries of those of the sorted traces that would lose records.
+// addRecordEvidence adds the records that may lack link rows to the summaries of the result of selectErasedTraces.
 func (p *pass) addRecordEvidence(ctx context.Context, traces []record.TraceDigest, summariesByTrace map[record.TraceDigest]*evidence) error {
 	if p.History.OutdatedThrough == 0 && !p.isDerived {
 		return nil
@@ -66,9 +66,34 @@ func (p *pass) addRecordEvidence(ctx context.Context, traces []record.TraceDiges
 	}
 	if !p.isDerived {
 		p.recordOffsets = p.findOutdatedOffsets()
-		defer func() { p.recordOffsets = nil }()
 	}
-	return p.readRecords(ctx, traces, selected, arrivals, summariesByTrace)
+	err := p.readRecords(ctx, traces, selected, arrivals, summariesByTrace)
+	if p.recordOffsets = nil; err != nil {
+		return err
+	}
+	return p.reviewContestedTraces(ctx, traces, arrivals.first, summariesByTrace)
+}
+
+// addExpiredEvidence reads the records of the windows that findUnknownRounds adds to a tombstone because their
+// link rows have expired. Their owners may veto the pending marker, or be its ninth value.
+func (p *pass) addExpiredEvidence(ctx context.Context, pinned *layout.Layout, traces []record.TraceDigest, summariesByTrace map[record.TraceDigest]*evidence) error {
+	expired, horizon := p.summaries.summarizeLayout(pinned).expired, p.Horizon.Get()
+	if len(expired) == 0 || p.writtenMarkers == nil || p.isDerived {
+		return nil
+	}
+	var selected []record.TraceDigest
+	arrivals := &arrivalRange{first: AnyArrival, last: expired[len(expired)-1].NewestArrival}
+	for _, trace := range traces {
+		if summary := summariesByTrace[trace]; summary.oldestPending != 0 && summary.oldestPending-horizon <= arrivals.last && summary.erasesRecords(p.KeyGroups) {
+			selected, arrivals.first = append(selected, trace), min(arrivals.first, summary.oldestPending-horizon)
+		}
+	}
+	if selected == nil {
+		return nil
+	}
+	p.recordOffsets = make([]logpos.Offset, len(p.offsets))
+	defer func() { p.recordOffsets = nil }()
+	return p.readRecords(ctx, traces, encodeHashes(selected), arrivals, summariesByTrace)
 }
 
 // outdatedOffsets has an offset of each partition after which every record has arrived later than through.
@@ -113,12 +138,12 @@ func (p *pass) readRecords(ctx context.Context, traces []record.TraceDigest, sel
 }
 
 // selectErasedTraces returns, as readRequest.Traces, those of the sorted traces that would lose
-// records, and the arrivals at which their values may lack link rows.
+// records, at least without a veto of earlier rules, and the arrivals at which their values may lack link rows.
 func (p *pass) selectErasedTraces(traces []record.TraceDigest, summariesByTrace map[record.TraceDigest]*evidence) (selected []byte, _ *arrivalRange) {
 	var erased []record.TraceDigest
 	oldestArrival := p.Clock.GetUptime()
 	for _, trace := range traces {
-		if summary := summariesByTrace[trace]; summary.erasesRecords(p.KeyGroups) {
+		if summary := summariesByTrace[trace]; summary.erasesRecords(p.KeyGroups) || p.History.OutdatedThrough != 0 && summary.hasVerdict(p.KeyGroups, link.Vetoed) {
 			erased, oldestArrival = append(erased, trace), min(oldestArrival, summary.oldestArrival)
 		}
 	}
@@ -142,7 +167,12 @@ func (p *pass) mayLackLinkRows(pinned *layout.Layout) bool {
 
 // erasesRecords reports whether the trace of e is linked to an erased owner.
 func (e *evidence) erasesRecords(groups link.KeyGroups) bool {
-	return slices.ContainsFunc(e.erased, func(erased erasedOwner) bool { return groups.DecideLink(e.owners, erased.Key) == link.Linked })
+	return e.hasVerdict(groups, link.Linked)
+}
+
+// hasVerdict reports whether one of the erased owners of e has verdict.
+func (e *evidence) hasVerdict(groups link.KeyGroups, verdict link.Verdict) bool {
+	return slices.ContainsFunc(e.erased, func(erased erasedOwner) bool { return e.decideLink(groups, erased.Owner) == verdict })
 }
 
 // countDroppedValues makes the trace of summary shared if a pending marker stands for its ninth

@@ -1,7 +1,9 @@
 package discovery
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/logpos"
@@ -10,12 +12,12 @@ import (
 )
 
 // An owner that a round or an export stored before a rule change erases its record as soon as the ledger has
-// the tombstone. If the trace is shared under the current rules, that owner must be released in an earlier entry.
+// the tombstone. If the trace is shared under the current rules, or vetoes it, that owner must be released in an earlier entry.
 
 const digestBytes = len(record.SubjectDigest{})
 
-// InvalidateOwners commits a link tombstone with InvalidatesOwner for each shared trace from before the rule change request.Through
-// that has an owner among subjects, a concatenation of digests that are not erased yet. It ignores request.After and request.Cursor.
+// InvalidateOwners commits a link tombstone with InvalidatesOwner for each trace from before the rule change request.Through
+// that has an unlinked owner among subjects, a concatenation of digests that are not erased yet. It ignores request.After and request.Cursor.
 func (f *Finder) InvalidateOwners(ctx context.Context, request Request, subjects []byte) error {
 	pinned, commit := f.GetLayout(), request.Commit
 	if !f.mayStoreOutdatedRecords(pinned, request.History.OutdatedThrough) {
@@ -58,12 +60,7 @@ func (p *pass) findOutdatedTraces(ctx context.Context) error {
 		if !isKnown {
 			p.traces = append(p.traces, found.trace)
 		}
-		for _, stored := range found.owners {
-			if !slices.Contains(owners, stored) {
-				owners = append(owners, stored)
-			}
-		}
-		p.storedOwners[found.trace] = owners
+		p.storedOwners[found.trace] = appendMissingOwners(owners, found.owners)
 		return nil
 	}
 	if _, err := p.readRows(ctx, readRequest{MaxArrival: p.History.OutdatedThrough}, Cursor{}, addTrace); err != nil {
@@ -71,26 +68,88 @@ func (p *pass) findOutdatedTraces(ctx context.Context) error {
 	}
 	p.recordArrivals = p.newOutdatedRange(-AnyArrival)
 	defer func() { p.recordArrivals = nil }()
-	_, err := p.readRows(ctx, readRequest{ReadsRecords: true}, Cursor{offsets: p.offsets}, addTrace)
-	return err
+	// The values that contradict an owner may be in records that are gone.
+	settled := map[record.TraceDigest][]owner{}
+	addSettledTraces := func() error {
+		defer clear(settled)
+		// The read of p is still running.
+		nested := &pass{Finder: p.Finder, Request: p.Request}
+		traces, err := nested.selectTracesWithRemovedValues(ctx, slices.SortedFunc(maps.Keys(settled), compareTraces))
+		for _, trace := range traces {
+			err = cmp.Or(err, addTrace(&row{trace: trace, owners: settled[trace]}))
+		}
+		return err
+	}
+	_, err := p.readRows(ctx, readRequest{ReadsRecords: true, ReviewsRecords: recordReviewGate.IsOpen(p.Map.ClusterVersion)}, Cursor{offsets: p.offsets}, func(found *row) error {
+		if !found.isSettled {
+			return addTrace(found)
+		}
+		if settled[found.trace] = appendMissingOwners(settled[found.trace], found.owners); len(settled) < maxRequestTraceCount {
+			return nil
+		}
+		return addSettledTraces()
+	})
+	if err != nil {
+		return err
+	}
+	return addSettledTraces()
 }
 
-// addStoredOwners sends the owners among readRequest.Subjects of those of records that name a subject which their owners lack.
+func appendMissingOwners(dst, added []owner) []owner {
+	for _, current := range added {
+		if !slices.Contains(dst, current) {
+			dst = append(dst, current)
+		}
+	}
+	return dst
+}
+
+// selectTracesWithRemovedValues returns those of the sorted traces that have a derived link, a retained link or a stored Shared marker.
+func (p *pass) selectTracesWithRemovedValues(ctx context.Context, traces []record.TraceDigest) ([]record.TraceDigest, error) {
+	if len(traces) == 0 {
+		return nil, nil
+	}
+	summariesByTrace := make(map[record.TraceDigest]*evidence, len(traces))
+	for _, trace := range traces {
+		summariesByTrace[trace] = new(evidence)
+	}
+	if err := p.readDerivedLinks(ctx, encodeHashes(traces), summariesByTrace); err != nil {
+		return nil, err
+	}
+	if err := p.addRetainedLinks(traces, summariesByTrace); err != nil {
+		return nil, err
+	}
+	var sharedKeys map[record.TraceDigest][]record.KeyID
+	var err error
+	if p.History.SharedTraces != nil {
+		sharedKeys, err = p.History.SharedTraces.ReadSharedKeys(traces)
+	}
+	return slices.DeleteFunc(traces, func(trace record.TraceDigest) bool {
+		return len(summariesByTrace[trace].owners)+len(sharedKeys[trace]) == 0
+	}), err
+}
+
+// addStoredOwners sends the owners among readRequest.Subjects of records. A record is settled
+// unless it names a subject which its owners lack, or has a mention as an owner.
 func (w *worker) addStoredOwners(records []record.Row, _ roundRange) error {
 	var named []record.Owner
+	var previous *record.Row
 	for index := range records {
 		stored := &records[index]
 		named = w.view.Matcher().AppendNamedSubjects(named[:0], stored)
-		if !slices.ContainsFunc(named, func(subject record.Owner) bool { return !slices.Contains(stored.Owners, subject) }) {
+		isSettled := !slices.ContainsFunc(named, func(subject record.Owner) bool { return !slices.Contains(stored.Owners, subject) }) &&
+			!slices.ContainsFunc(stored.Owners, w.view.Matcher().KeyGroups().IsMention)
+		if isSettled && (!w.request.ReviewsRecords || previous != nil && previous.TraceID == stored.TraceID && slices.Equal(previous.Owners, stored.Owners)) {
 			continue
 		}
+		previous = stored
 		for _, current := range stored.Owners {
 			erasure, err := w.findErasure(current)
 			if err != nil {
 				return err
 			}
 			if erasure != 0 {
-				w.frame = appendRow(w.frame, &row{trace: w.view.Digester().DigestTrace(&stored.TraceID), owners: []owner{{current, erasure}}})
+				w.frame = appendRow(w.frame, &row{trace: w.view.Digester().DigestTrace(&stored.TraceID), owners: []owner{{current, erasure}}, isSettled: isSettled})
 			}
 		}
 	}

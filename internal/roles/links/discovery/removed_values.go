@@ -43,16 +43,13 @@ func (p *pass) addRemovedValues(ctx context.Context, pinned *layout.Layout, trac
 	}
 	countErasures := sync.OnceValues(p.History.CountUnlinkedErasures)
 	digests := newDigestCache(p.History.ListDigests)
-	if p.History.ReadRetainedOwners != nil {
-		retained, err := p.History.ReadRetainedOwners(traces)
-		if err != nil {
-			return err
-		}
-		for trace, owners := range retained {
-			summariesByTrace[trace].owners = link.MergeOwners(summariesByTrace[trace].owners, owners)
-		}
+	if err := p.addRetainedLinks(traces, summariesByTrace); err != nil {
+		return err
 	}
 	for _, summary := range summariesByTrace {
+		if p.History.OutdatedThrough != 0 {
+			summary.removeWithdrawnIdentities(p.KeyGroups)
+		}
 		if err := cmp.Or(p.countDroppedValues(summary), summary.addUnlinkedErasures(countErasures, digests)); err != nil {
 			return err
 		}
@@ -63,10 +60,21 @@ func (p *pass) addRemovedValues(ctx context.Context, pinned *layout.Layout, trac
 	return synchronizeSharedTraces(ctx, p.History.SharedTraces, traces, summariesByTrace)
 }
 
+func (p *pass) addRetainedLinks(traces []record.TraceDigest, summariesByTrace map[record.TraceDigest]*evidence) error {
+	if p.History.ReadRetainedOwners == nil {
+		return nil
+	}
+	retained, err := p.History.ReadRetainedOwners(traces)
+	for trace, owners := range retained {
+		summariesByTrace[trace].addCurrentOwners(owners...)
+	}
+	return err
+}
+
 // readDerivedLinks adds the derived links of all nodes for selected, a readRequest.Traces. Reads and
 // ingest can wait for any pass but one of derived links, so only that fails if a node does not answer.
 func (p *pass) readDerivedLinks(ctx context.Context, selected []byte, summariesByTrace map[record.TraceDigest]*evidence) error {
-	decode := newFrameDecoder(collectEvidence(summariesByTrace))
+	decode := newFrameDecoder(collectCurrentOwners(summariesByTrace))
 	var nodes []cluster.NodeID
 	for _, node := range p.Map.Nodes {
 		hasStores := (node.HasRole(cluster.RoleStorage) || node.HasRole(cluster.RoleCollector)) && !node.Decommissioned && !node.Quarantined && node.AttestedBy == ""

@@ -51,6 +51,8 @@ func (w *worker) readSource(ctx context.Context, opened *source) error {
 	scanSource, addRows := opened.snapshot.ScanLinks, w.addRows
 	if w.request.ReadsRecords && w.selection.Traces == nil {
 		scanSource, addRows = opened.snapshot.ScanOwnerRecords, w.addStoredOwners
+	} else if w.request.ReviewsRecords {
+		scanSource, addRows = opened.snapshot.ScanTraceRecords, w.addReviewedRecords
 	} else if w.request.ReadsRecords || opened.isRowShard() {
 		scanSource, addRows = opened.snapshot.ScanTraceRecords, w.addRecords
 	}
@@ -142,13 +144,18 @@ func (w *worker) addRecords(records []record.Row, rounds roundRange) error {
 // addDerivedLinks sends the values that removed records have named. As in addRecords, they have no erasure.
 func (w *worker) addDerivedLinks(rows []record.Row) error {
 	for index := range rows {
-		w.row = row{trace: rows[index].TraceID, owners: w.row.owners[:0]}
-		for _, named := range rows[index].Owners {
-			w.row.owners = append(w.row.owners, owner{Owner: named})
-		}
-		w.frame = appendRow(w.frame, &w.row)
+		w.appendOwners(rows[index].TraceID, rows[index].Owners)
 	}
 	return w.flushIfDue()
+}
+
+// appendOwners appends to w.frame a row of trace that has nothing but owners.
+func (w *worker) appendOwners(trace record.TraceDigest, owners []record.Owner) {
+	w.row = row{trace: trace, owners: w.row.owners[:0]}
+	for _, named := range owners {
+		w.row.owners = append(w.row.owners, owner{Owner: named})
+	}
+	w.frame = appendRow(w.frame, &w.row)
 }
 
 func (s *scan) findErasure(current record.Owner) (sequence logpos.Sequence, err error) {

@@ -8,8 +8,8 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 )
 
-// EncodePendingMarkers returns AppendResponse.PendingMarkers for the filtered batch of d.
-func (d *Decoded) EncodePendingMarkers() (string, error) {
+// EncodePendingMarkers returns AppendResponse.PendingMarkers for the filtered batch of d. It omits those of mentions if omitsMentions is set.
+func (d *Decoded) EncodePendingMarkers(omitsMentions bool) (string, error) {
 	if len(d.DroppedLinks) == 0 {
 		return "", nil
 	}
@@ -19,7 +19,9 @@ func (d *Decoded) EncodePendingMarkers() (string, error) {
 	}
 	var rows []record.Row
 	for _, row := range dropped.Rows {
-		row.Owners = slices.DeleteFunc(slices.Clone(row.Owners), func(owner record.Owner) bool { return link.GetKind(owner) != link.Pending })
+		row.Owners = slices.DeleteFunc(slices.Clone(row.Owners), func(owner record.Owner) bool {
+			return link.GetKind(owner) != link.Pending || omitsMentions && d.View.Matcher().KeyGroups().GetGroup(owner.Key).Level == link.Mention
+		})
 		if len(row.Owners) > 0 {
 			rows = append(rows, row)
 		}

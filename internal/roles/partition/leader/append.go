@@ -203,9 +203,16 @@ func (a *appendAttempt) filterRows(ctx context.Context, decoded *batches.Decoded
 		err = decoded.FilterInParts(filter)
 	}
 	if err == nil {
-		a.pendingMarkers, err = decoded.EncodePendingMarkers()
+		a.pendingMarkers, err = decoded.EncodePendingMarkers(a.isRetryBeyondHorizon())
 	}
 	return err
+}
+
+// isRetryBeyondHorizon reports whether the batch is a duplicate whose first arrival precedes the link horizon. That arrival has
+// linked its mentions. A search for them now would lack the identities that vetoed them, whose link rows may have expired.
+func (a *appendAttempt) isRetryBeyondHorizon() bool {
+	log := a.leader.log
+	return a.isDuplicate && time.Duration(log.GetArrivalSeconds()-a.record.ArrivalSeconds)*time.Second > log.View.Map().GetSettings().GetLinkHorizon()
 }
 
 func (a *appendAttempt) filterAndPropose(ctx context.Context, decoded *batches.Decoded) error {

@@ -1,0 +1,180 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/assembly/config"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/commands/inspect"
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/testsupport/simulator"
+)
+
+// These scenarios erase a subject whose trace has expired or outdated evidence, and count its one record that names nobody.
+
+var mentionedSubject = inspect.Subject{Key: linkedSubject.Key, Value: "48213007"}
+
+const mentionBody = "charged user_48213007"
+
+// sendLinkedRecordWith sends one batch with the linked record and a record for each of bodies.
+func sendLinkedRecordWith(i simulator.Injector, bodies ...string) {
+	rows := []record.Row{makeJobRow(uint64(linkedRecordTime.UnixNano()), "summary")}
+	for _, body := range bodies {
+		rows = append(rows, makeJobRow(1, body))
+	}
+	deliverLogs(i, rows)
+}
+
+// waitForLinkExpiry returns once the rows that were sent before the call are regrouped, and their link rows have expired.
+func waitForLinkExpiry(i simulator.Injector) {
+	deleteExports(i, i.ListMachines()[0].NewClient())
+	i.Sleep(20 * time.Second)
+	round := readNewestLayout(i).Committed
+	i.RetryUntilSuccess("the expiry of the link rows", func(context.Context, *client.Client) error {
+		deliverLogs(i, []record.Row{{Signal: record.Logs, Time: uint64(time.Now().UnixNano())}})
+		if slices.ContainsFunc(readNewestLayout(i).Windows, func(window *layout.Window) bool { return window.After < round && !window.HasExpiredLinks }) {
+			return fmt.Errorf("a window before round %d has link rows, expected none", round)
+		}
+		return nil
+	})
+	i.Sleep(30 * time.Second)
+}
+
+func eraseAndWait(i simulator.Injector, subject inspect.Subject) client.Receipt {
+	return waitForReceipt(i, simulator.RuleChange{Injector: i}.FileErasure(subject))
+}
+
+// requireExportedLinkedRecord fails unless the export is ready with the linked record.
+func requireExportedLinkedRecord(i simulator.Injector, exportID string) {
+	i.RetryUntilSuccess("the export", func(ctx context.Context, c *client.Client) error {
+		found, err := c.GetExport(ctx, exportID)
+		if err != nil || found.State == client.ExportRunning {
+			return fmt.Errorf("the export is %+v: %w", found, err)
+		}
+		if found.State != client.ExportReady || found.RowCount != 1 {
+			i.Failf("the export is %s with %d rows, expected ready with 1", found.State, found.RowCount)
+		}
+		return nil
+	})
+}
+
+// eraseMentionAfterWithdrawal has the mention vetoed by the identity in identityBody, which addition then withdraws.
+func eraseMentionAfterWithdrawal(identityBody string, addition client.Rules, hasExpiredLinks bool) func(simulator.Injector) {
+	return func(i simulator.Injector) {
+		if sendLinkedRecordWith(i, identityBody, mentionBody); hasExpiredLinks {
+			waitForLinkExpiry(i)
+		}
+		i.RetryUntilSuccess("the rule change", func(ctx context.Context, c *client.Client) error {
+			_, err := c.AddRules(ctx, addition)
+			return err
+		})
+		requireCount(i, linkedCount, 1)
+		eraseAndWait(i, mentionedSubject)
+		requireCount(i, linkedCount, 0)
+	}
+}
+
+// retryVetoedMention retries the batch with an erased mention after the link rows of its trace have expired. It calls prepare before that.
+func retryVetoedMention(i simulator.Injector, prepare func()) {
+	mention := []record.Row{makeJobRow(1, mentionBody)}
+	sendLinkedRecordWith(i, "user.id=70000001")
+	deliverLogsWithID(i, "mention", mention)
+	eraseAndWait(i, mentionedSubject)
+	waitForLinkExpiry(i)
+	prepare()
+	deliverLogsWithID(i, "mention", mention)
+	i.Sleep(10 * time.Second)
+	requireCount(i, linkedCount, 1)
+}
+
+func retryVetoedMentionAfterARaisedHorizon(i simulator.Injector) {
+	retryVetoedMention(i, func() {
+		i.RetryUntilSuccess("the change of the settings", func(ctx context.Context, c *client.Client) error {
+			_, err := c.ChangeSettings(ctx, client.SettingsRequest{LinkHorizon: "12h", Confirm: true})
+			return err
+		})
+		i.Sleep(5 * time.Second)
+	})
+}
+
+func retryVetoedMentionBesideAnExport(i simulator.Injector) {
+	var exportID string
+	retryVetoedMention(i, func() { exportID = downloadLinkedRecord(i) })
+	requireExportedLinkedRecord(i, exportID)
+	// The trace still takes records.
+	deliverLogs(i, []record.Row{makeJobRow(uint64(linkedRecordTime.UnixNano()), "later summary")})
+	i.Sleep(10 * time.Second)
+	requireCount(i, linkedCount, 2)
+}
+
+// listAliasedRiders returns the bodies of a job that laterAlias makes shared.
+func listAliasedRiders() (bodies []string) {
+	for index := range link.MaxValueCount + 1 {
+		bodies = append(bodies, fmt.Sprintf("%s=other-%d", laterAlias, index))
+	}
+	return bodies
+}
+
+// eraseOwnerAfterItsRidersExpire leaves only the linked record of a job, which has linkedSubject as its owner.
+func eraseOwnerAfterItsRidersExpire(i simulator.Injector) {
+	rows := []record.Row{makeJobRow(1, linkedSubject.Key+"="+linkedSubject.Value)}
+	for _, body := range listAliasedRiders() {
+		rows = append(rows, makeJobRow(1, body))
+	}
+	deliverLogs(i, rows)
+	sentAt := time.Now()
+	i.Sleep(i.Config.LinkHorizon * 9 / 10)
+	sendLinkedRecordWith(i)
+	waitForLinkExpiry(i)
+	addAlias(i, laterAlias)
+	i.Sleep(time.Until(sentAt.Add(i.Config.Retention + i.Config.LinkHorizon/2)))
+	var riderCount client.CountRequest
+	riderCount.Signal, riderCount.Filters = "logs", []client.Filter{{Key: linkedSubject.Key, Op: "eq", Value: linkedSubject.Value}}
+	requireCount(i, riderCount, 0)
+	eraseAndWait(i, linkedSubject)
+	requireCount(i, linkedCount, 1)
+}
+
+// eraseAfterExportedTraceExpires exports a trace in which the values under laterAlias among bodies unlink subject.
+func eraseAfterExportedTraceExpires(subject inspect.Subject, bodies ...string) func(simulator.Injector) {
+	return func(i simulator.Injector) {
+		sendLinkedRecordWith(i, bodies...)
+		i.Sleep(10 * time.Second)
+		addAlias(i, laterAlias)
+		exportID := downloadLinkedRecord(i)
+		i.Sleep(i.Config.Retention + time.Minute)
+		requireCount(i, linkedCount, 0)
+		eraseAndWait(i, subject)
+		requireExportedLinkedRecord(i, exportID)
+	}
+}
+
+func init() {
+	addScenario := func(name string, finish func(simulator.Injector)) {
+		scenarios[name] = simulator.Scenario{
+			Configure: configureShortHorizon, HasDedicatedControllers: true, HasDedicatedCollectors: true, Run: func(i simulator.Injector) { i.Sleep(time.Second) }, Finish: finish,
+		}
+	}
+	otherParty := client.Rules{OtherPartyKeys: []string{"driver_user_id"}}
+	addScenario("veto-before-other-party", eraseMentionAfterWithdrawal("driver_user_id=99887766", otherParty, false))
+	addScenario("veto-before-other-party-with-expired-links", eraseMentionAfterWithdrawal("driver_user_id=99887766", otherParty, true))
+	valuePattern := client.Rules{Keys: []client.KeyRule{{Key: linkedSubject.Key, ValuePattern: "[0-9]{8}|rider-.*"}}}
+	addScenario("veto-before-value-pattern", eraseMentionAfterWithdrawal("enduser.id=ada1815", valuePattern, false))
+	addScenario("retried-mention-after-a-raised-horizon", retryVetoedMentionAfterARaisedHorizon)
+	addScenario("retried-mention-beside-an-export", retryVetoedMentionBesideAnExport)
+	expiringRiders := newRetentionScenario(time.Minute, eraseOwnerAfterItsRidersExpire)
+	configureRetention := expiringRiders.Configure
+	expiringRiders.Configure = func(c *config.Config) {
+		configureRetention(c)
+		c.Retention = 5 * time.Minute
+	}
+	scenarios["owner-outlives-aliased-riders"] = expiringRiders
+	sharedBodies := append(listAliasedRiders(), linkedSubject.Key+"="+linkedSubject.Value)
+	scenarios["export-outlives-aliased-riders"] = newRetentionScenario(time.Hour, eraseAfterExportedTraceExpires(linkedSubject, sharedBodies...))
+	scenarios["export-outlives-aliased-veto"] = newRetentionScenario(time.Hour, eraseAfterExportedTraceExpires(mentionedSubject, laterAlias+"=70000001", mentionBody))
+}
