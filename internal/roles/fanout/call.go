@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -86,6 +87,9 @@ type Call struct {
 	// stallTimer, unless nil, is restarted with stallTimeout after each frame that shows progress.
 	stallTimer   *time.Timer
 	stallTimeout time.Duration
+
+	// rowCount, unless nil, counts the rows of a hedged stream as streamHedge does.
+	rowCount *atomic.Int64
 
 	silenceTimer *time.Timer
 	progressedAt time.Time

@@ -25,7 +25,8 @@ const (
 	leaderID cluster.NodeID = iota + 1
 	firstStorageID
 	// Each partition has one row at each offset from 1 through lastOffset.
-	lastOffset = 12
+	lastOffset        = 12
+	slowFrameDuration = 200 * time.Millisecond
 )
 
 type fault int
@@ -40,6 +41,8 @@ const (
 	isPaused
 	// sendsOnlyHeartbeats stays alive without progress.
 	sendsOnlyHeartbeats
+	// isSlow takes slowFrameDuration for each row, which is below HedgeDelay.
+	isSlow
 	faultCount
 )
 
@@ -190,7 +193,11 @@ func (c *modelCluster) respond(ctx context.Context, call *Call, deliver func(rec
 		if injected == failsMidway && index > len(positions)/2 {
 			return Report{}, errors.New("connection reset")
 		}
-		if err = platform.Sleep(ctx, time.Millisecond); err == nil {
+		duration := time.Millisecond
+		if injected == isSlow {
+			duration = slowFrameDuration
+		}
+		if err = platform.Sleep(ctx, duration); err == nil {
 			err = call.HandleFrame(true, func() error { return deliver(positions[index]) })
 		}
 	}

@@ -94,6 +94,9 @@ type Policy struct {
 	WaitsForSilentNodes bool
 	// Deadline is zero unless the read may be partial. A target that is unread by then has failed.
 	Deadline time.Time
+
+	// streamHedge is set with IsHedged for a stream.
+	streamHedge *streamHedge
 }
 
 // selector chooses the copies for the targets of one read.

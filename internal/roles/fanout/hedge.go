@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,6 +24,11 @@ const (
 // branch is one concurrent part of a read. straggling is closed when most
 // other branches have long finished.
 type branch[Value any] func(ctx context.Context, straggling <-chan struct{}) (Result[Value], error)
+
+// computeStragglerDelay returns how much longer than halfDuration, which half of the branches took, one may take.
+func computeStragglerDelay(halfDuration time.Duration) time.Duration {
+	return max((stragglerFactor-1)*halfDuration, 2*HedgeDelay)
+}
 
 func (r *Read[Value]) mergeBranches(ctx context.Context, branches []branch[Value]) (Result[Value], error) {
 	if len(branches) == 1 {
@@ -45,8 +51,7 @@ func (r *Read[Value]) mergeBranches(ctx context.Context, branches []branch[Value
 			mutex.Lock()
 			defer mutex.Unlock()
 			if finishedCount++; finishedCount == (len(branches)+1)/2 {
-				delay := max((stragglerFactor-1)*time.Since(startedAt), 2*HedgeDelay)
-				stragglerTimer = time.AfterFunc(delay, func() { close(straggling) })
+				stragglerTimer = time.AfterFunc(computeStragglerDelay(time.Since(startedAt)), func() { close(straggling) })
 			}
 			merged, err = r.merge(merged, result)
 			return err
@@ -86,10 +91,22 @@ func (r *Read[Value]) hedge(ctx context.Context, primary Call, straggling <-chan
 	primary.stallTimer, primary.stallTimeout = time.NewTimer(HedgeDelay), HedgeDelay
 	defer primary.stallTimer.Stop()
 	targets := primary.Targets
-	primaryDone := startAttempt(func() (Result[Value], error) { return r.execute(attemptContext, primary) })
+	mayHedge := r.policy.IsHedged
+	var limitReached <-chan struct{}
+	if stream := r.policy.streamHedge; stream != nil {
+		mayHedge, limitReached, primary.rowCount = stream.rowCount.Load() < maxHedgedRowCount, stream.limitReached, new(atomic.Int64)
+		// Only the first call has had the whole time of the target.
+		if !stream.hasStarted.Swap(true) && straggling == nil {
+			straggling = stream.straggling
+		}
+	}
+	primaryContext, cancelPrimary := context.WithCancel(attemptContext)
+	defer cancelPrimary()
+	primaryDone := startAttempt(func() (Result[Value], error) { return r.execute(primaryContext, primary) })
 	var (
 		fallbackDone   <-chan attempt[Value]
 		failedFallback *attempt[Value]
+		cancelFallback context.CancelFunc
 	)
 	startFallback := func(cause error) {
 		if fallbackDone != nil {
@@ -98,7 +115,8 @@ func (r *Read[Value]) hedge(ctx context.Context, primary Call, straggling <-chan
 		if r.config.ObserveFailover != nil {
 			r.config.ObserveFailover()
 		}
-		fallbackDone = startAttempt(func() (Result[Value], error) { return fallback(attemptContext, targets, cause) })
+		fallbackContext, cancel := context.WithCancel(attemptContext)
+		fallbackDone, cancelFallback = startAttempt(func() (Result[Value], error) { return fallback(fallbackContext, targets, cause) }), cancel
 	}
 	// A hedge is a fallback beside a primary that has not failed. It needs a slot.
 	var (
@@ -114,7 +132,7 @@ func (r *Read[Value]) hedge(ctx context.Context, primary Call, straggling <-chan
 	}
 	defer releaseSlot()
 	requestHedge := func(cause error) {
-		if fallbackDone == nil && r.policy.IsHedged {
+		if fallbackDone == nil && mayHedge {
 			hedgeSlots, hedgeCause = r.hedgeSlots, cause
 		}
 	}
@@ -125,6 +143,16 @@ func (r *Read[Value]) hedge(ctx context.Context, primary Call, straggling <-chan
 			startFallback(hedgeCause)
 		case <-ctx.Done():
 			return Result[Value]{}, ctx.Err()
+		case <-limitReached:
+			// Only the attempt with more rows continues.
+			if mayHedge, limitReached = false, nil; hasSlot && 2*primary.rowCount.Load() < r.policy.streamHedge.rowCount.Load() {
+				r.SuspectNode(primary.Node)
+				cancelPrimary()
+			} else if hasSlot {
+				cancelFallback()
+				fallbackDone = nil
+			}
+			releaseSlot()
 		case <-straggling:
 			straggling = nil
 			requestHedge(errNoProgress)

@@ -38,7 +38,7 @@ type OutageFunc func(source string, cause error)
 // VisitFunc receives rows that no round through afterRound has taken.
 type VisitFunc func(rows []record.Row, afterRound layout.Round) error
 
-// Stream describes a read that delivers its rows as they arrive. It is not hedged.
+// Stream describes a read that delivers its rows as they arrive.
 type Stream struct {
 	// Call is Operation.Call for a call that passes its rows to receiver.
 	Call func(ctx context.Context, call *Call, receiver *Receiver) (Report, error)
@@ -48,7 +48,7 @@ type Stream struct {
 	LargeFrameSlot platform.Semaphore
 	// PrefersLocalCopy is that of Policy.
 	PrefersLocalCopy bool
-	// Bulk is nil for an interactive stream, which leaves a slow node early and reports unreadable targets as failed.
+	// Bulk is nil for an interactive stream, which hedges a slow node and reports unreadable targets as failed.
 	Bulk *BulkOptions
 }
 
@@ -151,7 +151,7 @@ func (s *runningStream) runPass(ctx context.Context, pin Pin, targets []Target, 
 	if s.Bulk != nil {
 		concurrency, nodeConcurrency = bulkConcurrency, bulkNodeConcurrency
 	}
-	slots := platform.NewSemaphore(concurrency)
+	slots, stragglers := platform.NewSemaphore(concurrency), newStragglerDetector(targets)
 	group, ctx := errgroup.WithContext(ctx)
 	for _, nodeTargets := range s.groupByNode(targets, nil) {
 		queue := make(chan Target, len(nodeTargets))
@@ -163,7 +163,7 @@ func (s *runningStream) runPass(ctx context.Context, pin Pin, targets []Target, 
 			group.Go(func() (err error) {
 				for next := range queue {
 					if err = slots.Acquire(ctx); err == nil {
-						err = s.streamTarget(ctx, pin, next, visit)
+						err = s.streamTarget(ctx, pin, next, visit, stragglers)
 						slots.Release()
 					}
 					if err != nil {

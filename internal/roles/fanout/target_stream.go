@@ -85,7 +85,7 @@ func (s *runningStream) findPrecedingRound(pin Pin, whole Target) layout.Round {
 }
 
 // streamTarget adds whole to s.stale, or its results to s.report.
-func (s *runningStream) streamTarget(ctx context.Context, pin Pin, whole Target, visit VisitFunc) error {
+func (s *runningStream) streamTarget(ctx context.Context, pin Pin, whole Target, visit VisitFunc, stragglers *stragglerDetector) error {
 	if whole.IsPartition() {
 		pin.PartitionOffsets = nil
 	}
@@ -97,17 +97,28 @@ func (s *runningStream) streamTarget(ctx context.Context, pin Pin, whole Target,
 			s.largeTargetSlots.Release()
 		}
 	}()
-	receiver := &Receiver{
-		visit:           func(rows []record.Row, deliveredCount int) error { return stream.visitRows(ctx, rows, deliveredCount) },
-		admitLargeFrame: stream.admitLargeFrame,
+	policy := s.policy
+	if policy.IsHedged = s.Bulk == nil; policy.IsHedged {
+		if policy.streamHedge = (&streamHedge{limitReached: make(chan struct{})}); !whole.IsPartition() {
+			var finish func()
+			policy.streamHedge.straggling, finish = stragglers.watchTarget(ctx)
+			defer finish()
+		}
 	}
+	receiver := &Receiver{delivery: &delivery{
+		visit:           func(rows []record.Row, deliveredCount int) error { return stream.visitRows(ctx, rows, deliveredCount) },
+		admitLargeFrame: stream.admitLargeFrame, hedge: policy.streamHedge,
+	}}
 	for remaining := []Target{whole}; ; {
 		for _, unread := range remaining {
 			if removed := s.listRemovedShards(s.getLayout(), unread.Shards); len(removed) > 0 {
 				return NewRemovedRowsError(Target{Shards: removed}.String())
 			}
 		}
-		result, err := NewRead(s.Coordinator, s.policy, pin, receiver.NewOperation(s.Call)).ReadAll(ctx, remaining)
+		result, err := NewRead(s.Coordinator, policy, pin, receiver.NewOperation(s.Call)).ReadAll(ctx, remaining)
+		if receiver.visitErr != nil {
+			return MarkFatal(receiver.visitErr)
+		}
 		if status.Is(err, status.StaleLayout) {
 			newer, waitErr := s.waitForNewerLayout(ctx, pin.LayoutVersion)
 			switch {
