@@ -4,8 +4,8 @@
 
 **Cause.** Only the field of OTLP counted, and the parser examined it only if it had neither 8 nor 16 bytes.
 
-**Fix.** `otlp.ResolveTraceID` decides on the parsed row, for every signal and encoding, and the leader logs the result. See [the decision](../decisions/trace-of-a-record.md).
+**Fix.** `otlp.ResolveTraceID` decides on the parsed row, for every signal and encoding, and the leader logs the result. The scan of the upgrade does the same for stored records. See [the decision](../decisions/trace-of-a-record.md).
 
-**Test.** `TestTextWithTheLengthOfABinaryTraceIDIsRead`, `TestTraceIDOfAnAttributeOrAFieldIsRead`, `TestRandomTraceIDOf64BitsIsNoPlaceholder` and `TestFollowerGetsTheResolvedTraceID`.
+**Test.** `TestTextWithTheLengthOfABinaryTraceIDIsRead`, `TestTraceIDOfAnAttributeOrAFieldIsRead`, `TestRandomTraceIDOf64BitsIsNoPlaceholder`, `TestFollowerGetsTheResolvedTraceID` and `TestUpgradeGivesStoredRecordsTheirTraces`.
 
-**Cost.** Such a record now shows the `trace_id` field in queries and exports, and its batch is logged as rows instead of as its gzip body.
+**Cost.** Such a record now shows the `trace_id` field in queries and exports, and its batch is logged as rows instead of as its gzip body. [The measurements](../measurements/matcher-version-5.md) have the time.

@@ -25,3 +25,16 @@ The last was chosen. The remainder are equal bytes: `untraced` is a valid ID. Fo
 ## Which keys
 
 Only the whole key `trace_id`, and only at the top level of a body. `parent_trace_id` or a nested `link` names another trace, whose erasure must not take the record. The field of OTLP precedes an attribute, because an SDK has set it from the context.
+
+## Stored records
+
+The scan of the upgrade also resolves each stored ID. A segment with one that changes is rewritten, because a patch cannot move a row in the trace index. A row that leaves a placeholder loses its owners, and one whose ID only changes its form keeps them. A record that names a rider then leaves a derived link for its new trace. `TestUpgradeGivesStoredRecordsTheirTraces` stores each form at cluster version 2.
+
+No backfill reaches these, all of which arrived before the `linked_since` that the upgrade sets:
+
+- A record that was rejected before the upgrade. Nothing of it was stored.
+- The text records of a trace whose erasure has completed and whose link tombstone has expired. Nothing names the rider in that trace any more.
+- Rows that a round takes in the seconds between the upgrade and the scan of their segment, and finished exports.
+- The same for an erasure that is filed during a scan of over one `link_horizon`.
+
+An erasure that is filed before the scan has passed a placeholder trace can still remove its unrelated logs.

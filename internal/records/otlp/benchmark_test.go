@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -197,5 +198,26 @@ func BenchmarkRecord(b *testing.B) {
 				b.ReportMetric(float64(totalBytes)/float64(rowCount), "B/record")
 			})
 		}
+	}
+}
+
+func BenchmarkResolveTraceIDs(b *testing.B) {
+	const line = `{"level":30,"time":1799568000000,"pid":7,"hostname":"rides-5d8f","%s":"` + longTraceID + `","msg":"geocoded the pickup address of a trip"}`
+	attributes := slices.Repeat(encodeAttribute(1, "http.route", encodeString(1, "/v1/trips/:id")), 4)
+	for name, row := range map[string]record.Row{
+		"binary ID":  {Signal: record.Traces, TraceID: [16]byte{15: 0x80}},
+		"no trace":   {Signal: record.Logs, Attributes: attributes, Body: encodeString(1, fmt.Sprintf(line, "request"))},
+		"JSON field": {Signal: record.Logs, Attributes: attributes, Body: encodeString(1, fmt.Sprintf(line, "trace_id"))},
+	} {
+		b.Run(name, func(b *testing.B) {
+			rows := slices.Repeat([]record.Row{row}, 500)
+			for b.Loop() {
+				for index := range rows {
+					rows[index].TraceID = row.TraceID
+				}
+				otlp.ResolveTraceIDs(rows)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(rows)), "ns/record")
+		})
 	}
 }

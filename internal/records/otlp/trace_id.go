@@ -18,32 +18,45 @@ func ResolveTraceID(row *record.Row) (traceID [traceIDBytes]byte) {
 	if row.Signal >= record.Metrics {
 		return row.TraceID
 	}
-	hasSpanID := row.SpanID != [spanIDBytes]byte{} && !isPlaceholderText(row.SpanID[:])
-	if traceID = normalizeTraceID(row.TraceID, hasSpanID); traceID != [traceIDBytes]byte{} {
+	if traceID = normalizeTraceID(row.TraceID, row); traceID != noTraceID {
 		return traceID
 	}
-	visit := func(key []byte, value record.Value) (continues bool) {
-		if isTraceIDKey(key) {
-			traceID = normalizeTraceID(decodeTraceIDValue(value.Kind, value.Bytes()), hasSpanID)
-		}
-		return traceID == [traceIDBytes]byte{}
-	}
-	if mayHaveTraceIDKey(row.Attributes) {
-		record.ForEachAttribute(row.Attributes, visit)
-	}
-	if traceID != [traceIDBytes]byte{} || !mayHaveTraceIDKey(row.Body) {
+	if traceID = findTraceIDAttribute(row.Attributes, row); traceID != noTraceID {
 		return traceID
 	}
 	switch body := record.ParseValue(row.Body); body.Kind {
 	case record.MapValue:
-		record.ForEachAttribute(body.Bytes(), visit)
+		return findTraceIDAttribute(body.Bytes(), row)
 	case record.StringValue, record.BytesValue:
-		forEachJSONString(body.Bytes(), func(key, text []byte) (continues bool) {
-			if isTraceIDKey(key) {
-				traceID = normalizeTraceID(decodeTraceIDValue(record.StringValue, text), hasSpanID)
+		if text := bytes.TrimSpace(body.Bytes()); len(text) > 0 && text[0] == '{' && mayContainWordTrace(text) {
+			forEachJSONString(text, func(key, value []byte) (continues bool) {
+				if isTraceIDKey(key) {
+					traceID = normalizeTraceID(decodeTraceIDValue(record.StringValue, value), row)
+				}
+				return traceID == noTraceID
+			})
+		}
+	}
+	return traceID
+}
+
+var noTraceID [traceIDBytes]byte
+
+// findTraceIDAttribute returns the first trace ID in keyValueList, a part of row.
+func findTraceIDAttribute(keyValueList []byte, row *record.Row) (traceID [traceIDBytes]byte) {
+	for len(keyValueList) > 0 && traceID == noTraceID {
+		start, size := wire.MeasureShortField(keyValueList, attributeTag)
+		keyValue := keyValueList[start:size]
+		if size == 0 {
+			if _, _, keyValue, size = wire.ReadField(keyValueList); size == 0 {
+				break
 			}
-			return traceID == [traceIDBytes]byte{}
-		})
+		}
+		if key, anyValue := record.SplitKeyValue(keyValue); isTraceIDKey(key) {
+			value := record.ParseValue(anyValue)
+			traceID = normalizeTraceID(decodeTraceIDValue(value.Kind, value.Bytes()), row)
+		}
+		keyValueList = keyValueList[size:]
 	}
 	return traceID
 }
@@ -51,9 +64,7 @@ func ResolveTraceID(row *record.Row) (traceID [traceIDBytes]byte) {
 // ResolveTraceIDs sets the TraceID of each of rows to its ResolveTraceID, and reports whether one has changed.
 func ResolveTraceIDs(rows []record.Row) (isChanged bool) {
 	for index := range rows {
-		// A byte above ASCII in the last 8 rules out a text, in all but 1 of 256 random IDs.
-		const highBits = 0x8080808080808080
-		if row := &rows[index]; row.Signal < record.Metrics && binary.LittleEndian.Uint64(row.TraceID[8:])&highBits == 0 {
+		if row := &rows[index]; row.Signal < record.Metrics && !IsBinaryTraceID(&row.TraceID) {
 			traceID := ResolveTraceID(row)
 			isChanged, row.TraceID = isChanged || traceID != row.TraceID, traceID
 		}
@@ -61,7 +72,13 @@ func ResolveTraceIDs(rows []record.Row) (isChanged bool) {
 	return isChanged
 }
 
-func mayHaveTraceIDKey(data []byte) bool {
+// IsBinaryTraceID reports whether traceID has a byte above ASCII in its second half, as 255 of 256 random IDs do. ResolveTraceID keeps those.
+func IsBinaryTraceID(traceID *[traceIDBytes]byte) bool {
+	const highBits = 0x8080808080808080
+	return binary.LittleEndian.Uint64(traceID[traceIDBytes/2:])&highBits != 0
+}
+
+func mayContainWordTrace(data []byte) bool {
 	return bytes.Contains(data, []byte("race")) || bytes.Contains(data, []byte("RACE"))
 }
 
@@ -69,7 +86,7 @@ func mayHaveTraceIDKey(data []byte) bool {
 // A longer key, such as parent_trace_id, can name another trace.
 func isTraceIDKey(key []byte) bool {
 	const plainKey = "traceid"
-	return (len(key) == len(plainKey) || len(key) == len(plainKey)+1 && bytes.ContainsAny(key[5:6], "_.-")) &&
+	return (len(key) == len(plainKey) || len(key) == len(plainKey)+1 && (key[5] == '_' || key[5] == '.' || key[5] == '-')) &&
 		bytes.EqualFold(key[:5], []byte("trace")) && bytes.EqualFold(key[len(key)-2:], []byte("id"))
 }
 
@@ -86,16 +103,19 @@ func decodeTraceIDValue(kind record.ValueKind, content []byte) (traceID [traceID
 	return traceID
 }
 
-// normalizeTraceID reads a text that has the length of a binary ID, which Parse takes for one: the hex digits of 64 bits, or a placeholder.
-func normalizeTraceID(traceID [traceIDBytes]byte, hasSpanID bool) [traceIDBytes]byte {
+// normalizeTraceID reads a traceID of row that is a text with the length of a binary ID: the hex digits of 64 bits, or a placeholder.
+func normalizeTraceID(traceID [traceIDBytes]byte, row *record.Row) [traceIDBytes]byte {
+	if traceID == noTraceID || IsBinaryTraceID(&traceID) {
+		return traceID
+	}
 	var decoded [traceIDBytes]byte
 	if _, err := hex.Decode(decoded[traceIDBytes/2:], traceID[:]); err == nil {
 		traceID = decoded
 	}
-	text := bytes.TrimPrefix(traceID[:], make([]byte, traceIDBytes/2))
+	text, hasSpanID := bytes.TrimPrefix(traceID[:], noTraceID[:traceIDBytes/2]), row.SpanID != [spanIDBytes]byte{} && !isPlaceholderText(row.SpanID[:])
 	// One in a million random IDs of 64 bits is a phrase. A logger outside a trace has no span ID either.
-	if len(bytes.Trim(text, "0-x")) == 0 || isPhrase(text) && (!hasSpanID || mayHaveTraceIDKey(text)) {
-		return [traceIDBytes]byte{}
+	if len(bytes.Trim(text, "0-x")) == 0 || isPhrase(text) && (!hasSpanID || mayContainWordTrace(text)) {
+		return noTraceID
 	}
 	return traceID
 }
@@ -118,12 +138,9 @@ func isPhrase(text []byte) bool {
 
 func isPlaceholderText(data []byte) bool { return isPhrase(data) || len(bytes.Trim(data, "0")) == 0 }
 
-// forEachJSONString visits the members of the JSON object text whose values are strings, without decoding
+// forEachJSONString visits the members of text, a JSON object from its first byte, whose values are strings, without decoding
 // escapes, until visit returns false. It omits those of nested objects, and accepts a text that is cut off.
 func forEachJSONString(text []byte, visit func(key, value []byte) (continues bool)) {
-	if text = bytes.TrimSpace(text); !bytes.HasPrefix(text, []byte("{")) {
-		return
-	}
 	var key []byte
 	for offset, depth, isValue := 1, 1, false; offset < len(text) && depth > 0; offset++ {
 		switch text[offset] {

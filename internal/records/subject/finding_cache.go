@@ -1,6 +1,9 @@
 package subject
 
-import "github.com/torvik/tombline/internal/records/record"
+import (
+	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/records/record"
+)
 
 // This file caches the findings of the fields that are costly to scan and that repeat: SQL, routes, user agents, stack
 // traces and resources. It holds keyed digests and hashes under a random seed, and no byte of a record.
@@ -52,12 +55,12 @@ func (s *scanner) scanCached(kind fieldKind, content []byte, scan func()) {
 			s.cache = new(findingCache)
 		}
 	}
-	if s.cache == nil || len(s.path) > 0 || s.exemptSince != 0 || s.acceptVariant != nil || s.selected != nil || len(s.keyPrefix) > 0 || s.isInKey {
+	if s.cache == nil || len(s.path) > 0 || s.exemptSince != 0 || s.acceptVariant != nil || s.selected != nil || len(s.keyPrefix) > 0 {
 		scan()
 		return
 	}
 	cache, hash := s.cache, record.HashValue(content)
-	hash[0] ^= uint64(kind) | uint64(s.minRank)<<4 | uint64(s.tokenRank)<<8
+	hash[0] ^= uint64(kind) | uint64(s.minRank)<<4 | uint64(s.tokenRank)<<8 | uint64(codec.EncodeBool(s.isInKey))<<12
 	tags, entry, tag := &cache.tags[hash[0]%cacheEntryCount], &cache.entries[hash[0]%cacheEntryCount], uint16(hash[1])
 	if tags.stored == tag && entry.hash == hash && (entry.findingCount == 0 || cache.writtenCount-entry.start <= cachedFindingCount) {
 		for index := range uint64(entry.findingCount) {

@@ -7,7 +7,8 @@ import "bytes"
 
 // isFixedValue reports whether value, under the key of source, is one of routeWords, which a router passes as the parameter of /users/:userId.
 func (s *scanner) isFixedValue(source *pattern, value []byte) bool {
-	return isLetter(value[len(value)-1]) && source.hasNumbers && s.version >= TraceMatcherVersion && routeWords.contains(bytes.TrimPrefix(value, []byte("@")))
+	const maxWordBytes = 16
+	return len(value) <= maxWordBytes && isLetter(value[len(value)-1]) && source.hasNumbers && s.version >= TraceMatcherVersion && routeWords.contains(bytes.TrimPrefix(value, []byte("@")))
 }
 
 // rankMarkedValue returns the best rank of the value at start, which the marker r.source has found. A numbered word is a fixed element

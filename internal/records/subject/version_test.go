@@ -60,6 +60,16 @@ func TestFixedWordKeepsNoRecord(t *testing.T) {
 			t.Errorf("fixed word %d has lost a match", index)
 		}
 	}
+	// The cache of texts must tell a key from a value.
+	batch := record.Batch{Rows: slices.Repeat([]record.Row{makeAttributeRow("note", "rider_e164")}, 40)}
+	for index := range 40 {
+		batch.Rows = append(batch.Rows, makeAttributeRow("rider_e164", fmt.Sprint(index)))
+	}
+	var namings []record.Naming
+	batch.Rows[0].TraceID[0], batch.Rows[79].TraceID[0] = 1, 1
+	if require.NoError(t, matcher.FillNamings(&batch, &namings, subject.MaxProbeCount)); len(namings) != 2 || namings[0].Owner.Key == namings[1].Owner.Key {
+		t.Errorf("the namings are %v, expected an identity and a mention", namings)
+	}
 	for index, row := range []record.Row{
 		makeAttributeRow("userId", "ada"), makeAttributeRow("userId", "v1"), makeAttributeRow("url.path", "/v1/riders/r-1/trips"), makeAttributeRow("url.path", "/riders/r7"),
 		makeAttributeRow("rider_77", "online"), makeTextRow("charged rider_e164."), makeAttributeRow("note", "rider_e164"), makeTextRow(`{"rider_77":{}}`),

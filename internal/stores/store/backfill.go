@@ -157,7 +157,8 @@ func (b *backfiller) examineEntry(ctx context.Context, e *entry) (change ruleCha
 		}
 	}
 	if canPatch && err == nil {
-		canPatch, err = scrub.CanPatch(e.file, change.RuleChange, maxGrowthBytes, paces...)
+		checksTraceIDs := change.IsRematch() && change.added.GetVersion() >= subject.TraceMatcherVersion
+		canPatch, err = scrub.CanPatch(e.file, change.RuleChange, checksTraceIDs, maxGrowthBytes, paces...)
 	}
 	return change, canPatch, b.set.checkReadError(e, err)
 }

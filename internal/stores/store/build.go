@@ -84,7 +84,7 @@ func (s *Set) waitForStamp(ctx context.Context, stamp watermark.Stamp) (*tombsto
 }
 
 // addReindexedRows writes the rows of forEachRow that are in offsets and that view
-// does not erase, with their subjects under the rules of view. pace is build.Builder.Pace.
+// does not erase, with their subjects and traces under the rules of view. pace is build.Builder.Pace.
 func (c *Chain) addReindexedRows(ctx context.Context, writer *build.Writer, view *tombstone.View, offsets Range, forEachRow func(func(*record.Row) error) error, pace func()) error {
 	view = c.set.limitView(view, offsets)
 	builder, attempt, offsets := build.NewBuilder(), c.findAttempt(offsets), c.getRowOffsets(offsets)
@@ -97,7 +97,7 @@ func (c *Chain) addReindexedRows(ctx context.Context, writer *build.Writer, view
 		if !offsets.Contains(row.Position.Offset) {
 			return ctx.Err()
 		}
-		if isErased, err := c.set.removals.checkRemoval(view, row, attempt); isErased || err != nil {
+		if isErased, err := c.set.removals.checkRemovalInResolvedTrace(view, row, attempt); isErased || err != nil {
 			return err
 		}
 		// The memory of row is reused, which Add tolerates between calls only.

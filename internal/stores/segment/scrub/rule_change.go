@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/records/otlp"
+	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/segment/encoding"
 	"github.com/torvik/tombline/internal/stores/segment/index/hashindex"
@@ -16,9 +18,10 @@ import (
 const examinedPageCount = 64
 
 // CanPatch examines the pages of f, and reports whether a Scrub can index the subjects of change while f grows by at most about
-// maxGrowthBytes. It runs a goroutine for each of paces, which calls that without a lock after each page; an error from it ends CanPatch.
-func CanPatch(f *segment.File, change *match.RuleChange, maxGrowthBytes int64, paces ...func() error) (bool, error) {
-	e, pageCount := examination{file: f, change: change}, f.Header().Pages.Count
+// maxGrowthBytes. With checksTraceIDs it cannot if otlp.ResolveTraceID changes a row. It runs a goroutine for each of
+// paces, which calls that without a lock after each page; an error from it ends CanPatch.
+func CanPatch(f *segment.File, change *match.RuleChange, checksTraceIDs bool, maxGrowthBytes int64, paces ...func() error) (bool, error) {
+	e, pageCount := examination{file: f, change: change, checksTraceIDs: checksTraceIDs}, f.Header().Pages.Count
 	e.remainingBytes.Store(maxGrowthBytes)
 	errs := make([]error, min(len(paces), 1+int(pageCount/examinedPageCount)))
 	platform.RunConcurrently(len(errs), len(errs), func(index int) {
@@ -31,9 +34,10 @@ func CanPatch(f *segment.File, change *match.RuleChange, maxGrowthBytes int64, p
 
 // examination is the state that the goroutines of CanPatch share.
 type examination struct {
-	file     *segment.File
-	change   *match.RuleChange
-	nextPage atomic.Uint32
+	file           *segment.File
+	change         *match.RuleChange
+	checksTraceIDs bool
+	nextPage       atomic.Uint32
 	// remainingBytes is the growth that is left. A negative value ends the examination.
 	remainingBytes atomic.Int64
 }
@@ -46,7 +50,7 @@ func (e *examination) examinePages(pageCount uint32, pace func() error) error {
 		for number := first; number < min(first+examinedPageCount, pageCount); number++ {
 			if e.remainingBytes.Load() < 0 {
 				return nil
-			} else if !e.change.CanAffect(number) {
+			} else if !e.change.CanAffect(number) && !e.checksTraceIDs {
 				continue
 			}
 			if err := cmp.Or(e.file.WithSharedLock(func() error { return e.examinePage(planner, &window, number) }), pace()); err != nil {
@@ -64,6 +68,10 @@ func (e *examination) examinePage(planner *patchPlanner, window *segment.EntryWi
 	if err := e.file.LoadNearbyPage(p, window, number, page.EveryColumn); err != nil {
 		return err
 	}
+	if needsRewrite, err := e.hasUnresolvedTraceID(p); needsRewrite || err != nil {
+		e.remainingBytes.Store(-1)
+		return err
+	}
 	if err := added.Find(e.change, e.file, p); err != nil || len(added.Rows) == 0 {
 		return err
 	}
@@ -75,6 +83,31 @@ func (e *examination) examinePage(planner *patchPlanner, window *segment.EntryWi
 		e.remainingBytes.Store(-1)
 	}
 	return nil
+}
+
+// hasUnresolvedTraceID reports whether e.checksTraceIDs is set and a row of the loaded page p belongs to another trace than its stored one.
+func (e *examination) hasUnresolvedTraceID(p *page.Page) (bool, error) {
+	const columns = page.ColumnTraceID | page.ColumnSpanIDs | page.ColumnAttributes | page.ColumnBody
+	if !e.checksTraceIDs || len(p.Rows) == 0 || p.Signal >= record.Metrics {
+		return false, nil
+	}
+	if err := e.file.DecodePage(p, page.ColumnTraceID); err != nil {
+		return false, err
+	}
+	var row record.Row
+	var arena []byte
+	for index := range p.Rows {
+		if p.FillRow(&row, &p.Rows[index], page.ColumnTraceID, nil, nil); otlp.IsBinaryTraceID(&row.TraceID) {
+			continue
+		}
+		if err := e.file.DecodePage(p, columns); err != nil {
+			return false, err
+		}
+		if arena = p.FillRow(&row, &p.Rows[index], columns, nil, arena[:0]); otlp.ResolveTraceID(&row) != row.TraceID {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // updateSubjects extends the mentions of the rows of the page with the indexes retained by those that the
