@@ -42,6 +42,7 @@ func (t *term) runExchange(ctx context.Context, previous *round) (*round, error)
 			t.addSuspects(r)
 		}
 		t.lateSources = r.lateSources
+		t.recordStuckSources(r)
 	}
 	if err == nil {
 		return r, nil
@@ -58,7 +59,8 @@ func (t *term) planNextRound(ctx context.Context, previous *round) (r *round, er
 	}
 	r.input = &planInput{
 		limitDivisor: t.limitDivisor, suspects: t.listSuspects(), excesses: t.speeds.listExcesses(),
-		dueOrder: t.Clock.GetUptime() - t.Delay.Get(), maxSpan: t.Window.Get(), failedNodes: slices.Sorted(maps.Keys(t.suspects)), lateSources: t.lateSources,
+		dueOrder: t.Clock.GetUptime() - t.Delay.Get(), maxSpan: t.Window.Get(), failedNodes: t.listFailedNodes(), lateSources: t.lateSources,
+		stuckSources: t.listStuckSources(),
 	}
 	if r.compaction != nil {
 		r.input.targets = r.compaction.targets
@@ -326,6 +328,8 @@ func (r *round) splitSources(ctx context.Context, replacedSources []cluster.Node
 			r.splits[node] = results[index]
 		} else if err = errs[index]; asFailure(node, err).endsRound() {
 			return err
+		} else if blamed := asFailure(node, err).Suspect; blamed != node && ctx.Err() == nil {
+			r.blamedBySource[node] = blamed
 		}
 	}
 	if ctx.Err() != nil || !r.truncateRanges() {

@@ -28,12 +28,14 @@ type nodeFailures struct {
 	reporters map[cluster.NodeID][]cluster.NodeID
 	// cutLinks lists the other ends for each node, unless one end is lost.
 	cutLinks map[cluster.NodeID][]cluster.NodeID
+	// blamedBySource has, for each source whose split could not read from another node, that node. Only the exchange uses it.
+	blamedBySource map[cluster.NodeID]cluster.NodeID
 }
 
 func newNodeFailures() nodeFailures {
 	return nodeFailures{
 		failedNodes: map[cluster.NodeID]bool{}, suspectedNodes: map[cluster.NodeID]bool{},
-		lostNodes: map[cluster.NodeID]*failure{}, reporters: map[cluster.NodeID][]cluster.NodeID{},
+		lostNodes: map[cluster.NodeID]*failure{}, reporters: map[cluster.NodeID][]cluster.NodeID{}, blamedBySource: map[cluster.NodeID]cluster.NodeID{},
 	}
 }
 

@@ -30,6 +30,8 @@ type planInput struct {
 	suspects  []cluster.NodeID
 	// failedNodes have failed an attempt since the last commit that they held.
 	failedNodes []cluster.NodeID
+	// stuckSources is the result of term.listStuckSources.
+	stuckSources []cluster.NodeID
 	// lateSources is round.lateSources of the previous exchange.
 	lateSources []cluster.NodeID
 	// excesses is the result of speeds.listExcesses.
@@ -195,7 +197,9 @@ func (p *plan) selectSources(input *planInput) error {
 		}
 	}
 	getPenalty := func(c candidate) int {
-		penalty := (len(input.suspects) + 1) * int(2*codec.EncodeBool(c.IsCorrupt)+codec.EncodeBool(!c.IsCurrent))
+		penalty := (len(input.stuckSources) + 1) * int(2*codec.EncodeBool(c.IsCorrupt)+codec.EncodeBool(!c.IsCurrent))
+		// A stuck source makes the nodes that it blames suspects, so it ranks below them. Two stuck replicas take turns.
+		penalty = (len(input.suspects) + 1) * (penalty + slices.Index(input.stuckSources, c.node) + 1)
 		// The catalog avoids the first suspect too, so that a cut link loses one of its ends.
 		if rank := slices.Index(input.suspects, c.node); rank >= 0 {
 			penalty += len(input.suspects) - rank

@@ -22,6 +22,9 @@ const (
 type suspicion struct {
 	failureCount int
 	lastFailure  time.Time
+	// stuckAt, unless zero, is when the node last failed as a source because it could not read from a node that was not lost.
+	// That failure blames the other node, and the round commits without those rows, so it raises no failureCount.
+	stuckAt time.Time
 }
 
 func (d *Driver) recordFailureTime(node cluster.NodeID) {
@@ -51,7 +54,7 @@ func (d *Driver) areFailuresFrequent() bool { return d.countFailedNodes(frequent
 func (t *term) addSuspects(ended *round) {
 	for _, node := range ended.listSuspectedNodes() {
 		if !t.suspects[node].lastFailure.After(ended.startedAt) {
-			t.suspects[node] = suspicion{t.suspects[node].failureCount + 1, time.Now()}
+			t.suspects[node] = suspicion{t.suspects[node].failureCount + 1, time.Now(), t.suspects[node].stuckAt}
 		}
 	}
 }
@@ -69,6 +72,33 @@ func (t *term) listSuspects() []cluster.NodeID {
 
 func (t *term) clearSuspects(nodes []cluster.NodeID) {
 	for _, node := range nodes {
-		delete(t.suspects, node)
+		if stuckAt := t.suspects[node].stuckAt; time.Since(stuckAt) < minSuspectPeriod {
+			t.suspects[node] = suspicion{stuckAt: stuckAt}
+		} else {
+			delete(t.suspects, node)
+		}
 	}
+}
+
+// listFailedNodes returns planInput.failedNodes.
+func (t *term) listFailedNodes() []cluster.NodeID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(t.suspects)), func(node cluster.NodeID) bool { return t.suspects[node].failureCount == 0 })
+}
+
+// recordStuckSources sets suspicion.stuckAt after the exchange of r.
+func (t *term) recordStuckSources(r *round) {
+	for source, blamed := range r.blamedBySource {
+		if current := t.suspects[source]; !r.isLost(blamed) {
+			current.stuckAt = time.Now()
+			t.suspects[source] = current
+		}
+	}
+}
+
+// listStuckSources returns the nodes that were stuck within minSuspectPeriod, the most recent last.
+func (t *term) listStuckSources() []cluster.NodeID {
+	nodes := slices.SortedFunc(maps.Keys(t.suspects), func(first, second cluster.NodeID) int {
+		return cmp.Or(t.suspects[first].stuckAt.Compare(t.suspects[second].stuckAt), cmp.Compare(first, second))
+	})
+	return slices.DeleteFunc(nodes, func(node cluster.NodeID) bool { return time.Since(t.suspects[node].stuckAt) >= minSuspectPeriod })
 }
