@@ -22,6 +22,8 @@ The manual defined a placeholder as up to 10 characters without a digit other th
 
 The last was chosen. The remainder are equal bytes: `untraced` is a valid ID. For 16 bytes the share is below 1 in 10^12, and that of 16 hex digits 1 in 10^17.
 
+My first version also took 16 letters for a word. Four scenarios of the simulation, whose trace IDs are random capitals, lost their traces and failed. A sender can generate IDs like that too, so 16 characters now need punctuation or `trace`.
+
 ## Which keys
 
 Only the whole key `trace_id`, and only at the top level of a body. `parent_trace_id` or a nested `link` names another trace, whose erasure must not take the record. The field of OTLP precedes an attribute, because an SDK has set it from the context.

@@ -114,22 +114,26 @@ func normalizeTraceID(traceID [traceIDBytes]byte, row *record.Row) [traceIDBytes
 	}
 	text, hasSpanID := bytes.TrimPrefix(traceID[:], noTraceID[:traceIDBytes/2]), row.SpanID != [spanIDBytes]byte{} && !isPlaceholderText(row.SpanID[:])
 	// One in a million random IDs of 64 bits is a phrase. A logger outside a trace has no span ID either.
-	if len(bytes.Trim(text, "0-x")) == 0 || isPhrase(text) && (!hasSpanID || mayContainWordTrace(text)) {
+	// 16 letters without punctuation are a generated ID, and no word.
+	mayBeWords := !hasSpanID && (len(text) < traceIDBytes || bytes.ContainsAny(text, phraseSeparators+phraseBrackets))
+	if len(bytes.Trim(text, "0-x")) == 0 || isPhrase(text) && (mayBeWords || mayContainWordTrace(text)) {
 		return noTraceID
 	}
 	return traceID
 }
 
-// isPhrase reports whether text is words in one letter case or with at most two capitals, such as no-trace, (absent) and %traceId.
+const phraseSeparators, phraseBrackets = "-_ ./", "<>()[]{}$%"
+
+// isPhrase reports whether text is words in capitals or with few of them, such as no-trace, (absent) and %traceId.
 func isPhrase(text []byte) bool {
 	var lowerCount, upperCount int
-	for _, character := range bytes.Trim(text, "<>()[]{}$%") {
+	for _, character := range bytes.Trim(text, phraseBrackets) {
 		switch {
 		case 'a' <= character && character <= 'z':
 			lowerCount++
 		case 'A' <= character && character <= 'Z':
 			upperCount++
-		case !strings.ContainsRune("-_ ./{", rune(character)):
+		case !strings.ContainsRune(phraseSeparators, rune(character)):
 			return false
 		}
 	}
