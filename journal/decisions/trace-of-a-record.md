@@ -30,7 +30,9 @@ Only the whole key `trace_id`, and only at the top level of a body. `parent_trac
 
 ## Stored records
 
-The scan of the upgrade also resolves each stored ID. A segment with one that changes is rewritten, because a patch cannot move a row in the trace index. A row that leaves a placeholder loses its owners, and one whose ID only changes its form keeps them. A record that names a rider then leaves a derived link for its new trace. `TestUpgradeGivesStoredRecordsTheirTraces` stores each form at cluster version 2.
+The scan of the upgrade also resolves each stored ID. A segment with one that changes is rewritten, because a patch cannot move a row in the trace index. A row that leaves a placeholder loses its owners, and one whose ID only changes its form keeps them. A record that names a rider then leaves a derived link for its new trace.
+
+That was not enough. After one `link_horizon` a trace has no link rows, and is erased by the owners that its round stored, which a moved row lacks. So a removed record from before the upgrade always leaves a derived link. For one retention, an erasure then takes a link tombstone for each older trace too, as after a loss of link rows. The layout knows only the round of the newest rule change, so in an upgraded cluster each later one starts that period again. I did not measure it on a month of data. `TestUpgradeGivesStoredRecordsTheirTraces` stores each form at cluster version 2.
 
 No backfill reaches these, all of which arrived before the `linked_since` that the upgrade sets:
 

@@ -12,7 +12,7 @@ import (
 func TestUpgradeGivesStoredRecordsTheirTraces(t *testing.T) {
 	const traceID, otherTraceID, shortID = "5b8efff798038103d269b633813fc60c", "7d1c9e0a5b3f4e62a8c4d2f019b6e735", "d269b633813fc60c"
 	for name, testCase := range map[string]struct{ regroupInterval, linkHorizon time.Duration }{
-		"storage replicas": {0, time.Hour}, "windows": {2 * time.Second, time.Hour},
+		"storage replicas": {0, time.Hour}, "windows": {2 * time.Second, time.Hour}, "expired link rows": {2 * time.Second, 20 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			configure := func(o *Options) {

@@ -25,7 +25,7 @@ type derivedLink struct {
 	named  []record.Owner
 	// The record was in the rounds (afterRound, throughRound], or not regrouped if throughRound is 0.
 	afterRound, throughRound layout.Round
-	// isInLinkShard is set if a round has stored the link. Only a loss, or for a mention an outdated veto, keeps it from discovery.
+	// isInLinkShard is set if a round has stored the link. Only a loss, an outdated veto or a record that gets its trace later needs more.
 	isInLinkShard bool
 }
 
