@@ -13,8 +13,8 @@ import (
 	"github.com/torvik/tombline/test/harness"
 )
 
-func runControllerRecovery(node *harness.Node) (string, error) {
-	output, err := exec.Command(node.Command[0], append(slices.Clone(node.Command[1:]), "--recover-controllers")...).CombinedOutput()
+func runControllerRecovery(node *harness.Node, flags ...string) (string, error) {
+	output, err := exec.Command(node.Command[0], slices.Concat(node.Command[1:], []string{"--recover-controllers"}, flags)...).CombinedOutput()
 	return string(output), err
 }
 
@@ -41,7 +41,12 @@ func TestControllersRecoverFromASurvivorThatMissedAnErasure(t *testing.T) {
 	for _, node := range lost {
 		node.Kill()
 	}
-	if output, err := runControllerRecovery(survivor); err != nil || !strings.Contains(output, "through sequence 1.") {
+	refusal, err := runControllerRecovery(survivor)
+	_, confirmation, _ := strings.Cut(refusal, "--confirm-recovery ")
+	if err == nil || confirmation == "" {
+		t.Fatalf("the repetition of a refused recovery printed %q and returned %v, expected a confirmation code", refusal, err)
+	}
+	if output, err := runControllerRecovery(survivor, "--confirm-recovery", strings.TrimSpace(confirmation)); err != nil || !strings.Contains(output, "through sequence 1.") {
 		t.Fatalf("recovery printed %q and returned %v, expected sequence 1", output, err)
 	}
 	survivor.Restart()

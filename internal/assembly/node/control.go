@@ -9,7 +9,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/base/logpos"
-	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/interfaces/backup"
 	"github.com/torvik/tombline/internal/interfaces/riderservice"
 	"github.com/torvik/tombline/internal/interfaces/token"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -27,11 +27,12 @@ type controllerRole struct {
 	registry *controller.Service
 	ledger   *erasure.Service
 	rounds   *regroup.Driver
+	backups  *backup.Service
 }
 
-// openControl returns the controller role with a group that is not started yet.
-func (n *node) openControl() (*controllerRole, error) {
-	group, err := control.Open(n.env, n.raft, n.transport, n.getPath(datadir.Control))
+// openControl returns the controller role with the group in the entry directoryName of the data directory. It is not started yet.
+func (n *node) openControl(directoryName string) (*controllerRole, error) {
+	group, err := control.Open(n.env, n.raft, n.transport, n.getPath(directoryName))
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +72,7 @@ func (n *node) openControl() (*controllerRole, error) {
 }
 
 func (n *node) startControl(initialVoters []cluster.NodeID) error {
-	role, err := n.openControl()
+	role, err := n.openControl(datadir.Control)
 	if err != nil {
 		return err
 	}
@@ -104,16 +105,4 @@ func (n *node) watchControl(ctx context.Context, stop func(error)) {
 			return
 		}
 	}
-}
-
-// removeSupersededControl deletes the closed replica of the control group if another
-// controller was recovered. That one adds this node again, with an empty log.
-func (n *node) removeSupersededControl() error {
-	if !n.isSuperseded {
-		return nil
-	}
-	if err := n.identity.ResetControlLogPosition(); err != nil {
-		return err
-	}
-	return platform.RemoveDirectory(n.env.FS, n.getPath(datadir.Control))
 }

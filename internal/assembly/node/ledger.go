@@ -35,7 +35,8 @@ func (n *node) registerBackupService(role *controllerRole) {
 	if n.LedgerBackup != nil {
 		config.PendingBackupID = n.LedgerBackup.ID
 	}
-	role.registry.SetLedger(backup.NewService(n.env, role.group, n.transport, role.registry, role.ledger, config))
+	role.backups = backup.NewService(n.env, role.group, n.transport, role.registry, role.ledger, config)
+	role.registry.SetLedger(role.backups)
 }
 
 func (n *node) registerLedgerRoutes(mux *api.Mux, authorizer *token.Authorizer) {

@@ -53,6 +53,8 @@ type Options struct {
 
 	// LedgerBackup, unless it is nil, is restored before the node joins.
 	LedgerBackup *backup.File
+	// RecoveryConfirmation is the code of a RefusedRecoveryError, which permits RecoverControllers one more attempt.
+	RecoveryConfirmation string
 	// SecretMarkerPath, unless it is empty, names a file outside DataDirectory that
 	// records that Secret has formed a cluster.
 	SecretMarkerPath string
@@ -94,6 +96,8 @@ type node struct {
 	// isSuperseded is set if another controller was recovered.
 	isSuperseded bool
 	writeMonitor *platform.WriteMonitor
+	// failedMergeCount counts the calls of mergeControlLogs that have left a log unmerged.
+	failedMergeCount int
 	services
 	// mux holds the routes once the node serves clients.
 	mux *api.Mux
@@ -175,6 +179,9 @@ func (n *node) run(ctx context.Context) error {
 	if err := n.openMembership(); err != nil {
 		return err
 	}
+	if err := n.endRecoveryAttempts(); err != nil {
+		return err
+	}
 	tlsConfig, err := n.newClientTLSConfig()
 	if err != nil {
 		return err
@@ -185,11 +192,7 @@ func (n *node) run(ctx context.Context) error {
 	}
 	defer stopPlaceholder()
 
-	var startControl func([]cluster.NodeID) error
-	if n.hasRole(cluster.RoleController) {
-		startControl = func(initialVoters []cluster.NodeID) error { return n.startAndRepairControl(ctx, initialVoters) }
-	}
-	if err := n.agent.Join(ctx, n.transport, n.controlClient, startControl); err != nil {
+	if err := n.joinCluster(ctx); err != nil {
 		return err
 	}
 	n.env.Logger.Info("joined the cluster", "id", n.agent.LocalID(), "roles", n.Roles)
@@ -249,7 +252,7 @@ func (n *node) openMembership() error {
 	}
 	n.identity = identity
 	n.onClose(identity.Close)
-	n.onClose(n.removeSupersededControl)
+	n.onClose(n.detachSupersededControl)
 	scheme := "https://"
 	if n.Dev {
 		scheme = "http://"
@@ -261,6 +264,7 @@ func (n *node) openMembership() error {
 			PeerAddress: n.PeerAdvertise, HTTPURL: scheme + n.HTTPAdvertise, GRPCAddress: n.GRPCAdvertise,
 		},
 		Layouts: n.layouts, ReportShards: n.reportShards,
+		MergeControlLogs: n.mergeControlLogs, GetRegistryMap: func() *cluster.Map { return n.controllerService.Load().Map() },
 		OfferLedger: n.offerLedger, GetTombstoneSequence: n.getTombstoneSequence,
 		Join: n.Config.Join, Settings: n.fileSettings, Secret: n.Secret, RestoreLedger: n.getLedgerRestorer(),
 	})

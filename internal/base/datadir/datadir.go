@@ -16,6 +16,10 @@ const (
 	Exports     = "exports"
 	Downloads   = "downloads"
 	Revocations = "revocations"
+	// SupersededControlPrefix starts the name of a former Control whose content is not merged into the control group yet.
+	SupersededControlPrefix = "control.superseded."
+	// ControlRecovery records the last --recover-controllers since the node has run.
+	ControlRecovery = "control.recovery"
 )
 
 // OverwrittenEntries is the file of a log replica with the entries that await their resend.

@@ -60,6 +60,9 @@ takes writes once it has 3 collectors and 2 storage nodes. Clients need TLS and 
 			if extra.recoversControllers {
 				return recoverControllers(command, options)
 			}
+			if options.RecoveryConfirmation != "" {
+				return newUsageError("--confirm-recovery needs --recover-controllers")
+			}
 			if extra.ledgerBackupPath != "" {
 				file, err := backup.OpenFile(vfs.Default, extra.ledgerBackupPath, options.Secret)
 				if err != nil {
@@ -97,6 +100,7 @@ takes writes once it has 3 collectors and 2 storage nodes. Clients need TLS and 
 	flags.BoolVar(&options.Dev, "dev", false, "serve clients without TLS and tokens; only on loopback addresses")
 	completeFlag(command, "roles", cluster.AllRoles...)
 	flags.BoolVar(&extra.recoversControllers, "recover-controllers", false, "make this stopped controller the only one, after a majority is permanently lost, and exit")
+	flags.StringVar(&options.RecoveryConfirmation, "confirm-recovery", "", "code that a refused --recover-controllers has printed, which permits one more attempt")
 	flags.StringVar(&extra.ledgerBackupPath, "restore-ledger", "", restoreLedgerUsage)
 	command.MarkFlagsMutuallyExclusive("restore-ledger", "recover-controllers")
 	command.MarkFlagsRequiredTogether("tls-cert-file", "tls-key-file")
@@ -155,13 +159,15 @@ func (f *nodeFlags) complete(options *node.Options) (err error) {
 
 func recoverControllers(command *cobra.Command, options node.Options) error {
 	keptSequence, err := node.RecoverControllers(command.Context(), platform.NewSystemEnv(), options)
-	if err != nil {
+	if refused, isRefused := errors.AsType[*node.RefusedRecoveryError](err); isRefused {
+		return fmt.Errorf("%w\nThe control group is unchanged. Start the node without --recover-controllers, or try again with --confirm-recovery %s", err, refused.Confirmation)
+	} else if err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(command.OutOrStdout(), `Node %s is now the only controller. Its ledger has the erasure requests through sequence %d.
 1. Start it without --recover-controllers, and every other surviving node. It adopts what they hold.
 2. Once "tombline cluster" lists them all, attest the lost disks with "tombline cluster decommission --disk-destroyed".
-3. File again every erasure with a higher sequence: its status and receipt are lost.
+3. File again every erasure with a higher sequence whose ID then returns 404: no surviving controller had it.
 `, options.Name, keptSequence)
 	return err
 }

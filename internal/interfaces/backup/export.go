@@ -115,17 +115,21 @@ func (s *Service) handleExport(ctx context.Context, _ cluster.NodeID, request *e
 		if _, err := s.auditCommand.Propose(ctx, new(makeEvent(audit.ActionExportLedger, request.Caller, description))); err != nil {
 			return status.Errorf(status.Unavailable, "record the export in the audit log: %v", err)
 		}
-		w, err := newWriter(output, header{WrappedKey: s.config.Secret.WrapKey(clusterKey), LedgerBackup: description, LedgerMatcherVersion: s.erasures.Sequencer.GetMatcherVersion()}, clusterKey)
-		if err != nil {
+		return s.writeBackup(reader, output, description, clusterKey)
+	})
+}
+
+func (s *Service) writeBackup(reader control.Reader, output io.Writer, description client.LedgerBackup, clusterKey [32]byte) error {
+	w, err := newWriter(output, header{WrappedKey: s.config.Secret.WrapKey(clusterKey), LedgerBackup: description, LedgerMatcherVersion: s.erasures.Sequencer.GetMatcherVersion()}, clusterKey)
+	if err != nil {
+		return err
+	}
+	for _, section := range s.sections {
+		if err := section.scan(reader, w.writePair); err != nil {
 			return err
 		}
-		for _, section := range s.sections {
-			if err := section.scan(reader, w.writePair); err != nil {
-				return err
-			}
-		}
-		return w.flushBlock(true)
-	})
+	}
+	return w.flushBlock(true)
 }
 
 func (s *Service) handleConfirm(ctx context.Context, _ cluster.NodeID, request *confirmRequest) (*struct{}, error) {

@@ -60,14 +60,21 @@ func (f *File) newInput() io.Reader { return io.NewSectionReader(f.file, 0, math
 // Restore sends the blocks that the controllers lack, and returns once they have committed
 // the last one. It waits for a quorum until ctx ends.
 func (f *File) Restore(ctx context.Context, env platform.Env, controlClient *control.Client) error {
+	return restoreBackup(ctx, env, f.LedgerBackup, func() (*restorePosition, error) {
+		return sendBlocks(ctx, controlClient, f.newInput(), f.ID, f.secret)
+	})
+}
+
+// restoreBackup calls send until the backup with description is restored.
+func restoreBackup(ctx context.Context, env platform.Env, description client.LedgerBackup, send func() (*restorePosition, error)) error {
 	for {
-		position, err := f.sendBlocks(ctx, controlClient)
+		position, err := send()
 		switch {
 		case err == nil && position.IsFinished:
 			if position.HasOmittedRules {
 				env.Logger.Error("some aliases of the backup contradict the rules of the cluster and are not in effect")
 			}
-			env.Logger.Info("the ledger is restored", "backup", Describe(f.LedgerBackup))
+			env.Logger.Info("the ledger is restored", "backup", Describe(description))
 			return nil
 		case err == nil:
 			env.Logger.Info("waiting for the restore of another backup")
@@ -82,23 +89,23 @@ func (f *File) Restore(ctx context.Context, env platform.Env, controlClient *con
 	}
 }
 
-// sendBlocks reads the file once, until the restore is finished or replaced.
-func (f *File) sendBlocks(ctx context.Context, controlClient *control.Client) (*restorePosition, error) {
-	r, err := newReader(f.newInput())
+// sendBlocks reads the backup with backupID from input, until its restore is finished or replaced.
+func sendBlocks(ctx context.Context, controlClient *control.Client, input io.Reader, backupID string, secret security.Secret) (*restorePosition, error) {
+	r, err := newReader(input)
 	if err == nil {
-		err = r.unwrapKey(f.secret)
+		err = r.unwrapKey(secret)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if r.ID != f.ID {
+	if r.ID != backupID {
 		return nil, errors.New("the file was overwritten after it had been verified")
 	}
 	position, err := callLeader(ctx, controlClient, restoreCallTimeout, beginMethod, &beginRequest{header: r.header})
 	for index := uint64(0); err == nil && !position.IsFinished && !position.IsBusy && position.NextBlockIndex >= index; index++ {
 		var block []byte
 		if block, err = r.readBlock(); err == nil && position.NextBlockIndex == index {
-			position, err = callLeader(ctx, controlClient, restoreCallTimeout, blockMethod, &blockRequest{backupID: f.ID, index: index, isLast: r.hasEnded, block: block})
+			position, err = callLeader(ctx, controlClient, restoreCallTimeout, blockMethod, &blockRequest{backupID: backupID, index: index, isLast: r.hasEnded, block: block})
 		}
 	}
 	return position, err

@@ -118,10 +118,17 @@ func (g *Group) commitBatch(batch *pebble.Batch, index logpos.Index) error {
 func (g stateMachine) Restore(index logpos.Index, _ []byte) error {
 	g.applyLock.AcquireUninterruptibly()
 	defer g.applyLock.Release()
-	if index > max(g.appliedIndex, multiraft.BootstrapIndex) {
-		return fmt.Errorf("control state ends at index %d, but the log is compacted through %d", g.appliedIndex, index)
-	}
 	g.checkpoints = checkpointList{}
+	return g.checkStateCovers(index)
+}
+
+// ErrStateLost is wrapped by the error for a state that lacks entries which the log has dropped.
+var ErrStateLost = errors.New("the control state is lost")
+
+func (g *Group) checkStateCovers(compactedIndex logpos.Index) error {
+	if compactedIndex > max(g.appliedIndex, multiraft.BootstrapIndex) {
+		return fmt.Errorf("%w: it ends at index %d, but the log is compacted through %d", ErrStateLost, g.appliedIndex, compactedIndex)
+	}
 	return nil
 }
 

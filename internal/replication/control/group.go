@@ -146,11 +146,10 @@ func (g *Group) Start(initialVoters []cluster.NodeID) error {
 }
 
 // Recover replaces Start, once, on one survivor of a lost quorum. The replica
-// commits its whole log and becomes the only voter; commands that it lacks are
-// lost. Other survivors fail with multiraft.ErrSuperseded when it contacts
-// them, and can join again with an empty directory.
+// commits its whole log and becomes the only voter. Other survivors fail with
+// multiraft.ErrSuperseded when it contacts them, and can join again with an empty directory.
 func (g *Group) Recover() error {
-	return g.startReplica(multiraft.GroupConfig{IsForcedRecovery: true, MinRecoveryIndex: g.appliedIndex})
+	return g.startReplica(multiraft.GroupConfig{IsForcedRecovery: true, RecoveryCount: newRecoveryCount(g.env.Now()), MinRecoveryIndex: g.appliedIndex})
 }
 
 func (g *Group) getLogDirectory() string { return g.env.FS.PathJoin(g.directory, logDirectoryName) }

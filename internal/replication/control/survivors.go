@@ -69,10 +69,18 @@ func (p *progressResponse) supersedesLog(content wal.Content) bool {
 	return true
 }
 
+// callProgress has a timeout, because a rolled-back replica does not respond while it waits for the other voters.
+func (g *Group) callProgress(ctx context.Context, target transport.Target) (*progressResponse, error) {
+	const progressTimeout = 5 * time.Second
+	ctx, cancel := context.WithTimeout(transport.WithFailover(ctx), progressTimeout)
+	defer cancel()
+	return progressMethod.Call(ctx, g.transport, target, &struct{}{})
+}
+
 // readProgress waits until deadline for a known controller that answers, but has not started its replica.
 func (g *Group) readProgress(ctx context.Context, target transport.Target, deadline time.Time) (*progressResponse, error) {
 	for {
-		response, err := progressMethod.Call(transport.WithFailover(ctx), g.transport, target, &struct{}{})
+		response, err := g.callProgress(ctx, target)
 		isDown := transport.IsUnreachable(err) && !transport.IsUnknownMethod(err)
 		if err == nil || isDown || target.ID == 0 || time.Now().After(deadline) || platform.Sleep(ctx, maxRetryDelay) != nil {
 			return response, err
@@ -80,7 +88,7 @@ func (g *Group) readProgress(ctx context.Context, target transport.Target, deadl
 	}
 }
 
-// CopyNewestLog precedes Recover, which makes the other survivors delete their logs. It takes the most
+// CopyNewestLog precedes Recover, which supersedes the logs of the other survivors. It takes the most
 // recent log among the running nodes of survivors and of the members that those know. That includes the
 // entries which no survivor has applied: a follower learns of a commit only after the proposer does.
 func (g *Group) CopyNewestLog(ctx context.Context, survivors []transport.Target) (err error) {
@@ -128,4 +136,16 @@ func (g *Group) replaceLog(ctx context.Context, log *wal.Log, state wal.State, s
 		content.State.Term, content.State.Vote = state.Term, state.Vote
 	}
 	return content, log.Reset(ctx, content.State, content.Snapshot, content.Entries)
+}
+
+// CheckRecoverable returns an error if Recover would fail, because the log is empty or the state does not reach it.
+func (g *Group) CheckRecoverable() error {
+	log, content, err := wal.Open(g.env, g.getLogDirectory(), wal.Options{})
+	if err != nil {
+		return err
+	}
+	if content.Snapshot == nil {
+		err = errors.New("an empty replica cannot be the seed of a recovery")
+	}
+	return errors.Join(err, g.checkStateCovers(logpos.Index(content.Snapshot.GetMetadata().GetIndex())), log.Close())
 }

@@ -79,7 +79,7 @@ type GroupConfig struct {
 	// ErrSuperseded. Messages of a lower count are dropped.
 	RecoveryCount  uint64
 	IsRecoverySeed bool
-	// IsForcedRecovery is IsRecoverySeed with the stored count plus one, for a
+	// IsForcedRecovery is IsRecoverySeed with at least the stored count plus one, for a
 	// group whose count nobody else keeps.
 	IsForcedRecovery bool
 	// MinRecoveryIndex is the index that the state machine holds durably by

@@ -78,7 +78,9 @@ func prepareLog(config GroupConfig, log *wal.Log, content *wal.Content) error {
 	defer cancel()
 	state := &content.State
 	if config.IsForcedRecovery {
-		config.RecoveryCount, config.IsRecoverySeed = state.RecoveryCount+1, true
+		config.RecoveryCount, config.IsRecoverySeed = max(config.RecoveryCount, state.RecoveryCount+1), true
+		// Two recoveries of one log must not append different entries under the same term.
+		state.Term += platform.RandomUint64() % maxSkippedTermCount
 	}
 	// The initial voters of a recovered group are obsolete. Its seed may still
 	// bootstrap: it recovers from the initial state.

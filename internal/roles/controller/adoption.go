@@ -107,6 +107,11 @@ func (d *mapBuilder) closeAdoptionIfComplete() {
 }
 
 func (l *leadership) adoptMap(ctx context.Context, from cluster.NodeID, request *AdoptRequest) (*struct{}, error) {
+	if current := l.state.Load(); checkCredential(current, request.Credential) == nil && current.needsAdoption(from, request.Credential) {
+		if err := l.checkOtherRecoveries(ctx, from, &request.Map); err != nil {
+			return nil, err
+		}
+	}
 	err := l.update(ctx, func(d *mapBuilder) error {
 		if d.base.needsAdoption(from, request.Credential) {
 			// Every replica would stop at a header with that version.

@@ -71,6 +71,7 @@ func (s *Service) runLeadership(ctx context.Context) {
 	s.leadership.Store(l)
 	defer s.leadership.CompareAndSwap(l, nil)
 	var workers sync.WaitGroup
+	workers.Go(func() { l.announceRecovery(ctx) })
 	workers.Go(func() { l.commitJoins(ctx) })
 	workers.Go(func() { l.handOverForReach(ctx) })
 	if s.config.MachineChecker != nil {

@@ -20,6 +20,11 @@ const recoveryGap = 1 << 24
 func (s *Service) RecoverRegistry(ctx context.Context) error {
 	return s.update(ctx, func(d *mapBuilder) error {
 		s.prepareRecovery(d, 0, "offline")
+		for id, record := range d.base.nodes {
+			if isMember := id == s.localID; record.ControlMember != isMember {
+				d.editNode(id).ControlMember = isMember
+			}
+		}
 		return nil
 	})
 }

@@ -76,6 +76,9 @@ func (s *Service) handleFile(ctx context.Context, _ cluster.NodeID, request *led
 	if err := s.Sequencer.PrepareSequences(ctx); err != nil {
 		return nil, err
 	}
+	if err := s.Controller.CheckSoleRecovery(ctx); err != nil {
+		return nil, err
+	}
 	if err := s.owners.InvalidateOwners(ctx, request); err != nil {
 		if incomplete, isIncomplete := errors.AsType[*links.IncompleteSearchError](err); isIncomplete {
 			return &fileResponse{RetryReason: incomplete.Error()}, nil

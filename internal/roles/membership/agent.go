@@ -7,8 +7,8 @@
 //   - A generation is published only when it is durable, and it rises only after
 //     the witnesses have been asked. A witness that knows a higher generation thus
 //     proves a rollback (I5).
-//   - A quarantined directory starts no Raft group, and is wiped only on a
-//     committed verdict of the controller.
+//   - A quarantined directory starts no Raft group but a control group that was recovered
+//     on it, and is wiped only on a committed verdict of the controller.
 //   - Once Join has returned, an unreachable controller stops nothing.
 package membership
 
@@ -60,6 +60,11 @@ type Config struct {
 	// OfferLedger gives recovered controllers the tombstones, rules and revocations of the
 	// directory. Join calls it, unless it is nil.
 	OfferLedger func(context.Context) error
+	// MergeControlLogs gives the control group, whose leader has just answered, what only the superseded control logs of the
+	// directory have. With isQuarantined, that includes a log whose replica is not running. Join calls it, unless it is nil.
+	MergeControlLogs func(ctx context.Context, isQuarantined bool) error
+	// GetRegistryMap returns the map of the local control replica. It is called only after that has started.
+	GetRegistryMap func() *cluster.Map
 	// GetTombstoneSequence returns the sequence of the local tombstone set. It may be nil.
 	GetTombstoneSequence func() logpos.Sequence
 	// Layouts is run by the Agent. The default stores nothing.
@@ -272,7 +277,10 @@ func (a *Agent) setPeers(peers []cluster.Peer) {
 	if slices.Equal(peers, a.identity.content.Load().Peers) {
 		return
 	}
-	if err := a.identity.update(func(content *identityContent) { content.Peers = peers }); err != nil {
+	if err := a.identity.update(func(content *identityContent) {
+		content.Peers = peers
+		content.IsRecoverySeed = content.IsRecoverySeed && !slices.ContainsFunc(peers, func(peer cluster.Peer) bool { return peer.IsController })
+	}); err != nil {
 		a.env.Logger.Warn("cannot store the peers", "error", err)
 	}
 }

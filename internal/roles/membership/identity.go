@@ -45,6 +45,8 @@ type identityContent struct {
 	// Peers is the part of the map that a boot needs before it has the map.
 	Peers       []cluster.Peer `json:"peers,omitempty"`
 	Quarantined bool           `json:"quarantined,omitempty"`
+	// IsRecoverySeed is set from a recovery of the controllers on this directory until another controller has joined its group.
+	IsRecoverySeed bool `json:"is_recovery_seed,omitempty"`
 	// Wiping is set from the decision to wipe until the successor has its identity.
 	Wiping bool `json:"wiping,omitempty"`
 	// KeepsStorage exempts the replicas and the shards from the wipe. It lasts as long as Predecessor.
@@ -140,6 +142,11 @@ func (i *Identity) ResetControlLogPosition() error {
 	i.generation.SetLogPosition(uint64(i.ID()), 0)
 	_, err := i.generation.advance()
 	return err
+}
+
+// MarkRecoverySeed durably permits the replica of the control group, which has just been recovered, to run in a quarantine.
+func (i *Identity) MarkRecoverySeed() error {
+	return i.update(func(content *identityContent) { content.IsRecoverySeed = true })
 }
 
 // Close unlocks the directory. Agent.Join and Agent.Run must have returned.

@@ -32,7 +32,11 @@ func (a *Agent) Join(ctx context.Context, t *transport.Transport, client *contro
 	t.HandleMessages(generationChannel, a.receiveGeneration)
 
 	if a.identity.content.Load().Quarantined {
-		return a.waitInQuarantine(ctx)
+		runsControl, err := a.startRecoverySeed(ctx, startControl)
+		if err != nil {
+			return err
+		}
+		return a.waitInQuarantine(ctx, runsControl)
 	}
 	// A node that inherits storage replicas confirms the wipe once it is registered.
 	if !a.identity.content.Load().KeepsStorage {
@@ -102,9 +106,12 @@ func callController[Request, Response any](ctx context.Context, a *Agent, method
 }
 
 // waitInQuarantine reports the rollback until the controller permits the wipe.
-func (a *Agent) waitInQuarantine(ctx context.Context) error {
+func (a *Agent) waitInQuarantine(ctx context.Context, runsControl bool) error {
 	a.env.Logger.Warn("the data directory is quarantined until other nodes hold its data", "id", a.LocalID())
 	for {
+		if runsControl {
+			a.followRegistry()
+		}
 		if _, err := a.callCheck(ctx); err != nil {
 			return err
 		}

@@ -65,9 +65,11 @@ func (a *Agent) storeMap(clusterMap *cluster.Map) {
 	a.storedMap, a.isMapUnstored = clusterMap, err != nil
 }
 
-// isAffectedBy reports whether delta changes the settings, the ingest rules, the cluster version, a node, or a partition with a replica on this node.
+// isAffectedBy reports whether delta changes the settings, the ingest rules, the cluster version,
+// the progress of an adoption, a node, or a partition with a replica on this node.
 func (a *Agent) isAffectedBy(delta cluster.Delta) bool {
-	if delta.Settings != a.storedMap.Settings || delta.IngestRules.Version != a.storedMap.IngestRules.Version || delta.ClusterVersion != a.storedMap.ClusterVersion {
+	if delta.Settings != a.storedMap.Settings || delta.IngestRules.Version != a.storedMap.IngestRules.Version || delta.ClusterVersion != a.storedMap.ClusterVersion ||
+		delta.ProvisionalVersion != a.storedMap.ProvisionalVersion {
 		return true
 	}
 	return len(delta.Nodes) > 0 || slices.ContainsFunc(delta.Partitions, func(partition cluster.Partition) bool {
@@ -80,6 +82,9 @@ func (a *Agent) isAffectedBy(delta cluster.Delta) bool {
 func (a *Agent) callCheck(ctx context.Context) (*controller.CheckResponse, error) {
 	for {
 		response, err := callController(ctx, a, controller.CheckMethod, new(a.getCredential()))
+		if err == nil && a.config.MergeControlLogs != nil {
+			err = a.config.MergeControlLogs(ctx, response.NeedsAdoption && a.identity.content.Load().Quarantined)
+		}
 		if err != nil || !response.NeedsAdoption {
 			return response, err
 		}

@@ -1,0 +1,89 @@
+package controller
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/replication/transport"
+)
+
+// A controller that a recovery has left out may itself be recovered, and lead. Three rules keep the two from both serving:
+//   - A node that has stored a map of one recovery joins no other while the controllers of that map can have a quorum.
+//   - Reads wait for every collector and storage node, and filings for one of them.
+//   - Each leader announces its recovery to the controllers that have not joined it, so the earlier recovery stops.
+
+// announceRecovery stops the superseded control replicas of the awaited nodes, until ctx ends.
+func (l *leadership) announceRecovery(ctx context.Context) {
+	for platform.Sleep(ctx, planInterval) == nil {
+		current := l.state.Load()
+		if current.RecoveredMapVersion == 0 {
+			continue
+		}
+		for id, record := range current.nodes {
+			if id != l.localID && record.isAwaited() && record.HasRole(cluster.RoleController) {
+				l.group.AnnounceRecovery(transport.Target{ID: id, Address: record.PeerAddress})
+			}
+		}
+	}
+}
+
+// checkOtherRecoveries returns status.Unavailable while the node with id, which has stored offered, belongs to another control group.
+func (l *leadership) checkOtherRecoveries(ctx context.Context, id cluster.NodeID, offered *cluster.Map) error {
+	if id == l.localID {
+		return nil
+	}
+	caller := offered.FindNode(id)
+	if caller != nil && caller.HasRole(cluster.RoleController) {
+		if err := l.group.CheckSameRecovery(ctx, transport.Target{ID: id, Address: caller.PeerAddress}); err != nil || caller.ControlMember {
+			return err
+		}
+	}
+	// Another recovery awaits this controller, so its maps are provisional.
+	if local := offered.FindNode(l.localID); offered.ProvisionalVersion == 0 || local != nil && local.ControlMember {
+		return nil
+	}
+	var refusal error
+	err := l.update(ctx, func(d *mapBuilder) error {
+		d.adoptNodes(offered)
+		members := slices.DeleteFunc(slices.Clone(offered.Nodes), func(node cluster.Node) bool { return !node.ControlMember })
+		var awaitedNames []string
+		for _, member := range members {
+			if d.findNode(member.ID).isAwaited() {
+				awaitedNames = append(awaitedNames, member.Name)
+			}
+		}
+		if len(awaitedNames) > len(members)/2 {
+			refusal = status.Errorf(status.Unavailable, "this node has joined another recovery of the controllers, which may still serve: start %s, or attest that their disks are destroyed",
+				strings.Join(awaitedNames, ", "))
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return refusal
+}
+
+// CheckSoleRecovery returns status.Unavailable while another recovery of the controllers may be able to serve reads.
+func (s *Service) CheckSoleRecovery(ctx context.Context) error {
+	current := s.state.Load()
+	awaitedError := current.checkAwaitedNodes(cluster.RoleCollector, cluster.RoleStorage)
+	if awaitedError == nil || current.checkAwaitedNodes(cluster.RoleController) == nil {
+		return nil
+	}
+	l, err := s.waitForLeadership(ctx)
+	if err != nil {
+		return err
+	}
+	for id, record := range current.nodes {
+		holdsRecords := (record.HasRole(cluster.RoleCollector) || record.HasRole(cluster.RoleStorage)) && !record.Decommissioned
+		if holdsRecords && uint64(record.Epoch) < current.RecoveredMapVersion && l.liveness.getContactCopy(id).storedMapVersion >= current.RecoveredMapVersion {
+			return nil
+		}
+	}
+	return status.Errorf(status.Unavailable, "no collector or storage node has joined yet: %s", status.FromError(awaitedError).Message)
+}
