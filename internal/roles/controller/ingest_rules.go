@@ -86,6 +86,10 @@ func (l *leadership) changeIngestRules(ctx context.Context, edit func(*settings.
 	}
 	rules := new(settings.IngestRules)
 	return rules, l.update(ctx, func(d *mapBuilder) error {
+		// A node that has not joined yet may hold newer rules, which the change would replace.
+		if err := d.base.checkAwaitedNodes(cluster.AllRoles...); err != nil && d.base.Adoption.IsOpen {
+			return err
+		}
 		*rules = d.base.IngestRules
 		rules.TokenLimits, rules.ServiceDrops = slices.Clone(rules.TokenLimits), slices.Clone(rules.ServiceDrops)
 		event := edit(rules)
