@@ -150,6 +150,12 @@ func TestQuorumThatOutlivesARecoveryKeepsItsReceipts(t *testing.T) {
 		c.network.Heal()
 		c.startNodes("x")
 		time.Sleep(20 * time.Second)
+		for _, restarted := range []string{"y", "z"} {
+			c.stopNodes(restarted)
+			time.Sleep(8 * time.Second)
+			c.startNodes(restarted)
+			time.Sleep(8 * time.Second)
+		}
 		for _, host := range recoveryHosts {
 			_, err := c.newHostClient(host).GetErasure(t.Context(), later.ID)
 			require.NoError(t, err)

@@ -155,10 +155,20 @@ func (s *Service) newBlockHandler() func(context.Context, cluster.NodeID, *block
 			return nil, err
 		}
 		defer lock.Release()
-		if position, _, err := readPosition(s.group, request.backupID); err != nil || *position != (restorePosition{NextBlockIndex: request.index}) {
+		position, progress, err := readPosition(s.group, request.backupID)
+		if err != nil || *position != (restorePosition{NextBlockIndex: request.index}) {
 			return position, err
 		}
-		return s.blockCommand.Propose(ctx, request)
+		isNewCluster := progress.ClusterID != 0
+		if !isNewCluster {
+			if err := s.raiseSettings(ctx, request.block, progress.CreatedAt); err != nil {
+				return nil, err
+			}
+		}
+		if position, err = s.blockCommand.Propose(ctx, request); status.Is(err, status.InvalidArgument) && !isNewCluster {
+			s.abandonRestore(ctx, progress)
+		}
+		return position, err
 	}
 }
 

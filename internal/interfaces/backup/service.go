@@ -1,5 +1,6 @@
 // Package backup copies the state that cannot be recomputed to a file and back: the erasure
-// ledger, the tokens, the audit log and the cluster key. docs/internals/format/backup.md describes the file.
+// ledger, the tokens, the audit log, the settings and the cluster key.
+// docs/internals/format/backup.md describes the file.
 //
 // Invariants:
 //   - A backup is one version of the state, with every command that was committed before its request.
@@ -23,7 +24,6 @@ import (
 	"github.com/torvik/tombline/internal/roles/controller"
 	"github.com/torvik/tombline/internal/roles/erasure"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
-	"github.com/torvik/tombline/internal/roles/erasure/restore"
 )
 
 // The keys in the control group. None is part of a backup.
@@ -68,10 +68,13 @@ type Service struct {
 	erasures  *erasure.Service
 	sections  []section
 	isLeader  atomic.Bool
+	// isSuperseded is set by MergeInto.
+	isSuperseded bool
 
 	formCommand    control.Command[token.Origin, struct{}]
 	beginCommand   control.Command[beginRequest, restorePosition]
 	blockCommand   control.Command[blockRequest, restorePosition]
+	abandonCommand control.Command[abandonRequest, struct{}]
 	auditCommand   control.Command[audit.Event, struct{}]
 	confirmCommand control.Command[confirmRequest, struct{}]
 }
@@ -80,13 +83,15 @@ type Service struct {
 func NewService(env platform.Env, group *control.Group, t *transport.Transport, registry *controller.Service, erasures *erasure.Service, config Config) *Service {
 	s := &Service{env: env, config: config, group: group, transport: t, registry: registry, erasures: erasures}
 	s.sections = []section{
-		{ledger.KeyPrefix, restore.ScanBackup, erasures.Restorer.MergeBackup},
+		{ledger.KeyPrefix, s.scanLedger, erasures.Restorer.MergeBackup},
 		{token.KeyPrefix, token.ScanBackup, token.MergeBackup},
 		{audit.KeyPrefix, audit.ScanBackup, audit.MergeBackup},
 	}
 	s.formCommand = control.RegisterCommand(group, "backup.form", applyForm)
 	s.beginCommand = control.RegisterCommand(group, beginMethod.Name(), s.applyBegin)
-	s.blockCommand = control.RegisterCommand(group, blockMethod.Name(), s.applyBlock)
+	s.blockCommand = control.RegisterCommand(group, blockMethod.Name(), s.applyBlock).WithTrial()
+	s.abandonCommand = control.RegisterCommand(group, "backup.abandon_restore", s.applyAbandon).WithGate(abandonGate)
+	group.RunWhileLeader(s.abandonStalledMerges)
 	s.auditCommand = control.RegisterCommand(group, "backup.record_export", func(tx *control.Tx, event *audit.Event) (*struct{}, error) {
 		return &struct{}{}, audit.Append(tx, *event)
 	})

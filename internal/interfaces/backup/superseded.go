@@ -11,9 +11,13 @@ import (
 	"github.com/torvik/tombline/internal/roles/erasure/restore"
 )
 
+// supersededIDPrefix starts the ID of each backup that MergeInto sends.
+const supersededIDPrefix = "log-"
+
 // MergeInto adds the state of this controller, whose replica is superseded and not started, as a backup to the
 // group of controlClient. A call with the same backupID resumes an interrupted one.
 func (s *Service) MergeInto(ctx context.Context, controlClient *control.Client, backupID string) error {
+	s.isSuperseded, backupID = true, supersededIDPrefix+backupID
 	clusterKey, err := s.readClusterKey(s.group)
 	if err == nil {
 		err = checkNotRestoring(s.group)

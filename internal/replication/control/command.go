@@ -120,6 +120,8 @@ type Command[Request, Response any] struct {
 	group *Group
 	name  string
 	gate  version.Gate
+	// hasTrial is set by WithTrial.
+	hasTrial bool
 }
 
 // RegisterCommand registers apply under name, which is stored in the log and
@@ -187,6 +189,11 @@ func (c Command[Request, Response]) Propose(ctx context.Context, request *Reques
 		return nil, err
 	} else if err != nil {
 		return nil, status.Errorf(status.InvalidArgument, "encode command %s: %v", c.name, err)
+	}
+	if c.hasTrial {
+		if err := g.tryEntry(data); err != nil {
+			return nil, err
+		}
 	}
 	if err := g.Raft().Propose(current.term, data); err != nil {
 		return nil, g.addLeaderHint(err)

@@ -25,9 +25,16 @@ func ScanBackup(reader control.Reader, visit func(control.Pair) error) error {
 
 // ContainsBackup reports whether the log has the export or the restore of the backup with backupID. Either event is
 // committed after everything in that backup, and a restore merges it last, so the state then has all of the backup.
-func ContainsBackup(ctx context.Context, reader control.Reader, backupID string) (isFound bool, err error) {
+func ContainsBackup(ctx context.Context, reader control.Reader, backupID string) (bool, error) {
+	return ContainsEvent(ctx, reader, func(event *Event) bool {
+		return event.Target == backupID && (event.Action == ActionExportLedger || event.Action == ActionRestoreLedger)
+	})
+}
+
+// ContainsEvent reports whether isMatch is true for an event. It tries the newest first.
+func ContainsEvent(ctx context.Context, reader control.Reader, isMatch func(*Event) bool) (isFound bool, err error) {
 	err = control.ScanJSON(reader, []byte(eventKeyPrefix), control.PrefixEnd([]byte(eventKeyPrefix)), true, func(event *Event) bool {
-		isFound = event.Target == backupID && (event.Action == ActionExportLedger || event.Action == ActionRestoreLedger)
+		isFound = isMatch(event)
 		return !isFound && ctx.Err() == nil
 	})
 	return isFound, cmp.Or(err, ctx.Err())

@@ -281,3 +281,14 @@ func (d *mapBuilder) setAdoptedPartitions(partitions []cluster.Partition) {
 		}
 	}
 }
+
+// HasLostNode reports whether a node with role has been decommissioned without joining the last recovery of the controllers.
+func (s *Service) HasLostNode(role cluster.Role) bool {
+	current := s.state.Load()
+	for _, record := range current.nodes {
+		if record.HasRole(role) && record.Decommissioned && record.AwaitsAdoption && record.Version > current.Adoption.MapVersion {
+			return true
+		}
+	}
+	return false
+}

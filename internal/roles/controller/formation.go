@@ -15,6 +15,8 @@ type Ledger interface {
 	PrepareFormation(ctx context.Context) error
 	// AdmitJoin returns JoinResponse.RestoredSequence, or the reason for which no node may join now.
 	AdmitJoin() (restoredSequence logpos.Sequence, err error)
+	// ReadRestoredSettings returns the settings of the backup from which the cluster was formed, or nil.
+	ReadRestoredSettings() (*settings.Values, error)
 	// HasJoined reports whether this node has committed its current boot.
 	HasJoined() bool
 }
@@ -80,9 +82,33 @@ func (s *Service) initializeRegistry(ctx context.Context) error {
 		}
 		if d.Header.Settings.Version == 0 {
 			d.Header.Settings.Values = s.config.Settings
+			if err := s.restoreSettings(&d.Header.Settings); err != nil {
+				return err
+			}
 		}
 		return s.initializeVersion(d)
 	})
+}
+
+// restoreSettings gives first the values of a backup that no file may change.
+func (s *Service) restoreSettings(first *settings.Committed) error {
+	if s.ledger == nil {
+		return nil
+	}
+	saved, err := s.ledger.ReadRestoredSettings()
+	if saved != nil {
+		first.Retention, first.LinkHorizon, first.StorageCopies, first.IsFinal = saved.Retention, saved.LinkHorizon, saved.StorageCopies, true
+	}
+	return err
+}
+
+// ChangeSettings serves ChangeSettingsMethod for a caller on the leader.
+func (s *Service) ChangeSettings(ctx context.Context, request *SettingsRequest) error {
+	l, err := s.waitForLeadership(ctx)
+	if err == nil {
+		_, err = l.changeSettings(ctx, s.localID, request)
+	}
+	return err
 }
 
 func (s *Service) admitJoin() (restoredSequence logpos.Sequence, err error) {

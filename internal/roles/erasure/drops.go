@@ -3,7 +3,6 @@ package erasure
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -28,26 +27,33 @@ type ServiceLister func(ctx context.Context, view *tombstone.View) []string
 // GetDrops returns the arriving records that the erasure with id has dropped, or that all erasures have if id is
 // empty. It calls listServices if a partition lacks the name of a service. The error is status.Unavailable if one cannot be read.
 func (c *Client) GetDrops(ctx context.Context, id string, listServices ServiceLister) (*client.ErasureDrops, error) {
-	sequence := logpos.Sequence(partitionrpc.AllErasures)
+	var erasureSequence, sequence logpos.Sequence
 	if id != "" {
-		erasureSequence, err := c.ids.parse(id)
-		if err != nil {
+		var err error
+		if erasureSequence, err = c.ids.parse(id); err != nil {
 			return nil, err
 		}
 		statuses, err := ledger.CallLeader(ctx, c.control, ledger.ReadTimeout, getStatusMethod, &ledger.SequenceRequest{Sequence: erasureSequence})
 		if err != nil {
 			return nil, err
 		}
-		// The partitions count drops under the sequence of the tombstone.
 		sequence = erasureSequence + statuses.Entries[0].Shift
 	}
 	view, err := c.readCurrentView(ctx) // The map then has every partition.
 	if err != nil {
 		return nil, err
 	}
-	services, err := c.readServiceDrops(ctx, sequence, view.Stamp().Sequence)
-	if err != nil {
-		return nil, err
+	counters := dropCounters{sequences: []logpos.Sequence{partitionrpc.AllErasures}}
+	if id != "" {
+		if counters, err = c.findDropCounters(ctx, view, erasureSequence, sequence); err != nil {
+			return nil, err
+		}
+	}
+	services := map[tombstone.ServiceID]*partitionrpc.ServiceDrops{}
+	for _, counted := range counters.sequences {
+		if err := c.readServiceDrops(ctx, counted, view.Stamp().Sequence, services); err != nil {
+			return nil, err
+		}
 	}
 	c.fetchServiceNames(ctx, services, view.Stamp().Sequence)
 	if len(listUnnamedServices(services)) > 0 {
@@ -58,19 +64,17 @@ func (c *Client) GetDrops(ctx context.Context, id string, listServices ServiceLi
 		}
 	}
 	drops := summarizeDrops(services)
-	if id != "" {
-		drops.EarlierErasures, err = c.listEarlierErasures(ctx, view, sequence)
-	}
-	return drops, err
+	drops.EarlierErasures = counters.earlierIDs
+	return drops, nil
 }
 
-func (c *Client) readServiceDrops(ctx context.Context, sequence, head logpos.Sequence) (map[tombstone.ServiceID]*partitionrpc.ServiceDrops, error) {
+// readServiceDrops adds to services what the partitions have counted under sequence.
+func (c *Client) readServiceDrops(ctx context.Context, sequence, head logpos.Sequence, services map[tombstone.ServiceID]*partitionrpc.ServiceDrops) error {
 	ctx, cancel := context.WithTimeout(ctx, ledger.ReadTimeout)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentDropCalls)
 	var mutex sync.Mutex
-	services := map[tombstone.ServiceID]*partitionrpc.ServiceDrops{}
 	for _, placement := range c.agent.Map().Partitions {
 		request := &partitionrpc.DropCountRequest{Partition: placement.ID, Sequence: sequence, Head: head}
 		group.Go(func() error {
@@ -89,7 +93,7 @@ func (c *Client) readServiceDrops(ctx context.Context, sequence, head logpos.Seq
 			return nil
 		})
 	}
-	return services, group.Wait()
+	return group.Wait()
 }
 
 func addServiceDrops[Key comparable](services map[Key]*partitionrpc.ServiceDrops, key Key, added partitionrpc.ServiceDrops) {
@@ -116,23 +120,4 @@ func summarizeDrops(services map[tombstone.ServiceID]*partitionrpc.ServiceDrops)
 		return cmp.Or(cmp.Compare(b.DroppedRecordCount, a.DroppedRecordCount), cmp.Compare(a.ServiceName, b.ServiceName))
 	})
 	return drops
-}
-
-// listEarlierErasures returns the IDs of the erasures that had erased a subject of the one with sequence before it.
-func (c *Client) listEarlierErasures(ctx context.Context, view *tombstone.View, sequence logpos.Sequence) (ids []string, err error) {
-	var earlier []logpos.Sequence
-	scanError := view.Truncate(sequence).ForEachTombstoneAfter(sequence-1, func(own tombstone.Tombstone) {
-		first, _, lookupError := view.Lookup(own.Digest)
-		if err = cmp.Or(err, lookupError); first != 0 && first < sequence {
-			earlier = append(earlier, first)
-		}
-	})
-	if err = cmp.Or(scanError, err); err != nil {
-		return nil, err
-	}
-	erasures, err := c.findByTombstones(ctx, earlier)
-	for _, first := range slices.Sorted(maps.Keys(erasures)) {
-		ids = append(ids, erasures[first].ID)
-	}
-	return ids, err
 }

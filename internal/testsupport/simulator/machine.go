@@ -255,6 +255,9 @@ func GetDirectoryPath(name string) string { return DataDirectory + "/" + name + 
 // isDatabasePath reports whether path belongs to Pebble, which panics after a
 // failed write and holds mutexes across I/O, so that virtual time cannot pass.
 func isDatabasePath(path string) bool {
+	if rest, isSuperseded := strings.CutPrefix(path+"/", DataDirectory+"/"+datadir.SupersededControlPrefix); isSuperseded {
+		return strings.Contains(rest, "/state/")
+	}
 	return strings.HasPrefix(path+"/", GetDirectoryPath(datadir.Idempotency)) || strings.HasPrefix(path+"/", GetDirectoryPath(datadir.Control+"/state"))
 }
 

@@ -12,7 +12,7 @@ import (
 
 // checkDownloadsLost reports whether the next completion is the first after a loss of the records of downloads: the ledger
 // is restored from a backup, or it has lost entries and a query node may not have reported all its downloads again.
-func checkDownloadsLost(reader control.Reader, state ledger.State, clusterMap *cluster.Map) (bool, error) {
+func checkDownloadsLost(reader control.Reader, state ledger.State, registry *controller.Service) (bool, error) {
 	if state.IsNewlyRestored() {
 		return true, nil
 	}
@@ -21,7 +21,8 @@ func checkDownloadsLost(reader control.Reader, state ledger.State, clusterMap *c
 		return false, err
 	}
 	// The directory of a controller is rolled back with its ledger, and no witness quarantines it.
-	if slices.ContainsFunc(clusterMap.Nodes, func(node cluster.Node) bool {
+	clusterMap := registry.Map()
+	if registry.HasLostNode(cluster.RoleQuery) || slices.ContainsFunc(clusterMap.Nodes, func(node cluster.Node) bool {
 		return node.HasRole(cluster.RoleQuery) && (node.Quarantined || node.HasRole(cluster.RoleController) && !node.Decommissioned)
 	}) {
 		return true, nil

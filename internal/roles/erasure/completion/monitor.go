@@ -100,7 +100,7 @@ func (m *Monitor) advanceCompleted(ctx context.Context, before ledger.State, pro
 
 // proposeCompletion commits request with the counts of the erasures from before.Completed to completed.
 func (m *Monitor) proposeCompletion(ctx context.Context, request *ledger.CompleteRequest, counter *removalCounter, before ledger.State, completed watermark.Stamp) (err error) {
-	if request.HasLostDownloads, err = checkDownloadsLost(m.Group, before, m.Controller.Map()); err != nil {
+	if request.HasLostDownloads, err = checkDownloadsLost(m.Group, before, m.Controller); err != nil {
 		return err
 	}
 	if request.HasLostLinks, err = checkLinksLost(m.Group, before, m.Controller.Map()); err != nil {

@@ -23,8 +23,8 @@ func NewRecoverer(components ledger.Components) *Recoverer {
 	r := &Recoverer{Components: components}
 	// Logs of earlier releases hold this command, which ignores a restore in progress.
 	control.RegisterCommand(r.Group, "erasure.fill_gaps", r.applyFillGaps)
-	r.fillGapsCommand = control.RegisterCommand(r.Group, "erasure.adopt_gap_entries", r.applyGapEntries)
-	r.adoptCommand = control.RegisterCommand(r.Group, "erasure.adopt", r.applyAdopt)
+	r.fillGapsCommand = control.RegisterCommand(r.Group, "erasure.adopt_gap_entries", r.applyGapEntries).WithTrial()
+	r.adoptCommand = control.RegisterCommand(r.Group, "erasure.adopt", r.applyAdopt).WithTrial()
 	control.HandleOnLeader(r.Group, fillGapsMethod, r.handleFillGaps)
 	control.HandleRead(r.Group, listGapsMethod, ledger.ListGaps)
 	return r

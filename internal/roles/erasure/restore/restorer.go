@@ -128,6 +128,18 @@ func (s *Restorer) FinishRestore(tx *control.Tx, isNewCluster bool) (hasOmittedR
 	return hasOmittedRules, err
 }
 
+// AbandonRestore is FinishRestore for an existing cluster that has merged only the first pairs of the backup.
+func (s *Restorer) AbandonRestore(tx *control.Tx) error {
+	if err := s.updateRestore(tx, func(r *backupMerger) error {
+		r.HistoryDigest, r.BackupRules = "", nil
+		return nil
+	}); err != nil {
+		return err
+	}
+	_, err := s.FinishRestore(tx, false)
+	return err
+}
+
 func (r *backupMerger) skipUsedSequences(isNewCluster bool) error {
 	switch {
 	case r.Fork != nil:
