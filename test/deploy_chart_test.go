@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
@@ -52,6 +53,8 @@ func TestChartRefusesAClusterThatCannotForm(t *testing.T) {
 		`{zones: [a, b, c], groups: {core: {roles: [controller, collector]}}}`: "expected at least",
 		`{zones: [a, b, c], groups: {core: {replicas: 3}}}`:                    "replicas",
 		`{zones: [a, b, c], ingestIngress: {host: otlp.example}}`:              "tlsSecretName",
+		`{zones: [a, b, c], recoverControllers: {pod: store-core-a-1}}`:        "expected a pod with the role controller",
+		`{zones: [a, b, c], restoreLedger: {zone: d}}`:                         "expected one of zones",
 	} {
 		if output, err := renderChart(t, values); err == nil || !bytes.Contains(output, []byte(expected)) {
 			t.Errorf("values %s gave %.300s (%v), expected an error with %q", values, output, err, expected)
@@ -59,53 +62,146 @@ func TestChartRefusesAClusterThatCannotForm(t *testing.T) {
 	}
 }
 
-// startRenderedPods runs the command of each pod as a process, with local paths and ports. It returns each command, and the URL of its node.
-func startRenderedPods(t *testing.T, rendered []byte, credentialsDirectory string) (commands [][]string, urls []string) {
-	var configText string
-	var podNames []string
+func TestChartListsEveryControllerInJoin(t *testing.T) {
+	t.Parallel()
+	release := newChartRelease(t)
+	release.render(`{zones: [a, b, c], groups: {core: {replicasPerZone: 4}}}`)
+	var config struct{ Join []string }
+	require.NoError(t, yaml.Unmarshal([]byte(release.configText), &config))
+	if len(config.Join) != 12 {
+		t.Errorf("join = %q, expected all 12 controllers", config.Join)
+	}
+}
+
+func TestChartIngressPassesLargeBatches(t *testing.T) {
+	t.Parallel()
+	rendered, err := renderChart(t, `{zones: [a, b, c], ingestIngress: {host: otlp.example, tlsSecretName: tls, annotations: {team: data}}}`)
+	if err != nil || !bytes.Contains(rendered, []byte(`proxy-body-size: "0"`)) {
+		t.Errorf("the chart is %s (%v), expected an Ingress without a body limit", rendered, err)
+	}
+}
+
+// chartRelease runs the commands of a rendered chart as processes, with local paths and ports.
+type chartRelease struct {
+	t *testing.T
+	// directory has the credentials, the configuration, the backup and the volume of each pod.
+	directory, configText string
+	// podNames is that of the first rendering. arguments has those of each current pod, and of the Job under jobName.
+	podNames  []string
+	arguments map[string][]string
+	basePort  int
+}
+
+const jobName = "job"
+
+func newChartRelease(t *testing.T) *chartRelease { return &chartRelease{t: t, directory: t.TempDir()} }
+
+func (r *chartRelease) render(values string) {
+	rendered, err := renderChart(r.t, values)
+	if err != nil {
+		r.t.Fatalf("helm template: %v\n%s", err, rendered)
+	}
+	r.configText, r.arguments = "", map[string][]string{}
 	for decoder := yaml.NewDecoder(bytes.NewReader(rendered)); ; {
 		var object manifest
 		err := decoder.Decode(&object)
 		if errors.Is(err, io.EOF) {
 			break
 		}
-		require.NoError(t, err)
-		configText += object.Data["config.yaml"]
+		require.NoError(r.t, err)
+		r.configText += object.Data["config.yaml"]
 		for index := range object.Spec.Replicas {
-			podNames, commands = append(podNames, fmt.Sprintf("%s-%d", object.Metadata.Name, index)), append(commands, object.Spec.Template.Spec.Containers[0].Args)
+			r.arguments[fmt.Sprintf("%s-%d", object.Metadata.Name, index)] = object.Spec.Template.Spec.Containers[0].Args
+		}
+		if object.Kind == "Job" {
+			r.arguments[jobName] = object.Spec.Template.Spec.Containers[0].Args
 		}
 	}
-	basePort, configDirectory := harness.ReservePorts(t, 3*len(podNames)), t.TempDir()
-	getAddress := func(podIndex, portIndex int) string { return fmt.Sprint("127.0.0.1:", basePort+3*podIndex+portIndex) }
-	for index, name := range podNames {
-		configText = strings.ReplaceAll(configText, name+".store.telemetry.svc.cluster.local:4319", getAddress(index, 2))
+}
+
+// install starts every pod of values, and returns a function that kills each.
+func (r *chartRelease) install(values string) (target load.Target, kills []func()) {
+	if r.render(values); r.podNames == nil {
+		r.podNames = slices.Sorted(maps.Keys(r.arguments))
+		r.basePort = harness.ReservePorts(r.t, 3*len(r.podNames))
+		require.NoError(r.t, exec.CommandContext(r.t.Context(), harness.GetBinary(r.t, "tombline"), "init", "--dir", r.directory).Run())
 	}
-	require.NoError(t, os.WriteFile(filepath.Join(configDirectory, "config.yaml"), []byte(configText), 0o600))
-	for index, name := range podNames {
-		replacer := strings.NewReplacer("$(POD_NAME).store.telemetry.svc.cluster.local", "127.0.0.1", "$(POD_NAME)", name,
-			"/etc/tombline/config", configDirectory, "/etc/tombline/secret", credentialsDirectory, "/var/lib/tombline", t.TempDir())
-		command := []string{harness.GetBinary(t, "tombline")}
-		for _, argument := range commands[index] {
-			command = append(command, replacer.Replace(argument))
+	var urls []string
+	configText := r.configText
+	for _, name := range r.podNames {
+		configText, urls = strings.ReplaceAll(configText, name+".store.telemetry.svc.cluster.local:4319", r.getAddress(name, 2)), append(urls, "https://"+r.getAddress(name, 1))
+	}
+	require.NoError(r.t, os.WriteFile(filepath.Join(r.directory, "config.yaml"), []byte(configText), 0o600))
+	for _, name := range r.podNames {
+		kills = append(kills, harness.StartProgram(r.t, r.buildCommand(name, r.arguments[name])...))
+	}
+	return copyCredentials(r.t, urls, r.directory), kills
+}
+
+func (r *chartRelease) getAddress(podName string, portIndex int) string {
+	return fmt.Sprint("127.0.0.1:", r.basePort+3*slices.Index(r.podNames, podName)+portIndex)
+}
+
+// buildCommand returns arguments for the volume and the ports of the pod with name.
+func (r *chartRelease) buildCommand(name string, arguments []string) []string {
+	require.NoError(r.t, os.MkdirAll(filepath.Join(r.directory, name), 0o700))
+	const domain = ".store.telemetry.svc.cluster.local"
+	replacer := strings.NewReplacer("$(POD_NAME)"+domain, "127.0.0.1", name+domain, "127.0.0.1", "$(POD_NAME)", name, "/var/lib/tombline", filepath.Join(r.directory, name),
+		"/etc/tombline/config", r.directory, "/etc/tombline/secret", r.directory, "/etc/tombline/backup", r.directory)
+	command := []string{harness.GetBinary(r.t, "tombline")}
+	for _, argument := range arguments {
+		command = append(command, replacer.Replace(argument))
+	}
+	return append(command, "--grpc-listen", r.getAddress(name, 0), "--http-listen", r.getAddress(name, 1), "--peer-listen", r.getAddress(name, 2))
+}
+
+func TestRenderedChartRestoresABackupAndRecoversTheControllers(t *testing.T) {
+	harness.SkipUnlessSlow(t)
+	t.Parallel()
+	const values, survivor = `{zones: [a, b, c]}`, "store-core-a-0"
+	release := newChartRelease(t)
+	target, kills := release.install(values)
+	apiClient := newTargetClient(t, target, 0)
+	erasure := harness.Retry(t, func(ctx context.Context) (*client.Erasure, error) {
+		return apiClient.FileErasure(ctx, client.ErasureRequest{Subjects: []client.Subject{{Key: "user.id", Value: "rider-1"}}})
+	})
+	body, err := apiClient.OpenLedgerBackup(t.Context(), nil)
+	require.NoError(t, err)
+	encoded, err := io.ReadAll(body)
+	require.NoError(t, errors.Join(err, body.Close(), os.WriteFile(filepath.Join(release.directory, "ledger.backup"), encoded, 0o600)))
+	loseVolumes := func(keptName string) {
+		for index, name := range release.podNames {
+			if kills[index](); name != keptName {
+				require.NoError(t, os.RemoveAll(filepath.Join(release.directory, name)))
+			}
 		}
-		commands[index] = append(command, "--grpc-listen", getAddress(index, 0), "--http-listen", getAddress(index, 1), "--peer-listen", getAddress(index, 2))
-		urls = append(urls, "https://"+getAddress(index, 1))
-		harness.StartProgram(t, commands[index]...)
 	}
-	return commands, urls
+	waitForErasure := func() {
+		harness.Retry(t, func(ctx context.Context) (*client.Erasure, error) { return apiClient.GetErasure(ctx, erasure.ID) })
+	}
+
+	loseVolumes("")
+	_, kills = release.install(`{zones: [a, b, c], restoreLedger: {volume: {secret: {secretName: backup}}, zone: b}}`)
+	waitForErasure()
+
+	loseVolumes(survivor)
+	release.render(`{zones: [a, b, c], recoverControllers: {pod: ` + survivor + `}}`)
+	if release.arguments[survivor] != nil {
+		t.Fatalf("pod %s runs beside the Job", survivor)
+	}
+	command := release.buildCommand(survivor, release.arguments[jobName])
+	if output, err := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput(); err != nil {
+		t.Fatalf("the Job printed %s and returned %v", output, err)
+	}
+	release.install(values)
+	waitForErasure()
 }
 
 func TestRenderedChartFormsASecuredCluster(t *testing.T) {
 	harness.SkipUnlessSlow(t)
 	t.Parallel()
-	rendered, err := renderChart(t, `{zones: [a, b, c], config: {retention: 48h}, groups: {core: {roles: [controller, collector, query]}, storage: {roles: [storage]}}}`)
-	if err != nil {
-		t.Fatalf("helm template: %v\n%s", err, rendered)
-	}
-	directory := t.TempDir()
-	require.NoError(t, exec.CommandContext(t.Context(), harness.GetBinary(t, "tombline"), "init", "--dir", directory).Run())
-	commands, urls := startRenderedPods(t, rendered, directory)
-	target := copyCredentials(t, urls, directory)
+	release := newChartRelease(t)
+	target, _ := release.install(`{zones: [a, b, c], config: {retention: 48h}, groups: {core: {roles: [controller, collector, query]}, storage: {roles: [storage]}}}`)
 	apiClient := newTargetClient(t, target, 0)
 	harness.WaitUntil(t, "the cluster forms", func() error { return apiClient.DoJSON(t.Context(), http.MethodGet, "/readyz", nil, nil) })
 
@@ -127,7 +223,7 @@ func TestRenderedChartFormsASecuredCluster(t *testing.T) {
 	harness.Retry(t, func(ctx context.Context) (*client.Node, error) {
 		return apiClient.DecommissionNode(ctx, drained.ID, client.DecommissionRequest{})
 	})
-	command := commands[slices.Index(urls, drained.HTTPURL)]
+	command := release.buildCommand(drained.Name, release.arguments[drained.Name])
 	markerIndex := slices.IndexFunc(command, func(argument string) bool { return strings.HasPrefix(argument, "--decommission-marker-file=") })
 	harness.WaitUntil(t, "the drain ends", func() error {
 		_, err := os.Stat(strings.TrimPrefix(command[markerIndex], "--decommission-marker-file="))

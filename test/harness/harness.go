@@ -163,8 +163,8 @@ func FindProgram(t testing.TB, name string) string {
 	return path
 }
 
-// StartProgram runs arguments until the test ends, and prints their output if it has failed.
-func StartProgram(t testing.TB, arguments ...string) {
+// StartProgram runs arguments until the test ends or calls kill, and prints their output if it has failed.
+func StartProgram(t testing.TB, arguments ...string) (kill func()) {
 	t.Helper()
 	logPath := filepath.Join(t.TempDir(), "output.log")
 	process := startProcess(t, arguments, logPath, syscall.SIGKILL)
@@ -174,4 +174,5 @@ func StartProgram(t testing.TB, arguments ...string) {
 			t.Logf("output of %s:\n%s", arguments[0], output)
 		}
 	})
+	return func() { stopProcess(t, process, syscall.SIGKILL) }
 }

@@ -28,7 +28,7 @@ groupDefaults:
   tolerations: []
   extraArgs: []
 
-# Exactly one group has the role controller. Its first pods in each zone form the cluster.
+# Exactly one group has the role controller. All its pods form the cluster, so keep it small.
 groups:
   core:
     roles: [controller, collector, storage, query]
@@ -38,9 +38,28 @@ ingestService:
   type: ClusterIP
   annotations: {}
 
-# Publishes only the OTLP/HTTP paths. Its annotations must select HTTPS to the backend and bodies of 64 MiB.
+# Publishes only the OTLP/HTTP paths. The annotations are those of ingress-nginx. Another controller needs
+# the same: HTTPS to the backend, no body limit below that of the nodes, and no copy of a body on its disk.
 ingestIngress:
   host: ""
   className: ""
   tlsSecretName: ""
-  annotations: {}
+  annotations:
+    nginx.ingress.kubernetes.io/backend-protocol: HTTPS
+    nginx.ingress.kubernetes.io/proxy-body-size: "0"
+    nginx.ingress.kubernetes.io/proxy-request-buffering: "off"
+
+# With a volume, the controllers start with --restore-ledger.
+restoreLedger:
+  # The source of a volume, such as {secret: {secretName: NAME}} or {persistentVolumeClaim: {claimName: NAME}}.
+  volume: {}
+  # The path of the backup in that volume.
+  file: ledger.backup
+  # Unless empty, only the controllers of this zone mount it.
+  zone: ""
+
+# With a pod, its StatefulSet is stopped, and a Job runs --recover-controllers on its claim.
+recoverControllers:
+  pod: ""
+  # The code that a refused attempt has printed.
+  confirmation: ""

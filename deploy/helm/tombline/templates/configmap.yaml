@@ -9,11 +9,10 @@
 {{- end }}
 {{- if has "controller" $group.roles }}
 {{- if $join }}{{ fail "several groups have the role controller, expected one" }}{{ end }}
-{{- range $index := until (int (min 3 $group.replicasPerZone)) }}
-{{- if lt (len $join) 3 }}
+{{- /* With any controller left out, the others could form a second cluster on empty volumes. */}}
+{{- range $index := until (int $group.replicasPerZone) }}
 {{- range $.Values.zones }}
 {{- $join = append $join (printf "%s-%s-%s-%d.%s:4319" $.Release.Name $name . $index (include "tombline.domain" $)) }}
-{{- end }}
 {{- end }}
 {{- end }}
 {{- end }}

@@ -1,7 +1,17 @@
+{{- /* "helm upgrade --reuse-values" omits the defaults of a newer chart. */}}
+{{- $restore := merge (dict) (default dict .Values.restoreLedger) (dict "file" "ledger.backup" "zone" "") }}
+{{- if not (has $restore.zone (append .Values.zones "")) }}
+{{- fail (printf "restoreLedger.zone is %s, expected one of zones" $restore.zone) }}
+{{- end }}
 {{- range $groupName, $group := include "tombline.groups" . | fromYaml }}
 {{- range $zone := $.Values.zones }}
 {{- $name := printf "%s-%s-%s" $.Release.Name $groupName $zone }}
 {{- if gt (len $name) 52 }}{{ fail (printf "the StatefulSet name %s is longer than 52 characters" $name) }}{{ end }}
+{{- $pod := dict "root" $ "group" $group "zone" $zone "name" "$(POD_NAME)" "flags" list }}
+{{- if and $restore.volume (has "controller" $group.roles) (has $restore.zone (list "" $zone)) }}
+{{- $pod = merge (dict "backupVolume" $restore.volume "flags" (list (printf "--restore-ledger=/etc/tombline/backup/%s" $restore.file))) $pod }}
+{{- end }}
+{{- $isRecovered := regexMatch (printf "^%s-[0-9]+$" $name) (dig "pod" "" (default dict $.Values.recoverControllers)) }}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
@@ -10,7 +20,7 @@ metadata:
   labels: {{- include "tombline.selector" $ | nindent 4 }}
 spec:
   serviceName: {{ $.Release.Name | quote }}
-  replicas: {{ $group.replicasPerZone }}
+  replicas: {{ ternary 0 $group.replicasPerZone $isRecovered }}
   podManagementPolicy: Parallel
   # A rolling update would restart one pod of every StatefulSet at the same time.
   updateStrategy: {type: OnDelete}
@@ -29,11 +39,7 @@ spec:
         tombline/{{ . }}: "true"
         {{- end }}
     spec:
-      automountServiceAccountToken: false
-      enableServiceLinks: false
-      imagePullSecrets: {{- toYaml $.Values.imagePullSecrets | nindent 8 }}
-      nodeSelector: {{- merge (dict $.Values.topologyKey $zone) $group.nodeSelector | toYaml | nindent 8 }}
-      tolerations: {{- toYaml $group.tolerations | nindent 8 }}
+      {{- include "tombline.podSettings" $pod | nindent 6 }}
       affinity:
         # A 200 means two machines, so no two pods of one role share a machine.
         podAntiAffinity:
@@ -45,34 +51,8 @@ spec:
                   {{- include "tombline.selector" $ | nindent 18 }}
                   tombline/{{ . }}: "true"
             {{- end }}
-      securityContext:
-        runAsNonRoot: true
-        runAsUser: 65532
-        runAsGroup: 65532
-        fsGroup: 65532
-        fsGroupChangePolicy: OnRootMismatch
-        seccompProfile: {type: RuntimeDefault}
       containers:
-        - name: tombline
-          image: {{ quote $.Values.image }}
-          args:
-            - node
-            - --name=$(POD_NAME)
-            - --advertise-host=$(POD_NAME).{{ include "tombline.domain" $ }}
-            - --zone={{ $zone }}
-            - --roles={{ join "," $group.roles }}
-            - --config=/etc/tombline/config/config.yaml
-            - --secret-file=/etc/tombline/secret/cluster.secret
-            - --data-dir=/var/lib/tombline/data
-            - --secret-marker-file=/var/lib/tombline/cluster.secret.used
-            - --decommission-marker-file=/var/lib/tombline/decommissioned
-            {{- if $.Values.tlsSecretName }}
-            - --tls-cert-file=/etc/tombline/tls/tls.crt
-            - --tls-key-file=/etc/tombline/tls/tls.key
-            {{- end }}
-            {{- range $group.extraArgs }}
-            - {{ quote . }}
-            {{- end }}
+        - {{- include "tombline.container" $pod | nindent 10 }}
           env:
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
@@ -89,27 +69,7 @@ spec:
             periodSeconds: 20
             timeoutSeconds: 10
             failureThreshold: 6
-          resources: {{- toYaml $group.resources | nindent 12 }}
-          securityContext:
-            allowPrivilegeEscalation: false
-            readOnlyRootFilesystem: true
-            capabilities: {drop: [ALL]}
-          volumeMounts:
-            - {name: data, mountPath: /var/lib/tombline}
-            - {name: config, mountPath: /etc/tombline/config, readOnly: true}
-            - {name: secret, mountPath: /etc/tombline/secret, readOnly: true}
-            {{- if $.Values.tlsSecretName }}
-            - {name: tls, mountPath: /etc/tombline/tls, readOnly: true}
-            {{- end }}
-      volumes:
-        - name: config
-          configMap: {name: {{ quote $.Release.Name }}}
-        - name: secret
-          secret: {secretName: {{ quote $.Values.secretName }}, defaultMode: 0440}
-        {{- with $.Values.tlsSecretName }}
-        - name: tls
-          secret: {secretName: {{ quote . }}, defaultMode: 0440}
-        {{- end }}
+      volumes: {{- include "tombline.volumes" $pod | nindent 8 }}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:
