@@ -65,6 +65,7 @@ func newServicesCommand() *cobra.Command {
 	flags.BoolVar(&config.SkipUsage, "skip-usage", false, "neither wait for the servers to settle nor read their CPU time; one of many generators is enough for that")
 	flags.BoolVar(&config.SkipCounts, "skip-counts", false, "check the answers but not the stored counts, which scans the records of all generators")
 	flags.DurationVar(&config.Retention, "retention", 0, "retention of the cluster, if records can expire during the run: count by periods of event time")
+	phasePath := flags.String("phase-file", "", "append the phase trace of the batches to this file")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := common.resolve(); err != nil {
 			return err
@@ -93,7 +94,12 @@ func newServicesCommand() *cobra.Command {
 		}
 		debug.SetGCPercent(gcPercent)
 		platform.TuneRuntime()
+		stopTrace, err := startPhaseTrace(*phasePath, &config)
+		if err != nil {
+			return err
+		}
 		report, err := load.RunServices(command.Context(), config)
+		err = errors.Join(err, stopTrace())
 		if report == nil {
 			return err
 		}

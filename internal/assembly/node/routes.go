@@ -50,6 +50,7 @@ func (n *node) newMux(ctx context.Context) (*api.Mux, *ingest.Service, error) {
 	})
 	n.registerOperations(mux, mux.CheckReady)
 	mux.Handle("GET /debug/pprof/{profile}", api.ScopeAdmin, serveProfile)
+	mux.Handle("GET /debug/phases", api.ScopeAdmin, func(w http.ResponseWriter, r *http.Request) error { return n.servePhaseTrace(ctx, w, r) })
 	console.Register(mux)
 	ingestService.Register(mux)
 	authorizer.Register(mux)

@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/procfs"
+
+	"github.com/torvik/tombline/internal/base/phasetrace"
 )
 
 // Network opens TCP connections or simulated ones.
@@ -30,6 +32,8 @@ type Env struct {
 	Now     func() time.Time
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
+	// Phases may be nil except in the environment of a whole node.
+	Phases *phasetrace.Recorder
 	// Fail stops the node after an error that makes its durable state unknown,
 	// such as a failed fsync. It may return; the caller then acknowledges nothing.
 	Fail func(error)
@@ -63,6 +67,7 @@ func NewSystemEnv() Env {
 		Now:     time.Now,
 		Logger:  slog.New(slog.DiscardHandler),
 		Metrics: prometheus.NewRegistry(),
+		Phases:  new(phasetrace.Recorder),
 		Fail:    func(err error) { panic(err) },
 
 		ReadCPUTimes: readCPUTimes,

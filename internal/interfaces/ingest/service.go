@@ -25,6 +25,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/logpos"
+	"github.com/torvik/tombline/internal/base/phasetrace"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/otlp"
@@ -77,6 +78,7 @@ type Config struct {
 type Service struct {
 	config        Config
 	logger        *slog.Logger
+	phases        *phasetrace.Recorder
 	digester      *digester
 	limiter       *traffic.Limiter
 	admission     *admission
@@ -102,7 +104,7 @@ func New(env platform.Env, config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Service{config: config, logger: env.Logger, digester: newDigester(config.ClusterKey), decompressors: decompressors}
+	s := &Service{config: config, logger: env.Logger, phases: env.Phases, digester: newDigester(config.ClusterKey), decompressors: decompressors}
 	s.budget.limitBytes = config.BudgetBytes
 	s.forwarder = protocol.NewForwarder(config.Router, config.Transport)
 	s.limiter = traffic.NewLimiter(config.View, config.Transport)
@@ -146,9 +148,11 @@ func (s *Service) receive(source *requestBody, declaredBytes int64, encoding com
 	} else if err != nil && isTransient(err) {
 		charge.Refund()
 	}
+	response.RecordPhase(s.phases, "receive", 0, sentAt)
 	if err != nil || response == nil || response.PendingMarkers == "" {
 		return response, err
 	}
+	defer response.RecordPhase(s.phases, "late_links", 0, s.phases.StartSpan())
 	memory := &reservation{budget: &s.budget}
 	defer memory.release()
 	if err := memory.grow(requestOverheadBytes + parseExpansionFactor*len(response.PendingMarkers)); err != nil {

@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/torvik/tombline/internal/base/logpos"
+	"github.com/torvik/tombline/internal/base/phasetrace"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
@@ -34,6 +35,7 @@ const beginTimeout = 5 * time.Second
 
 // Registry holds the live responses of one node.
 type Registry struct {
+	phases     *phasetrace.Recorder
 	tombstones *tombstone.Set
 	readHead   func(context.Context) (logpos.Sequence, error)
 	resetCount prometheus.Counter
@@ -50,7 +52,7 @@ type Registry struct {
 
 // NewRegistry returns an empty Registry. readHead must read the ledger sequence linearizably.
 func NewRegistry(env platform.Env, tombstones *tombstone.Set, readHead func(context.Context) (logpos.Sequence, error)) *Registry {
-	g := &Registry{tombstones: tombstones, readHead: readHead, stamps: make(map[*Response]watermark.Stamp)}
+	g := &Registry{phases: env.Phases, tombstones: tombstones, readHead: readHead, stamps: make(map[*Response]watermark.Stamp)}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	metrics := promauto.With(env.Metrics)
 	g.resetCount = metrics.NewCounter(prometheus.CounterOpts{
@@ -166,10 +168,12 @@ func (g *Registry) Begin(r *http.Request) (*Response, error) {
 
 	ctx, cancel := context.WithTimeout(r.Context(), beginTimeout)
 	defer cancel()
+	startedAt := g.phases.StartSpan()
 	head, err := g.readHead(ctx)
 	if err == nil {
 		response.view, err = g.tombstones.WaitFor(ctx, head)
 	}
+	g.phases.Record(phasetrace.Span{Kind: "read", Name: "head", Value: phasetrace.EncodeFailure(err), StartedAt: startedAt})
 	if err != nil {
 		c.detach(response) // An error answer holds no record.
 		return nil, status.Errorf(status.Unavailable, "cannot read the erasure ledger, without which no record is served: %v", err)

@@ -172,6 +172,7 @@ func (r *servicesRun) sendBatch(ctx context.Context, batch *sentBatch, isRetry b
 	if !isRetry {
 		batch.ingestID = r.connection.sender.NewIngestID()
 	}
+	sentAt := r.config.Phases.StartSpan()
 	ack, err := r.connection.send(ctx, newClientBatch(batch.ingestID, &batch.Batch))
 	if err != nil {
 		return fmt.Errorf("send batch %s: %w", batch.ingestID, err)
@@ -185,6 +186,7 @@ func (r *servicesRun) sendBatch(ctx context.Context, batch *sentBatch, isRetry b
 			r.addViolation("a retry of batch %s got %+v, expected a replay of %+v", batch.ingestID, ack, batch.firstAck)
 		}
 	} else {
+		r.recordBatchPhases(ack, start, sentAt)
 		if r.riders != nil {
 			r.riders.addBatch(&batch.Batch)
 			maxDroppedCount = r.riders.countAllowedDrops(&batch.Batch)

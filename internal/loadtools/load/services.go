@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/phasetrace"
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/record"
 )
@@ -62,6 +63,8 @@ type ServicesConfig struct {
 	Retention time.Duration
 	// Progress receives a line for each step, unless it is nil.
 	Progress io.Writer
+	// Phases may be nil.
+	Phases *phasetrace.Recorder
 }
 
 func (c *ServicesConfig) validate() error {

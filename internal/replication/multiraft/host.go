@@ -129,6 +129,7 @@ func (h *Host) handleMessage(from cluster.NodeID, payload []byte) {
 		return
 	}
 	received.node = from
+	h.recordMessage(&received)
 	if g := h.getGroup(received.groupID); g != nil {
 		if m := received.message; m.GetType() == raftpb.MsgApp && len(m.GetEntries()) > 0 && g.config.IsBacklogged != nil && g.config.IsBacklogged() {
 			return

@@ -138,6 +138,7 @@ func (r *replica) flushProposals(isForced bool) time.Duration {
 		return delay
 	}
 	r.lastCommitDelay.Store(int64(max(q.dueAt.Sub(q.startedAt), computeLargeBatchDelay(r.getMaxCommitDelay()))))
+	r.recordQueue()
 	l.standby.windowBytes += q.dataBytes
 	q.backlogBytes += q.dataBytes
 	q.backlogCount += len(entries)

@@ -98,6 +98,7 @@ func (g *Group) writeTask(log *wal.Log, task diskTask) (wal.Removal, error) {
 		return nil, log.Reset(g.ctx, task.state, task.installed, task.entries)
 	}
 	if task.writesState {
+		defer g.recordWrite(task.entries, g.host.env.Phases.StartSpan())
 		if err := log.Append(g.ctx, task.state, task.entries); err != nil {
 			return nil, err
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/bufferpool"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/phasetrace"
 	"github.com/torvik/tombline/internal/base/status"
 )
 
@@ -26,6 +27,7 @@ const (
 type handler struct {
 	// local is the typed function that the method was registered with.
 	local any
+	name  string
 	// serve decodes body, which aliases payload, and runs the function. It
 	// returns the encoded response of a call, and writes that of a stream to stream.
 	serve func(ctx context.Context, from cluster.NodeID, payload *bufferpool.Buffer, body []byte, stream io.Writer) (*bufferpool.Buffer, error)
@@ -119,8 +121,10 @@ func (c *connection) startHandler(reader io.Reader, header frameHeader, cost int
 		call.cancel()
 		return false, err
 	}
+	receivedAt := t.env.Phases.StartSpan()
 	t.workers.Start(func() {
 		response, err := method.serve(call.ctx, c.peer.id, payload, body, call)
+		t.env.Phases.Record(phasetrace.Span{Kind: "serve", Name: method.name, Peer: uint64(c.peer.id), Key: call.id, Value: phasetrace.EncodeFailure(err), StartedAt: receivedAt})
 		call.cancel()
 		t.requestBytes.Add(-cost)
 		c.finishHandler(call.id, response, err)

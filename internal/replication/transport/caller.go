@@ -21,6 +21,8 @@ const bulkRequestBytes = 1 << 20
 type pendingCall struct {
 	name        string
 	canFailOver bool
+	// startedAt is zero without a phase trace.
+	startedAt time.Time
 	// stream is nil for a call.
 	stream *streamReader
 
@@ -72,7 +74,7 @@ func (t *Transport) startCall(ctx context.Context, key route, call *pendingCall,
 	if err := ctx.Err(); err != nil {
 		return nil, 0, newContextError(key.target, call.name, err)
 	}
-	call.canFailOver = ctx.Value(failoverKey{}) != nil
+	call.canFailOver, call.startedAt = ctx.Value(failoverKey{}) != nil, t.env.Phases.StartSpan()
 	for {
 		c, err := t.getConnection(key)
 		if err != nil {
@@ -139,6 +141,7 @@ func (c *connection) cancelCallLocked(id uint64) {
 	if _, ok := c.pending[id]; !ok {
 		return
 	}
+	c.recordCall(id, c.pending[id], true)
 	delete(c.pending, id)
 	if c.monitor.isEstablished {
 		c.enqueueLocked(frame{kind: frameCancel, id: id})
@@ -162,6 +165,7 @@ func (c *connection) receiveFromCallee(reader io.Reader, header frameHeader) err
 	c.mutex.Lock()
 	call := c.pending[header.id]
 	if header.kind != frameData {
+		c.recordCall(header.id, call, header.kind != frameResponse)
 		delete(c.pending, header.id)
 		c.monitor.isExpecting = false
 		c.stopProbingIfIdleLocked()

@@ -243,7 +243,8 @@ func (c *connection) fail(cause error) {
 	c.mutex.Unlock()
 
 	c.cancel()
-	for _, call := range pending {
+	for id, call := range pending {
+		c.recordCall(id, call, true)
 		call.finish(nil, err)
 	}
 	for _, call := range serving {

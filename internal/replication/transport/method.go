@@ -60,7 +60,7 @@ func (m Method[Request, Response]) Handle(t *Transport, handle func(ctx context.
 		encoded := responseSize.getBuffer()
 		return encoded, appendPayload(encoded, responseSize, m.name, response, t.ClusterVersion())
 	}
-	t.handlers.Store(m.name, &handler{local: handle, serve: serve})
+	t.handlers.Store(m.name, &handler{local: handle, name: m.name, serve: serve})
 }
 
 // Call runs the handler of m on target. A handler's error arrives as a
@@ -148,7 +148,7 @@ func (m StreamMethod[Request]) Handle(t *Transport, handle func(ctx context.Cont
 		defer releaseRequest(request, payload)
 		return nil, handle(ctx, from, request, stream)
 	}
-	t.handlers.Store(m.name, &handler{local: handle, serve: serve})
+	t.handlers.Store(m.name, &handler{local: handle, name: m.name, serve: serve})
 }
 
 // Open starts the handler of m on target without waiting for it. Read returns

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/logpos"
+	"github.com/torvik/tombline/internal/base/phasetrace"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -203,6 +204,7 @@ func (d *discoverer) runPass(ctx context.Context, request discovery.Request, tom
 	}
 	d.recordProgress()
 	d.metrics.passDuration.Observe(time.Since(startedAt).Seconds())
+	d.Env.Phases.Record(phasetrace.Span{Kind: "erasure", Name: "pass", Key: uint64(request.Through), Value: int64(d.Ledger.Head()), StartedAt: startedAt})
 	d.scannedAt = uptime
 	d.nextScanAt = time.Now().Add(min(max(time.Duration(len(request.Map.Partitions))*scanIntervalPerPartition, minScanInterval), maxScanInterval))
 	if hasBacklog := tombstoneCount >= d.passTombstoneCount; hasBacklog {

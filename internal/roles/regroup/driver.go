@@ -14,6 +14,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/logpos"
+	"github.com/torvik/tombline/internal/base/phasetrace"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/replication/clusterclock"
@@ -71,6 +72,7 @@ type DriverConfig struct {
 type Driver struct {
 	DriverConfig
 	logger                       *slog.Logger
+	phases                       *phasetrace.Recorder
 	rounds, events, phaseSeconds *prometheus.CounterVec
 	rows                         prometheus.Counter
 	roundDuration                prometheus.Histogram
@@ -117,7 +119,7 @@ type term struct {
 func NewDriver(env platform.Env, config DriverConfig) *Driver {
 	factory := promauto.With(env.Metrics)
 	return &Driver{
-		DriverConfig: config, logger: env.Logger, failureTimes: map[cluster.NodeID]time.Time{},
+		DriverConfig: config, logger: env.Logger, phases: env.Phases, failureTimes: map[cluster.NodeID]time.Time{},
 		rounds:       factory.NewCounterVec(prometheus.CounterOpts{Name: "tombline_regroup_rounds_total", Help: "Rounds that this node has driven."}, []string{"outcome"}),
 		events:       factory.NewCounterVec(prometheus.CounterOpts{Name: "tombline_regroup_task_events_total", Help: "Departures of rounds from their plans."}, []string{"event"}),
 		phaseSeconds: factory.NewCounterVec(prometheus.CounterOpts{Name: "tombline_regroup_phase_seconds_total", Help: "Time that rounds have spent in each phase."}, []string{"phase"}),

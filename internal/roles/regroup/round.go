@@ -11,6 +11,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/logpos"
+	"github.com/torvik/tombline/internal/base/phasetrace"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/roles/catalog"
 )
@@ -68,6 +69,8 @@ type round struct {
 // endPhase counts the time since the previous call.
 func (r *round) endPhase(phase string) {
 	r.driver.phaseSeconds.WithLabelValues(phase).Add(time.Since(r.phaseStartedAt).Seconds())
+	span := phasetrace.Span{Kind: "round", Name: phase, Key: uint64(r.registration.Round), Value: r.rowCount, StartedAt: r.phaseStartedAt}
+	r.driver.phases.Record(span)
 	r.phaseStartedAt = time.Now()
 }
 

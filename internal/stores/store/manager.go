@@ -29,6 +29,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/torvik/tombline/internal/base/phasetrace"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/stores/derivedlink"
@@ -172,7 +173,7 @@ func NewManager(env platform.Env, tombstones *tombstone.Set, config Config) *Man
 		},
 		cache:         segment.NewCache(config.CacheBytes),
 		fingerprints:  tombstoneListCache{maxCount: maxListedTombstoneCount, buildLock: platform.NewSemaphore(1)},
-		metrics:       newMetrics(env.Metrics),
+		metrics:       newMetrics(env.Metrics, env.Phases),
 		linkCommitter: &derivedlink.Committer{Ledger: config.Links, Tombstones: tombstones},
 		descriptors:   &descriptorCache{filesystem: env.FS, maxCount: config.MaxOpenFileCount},
 		mergeSlots:    semaphore.NewWeighted(int64(config.MergeConcurrency)),
@@ -225,12 +226,13 @@ const (
 )
 
 type metrics struct {
+	phases                                                           *phasetrace.Recorder
 	writtenBytes, busySeconds                                        *prometheus.CounterVec
 	scrubbedSegments, scrubbedRows, restartedMerges, corruptSegments prometheus.Counter
 	peerMerges, failedPeerMerges, verifiedBytes                      prometheus.Counter
 }
 
-func newMetrics(registerer prometheus.Registerer) metrics {
+func newMetrics(registerer prometheus.Registerer, phases *phasetrace.Recorder) metrics {
 	factory := promauto.With(registerer)
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: "tombline_store_" + name, Help: help})
@@ -243,6 +245,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		return counters
 	}
 	return metrics{
+		phases:           phases,
 		writtenBytes:     newCounterByOperation("written_bytes_total", "Bytes written to segments and redo logs."),
 		busySeconds:      newCounterByOperation("busy_seconds_total", "Elapsed time of segment operations, waits for I/O included."),
 		scrubbedSegments: newCounter("scrubbed_segments_total", "Times that a sweep removed rows from a segment."),
@@ -277,4 +280,5 @@ func (m *Manager) registerGauges() {
 
 func (m *metrics) addBusyTime(operation string, start time.Time) {
 	m.busySeconds.WithLabelValues(operation).Add(time.Since(start).Seconds())
+	m.phases.Record(phasetrace.Span{Kind: "store", Name: operation, StartedAt: start})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/torvik/tombline/internal/base/phasetrace"
 	"github.com/torvik/tombline/internal/base/platform"
 )
 
@@ -22,6 +23,7 @@ func (h *Host) NewEnv(fs vfs.FS) platform.Env {
 		Now:     time.Now,
 		Logger:  slog.New(slog.DiscardHandler),
 		Metrics: prometheus.NewRegistry(),
+		Phases:  new(phasetrace.Recorder),
 		Fail:    func(err error) { panic(err) },
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/torvik/tombline/internal/base/phasetrace"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
@@ -18,6 +19,7 @@ const maxLatencySampleCount = 10_000
 // monitorMetrics holds the metrics that only the leader sets.
 type monitorMetrics struct {
 	now               func() time.Time
+	phases            *phasetrace.Recorder
 	oldestOpenAge     prometheus.Gauge
 	needsOperator     prometheus.Gauge
 	completionLatency prometheus.Histogram
@@ -25,6 +27,8 @@ type monitorMetrics struct {
 	// oldestOpen is the oldest open erasure as of scannedState, or nil.
 	oldestOpen   *ledger.Erasure
 	scannedState ledger.State
+	// tracedProgress is the last snapshot of a phase trace, or nil.
+	tracedProgress *progressSnapshot
 }
 
 func newMonitorMetrics(env platform.Env, replica *ledger.Replica) *monitorMetrics {
@@ -34,7 +38,7 @@ func newMonitorMetrics(env platform.Env, replica *ledger.Replica) *monitorMetric
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tombline_erasure_completed_sequence", Help: "Sequence through which every erasure is completed."},
 		func() float64 { return float64(replica.State().Completed.Sequence) })
 	return &monitorMetrics{
-		now: env.Now,
+		now: env.Now, phases: env.Phases,
 		oldestOpenAge: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "tombline_erasure_oldest_open_age_seconds", Help: "Age of the oldest erasure that is not completed. Only the controller leader sets it.",
 		}),
@@ -55,12 +59,14 @@ func (m *monitorMetrics) clearOpen() {
 
 // update observes the erasures that completed between the state before and that of requirements.
 func (m *monitorMetrics) update(reader control.Reader, before ledger.State, requirements *requirementFinder, progress *progressSnapshot, isLedgerMissing bool) error {
+	m.recordAcknowledgements(progress)
 	now, after := m.now(), requirements.state
 	if before.Completed != after.Completed {
 		sampleCount := 0
 		err := ledger.ScanOpenErasures(reader, before, func(erasure ledger.Erasure) bool {
 			if after.Completed.Covers(erasure.GetRequiredStamp()) {
 				m.completionLatency.Observe(max(now.Sub(ledger.ConvertTime(erasure.RequestedAt)).Seconds(), 0))
+				m.phases.Record(phasetrace.Span{Kind: "erasure", Name: "total", Key: uint64(erasure.Sequence), StartedAt: ledger.ConvertTime(erasure.RequestedAt)})
 			}
 			sampleCount++
 			return erasure.Sequence < after.Completed.Sequence && sampleCount < maxLatencySampleCount

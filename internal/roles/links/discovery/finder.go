@@ -161,6 +161,8 @@ type pass struct {
 	storedOwners map[record.TraceDigest][]owner
 	// maxArrival is SubjectRequest.MaxArrival.
 	maxArrival time.Duration
+	// startedAt is the start of the first span of the phase trace.
+	startedAt time.Time
 }
 
 // FindLinks commits the link tombstones for request. A failure to read is a *SourceError.
@@ -239,7 +241,9 @@ func (p *pass) resolveBufferedTraces(ctx context.Context) error {
 	for traces := range slices.Chunk(slices.Compact(p.traces), chunkSize) {
 		found, err := p.resolveTraces(ctx, traces)
 		if err == nil && len(found.Links) > 0 {
+			endPhase := p.startPhase("commit")
 			p.Head, err = p.Commit(ctx, found)
+			endPhase()
 		}
 		if err == nil {
 			err = p.commitFoundMarkers(ctx)

@@ -98,6 +98,7 @@ func (p *pass) flushLogs(ctx context.Context, hashes []uint64) error {
 // callLeaders returns the result of step for each partition, and sets p.offsets and p.leaders. action describes step in a *SourceError.
 func (p *pass) callLeaders(ctx context.Context, timeout time.Duration, action string, step leaderStep) ([]leaderResult, error) {
 	partitions, results := make([]partitionStart, len(p.Map.Partitions)), make([]leaderResult, len(p.Map.Partitions))
+	defer p.startPhase("leaders")()
 	partitionsByLeader, current := map[cluster.NodeID][]partitionStart{}, p.GetLayout()
 	for _, placement := range p.Map.Partitions {
 		partitions[placement.ID] = partitionStart{placement.ID, max(placement.LostThrough, current.GetFrontier(placement.ID))}
@@ -113,6 +114,7 @@ func (p *pass) callLeaders(ctx context.Context, timeout time.Duration, action st
 		}
 		ctx, cancel := context.WithTimeout(transport.WithFailover(ctx), delegateTimeout+maxRetryDelay)
 		defer cancel()
+		startedAt := time.Now()
 		response, err := leaderStepMethod.Call(ctx, p.Transport, transport.To(delegate), request)
 		// The latency of a delegate towards itself says little, so it does not get the next turn.
 		defer p.leaderLatencies.recordResults([]cluster.NodeID{delegate}, nil)
@@ -126,6 +128,7 @@ func (p *pass) callLeaders(ctx context.Context, timeout time.Duration, action st
 		for _, result := range *response {
 			if int(result.Partition) < len(results) {
 				results[result.Partition] = result
+				p.recordPhase("leaders.node", result.Leader, startedAt, result.Latency)
 			}
 		}
 	})
@@ -183,6 +186,9 @@ func (p *pass) callLeader(ctx context.Context, step *leaderStep, partition parti
 		err := p.router.CallLeader(ctx, partition.ID, func(ctx context.Context, leader cluster.NodeID) (err error) {
 			startedAt := time.Now()
 			result, err = step.callLeader(ctx, p.Transport, leader, partition)
+			if err == nil {
+				p.recordPhase("leaders.node", leader, startedAt, time.Since(startedAt))
+			}
 			// A call ends sooner if its node is silent or loses the leadership.
 			isLagging = err != nil && time.Until(deadline) < minRetryDelay && time.Since(startedAt) > leaderDelay/2
 			return err

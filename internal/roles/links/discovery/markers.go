@@ -35,6 +35,7 @@ func (f *Finder) ResolveMarkers(ctx context.Context, request MarkerRequest) erro
 	// With a Head of 0, no node waits for the link entries of the previous call.
 	p := &pass{Finder: f, Request: Request{Map: request.Map, KeyGroups: request.KeyGroups, History: request.History, Commit: request.Commit}, isOnLeader: true, isDerived: request.IsDerived}
 	p.needsAllNodes = request.IsDerived && !request.SkipsDownNodes
+	defer p.startPhase("total")()
 	p.writtenMarkers = mergeMarkers(request.Markers)
 	p.traces = make([]record.TraceDigest, len(p.writtenMarkers))
 	for index := range p.traces {

@@ -108,6 +108,7 @@ func (p *pass) newRead(current fanout.Pass, prefersSpill bool, call fanout.CallF
 // readRows calls visit, never concurrently, for each row after start that request selects.
 // A row may repeat. It returns the layout under which the read is complete.
 func (p *pass) readRows(ctx context.Context, request readRequest, start Cursor, visit func(*row) error) (*layout.Layout, error) {
+	defer p.startPhase("links")()
 	decode := newFrameDecoder(visit)
 	request.Head, request.After, request.Through, request.Subjects = p.Head, p.After, p.Through, p.subjects
 	// The leaders have returned their newest link rows, but no records. For those, the spill comes first, so that storage may lag.
@@ -164,6 +165,7 @@ func (p *pass) readNodes(ctx context.Context, call *fanout.Call, request readReq
 			}
 			result.latency = time.Since(startedAt)
 			results[result.Node] = result
+			p.recordPhase("links.node", result.Node, startedAt, result.latency)
 		}
 		return fanout.MarkFatal(err)
 	}

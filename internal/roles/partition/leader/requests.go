@@ -101,6 +101,8 @@ func (l *Leader) appendBatch(ctx context.Context, request *protocol.AppendReques
 		return nil, err
 	}
 	response.IsCongested, response.CommitWait = isCongested, time.Since(proposedAt)
+	response.RecordPhase(l.log.Env.Phases, "append", 0, receivedAt)
+	response.RecordPhase(l.log.Env.Phases, "commit", 0, proposedAt)
 	return &response, nil
 }
 

@@ -77,6 +77,7 @@ func NewForwarder(router *routing.Router, t *transport.Transport) *Forwarder {
 func (f *Forwarder) Append(ctx context.Context, request *AppendRequest, deadline time.Time) (response *AppendResponse, err error) {
 	startedAt, leader := time.Now(), f.router.GuessLeader(request.Partition)
 	response, err = f.forwardBatch(ctx, leader, request, deadline)
+	response.RecordPhase(f.transport.GetPhaseRecorder(), "forward", 0, startedAt)
 	latency := time.Since(startedAt)
 	if err == nil {
 		latency -= response.CommitWait
@@ -132,6 +133,7 @@ func (f *Forwarder) sendBatch(ctx context.Context, route *partitionRoute, leader
 		response, err = AppendMethod.Call(transport.WithFailover(ctx), f.transport, transport.To(leader), request)
 		cancel()
 	}
+	response.RecordPhase(f.transport.GetPhaseRecorder(), "call", leader, startedAt)
 	f.endCall(route, isSmall, startedAt, isResendable(err) || transport.IsUnreachable(err) || err == nil && response.IsCongested)
 	if transport.IsOutcomeUnknown(err) {
 		return nil, NewUnknownOutcomeError(err)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/logpos"
+	"github.com/torvik/tombline/internal/base/phasetrace"
 	"github.com/torvik/tombline/internal/roles/links/provisional"
 	"github.com/torvik/tombline/internal/roles/query/plan"
 )
@@ -76,6 +77,7 @@ func (s *scan) runMasked(ctx context.Context) error {
 // the query or a row of its sources. s.caller reads the head, so a node that is cut off from the controllers can still respond.
 func (s *scan) confirmSources(ctx context.Context) (_ *provisional.View, err error) {
 	server, policy := s.server, s.program.Task.Links
+	defer server.phases.Record(phasetrace.Span{Kind: "scan", Name: "ledger", Peer: uint64(s.caller), StartedAt: server.phases.StartSpan()})
 	needsHead, head := policy != nil && !server.confirmed.coversSources(s.sources), logpos.Sequence(0)
 	if needsHead {
 		if head, err = server.replicas.ReadHeadOnNode(ctx, s.caller); err != nil {

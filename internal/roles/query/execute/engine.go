@@ -22,6 +22,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/phasetrace"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
@@ -370,6 +371,11 @@ func (e *Engine) coordinate(ctx context.Context, task *plan.Task, partialTimeout
 			code = string(status.FromError(err).Code)
 		}
 		e.duration.WithLabelValues(string(task.Operation), code).Observe(time.Since(started).Seconds())
+		span := phasetrace.Span{Kind: "query", Name: string(task.Operation), Value: phasetrace.EncodeFailure(err), StartedAt: started}
+		if task.IsLookup() {
+			span.Name = "lookup"
+		}
+		e.transport.GetPhaseRecorder().Record(span)
 	}(time.Now())
 	ctx, cancel := context.WithTimeoutCause(ctx, query.Timeout, errTimeout)
 	defer cancel()

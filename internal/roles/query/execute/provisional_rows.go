@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/phasetrace"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/links/provisional"
 	"github.com/torvik/tombline/internal/roles/query/plan"
@@ -68,6 +69,7 @@ func (s *scan) waitForEntries(ctx context.Context, entries *provisional.View, ti
 	// Another copy would have to wait too, so the coordinator must not hedge.
 	s.writer.isAlwaysProgressing.Store(true)
 	defer s.writer.isAlwaysProgressing.Store(false)
+	defer s.server.phases.Record(phasetrace.Span{Kind: "scan", Name: "provisional", Peer: uint64(s.caller), StartedAt: s.server.phases.StartSpan()})
 	return s.server.provisional.WaitUntilResolved(ctx, s.caller, entries, timeout)
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/logpos"
+	"github.com/torvik/tombline/internal/base/phasetrace"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -65,6 +66,7 @@ type Server struct {
 	pageCount   prometheus.Counter
 	confirmed   confirmedRows
 	shardLists  fanout.ShardListCache
+	phases      *phasetrace.Recorder
 }
 
 // NewServer registers the scan handler of a node. Its scans use at most three
@@ -75,6 +77,7 @@ func NewServer(env platform.Env, t *transport.Transport, tombstones *tombstone.S
 		tombstones:  tombstones,
 		provisional: entries,
 		replicas:    replicas,
+		phases:      env.Phases,
 		memory:      memoryBudget{availableBytes: scanBudgetBytes},
 		scans:       make(chan struct{}, maxScanCount),
 		workers:     newWorkerPool(max(1, (3*platform.GetCoreCount()+2)/4)),

@@ -1,0 +1,15 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/phasetrace"
+)
+
+// RecordPhase adds the span "batch." + name of the batch of r, unless r is nil or a replay. peer may be 0.
+func (r *AppendResponse) RecordPhase(phases *phasetrace.Recorder, name string, peer cluster.NodeID, startedAt time.Time) {
+	if phases.IsActive() && r != nil && !r.Replayed {
+		phases.Record(phasetrace.Span{Kind: "batch", Name: name, Peer: uint64(peer), Key: phasetrace.MakePositionKey(r.Partition, r.Offset), StartedAt: startedAt})
+	}
+}
