@@ -43,7 +43,7 @@ type ErasureRequest struct {
 	// It is off because a mistyped key would rescan all stored data and erase nobody
 	// (journal/decisions/filing-checks.md). Set it for the first erasure under a real identifier key.
 	AllowNewKey bool `json:"allow_new_key,omitempty"`
-	// Literal accepts a value that looks like a placeholder, such as "null", or like a list.
+	// Literal accepts a value that looks like a placeholder, such as "null", or like a list, or that does not fit its value pattern.
 	// It is off because such a value usually names everybody or nobody, and a tombstone is
 	// permanent (journal/decisions/filing-checks.md). Set it for a real identifier of such a form.
 	Literal bool `json:"literal,omitempty"`

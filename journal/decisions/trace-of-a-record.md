@@ -17,7 +17,7 @@ The manual defined a placeholder as up to 10 characters without a digit other th
 | Rule | Share of random 64-bit IDs, computed |
 |---|--:|
 | Printable, without a digit | 1.6 in 10,000 |
-| Words, with at most two capitals | about 1 in a million |
+| Words, with at most two capitals | about 2 in a million |
 | The same, but beside a random span ID only with `trace` in it | below 1 in a billion for those records |
 
 The last was chosen. The remainder are equal bytes: `untraced` is a valid ID. For 16 bytes the share is below 1 in 10^12, and that of 16 hex digits 1 in 10^17.

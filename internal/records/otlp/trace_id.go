@@ -112,8 +112,8 @@ func normalizeTraceID(traceID [traceIDBytes]byte, row *record.Row) [traceIDBytes
 	if _, err := hex.Decode(decoded[traceIDBytes/2:], traceID[:]); err == nil {
 		traceID = decoded
 	}
-	text, hasSpanID := bytes.TrimPrefix(traceID[:], noTraceID[:traceIDBytes/2]), row.SpanID != [spanIDBytes]byte{} && !isPlaceholderText(row.SpanID[:])
-	// One in a million random IDs of 64 bits is a phrase. A logger outside a trace has no span ID either.
+	text, hasSpanID := bytes.TrimPrefix(traceID[:], noTraceID[:traceIDBytes/2]), row.SpanID != [spanIDBytes]byte{} && !isPhrase(row.SpanID[:])
+	// Two in a million random IDs of 64 bits are phrases. A logger outside a trace has no span ID either.
 	// 16 letters without punctuation are a generated ID, and no word.
 	mayBeWords := !hasSpanID && (len(text) < traceIDBytes || bytes.ContainsAny(text, phraseSeparators+phraseBrackets))
 	if len(bytes.Trim(text, "0-x")) == 0 || isPhrase(text) && (mayBeWords || mayContainWordTrace(text)) {
@@ -122,12 +122,12 @@ func normalizeTraceID(traceID [traceIDBytes]byte, row *record.Row) [traceIDBytes
 	return traceID
 }
 
-const phraseSeparators, phraseBrackets = "-_ ./", "<>()[]{}$%"
+const phraseSeparators, phraseBrackets = "-_ ./", "<>()[]{}$%!?*#"
 
 // isPhrase reports whether text is words in capitals or with few of them, such as no-trace, (absent) and %traceId.
 func isPhrase(text []byte) bool {
 	var lowerCount, upperCount int
-	for _, character := range bytes.Trim(text, phraseBrackets) {
+	for _, character := range bytes.Trim(text, phraseBrackets+"0") {
 		switch {
 		case 'a' <= character && character <= 'z':
 			lowerCount++
@@ -139,8 +139,6 @@ func isPhrase(text []byte) bool {
 	}
 	return lowerCount == 0 || upperCount <= 1+len(text)/8
 }
-
-func isPlaceholderText(data []byte) bool { return isPhrase(data) || len(bytes.Trim(data, "0")) == 0 }
 
 // forEachJSONString visits the members of text, a JSON object from its first byte, whose values are strings, without decoding
 // escapes, until visit returns false. It omits those of nested objects, and accepts a text that is cut off.

@@ -28,7 +28,7 @@ func expectResolvedTraceID(t *testing.T, description string, rows []record.Row, 
 func TestTextWithTheLengthOfABinaryTraceIDIsRead(t *testing.T) {
 	expectedIDs := map[string]string{"d269b633813fc60c": shortTraceID, "D269B633813FC60C": shortTraceID, "request-00000017": hex.EncodeToString([]byte("request-00000017"))}
 	expectedIDs["KQZVHWNPXMRTJSLG"] = hex.EncodeToString([]byte("KQZVHWNPXMRTJSLG"))
-	for _, placeholder := range []string{"no-trace", "NO_TRACE", "untraced", "(absent)", "%traceId", "00000000", "--------", "0000000000000000", "trace-id-not-set", "${trace.traceId}", "no active trace.", "<not applicable>"} {
+	for _, placeholder := range []string{"no-trace", "NO_TRACE", "untraced", "(absent)", "%traceId", "00000000", "--------", "0000000000000000", "trace-id-not-set", "${trace.traceId}", "no active trace.", "unknown!", "????????", "trace-00", "<not applicable>"} {
 		expectedIDs[placeholder] = absentTraceID
 	}
 	for payload, expected := range expectedIDs {

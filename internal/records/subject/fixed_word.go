@@ -18,15 +18,27 @@ func (r reader) rankMarkedValue(start int) rank {
 		return r.rank
 	}
 	end := skipName(r.text, start)
-	if end == start || !mayBeFieldName(r.text[start:end]) {
-		return r.rank
-	}
+	value := r.text[start:end]
 	if hasClass(r.text, end, classQuote) {
 		end++
 	}
 	isField := r.source.markerKind == MarkerPrefix && (r.isInKey || getByte(r.text, end) == '=' || getByte(r.text, end) == ':')
-	if isField || r.source.markerKind == MarkerAfter && getByte(r.text, start-1) == '/' {
+	if isField && hasOnlyNumberedWords(value) || r.source.markerKind == MarkerAfter && getByte(r.text, start-1) == '/' && len(value) > 0 && mayBeFieldName(value) {
 		return rankUncounted
 	}
 	return r.rank
+}
+
+// hasOnlyNumberedWords reports whether each part of name is a word with at most a short number at one end, as in rider_e164 and rider_2fa.
+func hasOnlyNumberedWords(name []byte) bool {
+	for part := range bytes.FieldsFuncSeq(name, isPunctuation) {
+		word := bytes.TrimRight(part, "0123456789")
+		if len(word) == len(part) && isDigit(word[0]) {
+			word = word[1:]
+		}
+		if len(word) == 0 || hasDigit(word) || len(part)-len(word) > maxIndexDigitCount {
+			return false
+		}
+	}
+	return true
 }

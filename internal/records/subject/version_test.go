@@ -51,6 +51,7 @@ func TestFixedWordKeepsNoRecord(t *testing.T) {
 	for index, row := range []record.Row{
 		makeAttributeRow("userId", "me"), makeAttributeRow("user.id", "@me"), makeAttributeRow("http.params.user_id", "Search"), makeTextRow(`{"userId":"current"}`),
 		makeAttributeRow("url.path", "/v1/riders/oauth2/token"), makeAttributeRow("rider_e164", "+47"), makeTextRow(`{"rider_e164":"+47"}`), makeTextRow("rider_e164: +47"),
+		makeTextRow(`{"rider_2fa":true}`),
 	} {
 		if isKept(matcher, row) || !isKept(limitToBaseline(matcher), row) {
 			t.Errorf("fixed word %d: kept is %t, expected that only before the upgrade", index, isKept(matcher, row))
@@ -72,7 +73,7 @@ func TestFixedWordKeepsNoRecord(t *testing.T) {
 	}
 	for index, row := range []record.Row{
 		makeAttributeRow("userId", "ada"), makeAttributeRow("userId", "v1"), makeAttributeRow("url.path", "/v1/riders/r-1/trips"), makeAttributeRow("url.path", "/riders/r7"),
-		makeAttributeRow("rider_77", "online"), makeTextRow("charged rider_e164."), makeAttributeRow("note", "rider_e164"), makeTextRow(`{"rider_77":{}}`),
+		makeAttributeRow("rider_77", "online"), makeTextRow("charged rider_e164."), makeAttributeRow("note", "rider_e164"), makeTextRow(`{"rider_77":{}}`), makeTextRow(`{"rider_k3jx9abq":{}}`),
 	} {
 		if !isKept(matcher, row) {
 			t.Errorf("ID %d does not keep its record", index)
