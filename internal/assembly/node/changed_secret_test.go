@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/security"
+	"github.com/torvik/tombline/internal/interfaces/backup"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -48,5 +50,21 @@ func TestRetiredSecretShowsThatTheLedgerIsMissing(t *testing.T) {
 		c.requireIngest(c.adminToken, "user.id", "r-1", false)
 		c.restart(newEmptyDisks(), encoded)
 		c.requireIngest(c.adminToken, "user.id", "r-1", false)
+	})
+}
+
+func TestBackupOfARotationOpensWithTheEarlierSecret(t *testing.T) {
+	runRestorableCluster(t, func(t *testing.T, c *restorableCluster) {
+		original := c.secret
+		c.eraseSubject("user.id", "r-1", "CASE-A")
+		prepared, err := original.Prepare(security.GenerateSecret())
+		require.NoError(t, err)
+		c.secret, err = prepared.Activate()
+		require.NoError(t, err)
+		c.httpClient, c.adminToken = newTLSClient(t, c.network, c.secret), c.signToken()
+		c.admin = c.newClient(c.adminToken)
+		c.restart(c.copyDisks(), nil)
+		_, err = backup.Verify(bytes.NewReader(c.exportLedger()), &original)
+		require.NoError(t, err)
 	})
 }

@@ -120,7 +120,9 @@ func (s *Service) handleExport(ctx context.Context, _ cluster.NodeID, request *e
 }
 
 func (s *Service) writeBackup(reader control.Reader, output io.Writer, description client.LedgerBackup, clusterKey [32]byte) error {
-	w, err := newWriter(output, header{WrappedKey: s.config.Secret.WrapKey(clusterKey), LedgerBackup: description, LedgerMatcherVersion: s.erasures.Sequencer.GetMatcherVersion()}, clusterKey)
+	// Every step of a rotation, and its undo, still has the oldest accepted secret.
+	wrappedKey := s.config.Secret.GetOldestAccepted().WrapKey(clusterKey)
+	w, err := newWriter(output, header{WrappedKey: wrappedKey, LedgerBackup: description, LedgerMatcherVersion: s.erasures.Sequencer.GetMatcherVersion()}, clusterKey)
 	if err != nil {
 		return err
 	}

@@ -82,11 +82,7 @@ type Service struct {
 // NewService registers the commands and methods. Call it before group.Start.
 func NewService(env platform.Env, group *control.Group, t *transport.Transport, registry *controller.Service, erasures *erasure.Service, config Config) *Service {
 	s := &Service{env: env, config: config, group: group, transport: t, registry: registry, erasures: erasures}
-	s.sections = []section{
-		{ledger.KeyPrefix, s.scanLedger, erasures.Restorer.MergeBackup},
-		{token.KeyPrefix, token.ScanBackup, token.MergeBackup},
-		{audit.KeyPrefix, audit.ScanBackup, audit.MergeBackup},
-	}
+	s.sections = s.listSections()
 	s.formCommand = control.RegisterCommand(group, "backup.form", applyForm)
 	s.beginCommand = control.RegisterCommand(group, beginMethod.Name(), s.applyBegin)
 	s.blockCommand = control.RegisterCommand(group, blockMethod.Name(), s.applyBlock).WithTrial()
@@ -108,6 +104,14 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	})
 	s.registerMetrics()
 	return s
+}
+
+func (s *Service) listSections() []section {
+	return []section{
+		{ledger.KeyPrefix, s.scanLedger, s.erasures.Restorer.MergeBackup},
+		{token.KeyPrefix, token.ScanBackup, token.MergeBackup},
+		{audit.KeyPrefix, audit.ScanBackup, audit.MergeBackup},
+	}
 }
 
 // readValue returns nil if key does not exist.
