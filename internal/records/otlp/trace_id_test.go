@@ -12,6 +12,7 @@ import (
 
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
 const longTraceID, shortTraceID, absentTraceID = "5b8efff798038103d269b633813fc60c", "0000000000000000d269b633813fc60c", "00000000000000000000000000000000"
@@ -98,4 +99,13 @@ func TestJSONConversionStopsAtItsLimits(t *testing.T) {
 			t.Errorf("%.110s: error %v, expected %v", body, err, expected)
 		}
 	}
+}
+
+func TestHalfOfATraceIDIsThatTrace(t *testing.T) {
+	rows, _ := parseJSON(t, record.Logs, wrapLog(`{"traceId":"`+longTraceID+`"},{"traceId":"`+longTraceID[16:]+`"}`))
+	var violation error
+	if otlp.ResolveTraceIDs(rows); rows[0].TraceID != rows[1].TraceID {
+		violation = errors.New("the records are in two traces")
+	}
+	require.ExpectFailure(t, "a log with half of a trace ID outlives the erasure of that trace", violation)
 }
