@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/torvik/tombline/client"
@@ -282,6 +283,54 @@ func replaceStuckReplicas(i simulator.Injector, startFault func(target *simulato
 	}
 }
 
+// throttleBusyNodes gives the node of each duty an uplink that carries a third of the batches.
+func (r *partialFaultRun) throttleBusyNodes(affectedDuties ...string) {
+	for _, duty := range affectedDuties {
+		target := r.findMachine(r.waitUntilHealthy(), duty, nil)
+		if target == nil {
+			return // The simulation has failed.
+		}
+		others := slices.DeleteFunc(r.ListMachines(), func(m *simulator.Machine) bool { return m == target })
+		ctx, stopLoad := context.WithCancel(r.Ctx)
+		var senders sync.WaitGroup
+		for index := range 4 {
+			sender := &partialFaultRun{batchSeries: &batchSeries{Injector: r.NewInjector(r.Random.Uint64()), entry: others[index]}}
+			senders.Go(func() {
+				for ; ctx.Err() == nil; r.Sleep(400 * time.Millisecond) {
+					_ = sender.sendLargeBatch(ctx) // Only ctx ends its retries.
+				}
+			})
+		}
+		r.Sleep(5 * time.Second)
+		r.beginFault("the uplink of the busy %s %s", duty, target.Name)
+		for _, other := range others {
+			r.setLinkFault(target, other, partialLinkFault{forward: simnet.LinkFault{BytesPerSecond: 300_000 / 8 / len(others)}})
+		}
+		r.checkTraffic(target)
+		stopLoad()
+		senders.Wait()
+		r.Network.Heal()
+	}
+}
+
+// slowControllerDisk requires that the controller leader hands over while its fsyncs take up to a second, which Raft takes for no stall.
+func (r *partialFaultRun) slowControllerDisk() {
+	target := r.findMachine(r.waitUntilHealthy(), controllerLeader, nil)
+	if target == nil {
+		return // The simulation has failed.
+	}
+	r.beginFault("slow fsyncs of the controller leader %s", target.Name)
+	defer simulator.SetFault(target, &target.Faults.MaxSyncDelay, time.Second)()
+	r.checkTraffic(target)
+	r.requireInTime("the handover", func(ctx context.Context) error {
+		description, err := r.entry.NewClient().GetCluster(ctx)
+		if err == nil && description.ControllerLeader == target.Name {
+			err = fmt.Errorf("%s still leads", target.Name)
+		}
+		return err
+	})
+}
+
 func hangDirectory(target *simulator.Machine, directory string) (end func()) {
 	return simulator.SetFault(target, &target.Faults.StalledDirectory, simulator.GetDirectoryPath(directory))
 }
@@ -314,6 +363,8 @@ func init() {
 			Run: func(i simulator.Injector) { replaceStuckReplicas(i, startFault) },
 		}
 	}
+	addPartialFaultScenario("partial-slow-uplink-under-load", func(r *partialFaultRun) { r.throttleBusyNodes(duties...) })
+	addPartialFaultScenario("partial-slow-controller-disk", (*partialFaultRun).slowControllerDisk)
 	addPartialFaultScenario("partial-hung-disk-of-each-node", func(r *partialFaultRun) {
 		r.hangEachDisk(simulator.DataDirectory, duties...)
 		r.hangEachDisk(simulator.GetDirectoryPath(datadir.Control), controllerLeader, controllerFollower)

@@ -123,9 +123,15 @@ func (t *Transport) runChecks(ctx context.Context, peer cluster.NodeID, s *stall
 		t.mutex.Lock()
 		s.runningCheckStart = start
 		t.mutex.Unlock()
-		if t.checkLink(ctx, peer) {
-			t.RemoveStall(peer)
+		// Only this goroutine writes failedCheckStart.
+		err, isFirstCheck := t.checkLink(ctx, peer), s.failedCheckStart.IsZero()
+		if err == nil {
+			if t.RemoveStall(peer); !isFirstCheck {
+				t.env.Logger.Info("connections to a peer succeed again", "peer", peer)
+			}
 			return
+		} else if isFirstCheck && ctx.Err() == nil {
+			t.env.Logger.Warn("connections to a peer fail", "peer", peer, "error", err)
 		}
 		t.mutex.Lock()
 		s.runningCheckStart, s.failedCheckStart = time.Time{}, start
@@ -142,23 +148,25 @@ func (t *Transport) runChecks(ctx context.Context, peer cluster.NodeID, s *stall
 	}
 }
 
-// checkLink reports whether peer has responded to checkMethod. The refusal of an overloaded peer is a response.
-func (t *Transport) checkLink(ctx context.Context, peer cluster.NodeID) bool {
+// checkLink fails unless peer responds to checkMethod. The refusal of an overloaded peer is a response.
+func (t *Transport) checkLink(ctx context.Context, peer cluster.NodeID) error {
 	request, err := encodeRequest(ctx, t, checkMethod.name, &checkPayload{})
 	if err != nil {
-		return false
+		return err
 	}
 	call := &pendingCall{name: checkMethod.name, done: make(chan struct{})}
 	c, _, err := t.startCall(ctx, route{target: To(peer), class: classCalls, channel: checkChannel}, call, request)
 	if err != nil {
-		return false
+		return err
 	}
 	defer c.close(errCheckEnded)
 	select {
 	case <-call.done:
-		call.response.Release()
-		return !IsUnreachable(call.err)
+		if call.response.Release(); IsUnreachable(call.err) {
+			return call.err
+		}
+		return nil
 	case <-ctx.Done():
-		return false
+		return ctx.Err()
 	}
 }
