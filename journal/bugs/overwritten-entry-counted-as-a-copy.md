@@ -32,3 +32,5 @@ The first attempt is still a frame of the log, although the spill has replaced i
 It also saw `damaged-link-pages-of-spills` time out while filing an erasure, with the seeds 1 to 4 instead of its own.
 
 **Wrong guess.** The first correction followed one failure and not its rule: an entry that lost its offset is no copy, however it was replaced.
+
+**Later.** Both changes of the check are undone, and the product is [fixed](recovery-ignores-surviving-copies.md).

@@ -15,4 +15,4 @@
 
 **Tests.** `recovery-from-a-leaving-log` builds that state: 5 of 6 seeds lost three acknowledged batches before, and 40 of 40 pass now. Its first version passed without the fix, because a blocked link delivers its bytes when it heals; it now kills the lagging member. Seed 14 had [another cause](overwritten-entry-counted-as-a-copy.md).
 
-**Left, by reading.** Two more places can hold the last copy after such a loss: the spill that a joining replica has copied before it installs its snapshot, and the files of a replica that is being destroyed on a node that is down. Neither can be the seed, and `recover` reports their batches as possibly lost. Each needs the loss of two disks within about a second of a replica change. The simulation still counts both as surviving copies, so a seed that meets one fails. A failed seed now prints all its faults and replica changes.
+**Left, by reading, and [fixed since](recovery-ignores-surviving-copies.md).** Two more places can hold the last copy after such a loss: the spill that a joining replica has copied before it installs its snapshot, and the files of a replica that is being destroyed on a node that is down. Neither can be the seed, and `recover` reports their batches as possibly lost. Each needs the loss of two disks within about a second of a replica change. The simulation still counts both as surviving copies, so a seed that meets one fails. A failed seed now prints all its faults and replica changes.

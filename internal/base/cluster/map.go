@@ -172,7 +172,12 @@ type RecoveredLogSuffix struct {
 	Slots []SlotRange `json:"slots"`
 	// StorageThrough, unless nil, is an offset that no storage replica exceeded then.
 	StorageThrough *logpos.Offset `json:"storage_through,omitempty"`
+	// SeedThrough, unless 0, is the offset of the last entry of the seed.
+	SeedThrough logpos.Offset `json:"seed_through,omitzero" gate:"the end of a recovered log"`
 }
+
+// SeedThroughGate is the gate of RecoveredLogSuffix.SeedThrough.
+var SeedThroughGate = version.NewGate("the end of a recovered log", 3)
 
 // UnmarshalJSON also accepts a bare Index, as earlier builds wrote it.
 func (k *RecoveredLogSuffix) UnmarshalJSON(data []byte) error {

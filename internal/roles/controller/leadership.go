@@ -260,10 +260,14 @@ func permitWipes(d *mapBuilder, layoutInput catalog.Input) {
 		isNeeded := func(replica cluster.Replica) bool {
 			return replica.Node == id && replica.State != cluster.ReplicaDestroying
 		}
+		// A released log resends what a recovery has lost before it is deleted. One in quarantine never runs.
+		isNeededLog := func(replica cluster.Replica) bool {
+			return isNeeded(replica) || replica.Node == id && !record.Quarantined
+		}
 		needsLog := false
 		needsStorage, holdsLastCopy := catalog.CheckNodeUse(layoutInput, id)
 		for _, partition := range d.base.clusterMap.Partitions {
-			needsLog = needsLog || slices.ContainsFunc(partition.Log, isNeeded)
+			needsLog = needsLog || slices.ContainsFunc(partition.Log, isNeededLog)
 			needsStorage = needsStorage || slices.ContainsFunc(partition.Storage, isNeeded)
 		}
 		if record.BlocksRecovery || !needsLog && (!needsStorage || record.Quarantined && (holdsLastCopy || countUsableStorageNodes(d.base) < layoutInput.CopyCount)) {

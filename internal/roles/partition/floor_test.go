@@ -72,7 +72,7 @@ func TestSpillFloorCoversRegistrationAndCompletedStamp(t *testing.T) {
 
 func TestReportHasTheLowestOverwrittenOffset(t *testing.T) {
 	runWithLeaderlessReplica(t, watermark.Stamp{}, watermark.Stamp{}, func(r *replica) {
-		r.overwrites.Uncommitted.AddEntries([]multiraft.Entry{{Index: 9, Term: 2}, {Index: 7, Term: 3}})
+		r.overwrites.AddEntries([]multiraft.Entry{{Index: 9, Term: 2}, {Index: 7, Term: 3}})
 		var report cluster.Report
 		if r.AddToReport(&report); report.Replicas[0].OverwrittenOffset != 7 {
 			t.Errorf("OverwrittenOffset = %d, expected 7", report.Replicas[0].OverwrittenOffset)

@@ -75,6 +75,7 @@ type Host struct {
 	leaders     *leader.Node
 	spillLimits *spill.Limits
 	replicas    *replicaset.Set[*replica]
+	removals    *replicaset.RemovalTasks
 	// failedSpills belongs to the replicas that are not in replicas.
 	failedSpills failedSpills
 	failedProbes atomic.Pointer[failedProbeCounts]
@@ -98,8 +99,10 @@ func Start(env platform.Env, config Config) (*Host, error) {
 		Open:       h.openReplica,
 		Destroy:    func(epoch cluster.Epoch) error { return idempotency.NewTable(database, epoch).Destroy() },
 		ReportSoon: config.ReportSoon, MustPostponeRemoval: (*cluster.Partition).HasOneRecoveredLog, ReleaseFailed: h.failedSpills.closeSpills,
+		PrepareRemoval: h.prepareRemoval, RemovalPrepared: h.removals.Finished,
 	})
 	if err != nil {
+		h.removals.Close()
 		return nil, errors.Join(err, database.Close())
 	}
 	h.registerMetrics()
@@ -111,7 +114,7 @@ func Start(env platform.Env, config Config) (*Host, error) {
 }
 
 func newHost(env platform.Env, config Config, database *keystore.Database) *Host {
-	h := &Host{Config: config, env: env, node: &raftlog.Node{
+	h := &Host{Config: config, env: env, removals: replicaset.NewRemovalTasks(), node: &raftlog.Node{
 		Env: env, View: config.View, Layouts: config.Layouts, Transport: config.Transport, Router: config.Router, Stores: config.Stores,
 		Tombstones: config.Tombstones, Disk: config.Disk, Clock: config.Clock, Retention: config.Retention, Database: database, ReportSoon: config.ReportSoon,
 	}}
@@ -127,7 +130,9 @@ func newHost(env platform.Env, config Config, database *keystore.Database) *Host
 func (h *Host) Close() error {
 	h.stopProbes()
 	h.prober.Wait()
-	return errors.Join(h.replicas.Close(), h.node.Database.Close())
+	err := h.replicas.Close()
+	h.removals.Close()
+	return errors.Join(err, h.node.Database.Close())
 }
 
 func (h *Host) findReplica(partition cluster.PartitionID) (*replica, error) {

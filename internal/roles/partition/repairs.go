@@ -44,7 +44,7 @@ func (h *Host) WaitUntilRedundant(ctx context.Context) error {
 		if err := platform.Sleep(ctx, redundancyPollInterval); err != nil {
 			return err
 		}
-		if slices.ContainsFunc(h.replicas.List(), func(r *replica) bool {
+		if h.removals.HasPendingTask() || slices.ContainsFunc(h.replicas.List(), func(r *replica) bool {
 			raftStatus := r.log.Group.Status()
 			return r.divergence.HoldsOnlyCopy(raftStatus) || raftStatus.Failure == nil && raftStatus.Leader == 0 || r.overwrites.HasEntries()
 		}) {

@@ -53,6 +53,7 @@ type replica struct {
 }
 
 func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Replica, directory string) (*replica, error) {
+	h.removals.AbortTask(registration.Epoch)
 	table := idempotency.NewTable(h.node.Database, registration.Epoch)
 	isBootstrapped, markerError := table.IsBootstrapped()
 	tableThrough, err := table.ReadThrough()
@@ -94,8 +95,11 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 		StateMachine:   r,
 
 		GetCommittedIndex: r.getRegroupedIndex,
-		OnUncommitted:     r.overwrites.Uncommitted.AddEntries,
+		OnUncommitted:     r.overwrites.AddEntries,
 		StoreUncommitted:  r.overwrites.Uncommitted.StoreEntries,
+	}
+	if err == nil && groupConfig.IsRecoverySeed {
+		err = r.overwrites.KeepReplacedEntries(partition, groupConfig.Directory)
 	}
 	hasOverwrittenEntries := r.overwrites.HasEntries()
 	if err == nil {

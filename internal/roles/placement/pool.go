@@ -116,8 +116,8 @@ func (p *planner) selectTarget(pool *pool, partition *cluster.Partition, others 
 		replicaBytes = max(replicaBytes, p.Replicas[replica.Epoch].StoredBytes)
 	}
 	occupying := replicas
-	// A replaced log stays until the second one is active, which may fit only beside it.
-	if pool.isLog() && partition.HasOneRecoveredLog() {
+	// A replaced log stays until the second one is active, and either may fit only beside it.
+	if pool.isLog() && (partition.HasOneRecoveredLog() || needsSeed(partition)) {
 		occupying = filter(replicas, func(replica cluster.Replica) bool { return replica.State != cluster.ReplicaDestroying })
 	}
 	var target *cluster.Node

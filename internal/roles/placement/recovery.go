@@ -100,6 +100,9 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 		if countIf(storageSurvivors, p.isReported) == countIf(partition.Storage, isMember) {
 			kept.StorageThrough = new(storageThrough)
 		}
+		if cluster.SeedThroughGate.IsOpen(p.Map.ClusterVersion) {
+			kept.SeedThrough = loss.TailAfter
+		}
 		partition.RecoveredLogSuffixes = append(slices.Clone(partition.RecoveredLogSuffixes), kept)
 		if tail := (cluster.OffsetRange{After: loss.MayBeLostAfter, Through: max(storageThrough, p.getStorageStart(partition))}); tail.After < tail.Through {
 			partition.StorageSuffixes = append(slices.Clone(partition.StorageSuffixes), tail)

@@ -3,107 +3,27 @@ package storage
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
-	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
-// finalComparisons tracks the released replicas that compare themselves with their leaders before they are
-// deleted. One that was replaced while its node was down may have the last copy of a lost history (I4).
-type finalComparisons struct {
-	ctx     context.Context
-	cancel  context.CancelFunc
-	workers sync.WaitGroup
-	// finished wakes the replicaset.Set.
-	finished chan struct{}
-
-	mutex   sync.Mutex
-	byEpoch map[cluster.Epoch]*finalComparison
-}
-
-// finalComparison is that of a replica whose history ends at through.
-type finalComparison struct {
-	through    logpos.Offset
-	cancel     context.CancelFunc
-	stopped    chan struct{}
-	isFinished bool
-}
-
-// abortComparison returns once no comparison uses the directory of the replica with epoch.
-func (f *finalComparisons) abortComparison(epoch cluster.Epoch) {
-	f.mutex.Lock()
-	comparison := f.byEpoch[epoch]
-	delete(f.byEpoch, epoch)
-	f.mutex.Unlock()
-	if comparison != nil {
-		comparison.cancel()
-		<-comparison.stopped
-	}
-}
-
-// addToReport sets the offset of each replica that still waits for a leader, by which the controller can reinstate it.
-func (f *finalComparisons) addToReport(report *cluster.Report) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for index, replica := range report.Replicas {
-		if comparison := f.byEpoch[replica.Epoch]; comparison != nil && !comparison.isFinished {
-			report.Replicas[index].Through = comparison.through
-		}
-	}
-}
-
-func newFinalComparisons() *finalComparisons {
-	f := &finalComparisons{finished: make(chan struct{}, 1), byEpoch: map[cluster.Epoch]*finalComparison{}}
-	f.ctx, f.cancel = context.WithCancel(context.Background())
-	return f
-}
-
-// prepareRemoval implements replicaset.Config.PrepareRemoval.
+// prepareRemoval implements replicaset.Config.PrepareRemoval. A replica that
+// was replaced while its node was down may have the last copy of a lost history (I4).
 func (h *Host) prepareRemoval(partition cluster.PartitionID, registration cluster.Replica, directory string) bool {
-	f := h.comparisons
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if comparison := f.byEpoch[registration.Epoch]; comparison != nil {
-		return comparison.isFinished
+	if isStarted, isFinished := h.comparisons.GetState(registration.Epoch); isStarted {
+		return isFinished
 	}
 	outcomes, err := openOutcomeFiles(h.env.FS, directory)
 	if err != nil || len(outcomes.history.Terms) == 0 {
 		return true
 	}
-	ctx, cancel := context.WithCancel(f.ctx)
-	comparison := &finalComparison{through: outcomes.history.Through, cancel: cancel, stopped: make(chan struct{})}
-	f.byEpoch[registration.Epoch] = comparison
 	r := &replica{host: h, logger: h.env.Logger.With("partition", partition, "epoch", registration.Epoch), partition: partition, epoch: registration.Epoch, outcomes: outcomes}
-	f.workers.Go(func() {
-		defer close(comparison.stopped)
-		defer cancel()
-		for backoff := (platform.Backoff{Min: minRetryDelay, Max: maxRetryDelay}); ; {
-			err := r.compareReleased(ctx, registration, directory)
-			if err == nil {
-				break
-			}
-			if backoff.IsLastBelowMax() && ctx.Err() == nil {
-				r.logger.Warn("the released storage replica cannot compare itself with the leader", "error", err)
-			}
-			if platform.Sleep(ctx, backoff.Next()) != nil {
-				return
-			}
-		}
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		comparison.isFinished = true
-		select {
-		case f.finished <- struct{}{}:
-		default:
-		}
-	})
+	h.comparisons.StartTask(r.logger, registration.Epoch, outcomes.history.Through, func(ctx context.Context) error { return r.compareReleased(ctx, registration, directory) })
 	return false
 }
 
@@ -132,11 +52,7 @@ func (h *Host) WaitUntilRedundant(ctx context.Context) error {
 		if err := platform.Sleep(ctx, maxRetryDelay); err != nil {
 			return err
 		}
-		isPending := slices.ContainsFunc(h.replicas.List(), isUnconfirmed)
-		h.comparisons.mutex.Lock()
-		isPending = isPending || slices.ContainsFunc(slices.Collect(maps.Values(h.comparisons.byEpoch)), func(comparison *finalComparison) bool { return !comparison.isFinished })
-		h.comparisons.mutex.Unlock()
-		if !isPending {
+		if !slices.ContainsFunc(h.replicas.List(), isUnconfirmed) && !h.comparisons.HasPendingTask() {
 			return nil
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/clusterclock"
+	"github.com/torvik/tombline/internal/replication/replicaset"
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -37,7 +38,7 @@ func TestStoreFloorCoversRegistrationAndCompletedStamp(t *testing.T) {
 	defer stores.Close()
 
 	view := leaderlessView{completed: watermark.Stamp{Sequence: 5, Rules: 3}}
-	host := &Host{comparisons: newFinalComparisons(), env: env, Config: Config{View: view, Layouts: new(layout.Publisher), Router: routing.NewRouter(view), Stores: stores, Clock: clusterclock.New(0)}}
+	host := &Host{comparisons: replicaset.NewRemovalTasks(), env: env, Config: Config{View: view, Layouts: new(layout.Publisher), Router: routing.NewRouter(view), Stores: stores, Clock: clusterclock.New(0)}}
 	r, err := host.openReplica(&cluster.Partition{}, cluster.Replica{Epoch: 1, MinWatermark: watermark.Stamp{Sequence: 7}}, "/replica")
 	require.NoError(t, err)
 	defer r.Close()

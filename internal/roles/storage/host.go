@@ -64,18 +64,18 @@ type Host struct {
 	Config
 	env         platform.Env
 	replicas    *replicaset.Set[*replica]
-	comparisons *finalComparisons
+	comparisons *replicaset.RemovalTasks
 }
 
 // Start opens the storage replicas of the node.
 func Start(env platform.Env, config Config) (*Host, error) {
-	h := &Host{Config: config, comparisons: newFinalComparisons(), env: env}
+	h := &Host{Config: config, comparisons: replicaset.NewRemovalTasks(), env: env}
 	var err error
 	h.replicas, err = replicaset.Start(env, config.View, replicaset.Config[*replica]{
 		Directory:  config.Directory,
 		List:       func(partition *cluster.Partition) []cluster.Replica { return partition.Storage },
 		Open:       h.openReplica,
-		ReportSoon: config.ReportSoon, PrepareRemoval: h.prepareRemoval, RemovalPrepared: h.comparisons.finished,
+		ReportSoon: config.ReportSoon, PrepareRemoval: h.prepareRemoval, RemovalPrepared: h.comparisons.Finished,
 	})
 	if err != nil {
 		return nil, err
@@ -121,8 +121,7 @@ func (h *Host) newExpiryCheck(partition cluster.PartitionID) func(context.Contex
 
 // Close stops the replicas.
 func (h *Host) Close() error {
-	h.comparisons.cancel()
-	defer h.comparisons.workers.Wait()
+	defer h.comparisons.Close()
 	return h.replicas.Close()
 }
 
@@ -132,7 +131,7 @@ func (h *Host) Acknowledge() []cluster.Acknowledgement { return h.replicas.Ackno
 // AddToReport implements replicaset.Consumer.
 func (h *Host) AddToReport(report *cluster.Report) {
 	h.replicas.AddToReport(report)
-	h.comparisons.addToReport(report)
+	h.comparisons.AddToReport(report)
 }
 
 func (h *Host) findReplica(partition cluster.PartitionID) (*replica, error) {

@@ -84,7 +84,7 @@ type replica struct {
 }
 
 func (h *Host) openReplica(placement *cluster.Partition, registration cluster.Replica, directory string) (*replica, error) {
-	h.comparisons.abortComparison(registration.Epoch)
+	h.comparisons.AbortTask(registration.Epoch)
 	segments, err := h.Stores.Open(directory, store.Options{
 		Partition:    uint32(placement.ID),
 		MinWatermark: registration.MinWatermark.Max(h.View.Completed()), Retention: h.Retention, GetExpiryTime: h.Clock.GetExpiryTime,

@@ -106,7 +106,11 @@ func (l *Log) listSequences() ([]uint64, error) {
 		return nil, err
 	}
 	names, err := l.env.FS.List(l.directory)
-	var sequences []uint64
+	return parseSequences(names), err
+}
+
+// parseSequences returns the ascending sequences of the log files among names.
+func parseSequences(names []string) (sequences []uint64) {
 	for _, name := range names {
 		if digits, ok := strings.CutSuffix(name, FileSuffix); ok && len(digits) == 16 {
 			if sequence, err := strconv.ParseUint(digits, 16, 64); err == nil {
@@ -115,7 +119,7 @@ func (l *Log) listSequences() ([]uint64, error) {
 		}
 	}
 	slices.Sort(sequences)
-	return sequences, err
+	return sequences
 }
 
 // readLiveFiles reads from the newest file back to the first one that the

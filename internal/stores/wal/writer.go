@@ -49,7 +49,7 @@ type writer struct {
 }
 
 func (w *writer) getPath(sequence uint64) string {
-	return w.env.FS.PathJoin(w.directory, fmt.Sprintf("%016x%s", sequence, FileSuffix))
+	return w.env.FS.PathJoin(w.directory, formatFileName(sequence))
 }
 
 // retryOperation repeats operation until it succeeds or ctx ends. Concurrent operations have different names.
@@ -199,3 +199,5 @@ func (w *writer) closeFiles() error {
 	w.file, w.spare = nil, nil
 	return err
 }
+
+func formatFileName(sequence uint64) string { return fmt.Sprintf("%016x%s", sequence, FileSuffix) }

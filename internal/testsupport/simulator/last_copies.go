@@ -29,10 +29,20 @@ type recoveryAudit struct {
 	firstCallAt time.Time
 }
 
-// readablePositions holds the batches of which the surviving disks have, in one kind of file, every record that a destroyed disk has.
+// readablePositions is what the surviving disks have at a recovery, by kind of file. logs includes every frame and the spills.
 type readablePositions struct {
-	inLogs, inSpills, inStorage, inShards map[string]bool
+	logs, spills, storage, shards readableCopies
+	// committedOn is the result of listCommittedPositionsLocked.
+	committedOn map[string]map[string]bool
 	outcomeAudit
+}
+
+// readableCopies is what the surviving disks have in one kind of file.
+type readableCopies struct {
+	// holders is a result of findHoldersLocked.
+	holders []uint64
+	// positions holds the batches of which they have every record that a destroyed disk has.
+	positions map[string]bool
 }
 
 func getRecoveryKey(recovery client.Recovery) string {
@@ -69,7 +79,7 @@ func (s *simulation) listReadablePositions() readablePositions {
 	s.AuditMutex.Lock()
 	defer s.AuditMutex.Unlock()
 	anywhere, _ := s.findHoldersLocked(true, IsRecordPath)
-	listPositions := func(isCounted func(path string) bool, otherIDs map[int64]bool) map[string]bool {
+	listPositions := func(isCounted func(path string) bool) readableCopies {
 		// The audit finds the ID of a record whose other fields are destroyed. recoverDamagedPage checks the intact pages of such files.
 		holders, _ := s.findHoldersLocked(false, func(path string) bool {
 			_, isFlipped := s.flippedPaths.Load(path)
@@ -78,19 +88,18 @@ func (s *simulation) listReadablePositions() readablePositions {
 		isReadable := map[string]bool{}
 		for id, position := range s.acknowledged {
 			if wasReadable, isKnown := isReadable[position]; anywhere[id] != 0 {
-				isReadable[position] = (holders[id] != 0 || otherIDs[id]) && (wasReadable || !isKnown)
+				isReadable[position] = holders[id] != 0 && (wasReadable || !isKnown)
 			}
 		}
-		return isReadable
+		return readableCopies{holders, isReadable}
 	}
-	isSpillPath := func(path string) bool {
-		return strings.HasPrefix(path, GetDirectoryPath(datadir.Log)) && IsSegmentPath(path)
-	}
+	isLogPath := func(path string) bool { return strings.HasPrefix(path, GetDirectoryPath(datadir.Log)) }
 	return readablePositions{
-		inLogs:    listPositions(isSpillPath, s.listLoggedIDs()),
-		inSpills:  listPositions(isSpillPath, nil),
-		inStorage: listPositions(func(path string) bool { return strings.HasPrefix(path, GetDirectoryPath(datadir.Storage)) }, nil),
-		inShards:  listPositions(IsShardPath, nil),
+		logs:        listPositions(isLogPath),
+		spills:      listPositions(func(path string) bool { return isLogPath(path) && IsSegmentPath(path) }),
+		storage:     listPositions(func(path string) bool { return strings.HasPrefix(path, GetDirectoryPath(datadir.Storage)) }),
+		shards:      listPositions(IsShardPath),
+		committedOn: s.listCommittedPositionsLocked(),
 	}
 }
 

@@ -62,13 +62,13 @@ func (l lossList) mayKeepRowsWithoutAnswers(recovery client.Recovery, position s
 // must have had it. One that was rebuilt may lack those that all three logs had.
 func (l lossList) hasStoredOutcome(recovery client.Recovery, position string) bool {
 	readable, hasLostStorage := l.readable[getRecoveryKey(recovery)], l.hasLostStorage[recovery.Partition]
-	if readable.inOutcomes[position] && (readable.inStorage[position] || readable.inShards[position]) {
+	if readable.inOutcomes[position] && (readable.storage.positions[position] || readable.shards.positions[position]) {
 		return true
 	}
 	if recovery.IdempotencyRecordsLost && (hasLostStorage || len(l.storageNodes[recovery.Partition]) > placement.StorageReplicaCount) {
 		return false
 	}
-	return readable.inStorage[position] || readable.inShards[position] && !hasLostStorage
+	return readable.storage.positions[position] || readable.shards.positions[position] && !hasLostStorage
 }
 
 // findKeptDropsEnd returns an instant before which every answered attempt keeps its drops: in each
@@ -184,7 +184,7 @@ func isInLostSegment(recovery client.Recovery, offset uint64) bool {
 // isInLostShard is true for the last position of a batch that had a record in a lost shard, at any position.
 func (l lossList) isInLostShard(position string) bool {
 	return l.ShardPositions[position] && slices.ContainsFunc(l.Recoveries, func(recovery client.Recovery) bool {
-		return len(recovery.WindowLosses) > 0 && !l.readable[getRecoveryKey(recovery)].inShards[position]
+		return len(recovery.WindowLosses) > 0 && !l.readable[getRecoveryKey(recovery)].shards.positions[position]
 	})
 }
 
@@ -217,8 +217,8 @@ func (l lossList) mayForgetAnswer(history *verify.History, recoveredAt time.Time
 func (l lossList) mayBeLost(position string) bool {
 	return l.isInLostShard(position) || l.containsPosition(position, func(recovery client.Recovery, offset uint64) bool {
 		readable := l.readable[getRecoveryKey(recovery)]
-		if isInLostLog(recovery, offset) && !readable.inLogs[position] || isInLostSegment(recovery, offset) {
-			return !readable.inStorage[position] && (recovery.MayBeLostAfter == nil || !readable.inSpills[position])
+		if isInLostLog(recovery, offset) && !readable.logs.positions[position] || isInLostSegment(recovery, offset) {
+			return !readable.storage.positions[position] && (recovery.MayBeLostAfter == nil || !readable.spills.positions[position])
 		}
 		return false
 	})
@@ -334,6 +334,9 @@ func (l lossList) exemptAnswers(history *verify.History, recoveredAt verify.Inst
 				history.Batches[attempt.Batch].IngestID = ""
 			}
 			promised[attempt.Batch], hasWinner[id] = attempt.Position, true
+		}
+		if l.needsResend(attempt.Position) {
+			attempt.End = max(attempt.End, recoveredAt)
 		}
 		if attempt.Status == http.StatusOK && attempt.Position != promised[attempt.Batch] || attempt.Status == http.StatusConflict && mayBeStored[attempt.Batch] {
 			attempt.Status = 0

@@ -42,7 +42,7 @@ func TestRecoveryExemptsOnlyTheAnswersThatItCanLose(t *testing.T) {
 		recovery := client.Recovery{MayBeLostAfter: new(uint64(5)), IdempotencyRecordsLost: true}
 		losses := lossList{Recoveries: []client.Recovery{recovery}, hasLostStorage: map[uint32]bool{0: true}}
 		stored := map[string]bool{first: test.hasOutcome}
-		losses.firstCallAt, losses.readable = time.Unix(20, 0), map[string]readablePositions{getRecoveryKey(recovery): {inStorage: stored, outcomeAudit: outcomeAudit{inOutcomes: stored}}}
+		losses.firstCallAt, losses.readable = time.Unix(20, 0), map[string]readablePositions{getRecoveryKey(recovery): {storage: readableCopies{positions: stored}, outcomeAudit: outcomeAudit{inOutcomes: stored}}}
 		history := &verify.History{Epoch: time.Unix(0, 0), Batches: []verify.Batch{{IngestID: "a"}}, Operations: slices.Concat(attempts{{Position: first}}, test.retries)}
 		for index := range history.Operations {
 			attempt := &history.Operations[index]

@@ -75,17 +75,23 @@ func listSharedTraces(history *verify.History) map[int]bool {
 	return isShared
 }
 
-// checkRestoredRecords requires that a later read returns each record that a 200 after RecoveredAt promises, even if
-// a part of its batch was lost. It returns the number of records of such batches that it has required.
-func (l lossList) checkRestoredRecords(history *verify.History, recoveredAt verify.Instant, retention time.Duration) (requiredCount int, _ error) {
-	lastReadAt, outcomes := map[verify.RecordID]verify.Instant{}, verify.ListOutcomes(history)
-	var end verify.Instant
+// listLastReads returns the start of the last read that has returned each record, and the end of history.
+func listLastReads(history *verify.History) (lastReadAt map[verify.RecordID]verify.Instant, end verify.Instant) {
+	lastReadAt = map[verify.RecordID]verify.Instant{}
 	for _, read := range history.Operations {
 		end = max(end, read.End)
 		for _, id := range read.Records {
 			lastReadAt[id] = max(lastReadAt[id], read.Start)
 		}
 	}
+	return lastReadAt, end
+}
+
+// checkRestoredRecords requires that a later read returns each record that a 200 after RecoveredAt promises, even if
+// a part of its batch was lost. It returns the number of records of such batches that it has required.
+func (l lossList) checkRestoredRecords(history *verify.History, recoveredAt verify.Instant, retention time.Duration) (requiredCount int, _ error) {
+	lastReadAt, end := listLastReads(history)
+	outcomes := verify.ListOutcomes(history)
 	isLost, isShared := listLostBatches(history, l.mayBeLost), listSharedTraces(history)
 	hasErasedRecord := map[int]bool{}
 	for id, outcome := range outcomes {

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"slices"
@@ -184,6 +185,14 @@ func (s *simulation) checkHistory(history *verify.History, losses lossList) {
 	if err != nil {
 		s.Failf("restoration in the history, which starts at %s: %v", history.Epoch.Sub(s.Start), err)
 	}
+	s.AuditMutex.Lock()
+	acknowledged := maps.Clone(s.acknowledged)
+	s.AuditMutex.Unlock()
+	survivingCount, err := losses.checkSurvivingRecords(history, acknowledged, s.RecoveredAt.Sub(history.Epoch), s.Config.Retention)
+	if err != nil {
+		s.Failf("recovery in the history, which starts at %s: %v", history.Epoch.Sub(s.Start), err)
+	}
+	s.AddToTotal("surviving records of partly lost batches", survivingCount)
 	s.AddToTotal("records that retries of lost batches must restore", restoredCount)
 	s.AddToTotal("acknowledged records", report.AcknowledgedRecordCount)
 	s.AddToTotal("erasures with an exact count of removed records", report.ExactCountErasureCount)

@@ -183,7 +183,9 @@ func (a *appendAttempt) decodeRows(decoded *batches.Decoded) error {
 			return err
 		}
 	}
-	if a.isDuplicate && a.record.PayloadDigest != a.request.PayloadDigest {
+	// An attempt stays the loser of its ID, even if a recovery has lost the rows of the winner.
+	isTaken := a.isDuplicate || a.resend != nil && a.resend.IsOverwritten && a.record.Offset != 0
+	if isTaken && a.record.PayloadDigest != a.request.PayloadDigest {
 		return errOtherPayload
 	}
 	return decoded.Load(a.request, a.resend)

@@ -16,6 +16,7 @@ const commitAllowance = 20 * time.Millisecond
 
 func (l *Leader) handleAppend(ctx context.Context, request *protocol.AppendRequest) (*protocol.AppendResponse, error) {
 	response, err := l.appendBatch(ctx, request, nil)
+	err = l.confirmConflict(ctx, request.ID, err, conflictTimeout)
 	if target, isFound := l.findRedirection(request.ID, err); isFound && !request.IsRedirected {
 		redirected := *request
 		redirected.Partition, redirected.IsRedirected, redirected.Credit = target, true, protocol.Credit{}
@@ -70,7 +71,7 @@ func (l *Leader) lookUpID(ctx context.Context, request *protocol.LookupRequest) 
 		return nil, status.Errorf(status.NotFound, "the ingest ID is unused")
 	}
 	if first.PayloadDigest != request.PayloadDigest {
-		return nil, errOtherPayload
+		return nil, l.confirmConflict(ctx, request.ID, errOtherPayload, conflictTimeout)
 	}
 	response, err := l.replayResponse(ctx, &first)
 	return &response, err
@@ -134,7 +135,7 @@ func (l *Leader) appendGroup(ctx context.Context, members []protocol.AppendReque
 	for index := range members {
 		attempts[index] = appendAttempt{leader: l, request: &members[index], arrivedAt: arrivedAt}
 		if err := attempts[index].start(ctx); err != nil {
-			results[index].Failure = status.FromError(err)
+			results[index].Failure = status.FromError(l.confirmConflict(ctx, members[index].ID, err, 0))
 		}
 	}
 	releaseCredits()

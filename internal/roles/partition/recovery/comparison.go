@@ -67,7 +67,7 @@ func (c *Comparer) checkRecord(ctx context.Context, node cluster.NodeID, logged 
 
 // isMissingOn reports whether the log replica on node has another entry at the offset of logged.
 func (c *Comparer) isMissingOn(ctx context.Context, node cluster.NodeID, logged idempotency.LoggedRecord) (bool, error) {
-	if time.Unix(int64(logged.ArrivalSeconds), 0).Before(c.log.Clock.Now().Add(-c.log.Retention.Get())) {
+	if hasExpired(c.log, &logged.Record) {
 		return false, nil // Its data has expired, and the other replica may have deleted the record.
 	}
 	isMissing := true

@@ -164,7 +164,7 @@ func (d *DivergenceRepair) resendBatches(divergence *multiraft.DivergenceError) 
 				return err
 			}
 		}
-		if err := d.resender.resendEntry(ctx, d.log, logEntry, &decoded, protocol.FromDivergedLog); err != nil {
+		if err := d.resender.resendEntry(ctx, d.log, entryCopy{Offset: offset, Term: logEntry.Term, Data: logEntry.Data}, &decoded, protocol.FromDivergedLog); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,8 @@ package recovery
 import (
 	"cmp"
 	"context"
+	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,7 +32,34 @@ type OverwriteRepair struct {
 // OpenOverwriteRepair loads the overwritten entries of the replica in directory.
 func OpenOverwriteRepair(log *raftlog.Log, directory string, resender Resender) (*OverwriteRepair, error) {
 	o := &OverwriteRepair{log: log, resender: resender}
-	return o, o.Uncommitted.loadEntries(overwrittenFile{fs: log.Env.FS, logger: log.Logger, directory: directory, recoveryCount: log.RecoveryCount})
+	return o, o.Uncommitted.loadEntries(overwrittenFile{fs: log.Env.FS, logger: log.Logger, directory: directory})
+}
+
+// AddEntries implements multiraft.GroupConfig.OnUncommitted.
+func (o *OverwriteRepair) AddEntries(added []multiraft.Entry) {
+	entries := make([]entryCopy, len(added))
+	for index, logEntry := range added {
+		entries[index] = entryCopy{Offset: o.log.GetOffset(logEntry.Index), Term: logEntry.Term, Data: logEntry.Data}
+	}
+	o.Uncommitted.addEntries(entries)
+}
+
+// KeepReplacedEntries is for the seed of the last recovery of partition, before its log in logDirectory opens. It stores each batch
+// of those files that a later leader has replaced, or that the spill or storage may replace, so that the truncation loses none.
+func (o *OverwriteRepair) KeepReplacedEntries(partition *cluster.Partition, logDirectory string) error {
+	entries, recoveryCount, err := readLogCopies(o.log, logDirectory)
+	if err != nil || recoveryCount >= partition.LogRecoveryCount {
+		return err
+	}
+	entries = slices.DeleteFunc(entries, func(entry entryCopy) bool {
+		decoded, err := logentry.Decode(entry.Data)
+		return err != nil || decoded.Kind != logentry.KindBatch && len(decoded.Drops) == 0 || recoveredLog{partition: partition}.isKept(entry)
+	})
+	if len(entries) == 0 {
+		return nil
+	}
+	o.Uncommitted.addEntries(entries)
+	return o.Uncommitted.StoreEntries()
 }
 
 // HasEntries reports whether an entry may still have to be resent.
@@ -39,7 +68,7 @@ func (o *OverwriteRepair) HasEntries() bool { return len(o.Uncommitted.listEntri
 // FindOverwrittenOffset returns cluster.ReplicaReport.OverwrittenOffset for a log with the applied terms.
 func (o *OverwriteRepair) FindOverwrittenOffset(terms partitionrpc.Terms) (lowestOffset logpos.Offset) {
 	for _, logEntry := range o.Uncommitted.listEntries() {
-		if offset := o.log.GetOffset(logEntry.Index); terms.FindTerm(offset).Number != logEntry.Term {
+		if offset := logEntry.Offset; terms.FindTerm(offset).Number != logEntry.Term {
 			lowestOffset = min(cmp.Or(lowestOffset, offset), offset)
 		}
 	}
@@ -60,7 +89,7 @@ func (o *OverwriteRepair) Run() {
 }
 
 // resendOverwritten resends each batch of entries that the leader lacks, unless it cannot have been acknowledged.
-func (o *OverwriteRepair) resendOverwritten(entries []multiraft.Entry) (finishedCount int, err error) {
+func (o *OverwriteRepair) resendOverwritten(entries []entryCopy) (finishedCount int, err error) {
 	ctx, cancel := context.WithTimeout(o.log.Context, callTimeout)
 	defer cancel()
 	history, err := o.log.ReadLeaderHistory(ctx)
@@ -68,11 +97,23 @@ func (o *OverwriteRepair) resendOverwritten(entries []multiraft.Entry) (finished
 		return 0, err
 	}
 	getIntactTerm := sync.OnceValues(func() (uint64, bool) { return o.findIntactTerm(ctx) })
+	getRecoveredLog := sync.OnceValues(func() (recoveredLog, error) { return readRecoveredLog(ctx, o.log) })
+	if partitionrpc.GetRecoveryCount(history.Through) != o.log.RecoveryCount {
+		return 0, errors.New("the leader and the replica differ in the number of log recoveries")
+	}
 	for index, logEntry := range entries {
-		offset := o.log.GetOffset(logEntry.Index)
-		term := history.Terms.FindTerm(offset)
-		// A recovery reports its own loss, and a log that has forgotten the term has been without the replica for long.
-		if partitionrpc.GetRecoveryCount(history.Through) != o.log.RecoveryCount || term.Number == 0 || term.Number == logEntry.Term && offset <= history.Through {
+		if partitionrpc.GetRecoveryCount(logEntry.Offset) < o.log.RecoveryCount {
+			recovered, err := getRecoveredLog()
+			if err == nil {
+				err = o.resender.resendEntryCopy(ctx, o.log, recovered, logEntry)
+			}
+			if err != nil {
+				return index, err
+			}
+			continue
+		}
+		// A log that has forgotten the term has been without the replica for long.
+		if term := history.Terms.FindTerm(logEntry.Offset); term.Number == 0 || term.Number == logEntry.Term && logEntry.Offset <= history.Through {
 			continue
 		}
 		if intactTerm, isKnown := getIntactTerm(); isKnown && intactTerm <= logEntry.Term {

@@ -12,8 +12,6 @@ import (
 	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
-	"github.com/torvik/tombline/internal/replication/multiraft"
-	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/wal"
 )
 
@@ -23,17 +21,15 @@ const overwrittenFileName = datadir.OverwrittenEntries
 type overwrittenFile struct {
 	fs     vfs.FS
 	logger *slog.Logger
-	// directory and recoveryCount are those of the log replica.
-	directory     string
-	recoveryCount uint64
+	// directory is that of the log replica.
+	directory string
 	// mayExist is false if neither the file nor its temporary file exists.
 	mayExist bool
 }
 
 func (f *overwrittenFile) getPath() string { return f.fs.PathJoin(f.directory, overwrittenFileName) }
 
-// readEntries omits the entries from before a recovery, which reports its own loss.
-func (f *overwrittenFile) readEntries() (entries []multiraft.Entry, _ error) {
+func (f *overwrittenFile) readEntries() (entries []entryCopy, _ error) {
 	names, err := f.fs.List(f.directory)
 	isPublished := slices.Contains(names, overwrittenFileName)
 	if f.mayExist = isPublished || slices.Contains(names, overwrittenFileName+platform.TemporarySuffix); !isPublished {
@@ -48,17 +44,15 @@ func (f *overwrittenFile) readEntries() (entries []multiraft.Entry, _ error) {
 		f.logger.Error("the file of overwritten entries is damaged; only its intact entries are resent", "path", f.getPath(), "intact_count", len(frames))
 	}
 	for _, frame := range frames {
-		if offset := frame.GetIndex(); partitionrpc.GetRecoveryCount(logpos.Offset(offset)) == f.recoveryCount {
-			entries = append(entries, multiraft.Entry{Index: partitionrpc.GetIndex(f.recoveryCount, logpos.Offset(offset)), Term: frame.GetTerm(), Data: frame.Data})
-		}
+		entries = append(entries, entryCopy{Offset: logpos.Offset(frame.GetIndex()), Term: frame.GetTerm(), Data: frame.Data})
 	}
 	return entries, nil
 }
 
-func (f *overwrittenFile) writeEntries(entries []multiraft.Entry) error {
+func (f *overwrittenFile) writeEntries(entries []entryCopy) error {
 	var data []byte
 	for _, logEntry := range entries {
-		data = wal.AppendEntryFrame(data, uint64(partitionrpc.ComputeOffset(f.recoveryCount, logEntry.Index)), logEntry.Term, logEntry.Data)
+		data = wal.AppendEntryFrame(data, uint64(logEntry.Offset), logEntry.Term, logEntry.Data)
 	}
 	f.mayExist = true
 	err := platform.WriteFileAtomically(f.fs, f.getPath(), data)

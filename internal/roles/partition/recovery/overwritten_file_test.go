@@ -11,20 +11,19 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/torvik/tombline/internal/base/platform"
-	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/stores/wal"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
 const overwrittenPath = "/" + overwrittenFileName
 
-var overwrittenEntries = []multiraft.Entry{{Index: 9, Term: 2, Data: []byte("first")}, {Index: 7, Term: 3, Data: []byte("second")}}
+var overwrittenEntries = []entryCopy{{Offset: 9, Term: 2, Data: []byte("first")}, {Offset: 7, Term: 3, Data: []byte("second")}}
 
 // loadUncommitted starts on the root directory of fs, and requires the entries expected.
-func loadUncommitted(t *testing.T, fs vfs.FS, recoveryCount uint64, expected []multiraft.Entry) *UncommittedEntries {
+func loadUncommitted(t *testing.T, fs vfs.FS, expected []entryCopy) *UncommittedEntries {
 	t.Helper()
 	u := &UncommittedEntries{}
-	require.NoError(t, u.loadEntries(overwrittenFile{fs: fs, logger: slog.New(slog.DiscardHandler), directory: "/", recoveryCount: recoveryCount}))
+	require.NoError(t, u.loadEntries(overwrittenFile{fs: fs, logger: slog.New(slog.DiscardHandler), directory: "/"}))
 	if entries := u.listEntries(); len(entries)+len(expected) > 0 && !reflect.DeepEqual(entries, expected) {
 		t.Fatalf("loaded the entries %v, expected %v", entries, expected)
 	}
@@ -33,8 +32,8 @@ func loadUncommitted(t *testing.T, fs vfs.FS, recoveryCount uint64, expected []m
 
 func storeOverwrittenEntries(t *testing.T) vfs.FS {
 	fs := vfs.NewMem()
-	u := loadUncommitted(t, fs, 1, nil)
-	u.AddEntries(overwrittenEntries)
+	u := loadUncommitted(t, fs, nil)
+	u.addEntries(overwrittenEntries)
 	require.NoError(t, u.StoreEntries())
 	return fs
 }
@@ -52,19 +51,15 @@ func TestOverwrittenEntriesStayOnDiskUntilTheLastIsFinished(t *testing.T) {
 	if auditedCount != len(overwrittenEntries) {
 		t.Errorf("the audit finds %d entries, expected %d", auditedCount, len(overwrittenEntries))
 	}
-	require.NoError(t, loadUncommitted(t, fs, 1, overwrittenEntries).removeEntries(overwrittenEntries[:1]))
-	require.NoError(t, loadUncommitted(t, fs, 1, overwrittenEntries).removeEntries(overwrittenEntries))
+	require.NoError(t, loadUncommitted(t, fs, overwrittenEntries).removeEntries(overwrittenEntries[:1]))
+	require.NoError(t, loadUncommitted(t, fs, overwrittenEntries).removeEntries(overwrittenEntries))
 	requireNoFiles(t, fs)
 }
 
 func TestStartDeletesUnusableOverwrittenEntries(t *testing.T) {
-	recovered := storeOverwrittenEntries(t)
-	loadUncommitted(t, recovered, 2, nil)
-	requireNoFiles(t, recovered)
-
 	unpublished := storeOverwrittenEntries(t)
 	require.NoError(t, unpublished.Rename(overwrittenPath, overwrittenPath+platform.TemporarySuffix))
-	loadUncommitted(t, unpublished, 1, nil)
+	loadUncommitted(t, unpublished, nil)
 	requireNoFiles(t, unpublished)
 }
 
@@ -74,17 +69,17 @@ func TestDamagedFileSuppliesItsIntactOverwrittenEntries(t *testing.T) {
 	require.NoError(t, err)
 	headerBytes := len(wal.AppendEntryFrame(nil, 0, 0, nil))
 	for offset := range data {
-		var afterTruncation, afterBitFlip []multiraft.Entry
+		var afterTruncation, afterBitFlip []entryCopy
 		if offset >= headerBytes+len(overwrittenEntries[0].Data) {
 			afterTruncation, afterBitFlip = overwrittenEntries[:1], overwrittenEntries[:1]
 		} else if offset >= headerBytes {
 			afterBitFlip = overwrittenEntries[1:]
 		}
 		require.NoError(t, platform.WriteFileAtomically(fs, overwrittenPath, data[:offset]))
-		loadUncommitted(t, fs, 1, afterTruncation)
+		loadUncommitted(t, fs, afterTruncation)
 		data[offset] ^= 1
 		require.NoError(t, platform.WriteFileAtomically(fs, overwrittenPath, data))
-		loadUncommitted(t, fs, 1, afterBitFlip)
+		loadUncommitted(t, fs, afterBitFlip)
 		data[offset] ^= 1
 	}
 }
@@ -96,8 +91,8 @@ func TestFailedWriteOfOverwrittenEntriesLeavesNoFile(t *testing.T) {
 		}
 		return nil
 	}))
-	u := loadUncommitted(t, fs, 1, nil)
-	u.AddEntries(overwrittenEntries)
+	u := loadUncommitted(t, fs, nil)
+	u.addEntries(overwrittenEntries)
 	if err := u.StoreEntries(); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("storeEntries() = %v, expected ENOSPC", err)
 	}

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/torvik/tombline/internal/base/platform"
-	"github.com/torvik/tombline/internal/replication/multiraft"
 )
 
 // UncommittedEntries holds the entries that a later leader may overwrite. A replica learns of a commit after the
@@ -19,21 +18,20 @@ type UncommittedEntries struct {
 
 	mutex sync.Mutex
 	// entries is replaced, never modified.
-	entries []multiraft.Entry
+	entries []entryCopy
 	changed platform.Notifier
 }
 
-func compareEntries(first, second multiraft.Entry) int {
-	return cmp.Or(cmp.Compare(first.Term, second.Term), cmp.Compare(first.Index, second.Index))
+func compareEntries(first, second entryCopy) int {
+	return cmp.Or(cmp.Compare(first.Term, second.Term), cmp.Compare(first.Offset, second.Offset))
 }
 
-// AddEntries implements multiraft.GroupConfig.OnUncommitted.
-func (u *UncommittedEntries) AddEntries(added []multiraft.Entry) {
+func (u *UncommittedEntries) addEntries(added []entryCopy) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	entries := slices.Concat(u.entries, added)
 	slices.SortFunc(entries, compareEntries)
-	u.entries = slices.CompactFunc(entries, func(first, second multiraft.Entry) bool { return compareEntries(first, second) == 0 })
+	u.entries = slices.CompactFunc(entries, func(first, second entryCopy) bool { return compareEntries(first, second) == 0 })
 	u.changed.Notify()
 }
 
@@ -58,7 +56,7 @@ func (u *UncommittedEntries) loadEntries(file overwrittenFile) (err error) {
 
 // removeEntries removes finished, a part of the last result of listEntries. The file has records,
 // so it is deleted before the last entry, whose removal lets the watermark rise.
-func (u *UncommittedEntries) removeEntries(finished []multiraft.Entry) error {
+func (u *UncommittedEntries) removeEntries(finished []entryCopy) error {
 	u.fileMutex.AcquireUninterruptibly()
 	defer u.fileMutex.Release()
 	if len(finished) == len(u.listEntries()) {
@@ -68,7 +66,7 @@ func (u *UncommittedEntries) removeEntries(finished []multiraft.Entry) error {
 	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	u.entries = slices.DeleteFunc(slices.Clone(u.entries), func(logEntry multiraft.Entry) bool {
+	u.entries = slices.DeleteFunc(slices.Clone(u.entries), func(logEntry entryCopy) bool {
 		_, isFinished := slices.BinarySearchFunc(finished, logEntry, compareEntries)
 		return isFinished
 	})
@@ -76,7 +74,7 @@ func (u *UncommittedEntries) removeEntries(finished []multiraft.Entry) error {
 	return nil
 }
 
-func (u *UncommittedEntries) listEntries() []multiraft.Entry {
+func (u *UncommittedEntries) listEntries() []entryCopy {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	return u.entries

@@ -1,0 +1,32 @@
+# How a recovery gets the copies outside its seed
+
+**Problem.** [`recover` ignored three kinds of copy](../bugs/recovery-ignores-surviving-copies.md). It must return them, but no erased record, no duplicate and no payload that got a 409.
+
+| Option | Outcome |
+|---|---|
+| Merge the copies into the log of the seed | Needs a transfer protocol, and positions for attempts whose offsets are taken. A node that returns later is missed. Not built. |
+| Resend every overwritten entry at once, without a recovery | Stores more batches whose senders got a 503, in every failover, and covers only the first kind. Not built. |
+| Refuse `recover` while any released replica is down | Forces an attestation of a disk that may return. Not built. |
+| **Each holder resends before it deletes** | Uses the resend of diverged logs, so the leader deduplicates and filters. It needs no new message, and works for a node that returns later. |
+
+**Erasures.** A holder stays a consumer, and acknowledges nothing new until it has resent. So no erasure completes in between, and the leader drops what it covers.
+
+**Positions.** A resent batch gets a new one. Its first position is in the range that the recovery has declared lost, so a record with it would be ignored and each retry stored again.
+
+**What is resent.** A batch with an idempotency record is resent unless it is committed below the kept offset; at worst that is a replay. Drops and batches without such a record would count twice. They are resent only if the terms of the leader, or the last offset of the seed (`seed_through`, from cluster version 3), prove their absence.
+
+## The loser of a 409
+
+A stopped leader has the attempt A. In one history its retry is acknowledged on two other disks. In another, B takes its ID there and the retry gets a 409. Once those two disks are destroyed, the survivors are equal, so no recovery can be right in both. That was already true of the uncommitted tail of a seed.
+
+The 409 is therefore withheld until B is on every log replica or in every running storage replica. The survivors then differ, and the resend of A is refused.
+
+| Rule for the 409 | Outcome |
+|---|---|
+| At once, as before | The loser returns. |
+| After a third disk has B | Exact, but three nodes with one down would respond 503 to every conflict until it returns. That trades a promise inside the fault model for one beyond it. |
+| **After all logs or the running storage replicas have B** | Exact unless the two lost disks were the only running ones of the partition. It takes milliseconds, or one cut interval with a standby or a stopped replica. |
+
+## Conflicting histories: a failed attempt
+
+After an undetected rollback, two logs can hold different batches at the same offsets. We tried to treat everything above their common offset as a tail: import its idempotency records from storage, and let both logs resend. `TestPartitionRecoversFromConflictingHistories`, changed to require exactly one copy, failed in 12 of 12 runs, and in some a retry was replayed without its rows, which is worse than before. The rows had moved into shards, and the storage replicas with their outcomes had been replaced, so nothing related an offset to an ID. The attempt was removed. In that range, a log resends only what lies above every storage replica.
