@@ -42,3 +42,13 @@ The nodes need no new state: a rival awaits this controller, so its maps are pro
 ## Commands that cannot be applied
 
 A merge of rules once failed in every replica, at every start. Trying every command on the leader would double the cost of filings and late links, and hold the apply lock in their path. Only the three commands that merge another copy of the ledger are tried; all others are built or validated by their handlers.
+
+## Checks
+
+`stale-survivor-beside-a-stopped-one` recovers one of five controllers while the only current survivor is down, under load and faults, and requires each of its erasures once it has returned. Its first run failed in 4 of 12 seeds: the checker took an erasure that was seen after the merge as present since the recovery. Such an erasure is in fact absent until the survivor starts, since no running node knows its ID. `LedgerLoss.SurvivorStartedAt` declares that time, in this scenario only, and 24 seeds then passed. A 503 for unknown IDs until every controller is accounted for would close that interval, but would also hide the 404 that tells an operator what to file again.
+
+A deposed leader can hold a filing that never committed and that its client repeated. If it first returns after a recovery, the merge lists that erasure a second time: its log does not tell an overwritten entry from a lost one.
+
+## What no recovery can know
+
+[A node that only lost controllers knew](../bugs/unknown-node-after-recovery.md) and [a cluster without its ledger](../bugs/reformed-cluster-offline-token.md) each have two histories with equal bytes on every reachable disk and opposite correct results. So has a restore from an older backup: the file is the same whether or not an erasure followed it. The merge narrows only the first case, where the maps and the log of a late survivor now add what they know.

@@ -144,6 +144,7 @@ func loseTwoOfFourControllers(i simulator.Injector) {
 func init() {
 	scenarios["stale-survivor-beside-clients"] = simulator.Scenario{Run: func(i simulator.Injector) { i.LoseControllerMajority(true) }}
 	scenarios["stale-survivor-beside-a-current-one"] = simulator.Scenario{Configure: setRepairDelay(time.Hour), Run: loseTwoOfFourControllers}
+	scenarios["stale-survivor-beside-a-stopped-one"] = simulator.Scenario{Configure: setRepairDelay(time.Hour), Run: simulator.Injector.RecoverBesideStoppedSurvivor}
 	// With this seed the survivor is the added controller, which is in no join list and leaves the group while it is down.
 	scenarios["survivor-that-the-group-has-replaced"] = simulator.Scenario{Seed: 13, Configure: setRepairDelay(time.Second), Run: loseTwoOfFourControllers}
 }

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -228,5 +229,55 @@ func TestQuarantinedControllerLeadsAfterItsRecovery(t *testing.T) {
 		})
 		c.requireIngest(c.adminToken, "user.id", "r-1", false)
 		c.eraseSubject("user.id", "r-2", "CASE-B")
+	})
+}
+
+func TestSecondRecoveryServesOnceTheFirstIsAttested(t *testing.T) {
+	runRecoveryCluster(t, controllerRoles, func(t *testing.T, c *recoveryCluster) {
+		c.requireIngest(c.adminToken, "user.id", "r-1", true)
+		c.stopNodes(recoveryHosts...)
+		require.NoError(t, c.attemptRecovery("x", nil))
+		c.startNodes("x")
+		time.Sleep(40 * time.Second)
+		c.stopNodes("x")
+		require.NoError(t, c.attemptRecovery("y", nil))
+		c.startNodes("y")
+		time.Sleep(40 * time.Second)
+		c.admin = c.newHostClient("y")
+		c.attestNodes("x", "z")
+		c.eraseSubject("user.id", "r-1", "CASE-A")
+		c.requireLogCount(0)
+	})
+}
+
+func TestFilingsContinueIfASurvivorStopsDuringItsMerge(t *testing.T) {
+	runRecoveryCluster(t, controllerRoles, func(t *testing.T, c *recoveryCluster) {
+		c.stopNodes("x")
+		erasure, err := c.fileErasure("r-1")
+		require.NoError(t, err)
+		c.stopNodes("y", "z")
+		require.NoError(t, c.attemptRecovery("x", nil))
+		var isolation sync.Once
+		c.observeStep = func(name string, hasEnded bool) {
+			if name == "backup.begin_restore" && hasEnded {
+				isolation.Do(func() { c.network.Isolate("y") })
+			}
+		}
+		c.startNodes("x")
+		time.Sleep(40 * time.Second)
+		c.startNodes("y")
+		time.Sleep(10 * time.Second)
+		if _, isAccepted := c.fileThrough("a", "r-2"); isAccepted {
+			t.Fatal("an erasure is accepted, expected an unfinished merge")
+		}
+		c.stopNodes("y")
+		time.Sleep(time.Minute)
+		if _, isAccepted := c.fileThrough("a", "r-2"); !isAccepted {
+			t.Fatal("no erasure is accepted a minute after the merge has stalled")
+		}
+		c.startNodes("y")
+		time.Sleep(10 * time.Second)
+		c.attestNodes("z")
+		c.waitForReceipt(erasure.ID)
 	})
 }

@@ -51,6 +51,8 @@ type restorableCluster struct {
 	matching subject.Rules
 	// wrapDisk, unless it is nil, returns the filesystem of a node that startNode starts.
 	wrapDisk func(vfs.FS) vfs.FS
+	// observeStep is Env.ObserveStep of the nodes that startNode starts.
+	observeStep func(name string, hasEnded bool)
 	// configure, unless it is nil, edits the options of a node that startNode starts.
 	configure func(*Options)
 }

@@ -74,6 +74,7 @@ func (c *restorableCluster) startNode(name string, roles []cluster.Role, disk *v
 	var ctx context.Context
 	ctx, n.cancel = context.WithCancel(c.t.Context())
 	env := c.network.AddHost(name).NewEnv(n.disk)
+	env.ObserveStep = c.observeStep
 	if c.wrapDisk != nil {
 		env.FS = c.wrapDisk(env.FS)
 	}

@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/torvik/tombline/client"
@@ -39,8 +41,26 @@ func (s *Service) scanLedger(reader control.Reader, visit func(control.Pair) err
 }
 
 // ReadRestoredSettings implements controller.Ledger.
-func (s *Service) ReadRestoredSettings() (*settings.Values, error) {
-	return readValue[settings.Values](s.group, settingsKey)
+func (s *Service) ReadRestoredSettings(ctx context.Context) (settings.Values, error) {
+	return readRestoredSettings(ctx, s.group)
+}
+
+// readRestoredSettings falls back on the last audited changes, since a backup of an earlier release lacks settingsKey.
+func readRestoredSettings(ctx context.Context, reader control.Reader) (values settings.Values, err error) {
+	if isSaved, err := control.GetJSON(reader, []byte(settingsKey), &values); err != nil || isSaved {
+		return values, err
+	}
+	_, err = audit.ContainsEvent(ctx, reader, func(event *audit.Event) bool {
+		if event.Action == audit.ActionChangeSettings {
+			// A setting that the event lacks parses as 0.
+			retention, _ := time.ParseDuration(event.Details["retention"])
+			linkHorizon, _ := time.ParseDuration(event.Details["link_horizon"])
+			copyCount, _ := strconv.Atoi(event.Details["storage_copies"])
+			values.Retention, values.LinkHorizon, values.StorageCopies = cmp.Or(values.Retention, retention), cmp.Or(values.LinkHorizon, linkHorizon), cmp.Or(values.StorageCopies, copyCount)
+		}
+		return false
+	})
+	return values, err
 }
 
 // raiseSettings gives a formed cluster the higher settings in block, if it has any, except

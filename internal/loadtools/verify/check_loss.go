@@ -15,6 +15,8 @@ type LedgerLoss struct {
 	KeptSequence uint64
 	// LostAt is a time at which the old controllers had stopped and the new ones did not answer yet.
 	LostAt time.Time
+	// SurvivorStartedAt, unless it is zero, is when a controller returned that the recovery could not ask. Its requests may be absent until then.
+	SurvivorStartedAt time.Time
 	// IsRestore is set if every disk was lost, and a new cluster formed from a ledger backup.
 	// Otherwise the controllers were recovered from a survivor.
 	IsRestore bool
@@ -47,8 +49,9 @@ func (l LedgerLoss) split(history *History) (before, after *History) {
 	}
 	isKept, isOldExport := map[string]bool{}, map[string]bool{}
 	for _, operation := range history.Operations {
+		mayBeMerged := !l.SurvivorStartedAt.IsZero() && operation.End > l.SurvivorStartedAt.Sub(history.Epoch)
 		for _, state := range operation.Erasures {
-			isKept[state.ID] = isKept[state.ID] || operation.Start > lostAt
+			isKept[state.ID] = isKept[state.ID] || operation.Start > lostAt && !mayBeMerged
 		}
 		isOldExport[operation.Export] = operation.Export != "" && (isOldExport[operation.Export] || operation.Start < lostAt)
 	}

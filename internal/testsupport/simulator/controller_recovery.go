@@ -189,6 +189,45 @@ func (i Injector) RecoverFromStaleSurvivor() { i.LoseControllerMajority(i.Seed%2
 // LoseControllerMajority is RecoverFromStaleSurvivor. With hasActiveRecorder, the survivor also misses
 // requests of the recorded history, which is then checked across that loss.
 func (i Injector) LoseControllerMajority(hasActiveRecorder bool) {
+	i.loseControllerMajority(hasActiveRecorder, false)
+}
+
+// RecoverBesideStoppedSurvivor loses 3 of 5 controllers, and recovers the stale survivor while the current one is down.
+// Once that has returned, no erasure may be missing.
+func (i Injector) RecoverBesideStoppedSurvivor() {
+	for len(i.ListMachinesWithRole(cluster.RoleController)) < 5 {
+		i.AddMachine([]cluster.Role{cluster.RoleController})
+	}
+	i.loseControllerMajority(true, true)
+}
+
+// stopCurrentSurvivor holds current down once it has every erasure. restart starts it, and waits until the cluster has those again.
+func (i Injector) stopCurrentSurvivor(current *Machine) (restart func()) {
+	var listed struct{ Erasures []client.Erasure }
+	if i.faultSlots.Acquire(i.Ctx, maxInjectorCount) != nil {
+		return func() {}
+	}
+	defer i.faultSlots.Release(maxInjectorCount)
+	i.RetryUntilSuccess("the list of erasures", func(ctx context.Context, _ *client.Client) error {
+		return current.NewClient().DoJSON(ctx, http.MethodGet, "/api/v1/erasures", nil, &listed)
+	})
+	i.Sleep(2 * time.Second)
+	release := current.HoldDown(StopPowerLoss)
+	return func() {
+		if count := len(i.ledgerLosses); count > 0 {
+			i.ledgerLosses[count-1].SurvivorStartedAt = time.Now()
+		}
+		release()
+		for _, erasure := range listed.Erasures {
+			i.RetryUntilSuccess("the merged erasure "+erasure.ID, func(ctx context.Context, c *client.Client) error {
+				_, err := c.GetErasure(ctx, erasure.ID)
+				return err
+			})
+		}
+	}
+}
+
+func (i Injector) loseControllerMajority(hasActiveRecorder, stopsCurrentSurvivor bool) {
 	for len(i.ListMachinesWithRole(cluster.RoleController)) < 3 {
 		i.AddMachine([]cluster.Role{cluster.RoleController})
 	}
@@ -224,6 +263,10 @@ func (i Injector) LoseControllerMajority(hasActiveRecorder bool) {
 			i.Sleep(DrawDuration(i.Random, 0, 4*time.Second))
 		}
 		description := i.WaitUntilRegistered(i.ListMachines())
+		restartCurrent := func() {}
+		if stopsCurrentSurvivor {
+			restartCurrent = i.stopCurrentSurvivor(controllers[len(controllers)-1])
+		}
 		restorePower, removedDisks := i.RemoveDisks(lost)
 		if i.faultSlots.Acquire(i.Ctx, maxInjectorCount) != nil {
 			return
@@ -245,6 +288,10 @@ func (i Injector) LoseControllerMajority(hasActiveRecorder bool) {
 		var faults sync.WaitGroup
 		faults.Go(func() { i.NewInjector(uint64(change.Index)).InjectTransientFaults(ctx, TransientFaults) })
 		defer faults.Wait()
+		if stopsCurrentSurvivor {
+			i.Sleep(DrawDuration(i.Random, 0, 45*time.Second))
+			restartCurrent()
+		}
 		// As in the runbook, the operator attests once the cluster lists every other node.
 		i.WaitUntilRegistered(i.ListMachines())
 		i.AttestDisks(description, lost, removedDisks)

@@ -90,7 +90,11 @@ func (c RuleChange) Run() {
 	c.RetryUntilSuccess("the erasure after a rule change", func(ctx context.Context, node *client.Client) error {
 		erasure, err := node.GetErasure(ctx, id)
 		// Recovered controllers keep the tombstone of a request that they have missed, but not its ID.
-		if client.HasStatus(err, http.StatusNotFound) && slices.ContainsFunc(c.ledgerLosses, func(loss verify.LedgerLoss) bool { return c.EndLoss == nil && filedAt.After(loss.KeptUntil) }) {
+		if client.HasStatus(err, http.StatusNotFound) && slices.ContainsFunc(c.ledgerLosses, func(loss verify.LedgerLoss) bool {
+			var sequence uint64
+			_, parseError := fmt.Sscanf(id, "er-%d-", &sequence)
+			return c.EndLoss == nil && filedAt.After(loss.KeptUntil) && parseError == nil && sequence > loss.KeptSequence
+		}) {
 			c.checkInvisible(erased)
 			id, filedAt = c.FileErasure(erasedAfter), time.Time{}
 		}
