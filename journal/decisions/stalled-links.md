@@ -45,3 +45,10 @@ A link that is slow but alive is not broken. Only the rules for delayed collecto
 ## Results
 
 The `partial-*` scenarios take each pair of duties through cuts in each direction, lost packets above 1,400 and 4,000 bytes and a link of 300 kbit/s, and each duty through the same on all of its links and through a hung disk. Batches and counts through all other nodes succeed within 60 s.
+
+With the gate closed and the monitor of the filesystem off, 11 of the 17 scenarios fail, and a twelfth without the handover of a slow controller. The slow links, and the outbound and total cuts of a whole node, passed before.
+
+| Real processes on one machine | Result |
+|---|---|
+| 12 collectors and 4 storage nodes with 8%, and with 3%, of a core each; 1,500 batches in flight for 100 s, one run each. At 3%, batches timed out after 100 s | No failed check of a link and no leader that stepped down. 0 and 2 leaderships moved, so by the earlier rules |
+| Three nodes under load, one with an uplink of 300 kbit/s, 13 trials | In 12, no request through the others failed that started over 10 s after the fault. In one, which followed the same fault on another node, 18 of 926 batches failed during 50 s. A second node was probably still held as delayed |

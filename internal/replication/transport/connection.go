@@ -192,7 +192,7 @@ func (c *connection) performHandshake(socket net.Conn) (*link, error) {
 	if err != nil {
 		return nil, err
 	}
-	t.recordAnnouncement(c.peer.id, c.peer.address)
+	t.recordAnnouncement(c.peer)
 	if c.route.channel != checkChannel && c.peer.channel != checkChannel {
 		t.requestCheck(c.peer.id)
 	}

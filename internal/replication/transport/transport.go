@@ -90,6 +90,8 @@ type announcedAddress struct {
 	// isPreferred selects it over the result of Config.ResolveAddress. Either may
 	// be stale, so each failed dial inverts it.
 	isPreferred bool
+	// release is that of the same handshake.
+	release version.Release
 }
 
 // Transport is the endpoint of one node.
@@ -333,10 +335,10 @@ func (t *Transport) ResolveAddress(target Target) (string, error) {
 	return announced.address, nil
 }
 
-func (t *Transport) recordAnnouncement(id cluster.NodeID, address string) {
+func (t *Transport) recordAnnouncement(peer hello) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.announced[id] = announcedAddress{address: address, isPreferred: true}
+	t.announced[peer.id] = announcedAddress{address: peer.address, isPreferred: true, release: peer.release}
 }
 
 func (t *Transport) recordDialFailure(id cluster.NodeID) {

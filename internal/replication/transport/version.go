@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/version"
 )
 
@@ -15,6 +16,16 @@ var (
 
 // Release returns the release of this node.
 func (t *Transport) Release() version.Release { return t.config.Release }
+
+// GetPeerRelease returns the release that the node id ran at its last handshake, or the zero Release if there was none.
+func (t *Transport) GetPeerRelease(id cluster.NodeID) version.Release {
+	if id == t.config.LocalID {
+		return t.config.Release
+	}
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.announced[id].release
+}
 
 // ClusterVersion returns the highest committed cluster version that this node knows, or 0.
 func (t *Transport) ClusterVersion() version.Version { return version.Version(t.clusterVersion.Load()) }

@@ -93,7 +93,12 @@ func ReadClusterVersion(reader control.Reader) (version.Version, error) {
 
 // chooseInitialVersions sets the cluster version and the matcher of the first partitions. No record precedes them, so the matcher needs no rule change.
 func (l *leadership) chooseInitialVersions(d *mapBuilder) {
-	d.Header.ClusterVersion, _ = d.base.findCommonVersion(l.listControlMembers())
+	// A member that has yet to register has shown its release in a handshake. It is omitted if it supports every version of this node.
+	olderMembers := slices.DeleteFunc(l.listControlMembers(), func(member uint64) bool {
+		return l.transport.GetPeerRelease(cluster.NodeID(member)).Versions.Max >= l.transport.Release().Versions.Max
+	})
+	d.Header.ClusterVersion, _ = d.base.findCommonVersion(olderMembers)
+	d.Header.ClusterVersion = min(d.Header.ClusterVersion, l.transport.Release().Versions.Max)
 	if subject.TraceMatcherGate.IsOpen(d.Header.ClusterVersion) && d.Header.MatcherVersion == subject.MatcherVersion {
 		d.Header.MatcherVersion = subject.TraceMatcherVersion
 	}
