@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"log/slog"
 	"path"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -103,18 +105,21 @@ func TestDamagedOrMissingFileLeavesAPrefixOrIsReported(t *testing.T) {
 
 func TestManifestWithoutItsSequenceNumberResetsTheDatabase(t *testing.T) {
 	disk := new(simdisk.Group).NewDisk()
-	// After the second Open, the log is empty and the last of two records of the manifest has that number.
-	for range 2 {
-		require.NoError(t, checkPrefix(disk))
-	}
+	// After one more pebble.Open, the log is empty and the last of two records of the manifest has that number.
+	require.NoError(t, checkPrefix(disk))
+	flushed, err := pebble.Open("/state", &pebble.Options{FS: disk, Logger: logger{platform.Env{Logger: slog.New(slog.DiscardHandler)}}, FormatMajorVersion: storedFormat})
+	require.NoError(t, err)
+	require.NoError(t, flushed.Close())
 	description, err := pebble.Peek("/state", disk)
 	require.NoError(t, err)
 	manifest, err := platform.ReadFile(disk, description.ManifestFilename)
 	require.NoError(t, err)
 	disk.FlipByte(description.ManifestFilename, len(manifest)-1)
 	require.NoError(t, checkPrefix(disk))
-	_, err = disk.Stat("/state/" + damagedPrefix + path.Base(description.ManifestFilename))
-	require.NoError(t, err)
+	names, err := disk.List("/state")
+	if err != nil || !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, damagedPrefix+"MANIFEST") }) {
+		t.Errorf("the directory has the files %v, expected the manifest of a reset: %v", names, err)
+	}
 }
 
 func TestDamageIsReportedWithoutAReadAndResetEmptiesTheDatabase(t *testing.T) {

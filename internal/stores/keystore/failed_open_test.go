@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -27,16 +28,22 @@ func failOpens(t *testing.T) {
 		require.NoError(t, err)
 		batch := database.NewBatch()
 		require.NoError(t, errors.Join(batch.Set([]byte("a"), nil, nil), database.Commit(batch, pebble.Sync), batch.Close(), database.Close()))
+		var createdTableCount atomic.Int64
 		env.FS = errorfs.Wrap(disk.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".dbtmp") {
 				return syscall.EIO
+			}
+			if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".sst") {
+				createdTableCount.Add(1)
 			}
 			return nil
 		}))
 		if _, err := Open(env, "/state", 64<<10, load); !errors.Is(err, syscall.EIO) {
 			t.Fatalf("Open() = %v, expected EIO", err)
 		}
-		time.Sleep(20 * time.Millisecond)
+		if time.Sleep(20 * time.Millisecond); createdTableCount.Load() > 1 {
+			t.Fatalf("the failed Open() has created %d tables, expected only that of its flush", createdTableCount.Load())
+		}
 	}
 }
 
@@ -48,10 +55,7 @@ func TestFailedOpenLeavesNoCompactionRunning(t *testing.T) {
 	}
 	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
 	child.Env = append(os.Environ(), childVariable+"=1")
-	output, violation := child.CombinedOutput()
-	if strings.Contains(string(output), "expected EIO") {
-		t.Fatalf("%s", output)
+	if output, err := child.CombinedOutput(); err != nil {
+		t.Fatalf("the process fails with %v: %.2000s", err, output)
 	}
-	t.Logf("%.200s", output)
-	require.ExpectIntermittentFailure(t, "a node whose database fails to open can panic", violation)
 }

@@ -111,7 +111,7 @@ func openDatabase(env platform.Env, directory string, memTableBytes uint64, load
 		options.FS = retryingFS{options.FS, env.Logger, &d.writeErrors}
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
-	if d.DB, err = pebble.Open(directory, options); err != nil {
+	if d.DB, err = openPebble(directory, options); err != nil {
 		return nil, isDamageAtOpen(err), err
 	}
 	if err = d.openChain(); err == nil {
