@@ -67,10 +67,8 @@ func killReplacement(i simulator.Injector, waitsForRemoval bool) {
 	restart := replacement.HoldDown(simulator.StopKill)
 	ctx, cancel := context.WithTimeout(i.Ctx, 20*time.Second)
 	defer cancel()
-	if _, err := series.sendUntilDone(ctx, len(series.positions)); err != nil && waitsForRemoval {
+	if _, err := series.sendUntilDone(ctx, len(series.positions)); err != nil {
 		i.Failf("a batch with two of three voters: %v", err)
-	} else if err != nil {
-		i.AddToTotal("outages with two of four voters", 1)
 	}
 	restart()
 	series.sendNewBatches(3)

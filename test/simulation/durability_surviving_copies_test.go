@@ -162,6 +162,14 @@ func loseBatchesBesideJoiningSpill(i simulator.Injector) {
 	}
 }
 
+// requestDrain starts the drain of target, and does not wait for it.
+func requestDrain(i simulator.Injector, description *client.Cluster, target *simulator.Machine) {
+	i.RetryUntilSuccess("the request to drain", func(ctx context.Context, c *client.Client) error {
+		_, err := c.DecommissionNode(ctx, simulator.FindNodeID(description, target.Name), client.DecommissionRequest{})
+		return err
+	})
+}
+
 // loseBatchesBesideDestroyingLog recovers a partition while the last copy of a series is in a log that the map lists as destroying.
 func loseBatchesBesideDestroyingLog(i simulator.Injector, returnsLate bool) {
 	i.AddMachine([]cluster.Role{cluster.RoleCollector})
@@ -170,10 +178,7 @@ func loseBatchesBesideDestroyingLog(i simulator.Injector, returnsLate bool) {
 	description, series := i.WaitUntilRepaired(), &batchSeries{Injector: i, entry: leader}
 	startStorage := simulator.CutPower(i.ListMachinesWithRole(cluster.RoleStorage))
 	series.sendSpacedBatches()
-	i.RetryUntilSuccess("the request to drain", func(ctx context.Context, c *client.Client) error {
-		_, err := c.DecommissionNode(ctx, simulator.FindNodeID(description, released.Name), client.DecommissionRequest{})
-		return err
-	})
+	requestDrain(i, description, released)
 	waitForState := func(state cluster.ReplicaState) {
 		for hasState, deadline := false, time.Now().Add(time.Minute); !hasState && i.Ctx.Err() == nil; i.Sleep(5 * time.Millisecond) {
 			if time.Now().After(deadline) {

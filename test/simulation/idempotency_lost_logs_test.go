@@ -127,7 +127,8 @@ func loseSeedOfRecovery(i simulator.Injector) {
 	}
 
 	// The spare becomes the fourth voter while no controller can remove the first.
-	endStall, startFirst := stallLog(spare), lost[0].HoldDown(simulator.StopKill)
+	endStall := stallLog(spare)
+	requestDrain(i, description, lost[0])
 	i.WaitForCluster("a joining log", func(current *client.Cluster) bool { return len(listLogNodes(current, "joining")) > 0 })
 	i.Sleep(3 * time.Second)
 	restoreControllers := simulator.CutPower(i.ListMachinesWithRole(cluster.RoleController))
@@ -135,7 +136,6 @@ func loseSeedOfRecovery(i simulator.Injector) {
 	i.Sleep(10 * time.Second)
 	restorePower, removedDisks := i.RemoveDisks(lost)
 	restoreControllers()
-	startFirst()
 	restorePower()
 	var ends []func()
 	for _, m := range lost {

@@ -160,7 +160,8 @@ func (g *Group) Compact(index logpos.Index, data []byte) error {
 // Reconcile takes one step from the current configuration toward members, if
 // this replica leads in term and no change is pending: it adds a learner,
 // promotes one that has caught up, or removes a non-member, handing over the
-// leadership first if that is itself. It does not wait for the step.
+// leadership first if that is itself. It does not wait for the step. An inactive
+// voter loses its vote just before its replacement gets one.
 //
 // A removal is postponed while it would leave no active quorum, or fewer than
 // min(len(members), 3) voters; 2 suffice if the removed voter is inactive.

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -230,7 +231,7 @@ func (r *replica) reconcileMembers(members []uint64) {
 		r.transferToBestVoter(members)
 	} else if r.node.ProposeConfChange(change) == nil {
 		l.configurationIndex = r.lastIndex + 1
-		if change.GetType() == raftpb.ConfChangeAddLearnerNode {
+		if change.GetType() == raftpb.ConfChangeAddLearnerNode && !slices.Contains(r.getConfiguration().GetVoters(), change.GetNodeId()) {
 			l.getFollower(change.GetNodeId()).lastContactTick = r.tickCount
 		}
 	}
@@ -249,7 +250,7 @@ func (r *replica) chooseConfChange(members []uint64) *raftpb.ConfChange {
 			return newConfChange(raftpb.ConfChangeRemoveNode, id)
 		}
 		if slices.Contains(caughtUp, id) {
-			return newConfChange(raftpb.ConfChangeAddNode, id)
+			return cmp.Or(r.chooseReplacedVoter(members, caughtUp), newConfChange(raftpb.ConfChangeAddNode, id))
 		}
 	}
 	// A voter that lags is removed before one that has caught up.
@@ -260,6 +261,22 @@ func (r *replica) chooseConfChange(members []uint64) *raftpb.ConfChange {
 		}
 	}
 	return change
+}
+
+// chooseReplacedVoter returns the change that must precede the promotion of a learner that has caught up, or nil.
+// As the fourth voter beside a silent one, it would be needed for every commit.
+func (r *replica) chooseReplacedVoter(members, caughtUp []uint64) *raftpb.ConfChange {
+	voters := r.getConfiguration().GetVoters()
+	index := slices.IndexFunc(voters, func(id uint64) bool { return !r.isActive(id) && r.canRemoveVoter(id, len(members), caughtUp) })
+	switch {
+	case index < 0 || len(voters)%2 == 0:
+		return nil
+	case !slices.Contains(members, voters[index]):
+		return newConfChange(raftpb.ConfChangeRemoveNode, voters[index])
+	case len(members) == len(voters)+1:
+		return newConfChange(raftpb.ConfChangeAddLearnerNode, voters[index]) // It is promoted again if it returns.
+	}
+	return nil
 }
 
 func (r *replica) canRemoveVoter(replicaID uint64, memberCount int, caughtUp []uint64) bool {
