@@ -11,6 +11,8 @@ The first script now holds, and the second in 4 of 4 runs.
 
 **Cost.** None.
 
-**What is left.** Without any space, the batch still blocks erasures. It may be acknowledged and name their subjects, so it can be neither discarded nor passed. Expected failure: `known-issue-erasure-before-a-resend-on-full-disks`.
+**Without any space,** the batch then still blocked every erasure. Now its holder filters it after each failed resend, and acknowledges the tombstones that match nothing in it. `erasure-before-a-resend-on-full-disks` timed out before.
+
+**What is left.** An erasure that matches the batch waits for space, with all later ones, and so does any erasure if the batch has the link rows of drops. The batch may be acknowledged, and its links must reach the log before its records go.
 
 **Tests.** `TestOnlyOverwrittenBatchesUseTheHeadroomOfTheLog` and `TestFailedWriteOfOverwrittenEntriesLeavesNoFile`.

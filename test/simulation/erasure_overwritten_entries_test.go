@@ -46,8 +46,8 @@ func requireBlockingLog(i simulator.Injector, holder *simulator.Machine, erasure
 }
 
 // eraseBesideOverwrittenFile calls injectFault for the only holder of an overwritten naming record, after
-// its log has passed the erasure. The leader refuses the resend until 30 s later.
-func eraseBesideOverwrittenFile(i simulator.Injector, injectFault func(holder *simulator.Machine)) {
+// its log has passed the erasure. The leader refuses the resend until 30 s later. beforeErasure runs once the holder has the file.
+func eraseBesideOverwrittenFile(i simulator.Injector, beforeErasure func(), injectFault func(holder *simulator.Machine)) {
 	// After the batch or the erasure of a rule change, the new leader truncates its log: that is eraseBeforeSnapshot.
 	i.WaitForRuleChanges()
 	sendLinkedRecord(i)
@@ -64,7 +64,9 @@ func eraseBesideOverwrittenFile(i simulator.Injector, injectFault func(holder *s
 	}
 	i.Sleep(8 * time.Second)
 	startLeader()
-	i.Sleep(10 * time.Second)
+	if i.Sleep(10 * time.Second); !hasStoredCommit {
+		beforeErasure()
+	}
 	erasureID := simulator.RuleChange{Injector: i}.FileErasure(subject)
 	i.RecordErasureRequest(subject.Value)
 	i.Sleep(15 * time.Second)
@@ -87,7 +89,7 @@ func eraseBesideOverwrittenFile(i simulator.Injector, injectFault func(holder *s
 
 // eraseAcrossFault is eraseBesideOverwrittenFile for a fault that must not lose the naming record.
 func eraseAcrossFault(i simulator.Injector, injectFault func(holder *simulator.Machine)) {
-	eraseBesideOverwrittenFile(i, injectFault)
+	eraseBesideOverwrittenFile(i, func() {}, injectFault)
 	requireNoRecords(i, client.CountRequest{QueryRequest: client.QueryRequest{Selection: linkedSelection}})
 }
 
@@ -107,13 +109,12 @@ func eraseAcrossDrain(i simulator.Injector) {
 	waitForExit()
 }
 
-// eraseOtherSubjectBeforeResend erases a subject that the overwritten batch does not name. That erasure is blocked too.
+// eraseOtherSubjectBeforeResend erases a subject that the overwritten batch does not name, which must complete while no leader has space for the batch.
 func eraseOtherSubjectBeforeResend(i simulator.Injector) {
-	eraseAcrossFault(i, func(holder *simulator.Machine) {
-		erasureID := simulator.RuleChange{Injector: i}.FileErasure(getResentSubject(1))
-		i.Sleep(time.Minute)
-		requireBlockingLog(i, holder, erasureID)
-	})
+	eraseBesideOverwrittenFile(i, func() {
+		waitForReceipt(i, simulator.RuleChange{Injector: i}.FileErasure(getResentSubject(1)))
+	}, func(*simulator.Machine) {})
+	requireNoRecords(i, client.CountRequest{QueryRequest: client.QueryRequest{Selection: linkedSelection}})
 }
 
 // eraseBeforeSnapshot returns the only holder of a naming record after the new leader has truncated its log. If that has no
@@ -165,7 +166,7 @@ func init() {
 		},
 		"erasure-across-a-drain-before-a-resend": eraseAcrossDrain,
 		"erasure-beside-a-damaged-overwritten-file": func(i simulator.Injector) {
-			eraseBesideOverwrittenFile(i, func(holder *simulator.Machine) {
+			eraseBesideOverwrittenFile(i, func() {}, func(holder *simulator.Machine) {
 				defer simulator.CutPower([]*simulator.Machine{holder})()
 				flipInLargestFile(i, holder, datadir.Log, simulator.OverwrittenFileName, i.Random.Float64())
 			})

@@ -48,7 +48,7 @@ type replica struct {
 	openedTableThrough logpos.Offset
 	// appliedDurable follows state.State.Durable, for the Raft loop.
 	appliedDurable atomic.Uint64
-	// reportedStamp is the erased stamp of the checkpoint at the last report without overwritten entries. log.Mutex guards it.
+	// reportedStamp is the last acknowledged stamp, which overwritten entries can keep below that of the checkpoint. log.Mutex guards it.
 	reportedStamp watermark.Stamp
 }
 

@@ -16,9 +16,7 @@ func (r *replica) Acknowledge() []cluster.Acknowledgement {
 	raftStatus := r.log.Group.Status()
 	r.log.Mutex.Lock()
 	// An overwritten batch may be acknowledged, and an erasure must find its links (I13).
-	if !r.overwrites.HasEntries() {
-		r.reportedStamp = r.log.Checkpoint.Erased
-	}
+	r.reportedStamp = r.reportedStamp.Max(r.overwrites.Uncommitted.LimitStamp(r.log.Checkpoint.Erased))
 	logWatermark, failure, diskError := r.reportedStamp, errors.Join(r.log.Failure, raftStatus.Failure), r.spill.GetDiskErrorLocked()
 	r.log.Mutex.Unlock()
 	_, writeError := r.log.Group.WriteErrors().GetLastingError()

@@ -13,10 +13,12 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/partition/batches"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
 	"github.com/torvik/tombline/internal/roles/partition/raftlog"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
+	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
 // voterTimeout is the time after which a silent log replica counts as possibly rolled back.
@@ -82,10 +84,35 @@ func (o *OverwriteRepair) Run() {
 		finishedCount, err := o.resendOverwritten(entries)
 		removalError := o.Uncommitted.removeEntries(entries[:finishedCount])
 		o.log.Group.WriteErrors().RecordResult("removal of overwritten entries", removalError)
+		if err != nil {
+			o.passUnrelatedErasures()
+		}
 		if cmp.Or(err, removalError) != nil && platform.Sleep(o.log.Context, resendRetryDelay) != nil {
 			return
 		}
 	}
+}
+
+// passUnrelatedErasures lets the replica acknowledge the current tombstones if they match nothing in its entries, whose resend may wait for space.
+func (o *OverwriteRepair) passUnrelatedErasures() {
+	view, entries := o.log.Tombstones.View(), o.Uncommitted.listEntries()
+	if o.Uncommitted.LimitStamp(view.Stamp()) == view.Stamp() {
+		return
+	}
+	if !slices.ContainsFunc(entries, func(entry entryCopy) bool { return mayHaveErasedData(view, entry.Data) }) {
+		o.Uncommitted.setPassedStamp(entries, view.Stamp())
+	}
+}
+
+// mayHaveErasedData is false if the leader would store the entry with data unchanged under view.
+func mayHaveErasedData(view *tombstone.View, data []byte) bool {
+	entry, err := logentry.Decode(data)
+	// A link row of a dropped record may be a marker that still needs its search, or name another erased subject.
+	if err != nil || len(entry.DroppedLinks) > 0 {
+		return true
+	}
+	decoded := &batches.Decoded{Linked: batches.Linked{ProbeLimit: batches.UnlimitedProbes}}
+	return logentry.DecodeRows(&decoded.Batch, data) != nil || decoded.Filter(view, 0) != nil || decoded.IsModified
 }
 
 // resendOverwritten resends each batch of entries that the leader lacks, unless it cannot have been acknowledged.

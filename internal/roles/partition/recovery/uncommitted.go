@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/watermark"
 )
 
 // UncommittedEntries holds the entries that a later leader may overwrite. A replica learns of a commit after the
@@ -19,7 +20,9 @@ type UncommittedEntries struct {
 	mutex sync.Mutex
 	// entries is replaced, never modified.
 	entries []entryCopy
-	changed platform.Notifier
+	// passedStamp is a stamp whose tombstones match none of entries.
+	passedStamp watermark.Stamp
+	changed     platform.Notifier
 }
 
 func compareEntries(first, second entryCopy) int {
@@ -32,6 +35,7 @@ func (u *UncommittedEntries) addEntries(added []entryCopy) {
 	entries := slices.Concat(u.entries, added)
 	slices.SortFunc(entries, compareEntries)
 	u.entries = slices.CompactFunc(entries, func(first, second entryCopy) bool { return compareEntries(first, second) == 0 })
+	u.passedStamp = watermark.Stamp{}
 	u.changed.Notify()
 }
 
@@ -72,6 +76,25 @@ func (u *UncommittedEntries) removeEntries(finished []entryCopy) error {
 	})
 	u.changed.Notify()
 	return nil
+}
+
+// setPassedStamp records that no tombstone of stamp matches checked, a result of listEntries, unless u has changed since.
+func (u *UncommittedEntries) setPassedStamp(checked []entryCopy, stamp watermark.Stamp) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if slices.EqualFunc(checked, u.entries, func(first, second entryCopy) bool { return compareEntries(first, second) == 0 }) {
+		u.passedStamp = stamp
+	}
+}
+
+// LimitStamp returns the part of stamp that the entries let their replica acknowledge.
+func (u *UncommittedEntries) LimitStamp(stamp watermark.Stamp) watermark.Stamp {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if len(u.entries) == 0 {
+		return stamp
+	}
+	return stamp.Min(u.passedStamp)
 }
 
 func (u *UncommittedEntries) listEntries() []entryCopy {
