@@ -183,7 +183,58 @@ func returnReplacedCopyWithoutLeader(i simulator.Injector) {
 	requireCount(i, newSeriesCount(), seriesBatchCount)
 }
 
+// returnReleasedDirectory destroys both current copies of a series while a third is in a directory that is not attested:
+// that of a node which has stopped in its drain, or one whose name an empty directory has taken.
+func returnReleasedDirectory(i simulator.Injector, isDrained bool) {
+	newBatchSeries(i).sendSpacedBatches()
+	i.Sleep(20 * time.Second)
+	description, released := i.WaitUntilRepaired(), i.ListMachinesWithRole(cluster.RoleStorage)[0]
+	lost := removeMachine(i.ListMachinesWithRole(cluster.RoleStorage), released)
+	var startReleased func()
+	if isDrained {
+		spare := i.AddMachineWithDisk([]cluster.Role{cluster.RoleStorage, cluster.RoleQuery}, i.Disks.NewDisk(), false)
+		i.WaitUntilRegistered(i.ListMachines())
+		requestDrain(i, description, released)
+		startReleased, lost = released.HoldDown(simulator.StopKill), append(lost, spare)
+	} else {
+		start := released.HoldDown(simulator.StopKill)
+		volume := i.SwapDisk(released, i.Disks.NewDisk(), false)
+		start()
+		lost = append(lost, released)
+		startReleased = func() {
+			defer released.HoldDown(simulator.StopKill)()
+			i.ReturnDisk(released, volume)
+		}
+	}
+	i.Sleep(time.Minute)
+	running := i.WaitForCluster("the nodes", func(*client.Cluster) bool { return true })
+	running.Nodes = slices.DeleteFunc(running.Nodes, func(node client.Node) bool { return node.Replaced })
+	restorePower, removedDisks := i.RemoveDisks(lost)
+	i.AttestDisks(running, lost, removedDisks)
+	i.AddMachine([]cluster.Role{cluster.RoleStorage, cluster.RoleQuery})
+	i.Sleep(10 * time.Second)
+	if recovery, err := i.RecoverPartition(i.Ctx, i.ListMachines()[0].NewClient(), 0); !client.HasStatus(err, http.StatusConflict) {
+		i.Failf("the recovery returns %+v (%v), expected a 409", recovery, err)
+	}
+	startReleased()
+	restorePower()
+	i.RecoverPartitions(len(lost))
+	requireCount(i, newSeriesCount(), seriesBatchCount)
+}
+
 func init() {
+	for directory, regroupInterval := range map[string]time.Duration{datadir.Storage: 0, datadir.Shards: time.Second} {
+		for name, isDrained := range map[string]bool{"last-copy-in-the-drained-": true, "last-copy-in-the-unmounted-": false} {
+			scenarios[name+directory] = simulator.Scenario{
+				HasDedicatedControllers: true, HasDedicatedCollectors: true, ClientDuration: time.Second,
+				Run: func(i simulator.Injector) { returnReleasedDirectory(i, isDrained) },
+				Configure: func(c *config.Config) {
+					configureShortWindows(c)
+					c.Partitions, c.Window, c.RegroupInterval, c.RepairDelay = 1, time.Hour, regroupInterval, 8*time.Second
+				},
+			}
+		}
+	}
 	configure := func(c *config.Config) {
 		configureShortWindows(c)
 		c.Partitions, c.Window = 2, 15*time.Second

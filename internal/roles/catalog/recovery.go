@@ -74,10 +74,10 @@ func LosesLastRows(before *layout.Layout, losses []ShardLoss) (losesRows bool) {
 }
 
 // FindSilentNode returns a storage node that is down and not attested, or nil. It keeps
-// the shards that were replaced in its absence, although the layout no longer names it.
+// the shards that were replaced in its absence, although the layout no longer names it, also if another directory has taken its name.
 func FindSilentNode(input Input) *cluster.Node {
 	for _, id := range slices.Sorted(maps.Keys(input.Nodes)) {
-		if node := input.Nodes[id]; !node.Decommissioned && !node.Unusable && !node.isWorking() {
+		if node := input.Nodes[id]; !node.Decommissioned && !node.Quarantined && !node.isWorking() {
 			return node.Node
 		}
 	}

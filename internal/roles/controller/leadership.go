@@ -257,17 +257,18 @@ func permitWipes(d *mapBuilder, layoutInput catalog.Input) {
 		if (!record.IsDecommissionRequested && !record.Quarantined) || record.MayWipe || record.Decommissioned || d.findNode(id).ControlMember {
 			continue
 		}
-		isNeeded := func(replica cluster.Replica) bool {
-			return replica.Node == id && replica.State != cluster.ReplicaDestroying
+		// A draining node compares each released copy with the current ones before it deletes it, so it must run, and
+		// have had the time to report its shards. The replicas of a quarantined one never run.
+		if condition := layoutInput.Nodes[id]; !record.Quarantined && condition != nil && (!condition.Up || condition.Report == nil || condition.HasJustReturned) {
+			continue
 		}
-		// A released log resends what a recovery has lost before it is deleted. One in quarantine never runs.
-		isNeededLog := func(replica cluster.Replica) bool {
-			return isNeeded(replica) || replica.Node == id && !record.Quarantined
+		isNeeded := func(replica cluster.Replica) bool {
+			return replica.Node == id && (replica.State != cluster.ReplicaDestroying || !record.Quarantined)
 		}
 		needsLog := false
 		needsStorage, holdsLastCopy := catalog.CheckNodeUse(layoutInput, id)
 		for _, partition := range d.base.clusterMap.Partitions {
-			needsLog = needsLog || slices.ContainsFunc(partition.Log, isNeededLog)
+			needsLog = needsLog || slices.ContainsFunc(partition.Log, isNeeded)
 			needsStorage = needsStorage || slices.ContainsFunc(partition.Storage, isNeeded)
 		}
 		if record.BlocksRecovery || !needsLog && (!needsStorage || record.Quarantined && (holdsLastCopy || countUsableStorageNodes(d.base) < layoutInput.CopyCount)) {

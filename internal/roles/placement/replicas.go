@@ -65,7 +65,11 @@ func (p *planner) advanceReplicas(partition *cluster.Partition, k kind) {
 func (i Input) mustReinstate(partition *cluster.Partition, replica cluster.Replica) bool {
 	_, hasLeader := i.Leaders[partition.ID]
 	awaitsLeader := !hasLeader && i.Replicas[replica.Epoch].Through > max(partition.LostThrough, i.Layout.GetFrontier(partition.ID))
-	if replica.State != cluster.ReplicaDestroying || !i.Nodes[replica.Node].Down && !awaitsLeader || i.isFailed(replica) || !slices.Contains(partition.Storage, replica) {
+	if replica.State != cluster.ReplicaDestroying || !i.Nodes[replica.Node].Down && !awaitsLeader || !slices.Contains(partition.Storage, replica) {
+		return false
+	}
+	// A directory whose name another has taken may only have been unmounted.
+	if node := i.Map.FindNode(replica.Node); node.Quarantined || node.Decommissioned || i.Replicas[replica.Epoch].Failure != "" {
 		return false
 	}
 	return !slices.ContainsFunc(filter(partition.Storage, isMember), func(member cluster.Replica) bool {

@@ -71,6 +71,13 @@ func (s *simulation) SwapDisk(target *Machine, disk *simdisk.Disk, isBackup bool
 	return removed
 }
 
+// ReturnDisk reverses the SwapDisk that has returned removed. The present disk of the stopped target must be empty.
+func (s *simulation) ReturnDisk(target *Machine, removed *AuditedDisk) {
+	s.AuditMutex.Lock()
+	defer s.AuditMutex.Unlock()
+	target.Update(func() { removed.Disk, target.Disk = target.Disk, removed.Disk })
+}
+
 func (s *simulation) MarkDestroyed(removed *AuditedDisk) {
 	s.AuditMutex.Lock()
 	defer s.AuditMutex.Unlock()
