@@ -49,6 +49,24 @@ func (c *restorableCluster) describeLedger() (lines []string) {
 	return lines
 }
 
+func TestAddedBackupRepeatsNoAuditEventOfAnotherSequence(t *testing.T) {
+	runRestorableCluster(t, func(t *testing.T, c *restorableCluster) {
+		older := c.exportLedger()
+		c.eraseSubject("user.id", "r-1", "CASE-A")
+		newer := c.exportLedger()
+		c.restart(newEmptyDisks(), older)
+		c.storeRecords(1)
+		c.restart(c.copyDisks(), newer)
+		merged := c.exportLedger()
+		c.restart(newEmptyDisks(), newer)
+		c.storeRecords(1)
+		c.restart(c.copyDisks(), merged)
+		if body := string(c.fetchBody("/api/v1/audit")); strings.Count(body, "erasure.request") != 1 || strings.Count(body, "ledger.restore") != 4 {
+			t.Errorf("the audit log is %s, expected 1 filing and 4 restores", body)
+		}
+	})
+}
+
 func TestAddingALedgerTwiceEqualsAddingItOnce(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

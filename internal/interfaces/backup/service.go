@@ -110,8 +110,19 @@ func (s *Service) listSections() []section {
 	return []section{
 		{ledger.KeyPrefix, s.scanLedger, s.erasures.Restorer.MergeBackup},
 		{token.KeyPrefix, token.ScanBackup, token.MergeBackup},
-		{audit.KeyPrefix, audit.ScanBackup, audit.MergeBackup},
+		{audit.KeyPrefix, audit.ScanBackup, mergeAuditLog},
 	}
+}
+
+func mergeAuditLog(tx *control.Tx, pairs []control.Pair) error {
+	clusterVersion, err := controller.ReadClusterVersion(tx)
+	if err != nil {
+		return err
+	}
+	if audit.ContentIndexGate.IsOpen(clusterVersion) {
+		return audit.MergeBackupByContent(tx, pairs)
+	}
+	return audit.MergeBackup(tx, pairs)
 }
 
 // readValue returns nil if key does not exist.

@@ -64,9 +64,16 @@ func mergeEvent(tx *control.Tx, pair control.Pair) error {
 		}
 		tx.Set(key, nil)
 	}
-	var event Event
-	if err := json.Unmarshal(pair.Value, &event); err != nil {
-		return status.Errorf(status.InvalidArgument, "decode an audit event of the backup: %v", err)
+	event, err := decodeSavedEvent(pair)
+	if err != nil {
+		return err
 	}
 	return appendEvent(tx, event)
+}
+
+func decodeSavedEvent(pair control.Pair) (event Event, err error) {
+	if err := json.Unmarshal(pair.Value, &event); err != nil {
+		return event, status.Errorf(status.InvalidArgument, "decode an audit event of the backup: %v", err)
+	}
+	return event, nil
 }
