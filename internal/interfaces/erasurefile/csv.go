@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -19,10 +20,11 @@ const maxTitleRowCount = 10
 var (
 	csvDelimiters = []rune{',', ';', '\t', '|'}
 	// quotedText matches the two ways to keep a spreadsheet from reading digits as a number.
-	quotedText = regexp.MustCompile(`^(?:="(.*)"|'(\d+))$`)
+	quotedText  = regexp.MustCompile(`^(?:="(.*)"|'(\d+))$`)
+	textFormula = regexp.MustCompile(`^="[^"\n]*"`)
 )
 
-// titleRow is a row above the header. It has no fields if it is not valid CSV.
+// titleRow is a row above the header. If it is not valid CSV, its text is its only field.
 type titleRow struct {
 	line   int
 	fields []string
@@ -67,8 +69,9 @@ func (r *fileReader) findHeader(text string) (input *csv.Reader, header []string
 			if r.DefaultKey != "" && (err != nil || r.isHeaderlessRow(fields, delimiter)) {
 				break
 			}
-			if err != nil {
-				skipped = append(skipped, titleRow{})
+			if parseError, isInvalid := errors.AsType[*csv.ParseError](err); isInvalid {
+				lines := strings.SplitN(text, "\n", parseError.Line+1)
+				skipped = append(skipped, titleRow{parseError.StartLine, []string{strings.Join(lines[parseError.StartLine-1:min(parseError.Line, len(lines))], "\n")}})
 			} else if !isBlank(fields) {
 				line, _ := candidate.FieldPos(0)
 				skipped = append(skipped, titleRow{line, fields})
@@ -79,6 +82,7 @@ func (r *fileReader) findHeader(text string) (input *csv.Reader, header []string
 }
 
 func (r *fileReader) readCSV(text string) ([]fileRow, error) {
+	text = quoteTextFormulas(text)
 	if r.DefaultKey != "" {
 		if !r.isSubjectKey(r.DefaultKey) {
 			return nil, errors.New("default_key is not a subject key")
@@ -164,6 +168,35 @@ func (l *tableLayout) readRecords(input *csv.Reader, minFieldCount int) ([]fileR
 	return nil, errTooManyRows
 }
 
+// quoteTextFormulas turns each cell such as ="007", which spreadsheets read but RFC 4180 forbids, into a quoted field.
+func quoteTextFormulas(text string) string {
+	if !strings.Contains(text, `="`) {
+		return text
+	}
+	isBoundary := func(character byte) bool { return character == '\n' || slices.Contains(csvDelimiters, rune(character)) }
+	var output strings.Builder
+	copiedLength, isQuoted := 0, false
+	for index := 0; index < len(text); index++ {
+		switch {
+		case isQuoted && strings.HasPrefix(text[index:], `""`):
+			index++
+		case isQuoted:
+			isQuoted = text[index] != '"'
+		case text[index] == '"' || text[index] == '=':
+			if before := strings.TrimRight(text[:index], " "); before != "" && !isBoundary(before[len(before)-1]) {
+				continue
+			}
+			isQuoted = text[index] == '"'
+			if formula := textFormula.FindString(text[index:]); formula != "" {
+				output.WriteString(text[copiedLength:index] + `"` + strings.ReplaceAll(formula, `"`, `""`) + `"`)
+				copiedLength = index + len(formula)
+				index = copiedLength - 1
+			}
+		}
+	}
+	return output.String() + text[copiedLength:]
+}
+
 func (r *fileReader) unquoteText(field string) string {
 	if match := quotedText.FindStringSubmatch(strings.TrimSpace(field)); match != nil && !r.Literal {
 		return strings.ReplaceAll(match[1], `""`, `"`) + match[2]
@@ -180,11 +213,19 @@ func (r *fileReader) checkHeader(header []string) error {
 			unknownNames = append(unknownNames, name)
 		}
 	}
+	var missingNames []string
+	for _, name := range slices.Sorted(maps.Keys(r.Columns)) {
+		if r.isSubjectColumn(name) && !slices.ContainsFunc(header, func(other string) bool { return foldName(other) == foldName(name) }) {
+			missingNames = append(missingNames, name)
+		}
+	}
 	switch {
 	case counts[columnKey] != counts[columnValue] || counts[columnKey] > 1 || counts[columnReference] > 1:
 		return errors.New(`the columns "key" and "value" must come together, and they and "reference" at most once`)
 	case len(unknownNames) > 0 && !r.IgnoreOtherColumns:
 		return newUnknownColumnError(unknownNames...)
+	case len(unknownNames) > 0 && len(missingNames) > 0:
+		return fmt.Errorf("the header lacks the mapped columns %s, and %s would be skipped: correct --column", formatColumnNames(missingNames), formatColumnNames(unknownNames))
 	case len(unknownNames) > 0:
 		r.notes = append(r.notes, "skipped the columns "+formatColumnNames(unknownNames))
 	}

@@ -25,7 +25,13 @@ const minSumDigitCount = 3
 var totalLabel = regexp.MustCompile(`(?i)^(grand |sub-? ?|row |record )?(totals?|totalt|totaal|totale|sum|summa|summe|gesamt(ergebnis)?|i ?alt|yhteensä|` +
 	`count|antall?|anzahl|rows|records|average|number of \pL+)( \pL+)? ?:?$`)
 
-var capitalizedWords = regexp.MustCompile(`^\p{Lu}\p{Ll}+( \pL+)*:?$`)
+var (
+	capitalizedWords  = regexp.MustCompile(`^\p{Lu}\p{Ll}+( \pL+)*:?$`)
+	capitalizedPrefix = regexp.MustCompile(`^\p{Lu}\p{Ll}{3,}[-_(]`)
+	titleWord         = regexp.MustCompile(`\pL{3}`)
+	// periodNumber matches the numbers of titles: a week, a quarter, a year, a count, or a range of those.
+	periodNumber = regexp.MustCompile(`^[\pL#]?\d{1,4}([-–/.]\pL?\d{1,4})*\.?$`)
+)
 
 // tableLayout checks that the rows of a CSV file have the meaning that its header gives them.
 type tableLayout struct {
@@ -127,6 +133,46 @@ func (l *tableLayout) isOtherHeader(fields []string, line int) bool {
 	return false
 }
 
+// isSectionTitle reports whether fields, which start on line, have a title such as "Drivers (week 2)" and no identifier or case number.
+func (l *tableLayout) isSectionTitle(fields []string, line int) bool {
+	followsGap, hasTitle := line > l.previousEndLine+1, false
+	if l.Literal || !followsGap && !slices.ContainsFunc(fields, func(field string) bool { return strings.Contains(field, " ") }) {
+		return false
+	}
+	for index, field := range fields[:min(len(fields), len(l.header))] {
+		field = strings.TrimSpace(field)
+		switch isAlone := isBlank(fields[:index]) && isBlank(fields[index+1:]); {
+		case (l.holdsSubject(index) || isAlone) && l.isTitleText(field, index, followsGap):
+			hasTitle = true
+		case hasIdentifierForm(field) || l.findMeaning(l.header[index]) == columnKey && l.isSubjectColumn(field):
+			return false
+		}
+	}
+	return hasTitle
+}
+
+// isTitleText reports whether text, in the column with columnIndex, is prose and not a damaged value.
+func (l *tableLayout) isTitleText(text string, columnIndex int, followsGap bool) bool {
+	if !titleWord.MatchString(text) || strings.Contains(text, "@") || caseReference.MatchString(text) || totalLabel.MatchString(text) || erasure.CheckValue(text) != nil {
+		return false
+	}
+	key := l.findMeaning(l.header[columnIndex])
+	isRefused := !l.holdsSubject(columnIndex) || l.checkValue(client.Subject{Key: key, Value: text}, "") != nil
+	if !strings.Contains(text, " ") {
+		previous := ""
+		if columnIndex < len(l.previousFields) {
+			previous = strings.TrimSpace(l.previousFields[columnIndex])
+		}
+		return followsGap && hasIdentifierForm(previous) && capitalizedPrefix.MatchString(text) && !capitalizedPrefix.MatchString(previous) &&
+			(isRefused || !strings.HasSuffix(foldName(key), "name"))
+	}
+	// Directly below other rows, text with an identifier is a remark on it, as in "48213007 (old)".
+	return isRefused && (followsGap || hasIdentifierForm(text) && !slices.ContainsFunc(strings.Fields(text), func(word string) bool {
+		word = strings.Trim(word, "()[],;:")
+		return hasIdentifierForm(word) && mayBeIdentifier(word) && !periodNumber.MatchString(word)
+	}))
+}
+
 // isKeyExpression reports whether text names an identifier in several words, as trip.id and "Vehicle ID" do.
 func isKeyExpression(text string) bool {
 	return len(subject.SplitKeyWords(text)) > 1 && subject.ClassifyValue([]byte(strings.ReplaceAll(text, " ", "_")), subject.SyntaxUnquoted) == subject.ClassNone
@@ -143,7 +189,7 @@ func (l *tableLayout) isTitle(field string) bool {
 func (l *tableLayout) checkFields(fields []string, line, minFieldCount int) error {
 	// A title on the first line of a list without a header is that of the list, unless it names another key.
 	isListTitle := l.isHeaderless && l.previousFields == nil && !slices.ContainsFunc(fields, func(field string) bool { return l.isSubjectColumn(field) })
-	if l.otherHeaderLine == 0 && !isListTitle && l.isOtherHeader(fields, line) {
+	if l.otherHeaderLine == 0 && !isListTitle && (l.isOtherHeader(fields, line) || l.isSectionTitle(fields, line)) {
 		l.otherHeaderLine = line
 		return errors.New("it is the title of a column, as in the header of another table: remove it, or file that table separately")
 	}
@@ -154,20 +200,24 @@ func (l *tableLayout) checkFields(fields []string, line, minFieldCount int) erro
 		return fmt.Errorf("it follows another header on line %d, so its columns may have other meanings: remove that line, or file that table separately", l.otherHeaderLine)
 	case len(fields) < minFieldCount || mayBeShifted || !isBlank(fields[min(len(fields), len(l.header)):]):
 		return fmt.Errorf("its field count is %d and the column count is %d", len(fields), len(l.header))
-	case l.spansRows(fields):
+	case l.spansRows(fields, minFieldCount):
 		return errors.New("a quoted cell runs over lines that look like rows: remove the unpaired quotes, or the line breaks of the cell")
 	}
 	return nil
 }
 
 // spansRows reports whether a pair of quotes has merged several rows into fields.
-func (l *tableLayout) spansRows(fields []string) bool {
+func (l *tableLayout) spansRows(fields []string, minFieldCount int) bool {
 	if !slices.ContainsFunc(fields, func(field string) bool { return strings.Contains(field, "\n") }) {
 		return false
 	}
 	var subjects []client.Subject
 	for index, field := range fields {
 		if l.findMeaning(l.header[min(index, len(l.header)-1)]) == columnReference && strings.Contains(field, "\n") {
+			return true
+		}
+		// A cell that has absorbed a row also has the delimiters of one, whatever kind of identifier is among them.
+		if strings.Contains(field, "\n") && strings.Count(field, l.delimiter) >= minFieldCount-1 && l.hasDelimitedIdentifier(field) {
 			return true
 		}
 		if l.holdsSubject(index) {
@@ -178,7 +228,9 @@ func (l *tableLayout) spansRows(fields []string) bool {
 	for line := range strings.SplitSeq(strings.Join(fields, l.delimiter), "\n") {
 		cells := strings.Split(line, l.delimiter)
 		for index, text := range cells {
-			if len(cells) > 1 && l.holdsSubject(index) && resemblesSubject(subjects, strings.TrimSpace(text)) {
+			// Two cells can be a sentence with a comma.
+			isWholeRow := len(cells) > 2 && len(cells) >= minFieldCount && len(cells) <= len(l.header)
+			if text = strings.TrimSpace(text); len(cells) > 1 && l.holdsSubject(index) && (isWholeRow && text != "" || resemblesSubject(subjects, text)) {
 				rowCount++
 				break
 			}
@@ -187,10 +239,25 @@ func (l *tableLayout) spansRows(fields []string) bool {
 	return rowCount > 1
 }
 
+// hasDelimitedIdentifier reports whether a line of field has a delimiter beside a word with the form of an identifier.
+func (l *tableLayout) hasDelimitedIdentifier(field string) bool {
+	for line := range strings.SplitSeq(field, "\n") {
+		if strings.Contains(line, l.delimiter) && slices.ContainsFunc(splitAtAnyDelimiter(line), func(text string) bool { return hasIdentifierForm(text) && mayBeIdentifier(text) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayBeIdentifier reports whether text is one word, and no title, label, case reference, date or placeholder.
+func mayBeIdentifier(text string) bool {
+	return text != "" && !strings.ContainsFunc(text, unicode.IsSpace) && !isColumnTitle(text) && !caseReference.MatchString(text) && !dateOrTime.MatchString(text) &&
+		!strings.HasPrefix(text, "sep=") && !strings.HasSuffix(text, ":") && erasure.CheckValue(text) == nil
+}
+
 // resemblesSubject reports whether text is one word that may be an identifier of the same kind as one of subjects.
 func resemblesSubject(subjects []client.Subject, text string) bool {
-	if text == "" || strings.ContainsFunc(text, unicode.IsSpace) || isColumnTitle(text) || caseReference.MatchString(text) || dateOrTime.MatchString(text) ||
-		strings.HasPrefix(text, "sep=") || strings.HasSuffix(text, ":") || erasure.CheckValue(text) != nil {
+	if !mayBeIdentifier(text) {
 		return false
 	}
 	isAddress, hasForm, isShortNumber := strings.Contains(text, "@"), hasIdentifierForm(text), len(text) < minLongNumberDigitCount && isNumber(text)
@@ -257,27 +324,4 @@ func (l *tableLayout) forEachNumber(fields []string, visit func(totals *columnTo
 			}
 		}
 	}
-}
-
-// listMisplacedRows returns a refused row for each of titleRows that may be a row of the table with rows.
-func (l *tableLayout) listMisplacedRows(titleRows []titleRow, rows []fileRow) (misplaced []fileRow) {
-	if len(titleRows) == 0 {
-		return nil
-	}
-	var subjects []client.Subject
-	for _, row := range rows {
-		subjects = append(subjects, row.request.Subjects...)
-	}
-	for _, title := range titleRows {
-		for index, field := range title.fields {
-			field = l.unquoteText(strings.TrimSpace(field))
-			// Outside the columns of subjects a word is a label, and elsewhere the first row tells the form.
-			mayBeSubject := l.holdsSubject(index) || hasIdentifierForm(field) && isBlank(slices.Delete(slices.Clone(title.fields), index, index+1))
-			if mayBeSubject && resemblesSubject(subjects, field) || len(rows) > 0 && hasFormOfSubject(&rows[0].request, field) {
-				misplaced = append(misplaced, fileRow{line: title.line, err: errors.New("it seems to hold an identifier, but precedes the header: move or remove it")})
-				break
-			}
-		}
-	}
-	return misplaced
 }

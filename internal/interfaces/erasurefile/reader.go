@@ -162,7 +162,7 @@ func (r *fileReader) readRows() ([]fileRow, error) {
 	case strings.HasPrefix(trimmed, "{"):
 		return r.readJSONLines(text)
 	case strings.HasPrefix(trimmed, "[") && json.Valid([]byte(text)):
-		return nil, errors.New("the file is a JSON array, expected one object a line, as jq -c '.[]' writes")
+		return nil, errors.New("the file is a JSON array, expected one object a line, as jq -c '.[]' writes; before 1.7, jq rounds numbers of over 15 digits")
 	}
 	return r.readCSV(text)
 }

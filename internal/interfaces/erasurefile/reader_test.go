@@ -62,7 +62,7 @@ func TestReadFile(t *testing.T) {
 			expected: "2 refused; 3 refused; 4 refused; 5 refused; 6 user.name=Zoë O'Neil"},
 		{name: "JSON array", content: `[{"user.id": "r-1"}]`, expected: "error: the file is a JSON array"},
 		{name: "rounded", content: "user.id\n1234567890123450000\n42\n", expected: "2 refused; 3 user.id=42"},
-		{name: "not rounded", content: "user.id\n1234567890123450000\n1234567890123456789\n", expected: "2 user.id=1234567890123450000; 3 user.id=1234567890123456789"},
+		{name: "not rounded", content: "user.id\n12345678901234500\n12345678901234567\n", expected: "2 user.id=12345678901234500; 3 user.id=12345678901234567"},
 		{name: "literal", content: "user.id\n1.23E+15\n'007\n", options: client.ErasureFileRequest{Literal: true}, expected: "2 user.id=1.23E+15; 3 user.id='007"},
 		{name: "mapped columns", content: "Case,Rider,Notes,Date\nA,r-1,x,y\n", expected: "2 user.id=r-1 [A]",
 			options: client.ErasureFileRequest{Columns: map[string]string{"case": "reference", "Rider": "user.id"}, IgnoreOtherColumns: true}},

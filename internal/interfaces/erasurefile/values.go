@@ -1,7 +1,6 @@
 package erasurefile
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -15,9 +14,6 @@ import (
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/roles/erasure"
 )
-
-// spreadsheetDigitCount is the number of significant digits that a spreadsheet keeps.
-const spreadsheetDigitCount = 15
 
 // monthName matches the abbreviations of months in English, German and the Scandinavian languages.
 const monthName = `(jan|feb|m[aä]r|mrz|apr|ma[yij]|jun|jul|aug|sept?|o[ck]t|nov|de[csz])`
@@ -36,6 +32,8 @@ var (
 	substitutedCharacter = regexp.MustCompile(`[\p{Cc}\p{Cf}\x{a0}\x{2000}-\x{201f}\x{202f}\x{ff10}-\x{ff19}]`)
 	// surroundingPunctuation matches what remains of the sentence, list or code that a value was copied from.
 	surroundingPunctuation = regexp.MustCompile("^[\"'`<(\\[{«=*•,;#$€£]|[\"'`>)\\]}».,;:?!*%]$")
+	// lostCharacter matches the question mark that an export writes for a letter that its encoding lacks.
+	lostCharacter = regexp.MustCompile(`^[^/=]*\?\pL[^/=]*$`)
 	// markup matches the emphasis, links, tags and entities of Markdown and HTML.
 	markup = regexp.MustCompile(`\*\*|\]\(|</?[[:alpha:]]+ ?/?>|&[#[:alnum:]]+;`)
 	// columnTitle matches the folded titles of columns with identifiers or references, and defaultTitle those that a spreadsheet assigns.
@@ -106,6 +104,8 @@ func (r *fileReader) checkValue(item client.Subject, reference string) error {
 	switch {
 	case substitutedCharacter.MatchString(value):
 		return fmt.Errorf("has the invisible or typographic character %U: retype it", []rune(substitutedCharacter.FindString(value))[0])
+	case lostCharacter.MatchString(value):
+		return errors.New("has a question mark, which may replace a letter that an export has lost: save the file as UTF-8")
 	case markup.MatchString(value):
 		return errors.New("has Markdown or HTML markup")
 	case escapeSequence.MatchString(value):
@@ -136,30 +136,4 @@ func cutAny(text, separators string) (before, after string, found bool) {
 		return text, "", false
 	}
 	return text[:index], text[index+1:], true
-}
-
-// checkRounding looks for long numbers whose last digits a spreadsheet has set to
-// zero. One such value can be real, so it takes four zeros in the file to refuse them.
-func (r *fileReader) checkRounding(rows []fileRow) {
-	var suspects []*fileRow
-	zeroCount := 0
-	for index := range rows {
-		for _, item := range rows[index].request.Subjects {
-			digits := strings.TrimLeft(item.Value, "0")
-			if len(digits) <= spreadsheetDigitCount || strings.Trim(digits, "0123456789") != "" {
-				continue
-			}
-			if r.Literal || rows[index].request.Literal || digits != item.Value || strings.Trim(digits[spreadsheetDigitCount:], "0") != "" {
-				return // The file keeps long numbers exact.
-			}
-			suspects, zeroCount = append(suspects, &rows[index]), zeroCount+len(digits)-spreadsheetDigitCount
-		}
-	}
-	for _, row := range suspects {
-		if zeroCount < 4 {
-			r.notes = append(r.notes, fmt.Sprintf("line %d has a number with only zeros after digit %d; check that no spreadsheet rounded it", row.line, spreadsheetDigitCount))
-		} else {
-			row.err = cmp.Or(row.err, fmt.Errorf("every long number in the file has only zeros after digit %d, as a spreadsheet rounds them: export the column as text, or set literal", spreadsheetDigitCount))
-		}
-	}
 }

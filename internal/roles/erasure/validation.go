@@ -105,6 +105,8 @@ func CheckValue(value string) error {
 		return errors.New("has a display name, brackets or mailto:, expected the email address alone")
 	case strings.ContainsAny(value, "\ufffd\ufeff\u200b"):
 		return errors.New("has a replacement character, a byte order mark or a zero-width space: retype it, and send it in UTF-8")
+	case isMisdecoded(value):
+		return errors.New("is UTF-8 that was read in another encoding, as Ã¸ for ø: open its source as UTF-8, or retype it")
 	case isIdentifierList(value):
 		return errors.New("holds several identifiers, expected one")
 	}
