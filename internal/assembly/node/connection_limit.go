@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -19,18 +20,25 @@ const (
 	sendTimeout = 90 * time.Second
 	// clientDescriptorDivisor gives clients half of the descriptors. The rest is for files and peers.
 	clientDescriptorDivisor = 2
+	// Client connections take at most the Go memory limit divided by connectionMemoryDivisor.
+	connectionMemoryDivisor = 3
+	// These are the buffers, the TLS state and the stack that a connection keeps after a large request.
+	httpConnectionBytes, grpcConnectionBytes = 64 << 10, 112 << 10
 	// minEvictionAge gives a new connection time for its TLS handshake and its request.
 	minEvictionAge        = time.Second
 	evictionCheckInterval = 50 * time.Millisecond
 )
 
-// connectionLimiter bounds the open sockets of the client ports. At the limit a new
+// connectionLimiter bounds the count and the memory of the open sockets of the client ports. At either limit a new
 // connection replaces the one that has been idle longest, or else waits.
 type connectionLimiter struct {
-	// slots has one element for each open socket.
-	slots chan struct{}
+	maxCount, maxBytes int64
+	isMemoryLow        func() bool
+	// released wakes one waiting acceptor after a socket has closed.
+	released chan struct{}
 
-	mutex sync.Mutex
+	mutex                sync.Mutex
+	openCount, openBytes int64
 	// idle holds idleConnection values, oldest first, and idleElements indexes them.
 	idle         list.List
 	idleElements map[net.Conn]*list.Element
@@ -43,13 +51,26 @@ type idleConnection struct {
 
 // newConnectionLimiter exports its metrics to registry.
 func newConnectionLimiter(registry prometheus.Registerer) *connectionLimiter {
-	maxCount := platform.GetDescriptorLimit() / clientDescriptorDivisor
-	l := &connectionLimiter{slots: make(chan struct{}, maxCount), idleElements: map[net.Conn]*list.Element{}}
+	l := &connectionLimiter{
+		maxCount: int64(platform.GetDescriptorLimit() / clientDescriptorDivisor), maxBytes: debug.SetMemoryLimit(-1) / connectionMemoryDivisor,
+		isMemoryLow: platform.IsMemoryLow, released: make(chan struct{}, 1), idleElements: map[net.Conn]*list.Element{},
+	}
 	factory := promauto.With(registry)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tombline_client_connections", Help: "Open connections on the HTTP and gRPC ports."},
-		func() float64 { return float64(len(l.slots)) })
-	factory.NewGauge(prometheus.GaugeOpts{Name: "tombline_client_connections_limit", Help: "Client connections at which idle ones are closed and new ones wait."}).Set(float64(maxCount))
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tombline_client_connections", Help: "Open connections on the HTTP and gRPC ports."}, func() float64 {
+		openCount, _ := l.getUsage()
+		return float64(openCount)
+	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tombline_client_connections_limit", Help: "Client connections at which idle ones are closed and new ones wait."}, func() float64 {
+		openCount, openBytes := l.getUsage()
+		return float64(min(l.maxCount, openCount+max(l.maxBytes-openBytes, 0)/grpcConnectionBytes))
+	})
 	return l
+}
+
+func (l *connectionLimiter) getUsage() (openCount, openBytes int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.openCount, l.openBytes
 }
 
 // recordState is the http.Server.ConnState of each server on a wrapped listener.
@@ -78,32 +99,66 @@ func (l *connectionLimiter) takeEvictable() net.Conn {
 	return connection
 }
 
-// acquireSlot returns false if ctx ends first.
-func (l *connectionLimiter) acquireSlot(ctx context.Context) bool {
+// evictIdle closes the result of takeEvictable, and reports whether there was one.
+func (l *connectionLimiter) evictIdle() bool {
+	connection := l.takeEvictable()
+	if connection != nil {
+		_ = connection.Close()
+	}
+	return connection != nil
+}
+
+// tryAcquireSlot ignores sizeBytes in its test, so that the port with the smaller connections cannot starve the other.
+func (l *connectionLimiter) tryAcquireSlot(sizeBytes int64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.openCount >= l.maxCount || l.openBytes >= l.maxBytes {
+		return false
+	}
+	l.openCount, l.openBytes = l.openCount+1, l.openBytes+sizeBytes
+	return true
+}
+
+func (l *connectionLimiter) releaseSlot(sizeBytes int64) {
+	l.mutex.Lock()
+	l.openCount, l.openBytes = l.openCount-1, l.openBytes-sizeBytes
+	l.mutex.Unlock()
+	select {
+	case l.released <- struct{}{}:
+	default:
+	}
+}
+
+// acquireSlot charges a connection of sizeBytes, and returns false if ctx ends first.
+// While the memory of the node is low, it closes the idle connections above a quarter of l.maxBytes.
+func (l *connectionLimiter) acquireSlot(ctx context.Context, sizeBytes int64) bool {
 	for {
-		if len(l.slots) == cap(l.slots) {
-			if connection := l.takeEvictable(); connection != nil {
-				_ = connection.Close()
-			}
+		if _, openBytes := l.getUsage(); openBytes <= l.maxBytes/4 || !l.isMemoryLow() || !l.evictIdle() {
+			break
 		}
+	}
+	for !l.tryAcquireSlot(sizeBytes) {
+		l.evictIdle()
 		select {
-		case l.slots <- struct{}{}:
-			return true
+		case <-l.released:
 		case <-ctx.Done():
 			return false
 		case <-time.After(evictionCheckInterval):
 		}
 	}
+	return true
 }
 
-func (l *connectionLimiter) wrapListener(inner net.Listener) net.Listener {
+// wrapListener charges connectionBytes for each socket of inner.
+func (l *connectionLimiter) wrapListener(inner net.Listener, connectionBytes int64) net.Listener {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &limitedListener{Listener: inner, limiter: l, ctx: ctx, cancel: cancel}
+	return &limitedListener{Listener: inner, limiter: l, connectionBytes: connectionBytes, ctx: ctx, cancel: cancel}
 }
 
 type limitedListener struct {
 	net.Listener
-	limiter *connectionLimiter
+	limiter         *connectionLimiter
+	connectionBytes int64
 	// ctx ends when the listener is closed.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -115,12 +170,12 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	if !hasDescriptor {
 		return connection, err
 	}
-	if !l.limiter.acquireSlot(l.ctx) {
+	if !l.limiter.acquireSlot(l.ctx, l.connectionBytes) {
 		_ = socket.Close()
 		return nil, net.ErrClosed
 	}
 	_ = platform.SetSendTimeout(socket, sendTimeout) // It fails only for a closed socket, which the server then finds.
-	return &limitedSocket{TCPConn: socket, releaseSlot: sync.OnceFunc(func() { <-l.limiter.slots })}, nil
+	return &limitedSocket{TCPConn: socket, releaseSlot: sync.OnceFunc(func() { l.limiter.releaseSlot(l.connectionBytes) })}, nil
 }
 
 func (l *limitedListener) Close() error {

@@ -13,7 +13,7 @@ import (
 func TestClientSocketsHaveASendTimeout(t *testing.T) {
 	plain, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	listener := newConnectionLimiter(prometheus.NewRegistry()).wrapListener(plain)
+	listener := newConnectionLimiter(prometheus.NewRegistry()).wrapListener(plain, httpConnectionBytes)
 	defer listener.Close()
 	client, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)

@@ -118,7 +118,7 @@ func (n *node) servePlaceholder(ctx context.Context, tlsConfig *tls.Config) (por
 		return nil, nil, fmt.Errorf("listen for HTTP: %w", err)
 	}
 	limiter := newConnectionLimiter(n.env.Metrics)
-	port = &httpPort{Listener: limiter.wrapListener(listener), limiter: limiter, lastAccepted: make(chan net.Conn, 1)}
+	port = &httpPort{Listener: limiter.wrapListener(listener, httpConnectionBytes), limiter: limiter, lastAccepted: make(chan net.Conn, 1)}
 	notReady := status.Errorf(status.Unavailable, "node %s is joining the cluster", n.Name)
 	operations := api.NewMux(api.Config{Dev: n.Dev})
 	n.registerOperations(operations, func() error { return notReady })
@@ -200,7 +200,7 @@ func (n *node) serveClients(ctx context.Context, port *httpPort, tlsConfig *tls.
 	httpServer := n.newHTTPServer(handlers.wrap(mux))
 	n.readers.ConfigureServer(httpServer)
 	grpcServer := ingestService.NewGRPCServer(mux, tlsConfig)
-	grpcListener = port.limiter.wrapListener(grpcListener)
+	grpcListener = port.limiter.wrapListener(grpcListener, grpcConnectionBytes)
 	httpServer.ConnState = port.limiter.recordState
 	grpcServer.ConnState = port.limiter.recordState
 	uploadServer := leanhttp.NewServer(httpServer, ingest.ListHTTPPaths(), n.Config.MaxConnectionAge)
