@@ -13,7 +13,7 @@ const (
 	maxDigestsPerWord = 5
 	minWordCount      = 64
 	wordBytes         = 8
-	// The added layers of all parts of a node take at most the Go memory limit divided by layerMemoryDivisor.
+	// No filter grows while those of a node take the Go memory limit divided by layerMemoryDivisor.
 	layerMemoryDivisor = 3
 )
 
@@ -21,7 +21,7 @@ const (
 // can have any number of distinctive values. Each digest sets 6 bits of one word of the last layer.
 type bloomFilter struct {
 	layers [][]uint64
-	// nodeBytes sums addedBytes, the size of the layers after the first, over the filters of a node.
+	// nodeBytes sums addedBytes, the size at the last subjectFilter.charge plus the layers added since, over the filters of a node.
 	nodeBytes  *atomic.Int64
 	addedBytes int64
 	// digestCount counts the digests that have set a bit, and lastDigestCount those of the last layer.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -86,6 +87,8 @@ type Manager struct {
 	// startSlots and isMemoryLow serve localExport.waitForStart.
 	startSlots  platform.Semaphore
 	isMemoryLow func() bool
+	// memoryLimit is the Go memory limit, of which the filters get a share.
+	memoryLimit int64
 
 	ctx             context.Context
 	cancel          context.CancelFunc
@@ -107,7 +110,7 @@ type Manager struct {
 // zero, and a part is not served, until the rows have been checked again.
 func Open(env platform.Env, config Config) (*Manager, error) {
 	m := &Manager{
-		env: env, config: config, workerCount: min(runtime.GOMAXPROCS(0), maxWorkerCount),
+		env: env, config: config, workerCount: min(runtime.GOMAXPROCS(0), maxWorkerCount), memoryLimit: debug.SetMemoryLimit(-1),
 		exports: map[string]*localExport{}, startSlots: platform.NewSemaphore(countStartSlots()), isMemoryLow: platform.IsMemoryLow,
 	}
 	m.renderSlots, m.largeRenderSlot = platform.NewSemaphore(m.workerCount), platform.NewSemaphore(1)

@@ -46,7 +46,7 @@ type part struct {
 
 	// lock guards the fields below.
 	stamp watermark.Stamp
-	// filter is nil after a restart, until the files have been read.
+	// filter is nil after a restart or discardFilterLocked, until the files have been read.
 	filter      *subjectFilter
 	sourceBytes int64
 }
@@ -90,15 +90,22 @@ func (e *localExport) removeErasedRows(rows []record.Row, view *tombstone.View) 
 var errErasedRow = errors.New("the part holds an erased row")
 
 // mayBeTouchedLocked reports false only if view erases nothing of p. The caller holds the lock of p.
-func (p *part) mayBeTouchedLocked(view *tombstone.View) (mayMatch bool, err error) {
+func (e *localExport) mayBeTouchedLocked(p *part, view *tombstone.View) (mayMatch bool, err error) {
 	if p.filter == nil || p.stamp.Rules != view.Stamp().Rules || view.CountAfter(p.stamp.Sequence) > maxProbeCount {
 		return true, nil
 	}
-	err = view.ForEachAfter(p.stamp.Sequence, func(digest record.SubjectDigest) { mayMatch = mayMatch || p.filter.mayContain(digest) })
+	if view.CountAfter(p.stamp.Sequence) == 0 && view.CountLinksAfter(p.stamp.Sequence) == 0 {
+		return false, nil
+	}
+	filter := e.loadFilterLocked(p)
+	if filter == nil {
+		return true, nil
+	}
+	err = view.ForEachAfter(p.stamp.Sequence, func(digest record.SubjectDigest) { mayMatch = mayMatch || filter.mayContain(digest) })
 	if mayMatch || err != nil {
 		return mayMatch, err
 	}
-	return p.mayHaveErasedTraceLocked(view)
+	return p.mayHaveErasedTraceLocked(view, filter)
 }
 
 // examineLocked either raises the stamp of p to that of view or withdraws p. The
@@ -107,7 +114,7 @@ func (e *localExport) examineLocked(ctx context.Context, p *part, view *tombston
 	if p.isWithdrawn || (p.filter != nil && p.stamp.Covers(view.Stamp())) {
 		return nil
 	}
-	mayBeTouchedLocked, err := p.mayBeTouchedLocked(view)
+	mayBeTouchedLocked, err := e.mayBeTouchedLocked(p, view)
 	if err != nil {
 		return err
 	}
@@ -144,7 +151,9 @@ func (e *localExport) examineLocked(ctx context.Context, p *part, view *tombston
 			return err
 		}
 		if filter != nil {
-			p.filter, filter = filter, p.filter
+			p.filter.release()
+			p.filter, filter = filter, nil
+			e.limitFilterLocked(p)
 		}
 	}
 	p.stamp = view.Stamp()
@@ -236,16 +245,18 @@ func (e *localExport) replaceLocked(ctx context.Context, p *part) error {
 		return err
 	}
 	p.stamp, p.sourceBytes = view.Stamp(), sourceBytes
-	p.filter, filter = filter, p.filter
+	p.filter.release()
+	p.filter, filter = filter, nil
 	e.mutex.Lock()
 	p.version, p.isWithdrawn = next, false
 	e.mutex.Unlock()
+	e.limitFilterLocked(p)
 	e.manager.heldRowCount.Add(next.RowCount - previous.RowCount)
 	if err := e.writeManifest(ctx, false); err != nil {
 		return err
 	}
 	// The source goes last: an audit can always read the rows of a part from it.
-	for _, path := range []string{e.getOutputPath(&previous), e.getSourcePath(&previous)} {
+	for _, path := range []string{e.getFilterPath(&previous), e.getOutputPath(&previous), e.getSourcePath(&previous)} {
 		if err := env.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

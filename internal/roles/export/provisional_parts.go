@@ -30,7 +30,8 @@ func (e *localExport) findProvisionalEntries(ctx context.Context, caller cluster
 		var hasTrace bool
 		err := e.checkPart(ctx, p, config.Tombstones.View(), func() error {
 			// The replacement of a withdrawn part can keep such a trace.
-			hasTrace = p.filter == nil || p.filter.hasAnyTrace(entries.ListHashes())
+			filter := e.loadFilterLocked(p)
+			hasTrace = filter == nil || filter.hasAnyTrace(entries.ListHashes())
 			return nil
 		})
 		if err != nil || hasTrace {

@@ -24,7 +24,7 @@ func (e *localExport) checkOwnerRulesLocked(p *part) error {
 		e.manager.config.GetUptime() < *e.oldestArrival+retention-min(retention/10, maxExpiryMargin) {
 		return nil
 	}
-	if p.filter == nil || len(p.filter.anonymousTraces.values)+len(p.filter.identifiedTraces.values) == 0 {
+	if p.filter == nil || !p.filter.hasTraces() {
 		return nil
 	}
 	return errOlderRules

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/stores/segment/encoding"
@@ -70,6 +71,8 @@ type subjectFilter struct {
 	// The lists of traces are exact, because one erasure probes them with thousands of link
 	// tombstones. ledger.DownloadReport defines the two.
 	anonymousTraces, identifiedTraces fingerprintList
+	// hasOmittedTraces is set once the lists have been emptied to save memory. With isInFile, the filter file has them and the layers.
+	hasOmittedTraces, isInFile bool
 }
 
 // newSubjectFilter returns a filter for about rowCount rows. The caller must release it.
@@ -87,7 +90,9 @@ func (f *subjectFilter) release() {
 
 func (f *subjectFilter) addRows(view *tombstone.View, rows []record.Row) {
 	f.addDigests(rows)
-	f.addTraces(view.Digester(), rows)
+	if !f.hasOmittedTraces {
+		f.addTraces(view.Digester(), rows)
+	}
 	if f.fingerprints == nil {
 		return
 	}
@@ -115,11 +120,15 @@ func (e *localExport) listFingerprintsLocked(ctx context.Context, p *part, view 
 // buildReportLocked returns what the ledger needs to know of download, for the receipts of erasures that come
 // after the files are gone. It shares no memory with p. The caller holds the lock of p, which is examined.
 func (e *localExport) buildReportLocked(ctx context.Context, p *part, view *tombstone.View, download client.DownloadedExport) (*ledger.DownloadReport, error) {
+	filter := e.loadFilterLocked(p)
+	if filter == nil {
+		return nil, status.Errorf(status.Unavailable, "the holder is checking part %s again", p.ID)
+	}
 	fingerprints, err := e.listFingerprintsLocked(ctx, p, view)
 	report := &ledger.DownloadReport{
 		Export: download, Fingerprints: slices.Clone(fingerprints), Rules: view.Stamp().Rules, CheckedSequence: p.stamp.Sequence,
-		AnonymousTraces:  ledger.EncodeTraceHashes(p.filter.anonymousTraces.compact()),
-		IdentifiedTraces: ledger.EncodeTraceHashes(p.filter.identifiedTraces.compact()),
+		AnonymousTraces:  ledger.EncodeTraceHashes(filter.anonymousTraces.compact()),
+		IdentifiedTraces: ledger.EncodeTraceHashes(filter.identifiedTraces.compact()),
 	}
 	if e.ownerRules < report.Rules && len(report.AnonymousTraces)+len(report.IdentifiedTraces) > 0 {
 		report.OwnerRules = &e.ownerRules

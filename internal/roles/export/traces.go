@@ -42,16 +42,17 @@ func (f *subjectFilter) addTraces(digester link.Digester, rows []record.Row) {
 }
 
 // mayHaveErasedTraceLocked reports whether a link tombstone of view above the stamp of p may
-// match a row of p, which has a filter. The caller holds the lock of p.
-func (p *part) mayHaveErasedTraceLocked(view *tombstone.View) (mayMatch bool, err error) {
+// match a row of p, whose loaded filter is filter. The caller holds the lock of p.
+func (p *part) mayHaveErasedTraceLocked(view *tombstone.View, filter *subjectFilter) (mayMatch bool, err error) {
 	linkCount := int64(view.CountLinksAfter(p.stamp.Sequence))
-	if linkCount == 0 || len(p.filter.anonymousTraces.values)+len(p.filter.identifiedTraces.values) == 0 {
+	if linkCount == 0 || !filter.hasTraces() {
 		return false, nil
 	}
-	if linkCount > max(p.RowCount, maxProbeCount) {
-		return true, nil // Reading the part is cheaper than reading the tombstones.
+	// With many tombstones, reading the part is cheaper than reading those.
+	if filter.hasOmittedTraces || linkCount > max(p.RowCount, maxProbeCount) {
+		return true, nil
 	}
-	lists := [...][]uint64{p.filter.anonymousTraces.compact(), p.filter.identifiedTraces.compact()}
+	lists := [...][]uint64{filter.anonymousTraces.compact(), filter.identifiedTraces.compact()}
 	err = view.ForEachLinkAfter(p.stamp.Sequence, func(erased *tombstone.Link) {
 		for _, hashes := range lists {
 			_, isFound := slices.BinarySearch(hashes, erased.Trace.Hash())

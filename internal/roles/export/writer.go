@@ -347,6 +347,7 @@ func (w *writer) appendBlock(ctx context.Context, b *bucket) (int64, error) {
 	} else {
 		err = filterRows(b.pending.Rows)
 	}
+	e.limitFilterLocked(p)
 	if err == nil && e.signal != record.Metrics && view.ExpiredLinkSequence() > e.readSequence {
 		err = errLinksExpired
 	}
@@ -390,7 +391,8 @@ func (w *writer) finishPart(ctx context.Context, b *bucket) error {
 		return err
 	}
 	e.mutex.Lock()
-	defer e.mutex.Unlock()
 	p.version = finished
+	e.mutex.Unlock()
+	e.limitFilterLocked(p)
 	return nil
 }
