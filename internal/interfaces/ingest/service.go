@@ -145,7 +145,7 @@ func (s *Service) receive(source *requestBody, declaredBytes int64, encoding com
 	sentAt := time.Now()
 	if response, err = s.receiveBatch(source, declaredBytes, encoding, request); response != nil {
 		charge.Correct(int(response.RecordCount))
-	} else if err != nil && isTransient(err) {
+	} else {
 		charge.Refund()
 	}
 	response.RecordPhase(s.phases, "receive", 0, sentAt)

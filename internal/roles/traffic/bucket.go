@@ -11,6 +11,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/settings"
+	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/replication/transport"
 )
 
@@ -33,7 +34,11 @@ type leaseRequest struct {
 	// RecordsPerSecond is the limit as the caller knows it.
 	RecordsPerSecond uint64  `json:"records_per_second"`
 	RecordCount      float64 `json:"record_count"`
+	// IsCorrection marks the error of an estimate, which is negative for an excess. The bucket takes it even in debt.
+	IsCorrection bool `json:"is_correction,omitzero" gate:"corrections of token buckets"`
 }
+
+var correctionGate = version.NewGate("corrections of token buckets", 3)
 
 // leaseResponse grants the records after Delay, unless that exceeds maxLeaseDelay.
 type leaseResponse struct {
@@ -67,7 +72,7 @@ func (o *bucketOwner) grantLease(request *leaseRequest) *leaseResponse {
 	}
 	refillTime := max(o.fullAt[key].Sub(now), 0)
 	response := &leaseResponse{Delay: max(refillTime-burstDuration, 0)}
-	if response.isGranted() {
+	if response.isGranted() || request.IsCorrection {
 		o.fullAt[key] = now.Add(refillTime + time.Duration(request.RecordCount/float64(request.RecordsPerSecond)*float64(time.Second)))
 	}
 	return response

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"sync"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	balanceLifetime = 10 * time.Second
 	// typicalRecordBytes converts the first request of a token on a node into records. Later ones use the measured ratio.
 	typicalRecordBytes = 150
+	// An estimate is at most the records of maxEstimateDuration, or those of the previous request if that had more.
+	maxEstimateDuration = time.Second
 )
 
 // LimitError is the retryable refusal of a request whose token exceeds its limit.
@@ -40,7 +43,7 @@ func (e *LimitError) Unwrap() error {
 }
 
 // Limiter enforces, on the node that receives the requests, each settings.TokenLimit of the cluster map.
-// A request is admitted for an estimate of its records, because only its partition leader may parse it.
+// A request is admitted for an estimate of its records, because only its partition leader may parse it. Its end corrects that.
 type Limiter struct {
 	view      cluster.View
 	transport *transport.Transport
@@ -70,6 +73,8 @@ type account struct {
 	usageStart time.Time
 	// recentRecordCount and recentBytes are decaying sums over the finished requests.
 	recentRecordCount, recentBytes float64
+	// lastRecordCount is that of the request that has finished last.
+	lastRecordCount float64
 }
 
 // NewLimiter returns the Limiter of a node, which also serves the buckets that hash to that node.
@@ -83,6 +88,7 @@ func NewLimiter(view cluster.View, t *transport.Transport) *Limiter {
 
 // Charge is what Limiter.Admit has taken for one request. The zero Charge is that of a token without a limit.
 type Charge struct {
+	limiter                *Limiter
 	account                *account
 	recordCount, bodyBytes float64
 }
@@ -96,8 +102,9 @@ func (l *Limiter) Admit(token settings.NameDigest, bodyBytes int) (Charge, error
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	charge := Charge{account: a, bodyBytes: float64(max(bodyBytes, 1))}
-	charge.recordCount = max(charge.bodyBytes*a.recentRecordCount/a.recentBytes, 1)
+	charge := Charge{limiter: l, account: a, bodyBytes: float64(max(bodyBytes, 1))}
+	maxRecordCount := max(float64(a.key.recordsPerSecond)*maxEstimateDuration.Seconds(), a.lastRecordCount)
+	charge.recordCount = max(min(charge.bodyBytes*a.recentRecordCount/a.recentBytes, maxRecordCount), 1)
 	a.waitingRecordCount += charge.recordCount
 	defer func() { a.waitingRecordCount -= charge.recordCount }()
 	for {
@@ -172,17 +179,29 @@ func (c Charge) Correct(recordCount int) {
 	const decay = 0.9
 	if a := c.account; a != nil {
 		a.mutex.Lock()
-		defer a.mutex.Unlock()
-		a.balance += c.recordCount - float64(max(recordCount, 1))
 		a.recentRecordCount, a.recentBytes = decay*a.recentRecordCount+float64(recordCount), decay*a.recentBytes+c.bodyBytes
+		a.lastRecordCount = float64(recordCount)
+		a.mutex.Unlock()
+		c.replaceEstimate(float64(max(recordCount, 1)))
 	}
 }
 
-// Refund returns c, whose request the cluster has refused for a cause of its own.
+// Refund returns c, whose request has stored no record.
 func (c Charge) Refund() {
-	if a := c.account; a != nil {
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
-		a.balance += c.recordCount
+	if c.account != nil {
+		c.replaceEstimate(0)
 	}
+}
+
+// replaceEstimate charges recordCount instead of the estimate. An error above the records of one usageInterval
+// goes to the bucket, so that it affects all nodes alike. It can wait as long as Limiter.Admit.
+func (c Charge) replaceEstimate(recordCount float64) {
+	a, errorCount := c.account, recordCount-c.recordCount
+	if math.Abs(errorCount) > float64(a.key.recordsPerSecond)*usageInterval.Seconds() && correctionGate.IsOpen(c.limiter.transport.ClusterVersion()) {
+		c.limiter.requestLease(&leaseRequest{Token: a.key.token, RecordsPerSecond: a.key.recordsPerSecond, RecordCount: errorCount, IsCorrection: true})
+		return
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.balance -= errorCount
 }

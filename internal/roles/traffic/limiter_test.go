@@ -43,6 +43,7 @@ func startLimiters(t *testing.T, network *simnet.Network, nodeCount int) (limite
 		})
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = node.Close() })
+		node.RaiseClusterVersion(3)
 		clusterMap.Nodes = append(clusterMap.Nodes, cluster.Node{ID: id})
 		limiters = append(limiters, NewLimiter(testView{id: id, clusterMap: clusterMap}, node))
 	}
@@ -101,4 +102,33 @@ func TestLimitHoldsWhileTheOwnerOfItsBucketIsUnreachable(t *testing.T) {
 			t.Errorf("%.0f records a second were admitted, expected about %d", rate, testLimit)
 		}
 	})
+}
+
+func TestLimitChargesTheRecordsOfARequestInsteadOfItsEstimate(t *testing.T) {
+	for _, first := range []struct{ bodyBytes, recordCount, minAdmittedCount, maxAdmittedCount int }{
+		{300_000_000, 100, 6 * testLimit, 9 * testLimit}, {300_000_000, 0, 6 * testLimit, 9 * testLimit}, {1000, 100 * testLimit, 0, 0},
+	} {
+		for nodeIndex := range 2 {
+			synctest.Test(t, func(t *testing.T) {
+				limiters := startLimiters(t, simnet.New(1), 2)
+				charge, err := limiters[0].Admit(testToken, first.bodyBytes)
+				if require.NoError(t, err); first.recordCount == 0 {
+					charge.Refund()
+				} else {
+					charge.Correct(first.recordCount)
+				}
+				admittedCount := 0
+				for range 500 {
+					if charge, err := limiters[nodeIndex].Admit(testToken, 1000*typicalRecordBytes); err == nil {
+						charge.Correct(1000)
+						admittedCount += 1000
+					}
+					time.Sleep(10 * time.Millisecond)
+				}
+				if admittedCount < first.minAdmittedCount || admittedCount > first.maxAdmittedCount {
+					t.Errorf("after %+v, node %d has admitted %d records in 5 s", first, nodeIndex, admittedCount)
+				}
+			})
+		}
+	}
 }
