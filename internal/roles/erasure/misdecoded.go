@@ -19,7 +19,9 @@ func isMisdecoded(value string) bool {
 	}
 	// In Mac OS Roman, an apostrophe and an accented letter also form a character, but of another script.
 	original, isValid := recoverUTF8(value, charmap.Macintosh)
-	return isValid && !strings.ContainsFunc(original, func(character rune) bool { return character > unicode.MaxASCII && !unicode.Is(unicode.Latin, character) })
+	return isValid && !strings.ContainsFunc(original, func(character rune) bool {
+		return character > unicode.MaxASCII && !unicode.Is(unicode.Latin, character)
+	})
 }
 
 // recoverUTF8 returns the bytes of value in encoding, and whether they are valid UTF-8.
