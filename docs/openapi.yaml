@@ -1289,7 +1289,7 @@ components:
         disk_available_bytes: {type: integer, format: int64}
         cpu_seconds: {type: number}
         ingest_refusal: {type: string, description: "Why the partitions that the node leads refuse batches."}
-        write_error: {type: string, description: "The error of a write to the disk that has been failing for over 3 s."}
+        write_error: {type: string, description: "The error of a write to the disk that has been failing for over 3 s, or has not returned for 10 s."}
         control_voter: {type: boolean}
         build: {type: string, description: "The release of the last start."}
         min_cluster_version: {type: integer}

@@ -11,34 +11,41 @@ import (
 // addWriteStalls reports the writes that do not return like those that fail: for the node, and for each replica that needs their directory.
 func (n *node) addWriteStalls(report *cluster.Report) {
 	for _, stall := range n.writeMonitor.ListStalls() {
-		epochs := []cluster.Epoch{0}
-		for _, partition := range n.agent.Map().Partitions {
-			var replicas []cluster.Replica
-			switch stall.Directory {
-			case datadir.Log, datadir.Idempotency:
-				replicas = partition.Log
-			case datadir.Storage:
-				replicas = partition.Storage
-			case datadir.Tombstones, "":
-				replicas = slices.Concat(partition.Log, partition.Storage)
-			}
-			for _, replica := range replicas {
-				if replica.Node == n.agent.LocalID() {
-					epochs = append(epochs, replica.Epoch)
-				}
-			}
-		}
-		for _, epoch := range epochs {
+		clusterMap := n.agent.Map()
+		epochs := listDependentReplicas(clusterMap, n.agent.LocalID(), stall.Directory)
+		for _, epoch := range slices.Concat([]cluster.Epoch{0}, epochs) {
 			report.WriteErrors = append(report.WriteErrors, cluster.WriteError{Epoch: epoch, Message: stall.String(), Age: stall.Age})
 		}
-		for index := range report.Acknowledgements {
-			// The consumers without a replica need the other directories, and the tombstones.
-			acknowledgement := &report.Acknowledgements[index]
-			isAffected := slices.Contains(epochs, acknowledgement.Epoch) || acknowledgement.Epoch == n.agent.Map().FindNode(n.agent.LocalID()).Epoch &&
-				!slices.Contains([]string{datadir.Log, datadir.Idempotency, datadir.Storage, datadir.Control}, stall.Directory)
-			if isAffected && slices.Contains([]string{"", replicaset.CauseLagging, replicaset.CauseScrubbing, replicaset.CauseNoLeader}, acknowledgement.Cause) {
-				acknowledgement.Cause = replicaset.CauseIOError
+		// The consumers under the epoch of the node need all other directories.
+		if self := clusterMap.FindNode(n.agent.LocalID()); self != nil && !slices.Contains([]string{datadir.Log, datadir.Idempotency, datadir.Storage, datadir.Control}, stall.Directory) {
+			epochs = append(epochs, self.Epoch)
+		}
+		for index, acknowledgement := range report.Acknowledgements {
+			if slices.Contains(epochs, acknowledgement.Epoch) &&
+				slices.Contains([]string{"", replicaset.CauseLagging, replicaset.CauseScrubbing, replicaset.CauseNoLeader}, acknowledgement.Cause) {
+				report.Acknowledgements[index].Cause = replicaset.CauseIOError
 			}
 		}
 	}
+}
+
+// listDependentReplicas returns the replicas on the node id that cannot advance without writes under directory, a platform.WriteStall.Directory.
+func listDependentReplicas(clusterMap *cluster.Map, id cluster.NodeID, directory string) (epochs []cluster.Epoch) {
+	for _, partition := range clusterMap.Partitions {
+		var replicas []cluster.Replica
+		switch directory {
+		case datadir.Log, datadir.Idempotency:
+			replicas = partition.Log
+		case datadir.Storage:
+			replicas = partition.Storage
+		case datadir.Tombstones, "":
+			replicas = slices.Concat(partition.Log, partition.Storage)
+		}
+		for _, replica := range replicas {
+			if replica.Node == id {
+				epochs = append(epochs, replica.Epoch)
+			}
+		}
+	}
+	return epochs
 }
