@@ -7,6 +7,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/replication/replicaset"
 )
 
 // watermarkConsumer is a consumer under the epoch of the node that has no state but its watermark.
@@ -46,6 +47,7 @@ func (n *node) collectReport() cluster.Report {
 		consumer.AddToReport(&report)
 	}
 	n.addWriteStalls(&report)
+	n.addTombstoneSpace(&report)
 	if n.collector != nil {
 		report.IngestRefusal = n.collector.DescribeRefusal()
 	}
@@ -58,6 +60,22 @@ func (n *node) collectReport() cluster.Report {
 	}
 	report.Serving = n.isServing.Load()
 	return report
+}
+
+// addTombstoneSpace states in report, which has its acknowledgements, whether the tombstone set can grow.
+func (n *node) addTombstoneSpace(report *cluster.Report) {
+	linkBytes := n.tombstones.MeasureLinkBytes()
+	if n.hasRole(cluster.RoleController) {
+		linkBytes *= 2 // The control database has another copy.
+	}
+	report.IsAtLinkLimit = n.linkShare.IsExhausted(linkBytes) && cluster.LinkLimitGate.IsOpen(n.agent.Map().ClusterVersion)
+	report.AddWriteError(0, n.tombstones.WriteErrors())
+	// No consumer of the node advances without its tombstones.
+	if _, err := n.tombstones.WriteErrors().GetLastingError(); err != nil {
+		for index := range report.Acknowledgements {
+			report.Acknowledgements[index].Cause = replicaset.ClassifyError(err)
+		}
+	}
 }
 
 // reportWatermarks asks for an early heartbeat when a watermark may have risen

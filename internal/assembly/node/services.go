@@ -39,6 +39,7 @@ const handOverTimeout = 2 * time.Second
 // services is what a node runs after it has joined.
 type services struct {
 	disk       *diskspace.Monitor
+	linkShare  *diskspace.Share
 	tombstones *tombstone.Set
 	router     *routing.Router
 	meter      *traffic.Meter
@@ -62,9 +63,11 @@ type services struct {
 func (n *node) startServices(ctx context.Context, stop func(error)) (err error) {
 	clusterKey := n.agent.ClusterKey()
 	n.disk = diskspace.NewMonitor(n.env.FS, n.DataDirectory, int64(n.Config.DiskReserve))
+	n.linkShare = diskspace.NewShare(n.disk)
 	n.registerDiskMetrics()
 	n.router = routing.NewRouter(n.agent)
 	tombstoneOptions := tombstone.Options{
+		CanRewrite:   n.disk.CanRewrite,
 		FlushCount:   n.TombstoneFlushCount,
 		IndexKey:     datadir.DeriveIndexKey(clusterKey),
 		OnCorruption: func(err error) { stop(fmt.Errorf("%w: %w", err, membership.ErrRestart)) },
@@ -98,7 +101,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	n.stores = store.NewManager(n.env, n.tombstones, store.Config{
 		IndexKey: datadir.DeriveIndexKey(clusterKey), MinLocatorSegmentCount: n.MinLocatorSegmentCount, IsRegrouping: n.Config.RegroupInterval > 0,
 		MaxRedoFileCount: n.MaxRedoFileCount, LinkHorizon: n.getLinkHorizon, Links: &linkLedger{Client: n.erasures, layouts: n.layouts, horizon: n.getLinkHorizon},
-		ExpiryLookup: finder.NewExpiryLookup(), MaxExpiryDelay: n.getMaxExpiryDelay, IsPaced: platform.GetCoreCount() == 1,
+		ExpiryLookup: finder.NewExpiryLookup(), MaxExpiryDelay: n.getMaxExpiryDelay, IsPaced: platform.GetCoreCount() == 1, CanRewrite: n.disk.CanRewrite,
 	})
 	n.onClose(n.stores.Close)
 	if err := n.startReplicas(); err != nil {
@@ -142,6 +145,7 @@ func (n *node) startReplicas() (err error) {
 			View: n.agent, Transport: n.transport, Router: n.router, Raft: n.raft, Stores: n.stores, RequestQuarantine: n.agent.RequestQuarantine,
 			Tombstones: n.tombstones, Witnesses: n.erasures.Syncer, Disk: n.disk, Clock: n.identity.Clock(), ReportSoon: n.agent.ReportSoon,
 			Meter: n.meter, DigestPayload: ingest.NewPayloadDigester(n.agent.ClusterKey()), Layouts: n.layouts, Resender: n.newResender(),
+			GetNodeAtLinkLimit: n.agent.GetNodeAtLinkLimit,
 		})
 		if err != nil {
 			return err

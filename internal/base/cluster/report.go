@@ -175,6 +175,9 @@ func (r *Report) AddWriteError(epoch Epoch, tracker *diskspace.ErrorTracker) {
 	}
 }
 
+// LinkLimitGate covers Report.IsAtLinkLimit, and the refusal of late links that it causes.
+var LinkLimitGate = version.NewGate("the disk limit of link tombstones", 3)
+
 // StalledLinkGate covers the checks of stalled links and their reports.
 var StalledLinkGate = version.NewGate("a stalled link", 3)
 
@@ -211,6 +214,8 @@ type Report struct {
 	// IsDiskLow is set below the disk reserve.
 	IsDiskLow   bool         `json:"is_disk_low,omitempty"`
 	WriteErrors []WriteError `json:"write_errors,omitempty"`
+	// IsAtLinkLimit is set while link tombstones have used their share of the disk reserve.
+	IsAtLinkLimit bool `json:"is_at_link_limit,omitzero" gate:"the disk limit of link tombstones"`
 	// StalledLinks lists the peers to which the connections of the node fail, also those that are down.
 	StalledLinks []StalledLink `json:"stalled_links,omitzero" gate:"a stalled link"`
 	// IngestRefusal, unless empty, is why the node has no room for a batch.

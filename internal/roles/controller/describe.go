@@ -95,6 +95,7 @@ func (l *leadership) describeCluster(ctx context.Context, _ cluster.NodeID, _ *s
 		})
 	}
 	description.Health = assessHealth(description, l.liveness.describeBrokenLinks(current))
+	l.linkLimits.addToCondition(&description.Health.Writes, current.clusterMap)
 	description.Health.Configuration = assessConfiguration(description.Nodes, l.checkSettingsFinal(current))
 	return description, nil
 }

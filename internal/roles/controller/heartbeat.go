@@ -38,6 +38,9 @@ func (l *leadership) receiveHeartbeat(ctx context.Context, from cluster.NodeID, 
 	l.changed.Notify()
 	response := &HeartbeatResponse{Uptime: l.config.Clock.AdvanceUptime(request.Uptime), LayoutVersion: current.layout.Version, RecoveredMapVersion: current.RecoveredMapVersion}
 	response.ShedsConnections = l.liveness.mustShedConnections(from)
+	if l.linkLimits.recordReport(from, request.Report, len(current.clusterMap.Nodes)); cluster.LinkLimitGate.IsOpen(current.ClusterVersion) {
+		response.NodeAtLinkLimit = l.linkLimits.findNode()
+	}
 	if l.config.LedgerHead != nil {
 		response.LedgerHead = l.config.LedgerHead()
 	}

@@ -32,10 +32,11 @@ const (
 type leadership struct {
 	*Service
 	// ctx ends with the leadership.
-	ctx      context.Context
-	liveness *liveness
-	joins    chan *pendingJoin
-	deltas   deltaCache
+	ctx        context.Context
+	liveness   *liveness
+	joins      chan *pendingJoin
+	deltas     deltaCache
+	linkLimits linkLimits
 	// mapBandwidth covers map deltas and hints; statusBandwidth, the cluster status.
 	mapBandwidth, statusBandwidth, layoutBandwidth bandwidth
 	// planNow wakes the planner before planInterval has passed.

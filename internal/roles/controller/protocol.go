@@ -189,6 +189,8 @@ type HeartbeatResponse struct {
 	Hints         Hints           `json:"hints"`
 	// ShedsConnections is set if senders would be served better by other nodes.
 	ShedsConnections bool `json:"sheds_connections,omitempty"`
+	// NodeAtLinkLimit, unless 0, reports cluster.Report.IsAtLinkLimit. Partition leaders then refuse late links.
+	NodeAtLinkLimit cluster.NodeID `json:"node_at_link_limit,omitzero" gate:"the disk limit of link tombstones"`
 	// Uptime is the uptime of the cluster; see package clusterclock. It is 0 while the node lacks the current settings.
 	Uptime time.Duration `json:"uptime"`
 	// RevocationVersion changes with each revocation of a token.

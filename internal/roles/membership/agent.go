@@ -96,6 +96,7 @@ type Agent struct {
 
 	reportSoon, reportNow chan struct{}
 	isQuarantineRequested atomic.Bool
+	nodeAtLinkLimit       atomic.Uint64
 	shedsConnections      atomic.Bool
 
 	// recoveredMapVersion is that of the last heartbeat response. It is set before clusterMap.

@@ -114,6 +114,9 @@ func (a *Agent) sendHeartbeat(ctx context.Context, report *cluster.Report) (resp
 // MustShedConnections reports whether the last heartbeat has found this node much busier or slower than the others.
 func (a *Agent) MustShedConnections() bool { return a.shedsConnections.Load() }
 
+// GetNodeAtLinkLimit returns controller.HeartbeatResponse.NodeAtLinkLimit of the last heartbeat.
+func (a *Agent) GetNodeAtLinkLimit() cluster.NodeID { return cluster.NodeID(a.nodeAtLinkLimit.Load()) }
+
 // ReportSoon asks for an early heartbeat. It never blocks.
 func (a *Agent) ReportSoon() {
 	select {
@@ -188,6 +191,7 @@ func (a *Agent) applyHeartbeatResponse(response *controller.HeartbeatResponse) e
 		return err
 	}
 	a.recoveredMapVersion.Store(response.RecoveredMapVersion)
+	a.nodeAtLinkLimit.Store(uint64(response.NodeAtLinkLimit))
 	a.applyHints(response.Hints)
 	a.config.Layouts.Announce(response.LayoutVersion)
 	if response.RevocationVersion != a.revocationVersion {

@@ -58,6 +58,8 @@ type Config struct {
 	Clock      *clusterclock.Clock
 	Meter      *traffic.Meter
 	Witnesses  leader.Witnesses
+	// GetNodeAtLinkLimit is that of leader.Config.
+	GetNodeAtLinkLimit func() cluster.NodeID
 	// DigestPayload returns AppendRequest.PayloadDigest for a body.
 	DigestPayload func(signal record.Signal, body []byte) protocol.Digest
 	// ReportSoon asks for an early heartbeat.
@@ -121,7 +123,7 @@ func newHost(env platform.Env, config Config, database *keystore.Database) *Host
 	h.spillLimits = spill.NewLimits(config.Disk, config.SpillQuotaBytes, h.countSpillBytes)
 	h.leaders = leader.NewNode(env.Metrics, leader.Config{
 		CutInterval: config.CutInterval, DigestPayload: config.DigestPayload, Limits: h.spillLimits,
-		Meter: config.Meter, IsCutOffFromStorage: h.isCutOffFromStorage, Witnesses: config.Witnesses,
+		Meter: config.Meter, IsCutOffFromStorage: h.isCutOffFromStorage, Witnesses: config.Witnesses, GetNodeAtLinkLimit: config.GetNodeAtLinkLimit,
 	})
 	return h
 }

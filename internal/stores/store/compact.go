@@ -35,9 +35,19 @@ func (c *compactor) chooseInputsLocked() (inputs []*entry, delay time.Duration) 
 func (c *compactor) runCompaction(ctx context.Context) (time.Duration, error) {
 	c.store.mutex.Lock()
 	inputs, delay := c.chooseInputsLocked()
+	var inputBytes int64
+	for _, e := range inputs {
+		inputBytes += e.sizeBytes
+	}
 	c.store.mutex.Unlock()
 	if len(inputs) == 0 {
 		return delay, nil
+	}
+	manager := c.store.manager
+	mergingBytes := manager.mergingBytes.Add(inputBytes)
+	defer manager.mergingBytes.Add(-inputBytes)
+	if manager.config.CanRewrite != nil && !manager.config.CanRewrite(mergingBytes) {
+		return retryDelay, nil
 	}
 	// Erasures can wait for the backfill of the inputs, so it must not wait for their merge.
 	stamp, _ := c.store.getEntryState(inputs[0])

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"sync/atomic"
 	"testing"
+	"time"
 )
 
 func TestDeferredMergesStaySmallUntilTheChainIsLong(t *testing.T) {
@@ -26,6 +28,22 @@ func TestDeferredMergesStaySmallUntilTheChainIsLong(t *testing.T) {
 		appendAndMerge(4 * longChainLength)
 		if segmentCount := f.Status().SegmentCount; segmentCount > longChainLength {
 			t.Errorf("the chain has %d segments, expected at most %d", segmentCount, longChainLength)
+		}
+	})
+}
+
+func TestMergeWaitsForDiskSpace(t *testing.T) {
+	var spareBytes atomic.Int64
+	runWithStore(t, Config{FanIn: 4, CanRewrite: func(sizeBytes int64) bool { return sizeBytes <= spareBytes.Load() }}, Options{}, func(t *testing.T, f *fixture) {
+		spareBytes.Store(100)
+		f.append(4, 1)
+		if waitForBackgroundWork(); f.Status().SegmentCount != 4 {
+			t.Fatalf("SegmentCount = %d without space for a merge, expected 4", f.Status().SegmentCount)
+		}
+		spareBytes.Store(1 << 30)
+		time.Sleep(retryDelay)
+		if waitForBackgroundWork(); f.Status().SegmentCount != 1 {
+			t.Fatalf("SegmentCount = %d, expected 1", f.Status().SegmentCount)
 		}
 	})
 }

@@ -79,6 +79,8 @@ type Config struct {
 	// MaxBackfillGrowthPercent is how much a backfill may grow a segment by patching it.
 	// Beyond that it rewrites the segment. Default 12 (journal/decisions/backfill.md).
 	MaxBackfillGrowthPercent int64
+	// CanRewrite, unless nil, is that of diskspace.Monitor. A merge of a Store waits until it accepts the inputs of all such merges.
+	CanRewrite func(sizeBytes int64) bool
 	// IsPaced spreads the build and the transfer of each fresh segment over time. A node with one core sets it.
 	IsPaced bool
 	// IsRegrouping is set if rounds are expected to take the rows of each built segment before it is merged.
@@ -125,6 +127,8 @@ func (c Config) withDefaults() Config {
 
 // Manager holds what the stores of one node share: budgets, caches and metrics.
 type Manager struct {
+	// mergingBytes is the size of the inputs of the merges in progress.
+	mergingBytes  atomic.Int64
 	env           platform.Env
 	tombstones    *tombstone.Set
 	config        Config

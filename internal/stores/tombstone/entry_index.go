@@ -1,107 +1,139 @@
 package tombstone
 
 import (
-	"math/bits"
+	"bytes"
+	"slices"
+	"sync"
 	"sync/atomic"
-	"weak"
+	"time"
 
 	"github.com/torvik/tombline/internal/base/codec"
-	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
-// entryIndexCacheSize full entries hold the link tombstones of the largest sweep.
-const entryIndexCacheSize = 1024
+const (
+	// A lookup reads and decodes a chunk of chunkLinkCount tombstones.
+	chunkLinkCount = 32
+	// An entryIndexCache has half of the memory of the link filters, at most maxEntryIndexCacheBytes.
+	maxEntryIndexCacheBytes = 256 << 20
+	// It is emptied entryIndexLifetime after its first index, so it takes no memory between sweeps.
+	entryIndexLifetime = 15 * time.Second
+	// These are the memory of an entryIndex without its elements, of an entryChunk and of a Link.
+	entryIndexBytes, entryChunkBytes, linkBytes = 192, 24, 96
+)
 
-// entryIndex finds the tombstones of a trace in one link entry. Sweeps and the reads beside them look up most of its traces.
+// entryIndex finds the tombstones of a trace in one link entry. Sweeps look up the traces of all entries in the order of
+// their rows, so the indexes of a whole erasure must fit in memory. They hold no tombstone, and take 3 to 6 bytes for each.
 type entryIndex struct {
-	sequence logpos.Sequence
-	// data holds the encoded tombstones.
-	data []byte
-	// slots is a hash table with linear probing, in which the tombstones of one trace are in ledger order.
-	slots []entrySlot
+	// lowBytes and highBytes hold two bytes of the hash of the trace of each tombstone.
+	lowBytes, highBytes []byte
+	chunks              []entryChunk
+	memoryBytes         int64
 }
 
-// entrySlot locates one tombstone in entryIndex.data. It is zero if unused.
-type entrySlot struct {
-	hash uint32
-	// headerOffset is that of the last tombstone with a header, up to this one.
-	offset, headerOffset uint32
+// entryChunk locates chunkLinkCount tombstones in the frame of their entry, or the last ones.
+type entryChunk struct {
+	start, end, checksum uint32
+	// header has the header of the first one.
+	header *Link
 }
 
-// newEntryIndex keeps data, a result of appendLinks that other fields may follow.
-func newEntryIndex(sequence logpos.Sequence, data []byte) (*entryIndex, error) {
-	input := codec.Decoder{Data: data}
-	linkCount := input.ReadCount(MaxEntryLinkCount)
-	x := &entryIndex{sequence: sequence, data: data, slots: make([]entrySlot, linkCount+linkCount/2+1)}
-	var current Link
-	var slot entrySlot
-	for ; linkCount > 0 && len(input.Data) > 0; linkCount-- {
-		if slot.offset = uint32(len(data) - len(input.Data)); slot.headerOffset == 0 || input.Data[0]&linkHasHeader != 0 {
-			slot.headerOffset = slot.offset
+// readIndex returns the index of entry. The error is errClosed if its file is closed.
+func (r *entryReader) readIndex(entry *linkEntry) (*entryIndex, error) {
+	x := new(entryIndex)
+	r.frame = slices.Grow(r.frame[:0], int(entry.frameBytes))[:entry.frameBytes]
+	return x, entry.readPayload(r.frame, func(payload []byte) error {
+		input, err := new(Delta).decodeUpToLinks(payload)
+		if err != nil {
+			return err
 		}
-		current.decode(&input)
-		slot.hash = uint32(current.Trace.Hash())
-		index := x.findFirstSlot(slot.hash)
-		for x.slots[index].offset != 0 {
-			index = x.findNextSlot(index)
+		linkCount := input.ReadCount(MaxEntryLinkCount)
+		hashes := make([]byte, 2*linkCount)
+		x.lowBytes, x.highBytes, x.chunks = hashes[:linkCount], hashes[linkCount:], make([]entryChunk, (linkCount+chunkLinkCount-1)/chunkLinkCount)
+		x.memoryBytes = int64(entryIndexBytes + len(hashes) + entryChunkBytes*len(x.chunks))
+		var current Link
+		var header *Link
+		for chunkIndex := range x.chunks {
+			first, start := chunkIndex*chunkLinkCount, len(r.frame)-len(input.Data)
+			for index := first; index < min(first+chunkLinkCount, linkCount); index++ {
+				if current.decode(&input); index == first && (header == nil || !header.hasSameHeader(&current)) {
+					header, x.memoryBytes = new(current), x.memoryBytes+linkBytes
+				}
+				hash := current.Trace.Hash()
+				x.lowBytes[index], x.highBytes[index] = byte(hash), byte(hash>>8)
+			}
+			if input.Failed {
+				return errMalformedDelta
+			}
+			end := len(r.frame) - len(input.Data)
+			x.chunks[chunkIndex] = entryChunk{start: uint32(start), end: uint32(end), checksum: codec.ComputeChecksum(r.frame[start:end]), header: header}
 		}
-		x.slots[index] = slot
-	}
-	if input.Failed || linkCount > 0 {
-		return nil, errMalformedDelta
-	}
-	return x, nil
+		return nil
+	})
 }
 
-func (x *entryIndex) findFirstSlot(hash uint32) int {
-	index, _ := bits.Mul32(hash, uint32(len(x.slots)))
-	return int(index)
-}
-
-func (x *entryIndex) findNextSlot(index int) int {
-	if index+1 == len(x.slots) {
-		return 0
-	}
-	return index + 1
-}
-
-// appendTraceLinks appends the tombstones of trace in ledger order.
-func (x *entryIndex) appendTraceLinks(dst []Link, trace record.TraceDigest) []Link {
-	hash := uint32(trace.Hash())
-	for index := x.findFirstSlot(hash); x.slots[index].offset != 0; index = x.findNextSlot(index) {
-		if slot := x.slots[index]; slot.hash == hash {
-			var found Link
-			found.decode(&codec.Decoder{Data: x.data[slot.headerOffset:]})
-			if found.decode(&codec.Decoder{Data: x.data[slot.offset:]}); found.Trace == trace {
-				dst = append(dst, found)
+// appendTraceLinks appends the tombstones of trace in entry, which has the index x, in ledger order.
+func (r *entryReader) appendTraceLinks(dst []Link, entry *linkEntry, x *entryIndex, trace record.TraceDigest) ([]Link, error) {
+	hash := trace.Hash()
+	for index := 0; index < len(x.lowBytes); {
+		distance := bytes.IndexByte(x.lowBytes[index:], byte(hash))
+		if distance < 0 {
+			break
+		}
+		if index += distance; x.highBytes[index] != byte(hash>>8) {
+			index++
+			continue
+		}
+		chunk := &x.chunks[index/chunkLinkCount]
+		r.frame = slices.Grow(r.frame[:0], int(chunk.end-chunk.start))[:chunk.end-chunk.start]
+		if err := entry.readBytes(r.frame, int64(chunk.start), func() error {
+			if codec.ComputeChecksum(r.frame) != chunk.checksum {
+				return errCorrupt
+			}
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+		for current, input := *chunk.header, (codec.Decoder{Data: r.frame}); len(input.Data) > 0 && !input.Failed; {
+			if current.decode(&input); current.Trace == trace {
+				dst = append(dst, current)
 			}
 		}
+		index += chunkLinkCount - index%chunkLinkCount
 	}
-	return dst
+	return dst, nil
 }
 
-// entryIndexCache keeps each index until the next garbage collection, so it takes no memory between sweeps.
-type entryIndexCache [entryIndexCacheSize]atomic.Pointer[weak.Pointer[entryIndex]]
+// entryIndexCache keeps the first indexes that fit maxBytes. It evicts none: a sweep uses all of them evenly.
+type entryIndexCache struct {
+	maxBytes int64
+	// indexes maps a logpos.Sequence to its *entryIndex.
+	indexes   sync.Map
+	usedBytes atomic.Int64
+}
 
-// getIndex returns the index of entry. The error is errClosed if its file is closed.
-func (c *entryIndexCache) getIndex(entry *linkEntry) (*entryIndex, error) {
-	slot := &c[entry.sequence%entryIndexCacheSize]
-	if pointer := slot.Load(); pointer != nil {
-		if cached := pointer.Value(); cached != nil && cached.sequence == entry.sequence {
-			return cached, nil
+// appendTraceLinks appends the tombstones of trace in entry, in ledger order. The error is errClosed if its file is closed.
+func (c *entryIndexCache) appendTraceLinks(dst []Link, entry *linkEntry, trace record.TraceDigest) ([]Link, error) {
+	reader := entryReaderPool.Get().(*entryReader)
+	defer entryReaderPool.Put(reader)
+	if cached, isFound := c.indexes.Load(entry.sequence); isFound {
+		return reader.appendTraceLinks(dst, entry, cached.(*entryIndex), trace)
+	}
+	index, err := reader.readIndex(entry)
+	if err != nil {
+		return nil, err
+	}
+	if c.usedBytes.Load()+index.memoryBytes <= c.maxBytes {
+		c.indexes.Store(entry.sequence, index)
+		if c.usedBytes.Add(index.memoryBytes) == index.memoryBytes {
+			time.AfterFunc(entryIndexLifetime, c.clear)
 		}
 	}
-	var index *entryIndex
-	err := entry.readPayload(make([]byte, entry.frameBytes), func(payload []byte) error {
-		input, err := new(Delta).decodeUpToLinks(payload)
-		if err == nil {
-			index, err = newEntryIndex(entry.sequence, input.Data)
-		}
-		return err
-	})
-	if err == nil {
-		slot.Store(new(weak.Make(index)))
-	}
-	return index, err
+	return reader.appendTraceLinks(dst, entry, index, trace)
+}
+
+// clear may leave an index that is added meanwhile, until the next call.
+func (c *entryIndexCache) clear() {
+	c.indexes.Clear()
+	c.usedBytes.Store(0)
 }

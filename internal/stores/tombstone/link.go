@@ -108,13 +108,17 @@ const (
 	usualLinkBytes    = 24
 )
 
+func (l *Link) hasSameHeader(other *Link) bool {
+	return l.Erasure == other.Erasure && l.Sequence == other.Sequence && l.Owner == other.Owner &&
+		l.SettledThrough == other.SettledThrough && l.CommittedRound == other.CommittedRound
+}
+
 func appendLinks(dst []byte, links []Link) []byte {
 	dst = binary.AppendUvarint(slices.Grow(dst, len(links)*usualLinkBytes), uint64(len(links)))
 	previous := new(Link)
 	for index := range links {
 		current := &links[index]
-		hasHeader := current.Erasure != previous.Erasure || current.Sequence != previous.Sequence || current.Owner != previous.Owner ||
-			current.SettledThrough != previous.SettledThrough || current.CommittedRound != previous.CommittedRound
+		hasHeader := !current.hasSameHeader(previous)
 		hasRounds := current.FirstRound != 0 || current.LastRound != 0
 		flags := codec.EncodeBool(hasHeader)*linkHasHeader | codec.EncodeBool(hasRounds)*linkHasRounds | codec.EncodeBool(current.IsShared)*linkIsShared
 		flags |= codec.EncodeBool(current.InvalidatesOwner)*linkInvalidatesOwner | byte(current.Protection&link.ProtectsAccounts)*linkFirstAccountKey

@@ -61,6 +61,8 @@ type linkEntry struct {
 	linkCount  int32
 	// precedingCount is the number of link tombstones in the earlier entries since the set was opened.
 	precedingCount int
+	// precedingBytes is the sum of their frameBytes.
+	precedingBytes int64
 }
 
 // countLinks returns the number of link tombstones in consecutive entries.
@@ -91,17 +93,23 @@ func (r *entryReader) readLinks(entry *linkEntry) ([]Link, error) {
 
 // readPayload reads the frame of e into frame, which has its size, and calls decode. The error is errClosed if the file is closed.
 func (e *linkEntry) readPayload(frame []byte, decode func(payload []byte) error) error {
+	return e.readBytes(frame, 0, func() error {
+		if codec.ComputeChecksum(frame[frameHeaderBytes:]) != binary.LittleEndian.Uint32(frame[4:]) {
+			return errCorrupt
+		}
+		return decode(frame[frameHeaderBytes:])
+	})
+}
+
+// readBytes fills data from offset in the frame of e, and calls verify. The error is errClosed if the file is closed.
+func (e *linkEntry) readBytes(data []byte, offset int64, verify func() error) error {
 	if !e.file.tryAcquire() {
 		return errClosed
 	}
 	defer e.file.release()
-	length, err := e.file.file.ReadAt(frame, e.offset)
-	switch payload := frame[frameHeaderBytes:]; {
-	case length < len(frame):
-	case codec.ComputeChecksum(payload) != binary.LittleEndian.Uint32(frame[4:]):
-		err = errCorrupt
-	default:
-		err = decode(payload)
+	length, err := e.file.file.ReadAt(data, e.offset+offset)
+	if length == len(data) {
+		err = verify()
 	}
 	if err != nil {
 		return fmt.Errorf("read link entry %d in %s: %w", e.sequence, e.file.path, err)

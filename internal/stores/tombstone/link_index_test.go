@@ -58,10 +58,8 @@ func TestLookupDecodesOnlyTheTombstonesOfItsTrace(t *testing.T) {
 	set, ledger := openTestSet(t, newTestEnv(vfs.NewMem())), makeLinkDelta(0, 1, MaxEntryLinkCount)
 	defer set.Close()
 	require.NoError(t, set.Apply(ledger))
-	index, err := set.links.entryIndexes.getIndex(&set.links.state.Load().entries[0])
-	require.NoError(t, err)
 	expected := ledger.Links[700:701]
-	if actual := index.appendTraceLinks(nil, expected[0].Trace); !slices.Equal(actual, expected) {
+	if actual, err := set.links.entryIndexes.appendTraceLinks(nil, &set.links.state.Load().entries[0], expected[0].Trace); err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("appendTraceLinks() returns %d tombstones, expected %+v", len(actual), expected)
 	}
 }

@@ -41,11 +41,21 @@ func (s *linkState) getLastEntry() linkEntry {
 	return s.entries[len(s.entries)-1]
 }
 
+// measureBytes returns the disk space of the entries, and of the runs that index them or will.
+func (s *linkState) measureBytes() int64 {
+	if len(s.entries) == 0 {
+		return 0
+	}
+	// The expired entries at the start of the first file still take their space.
+	first, last := s.entries[0], s.getLastEntry()
+	return first.offset + last.precedingBytes + int64(last.frameBytes) - first.precedingBytes + slotBytes*int64(countLinks(s.entries))
+}
+
 func (s *linkState) appendEntry(file *linkFile, offset int64, frameBytes int, links []Link) {
 	last := s.getLastEntry()
 	s.entries = append(s.entries, linkEntry{
 		sequence: links[0].Sequence, file: file, offset: offset, frameBytes: int32(frameBytes),
-		linkCount: int32(len(links)), precedingCount: last.precedingCount + int(last.linkCount),
+		linkCount: int32(len(links)), precedingCount: last.precedingCount + int(last.linkCount), precedingBytes: last.precedingBytes + int64(last.frameBytes),
 	})
 }
 

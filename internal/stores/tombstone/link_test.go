@@ -1,6 +1,7 @@
 package tombstone
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -295,15 +296,25 @@ func FuzzEntryIndex(f *testing.F) {
 	links[3].Owner.Digest, links[119].Trace, links[119].LastRound = record.SubjectDigest(links[5].Trace), links[5].Trace, 1<<40
 	f.Add(appendLinks(nil, links))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		index, err := newEntryIndex(1, data)
+		frame, err := appendFrame(nil, Delta{Through: 2, Links: links})
+		require.NoError(t, err)
+		rest, err := new(Delta).decodeUpToLinks(frame[frameHeaderBytes:])
+		require.NoError(t, err)
+		frame = append(frame[:len(frame)-len(rest.Data)], data...)
+		binary.LittleEndian.PutUint32(frame[4:], codec.ComputeChecksum(frame[frameHeaderBytes:]))
+		entry, reader := &linkEntry{file: newLinkFile("entry", vfs.NewMemFile(frame)), frameBytes: int32(len(frame))}, new(entryReader)
+		index, err := reader.readIndex(entry)
 		if err != nil {
+			if bytes.Equal(data, appendLinks(nil, links)) {
+				t.Fatal(err)
+			}
 			return
 		}
 		input := codec.Decoder{Data: data}
 		decoded := readLinks(nil, &input)
 		for _, selected := range decoded {
 			expected := slices.DeleteFunc(slices.Clone(decoded), func(other Link) bool { return other.Trace != selected.Trace })
-			if actual := index.appendTraceLinks(nil, selected.Trace); !input.Failed && !slices.Equal(actual, expected) {
+			if actual, err := reader.appendTraceLinks(nil, entry, index, selected.Trace); err != nil || !input.Failed && !slices.Equal(actual, expected) {
 				t.Fatalf("appendTraceLinks() = %+v, expected %+v", actual, expected)
 			}
 		}

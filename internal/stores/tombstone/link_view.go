@@ -130,8 +130,8 @@ func (v *View) readLaterLinks(earlier *cachedLinks, state *linkState) (*cachedLi
 		return nil, v.set.reportReadError(err)
 	}
 	for _, entry := range entries {
-		if index, err := v.set.links.entryIndexes.getIndex(entry); err == nil {
-			result.links = index.appendTraceLinks(result.links, result.trace)
+		if extended, err := v.set.links.entryIndexes.appendTraceLinks(result.links, entry, result.trace); err == nil {
+			result.links = extended
 		} else if err = v.checkEntryError(entry, err); err != nil {
 			return nil, err
 		}

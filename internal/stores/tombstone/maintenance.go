@@ -19,11 +19,11 @@ func (s *Set) runMaintenance(ctx context.Context) {
 		var err error
 		if tombstoneCount := s.View().end.tombstoneCount; s.index.filter.Load().isTooSmall(tombstoneCount) {
 			err = s.growFilter(ctx, runs, tombstoneCount)
-		} else if start := findMergeStart(runs, func(r *run) int { return r.entryCount }); start < len(runs) {
+		} else if start := findMergeStart(runs, countRunEntries); start < len(runs) && s.canRewrite(sumCounts(runs[start:], countRunEntries)*int64(entryBytes)) {
 			err = s.replaceRuns(ctx, start, runs[start:])
 		} else if oversized := s.links.findOversizedRun(links); oversized != nil {
 			err = s.links.shrinkFilter(ctx, oversized)
-		} else if inputs := s.links.selectMergeInputs(links.runs); len(inputs) > 0 {
+		} else if inputs := s.links.selectMergeInputs(links.runs); len(inputs) > 0 && s.canRewrite(sumCounts(inputs, countRunSlots)*slotBytes) {
 			err = s.replaceLinkRuns(ctx, inputs)
 		} else {
 			select {
@@ -36,6 +36,16 @@ func (s *Set) runMaintenance(ctx context.Context) {
 			_ = platform.Sleep(ctx, maintenanceRetryDelay)
 		}
 	}
+}
+
+func countRunEntries(r *run) int   { return r.entryCount }
+func countRunSlots(r *linkRun) int { return r.slotCount }
+
+func sumCounts[Run any](runs []Run, getCount func(Run) int) (sum int64) {
+	for _, r := range runs {
+		sum += int64(getCount(r))
+	}
+	return sum
 }
 
 // growFilter builds a larger filter beside the current one. Readers never wait

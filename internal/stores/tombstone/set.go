@@ -27,6 +27,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/diskspace"
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
@@ -49,11 +50,13 @@ type Set struct {
 	services  serviceNames
 
 	getInitialMatcherVersion func() int
+	canRewrite               func(sizeBytes int64) bool
 
 	// writeLock serializes changes. It guards writeError,
 	// which is set by Close or a failed fsync.
-	writeLock  platform.Semaphore
-	writeError error
+	writeLock   platform.Semaphore
+	writeError  error
+	writeErrors diskspace.ErrorTracker
 
 	// waiterMutex guards waiterCounts: the number of WaitFor calls for each sequence.
 	waiterMutex  sync.Mutex
@@ -84,12 +87,17 @@ type Options struct {
 	OnCorruption func(error)
 	// GetInitialMatcherVersion is subject.History.GetInitialVersion.
 	GetInitialMatcherVersion func() int
+	// CanRewrite is that of diskspace.Monitor. Runs stay unmerged while it is false. Default always true.
+	CanRewrite func(sizeBytes int64) bool
 }
 
 // OpenWithOptions is Open with options.
 func OpenWithOptions(env platform.Env, directory string, digestKey [32]byte, options Options) (*Set, error) {
 	if options.OnCorruption == nil {
 		options.OnCorruption = env.Fail
+	}
+	if options.CanRewrite == nil {
+		options.CanRewrite = func(int64) bool { return true }
 	}
 	if err := platform.CreateDirectory(env.FS, directory); err != nil {
 		return nil, err
@@ -106,9 +114,11 @@ func OpenWithOptions(env platform.Env, directory string, digestKey [32]byte, opt
 			maxFilterBytes: cmp.Or(options.MaxLinkFilterBytes, debug.SetMemoryLimit(-1)/filterMemoryDivisor),
 		},
 		digester:     link.NewDigester(options.IndexKey),
+		canRewrite:   options.CanRewrite,
 		writeLock:    platform.NewSemaphore(1),
 		waiterCounts: map[logpos.Sequence]int{},
 	}
+	s.links.entryIndexes.maxBytes = min(s.links.maxFilterBytes/2, maxEntryIndexCacheBytes)
 	s.services.initialize(digestKey)
 	if err := s.load(); err != nil {
 		releaseRuns(s.index.runs)
@@ -226,9 +236,6 @@ func (s *Set) Apply(delta Delta) error {
 		return status.Errorf(status.OutOfRange, "tombstone delta starts after sequence %d, but the set ends at %d", delta.After, sequence)
 	}
 	delta = delta.slice(sequence, delta.Through)
-	if err := s.index.flushIfFull(sequence); err != nil {
-		return err
-	}
 	if count := len(delta.RuleChanges); count > 0 {
 		var err error
 		if view.rules, err = s.compileRules(slices.Concat(view.rules.changes, delta.RuleChanges)); err != nil {
@@ -236,10 +243,8 @@ func (s *Set) Apply(delta Delta) error {
 		}
 	}
 	delta.LinksExpiredThrough = max(delta.LinksExpiredThrough, view.ExpiredLinkSequence())
-	if err := s.links.appendLinks(delta.Links, delta.LinksExpiredThrough); err != nil {
-		return err
-	}
-	if err := s.appendToJournal(&view, delta); err != nil {
+	err := s.writeDelta(&view, delta)
+	if s.writeErrors.RecordResult("apply", err); err != nil {
 		return err
 	}
 	s.links.expire(delta.LinksExpiredThrough)
@@ -250,6 +255,23 @@ func (s *Set) Apply(delta Delta) error {
 	_ = s.index.flushIfFull(delta.Through)
 	return nil
 }
+
+// writeDelta makes delta, which starts at the end of view, durable and advances view.
+func (s *Set) writeDelta(view *View, delta Delta) error {
+	if err := s.index.flushIfFull(delta.After); err != nil {
+		return err
+	}
+	if err := s.links.appendLinks(delta.Links, delta.LinksExpiredThrough); err != nil {
+		return err
+	}
+	return s.appendToJournal(view, delta)
+}
+
+// WriteErrors has the result of the writes of the last Apply.
+func (s *Set) WriteErrors() *diskspace.ErrorTracker { return &s.writeErrors }
+
+// MeasureLinkBytes returns the disk space that the link tombstones need.
+func (s *Set) MeasureLinkBytes() int64 { return s.links.state.Load().measureBytes() }
 
 // appendToJournal durably writes delta at the end of view and advances view. After
 // a failed write, the next call overwrites whatever reached the file.

@@ -180,7 +180,7 @@ func (l *linkLog) selectMergeInputs(runs []*linkRun) []*linkRun {
 	for start > 0 && runs[start-1].slotCount < maxMergedFlushCount*l.flushCount && runs[len(runs)-1].through-runs[start-1].after <= maxSlotOffset {
 		start--
 	}
-	return runs[start+findMergeStart(runs[start:], func(r *linkRun) int { return r.slotCount }):]
+	return runs[start+findMergeStart(runs[start:], countRunSlots):]
 }
 
 // findOversizedRun returns, if the filters exceed their limit, the run whose filter would shrink most.

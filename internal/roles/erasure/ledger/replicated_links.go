@@ -46,12 +46,22 @@ func ReadOldestReplicatedLinks(reader control.Reader) (keys [][]byte, linkBatche
 	return keys, linkBatches, errors.Join(err, scanError)
 }
 
-// limitToReplicatedLinks lowers completed to the limit of each deposit.
+// limitToReplicatedLinks lowers completed to the limit of each deposit. The first key with a limit sequence has the lowest
+// rules of those, and later keys have higher sequences. So it reads one deposit, or one a sequence during a rule change.
 func limitToReplicatedLinks(reader control.Reader, state State, completed watermark.Stamp) (watermark.Stamp, error) {
-	err := reader.Scan([]byte(replicatedLinksPrefix), control.PrefixEnd([]byte(replicatedLinksPrefix)), false, func(key, _ []byte) bool {
-		limit := watermark.Stamp{Sequence: logpos.Sequence(GetLastNumber(key[:len(key)-16])), Rules: logpos.Sequence(GetLastNumber(key[:len(key)-8]))}
-		completed = completed.Min(limit).Max(state.Completed)
-		return completed != state.Completed
-	})
-	return completed, err
+	for start := []byte(replicatedLinksPrefix); start != nil; {
+		var next []byte
+		err := reader.Scan(start, control.PrefixEnd([]byte(replicatedLinksPrefix)), false, func(key, _ []byte) bool {
+			limit := watermark.Stamp{Sequence: logpos.Sequence(GetLastNumber(key[:len(key)-16])), Rules: logpos.Sequence(GetLastNumber(key[:len(key)-8]))}
+			if completed = completed.Min(limit).Max(state.Completed); completed.Rules > state.Completed.Rules {
+				next = control.PrefixEnd(key[:len(key)-16])
+			}
+			return false
+		})
+		if err != nil {
+			return completed, err
+		}
+		start = next
+	}
+	return completed, nil
 }

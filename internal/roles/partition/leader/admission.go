@@ -53,6 +53,20 @@ func (l *Leader) waitForAdmission(ctx context.Context, request *protocol.AppendR
 	return nil
 }
 
+// checkLinkSpace refuses the pending markers of a sender while a node has no space for their link tombstones.
+// It precedes the proposal, because discovery appends a link tombstone for every marker in the log.
+func (a *appendAttempt) checkLinkSpace() error {
+	l := a.leader
+	if a.pendingMarkers == "" || a.resend != nil || l.node.GetNodeAtLinkLimit == nil {
+		return nil
+	}
+	if id := l.node.GetNodeAtLinkLimit(); id != 0 {
+		return status.Errorf(status.Unavailable, "the batch names an erased subject in a new trace, and link tombstones have used their share of the disk reserve of %s; send it again",
+			l.log.View.Map().GetNodeName(id))
+	}
+	return nil
+}
+
 func (l *Leader) mustWait(request *protocol.AppendRequest) bool {
 	l.log.Mutex.Lock()
 	defer l.log.Mutex.Unlock()

@@ -207,6 +207,9 @@ func (a *appendAttempt) filterRows(ctx context.Context, decoded *batches.Decoded
 	if err == nil {
 		a.pendingMarkers, err = decoded.EncodePendingMarkers(a.isRetryBeyondHorizon())
 	}
+	if err == nil {
+		err = a.checkLinkSpace()
+	}
 	return err
 }
 

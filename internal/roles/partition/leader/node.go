@@ -27,6 +27,8 @@ type Config struct {
 	Meter         *traffic.Meter
 	// IsCutOffFromStorage reports whether the probes of a storage replica of partition fail.
 	IsCutOffFromStorage func(partition cluster.PartitionID) bool
+	// GetNodeAtLinkLimit, unless nil, returns a node that has no space for further link tombstones, or 0.
+	GetNodeAtLinkLimit func() cluster.NodeID
 	// Witnesses may be nil.
 	Witnesses Witnesses
 }

@@ -24,6 +24,22 @@ func (w *Writer) checkSpillSpace(sizeBytes int) error {
 	return nil
 }
 
+// checkRangeSpace is checkSpillSpace for the segment of a range in the log, which the segment replaces. While
+// the leaders refuse batches for this node, the remaining ranges may take most of the headroom: they block erasures.
+func (w *Writer) checkRangeSpace(sizeBytes int) error {
+	if w.isAtLimit(false) {
+		sizeBytes -= int(w.getLogHeadroomBytes() * 3 / 4)
+	}
+	return w.checkSpillSpace(sizeBytes)
+}
+
+// isAtLimit returns protocol.FullSpillRequest.IsAtLimit. isBlocked is set if checkRangeSpace has failed.
+// The limit is a quarter of the reserve above the highest headroom, for the batches that a leader takes until it gets the report.
+func (w *Writer) isAtLimit(isBlocked bool) bool {
+	disk := w.log.Disk
+	return w.limits.isOverQuota.Load() || (isBlocked || !disk.CanRewrite(disk.ReserveBytes()/4)) && disk.CanRewrite(-w.limits.countSpillBytes())
+}
+
 func (w *Writer) getLogHeadroomBytes() int64 {
 	return min(w.log.Disk.ReserveBytes()/2, maxLogHeadroomBytes)
 }
@@ -51,7 +67,7 @@ func (w *Writer) ReportFullSpill(ctx context.Context, mayHaveDiverged func() boo
 	if !isKnown || raftStatus.IsLeader || request.Through == 0 || !isBlocked && w.limits.CheckSpace() == nil {
 		return
 	}
-	request.IsAtLimit = w.limits.isOverQuota.Load() || (isBlocked || !w.log.Disk.CanRewrite(0)) && w.log.Disk.CanRewrite(-w.limits.countSpillBytes())
+	request.IsAtLimit = w.isAtLimit(isBlocked)
 	response, err := protocol.FullSpillMethod.Call(ctx, w.log.Transport, transport.To(leader), request)
 	// The next probe repeats a call that has failed.
 	if err == nil && response.RecoveryCount == w.log.RecoveryCount && !mayHaveDiverged() {

@@ -25,3 +25,26 @@ func TestOnlyOverwrittenBatchesUseTheHeadroomOfTheLog(t *testing.T) {
 		}
 	}
 }
+
+func TestFollowerSpillsTheBatchesThatPrecedeItsRefusal(t *testing.T) {
+	const reserveBytes, rangeBytes = 32 << 20, 1 << 20
+	for _, test := range []struct {
+		availableBytes, spillBytes int64
+		isAtLimit, hasSpace        bool
+	}{
+		{28 << 20, 100 << 20, false, true},
+		{23 << 20, 100 << 20, true, true},
+		{8 << 20, 100 << 20, true, true},
+		{4 << 20, 100 << 20, true, false},
+		// Another writer has filled the disk, so the leaders continue and the log needs the headroom.
+		{8 << 20, 1 << 20, false, false},
+	} {
+		fs := vfs.NewMem()
+		fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: uint64(test.availableBytes), TotalBytes: 1 << 30})
+		disk := diskspace.NewMonitor(fs, "/", reserveBytes)
+		w := &Writer{log: &raftlog.Log{Node: &raftlog.Node{Disk: disk}}, limits: NewLimits(disk, 1<<30, func() int64 { return test.spillBytes })}
+		if err := w.checkRangeSpace(rangeBytes); (err == nil) != test.hasSpace || w.isAtLimit(err != nil) != test.isAtLimit {
+			t.Errorf("checkRangeSpace() = %v and isAtLimit() = %t, expected %+v", err, w.isAtLimit(err != nil), test)
+		}
+	}
+}

@@ -117,7 +117,7 @@ func (w *Writer) advanceSpill() (hasBuilt bool, err error) {
 		return false, nil
 	}
 	if !isLeader {
-		if err := w.checkSpillSpace(next.PayloadBytes); err != nil {
+		if err := w.checkRangeSpace(next.PayloadBytes); err != nil {
 			unspilledThrough = next.Offsets.Through
 			return false, err
 		}
