@@ -197,11 +197,15 @@ func (c Charge) Refund() {
 // goes to the bucket, so that it affects all nodes alike. It can wait as long as Limiter.Admit.
 func (c Charge) replaceEstimate(recordCount float64) {
 	a, errorCount := c.account, recordCount-c.recordCount
-	if math.Abs(errorCount) > float64(a.key.recordsPerSecond)*usageInterval.Seconds() && correctionGate.IsOpen(c.limiter.transport.ClusterVersion()) {
-		c.limiter.requestLease(&leaseRequest{Token: a.key.token, RecordsPerSecond: a.key.recordsPerSecond, RecordCount: errorCount, IsCorrection: true})
-		return
-	}
+	// Leased records pay first, or they would admit further requests at too low an estimate.
 	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.balance -= errorCount
+	localCount := max(min(errorCount, a.balance), 0)
+	if math.Abs(errorCount-localCount) <= float64(a.key.recordsPerSecond)*usageInterval.Seconds() || !correctionGate.IsOpen(c.limiter.transport.ClusterVersion()) {
+		localCount = errorCount
+	}
+	a.balance -= localCount
+	a.mutex.Unlock()
+	if localCount != errorCount {
+		c.limiter.requestLease(&leaseRequest{Token: a.key.token, RecordsPerSecond: a.key.recordsPerSecond, RecordCount: errorCount - localCount, IsCorrection: true})
+	}
 }

@@ -132,3 +132,23 @@ func TestLimitChargesTheRecordsOfARequestInsteadOfItsEstimate(t *testing.T) {
 		}
 	}
 }
+
+func TestUnderestimatedBatchesUseUpTheLeasedRecords(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter, admittedCount := startLimiters(t, simnet.New(1), 1)[0], 0
+		for index := range 500 {
+			bodyBytes := testLimit
+			if index == 0 {
+				bodyBytes = 30_000 * testLimit
+			}
+			if charge, err := limiter.Admit(testToken, bodyBytes); err == nil {
+				charge.Correct(testLimit)
+				admittedCount += testLimit
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		if admittedCount > 9*testLimit {
+			t.Errorf("%d records were admitted in 5 s, expected at most %d", admittedCount, 9*testLimit)
+		}
+	})
+}
