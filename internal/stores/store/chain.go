@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/logpos"
@@ -30,6 +31,8 @@ type Chain struct {
 	name string
 
 	start, through logpos.Offset
+	// historyID is the result of Snapshot.GetHistoryID.
+	historyID uint64
 	// entries is in offset order. It is replaced, never modified.
 	entries []*entry
 	// attempt, unless nil, is the run of a Shard that ends after through.
@@ -44,10 +47,13 @@ type Chain struct {
 	published       ChainStatus
 }
 
+// lastHistoryID is the highest Chain.historyID of the process.
+var lastHistoryID atomic.Uint64
+
 // getChainLocked returns the chain with name, which it creates if the set has none.
 func (s *Set) getChainLocked(name string) *Chain {
 	if s.chains[name] == nil {
-		s.chains[name] = &Chain{set: s, name: name, lastAppendTime: time.Now()}
+		s.chains[name] = &Chain{set: s, name: name, historyID: lastHistoryID.Add(1), lastAppendTime: time.Now()}
 	}
 	return s.chains[name]
 }

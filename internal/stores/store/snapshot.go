@@ -39,6 +39,7 @@ type Snapshot struct {
 	start, through logpos.Offset
 	entries        []*entry
 	corrupt        []Range
+	historyID      uint64
 	isReleased     atomic.Bool
 	// isLocated is set if the locator has chosen entries for the only key that is read from them.
 	isLocated bool
@@ -58,8 +59,12 @@ func (c *Chain) newSnapshotLocked(through logpos.Offset) *Snapshot {
 		corrupt = corrupt[:len(corrupt)-1]
 	}
 	pinLocked(entries)
-	return &Snapshot{chain: c, start: c.start, through: through, entries: entries, corrupt: corrupt}
+	return &Snapshot{chain: c, start: c.start, through: through, entries: entries, corrupt: corrupt, historyID: c.historyID}
 }
+
+// GetHistoryID returns a number that two snapshots of a Store share unless it was truncated or
+// opened again in between. Only then does an offset mean the same batch. No other Store has it.
+func (s *Snapshot) GetHistoryID() uint64 { return s.historyID }
 
 // Start returns the offset after which the snapshot starts.
 func (s *Snapshot) Start() logpos.Offset { return s.start }

@@ -40,6 +40,7 @@ func (s *Store) TruncateAfter(ctx context.Context, offset logpos.Offset) error {
 			s.retireLocked(e)
 		}
 		s.entries, s.through = slices.Concat(s.entries[:index], prefix), min(s.through, offset)
+		s.historyID = lastHistoryID.Add(1)
 		s.publishLocked()
 	}); err != nil {
 		return err

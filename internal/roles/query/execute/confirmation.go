@@ -17,19 +17,40 @@ import (
 // the query had read the head can belong to a trace whose late link was committed in between (I9).
 type confirmedRows struct {
 	mutex   sync.Mutex
-	offsets map[cluster.PartitionID]logpos.Offset
+	offsets map[partitionCopy]confirmedOffset
 	round   uint64
+}
+
+// partitionCopy is the spill or the storage replica of a partition on this node.
+type partitionCopy struct {
+	partition cluster.PartitionID
+	isSpill   bool
+}
+
+// confirmedOffset holds only in the history with historyID, because a rollback uses offsets again for other rows.
+type confirmedOffset struct {
+	historyID uint64
+	through   logpos.Offset
+}
+
+func (s *source) getCopy() partitionCopy { return partitionCopy{s.partition, s.isSpill} }
+
+// getThroughLocked returns the last confirmed offset of opened, or its last confirmed round.
+func (c *confirmedRows) getThroughLocked(opened *source) logpos.Offset {
+	if !opened.isPartition() {
+		return logpos.Offset(c.round)
+	}
+	if confirmed := c.offsets[opened.getCopy()]; confirmed.historyID == opened.snapshot.GetHistoryID() {
+		return confirmed.through
+	}
+	return 0
 }
 
 func (c *confirmedRows) coversSources(sources []source) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, opened := range sources {
-		through := c.round
-		if opened.isPartition() {
-			through = uint64(c.offsets[opened.partition])
-		}
-		if opened.offsets.Through > logpos.Offset(max(through, uint64(opened.offsets.After))) {
+		if opened.offsets.Through > max(c.getThroughLocked(&opened), opened.offsets.After) {
 			return false
 		}
 	}
@@ -40,11 +61,11 @@ func (c *confirmedRows) addSources(sources []source) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.offsets == nil {
-		c.offsets = map[cluster.PartitionID]logpos.Offset{}
+		c.offsets = map[partitionCopy]confirmedOffset{}
 	}
 	for _, opened := range sources {
 		if opened.isPartition() {
-			c.offsets[opened.partition] = max(c.offsets[opened.partition], opened.offsets.Through)
+			c.offsets[opened.getCopy()] = confirmedOffset{opened.snapshot.GetHistoryID(), max(c.getThroughLocked(&opened), opened.offsets.Through)}
 		} else {
 			c.round = max(c.round, uint64(opened.offsets.Through))
 		}

@@ -11,10 +11,12 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/logpos"
+	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/query"
 	"github.com/torvik/tombline/internal/roles/query/expression"
+	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -31,9 +33,29 @@ func (n *testNode) refreshEntries(ctx context.Context, _ cluster.NodeID) error {
 
 // A query reads the head, a link tombstone is committed, and the trace gets a record before the query reaches storage.
 func TestQueryInProgressIsMaskedByLinkEntriesThatPrecedeItsRows(t *testing.T) {
+	testQueryInProgress(t, func(*testCluster) {})
+}
+
+func TestQueryInProgressIsMaskedAtOffsetsThatARollbackUsesAgain(t *testing.T) {
+	testQueryInProgress(t, func(c *testCluster) {
+		replicas, lostOffsets := c.clusterMap.Partitions[0].Storage, store.Range{After: c.offsets[0], Through: c.offsets[0] + 8}
+		for _, replica := range replicas {
+			require.NoError(c.t, c.nodes[replica.Node].storage[0].Build(c.t.Context(), nil, lostOffsets, watermark.Stamp{}, time.Now(), 0))
+		}
+		for range 10 {
+			c.checkAllSpans() // Each copy confirms its offsets.
+		}
+		for _, replica := range replicas {
+			require.NoError(c.t, c.nodes[replica.Node].storage[0].TruncateAfter(c.t.Context(), lostOffsets.After))
+		}
+	})
+}
+
+func testQueryInProgress(t *testing.T, prepare func(*testCluster)) {
 	runCluster(t, 1, func(c *testCluster) {
 		c.addSegments(1, 2)
 		c.checkAllSpans()
+		prepare(c)
 		view, rows := c.getView(), c.generateRows(0, 8)
 		traceID := rows[slices.IndexFunc(rows, func(row record.Row) bool { return row.Signal == record.Traces })].TraceID
 		delta := tombstone.Delta{Through: 1, Links: []tombstone.Link{{Sequence: 1, Erasure: 1, Trace: view.Digester().DigestTrace(&traceID)}}}

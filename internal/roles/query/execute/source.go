@@ -19,6 +19,7 @@ type source struct {
 	snapshot  *store.Snapshot
 	offsets   store.Range
 	partition cluster.PartitionID
+	isSpill   bool
 	// shard is zero for a partition.
 	shard layout.ShardID
 	// peerCount is the number of shards in the window of shard, or task.Search.PartitionCount.
@@ -86,7 +87,7 @@ func (s *scan) openPartition(ctx context.Context, target fanout.Target, fromSpil
 		start = max(start, partitionrpc.GetRecoveryOffset(snapshot.Through()))
 	}
 	offsets := store.Range{After: max(start, target.After), Through: cmp.Or(target.Through, snapshot.Through())}
-	s.sources = append(s.sources, source{snapshot: snapshot, offsets: offsets, partition: target.Partition, peerCount: s.program.Task.Search.PartitionCount})
+	s.sources = append(s.sources, source{snapshot: snapshot, offsets: offsets, partition: target.Partition, isSpill: fromSpill, peerCount: s.program.Task.Search.PartitionCount})
 	return start, offsets.Through, nil
 }
 
