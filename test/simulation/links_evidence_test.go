@@ -63,6 +63,31 @@ func requireExportedLinkedRecord(i simulator.Injector, exportID string) {
 	})
 }
 
+// mentionBesideRounds sends the identity and then the mention of one trace after another, each to any partition,
+// while rounds take the linked records of all those traces.
+func mentionBesideRounds(i simulator.Injector) {
+	const traceCount, groupCount = 600, 6
+	makeRow := func(trace int, timestamp uint64, body string) record.Row {
+		row := makeJobRow(timestamp, body)
+		row.TraceID = [16]byte{7, byte(trace), byte(trace >> 8)}
+		return row
+	}
+	for first := 0; first < traceCount; first += traceCount / groupCount {
+		var rows []record.Row
+		for trace := first; trace < first+traceCount/groupCount; trace++ {
+			rows = append(rows, makeRow(trace, uint64(linkedRecordTime.UnixNano()), "route"))
+		}
+		deliverLogs(i, rows)
+		for trace := first; trace < first+traceCount/groupCount; trace++ {
+			deliverLogs(i, []record.Row{makeRow(trace, 1, fmt.Sprint("user.id=", 70000000+trace))})
+			deliverLogs(i, []record.Row{makeRow(trace, 1, mentionBody)})
+			i.Sleep(simulator.DrawDuration(i.Random, 0, 200*time.Millisecond))
+		}
+	}
+	eraseAndWait(i, mentionedSubject)
+	requireCount(i, linkedCount, traceCount)
+}
+
 // eraseMentionAfterWithdrawal has the mention vetoed by the identity in identityBody, which addition then withdraws.
 func eraseMentionAfterWithdrawal(identityBody string, addition client.Rules, hasExpiredLinks bool) func(simulator.Injector) {
 	return func(i simulator.Injector) {
@@ -159,6 +184,12 @@ func init() {
 		scenarios[name] = simulator.Scenario{
 			Configure: configureShortHorizon, HasDedicatedControllers: true, HasDedicatedCollectors: true, Run: func(i simulator.Injector) { i.Sleep(time.Second) }, Finish: finish,
 		}
+	}
+	scenarios["mentions-beside-rounds"] = simulator.Scenario{
+		Configure: func(c *config.Config) {
+			c.Partitions, c.CutInterval, c.SpillQuota, c.RegroupInterval, c.RegroupDelay = 6, 2*time.Second, config.Default().SpillQuota, 10*time.Second, time.Second
+		},
+		Run: func(i simulator.Injector) { i.Sleep(time.Second) }, Finish: mentionBesideRounds,
 	}
 	otherParty := client.Rules{OtherPartyKeys: []string{"driver_user_id"}}
 	addScenario("veto-before-other-party", eraseMentionAfterWithdrawal("driver_user_id=99887766", otherParty, false))

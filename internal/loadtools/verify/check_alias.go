@@ -27,7 +27,7 @@ func (f *subjectFacts) addRuleChange(change *Operation) {
 
 // MayUseAddedAlias reports whether record id names its value of SubjectKey, if it has one, under an alias that the run adds.
 func (h *History) MayUseAddedAlias(id RecordID) bool {
-	return h.SubjectsPerAlias != 0 && getSubjectVariant(id) == addedAliasVariant
+	return h.SubjectsPerAlias != 0 && getSubjectVariant(id) == addedAliasVariant && !h.Batches[id.batchIndex()].getContext(id.ordinal()).IsMention
 }
 
 // findSpelling returns the alias under which record id names a subject, if it uses one.

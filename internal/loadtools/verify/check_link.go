@@ -65,31 +65,37 @@ type naming struct {
 	isCertain bool
 	// isUnderMergedKey is set if it certainly arrived while its spelling was a subject key, which later became an alias.
 	isUnderMergedKey bool
+	// isMention is Context.IsMention. listNamings returns no such naming.
+	isMention bool
 }
 
-// listNamings returns what record id names under a key, whether or not it has a trace.
+// listNamings returns the identities of record id, whether or not it has a trace.
 func (c *checker) listNamings(id RecordID) (namings []naming) {
 	batch := &c.history.Batches[id.batchIndex()]
 	context := batch.getContext(id.ordinal())
-	if subjectIndex := batch.Subjects[id.ordinal()]; subjectIndex != noSubject && !context.IsKeyless {
+	if subjectIndex := batch.Subjects[id.ordinal()]; subjectIndex != noSubject && !context.IsKeyless && !context.IsMention {
 		alias, hasAlias := c.findSpelling(id, subjectIndex)
 		sentAt := c.batches[id.batchIndex()].sentAt
-		namings = append(namings, naming{id, subjectIndex, !hasAlias || alias.completedAt < sentAt, hasAlias && c.wasKeyBy(subjectIndex, sentAt)})
+		namings = append(namings, naming{id, subjectIndex, !hasAlias || alias.completedAt < sentAt, hasAlias && c.wasKeyBy(subjectIndex, sentAt), false})
 	}
 	if context.Session != 0 {
-		namings = append(namings, naming{id, context.Session, true, false})
+		namings = append(namings, naming{id, context.Session, true, false, false})
 	}
 	return namings
 }
 
 // collectRemovals fills batchFacts.removals. It needs c.subjects and c.aliases.
 func (c *checker) collectRemovals() {
-	namingsByTrace := map[int][]naming{}
+	namingsByTrace, mentionsByTrace := map[int][]naming{}, map[int][]naming{}
 	for batchIndex := range c.history.Batches {
 		batch := &c.history.Batches[batchIndex]
 		for ordinal := range batch.Subjects {
-			if trace := batch.getContext(ordinal).Trace; trace != 0 {
-				namingsByTrace[trace] = append(namingsByTrace[trace], c.listNamings(newRecordID(batchIndex, ordinal))...)
+			id, context := newRecordID(batchIndex, ordinal), batch.getContext(ordinal)
+			if context.Trace == 0 {
+				continue
+			}
+			if namingsByTrace[context.Trace] = append(namingsByTrace[context.Trace], c.listNamings(id)...); context.IsMention {
+				mentionsByTrace[context.Trace] = append(mentionsByTrace[context.Trace], naming{id: id, subjectIndex: batch.Subjects[ordinal], isCertain: true, isMention: true})
 			}
 		}
 	}
@@ -107,7 +113,7 @@ func (c *checker) collectRemovals() {
 					mayDropFrom: subject.requestedAt, dropsFrom: subject.completedAt, dropsUntil: never,
 				})
 			}
-			for _, link := range namings {
+			for _, link := range slices.Concat(namings, mentionsByTrace[batch.getContext(ordinal).Trace]) {
 				if linked, found := c.computeLinkRemoval(id, link, namings); found {
 					removals = append(removals, linked)
 				}
@@ -121,13 +127,29 @@ func (c *checker) getRemovals(id RecordID) removalList {
 	return c.batches[id.batchIndex()].removals[id.ordinal()]
 }
 
-// computeLinkRemoval returns the effect that link, one of the namings of a trace, has on
+// checkVeto reports whether one of namings, the identities of a trace, may veto link, and whether one certainly does.
+func (c *checker) checkVeto(link naming, namings []naming) (isPossible, isCertain bool) {
+	mentionBatch := &c.batches[link.id.batchIndex()]
+	for _, identity := range namings {
+		if !link.isMention || getSubjectKey(identity.subjectIndex) != SubjectKey {
+			continue
+		}
+		identityBatch := &c.batches[identity.id.batchIndex()]
+		precedes := identityBatch.getAcknowledgedAt() < mentionBatch.sentAt && c.getLoggedBy(mentionBatch)-identityBatch.sentAt <= c.getLinkHorizon()
+		isPossible = true
+		isCertain = isCertain || identity.isCertain && (identityBatch == mentionBatch || precedes) && !c.history.MayHaveLostLinks(link.id, identityBatch.sentAt)
+	}
+	return isPossible, isCertain
+}
+
+// computeLinkRemoval returns the effect that link, a mention or one of the namings of a trace, has on
 // record id of that trace. found is false if it must have none.
 func (c *checker) computeLinkRemoval(id RecordID, link naming, namings []naming) (_ removal, found bool) {
 	subject, key := c.getSubject(link.subjectIndex), getSubjectKey(link.subjectIndex)
 	batch, namingBatch := &c.batches[id.batchIndex()], &c.batches[link.id.batchIndex()]
 	mayNameOther, namesOther := c.checkOtherValues(id, link.subjectIndex)
-	if subject.requestedAt == never || link.id == id || namingBatch.isRefused && namingBatch != batch || namesOther {
+	mayBeVetoed, isVetoed := c.checkVeto(link, namings)
+	if subject.requestedAt == never || link.id == id || namingBatch.isRefused && namingBatch != batch || namesOther || isVetoed {
 		return removal{}, false
 	}
 	linked := removal{subjectIndex: link.subjectIndex, isLinked: true, allowedAt: max(subject.requestedAt, namingBatch.sentAt), hiddenAt: never, dropsFrom: never}
@@ -135,18 +157,19 @@ func (c *checker) computeLinkRemoval(id RecordID, link naming, namings []naming)
 	if c.mustStayShared(id, link.subjectIndex, namings) {
 		linked.allowedAt = never
 	}
-	if mayNameOther || !link.isCertain && !link.isUnderMergedKey || isShared(namings, key, func(naming) bool { return true }) {
+	if mayNameOther || mayBeVetoed || !link.isCertain && !link.isUnderMergedKey || isShared(namings, key, func(naming) bool { return true }) {
 		return linked, true
 	}
 	firstSentAt := min(batch.sentAt, namingBatch.sentAt)
 	switch horizon := c.getLinkHorizon(); {
 	case c.history.MayHaveLostLinks(id, firstSentAt):
-	case batch == namingBatch:
+	// An erased mention drops nothing else of its batch, which cannot tell whether an earlier one vetoes it.
+	case batch == namingBatch && !link.isMention:
 		linked.hiddenAt, linked.dropsFrom, linked.dropsUntil, linked.isOwnedOnArrival = subject.completedAt, subject.completedAt, never, true
 	case namingBatch.answer == nil || max(c.getLoggedBy(batch), namingBatch.answer.End)-firstSentAt > horizon:
 	case namingBatch.answer.End < subject.requestedAt || c.isStored(link.id):
 		linked.hiddenAt, linked.dropsFrom, linked.dropsUntil = subject.completedAt, subject.completedAt, namingBatch.sentAt+horizon
-		linked.isOwnedOnArrival = namingBatch.answer.End < batch.sentAt
+		linked.isOwnedOnArrival = namingBatch.answer.End < batch.sentAt && !link.isMention
 	default:
 		// This is a late link, unless the naming record was stored. A read that is in progress at that
 		// instant must not return a record that is sent after it either.

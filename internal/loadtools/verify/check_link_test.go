@@ -102,6 +102,8 @@ func TestMustAndMayRulesOfLinkedRecords(t *testing.T) {
 		return func(h linkHistory) { h.addOperation(second, Operation{Kind: KindOtherParty, Status: 200}) }
 	}
 	sendLateRoot := func(h linkHistory) { h.sendBatch(10, 0, childRecord); h.sendBatch(120, 1, rootRecord) }
+	mentionRecord, otherRoot := testRecord{erasedRider, Context{Trace: 1, IsMention: true}}, newTraceRecord(otherRider, 0)
+	sendOtherRoot := func(second int) func(linkHistory) { return func(h linkHistory) { h.sendBatch(second, 0, otherRoot) } }
 	driverRecord := testRecord{noSubject, Context{Trace: 1, HasDriver: true}}
 	for _, test := range []struct {
 		name                     string
@@ -134,6 +136,11 @@ func TestMustAndMayRulesOfLinkedRecords(t *testing.T) {
 		{"another party since the request", erasedRider, 200, combine(sendPair(driverRecord, rootRecord), markOtherParty(102)), mayGo},
 		{"unmarked key", erasedRider, 200, sendPair(driverRecord, rootRecord), mustGo},
 		{"keyless match", erasedRider, 200, sendPair(childRecord, testRecord{erasedRider, Context{Trace: 1, IsKeyless: true}}), mustStay},
+		{"mention", erasedRider, 200, sendPair(childRecord, mentionRecord), mustGo},
+		{"mention in the batch of an identity", erasedRider, 200, sendPair(childRecord, mentionRecord, otherRoot), mustStay},
+		{"mention after an identity", erasedRider, 200, combine(sendPair(childRecord, mentionRecord), sendOtherRoot(5)), mustStay},
+		{"mention before an identity", erasedRider, 200, combine(sendPair(childRecord, mentionRecord), sendOtherRoot(15)), mayGo},
+		{"mention of a second person", erasedRider, 200, sendPair(testRecord{otherRider, Context{Trace: 1, IsMention: true}}, rootRecord), mustGo},
 		{"span link", erasedRider, 200, sendPair(childRecord, testRecord{erasedRider, Context{Trace: 2, ReferencedTrace: 1}}), mustStay},
 		{"zero trace ID", erasedRider, 200, sendPair(testRecord{rider: noSubject}, testRecord{rider: erasedRider}), mustStay},
 		{"another trace of the session", erasedRider, 200, sendPair(testRecord{noSubject, Context{Trace: 2, Session: otherSession}}, newTraceRecord(erasedRider, otherSession)), mustStay},

@@ -95,6 +95,8 @@ type Context struct {
 	Session int `json:"session,omitempty"`
 	// IsKeyless is set if the record mentions its rider without a key.
 	IsKeyless bool `json:"keyless,omitempty"`
+	// IsMention is set if the record has its rider as a mention of SubjectKey, which an identity in its trace vetoes.
+	IsMention bool `json:"mention,omitempty"`
 	// HasDriver is set if the record has the attribute that a KindOtherParty marks.
 	HasDriver bool `json:"driver,omitempty"`
 }

@@ -199,6 +199,8 @@ func (r *Recorder) encodeBatch(batchIndex int, batch Batch) (body []byte, conten
 		attributes.PutInt(recordKey, int64(id))
 		if context.IsKeyless {
 			attributes.PutStr("note", "charged "+formatSubject(r.config.Name, subjectIndex))
+		} else if context.IsMention {
+			attributes.PutStr("note", "invitation for user: Patron(id="+formatSubject(r.config.Name, subjectIndex)+")")
 		} else if subjectIndex != noSubject {
 			r.putSubject(resource, attributes, id, subjectIndex)
 		}

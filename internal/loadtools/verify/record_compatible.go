@@ -35,7 +35,7 @@ type compatibleAnswer struct {
 // hasSubjectLabel reports whether record id has its rider under SubjectKey itself.
 func hasSubjectLabel(id RecordID, batch *Batch) bool {
 	variant := getSubjectVariant(id)
-	return (variant == 0 || variant == 4) && !batch.getContext(id.ordinal()).IsKeyless
+	return (variant == 0 || variant == 4) && !batch.getContext(id.ordinal()).IsKeyless && !batch.getContext(id.ordinal()).IsMention
 }
 
 // readCompatibleAtRandom makes one request to the Loki or the Prometheus API.

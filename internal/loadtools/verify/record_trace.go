@@ -14,13 +14,15 @@ type tracePlan struct {
 	// Each record takes the next of namings with a probability of namingPercent.
 	namings       []plannedNaming
 	namingPercent int
+	// mentions holds the riders that later records mention, after all of namings. It has at most maxValueCount.
+	mentions []int
 }
 
 // drawTracePlanLocked returns the plan of a new trace.
 func (r *Recorder) drawTracePlanLocked() tracePlan {
 	rider, session := r.drawRiderLocked, r.drawSessionLocked
 	plan := tracePlan{namingPercent: []int{10, 30, 100}[r.random.IntN(3)]}
-	switch r.random.IntN(12) {
+	switch r.random.IntN(16) {
 	case 0, 1, 2:
 		plan.namings = []plannedNaming{{rider(), 0}}
 	case 3:
@@ -37,6 +39,11 @@ func (r *Recorder) drawTracePlanLocked() tracePlan {
 			plan.namings = append(plan.namings, plannedNaming{(r.nextSubject + index) * controlInterval, 0})
 		}
 		plan.namings[r.random.IntN(len(plan.namings))].session = session() * r.random.IntN(2)
+	case 8, 9, 10:
+		// The rider is never erased, so the whole trace must outlast the erasures of those whom it mentions.
+		plan.namings, plan.mentions = []plannedNaming{{r.nextSubject * controlInterval, 0}}, []int{rider(), rider()}
+	case 11:
+		plan.mentions = []int{rider()}
 	default:
 		plan.namingPercent = 90
 		for range maxValueCount {
@@ -71,6 +78,8 @@ func (r *Recorder) fillBatchLocked(batch *Batch) {
 			rider, context := noSubject, Context{Trace: trace, HasDriver: r.random.IntN(10) == 0}
 			if len(plan.namings) > 0 && r.random.IntN(100) < plan.namingPercent {
 				rider, context.Session, plan.namings = plan.namings[0].rider, plan.namings[0].session, plan.namings[1:]
+			} else if len(plan.namings) == 0 && len(plan.mentions) > 0 && r.random.IntN(3) == 0 {
+				rider, context.IsMention, plan.mentions = plan.mentions[0], true, plan.mentions[1:]
 			} else if mentioned := r.drawRiderLocked(); r.random.IntN(4) == 0 && matchesWithoutKey(formatSubject(r.config.Name, mentioned)) {
 				rider, context.IsKeyless = mentioned, true
 			}
