@@ -19,3 +19,7 @@
 **Tests.** `TestMentionInALookaheadIsNoOwner`, `TestPassReadsTheUncutIdentityThatPrecedesAMention`, `TestExportAndReceiptReadTheUncutIdentityThatPrecedesAMention`.
 
 **Cost.** One call to each partition leader and one more read of link rows, only if a trace has a mention and no identity. An export of such traces needs the partition leaders, and waits for them as for a link shard. The link row of such a trace that spans two rounds stays as long as its window.
+
+**Owners that 0.4.0 has stored.** Their identity came in a later round, so their link rows are retained. The finalization of the upgrade is a rule change, after which each filing releases the vetoed owners of its subjects. That left a gap: a store of 0.4.0 with 1,800 such traces lost 4 records to an erasure before the finalization. A filing now reads the link rows of its subjects until then too, and the same run kept all 1,800 both before and after it. `TestFilingReleasesAVetoedMentionBeforeTheUpgradeIsFinalized`. Until the finalization, a filing therefore gets a 503 while every copy of a link shard is down.
+
+**Why no seed had shown it.** The histories had no mention. With mentions in a quarter of the traces, 0.4.0 still passed 200 seeds: the two batches must fall between the cuts of one round. With pairs of batches that follow each other at once, it failed 1 of 100 seeds, and `TestRegressions/mentions-beside-rounds` in 7 of 8.

@@ -9,6 +9,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/assembly/config"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/commands/inspect"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -179,6 +180,58 @@ func eraseAfterExportedTraceExpires(subject inspect.Subject, bodies ...string) f
 	}
 }
 
+// countKeptTrace files linkedSubject twice at once, after send has sent a job that names it.
+func countKeptTrace(send func(i simulator.Injector, naming record.Row, others []record.Row)) func(simulator.Injector) {
+	return func(i simulator.Injector) {
+		var others []record.Row
+		for index := range link.MaxValueCount + 1 {
+			others = append(others, makeJobRow(1, fmt.Sprintf("%s=other-%d", linkedSubject.Key, index)))
+		}
+		send(i, makeJobRow(1, linkedSubject.Key+"="+linkedSubject.Value), others)
+		request := client.ErasureRequest{Subjects: []client.Subject{client.Subject(linkedSubject)}}
+		results, err := i.ListMachines()[0].NewClient().FileErasures(i.Ctx, []client.ErasureRequest{request, request})
+		if err != nil {
+			i.Failf("file the erasures: %v", err)
+			return
+		}
+		for _, filed := range results {
+			if receipt := waitForReceipt(i, filed.ID); receipt.KeptSharedTraceCount != 1 {
+				i.Failf("the receipt of %s counts %d kept traces, expected 1", filed.ID, receipt.KeptSharedTraceCount)
+			}
+		}
+		requireCount(i, linkedCount, 1)
+	}
+}
+
+func sendJobAtOnce(i simulator.Injector, naming record.Row, others []record.Row) {
+	deliverLogs(i, append(others, naming))
+	sendLinkedRecordWith(i)
+}
+
+func sendJobAfterItsFirstRider(i simulator.Injector, naming record.Row, others []record.Row) {
+	deliverLogs(i, []record.Row{naming})
+	i.Sleep(i.Config.LinkHorizon / 2)
+	deliverLogs(i, others)
+	sendLinkedRecordWith(i)
+	waitForLinkExpiry(i)
+}
+
+func sendJobOfADroppedService(i simulator.Injector, naming record.Row, others []record.Row) {
+	unnamed := settings.NameDigest(0).String()
+	i.RetryUntilSuccess("the drop", func(ctx context.Context, c *client.Client) error {
+		_, err := c.DropService(ctx, client.ServiceDropRequest{Digest: unnamed})
+		return err
+	})
+	i.Sleep(5 * time.Second)
+	deliverLogs(i, append(others, naming))
+	i.RetryUntilSuccess("the end of the drop", func(ctx context.Context, c *client.Client) error {
+		_, err := c.LiftServiceDrop(ctx, unnamed)
+		return err
+	})
+	i.Sleep(5 * time.Second)
+	sendLinkedRecordWith(i)
+}
+
 func init() {
 	addScenario := func(name string, finish func(simulator.Injector)) {
 		scenarios[name] = simulator.Scenario{
@@ -196,6 +249,9 @@ func init() {
 	addScenario("veto-before-other-party-with-expired-links", eraseMentionAfterWithdrawal("driver_user_id=99887766", otherParty, true))
 	valuePattern := client.Rules{Keys: []client.KeyRule{{Key: linkedSubject.Key, ValuePattern: "[0-9]{8}|rider-.*"}}}
 	addScenario("veto-before-value-pattern", eraseMentionAfterWithdrawal("enduser.id=ada1815", valuePattern, false))
+	addScenario("kept-trace-of-a-repeated-subject", countKeptTrace(sendJobAtOnce))
+	addScenario("kept-trace-with-expired-links", countKeptTrace(sendJobAfterItsFirstRider))
+	addScenario("kept-trace-of-a-dropped-service", countKeptTrace(sendJobOfADroppedService))
 	addScenario("retried-mention-after-a-raised-horizon", retryVetoedMentionAfterARaisedHorizon)
 	addScenario("retried-mention-beside-an-export", retryVetoedMentionBesideAnExport)
 	expiringRiders := newRetentionScenario(time.Minute, eraseOwnerAfterItsRidersExpire)

@@ -18,6 +18,11 @@ import (
 // addBatch creates a batch. It conflicts with the batch that has ingestID, unless
 // that is empty. Otherwise it has a new ID or, one time in ten, none.
 func (r *Recorder) addBatch(ingestID string) (batchIndex int, batch Batch) {
+	return r.addFilledBatch(ingestID, r.fillBatchLocked)
+}
+
+// addFilledBatch is addBatch with the records that fillLocked adds. That may replace the signal.
+func (r *Recorder) addFilledBatch(ingestID string, fillLocked func(*Batch)) (batchIndex int, batch Batch) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	batchIndex = len(r.batches)
@@ -25,7 +30,7 @@ func (r *Recorder) addBatch(ingestID string) (batchIndex int, batch Batch) {
 		ingestID = fmt.Sprintf("verify-%s-%d", r.config.Name, batchIndex)
 	}
 	batch = Batch{IngestID: ingestID, Signal: signals[r.random.IntN(5)/2]}
-	r.fillBatchLocked(&batch)
+	fillLocked(&batch)
 	r.batches = append(r.batches, batch)
 	r.openBatches[batchIndex] = true
 	return batchIndex, batch
@@ -71,7 +76,7 @@ func (r *Recorder) countBatches() int {
 	return len(r.batches)
 }
 
-// sendNewBatch delivers a new batch. Sometimes a duplicate or a conflicting batch races with it.
+// sendNewBatch delivers a new batch. Sometimes a duplicate or a conflicting batch races with it, or vetoed mentions follow.
 func (r *Recorder) sendNewBatch(ctx context.Context) {
 	batchIndex, batch := r.addBatch("")
 	var group sync.WaitGroup
@@ -86,6 +91,8 @@ func (r *Recorder) sendNewBatch(ctx context.Context) {
 		// A failed attempt stays unresolved until a late retry.
 		r.sendBatch(ctx, batchIndex)
 		return
+	case variant >= 22:
+		group.Go(func() { r.sendVetoedMentions(ctx) })
 	}
 	r.deliverBatch(ctx, batchIndex)
 }

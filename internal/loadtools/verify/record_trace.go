@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"slices"
 
 	"github.com/torvik/tombline/client"
 )
@@ -89,6 +90,37 @@ func (r *Recorder) fillBatchLocked(batch *Batch) {
 			batch.Subjects, batch.Contexts = append(batch.Subjects, rider), append(batch.Contexts, context)
 		}
 	}
+}
+
+// sendVetoedMentions sends the identities of some traces, and right after that 200 their mentions of a rider who is about to be
+// erased. The two batches mostly have different partitions. The first also starts the traces of later calls with a record that names nobody.
+func (r *Recorder) sendVetoedMentions(ctx context.Context) {
+	const traceCount = 6
+	var traces []int
+	addRecord := func(batch *Batch, rider int, context Context) {
+		batch.Signal, batch.Subjects, batch.Contexts = signalLogs, append(batch.Subjects, rider), append(batch.Contexts, context)
+	}
+	identityIndex, _ := r.addFilledBatch("", func(batch *Batch) {
+		for range min(traceCount/2, len(r.unnamedTraces)) {
+			index := max(len(r.unnamedTraces)-1-r.random.IntN(3*traceCount), 0)
+			traces, r.unnamedTraces = append(traces, r.unnamedTraces[index]), slices.Delete(r.unnamedTraces, index, index+1)
+			addRecord(batch, r.nextSubject*controlInterval, Context{Trace: traces[len(traces)-1]})
+		}
+		for range traceCount {
+			r.traces = append(r.traces, tracePlan{})
+			r.unnamedTraces = append(r.unnamedTraces, len(r.traces))
+			addRecord(batch, noSubject, Context{Trace: len(r.traces)})
+		}
+	})
+	if r.deliverBatch(ctx, identityIndex); len(traces) == 0 || ctx.Err() != nil {
+		return
+	}
+	mentionIndex, _ := r.addFilledBatch("", func(batch *Batch) {
+		for _, trace := range traces {
+			addRecord(batch, r.drawRiderLocked(), Context{Trace: trace, IsMention: true})
+		}
+	})
+	r.deliverBatch(ctx, mentionIndex)
 }
 
 // addOtherParty makes one attempt to mark the key of drivers as another party's, and reports whether its answer is definite.

@@ -92,6 +92,8 @@ type Recorder struct {
 	operations []Operation
 	// traces holds the plan of each trace, at its number minus 1.
 	traces []tracePlan
+	// unnamedTraces lists those that sendVetoedMentions has started and not continued.
+	unnamedTraces []int
 	// openBatches holds the indexes of the batches that have no definite answer.
 	openBatches map[int]bool
 	// erasures is in order of subject index. nextSubject is the first index after them.

@@ -12,7 +12,9 @@ import (
 	"github.com/torvik/tombline/internal/base/phasetrace"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/roles/controller"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/roles/links/discovery"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -224,11 +226,13 @@ func (d *discoverer) runPass(ctx context.Context, request discovery.Request, tom
 // appendSubjectLinks removes the subjects of request from the link rows that its pass has not read.
 func (d *discoverer) appendSubjectLinks(ctx context.Context, request discovery.Request) error {
 	unreadThrough, mayHaveUnreadRows := d.config.Finder.GetUnreadThrough()
-	if !mayHaveUnreadRows || request.After == request.Through {
-		return nil
+	// A log replica that has lagged at an upgrade builds other link rows than the earlier release has built for the same batches.
+	isUpgraded, err := controller.WasFormedWithOlderMatcher(d.Group, subject.MatcherVersion)
+	if err != nil || !mayHaveUnreadRows && !isUpgraded || request.After == request.Through {
+		return err
 	}
 	var found discovery.Findings
-	err := ledger.ScanTombstones(d.Group, request.After, request.Through, func(erased tombstone.Tombstone) error {
+	err = ledger.ScanTombstones(d.Group, request.After, request.Through, func(erased tombstone.Tombstone) error {
 		found.Links = append(found.Links, tombstone.NewSubjectLink(erased, unreadThrough))
 		return nil
 	})

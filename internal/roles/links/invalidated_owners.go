@@ -103,8 +103,8 @@ func (i *OwnerInvalidator) runTerm(ctx context.Context) {
 	i.goroutines.Wait()
 }
 
-// InvalidateOwners returns nil once the erasures of request cannot remove, by their stored owners, a trace that a later rule
-// has made shared. After invalidationWaitTimeout the error is an *IncompleteSearchError.
+// InvalidateOwners returns nil once the erasures of request cannot remove, by their stored owners, a trace that is shared or vetoes
+// them under the current rules. After invalidationWaitTimeout the error is an *IncompleteSearchError.
 func (i *OwnerInvalidator) InvalidateOwners(ctx context.Context, request *ledger.FileRequest) error {
 	state := i.Ledger.State()
 	if isNeeded, err := i.mayHaveOutdatedOwners(state); err != nil || !isNeeded {
@@ -135,10 +135,14 @@ func (i *OwnerInvalidator) InvalidateOwners(ctx context.Context, request *ledger
 	}
 }
 
-// mayHaveOutdatedOwners reports whether a key has changed after the arrival of a record. The rule change of a recovery changes none.
+// mayHaveOutdatedOwners reports whether an earlier release may still store owners, or a key has changed after the arrival of a record.
+// The rule change of a recovery changes none.
 func (i *OwnerInvalidator) mayHaveOutdatedOwners(state *ledger.State) (bool, error) {
 	if state.IsRestoring {
 		return false, nil // The ledger refuses the filing.
+	}
+	if discovery.MayStoreVetoedOwners(i.Controller.Map()) {
+		return true, nil
 	}
 	if state.Links.OutdatedThrough != 0 || state.Head.Rules <= state.Links.Discovered {
 		return state.Links.OutdatedThrough != 0, nil

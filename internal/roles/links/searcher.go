@@ -26,7 +26,9 @@ func (s *Searcher) proposeLinks(ctx context.Context, links []tombstone.Link, req
 	}
 	// The erasures of queued links may be those of another ledger.
 	if request.QueueID == nil {
-		request.KeptTraces = tombstone.ListKeptTraces(links)
+		if request.KeptTraces, err = s.listKeptTraces(links); err != nil {
+			return err
+		}
 	}
 	request.MatchedHead = s.Ledger.Head()
 	sets, err := ledger.ListTraceSets(s.Group, 0)

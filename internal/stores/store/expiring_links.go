@@ -23,6 +23,8 @@ const (
 	maxExpiringTraceCount = 1 << 15
 	// expiryLookupTimeout bounds the attempts of one call of ExpiryLookup.
 	expiryLookupTimeout = 10 * time.Minute
+	// An outage is presumed after half of Config.MaxExpiryDelay, and after at least its share 1/minLookupDivisor of failed attempts.
+	minLookupDivisor = 20
 )
 
 // ErrExpiryBudgetExceeded is the error of an ExpiryLookup that is not retried.
@@ -37,10 +39,13 @@ type ExpiryLookup interface {
 	// SelectStoredTraces returns those of the sorted traces that have a record outside the expired
 	// windows. It ignores the partition of expiring through its offset.
 	SelectStoredTraces(ctx context.Context, traces []record.TraceDigest, expiring record.Position) ([]record.TraceDigest, error)
+	// ReserveTraces reports whether the budget allows the links of traceCount traces to be retained without a lookup, and charges them.
+	ReserveTraces(traceCount int) bool
 }
 
 // RetainExpiringLinks must precede the expiry of the segments through an offset or round, which became due at dueTime. A failure
-// must not stop retention, so Config.MaxExpiryDelay after dueTime it has later receipts state a loss instead.
+// must not stop retention, so in an outage it retains the links of all traces. If those exceed the budget, Config.MaxExpiryDelay
+// after dueTime it has later receipts state a loss instead.
 // It fails only if ctx ends or the set closes.
 func (c *Chain) RetainExpiringLinks(ctx context.Context, through logpos.Offset, dueTime time.Time) error {
 	s, config := c.set, &c.set.manager.config
@@ -54,7 +59,7 @@ func (c *Chain) RetainExpiringLinks(ctx context.Context, through logpos.Offset, 
 	defer end()
 	limited, cancel := context.WithDeadline(ctx, dueTime.Add(config.MaxExpiryDelay.Get()))
 	defer cancel()
-	lookupError := c.queueExpiringLinks(limited, through)
+	lookupError := c.queueExpiringLinks(limited, through, dueTime)
 	if lookupError != nil && ctx.Err() == nil {
 		s.derivedLinks.AddLoss()
 	}
@@ -74,9 +79,21 @@ func retryExpiryLookup[Result any](ctx context.Context, lookUp func(context.Cont
 	}
 }
 
-func (c *Chain) queueExpiringLinks(ctx context.Context, through logpos.Offset) error {
+// retryUntilOutage is retryExpiryLookup that sets l.isInOutage if it has no result in time to retain the links without one.
+func retryUntilOutage[Result any](ctx context.Context, l *expiringLinks, lookUp func(context.Context) (Result, error)) (Result, error) {
+	maxDelay := l.chain.set.manager.config.MaxExpiryDelay.Get()
+	limited, cancel := context.WithTimeout(ctx, max(time.Until(l.dueTime.Add(maxDelay/2)), maxDelay/minLookupDivisor))
+	defer cancel()
+	result, err := retryExpiryLookup(limited, lookUp)
+	l.isInOutage = err != nil && !errors.Is(err, ErrExpiryBudgetExceeded) && ctx.Err() == nil
+	return result, err
+}
+
+func (c *Chain) queueExpiringLinks(ctx context.Context, through logpos.Offset, dueTime time.Time) error {
 	s := c.set
-	if isOutdated, err := retryExpiryLookup(ctx, s.manager.config.ExpiryLookup.MayExpireOutdatedRecords); !isOutdated || err != nil {
+	expiring := expiringLinks{chain: c, through: through, dueTime: dueTime, namedByTrace: map[record.TraceDigest][]record.Owner{}}
+	// Without the controllers, any record may precede a rule change.
+	if isOutdated, err := retryUntilOutage(ctx, &expiring, s.manager.config.ExpiryLookup.MayExpireOutdatedRecords); !expiring.isInOutage && (!isOutdated || err != nil) {
 		return err
 	}
 	s.mutex.Lock()
@@ -85,7 +102,6 @@ func (c *Chain) queueExpiringLinks(ctx context.Context, through logpos.Offset) e
 	pinLocked(entries)
 	s.mutex.Unlock()
 	defer s.unpin(entries)
-	expiring := expiringLinks{chain: c, through: through, namedByTrace: map[record.TraceDigest][]record.Owner{}}
 	var named []record.Owner
 	var readErrors, lookupError error
 	scheduler := yielder{manager: s.manager}
@@ -125,7 +141,10 @@ func (c *Chain) queueExpiringLinks(ctx context.Context, through logpos.Offset) e
 type expiringLinks struct {
 	chain        *Chain
 	through      logpos.Offset
+	dueTime      time.Time
 	namedByTrace map[record.TraceDigest][]record.Owner
+	// isInOutage is set while lookups fail.
+	isInOutage bool
 }
 
 func (l *expiringLinks) listTraces() []record.TraceDigest {
@@ -145,13 +164,29 @@ func (l *expiringLinks) queueNeededLinks(ctx context.Context) error {
 	if len(traces) == 0 {
 		return nil
 	}
-	stored, err := retryExpiryLookup(ctx, func(ctx context.Context) ([]record.TraceDigest, error) {
-		return s.manager.config.ExpiryLookup.SelectStoredTraces(ctx, traces, expiring)
-	})
+	stored, err := l.selectNeededTraces(ctx, traces, expiring)
 	for index := 0; err == nil && index < len(stored); index++ {
 		err = s.derivedLinks.AddExpiringTrace(stored[index], l.namedByTrace[stored[index]])
 	}
 	return err
+}
+
+// selectNeededTraces returns at least those of the sorted traces that have a record outside expiring.
+func (l *expiringLinks) selectNeededTraces(ctx context.Context, traces []record.TraceDigest, expiring record.Position) ([]record.TraceDigest, error) {
+	lookup := l.chain.set.manager.config.ExpiryLookup
+	selectStored := func(ctx context.Context) ([]record.TraceDigest, error) {
+		return lookup.SelectStoredTraces(ctx, traces, expiring)
+	}
+	if !l.isInOutage {
+		if stored, err := retryUntilOutage(ctx, l, selectStored); !l.isInOutage {
+			return stored, err
+		}
+	}
+	if lookup.ReserveTraces(len(traces)) {
+		return traces, nil
+	}
+	l.isInOutage = false
+	return retryExpiryLookup(ctx, selectStored)
 }
 
 // dropTracesWithLinkRows is for a Store, whose records have no owners. After a read error it drops fewer.
@@ -164,8 +199,13 @@ func (l *expiringLinks) dropTracesWithLinkRows(ctx context.Context) {
 		}
 		return nil
 	})
+	groups := l.chain.set.manager.tombstones.View().Matcher().KeyGroups()
 	for trace, linked := range linkedByTrace {
-		if !slices.ContainsFunc(l.namedByTrace[trace], func(owner record.Owner) bool { return !slices.Contains(linked, owner) }) {
+		named := l.namedByTrace[trace]
+		lacksLinkRow := slices.ContainsFunc(named, func(owner record.Owner) bool {
+			return link.GetKind(owner) != link.Withdrawn && !slices.Contains(linked, owner)
+		})
+		if !lacksLinkRow && groups.ListWithdrawn(link.MergeOwners(linked, named), named) == nil {
 			delete(l.namedByTrace, trace)
 		}
 	}

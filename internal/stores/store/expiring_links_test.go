@@ -23,14 +23,19 @@ import (
 // countingExpiryLedger is a derivedlink.Ledger and an ExpiryLookup for which only the first trace of each call is stored.
 type countingExpiryLedger struct {
 	recordingLinkLedger
-	lookupError                  error
-	isBeyondHorizon              bool
+	lookupError     error
+	isBeyondHorizon bool
+	// hasNoBudget fails ReserveTraces, and historyError MayExpireOutdatedRecords.
+	hasNoBudget                  bool
+	historyError                 error
 	lookedUpCount, retainedCount atomic.Int64
 }
 
-func (*countingExpiryLedger) MayExpireOutdatedRecords(context.Context) (bool, error) {
-	return true, nil
+func (l *countingExpiryLedger) MayExpireOutdatedRecords(context.Context) (bool, error) {
+	return l.historyError == nil, l.historyError
 }
+
+func (l *countingExpiryLedger) ReserveTraces(int) bool { return !l.hasNoBudget }
 
 func (l *countingExpiryLedger) MayLinkStoredRecords(time.Duration) bool { return !l.isBeyondHorizon }
 
@@ -105,9 +110,22 @@ func TestExceededBudgetDoesNotDelayExpiry(t *testing.T) {
 	})
 }
 
+func TestExpiryKeepsLinksDuringALongOutage(t *testing.T) {
+	const traceCount = 3
+	outage := errors.New("the controllers have no quorum")
+	for _, counter := range []*countingExpiryLedger{{lookupError: outage}, {lookupError: outage, historyError: outage}} {
+		runAfterAliasedExpiry(t, counter, traceCount, func(t *testing.T, f *fixture) {
+			time.Sleep(testExpiryDelay)
+			if spanCount, _ := f.countStoredRows(storeDirectory); spanCount != 0 || counter.retainedCount.Load() != traceCount || counter.lossCount.Load() != 0 {
+				t.Errorf("%d spans are stored, %d traces retained and %d losses reported, expected 0, %d and 0", spanCount, counter.retainedCount.Load(), counter.lossCount.Load(), traceCount)
+			}
+		})
+	}
+}
+
 func TestExpiryWithoutALookupReportsALinkLoss(t *testing.T) {
 	for _, lookupError := range []error{nil, errors.New("a partition has no leader"), ErrExpiryBudgetExceeded} {
-		counter := &countingExpiryLedger{lookupError: lookupError}
+		counter := &countingExpiryLedger{lookupError: lookupError, hasNoBudget: true}
 		runAfterAliasedExpiry(t, counter, 1, func(t *testing.T, f *fixture) {
 			time.Sleep(testExpiryDelay)
 			if spanCount, _ := f.countStoredRows(storeDirectory); spanCount != 0 || (counter.lossCount.Load() > 0) != (lookupError != nil) {

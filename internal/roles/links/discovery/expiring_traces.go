@@ -60,6 +60,14 @@ func (l *expiryLookup) SelectStoredTraces(ctx context.Context, traces []record.T
 	return stored, err
 }
 
+func (l *expiryLookup) ReserveTraces(traceCount int) bool {
+	if l.checkBudget() != nil {
+		return false
+	}
+	l.chargeBudget(0, traceCount)
+	return true
+}
+
 func (l *expiryLookup) checkBudget() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -295,7 +295,8 @@ func (p *pass) resolveTraces(ctx context.Context, traces []record.TraceDigest) (
 		}
 	}
 	pinned, err := p.readEvidence(ctx, request, summariesByTrace)
-	if err == nil && p.writtenMarkers == nil && p.subjects == nil {
+	// The offsets of a filing after a rule change cover whatever precedes that.
+	if err == nil && p.writtenMarkers == nil && (p.subjects == nil || p.History.OutdatedThrough == 0) {
 		err = p.confirmErasedMentions(ctx, traces, summariesByTrace)
 	}
 	if err == nil {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -19,21 +20,18 @@ const digestBytes = len(record.SubjectDigest{})
 // InvalidateOwners commits a link tombstone with InvalidatesOwner for each trace from before the rule change request.Through
 // that has an unlinked owner among subjects, a concatenation of digests that are not erased yet. It ignores request.After and request.Cursor.
 func (f *Finder) InvalidateOwners(ctx context.Context, request Request, subjects []byte) error {
-	pinned, commit := f.GetLayout(), request.Commit
-	if !f.mayStoreOutdatedRecords(pinned, request.History.OutdatedThrough) {
+	if MayStoreVetoedOwners(request.Map) {
+		if err := f.invalidateVetoedMentions(ctx, request, subjects); err != nil {
+			return err
+		}
+	}
+	pinned := f.GetLayout()
+	if request.History.OutdatedThrough == 0 || !f.mayStoreOutdatedRecords(pinned, request.History.OutdatedThrough) {
 		return nil
 	}
 	// An owner is released only for values that are counted, not for those that the first release may have erased.
 	request.History.UnlinkedBefore = 0
-	request.Commit = func(ctx context.Context, found Findings) (logpos.Sequence, error) {
-		links := slices.DeleteFunc(found.Links, func(erased tombstone.Link) bool { return !erased.IsShared && erased.Protection == 0 })
-		for index := range links {
-			links[index].ConvertToRelease()
-		}
-		_, err := commit(ctx, Findings{Links: links})
-		return request.Head, err
-	}
-	p := &pass{Finder: f, Request: request, isOnLeader: true, offsets: make([]logpos.Offset, len(request.Map.Partitions))}
+	p := f.newReleasePass(request, func(found *tombstone.Link) bool { return found.IsShared || found.Protection != 0 })
 	// Once the rows before the change are regrouped, no partition is read.
 	if pinned.Rules < request.Through {
 		// No trace has to be cut: the export or the round that stored an owner has had the earlier records cut.
@@ -50,6 +48,44 @@ func (f *Finder) InvalidateOwners(ctx context.Context, request Request, subjects
 		}
 	}
 	return nil
+}
+
+// MayStoreVetoedOwners reports whether the cluster may have a mention as the owner of a trace with an earlier identity, and no rule
+// change that follows it. Release 0.4.0 stores those. The finalization of its upgrade is such a change.
+func MayStoreVetoedOwners(clusterMap *cluster.Map) bool {
+	return !recordReviewGate.IsOpen(clusterMap.ClusterVersion)
+}
+
+// invalidateVetoedMentions releases those owners. The identity was late for them, so their link rows have not expired.
+func (f *Finder) invalidateVetoedMentions(ctx context.Context, request Request, subjects []byte) error {
+	request.Through, request.History = max(request.Through, 1), History{}
+	p := f.newReleasePass(request, func(found *tombstone.Link) bool { return found.IsVetoed })
+	for p.subjects = range slices.Chunk(subjects, maxRequestTraceCount*digestBytes) {
+		if _, err := p.readRows(ctx, readRequest{}, Cursor{}, func(found *row) error {
+			p.traces = append(p.traces, found.trace)
+			return nil
+		}); err != nil {
+			return err
+		}
+		if err := p.resolveBufferedTraces(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// newReleasePass returns a pass that reads no partition yet, and commits a release for each link tombstone that isReleased accepts.
+func (f *Finder) newReleasePass(request Request, isReleased func(*tombstone.Link) bool) *pass {
+	p := &pass{Finder: f, Request: request, isOnLeader: true, offsets: make([]logpos.Offset, len(request.Map.Partitions))}
+	p.Commit = func(ctx context.Context, found Findings) (logpos.Sequence, error) {
+		links := slices.DeleteFunc(found.Links, func(erased tombstone.Link) bool { return !isReleased(&erased) })
+		for index := range links {
+			links[index].ConvertToRelease()
+		}
+		_, err := request.Commit(ctx, Findings{Links: links})
+		return request.Head, err
+	}
+	return p
 }
 
 // findOutdatedTraces sets p.traces and p.storedOwners for p.subjects. An export has its owners from link rows or from a round.

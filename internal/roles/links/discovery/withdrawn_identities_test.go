@@ -92,3 +92,24 @@ func TestLegacyIdentityVetoesAMentionUnlessItsRecordContradictsIt(t *testing.T) 
 		})
 	}
 }
+
+func TestFilingReleasesAVetoedMentionBeforeTheUpgradeIsFinalized(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		// The identity of trace 1 is regrouped, and that of trace 2 not cut. Trace 3 has none, and trace 4 is the rider's own.
+		c.commitWindow([]record.Row{makeLinkRow(1, makeMention(1), makeIdentity(2)), makeLinkRow(2, makeMention(1)), makeLinkRow(3, makeMention(1)), makeLinkRow(4, makeIdentity(1))})
+		c.unbuiltRows[0], c.clusterMap.ClusterVersion = []record.Row{makeLinkRow(2, makeIdentity(2))}, version.Baseline+1
+		var released []int
+		request := Request{Map: c.Map(), KeyGroups: c.tombstones.View().Matcher().KeyGroups(), Commit: func(_ context.Context, found Findings) (logpos.Sequence, error) {
+			for _, current := range found.Links {
+				if released = append(released, getTraceNumber(current.Trace)); !current.InvalidatesOwner || current.Owner != makeMention(1) {
+					t.Errorf("tombstone = %+v, expected the release of the mention", current)
+				}
+			}
+			return 0, nil
+		}}
+		require.NoError(t, c.finder.InvalidateOwners(t.Context(), request, new(makeDigest(1))[:]))
+		if slices.Sort(released); !slices.Equal(released, []int{1, 2}) {
+			t.Errorf("the owners of the traces %v are released, expected 1 and 2", released)
+		}
+	})
+}

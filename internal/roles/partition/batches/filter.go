@@ -170,7 +170,7 @@ func (d *Decoded) encodeDroppedLinks(arrival time.Duration) error {
 			dropped = append(dropped, naming)
 		}
 	}
-	rows, err := d.appendResentLinks(d.deriveLinkRows(d.View.Digester(), dropped, arrival))
+	rows, err := d.appendResentLinks(d.appendDisplacedRows(d.deriveLinkRows(d.View.Digester(), dropped, arrival), dropped))
 	if err != nil {
 		return err
 	}

@@ -56,3 +56,21 @@ func (d *Decoded) EncodeErasedLinks() string {
 	}
 	return string(record.AppendBatch(nil, rows))
 }
+
+// appendDisplacedRows appends to rows, the link rows of the namings dropped, further ones with the subjects that a Shared marker has
+// replaced. No store has those records, so nothing else leads the erasure of such a subject to the trace that it keeps.
+func (d *Decoded) appendDisplacedRows(rows []record.Row, dropped []record.Naming) []record.Row {
+	subjectsByTrace := map[[16]byte][]record.Owner{}
+	for _, naming := range dropped {
+		traceID := &d.Batch.Rows[naming.RowIndex].TraceID
+		if link.GetKind(naming.Owner) == link.Subject && link.IsShared(d.deriver.FindOwners(traceID), naming.Owner.Key) {
+			subjectsByTrace[*traceID] = append(subjectsByTrace[*traceID], naming.Owner)
+		}
+	}
+	for traceID, subjects := range subjectsByTrace {
+		for _, owners := range link.SplitDisplaced(subjects) {
+			rows = append(rows, record.Row{Signal: record.Links, Time: rows[0].Time, TraceID: d.View.Digester().DigestTrace(&traceID), Owners: owners})
+		}
+	}
+	return rows
+}
