@@ -39,6 +39,8 @@ type Link struct {
 	IsShared bool
 	// IsVetoed is set with IsShared unless the cause is link.SharedTrace. The link rows then get no shared marker.
 	IsVetoed bool
+	// WasAlwaysVetoed is set with IsVetoed if no link row shows a round that has stored Owner, so that its erasure has removed no linked record.
+	WasAlwaysVetoed bool
 	// InvalidatesOwner is set with IsShared if the tombstone precedes the erasure of Owner, which would
 	// remove the records that carry it. Those lose Owner.
 	InvalidatesOwner bool
@@ -93,13 +95,14 @@ const (
 	// linkFirstAccountKey is the lowest bit of link.ProtectsAccounts.
 	linkFirstAccountKey
 	linkInvalidatesOwner = linkFirstAccountKey << len(link.AccountKeyNames)
-	// linkHasExtension is set if a second byte of flags follows. That has linkIsVetoed and the other bits of Protection.
-	linkHasExtension = linkInvalidatesOwner << 1
-	linkIsVetoed     = 1
+	// linkHasExtension is set if a second byte of flags follows. That has the two flags below and the other bits of Protection.
+	linkHasExtension    = linkInvalidatesOwner << 1
+	linkIsVetoed        = 1
+	linkWasAlwaysVetoed = 2
 )
 
 func (l *Link) encodeExtension() byte {
-	return codec.EncodeBool(l.IsVetoed)*linkIsVetoed | byte(l.Protection&^link.ProtectsAccounts)
+	return codec.EncodeBool(l.IsVetoed)*linkIsVetoed | codec.EncodeBool(l.WasAlwaysVetoed)*linkWasAlwaysVetoed | byte(l.Protection&^link.ProtectsAccounts)
 }
 
 const (
@@ -168,6 +171,7 @@ func (l *Link) decode(input *codec.Decoder) {
 	copy(l.Trace[:], input.ReadBytes(uint64(len(l.Trace))))
 	l.FirstRound, l.LastRound = 0, 0
 	l.IsShared, l.IsVetoed, l.InvalidatesOwner = flags&linkIsShared != 0, extension&linkIsVetoed != 0, flags&linkInvalidatesOwner != 0
+	l.WasAlwaysVetoed = extension&linkWasAlwaysVetoed != 0
 	l.Protection = link.Protection(flags/linkFirstAccountKey)&link.ProtectsAccounts | link.Protection(extension)&^link.ProtectsAccounts
 	if flags&linkHasRounds != 0 {
 		l.LastRound = l.CommittedRound - layout.Round(input.ReadZigzag())

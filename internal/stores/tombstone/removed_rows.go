@@ -9,15 +9,18 @@ func (v *View) MayHaveRemoved(row *record.Row) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	asOwners := make([]Link, len(links))
-	for index, found := range links {
+	var asOwners []Link
+	for _, found := range links {
+		if found.WasAlwaysVetoed {
+			continue
+		}
 		// A shared trace has no tombstone for some of its erased subjects.
 		// A round that preceded the veto of a mention has stored that as an owner.
 		if found.IsShared {
 			return true, nil
 		}
 		found.Sequence, found.Protection = found.Erasure, 0
-		asOwners[index] = found
+		asOwners = append(asOwners, found)
 	}
 	sequence, err := v.LimitToStoredRecords(0).checkLinks(new(*row), asOwners)
 	return sequence != 0, err

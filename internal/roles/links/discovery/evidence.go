@@ -46,6 +46,8 @@ type evidence struct {
 	written []owner
 	// hasUnlinkedRecord is set if a row has isUnlinked.
 	hasUnlinkedRecord bool
+	// hasUnvetoedMention is set if a round may have stored an erased mention as an owner.
+	hasUnvetoedMention bool
 	// erasedSet holds the owners of erased, and is nil up to maxTrackedOwnerCount of them.
 	erasedSet map[record.Owner]bool
 	// rounds covers every regrouped record, and lateRounds those before a late link.

@@ -258,7 +258,13 @@ func (p *pass) resolveBufferedTraces(ctx context.Context) error {
 
 // readEvidence adds each row that request selects to the summary of its trace. It returns the result of readRows.
 func (p *pass) readEvidence(ctx context.Context, request readRequest, summariesByTrace map[record.TraceDigest]*evidence) (*layout.Layout, error) {
-	return p.readRows(ctx, request, Cursor{}, collectEvidence(summariesByTrace))
+	addRow := collectEvidence(summariesByTrace)
+	return p.readRows(ctx, request, Cursor{}, func(current *row) error {
+		if current.hasUnvetoedMention(p.KeyGroups) && summariesByTrace[current.trace] != nil {
+			summariesByTrace[current.trace].hasUnvetoedMention = true
+		}
+		return addRow(current)
+	})
 }
 
 // collectEvidence returns a visitor that adds each row to the summary of its trace.
@@ -329,6 +335,7 @@ func (p *pass) resolveTraces(ctx context.Context, traces []record.TraceDigest) (
 		}
 	}
 	for index := range found.Links {
+		p.markLastingVeto(&found.Links[index], summariesByTrace[found.Links[index].Trace])
 		found.Links[index].SettledThrough, found.Links[index].CommittedRound = link.ComputeSettledThrough(now, horizon), pinned.Committed
 	}
 	found.Links = groupLinks(found.Links)

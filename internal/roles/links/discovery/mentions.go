@@ -7,6 +7,7 @@ import (
 
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
 // A mention links its trace only if no identity precedes it. The reads of this file prove that absence.
@@ -61,4 +62,18 @@ func (p *pass) confirmErasedMentions(ctx context.Context, traces []record.TraceD
 		summariesByTrace[trace].owners = p.KeyGroups.MergeLaterRead(summariesByTrace[trace].owners, later[trace])
 	}
 	return err
+}
+
+// hasUnvetoedMention reports whether r is the link row of a round, and has an erased mention without its veto.
+func (r *row) hasUnvetoedMention(groups link.KeyGroups) bool {
+	return r.rounds.last != 0 && slices.ContainsFunc(r.owners, func(mention owner) bool {
+		return mention.erasure != 0 && groups.IsMention(mention.Owner) &&
+			!slices.ContainsFunc(r.owners, func(other owner) bool { return groups.IsVetoed([]record.Owner{other.Owner}, mention.Key) })
+	})
+}
+
+// markLastingVeto sets found.WasAlwaysVetoed. A pending marker is no owner: a stored mention has its own tombstone.
+func (p *pass) markLastingVeto(found *tombstone.Link, summary *evidence) {
+	found.WasAlwaysVetoed = found.IsVetoed && !found.InvalidatesOwner && !summary.hasUnvetoedMention && len(summary.withdrawn) == 0 &&
+		recordReviewGate.IsOpen(p.Map.ClusterVersion)
 }

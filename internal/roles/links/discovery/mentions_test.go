@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
@@ -50,6 +51,21 @@ func TestExportAndReceiptReadTheUncutIdentityThatPrecedesAMention(t *testing.T) 
 			subjects, err := c.finder.FindSubjects(t.Context(), SubjectRequest{Map: c.Map(), KeyGroups: view.Matcher().KeyGroups(), TraceHashes: []uint64{hash}})
 			if require.NoError(t, err); !slices.Equal(rows[0].Owners, expected) || !slices.Equal(subjects[hash], expected) {
 				t.Errorf("trace %d has the owners %v and the subjects %v, expected %v", trace, rows[0].Owners, subjects[hash], expected)
+			}
+		}
+	})
+}
+
+func TestRowIsRestorableUnlessARoundHasStoredTheVetoedMentionOfItsTrace(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		c.clusterMap.ClusterVersion = version.Supported.Max
+		c.commitWindow([]record.Row{c.makeTraceLinkRow(1, makeIdentity(2)), c.makeTraceLinkRow(2, makeMention(1))})
+		c.commitWindow([]record.Row{c.makeTraceLinkRow(1, makeIdentity(2), makeMention(1)), c.makeTraceLinkRow(2, makeIdentity(2), makeMention(1))})
+		_, err := c.runPass(c.eraseRider(1))
+		require.NoError(t, err)
+		for trace, expected := range map[byte]bool{1: false, 2: true} {
+			if actual, err := c.tombstones.View().MayHaveRemoved(&record.Row{Signal: record.Logs, TraceID: [16]byte{trace}}); actual != expected || err != nil {
+				t.Errorf("MayHaveRemoved() = %t, %v for trace %d, expected %t", actual, err, trace, expected)
 			}
 		}
 	})
