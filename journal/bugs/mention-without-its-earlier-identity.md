@@ -23,3 +23,5 @@
 **Owners that 0.4.0 has stored.** Their identity came in a later round, so their link rows are retained. The finalization of the upgrade is a rule change, after which each filing releases the vetoed owners of its subjects. That left a gap: a store of 0.4.0 with 1,800 such traces lost 4 records to an erasure before the finalization. A filing now reads the link rows of its subjects until then too, and the same run kept all 1,800 both before and after it. `TestFilingReleasesAVetoedMentionBeforeTheUpgradeIsFinalized`. Until the finalization, a filing therefore gets a 503 while every copy of a link shard is down.
 
 **Why no seed had shown it.** The histories had no mention. With mentions in a quarter of the traces, 0.4.0 still passed 200 seeds: the two batches must fall between the cuts of one round. With pairs of batches that follow each other at once, it failed 1 of 100 seeds, and `TestRegressions/mentions-beside-rounds` in 7 of 8.
+
+One run then showed a limit. Two logs were destroyed with a batch that had an identity and an erased mention. The derived link of that mention had reached the controllers, and erased later records of the trace. No copy of the identity was left, so the checker counts no veto from a batch that a log recovery may have lost.
