@@ -79,8 +79,9 @@ func (n *node) addTombstoneSpace(report *cluster.Report) {
 }
 
 // reportWatermarks asks for an early heartbeat when a watermark may have risen
-// while an erasure is open.
+// while an erasure is open. It also logs the stalled writes that hold watermarks back.
 func (n *node) reportWatermarks(ctx context.Context) {
+	n.workers.Go(func() { n.logWriteStalls(ctx) })
 	n.agent.ReportSoon()
 	for {
 		var exportsChanged <-chan struct{}

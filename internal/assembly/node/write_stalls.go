@@ -1,10 +1,12 @@
 package node
 
 import (
+	"context"
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/replication/replicaset"
 )
 
@@ -24,6 +26,17 @@ func (n *node) addWriteStalls(report *cluster.Report) {
 			if slices.Contains(epochs, acknowledgement.Epoch) &&
 				slices.Contains([]string{"", replicaset.CauseLagging, replicaset.CauseScrubbing, replicaset.CauseNoLeader}, acknowledgement.Cause) {
 				report.Acknowledgements[index].Cause = replicaset.CauseIOError
+			}
+		}
+	}
+}
+
+// logWriteStalls logs the start of each stall until ctx ends. A node that cannot store its cluster map sends no heartbeat, so only its log has the cause.
+func (n *node) logWriteStalls(ctx context.Context) {
+	for platform.Sleep(ctx, platform.WriteStallTimeout) == nil {
+		for _, stall := range n.writeMonitor.ListStalls() {
+			if stall.Age < 2*platform.WriteStallTimeout {
+				n.env.Logger.Error("the disk hangs", "error", stall.String())
 			}
 		}
 	}
