@@ -91,7 +91,7 @@ func (f *undeclaredKeyFinder) searchRecords(rows []record.Row) {
 func (f *undeclaredKeyFinder) searchScalar(attribute attributePath, value record.Value) {
 	text := strings.ToLower(formatScalar(value))
 	results := f.resultsByValue[text]
-	if results == nil || f.isDeclared(attribute.path) {
+	if results == nil || f.isDeclared(attribute.path, formatScalar(value)) {
 		return
 	}
 	// The response holds no identifier (I10).
@@ -108,9 +108,22 @@ func (f *undeclaredKeyFinder) searchScalar(attribute attributePath, value record
 	}
 }
 
-// isDeclared reports whether the matcher takes a list with one number in the attribute key for a subject.
-func (f *undeclaredKeyFinder) isDeclared(key string) bool {
-	element := wire.AppendBytes(nil, 1, wire.AppendBytes(nil, int(record.StringValue), "48213"))
+// isDeclared reports whether key is a subject key, or makes the matcher take value or a number for a subject.
+// A subject that a marker finds in key alone or in value alone does not count.
+func (f *undeclaredKeyFinder) isDeclared(key, value string) bool {
+	if _, isKnown := f.matcher.ResolveKey(key); isKnown {
+		return true
+	}
+	const neutralKey, number = "x", "48213"
+	return slices.ContainsFunc([]string{value, number}, func(candidate string) bool {
+		independent := append(f.listNamedSubjects(key, ""), f.listNamedSubjects(neutralKey, candidate)...)
+		return slices.ContainsFunc(f.listNamedSubjects(key, candidate), func(named record.Owner) bool { return !slices.Contains(independent, named) })
+	})
+}
+
+// listNamedSubjects returns the subjects that the attribute key names with a list of one value.
+func (f *undeclaredKeyFinder) listNamedSubjects(key, value string) []record.Owner {
+	element := wire.AppendBytes(nil, 1, wire.AppendBytes(nil, int(record.StringValue), value))
 	keyValue := wire.AppendBytes(wire.AppendBytes(nil, 1, key), 2, wire.AppendBytes(nil, int(record.ArrayValue), element))
-	return len(f.matcher.AppendNamedSubjects(nil, &record.Row{Signal: record.Logs, Attributes: wire.AppendBytes(nil, 1, keyValue)})) > 0
+	return f.matcher.AppendNamedSubjects(nil, &record.Row{Signal: record.Logs, Attributes: wire.AppendBytes(nil, 1, keyValue)})
 }
