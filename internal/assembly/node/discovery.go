@@ -17,3 +17,11 @@ func (n *node) newLinkConfig(registry *controller.Service) links.Config {
 		View: n.agent, MaxDirectCallCount: n.MaxDirectCallCount, MaxProvisionalCount: n.MaxProvisionalCount,
 	}
 }
+
+// newReadFinder returns a Finder for the reads of link rows that any node can make.
+func (n *node) newReadFinder() *discovery.Finder {
+	return discovery.NewFinder(discovery.Config{
+		Transport: n.transport, View: n.agent, GetLayout: n.layouts.Layout, ReadHistory: n.erasures.ReadLinkHistory, ReadHead: n.erasures.ReadHead,
+		Clock: n.identity.Clock(), Horizon: n.getLinkHorizon, Retention: n.getRetention, MaxDirectCallCount: n.MaxDirectCallCount,
+	})
+}

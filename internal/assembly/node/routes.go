@@ -64,7 +64,7 @@ func (n *node) newMux(ctx context.Context) (*api.Mux, *ingest.Service, error) {
 	erasureapi.Register(mux, n.erasures, erasureapi.NewServiceLister(n.engine), n.readers.Begin)
 	riderServices := riderservice.NewClient(n.controlClient)
 	riderServices.Register(mux)
-	erasurefile.Register(mux, n.erasures, n.engine, n.readers, riderServices)
+	erasurefile.Register(mux, n.erasures, n.engine, n.newReadFinder(), n.readers, riderServices)
 	queryapi.Register(mux, n.engine, n.readers)
 	backend := compat.Backend{Engine: n.engine, Readers: n.readers, Now: n.env.Now}
 	jaeger.Register(mux, backend)

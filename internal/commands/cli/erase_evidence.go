@@ -204,7 +204,7 @@ func describeDryRun(rows ...client.ErasureFileRow) (lines []string) {
 	addCount := func(description string, count uint64) {
 		lines = append(lines, fmt.Sprintf("%s: %s%s.", description, qualifier, formatCount(count)))
 	}
-	if matchCount > 0 {
+	if matchCount > 0 || linkedCount > 0 {
 		addCount("An erasure also removes the other spans and logs of the person's traces", linkedCount)
 	}
 	if mentionCount > 0 {

@@ -105,7 +105,7 @@ func (j *fileJob) printSummary(rowCount int, isDryRun bool) (refusedCount int) {
 			replayedCount++
 		case result.ErasedBy != "":
 			erasedCount++
-		case result.MatchCount != nil && *result.MatchCount == 0:
+		case result.MatchCount != nil && *result.MatchCount == 0 && *cmp.Or(result.LinkedCount, new(uint64)) == 0:
 			unmatchedCount++
 		}
 	}

@@ -34,12 +34,13 @@ func (h *handler) countRows(r *http.Request, rows []acceptedRow, findsRelated bo
 	group.SetLimit(maxConcurrentCountCalls)
 	var sharedTraces sync.Map
 	keyFinder := newUndeclaredKeyFinder(response.View().Matcher(), rows)
+	evidence := h.newEvidenceReader(ctx)
 	for _, row := range rows {
 		group.Go(func() error {
 			matchCount, err := h.countMatches(ctx, response.View(), row.request.Subjects)
 			row.result.LinkedCount, row.result.MentionCount, row.result.KeptSharedTraceCount = new(uint64), new(uint64), new(uint64)
-			if row.result.MatchCount = &matchCount; err == nil && matchCount > 0 {
-				err = h.countLinkedRecords(ctx, response.View(), &sharedTraces, keyFinder, row)
+			if row.result.MatchCount = &matchCount; err == nil {
+				err = h.countLinkedRecords(ctx, response.View(), evidence, &sharedTraces, keyFinder, row)
 			}
 			if err == nil && findsRelated && matchCount > 0 {
 				err = h.findRelated(ctx, response.View(), isRiderService, row)

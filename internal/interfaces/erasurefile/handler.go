@@ -14,6 +14,7 @@ import (
 	"github.com/torvik/tombline/internal/interfaces/reader"
 	"github.com/torvik/tombline/internal/interfaces/riderservice"
 	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/links/discovery"
 	"github.com/torvik/tombline/internal/roles/query/execute"
 )
 
@@ -28,6 +29,7 @@ type handler struct {
 	mux           *api.Mux
 	ledger        *erasure.Client
 	engine        *execute.Engine
+	finder        *discovery.Finder
 	readers       *reader.Registry
 	riderServices *riderservice.Client
 	// A large request holds one of largeFileSlots from before its upload. A small one
@@ -36,8 +38,8 @@ type handler struct {
 }
 
 // Register adds the route to mux.
-func Register(mux *api.Mux, ledger *erasure.Client, engine *execute.Engine, readers *reader.Registry, riderServices *riderservice.Client) {
-	h := &handler{mux: mux, ledger: ledger, engine: engine, readers: readers, riderServices: riderServices}
+func Register(mux *api.Mux, ledger *erasure.Client, engine *execute.Engine, finder *discovery.Finder, readers *reader.Registry, riderServices *riderservice.Client) {
+	h := &handler{mux: mux, ledger: ledger, engine: engine, finder: finder, readers: readers, riderServices: riderServices}
 	h.largeFileSlots, h.smallFileSlots = platform.NewSemaphore(maxConcurrentFileCount), platform.NewSemaphore(maxConcurrentFileCount)
 	mux.Handle("POST /api/v1/erasures/file", api.ScopeErase, func(w http.ResponseWriter, r *http.Request) error {
 		response, err := h.processFile(w, r)

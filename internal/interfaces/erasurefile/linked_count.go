@@ -11,6 +11,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/links/discovery"
 	"github.com/torvik/tombline/internal/roles/query"
 	"github.com/torvik/tombline/internal/roles/query/execute"
 	"github.com/torvik/tombline/internal/roles/query/expression"
@@ -41,11 +42,13 @@ type linkedCounter struct {
 	result       *client.ErasureFileRow
 	// erasedKeys holds, for each trace that names a subject, the key IDs under which it does.
 	erasedKeys map[[16]byte][]record.KeyID
+	// ownersByTrace holds the owner lists of those traces in the link rows and the stored owners.
+	ownersByTrace map[[16]byte][]record.Owner
 }
 
 // countLinkedRecords sets the LinkedCount, the MentionCount, the KeptSharedTraceCount and the LinkedCountIsLowerBound of row.
-func (h *handler) countLinkedRecords(ctx context.Context, view *tombstone.View, sharedTraces *sync.Map, keyFinder *undeclaredKeyFinder, row acceptedRow) error {
-	c := &linkedCounter{h.engine, view, map[record.SubjectDigest]bool{}, sharedTraces, keyFinder, row.result, map[[16]byte][]record.KeyID{}}
+func (h *handler) countLinkedRecords(ctx context.Context, view *tombstone.View, evidence *evidenceReader, sharedTraces *sync.Map, keyFinder *undeclaredKeyFinder, row acceptedRow) error {
+	c := &linkedCounter{h.engine, view, map[record.SubjectDigest]bool{}, sharedTraces, keyFinder, row.result, map[[16]byte][]record.KeyID{}, nil}
 	for _, item := range row.request.Subjects {
 		if _, isKnown := view.Matcher().ResolveKey(item.Key); !isKnown {
 			row.result.LinkedCountIsLowerBound = true // AllowNewKey has not added that key yet.
@@ -61,8 +64,11 @@ func (h *handler) countLinkedRecords(ctx context.Context, view *tombstone.View, 
 	}
 	countContext, cancel := context.WithTimeout(ctx, linkedCountTimeout)
 	defer cancel()
-	err := c.scanMatches(countContext, row.request.Subjects)
-	if errors.Is(err, errScanStopped) {
+	var err error
+	if *row.result.MatchCount > 0 {
+		err = c.scanMatches(countContext, row.request.Subjects)
+	}
+	if errors.Is(err, errScanStopped) || err == nil && !c.addLinkEvidence(countContext, evidence) {
 		row.result.LinkedCountIsLowerBound, err = true, nil
 	}
 	for traceIDs := range slices.Chunk(slices.Collect(maps.Keys(c.erasedKeys)), scannedTraceCount) {
@@ -133,9 +139,35 @@ func (c *linkedCounter) addNamings(row *record.Row) (hasIdentity bool) {
 	return hasIdentity
 }
 
+// addLinkEvidence sets c.ownersByTrace, and adds to c.erasedKeys the traces whose naming records are not stored. It reports whether it could read those.
+func (c *linkedCounter) addLinkEvidence(ctx context.Context, evidence *evidenceReader) bool {
+	if len(c.isErased) == 0 {
+		return true
+	}
+	var err error
+	c.ownersByTrace, err = evidence.previewTraces(ctx, discovery.PreviewRequest{
+		View: c.view, Subjects: slices.Collect(maps.Keys(c.isErased)), TraceIDs: slices.Collect(maps.Keys(c.erasedKeys)), MaxTraceCount: maxLinkedTraceCount,
+	})
+	for traceID, owners := range c.ownersByTrace {
+		keys := c.erasedKeys[traceID]
+		for _, owner := range owners {
+			if c.isErased[owner.Digest] && !slices.Contains(keys, owner.Key) {
+				keys = append(keys, owner.Key)
+			}
+		}
+		if c.erasedKeys[traceID] = keys; c.view.Matcher().KeyGroups().IsShared(owners, link.PersonKey) {
+			c.sharedTraces.Store(traceID, nil)
+		}
+	}
+	return err == nil
+}
+
 // findOwners returns the owner lists of traceIDs, and those of traceIDs that are not in c.sharedTraces. It modifies traceIDs.
 func (c *linkedCounter) findOwners(ctx context.Context, traceIDs [][16]byte) (map[[16]byte][]record.Owner, [][16]byte, error) {
 	matcher, ownersByTrace := c.view.Matcher(), map[[16]byte][]record.Owner{}
+	for _, traceID := range traceIDs {
+		ownersByTrace[traceID] = c.ownersByTrace[traceID]
+	}
 	isShared := func(traceID [16]byte) bool {
 		_, isFound := c.sharedTraces.Load(traceID)
 		return isFound

@@ -54,6 +54,10 @@ type ownerResolver struct {
 
 // NewOwnerResolver returns the resolver for a read that has yet to start, of each partition through offsets.
 func (f *Finder) NewOwnerResolver(offsets []logpos.Offset) OwnerResolver {
+	return f.newOwnerResolver(offsets)
+}
+
+func (f *Finder) newOwnerResolver(offsets []logpos.Offset) *ownerResolver {
 	r := &ownerResolver{finder: f, offsets: offsets, initial: f.GetLayout(), initialMap: f.View.Map()}
 	for _, window := range r.initial.Windows {
 		if window.HasExpiredLinks {
@@ -130,6 +134,18 @@ func (f *Finder) hasLostLinksSince(initial *layout.Layout, initialMap *cluster.M
 // readOwners completes each value of ownersByTrace with the subjects in the link rows after start and through offsets,
 // and with those that history requires. It returns pass.expiredOffsets.
 func (f *Finder) readOwners(ctx context.Context, offsets []logpos.Offset, start Cursor, history History, view *tombstone.View, ownersByTrace map[record.TraceDigest][]record.Owner) (map[cluster.PartitionID]logpos.Offset, error) {
+	p := f.newOwnerPass(offsets, history, view)
+	if err := p.completeOwners(ctx, start, ownersByTrace); err != nil {
+		return nil, err
+	}
+	for trace, owners := range ownersByTrace {
+		ownersByTrace[trace] = p.KeyGroups.SelectRecordOwners(owners)
+	}
+	return p.expiredOffsets, nil
+}
+
+// newOwnerPass returns a pass through offsets for any node.
+func (f *Finder) newOwnerPass(offsets []logpos.Offset, history History, view *tombstone.View) *pass {
 	history.Rules = view.Stamp().Rules
 	p := &pass{Finder: f, Request: Request{Map: f.View.Map(), Head: view.Stamp().Sequence, KeyGroups: view.Matcher().KeyGroups(), History: history}, expiredOffsets: map[cluster.PartitionID]logpos.Offset{}}
 	p.offsets = make([]logpos.Offset, len(p.Map.Partitions))
@@ -137,27 +153,29 @@ func (f *Finder) readOwners(ctx context.Context, offsets []logpos.Offset, start 
 	for _, placement := range p.Map.Partitions {
 		p.leaders = append(p.leaders, cmp.Or(f.router.GuessLeader(placement.ID), placement.GetPreferredNode()))
 	}
+	return p
+}
+
+// completeOwners is readOwners without the selection of the owners that a record stores.
+func (p *pass) completeOwners(ctx context.Context, start Cursor, ownersByTrace map[record.TraceDigest][]record.Owner) error {
 	sorted := slices.SortedFunc(maps.Keys(ownersByTrace), func(first, second record.TraceDigest) int { return bytes.Compare(first[:], second[:]) })
 	for traces := range slices.Chunk(sorted, maxRequestTraceCount) {
 		request := readRequest{Traces: encodeHashes(traces)}
 		if _, err := p.readRows(ctx, request, start, collectOwners(ownersByTrace)); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if err := p.confirmMentions(ctx, start, ownersByTrace); err != nil {
-		return nil, err
+		return err
 	}
 	for traces := range slices.Chunk(sorted, maxRequestTraceCount) {
-		if history.OutdatedThrough != 0 {
+		if p.History.OutdatedThrough != 0 {
 			if err := p.addOutdatedOwners(ctx, traces, encodeHashes(traces), ownersByTrace); err != nil {
-				return nil, err
+				return err
 			}
 		}
 	}
-	for trace, owners := range ownersByTrace {
-		ownersByTrace[trace] = view.Matcher().KeyGroups().SelectRecordOwners(owners)
-	}
-	return p.expiredOffsets, nil
+	return nil
 }
 
 // SubjectRequest selects the link rows of traces.

@@ -65,6 +65,8 @@ type readRequest struct {
 	// ReviewsRecords is set with ReadsRecords. With Traces, the response is that of worker.addReviewedRecords.
 	// Without, it also has the rows with isSettled.
 	ReviewsRecords bool `json:"reviews_records,omitzero" gate:"discovery.record_review"`
+	// ListsTraceIDs is set with ReadsRecords. The response is that of worker.addTraceIDs.
+	ListsTraceIDs bool `json:"lists_trace_ids,omitzero" gate:"discovery.trace_ids"`
 	// UnlinkedBefore is that of History.
 	UnlinkedBefore uint64 `json:"unlinked_before,omitempty"`
 }

@@ -56,6 +56,9 @@ func (w *worker) readSource(ctx context.Context, opened *source) error {
 	} else if w.request.ReadsRecords || opened.isRowShard() {
 		scanSource, addRows = opened.snapshot.ScanTraceRecords, w.addRecords
 	}
+	if w.request.ListsTraceIDs {
+		addRows = w.addTraceIDs
+	}
 	return scanSource(ctx, opened.selection, &w.buffer, func(rows []record.Row, offsets store.Range) error {
 		var rounds roundRange
 		if opened.isShard {
