@@ -145,6 +145,23 @@ func (o *outcomeFiles) getFirstOffset() logpos.Offset {
 	return max(o.starts[0], o.gapThrough)
 }
 
+// findDamage raises the result of getFirstOffset beyond the last Outcomes that is damaged or missing. It reads the files from the newest back to that.
+func (o *outcomeFiles) findDamage() {
+	after := o.history.Through
+	for _, start := range slices.Backward(o.starts) {
+		stored, _ := o.readFile(start) // An unreadable file supplies nothing either.
+		for index := len(stored) - 1; index >= 0 && after > start && stored[index].Through >= after; index-- {
+			after = min(after, stored[index].After)
+		}
+		if after > start {
+			break
+		}
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.gapThrough = max(o.gapThrough, after)
+}
+
 // resolveDropIncrements replaces outcomes.DropIncrements with the totals that result from the newest ones in o.
 func (o *outcomeFiles) resolveDropIncrements(outcomes *partitionrpc.Outcomes) error {
 	totals, unresolved := map[idempotency.DropKey]idempotency.Drop{}, map[idempotency.DropKey]bool{}

@@ -73,3 +73,19 @@ func FuzzDamagedOutcomeFile(f *testing.F) {
 		}
 	})
 }
+
+func TestDamagedOutcomesRaiseTheFirstOffset(t *testing.T) {
+	const count = 12
+	files := writeOutcomes(t, vfs.NewMem(), count, maxOutcomeFileBytes/4)
+	if files.findDamage(); files.getFirstOffset() != 0 {
+		t.Fatalf("getFirstOffset() of intact files is %d, expected 0", files.getFirstOffset())
+	}
+	path := files.getPath(files.starts[1])
+	data, err := platform.ReadFile(files.filesystem, path)
+	require.NoError(t, err)
+	data[len(outcomeMagic)+100] ^= 1
+	require.NoError(t, platform.WriteFileAtomically(files.filesystem, path, data))
+	if files.findDamage(); files.getFirstOffset() != files.starts[1]+1 {
+		t.Errorf("getFirstOffset() is %d, expected %d, the end of the damaged outcomes", files.getFirstOffset(), files.starts[1]+1)
+	}
+}

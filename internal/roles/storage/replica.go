@@ -227,7 +227,8 @@ func (r *replica) followFrontier(ctx context.Context) {
 
 func (r *replica) runPull(ctx context.Context) {
 	backoff := platform.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
-	for ctx.Err() == nil {
+	for hasCheckedOutcomes := false; ctx.Err() == nil; {
+		attemptedAt := time.Now()
 		cause, err := r.pull(ctx)
 		if cause == replicaset.CauseDiskFull || cause == replicaset.CauseIOError {
 			r.writeErrors.RecordResult("pull", err)
@@ -239,8 +240,14 @@ func (r *replica) runPull(ctx context.Context) {
 		r.inputCause = cause
 		r.mutex.Unlock()
 		if err == nil {
+			hasCheckedOutcomes = false
 			backoff.Reset()
 			continue
+		}
+		// A recovery may follow, and states which idempotency records it can import.
+		if cause == replicaset.CauseNoLeader && ctx.Err() == nil && time.Since(attemptedAt) >= pollTimeout && !hasCheckedOutcomes {
+			hasCheckedOutcomes = true
+			r.outcomes.findDamage()
 		}
 		// One line for each run of failures, once it is more than a passing race.
 		if backoff.IsLastBelowMax() && ctx.Err() == nil {
