@@ -17,7 +17,7 @@ import (
 )
 
 // returnRunOfFailedRound stops a holder with the large batch in the run of a round that then fails.
-// It returns after both copies of the shard that a later round has written are destroyed. An uncommitted run is no copy.
+// It returns after both copies of the shard that a later round has written are destroyed.
 func returnRunOfFailedRound(i simulator.Injector) {
 	for range 2 {
 		i.AddMachine([]cluster.Role{cluster.RoleStorage})
@@ -26,7 +26,7 @@ func returnRunOfFailedRound(i simulator.Injector) {
 	newBatchSeries(i).sendSpacedBatches()
 	i.Sleep(10 * time.Second)
 	holder := i.ListMachines()[0]
-	batch := deliverLargeBatch(i)
+	deliverLargeBatch(i.NewInjector(200))
 	startHolder := func() {}
 	for isStopped := false; !isStopped && i.Ctx.Err() == nil; {
 		release := make(chan struct{})
@@ -54,9 +54,17 @@ func returnRunOfFailedRound(i simulator.Injector) {
 	i.AttestDisks(description, lost, removedDisks)
 	hasRun := hasLargeSegment(i, holder, datadir.Shards)
 	i.RecoverPartitions(2)
-	if hasRun {
-		requireCountOrReportedLoss(i, batch, newLargeBatchCount(), largeBatchRowCount)
+	if !hasRun {
+		i.Failf("%s has deleted the last copy of the large batch", holder.Name)
 	}
+	for deadline := time.Now().Add(time.Minute); hasLargeSegment(i, holder, datadir.Shards) && time.Now().Before(deadline); {
+		i.Sleep(time.Second)
+	}
+	i.Sleep(6 * time.Second)
+	requireCount(i, newLargeBatchCount(), largeBatchRowCount)
+	deliverLargeBatch(i.NewInjector(200))
+	i.Sleep(6 * time.Second)
+	requireCount(i, newLargeBatchCount(), largeBatchRowCount)
 }
 
 // loseSourcesOfJoiningReplica destroys both storage replicas while a third has copied
@@ -247,12 +255,15 @@ func init() {
 	}
 	scenarios["several-damaged-files"] = simulator.Scenario{Configure: configure, Run: afterWarmUp(simulator.Injector.DamageSeveralFiles)}
 	scenarios["several-damaged-files-and-a-lost-disk"] = simulator.Scenario{Configure: configure, Run: afterWarmUp(simulator.Injector.DamageFilesAndLoseDisk)}
-	scenarios["last-copy-in-a-failed-round"] = simulator.Scenario{
-		Seed: 1, HasDedicatedControllers: true, HasDedicatedCollectors: true, ClientDuration: time.Second, Run: returnRunOfFailedRound,
-		Configure: func(c *config.Config) {
-			configureShortWindows(c)
-			c.Partitions, c.Window, c.RepairDelay = 1, time.Hour, time.Second
-		},
+	// With the seed 1, the next round usually continues the window of the failed one.
+	for name, seed := range map[string]uint64{"last-copy-in-a-failed-round": 1, "last-copy-in-a-failed-round-of-another-window": 3} {
+		scenarios[name] = simulator.Scenario{
+			Seed: seed, HasDedicatedControllers: true, HasDedicatedCollectors: true, ClientDuration: time.Second, Run: returnRunOfFailedRound,
+			Configure: func(c *config.Config) {
+				configureShortWindows(c)
+				c.Partitions, c.Window, c.RepairDelay = 1, time.Hour, time.Second
+			},
+		}
 	}
 	scenarios["lost-sources-of-joining-replica"] = simulator.Scenario{
 		Configure: func(c *config.Config) {

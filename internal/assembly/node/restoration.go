@@ -45,7 +45,7 @@ func (n *node) newRestorer() *recovery.Restorer {
 		ScanRows: func(ctx context.Context, view *tombstone.View, selection recovery.BatchSelection, visit func([]record.Row) error) error {
 			// After an overflow, EndTime is 0, which is unbounded.
 			period := query.Query{Signal: selection.Signal, StartTime: selection.FirstTime, EndTime: selection.LastTime + 1}
-			return n.engine.ScanBatch(ctx, view, period, selection.Partition, selection.Offset, visit)
+			return n.engine.ScanBatch(ctx, view, period, selection.Partition, selection.After, selection.Offset, visit)
 		},
 	}
 }

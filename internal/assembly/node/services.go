@@ -117,6 +117,9 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	if n.collector != nil {
 		n.engine.SetRelayFinder(n.collector.FindRelay)
 	}
+	if n.shards != nil {
+		n.shards.SetReturnRows(n.newRestorer().ReturnRows)
+	}
 	if n.hasRole(cluster.RoleQuery) {
 		n.exports, err = export.Open(n.env, export.Config{
 			Directory: n.getPath(datadir.Exports), Transport: n.transport, Control: n.controlClient, Tombstones: n.tombstones,

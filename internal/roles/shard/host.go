@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -61,6 +62,7 @@ type Host struct {
 	workers sync.WaitGroup
 	// jobsChanged fires when a job is planned.
 	jobsChanged platform.Notifier
+	returnRows  atomic.Pointer[ReturnRowsFunc]
 
 	// mutex is taken before the locks of set, and is not held during I/O.
 	mutex  sync.Mutex

@@ -237,6 +237,9 @@ func (h *Host) runJob(ctx context.Context, held *localShard, started job) error 
 	case jobRepair:
 		return h.repairShard(ctx, held, started.assignment)
 	case jobDropAttempt:
+		if err := h.releaseFailedRun(ctx, held); err != nil {
+			return err
+		}
 		return held.chain.DropAttempt(ctx, started.failedAttempt)
 	case jobSalvage:
 		_, err := salvageRun(ctx, held, started.salvage)

@@ -39,6 +39,9 @@ func (h *Host) removeShard(ctx context.Context, held *localShard) error {
 	if isListed() {
 		return nil
 	}
+	if err := h.releaseFailedRun(ctx, held); err != nil {
+		return err
+	}
 	if err := held.chain.Remove(ctx); err != nil {
 		return err
 	}

@@ -147,6 +147,30 @@ func (c Shard) DropAttempt(ctx context.Context, lastFailed uint64) error {
 	})
 }
 
+// ForEachAttemptRow visits the rows of the run of the attempt round, unless the shard has no intact one. The memory of a row is reused.
+func (c Shard) ForEachAttemptRow(round logpos.Offset, visit func(*record.Row) error) error {
+	inputs := c.pinAttempt(round)
+	defer c.set.unpin(inputs)
+	if len(inputs) == 0 {
+		return nil
+	}
+	if err := c.set.checkLinksApplied(inputs...); err != nil {
+		return err
+	}
+	return c.set.checkReadError(inputs[0], inputs[0].file.ForEachRow(visit))
+}
+
+// pinAttempt returns the intact run of the attempt round, pinned, or nothing.
+func (c Shard) pinAttempt(round logpos.Offset) (inputs []*entry) {
+	c.set.mutex.Lock()
+	defer c.set.mutex.Unlock()
+	if run := c.attempt; run != nil && run.offsets.Through == round && !run.isCorrupt {
+		inputs = append(inputs, run)
+	}
+	pinLocked(inputs)
+	return inputs
+}
+
 // FilterAttempt keeps only the rows that isRetained accepts in the run of the attempt
 // round. The error is status.NotFound if the shard has no intact run of it.
 func (c Shard) FilterAttempt(ctx context.Context, round uint64, isRetained func(*record.Row) bool) error {
@@ -155,13 +179,7 @@ func (c Shard) FilterAttempt(ctx context.Context, round uint64, isRetained func(
 		return err
 	}
 	defer end()
-	var inputs []*entry
-	c.set.mutex.Lock()
-	if run := c.attempt; run != nil && run.offsets.Through == logpos.Offset(round) && !run.isCorrupt {
-		inputs = append(inputs, run)
-	}
-	pinLocked(inputs)
-	c.set.mutex.Unlock()
+	inputs := c.pinAttempt(logpos.Offset(round))
 	defer c.set.unpin(inputs)
 	if len(inputs) == 0 {
 		return status.Errorf(status.NotFound, "shard %s has no intact run of round %d", c.name, round)

@@ -274,7 +274,7 @@ func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time) 
 			precedesRecovery := !history.Epoch.Add(operation.Start).After(recoveredAt)
 			hasUnknownOutcome[id] = hasUnknownOutcome[id] || precedesRecovery && operation.Position == "" && operation.Status != http.StatusConflict
 			mayRepeat[id] = mayRepeat[id] || l.hasLostAnswer(operation.Position) || hasUnknownOutcome[id] && l.followsLostLog(ingestID, operation.Position)
-			isExempt[id] = isExempt[id] || l.mayBeLost(operation.Position) || l.mayChangeAnswer(operation.Position)
+			isExempt[id] = isExempt[id] || l.mayBeLost(operation.Position) || l.mayChangeAnswer(operation.Position) || l.needsResend(operation.Position)
 			// A replay has the position of another entry than that of its drops.
 			operation.KeepsDrops = !operation.IsReplayed && !l.hasLostAnswer(operation.Position) || operation.End < keptDropsEnd
 			positions[id] = cmp.Or(positions[id], operation.Position)

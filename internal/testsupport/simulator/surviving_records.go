@@ -60,9 +60,12 @@ func hasIndex(position string, index logpos.Index) bool {
 }
 
 // needsResend reports whether a recovery has continued without the batch at position, which
-// another copy on a collector must therefore supply before the partition counts as repaired.
+// another copy must therefore supply: on a collector, or in the run of a failed round.
 func (l lossList) needsResend(position string) bool {
-	return l.containsPosition(position, func(recovery client.Recovery, offset uint64) bool {
+	hasLostRows := func(recovery client.Recovery) bool {
+		return slices.ContainsFunc(recovery.WindowLosses, func(loss client.WindowLoss) bool { return loss.EstimatedLostRecordCount > 0 })
+	}
+	return l.ShardPositions[position] && slices.ContainsFunc(l.Recoveries, hasLostRows) || l.containsPosition(position, func(recovery client.Recovery, offset uint64) bool {
 		readable := l.readable[getRecoveryKey(recovery)]
 		return (isInLostLog(recovery, offset) || isInLostSegment(recovery, offset)) && !readable.storage.positions[position] && !readable.committedOn[recovery.Seed][position]
 	})
@@ -88,7 +91,7 @@ func (l lossList) checkSurvivingRecords(history *verify.History, acknowledged ma
 	for _, number := range slices.Sorted(maps.Keys(acknowledged)) {
 		id, position := verify.RecordID(number), acknowledged[number]
 		outcome, isKnown := outcomes[id]
-		if !isKnown || !l.mayBeLost(position) || l.selectRecord(id, position).mayBeLost(position) || outcome.RemovableAt != math.MaxInt64 || outcome.SentAt+retention < end {
+		if !isKnown || !l.mayBeLost(position) && !l.needsResend(position) || l.selectRecord(id, position).mayBeLost(position) || outcome.RemovableAt != math.MaxInt64 || outcome.SentAt+retention < end {
 			continue
 		}
 		if requiredCount++; lastReadAt[id] < recoveredAt {

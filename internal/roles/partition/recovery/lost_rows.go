@@ -33,10 +33,11 @@ func (r *Restorer) findLostRows(ctx context.Context, request *protocol.AppendReq
 	if len(missing) == 0 || hasOtherRows {
 		return nil, nil
 	}
-	// Nothing tells the rows of a dropped service from lost ones, so both are restored if any may be lost.
+	// Only dropped and erased rows are missing.
 	if first := parts[0]; first.DroppedCount > 0 && len(parts) == 1 && len(missing) == int(first.DroppedCount+first.ErasedCount) {
 		return nil, nil
 	}
+	isDropped := findDroppedServices(decoded.Batch.Rows, missing, int(parts[0].DroppedCount), int(parts[0].ErasedCount))
 	// This follows the scan, so it covers each erasure that has removed one of missing.
 	view, err := r.ReadTombstones(ctx, slices.ContainsFunc(missing, func(row record.Row) bool { return row.CanLink() }) && r.hasUnexpiredLinks(parts[0]))
 	if err == nil {
@@ -50,7 +51,7 @@ func (r *Restorer) findLostRows(ctx context.Context, request *protocol.AppendReq
 	for _, row := range missing {
 		if mayBeErased, err := r.mayBeErasedByLink(view, &row, parts[0]); err != nil {
 			return nil, err
-		} else if !mayBeErased && !r.mayHaveExpired(parts[0]) {
+		} else if !mayBeErased && !isDropped[string(record.ServiceName(row.Resource))] && !r.mayHaveExpired(parts[0]) {
 			lost = append(lost, row)
 		}
 	}
@@ -84,12 +85,17 @@ func (r *Restorer) mayBeErasedByLink(view *tombstone.View, row *record.Row, firs
 	if !row.CanLink() {
 		return false, nil
 	}
-	trace, current := view.Digester().DigestTrace(&row.TraceID), r.Layouts.Layout()
 	mayBeRemoved, err := view.MayHaveRemoved(row)
-	return mayBeRemoved || !r.hasUnexpiredLinks(first) || slices.ContainsFunc(current.Windows, func(window *layout.Window) bool {
+	return mayBeRemoved || !r.hasUnexpiredLinks(first) || r.hasLostLinks(view, row), err
+}
+
+// hasLostLinks reports whether a recovery has given up a link shard, or a part of one, that can have had the trace of row.
+func (r *Restorer) hasLostLinks(view *tombstone.View, row *record.Row) bool {
+	trace, current := view.Digester().DigestTrace(&row.TraceID), r.Layouts.Layout()
+	return slices.ContainsFunc(current.Windows, func(window *layout.Window) bool {
 		return !window.HasExpiredLinks && current.HasLostLinks(window) &&
 			(slices.Contains(current.DamagedLinkWindows, window.ID) || window.Shards[layout.LinkShard][window.RouteKey(layout.LinkShard, trace.Hash())].IsLost)
-	}), err
+	})
 }
 
 // countStoredRows reads the rows of parts in the periods of rows.
@@ -113,7 +119,7 @@ func (r *Restorer) countStoredRows(ctx context.Context, rows []record.Row, parts
 		flushedOffset, err := r.flushThrough(ctx, part)
 		// Only an entry without rows can lie above the flushed offset.
 		for index := 0; err == nil && index < len(selections) && part.Offset <= flushedOffset; index++ {
-			selections[index].Partition, selections[index].Offset = part.Partition, part.Offset
+			selections[index].Partition, selections[index].After, selections[index].Offset = part.Partition, part.Offset-1, part.Offset
 			err = r.ScanRows(ctx, view, selections[index], addRows)
 		}
 		if err != nil {

@@ -43,11 +43,11 @@ type Restorer struct {
 	ScanRows func(ctx context.Context, view *tombstone.View, selection BatchSelection, visit func([]record.Row) error) error
 }
 
-// BatchSelection is the rows of one log entry with a time from FirstTime through LastTime.
+// BatchSelection is the rows of the log entries in (After, Offset] with a time from FirstTime through LastTime.
 type BatchSelection struct {
 	Signal              record.Signal
 	Partition           cluster.PartitionID
-	Offset              logpos.Offset
+	After, Offset       logpos.Offset
 	FirstTime, LastTime uint64
 }
 
@@ -60,6 +60,7 @@ func (r *Restorer) RestoreBatch(ctx context.Context, request *protocol.AppendReq
 	if err != nil {
 		return err
 	}
+	positionCount := len(parts)
 	var unusedIDs []protocol.Digest
 	for number, lossCount := uint32(1), first.PartialLossCount; number <= lossCount; number++ {
 		id := protocol.DeriveIDInSlot(request.ID, "restoration %d of %d:%d", number, first.Partition, first.Offset)
@@ -77,6 +78,13 @@ func (r *Restorer) RestoreBatch(ctx context.Context, request *protocol.AppendReq
 	}
 	if err := reserveMemory(); err != nil {
 		return err
+	}
+	for _, stored := range parts[:positionCount] {
+		returned, err := r.endReturnedParts(ctx, stored)
+		if err != nil {
+			return err
+		}
+		parts = append(parts, returned...)
 	}
 	// Concurrent retries take the IDs in the same order, so each reads what the winner has stored.
 	for _, id := range unusedIDs {

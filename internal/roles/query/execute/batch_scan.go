@@ -13,16 +13,16 @@ import (
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
-// ScanBatch streams to visit, exactly once, the rows of query that are from the log entry at offset of
-// partition, or fails. That entry must be flushed. visit owns the rows and is called concurrently.
-func (e *Engine) ScanBatch(ctx context.Context, view *tombstone.View, selected query.Query, partition cluster.PartitionID, offset logpos.Offset, visit func([]record.Row) error) error {
+// ScanBatch streams to visit, exactly once, the rows of query that are from the log entries in (after, through] of
+// partition, or fails. They must be flushed. visit owns the rows and is called concurrently.
+func (e *Engine) ScanBatch(ctx context.Context, view *tombstone.View, selected query.Query, partition cluster.PartitionID, after, through logpos.Offset, visit func([]record.Row) error) error {
 	task, err := plan.NewTask(plan.OperationStream, view, selected)
 	if err != nil {
 		return err
 	}
 	_, err = e.coordinate(ctx, task, 0, func(ctx context.Context, pinned *layout.Layout, _ []fanout.Target) (fanout.Report, error) {
 		stream := e.newStream(task, func(rows []record.Row, _ layout.Round) error { return visit(rows) })
-		return e.coordinator.RunStream(ctx, stream, pinned, []fanout.Target{fanout.NewOffsetTarget(partition, offset-1, offset)})
+		return e.coordinator.RunStream(ctx, stream, pinned, []fanout.Target{fanout.NewOffsetTarget(partition, after, through)})
 	})
 	return err
 }

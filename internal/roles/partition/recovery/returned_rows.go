@@ -1,0 +1,195 @@
+package recovery
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/base/version"
+	"github.com/torvik/tombline/internal/records/otlp"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/partition/batches"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
+)
+
+// The run of a failed round can be the last copy of rows of a lost shard. Its holder knows their positions, but not
+// their ingest IDs. It stores the missing rows of each batch as a returned part, whose ID follows from the position and
+// the lowest unused number. A restoration ends that sequence with an empty batch of another payload, and reads the parts before it.
+
+var returnedRowsGate = version.NewGate("the return of a failed run", 3)
+
+// endPayloadDigest is that of the batch that ends the returned parts. Those have the zero value.
+var endPayloadDigest = protocol.Digest{1}
+
+const maxConcurrentReturnCount = 16
+
+// batchPosition is the log entry of a batch.
+type batchPosition struct {
+	partition cluster.PartitionID
+	offset    logpos.Offset
+}
+
+func (p batchPosition) derivePartID(number int) protocol.Digest {
+	sum := sha256.Sum256(fmt.Appendf(nil, "returned part %d of %d:%d", number, p.partition, p.offset))
+	return protocol.Digest(sum[:])
+}
+
+// endReturnedParts returns the returned parts of the batch with the position of stored, and prevents further ones.
+func (r *Restorer) endReturnedParts(ctx context.Context, stored *protocol.AppendResponse) (parts []*protocol.AppendResponse, err error) {
+	for number := 1; returnedRowsGate.IsOpen(r.View.Map().ClusterVersion); number++ {
+		id := batchPosition{stored.Partition, stored.Offset}.derivePartID(number)
+		if _, err := r.sendRequest(ctx, &protocol.AppendRequest{Signal: record.Traces, ID: id, PayloadDigest: endPayloadDigest, IsRestoration: true}); !status.Is(err, status.Conflict) {
+			return parts, err
+		}
+		part, err := r.lookUpID(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, part)
+	}
+	return parts, nil
+}
+
+// ReturnRows implements shard.ReturnRowsFunc.
+func (r *Restorer) ReturnRows(ctx context.Context, forEachRow func(visit func(*record.Row) error) error, isEveryShardLost bool) error {
+	clusterMap := r.View.Map()
+	if !returnedRowsGate.IsOpen(clusterMap.ClusterVersion) {
+		return nil
+	}
+	if !slices.ContainsFunc(clusterMap.Partitions, func(partition cluster.Partition) bool {
+		return len(partition.LostBatches)+len(partition.PartlyLostBatches) > 0
+	}) {
+		return errors.New("the cluster map precedes the loss of the shard")
+	}
+	isMissing, err := r.findMissingPositions(ctx, clusterMap, forEachRow)
+	if err != nil || len(isMissing) == 0 {
+		return err
+	}
+	missing := map[batchPosition][]record.Row{}
+	if err := forEachRow(func(row *record.Row) error {
+		if !isMissing[row.Position] {
+			return nil
+		}
+		var cloned record.Batch
+		if err := record.DecodeBatch(&cloned, record.AppendBatch(nil, []record.Row{*row})); err != nil {
+			return err
+		}
+		cloned.Rows[0].Owners = slices.Clone(row.Owners)
+		position := batchPosition{cluster.PartitionID(row.Position.Partition), row.Position.Offset}
+		missing[position] = append(missing[position], cloned.Rows[0])
+		return nil
+	}); err != nil {
+		return err
+	}
+	returns, ctx := errgroup.WithContext(ctx)
+	returns.SetLimit(maxConcurrentReturnCount)
+	for position, rows := range missing {
+		returns.Go(func() error { return r.returnBatch(ctx, position, rows, isEveryShardLost) })
+	}
+	return returns.Wait()
+}
+
+// findMissingPositions returns the positions of the rows of forEachRow that no read returns. It omits
+// the batches whose retries are stored whole, since nothing would tell those of the returned rows.
+func (r *Restorer) findMissingPositions(ctx context.Context, clusterMap *cluster.Map, forEachRow func(visit func(*record.Row) error) error) (map[record.Position]bool, error) {
+	type scanKey struct {
+		partition uint32
+		signal    record.Signal
+	}
+	isMissing, selections := map[record.Position]bool{}, map[scanKey]*BatchSelection{}
+	if err := forEachRow(func(row *record.Row) error {
+		partition, offset := clusterMap.FindPartition(cluster.PartitionID(row.Position.Partition)), row.Position.Offset
+		if partition == nil || partition.CountPartialLosses(offset) == 0 || containsOffset(partition.LostBatches, offset) {
+			return nil
+		}
+		key := scanKey{row.Position.Partition, row.Signal}
+		if selections[key] == nil {
+			selections[key] = &BatchSelection{Signal: row.Signal, Partition: partition.ID, After: math.MaxUint64, FirstTime: math.MaxUint64}
+		}
+		s := selections[key]
+		s.After, s.Offset, s.FirstTime, s.LastTime = min(s.After, offset-1), max(s.Offset, offset), min(s.FirstTime, row.Time), max(s.LastTime, row.Time)
+		isMissing[row.Position] = true
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	view, err := r.ReadTombstones(ctx, false)
+	if err != nil {
+		return nil, err
+	}
+	var mutex sync.Mutex
+	for _, selection := range selections {
+		if err := r.ScanRows(ctx, view, *selection, func(stored []record.Row) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			for index := range stored {
+				delete(isMissing, stored[index].Position)
+			}
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return isMissing, nil
+}
+
+// returnBatch stores rows, which are missing at position, unless an earlier part has them or a retry has restored the batch.
+func (r *Restorer) returnBatch(ctx context.Context, position batchPosition, rows []record.Row, isEveryShardLost bool) error {
+	for number := 1; len(rows) > 0; number++ {
+		id := position.derivePartID(number)
+		part, err := r.lookUpID(ctx, id)
+		if status.Is(err, status.NotFound) {
+			if rows, err = r.removeErasedRows(ctx, rows, isEveryShardLost); err != nil || len(rows) == 0 {
+				return err
+			}
+			// The leader derives the owners again.
+			body := otlp.AppendRequest(nil, rows[0].Signal, rows)
+			part, err = r.sendRequest(ctx, &protocol.AppendRequest{Signal: rows[0].Signal, ID: id, IsRestoration: true, RecordCount: uint32(len(rows)), Body: body})
+			if err == nil && !part.Replayed {
+				return nil
+			}
+		}
+		if status.Is(err, status.Conflict) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		storedCounts, err := r.countStoredRows(ctx, rows, []*protocol.AppendResponse{part})
+		if err != nil {
+			return err
+		}
+		rows, _ = storedCounts.subtractFrom(rows)
+	}
+	return nil
+}
+
+// removeErasedRows returns rows without those that an erasure has removed from a surviving shard, or is about to remove.
+func (r *Restorer) removeErasedRows(ctx context.Context, rows []record.Row, isEveryShardLost bool) ([]record.Row, error) {
+	// This follows the scan, so it covers each erasure that has hidden one of rows.
+	view, err := r.ReadTombstones(ctx, slices.ContainsFunc(rows, func(row record.Row) bool { return row.CanLink() }))
+	if err != nil {
+		return nil, err
+	}
+	decoded := &batches.Decoded{IsDuplicate: true, Linked: batches.Linked{ProbeLimit: batches.UnlimitedProbes, Batch: record.Batch{Rows: rows}}}
+	if err := decoded.Filter(view, 0); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(decoded.Batch.Rows, func(row record.Row) bool {
+		if !row.CanLink() || isEveryShardLost {
+			return false
+		}
+		// The later round may have found an owner that this copy lacks, by which an erasure has removed the row without a link tombstone.
+		mayBeRemoved, lookupError := view.MayHaveRemoved(&row)
+		err = errors.Join(err, lookupError)
+		return mayBeRemoved || len(row.Owners) == 0 && r.hasLostLinks(view, &row)
+	}), err
+}
