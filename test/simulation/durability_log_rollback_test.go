@@ -210,7 +210,7 @@ func rollBackElections(i simulator.Injector, copyAge time.Duration) {
 		series.sendNewBatches(3)
 		i.Sleep(copyAge)
 	})
-	i.Rollback = simulator.UnnoticedRollback{Leader: intact, CopiedAt: copiedAt, StoppedAt: time.Now()}
+	i.Rollback = simulator.UnnoticedRollback{Leader: intact, CopiedAt: copiedAt, StoppedAt: time.Now(), CommittedThrough: readPartitionLog(i, intact).State.Commit}
 	startControllers()
 	i.Sleep(5 * time.Second)
 	i.Rollback.StartedAt = time.Now()

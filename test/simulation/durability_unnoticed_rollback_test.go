@@ -18,7 +18,7 @@ import (
 func rollBackUnnoticed(i simulator.Injector, leader *simulator.Machine, write func()) (startLeader func()) {
 	copiedAt := time.Now()
 	start := rollBackOneWrite(i, i.ListMachinesWithRole(cluster.RoleCollector), leader, write)
-	i.Rollback = simulator.UnnoticedRollback{Leader: leader, CopiedAt: copiedAt, StoppedAt: time.Now()}
+	i.Rollback = simulator.UnnoticedRollback{Leader: leader, CopiedAt: copiedAt, StoppedAt: time.Now(), CommittedThrough: readPartitionLog(i, leader).State.Commit}
 	return func() {
 		i.Rollback.StartedAt = time.Now()
 		start()

@@ -119,12 +119,15 @@ func (r *Recorder) getServiceName() string { return "verify-" + r.config.Name }
 
 func (r *Recorder) getDriverKey() string { return "verify_" + r.config.Name + "_driver" }
 
-func (r *Recorder) getTraceID(trace int) pcommon.TraceID {
+func (r *Recorder) getTraceID(trace int) pcommon.TraceID { return DeriveTraceID(r.config.Name, trace) }
+
+// DeriveTraceID returns the ID of Context.Trace in the history of the Recorder with name.
+func DeriveTraceID(name string, trace int) [16]byte {
 	if trace == 0 {
-		return pcommon.TraceID{}
+		return [16]byte{}
 	}
-	digest := sha256.Sum256(fmt.Appendf(nil, "%s/%d", r.config.Name, trace))
-	return pcommon.TraceID(digest[:16])
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s/%d", name, trace))
+	return [16]byte(digest[:16])
 }
 
 func (r *Recorder) newSelection(s *Selector) client.Selection {

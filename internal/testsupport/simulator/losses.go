@@ -26,6 +26,8 @@ type lossList struct {
 	lostBatches [][]client.OffsetRange
 	// ShardPositions holds the positions of the batches that had a record in a lost shard.
 	ShardPositions map[string]bool
+	// hasLostLinkRow is nil unless a recovery has reported lost links.
+	hasLostLinkRow func(trace int) bool
 	// hasLostStorage lists the partitions of which a storage replica was destroyed or damaged.
 	hasLostStorage   map[uint32]bool
 	removedLogStarts []uint64
@@ -102,6 +104,11 @@ func (s *simulation) ListLosses(description *client.Cluster) (losses lossList) {
 	}
 	if slices.ContainsFunc(losses.Recoveries, func(recovery client.Recovery) bool { return len(recovery.WindowLosses) > 0 }) {
 		losses.ShardPositions = s.listDestroyedShardPositions()
+	}
+	if slices.ContainsFunc(losses.Recoveries, func(recovery client.Recovery) bool {
+		return slices.ContainsFunc(recovery.WindowLosses, func(loss client.WindowLoss) bool { return loss.LinksLost })
+	}) {
+		losses.hasLostLinkRow = s.findDestroyedLinkRows()
 	}
 	return losses
 }
@@ -234,26 +241,19 @@ func getBatchID(history *verify.History, batchIndex int) string {
 	return cmp.Or(history.Batches[batchIndex].IngestID, fmt.Sprint(batchIndex))
 }
 
-// exemptLinks marks the traces whose links may be lost. The link shard of a trace is a secret, so
-// the loss of one affects every trace. A damaged range affects only the traces of its batches.
+// exemptLinks marks the traces whose links may be lost: after a reported loss of links, those with a
+// link row on two destroyed or damaged disks, and after a damaged range, those of its batches.
 func (l lossList) exemptLinks(history *verify.History, recoveredAt verify.Instant) {
-	hasDamagedRange := false
-	for _, recovery := range l.Recoveries {
-		if slices.ContainsFunc(recovery.WindowLosses, func(loss client.WindowLoss) bool { return loss.LinksLost }) {
-			history.LinksLostBefore = recoveredAt
-			return
-		}
-		hasDamagedRange = hasDamagedRange || len(recovery.DamagedRanges) > 0
-	}
-	if !hasDamagedRange {
+	hasDamagedRange := slices.ContainsFunc(l.Recoveries, func(recovery client.Recovery) bool { return len(recovery.DamagedRanges) > 0 })
+	if !hasDamagedRange && l.hasLostLinkRow == nil {
 		return
 	}
 	history.LinksLostBefore, history.TracesWithLostLinks = recoveredAt, map[int]bool{}
 	hasPosition := listLostBatches(history, func(position string) bool { return position != "" })
 	isDamaged := listLostBatches(history, func(position string) bool { return l.containsPosition(position, isInLostSegment) })
 	for batchIndex, batch := range history.Batches {
-		if isDamaged[batchIndex] || !hasPosition[batchIndex] {
-			for _, relations := range batch.Contexts {
+		for _, relations := range batch.Contexts {
+			if hasDamagedRange && (isDamaged[batchIndex] || !hasPosition[batchIndex]) || l.hasLostLinkRow != nil && l.hasLostLinkRow(relations.Trace) {
 				history.TracesWithLostLinks[relations.Trace] = true
 			}
 		}

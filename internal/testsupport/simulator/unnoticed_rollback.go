@@ -22,6 +22,8 @@ const (
 type UnnoticedRollback struct {
 	Leader                         *Machine
 	CopiedAt, StoppedAt, StartedAt time.Time
+	// CommittedThrough is the commit index that the log of partition 0 on Leader has stored. No entry through it is overwritten.
+	CommittedThrough uint64
 	// IsLeaderLost is set if the disk of leader, which has the only drop counts of those batches, is destroyed.
 	IsLeaderLost bool
 }
@@ -45,7 +47,13 @@ func (u UnnoticedRollback) mayForgetAnswer(history *verify.History, answer, atte
 		isRetriedEarly = false
 	}
 	isOfLostHistory := firstAnsweredAt >= copiedAt && answer.End <= stoppedAt+maxAnswerDelay
-	return isOfLostHistory && attempt.End > stoppedAt+maxAnswerDelay && (isRetriedEarly || firstAnsweredAt > stoppedAt-commitStoreDelay)
+	return isOfLostHistory && attempt.End > stoppedAt+maxAnswerDelay && (isRetriedEarly || firstAnsweredAt > stoppedAt-commitStoreDelay && !u.isCommitted(answer.Position))
+}
+
+func (u UnnoticedRollback) isCommitted(position string) bool {
+	var offset uint64
+	_, err := fmt.Sscanf(position, "0:%d", &offset)
+	return err == nil && offset <= u.CommittedThrough
 }
 
 func (u UnnoticedRollback) getInstants(history *verify.History) (copiedAt, stoppedAt, resentAt verify.Instant) {
@@ -84,7 +92,7 @@ func (u UnnoticedRollback) exemptBatches(history *verify.History) {
 			if isRetriedEarly[getBatchID(history, batchIndex)] {
 				attempt.Status = 0
 			}
-			attempt.KeepsDrops, mayBeOverwritten = !u.IsLeaderLost, mayBeOverwritten || attempt.End > stoppedAt-commitStoreDelay
+			attempt.KeepsDrops, mayBeOverwritten = !u.IsLeaderLost, mayBeOverwritten || attempt.End > stoppedAt-commitStoreDelay && !u.isCommitted(attempt.Position)
 			attempt.End, isAffected = max(attempt.End, resentAt), true
 		}
 		for _, attempt := range attempts {
