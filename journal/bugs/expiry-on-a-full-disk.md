@@ -14,10 +14,10 @@
 | Delete first, with the link rows in memory, or overwrite in place | A crash loses links, and both replicas expire at the same time |
 | Scrub the records | It needs a redo log and frees nothing |
 
-**Still open.** The records stay if another writer takes the freed space first. `TestRecordsExpireWhileAnotherWriterTakesAllFreedSpace` is the expected failure. Writing into the reserve's own blocks would end that race, but the filesystem interface cannot truncate the rest; it was not built. The 128 bytes for a link row are an estimate, which rows with many owners can exceed.
+**Left at first.** The records stayed if another writer took the freed space first. The 128 bytes for a link row are an estimate, which rows with many owners can exceed.
 
 **Cost.** 64 KiB for each replica, plus at most the size of its largest segment, [now also while rounds keep up](disk-fills-before-its-reserve.md).
 
 **Tests.** `TestRecordsExpireOnAFullDiskAndKeepTheirLinks`, and `TestRecordsExpireOnFullDisks` on real processes.
 
-**Later.** A node requires a volume to which no other program writes, and the delay is a stated limit. `TestRecordsExpireWithTheirLinksIfAnotherWriterTakesAllFreedSpace` asserts it. A node does not check its volume, because trials and tests share one, and the cost is only a delay.
+**Later.** The delay was first declared a limit, and is now fixed. Retention renames the reserve and writes the link rows into its blocks. The expired segment is then shortened, zeroed and becomes the next reserve, so no block that is needed is ever free. A segment tolerates trailing zeros, so this needs no truncation where the filesystem has none. Deleting the reserve remains the second attempt, for a copy-on-write filesystem or a reserve that is too small. `TestRecordsExpireIfAnotherWriterTakesAllFreedSpace` kept 180 spans before. It costs one more write of the size of the reserve for each segment, on a full disk only.

@@ -16,6 +16,7 @@ import (
 
 // "a" is restored and commits with "b", which has lagged. "c" has the lost history, and witnesses the next start of "a".
 func TestPartitionRecoversFromConflictingHistories(t *testing.T) {
+	var violation error
 	runSeparateNodes(t, func(t *testing.T, c *restorableCluster) {
 		nodes, disks := map[string]*separateNode{}, map[string]*vfs.MemFS{}
 		startNodes := func(names ...string) {
@@ -75,7 +76,10 @@ func TestPartitionRecoversFromConflictingHistories(t *testing.T) {
 			response, err := c.admin.Count(t.Context(), client.CountRequest{QueryRequest: client.QueryRequest{Selection: selection}})
 			if require.NoError(t, err); response.Count == 0 || response.Count > 2 || (trace == 1 || trace == 5) && response.Count != 1 {
 				t.Errorf("batch %d is stored %d times", trace, response.Count)
+			} else if response.Count != 1 {
+				violation = fmt.Errorf("batch %d is stored %d times", trace, response.Count)
 			}
 		}
 	})
+	require.ExpectIntermittentFailure(t, "after conflicting histories, the retry of a surviving batch is stored twice", violation)
 }

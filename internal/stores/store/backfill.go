@@ -246,7 +246,7 @@ func (c *Chain) rewriteRows(ctx context.Context, inputs []*entry, operation stri
 		view = view.LimitToStoredRecords(newest.stamp.Sequence)
 	})
 	defer s.pending.finishFile(d)
-	metadata.Stamp = view.Stamp()
+	metadata.Stamp, d.mayUseReserve = view.Stamp(), s.partition != nil && metadata.Level == FilteredLevel
 	forEachRow := func(visit func(*record.Row) error) error {
 		for _, e := range inputs {
 			if err := e.file.ForEachRow(func(row *record.Row) error {

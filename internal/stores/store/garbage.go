@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -17,6 +18,11 @@ type garbageCollector struct {
 	set *Set
 	// lock serializes the removals, so that no commit waits for them.
 	lock *semaphore.Weighted
+	// recyclesFiles is set while retention meets a full disk. reserveBytes is the size that its reserve needs, or 0 if that is unknown.
+	recyclesFiles atomic.Bool
+	reserveBytes  atomic.Int64
+	// hasTemporaryReserve is guarded by lock.
+	hasTemporaryReserve bool
 }
 
 // listGarbageLocked returns the files that can be removed now, and the time until
@@ -59,7 +65,7 @@ func (g *garbageCollector) collectGarbage() error {
 		if e.file != nil {
 			_ = e.file.Close() // The file is removed next.
 		}
-		err = errors.Join(err, g.set.directory.RemoveFile(g.set.getPath(e)))
+		err = errors.Join(err, g.removeFile(g.set.getPath(e)))
 	}
 	for _, d := range pendingFiles {
 		for _, path := range d.paths {

@@ -34,6 +34,8 @@ type pendingFile struct {
 	// paths holds each name that the file may have.
 	paths  []string
 	output *pendingOutput
+	// mayUseReserve is set for the link rows of an expired segment.
+	mayUseReserve bool
 	// file reads through handle.
 	file   *segment.File
 	handle *cachedFile
@@ -123,7 +125,7 @@ func (p *pendingFileSet) admitFile(stamp watermark.Stamp) (d *pendingFile) {
 // writeFile creates the file of d, calls write, makes it durable and opens it.
 func (p *pendingFileSet) writeFile(d *pendingFile, operation string, write func(output *pendingOutput) error) error {
 	defer p.set.manager.metrics.addBusyTime(operation, time.Now())
-	file, err := p.set.env.FS.Create(d.paths[0], vfs.WriteCategoryUnspecified)
+	file, err := p.createFile(d)
 	if err != nil {
 		return err
 	}
@@ -135,7 +137,9 @@ func (p *pendingFileSet) writeFile(d *pendingFile, operation string, write func(
 		return err
 	}
 	d.handle = &cachedFile{cache: p.set.manager.descriptors, file: file}
-	d.file, err = p.set.manager.openSegment(d.handle)
+	if d.file, err = p.set.manager.openSegment(d.handle); err == nil && d.mayUseReserve {
+		platform.ShortenFile(file, d.file.Header().SizeBytes)
+	}
 	return err
 }
 

@@ -67,7 +67,12 @@ type expirer struct {
 // runRetention expires rows, on a full disk in the space of the reserve.
 func (x *expirer) runRetention(ctx context.Context) (time.Duration, error) {
 	delay, err := x.expireRows(ctx)
-	if storedir.IsDiskFull(err) && x.releaseReserve() {
+	// Another writer would take any block that is freed.
+	if storedir.IsDiskFull(err) && !x.store.collector.recyclesFiles.Swap(true) {
+		delay, err = x.expireRows(ctx)
+	}
+	// The reserve is too small, or the filesystem overwrites no block in place.
+	if storedir.IsDiskFull(err) && x.store.collector.recyclesFiles.Swap(false) && x.releaseReserve() {
 		delay, err = x.expireRows(ctx)
 	}
 	if err != nil {
