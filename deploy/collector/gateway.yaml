@@ -2,10 +2,9 @@
 # It needs the file_storage extension, which the contrib distribution has.
 #
 #   TOMBLINE_URL      the base URL of a node or a load balancer
-#   TOMBLINE_TOKEN    a token with the scope ingest. On a 401 the Collector discards
-#                     its queue batch by batch, so replace a token before it ends.
+#   TOMBLINE_TOKEN    a token with the scope ingest. While it is refused, the batches stay queued.
 #
-# Run reserve-queue-space before each start: it sizes the queue, because a full disk loses batches.
+# Run reserve-queue-space before each start: without it, a full disk or a signal during the start loses batches.
 # At a shutdown the Collector logs "Dropping data" for batches in flight, but keeps them queued.
 # No erasure reaches the queue. Tombline drops an erased person's records on arrival.
 receivers:
@@ -23,6 +22,7 @@ extensions:
     # Compaction returns the space of delivered batches, which otherwise stay in the file.
     compaction:
       on_start: true
+      cleanup_on_start: true # An interrupted compaction leaves a copy of the queue.
       on_rebound: true
       directory: ${env:GATEWAY_QUEUE_DIRECTORY:-/var/lib/otelcol/queue}
 
@@ -32,6 +32,8 @@ exporters:
     endpoint: ${env:TOMBLINE_URL}
     headers:
       Authorization: Bearer ${env:TOMBLINE_TOKEN}
+      # The Collector discards a batch on a 401 or 403. With this header a node returns 503 instead.
+      Tombline-Retry-Denied: "true"
     tls:
       ca_file: ${env:TOMBLINE_CA_FILE:-/etc/otelcol/tombline-ca.pem}
     compression: zstd
@@ -41,9 +43,10 @@ exporters:
     retry_on_failure:
       max_elapsed_time: 0 # The default discards a batch after five minutes.
       max_interval: 30s
-    # Do not set "batch" here. Tombline recognizes a retry by its bytes, and
-    # batching after the queue can regroup the records after a crash.
     sending_queue:
+      # This splits large requests, which a node would refuse and the Collector then discard. Keep min_size at 0:
+      # Tombline recognizes a retry by its bytes, and merged requests can be grouped differently after a crash.
+      batch: {sizer: items, min_size: 0, max_size: 8192}
       storage: file_storage
       sizer: bytes
       # For each signal, at most GATEWAY_QUEUE_BYTES. Its default of 32 GiB is six hours

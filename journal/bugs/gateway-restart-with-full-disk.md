@@ -15,7 +15,7 @@
 
 **Fix.** No setting avoids the defect, so a start must never meet a full disk. `reserve-queue-space` runs before each start. It keeps a file of up to 3 GiB that the queue cannot use, and shrinks it until 1 GiB is free. That covers 30 batches at the receiver's limit of 20 MiB. If the reserve is used up, by three starts on a disk that filled again each time, the script fails and the queue stays untouched.
 
-**What remains.** The Collector needs one transaction for the move. Its source also shows a loss if it is killed between the two, or if the write that dispatches a batch fails. The first was not reproduced; [the second was](gateway-fills-its-disk.md).
+**What remains.** The Collector needs one transaction for the move. Its source also shows a loss if it is killed between the two, or if the write that dispatches a batch fails. Both were reproduced later: [the first](gateway-loses-accepted-batches.md) and [the second](gateway-fills-its-disk.md).
 
 **Wrong guess.** The first test counted requests, and saw no loss because of the empty ones.
 

@@ -1,17 +1,23 @@
 package otel
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/plog"
+
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/test/harness"
 )
@@ -85,4 +91,59 @@ func TestGatewayReplaysItsQueue(t *testing.T) {
 		return nil
 	})
 	expectMembers(t, queryRecords(t, node, client.SignalLogs, "gateway", 1)[0], object{"body": "user.id=retained"})
+}
+
+// waitForLogCount waits until node has exactly expectedCount logs.
+func waitForLogCount(t *testing.T, node *harness.Node, expectedCount int) {
+	harness.WaitUntil(t, "the logs are stored", func() error {
+		result, err := node.Client.Count(t.Context(), client.CountRequest{QueryRequest: client.QueryRequest{Selection: client.Selection{Signal: "logs"}}})
+		if err == nil && int(result.Count) != expectedCount {
+			return fmt.Errorf("the count is %d, expected %d", result.Count, expectedCount)
+		}
+		return err
+	})
+}
+
+func postLogs(t *testing.T, address string, recordCount int) {
+	logs := plog.NewLogs()
+	records := logs.ResourceLogs().AppendEmpty().ScopeLogs().AppendEmpty().LogRecords()
+	for index := range recordCount {
+		records.AppendEmpty().SetTimestamp(pcommon.Timestamp(index + 1))
+	}
+	body, err := (&plog.ProtoMarshaler{}).MarshalLogs(logs)
+	require.NoError(t, err)
+	response, err := http.Post("http://"+address+"/v1/logs", "application/x-protobuf", bytes.NewReader(body))
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	if response.StatusCode != http.StatusOK {
+		t.Fatalf("the gateway returned %s", response.Status)
+	}
+}
+
+func TestGatewaySplitsARequestAboveTheRecordLimit(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.Options{})
+	address, configURIs := configureGateway(t, cluster.Nodes[2])
+	runCollector(t, configURIs...)
+	postLogs(t, address, otlp.MaxRowCount+1)
+	waitForLogCount(t, cluster.Nodes[0], otlp.MaxRowCount+1)
+}
+
+func TestGatewayKeepsItsQueueWhileItsTokenIsRefused(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.Options{})
+	address, configURIs := configureGateway(t, cluster.Nodes[2])
+	logPath := filepath.Join(t.TempDir(), "collector.log")
+	stop := runCollector(t, append(configURIs, `yaml:{exporters: {otlp_http: {headers: {Authorization: "Bearer invalid"}}}}`,
+		fmt.Sprintf("yaml:{service: {telemetry: {logs: {level: info, output_paths: [%q]}}}}", logPath))...)
+	postLogs(t, address, 3)
+	harness.WaitUntil(t, "the node refuses the token", func() error {
+		text, err := os.ReadFile(logPath)
+		if !bytes.Contains(text, []byte("the bearer token is malformed")) {
+			return errors.Join(err, errors.New("the Collector has not logged it"))
+		}
+		return nil
+	})
+	stop()
+	require.NoError(t, reserveQueueSpace(t))
+	runCollector(t, configURIs...)
+	waitForLogCount(t, cluster.Nodes[0], 3)
 }

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"errors"
 	"net/http"
 	"strconv"
 	"strings"
@@ -17,6 +18,8 @@ const (
 	protobufContentType = "application/x-protobuf"
 	jsonContentType     = "application/json"
 	ingestIDHeader      = "Idempotency-Key"
+	// retryDeniedHeader is "true" in the requests of a sender that has a durable queue, but discards a batch on a 401 or 403.
+	retryDeniedHeader = "Tombline-Retry-Denied"
 )
 
 func getHTTPPath(signal record.Signal) string { return "/v1/" + signal.String() }
@@ -88,6 +91,9 @@ func isProtobuf(mediaType string) bool {
 
 // WriteHTTPError answers with a google.rpc.Status, in JSON unless the request was protobuf.
 func WriteHTTPError(w http.ResponseWriter, r *http.Request, err error) {
+	if isDenied := status.Is(err, status.Unauthenticated) || status.Is(err, status.PermissionDenied) || errors.Is(err, api.ErrOtherTenant); isDenied && r.Header.Get(retryDeniedHeader) == "true" {
+		err = retryDelayError{status.Errorf(status.Unavailable, "%s", api.ConvertError(err).Message), maxLimitRetrySeconds}
+	}
 	failure, retrySeconds := api.ConvertError(err), getRetrySeconds(r, err)
 	if api.SetErrorHeaders(w.Header(), failure.Code); failure.Code.HTTPStatus() == http.StatusServiceUnavailable {
 		w.Header().Set("Retry-After", strconv.Itoa(retrySeconds))
