@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// maxTimePerByte is the time of a byte at the lowest upload rate that a sender waits for, 8 KiB/s.
-const maxTimePerByte = time.Second / (8 << 10)
+// maxTimePerByte is the time of a byte at the lowest upload rate that a node accepts, 1 KiB/s.
+const maxTimePerByte = time.Second / (1 << 10)
 
 // attemptTimeout adds time for the size of a batch to base, but only while attempts are slow:
 // on a fast link, a node that does not answer is left after base.

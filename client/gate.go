@@ -15,17 +15,26 @@ const minGateLimit = 2
 // A gate is open until an attempt fails. Then only limit batches may make attempts,
 // and they keep their slots while they back off. Each success raises the limit by
 // one and each failure halves it. The gate opens again when no batch waits.
+//
+// A failure can concern one batch only, which must not block the others. So a batch
+// passes its slot on after its backoff, and while only batches that have failed
+// hold slots, one other batch at a time makes its first attempt without a slot.
 type gate struct {
 	mutex sync.Mutex
 	// limit is 0 while the gate is open.
 	limit, holderCount int
-	waiters            []chan struct{}
+	// firstAttemptCount is the number of tickets with isFirstAttempt.
+	firstAttemptCount int
+	waiters           []*gateTicket
 }
 
 // gateTicket is the passage of one batch through a gate, which may be nil.
 type gateTicket struct {
-	gate     *gate
-	isHolder bool
+	gate                *gate
+	isHolder, hasResult bool
+	// isFirstAttempt is set from the grant of a first attempt until its result.
+	isFirstAttempt bool
+	granted        chan struct{}
 }
 
 // wait returns when the batch may make an attempt.
@@ -35,25 +44,24 @@ func (t *gateTicket) wait(ctx context.Context) error {
 		return nil
 	}
 	g.mutex.Lock()
-	if g.limit == 0 || (t.isHolder && g.holderCount <= g.limit) {
+	if g.limit == 0 {
 		g.mutex.Unlock()
 		return nil
 	}
-	granted := make(chan struct{})
-	g.waiters = append(g.waiters, granted)
+	t.granted = make(chan struct{})
+	g.waiters = append(g.waiters, t)
 	t.releaseLocked()
 	g.mutex.Unlock()
 	select {
-	case <-granted:
+	case <-t.granted:
 	case <-ctx.Done():
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if index := slices.Index(g.waiters, granted); index >= 0 {
+	if index := slices.Index(g.waiters, t); index >= 0 {
 		g.waiters = slices.Delete(g.waiters, index, index+1)
 		return ctx.Err()
 	}
-	t.isHolder = true
 	return nil
 }
 
@@ -71,6 +79,9 @@ func (t *gateTicket) reportResult(err error) {
 	case err == nil && g.limit > 0:
 		g.limit++
 	}
+	t.hasResult = true
+	t.endFirstAttemptLocked()
+	g.grantLocked()
 }
 
 // release ends the passage.
@@ -87,16 +98,42 @@ func (t *gateTicket) release() {
 	}
 }
 
-// releaseLocked frees the slot, if the batch has one, and grants the free slots in order.
+func (t *gateTicket) endFirstAttemptLocked() {
+	if t.isFirstAttempt {
+		t.isFirstAttempt = false
+		t.gate.firstAttemptCount--
+	}
+}
+
+// releaseLocked frees the slot, if the batch has one.
 func (t *gateTicket) releaseLocked() {
-	g := t.gate
 	if t.isHolder {
 		t.isHolder = false
-		g.holderCount--
+		t.gate.holderCount--
 	}
+	t.endFirstAttemptLocked()
+	t.gate.grantLocked()
+}
+
+// grantLocked grants the free slots in order, and then a first attempt if none is in progress.
+func (g *gate) grantLocked() {
 	for len(g.waiters) > 0 && g.holderCount < g.limit {
-		close(g.waiters[0])
-		g.waiters = g.waiters[1:]
+		g.waiters[0].isHolder = true
 		g.holderCount++
+		g.wakeLocked(0)
 	}
+	if g.firstAttemptCount == 0 {
+		if index := slices.IndexFunc(g.waiters, func(waiter *gateTicket) bool { return !waiter.hasResult }); index >= 0 {
+			g.wakeLocked(index)
+		}
+	}
+}
+
+func (g *gate) wakeLocked(index int) {
+	waiter := g.waiters[index]
+	if waiter.isFirstAttempt = !waiter.hasResult; waiter.isFirstAttempt {
+		g.firstAttemptCount++
+	}
+	g.waiters = slices.Delete(g.waiters, index, index+1)
+	close(waiter.granted)
 }

@@ -124,7 +124,7 @@ type SenderConfig struct {
 	// cannot replace the ingest ID, the content type or the encoding of a batch.
 	Headers map[string]string
 	// AttemptTimeout bounds one request. The default is 10 s. While requests are slow
-	// or time out, a batch gets up to one more second for each 8 KiB.
+	// or time out, a batch gets up to one more second for each KiB.
 	AttemptTimeout time.Duration
 	Backoff        Backoff
 }
