@@ -49,6 +49,7 @@ func TestCompatibleAPIsFindWhatTheyDisplay(t *testing.T) {
 	f.url = f.cluster.Nodes[0].HTTPURL
 	t.Run("JaegerTags", f.testDisplayedTags)
 	t.Run("JaegerIndexedKeys", f.testIndexedKeysAsTags)
+	t.Run("JaegerSubjectKeys", f.testDisplayedSubjectTags)
 	t.Run("LokiLabels", f.testDisplayedLabels)
 	t.Run("LokiNumbers", f.testLongNumbersAndInvalidJSON)
 	t.Run("StartZero", f.testListingsFromTimeZero)
@@ -83,6 +84,26 @@ func (f *fixture) testDisplayedTags(t *testing.T) {
 		}
 	}
 	f.expectJSON(t, buildPath("/jaeger/api/traces", "service", "tags", "tag", "attempt:2"), `[]`, "data", "*", "traceID")
+}
+
+func (f *fixture) testDisplayedSubjectTags(t *testing.T) {
+	values := []string{
+		`"arrayValue":{"values":[{"stringValue":"r-1000050"}]}`, `"kvlistValue":{"values":[{"key":"id","value":{"intValue":7}}]}`,
+		`"bytesValue":"fJ5meXQlQN6US+B/wfkK5w=="`, `"bytesValue":"UH8fd7z4bNeZQ5AR"`, `"bytesValue":"ci0xMDAwMDUx"`, `"doubleValue":-0.0`, `"doubleValue":"Infinity"`,
+		`"stringValue":"Kq3vZx91Lm4T"`,
+	}
+	var spans []string
+	for index, value := range values {
+		spans = append(spans, fmt.Sprintf(`{"traceId":%s,"spanId":"0000000000000001","startTimeUnixNano":%d,"endTimeUnixNano":%d,"attributes":%s}`,
+			formatTraceID(100+index), f.start.UnixNano(), f.start.UnixNano()+1_500_999, formatAttributes("session.id", value)))
+	}
+	f.sendJSON(t, client.SignalTraces, "subjects", strings.Join(spans, ","), len(spans))
+	for index := range values {
+		traceID := formatTraceID(100 + index)
+		tag := selectJSON(t, getBody(t, f.url+"/jaeger/api/traces/"+strings.Trim(traceID, `"`)), "data", 0, "spans", 0, "tags", 0).(object)
+		f.expectJSON(t, buildPath("/jaeger/api/traces", "service", "subjects", "tag", fmt.Sprint(tag["key"], ":", tag["value"]), "maxDuration", "1500us"),
+			"["+traceID+"]", "data", "*", "traceID")
+	}
 }
 
 func (f *fixture) testIndexedKeysAsTags(t *testing.T) {

@@ -3,6 +3,7 @@ package jaeger
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
 	"encoding/json"
 	"slices"
 	"strconv"
@@ -77,6 +78,42 @@ func searchTraces(ctx context.Context, r *compat.Request, names searchParameters
 	if err != nil {
 		return nil, err
 	}
+	traces, err := findTraces(ctx, r, selection, limit, names.limit)
+	if err != nil || len(traces) > 0 {
+		return traces, err
+	}
+	// Base64 without padding can also be a text ID, which the subject index has just been asked for.
+	hasBase64 := false
+	for index, filter := range selection.Filters {
+		if _, isSubjectKey := r.View.Matcher().ResolveKey(filter.Key.Name); isSubjectKey && filter.Key.Scope == expression.ScopeTag && mayBeBase64(filter.Value) {
+			selection.Filters[index], hasBase64 = bypassSubjectIndex(filter), true
+		}
+	}
+	if !hasBase64 {
+		return traces, nil
+	}
+	return findTraces(ctx, r, selection, limit, names.limit)
+}
+
+// bypassSubjectIndex returns a filter that compares the tag itself. The engine uses no index in alternatives.
+func bypassSubjectIndex(filter expression.Filter) expression.Filter {
+	return expression.Filter{Alternatives: [][]expression.Filter{{filter}}}
+}
+
+// mayBeBase64 reports whether value can be the display of a byte string. A decimal or hexadecimal number is taken for an ID.
+func mayBeBase64(value string) bool {
+	_, err := base64.StdEncoding.Strict().DecodeString(value)
+	return err == nil && strings.Trim(value, "0123456789abcdef") != ""
+}
+
+// differsFromIndexedText reports whether value displays an array, a map, bytes or a number whose subjects have another text.
+func differsFromIndexedText(value string) bool {
+	return strings.HasPrefix(value, "[") || strings.HasPrefix(value, "{") || strings.HasSuffix(value, "=") && mayBeBase64(value) ||
+		slices.Contains([]string{"-0", "NaN", "Infinity", "-Infinity"}, value)
+}
+
+// findTraces returns up to limit traces of selection. limitName is the parameter that has set limit.
+func findTraces(ctx context.Context, r *compat.Request, selection query.Query, limit int, limitName string) ([][]record.Row, error) {
 	var traceIDs [][16]byte
 	isFound := map[[16]byte]bool{{}: true}
 	request := query.SearchRequest{Query: selection, Limit: min(4*limit, query.MaxLimit), OmitsContent: true}
@@ -97,7 +134,7 @@ func searchTraces(ctx context.Context, r *compat.Request, names searchParameters
 		}
 		spanCount, request.From = spanCount+len(result.Rows), result.Next
 	}
-	return nil, status.Errorf(status.LimitExceeded, "the newest %d matching spans belong to fewer than %d traces: lower %s", maxSearchedSpanCount, limit, names.limit)
+	return nil, status.Errorf(status.LimitExceeded, "the newest %d matching spans belong to fewer than %d traces: lower %s", maxSearchedSpanCount, limit, limitName)
 }
 
 func parseSearch(r *compat.Request, names searchParameters) (query.Query, error) {
@@ -125,7 +162,8 @@ func parseSearch(r *compat.Request, names searchParameters) (query.Query, error)
 		addFieldFilter("duration_ms", expression.GreaterOrEqual, formatMilliseconds(minDuration))
 	}
 	if maxDuration > 0 {
-		addFieldFilter("duration_ms", expression.LessOrEqual, formatMilliseconds(maxDuration))
+		// A duration is displayed without its nanoseconds.
+		addFieldFilter("duration_ms", expression.LessOrEqual, formatMilliseconds(max(maxDuration, maxDuration.Truncate(time.Microsecond)+time.Microsecond-1)))
 	}
 	for _, tag := range tags {
 		selection.Filters = append(selection.Filters, newTagFilter(r, tag[0], tag[1]))
@@ -146,10 +184,10 @@ func newTagFilter(r *compat.Request, key, value string) expression.Filter {
 	case key == tagSpanKind:
 		field.Key.Name = "kind"
 	case key != tagStatusCode:
-		// The engine uses the subject index, except in alternatives. It lacks the values that name no subject, such as "".
+		// The subject index lacks the values that name no subject, such as "".
 		_, isSubjectKey := r.View.Matcher().ResolveKey(key)
-		if _, err := r.View.Matcher().DigestLookup(key, value); isSubjectKey && err != nil {
-			return expression.Filter{Alternatives: [][]expression.Filter{{attribute}}}
+		if _, err := r.View.Matcher().DigestLookup(key, value); isSubjectKey && (err != nil || differsFromIndexedText(value)) {
+			return bypassSubjectIndex(attribute)
 		}
 		return attribute
 	}
