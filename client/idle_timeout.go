@@ -60,6 +60,13 @@ func (b timedRequestBody) Read(destination []byte) (int, error) {
 	return b.ReadCloser.Read(destination)
 }
 
+// ResponseReadError is the failure of a connection within the body of a response.
+type ResponseReadError struct{ Err error }
+
+func (e *ResponseReadError) Error() string { return e.Err.Error() }
+
+func (e *ResponseReadError) Unwrap() error { return e.Err }
+
 type timedResponseBody struct {
 	io.ReadCloser
 	*idleTimer
@@ -68,7 +75,10 @@ type timedResponseBody struct {
 func (b timedResponseBody) Read(destination []byte) (int, error) {
 	b.timer.Reset(b.timeout)
 	byteCount, err := b.ReadCloser.Read(destination)
-	return byteCount, b.endWait(err)
+	if err = b.endWait(err); err != nil && !errors.Is(err, io.EOF) {
+		err = &ResponseReadError{Err: err}
+	}
+	return byteCount, err
 }
 
 func (b timedResponseBody) Close() error {

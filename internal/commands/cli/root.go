@@ -146,7 +146,8 @@ func getExitCode(err error) int {
 	if errors.Is(err, context.Canceled) {
 		return exitInterrupted
 	}
-	if _, isNetworkError := errors.AsType[*url.Error](err); isNetworkError || errors.Is(err, context.DeadlineExceeded) {
+	_, isInterrupted := errors.AsType[*client.ResponseReadError](err)
+	if _, isNetworkError := errors.AsType[*url.Error](err); isNetworkError || isInterrupted || errors.Is(err, context.DeadlineExceeded) {
 		return exitUnavailable
 	}
 	return exitFailure
