@@ -67,7 +67,7 @@ func (c *Config) runCommand(ctx context.Context, input []byte) ([]byte, error) {
 	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(input), &stdout, &stderr
 	// A child of the program can keep the pipes open.
 	command.WaitDelay = time.Second
-	if err := command.Run(); err != nil {
+	if err := runInProcessGroup(command); err != nil {
 		return nil, fmt.Errorf("%w, standard error %q", err, []byte(stderr))
 	}
 	return stdout, nil

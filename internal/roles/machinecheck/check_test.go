@@ -1,6 +1,7 @@
 package machinecheck
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -123,4 +125,31 @@ func TestURLConfirmsOnlyWithStatus200(t *testing.T) {
 	}
 	requireOutcome(t, Config{URL: server.URL}, "403")
 	requireOutcome(t, Config{URL: server.URL, TokenFile: tokenFile + ".absent"}, "token_file")
+}
+
+func TestTimeoutEndsTheChildrenOfTheCommand(t *testing.T) {
+	// The child holds the only writing end of the FIFO, so the read ends when the child does.
+	path := filepath.Join(t.TempDir(), "fifo")
+	require.NoError(t, syscall.Mkfifo(path, 0o600))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() {
+		config := Config{Command: []string{"sh", "-c", `sleep 60 >"$0"; true`, path}}
+		_, _ = config.runCommand(ctx, nil)
+	}()
+	fifo, err := os.Open(path)
+	require.NoError(t, err)
+	defer fifo.Close()
+	cancel()
+	result := make(chan error, 1)
+	go func() {
+		_, err := io.ReadAll(fifo)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		require.NoError(t, err)
+	case <-time.After(30 * time.Second):
+		t.Error("the child of the command is still running")
+	}
 }
