@@ -88,6 +88,8 @@ type Statistics struct {
 	Count uint64  `json:"count"`
 	Min   float64 `json:"min"`
 	Max   float64 `json:"max"`
+	// MinInteger and MaxInteger are the exact bounds if those are integers with a magnitude of at least 2^53, and else 0.
+	MinInteger, MaxInteger int64 `json:"-"`
 	// Sum is nil if it exceeds the range of a double.
 	Sum *float64 `json:"sum"`
 	P50 float64  `json:"p50"`

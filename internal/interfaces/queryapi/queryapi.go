@@ -273,6 +273,7 @@ func convertStatistics(s *expression.Statistics) client.Statistics {
 		Count: s.Count, Min: s.Min, Max: s.Max,
 		P50: s.EstimatePercentile(50), P90: s.EstimatePercentile(90), P95: s.EstimatePercentile(95), P99: s.EstimatePercentile(99),
 	}
+	converted.MinInteger, converted.MaxInteger = s.GetIntegerBounds()
 	if !math.IsInf(s.Sum, 0) && !math.IsNaN(s.Sum) {
 		converted.Sum = &s.Sum
 	}

@@ -283,6 +283,7 @@ func (e *Engine) Count(ctx context.Context, view *tombstone.View, request query.
 		return nil, err
 	}
 	task.Count = expression.Grouping{GroupBy: request.GroupBy, Step: request.Step, StepOrigin: request.StepOrigin, Measure: request.Measure}
+	task.Count.KeepsIntegers = request.Measure != nil && expression.IntegerBoundsGate.IsOpen(e.transport.ClusterVersion())
 	if err := task.Count.Validate(request.Signal); err != nil {
 		return nil, err
 	}

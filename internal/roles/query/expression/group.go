@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
@@ -49,7 +50,12 @@ type Grouping struct {
 	Step       time.Duration `json:"step,omitempty"`
 	StepOrigin uint64        `json:"step_origin,omitempty"`
 	Measure    *Key          `json:"measure,omitempty"`
+	// KeepsIntegers makes the Statistics keep what the rounding of their bounds to doubles has lost.
+	KeepsIntegers bool `json:"keeps_integers,omitzero" gate:"query.integer_bounds"`
 }
+
+// IntegerBoundsGate guards Grouping.KeepsIntegers.
+var IntegerBoundsGate = version.NewGate("query.integer_bounds", 3)
 
 // Validate returns status.InvalidArgument if g is malformed for signal or exceeds a limit.
 func (g Grouping) Validate(signal record.Signal) error {
@@ -91,8 +97,9 @@ const (
 type Grouper struct {
 	accessors []Accessor
 	// measure is nil without Grouping.Measure.
-	measure *Accessor
-	memos   []resourceMemo[resourceValue]
+	measure       *Accessor
+	keepsIntegers bool
+	memos         []resourceMemo[resourceValue]
 	// counters serves rows whose group depends only on their resource and bucket.
 	counters    resourceMemo[bucketCounter]
 	hasNoField  bool
@@ -126,7 +133,7 @@ func NewGrouper(signal record.Signal, options Grouping) *Grouper {
 		g.hasNoField = g.hasNoField && accessor.field == nil
 	}
 	if options.Measure != nil {
-		g.measure = new(NewAccessor(signal, *options.Measure))
+		g.measure, g.keepsIntegers = new(NewAccessor(signal, *options.Measure)), options.KeepsIntegers
 	}
 	return g
 }
@@ -154,13 +161,16 @@ type Contribution struct {
 	groupIndex int
 	// Number is the value under Grouping.Measure, if hasNumber is set.
 	Number    float64
+	remainder int16
 	hasNumber bool
 }
 
 // FindContribution creates the group of row if necessary.
 func (g *Grouper) FindContribution(row *record.Row) (c Contribution, err error) {
 	if c.groupIndex, err = g.findGroup(row); g.measure != nil {
-		c.Number, c.hasNumber = g.measure.findNumber(row, &g.scratch)
+		if c.Number, c.remainder, c.hasNumber = g.measure.findNumber(row, &g.scratch); !g.keepsIntegers {
+			c.remainder = 0
+		}
 	}
 	return c, err
 }
@@ -169,7 +179,7 @@ func (g *Grouper) FindContribution(row *record.Row) (c Contribution, err error) 
 func (g *Grouper) Add(c Contribution, count uint64) error {
 	counter := &g.Groups.Counters[c.groupIndex]
 	if counter.Count += count; c.hasNumber {
-		return g.Groups.addNumber(counter, c.Number, count)
+		return g.Groups.addNumber(counter, c.Number, c.remainder, count)
 	}
 	return nil
 }

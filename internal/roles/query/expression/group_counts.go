@@ -98,12 +98,12 @@ func (g *GroupCounts) findGroup(key []byte) (index int, err error) {
 }
 
 // addNumber adds count occurrences of value to the statistics of counter, which belongs to g.
-func (g *GroupCounts) addNumber(counter *GroupCounter, value float64, count uint64) error {
+func (g *GroupCounts) addNumber(counter *GroupCounter, value float64, remainder int16, count uint64) error {
 	previousBytes := counter.Statistics.measure()
 	if counter.Statistics == nil {
 		counter.Statistics = newStatistics()
 	}
-	counter.Statistics.add(value, count)
+	counter.Statistics.add(value, remainder, count)
 	if counter.Statistics.measure() == previousBytes {
 		return nil
 	}

@@ -13,6 +13,9 @@ const (
 	bucketCountBits       = 64 - 1 - 11 - 5
 	bucketCountMask       = 1<<bucketCountBits - 1
 	statisticsHeaderBytes = 4 * 8
+	remaindersBytes       = 2 * 2
+	// A double holds each integer of a lower magnitude than minRoundedInteger.
+	minRoundedInteger = 1 << 53
 )
 
 // Statistics describes the finite numbers under one key.
@@ -21,6 +24,8 @@ type Statistics struct {
 	Count uint64
 	// Sum is infinite or NaN after an overflow.
 	Sum, Min, Max float64
+	// The remainders are the exact bounds less Min and Max.
+	minRemainder, maxRemainder int16
 	// buckets is sorted.
 	buckets []uint64
 	// denseIndex is the index of a bucket whose neighbors probably exist.
@@ -50,12 +55,53 @@ func (s *Statistics) measure() int {
 	if s == nil {
 		return 0
 	}
+	if s.hasRemainders() {
+		return statisticsHeaderBytes + 8*len(s.buckets) + remaindersBytes
+	}
 	return statisticsHeaderBytes + 8*len(s.buckets)
 }
 
-// add adds count occurrences of value, which is finite.
-func (s *Statistics) add(value float64, count uint64) {
-	s.Count, s.Sum, s.Min, s.Max = s.Count+count, s.Sum+value*float64(count), min(s.Min, value), max(s.Max, value)
+func (s *Statistics) hasRemainders() bool { return s.minRemainder != 0 || s.maxRemainder != 0 }
+
+// convertToInteger returns rounded, whose magnitude is at most 2^63, modulo 2^64.
+func convertToInteger(rounded float64) int64 {
+	if rounded == 1<<63 {
+		return math.MinInt64
+	}
+	return int64(rounded)
+}
+
+// computeRemainder returns integer less its nearest double, which is from -512 to 512.
+func computeRemainder(integer int64) int16 {
+	return int16(integer - convertToInteger(float64(integer)))
+}
+
+// GetIntegerBounds returns the exact minimum and maximum. Each is 0 unless it is an int64 with a magnitude of at least 2^53.
+func (s *Statistics) GetIntegerBounds() (minInteger, maxInteger int64) {
+	restore := func(rounded float64, remainder int16) int64 {
+		if magnitude := math.Abs(rounded); magnitude < minRoundedInteger || magnitude > 1<<63 || rounded == 1<<63 && remainder >= 0 {
+			return 0
+		}
+		return convertToInteger(rounded) + int64(remainder)
+	}
+	return restore(s.Min, s.minRemainder), restore(s.Max, s.maxRemainder)
+}
+
+// extendBounds relies on rounding being monotonic: the remainders order only equal doubles.
+func (s *Statistics) extendBounds(lower, upper float64, lowerRemainder, upperRemainder int16) {
+	if lower < s.Min || lower == s.Min && lowerRemainder < s.minRemainder {
+		s.minRemainder = lowerRemainder
+	}
+	if upper > s.Max || upper == s.Max && upperRemainder > s.maxRemainder {
+		s.maxRemainder = upperRemainder
+	}
+	s.Min, s.Max = min(s.Min, lower), max(s.Max, upper)
+}
+
+// add adds count occurrences of value, which is finite, plus remainder.
+func (s *Statistics) add(value float64, remainder int16, count uint64) {
+	s.Count, s.Sum = s.Count+count, s.Sum+value*float64(count)
+	s.extendBounds(value, value, remainder, remainder)
 	key := getBucketKey(value)
 	if len(s.buckets) > 0 {
 		// Most values are in a range without an empty bucket, where the key gives the index.
@@ -74,7 +120,8 @@ func (s *Statistics) add(value float64, count uint64) {
 }
 
 func (s *Statistics) merge(other *Statistics) {
-	s.Count, s.Sum, s.Min, s.Max = s.Count+other.Count, s.Sum+other.Sum, min(s.Min, other.Min), max(s.Max, other.Max)
+	s.Count, s.Sum = s.Count+other.Count, s.Sum+other.Sum
+	s.extendBounds(other.Min, other.Max, other.minRemainder, other.maxRemainder)
 	index := 0
 	for _, bucket := range other.buckets {
 		key := bucket &^ bucketCountMask
@@ -124,7 +171,8 @@ func (s *Statistics) estimateValue(rank uint64) float64 {
 	return s.Max
 }
 
-// appendBinary appends measure() bytes: Count, Sum, Min, Max and the buckets, in 8 little-endian bytes each.
+// appendBinary appends measure() bytes: Count, Sum, Min, Max and the buckets, in 8 little-endian bytes each,
+// and then the remainders in 2 each, unless both are 0.
 func (s *Statistics) appendBinary(buffer []byte) []byte {
 	if s == nil {
 		return buffer
@@ -134,6 +182,9 @@ func (s *Statistics) appendBinary(buffer []byte) []byte {
 			buffer = binary.LittleEndian.AppendUint64(buffer, word)
 		}
 	}
+	if s.hasRemainders() {
+		buffer = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(buffer, uint16(s.minRemainder)), uint16(s.maxRemainder))
+	}
 	return buffer
 }
 
@@ -141,12 +192,16 @@ func (s *Statistics) appendBinary(buffer []byte) []byte {
 func decodeStatistics(data []byte) (*Statistics, error) {
 	if len(data) == 0 {
 		return nil, nil
-	} else if len(data) < statisticsHeaderBytes || len(data)%8 != 0 {
+	} else if len(data) < statisticsHeaderBytes || len(data)%remaindersBytes != 0 {
 		return nil, errMalformedGroups
 	}
 	words := make([]uint64, len(data)/8)
 	for index := range words {
 		words[index] = binary.LittleEndian.Uint64(data[8*index:])
 	}
-	return &Statistics{Count: words[0], Sum: math.Float64frombits(words[1]), Min: math.Float64frombits(words[2]), Max: math.Float64frombits(words[3]), buckets: words[4:]}, nil
+	s := &Statistics{Count: words[0], Sum: math.Float64frombits(words[1]), Min: math.Float64frombits(words[2]), Max: math.Float64frombits(words[3]), buckets: words[4:]}
+	if remainders := data[8*len(words):]; len(remainders) > 0 {
+		s.minRemainder, s.maxRemainder = int16(binary.LittleEndian.Uint16(remainders)), int16(binary.LittleEndian.Uint16(remainders[2:]))
+	}
+	return s, nil
 }

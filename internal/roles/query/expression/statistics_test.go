@@ -36,7 +36,7 @@ func TestMergedStatisticsMatchSortedValues(t *testing.T) {
 			part := newStatistics()
 			for range 1 + random.IntN(100) {
 				value, count := float64(random.IntN(4)-1)*math.Exp(20*random.NormFloat64()), 1+random.IntN(3)
-				part.add(value, uint64(count))
+				part.add(value, 0, uint64(count))
 				values = append(values, slices.Repeat([]float64{value}, count)...)
 			}
 			decoded, err := decodeStatistics(part.appendBinary(nil))
@@ -44,5 +44,29 @@ func TestMergedStatisticsMatchSortedValues(t *testing.T) {
 			merged.merge(decoded)
 		}
 		expectStatistics(t, merged, values)
+	}
+}
+
+func TestBoundsOfLargeIntegersAreExact(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, start := range []int64{1 << 53, 1799565225135000001, -1799565225135000001, math.MaxInt64 - 999, math.MinInt64} {
+		for range 100 {
+			var values []int64
+			merged := newStatistics()
+			for range 1 + random.IntN(3) {
+				part := newStatistics()
+				for range 1 + random.IntN(3) {
+					value := start + random.Int64N(1000)
+					part.add(float64(value), computeRemainder(value), 1)
+					values = append(values, value)
+				}
+				decoded, err := decodeStatistics(part.appendBinary(nil))
+				require.NoError(t, err)
+				merged.merge(decoded)
+			}
+			if actualMin, actualMax := merged.GetIntegerBounds(); actualMin != slices.Min(values) || actualMax != slices.Max(values) {
+				t.Fatalf("the bounds are %d and %d, expected those of %v", actualMin, actualMax, values)
+			}
+		}
 	}
 }

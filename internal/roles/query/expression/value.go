@@ -270,12 +270,12 @@ func (a *Accessor) AppendText(dst []byte, row *record.Row, scratch *[]byte) []by
 }
 
 // findNumber returns the value of the key in row if it is a finite number or a string that spells one.
-func (a *Accessor) findNumber(row *record.Row, scratch *[]byte) (float64, bool) {
+func (a *Accessor) findNumber(row *record.Row, scratch *[]byte) (rounded float64, remainder int16, isNumber bool) {
 	if a.field != nil && a.key.Name == fieldDuration {
-		return GetDurationMilliseconds(row), true
+		return GetDurationMilliseconds(row), 0, true
 	}
 	value, isNumber := parseNumber(a.AppendText(make([]byte, 0, 32), row, scratch))
-	return value.double + float64(value.integer), isNumber
+	return value.double + float64(value.integer), computeRemainder(value.integer), isNumber
 }
 
 // resourceMemo remembers what was computed from the resources of one page, by
