@@ -90,6 +90,13 @@ func (tx *Tx) Delete(key []byte) {
 	}
 }
 
+// DeleteRange removes the keys in [lower, upper). Later scans skip them at once, while they read the old value of each key that Delete has removed.
+func (tx *Tx) DeleteRange(lower, upper []byte) {
+	if tx.checkKey(lower) && tx.checkKey(upper) {
+		tx.storageError = cmp.Or(tx.storageError, tx.batch.DeleteRange(lower, upper, nil))
+	}
+}
+
 func (tx *Tx) checkKey(key []byte) bool {
 	if string(key) < firstKey || string(key) >= endKey {
 		tx.keyError = status.Errorf(status.InvalidArgument, "control key is empty or starts with a reserved byte")

@@ -96,7 +96,12 @@ func (c *Committer) CommitBatches(ctx context.Context, batches []ReplicatedBatch
 	if _, err := c.Tombstones.WaitFor(ctx, rules); err != nil {
 		return err
 	}
-	return c.commitLinks(ctx, links, limit)
+	for chunk := range slices.Chunk(links, maxBatchLinkCount) {
+		if err := c.commitLinks(ctx, chunk, limit); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ListTraces returns the trace of each link of b.

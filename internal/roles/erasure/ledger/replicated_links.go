@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"errors"
 
 	"github.com/zeebo/xxh3"
@@ -15,8 +16,9 @@ const (
 	// A key with replicatedLinksPrefix ends in the limit of a store.ReplicatedLinkBatch and a hash of its links.
 	// Deposits concern only the stored records of this cluster, so they are outside KeyPrefix and its backups.
 	replicatedLinksPrefix = "deposits/"
-	// Deposits share one search until they have maxResolvedBatchBytes.
-	maxResolvedBatchBytes = 128 << 10
+	// Deposits share one deletion until they have maxResolvedBatchBytes, or are maxResolvedBatchCount.
+	maxResolvedBatchBytes = 4 << 20
+	maxResolvedBatchCount = 2048
 )
 
 func (w *Writer) addReplicatedLinks(linkBatch *store.ReplicatedLinkBatch) error {
@@ -31,7 +33,20 @@ func (w *Writer) deleteReplicatedLinks(keys *[][]byte) error {
 	for _, key := range *keys {
 		w.Tx.Delete(key)
 	}
-	return nil
+	if len(*keys) < 2 {
+		return nil
+	}
+	// This removes no further key. It keeps each search for the first deposit from decompressing the deleted part of a backlog.
+	start := []byte(replicatedLinksPrefix)
+	end := control.PrefixEnd(start)
+	err := w.Tx.Scan(start, end, false, func(key, _ []byte) bool {
+		end = bytes.Clone(key)
+		return false
+	})
+	if err == nil {
+		w.Tx.DeleteRange(start, end)
+	}
+	return err
 }
 
 // ReadOldestReplicatedLinks returns the first batches that reach maxResolvedBatchBytes, and their keys.
@@ -41,7 +56,7 @@ func ReadOldestReplicatedLinks(reader control.Reader) (keys [][]byte, linkBatche
 		var linkBatch store.ReplicatedLinkBatch
 		err = DecodeValue(key, value, &linkBatch)
 		keys, linkBatches, sizeBytes = append(keys, append([]byte(nil), key...)), append(linkBatches, linkBatch), sizeBytes+len(linkBatch.Links)
-		return err == nil && sizeBytes < maxResolvedBatchBytes
+		return err == nil && sizeBytes < maxResolvedBatchBytes && len(keys) < maxResolvedBatchCount
 	})
 	return keys, linkBatches, errors.Join(err, scanError)
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -9,6 +10,8 @@ import (
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/stores/store"
+	"github.com/torvik/tombline/internal/testsupport/controltest"
 )
 
 // keyListReader scans sorted keys without values, and counts its visits.
@@ -47,4 +50,30 @@ func TestCompletionReadsOneDepositOfEachSequence(t *testing.T) {
 			t.Fatalf("limitToReplicatedLinks() = %v, %v after %d deposits, expected %v after at most %d", actual, err, reader.visitCount, expected, sequenceCount)
 		}
 	}
+}
+
+func TestDeletionOfDepositsKeepsThoseThatArrivedInBetween(t *testing.T) {
+	controltest.RunFirstCommand(t, func(tx *control.Tx) error {
+		w := &Writer{Tx: tx}
+		addDeposits := func(sequences ...logpos.Sequence) (err error) {
+			for _, sequence := range sequences {
+				err = errors.Join(err, w.addReplicatedLinks(&store.ReplicatedLinkBatch{Links: []byte{1}, Limit: watermark.Stamp{Sequence: sequence}}))
+			}
+			return err
+		}
+		addError := addDeposits(1, 2, 4)
+		keys, _, readError := ReadOldestReplicatedLinks(tx)
+		if err := errors.Join(addError, readError, addDeposits(3, 5), w.deleteReplicatedLinks(&keys), addDeposits(1)); err != nil {
+			return err
+		}
+		_, remaining, err := ReadOldestReplicatedLinks(tx)
+		var sequences []logpos.Sequence
+		for _, deposit := range remaining {
+			sequences = append(sequences, deposit.Limit.Sequence)
+		}
+		if expected := []logpos.Sequence{1, 3, 5}; !slices.Equal(sequences, expected) {
+			t.Errorf("the deposits have the limits %v, expected %v", sequences, expected)
+		}
+		return err
+	})
 }
