@@ -47,6 +47,8 @@ type discoverer struct {
 	*Searcher
 	cursor             discovery.Cursor
 	passTombstoneCount int
+	// skippedThrough is the number of the last provisional entry that a pass has left to its search.
+	skippedThrough uint64
 	// A pass for new erasures starts no earlier than nextPassAt, and a pass for late links at nextScanAt.
 	nextPassAt, nextScanAt time.Time
 	// scannedAt is the uptime at the start of the last complete pass, or of the term.

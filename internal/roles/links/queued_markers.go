@@ -20,6 +20,12 @@ const (
 // findLinks is Finder.FindLinks, which leaves the provisional entries to their own search. If hasErasures, it returns only once
 // those have their link tombstones too: a marker names the first erasure of its subject, which one of the pass may repeat.
 func (d *discoverer) findLinks(ctx context.Context, request discovery.Request, hasErasures bool) (discovery.Cursor, error) {
+	// Under steady late links every pass skips some entries, so the cursor follows one pass behind.
+	if state, err := ledger.ReadProvisionalState(d.Group); err != nil {
+		return request.Cursor, err
+	} else if state.RemovedCount >= d.skippedThrough {
+		request.Cursor = request.Cursor.SkipQueuedMarkers()
+	}
 	var skippedThrough uint64
 	request.ScanQueuedMarkers = func(visit func([]link.Marker)) error {
 		state, err := ledger.ReadProvisionalState(d.Group)
@@ -34,7 +40,7 @@ func (d *discoverer) findLinks(ctx context.Context, request discovery.Request, h
 		})
 	}
 	cursor, err := d.config.Finder.FindLinks(ctx, request)
-	if err != nil || !hasErasures {
+	if d.skippedThrough = max(d.skippedThrough, skippedThrough); err != nil || !hasErasures {
 		return cursor, err
 	}
 	if isRemoved, err := d.waitForRemoval(ctx, skippedThrough); err != nil {

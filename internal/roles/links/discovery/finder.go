@@ -85,7 +85,12 @@ func NewFinder(config Config) *Finder {
 type Cursor struct {
 	round   layout.Round
 	offsets []logpos.Offset
+	// afterQueue, unless nil, is the end of a later pass that has left markers only to the search for their provisional entries.
+	afterQueue *Cursor
 }
+
+// SkipQueuedMarkers returns the position that c has reached once the provisional entries of its passes have their link tombstones.
+func (c Cursor) SkipQueuedMarkers() Cursor { return *cmp.Or(c.afterQueue, &c) }
 
 func (c Cursor) getOffset(id cluster.PartitionID) logpos.Offset {
 	if int(id) >= len(c.offsets) {
@@ -136,7 +141,7 @@ type pass struct {
 	// unreadOffsets, unless nil, replaces offsets for link rows, because the leaders have returned the later ones.
 	unreadOffsets []logpos.Offset
 	traces        []record.TraceDigest
-	// hasDeferredMarker is set once a pending marker was left to a later pass or to the search for its provisional entry.
+	// hasDeferredMarker is set once a pending marker was left to a later pass.
 	hasDeferredMarker bool
 	// isOnLeader is set on the controller leader.
 	isOnLeader bool
@@ -178,7 +183,7 @@ func (f *Finder) FindLinks(ctx context.Context, request Request) (Cursor, error)
 	var start Cursor
 	if request.After == request.Through {
 		if start = request.Cursor; slices.Equal(start.offsets, p.offsets) {
-			return Cursor{round, p.offsets}, nil
+			return Cursor{round: round, offsets: p.offsets}, nil
 		}
 	} else {
 		p.expiredOffsets = map[cluster.PartitionID]logpos.Offset{}
@@ -188,9 +193,10 @@ func (f *Finder) FindLinks(ctx context.Context, request Request) (Cursor, error)
 		return request.Cursor, err
 	}
 	var resolveError error
+	hasQueuedMarker := false
 	_, err = p.readRows(ctx, readRequest{}, start, func(found *row) error {
 		if queued.coversRow(found) {
-			p.hasDeferredMarker = true
+			hasQueuedMarker = true
 			return resolveError
 		}
 		if p.traces = append(p.traces, found.trace); len(p.traces) >= f.bufferedTraceCount && resolveError == nil {
@@ -207,7 +213,12 @@ func (f *Finder) FindLinks(ctx context.Context, request Request) (Cursor, error)
 	if err != nil || p.hasDeferredMarker {
 		return request.Cursor, err
 	}
-	return Cursor{round, p.offsets}, nil
+	end := Cursor{round: round, offsets: p.offsets}
+	if hasQueuedMarker {
+		request.Cursor.afterQueue = &end
+		return request.Cursor, nil
+	}
+	return end, nil
 }
 
 // checkExpiredSpills fails while the spill of a follower has rows whose link rows no readable copy has (I13).

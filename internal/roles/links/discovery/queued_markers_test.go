@@ -69,6 +69,11 @@ func TestPassLeavesOnlyQueuedMarkersOfOtherErasuresToTheirSearch(t *testing.T) {
 			if requireTraces(queue, expected); len(deferred) < 20 {
 				t.Fatalf("%d traces are left to the queue, expected at least 20", len(deferred))
 			}
+			// Once the queue has resolved its markers, a pass reads none of these rows again.
+			unskipped := c.cursor
+			c.cursor = c.cursor.SkipQueuedMarkers()
+			requireTraces(nil, nil)
+			c.cursor = unskipped
 			// The cursor has not passed the markers, so a pass without an erasure finds them if the queue loses them.
 			var withMarker []int
 			for trace, current := range rows {
