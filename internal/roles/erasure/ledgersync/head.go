@@ -27,8 +27,7 @@ type HeadReader struct {
 	transport *transport.Transport
 	syncer    *Syncer
 	headReads headReads
-	// peerReads maps a peerRoute to its *sharedRead.
-	peerReads sync.Map
+	peerReads sharedReads
 	entries   *provisional.Set
 
 	cancel     context.CancelFunc

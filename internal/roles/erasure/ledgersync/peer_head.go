@@ -77,15 +77,12 @@ type peerRoute struct {
 	isPoll       bool
 }
 
-func (r *HeadReader) getSharedRead(route peerRoute) *sharedRead {
-	shared, _ := r.peerReads.LoadOrStore(route, newSharedRead())
-	return shared.(*sharedRead)
-}
-
 // ReadHeadOnNode is ReadHead on peer, which may be this node. It advances the ProvisionalSet of both.
 func (r *HeadReader) ReadHeadOnNode(ctx context.Context, peer cluster.NodeID) (logpos.Sequence, error) {
 	route := peerRoute{peer: peer, origin: provisional.FindOrigin(ctx)}
-	return r.getSharedRead(route).readHead(ctx, func() (logpos.Sequence, error) { return r.callPeer(ctx, route, r.entries.View().Version) })
+	shared := r.peerReads.acquireRead(route)
+	defer r.peerReads.releaseRead(route)
+	return shared.readHead(ctx, func() (logpos.Sequence, error) { return r.callPeer(ctx, route, r.entries.View().Version) })
 }
 
 // pollRemoval is provisional.Set.Poll. It asks the controllers if peer is 0.
@@ -94,7 +91,9 @@ func (r *HeadReader) pollRemoval(ctx context.Context, peer cluster.NodeID, known
 		return nil
 	}
 	route := peerRoute{peer: peer, origin: provisional.FindOrigin(ctx), isPoll: true}
-	return r.getSharedRead(route).poll(ctx, func() (err error) {
+	shared := r.peerReads.acquireRead(route)
+	defer r.peerReads.releaseRead(route)
+	return shared.poll(ctx, func() (err error) {
 		switch current := r.entries.View().Version; {
 		case current.HasRemovedSince(known):
 		case peer == 0:

@@ -2,6 +2,7 @@ package ledgersync
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"github.com/torvik/tombline/internal/base/logpos"
@@ -15,6 +16,8 @@ type sharedRead struct {
 	lock   platform.Semaphore
 	number uint64
 	head   logpos.Sequence
+	// sharedReads.mutex guards callerCount.
+	callerCount int
 }
 
 func newSharedRead() *sharedRead { return &sharedRead{lock: platform.NewSemaphore(1)} }
@@ -51,4 +54,32 @@ func (s *sharedRead) poll(ctx context.Context, fetchRemoval func() error) error 
 		s.pollCount.Add(1)
 	}
 	return err
+}
+
+// sharedReads holds the sharedRead of each route that has a caller, because there are two routes for each pair of nodes.
+type sharedReads struct {
+	mutex   sync.Mutex
+	byRoute map[peerRoute]*sharedRead
+}
+
+// acquireRead must be followed by releaseRead.
+func (s *sharedReads) acquireRead(route peerRoute) *sharedRead {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.byRoute == nil {
+		s.byRoute = map[peerRoute]*sharedRead{}
+	}
+	if s.byRoute[route] == nil {
+		s.byRoute[route] = newSharedRead()
+	}
+	s.byRoute[route].callerCount++
+	return s.byRoute[route]
+}
+
+func (s *sharedReads) releaseRead(route peerRoute) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.byRoute[route].callerCount--; s.byRoute[route].callerCount == 0 {
+		delete(s.byRoute, route)
+	}
 }

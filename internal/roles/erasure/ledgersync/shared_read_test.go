@@ -42,3 +42,17 @@ func TestSharedReadCoversEveryEntryBeforeItsCall(t *testing.T) {
 		}
 	})
 }
+
+func TestRouteIsSharedOnlyWhileItHasCallers(t *testing.T) {
+	var reads sharedReads
+	route := peerRoute{peer: 1, origin: 2}
+	first := reads.acquireRead(route)
+	reads.acquireRead(route)
+	if reads.releaseRead(route); reads.acquireRead(route) != first {
+		t.Error("a caller has a read of its own, expected that of the caller in progress")
+	}
+	reads.releaseRead(route)
+	if reads.releaseRead(route); len(reads.byRoute) != 0 {
+		t.Errorf("%d routes remain without a caller, expected none", len(reads.byRoute))
+	}
+}
