@@ -115,13 +115,14 @@ func (a *appendAttempt) reserveMemory(ctx context.Context) error {
 	if err := a.ensureAdmitted(ctx); err != nil || a.request.GetBodyBytes() <= logentry.LargeBatchBytes {
 		return err
 	}
-	return a.acquireLargeLock(a.request.GetBodyBytes())
+	return a.acquireLargeLock(ctx, a.request.GetBodyBytes())
 }
 
 // acquireLargeLock takes the lock for a large batch that expands to sizeBytes, unless a has it.
-func (a *appendAttempt) acquireLargeLock(sizeBytes int) error {
+func (a *appendAttempt) acquireLargeLock(ctx context.Context, sizeBytes int) error {
 	n := a.leader.node
-	if !a.hasLargeLock && (n.Limits.GetUnbuiltBytes()+2*int64(sizeBytes) > maxLargeBatchUnbuiltBytes || platform.IsMemoryLow() || !n.largeAppendLock.TryAcquire(1)) {
+	if !a.hasLargeLock && (n.Limits.GetUnbuiltBytes()+2*int64(sizeBytes) > maxLargeBatchUnbuiltBytes || platform.IsMemoryLow() ||
+		!takeLargeLock(ctx, n.largeAppendLock, a.request.CallerHash, a.request.GetBodyBytes(), a.releaseCore)) {
 		return status.Errorf(status.Unavailable, "the leader of partition %d has no memory for a batch that expands to more than %d bytes now",
 			a.leader.log.Partition, logentry.LargeBatchBytes)
 	}
@@ -134,7 +135,7 @@ func (a *appendAttempt) releaseMemory() {
 		a.leader.node.forwardedBudget.Release(a.request.CallerHash, a.reservedBytes)
 	}
 	if a.hasLargeLock {
-		a.leader.node.largeAppendLock.Release(1)
+		a.leader.node.largeAppendLock.Release(a.request.CallerHash, 1)
 	}
 }
 
@@ -196,7 +197,7 @@ func (a *appendAttempt) filterRows(ctx context.Context, decoded *batches.Decoded
 	filter := func(part *batches.Decoded) error { return a.filterAtLogStamp(ctx, part) }
 	err := filter(decoded)
 	if status.Is(err, status.TooLarge) && decoded.ProbeLimit != subject.MaxProbeCount {
-		if err = a.acquireLargeLock(logentry.LargeBatchBytes); err == nil {
+		if err = a.acquireLargeLock(ctx, logentry.LargeBatchBytes); err == nil {
 			decoded.ProbeLimit = subject.MaxProbeCount
 			err = filter(decoded)
 		}

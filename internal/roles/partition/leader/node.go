@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/fairshare"
@@ -48,13 +47,13 @@ type Node struct {
 	// cores admits one batch for each core from its decoding to its proposal, and one more of a light caller. It is charged for every batch.
 	cores *fairshare.Semaphore[uint32]
 	// largeAppendLock admits one batch above logentry.LargeBatchBytes.
-	largeAppendLock *semaphore.Weighted
+	largeAppendLock *fairshare.Semaphore[uint32]
 }
 
 // NewNode returns a Node, and registers its metrics.
 func NewNode(registry prometheus.Registerer, config Config) *Node {
 	return &Node{
 		Config: config, metrics: newMetrics(registry), forwardedBudget: fairshare.NewSemaphore[uint32](maxForwardedBytes, lightForwardedBytes),
-		cores: fairshare.NewSemaphore[uint32](int64(platform.GetCoreCount()), 1), largeAppendLock: semaphore.NewWeighted(1),
+		cores: fairshare.NewSemaphore[uint32](int64(platform.GetCoreCount()), 1), largeAppendLock: fairshare.NewSemaphore[uint32](1, 0),
 	}
 }
