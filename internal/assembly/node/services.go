@@ -94,10 +94,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	n.readers = reader.NewRegistry(n.env, n.tombstones, n.erasures.ReadHead)
 	n.onClose(n.readers.Close)
 	n.consumers = append(n.consumers, watermarkConsumer{n.agent, cluster.ConsumerReader, n.readers.Watermark})
-	finder := discovery.NewFinder(discovery.Config{
-		Transport: n.transport, View: n.agent, GetLayout: n.layouts.Layout, ReadHistory: n.erasures.ReadLinkHistory, ReadHead: n.erasures.ReadHead,
-		Clock: n.identity.Clock(), Horizon: n.getLinkHorizon, Retention: n.getRetention, MaxDirectCallCount: n.MaxDirectCallCount,
-	})
+	finder := n.newReadFinder()
 	n.stores = store.NewManager(n.env, n.tombstones, store.Config{
 		IndexKey: datadir.DeriveIndexKey(clusterKey), MinLocatorSegmentCount: n.MinLocatorSegmentCount, IsRegrouping: n.Config.RegroupInterval > 0,
 		MaxRedoFileCount: n.MaxRedoFileCount, LinkHorizon: n.getLinkHorizon, Links: &linkLedger{Client: n.erasures, layouts: n.layouts, horizon: n.getLinkHorizon},

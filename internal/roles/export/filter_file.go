@@ -3,6 +3,7 @@ package export
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/platform"
@@ -123,7 +124,7 @@ func decodeFilter(data []byte) (*subjectFilter, error) {
 		}
 		arrays, body = append(arrays, words), body[(len(words)+1)*wordBytes:]
 	}
-	if len(arrays) < 3 {
+	if len(arrays) < 3 || slices.ContainsFunc(arrays[2:], func(layer []uint64) bool { return len(layer) == 0 }) {
 		return nil, errMalformedFilter
 	}
 	return &subjectFilter{
