@@ -52,4 +52,4 @@ The peak omits the reads, exports and second erasure a second of the history, so
 
 **A wrong guess.** Old erasures had the reason "the controller is committing the completion" for minutes, which looked like a stall of the leader. The status ignored derived links, for which an erasure needs one more sweep on every node. It now names those consumers. In 30 samples under overload, none had that reason.
 
-A refused binary takes 30 s to exit after the finalization. I did not look for the cause.
+A refused binary takes 30 s to exit after the finalization. It was [fixed later](../bugs/markers-and-refused-binaries.md).

@@ -68,7 +68,10 @@ func TestClusterVersionRisesOnlyWhenEveryNodeSupportsIt(t *testing.T) {
 		c.requireRefusedNode(c.startNode("older", dataRoles, nil, restorableHosts...), refusal)
 		c.requireRefusedNode(c.startNode("older-controller", controllerRoles, nil, restorableHosts...), refusal)
 		c.restartNodes("c")
-		c.requireRefusedNode(c.nodes["c"], refusal)
+		restartedAt := time.Now()
+		if c.requireRefusedNode(c.nodes["c"], refusal); time.Since(restartedAt) > 5*time.Second {
+			t.Errorf("the refused controller has waited for %v of simulated time, expected no wait for its peers", time.Since(restartedAt))
+		}
 		restartWith(withVersions(2, 3), "c")
 		if nodeCount := len(c.getCluster().Nodes); nodeCount != 3 {
 			t.Errorf("the cluster has %d nodes, expected 3", nodeCount)

@@ -66,7 +66,16 @@ func (n *node) writeSecretMarker() {
 	if n.SecretMarkerPath == "" || n.hasSecretMarker() {
 		return
 	}
-	if err := platform.WriteFileAtomically(n.env.FS, n.SecretMarkerPath, []byte(n.formatSecretMarker())); err != nil {
+	// The nodes of one machine can share the marker, but not its temporary file.
+	ownPath := fmt.Sprintf("%s.%v", n.SecretMarkerPath, n.agent.LocalID())
+	err := platform.WriteFileAtomically(n.env.FS, ownPath, []byte(n.formatSecretMarker()))
+	if err == nil {
+		err = n.env.FS.Rename(ownPath, n.SecretMarkerPath)
+	}
+	if err == nil {
+		err = platform.SyncDirectory(n.env.FS, n.env.FS.PathDir(n.SecretMarkerPath))
+	}
+	if err != nil {
 		n.env.Logger.Warn("cannot mark the secret as used: set --secret-marker-file to a writable path", "error", err)
 	}
 }

@@ -58,6 +58,8 @@ type Options struct {
 	// SecretMarkerPath, unless it is empty, names a file outside DataDirectory that
 	// records that Secret has formed a cluster.
 	SecretMarkerPath string
+	// DecommissionMarkerPath, unless it is empty, names a file outside DataDirectory that a decommission creates.
+	DecommissionMarkerPath string
 	// StopTimeout, unless it is 0, is how long a stop or restart may take until the node calls Env.Fail.
 	StopTimeout time.Duration
 	// Release is that of transport.Config.
@@ -138,6 +140,13 @@ func decideExit(isShuttingDown bool, runError, closeError error) (bool, error) {
 		return false, nil
 	}
 	return true, errors.Join(runError, closeError)
+}
+
+func (n *node) writeDecommissionMarker() error {
+	if n.DecommissionMarkerPath == "" {
+		return nil
+	}
+	return platform.WriteFileAtomically(n.env.FS, n.DecommissionMarkerPath, []byte("Remove this file to add the node again.\n"))
 }
 
 func newNode(env platform.Env, options Options) *node {
@@ -265,7 +274,7 @@ func (n *node) openMembership() error {
 		},
 		Layouts: n.layouts, ReportShards: n.reportShards,
 		MergeControlLogs: n.mergeControlLogs, GetRegistryMap: func() *cluster.Map { return n.controllerService.Load().Map() },
-		OfferLedger: n.offerLedger, GetTombstoneSequence: n.getTombstoneSequence,
+		OfferLedger: n.offerLedger, MarkDecommissioned: n.writeDecommissionMarker, GetTombstoneSequence: n.getTombstoneSequence,
 		Join: n.Config.Join, Settings: n.fileSettings, Secret: n.Secret, RestoreLedger: n.getLedgerRestorer(),
 	})
 	if err != nil {

@@ -37,7 +37,7 @@ type nodeFlags struct {
 	secretPath, configPath, logPath, advertiseHost string
 	partitionCount, expectedNodeCount              int
 	recoversControllers                            bool
-	ledgerBackupPath, decommissionMarkerPath       string
+	ledgerBackupPath                               string
 }
 
 func newNodeCommand() *cobra.Command {
@@ -82,7 +82,7 @@ takes writes once it has 3 collectors and 2 storage nodes. Clients need TLS and 
 	flags.StringSliceVar(&extra.join, "join", nil, "peer addresses of the controllers (default: join in the configuration file)")
 	flags.StringVar(&extra.secretPath, "secret-file", "", "cluster secret from \"tombline init\"")
 	flags.StringVar(&options.SecretMarkerPath, "secret-marker-file", "", "file on another disk than --data-dir that records that the secret has formed a cluster (default: SECRET_FILE.used)")
-	flags.StringVar(&extra.decommissionMarkerPath, "decommission-marker-file", "", "file outside --data-dir that a decommission creates and that prevents a start, for a supervisor that always restarts")
+	flags.StringVar(&options.DecommissionMarkerPath, "decommission-marker-file", "", "file outside --data-dir that a decommission creates and that prevents a start, for a supervisor that always restarts")
 	flags.StringVar(&extra.configPath, "config", "", "configuration file")
 	flags.StringVar(&options.Zone, "zone", "", "failure domain; the replicas of a partition go to different zones")
 	flags.StringVar(&options.GRPCListen, "grpc-listen", ":4317", "listen address for OTLP/gRPC")
@@ -173,8 +173,8 @@ func recoverControllers(command *cobra.Command, options node.Options) error {
 }
 
 func runNode(command *cobra.Command, options node.Options, extra *nodeFlags) error {
-	if _, err := os.Stat(extra.decommissionMarkerPath); err == nil {
-		return newUsageError("node %s is decommissioned: remove %s to add it as a new node", options.Name, extra.decommissionMarkerPath)
+	if _, err := os.Stat(options.DecommissionMarkerPath); err == nil {
+		return newUsageError("node %s is decommissioned: remove %s to add it as a new node", options.Name, options.DecommissionMarkerPath)
 	}
 	ignoreTerminalSignals()
 	logOutput := command.ErrOrStderr()
@@ -203,10 +203,7 @@ func runNode(command *cobra.Command, options node.Options, extra *nodeFlags) err
 	err := node.Run(command.Context(), env, options)
 	if errors.Is(err, membership.ErrDecommissioned) {
 		env.Logger.Info("the node is decommissioned and its data directory is wiped")
-		if extra.decommissionMarkerPath == "" {
-			return nil
-		}
-		return platform.WriteFileAtomically(env.FS, extra.decommissionMarkerPath, []byte("Remove this file to add the node again.\n"))
+		return nil
 	}
 	return err
 }

@@ -63,6 +63,8 @@ type Config struct {
 	// MergeControlLogs gives the control group, whose leader has just answered, what only the superseded control logs of the
 	// directory have. With isQuarantined, that includes a log whose replica is not running. Join calls it, unless it is nil.
 	MergeControlLogs func(ctx context.Context, isQuarantined bool) error
+	// MarkDecommissioned, unless it is nil, runs before a decommissioned directory loses its identity, without which it would join as a new node.
+	MarkDecommissioned func() error
 	// GetRegistryMap returns the map of the local control replica. It is called only after that has started.
 	GetRegistryMap func() *cluster.Map
 	// GetTombstoneSequence returns the sequence of the local tombstone set. It may be nil.

@@ -139,6 +139,11 @@ func (a *Agent) confirmWipe(ctx context.Context) error {
 		return err
 	}
 	if content.Decommissioned {
+		if a.config.MarkDecommissioned != nil {
+			if err := a.config.MarkDecommissioned(); err != nil {
+				return err
+			}
+		}
 		return cmp.Or(a.identity.remove(), ErrDecommissioned)
 	}
 	return a.identity.update(func(content *identityContent) { content.Predecessor, content.KeepsStorage = 0, false })

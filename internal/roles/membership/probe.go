@@ -75,8 +75,8 @@ func (a *Agent) receiveGeneration(from cluster.NodeID, payload []byte) {
 }
 
 // probeTargets probes targets in parallel. It returns the responses and the targets that gave
-// none. The error is set if one has a cluster version that this node does not support, and no other node responds.
-func (a *Agent) probeTargets(ctx context.Context, targets []transport.Target) (replies []*probeResponse, silent []transport.Target, _ error) {
+// none. Unless another node responds, refusals has the error of each target whose cluster version this node does not support.
+func (a *Agent) probeTargets(ctx context.Context, targets []transport.Target) (replies []*probeResponse, silent []transport.Target, refusals []error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	responses, errs := make([]*probeResponse, len(targets)), make([]error, len(targets))
@@ -98,11 +98,10 @@ func (a *Agent) probeTargets(ctx context.Context, targets []transport.Target) (r
 			replies = append(replies, response)
 		}
 	}
-	hasPeer := slices.ContainsFunc(replies, func(reply *probeResponse) bool { return reply.ID != a.LocalID() })
-	if index := slices.IndexFunc(errs, transport.IsUnsupportedVersion); index >= 0 && !hasPeer {
-		return replies, silent, errs[index]
+	if slices.ContainsFunc(replies, func(reply *probeResponse) bool { return reply.ID != a.LocalID() }) {
+		return replies, silent, nil
 	}
-	return replies, silent, nil
+	return replies, silent, slices.DeleteFunc(errs, func(err error) bool { return !transport.IsUnsupportedVersion(err) })
 }
 
 func (a *Agent) listJoinTargets() []transport.Target {
@@ -120,9 +119,9 @@ func (a *Agent) listJoinTargets() []transport.Target {
 func (a *Agent) findInitialVoters(ctx context.Context) (voters []cluster.NodeID, awaitsRestore bool, err error) {
 	lastLog, awaitsRestore := time.Now(), a.AwaitsRestore()
 	for {
-		replies, silent, err := a.probeTargets(ctx, a.listJoinTargets())
-		if err != nil {
-			return nil, false, err
+		replies, silent, refusals := a.probeTargets(ctx, a.listJoinTargets())
+		if len(refusals) > 0 {
+			return nil, false, refusals[0]
 		}
 		awaitsRestore = awaitsRestore || slices.ContainsFunc(replies, func(reply *probeResponse) bool { return reply.AwaitsRestore })
 		proposal := []cluster.NodeID{a.LocalID()}
@@ -173,8 +172,11 @@ func (a *Agent) probeWitnesses(ctx context.Context, targets []transport.Target, 
 	var result probeResult
 	controllers := map[cluster.NodeID]bool{}
 	for start := time.Now(); ; {
-		// A node of another cluster may have the address of a witness, so only the controllers refuse a release.
-		replies, silent, _ := a.probeTargets(ctx, targets)
+		replies, silent, refusals := a.probeTargets(ctx, targets)
+		// A node of another cluster may have the address of a witness, so a release is refused only by all other controllers.
+		if controllerCount > 0 && len(controllers) == 0 && len(refusals) > 0 && len(refusals) == len(silent) {
+			return result, refusals[0]
+		}
 		targets = silent
 		for _, reply := range replies {
 			result.generation = max(result.generation, reply.CallerGeneration)
