@@ -17,3 +17,5 @@ Only the wall times of a window use the span. Links, retention and the order of 
 **Tests.** `TestPeriodOfAWindowIncludesTheOldestRecordOfASegment` failed before. The scenarios now allow no interval: a loss counts only if its period includes the real arrival.
 
 **Lesson.** A scenario with a fixed seed is not deterministic. Each of the 180 runs once in CI, so they are now also repeated many times before a release.
+
+**Data of earlier releases** has no span, and kept the error. Its period now starts earlier by the most that such a segment can span: 10 s, or an hour more for a merged segment and for a window that they have written. A period that is too wide only makes an operator send more again. `TestPeriodOfAnOldWindowIncludesTheOldestRecordOfAMergedSegment` failed before. A window of theirs that 0.4.0 has extended, or a segment that a later release has merged, cannot be told from a new one.

@@ -117,8 +117,19 @@ func (w *Window) GetPeriod(uptimeOrigin time.Time) (oldest, newest int64) {
 	}
 	// An arrival and a Unix time are each truncated to seconds.
 	const truncationSeconds = 2
-	return uptimeOrigin.Add(w.OldestArrival).Unix(), uptimeOrigin.Add(w.NewestArrival).Unix() + truncationSeconds
+	oldestArrival := w.OldestArrival
+	if !w.IsEmpty() {
+		oldestArrival = max(oldestArrival-MaxUnstoredArrivalSpan, 0)
+	}
+	return uptimeOrigin.Add(oldestArrival).Unix(), uptimeOrigin.Add(w.NewestArrival).Unix() + truncationSeconds
 }
+
+// Releases through 0.3.0 have stored only the newest arrival of a segment. Its oldest precedes
+// that by at most MaxUnstoredRangeSpan, and after a merge by at most MaxUnstoredArrivalSpan.
+const (
+	MaxUnstoredRangeSpan   = 10 * time.Second
+	MaxUnstoredArrivalSpan = time.Hour + MaxUnstoredRangeSpan
+)
 
 // IsEmpty reports whether w has no committed round. Its shards may then have no holder.
 func (w *Window) IsEmpty() bool { return w.Through == w.After }

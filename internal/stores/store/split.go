@@ -3,6 +3,7 @@ package store
 import (
 	"time"
 
+	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
@@ -38,6 +39,11 @@ func (s *Snapshot) ListParts(offset logpos.Offset) (parts []Part) {
 		}
 		header := e.file.Header()
 		part := Part{Offsets: offsets, RowCount: header.RowCount(), SizeBytes: header.SizeBytes, Arrival: time.Duration(header.Arrival), ArrivalSpan: header.ArrivalSpan}
+		if isOld := header.IsVersion1 || header.IsVersion2; isOld && header.Level == 0 {
+			part.ArrivalSpan = layout.MaxUnstoredRangeSpan
+		} else if isOld {
+			part.ArrivalSpan = layout.MaxUnstoredArrivalSpan
+		}
 		for _, size := range header.DictionaryBytes {
 			part.SizeBytes += int64(size)
 		}
