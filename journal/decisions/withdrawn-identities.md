@@ -29,3 +29,20 @@ An upgrade from 0.3.0 scans before it is finalized, so the markers in derived li
 ## What remains
 
 A record that names nobody under the current rules leaves no marker when it expires or is removed: finding out would match every expiring record once for each rule version. Its identity then stands, which keeps records.
+
+## Cost
+
+One erasure of a rider with 10,000 traces, on three nodes that share four cores of a busy machine. Each cell has the range of three alternating runs of 0.4.0 and of this code, which also has the other fixes of the release. CPU is that of all nodes until the completion.
+
+| Traces | Completion, 0.4.0 | Now | CPU, 0.4.0 | Now |
+|---|---|---|---|---|
+| The rider is their identity (the first erasure of the cluster) | 2.3 to 3.3 s | 3.2 to 4.3 s | 0.75 to 1.03 s | 0.96 to 1.29 s |
+| Only a mention, which takes the second read | 0.8 to 1.1 s | 0.6 to 0.9 s | 0.63 to 0.96 s | 0.49 to 0.87 s |
+| A vetoed mention | 0.6 to 0.7 s | 0.4 to 0.6 s | 0.48 to 0.60 s | 0.53 to 0.59 s |
+| After an alias: their identity | 0.6 to 1.6 s | 0.6 to 1.3 s | 0.58 to 0.74 s | 0.68 to 0.97 s |
+| After an alias: only a mention | 0.6 to 1.2 s | 0.9 to 1.0 s | 0.63 to 0.81 s | 0.96 to 1.27 s |
+| After an alias: a vetoed mention | 0.4 to 0.5 s | 1.1 to 1.4 s | 0.49 to 0.58 s | 1.55 to 1.94 s |
+
+So a contested trace from before a rule change costs about 120 µs more, and its filing took 0.15 to 0.18 s instead of 0.08 to 0.11 s. Acknowledgements and rounds under load were not measured.
+
+In a cluster of one node of 0.4.0 and two of this code, a removed record withdrew its identity under a new controller leader, and the trace stayed as before under the old one. All nodes then went back to 0.4.0 and completed another erasure (one run).

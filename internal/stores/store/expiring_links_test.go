@@ -123,6 +123,16 @@ func TestExpiryKeepsLinksDuringALongOutage(t *testing.T) {
 	}
 }
 
+func TestExpiryKeepsLinksAboveTheBudget(t *testing.T) {
+	counter := &countingExpiryLedger{lookupError: ErrExpiryBudgetExceeded, hasNoBudget: true}
+	runAfterAliasedExpiry(t, counter, 1, func(*testing.T, *fixture) { time.Sleep(testExpiryDelay) })
+	var violation error
+	if counter.retainedCount.Load() == 0 {
+		violation = errors.New("0 traces are retained, expected 1")
+	}
+	require.ExpectFailure(t, "links from before an alias are lost if they expire above the lookup budget", violation)
+}
+
 func TestExpiryWithoutALookupReportsALinkLoss(t *testing.T) {
 	for _, lookupError := range []error{nil, errors.New("a partition has no leader"), ErrExpiryBudgetExceeded} {
 		counter := &countingExpiryLedger{lookupError: lookupError, hasNoBudget: true}
