@@ -11,6 +11,7 @@
 | `bjÃ¸rn.h` was filed | Only U+FFFD marked a failed conversion | A value whose Windows-1252 or Mac OS Roman bytes are valid UTF-8 is refused, in the API too |
 | `="00731"` aborted the file | RFC 4180 forbids the quote | Such cells are quoted before parsing |
 | A misspelled `--column` skipped the riders under `--ignore-other-columns` | Nothing checked that the column exists | It is an error |
+| The pasted row `1<tab>48213011` erased rider 1. `r-1000101user.id`, `rider_id=48213007` and `r-1000050…` were filed | No check knew these forms | They are refused |
 
 **Rejected.** `LazyQuotes`: it would also accept the unpaired quotes that merge rows. Repairing misdecoded text: the telemetry may hold the same mistake, and a tombstone is permanent. Refusing every row above the header: exports with titles are common and unambiguous.
 

@@ -116,3 +116,16 @@ func TestMappedColumnMustExistIfOthersAreSkipped(t *testing.T) {
 	expectRows(t, options, "Rider,Email\nr-1,a@x.org\n", `error: line 1: the header lacks the mapped columns ["Ridr"]`)
 	expectRows(t, options, "Email\na@x.org\n", "2 email=a@x.org")
 }
+
+func TestPastedTextAroundAnIdentifierIsRefused(t *testing.T) {
+	for _, value := range []string{"r-1000050…", "r−1000050", "rider_id=48213007", "/users/r-1000050", "r-1000101user.id"} {
+		expectRows(t, client.ErasureFileRequest{}, "user.id\n"+value+"\nr-2\n", "2 refused; 3 user.id=r-2")
+	}
+	expectRows(t, client.ErasureFileRequest{}, "Email\na@x.orgEmail\nb@x.email\n", "2 refused; 3 email=b@x.email")
+	expectRows(t, client.ErasureFileRequest{}, "email\nb@x.email\n", "2 email=b@x.email")
+}
+
+func TestRowNumbersOfAPastedListAreRefused(t *testing.T) {
+	expectRows(t, client.ErasureFileRequest{DefaultKey: "user.id"}, "1\t48213011\n2\t48213012\n48213013\t1042\n", "1 refused; 2 refused; 3 user.id=48213013 [1042]")
+	expectRows(t, client.ErasureFileRequest{DefaultKey: "user.id", Literal: true}, "1\t48213011\n", "1 user.id=1 [48213011]")
+}

@@ -27,9 +27,9 @@ var (
 	// escapeSequence matches the escapes of URLs, xlsx files and string literals that an export has left in a value.
 	escapeSequence = regexp.MustCompile(`(?i)%(40|20|2b|2f|3a|7c|0a|0d|c3)|_x[[:xdigit:]]{4}_|\\[nrt]$|\\u[[:xdigit:]]{4}`)
 	// identifierPrefix matches a label or an address before an identifier.
-	identifierPrefix = regexp.MustCompile(`(?i)^((urn:)?(uuid|guid)[:=]|(id|e-?mail)[:=#]|https?://)`)
+	identifierPrefix = regexp.MustCompile(`(?i)^((urn:)?(uuid|guid)[:=]|(id|e-?mail)[:=#]|https?://|/\pL+/)`)
 	// substitutedCharacter matches what is invisible, or what a word processor puts in place of a space, a hyphen, a quote or a digit.
-	substitutedCharacter = regexp.MustCompile(`[\p{Cc}\p{Cf}\x{a0}\x{2000}-\x{201f}\x{202f}\x{ff10}-\x{ff19}]`)
+	substitutedCharacter = regexp.MustCompile(`[\p{Cc}\p{Cf}\x{a0}\x{2000}-\x{201f}\x{2026}\x{202f}\x{2212}\x{ff10}-\x{ff19}]`)
 	// surroundingPunctuation matches what remains of the sentence, list or code that a value was copied from.
 	surroundingPunctuation = regexp.MustCompile("^[\"'`<(\\[{«=*•,;#$€£]|[\"'`>)\\]}».,;:?!*%]$")
 	// lostCharacter matches the question mark that an export writes for a letter that its encoding lacks.
@@ -116,7 +116,11 @@ func (r *fileReader) checkValue(item client.Subject, reference string) error {
 		return errors.New("is the title of a column")
 	case caseReference.MatchString(value) || r.isHeaderless && reference != "" && ticketNumber.MatchString(value) && !ticketNumber.MatchString(reference):
 		return errors.New("looks like a case reference: check the order of the columns")
-	case hasPrefix && r.isSubjectKey(r.findMeaning(prefix)) || identifierPrefix.MatchString(value):
+	case r.isHeaderless && isNumber(value) && len(value) < minLongNumberDigitCount && isNumber(reference) && len(reference) >= minLongNumberDigitCount:
+		return errors.New("looks like a row number before an identifier: check the order of the columns")
+	case r.endsWithColumnName(value):
+		return errors.New("ends with the header, as where two files were joined without a line break")
+	case hasPrefix && (r.isSubjectKey(r.findMeaning(prefix)) || isColumnTitle(prefix) && strings.HasSuffix(foldName(prefix), "id")) || identifierPrefix.MatchString(value):
 		return errors.New("starts with a key, a label or a URL scheme, expected the identifier alone")
 	case strings.Contains(value, ";") || hasForm && strings.Contains(value, ",") || isSingleToken && strings.Contains(value, " ") ||
 		isPair && hasForm && erasure.GetIdentifierForm(first) == erasure.GetIdentifierForm(second):
@@ -127,6 +131,16 @@ func (r *fileReader) checkValue(item client.Subject, reference string) error {
 		return errors.New("is not an email address: check the order of the columns")
 	}
 	return nil
+}
+
+// endsWithColumnName reports whether value is an identifier that is directly followed by a name of the header.
+func (r *fileReader) endsWithColumnName(value string) bool {
+	for name, meaning := range r.headerMeanings {
+		if identifier, hasName := strings.CutSuffix(value, name); hasName && len(name) > 3 && r.isSubjectKey(meaning) && hasIdentifierForm(identifier) && !strings.HasSuffix(identifier, ".") {
+			return true
+		}
+	}
+	return false
 }
 
 // cutAny is strings.Cut at the first of the ASCII characters in separators.
