@@ -18,4 +18,4 @@
 
 **Cost.** Each signal gets at most an eighth of the disk.
 
-**Later.** The loss cannot be prevented outside the Collector, so the script now refuses a queue on the volume of `/` or `/var/log`. Requiring the directory to be a mount point was rejected, because a subdirectory of a dedicated volume is as safe. `TestCollectorLosesBatchesIfOtherFilesFillItsDisk` asserts the loss, and fails once a Collector no longer has it.
+**Later.** The loss cannot be prevented outside the Collector, so the script now refuses a queue on the volume of `/` or `/var/log`. Requiring the directory to be a mount point was rejected, because a subdirectory of a dedicated volume is as safe. `TestCollectorLosesBatchesIfOtherFilesFillItsDisk` is an expected failure, and fails once a Collector no longer has it.

@@ -26,9 +26,8 @@ func TestGatewayKeepsItsQueueAcrossARestartWithAFullDisk(t *testing.T) {
 
 // This is why the queue needs a volume of its own. journal/bugs/gateway-restart-with-full-disk.md has the cause, which is in the Collector.
 func TestCollectorLosesBatchesIfOtherFilesFillItsDisk(t *testing.T) {
-	if checkRestartWithFullDisk(t, func(configURIs ...string) func() { return runCollector(t, configURIs...) }) == nil {
-		t.Error("every batch is delivered, expected the loss that docs/guarantees.md states")
-	}
+	require.ExpectFailure(t, "other files fill the disk of a gateway",
+		checkRestartWithFullDisk(t, func(configURIs ...string) func() { return runCollector(t, configURIs...) }))
 }
 
 func TestGatewayDoesNotStartOnTheRootVolume(t *testing.T) {

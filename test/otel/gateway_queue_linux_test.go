@@ -20,6 +20,7 @@ import (
 	"go.etcd.io/bbolt"
 	"go.opentelemetry.io/collector/pdata/plog"
 
+	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/test/harness"
 )
@@ -204,4 +205,30 @@ func TestGatewayKeepsItsQueueAcrossAnInterruptedStart(t *testing.T) {
 	if !slices.Equal(slices.Sorted(slices.Values(delivered)), slices.Sorted(slices.Values(expected))) {
 		t.Errorf("the delivered batches are %q, expected each of %q once", delivered, expected)
 	}
+}
+
+// The Collector splits by the number of records alone, and discards a part for which a node returns 413.
+func TestGatewaySplitsARequestWithALargeResource(t *testing.T) {
+	t.Setenv("GATEWAY_QUEUE_DIRECTORY", t.TempDir())
+	t.Setenv("GATEWAY_START_BYTES", fmt.Sprint(1<<20))
+	t.Setenv("GATEWAY_ALLOW_SHARED_VOLUME", "true")
+	const recordCount, resourceBytes = 8192, 2 << 20
+	partSizes := make(chan int, recordCount)
+	address, configURIs := configureOfflineGateway(t, func(_ http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		if logs, err := (&plog.ProtoUnmarshaler{}).UnmarshalLogs(body); err == nil {
+			partSizes <- logs.LogRecordCount()
+		}
+	})
+	require.NoError(t, reserveQueueSpace(t))
+	runCollector(t, configURIs...)
+	request := fmt.Sprintf(`{"resourceLogs": [{"resource": {"attributes": [{"key": "k", "value": {"stringValue": %q}}]}, "scopeLogs": [{"logRecords": [%s{}]}]}]}`,
+		strings.Repeat("x", resourceBytes), strings.Repeat("{},", recordCount-1))
+	var violation error
+	if postJSON(t, "http://"+address+"/v1/logs", request) {
+		if inheritedBytes := <-partSizes * resourceBytes; inheritedBytes > otlp.MaxInheritedBytes {
+			violation = fmt.Errorf("the records of a part inherit %d bytes, expected at most %d", inheritedBytes, otlp.MaxInheritedBytes)
+		}
+	}
+	require.ExpectFailure(t, "a gateway discards a part above the limits of a node", violation)
 }
