@@ -108,8 +108,10 @@ func (l lossList) checkRestoredRecords(history *verify.History, recoveredAt veri
 			outcome, relations := outcomes[id], getContext(history, id)
 			// The rule that keeps a record may have followed the erasure.
 			mayBeLinked := hasErasedRecord[relations.Trace] && (isShared[relations.Trace] || relations.HasDriver || history.MayUseAddedAlias(id))
+			// A restoration cannot know whether a lost link shard of the trace had a row of it.
+			mayLackLinks := history.MayHaveLostLinks(id, outcome.SentAt) || l.hasLostLinkRow != nil && outcome.SentAt < recoveredAt
 			// An arrival time has whole seconds.
-			mayBeErased := relations.Trace != 0 && (mayBeLinked || retry.RejectedCount > 0 || history.MayHaveLostLinks(id, outcome.SentAt) ||
+			mayBeErased := relations.Trace != 0 && (mayBeLinked || retry.RejectedCount > 0 || mayLackLinks ||
 				retry.End-outcome.SentAt+time.Second >= history.LinkHorizon/12)
 			if mayBeErased || outcome.RemovableAt != math.MaxInt64 || outcome.SentAt+retention < end {
 				continue
