@@ -39,6 +39,5 @@ No backfill reaches these, all of which arrived before the `linked_since` that t
 - A record that was rejected before the upgrade. Nothing of it was stored.
 - The text records of a trace whose erasure has completed and whose link tombstone has expired. Nothing names the rider in that trace any more.
 - Rows that a round takes in the seconds between the upgrade and the scan of their segment, and finished exports.
-- The same for an erasure that is filed during a scan of over one `link_horizon`.
 
-An erasure that is filed before the scan has passed a placeholder trace can still remove its unrelated logs.
+An erasure that is filed during the scan has [its own decision](erasure-during-the-upgrade-scan.md).

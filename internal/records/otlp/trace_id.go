@@ -72,6 +72,17 @@ func ResolveTraceIDs(rows []record.Row) (isChanged bool) {
 	return isChanged
 }
 
+// HasPlaceholderTraceID reports whether the TraceID of row is set, and stands for no trace.
+func HasPlaceholderTraceID(row *record.Row) bool {
+	return row.TraceID != noTraceID && normalizeTraceID(row.TraceID, row) == noTraceID
+}
+
+// HasTraceIDInHex reports whether the TraceID of row is the 16 hex digits of the ID that ResolveTraceID returns.
+func HasTraceIDInHex(row *record.Row) bool {
+	traceID := normalizeTraceID(row.TraceID, row)
+	return traceID != row.TraceID && traceID != noTraceID && row.Signal < record.Metrics
+}
+
 // IsBinaryTraceID reports whether traceID has a byte above ASCII in its second half, as 255 of 256 random IDs do. ResolveTraceID keeps those.
 func IsBinaryTraceID(traceID *[traceIDBytes]byte) bool {
 	const highBits = 0x8080808080808080

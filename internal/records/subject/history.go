@@ -61,6 +61,17 @@ func (r Rules) ReplacesLegacyMatcher(earlier Rules) bool {
 	return r.GetLegacyEnd() > 0 && hasUpgrade(r) && !hasUpgrade(earlier)
 }
 
+// GetTraceUpgradeVersion returns the rule version before which a stored record may lack its otlp.ResolveTraceID, or 0.
+func (r Rules) GetTraceUpgradeVersion() logpos.Sequence {
+	if r.Upgrade == nil || r.Upgrade.MatcherVersion < TraceMatcherVersion {
+		return 0
+	}
+	return r.Upgrade.Version
+}
+
+// GetTraceUpgradeVersion is that of the rules of m.
+func (m *Matcher) GetTraceUpgradeVersion() logpos.Sequence { return m.rules.GetTraceUpgradeVersion() }
+
 // ApplyUpgrade returns r with upgrade and the default aliases that it lacks. From TraceMatcherVersion on, it undoes the patterns that merges have imposed.
 func (r Rules) ApplyUpgrade(upgrade Upgrade) Rules {
 	upgraded := r.addSynonyms().clone()

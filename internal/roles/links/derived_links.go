@@ -2,6 +2,7 @@ package links
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -12,6 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
+	"github.com/torvik/tombline/internal/roles/links/discovery"
 )
 
 const (
@@ -54,6 +56,9 @@ func (s *evidenceStore) handleWaitForDiscovery(ctx context.Context, _ cluster.No
 	if err := s.Ledger.WaitUntil(ctx, func() bool { return s.Ledger.State().GetLastDiscovered() >= request.Sequence }); err != nil {
 		return nil, status.Errorf(status.Unavailable, "wait for the discovery through sequence %d: %v", request.Sequence, err)
 	}
+	if err := s.throttle.waitForTurn(ctx); err != nil {
+		return nil, status.Errorf(status.Unavailable, "%v: %v", discovery.ErrUnresolvedTraces, err)
+	}
 	return &ledger.SequenceRequest{Sequence: s.Ledger.Head()}, nil
 }
 
@@ -66,11 +71,18 @@ func (s *evidenceStore) handleResolveDerivedLinks(ctx context.Context, _ cluster
 	if err := s.Sequencer.WaitUntilCurrent(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.searchMarkers(ctx, link.ListMarkers(markers.Rows), &request.Limit); err != nil {
+	err := s.searchMarkers(ctx, link.ListMarkers(markers.Rows), &request.Limit)
+	if err == nil || errors.Is(err, discovery.ErrUnresolvedTraces) {
+		s.throttle.isScanning.Store(err != nil)
+	}
+	if err != nil {
 		return nil, status.Errorf(status.Unavailable, "append the link tombstones of derived links: %v", err)
 	}
 	return &ledger.SequenceRequest{Sequence: s.Ledger.Head()}, nil
 }
 
 // evidenceStore serves the links that have no link row: derived links, retained links and shared traces.
-type evidenceStore struct{ *Searcher }
+type evidenceStore struct {
+	*Searcher
+	throttle *scanThrottle
+}

@@ -284,6 +284,10 @@ func (d *discoverer) expireLinksIfDue(ctx context.Context, state ledger.State) e
 		if oldest == nil || !oldest.CanExpire(state, uptime-horizon/expiryCountPerHorizon, horizon) {
 			return err
 		}
+		// A sweep has passed the records that the scan of the upgrade has yet to move into their traces.
+		if isResolving, err := ledger.IsResolvingTraces(d.Group, state); isResolving || err != nil {
+			return err
+		}
 		d.dueExpiry = &linkExpiry{uptime: uptime, head: d.Ledger.Head()}
 	}
 	if state.GetAcknowledged().Sequence < d.dueExpiry.head {

@@ -58,7 +58,7 @@ func Register(components ledger.Components, config Config) *Searcher {
 	group.RunWhileLeader(lateLinks.provisional.runCommits)
 	group.RunWhileLeader(lateLinks.provisional.runResolution)
 
-	evidence := &evidenceStore{Searcher: searcher}
+	evidence := &evidenceStore{Searcher: searcher, throttle: newScanThrottle()}
 	control.HandleOnLeader(group, waitForDiscoveryMethod, evidence.handleWaitForDiscovery)
 	control.HandleOnLeader(group, resolveDerivedLinksMethod, evidence.handleResolveDerivedLinks)
 	control.HandleOnLeader(group, retainLinksMethod, evidence.handleRetainLinks)

@@ -12,7 +12,6 @@ import (
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -122,14 +121,12 @@ func (c *Committer) commitErasedLinks(ctx context.Context, links []derivedLink, 
 		return err
 	}
 	var rows []record.Row
-	isLostByRounds, upgrade := map[[2]layout.Round]bool{}, view.Matcher().Rules().Upgrade
+	isLostByRounds, upgradeVersion := map[[2]layout.Round]bool{}, view.Matcher().GetTraceUpgradeVersion()
 	for _, derived := range links {
 		// The identity that has vetoed a mention in its round may be none now.
 		mayLackOwner := view.Matcher().KeyGroups().GetGroup(derived.marker.Key).Level == link.Mention && ledger.MayPrecedeRules(derived.afterRound, view.Stamp().Rules)
 		// A record that the scan of the upgrade has moved into the trace has no owners.
-		if upgrade != nil && upgrade.MatcherVersion >= subject.TraceMatcherVersion {
-			mayLackOwner = mayLackOwner || ledger.MayPrecedeRules(derived.afterRound, upgrade.Version)
-		}
+		mayLackOwner = mayLackOwner || upgradeVersion > 0 && ledger.MayPrecedeRules(derived.afterRound, upgradeVersion)
 		if rounds := [...]layout.Round{derived.afterRound, derived.throughRound}; derived.isInLinkShard && !mayLackOwner {
 			if _, isKnown := isLostByRounds[rounds]; !isKnown {
 				isLostByRounds[rounds] = ledger.HasLostLinks(rounds[0], rounds[1])

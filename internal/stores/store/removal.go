@@ -64,7 +64,7 @@ func (r *removalRecorder) checkRemoval(view *tombstone.View, row *record.Row, at
 	if sequence == 0 || err != nil {
 		return false, err
 	}
-	if err := r.set.derivedLinks.AddErasedRecord(view, row); err != nil {
+	if err := r.addDerivedLinks(view, row); err != nil {
 		return false, err
 	}
 	r.recordRemoval(sequence, attempt, row.Position)

@@ -2,11 +2,13 @@ package tombstone
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
@@ -118,7 +120,7 @@ func (v *View) forEachLinkedErasure(row *record.Row, links []Link, visit func(se
 	if owners, err = v.removeInvalidatedOwners(row.Owners, links); err != nil {
 		return nil, err
 	}
-	check := linkCheck{view: v, row: row}
+	check, lastLinkingSequence := linkCheck{view: v, row: row}, v.getLastLinkingSequence(row)
 	for index, owner := range slices.Backward(owners) {
 		erasure, isErased, err := v.Lookup(owner.Digest)
 		if err != nil {
@@ -130,7 +132,7 @@ func (v *View) forEachLinkedErasure(row *record.Row, links []Link, visit func(se
 		owners = slices.Concat(owners[:index], owners[index+1:])
 		if isVetoed, err := check.isVetoed(owner.Key, erasure); err != nil {
 			return nil, err
-		} else if isVetoed {
+		} else if isVetoed || erasure > lastLinkingSequence {
 			continue
 		}
 		protection := v.Matcher().KeyGroups().FindProtection(row.Owners, owner.Key) | findReleasedProtection(links, erasure)
@@ -142,7 +144,7 @@ func (v *View) forEachLinkedErasure(row *record.Row, links []Link, visit func(se
 	}
 	for index := range links {
 		found := &links[index]
-		if !v.scope.isErasedBy(found) || v.isRefutedByOwners(found, row.Owners) {
+		if !v.scope.isErasedBy(found) || found.Sequence > lastLinkingSequence || v.isRefutedByOwners(found, row.Owners) {
 			continue
 		}
 		protection := found.Protection | v.Matcher().KeyGroups().FindProtection(row.Owners, found.Owner.Key)
@@ -153,6 +155,15 @@ func (v *View) forEachLinkedErasure(row *record.Row, links []Link, visit func(se
 		}
 	}
 	return owners, nil
+}
+
+// getLastLinkingSequence returns the last entry that can remove row for its trace. From the upgrade
+// on a placeholder is no trace, also in a segment that its scan has not reached.
+func (v *View) getLastLinkingSequence(row *record.Row) logpos.Sequence {
+	if otlp.HasPlaceholderTraceID(row) {
+		return cmp.Or(v.Matcher().GetTraceUpgradeVersion(), math.MaxUint64)
+	}
+	return math.MaxUint64
 }
 
 // FindLinkedErasure returns the earliest erasure to which the pending markers among owners, the owner list of the trace

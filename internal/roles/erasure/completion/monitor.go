@@ -37,6 +37,10 @@ type Monitor struct {
 func NewMonitor(components ledger.Components, t *transport.Transport, getDiscoveryStatus func() *links.DiscoveryStatus, linkConfig links.Config) *Monitor {
 	m := &Monitor{Components: components, transport: t, getDiscoveryStatus: getDiscoveryStatus, view: linkConfig.View, maxDirectCallCount: linkConfig.MaxDirectCallCount}
 	m.tracker, m.metrics = &tracker{registry: m.Controller, now: m.Env.Now}, newMonitorMetrics(m.Env, m.Ledger)
+	m.tracker.isResolvingTraces = func() bool {
+		isResolving, err := ledger.IsResolvingTraces(m.Group, *m.Ledger.State())
+		return isResolving && err == nil
+	}
 	m.Group.RunWhileLeader(m.runCompletion)
 	return m
 }

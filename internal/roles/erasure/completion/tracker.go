@@ -80,6 +80,8 @@ func (v *progressSnapshot) countConsumers() map[string]int {
 type tracker struct {
 	registry registry
 	now      func() time.Time
+	// isResolvingTraces, unless nil, is ledger.IsResolvingTraces.
+	isResolvingTraces func() bool
 
 	mutex  sync.Mutex
 	latest *progressSnapshot
@@ -116,17 +118,22 @@ func (t *tracker) takeProgressSnapshot(head watermark.Stamp) *progressSnapshot {
 			v.applyReport(id, node.Report)
 		}
 	}
+	// The derived links of every store wait for the scan of the upgrade on all nodes.
+	hasUpgradeAdvanced := slices.ContainsFunc(v.consumers, func(progress consumerProgress) bool {
+		return progress.backfill.ScannedBytes > progress.countedBackfillBytes
+	}) && t.isResolvingTraces != nil && t.isResolvingTraces()
 	for index := range v.consumers {
 		progress := &v.consumers[index]
 		v.minimum = v.minimum.Min(progress.watermark)
+		isWaitingForScan := hasUpgradeAdvanced && progress.dependsOnBackfill()
 		previous := *progress
 		progress.highest = previous.highest.Max(progress.watermark.Min(head))
 		progress.countedStepCount = progress.sweepStepCount
 		hasProgressed := progress.highest.Sequence > previous.highest.Sequence || progress.sweepStepCount > previous.countedStepCount
-		progress.sequenceSince = v.updateSince(previous.sequenceSince, progress.watermark.Sequence < head.Sequence, hasProgressed)
+		progress.sequenceSince = v.updateSince(previous.sequenceSince, progress.watermark.Sequence < head.Sequence, hasProgressed || isWaitingForScan)
 		progress.countedBackfillBytes = progress.backfill.ScannedBytes
 		hasScanned := progress.highest.Rules > previous.highest.Rules || progress.backfill.ScannedBytes > previous.countedBackfillBytes
-		progress.rulesSince = v.updateSince(previous.rulesSince, progress.watermark.Rules < head.Rules, hasScanned)
+		progress.rulesSince = v.updateSince(previous.rulesSince, progress.watermark.Rules < head.Rules, hasScanned || isWaitingForScan && progress.backfill.RemainingBytes == 0)
 	}
 	if len(v.consumers) == 0 {
 		v.minimum = watermark.Stamp{}

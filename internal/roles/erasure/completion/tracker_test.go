@@ -106,3 +106,24 @@ func BenchmarkProgressSnapshotThousandNodes(b *testing.B) {
 		}
 	})
 }
+
+func TestWaitForTheUpgradeScanOfAnotherNodeIsProgress(t *testing.T) {
+	for _, isResolving := range []bool{false, true} {
+		registry, head := newFixedRegistry(5, watermark.Stamp{Sequence: 3}), watermark.Stamp{Sequence: 5, Rules: 4}
+		progress := &tracker{registry: registry, now: time.Now, isResolvingTraces: func() bool { return isResolving }}
+		first := progress.takeProgressSnapshot(head)
+		first.takenAt = first.takenAt.Add(-time.Hour)
+		for index := range first.consumers {
+			first.consumers[index].sequenceSince, first.consumers[index].rulesSince = first.takenAt, first.takenAt
+		}
+		registry.nodes[1].Report.Backfill = cluster.BackfillProgress{ScannedBytes: 1, RemainingBytes: 1}
+		latest := progress.takeProgressSnapshot(head)
+		for _, required := range []watermark.Stamp{head, {Rules: head.Rules}} {
+			for _, found := range latest.listDiagnoses(requirement{stamp: required}) {
+				if found.consumer.Node == 2 && found.needsOperator() == (isResolving && found.consumer.dependsOnBackfill()) {
+					t.Errorf("%s needs an operator: %t, for %v with isResolving %t", found.consumer.Kind, found.needsOperator(), required, isResolving)
+				}
+			}
+		}
+	}
+}

@@ -70,6 +70,15 @@ func needsUpgrade(reader control.Reader, matcherVersion int) (bool, error) {
 	return upgrade == nil || max(upgrade.MatcherVersion, subject.UnstatedMatcherVersion) < matcherVersion, err
 }
 
+// IsResolvingTraces reports whether the scan of the upgrade to subject.TraceMatcherVersion may still move stored records into traces.
+func IsResolvingTraces(reader control.Reader, state State) (bool, error) {
+	if state.Completed.Rules >= state.Head.Rules {
+		return false, nil
+	}
+	rules, err := ReadRuleState(reader)
+	return state.Completed.Rules < rules.Rules.GetTraceUpgradeVersion(), err
+}
+
 // prepareUpgrade reads the whole ledger, which would stall the group inside a command. It returns nil if no upgrade is needed.
 func prepareUpgrade(reader control.Reader, matcherVersion int) (*upgradeRequest, error) {
 	if isNeeded, err := needsUpgrade(reader, matcherVersion); err != nil || !isNeeded {

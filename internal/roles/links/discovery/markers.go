@@ -34,7 +34,9 @@ type MarkerRequest struct {
 func (f *Finder) ResolveMarkers(ctx context.Context, request MarkerRequest) error {
 	// With a Head of 0, no node waits for the link entries of the previous call.
 	p := &pass{Finder: f, Request: Request{Map: request.Map, KeyGroups: request.KeyGroups, History: request.History, Commit: request.Commit}, isOnLeader: true, isDerived: request.IsDerived}
-	p.needsAllNodes = request.IsDerived && !request.SkipsDownNodes
+	if p.needsAllNodes = request.IsDerived && !request.SkipsDownNodes; p.needsAllNodes {
+		p.Head = request.History.Rules // A node reports its unresolved segments only once it has the upgrade.
+	}
 	defer p.startPhase("total")()
 	p.writtenMarkers = mergeMarkers(request.Markers)
 	p.traces = make([]record.TraceDigest, len(p.writtenMarkers))

@@ -127,8 +127,10 @@ func (p *pass) readRecords(ctx context.Context, traces []record.TraceDigest, sel
 	for index, trace := range traces {
 		linkedValueCounts[index] = len(summariesByTrace[trace].listValues(link.PersonKey))
 	}
-	_, err := p.readEvidence(ctx, request, summariesByTrace)
+	var unresolvedRounds roundRange
+	_, err := p.readRows(ctx, request, Cursor{}, p.collectRecordEvidence(summariesByTrace, &unresolvedRounds))
 	for index, trace := range traces {
+		summariesByTrace[trace].lateRounds.extend(unresolvedRounds)
 		// A phone can send old times to any release. Its values then have link rows.
 		if summary := summariesByTrace[trace]; !p.isDerived && len(summary.listValues(link.PersonKey)) == linkedValueCounts[index] {
 			summary.hasUnlinkedRecord = false

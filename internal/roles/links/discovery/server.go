@@ -140,6 +140,7 @@ func (s *server) handleRead(ctx context.Context, _ cluster.NodeID, request *read
 	}
 	// The first worker runs on this goroutine, and its last frame has the result.
 	first := newWorker(current)
+	first.frame = current.appendUnresolvedRows(first.frame)
 	group, ctx := errgroup.WithContext(ctx)
 	for range min(len(current.sources)-1, platform.GetCoreCount()/2) {
 		group.Go(func() error {
