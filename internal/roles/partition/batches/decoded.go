@@ -46,6 +46,7 @@ type Decoded struct {
 	rejectedRows []record.Row
 	// hasResolvedTraces is set once a row has another TraceID than in the request.
 	hasResolvedTraces bool
+	formerTraces      []formerTrace
 	// isResent is set for a batch of a lost history, which gets erasedLinks.
 	isResent    bool
 	resentLinks []byte
@@ -66,7 +67,7 @@ func (d *Decoded) reset() {
 	clear(d.Services)
 	d.Services, d.DroppedCount = d.Services[:0], 0
 	d.isResent, d.resentLinks, d.resentDrops, d.erasedLinks = false, nil, nil, nil
-	d.rejectedRows, d.hasResolvedTraces = nil, false
+	d.rejectedRows, d.hasResolvedTraces, d.formerTraces = nil, false, nil
 }
 
 // Release recycles the buffers of d. The next request finds them in the CPU cache.

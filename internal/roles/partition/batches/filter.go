@@ -8,7 +8,6 @@ import (
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/link"
-	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
@@ -21,7 +20,7 @@ import (
 func (d *Decoded) Filter(view *tombstone.View, arrival time.Duration) (err error) {
 	hasDroppedService, acceptedCount := d.listServices(view), len(d.Batch.Rows)
 	if view.Matcher().GetVersion() >= subject.TraceMatcherVersion {
-		d.hasResolvedTraces = otlp.ResolveTraceIDs(d.Batch.Rows) || d.hasResolvedTraces
+		d.resolveTraceIDs(view)
 		d.Batch.Rows, d.rejectedRows = append(d.Batch.Rows, d.rejectedRows...), nil
 	}
 	hasRejectedRow := len(d.Batch.Rows) > acceptedCount
@@ -36,7 +35,10 @@ func (d *Decoded) Filter(view *tombstone.View, arrival time.Duration) (err error
 		return err
 	}
 	d.View = view
-	if d.sequences, d.IsModified, err = view.CheckRows(d.sequences, d.Batch.Rows); err != nil || !d.IsModified && len(d.resentLinks) == 0 && !hasDroppedService && !hasRejectedRow {
+	if d.sequences, d.IsModified, err = view.CheckRows(d.sequences, d.Batch.Rows); err == nil {
+		err = d.checkFormerTraces()
+	}
+	if err != nil || !d.IsModified && len(d.resentLinks) == 0 && !hasDroppedService && !hasRejectedRow {
 		return err
 	}
 	if err := d.markLinkedRows(); err != nil {

@@ -11,11 +11,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/records/wire"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
@@ -162,4 +164,20 @@ func FuzzRejectedRecord(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestLinkTombstoneOfAnIDInHexDropsAReplayAfterTheUpgrade(t *testing.T) {
+	set, storedID := openTombstonesBeforeUpgrade(t), [16]byte([]byte("d269b633813fc60c"))
+	rider, view := digestRider(t, set), set.View()
+	rules := view.Matcher().Rules().ApplyUpgrade(subject.Upgrade{Version: 3, MatcherVersion: subject.TraceMatcherVersion, LegacyEnd: new(logpos.Sequence)})
+	require.NoError(t, set.Apply(tombstone.Delta{Through: 1, Tombstones: []tombstone.Tombstone{{Sequence: 1, Digest: rider}}}))
+	require.NoError(t, set.Apply(tombstone.Delta{After: 1, Through: 2, Links: []tombstone.Link{
+		{Sequence: 2, Erasure: 1, Owner: record.Owner{Digest: rider}, Trace: view.Digester().DigestTrace(&storedID)},
+	}}))
+	require.NoError(t, set.Apply(tombstone.Delta{After: 2, Through: 3, RuleChanges: []tombstone.RuleChange{{Sequence: 3, Rules: rules}}}))
+	rows := []record.Row{{Signal: record.Logs, Time: 1, TraceID: [16]byte([]byte("d269b633813fc60d"))}, {Signal: record.Logs, Time: 1, TraceID: storedID}}
+	leader, follower := replicateRequest(t, set, &protocol.AppendRequest{Signal: record.Logs, Body: otlp.AppendRequest(nil, record.Logs, rows)})
+	if len(follower.Batch.Rows) != 1 || follower.Batch.Rows[0].TraceID[15] != 0x0d || leader.ErasedCount != 1 {
+		t.Errorf("the rows %v and %d erased, expected only the record of the other trace", follower.Batch.Rows, leader.ErasedCount)
+	}
 }
