@@ -8,4 +8,6 @@
 
 **Test.** `TestMergeOfRulesIsIdempotentAndLosesNoValue` draws diverging histories. `TestAddedBackupKeepsAWidenedPattern` restores two backups.
 
-**Cost.** A cluster below version 3 keeps the old merge.
+**Below cluster version 3.** The old merge stays, and an independent tester (a model) showed that it still ended each data node after a recovery, so that the upgrade could not be finalized either. The leader now proposes the missing alternatives of a key in one rule change of the offer and none in the others, which every release applies alike. `TestAdoptionBelowClusterVersion3KeepsAWidenedPattern` covers it.
+
+**Cost.** Below version 3, an offer with a new alternative doubles the pattern once, which fails for one of about 500 bytes. An added backup still doubles it at each rule change, and is refused at the limit: finalize the upgrade first.

@@ -56,6 +56,13 @@ func (r *Recoverer) handleFillGaps(ctx context.Context, _ cluster.NodeID, delta 
 	if err := r.Sequencer.PrepareSequences(ctx); err != nil {
 		return nil, err
 	}
+	if err := r.offerLock.Acquire(ctx); err != nil {
+		return nil, err
+	}
+	defer r.offerLock.Release()
+	if err := omitRepeatedPatterns(r.Group, delta); err != nil {
+		return nil, err
+	}
 	return r.fillGapsCommand.Propose(ctx, delta)
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/torvik/tombline/internal/base/logpos"
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
@@ -16,11 +17,13 @@ type Recoverer struct {
 	ledger.Components
 	fillGapsCommand control.Command[tombstone.Delta, []ledger.SequenceGap]
 	adoptCommand    control.Command[tombstone.Delta, struct{}]
+	// offerLock keeps the gaps that omitRepeatedPatterns has read until its delta is applied.
+	offerLock platform.Semaphore
 }
 
 // NewRecoverer registers the commands and methods of a recovery. Call it before the control group starts.
 func NewRecoverer(components ledger.Components) *Recoverer {
-	r := &Recoverer{Components: components}
+	r := &Recoverer{Components: components, offerLock: platform.NewSemaphore(1)}
 	// Logs of earlier releases hold this command, which ignores a restore in progress.
 	control.RegisterCommand(r.Group, "erasure.fill_gaps", r.applyFillGaps)
 	r.fillGapsCommand = control.RegisterCommand(r.Group, "erasure.adopt_gap_entries", r.applyGapEntries).WithTrial()
