@@ -8,4 +8,4 @@
 
 **What is left.** Two services of equal size, one dropped and one wholly lost, leave the same bytes in either order. Both are then restored, since a lost record is worse than one that an operator did not want. Storing the dropped services in each idempotency record would decide it, for later batches only; that format change was not made.
 
-**Test.** `TestDroppedServicesAreThoseThatEverySumNeeds`.
+**Tests.** `retry-of-a-partly-lost-batch-with-dropped-records`, which counted 3 dropped records before, and `TestDroppedServicesAreThoseThatEverySumNeeds`.
