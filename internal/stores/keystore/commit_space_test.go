@@ -34,3 +34,14 @@ func TestCommitIfSpaceFailsWithoutAnEffect(t *testing.T) {
 		t.Errorf("Get() = %v, expected %v", err, pebble.ErrNotFound)
 	}
 }
+
+func TestDatabaseWaitsForSpaceBehindSeveralWrappers(t *testing.T) {
+	env, directory := platform.NewSystemEnv(), t.TempDir()
+	env.FS = platform.NewWriteMonitor(env.FS, directory)
+	database, err := Open(env, directory, 1<<20, func(*Database) error { return nil })
+	require.NoError(t, err)
+	defer database.Close()
+	if !database.waitsForSpace {
+		t.Error("waitsForSpace is false on the real filesystem, so a full disk would stop the node")
+	}
+}

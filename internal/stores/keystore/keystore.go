@@ -107,7 +107,7 @@ func openDatabase(env platform.Env, directory string, memTableBytes uint64, load
 	}
 	// A simulated node stops on a full disk instead: its virtual clock would not
 	// advance while a goroutine waits for a mutex that the sleeping writer holds.
-	if d.waitsForSpace = env.FS.Unwrap() == vfs.Default; d.waitsForSpace {
+	if d.waitsForSpace = vfs.Root(env.FS) == vfs.Default; d.waitsForSpace {
 		options.FS = retryingFS{options.FS, env.Logger, &d.writeErrors}
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
