@@ -141,7 +141,7 @@ func (l *leadership) runPlanner(ctx context.Context, term uint64) {
 				return nil
 			}
 			layoutInput := l.buildLayoutInput(d.base, input)
-			permitWipes(d, layoutInput)
+			l.permitWipes(d, layoutInput)
 			l.confirmRegistrations(d, input.Nodes)
 			l.advanceDroppedRound(input.Map, &layoutInput.Layout.Layout, input.Replicas)
 			l.planLayout(d, input, layoutInput)
@@ -253,24 +253,32 @@ func selectControlMembers(current *state, input placement.Input, members []uint6
 // left the control group and every replica and shard on it has been released (I4, I5). Without a spare
 // storage node or a second copy that never happens, so a quarantined node then keeps its segments.
 // One that blocks a recovery also keeps its logs, which may have no leader to release them.
-func permitWipes(d *mapBuilder, layoutInput catalog.Input) {
+func (l *leadership) permitWipes(d *mapBuilder, layoutInput catalog.Input) {
 	for id, record := range d.base.nodes {
 		if (!record.IsDecommissionRequested && !record.Quarantined) || record.MayWipe || record.Decommissioned || d.findNode(id).ControlMember {
 			continue
 		}
-		// A draining node compares each released copy with the current ones before it deletes it, so it must run, and
-		// have had the time to report its shards. The replicas of a quarantined one never run.
-		if condition := layoutInput.Nodes[id]; !record.Quarantined && condition != nil && (!condition.Up || condition.Report == nil || condition.HasJustReturned) {
+		// A draining storage node may have the last copy of what it has released. It must run, and have had the time to report that.
+		if node := layoutInput.Nodes[id]; !record.Quarantined && node != nil && (!node.Up || node.HasJustReturned || new(l.liveness.getContactCopy(id)).getReport(record) == nil) {
 			continue
 		}
 		isNeeded := func(replica cluster.Replica) bool {
-			return replica.Node == id && (replica.State != cluster.ReplicaDestroying || !record.Quarantined)
+			return replica.Node == id && replica.State != cluster.ReplicaDestroying
+		}
+		// A released log resends what a recovery has lost before it is deleted. One in quarantine never runs.
+		isRegistered := func(replica cluster.Replica) bool {
+			return isNeeded(replica) || replica.Node == id && !record.Quarantined
 		}
 		needsLog := false
 		needsStorage, holdsLastCopy := catalog.CheckNodeUse(layoutInput, id)
 		for _, partition := range d.base.clusterMap.Partitions {
-			needsLog = needsLog || slices.ContainsFunc(partition.Log, isNeeded)
-			needsStorage = needsStorage || slices.ContainsFunc(partition.Storage, isNeeded)
+			needsLog = needsLog || slices.ContainsFunc(partition.Log, isRegistered)
+			// A draining node that has not seen the release of its replica may have stopped already.
+			isHeld := isNeeded
+			if l.liveness.getContactCopy(id).storedMapVersion < partition.Version {
+				isHeld = isRegistered
+			}
+			needsStorage = needsStorage || slices.ContainsFunc(partition.Storage, isHeld)
 		}
 		if record.BlocksRecovery || !needsLog && (!needsStorage || record.Quarantined && (holdsLastCopy || countUsableStorageNodes(d.base) < layoutInput.CopyCount)) {
 			edited := d.editNode(id)
