@@ -114,6 +114,7 @@ func (f *fixture) testLokiPipelines(t *testing.T) {
 		" |= `` | logfmt | label_format lvl=level | lvl=`warn` | level=``": {2},
 		bothParsers + " | took > 1s":                                       {1},
 		// A filter sees only the stages before it.
+		` | trace_id="` + linkedTraceID + `"`:                     {0},
 		` | level="error" | json`:                                 nil,
 		` | json | level="error"`:                                 {1, 5},
 		` | json | __error__="JSONParserErr"`:                     {0, 2, 4},

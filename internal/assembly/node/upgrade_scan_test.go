@@ -72,6 +72,9 @@ func eraseDuringUpgradeScan(t *testing.T, linkHorizon, scanDelay time.Duration, 
 		c.waitForReceipt(erasure.ID)
 		var response map[string]any
 		require.NoError(t, c.admin.DoJSON(t.Context(), "POST", "/api/v1/query", map[string]any{"signal": "logs"}, &response))
+		if strings.Contains(fmt.Sprint(response), "parent_span_id") {
+			t.Errorf("a log record has a parent in %v", response)
+		}
 		expectedCount := strings.Count(strings.Join(batches, ""), "kept")
 		if records := fmt.Sprint(response["records"]); strings.Count(records, "body:") != expectedCount || strings.Count(records, "kept") != expectedCount {
 			violation = fmt.Errorf("the erasure has left %s, expected only the %d records with \"kept\"", records, expectedCount)

@@ -52,7 +52,9 @@ func getKey(label string) expression.Key {
 		return expression.Key{Name: expression.DerivedLevel, Scope: expression.ScopeDerived}
 	case labelSeverityText:
 		return expression.Key{Name: expression.DerivedSeverityText, Scope: expression.ScopeDerived}
-	case labelTraceID, labelSpanID, labelSeverityNumber:
+	case labelTraceID:
+		return expression.Key{Name: label, IsLabel: true}
+	case labelSpanID, labelSeverityNumber:
 		return expression.Key{Name: label}
 	}
 	key := compat.GetLabelKey(label)
@@ -179,7 +181,7 @@ func getRecordLabels(row *record.Row, resourceLabels labelSet) labelSet {
 	setLabel(labelService, "")
 	setLabel(labelLevel, expression.GetLevel(row))
 	setLabel(labelSeverityText, string(expression.GetSeverityText(row)))
-	setLabel(labelTraceID, string(expression.AppendID(nil, row.TraceID[:])))
+	setLabel(labelTraceID, string(expression.AppendSentTraceID(nil, row)))
 	setLabel(labelSpanID, string(expression.AppendID(nil, row.SpanID[:])))
 	return labels.removeEmpty()
 }

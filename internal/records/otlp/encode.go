@@ -105,7 +105,7 @@ func appendRecord(dst []byte, layout *layout, row *record.Row) []byte {
 	if row.SpanID != [8]byte{} {
 		dst = appendNonEmpty(dst, numbers[roleSpanID], row.SpanID[:])
 	}
-	if row.ParentSpanID != [8]byte{} {
+	if row.GetParentSpanID() != [8]byte{} {
 		dst = appendNonEmpty(dst, numbers[roleParentSpanID], row.ParentSpanID[:])
 	}
 	dst = appendNonEmpty(dst, numbers[roleName], row.Name)

@@ -18,7 +18,7 @@ func AppendFlatJSON(dst []byte, row *record.Row) []byte {
 	if row.SpanID != [8]byte{} {
 		dst = appendHex(appendName(dst, "span_id"), row.SpanID[:])
 	}
-	if row.ParentSpanID != [8]byte{} {
+	if row.GetParentSpanID() != [8]byte{} {
 		dst = appendHex(appendName(dst, "parent_span_id"), row.ParentSpanID[:])
 	}
 	switch row.Signal {

@@ -65,11 +65,22 @@ func findTraceIDAttribute(keyValueList []byte, row *record.Row) (traceID [traceI
 func ResolveTraceIDs(rows []record.Row) (isChanged bool) {
 	for index := range rows {
 		if row := &rows[index]; row.Signal < record.Metrics && !IsBinaryTraceID(&row.TraceID) {
-			traceID := ResolveTraceID(row)
-			isChanged, row.TraceID = isChanged || traceID != row.TraceID, traceID
+			if traceID := ResolveTraceID(row); traceID != row.TraceID {
+				SetResolvedTraceID(row, traceID)
+				isChanged = true
+			}
 		}
 	}
 	return isChanged
+}
+
+// SetResolvedTraceID gives row traceID, its ResolveTraceID, and records whether that is not from the field of OTLP.
+func SetResolvedTraceID(row *record.Row, traceID [traceIDBytes]byte) {
+	if traceID == normalizeTraceID(row.TraceID, row) {
+		row.TraceID = traceID
+	} else {
+		row.SetTextTraceID(traceID)
+	}
 }
 
 // HasPlaceholderTraceID reports whether the TraceID of row is set, and stands for no trace.

@@ -79,9 +79,10 @@ type Row struct {
 	// record it is the observed time minus Time, and for a data point Time minus
 	// the start time; it is 0 if that second time is absent. What these two
 	// numbers cannot express is in Rest.
-	Duration     uint64
-	TraceID      [16]byte
-	SpanID       [8]byte
+	Duration uint64
+	TraceID  [16]byte
+	SpanID   [8]byte
+	// ParentSpanID of a log record is zeros or textTraceMarker.
 	ParentSpanID [8]byte
 	// Kind is the span kind, the log severity number or the metric type.
 	Kind int32

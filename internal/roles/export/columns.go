@@ -92,7 +92,8 @@ func (r *parquetRenderer) writeRows(rows []record.Row) error {
 		}
 		r.traceID.addID(row.TraceID[:])
 		r.spanID.addID(row.SpanID[:])
-		r.parentSpanID.addID(row.ParentSpanID[:])
+		parentSpanID := row.GetParentSpanID()
+		r.parentSpanID.addID(parentSpanID[:])
 		r.serviceName.addIndex(resource.serviceIndex)
 		r.name.addIndex(r.name.intern(repairUTF8(row.Name)))
 		r.addSignalColumns(row)

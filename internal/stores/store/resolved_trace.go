@@ -19,7 +19,7 @@ func (r *removalRecorder) checkRemovalInResolvedTrace(view *tombstone.View, row 
 	if otlp.HasPlaceholderTraceID(row) {
 		row.Owners = nil
 	}
-	row.TraceID = traceID
+	otlp.SetResolvedTraceID(row, traceID)
 	return r.checkRemoval(view, row, attempt)
 }
 

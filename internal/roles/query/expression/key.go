@@ -67,7 +67,7 @@ type Key struct {
 	Name  string `json:"name"`
 	Scope Scope  `json:"scope,omitempty"`
 	// IsLabel makes Name match each attribute key whose label form is Name; see
-	// record.AppendLabelName. A label is never a subject key.
+	// record.AppendLabelName. A label is never a subject key. The field trace_id is then AppendSentTraceID.
 	IsLabel bool `json:"is_label,omitempty"`
 	// FallbackPath, unless empty, is the path in the flat record to read if there is no such attribute.
 	FallbackPath string `json:"fallback_path,omitempty"`

@@ -28,5 +28,11 @@ func findDerivedField(name string) *field {
 	return nil
 }
 
+// AppendSentTraceID appends the label trace_id of the log record row. As in Loki, an ID in its text gives none.
+func AppendSentTraceID(dst []byte, row *record.Row) []byte {
+	traceID := row.GetSentTraceID()
+	return AppendID(dst, traceID[:])
+}
+
 // GetSeverityText returns the severity text of the log record row.
 func GetSeverityText(row *record.Row) []byte { return wire.FindPayload(row.Rest, 3) }

@@ -209,6 +209,8 @@ func NewAccessor(signal record.Signal, key Key) Accessor {
 		return Accessor{key: key, path: parseFlatPath(signal, key.FallbackPath), searchesNested: key.Scope == ScopeTag && canBeNested}
 	case strings.HasPrefix(key.Name, "."):
 		return Accessor{key: key, path: parseFlatPath(signal, key.Name[1:]), isPathOnly: true}
+	case key.IsLabel && key.Name == FieldTraceID && signal == record.Logs:
+		return Accessor{key: key, field: &field{columns: segment.ColumnTraceID | segment.ColumnSpanIDs, idBytes: 16, appendText: AppendSentTraceID}}
 	}
 	if field := findField(signal, key.Name); field != nil {
 		return Accessor{key: key, field: field, searchesNested: field.yieldsIfAbsent}
