@@ -89,6 +89,26 @@ func TestExactLongNumbersAreNotTakenForRounded(t *testing.T) {
 	}
 }
 
+// The low bits of a Snowflake ID are a sequence number, which is mostly 0, or the number of a machine.
+func TestIdentifiersWithConstantLowBitsAreNotTakenForRounded(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, minimum := range []uint64{1e15, 1e16, 3e16, 1e17, 5e17, 1e18, 4e18} {
+		for _, lowBits := range [][]uint64{{0}, {0, 0, 0, 0, 1, 2}, {4}, {8}} {
+			content := []byte("user.id\n")
+			for range 1000 {
+				content = fmt.Appendln(content, (minimum+random.Uint64N(minimum))>>12<<12|lowBits[random.IntN(len(lowBits))])
+			}
+			file, err := readFile(&client.ErasureFileRequest{Content: content}, newDefaultMatcher(t))
+			require.NoError(t, err)
+			if count := strings.Count(describeRows(file.rows), "refused"); count > 0 {
+				t.Errorf("%d of 1000 numbers from %d with the low bits %v are refused", count, minimum, lowBits)
+			}
+		}
+	}
+	expectRows(t, client.ErasureFileRequest{}, "user.id\n1799565225135108096\n1799565225135120000\n1799565225135130000\n",
+		"2 user.id=1799565225135108096; 3 refused; 4 refused")
+}
+
 func TestMisdecodedValuesAreRefused(t *testing.T) {
 	for _, value := range []string{"bjÃ¸rn.h", "Ã˜ystein", "bj√∏rn.h", "Ð˜Ð²Ð°Ð½", "bj?rn.h"} {
 		expectRows(t, client.ErasureFileRequest{}, "user.name\n"+value+"\n", "2 refused")

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"math/bits"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -14,18 +16,32 @@ const spreadsheetDigitCount = 15
 // maxRoundingProbability is the probability below which the numbers of a key do not look rounded by chance.
 const maxRoundingProbability = 0.005
 
+// maxZeroBitCount is the most low bits of a number that are tested for zeros, one for each of its last digits.
+const maxZeroBitCount = 4
+
 // roundingEvidence describes the long numbers of one key for one way of rounding.
 type roundingEvidence struct {
 	// suspects has the row of each number that this rounding leaves unchanged.
 	suspects []*fileRow
-	// expectedCount is the number of suspects that exact numbers would have by chance.
-	expectedCount float64
-	hasExactValue bool
+	// expectedCounts estimates the number of suspects that exact numbers would have by chance. Element n allows for
+	// IDs whose n low bits are often 0, as in a Snowflake ID: such a number ends in n zeros 2^n times as often.
+	expectedCounts [maxZeroBitCount + 1]float64
+	hasExactValue  bool
 }
 
-func (e *roundingEvidence) addNumber(row *fileRow, isSuspect bool, probability float64) {
-	e.expectedCount, e.hasExactValue = e.expectedCount+probability, e.hasExactValue || !isSuspect
-	if isSuspect {
+// addNumber adds a number with lastDigits after digit 15. probability is that of a suspect among uniform numbers.
+func (e *roundingEvidence) addNumber(row *fileRow, lastDigits string, isSuspect bool, probability float64) {
+	lastDigits = lastDigits[max(len(lastDigits)-maxZeroBitCount, 0):]
+	remainder, _ := strconv.ParseUint(lastDigits, 10, 64) // It has only digits.
+	for index := range e.expectedCounts {
+		// A rounded number has zero bits too, so only the others show whether the IDs do.
+		if bitCount := min(index, len(lastDigits)); isSuspect {
+			e.expectedCounts[index] += probability
+		} else if bits.TrailingZeros64(remainder) >= bitCount {
+			e.expectedCounts[index] += math.Ldexp(probability, bitCount)
+		}
+	}
+	if e.hasExactValue = e.hasExactValue || !isSuspect; isSuspect {
 		e.suspects = append(e.suspects, row)
 	}
 }
@@ -33,7 +49,7 @@ func (e *roundingEvidence) addNumber(row *fileRow, isSuspect bool, probability f
 // isSignificant applies the Chernoff bound to the count of suspects.
 func (e *roundingEvidence) isSignificant() bool {
 	count := float64(len(e.suspects))
-	return math.Pow(math.E*e.expectedCount/count, count) < maxRoundingProbability
+	return math.Pow(math.E*slices.Max(e.expectedCounts[:])/count, count) < maxRoundingProbability
 }
 
 func (e *roundingEvidence) refuseSuspects(cause string) {
@@ -58,9 +74,9 @@ func (r *fileReader) checkRounding(rows []fileRow) {
 				evidenceByKey[item.Key] = &keyEvidence{}
 			}
 			evidence, lastDigits := evidenceByKey[item.Key], item.Value[spreadsheetDigitCount:]
-			evidence.spreadsheet.addNumber(row, strings.Trim(lastDigits, "0") == "", math.Pow10(-len(lastDigits)))
+			evidence.spreadsheet.addNumber(row, lastDigits, strings.Trim(lastDigits, "0") == "", math.Pow10(-len(lastDigits)))
 			if number, err := strconv.ParseFloat(item.Value, 64); err == nil && number > 1<<53 {
-				evidence.float.addNumber(row, strconv.FormatFloat(number, 'f', -1, 64) == item.Value, 1/(math.Nextafter(number, math.Inf(1))-number))
+				evidence.float.addNumber(row, lastDigits, strconv.FormatFloat(number, 'f', -1, 64) == item.Value, 1/(math.Nextafter(number, math.Inf(1))-number))
 			}
 		}
 	}
