@@ -50,6 +50,7 @@ func TestCompatibleAPIsFindWhatTheyDisplay(t *testing.T) {
 	t.Run("JaegerTags", f.testDisplayedTags)
 	t.Run("JaegerIndexedKeys", f.testIndexedKeysAsTags)
 	t.Run("JaegerSubjectKeys", f.testDisplayedSubjectTags)
+	t.Run("JaegerTextIDs", f.testTextIDsThatResembleOtherTypes)
 	t.Run("LokiLabels", f.testDisplayedLabels)
 	t.Run("LokiNumbers", f.testLongNumbersAndInvalidJSON)
 	t.Run("StartZero", f.testListingsFromTimeZero)
@@ -104,6 +105,30 @@ func (f *fixture) testDisplayedSubjectTags(t *testing.T) {
 		f.expectJSON(t, buildPath("/jaeger/api/traces", "service", "subjects", "tag", fmt.Sprint(tag["key"], ":", tag["value"]), "maxDuration", "1500us"),
 			"["+traceID+"]", "data", "*", "traceID")
 	}
+}
+
+// Such an ID is a lookup like any other, which also finds an alias. Newer spans have higher trace IDs.
+func (f *fixture) testTextIDsThatResembleOtherTypes(t *testing.T) {
+	const base64ID, bracedID = "dGVzdHVzZXIx9w==", "{6F9619FF-8B86-D011-B42D-00C04FC964FF}"
+	var spans []string
+	for index, attribute := range [][3]string{
+		{"user.id", "stringValue", base64ID}, {"user.id", "bytesValue", base64ID}, {"enduser.id", "stringValue", base64ID},
+		{"user.id", "stringValue", bracedID}, {"enduser.id", "stringValue", bracedID},
+	} {
+		spans = append(spans, fmt.Sprintf(`{"traceId":%s,"spanId":"0000000000000001","startTimeUnixNano":%d,"attributes":%s}`,
+			formatTraceID(200+index), f.start.UnixNano()+int64(index), formatAttributes(attribute[0], fmt.Sprintf("%q:%q", attribute[1], attribute[2]))))
+	}
+	f.sendJSON(t, client.SignalTraces, "texts", strings.Join(spans, ","), len(spans))
+	expectTraces := func(value, limit string, numbers ...int) {
+		var traceIDs []string
+		for _, number := range numbers {
+			traceIDs = append(traceIDs, formatTraceID(number))
+		}
+		f.expectJSON(t, buildPath("/jaeger/api/traces", "service", "texts", "tag", "user.id:"+value, "limit", limit), "["+strings.Join(traceIDs, ",")+"]", "data", "*", "traceID")
+	}
+	expectTraces(base64ID, "20", 202, 201, 200)
+	expectTraces(base64ID, "2", 202, 201)
+	expectTraces(bracedID, "20", 204, 203)
 }
 
 func (f *fixture) testIndexedKeysAsTags(t *testing.T) {

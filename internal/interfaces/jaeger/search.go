@@ -78,21 +78,46 @@ func searchTraces(ctx context.Context, r *compat.Request, names searchParameters
 	if err != nil {
 		return nil, err
 	}
-	traces, err := findTraces(ctx, r, selection, limit, names.limit)
-	if err != nil || len(traces) > 0 {
-		return traces, err
+	matches, err := findTraces(ctx, r, selection, limit, names.limit)
+	if err != nil {
+		return nil, err
 	}
-	// Base64 without padding can also be a text ID, which the subject index has just been asked for.
-	hasBase64 := false
-	for index, filter := range selection.Filters {
-		if _, isSubjectKey := r.View.Matcher().ResolveKey(filter.Key.Name); isSubjectKey && filter.Key.Scope == expression.ScopeTag && mayBeBase64(filter.Value) {
-			selection.Filters[index], hasBase64 = bypassSubjectIndex(filter), true
+	// A value can be both a text ID, which the subject index has, and the display of another type, which takes a scan.
+	// Most IDs can be base64 without padding, so those are scanned only if nothing else is found.
+	for step, needsScan := range []func(value string) bool{differsFromIndexedText, mayBeBase64} {
+		if (step == 0 || len(matches) == 0) && scanSubjectTags(r, selection.Filters, needsScan) {
+			scanned, err := findTraces(ctx, r, selection, limit, names.limit)
+			if err != nil {
+				return nil, err
+			}
+			matches = append(matches, scanned...)
 		}
 	}
-	if !hasBase64 {
-		return traces, nil
+	slices.SortStableFunc(matches, func(a, b traceMatch) int { return cmp.Compare(b.time, a.time) })
+	var traceIDs [][16]byte
+	isFound := map[[16]byte]bool{}
+	for _, match := range matches {
+		if !isFound[match.traceID] && len(traceIDs) < limit {
+			isFound[match.traceID], traceIDs = true, append(traceIDs, match.traceID)
+		}
 	}
-	return findTraces(ctx, r, selection, limit, names.limit)
+	return getTraces(ctx, r, traceIDs)
+}
+
+// traceMatch is a trace with the time of its newest matching span.
+type traceMatch struct {
+	traceID [16]byte
+	time    uint64
+}
+
+// scanSubjectTags replaces each lookup in filters whose value needsScan, and reports whether there was one.
+func scanSubjectTags(r *compat.Request, filters []expression.Filter, needsScan func(value string) bool) (isChanged bool) {
+	for index, filter := range filters {
+		if _, isSubjectKey := r.View.Matcher().ResolveKey(filter.Key.Name); isSubjectKey && filter.Key.Scope == expression.ScopeTag && needsScan(filter.Value) {
+			filters[index], isChanged = bypassSubjectIndex(filter), true
+		}
+	}
+	return isChanged
 }
 
 // bypassSubjectIndex returns a filter that compares the tag itself. The engine uses no index in alternatives.
@@ -106,15 +131,15 @@ func mayBeBase64(value string) bool {
 	return err == nil && strings.Trim(value, "0123456789abcdef") != ""
 }
 
-// differsFromIndexedText reports whether value displays an array, a map, bytes or a number whose subjects have another text.
+// differsFromIndexedText reports whether value can display an array, a map, bytes or a number whose subjects have another text.
 func differsFromIndexedText(value string) bool {
 	return strings.HasPrefix(value, "[") || strings.HasPrefix(value, "{") || strings.HasSuffix(value, "=") && mayBeBase64(value) ||
 		slices.Contains([]string{"-0", "NaN", "Infinity", "-Infinity"}, value)
 }
 
 // findTraces returns up to limit traces of selection. limitName is the parameter that has set limit.
-func findTraces(ctx context.Context, r *compat.Request, selection query.Query, limit int, limitName string) ([][]record.Row, error) {
-	var traceIDs [][16]byte
+func findTraces(ctx context.Context, r *compat.Request, selection query.Query, limit int, limitName string) ([]traceMatch, error) {
+	var matches []traceMatch
 	isFound := map[[16]byte]bool{{}: true}
 	request := query.SearchRequest{Query: selection, Limit: min(4*limit, query.MaxLimit), OmitsContent: true}
 	for spanCount := 0; spanCount < maxSearchedSpanCount; request.Limit = min(4*request.Limit, query.MaxLimit) {
@@ -125,12 +150,12 @@ func findTraces(ctx context.Context, r *compat.Request, selection query.Query, l
 			return nil, err
 		}
 		for index := range result.Rows {
-			if id := result.Rows[index].TraceID; !isFound[id] && len(traceIDs) < limit {
-				isFound[id], traceIDs = true, append(traceIDs, id)
+			if id := result.Rows[index].TraceID; !isFound[id] && len(matches) < limit {
+				isFound[id], matches = true, append(matches, traceMatch{id, result.Rows[index].Time})
 			}
 		}
-		if len(traceIDs) == limit || result.Next == nil {
-			return getTraces(ctx, r, traceIDs)
+		if len(matches) == limit || result.Next == nil {
+			return matches, nil
 		}
 		spanCount, request.From = spanCount+len(result.Rows), result.Next
 	}
@@ -186,7 +211,7 @@ func newTagFilter(r *compat.Request, key, value string) expression.Filter {
 	case key != tagStatusCode:
 		// The subject index lacks the values that name no subject, such as "".
 		_, isSubjectKey := r.View.Matcher().ResolveKey(key)
-		if _, err := r.View.Matcher().DigestLookup(key, value); isSubjectKey && (err != nil || differsFromIndexedText(value)) {
+		if _, err := r.View.Matcher().DigestLookup(key, value); isSubjectKey && err != nil {
 			return bypassSubjectIndex(attribute)
 		}
 		return attribute
