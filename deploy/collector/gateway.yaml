@@ -46,7 +46,8 @@ exporters:
     sending_queue:
       # This splits large requests, which a node would refuse and the Collector then discard. Keep min_size at 0:
       # Tombline recognizes a retry by its bytes, and merged requests can be grouped differently after a crash.
-      batch: {sizer: items, min_size: 0, max_size: 8192}
+      # A part has no ID either, so max_size is well above the 8,192 records at which an agent sends a batch.
+      batch: {sizer: items, min_size: 0, max_size: 32768}
       storage: file_storage
       sizer: bytes
       # For each signal, at most GATEWAY_QUEUE_BYTES. Its default of 32 GiB is six hours

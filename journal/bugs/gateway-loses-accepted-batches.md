@@ -5,7 +5,7 @@
 | Trigger | Cause | Fix | Test in `test/otel` |
 |---|---|---|---|
 | SIGTERM or SIGKILL during a start lost up to 10 batches of each signal | The Collector deletes the batches in flight before it appends them again | [`rewind-queue`](../decisions/gateway-queue-rewind.md) leaves it none | `TestGatewayKeepsItsQueueAcrossAnInterruptedStart`, `TestRewind*` |
-| A request of 260,000 short logs | The node returned 413, on which the Collector discards | The exporter splits requests into 8,192 records. With `min_size: 0` it never merges, so a part has the same bytes after a crash | `TestGatewaySplitsARequestAboveTheRecordLimit` |
+| A request of 260,000 short logs | The node returned 413, on which the Collector discards | The exporter splits requests into 8,192 records ([later 32,768](gateway-splits-ordinary-requests.md)). With `min_size: 0` it never merges, so a part has the same bytes after a crash | `TestGatewaySplitsARequestAboveTheRecordLimit` |
 | An expired or revoked token emptied the queue | The Collector discards on 401 and 403 | `gateway.yaml` sends `Tombline-Retry-Denied`, and a node then returns 503. The refusal is still counted and logged | `TestGatewayKeepsItsQueueWhileItsTokenIsRefused` |
 
 **Rejected.** Refusing large requests at the receiver: its only limit is in bytes, and a record can have 2, so it would have to be 500 KB. Splitting by bytes: the Collector drops a record that exceeds the size of a part. A 503 for every refused token: an SDK with a wrong token would no longer report a permanent error. A 503 for a 413: ten such batches would block a signal for ever.

@@ -3,6 +3,7 @@ package otel
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -16,6 +17,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"go.etcd.io/bbolt"
 	"go.opentelemetry.io/collector/pdata/plog"
@@ -140,6 +142,40 @@ func TestRewindLeavesUnknownAndLockedQueuesUnchanged(t *testing.T) {
 	}
 }
 
+// A compaction of the running Collector replaces the file, and unlocks the old one, while the script waits.
+func TestStartScriptLeavesARunningGatewayUnchanged(t *testing.T) {
+	queueDirectory := t.TempDir()
+	t.Setenv("GATEWAY_QUEUE_DIRECTORY", queueDirectory)
+	t.Setenv("GATEWAY_START_BYTES", fmt.Sprint(1<<20))
+	t.Setenv("GATEWAY_ALLOW_SHARED_VOLUME", "true")
+	queuePath, compactedPath := filepath.Join(queueDirectory, "exporter_otlp_http__traces"), filepath.Join(queueDirectory, "tempdb")
+	openQueue := func(path string) *bbolt.DB {
+		updateQueue(t, path, bbolt.Options{}, func(bucket *bbolt.Bucket) error {
+			return bucket.Put([]byte(queueMetadataKey), encodeQueueMetadata(2, 2, []uint64{1}))
+		})
+		database, err := bbolt.Open(path, 0o600, nil)
+		require.NoError(t, err)
+		return database
+	}
+	original, compacted := openQueue(queuePath), openQueue(compactedPath)
+	defer compacted.Close()
+	before, err := os.ReadFile(compactedPath)
+	require.NoError(t, err)
+	result := make(chan error, 1)
+	go func() { result <- reserveQueueSpace(t) }()
+	time.Sleep(2 * time.Second)
+	require.NoError(t, errors.Join(os.Rename(compactedPath, queuePath), original.Close()))
+	if err := <-result; err == nil || !strings.Contains(err.Error(), "is locked") {
+		t.Errorf("reserve-queue-space returned %v, expected a locked queue", err)
+	}
+	if after, err := os.ReadFile(queuePath); err != nil || !bytes.Equal(before, after) {
+		t.Errorf("the queue has changed, or cannot be read: %v", err)
+	}
+	if reserve, err := os.Stat(filepath.Join(queueDirectory, "start.reserve")); err != nil || reserve.Size() == 0 {
+		t.Errorf("the reserve is missing or empty: %v", err)
+	}
+}
+
 // The first batch stays in flight while later ones are delivered. The test then leaves the queue as a Collector
 // does that is killed during its start: without the batches that the metadata lists as in flight.
 func TestGatewayKeepsItsQueueAcrossAnInterruptedStart(t *testing.T) {
@@ -231,4 +267,45 @@ func TestGatewaySplitsARequestWithALargeResource(t *testing.T) {
 		}
 	}
 	require.ExpectFailure(t, "a gateway discards a part above the limits of a node", violation)
+}
+
+// sendEqualLogs gives a gateway one request with recordCount equal logs, and returns the payloads that it sends.
+func sendEqualLogs(t *testing.T, recordCount int) (payloads []string) {
+	t.Setenv("GATEWAY_QUEUE_DIRECTORY", t.TempDir())
+	t.Setenv("GATEWAY_START_BYTES", fmt.Sprint(1<<20))
+	t.Setenv("GATEWAY_ALLOW_SHARED_VOLUME", "true")
+	bodies := make(chan []byte, recordCount)
+	address, configURIs := configureOfflineGateway(t, func(_ http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		bodies <- body
+	})
+	require.NoError(t, reserveQueueSpace(t))
+	runCollector(t, configURIs...)
+	records := strings.Join(slices.Repeat([]string{`{"timeUnixNano": "1"}`}, recordCount), ",")
+	if !postJSON(t, "http://"+address+"/v1/logs", `{"resourceLogs": [{"scopeLogs": [{"logRecords": [`+records+`]}]}]}`) {
+		t.Fatal("the gateway refuses the request")
+	}
+	for recordCount > 0 {
+		body := <-bodies
+		logs, err := (&plog.ProtoUnmarshaler{}).UnmarshalLogs(body)
+		require.NoError(t, err)
+		payloads, recordCount = append(payloads, string(body)), recordCount-logs.LogRecordCount()
+	}
+	return payloads
+}
+
+// The batch processor of an agent sends once it has at least 8,192 records, so its requests can have almost twice as many.
+func TestGatewayDoesNotSplitTheBatchesOfAnAgent(t *testing.T) {
+	if payloads := sendEqualLogs(t, 2*8192); len(payloads) != 1 {
+		t.Errorf("the gateway sends %d parts, expected 1", len(payloads))
+	}
+}
+
+// A part has no ingest ID, so a node takes an equal one for a retry.
+func TestGatewaySendsDistinctPartsOfARequest(t *testing.T) {
+	var violation error
+	if payloads := sendEqualLogs(t, 2*32768); len(payloads) > 1 && payloads[0] == payloads[1] {
+		violation = errors.New("the first two parts have the same payload")
+	}
+	require.ExpectFailure(t, "a node identifies the parts of a gateway's request by their payloads", violation)
 }
