@@ -66,8 +66,9 @@ type replica struct {
 	// hasDiverged is set until repairDivergence succeeds. It has resent the batches through resentThrough.
 	hasDiverged   atomic.Bool
 	resentThrough logpos.Offset
-	// stalledPeer caused the last of peerTimeoutCount timeouts, and is asked last. Only the pull loop uses them.
-	stalledPeer      cluster.NodeID
+	// lastSource has supplied the last segment from a peer, and is asked first: a peer that is cut off or hangs
+	// would cost a timeout for each segment. Only the pull loop uses it and peerTimeoutCount.
+	lastSource       cluster.NodeID
 	peerTimeoutCount int
 	// isUncompared is set if store had segments at open, until a leader has answered a poll.
 	isUncompared atomic.Bool
@@ -412,8 +413,8 @@ func (r *replica) copyFromSpill(ctx context.Context, leader cluster.NodeID, thro
 func (r *replica) copyFromPeer(ctx context.Context, peers []transfer.SourceReplica, isRequired bool) error {
 	through := r.store.Status().Through
 	var errs []error
-	if index := slices.IndexFunc(peers, func(peer transfer.SourceReplica) bool { return peer.Node == r.stalledPeer }); index >= 0 {
-		peers = slices.Concat(peers[:index], peers[index+1:], peers[index:index+1])
+	if index := slices.IndexFunc(peers, func(peer transfer.SourceReplica) bool { return peer.Node == r.lastSource }); index > 0 {
+		peers = slices.Concat(peers[index:index+1], peers[:index], peers[index+1:])
 	}
 	for _, peer := range peers {
 		// A quarantined peer never answers again, and is released only after this replica has caught up.
@@ -429,7 +430,7 @@ func (r *replica) copyFromPeer(ctx context.Context, peers []transfer.SourceRepli
 		}
 		description, err := peer.Follow(ctx, r.store, r.getPassed(), logpos.Offset(r.spillStart.Load()))
 		if errors.Is(err, transfer.ErrReadTimeout) {
-			r.stalledPeer, r.peerTimeoutCount = peer.Node, r.peerTimeoutCount+1
+			r.peerTimeoutCount++
 		}
 		if err != nil {
 			errs = append(errs, err)
@@ -439,6 +440,7 @@ func (r *replica) copyFromPeer(ctx context.Context, peers []transfer.SourceRepli
 			// The peer has passed the erasure entries for the records that are still to
 			// come from it, so a rebuild of hours does not hold erasures back.
 			r.raisePassed(description.MinWatermark)
+			r.lastSource = peer.Node
 			return nil
 		}
 	}

@@ -67,11 +67,11 @@ func (joiningPeerView) Map() *cluster.Map {
 	}}}
 }
 
-func TestLogRecoveryIsCrossedWithTheRecordsOfAJoiningPeer(t *testing.T) {
-	const lostOffset = 5
-	network, secret, recoveredOffset := simnet.New(1), security.GenerateSecret(), partitionrpc.ComputeOffset(1, 1)
+// newHostStarter returns a function that starts a host without replicas. All hosts share one network.
+func newHostStarter(t *testing.T, view cluster.View) func(cluster.NodeID) *Host {
+	network, secret := simnet.New(1), security.GenerateSecret()
 	getAddress := func(id cluster.NodeID) (string, bool) { return fmt.Sprintf("n%d:1", uint64(id)), true }
-	startNode := func(id cluster.NodeID) *Host {
+	return func(id cluster.NodeID) *Host {
 		env := network.AddHost(fmt.Sprint("n", uint64(id))).NewEnv(vfs.NewMem())
 		tombstones, err := tombstone.Open(env, "/tombstones", [32]byte{})
 		require.NoError(t, err)
@@ -81,9 +81,15 @@ func TestLogRecoveryIsCrossedWithTheRecordsOfAJoiningPeer(t *testing.T) {
 		stores := store.NewManager(env, tombstones, store.Config{})
 		t.Cleanup(func() { require.NoError(t, errors.Join(endpoint.Close(), stores.Close(), tombstones.Close())) })
 		return &Host{env: env, Config: Config{
-			View: joiningPeerView{}, Layouts: new(layout.Publisher), Transport: endpoint, Router: routing.NewRouter(joiningPeerView{}), Stores: stores, Disk: diskspace.NewMonitor(env.FS, "/", 0),
+			View: view, Layouts: new(layout.Publisher), Transport: endpoint, Router: routing.NewRouter(view), Stores: stores, Disk: diskspace.NewMonitor(env.FS, "/", 0),
 		}}
 	}
+}
+
+func TestLogRecoveryIsCrossedWithTheRecordsOfAJoiningPeer(t *testing.T) {
+	const lostOffset = 5
+	recoveredOffset := partitionrpc.ComputeOffset(1, 1)
+	startNode := newHostStarter(t, joiningPeerView{})
 	local, peer := startNode(1), startNode(2)
 	for kind, through := range map[*transfer.Kind]logpos.Offset{&transfer.Storage: lostOffset, &transfer.Spill: recoveredOffset} {
 		sourceReplica, err := peer.Stores.Open(fmt.Sprint("/", through), store.Options{})
@@ -115,5 +121,40 @@ func TestLogRecoveryIsCrossedWithTheRecordsOfAJoiningPeer(t *testing.T) {
 	_, err = r.pull(t.Context())
 	if through := segments.Status().Through; err != nil || through != lostOffset {
 		t.Fatalf("pull() = %v and ends at offset %d, expected the records of the joining replica through %d", err, through, lostOffset)
+	}
+}
+
+// threeNodeView reports its nodes as up.
+type threeNodeView struct{ joiningPeerView }
+
+func (threeNodeView) Map() *cluster.Map {
+	return &cluster.Map{Nodes: []cluster.Node{{ID: 1}, {ID: 2}, {ID: 3}}}
+}
+
+func TestCopyStaysWithThePeerThatHasSuppliedASegment(t *testing.T) {
+	const segmentCount = 4
+	startNode := newHostStarter(t, threeNodeView{})
+	local, failing, working := startNode(1), startNode(2), startNode(3)
+	var failureCount atomic.Int64
+	transfer.Storage.Serve(failing.Transport, failing.Layouts, nil, func(cluster.PartitionID) (*store.Store, error) {
+		failureCount.Add(1)
+		return nil, errors.New("injected failure")
+	})
+	sourceReplica, err := working.Stores.Open("/storage", store.Options{})
+	require.NoError(t, err)
+	transfer.Storage.Serve(working.Transport, working.Layouts, nil, func(cluster.PartitionID) (*store.Store, error) { return sourceReplica, nil })
+	segments, err := local.Stores.Open("/storage", store.Options{})
+	require.NoError(t, err)
+
+	r := &replica{host: local, store: segments}
+	peers := transfer.Storage.ListSourceReplicas(local.Transport, 0, []cluster.Replica{{Node: 2, State: cluster.ReplicaActive}, {Node: 3, State: cluster.ReplicaActive}})
+	for offset := range logpos.Offset(segmentCount) {
+		builder := build.NewBuilder()
+		builder.Add([]record.Row{{Signal: record.Logs, Time: 1, Position: record.Position{Offset: offset + 1}}})
+		require.NoError(t, sourceReplica.Build(t.Context(), builder, store.Range{After: offset, Through: offset + 1}, watermark.Stamp{}, time.Now(), 0))
+		require.NoError(t, r.copyFromPeer(t.Context(), peers, true))
+	}
+	if through := segments.Status().Through; through != segmentCount || failureCount.Load() != 1 {
+		t.Errorf("the replica ends at offset %d after %d failed calls, expected %d after 1", through, failureCount.Load(), segmentCount)
 	}
 }
