@@ -52,7 +52,8 @@ type Input struct {
 	Config
 	Layout *Snapshot
 	// Nodes holds every storage node that was ever registered.
-	Nodes map[cluster.NodeID]*Node
+	Nodes       map[cluster.NodeID]*Node
+	BrokenLinks placement.BrokenLinks
 	// Uptime is the uptime of the cluster. Every row that arrived before RegroupedThrough is regrouped.
 	Uptime, RegroupedThrough time.Duration
 	// UptimeOrigin is the wall time of the arrival 0, which each outage of the controllers makes later. Every

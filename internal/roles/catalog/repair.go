@@ -100,9 +100,10 @@ func (r *repairer) repairShards() {
 			for _, node := range filterNodes(shard.Joining, r.isWorking) {
 				r.addBacklog(node, location)
 			}
-			if count := len(filterNodes(shard.Holders, r.isRetained)) + len(filterNodes(shard.Joining, r.isRetained)); count < r.CopyCount {
+			joining := filterNodes(shard.Joining, func(node cluster.NodeID) bool { return !r.isCutOffFromSources(node, location) })
+			if count := len(filterNodes(shard.Holders, r.isRetained)) + len(filterNodes(joining, r.isRetained)); count < r.CopyCount {
 				incomplete[count] = append(incomplete[count], location)
-			} else if len(shard.Joining) == 0 && len(shard.Holders) == r.CopyCount && r.zones.lacksZone(shard.Holders) {
+			} else if len(joining) == 0 && len(shard.Holders) == r.CopyCount && r.zones.lacksZone(shard.Holders) {
 				incomplete[count] = append(incomplete[count], location)
 			}
 		}
@@ -112,8 +113,21 @@ func (r *repairer) repairShards() {
 	}
 }
 
+// isCutOffFromSources reports whether a shard has intact holders, and the link of node to each is broken.
+func (r *repairer) isCutOffFromSources(node cluster.NodeID, location shardLocation) bool {
+	peers := r.BrokenLinks[node]
+	if len(peers) == 0 {
+		return false
+	}
+	sources := r.listIntactHolders(location.ShardID, r.layoutBuilder.getShard(location))
+	return len(sources) > 0 && !slices.ContainsFunc(sources, func(source cluster.NodeID) bool { return peers[source] == 0 })
+}
+
 // addBacklog ignores a copy that has no source now, because it would hold up the others.
 func (r *repairer) addBacklog(node cluster.NodeID, location shardLocation) {
+	if r.isCutOffFromSources(node, location) {
+		return
+	}
 	shard := r.layoutBuilder.getShard(location)
 	sources := r.listIntactHolders(location.ShardID, shard)
 	if len(sources) > 0 {
@@ -231,10 +245,13 @@ func (r *repairer) addJoiningNode(location shardLocation) {
 	if !slices.ContainsFunc(r.listIntactHolders(location.ShardID, shard), func(id cluster.NodeID) bool { return r.pendingSendBytes[id] < maxSendBytes }) {
 		return
 	}
-	others := r.listRetainedMembers(shard)
+	// A joining node that is cut off stays, and continues if its link returns before another has the copy.
+	others := slices.DeleteFunc(r.listRetainedMembers(shard), func(node *member) bool {
+		return slices.Contains(shard.Joining, node.ID) && r.isCutOffFromSources(node.ID, location)
+	})
 	isSuitable := func(node *member) bool {
 		isUseful := len(others) < r.CopyCount || node.Stable && !slices.ContainsFunc(others, node.isInZoneOf)
-		return isUseful && node.getSpareBytes() >= r.backlogs[node.ID].sizeBytes+shard.SizeBytes
+		return isUseful && !r.isCutOffFromSources(node.ID, location) && node.getSpareBytes() >= r.backlogs[node.ID].sizeBytes+shard.SizeBytes
 	}
 	// getCost is infinite for a busy node.
 	getCost := func(node *member) float64 {

@@ -184,3 +184,24 @@ func TestQuarantinedNodeKeepsAShardWhoseOtherCopyIsDamaged(t *testing.T) {
 		t.Fatal("the node neither keeps its copy nor can be replaced, so its quarantine never ends")
 	}
 }
+
+func TestCopyOverABrokenLinkMovesToAnotherNode(t *testing.T) {
+	m, source, lost := newClosedModel(t, 4)
+	m.Nodes[lost].NodeCondition = placement.NodeCondition{Down: true, Lost: true}
+	m.planStep()
+	cutOff := m.Layout.FindShard(firstShardID).Joining[0]
+	spare := 10 - source - lost - cutOff
+	m.BrokenLinks = placement.BrokenLinks{}
+	m.BrokenLinks.AddLink(cutOff, source, time.Second)
+	m.BrokenLinks.AddLink(spare, source, time.Second)
+	m.planStep()
+	m.requireNodes([]cluster.NodeID{source, lost}, []cluster.NodeID{cutOff})
+
+	m.BrokenLinks = placement.BrokenLinks{}
+	m.BrokenLinks.AddLink(cutOff, source, time.Second)
+	for range 5 {
+		m.planStep()
+		m.reportCopies(func(_ layout.ShardID, _ *layout.Shard, node cluster.NodeID) bool { return node != cutOff })
+	}
+	m.requireNodes([]cluster.NodeID{source, spare}, nil)
+}

@@ -110,7 +110,7 @@ func (s *Service) updateLayout(ctx context.Context, plan func(catalog.Input) (*c
 func (l *leadership) buildLayoutInput(current *state, conditions placement.Input) catalog.Input {
 	uptime := l.config.Clock.GetUptime()
 	input := catalog.Input{
-		Config: l.buildLayoutConfig(current, uptime), Layout: current.layout, Nodes: map[cluster.NodeID]*catalog.Node{},
+		Config: l.buildLayoutConfig(current, uptime), Layout: current.layout, Nodes: map[cluster.NodeID]*catalog.Node{}, BrokenLinks: conditions.BrokenLinks,
 		Uptime: uptime, RegroupedThrough: time.Duration(l.regroupedThrough.Load()),
 		UptimeOrigin: l.getUptimeOrigin(), PreviousUptimeOrigin: current.UptimeOrigin,
 	}
