@@ -34,7 +34,12 @@ func (p *parser) rejectReadableRecord(layout *layout, data []byte, cause rejecti
 	row.Body = wire.FindPayload(appendFields(^uint32(1<<bodyNumber)), bodyNumber)
 	copy(row.TraceID[:], decodeIDBytes(wire.KindTraceID, wire.FindPayload(data, layout.numbers[roleTraceID])))
 	copy(row.SpanID[:], decodeIDBytes(wire.KindSpanID, wire.FindPayload(data, layout.numbers[roleSpanID])))
-	if row.TraceID = ResolveTraceID(&row); !row.CanLink() {
+	row.TraceID = ResolveTraceID(&row)
+	// A JSON line in the place of the AnyValue of the body is a value of the wrong type.
+	if text := wire.FindPayload(data, defectTextNumber); !row.CanLink() && len(text) > 0 {
+		row.TraceID = ResolveTraceID(&record.Row{Signal: row.Signal, SpanID: row.SpanID, Body: wire.AppendBytes(nil, int(record.StringValue), text)})
+	}
+	if !row.CanLink() {
 		p.buffer = p.buffer[:start]
 		return p.rejectRecord(cause)
 	}

@@ -118,8 +118,9 @@ func decodeTraceIDValue(kind record.ValueKind, content []byte) (traceID [traceID
 	switch {
 	case kind == record.BytesValue:
 		copy(traceID[:], decodeIDBytes(wire.KindTraceID, content))
-	// A phrase of 22 characters is also valid base64.
-	case kind == record.StringValue && (len(content) != base64.RawStdEncoding.EncodedLen(traceIDBytes) || !isPhrase(content)):
+	// A phrase of 22 characters is also valid base64. An encoder leaves the last 4 bits zero, so it ends in one of four letters.
+	case kind == record.StringValue && (len(content) != base64.RawStdEncoding.EncodedLen(traceIDBytes) ||
+		!isPhrase(content) && strings.IndexByte("AQgw", content[len(content)-1]) >= 0):
 		copy(traceID[:], decodeIDText(buffer[:0], wire.KindTraceID, content))
 	}
 	return traceID

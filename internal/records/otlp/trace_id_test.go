@@ -12,6 +12,7 @@ import (
 
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/wire"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -108,4 +109,23 @@ func TestHalfOfATraceIDIsThatTrace(t *testing.T) {
 		violation = errors.New("the records are in two traces")
 	}
 	require.ExpectFailure(t, "a log with half of a trace ID outlives the erasure of that trace", violation)
+}
+
+func TestWordsWithTheLengthOfBase64AreNoTrace(t *testing.T) {
+	for text, expected := range map[string]bool{"TraceIdNotAvailableYet": false, "NoActiveSpanInThisCall": false, "W47/95gDgQPSabYzgT/GDA": true} {
+		row := record.Row{Signal: record.Logs, Body: wire.AppendBytes(nil, int(record.StringValue), `{"trace_id":"`+text+`"}`)}
+		if hasTrace := otlp.ResolveTraceID(&row) != [16]byte{}; hasTrace != expected {
+			t.Errorf("%s is a trace: %t, expected %t", text, hasTrace, expected)
+		}
+	}
+}
+
+func TestRejectedBodyGivesItsTrace(t *testing.T) {
+	const line = `{"trace_id":"5b8efff798038103d269b633813fc60c","user_id":48213007}`
+	body, err := otlp.ConvertJSON(record.Logs, fmt.Appendf(nil, `{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"body":%q},{"timeUnixNano":"1"}]}]}]}`, line))
+	require.NoError(t, err)
+	var batch record.Batch
+	if parsed, err := otlp.ParseWithRejected(&batch, record.Logs, body); err != nil || parsed.RejectedRowCount != 1 || batch.Rows[1].TraceID[0] != 0x5b {
+		t.Errorf("the result is %+v, %v, expected a rejected row in the trace of its body", parsed, err)
+	}
 }
