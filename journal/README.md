@@ -31,6 +31,7 @@ A problem, the options with their numbers, and the choice.
 - [Encoding a row once](decisions/encoding-once.md)
 - [Equal log lines: what a node can decide](decisions/equal-log-lines-decidability.md)
 - [Equal requests without an ingest ID: the payload alone decides](decisions/equal-requests-by-payload.md)
+- [An erasure during the upgrade scan](decisions/erasure-during-the-upgrade-scan.md)
 - [The erasure ledger and completion](decisions/erasure-ledger.md)
 - [The erasure package is split by job](decisions/erasure-package-split.md)
 - [Erasures and sweeps among 100 storage nodes](decisions/erasure-time-at-scale.md)
@@ -41,8 +42,10 @@ A problem, the options with their numbers, and the choice.
 - [What a filter key can reach](decisions/filter-keys.md)
 - [A table of value filters, and data points by series](decisions/filter-table-and-series-order.md)
 - [A smaller first stage](decisions/first-stage.md)
+- [Rewind a gateway's queue before its Collector starts](decisions/gateway-queue-rewind.md)
 - [The Helm chart](decisions/helm-chart.md)
 - [Storing each ingest ID once](decisions/idempotency-size.md)
+- [The index of a link entry holds hashes, not tombstones](decisions/indexes-of-link-entries.md)
 - [Ingest admission and the gRPC server](decisions/ingest-admission.md)
 - [CPU between the socket and the log](decisions/ingest-cpu.md)
 - [Seeing and stopping a flood](decisions/ingest-rules.md)
@@ -54,6 +57,7 @@ A problem, the options with their numbers, and the choice.
 - [Late links under overload](decisions/late-links-under-overload.md)
 - [A child span that was queryable after its root was dropped](decisions/late-links.md)
 - [Ledger backup](decisions/ledger-backup.md)
+- [Which limits of matching have no fix](decisions/limits-of-matching.md)
 - [One rule for links, by level](decisions/link-rule-by-level.md)
 - [The table of link tombstones outgrew the heap](decisions/link-runs.md)
 - [Storing and applying link tombstones](decisions/link-tombstones.md)
@@ -65,6 +69,7 @@ A problem, the options with their numbers, and the choice.
 - [What two destroyed disks take with them](decisions/losses-beyond-two-disks.md)
 - [A lost source costs only its own rows](decisions/lost-sources.md)
 - [Attesting dead machines without a person](decisions/machine-check.md)
+- [The matcher of a new cluster](decisions/matcher-of-a-new-cluster.md)
 - [The matcher and the parser on instrumented traffic](decisions/matcher-on-instrumented-traffic.md)
 - [The scan after an upgrade of the matcher](decisions/matcher-upgrade-scan.md)
 - [Mentions in text](decisions/mentions-in-text.md)
@@ -108,21 +113,28 @@ A problem, the options with their numbers, and the choice.
 - [Service search and grouped counts](decisions/service-search.md)
 - [Handovers that settle](decisions/settling-handovers.md)
 - [Committing the layout and placing shards](decisions/shard-placement.md)
+- [Late links are refused for a node whose reserve they use](decisions/share-of-the-disk-reserve.md)
 - [Shedding connections instead of batches](decisions/shedding-connections.md)
 - [The cluster simulation](decisions/simulation.md)
 - [A slow collector, for clients that cannot steer](decisions/slow-collectors.md)
 - [Spare collectors and chains of handovers](decisions/spare-collectors.md)
+- [Evidence that a running node cannot do its work](decisions/stalled-links.md)
 - [Matching subjects](decisions/subject-matcher.md)
+- [Superseded control logs and rival recoveries](decisions/superseded-control-logs.md)
+- [How a recovery gets the copies outside its seed](decisions/surviving-copies.md)
 - [A busy node sweeps every 15 seconds](decisions/sweep-interval.md)
 - [Word lists kept records of an erased rider](decisions/text-that-only-its-meaning-assigns.md)
 - [Time tables](decisions/time-tables.md)
 - [The tombstone set](decisions/tombstone-set.md)
 - [How tombstones, watermarks and idempotency records interact](decisions/tombstones-watermarks-idempotency.md)
+- [The trace of a record](decisions/trace-of-a-record.md)
 - [Types for offsets, sequences and Raft indexes](decisions/typed-positions.md)
+- [Losses that no recovery can repair](decisions/undecidable-losses.md)
 - [Value patterns](decisions/value-pattern.md)
 - [Reading a value near its key](decisions/values-near-keys.md)
 - [A placeholder or an expression kept a linked record](decisions/values-that-identify-nobody.md)
 - [Erasing whole traces](decisions/whole-traces.md)
+- [When a stored identity stops counting](decisions/withdrawn-identities.md)
 
 ## Measurements
 
@@ -132,6 +144,7 @@ Benchmarks, fault campaigns and reviews.
 - [The baseline](measurements/baseline.md)
 - [Caveats, warnings and safety options](measurements/caveats.md)
 - [The simulation excused more after a loss than the manual does](measurements/checks-of-lost-batches.md)
+- [What the fixes after 0.4.0 cost the main job](measurements/cost-of-the-evidence-and-recovery-fixes.md)
 - [What the fixes since 7554404 cost together](measurements/cost-of-the-fixes.md)
 - [The day-30 benchmark](measurements/day-30-benchmark.md)
 - [Figures before regrouping](measurements/earlier-figures.md)
@@ -151,6 +164,7 @@ Benchmarks, fault campaigns and reviews.
 - [What the independent checks covered](measurements/independent-checks.md)
 - [The last tuning of the write path](measurements/last-tuning.md)
 - [What our libraries, protocols and kernel require](measurements/library-obligations.md)
+- [The cost of matcher 5](measurements/matcher-version-5.md)
 - [One-core machines, after credits, delegates and rounds as tasks](measurements/one-core-machines.md)
 - [Why most reads failed under overload and power losses](measurements/reads-under-power-losses.md)
 - [Review of the changed checks](measurements/review-of-changed-checks.md)
@@ -163,6 +177,8 @@ Benchmarks, fault campaigns and reviews.
 - [Where the slowest reads of a burst spend their time](measurements/tail-of-reads-in-a-burst.md)
 - [The time of the test suite](measurements/test-time.md)
 - [Wake-ups at part load](measurements/wake-ups-at-part-load.md)
+- [Where the time goes: the output of the script](measurements/where-the-time-goes-in-full.md)
+- [Where the time goes on 500 machines](measurements/where-the-time-goes.md)
 - [Checking regrouping and whole traces from outside](measurements/whole-trace-checks.md)
 - [The workload and how it is measured](measurements/workload.md)
 
@@ -171,6 +187,7 @@ Benchmarks, fault campaigns and reviews.
 A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists those that are open.
 
 - [Adding a backup left every node joining](bugs/added-backup-deadlock.md)
+- [An added backup repeated audit events](bugs/added-backup-repeated-audit-events.md)
 - [An added erasure was missing from lists, drops and its receipt](bugs/added-erasure-sequences.md)
 - [The receipt of an added erasure omitted a download of its rider](bugs/added-receipt-omits-download.md)
 - [Adopted tombstones counted as saved in a backup](bugs/adopted-tombstones-look-saved.md)
@@ -185,6 +202,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A sender buffer could be opened twice under two spellings of its path](bugs/buffer-lock-by-path.md)
 - [Running nodes used the controllers of another cluster](bugs/calls-to-another-cluster.md)
 - [A change of the secret hid a missing ledger](bugs/changed-secret-hides-missing-ledger.md)
+- [The chart let empty controllers form a second cluster, and had no restore](bugs/chart-join-list.md)
 - [The Go client waited for ever in two cases](bugs/client-waits-without-limit.md)
 - [Clients that never read held every connection slot](bugs/clients-that-never-read.md)
 - [A segment that was deleted without a descriptor was never repaired](bugs/closed-segment-loss.md)
@@ -192,6 +210,8 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Links read the horizon of a node's file](bugs/committed-link-horizon.md)
 - [A cluster without its ledger completed erasures and reported healthy writes](bugs/completion-without-ledger.md)
 - [Configured rules came too late, or stopped an upgraded cluster](bugs/configured-rules-at-start.md)
+- [The rules of a configuration file were ignored](bugs/configured-rules-were-ignored.md)
+- [A query could return a linked record at an offset that a rollback used again](bugs/confirmed-offsets-after-a-rollback.md)
 - [The console filed what was not reviewed, and lost selected identifiers](bugs/console-files-unreviewed-erasures.md)
 - [Charts of counters and histograms](bugs/console-metric-charts.md)
 - [The console showed wrong or stale answers](bugs/console-shows-stale-answers.md)
@@ -202,6 +222,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [No budget counted the copies of a metric scope](bugs/copies-of-metric-scopes.md)
 - [A count included an erased record](bugs/count-of-an-erased-record.md)
 - [Token and CA files with a byte order mark were refused](bugs/credential-files-with-a-byte-order-mark.md)
+- [One cut link blocked every erasure](bugs/cut-link-blocks-erasures.md)
 - [A collector that cannot reach storage](bugs/cut-off-collector.md)
 - [A test damaged a file that the database did not use](bugs/damage-in-an-unused-file.md)
 - [An erasure that was filed in NFD missed NFC after the upgrade](bugs/decomposed-erasure-after-upgrade.md)
@@ -211,9 +232,11 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Running out of file descriptors](bugs/descriptor-exhaustion.md)
 - [The digest of an erased value under a key that is merged later](bugs/digest-after-a-key-merge.md)
 - [A failed directory fsync was retried](bugs/directory-fsync.md)
+- [The discovery cursor never advanced under steady late links](bugs/discovery-cursor-under-steady-late-links.md)
 - [Discovery could read the link rows of a lost history](bugs/discovery-in-a-lost-history.md)
 - [Linked records stayed where copies differed](bugs/discovery-reads-one-copy.md)
 - [A disk that filled early had no retention reserve](bugs/disk-fills-before-its-reserve.md)
+- [An ID after a dotted operator survived](bugs/dotted-operator.md)
 - [A download gave up at once while the holder was paused](bugs/download-beside-a-paused-holder.md)
 - [A first download blocked unrelated erasures](bugs/download-blocks-erasures.md)
 - [The download directory kept erased riders](bugs/download-directory-keeps-erased-riders.md)
@@ -221,9 +244,11 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [`--include-related` erased a driver who was named only in nested text](bugs/driver-in-nested-text.md)
 - [`--include-related` erased a driver who was named under a key such as `vehicle.telemetry`](bugs/driver-under-the-key-of-a-program.md)
 - [Drop counts lost a service name when the leader changed](bugs/drops-lose-service-name.md)
+- [An erasure from an added backup reported too few dropped records](bugs/drops-of-added-erasures.md)
 - [The dry run of a file never finished on a slow cluster](bugs/dry-run-of-a-file-times-out.md)
 - [A dry run omitted linked records](bugs/dry-run-omits-linked-records.md)
 - [A dry run failed for a rider in a large batch job](bugs/dry-run-reads-a-shared-trace.md)
+- [A dry run missed the traces whose naming record was not stored](bugs/dry-run-without-link-rows.md)
 - [A span without an end lasted over 500 years in counts](bugs/duration-without-its-start.md)
 - [Elections between a disk snapshot and its restore](bugs/elections-after-a-rollback.md)
 - [An empty span name matched no filter](bugs/empty-span-name.md)
@@ -237,72 +262,101 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [An erased rider who kept sending stalled other erasures](bugs/erased-hot-rider.md)
 - [The drop counts showed an erased ID in a service name](bugs/erased-id-in-service-name.md)
 - [An erasure destroyed the last evidence of a damaged link](bugs/erasure-before-link-recovery.md)
+- [An erasure during the upgrade scan kept and removed the wrong records](bugs/erasure-during-the-upgrade-scan.md)
 - [An erasure is listed twice after two rollbacks](bugs/erasure-listed-twice-after-rollbacks.md)
 - [An erasure that was open at the upgrade left linked records](bugs/erasure-open-at-the-upgrade.md)
+- [An erasure under an exempt key did not follow its merge](bugs/erasure-under-a-merged-exempt-key.md)
 - [A later exemption reached an erasure that a backup added](bugs/exemption-before-added-erasure.md)
 - [A recovery of the controllers suspended an exemption](bugs/exemption-lost-in-a-recovery.md)
+- [A node that died during a response gave exit code 1 instead of 3](bugs/exit-code-of-an-interrupted-response.md)
 - [A full disk kept expired records](bugs/expiry-on-a-full-disk.md)
 - [Damaged export files](bugs/export-damage.md)
 - [Erasures of other riders kept an export from being ready](bugs/export-filter-saturates.md)
 - [An export held records that were sent after its 202](bugs/export-holds-later-records.md)
 - [An export kept the rows that a later alias links](bugs/export-keeps-alias-linked-rows.md)
 - [A ready export lacked the records that expired while it ran](bugs/export-omits-expired-records.md)
+- [An export serves linked records whose evidence expired before its lookup](bugs/export-outlasts-its-evidence.md)
 - [An export outlived the links of its rows](bugs/export-outlives-its-links.md)
 - [An export replaced the only copy of a revocation](bugs/export-overwrites-revocations.md)
 - [An export copied a large resource for each row](bugs/export-repeats-large-resource.md)
 - [Eight exports beside ingest took a node past 1 GiB](bugs/exports-beside-ingest-exceed-memory.md)
-- [A node whose database fails to open can panic (open)](bugs/failed-open-panics.md)
+- [A node whose database fails to open can panic](bugs/failed-open-panics.md)
+- [Two failing batches blocked a sender's partition, and a slow link its buffer](bugs/failing-batches-block-a-sender.md)
+- [A file erased a driver's number as a rider, and left riders after exit code 0](bugs/file-checks-compare-with-one-form.md)
+- [An erasure file refused exact Snowflake IDs as rounded](bugs/file-refuses-snowflake-ids.md)
 - [A file erased riders that it did not list, and skipped some that it did](bugs/file-rows-outside-the-table.md)
 - [A file within the limits could not be filed](bugs/file-with-many-subjects.md)
 - [A filing waits for its search for shared traces](bugs/filing-waits-for-its-owner-search.md)
+- [Finished exports took a node beyond 1 GiB](bugs/filters-of-held-exports.md)
 - [Filters that silently meant something else](bugs/filters-that-changed-their-meaning.md)
+- [A fixed word counted as another rider](bugs/fixed-word-as-a-rider.md)
 - [A flood of one token at a leader refuses other tokens](bugs/flood-at-a-leader.md)
+- [A follower at its reserve kept batches in its log, which blocked erasures](bugs/follower-at-the-reserve-blocks-erasures.md)
 - [Followers spilled past the quota, and then could not free their disks](bugs/followers-without-space.md)
 - [A footer that counted the header erased a rider](bugs/footer-counts-the-header.md)
 - [`jq .` made a receipt invalid](bugs/formatted-receipt-is-invalid.md)
+- [Arrivals of a controller outage lie in the future](bugs/future-arrivals-after-an-outage.md)
 - [A recovery during a restore lost a newer tombstone](bugs/gap-during-restore.md)
 - [A gateway that had filled its disk discarded batches as it drained](bugs/gateway-fills-its-disk.md)
+- [The shipped gateway lost batches after its 200](bugs/gateway-loses-accepted-batches.md)
 - [A gateway never drained its backlog on a slow link](bugs/gateway-on-a-slow-link.md)
 - [A gateway that restarts with a full disk loses acknowledged batches](bugs/gateway-restart-with-full-disk.md)
+- [The gateway's split lost and duplicated logs (narrowed, still open)](bugs/gateway-splits-ordinary-requests.md)
 - [A handover from a slow disk refused the batches in flight](bugs/handover-of-a-slow-leader.md)
 - [Health was wrong after a controller election](bugs/health-after-election.md)
+- [One hung storage disk stopped all ingest](bugs/hung-disk-stops-ingest.md)
 - [A number that an underscore joins to "user" survives](bugs/id-joined-to-its-owner.md)
+- [An identity of earlier rules vetoed a rider, or erased another](bugs/identities-of-earlier-rules.md)
+- [Idle connections took a node beyond 1 GiB](bugs/idle-connections-outside-every-budget.md)
 - [IDs survived in ordinary text and attributes](bugs/ids-in-ordinary-text.md)
 - [IDs that the log bridges of Go send survived, and kept their traces](bugs/ids-of-go-log-bridges.md)
 - [Input that the interfaces ignored or misread](bugs/ignored-input.md)
 - [A recovered log skipped the only storage replica with its outcomes](bugs/import-beside-rebuilt-storage.md)
 - [Each row had a copy of the distinctive values of its resource](bugs/inherited-tokens-per-row.md)
+- [`inspect` exits with 0 for a damaged file that holds the subject](bugs/inspect-passes-damaged-files.md)
 - [`inspect` scanned a large resource for each row](bugs/inspect-scans-a-resource-per-row.md)
 - [`inspect` skipped a damaged block of an unfinished export part](bugs/inspect-skips-damaged-block.md)
 - [A node that was cut off kept its senders](bugs/isolated-node-behind-a-load-balancer.md)
+- [Jaeger found no trace for a displayed array or byte string under a subject key](bugs/jaeger-misses-displayed-subject-tags.md)
+- [Jaeger missed the aliases of an ID in base64 or in braces](bugs/jaeger-skips-the-lookup-of-text-ids.md)
 - [Jaeger displayed tags that a search did not find](bugs/jaeger-tags-of-every-source.md)
 - [A job stopped being shared when its riders became uncertain](bugs/job-of-probable-riders.md)
 - [An erasure removed the riders that a job names only by email](bugs/job-that-names-riders-by-email.md)
+- [One invalid JSON request took 1 GiB](bugs/json-conversion-without-a-bound.md)
 - [A null bound shifted the buckets of a histogram](bugs/json-null-in-number-lists.md)
 - [One JSON value of the wrong type refused a whole batch](bugs/json-wrong-type-around-records.md)
 - [A key merge lost links and shared markers](bugs/key-merge-loses-links.md)
 - [Nested `label_replace` calls killed a node](bugs/label-replace-exhausts-memory.md)
+- [A flood of dense batches took the lock for large batches from a light token](bugs/large-batch-lock-without-a-share.md)
 - [A large batch deposed its leader](bugs/large-entry-election.md)
+- [Large erasures took superlinear time, and all others waited](bugs/large-erasures-are-superlinear.md)
 - [Two exports of four large records killed a node](bugs/large-records-exhaust-export-memory.md)
 - [Batches with a large resource were acknowledged faster than they were built](bugs/large-resource-delays-queries.md)
 - [A large resource was copied into the slices for each row](bugs/large-resource-in-slices.md)
 - [A resource above 4 KiB cost its size and its tokens for each row](bugs/large-resource-stored-per-row.md)
 - [One large shared trace slowed every erasure](bugs/large-shared-trace.md)
 - [Last copies that a recovery deleted](bugs/last-copies.md)
-- [`recover` gives up records whose last copy is the run of a failed round (open)](bugs/last-copy-in-a-failed-round.md)
+- [`recover` gave up records whose last copy is the run of a failed round](bugs/last-copy-in-a-failed-round.md)
 - [A write that kept failing was invisible, and nothing moved](bugs/lasting-write-errors.md)
+- [A new cluster started at version 1 if a controller registered late](bugs/late-controller-lowers-the-first-version.md)
+- [A late link succeeds with fewer than two witnesses](bugs/late-link-with-one-witness.md)
+- [Link tombstones used up the disk reserve of storage nodes](bugs/late-links-fill-the-disk-reserve.md)
 - [A discovery erased a shared trace through a late marker](bugs/late-marker-in-a-pass.md)
 - [Revoked tokens were accepted by starting and by cut-off nodes](bugs/late-revocations.md)
 - [A later rule brought back a record with an affixed ID](bugs/later-rule-keeps-affixed-record.md)
 - [A later rule kept an exported row from an earlier erasure](bugs/later-rule-keeps-exported-row.md)
 - [A leader that had missed a slot move refused batches without the controllers](bugs/leader-missed-slot-move.md)
 - [The controller ignored a leader with a lower term](bugs/leader-of-a-lower-term.md)
+- [A leader whose appends reached nobody kept its partition](bugs/leader-without-appends.md)
 - [After a zone cut, leaderships rotated and ingest stayed at half](bugs/leaderships-rotate-after-a-zone-cut.md)
 - [A learner that had missed its promotion never voted](bugs/learner-withholds-its-vote.md)
+- [A lifted service drop returned after a recovery](bugs/lifted-drop-returned.md)
 - [Without rounds, a linked record outlived its link](bugs/link-expires-before-linked-record.md)
 - [Exports lacked records that queries returned](bugs/link-rounds.md)
 - [Link rows of an erased rider outlived the completion after damaged link pages](bugs/link-rows-beside-damaged-link-pages.md)
+- [The digests of erased riders stayed on a node that had stopped first for an upgrade](bugs/link-rows-of-a-lagging-upgrade.md)
 - [A salvage lost the links of intact records](bugs/link-rows-of-a-salvage.md)
+- [Links from before an alias were lost when they expired in an outage](bugs/links-expire-in-an-outage.md)
 - [Without rounds, an export outlived the links of its rows](bugs/links-expire-without-rounds.md)
 - [Links that expired early after a backlog](bugs/links-expired-early.md)
 - [A listing with `start=0` covered only 24 hours](bugs/listings-from-time-zero.md)
@@ -323,10 +377,14 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A recovery of the controllers loses a read barrier](bugs/lost-read-barrier.md)
 - [Receipts lost `links_lost_at` with the controllers](bugs/lost-recovery-reports.md)
 - [A lost `state` file made a missing segment look expired](bugs/lost-state-file.md)
+- [Each machine check that timed out left the child of its script running](bugs/machine-check-leaks-children.md)
 - [The gRPC server served malformed HTTP/2 requests](bugs/malformed-http2-requests.md)
 - [Many slow readers of small pages used up the query memory](bugs/many-slow-readers.md)
 - [A trace of eight riders kept its linked records after a controller recovery](bugs/marker-of-a-lost-erasure.md)
+- [A slow refusal, a false warning, and a drained pod that joined again](bugs/markers-and-refused-binaries.md)
+- [A mention erased the trace of another rider](bugs/mention-without-its-earlier-identity.md)
 - [The memory limit of a merge ignored that of the node](bugs/merge-ignores-node-memory.md)
+- [A merged key imposed its value pattern](bugs/merge-imposed-a-pattern.md)
 - [A merge indexed the tokens of a resource under the wrong block](bugs/merge-shifts-inherited-tokens.md)
 - [Rounds fell further behind once their backlog was merged](bugs/merged-backlog-starves-rounds.md)
 - [A merge of two ledgers disabled the tombstones of a merged key](bugs/merged-key-loses-tombstones.md)
@@ -336,6 +394,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [`increase` dropped a delta series beside a cumulative one](bugs/mixed-temporality.md)
 - [A retry was stored twice if its slot moved during a recovery](bugs/moving-slot-loses-kept-tail.md)
 - [Columns, tags and logins counted as other riders, and a rider as a service](bugs/names-that-count-as-riders.md)
+- [A new storage replica waited for an unreachable peer before each segment](bugs/new-replica-behind-a-broken-link.md)
 - [NaN and infinite attributes matched no filter](bugs/non-finite-values-in-filters.md)
 - [The ID of a trip counted as a rider](bugs/object-after-the-word-user.md)
 - [A tombstone of e9dc277 on `service.name` keeps dropping records](bugs/old-tombstone-on-service-name.md)
@@ -351,11 +410,15 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [An owner from before an alias erased the summary of a shared trace](bugs/owner-before-an-alias.md)
 - [Paging across an unwitnessed rollback repeated or skipped records](bugs/paging-across-a-rollback.md)
 - [Parquet changed times after the year 2262](bugs/parquet-clamps-time.md)
+- [A value pattern doubled at each merge of rules](bugs/pattern-doubled-in-a-merge.md)
+- [A value pattern prevented the repetition of an erasure](bugs/pattern-prevented-a-repeated-erasure.md)
+- [SQL placeholders exceeded the probe limit](bugs/placeholders-exceeded-the-probe-limit.md)
 - [The retry of a moved resent batch was stored twice](bugs/position-of-a-resent-batch.md)
 - [The account of a process matched a rider](bugs/process-account-matches-a-rider.md)
 - [Labels from maps and small doubles differed from those of Prometheus](bugs/prometheus-label-text.md)
 - [PromQL ran far beyond its timeout](bugs/promql-evaluation-ignores-timeout.md)
 - [A provisional node took no copy although no other node could](bugs/provisional-node-blocks-repair.md)
+- [After a raise of `link_horizon`, receipts claim too much](bugs/raised-horizon-is-not-recorded.md)
 - [A raised retention outlived the link evidence of the ledger](bugs/raised-retention-outlives-link-evidence.md)
 - [The replays of one erased phone stopped all reads](bugs/read-barrier-stops-all-reads.md)
 - [One failed read at the start reset an intact database](bugs/read-error-at-start-resets-databases.md)
@@ -365,6 +428,8 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A receipt listed no download where it could not know](bugs/receipt-cannot-know-downloads.md)
 - [A receipt omitted a download that a later alias links](bugs/receipt-omits-alias-linked-download.md)
 - [A receipt omitted a download that recovered controllers had missed](bugs/receipt-omits-download-after-recovery.md)
+- [A receipt omitted the downloads of a node whose drain the recovered controller had missed](bugs/receipt-omitted-downloads-of-a-drained-node.md)
+- [`receipt verify` passes a file that shows other content](bugs/receipt-with-an-unsigned-member.md)
 - [Receipts did not state the links that a restore or a recovery had lost](bugs/receipts-after-lost-links.md)
 - [Receipts state three more possible losses](bugs/receipts-state-possible-losses.md)
 - [A record counted for two erasures across an election](bugs/record-counts-twice-after-an-election.md)
@@ -372,9 +437,12 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [`recover` destroyed records that the followers had in their Raft logs](bugs/recover-destroyed-unspilled-records.md)
 - [`recover` destroyed replicas that held the last copy](bugs/recover-destroys-unreadable-replicas.md)
 - [`recover` reported regrouped records as destroyed](bugs/recover-reports-regrouped-records.md)
+- [A recovered controller never led if its directory was quarantined](bugs/recovered-controller-stays-quarantined.md)
 - [A recovery of the controllers lost an accepted erasure that a survivor had](bugs/recovery-copies-the-log.md)
 - [A recovery of the controllers removed other people's records](bugs/recovery-forgets-protecting-rules.md)
 - [`recover` passed over the most recent log](bugs/recovery-ignores-a-leaving-log.md)
+- [`recover` ignored a directory whose name another had taken](bugs/recovery-ignores-a-replaced-directory.md)
+- [`recover` gave up batches that a surviving collector held](bugs/recovery-ignores-surviving-copies.md)
 - [A recovery on a controller that the group had replaced](bugs/recovery-on-a-replaced-controller.md)
 - [Recovery from faults at 70% of the peak rate](bugs/recovery-under-load.md)
 - [A reference kept the identifier of another row](bugs/reference-holds-value-of-another-row.md)
@@ -383,8 +451,10 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A UUID without dashes and a number with separators were other riders](bugs/reformatted-ids-survive.md)
 - [A cluster on new machines accepts a recent offline token](bugs/reformed-cluster-offline-token.md)
 - [Refused batches kept a leader overloaded](bugs/refusals-keep-a-leader-overloaded.md)
+- [A gateway discards every batch, and nothing alerts](bugs/refused-batches-without-a-metric.md)
 - [What was kept of a submission that CI refused](bugs/refused-submission.md)
 - [One regular expression blocked all reads](bugs/regex-query-blocks-all-reads.md)
+- [A rejected record left its trace unlinked](bugs/rejected-record-left-its-trace.md)
 - [Related identifiers were missing, or wrongly shared](bugs/related-identifiers-are-missed.md)
 - [Related identifiers erased other people](bugs/related-identifiers-erase-others.md)
 - [Leads that had never been tried](bugs/remaining-leads.md)
@@ -396,7 +466,9 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A replaced storage replica deleted the last copy at its return](bugs/replaced-copy-returns-without-a-leader.md)
 - [A replaced log was deleted without a comparison](bugs/replaced-diverged-log.md)
 - [A replaced storage replica was deleted with the last copy of a lost history](bugs/replaced-diverged-storage.md)
+- [A replacement log that died after its promotion cost the quorum](bugs/replacement-log-costs-the-quorum.md)
 - [Needless replacements delayed erasures after a storage stall](bugs/replacements-after-a-storage-stall.md)
+- [The upgrade let a linked record of an erased rider return](bugs/replay-under-a-former-trace-id.md)
 - [Diverged storage and a full spill waited for each other](bugs/resend-beside-a-full-spill.md)
 - [A diverged log lost the drop counts that it still had](bugs/resent-drop-counts.md)
 - [A receipt miscounted the removals after a resend](bugs/resent-link-lowers-removed-count.md)
@@ -406,11 +478,15 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A discovery that started again for ever](bugs/restarting-discovery.md)
 - [Frequent restarts of storage nodes starved the rounds](bugs/restarts-starve-rounds.md)
 - [A retry did not restore another rider's record in an erased trace](bugs/restoration-beside-an-erased-rider.md)
+- [The retry of a partly lost batch stored the records of a dropped service](bugs/restoration-stores-dropped-services.md)
 - [After a partial loss, retries got 503 for over a minute](bugs/restorations-waited-in-turn.md)
 - [A restored cluster served before it had the link tombstones](bugs/restore-before-link-tombstones.md)
+- [A restore replaced the committed settings with those of the files](bugs/restore-reverted-the-settings.md)
 - [A count includes restored records twice](bugs/restored-rows-counted-twice.md)
 - [A resumed leader of a lost history stopped its partition](bugs/resumed-leader-stops-partition.md)
 - [Retention removed the only evidence of a link under a later alias](bugs/retention-loses-alias-link.md)
+- [A shorter retention deletes "up to 0" records, and then all](bugs/retention-preview-omits-the-spill.md)
+- [A repeated recovery command discarded a completed erasure](bugs/retried-controller-recovery.md)
 - [After a log recovery, a retry was stored twice and drop counts were lost](bugs/retry-after-a-log-recovery.md)
 - [A recovered log confirmed retries of batches that it never had](bugs/retry-after-an-interrupted-snapshot.md)
 - [A retry erased a shared trace after a loss of links](bugs/retry-after-link-loss.md)
@@ -418,15 +494,21 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [After the loss of all logs, every retry was stored again](bugs/retry-after-the-loss-of-all-logs.md)
 - [A retry after the loss of all idempotency tables](bugs/retry-after-the-loss-of-all-tables.md)
 - [A retry before the resend of its batch gets a new answer (open)](bugs/retry-before-a-resend.md)
+- [A retry did not restore a lost record of a trace that mentions an erased rider](bugs/retry-beside-a-vetoed-mention.md)
 - [A retry erased a shared trace from before a rule change](bugs/retry-erases-old-shared-trace.md)
 - [A log line without a time was stored again after a 503](bugs/retry-of-a-log-line-without-a-time.md)
 - [The retry of a lost batch was confirmed and not stored](bugs/retry-of-a-lost-batch.md)
 - [The retry of a partly lost batch restored nothing](bugs/retry-of-a-partly-lost-batch.md)
+- [The retry of a mention erased the trace of another rider](bugs/retry-of-a-vetoed-mention.md)
 - [A retry was stored twice although its idempotency record had survived](bugs/retry-of-the-tail-of-a-seed.md)
+- [`rewind-queue` wrote to the queue of a running Collector](bugs/rewind-edits-a-running-queue.md)
+- [A rotation of the secret leaves files that do not work](bugs/rotation-files.md)
 - [A round fell inside a count of remote calls](bugs/round-inside-a-call-count.md)
+- [The minimum and maximum of large integers were rounded](bugs/rounded-bounds-of-large-integers.md)
 - [A round took the rows of a lost history](bugs/rounds-take-a-lost-history.md)
 - [The 200 for a rule change preceded its effect](bugs/rule-change-answer.md)
 - [A rule under another spelling created a second key](bugs/rule-under-another-spelling.md)
+- [`safe-to-stop` approved an outage](bugs/safe-to-stop-approves-an-outage.md)
 - [Linked records stayed after `recover` with later aliases](bugs/salvage-before-an-alias.md)
 - [Streaming reads missed salvaged records](bugs/scan-misses-salvaged-rows.md)
 - [A second identifier erased the other riders of a trace](bugs/second-key-erases-other-riders.md)
@@ -440,13 +522,17 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Rolled-back controllers issued a sequence twice](bugs/sequence-reuse-after-rollback.md)
 - [The addresses of services kept a rider's linked records](bugs/service-addresses-keep-linked-records.md)
 - [What an erasure misses in memory](bugs/service-names-in-memory.md)
+- [A shard kept one copy while its new node could not reach the holder](bugs/shard-repair-over-a-broken-link.md)
 - [What an earlier matcher stored is not all judged again](bugs/shared-by-an-earlier-matcher.md)
 - [An added key let an erased record return](bugs/shared-lookahead.md)
+- [A node kept the state of every route on which it had read the ledger head](bugs/shared-reads-of-unused-routes.md)
 - [The service graph omitted calls of Zipkin tracers](bugs/shared-span-ids-in-dependencies.md)
+- [A shared trace lost its records after its riders had expired](bugs/shared-trace-outlives-its-riders.md)
 - [A shared trace erased after an outage](bugs/short-lookaheads.md)
 - [A shortened retention left a linked row in an export](bugs/shortened-retention-keeps-exported-link.md)
 - [A shutdown hid a decommission](bugs/shutdown-hides-decommission.md)
 - [A derived link had one copy](bugs/single-copy-of-a-derived-link.md)
+- [PromQL failed while one replica had a slow disk](bugs/slow-disk-fails-promql.md)
 - [A slow download ended at its first reset](bugs/slow-download-counts-as-an-outage.md)
 - [One slow reader made its node refuse other queries](bugs/slow-reader-holds-query-memory.md)
 - [Slow uploads of one token took the memory of all](bugs/slow-uploads-of-one-token.md)
@@ -463,14 +549,24 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A status request failed a running export](bugs/status-fails-running-export.md)
 - [A status or a flag counted as another rider](bugs/status-or-flag-names-a-rider.md)
 - [A node with a full disk ignored SIGTERM](bugs/stop-on-a-full-disk.md)
+- [A node that had stopped in its drain wiped the last copy](bugs/stopped-drain-wipes-the-last-copy.md)
+- [A survivor that was stopped during a recovery deleted the only copy of a request](bugs/stopped-survivor-deleted-its-log.md)
 - [Storage kept the old history after a restore that no witness saw](bugs/storage-of-a-lost-history.md)
 - [After a log recovery, one down storage replica stopped the other](bugs/storage-waits-after-a-log-recovery.md)
 - [Stored comparisons, suffixed identities and the probe limit](bugs/stored-comparisons-and-suffixed-identities.md)
+- [Rounds chose a source again that could never supply its rows](bugs/stuck-source-of-rounds.md)
 - [A swapped key and value stored the identifier in the rules](bugs/swapped-key-and-value.md)
+- [A trace ID from text changed the labels of LogQL](bugs/text-trace-id-as-a-label.md)
+- [A token limit charged the estimate of a request](bugs/token-limit-charged-an-estimate.md)
+- [A trace ID in text gave no trace, or the wrong one](bugs/trace-id-in-text.md)
 - [Trace IDs in other forms](bugs/trace-ids-in-other-forms.md)
 - [A small trace lookup was refused for memory](bugs/trace-lookup-refused-for-memory.md)
 - [Jaeger searches failed under a large resource](bugs/traces-count-a-resource-per-span.md)
 - [A truncated download of receipts succeeded behind a proxy](bugs/truncated-receipt-download.md)
+- [Two recovered controllers both served](bugs/two-recovered-controllers.md)
+- [Two more texts gave a record the wrong trace](bugs/two-texts-in-the-wrong-trace.md)
+- [A receipt omitted a shared trace that its erasure kept](bugs/uncounted-kept-traces.md)
+- [A marker hid an undeclared key, and a value pattern listed a declared one](bugs/undeclared-keys-under-rules.md)
 - [A node that only lost controllers knew blocks no erasure](bugs/unknown-node-after-recovery.md)
 - [A late link erased a shared trace during a rule change](bugs/unlisted-batches-in-a-flush.md)
 - [`recover` gave up shards that another node still had](bugs/unlisted-shard-copies.md)
@@ -482,4 +578,6 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [An affixed ID still kept its record in four cases](bugs/variants-beyond-stored-records.md)
 - [A rider's own ID with a suffix kept their record](bugs/variants-of-an-erased-id.md)
 - [Three states that need an operator (open)](bugs/waits-after-several-faults.md)
+- [A search skips a window with records from before a rule change](bugs/window-arrival-is-no-lower-bound.md)
 - [A wipe left the records behind a symbolic link](bugs/wipe-of-a-linked-directory.md)
+- [A full disk stopped the node after its filesystem got another wrapper](bugs/wrapped-filesystem-stops-a-full-node.md)
