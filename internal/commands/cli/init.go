@@ -19,6 +19,7 @@ import (
 // The files of "tombline init".
 const (
 	secretFileName     = "cluster.secret"
+	authorityFileName  = "ca.pem"
 	adminTokenFileName = "admin.token"
 )
 
@@ -63,7 +64,7 @@ func initializeDirectory(directory string, report func(outcome, path string)) er
 	}
 	report(outcome, secretPath)
 
-	authorityPath := filepath.Join(directory, "ca.pem")
+	authorityPath := filepath.Join(directory, authorityFileName)
 	authority, err := secret.EncodeAuthority()
 	if err != nil {
 		return err

@@ -64,14 +64,18 @@ func newRotationStepCommand(name, summary string, advance func(security.Secret) 
 }
 
 // writeRotationStep replaces the files of directory, whose secret is earlier, with those of secret. It
-// keeps the replaced secret and token under their names with undoSuffix.
+// keeps the replaced secret, authority and token under their names with undoSuffix.
 func writeRotationStep(directory, undoSuffix string, earlier, secret security.Secret) error {
 	secretPath, tokenPath := filepath.Join(directory, secretFileName), filepath.Join(directory, adminTokenFileName)
 	if formatFingerprints(secret) != formatFingerprints(earlier) {
 		if err := os.Remove(secretPath + undoSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		if err := earlier.WriteFile(secretPath + undoSuffix); err != nil {
+		authority, err := earlier.EncodeAuthority()
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(earlier.WriteFile(secretPath+undoSuffix), os.WriteFile(filepath.Join(directory, authorityFileName+undoSuffix), authority, 0o644)); err != nil {
 			return err
 		}
 	}

@@ -56,3 +56,14 @@ func TestRotationKeepsTheFilesForItsUndo(t *testing.T) {
 	_, err = token.NewSigner(secret).Verify(string(bytes.TrimSpace(readCredential(t, directory, adminTokenFileName))))
 	require.NoError(t, err)
 }
+
+func TestUndoOfRetireRestoresTheOldAuthority(t *testing.T) {
+	directory := t.TempDir()
+	requireCredentialCommand(t, 0, "init", "--dir", directory)
+	runRotationSteps(t, directory, "prepare", "activate", "retire")
+	requireCredentialCommand(t, 0, "init", "--dir", directory)
+	runRotationSteps(t, directory, "retire")
+	if actual := bytes.Count(readCredential(t, directory, "ca.pem.before-retire"), []byte("BEGIN CERTIFICATE")); actual != 2 {
+		t.Errorf("ca.pem.before-retire has %d authorities, expected 2", actual)
+	}
+}

@@ -41,7 +41,7 @@ func (a *auditor) findDamage(path string, elements []string) (isDamaged bool, un
 		return isDamaged, nil, err
 	}
 	name := strings.TrimSuffix(a.FS.PathBase(path), platform.TemporarySuffix)
-	isLog := strings.HasSuffix(name, wal.FileSuffix) && !slices.Contains(elements, datadir.Control) && !a.isBelow(path, datadir.Control) ||
+	isLog := strings.HasSuffix(name, wal.FileSuffix) && !slices.ContainsFunc(elements, isControlDirectory) && !a.isBelow(path, datadir.Control) ||
 		name == datadir.OverwrittenEntries
 	isSegment := strings.HasSuffix(name, segment.FileSuffix)
 	data, err := platform.ReadFile(a.FS, path)
@@ -63,6 +63,11 @@ func (a *auditor) findDamage(path string, elements []string) (isDamaged bool, un
 		return isDamaged, nil, file.Close()
 	}
 	return false, nil, nil
+}
+
+// isControlDirectory reports whether name is that of a current, superseded or partly deleted control replica.
+func isControlDirectory(name string) bool {
+	return strings.TrimSuffix(name, platform.TemporarySuffix) == datadir.Control || strings.HasPrefix(name, datadir.SupersededControlPrefix)
 }
 
 // listUnreadableLogParts is wal.ListUnreadable, with the entries of a partition that have an unknown encoding.

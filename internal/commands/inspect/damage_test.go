@@ -68,3 +68,12 @@ func TestTornLogIsSearchedForClearText(t *testing.T) {
 		}
 	}
 }
+
+func TestIntactControlLogIsNotDamaged(t *testing.T) {
+	log := wal.AppendEntryFrame(nil, 1, 1, []byte("a command"))
+	for _, directory := range []string{"control", "control.superseded.ABC", "control" + platform.TemporarySuffix} {
+		if report := inspectContent(t, directory+"/wal/0000000000000001.wal", log, firstRiderID); len(report.DamagedFiles) > 0 {
+			t.Errorf("DamagedFiles = %q, expected none", report.DamagedFiles)
+		}
+	}
+}
