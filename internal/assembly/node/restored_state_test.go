@@ -127,3 +127,16 @@ func TestErasureThatIsFiledAgainAfterARecoveryCountsItsDrops(t *testing.T) {
 		c.requireDropCount(map[string]uint64{refiled.ID: 2, repeated.ID: 0})
 	})
 }
+
+func TestEachAddedBackupRaisesTheRetention(t *testing.T) {
+	runRestorableCluster(t, func(_ *testing.T, c *restorableCluster) {
+		olderDisks := c.copyDisks()
+		c.changeSettings(client.SettingsRequest{Retention: "1000h"})
+		first := c.exportLedger()
+		c.changeSettings(client.SettingsRequest{Retention: "2000h"})
+		second := c.exportLedger()
+		c.restart(olderDisks, first)
+		c.restart(c.copyDisks(), second)
+		c.requireSettings("2000h", "12h", 2)
+	})
+}

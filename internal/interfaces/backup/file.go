@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -102,9 +103,14 @@ func sendBlocks(ctx context.Context, controlClient *control.Client, input io.Rea
 		return nil, errors.New("the file was overwritten after it had been verified")
 	}
 	position, err := callLeader(ctx, controlClient, restoreCallTimeout, beginMethod, &beginRequest{header: r.header})
+	// The settings of a superseded controller are adopted with its map.
+	audited := auditedSettings{isComplete: strings.HasPrefix(backupID, supersededIDPrefix)}
 	for index := uint64(0); err == nil && !position.IsFinished && !position.IsBusy && position.NextBlockIndex >= index; index++ {
 		var block []byte
-		if block, err = r.readBlock(); err == nil && position.NextBlockIndex == index {
+		if block, err = r.readBlock(); err != nil {
+			break
+		}
+		if block = audited.completeBlock(block, r.hasEnded); position.NextBlockIndex == index {
 			position, err = callLeader(ctx, controlClient, restoreCallTimeout, blockMethod, &blockRequest{backupID: backupID, index: index, isLast: r.hasEnded, block: block})
 		}
 	}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -20,6 +22,9 @@ import (
 // settingsKey holds the settings.Values of the cluster in a backup. It is among the keys
 // of the ledger, which every release copies without knowing them.
 const settingsKey = "e/settings"
+
+// raiseCaller is the caller in the audit event of a setting that an added backup has raised.
+const raiseCaller = "offline"
 
 // scanLedger visits the section of the ledger, which ends with the committed settings.
 func (s *Service) scanLedger(reader control.Reader, visit func(control.Pair) error) error {
@@ -41,26 +46,47 @@ func (s *Service) scanLedger(reader control.Reader, visit func(control.Pair) err
 }
 
 // ReadRestoredSettings implements controller.Ledger.
-func (s *Service) ReadRestoredSettings(ctx context.Context) (settings.Values, error) {
-	return readRestoredSettings(ctx, s.group)
+func (s *Service) ReadRestoredSettings() (values settings.Values, err error) {
+	_, err = control.GetJSON(s.group, []byte(settingsKey), &values)
+	return values, err
 }
 
-// readRestoredSettings falls back on the last audited changes, since a backup of an earlier release lacks settingsKey.
-func readRestoredSettings(ctx context.Context, reader control.Reader) (values settings.Values, err error) {
-	if isSaved, err := control.GetJSON(reader, []byte(settingsKey), &values); err != nil || isSaved {
-		return values, err
+// auditedSettings supplies settingsKey for a backup of an earlier release, from its last audited changes.
+type auditedSettings struct {
+	values settings.Values
+	// isComplete is set if the backup needs no further pair.
+	isComplete bool
+}
+
+// completeBlock must be called with each block of the backup in order, and returns the block to restore.
+func (a *auditedSettings) completeBlock(block []byte, isLast bool) []byte {
+	if a.isComplete {
+		return block
 	}
-	_, err = audit.ContainsEvent(ctx, reader, func(event *audit.Event) bool {
-		if event.Action == audit.ActionChangeSettings {
-			// A setting that the event lacks parses as 0.
-			retention, _ := time.ParseDuration(event.Details["retention"])
-			linkHorizon, _ := time.ParseDuration(event.Details["link_horizon"])
-			copyCount, _ := strconv.Atoi(event.Details["storage_copies"])
-			values.Retention, values.LinkHorizon, values.StorageCopies = cmp.Or(values.Retention, retention), cmp.Or(values.LinkHorizon, linkHorizon), cmp.Or(values.StorageCopies, copyCount)
+	pairs, _ := decodePairs(block) // The command rejects a malformed block.
+	for _, pair := range pairs {
+		if string(pair.Key) == settingsKey {
+			a.isComplete = true
+			return block
 		}
-		return false
-	})
-	return values, err
+		var event audit.Event
+		if !bytes.HasPrefix(pair.Key, []byte(audit.KeyPrefix)) || !bytes.Contains(pair.Value, []byte(audit.ActionChangeSettings)) ||
+			json.Unmarshal(pair.Value, &event) != nil || event.Action != audit.ActionChangeSettings {
+			continue
+		}
+		// A setting that the event lacks parses as 0.
+		retention, _ := time.ParseDuration(event.Details["retention"])
+		linkHorizon, _ := time.ParseDuration(event.Details["link_horizon"])
+		copyCount, _ := strconv.Atoi(event.Details["storage_copies"])
+		a.values.Retention, a.values.LinkHorizon = cmp.Or(retention, a.values.Retention), cmp.Or(linkHorizon, a.values.LinkHorizon)
+		a.values.StorageCopies = cmp.Or(copyCount, a.values.StorageCopies)
+	}
+	if !isLast || a.values == (settings.Values{}) {
+		return block
+	}
+	// The pairs of the ledger come first in a block.
+	encoded, _ := json.Marshal(a.values) // It holds only numbers and text.
+	return append(codec.AppendSized(codec.AppendSized(nil, []byte(settingsKey)), encoded), block...)
 }
 
 // raiseSettings gives a formed cluster the higher settings in block, if it has any, except
@@ -89,10 +115,10 @@ func (s *Service) raiseSettings(ctx context.Context, block []byte, savedAt time.
 			continue
 		}
 		isChanged, err := audit.ContainsEvent(ctx, s.group, func(event *audit.Event) bool {
-			return event.Action == audit.ActionChangeSettings && event.Time.After(savedAt) && event.Details[raise.name] != ""
+			return event.Action == audit.ActionChangeSettings && event.Caller != raiseCaller && event.Time.After(savedAt) && event.Details[raise.name] != ""
 		})
 		if err == nil && !isChanged {
-			err = s.registry.ChangeSettings(ctx, &controller.SettingsRequest{SettingsRequest: raise.request, Caller: "offline"})
+			err = s.registry.ChangeSettings(ctx, &controller.SettingsRequest{SettingsRequest: raise.request, Caller: raiseCaller})
 		}
 		if status.Is(err, status.Conflict) {
 			s.env.Logger.Error("a higher setting of the backup is not in effect", "setting", raise.name, "error", err)

@@ -1,28 +1,39 @@
 package backup
 
 import (
-	"errors"
+	"bytes"
+	"encoding/json"
 	"testing"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/settings"
-	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/audit"
-	"github.com/torvik/tombline/internal/testsupport/controltest"
+	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
+func encodeBlock(t *testing.T, key string, value any) []byte {
+	encoded, err := json.Marshal(value)
+	require.NoError(t, err)
+	return codec.AppendSized(codec.AppendSized(nil, []byte(key)), encoded)
+}
+
 func TestBackupWithoutSettingsYieldsItsLastAuditedChanges(t *testing.T) {
-	var actual settings.Values
-	controltest.RunFirstCommand(t, func(tx *control.Tx) (err error) {
-		for _, details := range []map[string]string{{"retention": "100h", "storage_copies": "3"}, {"retention": "2160h", "previous_retention": "100h"}, {"window": "2h"}} {
-			err = errors.Join(err, audit.Append(tx, audit.Event{Action: audit.ActionChangeSettings, Details: details}))
+	for _, hasSettings := range []bool{false, true} {
+		var audited auditedSettings
+		if hasSettings {
+			audited.completeBlock(encodeBlock(t, settingsKey, settings.Values{Retention: time.Hour}), false)
 		}
-		if err == nil {
-			actual, err = readRestoredSettings(t.Context(), tx)
+		changes := []map[string]string{{"retention": "3000h", "storage_copies": "3"}, {"retention": "2160h", "previous_retention": "3000h"}, {"window": "2h"}}
+		for index, details := range changes {
+			block, isLast := encodeBlock(t, "a/event/1", audit.Event{Action: audit.ActionChangeSettings, Details: details}), index == len(changes)-1
+			expected := block
+			if isLast && !hasSettings {
+				expected = append(encodeBlock(t, settingsKey, settings.Values{Retention: 2160 * time.Hour, StorageCopies: 3}), block...)
+			}
+			if actual := audited.completeBlock(block, isLast); !bytes.Equal(actual, expected) {
+				t.Errorf("block %d with hasSettings = %v is %q, expected %q", index, hasSettings, actual, expected)
+			}
 		}
-		return err
-	})
-	if expected := (settings.Values{Retention: 2160 * time.Hour, StorageCopies: 3}); actual != expected {
-		t.Errorf("the settings are %+v, expected %+v", actual, expected)
 	}
 }

@@ -17,7 +17,7 @@ type Ledger interface {
 	// AdmitJoin returns JoinResponse.RestoredSequence, or the reason for which no node may join now.
 	AdmitJoin() (restoredSequence logpos.Sequence, err error)
 	// ReadRestoredSettings returns the settings of the backup from which the cluster was formed. An unknown one is zero.
-	ReadRestoredSettings(ctx context.Context) (settings.Values, error)
+	ReadRestoredSettings() (settings.Values, error)
 	// HasJoined reports whether this node has committed its current boot.
 	HasJoined() bool
 }
@@ -83,7 +83,7 @@ func (s *Service) initializeRegistry(ctx context.Context) error {
 		}
 		if d.Header.Settings.Version == 0 {
 			d.Header.Settings.Values = s.config.Settings
-			if err := s.restoreSettings(ctx, &d.Header.Settings); err != nil {
+			if err := s.restoreSettings(&d.Header.Settings); err != nil {
 				return err
 			}
 		}
@@ -92,11 +92,11 @@ func (s *Service) initializeRegistry(ctx context.Context) error {
 }
 
 // restoreSettings gives first the values of a backup that no file may change.
-func (s *Service) restoreSettings(ctx context.Context, first *settings.Committed) error {
+func (s *Service) restoreSettings(first *settings.Committed) error {
 	if s.ledger == nil {
 		return nil
 	}
-	saved, err := s.ledger.ReadRestoredSettings(ctx)
+	saved, err := s.ledger.ReadRestoredSettings()
 	if saved != (settings.Values{}) {
 		first.Retention, first.LinkHorizon = cmp.Or(saved.Retention, first.Retention), cmp.Or(saved.LinkHorizon, first.LinkHorizon)
 		first.StorageCopies, first.IsFinal = cmp.Or(saved.StorageCopies, first.StorageCopies), true
