@@ -31,9 +31,9 @@ A restore blocks filings and joins until it ends. That is acceptable for an oper
 
 | Option | Verdict |
 |---|---|
-| Serve only after all other controllers are attested | Safe, but reads and filings would wait for the paperwork in every recovery. |
+| Serve only after all other controllers have joined or are attested | Safe, but it waits for the paperwork in every recovery. Filings now do so while a storage node is awaited too. For reads it was [built and not kept](../bugs/recovery-served-beside-other-controllers.md). |
 | Nodes follow the later recovery | The earlier one is a sole voter and still accepts erasures, unless each filing asks a node. |
-| Nodes stay with the first that they join | Chosen. Reads already wait for all collectors and storage nodes, so a filing that waits for one of them excludes reads through any rival. |
+| Nodes stay with the first that they join | Chosen. At first a filing waited for one collector or storage node, since a rival waits for all of them. That overlooked the former quorum, which waits for none. |
 
 The nodes need no new state: a rival awaits this controller, so its maps are provisional and do not list it as a member. When the two meet, the higher count wins, whichever has the nodes. The loser is merged before its nodes are admitted, so the choice costs exports but no request.
 
@@ -45,7 +45,7 @@ A merge of rules once failed in every replica, at every start. Trying every comm
 
 ## Checks
 
-`stale-survivor-beside-a-stopped-one` recovers one of five controllers while the only current survivor is down, under load and faults, and requires each of its erasures once it has returned. Its first run failed in 4 of 12 seeds: the checker took an erasure that was seen after the merge as present since the recovery. Such an erasure is in fact absent until the survivor starts, since no running node knows its ID. `LedgerLoss.SurvivorStartedAt` declares that time, in this scenario only, and 24 seeds then passed. A 503 for unknown IDs until every controller is accounted for would close that interval, but would also hide the 404 that tells an operator what to file again.
+`stale-survivor-beside-a-stopped-one` recovers one of five controllers while the only current survivor is down, under load and faults, and requires each of its erasures once it has returned. Its first run failed in 4 of 12 seeds, and the checker was given an excuse for the time until the survivor starts. That excuse took the outcome of such a filing as unknown, so it also hid reads of the subject after the 202. Without it, 3 of 12 seeds failed, all because the list of erasures lacks a request until the merge. `LedgerLoss.MergedAt` now excuses only that. The list and the status stay available, since they show what blocks an erasure.
 
 A deposed leader can hold a filing that never committed and that its client repeated. If it first returns after a recovery, the merge lists that erasure a second time: its log does not tell an overwritten entry from a lost one.
 

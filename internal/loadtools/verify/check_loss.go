@@ -15,8 +15,8 @@ type LedgerLoss struct {
 	KeptSequence uint64
 	// LostAt is a time at which the old controllers had stopped and the new ones did not answer yet.
 	LostAt time.Time
-	// SurvivorStartedAt, unless it is zero, is when a controller returned that the recovery could not ask. Its requests may be absent until then.
-	SurvivorStartedAt time.Time
+	// MergedAt, unless it is zero, is when the log of a controller that the recovery could not ask was merged. A list may lack its requests until then.
+	MergedAt time.Time
 	// IsRestore is set if every disk was lost, and a new cluster formed from a ledger backup.
 	// Otherwise the controllers were recovered from a survivor.
 	IsRestore bool
@@ -49,9 +49,8 @@ func (l LedgerLoss) split(history *History) (before, after *History) {
 	}
 	isKept, isOldExport := map[string]bool{}, map[string]bool{}
 	for _, operation := range history.Operations {
-		mayBeMerged := !l.SurvivorStartedAt.IsZero() && operation.End > l.SurvivorStartedAt.Sub(history.Epoch)
 		for _, state := range operation.Erasures {
-			isKept[state.ID] = isKept[state.ID] || operation.Start > lostAt && !mayBeMerged
+			isKept[state.ID] = isKept[state.ID] || operation.Start > lostAt
 		}
 		isOldExport[operation.Export] = operation.Export != "" && (isOldExport[operation.Export] || operation.Start < lostAt)
 	}
@@ -64,6 +63,9 @@ func (l LedgerLoss) split(history *History) (before, after *History) {
 	}
 	for _, operation := range history.Operations {
 		isAboutErasure := slices.Contains([]Kind{KindErase, KindEraseConflict, KindStatus, KindReceipt, KindDrops}, operation.Kind)
+		if !l.MergedAt.IsZero() && operation.Start < l.MergedAt.Sub(history.Epoch) {
+			operation.IsListHead = false
+		}
 		switch isOld := operation.End < lostAt; {
 		case isOldExport[operation.Export]:
 			if isOld || operation.Kind != KindDownload || !operation.isSuccess() {

@@ -11,9 +11,9 @@ import (
 	"github.com/torvik/tombline/internal/replication/transport"
 )
 
-// A controller that a recovery has left out may itself be recovered, and lead. Three rules keep the two from both serving:
+// The controllers that a recovery has left out may regain their quorum, or one may itself be recovered. Three rules keep two groups from both serving:
 //   - A node that has stored a map of one recovery joins no other while the controllers of that map can have a quorum.
-//   - Reads wait for every collector and storage node, and filings for one of them.
+//   - Reads wait for every collector and storage node. While a controller is awaited, filings wait for every storage node.
 //   - Each leader announces its recovery to the controllers that have not joined it, so the earlier recovery stops.
 
 // announceRecovery stops the superseded control replicas of the awaited nodes, until ctx ends.
@@ -68,22 +68,15 @@ func (l *leadership) checkOtherRecoveries(ctx context.Context, id cluster.NodeID
 	return refusal
 }
 
-// CheckSoleRecovery returns status.Unavailable while another recovery of the controllers may be able to serve reads.
-func (s *Service) CheckSoleRecovery(ctx context.Context) error {
+// CheckSoleRecovery returns status.Unavailable while the awaited nodes may be able to serve complete queries by themselves.
+func (s *Service) CheckSoleRecovery() error {
 	current := s.state.Load()
-	awaitedError := current.checkAwaitedNodes(cluster.RoleCollector, cluster.RoleStorage)
-	if awaitedError == nil || current.checkAwaitedNodes(cluster.RoleController) == nil {
+	// An adoption without a recovery follows a rollback, which leaves one group.
+	if current.checkAwaitedNodes(cluster.RoleController) == nil || s.group.Raft().Status().RecoveryCount == 0 {
 		return nil
 	}
-	l, err := s.waitForLeadership(ctx)
-	if err != nil {
-		return err
+	if err := current.checkAwaitedNodes(cluster.RoleStorage); err != nil {
+		return status.Errorf(status.Unavailable, "the former controllers may still serve reads: %s", status.FromError(err).Message)
 	}
-	for id, record := range current.nodes {
-		holdsRecords := (record.HasRole(cluster.RoleCollector) || record.HasRole(cluster.RoleStorage)) && !record.Decommissioned
-		if holdsRecords && uint64(record.Epoch) < current.RecoveredMapVersion && l.liveness.getContactCopy(id).storedMapVersion >= current.RecoveredMapVersion {
-			return nil
-		}
-	}
-	return status.Errorf(status.Unavailable, "no collector or storage node has joined yet: %s", status.FromError(awaitedError).Message)
+	return nil
 }

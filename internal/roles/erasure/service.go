@@ -76,7 +76,7 @@ func (s *Service) handleFile(ctx context.Context, _ cluster.NodeID, request *led
 	if err := s.Sequencer.PrepareSequences(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.Controller.CheckSoleRecovery(ctx); err != nil {
+	if err := s.Controller.CheckSoleRecovery(); err != nil {
 		return nil, err
 	}
 	if err := s.owners.InvalidateOwners(ctx, request); err != nil {

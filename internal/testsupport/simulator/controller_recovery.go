@@ -214,15 +214,15 @@ func (i Injector) stopCurrentSurvivor(current *Machine) (restart func()) {
 	i.Sleep(2 * time.Second)
 	release := current.HoldDown(StopPowerLoss)
 	return func() {
-		if count := len(i.ledgerLosses); count > 0 {
-			i.ledgerLosses[count-1].SurvivorStartedAt = time.Now()
-		}
 		release()
 		for _, erasure := range listed.Erasures {
 			i.RetryUntilSuccess("the merged erasure "+erasure.ID, func(ctx context.Context, c *client.Client) error {
 				_, err := c.GetErasure(ctx, erasure.ID)
 				return err
 			})
+		}
+		if count := len(i.ledgerLosses); count > 0 {
+			i.ledgerLosses[count-1].MergedAt = time.Now()
 		}
 	}
 }
