@@ -40,7 +40,7 @@ A wrong guess: that the report would suffice. In the simulation the replacement 
 
 The probes of collectors stay. They measure the delay of a collector, choose the relay of its queries, and are the only evidence below cluster version 3. The pings of the controllers stay, because no real traffic shows whether another controller would reach a node; they now fail on a stalled link in either direction.
 
-A link that is slow but alive is not broken. Only the rules for delayed collectors apply to it.
+A link that is slow but alive is not broken. Only the rules for delayed collectors apply to it. Uplinks that are overloaded several times [do count as broken](../bugs/step-downs-on-a-congested-network.md).
 
 ## Results
 

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -56,4 +57,26 @@ func TestLeaderWithSlowFollowersStays(t *testing.T) {
 			t.Errorf("status is %+v, expected a leader in term %d", after, term)
 		}
 	})
+}
+
+// A full queue drops large packets and passes small ones. If every uplink does that, no other leader would do better.
+func TestLeaderStaysWhileEveryLinkIsCongested(t *testing.T) {
+	var violation error
+	runCluster(t, 1, 3, func(c *testCluster) {
+		leader := c.waitForCheckedLeader()
+		term := leader.group.Status().Term
+		for from := range c.nodes {
+			for to := range c.nodes {
+				c.network.SetLinkFault(peertest.GetHostName(from), peertest.GetHostName(to), simnet.LinkFault{MaxPacketBytes: 4000})
+			}
+		}
+		_, err := leader.propose('D', 8000)
+		require.NoError(t, err)
+		time.Sleep(15 * time.Second)
+		if after := leader.group.Status(); !after.IsLeader || after.Term != term {
+			violation = fmt.Errorf("node %d no longer leads in term %d", leader.id, term)
+		}
+		c.network.Heal()
+	})
+	require.ExpectFailure(t, "leaders step down while every uplink is overloaded", violation)
 }
