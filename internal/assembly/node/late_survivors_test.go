@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -30,7 +31,13 @@ type recoveryCluster struct {
 }
 
 func runRecoveryCluster(t *testing.T, roles []cluster.Role, test func(*testing.T, *recoveryCluster)) {
+	runConfiguredRecoveryCluster(t, roles, nil, test)
+}
+
+// runConfiguredRecoveryCluster applies configure, which may be nil, to the options of each node.
+func runConfiguredRecoveryCluster(t *testing.T, roles []cluster.Role, configure func(*Options), test func(*testing.T, *recoveryCluster)) {
 	runSeparateNodes(t, func(t *testing.T, base *restorableCluster) {
+		base.configure = configure
 		c := &recoveryCluster{base, roles, map[string]*separateNode{}, map[string]*vfs.MemFS{}}
 		c.startNodes(slices.Concat(recoveryHosts, restorableHosts)...)
 		c.waitUntilReady()
@@ -204,7 +211,14 @@ func TestOnlyOneOfTwoRecoveriesServes(t *testing.T) {
 }
 
 func TestQuarantinedControllerLeadsAfterItsRecovery(t *testing.T) {
-	runRecoveryCluster(t, cluster.AllRoles, func(t *testing.T, c *recoveryCluster) {
+	// A rollback is detected only by a witness that is not rolled back. With the data nodes in
+	// one zone and the controllers in two others, each partition has a log replica on a data node.
+	const partitionCount = 2
+	configure := func(options *Options) {
+		options.Zone = cmp.Or(map[string]string{"x": "first", "y": "second", "z": "second"}[options.Name], "data")
+		options.Config.Partitions, options.Config.ExpectedNodes = partitionCount, 6
+	}
+	runConfiguredRecoveryCluster(t, cluster.AllRoles, configure, func(t *testing.T, c *recoveryCluster) {
 		snapshots := map[string]*vfs.MemFS{}
 		for _, name := range recoveryHosts {
 			snapshots[name] = c.nodes[name].disk.CrashClone(vfs.CrashCloneCfg{})
@@ -219,13 +233,18 @@ func TestQuarantinedControllerLeadsAfterItsRecovery(t *testing.T) {
 		require.NoError(t, c.attemptRecovery("x", nil))
 		c.startNodes("x")
 
-		require.WaitUntil(t, 3*time.Minute, time.Second, "every rolled-back directory is wiped", func() bool {
+		require.WaitUntil(t, 3*time.Minute, time.Second, "every rolled-back directory is wiped and every partition has a leader", func() bool {
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 			defer cancel()
-			if _, err := c.admin.RecoverPartition(ctx, 0); err != nil && !client.HasStatus(err, http.StatusConflict) {
-				return false
+			for partitionID := range uint32(partitionCount) {
+				if _, err := c.admin.RecoverPartition(ctx, partitionID); err != nil && !client.HasStatus(err, http.StatusConflict) {
+					return false
+				}
 			}
-			return len(slices.DeleteFunc(c.getCluster().Nodes, func(node client.Node) bool { return node.State != client.NodeUp })) == 6
+			// A partition with two rolled-back replicas accepts its recovery only after both nodes are up.
+			description := c.getCluster()
+			return len(slices.DeleteFunc(description.Nodes, func(node client.Node) bool { return node.State != client.NodeUp })) == 6 &&
+				!slices.ContainsFunc(description.Partitions, func(partition client.Partition) bool { return partition.Leader == "" })
 		})
 		c.requireIngest(c.adminToken, "user.id", "r-1", false)
 		c.eraseSubject("user.id", "r-2", "CASE-B")
