@@ -9,7 +9,7 @@ Open.
 | Build | Step-downs for stalled links | Partition leaderships after the first six | Ack p50, p99 |
 |---|---|---|---|
 | 0.4.0 | None | 4 | 31 s, 79 s |
-| With [stalled links](../decisions/stalled-links.md) | 11; 17 in 60 s of another run, at 20,000 records a second | 12 | 32 s, 80 s |
+| With [stalled links](../decisions/stalled-links.md) | 11, and 16 in a second run | 12 | 32 s, 80 s |
 | The same at 4 Mbit/s and 20,000 records a second | 0 | 5, and 10 with 0.4.0 | 50 s, 94 s; 38 s, 94 s with 0.4.0 |
 
 **Cause.** Appends and checks fail for tens of seconds, while heartbeats pass. A queue that is limited in bytes probably drops large packets first, so a leader sees what it would behind an MTU black hole. It cannot see that the other replicas have the same trouble.
