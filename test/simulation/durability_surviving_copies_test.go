@@ -133,6 +133,20 @@ func loseWinnerOfOverwrittenAttempt(i simulator.Injector) {
 	requireCount(i, newEventCount(winnerEventName), 1)
 }
 
+// conflictWithErasedBatch reuses the ID of a batch without a stored record, while a log replica is down and no other batch arrives.
+func conflictWithErasedBatch(i simulator.Injector) {
+	waitForReceipt(i, simulator.RuleChange{Injector: i}.FileErasure(attemptSubject))
+	i.Sleep(30 * time.Second)
+	leader, follower := findLogMachines(i)
+	defer follower.HoldDown(simulator.StopKill)()
+	if err := sendAttempt(i, leader, attemptEventName, time.Minute); err != nil {
+		i.Failf("the first payload fails: %v", err)
+	}
+	if err := sendAttempt(i, leader, "other-batch", 20*time.Second); !client.HasStatus(err, http.StatusConflict) {
+		i.Failf("the other payload returns %v, expected a 409", err)
+	}
+}
+
 // loseBatchesBesideJoiningSpill destroys the two logs with a series that a joining replica has copied, without installing its snapshot.
 func loseBatchesBesideJoiningSpill(i simulator.Injector) {
 	leader, lagging := findLogMachines(i)
@@ -237,6 +251,7 @@ func init() {
 		"last-copy-in-an-overwritten-entry":    func(i simulator.Injector) { loseRetryOfOverwrittenAttempt(i, false) },
 		"erased-copy-in-an-overwritten-entry":  func(i simulator.Injector) { loseRetryOfOverwrittenAttempt(i, true) },
 		"refused-copy-in-an-overwritten-entry": loseWinnerOfOverwrittenAttempt,
+		"conflict-with-an-erased-batch":        conflictWithErasedBatch,
 		"last-copy-in-a-destroying-log":        func(i simulator.Injector) { loseBatchesBesideDestroyingLog(i, false) },
 		"last-copy-in-a-late-destroying-log":   func(i simulator.Injector) { loseBatchesBesideDestroyingLog(i, true) },
 	} {

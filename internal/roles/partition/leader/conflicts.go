@@ -9,6 +9,8 @@ import (
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/partition/logentry"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
 )
 
@@ -27,11 +29,30 @@ func (l *Leader) confirmConflict(ctx context.Context, id protocol.Digest, err er
 		return err
 	}
 	for deadline := time.Now().Add(timeout); offset > l.getRecoverableOffset(); {
+		if err := l.ensureRangeCovers(offset); err != nil {
+			return err
+		}
 		if l.ctx.Err() != nil || !time.Now().Before(deadline) || platform.Sleep(ctx, admissionPollInterval) != nil {
 			return status.Errorf(status.NotLeader, "the batch that has used the ingest ID has reached neither a third log replica nor storage yet")
 		}
 	}
 	return errOtherPayload
+}
+
+// ensureRangeCovers starts an empty range unless one includes or follows offset. Storage takes
+// idempotency records only with a range, and neither a batch without content nor an import starts one.
+func (l *Leader) ensureRangeCovers(offset logpos.Offset) error {
+	l.log.Mutex.Lock()
+	defer l.log.Mutex.Unlock()
+	if l.uncutRowCount > 0 || l.log.Uncut != nil || offset <= l.log.State.CutOffset {
+		return nil
+	}
+	if _, err := l.proposeLocked(logentry.EncodeMarkers(nil, string(record.AppendBatch(nil, nil)), l.log.GetArrivalSeconds())); err != nil {
+		return err
+	}
+	l.startRangeIfEmpty(l.node.CutInterval)
+	l.uncutRowCount++
+	return nil
 }
 
 // getRecoverableOffset returns an offset through which every log replica, or every running storage replica, has the idempotency records.
