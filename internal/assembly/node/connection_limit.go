@@ -30,7 +30,7 @@ const (
 )
 
 // connectionLimiter bounds the count and the memory of the open sockets of the client ports. At either limit a new
-// connection replaces the one that has been idle longest, or else waits.
+// connection replaces the one that has been idle longest, or else uses the reserve, or else waits.
 type connectionLimiter struct {
 	maxCount, maxBytes int64
 	isMemoryLow        func() bool
@@ -39,6 +39,9 @@ type connectionLimiter struct {
 
 	mutex                sync.Mutex
 	openCount, openBytes int64
+	// The connections of the reserve count in openCount, but not in openBytes. reserveAddresses has their remote addresses as keys.
+	reserveBytes     int64
+	reserveAddresses sync.Map
 	// idle holds idleConnection values, oldest first, and idleElements indexes them.
 	idle         list.List
 	idleElements map[net.Conn]*list.Element
@@ -129,24 +132,28 @@ func (l *connectionLimiter) releaseSlot(sizeBytes int64) {
 	}
 }
 
-// acquireSlot charges a connection of sizeBytes, and returns false if ctx ends first.
+// acquireSlot charges socket with sizeBytes, and returns nil if ctx ends first.
 // While the memory of the node is low, it closes the idle connections above a quarter of l.maxBytes.
-func (l *connectionLimiter) acquireSlot(ctx context.Context, sizeBytes int64) bool {
+func (l *connectionLimiter) acquireSlot(ctx context.Context, socket net.Conn, sizeBytes int64) (release func()) {
 	for {
 		if _, openBytes := l.getUsage(); openBytes <= l.maxBytes/4 || !l.isMemoryLow() || !l.evictIdle() {
 			break
 		}
 	}
 	for !l.tryAcquireSlot(sizeBytes) {
-		l.evictIdle()
+		if !l.evictIdle() && sizeBytes == httpConnectionBytes {
+			if release = l.tryAcquireReserve(socket.RemoteAddr().String()); release != nil {
+				return release
+			}
+		}
 		select {
 		case <-l.released:
 		case <-ctx.Done():
-			return false
+			return nil
 		case <-time.After(evictionCheckInterval):
 		}
 	}
-	return true
+	return func() { l.releaseSlot(sizeBytes) }
 }
 
 // wrapListener charges connectionBytes for each socket of inner.
@@ -170,12 +177,13 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	if !hasDescriptor {
 		return connection, err
 	}
-	if !l.limiter.acquireSlot(l.ctx, l.connectionBytes) {
+	release := l.limiter.acquireSlot(l.ctx, socket, l.connectionBytes)
+	if release == nil {
 		_ = socket.Close()
 		return nil, net.ErrClosed
 	}
 	_ = platform.SetSendTimeout(socket, sendTimeout) // It fails only for a closed socket, which the server then finds.
-	return &limitedSocket{TCPConn: socket, releaseSlot: sync.OnceFunc(func() { l.limiter.releaseSlot(l.connectionBytes) })}, nil
+	return &limitedSocket{TCPConn: socket, releaseSlot: sync.OnceFunc(release)}, nil
 }
 
 func (l *limitedListener) Close() error {

@@ -197,7 +197,7 @@ func (n *node) serveClients(ctx context.Context, port *httpPort, tlsConfig *tls.
 		return nil, fmt.Errorf("listen for gRPC: %w", err)
 	}
 	var handlers handlerGroup
-	httpServer := n.newHTTPServer(handlers.wrap(mux))
+	httpServer := n.newHTTPServer(handlers.wrap(port.limiter.refuseUploadsInReserve(mux)))
 	n.readers.ConfigureServer(httpServer)
 	grpcServer := ingestService.NewGRPCServer(mux, tlsConfig)
 	grpcListener = port.limiter.wrapListener(grpcListener, grpcConnectionBytes)

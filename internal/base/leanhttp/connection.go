@@ -68,6 +68,9 @@ func (c *connection) serve() net.Conn {
 	ctx, cancel := context.WithCancel(c.server.ctx)
 	defer cancel()
 	c.reader, c.parser, c.header = bufio.NewReaderSize(c.socket, bufferBytes), newRequestParser(ctx), http.Header{}
+	if address := c.socket.RemoteAddr(); address != nil {
+		c.parser.blank.RemoteAddr = address.String()
+	}
 	for timeout := config.ReadHeaderTimeout; ; timeout = config.IdleTimeout {
 		_ = c.socket.SetReadDeadline(time.Now().Add(timeout)) // A closed socket fails the read too.
 		request, err := c.readRequest()
