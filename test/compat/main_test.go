@@ -64,6 +64,7 @@ func TestCompatibleAPIs(t *testing.T) {
 	t.Run("Parameters", f.testParameters)
 	t.Run("DetectedLevels", f.testDetectedLevels)
 	t.Run("FutureSpans", f.testFutureSpans)
+	t.Run("LokiDifferences", f.testLokiDifferences)
 }
 
 func (f *fixture) send(t *testing.T, signal client.Signal, body []byte, err error) {
