@@ -1,0 +1,149 @@
+package node
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+func TestRemovedIdentityOfEarlierRulesVetoesNoMention(t *testing.T) {
+	const voucher = "3f2b8c1e-7a44-4d09-9b5e-0c6d21f8a7b3"
+	var violation error
+	runRestorableCluster(t, func(t *testing.T, c *restorableCluster) {
+		control, affected := fmt.Sprintf("%032x", 1), fmt.Sprintf("%032x", 2)
+		c.requireResponse("{}", "batch", formatStoredLogs([]storedLog{
+			{control, "driver_user_id=99887766"}, {control, "charged user_48213007"}, {control, "Storgata 1"},
+			{affected, "driver_user_id=99887755, voucher from " + voucher}, {affected, "charged user_59990020"}, {affected, "Storgata 2"},
+		}))
+		c.eraseSubject("user.id", voucher, "CASE-A")
+		c.requireLogCount(5)
+		c.addRules("a", subject.Rules{OtherPartyKeys: []string{"driver_user_id"}})
+		c.eraseSubject("user.id", "48213007", "CASE-B")
+		c.requireLogCount(3)
+
+		c.eraseSubject("user.id", "59990020", "CASE-C")
+		count, err := c.countLogs()
+		if require.NoError(t, err); count != 1 {
+			c.requireLogCount(2)
+			violation = fmt.Errorf("%d records remain, expected only that of the first driver", count)
+		}
+	})
+	require.ExpectFailure(t, "an identity of earlier rules whose record is gone still vetoes a mention", violation)
+}
+
+func TestReceiptCountsASharedTraceWhoseDroppedRidersHaveExpired(t *testing.T) {
+	const linkHorizon = time.Minute
+	configure := func(o *Options) {
+		o.Config.RegroupInterval, o.Config.RegroupDelay, o.Config.Window, o.Config.LinkHorizon = 2*time.Second, time.Second, 10*time.Second, linkHorizon
+	}
+	var violation error
+	runConfiguredCluster(t, configure, func(t *testing.T, c configuredCluster) {
+		countKeptTraces := func(rider string) uint64 {
+			signed, err := c.admin.GetReceipt(t.Context(), c.eraseSubject("user.id", rider, "CASE-"+rider[2:]).ID)
+			require.NoError(t, err)
+			return decodeJSON[client.Receipt](t, signed.Receipt).KeptSharedTraceCount
+		}
+		c.changeRules(c.admin.DropService(t.Context(), client.ServiceDropRequest{Name: "noisy"}))
+		resources := []string{formatServiceLogs("jobs", 1, "", 1)}
+		for index := range link.MaxValueCount + 2 {
+			resources = append(resources, formatServiceLogs("noisy", 1, fmt.Sprint("r-", index), 1))
+		}
+		c.requireResponse("rejected", "job", resources...)
+		if count := countKeptTraces("r-0"); count != 1 {
+			t.Fatalf("a receipt within the horizon counts %d kept traces, expected 1", count)
+		}
+
+		// Link rows expire in rounds, which need records.
+		const fillerCount = 4
+		for index := range fillerCount {
+			time.Sleep(linkHorizon / 2)
+			c.requireResponse("{}", fmt.Sprint("filler-", index), formatServiceLogs("jobs", 2+index, "", 1))
+		}
+		time.Sleep(linkHorizon / 2)
+		if count := countKeptTraces("r-1"); count != 1 {
+			violation = fmt.Errorf("a receipt after the horizon counts %d kept traces, expected 1", count)
+		}
+		c.requireLogCount(1 + fillerCount)
+	})
+	require.ExpectFailure(t, "a receipt omits a shared trace whose naming record was dropped over one horizon ago", violation)
+}
+
+func TestErasureOfAStoppedSurvivorIsNotReportedAsUnknown(t *testing.T) {
+	var violation error
+	runRecoveryCluster(t, controllerRoles, func(t *testing.T, c *recoveryCluster) {
+		c.stopNodes("x")
+		erasure, err := c.fileErasure("r-1")
+		require.NoError(t, err)
+		c.stopNodes("y", "z")
+		require.NoError(t, c.attemptRecovery("x", nil))
+		c.startNodes("x")
+		time.Sleep(45 * time.Second)
+		if _, err := c.admin.GetErasure(t.Context(), erasure.ID); client.HasStatus(err, http.StatusNotFound) {
+			violation = fmt.Errorf("an accepted erasure returns %w, expected its status or a 503", err)
+		}
+		c.startNodes("y")
+		time.Sleep(10 * time.Second)
+		_, err = c.admin.GetErasure(t.Context(), erasure.ID)
+		require.NoError(t, err)
+	})
+	require.ExpectFailure(t, "the erasures that only a stopped survivor has return 404", violation)
+}
+
+func TestRenumberedErasureCountsItsLinkedDrops(t *testing.T) {
+	var violation error
+	runRestorableCluster(t, func(t *testing.T, c *restorableCluster) {
+		c.sendTraceRecord(1, "r-1")
+		time.Sleep(10 * time.Second)
+		olderDisks := c.copyDisks()
+		original := c.eraseSubject("user.id", "r-1", "CASE-A")
+		encoded := c.exportLedger()
+		c.restart(olderDisks, nil)
+		c.eraseSubject("user.id", "r-2", "CASE-B")
+		c.eraseSubject("user.id", "r-3", "CASE-C")
+		c.restart(c.copyDisks(), encoded)
+		renumbered := c.eraseSubject("user.id", "r-1", "CASE-A")
+		if !renumbered.RequestedAt.Equal(original.RequestedAt) || renumbered.Sequence == original.Sequence {
+			t.Fatalf("the erasure is %+v, expected %s under another sequence than %d", renumbered, original.ID, original.Sequence)
+		}
+
+		if c.sendTraceRecord(7, "r-1") || c.sendTraceRecord(1, "") {
+			t.Fatal("a record of the erased rider is stored")
+		}
+		drops, err := c.admin.GetDrops(t.Context(), renumbered.ID)
+		if require.NoError(t, err); drops.DroppedRecordCount != 2 {
+			if violation = fmt.Errorf("the erasure has dropped %d records, expected a naming and a linked one", drops.DroppedRecordCount); drops.DroppedRecordCount != 1 {
+				t.Fatal(violation)
+			}
+		}
+	})
+	require.ExpectFailure(t, "a renumbered erasure counts too few linked drops", violation)
+}
+
+func TestLedgerForgetsTheExpiredLinksOfAnErasedSender(t *testing.T) {
+	const linkHorizon, traceCount = 10 * time.Second, 10
+	var violation error
+	runConfiguredCluster(t, func(o *Options) { o.Config.LinkHorizon = linkHorizon }, func(t *testing.T, c configuredCluster) {
+		c.eraseSubject("user.id", "r-1", "CASE-A")
+		// measureLedger sends the traces from firstTrace on, and returns the size of the backup after the expiry of their links.
+		measureLedger := func(firstTrace int) int {
+			for trace := firstTrace; trace < firstTrace+traceCount; trace++ {
+				c.sendTraceRecord(trace, "r-1")
+				time.Sleep(time.Second)
+			}
+			require.WaitUntil(t, 10*time.Minute, linkHorizon, "the last link tombstone has expired", func() bool { return c.sendTraceRecord(firstTrace+traceCount-1, "") })
+			return len(c.exportLedger())
+		}
+		// The audit event of an export takes about 60 bytes.
+		const maxGrowthBytes = 150
+		if first, second := measureLedger(0), measureLedger(traceCount); second-first > maxGrowthBytes {
+			violation = fmt.Errorf("%d expired links add %d bytes to the backup, expected at most %d", traceCount, second-first, maxGrowthBytes)
+		}
+	})
+	require.ExpectFailure(t, "the ledger grows for ever while an erased person sends", violation)
+}
