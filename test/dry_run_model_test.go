@@ -37,6 +37,19 @@ func sendPartlyDroppedTraces(t *testing.T, entry *harness.Node, random *rand.Ran
 	return stored.Len()
 }
 
+// dropServiceAndWait returns once the partitions drop the records of droppedService.
+func dropServiceAndWait(t *testing.T, entry *harness.Node) {
+	harness.Retry(t, func(ctx context.Context) (*client.IngestRules, error) {
+		return entry.Client.DropService(ctx, client.ServiceDropRequest{Name: droppedService})
+	})
+	// Each partition leader applies the rule with its next heartbeat.
+	for attemptCount, droppedCount := 0, 0; droppedCount < 30; attemptCount++ {
+		if droppedCount++; sendBatch(t, entry, newDroppedServiceBatch(t, fmt.Sprint("probe-", attemptCount))).RejectedCount == 0 {
+			droppedCount = 0
+		}
+	}
+}
+
 func TestDryRunMatchesTheErasureOfPartlyDroppedTraces(t *testing.T) {
 	harness.SkipUnlessSlow(t)
 	t.Parallel()
@@ -44,15 +57,7 @@ func TestDryRunMatchesTheErasureOfPartlyDroppedTraces(t *testing.T) {
 		t.Run(fmt.Sprint("regrouped=", isRegrouped), func(t *testing.T) {
 			t.Parallel()
 			entry := harness.StartCluster(t, harness.Options{Config: "cut_interval: 100ms\nregroup_interval: 30s\n"}).Nodes[0]
-			harness.Retry(t, func(ctx context.Context) (*client.IngestRules, error) {
-				return entry.Client.DropService(ctx, client.ServiceDropRequest{Name: droppedService})
-			})
-			// Each partition leader applies the rule with its next heartbeat.
-			for attemptCount, droppedCount := 0, 0; droppedCount < 30; attemptCount++ {
-				if droppedCount++; sendBatch(t, entry, newDroppedServiceBatch(t, fmt.Sprint("probe-", attemptCount))).RejectedCount == 0 {
-					droppedCount = 0
-				}
-			}
+			dropServiceAndWait(t, entry)
 			random := rand.New(rand.NewPCG(*linkModelSeed, uint64(stream)))
 			syntaxes := []modelSyntax{syntaxServiceAccount, syntaxKey, syntaxNamespace, syntaxLongerKey, syntaxMention, syntaxComparison}
 			var traces []modelTrace

@@ -10,7 +10,6 @@ import (
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
-	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/links/discovery"
 )
 
@@ -39,22 +38,22 @@ func (h *handler) newEvidenceReader(ctx context.Context) *evidenceReader {
 }
 
 // previewTraces is discovery.Finder.PreviewTraces for the batches that were acknowledged before the first call.
-func (r *evidenceReader) previewTraces(ctx context.Context, request discovery.PreviewRequest) (ownersByTrace map[[16]byte][]record.Owner, err error) {
+func (r *evidenceReader) previewTraces(ctx context.Context, request discovery.PreviewRequest) (preview discovery.Preview, err error) {
 	ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
 	defer cancel()
 	if r.timeoutCount.Load() >= maxEvidenceTimeoutCount {
-		return nil, context.DeadlineExceeded
+		return preview, context.DeadlineExceeded
 	}
 	if request.Offsets, err = r.flushPartitions(); err != nil {
-		return nil, err
+		return preview, err
 	}
 	for {
-		if ownersByTrace, err = r.finder.PreviewTraces(ctx, request); !status.Is(err, status.StaleLayout) || platform.Sleep(ctx, staleLayoutDelay) != nil {
+		if preview, err = r.finder.PreviewTraces(ctx, request); !status.Is(err, status.StaleLayout) || platform.Sleep(ctx, staleLayoutDelay) != nil {
 			break
 		}
 	}
 	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		r.timeoutCount.Add(1)
 	}
-	return ownersByTrace, err
+	return preview, err
 }

@@ -42,13 +42,13 @@ type linkedCounter struct {
 	result       *client.ErasureFileRow
 	// erasedKeys holds, for each trace that names a subject, the key IDs under which it does.
 	erasedKeys map[[16]byte][]record.KeyID
-	// ownersByTrace holds the owner lists of those traces in the link rows and the stored owners.
-	ownersByTrace map[[16]byte][]record.Owner
+	// preview is what the link rows and the stored owners have of those traces.
+	preview discovery.Preview
 }
 
 // countLinkedRecords sets the LinkedCount, the MentionCount, the KeptSharedTraceCount and the LinkedCountIsLowerBound of row.
 func (h *handler) countLinkedRecords(ctx context.Context, view *tombstone.View, evidence *evidenceReader, sharedTraces *sync.Map, keyFinder *undeclaredKeyFinder, row acceptedRow) error {
-	c := &linkedCounter{h.engine, view, map[record.SubjectDigest]bool{}, sharedTraces, keyFinder, row.result, map[[16]byte][]record.KeyID{}, nil}
+	c := &linkedCounter{h.engine, view, map[record.SubjectDigest]bool{}, sharedTraces, keyFinder, row.result, map[[16]byte][]record.KeyID{}, discovery.Preview{}}
 	for _, item := range row.request.Subjects {
 		if _, isKnown := view.Matcher().ResolveKey(item.Key); !isKnown {
 			row.result.LinkedCountIsLowerBound = true // AllowNewKey has not added that key yet.
@@ -139,16 +139,16 @@ func (c *linkedCounter) addNamings(row *record.Row) (hasIdentity bool) {
 	return hasIdentity
 }
 
-// addLinkEvidence sets c.ownersByTrace, and adds to c.erasedKeys the traces whose naming records are not stored. It reports whether it could read those.
+// addLinkEvidence sets c.preview, and adds to c.erasedKeys the traces whose naming records are not stored. It reports whether it could read those.
 func (c *linkedCounter) addLinkEvidence(ctx context.Context, evidence *evidenceReader) bool {
 	if len(c.isErased) == 0 {
 		return true
 	}
 	var err error
-	c.ownersByTrace, err = evidence.previewTraces(ctx, discovery.PreviewRequest{
+	c.preview, err = evidence.previewTraces(ctx, discovery.PreviewRequest{
 		View: c.view, Subjects: slices.Collect(maps.Keys(c.isErased)), TraceIDs: slices.Collect(maps.Keys(c.erasedKeys)), MaxTraceCount: maxLinkedTraceCount,
 	})
-	for traceID, owners := range c.ownersByTrace {
+	for traceID, owners := range c.preview.OwnersByTrace {
 		keys := c.erasedKeys[traceID]
 		for _, owner := range owners {
 			if c.isErased[owner.Digest] && !slices.Contains(keys, owner.Key) {
@@ -166,7 +166,7 @@ func (c *linkedCounter) addLinkEvidence(ctx context.Context, evidence *evidenceR
 func (c *linkedCounter) findOwners(ctx context.Context, traceIDs [][16]byte) (map[[16]byte][]record.Owner, [][16]byte, error) {
 	matcher, ownersByTrace := c.view.Matcher(), map[[16]byte][]record.Owner{}
 	for _, traceID := range traceIDs {
-		ownersByTrace[traceID] = c.ownersByTrace[traceID]
+		ownersByTrace[traceID] = c.preview.OwnersByTrace[traceID]
 	}
 	isShared := func(traceID [16]byte) bool {
 		_, isFound := c.sharedTraces.Load(traceID)
@@ -207,7 +207,7 @@ func (c *linkedCounter) planLinks(traceID [16]byte, owners []record.Owner) (link
 // countTraceRecords adds to the LinkedCount and the KeptSharedTraceCount. It reads the traces
 // twice: whether one is shared depends on all its records, which need not fit the memory.
 func (c *linkedCounter) countTraceRecords(ctx context.Context, traceIDs [][16]byte) error {
-	ownersByTrace, unsharedIDs, err := c.findOwners(ctx, traceIDs)
+	ownersByTrace, unsharedIDs, err := c.findOwners(ctx, slices.Clone(traceIDs))
 	if err != nil {
 		return err
 	}
@@ -220,12 +220,13 @@ func (c *linkedCounter) countTraceRecords(ctx context.Context, traceIDs [][16]by
 			linksByTrace[traceID] = links
 		}
 	}
-	if len(linksByTrace) == 0 {
+	traceIDs = slices.DeleteFunc(traceIDs, func(traceID [16]byte) bool { return linksByTrace[traceID] == nil && !c.preview.HasStoredOwner[traceID] })
+	if len(traceIDs) == 0 {
 		return nil
 	}
 	matcher := c.view.Matcher()
 	isErased := func(digest record.SubjectDigest) bool { return c.isErased[digest] }
-	return c.forEachRecord(ctx, linkingSignals[:], query.ScanRequest{TraceIDs: slices.Collect(maps.Keys(linksByTrace))}, func(row *record.Row) error {
+	return c.forEachRecord(ctx, linkingSignals[:], query.ScanRequest{TraceIDs: traceIDs}, func(row *record.Row) error {
 		var named []record.Owner
 		if subjects := matcher.AppendSubjects(nil, row); slices.ContainsFunc(subjects, isErased) {
 			return nil
@@ -236,7 +237,22 @@ func (c *linkedCounter) countTraceRecords(ctx context.Context, traceIDs [][16]by
 			return !matcher.KeyGroups().KeepsRecord(named, planned.Owner.Key, planned.Protection)
 		}) {
 			*c.result.LinkedCount++
+		} else if c.isLinkedByStoredOwner(row, named) {
+			if c.preview.MayReleaseOwners {
+				c.result.LinkedCountIsLowerBound = true
+			} else {
+				*c.result.LinkedCount++
+			}
 		}
 		return nil
+	})
+}
+
+// isLinkedByStoredOwner reports whether row, which names named, goes with one of its Owners. Those
+// are the verdict of its round, which stands if a veto or a ninth value has arrived later.
+func (c *linkedCounter) isLinkedByStoredOwner(row *record.Row, named []record.Owner) bool {
+	groups := c.view.Matcher().KeyGroups()
+	return slices.ContainsFunc(row.Owners, func(owner record.Owner) bool {
+		return c.isErased[owner.Digest] && !groups.KeepsRecord(named, owner.Key, groups.FindProtection(row.Owners, owner.Key))
 	})
 }

@@ -33,26 +33,40 @@ type PreviewRequest struct {
 	MaxTraceCount int
 }
 
-// PreviewTraces returns the owner list of each of request.TraceIDs, and of each other trace that has
-// a stored record and one of request.Subjects in a link row or as a stored owner. It fails before cluster version 3.
-func (f *Finder) PreviewTraces(ctx context.Context, request PreviewRequest) (map[[16]byte][]record.Owner, error) {
+// Preview is the evidence for the traces of a PreviewRequest.
+type Preview struct {
+	// OwnersByTrace has the owner list of each of TraceIDs, and of each other
+	// trace that has a stored record and one of Subjects in a link row or as a stored owner.
+	OwnersByTrace map[[16]byte][]record.Owner
+	// HasStoredOwner holds the traces with a record that has one of Subjects as a stored owner.
+	HasStoredOwner map[[16]byte]bool
+	// MayReleaseOwners is set if the filing can release such an owner, because records precede a rule change.
+	MayReleaseOwners bool
+}
+
+// PreviewTraces reads the evidence for request. It fails before cluster version 3.
+func (f *Finder) PreviewTraces(ctx context.Context, request PreviewRequest) (Preview, error) {
 	if err := traceIDGate.Check(f.Transport.ClusterVersion()); err != nil {
-		return nil, err
+		return Preview{}, err
 	}
 	resolver := f.newOwnerResolver(request.Offsets)
 	if _, err := resolver.LoadHistory(ctx); err != nil {
-		return nil, err
+		return Preview{}, err
 	}
 	digester := request.View.Digester()
 	idsByTrace, ownersByTrace := map[record.TraceDigest][16]byte{}, map[record.TraceDigest][]record.Owner{}
 	for _, id := range request.TraceIDs {
 		idsByTrace[digester.DigestTrace(&id)] = id
 	}
+	preview := Preview{HasStoredOwner: map[[16]byte]bool{}, MayReleaseOwners: resolver.history.OutdatedThrough != 0}
 	addRecord := func(found *row) error {
 		id := [16]byte(found.trace)
 		trace := digester.DigestTrace(&id)
 		if idsByTrace[trace] = id; len(idsByTrace) > request.MaxTraceCount {
 			return errTooManyTraces
+		}
+		if slices.ContainsFunc(found.owners, func(stored owner) bool { return slices.Contains(request.Subjects, stored.Digest) }) {
+			preview.HasStoredOwner[id] = true
 		}
 		return collectOwners(ownersByTrace)(&row{trace: trace, owners: found.owners})
 	}
@@ -70,17 +84,17 @@ func (f *Finder) PreviewTraces(ctx context.Context, request PreviewRequest) (map
 		}
 		return nil
 	}); err != nil {
-		return nil, err
+		return Preview{}, err
 	}
 	p.recordArrivals = &arrivalRange{first: -AnyArrival, last: AnyArrival}
 	if _, err := p.readRows(ctx, readRequest{ReadsRecords: true, ListsTraceIDs: true}, Cursor{}, addRecord); err != nil {
-		return nil, err
+		return Preview{}, err
 	}
 	maps.DeleteFunc(linkedTraces, func(trace record.TraceDigest, _ bool) bool { _, isKnown := idsByTrace[trace]; return isKnown })
 	unidentified := slices.SortedFunc(maps.Keys(linkedTraces), func(first, second record.TraceDigest) int { return bytes.Compare(first[:], second[:]) })
 	for traces := range slices.Chunk(unidentified, maxRequestTraceCount) {
 		if _, err := p.readRows(ctx, readRequest{Traces: encodeHashes(traces), ReadsRecords: true, ListsTraceIDs: true}, Cursor{}, addRecord); err != nil {
-			return nil, err
+			return Preview{}, err
 		}
 	}
 
@@ -90,13 +104,13 @@ func (f *Finder) PreviewTraces(ctx context.Context, request PreviewRequest) (map
 		}
 	}
 	if err := f.newOwnerPass(request.Offsets, resolver.history, request.View).completeOwners(ctx, Cursor{}, ownersByTrace); err != nil {
-		return nil, err
+		return Preview{}, err
 	}
-	ownersByID := make(map[[16]byte][]record.Owner, len(idsByTrace))
+	preview.OwnersByTrace = make(map[[16]byte][]record.Owner, len(idsByTrace))
 	for trace, id := range idsByTrace {
-		ownersByID[id] = ownersByTrace[trace]
+		preview.OwnersByTrace[id] = ownersByTrace[trace]
 	}
-	return ownersByID, nil
+	return preview, nil
 }
 
 // addTraceIDs sends the trace ID, in place of its digest, and the owners of each record of the
