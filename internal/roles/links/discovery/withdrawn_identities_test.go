@@ -2,6 +2,7 @@ package discovery
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -112,4 +113,23 @@ func TestFilingReleasesAVetoedMentionBeforeTheUpgradeIsFinalized(t *testing.T) {
 			t.Errorf("the owners of the traces %v are released, expected 1 and 2", released)
 		}
 	})
+}
+
+func TestOutdatedIdentityVetoesNothingBeforeTheUpgradeIsFinalized(t *testing.T) {
+	var violation error
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		stored := []record.Owner{{Digest: c.digestRider("59990020")}}
+		request := c.storeTraceBeforeUpgrade([]string{"notify user_id=59990020,59990021"}, stored, stored)
+		c.clusterMap.ClusterVersion = version.Baseline + 1
+		var links []tombstone.Link
+		require.NoError(t, c.finder.ResolveMarkers(t.Context(), MarkerRequest{
+			Map: c.Map(), KeyGroups: request.KeyGroups, History: request.History,
+			Markers: link.ListMarkers([]record.Row{c.makeTraceLinkRow(1, link.NewPendingMarker(makeMention(0).Key, 2))}),
+			Commit:  func(_ context.Context, found Findings) (logpos.Sequence, error) { links = found.Links; return 0, nil },
+		}))
+		if len(links) != 1 || links[0].IsVetoed {
+			violation = fmt.Errorf("tombstones = %+v, expected one without IsVetoed", links)
+		}
+	})
+	require.ExpectFailure(t, "an identity of earlier rules vetoes until the upgrade is finalized", violation)
 }
