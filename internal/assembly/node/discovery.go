@@ -1,6 +1,9 @@
 package node
 
 import (
+	"context"
+
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/roles/controller"
 	"github.com/torvik/tombline/internal/roles/links"
 	"github.com/torvik/tombline/internal/roles/links/discovery"
@@ -21,7 +24,16 @@ func (n *node) newLinkConfig(registry *controller.Service) links.Config {
 // newReadFinder returns a Finder for the reads of link rows that any node can make.
 func (n *node) newReadFinder() *discovery.Finder {
 	return discovery.NewFinder(discovery.Config{
-		Transport: n.transport, View: n.agent, GetLayout: n.layouts.Layout, ReadHistory: n.erasures.ReadLinkHistory, ReadHead: n.erasures.ReadHead,
+		Transport: n.transport, View: n.agent, GetLayout: n.layouts.Layout, ReadHistory: n.erasures.ReadLinkHistory, ReadHead: n.waitForLedgerHead,
 		Clock: n.identity.Clock(), Horizon: n.getLinkHorizon, Retention: n.getRetention, MaxDirectCallCount: n.MaxDirectCallCount,
 	})
+}
+
+// waitForLedgerHead implements discovery.Config.ReadHead.
+func (n *node) waitForLedgerHead(ctx context.Context) (logpos.Sequence, error) {
+	head, err := n.erasures.ReadHead(ctx)
+	if err == nil {
+		_, err = n.tombstones.WaitFor(ctx, head)
+	}
+	return head, err
 }

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -126,7 +127,7 @@ func (e *localExport) examineLocked(ctx context.Context, p *part, view *tombston
 		}
 		defer func() { filter.release() }()
 		err := readSource(ctx, e.manager.env.FS, e.getSourcePath(&p.version), p.RowCount, func(batch *record.Batch, _ []byte) error {
-			if err := e.checkOwners(view.Matcher(), batch.Rows); err != nil {
+			if err := cmp.Or(e.checkOwners(view.Matcher(), batch.Rows), e.checkKeptRows(view, batch.Rows)); err != nil {
 				return err
 			}
 			return matchInChunks(view.Matcher(), batch, func(rows []record.Row) error {
@@ -191,7 +192,7 @@ func (e *localExport) filterSourceLocked(ctx context.Context, p *part, view *tom
 	var encoded []byte
 	var unfiltered []record.Row
 	err := readSource(ctx, e.manager.env.FS, e.getSourcePath(&p.version), p.RowCount, func(batch *record.Batch, block []byte) error {
-		if err := e.checkOwners(view.Matcher(), batch.Rows); err != nil {
+		if err := cmp.Or(e.checkOwners(view.Matcher(), batch.Rows), e.checkKeptRows(view, batch.Rows)); err != nil {
 			return err
 		}
 		kept, isChanged := batch.Rows[:0], false

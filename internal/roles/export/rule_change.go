@@ -3,9 +3,13 @@ package export
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/settings"
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
 // The rows of an export lack the owners that a later rule gives them. Only a stored naming record then links
@@ -28,4 +32,38 @@ func (e *localExport) checkOwnerRulesLocked(p *part) error {
 		return nil
 	}
 	return errOlderRules
+}
+
+var errOutdatedValue = errors.New("the export precedes a change of the matching rules after which one of its rows no longer names a person, so erasures would miss that row: create it again")
+
+// checkKeptRows returns errOutdatedValue if one of rows has lost owners in removeUnlinkedOwners for a value that
+// the rules of view no longer read. Once the link rows of its trace have expired, no link tombstone replaces them.
+func (e *localExport) checkKeptRows(view *tombstone.View, rows []record.Row) error {
+	if e.ownerRules == view.Stamp().Rules {
+		return nil
+	}
+	earlierMatcher, err := view.MatcherAt(e.ownerRules)
+	if err != nil {
+		return err
+	}
+	earlierGroups, groups := earlierMatcher.KeyGroups(), view.Matcher().KeyGroups()
+	var earlierNamed, named []record.Owner
+	for index := range rows {
+		row := &rows[index]
+		if !row.CanLink() {
+			continue
+		}
+		if earlierNamed = earlierMatcher.AppendNamedSubjects(earlierNamed[:0], row); len(earlierNamed) == 0 {
+			continue
+		}
+		named = view.Matcher().AppendNamedSubjects(named[:0], row)
+		isNoLongerKept := func(owner record.Owner) bool {
+			return earlierGroups.KeepsRecord(earlierNamed, owner.Key, earlierGroups.FindProtection(row.Owners, owner.Key)) &&
+				!groups.KeepsRecord(named, owner.Key, groups.FindProtection(row.Owners, owner.Key))
+		}
+		if isNoLongerKept(record.Owner{Key: link.PersonKey}) || slices.ContainsFunc(earlierNamed, isNoLongerKept) {
+			return errOutdatedValue
+		}
+	}
+	return nil
 }

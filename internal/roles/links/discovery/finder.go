@@ -58,7 +58,7 @@ type Config struct {
 	FindSpillBelow func(offsets map[cluster.PartitionID]logpos.Offset) (cluster.NodeID, cluster.PartitionID)
 	// ReadHistory, which only an OwnerResolver needs, takes a concatenation of trace digests.
 	ReadHistory func(ctx context.Context, traces []byte) (*HistoryExcerpt, error)
-	// ReadHead, which only an OwnerResolver needs, returns once GetLayout has every commit before the call.
+	// ReadHead, which only an OwnerResolver needs, returns once GetLayout and the local link tombstones have every commit before the call.
 	ReadHead func(ctx context.Context) (logpos.Sequence, error)
 }
 
@@ -153,6 +153,8 @@ type pass struct {
 	writtenMarkers []row
 	// isDerived is MarkerRequest.IsDerived.
 	isDerived bool
+	// vetoesLaterMentions is set if an export keeps the resulting owners, whose identities then veto mentions that have not arrived.
+	vetoesLaterMentions bool
 	// needsAllNodes makes the pass fail unless it can read the derived links of every node.
 	needsAllNodes bool
 	// recordArrivals, unless nil, makes a read take the records of the partitions and of the windows that overlap it.

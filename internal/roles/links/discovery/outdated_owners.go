@@ -104,7 +104,7 @@ func (p *pass) addOutdatedOwners(ctx context.Context, traces []record.TraceDiges
 		}
 	}
 	for trace, summary := range summariesByTrace {
-		summary.removeWithdrawnIdentities(p.KeyGroups)
+		p.removeWithdrawnIdentities(summary)
 		if err := summary.addUnlinkedErasures(func() (int, error) { return history.UnlinkedErasureCount, nil }, nil); err != nil {
 			return err
 		}

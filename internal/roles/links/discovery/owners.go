@@ -108,6 +108,11 @@ func (r *ownerResolver) ResolveOwners(ctx context.Context, view *tombstone.View,
 	if err := r.checkOutdatedRecords(ctx, chunks); err != nil {
 		return err
 	}
+	if r.history.OutdatedThrough != 0 {
+		if err := removeOverruledIdentities(view, ownersByTrace); err != nil {
+			return err
+		}
+	}
 	for _, row := range unresolved {
 		row.Owners = ownersByTrace[view.Digester().DigestTrace(&row.TraceID)]
 	}
@@ -135,6 +140,7 @@ func (f *Finder) hasLostLinksSince(initial *layout.Layout, initialMap *cluster.M
 // and with those that history requires. It returns pass.expiredOffsets.
 func (f *Finder) readOwners(ctx context.Context, offsets []logpos.Offset, start Cursor, history History, view *tombstone.View, ownersByTrace map[record.TraceDigest][]record.Owner) (map[cluster.PartitionID]logpos.Offset, error) {
 	p := f.newOwnerPass(offsets, history, view)
+	p.vetoesLaterMentions = true
 	if err := p.completeOwners(ctx, start, ownersByTrace); err != nil {
 		return nil, err
 	}

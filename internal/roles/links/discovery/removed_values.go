@@ -48,7 +48,7 @@ func (p *pass) addRemovedValues(ctx context.Context, pinned *layout.Layout, trac
 	}
 	for _, summary := range summariesByTrace {
 		if p.History.OutdatedThrough != 0 {
-			summary.removeWithdrawnIdentities(p.KeyGroups)
+			p.removeWithdrawnIdentities(summary)
 		}
 		if err := cmp.Or(p.countDroppedValues(summary), summary.addUnlinkedErasures(countErasures, digests)); err != nil {
 			return err

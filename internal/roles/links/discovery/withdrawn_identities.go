@@ -8,6 +8,7 @@ import (
 	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
 // An identity in a link row or among stored owners can be a reading of earlier rules. It vetoes
@@ -32,6 +33,11 @@ func collectCurrentOwners(summariesByTrace map[record.TraceDigest]*evidence) fun
 	}
 }
 
+// isContested reports whether a Withdrawn marker can change a verdict for which p reads the owner list owners.
+func (p *pass) isContested(owners []record.Owner) bool {
+	return p.KeyGroups.HasContestedMention(owners) || p.vetoesLaterMentions && slices.ContainsFunc(owners, p.KeyGroups.IsCountedIdentity)
+}
+
 // reviewContestedTraces adds the Withdrawn markers in the records from oldestArrival on, for those of the sorted traces in which they can matter.
 func (p *pass) reviewContestedTraces(ctx context.Context, traces []record.TraceDigest, oldestArrival time.Duration, summariesByTrace map[record.TraceDigest]*evidence) error {
 	if p.History.OutdatedThrough == 0 || !recordReviewGate.IsOpen(p.Map.ClusterVersion) {
@@ -47,7 +53,7 @@ func (p *pass) reviewContestedTraces(ctx context.Context, traces []record.TraceD
 	if p.recordArrivals = p.newOutdatedRange(oldestArrival); p.isOnLeader && !p.isDerived {
 		p.recordOffsets = p.findOutdatedOffsets()
 	}
-	if err := review(func(summary *evidence) bool { return p.KeyGroups.HasContestedMention(summary.owners) }); err != nil {
+	if err := review(func(summary *evidence) bool { return p.isContested(summary.owners) }); err != nil {
 		return err
 	}
 	// A later record may name the same identity in another form.
@@ -55,12 +61,30 @@ func (p *pass) reviewContestedTraces(ctx context.Context, traces []record.TraceD
 	return review(func(summary *evidence) bool { return len(p.KeyGroups.ListWithdrawn(summary.owners, summary.named)) > 0 })
 }
 
-// removeWithdrawnIdentities follows the last read for e.
-func (e *evidence) removeWithdrawnIdentities(groups link.KeyGroups) {
-	if len(e.named) > 0 && groups.HasContestedMention(e.owners) {
-		e.withdrawn = groups.ListWithdrawn(e.owners, e.named)
-		e.owners = link.RemoveWithdrawn(e.owners, e.withdrawn)
+// removeWithdrawnIdentities follows the last read for summary.
+func (p *pass) removeWithdrawnIdentities(summary *evidence) {
+	if len(summary.named) > 0 && p.isContested(summary.owners) {
+		summary.withdrawn = p.KeyGroups.ListWithdrawn(summary.owners, summary.named)
+		summary.owners = link.RemoveWithdrawn(summary.owners, summary.withdrawn)
 	}
+}
+
+// removeOverruledIdentities follows a lookup and Config.ReadHead. It removes from each owner list the identities that would veto
+// a link tombstone of its trace. That tombstone may have removed the record that withdraws them before the lookup has read it.
+func removeOverruledIdentities(view *tombstone.View, ownersByTrace map[record.TraceDigest][]record.Owner) error {
+	groups := view.Matcher().KeyGroups()
+	for trace, owners := range ownersByTrace {
+		links, err := view.FindLinks(trace)
+		if err != nil {
+			return err
+		}
+		ownersByTrace[trace] = slices.DeleteFunc(owners, func(identity record.Owner) bool {
+			return link.GetKind(identity) == link.Subject && slices.ContainsFunc(links, func(erased tombstone.Link) bool {
+				return !erased.IsShared && groups.IsVetoed([]record.Owner{identity}, erased.Owner.Key)
+			})
+		})
+	}
+	return nil
 }
 
 // decideLink returns the verdict for erased, an owner in the trace of e.
