@@ -137,9 +137,9 @@ func TestConsoleChartsOfIrregularSeries(t *testing.T) {
 	}
 }
 
-// dropServiceAndWait returns once node applies the drop of service, and so all earlier rules. It then calls isDone
+// dropServiceAndSendUntil returns once node applies the drop of service, and so all earlier rules. It then calls isDone
 // after each further batch of service, until that returns nil.
-func dropServiceAndWait(t *testing.T, node *harness.Node, service string, isDone func() error) {
+func dropServiceAndSendUntil(t *testing.T, node *harness.Node, service string, isDone func() error) {
 	t.Helper()
 	harness.Retry(t, func(ctx context.Context) (*client.IngestRules, error) {
 		return node.Client.DropService(ctx, client.ServiceDropRequest{Name: service})
@@ -167,7 +167,7 @@ func TestConsoleDropsAServiceThatIsTypedWithATrailingSpace(t *testing.T) {
 	browser.WaitForScript(`document.body.innerText.includes("Service dropped") || [...document.querySelectorAll("main [role=alert]")].at(-1).innerText !== ""`)
 	isListed := strings.Contains(browser.GetText(), "Service dropped")
 
-	dropServiceAndWait(t, node, "marker", func() error { return nil })
+	dropServiceAndSendUntil(t, node, "marker", func() error { return nil })
 	var violation error
 	if ack := sendBatch(t, node, newServiceBatch(t, "after-the-drop", "verbose", "body=line")); isListed && ack.RejectedCount != 1 {
 		violation = fmt.Errorf("the drop is listed and %d records are rejected, expected 1 or an error in the form", ack.RejectedCount)
@@ -183,7 +183,7 @@ func TestConsoleCountsNoDroppedBytesAsStored(t *testing.T) {
 	browser.Open(node.HTTPURL + "/console/#/ingest")
 	// The values are the stored records, their bytes and the rejected records.
 	var values []string
-	dropServiceAndWait(t, node, "verbose", func() error {
+	dropServiceAndSendUntil(t, node, "verbose", func() error {
 		values = strings.Split(browser.Evaluate(`[...document.querySelectorAll(".tiles dd")].map((value) => value.textContent).join("|")`), "|")
 		if len(values) < 3 || values[0] != "0" || values[2] == "0" {
 			return fmt.Errorf("the tiles show %q, expected only rejected records", values)
