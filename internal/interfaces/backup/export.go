@@ -122,7 +122,7 @@ func (s *Service) handleExport(ctx context.Context, _ cluster.NodeID, request *e
 func (s *Service) writeBackup(reader control.Reader, output io.Writer, description client.LedgerBackup, clusterKey [32]byte) error {
 	// Every step of a rotation, and its undo, still has the oldest accepted secret.
 	wrappedKey := s.config.Secret.GetOldestAccepted().WrapKey(clusterKey)
-	w, err := newWriter(output, header{WrappedKey: wrappedKey, LedgerBackup: description, LedgerMatcherVersion: s.erasures.Sequencer.GetMatcherVersion()}, clusterKey)
+	w, err := newWriter(output, header{WrappedKey: wrappedKey, LedgerBackup: description, LedgerMatcherVersion: s.erasures.Sequencer.GetMatcherVersion(), HasOwnSettings: true}, clusterKey)
 	if err != nil {
 		return err
 	}

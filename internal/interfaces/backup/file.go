@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -102,9 +101,9 @@ func sendBlocks(ctx context.Context, controlClient *control.Client, input io.Rea
 	if r.ID != backupID {
 		return nil, errors.New("the file was overwritten after it had been verified")
 	}
-	position, err := callLeader(ctx, controlClient, restoreCallTimeout, beginMethod, &beginRequest{header: r.header})
-	// The settings of a superseded controller are adopted with its map.
-	audited := auditedSettings{isComplete: strings.HasPrefix(backupID, supersededIDPrefix)}
+	audited, begin := auditedSettings{isComplete: r.HasOwnSettings}, &beginRequest{header: r.header}
+	begin.HasOwnSettings = false // Replicas store the request, and those of an earlier release would omit this field.
+	position, err := callLeader(ctx, controlClient, restoreCallTimeout, beginMethod, begin)
 	for index := uint64(0); err == nil && !position.IsFinished && !position.IsBusy && position.NextBlockIndex >= index; index++ {
 		var block []byte
 		if block, err = r.readBlock(); err != nil {

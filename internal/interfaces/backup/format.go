@@ -44,6 +44,8 @@ type header struct {
 	WrappedKey []byte `json:"wrapped_key"`
 	// LedgerMatcherVersion is the matcher to which the ledger was upgraded. It is absent for subject.UnstatedMatcherVersion.
 	LedgerMatcherVersion int `json:"ledger_matcher_version,omitempty"`
+	// HasOwnSettings is false if the exporter does not know settingsKey, so that such a pair is left from an earlier restore.
+	HasOwnSettings bool `json:"has_own_settings,omitempty"`
 }
 
 // computeLedgerID returns the public name of clusterKey.
@@ -99,10 +101,14 @@ func appendFrame(dst, payload []byte, isLast bool) []byte {
 }
 
 func (w *writer) writePair(pair control.Pair) error {
-	if w.block = codec.AppendSized(codec.AppendSized(w.block, pair.Key), pair.Value); len(w.block) < targetBlockBytes {
+	if w.block = appendPair(w.block, pair); len(w.block) < targetBlockBytes {
 		return nil
 	}
 	return w.flushBlock(false)
+}
+
+func appendPair(block []byte, pair control.Pair) []byte {
+	return codec.AppendSized(codec.AppendSized(block, pair.Key), pair.Value)
 }
 
 func (w *writer) flushBlock(isLast bool) error {

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -51,9 +49,10 @@ func (s *Service) ReadRestoredSettings() (values settings.Values, err error) {
 	return values, err
 }
 
-// auditedSettings supplies settingsKey for a backup of an earlier release, from its last audited changes.
+// auditedSettings supplies settingsKey for a backup of an earlier release, from its latest audited changes.
 type auditedSettings struct {
-	values settings.Values
+	// latestChanges has the latest event with each detail. An added backup appends older events, so their order does not tell.
+	latestChanges map[string]*audit.Event
 	// isComplete is set if the backup needs no further pair.
 	isComplete bool
 }
@@ -63,30 +62,57 @@ func (a *auditedSettings) completeBlock(block []byte, isLast bool) []byte {
 	if a.isComplete {
 		return block
 	}
-	pairs, _ := decodePairs(block) // The command rejects a malformed block.
+	pairs, err := decodePairs(block)
+	if err != nil {
+		return block // The command rejects it.
+	}
+	pairs = slices.DeleteFunc(pairs, func(pair control.Pair) bool { return string(pair.Key) == settingsKey })
 	for _, pair := range pairs {
-		if string(pair.Key) == settingsKey {
-			a.isComplete = true
-			return block
-		}
-		var event audit.Event
-		if !bytes.HasPrefix(pair.Key, []byte(audit.KeyPrefix)) || !bytes.Contains(pair.Value, []byte(audit.ActionChangeSettings)) ||
-			json.Unmarshal(pair.Value, &event) != nil || event.Action != audit.ActionChangeSettings {
-			continue
-		}
-		// A setting that the event lacks parses as 0.
-		retention, _ := time.ParseDuration(event.Details["retention"])
-		linkHorizon, _ := time.ParseDuration(event.Details["link_horizon"])
-		copyCount, _ := strconv.Atoi(event.Details["storage_copies"])
-		a.values.Retention, a.values.LinkHorizon = cmp.Or(retention, a.values.Retention), cmp.Or(linkHorizon, a.values.LinkHorizon)
-		a.values.StorageCopies = cmp.Or(copyCount, a.values.StorageCopies)
+		a.recordChange(pair)
 	}
-	if !isLast || a.values == (settings.Values{}) {
-		return block
+	if values := a.parseValues(); isLast && values != (settings.Values{}) {
+		// The pairs of the ledger come first in a block.
+		encoded, _ := json.Marshal(values) // It holds only numbers and text.
+		pairs = slices.Insert(pairs, 0, control.Pair{Key: []byte(settingsKey), Value: encoded})
 	}
-	// The pairs of the ledger come first in a block.
-	encoded, _ := json.Marshal(a.values) // It holds only numbers and text.
-	return append(codec.AppendSized(codec.AppendSized(nil, []byte(settingsKey)), encoded), block...)
+	completed := make([]byte, 0, len(block))
+	for _, pair := range pairs {
+		completed = appendPair(completed, pair)
+	}
+	return completed
+}
+
+// recordChange ignores a pair that is no audited change of settings.
+func (a *auditedSettings) recordChange(pair control.Pair) {
+	if !bytes.HasPrefix(pair.Key, []byte(audit.KeyPrefix)) || !bytes.Contains(pair.Value, []byte(audit.ActionChangeSettings)) {
+		return
+	}
+	var event audit.Event
+	if json.Unmarshal(pair.Value, &event) != nil || event.Action != audit.ActionChangeSettings {
+		return
+	}
+	if a.latestChanges == nil {
+		a.latestChanges = map[string]*audit.Event{}
+	}
+	for name := range event.Details {
+		if latest := a.latestChanges[name]; latest == nil || !event.Time.Before(latest.Time) {
+			a.latestChanges[name] = &event
+		}
+	}
+}
+
+// parseValues returns 0 for a setting without a change.
+func (a *auditedSettings) parseValues() (values settings.Values) {
+	getText := func(name string) string {
+		if event := a.latestChanges[name]; event != nil {
+			return event.Details[name]
+		}
+		return ""
+	}
+	values.Retention, _ = time.ParseDuration(getText("retention"))
+	values.LinkHorizon, _ = time.ParseDuration(getText("link_horizon"))
+	values.StorageCopies, _ = strconv.Atoi(getText("storage_copies"))
+	return values
 }
 
 // raiseSettings gives a formed cluster the higher settings in block, if it has any, except
