@@ -190,7 +190,8 @@ func retryBatchInTailOfSeed(i simulator.Injector) {
 }
 
 // retryTailOfMovingSlots is retryBatchInTailOfSeed for batches whose slots have begun to move to an added partition.
-func retryTailOfMovingSlots(i simulator.Injector) {
+// With isSecondLogStalled, the retries arrive while the seed is the only voter of their first partition.
+func retryTailOfMovingSlots(i simulator.Injector, isSecondLogStalled bool) {
 	const batchCount = 16
 	description := i.WaitUntilRepaired()
 	controller := i.FindMachine(description.ControllerLeader).NewClient()
@@ -212,10 +213,39 @@ func retryTailOfMovingSlots(i simulator.Injector) {
 	senders.Wait()
 	restoreLost()
 	i.AttestDisks(description, lost, removedDisks)
+	if isSecondLogStalled {
+		for _, m := range lost {
+			time.AfterFunc(9*time.Second, simulator.CombineEnds([]func(){
+				simulator.SetFault(m, &m.Faults.StalledSuffix, ".wal"),
+				simulator.SetFault(m, &m.Faults.StalledDirectory, simulator.GetDirectoryPath(datadir.Log)+"0-"),
+			}))
+		}
+		senders.Go(func() { retryDuringRecovery(i, seed, batchCount) })
+	}
 	i.RecoverPartitions(len(lost))
+	senders.Wait()
 	newBatchSeries(i).sendNewBatches(batchCount)
 	i.Sleep(10 * time.Second)
 	requireCount(i, newSeriesCount(), batchCount)
+}
+
+// retryDuringRecovery requires that no retry of the first batchCount batches gets its 200 from the only log of partition 0.
+func retryDuringRecovery(i simulator.Injector, entry *simulator.Machine, batchCount int) {
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	for number := range batchCount {
+		senders.Go(func() {
+			ctx, cancel := context.WithTimeout(i.Ctx, 8*time.Second)
+			defer cancel()
+			for ; ctx.Err() == nil; i.Sleep(100 * time.Millisecond) {
+				attemptContext, cancelAttempt := context.WithTimeout(ctx, time.Second)
+				ack, err := (&batchSeries{Injector: i, entry: entry}).sendUntilDone(attemptContext, number)
+				if cancelAttempt(); err == nil && strings.HasPrefix(ack.Position, "0:") {
+					i.Failf("batch %d is acknowledged at %s, which one disk holds", number, ack.Position)
+				}
+			}
+		})
+	}
 }
 
 func (b *batchSeries) checkRetriesAfterSlotMove() {
@@ -245,5 +275,10 @@ func init() {
 		Configure:               func(c *config.Config) { c.Partitions, c.SpillQuota = 1, config.Default().SpillQuota },
 		HasDedicatedControllers: true, HasDedicatedCollectors: true, Run: retryBatchInTailOfSeed,
 	}
-	scenarios["retry-of-the-tail-of-moving-slots"] = simulator.Scenario{Configure: configureOnePartition, HasDedicatedControllers: true, HasDedicatedCollectors: true, Run: retryTailOfMovingSlots}
+	for name, isSecondLogStalled := range map[string]bool{"retry-of-the-tail-of-moving-slots": false, "retry-of-moving-slots-beside-one-log": true} {
+		scenarios[name] = simulator.Scenario{
+			Configure: configureOnePartition, HasDedicatedControllers: true, HasDedicatedCollectors: true,
+			Run: func(i simulator.Injector) { retryTailOfMovingSlots(i, isSecondLogStalled) },
+		}
+	}
 }

@@ -14,14 +14,21 @@ func (l *Leader) newClosedSlotError(id protocol.Digest) error {
 	return status.Errorf(status.OutOfRange, "slot %d is not open in partition %d", idempotency.GetSlot(id), l.log.Partition)
 }
 
+// checkSecondVoter must precede each response that can lead to a 200. The seed of a recovery commits on its own disk until a second replica has joined.
+func (l *Leader) checkSecondVoter() error {
+	if l.log.RecoveryCount > 0 {
+		if raftStatus := l.log.Group.Status(); raftStatus.IsLeader && len(raftStatus.Voters) < 2 {
+			return status.Errorf(status.Unavailable, "partition %d is being recovered and has one log replica, expected at least 2", l.log.Partition)
+		}
+	}
+	return nil
+}
+
 // claimID returns the idempotency record of id. If there is none, the caller
 // holds the claim on id and must release it. It waits for an attempt in flight.
 func (l *Leader) claimID(ctx context.Context, id protocol.Digest) (first idempotency.Record, found bool, err error) {
-	// The seed of a recovery commits on its own disk until a second replica has joined.
-	if l.log.RecoveryCount > 0 {
-		if raftStatus := l.log.Group.Status(); raftStatus.IsLeader && len(raftStatus.Voters) < 2 {
-			return first, false, status.Errorf(status.Unavailable, "partition %d is being recovered and has one log replica, expected at least 2", l.log.Partition)
-		}
+	if err := l.checkSecondVoter(); err != nil {
+		return first, false, err
 	}
 	l.log.Mutex.Lock()
 	for {
@@ -98,6 +105,9 @@ func (l *Leader) mayBeLost(first *idempotency.Record) bool {
 }
 
 func (l *Leader) handleIsKept(ctx context.Context, request *recovery.KeptRequest) (*bool, error) {
+	if err := l.checkSecondVoter(); err != nil {
+		return nil, err
+	}
 	if err := l.confirmLeadership(ctx, confirmationInterval); err != nil {
 		return nil, err
 	}

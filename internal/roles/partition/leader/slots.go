@@ -33,6 +33,10 @@ var releaseMethod = transport.NewMethod[releaseRequest, partitionrpc.FlushRespon
 
 // releaseSlots serves a releaseRequest at the partition that the slots leave.
 func (l *Leader) releaseSlots(ctx context.Context, request *releaseRequest) (*partitionrpc.FlushResponse, error) {
+	// The destination answers retries from the records that it imports.
+	if err := l.checkSecondVoter(); err != nil {
+		return nil, err
+	}
 	if err := l.confirmLeadership(ctx, 0); err != nil {
 		return nil, err
 	}
