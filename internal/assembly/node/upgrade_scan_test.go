@@ -1,7 +1,10 @@
 package node
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -43,9 +46,44 @@ func formatStoredLogs(logs []storedLog) string {
 	return `{"scopeLogs":[{"logRecords":[` + strings.Join(records, ",") + `]}]}`
 }
 
+func waitForExport(t *testing.T, c configuredCluster, id string) (export *client.Export) {
+	require.WaitUntil(t, time.Minute, 100*time.Millisecond, "the export has ended", func() bool {
+		var err error
+		export, err = c.admin.GetExport(t.Context(), id)
+		return err == nil && export.State != client.ExportRunning
+	})
+	return export
+}
+
+// createLogExport returns the ID of an export of all log records once it is no longer running.
+func createLogExport(t *testing.T, c configuredCluster) string {
+	var created client.Export
+	require.NoError(t, c.admin.DoJSON(t.Context(), "POST", "/api/v1/exports", map[string]any{"signal": "logs", "format": client.FormatOTLPJSON}, &created))
+	return waitForExport(t, c, created.ID).ID
+}
+
+// readExport returns the content of all parts of the export with id.
+func readExport(t *testing.T, c configuredCluster, id string) string {
+	waitForExport(t, c, id)
+	directory := t.TempDir()
+	_, err := c.admin.DownloadExport(t.Context(), id, directory, client.DownloadOptions{})
+	require.NoError(t, err)
+	paths, err := filepath.Glob(filepath.Join(directory, "*"+client.GetFileSuffix(client.FormatOTLPJSON)))
+	require.NoError(t, err)
+	var content []byte
+	for _, path := range paths {
+		part, err := os.ReadFile(path)
+		require.NoError(t, err)
+		content = append(content, part...)
+	}
+	return string(content)
+}
+
 // eraseDuringUpgradeScan stores each of batches in a window of its own at cluster version 2, without the service "noisy", and erases
-// user.id=48213007 scanDelay before the scan of the upgrade rewrites a segment. It fails unless exactly the records with "kept" remain.
-func eraseDuringUpgradeScan(t *testing.T, linkHorizon, scanDelay time.Duration, batches ...string) (violation error) {
+// user.id=48213007 scanDelay before the scan of the upgrade rewrites a segment. It fails unless exactly the records with "kept" remain,
+// also in the exports that are created during the scan. exportOmission is set if the one after the filing lacks any.
+// One of the records must have its trace ID in text.
+func eraseDuringUpgradeScan(t *testing.T, linkHorizon, scanDelay time.Duration, batches ...string) (violation, exportOmission error) {
 	configure := func(o *Options) {
 		o.Config.RegroupInterval, o.Config.RegroupDelay, o.Config.Window, o.Config.LinkHorizon = 2*time.Second, time.Second, 10*time.Second, linkHorizon
 	}
@@ -58,6 +96,7 @@ func eraseDuringUpgradeScan(t *testing.T, linkHorizon, scanDelay time.Duration, 
 		isPaused := new(atomic.Bool)
 		c.configure, c.wrapDisk = configure, func(disk vfs.FS) vfs.FS { return pausedScanFS{disk, isPaused} }
 		c.restartNodes(restorableHosts...)
+		earlierExport := createLogExport(t, c)
 		isPaused.Store(true)
 		_, err := c.admin.FinalizeUpgrade(t.Context())
 		require.NoError(t, err)
@@ -65,9 +104,11 @@ func eraseDuringUpgradeScan(t *testing.T, linkHorizon, scanDelay time.Duration, 
 			rules, err := c.admin.GetRules(t.Context())
 			return err == nil && rules.Upgrade != nil
 		})
+		exportIDs := []string{createLogExport(t, c)}
 		erasure, err := c.admin.FileErasure(t.Context(), client.ErasureRequest{Subjects: []client.Subject{{Key: "user.id", Value: "48213007"}}})
 		require.NoError(t, err)
 		time.Sleep(scanDelay)
+		exportIDs = append(exportIDs, createLogExport(t, c))
 		isPaused.Store(false)
 		c.waitForReceipt(erasure.ID)
 		var response map[string]any
@@ -79,11 +120,24 @@ func eraseDuringUpgradeScan(t *testing.T, linkHorizon, scanDelay time.Duration, 
 		if records := fmt.Sprint(response["records"]); strings.Count(records, "body:") != expectedCount || strings.Count(records, "kept") != expectedCount {
 			violation = fmt.Errorf("the erasure has left %s, expected only the %d records with \"kept\"", records, expectedCount)
 		}
+		if state := waitForExport(t, c, earlierExport).State; state != client.ExportFailed {
+			t.Errorf("the export from before the upgrade is %s, expected %s", state, client.ExportFailed)
+		}
+		for index, id := range exportIDs {
+			records := readExport(t, c, id)
+			keptCount := strings.Count(records, "kept")
+			if strings.Count(records, `"body"`) != keptCount || keptCount != expectedCount && index == 0 {
+				violation = errors.Join(violation, fmt.Errorf("export %d has %s, expected only the %d records with \"kept\"", index, records, expectedCount))
+			} else if keptCount != expectedCount {
+				exportOmission = fmt.Errorf("the export after the filing has %d records, expected %d", keptCount, expectedCount)
+			}
+		}
 	})
-	return violation
+	return violation, exportOmission
 }
 
-func TestErasureDuringTheUpgradeScanFollowsResolvedTraces(t *testing.T) {
+// formatMixedTraces returns two batches with a linked, a shared, a vetoed and a placeholder trace, whose IDs have both forms.
+func formatMixedTraces() []string {
 	const rider = "user.id=48213007"
 	formatTraceID := func(number int) string { return fmt.Sprintf("5b8efff798038103d269b633813fc6%02d", number) }
 	placeholder := fmt.Sprintf("%x", "no-trace")
@@ -98,18 +152,28 @@ func TestErasureDuringTheUpgradeScanFollowsResolvedTraces(t *testing.T) {
 	for number := range 9 {
 		second = append(second, newTextLog(formatTraceID(3), fmt.Sprint("kept user.id=5999003", number)))
 	}
-	require.NoError(t, eraseDuringUpgradeScan(t, time.Hour, 10*time.Second, formatStoredLogs(first), formatStoredLogs(second)))
+	return []string{formatStoredLogs(first), formatStoredLogs(second)}
+}
+
+func TestErasureDuringTheUpgradeScanFollowsResolvedTraces(t *testing.T) {
+	violation, _ := eraseDuringUpgradeScan(t, time.Hour, 10*time.Second, formatMixedTraces()...)
+	require.NoError(t, violation)
+}
+
+func TestExportDuringTheUpgradeScanKeepsASharedTrace(t *testing.T) {
+	_, exportOmission := eraseDuringUpgradeScan(t, time.Hour, 10*time.Second, formatMixedTraces()...)
+	require.ExpectFailure(t, "an export during the scan of the upgrade can omit the unnamed records of a trace that unscanned values share or veto", exportOmission)
 }
 
 func TestLinkTombstoneOutlastsTheUpgradeScan(t *testing.T) {
 	// A dropped record leaves no derived link.
 	address := formatStoredLogs([]storedLog{newTextLog(fmt.Sprintf("%032x", 1), "Storgata 1")})
-	require.NoError(t, eraseDuringUpgradeScan(t, time.Minute, 3*time.Minute, address, formatServiceLogs("noisy", 1, "48213007", 1)))
+	require.NoError(t, errors.Join(eraseDuringUpgradeScan(t, time.Minute, 3*time.Minute, address, formatServiceLogs("noisy", 1, "48213007", 1))))
 }
 
 func TestIdentityInATextTraceVetoesAStoredLink(t *testing.T) {
 	const traceID = "5b8efff798038103d269b633813fc60c"
 	logs := []storedLog{{traceID, "cache miss user_48213007"}, {traceID, "kept Storgata 1"}, newTextLog(traceID, "kept user.id=59990020")}
-	require.ExpectFailure(t, "a link from before cluster version 3 can ignore the values whose trace ID was only in text",
-		eraseDuringUpgradeScan(t, time.Hour, 10*time.Second, formatStoredLogs(logs)))
+	violation, _ := eraseDuringUpgradeScan(t, time.Hour, 10*time.Second, formatStoredLogs(logs))
+	require.ExpectFailure(t, "a link from before cluster version 3 can ignore the values whose trace ID was only in text", violation)
 }

@@ -123,7 +123,7 @@ var errOlderOwners = errors.New("the export precedes an upgrade that changed whi
 const personKeyMatcherVersion = 3
 
 // checkOwners returns errOlderOwners if an older matcher may have removed an owner of one of rows that matcher
-// leaves. A row with an identity of user.id that is no affixed ID is linked to no owner.
+// leaves. A row with an identity of user.id that is no affixed ID is linked to no owner. It includes checkTraceIDs.
 func (e *localExport) checkOwners(matcher *subject.Matcher, rows []record.Row) error {
 	var named []record.Owner
 	groups := matcher.KeyGroups()
@@ -134,5 +134,5 @@ func (e *localExport) checkOwners(matcher *subject.Matcher, rows []record.Row) e
 			return errOlderOwners
 		}
 	}
-	return nil
+	return e.checkTraceIDs(matcher, rows)
 }

@@ -159,6 +159,10 @@ func (w *writer) copyRows(input scanInput) error {
 	group.Go(func() error {
 		defer close(scanned)
 		return manager.config.Engine.ScanOffsets(ctx, input.plan, w.export.recordOutage, func(rows []record.Row, afterRound layout.Round) error {
+			rows, err := w.export.resolveTraceIDs(manager.config.Tombstones.View(), rows)
+			if err != nil {
+				return err
+			}
 			addChunk := func(chunk discovery.Chunk) error { return sendChunk(ctx, scanned, chunk) }
 			if measureChunk(rows) > execute.LargeFrameBytes {
 				// The queues are bounded in chunks, not in bytes. The engine decodes no other large record meanwhile.
@@ -330,6 +334,9 @@ func (w *writer) appendBlock(ctx context.Context, b *bucket) (int64, error) {
 	defer p.lock.Release()
 	// A sweep with a newer view than this one comes after this lock is released.
 	view := e.manager.config.Tombstones.View()
+	if err := e.checkTraceIDs(view.Matcher(), b.pending.Rows); err != nil {
+		return 0, err
+	}
 	rows := b.pending.Rows[:0]
 	filterRows := func(chunk []record.Row) error {
 		kept, _, err := e.removeErasedRows(chunk, view)
