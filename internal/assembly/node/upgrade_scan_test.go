@@ -79,6 +79,16 @@ func readExport(t *testing.T, c configuredCluster, id string) string {
 	return string(content)
 }
 
+// requireDryRunIsLowerBound fails unless a dry run of user.id=48213007 reports an incomplete count and no shared trace.
+func requireDryRunIsLowerBound(t *testing.T, c configuredCluster) {
+	request := map[string]any{"content": []byte("48213007"), "default_key": "user.id", "dry_run": true, "count_matches": true}
+	var response client.ErasureFileResponse
+	require.NoError(t, c.admin.DoJSON(t.Context(), "POST", "/api/v1/erasures/file", request, &response))
+	if row := response.Rows[0]; !row.LinkedCountIsLowerBound || *row.KeptSharedTraceCount != 0 {
+		t.Errorf("the dry run has LinkedCountIsLowerBound %t and %d shared traces, expected true and 0", row.LinkedCountIsLowerBound, *row.KeptSharedTraceCount)
+	}
+}
+
 // eraseDuringUpgradeScan stores each of batches in a window of its own at cluster version 2, without the service "noisy", and erases
 // user.id=48213007 scanDelay before the scan of the upgrade rewrites a segment. It fails unless exactly the records with "kept" remain,
 // also in the exports that are created during the scan. exportOmission is set if the one after the filing lacks any.
@@ -104,6 +114,7 @@ func eraseDuringUpgradeScan(t *testing.T, linkHorizon, scanDelay time.Duration, 
 			rules, err := c.admin.GetRules(t.Context())
 			return err == nil && rules.Upgrade != nil
 		})
+		requireDryRunIsLowerBound(t, c)
 		exportIDs := []string{createLogExport(t, c)}
 		erasure, err := c.admin.FileErasure(t.Context(), client.ErasureRequest{Subjects: []client.Subject{{Key: "user.id", Value: "48213007"}}})
 		require.NoError(t, err)
@@ -167,7 +178,11 @@ func TestExportDuringTheUpgradeScanKeepsASharedTrace(t *testing.T) {
 
 func TestLinkTombstoneOutlastsTheUpgradeScan(t *testing.T) {
 	// A dropped record leaves no derived link.
-	address := formatStoredLogs([]storedLog{newTextLog(fmt.Sprintf("%032x", 1), "Storgata 1")})
+	logs := []storedLog{newTextLog(fmt.Sprintf("%032x", 1), "Storgata 1")}
+	for number := range 9 {
+		logs = append(logs, storedLog{body: fmt.Sprint("kept user.id=5999003", number)})
+	}
+	address := formatStoredLogs(logs)
 	require.NoError(t, errors.Join(eraseDuringUpgradeScan(t, time.Minute, 3*time.Minute, address, formatServiceLogs("noisy", 1, "48213007", 1))))
 }
 

@@ -139,7 +139,7 @@ func (c *linkedCounter) addNamings(row *record.Row) (hasIdentity bool) {
 	return hasIdentity
 }
 
-// addLinkEvidence sets c.preview, and adds to c.erasedKeys the traces whose naming records are not stored. It reports whether it could read those.
+// addLinkEvidence sets c.preview, and adds to c.erasedKeys the traces whose naming records are not stored. It reports whether it could read all of those.
 func (c *linkedCounter) addLinkEvidence(ctx context.Context, evidence *evidenceReader) bool {
 	if len(c.isErased) == 0 {
 		return true
@@ -159,7 +159,7 @@ func (c *linkedCounter) addLinkEvidence(ctx context.Context, evidence *evidenceR
 			c.sharedTraces.Store(traceID, nil)
 		}
 	}
-	return err == nil
+	return err == nil && !c.preview.HasUnresolvedTraces
 }
 
 // findOwners returns the owner lists of traceIDs, and those of traceIDs that are not in c.sharedTraces. It modifies traceIDs.

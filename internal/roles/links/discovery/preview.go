@@ -42,6 +42,8 @@ type Preview struct {
 	HasStoredOwner map[[16]byte]bool
 	// MayReleaseOwners is set if the filing can release such an owner, because records precede a rule change.
 	MayReleaseOwners bool
+	// HasUnresolvedTraces is set if the scan of the upgrade may still move records into those traces.
+	HasUnresolvedTraces bool
 }
 
 // PreviewTraces reads the evidence for request. It fails before cluster version 3.
@@ -60,6 +62,10 @@ func (f *Finder) PreviewTraces(ctx context.Context, request PreviewRequest) (Pre
 	}
 	preview := Preview{HasStoredOwner: map[[16]byte]bool{}, MayReleaseOwners: resolver.history.OutdatedThrough != 0}
 	addRecord := func(found *row) error {
+		if found.trace == unresolvedTrace {
+			preview.HasUnresolvedTraces = true
+			return nil
+		}
 		id := [16]byte(found.trace)
 		trace := digester.DigestTrace(&id)
 		if idsByTrace[trace] = id; len(idsByTrace) > request.MaxTraceCount {

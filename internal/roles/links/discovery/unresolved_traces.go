@@ -17,7 +17,7 @@ var ErrUnresolvedTraces = errors.New("the scan of the upgrade has not given all 
 
 // appendUnresolvedRows appends to frame a row of unresolvedTrace for each source that has such segments.
 func (s *scan) appendUnresolvedRows(frame []byte) []byte {
-	if !s.request.ReadsRecords || s.request.ReviewsRecords || s.selection.Traces == nil {
+	if !s.request.ReadsRecords || s.request.ReviewsRecords || s.selection.Traces == nil && !s.request.ListsTraceIDs {
 		return frame
 	}
 	for index := range s.sources {
