@@ -187,6 +187,7 @@ Benchmarks, fault campaigns and reviews.
 A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists those that are open.
 
 - [Adding a backup left every node joining](bugs/added-backup-deadlock.md)
+- [An added backup kept a shorter retention](bugs/added-backup-kept-a-short-retention.md)
 - [An added backup repeated audit events](bugs/added-backup-repeated-audit-events.md)
 - [An added erasure was missing from lists, drops and its receipt](bugs/added-erasure-sequences.md)
 - [The receipt of an added erasure omitted a download of its rider](bugs/added-receipt-omits-download.md)
@@ -212,6 +213,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Configured rules came too late, or stopped an upgraded cluster](bugs/configured-rules-at-start.md)
 - [The rules of a configuration file were ignored](bugs/configured-rules-were-ignored.md)
 - [A query could return a linked record at an offset that a rollback used again](bugs/confirmed-offsets-after-a-rollback.md)
+- [A conflict with a batch without stored records got 503 while a node was down](bugs/conflict-with-an-empty-batch.md)
 - [The console filed what was not reviewed, and lost selected identifiers](bugs/console-files-unreviewed-erasures.md)
 - [Charts of counters and histograms](bugs/console-metric-charts.md)
 - [The console showed wrong or stale answers](bugs/console-shows-stale-answers.md)
@@ -245,6 +247,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [`--include-related` erased a driver who was named under a key such as `vehicle.telemetry`](bugs/driver-under-the-key-of-a-program.md)
 - [Drop counts lost a service name when the leader changed](bugs/drops-lose-service-name.md)
 - [An erasure from an added backup reported too few dropped records](bugs/drops-of-added-erasures.md)
+- [A dry run said 0 for records that went with their stored owner](bugs/dry-run-ignores-the-verdict-of-a-round.md)
 - [The dry run of a file never finished on a slow cluster](bugs/dry-run-of-a-file-times-out.md)
 - [A dry run omitted linked records](bugs/dry-run-omits-linked-records.md)
 - [A dry run failed for a rider in a large batch job](bugs/dry-run-reads-a-shared-trace.md)
@@ -313,6 +316,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Input that the interfaces ignored or misread](bugs/ignored-input.md)
 - [A recovered log skipped the only storage replica with its outcomes](bugs/import-beside-rebuilt-storage.md)
 - [Each row had a copy of the distinctive values of its resource](bugs/inherited-tokens-per-row.md)
+- [`inspect` called a superseded control log damaged](bugs/inspect-called-a-control-log-damaged.md)
 - [`inspect` exits with 0 for a damaged file that holds the subject](bugs/inspect-passes-damaged-files.md)
 - [`inspect` scanned a large resource for each row](bugs/inspect-scans-a-resource-per-row.md)
 - [`inspect` skipped a damaged block of an unfinished export part](bugs/inspect-skips-damaged-block.md)
@@ -377,6 +381,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A recovery of the controllers loses a read barrier](bugs/lost-read-barrier.md)
 - [Receipts lost `links_lost_at` with the controllers](bugs/lost-recovery-reports.md)
 - [A lost `state` file made a missing segment look expired](bugs/lost-state-file.md)
+- [`recover` gives up lost storage although a collector had the batches (open)](bugs/lost-storage-ignores-log-files.md)
 - [Each machine check that timed out left the child of its script running](bugs/machine-check-leaks-children.md)
 - [The gRPC server served malformed HTTP/2 requests](bugs/malformed-http2-requests.md)
 - [Many slow readers of small pages used up the query memory](bugs/many-slow-readers.md)
@@ -402,6 +407,8 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A rule change during an erasure left two different copies](bugs/open-erasure-splits-copies.md)
 - [IDs survived in Sequelize logs, flattened filters and MAC addresses](bugs/orm-parameters-survive.md)
 - [Another erasure removed the only evidence of a rider's link](bugs/other-erasure-loses-alias-link.md)
+- [Three effects of a rule change that remain](bugs/outdated-identities-that-remain.md)
+- [An export kept linked records because of a value that is no identity any more](bugs/outdated-identity-in-an-export.md)
 - [Erasures removed shared traces from before a rule change](bugs/outdated-shared-traces.md)
 - [A restore that no witness saw took the last 100 ms](bugs/overwritten-acknowledged-batch.md)
 - [An overwritten batch blocked erasures on nearly full disks](bugs/overwritten-batch-on-full-disks.md)
@@ -418,6 +425,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Labels from maps and small doubles differed from those of Prometheus](bugs/prometheus-label-text.md)
 - [PromQL ran far beyond its timeout](bugs/promql-evaluation-ignores-timeout.md)
 - [A provisional node took no copy although no other node could](bugs/provisional-node-blocks-repair.md)
+- [The test of a quarantined survivor depended on the placement](bugs/quarantine-test-depended-on-placement.md)
 - [After a raise of `link_horizon`, receipts claim too much](bugs/raised-horizon-is-not-recorded.md)
 - [A raised retention outlived the link evidence of the ledger](bugs/raised-retention-outlives-link-evidence.md)
 - [The replays of one erased phone stopped all reads](bugs/read-barrier-stops-all-reads.md)
@@ -444,6 +452,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [`recover` ignored a directory whose name another had taken](bugs/recovery-ignores-a-replaced-directory.md)
 - [`recover` gave up batches that a surviving collector held](bugs/recovery-ignores-surviving-copies.md)
 - [A recovery on a controller that the group had replaced](bugs/recovery-on-a-replaced-controller.md)
+- [Recovered controllers served beside controllers that were only stopped](bugs/recovery-served-beside-other-controllers.md)
 - [Recovery from faults at 70% of the peak rate](bugs/recovery-under-load.md)
 - [A reference kept the identifier of another row](bugs/reference-holds-value-of-another-row.md)
 - [A repeated erasure completed before a late link that preceded it](bugs/refiled-erasure-before-its-late-link.md)
@@ -468,6 +477,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A replaced storage replica was deleted with the last copy of a lost history](bugs/replaced-diverged-storage.md)
 - [A replacement log that died after its promotion cost the quorum](bugs/replacement-log-costs-the-quorum.md)
 - [Needless replacements delayed erasures after a storage stall](bugs/replacements-after-a-storage-stall.md)
+- [A retry gets its 200 while one disk holds the batch](bugs/replay-from-the-only-log-of-a-recovery.md)
 - [The upgrade let a linked record of an erased rider return](bugs/replay-under-a-former-trace-id.md)
 - [Diverged storage and a full spill waited for each other](bugs/resend-beside-a-full-spill.md)
 - [A diverged log lost the drop counts that it still had](bugs/resent-drop-counts.md)
@@ -482,6 +492,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [After a partial loss, retries got 503 for over a minute](bugs/restorations-waited-in-turn.md)
 - [A restored cluster served before it had the link tombstones](bugs/restore-before-link-tombstones.md)
 - [A restore replaced the committed settings with those of the files](bugs/restore-reverted-the-settings.md)
+- [A restore took outdated settings from a backup of 0.4.0](bugs/restore-took-outdated-settings.md)
 - [A count includes restored records twice](bugs/restored-rows-counted-twice.md)
 - [A resumed leader of a lost history stopped its partition](bugs/resumed-leader-stops-partition.md)
 - [Retention removed the only evidence of a link under a later alias](bugs/retention-loses-alias-link.md)
@@ -537,6 +548,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [One slow reader made its node refuse other queries](bugs/slow-reader-holds-query-memory.md)
 - [Slow uploads of one token took the memory of all](bugs/slow-uploads-of-one-token.md)
 - [Slow uploads of two tokens, or of four erasure files, held up other senders](bugs/slow-uploads-of-several-senders.md)
+- [Slow uploads took every connection, and erasure requests got no response](bugs/slow-uploads-take-every-connection.md)
 - [A Raft snapshot failed when the leader dropped its spill](bugs/snapshot-after-a-drop.md)
 - [A controller installed the snapshot of another history](bugs/snapshot-hides-a-lost-history.md)
 - [`code>= 500` compared with the text " 500"](bugs/space-after-a-filter-operator.md)
@@ -548,6 +560,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [The recovery of a standby controller deleted the receipts of the survivors](bugs/standby-recovery-discards-ledger.md)
 - [A status request failed a running export](bugs/status-fails-running-export.md)
 - [A status or a flag counted as another rider](bugs/status-or-flag-names-a-rider.md)
+- [Leaders step down while every uplink is overloaded](bugs/step-downs-on-a-congested-network.md)
 - [A node with a full disk ignored SIGTERM](bugs/stop-on-a-full-disk.md)
 - [A node that had stopped in its drain wiped the last copy](bugs/stopped-drain-wipes-the-last-copy.md)
 - [A survivor that was stopped during a recovery deleted the only copy of a request](bugs/stopped-survivor-deleted-its-log.md)
@@ -567,6 +580,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Two more texts gave a record the wrong trace](bugs/two-texts-in-the-wrong-trace.md)
 - [A receipt omitted a shared trace that its erasure kept](bugs/uncounted-kept-traces.md)
 - [A marker hid an undeclared key, and a value pattern listed a declared one](bugs/undeclared-keys-under-rules.md)
+- [The undo of a retirement left `ca.pem` without the served authority](bugs/undone-retire-lacked-its-authority.md)
 - [A node that only lost controllers knew blocks no erasure](bugs/unknown-node-after-recovery.md)
 - [A late link erased a shared trace during a rule change](bugs/unlisted-batches-in-a-flush.md)
 - [`recover` gave up shards that another node still had](bugs/unlisted-shard-copies.md)
