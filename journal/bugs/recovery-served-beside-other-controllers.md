@@ -9,7 +9,7 @@
 
 **Cause.** A filing waited for one collector or storage node. That excludes another recovery, but not the former quorum, which awaits no node. Reads wait for no controller.
 
-**Fix of the first.** While a controller is neither merged nor attested, filings wait for every storage node, since a query needs storage, and the nodes that have joined serve no other group. Waiting for collectors and query nodes too failed `TestControllersRecoverFromASurvivorThatMissedAnErasure`, which files before their attestation. So, by reading, a former quorum with such nodes can still serve its ready exports and partial results.
+**Fix of the first.** While a controller is neither merged nor attested, filings wait for every storage node, since a query needs storage, and the nodes that have joined serve no other group. Waiting for collectors and query nodes too failed `TestControllersRecoverFromASurvivorThatMissedAnErasure`, which files before their attestation. So a former quorum with query nodes can still serve its ready exports. On real processes it did in 2 of 2 runs, while it reached no node that had joined the recovery. `TestFilingsWaitWhileTheFormerControllersCanServeAnExport` expects that failure.
 
 **Test.** `TestFilingsWaitWhileTheFormerControllersCanServe` got a 202.
 

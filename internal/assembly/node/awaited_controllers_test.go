@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -49,4 +50,23 @@ func TestFilingsWaitWhileTheFormerControllersCanServe(t *testing.T) {
 			t.Error("x accepts no erasure after the attestation of the other controllers")
 		}
 	})
+}
+
+// A download needs no storage node, so y and z could regain their quorum and serve a ready export with the subject.
+func TestFilingsWaitWhileTheFormerControllersCanServeAnExport(t *testing.T) {
+	var violation error
+	runRecoveryCluster(t, []cluster.Role{cluster.RoleController, cluster.RoleQuery}, func(t *testing.T, c *recoveryCluster) {
+		c.stopNodes("x", "y", "z", "a", "b", "c")
+		require.NoError(t, c.attemptRecovery("x", nil))
+		c.startNodes("x", "a", "b", "c")
+		time.Sleep(45 * time.Second)
+		if _, isAccepted := c.fileThrough("x", "r-1"); isAccepted {
+			violation = errors.New("x accepts an erasure while the controllers and query nodes y and z are awaited")
+		}
+		c.attestNodes("y", "z")
+		if _, isAccepted := c.fileThrough("x", "r-1"); !isAccepted {
+			t.Error("x accepts no erasure after the attestation of the other controllers")
+		}
+	})
+	require.ExpectFailure(t, "a former quorum without storage nodes serves its exports after a filing", violation)
 }
