@@ -224,7 +224,7 @@ func (l lossList) mayForgetAnswer(history *verify.History, recoveredAt time.Time
 func (l lossList) mayBeLost(position string) bool {
 	return l.isInLostShard(position) || l.containsPosition(position, func(recovery client.Recovery, offset uint64) bool {
 		readable := l.readable[getRecoveryKey(recovery)]
-		if isInLostLog(recovery, offset) && !readable.logs.positions[position] || isInLostSegment(recovery, offset) {
+		if isInLostLog(recovery, offset) && !readable.logs.positions[position] && !readable.shards.positions[position] || isInLostSegment(recovery, offset) {
 			return !readable.storage.positions[position] && (recovery.MayBeLostAfter == nil || !readable.spills.positions[position])
 		}
 		return false
@@ -321,10 +321,14 @@ func (l lossList) exemptAnswers(history *verify.History, recoveredAt verify.Inst
 		return attempt.Start > recoveredAt && (!attempt.IsReplayed || !mayBePartlyLost)
 	}
 	promised, mayBeStored, hasWinner := map[int]string{}, map[int]bool{}, map[string]bool{}
+	// A 409 before the first recovery is final, unless a later attempt can have taken the freed ID.
+	precedesRecovery := func(attempt *verify.Operation) bool { return history.Epoch.Add(attempt.End).Before(l.firstCallAt) }
+	mayTakeID := map[int]bool{}
 	var attempts []*verify.Operation
 	for index := range history.Operations {
 		if attempt := &history.Operations[index]; attempt.Kind == verify.KindIngest && isExempt(getBatchID(history, attempt.Batch)) {
 			attempts, mayBeStored[attempt.Batch] = append(attempts, attempt), mayBeStored[attempt.Batch] || attempt.Status != http.StatusConflict
+			mayTakeID[attempt.Batch] = mayTakeID[attempt.Batch] || attempt.Status != http.StatusConflict && !precedesRecovery(attempt)
 		}
 	}
 	for _, attempt := range attempts {
@@ -338,7 +342,8 @@ func (l lossList) exemptAnswers(history *verify.History, recoveredAt verify.Inst
 		if l.needsResend(attempt.Position) {
 			attempt.End = max(attempt.End, recoveredAt)
 		}
-		if attempt.Status == http.StatusOK && attempt.Position != promised[attempt.Batch] || attempt.Status == http.StatusConflict && mayBeStored[attempt.Batch] {
+		mayOutliveConflict := mayTakeID[attempt.Batch] || mayBeStored[attempt.Batch] && !precedesRecovery(attempt)
+		if attempt.Status == http.StatusOK && attempt.Position != promised[attempt.Batch] || attempt.Status == http.StatusConflict && mayOutliveConflict {
 			attempt.Status = 0
 		}
 	}

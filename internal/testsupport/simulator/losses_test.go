@@ -60,3 +60,35 @@ func TestRecoveryExemptsOnlyTheAnswersThatItCanLose(t *testing.T) {
 		}
 	}
 }
+
+func TestLostLogExemptsNoBatchOfASurvivingShard(t *testing.T) {
+	recovery := client.Recovery{MayBeLostAfter: new(uint64(5))}
+	regrouped := readablePositions{shards: readableCopies{positions: map[string]bool{"0:10": true}}}
+	losses := lossList{Recoveries: []client.Recovery{recovery}}
+	losses.readable = map[string]readablePositions{getRecoveryKey(recovery): regrouped}
+	for position, expected := range map[string]bool{"0:10": false, "0:11": true} {
+		if mayBeLost := losses.mayBeLost(position); mayBeLost != expected {
+			t.Errorf("mayBeLost(%s) = %t, expected %t", position, mayBeLost, expected)
+		}
+	}
+}
+
+func TestConflictBeforeARecoveryStaysFinal(t *testing.T) {
+	for lastStart, expectedStatus := range map[time.Duration]int{10 * time.Second: http.StatusConflict, time.Minute: 0} {
+		losses := lossList{Recoveries: []client.Recovery{{MayBeLostAfter: new(uint64(5))}}}
+		losses.firstCallAt = time.Unix(20, 0)
+		history := &verify.History{Epoch: time.Unix(0, 0), Batches: []verify.Batch{{IngestID: "a"}, {IngestID: "a"}}, Operations: []verify.Operation{
+			{Batch: 0, Status: http.StatusServiceUnavailable},
+			{Batch: 1, Start: 2 * time.Second, Status: http.StatusOK, Position: "0:10"},
+			{Batch: 0, Start: 4 * time.Second, Status: http.StatusConflict},
+			{Batch: 0, Start: lastStart, Status: http.StatusServiceUnavailable},
+		}}
+		for index := range history.Operations {
+			attempt := &history.Operations[index]
+			attempt.Kind, attempt.End = verify.KindIngest, attempt.Start+time.Second
+		}
+		if losses.exemptBatches(history, time.Unix(30, 0)); history.Operations[2].Status != expectedStatus {
+			t.Errorf("with a last attempt at %s, the conflict has status %d, expected %d", lastStart, history.Operations[2].Status, expectedStatus)
+		}
+	}
+}
