@@ -38,6 +38,5 @@ No backfill reaches these, all of which arrived before the `linked_since` that t
 
 - A record that was rejected before the upgrade. Nothing of it was stored.
 - The text records of a trace whose erasure has completed and whose link tombstone has expired. Nothing names the rider in that trace any more.
-- Rows that a round takes in the seconds between the upgrade and the scan of their segment, and finished exports.
 
-An erasure that is filed during the scan has [its own decision](erasure-during-the-upgrade-scan.md).
+An erasure that is filed during the scan has [its own decision](erasure-during-the-upgrade-scan.md). [Rounds](../bugs/round-bypasses-the-upgrade-scan.md) and [exports](../bugs/export-misses-the-upgrade-scan.md) were on this list too.

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -22,10 +23,12 @@ import (
 type pausedScanFS struct {
 	vfs.FS
 	isPaused *atomic.Bool
+	// directory, unless empty, limits the pause to the paths that contain it.
+	directory string
 }
 
 func (f pausedScanFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if f.isPaused.Load() && strings.Contains(f.PathBase(path), segment.FileSuffix) {
+	if f.isPaused.Load() && strings.Contains(path, f.directory) && strings.Contains(f.PathBase(path), segment.FileSuffix) {
 		return nil, syscall.ENOSPC
 	}
 	return f.FS.Create(path, category)
@@ -104,7 +107,7 @@ func eraseDuringUpgradeScan(t *testing.T, linkHorizon, scanDelay time.Duration, 
 			time.Sleep(12 * time.Second)
 		}
 		isPaused := new(atomic.Bool)
-		c.configure, c.wrapDisk = configure, func(disk vfs.FS) vfs.FS { return pausedScanFS{disk, isPaused} }
+		c.configure, c.wrapDisk = configure, func(disk vfs.FS) vfs.FS { return pausedScanFS{disk, isPaused, ""} }
 		c.restartNodes(restorableHosts...)
 		earlierExport := createLogExport(t, c)
 		isPaused.Store(true)
@@ -191,4 +194,40 @@ func TestIdentityInATextTraceVetoesAStoredLink(t *testing.T) {
 	logs := []storedLog{{traceID, "cache miss user_48213007"}, {traceID, "kept Storgata 1"}, newTextLog(traceID, "kept user.id=59990020")}
 	violation, _ := eraseDuringUpgradeScan(t, time.Hour, 10*time.Second, formatStoredLogs(logs))
 	require.ExpectFailure(t, "a link from before cluster version 3 can ignore the values whose trace ID was only in text", violation)
+}
+
+func TestRoundWaitsForTheUpgradeScanOfItsSegments(t *testing.T) {
+	const traceID = "5b8efff798038103d269b633813fc60c"
+	configure := func(o *Options) { o.Config.RegroupInterval, o.Config.RegroupDelay = time.Minute, 30*time.Second }
+	runConfiguredCluster(t, func(o *Options) { configure(o); withVersions(1, 2)(o) }, func(t *testing.T, c configuredCluster) {
+		isPaused := new(atomic.Bool)
+		c.configure, c.wrapDisk = configure, func(disk vfs.FS) vfs.FS { return pausedScanFS{disk, isPaused, "/" + datadir.Storage + "/"} }
+		c.restartNodes(restorableHosts...)
+		c.requireResponse("", "batch", formatStoredLogs([]storedLog{{traceID, "user.id=48213007"}, newTextLog(traceID, "Storgata 1")}))
+		time.Sleep(20 * time.Second)
+		isPaused.Store(true)
+		_, err := c.admin.FinalizeUpgrade(t.Context())
+		require.NoError(t, err)
+		time.Sleep(110 * time.Second)
+		isPaused.Store(false)
+		require.WaitUntil(t, 3*time.Minute, time.Second, "a round has taken both records", func() bool {
+			var response struct {
+				Layout struct {
+					Windows []struct {
+						RecordCount int `json:"record_count"`
+					}
+				}
+			}
+			err := c.admin.DoJSON(t.Context(), "GET", "/api/v1/cluster", nil, &response)
+			return err == nil && len(response.Layout.Windows) == 1 && response.Layout.Windows[0].RecordCount == 2
+		})
+		erasure, err := c.admin.FileErasure(t.Context(), client.ErasureRequest{Subjects: []client.Subject{{Key: "user.id", Value: "48213007"}}})
+		require.NoError(t, err)
+		c.waitForReceipt(erasure.ID)
+		var response map[string]any
+		require.NoError(t, c.admin.DoJSON(t.Context(), "POST", "/api/v1/query", map[string]any{"signal": "logs"}, &response))
+		if strings.Contains(fmt.Sprint(response), "Storgata") {
+			t.Errorf("the erasure has left %v, expected no record", response["records"])
+		}
+	})
 }

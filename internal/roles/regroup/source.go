@@ -340,7 +340,9 @@ func (t *task) splitRows(request *splitRequest) (*splitResult, error) {
 		if next.position > 0 && s.isStopped.Load() {
 			break
 		}
-		if err := s.snapshots[next.rangeIndex].SplitRows(s.splitter, uint64(s.Round), uint32(s.ranges[next.rangeIndex].Partition), next.offsets, s.view, s.findOwners); err != nil {
+		if err := s.snapshots[next.rangeIndex].SplitRows(s.splitter, uint64(s.Round), uint32(s.ranges[next.rangeIndex].Partition), next.offsets, s.view, s.findOwners); errors.Is(err, store.ErrUnresolvedSegment) {
+			return nil, &failure{Message: err.Error()} // It suspects no node.
+		} else if err != nil {
 			return nil, err
 		}
 		s.through[next.rangeIndex] = next.offsets.Through

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/layout"
@@ -13,6 +14,9 @@ import (
 
 // samplePageCount pages show how the rows of a segment are distributed over its offsets.
 const samplePageCount = 256
+
+// ErrUnresolvedSegment is the error of SplitRows for a segment that the scan of the upgrade has not passed.
+var ErrUnresolvedSegment = errors.New("a segment waits for the scan of the upgrade")
 
 // Part is some adjacent offsets of one segment.
 type Part struct {
@@ -122,6 +126,10 @@ func (s *Snapshot) SplitRows(splitter *split.Splitter, attempt uint64, partition
 		stamp, _ := s.chain.set.getEntryState(e)
 		if stamp.Rules > view.Stamp().Rules {
 			return status.Errorf(status.Unavailable, "a segment has rules version %d, expected at most %d", stamp.Rules, view.Stamp().Rules)
+		}
+		// A split copies trace IDs, and the scan of the upgrade omits its output, which has the stamp of view.
+		if stamp.Rules < view.Matcher().GetTraceUpgradeVersion() {
+			return ErrUnresolvedSegment
 		}
 		view := view.LimitToStoredRecords(stamp.Sequence)
 		input := &split.Input{
