@@ -168,9 +168,11 @@ Benchmarks, fault campaigns and reviews.
 - [One-core machines, after credits, delegates and rounds as tasks](measurements/one-core-machines.md)
 - [Why most reads failed under overload and power losses](measurements/reads-under-power-losses.md)
 - [Review of the changed checks](measurements/review-of-changed-checks.md)
+- [Review of the checks for surviving copies](measurements/review-of-surviving-copy-checks.md)
 - [Rolling upgrades and rotations behind a balancer](measurements/rolling-restarts.md)
 - [Keeping rounds ahead of ingest on separate machines](measurements/rounds-on-the-fleet.md)
 - [Scaling](measurements/scaling.md)
+- [Random seeds after the fixes of evidence and recovery](measurements/seeds-after-the-evidence-fixes.md)
 - [Stages at part load](measurements/stages-at-part-load.md)
 - [Stock traffic from the socket to the log](measurements/stock-traffic.md)
 - [The code beside its reference codebases](measurements/style-review.md)
@@ -247,6 +249,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [`--include-related` erased a driver who was named under a key such as `vehicle.telemetry`](bugs/driver-under-the-key-of-a-program.md)
 - [Drop counts lost a service name when the leader changed](bugs/drops-lose-service-name.md)
 - [An erasure from an added backup reported too few dropped records](bugs/drops-of-added-erasures.md)
+- [A dry run during the upgrade scan reported a shared trace that does not exist](bugs/dry-run-during-the-upgrade-scan.md)
 - [A dry run said 0 for records that went with their stored owner](bugs/dry-run-ignores-the-verdict-of-a-round.md)
 - [The dry run of a file never finished on a slow cluster](bugs/dry-run-of-a-file-times-out.md)
 - [A dry run omitted linked records](bugs/dry-run-omits-linked-records.md)
@@ -277,6 +280,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Erasures of other riders kept an export from being ready](bugs/export-filter-saturates.md)
 - [An export held records that were sent after its 202](bugs/export-holds-later-records.md)
 - [An export kept the rows that a later alias links](bugs/export-keeps-alias-linked-rows.md)
+- [An export kept the records that the upgrade scan had linked](bugs/export-misses-the-upgrade-scan.md)
 - [A ready export lacked the records that expired while it ran](bugs/export-omits-expired-records.md)
 - [An export serves linked records whose evidence expired before its lookup](bugs/export-outlasts-its-evidence.md)
 - [An export outlived the links of its rows](bugs/export-outlives-its-links.md)
@@ -514,6 +518,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A retry was stored twice although its idempotency record had survived](bugs/retry-of-the-tail-of-a-seed.md)
 - [`rewind-queue` wrote to the queue of a running Collector](bugs/rewind-edits-a-running-queue.md)
 - [A rotation of the secret leaves files that do not work](bugs/rotation-files.md)
+- [A round took records past the upgrade scan](bugs/round-bypasses-the-upgrade-scan.md)
 - [A round fell inside a count of remote calls](bugs/round-inside-a-call-count.md)
 - [The minimum and maximum of large integers were rounded](bugs/rounded-bounds-of-large-integers.md)
 - [A round took the rows of a lost history](bugs/rounds-take-a-lost-history.md)
