@@ -147,10 +147,12 @@ func (m modelTrace) mayRemove(target modelRecord) bool {
 }
 
 // computeDryRun returns the match_count, linked_count, mention_count and kept_shared_trace_count of m.
-func (m modelTrace) computeDryRun() (counts [4]uint64) {
+// A record that the table only allows to go counts if storedText, the result of a query after the erasure, lacks it.
+func (m modelTrace) computeDryRun(storedText string) (counts [4]uint64) {
 	for _, current := range m.records {
 		matches := current.value == m.rider
-		for index, isCounted := range []bool{matches, !matches && m.mustRemove(current), matches && current.isMention()} {
+		isRemoved := m.mustRemove(current) || m.mayRemove(current) && !strings.Contains(storedText, current.label)
+		for index, isCounted := range []bool{matches, !matches && isRemoved, matches && current.isMention()} {
 			if isCounted {
 				counts[index]++
 			}
@@ -205,6 +207,10 @@ func readExportText(t *testing.T, node *harness.Node, exportID string) (text str
 	return text
 }
 
+func queryModelRecords(t *testing.T, entry *harness.Node) string {
+	return sendRaw(t, entry, http.MethodPost, "/api/v1/query", `{"signal": "logs", "limit": 10000}`, "Content-Type", "application/json").body
+}
+
 // eraseModelRiders checks the dry run, the status and the receipt of each rider.
 func eraseModelRiders(t *testing.T, entry *harness.Node, traces []modelTrace, riders []string) {
 	sendFile := func(isDryRun bool) []client.ErasureFileRow {
@@ -213,13 +219,16 @@ func eraseModelRiders(t *testing.T, entry *harness.Node, traces []modelTrace, ri
 		}).Rows
 	}
 	dryRun, filed, receiptKey := sendFile(true), sendFile(false), harness.Retry(t, entry.Client.GetReceiptKey)
+	for _, row := range filed {
+		waitUntilErased(t, entry, row.ID)
+	}
+	storedText := queryModelRecords(t, entry)
 	for index, trace := range traces {
 		trace, row := trace.selectBatches(storedBatchCount), dryRun[index]
-		expected := trace.computeDryRun()
+		expected := trace.computeDryRun(storedText)
 		if actual := [...]uint64{*row.MatchCount, *row.LinkedCount, *row.MentionCount, *row.KeptSharedTraceCount}; actual != expected && !row.LinkedCountIsLowerBound {
 			t.Errorf("the dry run has the counts %v, expected %v for the trace %v", actual, expected, trace)
 		}
-		waitUntilErased(t, entry, filed[index].ID)
 		status, receipt := getErasure(t, entry, filed[index].ID), getVerifiedReceipt(t, entry, filed[index].ID, receiptKey)
 		if status.KeptSharedTraceCount != expected[3] || receipt.KeptSharedTraceCount != expected[3] {
 			t.Errorf("the status and the receipt count %d and %d kept traces, expected %d for the trace %v", status.KeptSharedTraceCount, receipt.KeptSharedTraceCount, expected[3], trace)
@@ -266,8 +275,7 @@ func TestLinkedRecordsMatchModel(t *testing.T) {
 			eraseModelRiders(t, entry, traces, riders)
 
 			expectQuery := func(endBatch int) {
-				response := sendRaw(t, entry, http.MethodPost, "/api/v1/query", `{"signal": "logs", "limit": 10000}`, "Content-Type", "application/json")
-				expectModelRecords(t, traces, endBatch, "the query", response.body)
+				expectModelRecords(t, traces, endBatch, "the query", queryModelRecords(t, entry))
 			}
 			expectQuery(storedBatchCount)
 			expectModelRecords(t, traces, storedBatchCount, "the export", readExportText(t, entry, exportID))

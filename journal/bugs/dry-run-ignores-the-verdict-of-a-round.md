@@ -11,3 +11,5 @@
 **Test.** `TestDryRunCountsTheRecordsOfARoundThatPrecedesAVetoOrANinthRider` (`-slow`).
 
 **Cost.** One more scan of a vetoed or shared trace, only if the subject owns one of its records.
+
+**A test that asserted the bug.** `TestLinkedRecordsMatchModel` failed after this fix. It expected a `linked_count` of only the records that must go, although its own erasures removed more, and the manual counts those too. It now expects the records that must go, and those that may go and are absent afterwards.

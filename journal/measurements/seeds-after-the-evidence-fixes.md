@@ -1,6 +1,6 @@
 # Random seeds after the fixes of evidence and recovery
 
-7a8a1179 ran the seeds from 2000000, once each, and three passes of all scenarios, on a busy machine. The workload of these seeds is new, because it now has mentions. No failure was run again.
+7a8a1179 ran the 2,000 seeds from 2000000, once each, and three passes of all scenarios, on a busy machine. 1,996 seeds passed. The workload of these seeds is new, because it now has mentions. No failure was run again.
 
 | Run | Faults | Failure | Reading |
 |---|---|---|---|
@@ -8,5 +8,6 @@
 | 2001573 | Two disks lost with most controllers, after `add-partitions` | A retry got a new position | Two partitions lived only on the lost disks. The check has no exemption for that, and `recover` does not report their loss, apparently because a node stores no map for a partition of which it has no replica. Open. |
 | 2001111 | Both storage replicas lost | The retry of a lost batch got 200, and one of its records was absent | Open. The record names nobody, and its trace began in another lost batch. The guess is that the loss took the identity that vetoed a mention, or a value that shared the trace. |
 | 2001336 | The same | Three records of a new batch were absent | Open. They name nobody, and their trace began before the loss. The same guess. |
+| 2000542 | The same, with a lost shard | One record of a new batch was absent | Open. Its history was not read. |
 
-The checks are unchanged, so these three seeds can fail again. A seed does not replay exactly, and none of the three has a focused test yet.
+The checks are unchanged, so these four seeds can fail again. A seed does not replay exactly, and none of the four has a focused test yet.
