@@ -280,6 +280,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Erasures of other riders kept an export from being ready](bugs/export-filter-saturates.md)
 - [An export held records that were sent after its 202](bugs/export-holds-later-records.md)
 - [An export kept the rows that a later alias links](bugs/export-keeps-alias-linked-rows.md)
+- [A running export loses the records of a trace whose mention is vetoed later](bugs/export-misses-a-later-veto.md)
 - [An export kept the records that the upgrade scan had linked](bugs/export-misses-the-upgrade-scan.md)
 - [A ready export lacked the records that expired while it ran](bugs/export-omits-expired-records.md)
 - [An export serves linked records whose evidence expired before its lookup](bugs/export-outlasts-its-evidence.md)
