@@ -426,6 +426,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A value pattern prevented the repetition of an erasure](bugs/pattern-prevented-a-repeated-erasure.md)
 - [SQL placeholders exceeded the probe limit](bugs/placeholders-exceeded-the-probe-limit.md)
 - [The retry of a moved resent batch was stored twice](bugs/position-of-a-resent-batch.md)
+- [Two batches report one position after a log recovery](bugs/position-reused-after-a-log-recovery.md)
 - [The account of a process matched a rider](bugs/process-account-matches-a-rider.md)
 - [Labels from maps and small doubles differed from those of Prometheus](bugs/prometheus-label-text.md)
 - [PromQL ran far beyond its timeout](bugs/promql-evaluation-ignores-timeout.md)
