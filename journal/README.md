@@ -279,6 +279,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Damaged export files](bugs/export-damage.md)
 - [Erasures of other riders kept an export from being ready](bugs/export-filter-saturates.md)
 - [An export held records that were sent after its 202](bugs/export-holds-later-records.md)
+- [A running export keeps a linked row behind an outdated veto](bugs/export-keeps-a-row-behind-an-outdated-veto.md)
 - [An export kept the rows that a later alias links](bugs/export-keeps-alias-linked-rows.md)
 - [A running export loses the records of a trace whose mention is vetoed later](bugs/export-misses-a-later-veto.md)
 - [An export kept the records that the upgrade scan had linked](bugs/export-misses-the-upgrade-scan.md)
