@@ -22,11 +22,6 @@ var intermittentIssues = []struct {
 		regexp.MustCompile(
 			`(?m)FAILURE: history, which starts at \S+ \[( ?position_reused: ingest of sim at \S+ from \S+ to \S+ batch \d+ of sim has position "\d+:\d+", like batch \d+ of sim)+\]$`),
 	},
-	{
-		"an export that runs during an erasure can keep a linked record behind an outdated veto",
-		[]string{"outdated-veto-in-a-slow-export"},
-		regexp.MustCompile(`(?m)FAILURE: the export is ready with [12] rows, expected ready without rows$`),
-	},
 }
 
 // expectKnownIssue skips t if events, the log of a failed run of scenarioName, shows one of intermittentIssues and no other failure.

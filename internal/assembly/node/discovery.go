@@ -3,10 +3,10 @@ package node
 import (
 	"context"
 
-	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/roles/controller"
 	"github.com/torvik/tombline/internal/roles/links"
 	"github.com/torvik/tombline/internal/roles/links/discovery"
+	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
 func (n *node) newLinkConfig(registry *controller.Service) links.Config {
@@ -30,10 +30,10 @@ func (n *node) newReadFinder() *discovery.Finder {
 }
 
 // waitForLedgerHead implements discovery.Config.ReadHead.
-func (n *node) waitForLedgerHead(ctx context.Context) (logpos.Sequence, error) {
+func (n *node) waitForLedgerHead(ctx context.Context) (*tombstone.View, error) {
 	head, err := n.erasures.ReadHead(ctx)
-	if err == nil {
-		_, err = n.tombstones.WaitFor(ctx, head)
+	if err != nil {
+		return nil, err
 	}
-	return head, err
+	return n.tombstones.WaitFor(ctx, head)
 }

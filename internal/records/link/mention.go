@@ -22,8 +22,12 @@ func (g KeyGroups) IsLinkedByMention(owners []record.Owner, key record.KeyID) bo
 // MergeLaterRead is MergeOwners for later, the result of a read that has started after all of owners were logged. Nothing
 // confirms the mentions that only later has, so they count towards MaxValueCount, and are omitted unless they are vetoed.
 func (g KeyGroups) MergeLaterRead(owners, later []record.Owner) []record.Owner {
-	merged := MergeOwners(slices.Clone(owners), later)
+	return g.RemoveUnconfirmedMentions(MergeOwners(slices.Clone(owners), later), owners)
+}
+
+// RemoveUnconfirmedMentions returns the owner list merged, in new memory, without the mentions that are neither in confirmed nor vetoed.
+func (g KeyGroups) RemoveUnconfirmedMentions(merged, confirmed []record.Owner) []record.Owner {
 	return slices.DeleteFunc(slices.Clone(merged), func(owner record.Owner) bool {
-		return g.IsMention(owner) && !slices.Contains(owners, owner) && !g.IsVetoed(merged, owner.Key)
+		return g.IsMention(owner) && !slices.Contains(confirmed, owner) && !g.IsVetoed(merged, owner.Key)
 	})
 }

@@ -58,8 +58,8 @@ type Config struct {
 	FindSpillBelow func(offsets map[cluster.PartitionID]logpos.Offset) (cluster.NodeID, cluster.PartitionID)
 	// ReadHistory, which only an OwnerResolver needs, takes a concatenation of trace digests.
 	ReadHistory func(ctx context.Context, traces []byte) (*HistoryExcerpt, error)
-	// ReadHead, which only an OwnerResolver needs, returns once GetLayout and the local link tombstones have every commit before the call.
-	ReadHead func(ctx context.Context) (logpos.Sequence, error)
+	// ReadHead, which only an OwnerResolver needs, returns a view with every commit before the call, once GetLayout has those too.
+	ReadHead func(ctx context.Context) (*tombstone.View, error)
 }
 
 // Finder runs passes. It is safe for concurrent use.

@@ -53,16 +53,10 @@ func (f *Finder) mayStoreOutdatedRecords(pinned *layout.Layout, outdatedThrough 
 		f.Clock.GetUptime()-link.ComputeRetention(f.Retention.Get(), f.Horizon.Get()) <= outdatedThrough
 }
 
-// checkOutdatedRecords follows the lookup of chunks, and fails if their rows may have expired before its end. The records
+// checkOutdatedRecords follows the lookup of chunks and Config.ReadHead, and fails if their rows may have expired before its end. The records
 // that name their subjects have then expired too, and left no link: retention retains one only for a trace that is still stored.
-func (r *ownerResolver) checkOutdatedRecords(ctx context.Context, chunks []Chunk) error {
-	if r.history.OutdatedThrough == 0 {
-		return nil
-	}
+func (r *ownerResolver) checkOutdatedRecords(chunks []Chunk) error {
 	// A node with a newer layout than this one reads an expired shard as empty.
-	if _, err := r.finder.ReadHead(ctx); err != nil {
-		return err
-	}
 	expiredRound := r.finder.GetLayout().GetLastExpiredRound()
 	if slices.ContainsFunc(chunks, func(chunk Chunk) bool { return chunk.AfterRound < expiredRound }) {
 		return fanout.NewRemovedRowsError(fmt.Sprintf("round %d", expiredRound))
@@ -70,9 +64,36 @@ func (r *ownerResolver) checkOutdatedRecords(ctx context.Context, chunks []Chunk
 	return nil
 }
 
-// addOutdatedOwners adds to ownersByTrace, which has the link rows of the sorted traces, the values that those
-// lack. encodedTraces is their readRequest.Traces.
-func (p *pass) addOutdatedOwners(ctx context.Context, traces []record.TraceDigest, encodedTraces []byte, ownersByTrace map[record.TraceDigest][]record.Owner) error {
+// completeOutdatedOwners is addOutdatedOwners and then confirmMentions, because records and derived links
+// can have a mention from after p.offsets, and a withdrawal can link one that its link row shows as vetoed.
+func (p *pass) completeOutdatedOwners(ctx context.Context, start Cursor, traces []record.TraceDigest, ownersByTrace map[record.TraceDigest][]record.Owner) error {
+	if err := p.addOutdatedOwners(ctx, traces, ownersByTrace); err != nil {
+		return err
+	}
+	laterOwners := make(map[record.TraceDigest][]record.Owner, len(traces))
+	for _, trace := range traces {
+		laterOwners[trace] = ownersByTrace[trace]
+	}
+	if err := p.confirmMentions(ctx, start, laterOwners); err != nil {
+		return err
+	}
+	// The later read also returns the identities that are withdrawn.
+	changed := slices.DeleteFunc(slices.Clone(traces), func(trace record.TraceDigest) bool { return slices.Equal(laterOwners[trace], ownersByTrace[trace]) })
+	if len(changed) == 0 {
+		return nil
+	}
+	if err := p.addOutdatedOwners(ctx, changed, laterOwners); err != nil {
+		return err
+	}
+	for _, trace := range changed {
+		ownersByTrace[trace] = p.KeyGroups.RemoveUnconfirmedMentions(laterOwners[trace], ownersByTrace[trace])
+	}
+	return nil
+}
+
+// addOutdatedOwners adds to ownersByTrace, which has the link rows of the sorted traces, the values that those lack.
+func (p *pass) addOutdatedOwners(ctx context.Context, traces []record.TraceDigest, ownersByTrace map[record.TraceDigest][]record.Owner) error {
+	encodedTraces := encodeHashes(traces)
 	summariesByTrace := make(map[record.TraceDigest]*evidence, len(traces))
 	for _, trace := range traces {
 		summariesByTrace[trace] = &evidence{owners: ownersByTrace[trace]}

@@ -105,11 +105,13 @@ func (r *ownerResolver) ResolveOwners(ctx context.Context, view *tombstone.View,
 	if slices.ContainsFunc(unresolved, hasExpired) || len(unresolved) > 0 && r.finder.hasLostLinksSince(r.initial, r.initialMap) {
 		return ErrLinksLost
 	}
-	if err := r.checkOutdatedRecords(ctx, chunks); err != nil {
-		return err
-	}
 	if r.history.OutdatedThrough != 0 {
-		if err := removeOverruledIdentities(view, ownersByTrace); err != nil {
+		// view and the layout of this node can lack the erasures and the expiry that have removed records during the lookup.
+		current, err := r.finder.ReadHead(ctx)
+		if err != nil {
+			return err
+		}
+		if err := cmp.Or(r.checkOutdatedRecords(chunks), removeOverruledIdentities(current, ownersByTrace)); err != nil {
 			return err
 		}
 	}
@@ -171,14 +173,12 @@ func (p *pass) completeOwners(ctx context.Context, start Cursor, ownersByTrace m
 			return err
 		}
 	}
-	if err := p.confirmMentions(ctx, start, ownersByTrace); err != nil {
-		return err
+	if p.History.OutdatedThrough == 0 {
+		return p.confirmMentions(ctx, start, ownersByTrace)
 	}
 	for traces := range slices.Chunk(sorted, maxRequestTraceCount) {
-		if p.History.OutdatedThrough != 0 {
-			if err := p.addOutdatedOwners(ctx, traces, encodeHashes(traces), ownersByTrace); err != nil {
-				return err
-			}
+		if err := p.completeOutdatedOwners(ctx, start, traces, ownersByTrace); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -69,7 +69,7 @@ func (p *pass) removeWithdrawnIdentities(summary *evidence) {
 	}
 }
 
-// removeOverruledIdentities follows a lookup and Config.ReadHead. It removes from each owner list the identities that would veto
+// removeOverruledIdentities takes the result of a Config.ReadHead after a lookup. It removes from each owner list the identities that would veto
 // a link tombstone of its trace. That tombstone may have removed the record that withdraws them before the lookup has read it.
 func removeOverruledIdentities(view *tombstone.View, ownersByTrace map[record.TraceDigest][]record.Owner) error {
 	groups := view.Matcher().KeyGroups()
