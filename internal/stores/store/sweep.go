@@ -65,7 +65,7 @@ func (s *scrubber) findSweptSequenceLocked(view *tombstone.View) logpos.Sequence
 
 // runSweep scrubs every file against the oldest ledger entries that one of them lacks.
 func (s *scrubber) runSweep(ctx context.Context) (time.Duration, error) {
-	progress, start := &s.sweeps, time.Now()
+	progress, start, wallStart := &s.sweeps, time.Now(), s.set.env.Now()
 	// Once a list of the unswept link tombstones overflows, each read examines every row.
 	isPaused := progress.pause.getDelay(&s.set.manager.addedRows) > 0 &&
 		s.set.manager.tombstones.View().CountLinksAfter(progress.view.Stamp().Sequence) < maxListedTombstoneCount/2
@@ -105,7 +105,7 @@ func (s *scrubber) runSweep(ctx context.Context) (time.Duration, error) {
 		progress.weight = int(time.Duration(weight) * targetSweepTime / max(elapsed, targetSweepTime/maxSweepGrowthFactor))
 		return 0, nil
 	case !isPaused && len(entries) > 0:
-		progress.pause = newSweepPause(start)
+		progress.pause = newSweepPause(start, wallStart)
 	}
 	progress.weight = 0
 	if view.Stamp() != s.set.manager.tombstones.View().Stamp() {

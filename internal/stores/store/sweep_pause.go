@@ -11,8 +11,9 @@ const (
 	// maxSweepPause, so that frequent erasures share a sweep. A new segment does not wait.
 	sweepPauseFactor = 3
 	maxSweepPause    = 2 * time.Second
-	// On a node that adds busyRowsPerSecond, a sweep starts every busySweepInterval. The late links of erased senders
-	// then patch each new file once instead of several times, and a spill mostly not at all (journal/decisions/sweep-interval.md).
+	// On a node that adds busyRowsPerSecond, a sweep starts at each multiple of busySweepInterval of the wall clock. The late links of erased senders
+	// then patch each new file once instead of several times, and a spill mostly not at all. All sets of the cluster sweep
+	// together, so an erasure waits for half an interval on average instead of the last set (journal/decisions/sweep-interval.md).
 	busyRowsPerSecond = 10_000
 	busySweepInterval = 15 * time.Second
 	// rowRateDecayTime is the time constant of a rowRate.
@@ -41,9 +42,11 @@ func (r *rowRate) isBusy() bool { return r.addRows(0) >= busyRowsPerSecond }
 // sweepPause is the time after a sweep in which the next takes no newer tombstones. The zero value has ended.
 type sweepPause struct{ idleEnd, busyEnd time.Time }
 
-// newSweepPause returns the pause after a sweep from start until now.
-func newSweepPause(start time.Time) sweepPause {
-	return sweepPause{time.Now().Add(min(sweepPauseFactor*time.Since(start), maxSweepPause)), start.Add(busySweepInterval)}
+// newSweepPause returns the pause after a sweep from start until now. wallStart is start on the wall clock.
+func newSweepPause(start, wallStart time.Time) sweepPause {
+	// A sweep shortly before a multiple, as after an early timer, stands for that multiple.
+	next := wallStart.Add(maxSweepPause).Truncate(busySweepInterval).Add(busySweepInterval)
+	return sweepPause{time.Now().Add(min(sweepPauseFactor*time.Since(start), maxSweepPause)), start.Add(next.Sub(wallStart))}
 }
 
 // getDelay returns 0 if p has ended on a node with rate, and else when to ask again.

@@ -118,6 +118,26 @@ func TestBusyNodeSweepsOnceAnIntervalAndIdleNodeAtOnce(t *testing.T) {
 	})
 }
 
+func TestBusyNodeSweepsAtMultiplesOfTheInterval(t *testing.T) {
+	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
+		f.append(1, 4)
+		const remainingTime = busySweepInterval / 3
+		now := f.env.Now()
+		time.Sleep(now.Truncate(busySweepInterval).Add(2*busySweepInterval - remainingTime).Sub(now))
+		f.manager.addedRows.addRows(1000 * busyRowsPerSecond)
+		f.eraseStoredRider()
+		time.Sleep(time.Second)
+		swept := f.Status().Scrubbed
+		f.eraseStoredRider()
+		if time.Sleep(remainingTime - 2*time.Second); f.Status().Scrubbed != swept {
+			t.Fatalf("the stamp is %v before the multiple, expected %v", f.Status().Scrubbed, swept)
+		}
+		if time.Sleep(2 * time.Second); f.Status().Scrubbed != f.ledger.set.View().Stamp() {
+			t.Errorf("the stamp is %v after the multiple, expected %v", f.Status().Scrubbed, f.ledger.set.View().Stamp())
+		}
+	})
+}
+
 func TestBusyNodeSweepsASmallSetOnceForABurst(t *testing.T) {
 	runWithStore(t, Config{}, Options{DefersMerges: true}, func(t *testing.T, f *fixture) {
 		f.append(1, 4)
