@@ -27,11 +27,10 @@ const (
 	maxPassTombstoneCount = 1 << 19
 	targetPassLinkCount   = 2 << 20
 	maxPassGrowthFactor   = 8
-	// Under load a pass waits for the next cut of each partition. The pause after it is pauseFactor
-	// times its duration, so that erasures then share link entries and sweeps. An erasure waits for maxPause
-	// twice: for its own pass, and for that of the later erasures whose derived links its sweep has found.
-	pauseFactor = 2
-	maxPause    = 3 * time.Second
+	// Under load a pass waits for the next cut of each partition. The pause after it is pauseFactor times its duration,
+	// so that erasures then share link entries and sweeps. They do so anyway after a pass of maxPassInterval, which has no pause.
+	pauseFactor     = 2
+	maxPassInterval = 3 * time.Second
 	// A search for late links calls each partition, so their number sets its interval.
 	minScanInterval          = 10 * time.Second
 	maxScanInterval          = 40 * time.Second
@@ -216,7 +215,7 @@ func (d *discoverer) runPass(ctx context.Context, request discovery.Request, tom
 		d.passTombstoneCount = min(max(scaledCount, minPassTombstoneCount), maxPassTombstoneCount)
 	} else if tombstoneCount > 0 {
 		d.passTombstoneCount = max(min(2*tombstoneCount, d.passTombstoneCount), minPassTombstoneCount)
-		d.nextPassAt = time.Now().Add(min(pauseFactor*time.Since(startedAt), maxPause))
+		d.nextPassAt = startedAt.Add(min((1+pauseFactor)*time.Since(startedAt), maxPassInterval))
 	}
 	// A pass leaves the markers of later erasures alone, so a backlog still hides late links.
 	if d.Ledger.State().Links.UnscannedSince != 0 && request.Through == request.Head {
