@@ -46,6 +46,7 @@ func (n *node) collectReport() cluster.Report {
 		report.Acknowledgements = append(report.Acknowledgements, consumer.Acknowledge()...)
 		consumer.AddToReport(&report)
 	}
+	n.omitScrubbedSequences(&report)
 	n.addWriteStalls(&report)
 	n.addTombstoneSpace(&report)
 	if n.collector != nil {
@@ -60,6 +61,19 @@ func (n *node) collectReport() cluster.Report {
 	}
 	report.Serving = n.isServing.Load()
 	return report
+}
+
+// omitScrubbedSequences clears those in report that add nothing to their watermark, or that the cluster version lacks.
+func (n *node) omitScrubbedSequences(report *cluster.Report) {
+	isSupported, isAnyLeft := cluster.ScrubbedSequenceGate.IsOpen(n.agent.Map().ClusterVersion), false
+	for index, acknowledgement := range report.Acknowledgements {
+		if isSupported && acknowledgement.ScrubbedSequence > acknowledgement.Watermark.Sequence {
+			isAnyLeft = true
+		} else {
+			report.Acknowledgements[index].ScrubbedSequence = 0
+		}
+	}
+	n.hasScrubbedSequence.Store(isAnyLeft)
 }
 
 // addTombstoneSpace states in report, which has its acknowledgements, whether the tombstone set can grow.
@@ -95,7 +109,7 @@ func (n *node) reportWatermarks(ctx context.Context) {
 		case <-n.stores.Changed():
 		case <-exportsChanged:
 		}
-		if !n.agent.Completed().Covers(n.tombstones.View().Stamp()) {
+		if !n.agent.Completed().Covers(n.tombstones.View().Stamp()) || n.hasScrubbedSequence.Load() {
 			n.agent.ReportSoon()
 		}
 	}

@@ -58,6 +58,8 @@ type services struct {
 	isStarted atomic.Bool
 	// isServing is set once every local copy is scrubbed to the completed stamp.
 	isServing atomic.Bool
+	// hasScrubbedSequence is set if the last report had one, so that an erasure can be open below the completed stamp.
+	hasScrubbedSequence atomic.Bool
 }
 
 func (n *node) startServices(ctx context.Context, stop func(error)) (err error) {

@@ -70,6 +70,9 @@ type Acknowledgement struct {
 	Kind      ConsumerKind    `json:"kind"`
 	Epoch     Epoch           `json:"epoch"`
 	Watermark watermark.Stamp `json:"watermark"`
+	// ScrubbedSequence exceeds that of Watermark while only the derived links of later erasures hold that back. The consumer
+	// has applied the ledger through it, so an erasure that Watermark covers does not wait for the discovery of those.
+	ScrubbedSequence logpos.Sequence `json:"scrubbed_sequence,omitzero" gate:"the scrubbed sequence of a consumer"`
 	// Cause says what holds Watermark back, if the consumer knows: one of
 	// no_leader, lagging, scrubbing, disk_full, corrupt and io_error.
 	Cause string `json:"cause,omitempty"`
@@ -177,6 +180,9 @@ func (r *Report) AddWriteError(epoch Epoch, tracker *diskspace.ErrorTracker) {
 
 // LinkLimitGate covers Report.IsAtLinkLimit, and the refusal of late links that it causes.
 var LinkLimitGate = version.NewGate("the disk limit of link tombstones", 3)
+
+// ScrubbedSequenceGate covers Acknowledgement.ScrubbedSequence.
+var ScrubbedSequenceGate = version.NewGate("the scrubbed sequence of a consumer", 3)
 
 // StalledLinkGate covers the checks of stalled links and their reports.
 var StalledLinkGate = version.NewGate("a stalled link", 3)

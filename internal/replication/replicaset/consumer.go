@@ -19,12 +19,13 @@ type Consumer interface {
 func AcknowledgeSegments(set *store.Set, epoch cluster.Epoch, limit watermark.Stamp, inputCause string) []cluster.Acknowledgement {
 	acknowledged := set.Acknowledge(limit)
 	cause := ExplainStore(set.Status(), !acknowledged.Covers(limit), inputCause)
+	scrubbed := set.GetScrubbedSequence()
 	var stepCount uint64
 	if cause == CauseScrubbing {
 		stepCount = set.CountSweepSteps()
 	}
 	return []cluster.Acknowledgement{
-		{Kind: cluster.ConsumerStorage, Epoch: epoch, Watermark: acknowledged, Cause: cause, SweepStepCount: stepCount},
-		{Kind: cluster.ConsumerIndex, Epoch: epoch, Watermark: acknowledged, Cause: cause, SweepStepCount: stepCount},
+		{Kind: cluster.ConsumerStorage, Epoch: epoch, Watermark: acknowledged, ScrubbedSequence: scrubbed, Cause: cause, SweepStepCount: stepCount},
+		{Kind: cluster.ConsumerIndex, Epoch: epoch, Watermark: acknowledged, ScrubbedSequence: scrubbed, Cause: cause, SweepStepCount: stepCount},
 	}
 }

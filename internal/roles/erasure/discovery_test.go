@@ -158,6 +158,30 @@ func TestErasureWaitsForItsLinkEntries(t *testing.T) {
 	})
 }
 
+func TestDerivedLinksOfALaterErasureHoldOnlyThatErasure(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		holder := c.nodes[3]
+		holder.setAdjustment(func(acknowledgement *cluster.Acknowledgement) {
+			if acknowledgement.Kind == cluster.ConsumerExport {
+				acknowledgement.ScrubbedSequence, acknowledgement.Watermark.Sequence = acknowledgement.Watermark.Sequence, min(acknowledgement.Watermark.Sequence, 1)
+			}
+		})
+		c.finder.addLinks(1, 0, 10)
+		earlier, later := c.nodes[0].erase("user.id", "r-1"), c.nodes[0].erase("user.id", "r-2")
+		c.nodes[0].waitForCompletion(earlier)
+		time.Sleep(10 * time.Second)
+		expectBlocker(t, c.nodes[0].getStatus(later), holder.name, "in_progress", false)
+		// Further ledger entries are no progress of the derived links.
+		for index := range 6 {
+			c.nodes[0].erase("device.id", string(rune('a'+index)))
+			time.Sleep(10 * time.Second)
+		}
+		expectBlocker(t, c.nodes[0].getStatus(later), holder.name, "in_progress", true)
+		holder.setAdjustment(nil)
+		c.nodes[0].waitForCompletion(later)
+	})
+}
+
 // The nodes of a restored cluster start their partitions only once the queue is empty.
 func TestQueuedLinksAreAppendedWhileAPassIsBlocked(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {

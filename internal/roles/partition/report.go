@@ -39,7 +39,7 @@ func (r *replica) Acknowledge() []cluster.Acknowledgement {
 	spillCause := replicaset.ExplainStore(r.spill.Store.Set.Status(), !spillWatermark.Covers(logWatermark), logCause)
 	return []cluster.Acknowledgement{
 		{Kind: cluster.ConsumerLog, Epoch: r.log.Epoch, Watermark: logWatermark, Cause: logCause},
-		{Kind: cluster.ConsumerSpill, Epoch: r.log.Epoch, Watermark: spillWatermark, Cause: spillCause},
+		{Kind: cluster.ConsumerSpill, Epoch: r.log.Epoch, Watermark: spillWatermark, ScrubbedSequence: r.spill.Store.GetScrubbedSequence(), Cause: spillCause},
 	}
 }
 

@@ -86,6 +86,10 @@ func (q *Queue) AddErasedRecord(view *tombstone.View, row *record.Row) error {
 	}
 	derived, named := derivedLink{trace: view.Digester().DigestTrace(&row.TraceID)}, view.Matcher().AppendNamedSubjects(nil, row)
 	derived.afterRound, derived.throughRound = view.GetRounds()
+	firstErasure, err := findFirstErasure(view, named)
+	if err != nil {
+		return err
+	}
 	for _, owner := range named {
 		sequence, isErased, err := view.Lookup(owner.Digest)
 		if err != nil {
@@ -102,11 +106,23 @@ func (q *Queue) AddErasedRecord(view *tombstone.View, row *record.Row) error {
 		if derived.isInLinkShard, err = isResolvedByRound(view, row, derived.trace, owner); err != nil {
 			return err
 		}
-		if err := q.enqueueUnlessCommitted(derived); err != nil {
+		if err := q.enqueueUnlessCommitted(derived, erasureScope{firstErasure, view.Stamp().Rules}); err != nil {
 			return err
 		}
 	}
 	return q.addRetainedLinks(view, row, derived, named)
+}
+
+// findFirstErasure returns the earliest erasure of one of named, or 0.
+func findFirstErasure(view *tombstone.View, named []record.Owner) (first logpos.Sequence, _ error) {
+	for _, owner := range named {
+		if sequence, isErased, err := view.Lookup(owner.Digest); err != nil {
+			return 0, err
+		} else if isErased && (first == 0 || sequence < first) {
+			first = sequence
+		}
+	}
+	return first, nil
 }
 
 // ListEvidence returns the owner list of row, which names named, with its link.Withdrawn markers. A record
@@ -141,17 +157,17 @@ func (q *Queue) AddEditedLinkRow(view *tombstone.View, row *record.Row, storedOw
 			return link.GetKind(stored) != link.Subject && link.GetKind(stored) != link.Shared
 		})
 		derived.afterRound, derived.throughRound = view.GetRounds()
-		if err := q.enqueueUnlessCommitted(derived); err != nil {
+		if err := q.enqueueUnlessCommitted(derived, erasureScope{}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (q *Queue) enqueueUnlessCommitted(derived derivedLink) error {
+func (q *Queue) enqueueUnlessCommitted(derived derivedLink, scope erasureScope) error {
 	isCommitted, err := derived.isCommitted(q.config.Committer.Tombstones.View())
 	if err == nil && !isCommitted {
-		q.enqueueLink(derived)
+		q.enqueueLink(derived, scope)
 	}
 	return err
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
@@ -29,8 +30,10 @@ const (
 // linkGroup is the derived links of one file. A group without a link is the result of AddLoss.
 type linkGroup struct {
 	number uint64
-	// limit is the highest stamp that the set may acknowledge. It is zero after a restart.
-	limit watermark.Stamp
+	// limit is the highest stamp that the set may acknowledge, and scrubbedLimit the highest sequence that it may report
+	// as scrubbed. Both are zero after a restart. They fall while the group takes links.
+	limit         watermark.Stamp
+	scrubbedLimit logpos.Sequence
 	// links is nil once the file is durable. It changes only under Queue.mutex.
 	links []derivedLink
 	// isReplicated is set once the ledger has a copy, and isDelegated if only the controller leader commits them. Queue.mutex guards both.
@@ -82,12 +85,16 @@ func (q *Queue) LoadFile(name string) {
 }
 
 // LimitWatermark returns how much of scrubbed, the watermark of the files of the set, the set may acknowledge.
-// A link that is added later limits the result to this scrubbed, until the ledger has its link tombstone.
-func (q *Queue) LimitWatermark(scrubbed watermark.Stamp) watermark.Stamp {
+// A link that is added later limits the result to no less than this scrubbed, until the ledger has its link tombstone.
+// scrubbedSequence is cluster.Acknowledgement.ScrubbedSequence.
+func (q *Queue) LimitWatermark(scrubbed watermark.Stamp) (limited watermark.Stamp, scrubbedSequence logpos.Sequence) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.scrubbed = scrubbed
-	return scrubbed.Min(computeLimit(q.groups))
+	q.scrubbed, scrubbedSequence = scrubbed, scrubbed.Sequence
+	for _, group := range q.groups {
+		scrubbedSequence = min(scrubbedSequence, group.scrubbedLimit)
+	}
+	return scrubbed.Min(computeLimit(q.groups)), scrubbedSequence
 }
 
 func computeLimit(groups []*linkGroup) watermark.Stamp {
@@ -100,7 +107,7 @@ func computeLimit(groups []*linkGroup) watermark.Stamp {
 
 // addGroupLocked appends an empty group, or that of the existing file with number.
 func (q *Queue) addGroupLocked(number uint64) *linkGroup {
-	group := &linkGroup{number: number, limit: q.scrubbed}
+	group := &linkGroup{number: number, limit: q.scrubbed, scrubbedLimit: q.scrubbed.Sequence}
 	q.groups, q.lastNumber = append(q.groups, group), max(q.lastNumber, number)
 	return group
 }
@@ -109,13 +116,26 @@ func (q *Queue) getGroupPath(group *linkGroup) string {
 	return q.config.Directory.JoinPath(fmt.Sprintf(fileNameFormat, group.number))
 }
 
-func (q *Queue) enqueueLink(derived derivedLink) {
+// erasureScope states which erasures wait for a derived link. With the zero value, all do that the set has not acknowledged.
+type erasureScope struct {
+	// first, unless 0, is the earliest erasure of a subject that the removed record names under the version rules.
+	first, rules logpos.Sequence
+}
+
+func (q *Queue) enqueueLink(derived derivedLink, scope erasureScope) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	limit, scrubbedLimit := q.scrubbed, q.scrubbed.Sequence
+	// An erasure from before a rule change can have another digest of a named subject.
+	if scope.first > limit.Sequence && scope.rules <= min(limit.Rules, limit.Sequence) {
+		limit.Sequence, scrubbedLimit = scope.first-1, watermark.Unbounded.Sequence
+	}
 	if q.openGroup == nil {
 		q.openGroup = q.addGroupLocked(q.lastNumber + 1)
+		q.openGroup.limit, q.openGroup.scrubbedLimit = limit, scrubbedLimit
 		q.config.OnGroupAdded()
 	}
+	q.openGroup.limit, q.openGroup.scrubbedLimit = q.openGroup.limit.Min(limit), min(q.openGroup.scrubbedLimit, scrubbedLimit)
 	// The records of a trace are adjacent in each of the files that are scrubbed at once.
 	if links := q.openGroup.links; !slices.ContainsFunc(links[max(len(links)-recentLinkCount, 0):], derived.equals) {
 		q.openGroup.links = append(links, derived)

@@ -34,7 +34,7 @@ func (q *Queue) addRetainedLinks(view *tombstone.View, row *record.Row, derived 
 			if derived.named, err = ListEvidence(view, row, named); err != nil {
 				return err
 			}
-			return q.enqueueUnlessCommitted(derived)
+			return q.enqueueUnlessCommitted(derived, erasureScope{})
 		}
 	}
 	return nil
@@ -113,5 +113,5 @@ func splitRetainedLinks(view *tombstone.View, links []derivedLink) (rows []recor
 
 // AddExpiringTrace queues the links of trace to named, the subjects of its records that are about to expire.
 func (q *Queue) AddExpiringTrace(trace record.TraceDigest, named []record.Owner) error {
-	return q.enqueueUnlessCommitted(derivedLink{trace: trace, marker: retainedMarker, named: named})
+	return q.enqueueUnlessCommitted(derivedLink{trace: trace, marker: retainedMarker, named: named}, erasureScope{})
 }

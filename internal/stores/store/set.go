@@ -77,8 +77,8 @@ type Set struct {
 	isClosed bool
 	// minWatermark is what the stamp of a new file must cover.
 	minWatermark watermark.Stamp
-	// acknowledgedSequence is the highest that Acknowledge has returned.
-	acknowledgedSequence logpos.Sequence
+	// scrubbedSequence is the result of GetScrubbedSequence, and acknowledgedSequence the highest so far.
+	scrubbedSequence, acknowledgedSequence logpos.Sequence
 	// segments holds every committed file until its removal is durable, and classes groups them by stamp.
 	segments map[SegmentID]*entry
 	classes  map[stampClass]*classMembers

@@ -3,6 +3,7 @@ package store
 import (
 	"sync"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 )
 
@@ -15,12 +16,20 @@ func (s *Set) Acknowledge(limit watermark.Stamp) watermark.Stamp {
 	view := s.manager.tombstones.View()
 	acknowledged := limit.Min(s.status.Scrubbed).Min(view.Stamp())
 	s.minWatermark = s.minWatermark.Max(acknowledged)
-	acknowledged = s.derivedLinks.LimitWatermark(acknowledged)
-	if s.committer.hasUnstoredLinksLocked(view.Truncate(acknowledged.Sequence)) {
-		acknowledged.Sequence = min(acknowledged.Sequence, max(s.committer.storedSequence, s.acknowledgedSequence))
+	acknowledged, s.scrubbedSequence = s.derivedLinks.LimitWatermark(acknowledged)
+	if s.committer.hasUnstoredLinksLocked(view.Truncate(s.scrubbedSequence)) {
+		s.scrubbedSequence = min(s.scrubbedSequence, max(s.committer.storedSequence, s.acknowledgedSequence))
 	}
-	s.acknowledgedSequence = max(s.acknowledgedSequence, acknowledged.Sequence)
+	s.acknowledgedSequence = max(s.acknowledgedSequence, s.scrubbedSequence)
+	acknowledged.Sequence = min(acknowledged.Sequence, s.scrubbedSequence)
 	return acknowledged
+}
+
+// GetScrubbedSequence returns the cluster.Acknowledgement.ScrubbedSequence of the last call of Acknowledge.
+func (s *Set) GetScrubbedSequence() logpos.Sequence {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.scrubbedSequence
 }
 
 // MinWatermark returns the stamp that a new segment must cover.

@@ -87,24 +87,30 @@ type causeText struct {
 
 // blockerSummaryKey is equal for two requirements that the same consumers fail to meet.
 type blockerSummaryKey struct {
-	sequenceRank, rulesRank int
-	needsDiscovery          bool
+	sequenceRank, scrubbedRank, rulesRank int
+	needsDiscovery                        bool
 }
 
-func (v *progressSnapshot) sortWatermarks() (sequences, rules []logpos.Sequence) {
+// sortedWatermarks has the components of the acknowledgements of all consumers, each in ascending order.
+type sortedWatermarks struct{ sequences, scrubbedSequences, rules []logpos.Sequence }
+
+func (v *progressSnapshot) sortWatermarks() (sorted sortedWatermarks) {
 	for index := range v.consumers {
-		sequences = append(sequences, v.consumers[index].watermark.Sequence)
-		rules = append(rules, v.consumers[index].watermark.Rules)
+		sorted.sequences = append(sorted.sequences, v.consumers[index].watermark.Sequence)
+		sorted.scrubbedSequences = append(sorted.scrubbedSequences, v.consumers[index].scrubbedSequence)
+		sorted.rules = append(sorted.rules, v.consumers[index].watermark.Rules)
 	}
-	slices.Sort(sequences)
-	slices.Sort(rules)
-	return sequences, rules
+	slices.Sort(sorted.sequences)
+	slices.Sort(sorted.scrubbedSequences)
+	slices.Sort(sorted.rules)
+	return sorted
 }
 
 func (v *progressSnapshot) getBlockerSummaryKey(required requirement) (key blockerSummaryKey) {
-	sequences, rules := v.sortedWatermarks()
-	key.sequenceRank, _ = slices.BinarySearch(sequences, required.stamp.Sequence)
-	key.rulesRank, _ = slices.BinarySearch(rules, required.stamp.Rules)
+	sorted := v.sortedWatermarks()
+	key.sequenceRank, _ = slices.BinarySearch(sorted.sequences, required.sequence)
+	key.scrubbedRank, _ = slices.BinarySearch(sorted.scrubbedSequences, required.stamp.Sequence)
+	key.rulesRank, _ = slices.BinarySearch(sorted.rules, required.stamp.Rules)
 	key.needsDiscovery = required.discovery != nil
 	return key
 }
@@ -155,7 +161,7 @@ func (v *progressSnapshot) diagnose(consumer *consumerProgress, required waterma
 func (v *progressSnapshot) listDiagnoses(required requirement) []diagnosis {
 	var diagnoses []diagnosis
 	for index := range v.consumers {
-		if consumer := &v.consumers[index]; !consumer.watermark.Covers(required.stamp) {
+		if consumer := &v.consumers[index]; !required.isMetBy(consumer) {
 			diagnoses = append(diagnoses, v.diagnose(consumer, required.stamp))
 		}
 	}
@@ -176,14 +182,14 @@ func (d diagnosis) isRepeatedBy(other diagnosis) bool {
 		causeTexts[other.cause].urgency >= causeTexts[d.cause].urgency
 }
 
-// countAcknowledgements counts, for each kind, the consumers and those that cover required.
-func (v *progressSnapshot) countAcknowledgements(required watermark.Stamp) map[string]client.ConsumerProgress {
+// countAcknowledgements counts, for each kind, the consumers and those that meet required.
+func (v *progressSnapshot) countAcknowledgements(required requirement) map[string]client.ConsumerProgress {
 	countsByKind := map[string]client.ConsumerProgress{}
 	for index := range v.consumers {
 		consumer := &v.consumers[index]
 		counts := countsByKind[string(consumer.Kind)]
 		counts.ConsumerCount++
-		if consumer.watermark.Covers(required) {
+		if required.isMetBy(consumer) {
 			counts.AcknowledgedCount++
 		}
 		countsByKind[string(consumer.Kind)] = counts

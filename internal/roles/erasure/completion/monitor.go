@@ -87,6 +87,8 @@ func (m *Monitor) advanceCompleted(ctx context.Context, before ledger.State, pro
 	if acknowledged := before.GetAcknowledged(); !isLedgerMissing && progress.minimum.Covers(acknowledged) {
 		request := &ledger.CompleteRequest{Stamp: progress.minimum, RegistryVersion: progress.registryVersion, LogsHash: ledger.HashLogs(progress.clusterMap)}
 		completed, err := ledger.ComputeCompleted(m.Group, before, request.Stamp, request.LogsHash)
+		// The command completes no more than the stamp of its counts.
+		completed.Sequence = max(min(completed.Sequence, progress.completionLimit), before.Completed.Sequence)
 		if err == nil && (isAdvance(acknowledged, request.Stamp) || completed != before.Completed) {
 			request.Consumers = progress.countConsumers()
 			err = m.proposeCompletion(ctx, request, counter, before, completed)

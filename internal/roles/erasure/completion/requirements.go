@@ -12,10 +12,15 @@ import (
 
 // requirement is what an open erasure waits for.
 type requirement struct {
-	// stamp is what every consumer must cover next.
-	stamp watermark.Stamp
+	// stamp is what every consumer must be scrubbed to next, and sequence what its watermark must reach.
+	stamp    watermark.Stamp
+	sequence logpos.Sequence
 	// discovery, unless nil, is the consumer for which its discovery waits.
 	discovery *consumerProgress
+}
+
+func (r requirement) isMetBy(consumer *consumerProgress) bool {
+	return consumer.getScrubbedStamp().Covers(r.stamp) && consumer.watermark.Sequence >= r.sequence
 }
 
 // requirementFinder computes the requirements of the open erasures of one ledger state.
@@ -59,7 +64,7 @@ func (m *Monitor) newRequirementFinder(reader control.Reader, state ledger.State
 func (f *requirementFinder) findRequirement(erasure ledger.Erasure) requirement {
 	own := erasure.GetRequiredStamp()
 	// A consumer that has fallen behind the committed minimum holds every erasure back.
-	result := requirement{stamp: own.Max(f.state.GetAcknowledged()).Max(watermark.Stamp{Sequence: f.state.Links.BlockingSequence})}
+	result := requirement{sequence: own.Sequence, stamp: own.Max(f.state.GetAcknowledged()).Max(watermark.Stamp{Sequence: f.state.Links.BlockingSequence})}
 	if f.batch != nil && f.batch.After < own.Sequence {
 		result.stamp.Sequence = max(result.stamp.Sequence, f.batch.Through)
 	}

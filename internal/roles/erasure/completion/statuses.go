@@ -71,7 +71,7 @@ func (m *Monitor) DescribeErasures(reader control.Reader, erasures []ledger.Eras
 				list.BlockerSummaries = append(list.BlockerSummaries, summary)
 			}
 			if len(erasures) == 1 {
-				list.BlockerSummaries[0].Progress = progress.countAcknowledgements(required.stamp)
+				list.BlockerSummaries[0].Progress = progress.countAcknowledgements(required)
 			}
 			item.BlockerSummaryIndex = blockerSummaryIndexes[key]
 		}

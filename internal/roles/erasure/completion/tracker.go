@@ -30,7 +30,9 @@ type consumerProgress struct {
 	cluster.Consumer
 	// watermark is zero until the current boot of the node has reported this registration.
 	watermark watermark.Stamp
-	cause     string
+	// scrubbedSequence is cluster.Acknowledgement.ScrubbedSequence, and at least that of watermark.
+	scrubbedSequence logpos.Sequence
+	cause            string
 	// highest is the highest watermark seen. Only passing it is progress, or a new sweepStepCount.
 	highest watermark.Stamp
 	// sweepStepCount is the latest that was reported, and countedStepCount that of the previous snapshot.
@@ -41,6 +43,10 @@ type consumerProgress struct {
 	// sequenceSince and rulesSince are when each component of highest last rose or
 	// started to lag. They are zero while it does not lag.
 	sequenceSince, rulesSince time.Time
+}
+
+func (p *consumerProgress) getScrubbedStamp() watermark.Stamp {
+	return watermark.Stamp{Sequence: p.scrubbedSequence, Rules: p.watermark.Rules}
 }
 
 // progressSnapshot is the progress of every consumer of one registry version. It is immutable.
@@ -54,10 +60,12 @@ type progressSnapshot struct {
 	consumers         []consumerProgress
 	// firstIndexes maps an epoch to the first of its consumers, which are adjacent.
 	firstIndexes map[cluster.Epoch]int
-	// minimum is the stamp that every consumer has acknowledged, at most head.
-	minimum watermark.Stamp
+	// minimum is the stamp that every consumer has scrubbed to, at most head. No erasure
+	// above completionLimit, the lowest sequence of their watermarks, may complete.
+	minimum         watermark.Stamp
+	completionLimit logpos.Sequence
 	// sortedWatermarks serves getBlockerSummaryKey.
-	sortedWatermarks func() (sequences, rules []logpos.Sequence)
+	sortedWatermarks func() sortedWatermarks
 }
 
 func (v *progressSnapshot) getInterval() time.Duration {
@@ -109,9 +117,9 @@ func (t *tracker) takeProgressSnapshot(head watermark.Stamp) *progressSnapshot {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	// The version is read first: if the registry changes after that, the commit is refused.
-	v := &progressSnapshot{takenAt: time.Now(), wallTime: t.now(), head: head, registryVersion: t.registry.RegistryVersion(), minimum: head}
+	v := &progressSnapshot{takenAt: time.Now(), wallTime: t.now(), head: head, registryVersion: t.registry.RegistryVersion(), minimum: head, completionLimit: head.Sequence}
 	v.clusterMap, v.nodes = t.registry.Map(), t.registry.ListNodeStatuses()
-	v.sortedWatermarks = sync.OnceValues(v.sortWatermarks)
+	v.sortedWatermarks = sync.OnceValue(v.sortWatermarks)
 	v.inheritConsumers(t.latest)
 	for id, node := range v.nodes {
 		if node.Report != nil && !node.Quarantined {
@@ -124,7 +132,7 @@ func (t *tracker) takeProgressSnapshot(head watermark.Stamp) *progressSnapshot {
 	}) && t.isResolvingTraces != nil && t.isResolvingTraces()
 	for index := range v.consumers {
 		progress := &v.consumers[index]
-		v.minimum = v.minimum.Min(progress.watermark)
+		v.minimum, v.completionLimit = v.minimum.Min(progress.getScrubbedStamp()), min(v.completionLimit, progress.watermark.Sequence)
 		isWaitingForScan := hasUpgradeAdvanced && progress.dependsOnBackfill()
 		previous := *progress
 		progress.highest = previous.highest.Max(progress.watermark.Min(head))
@@ -171,6 +179,7 @@ func (v *progressSnapshot) inheritConsumers(previous *progressSnapshot) {
 	}
 	for index := range v.consumers {
 		v.consumers[index].watermark, v.consumers[index].cause, v.consumers[index].backfill = watermark.Stamp{}, "", cluster.BackfillProgress{}
+		v.consumers[index].scrubbedSequence = 0
 	}
 }
 
@@ -190,6 +199,7 @@ func (v *progressSnapshot) applyReport(node cluster.NodeID, report *cluster.Repo
 	for _, acknowledgement := range report.Acknowledgements {
 		if progress := v.findConsumer(node, acknowledgement.Epoch, acknowledgement.Kind); progress != nil {
 			progress.watermark, progress.cause = acknowledgement.Watermark, acknowledgement.Cause
+			progress.scrubbedSequence = max(acknowledgement.ScrubbedSequence, acknowledgement.Watermark.Sequence)
 			progress.sweepStepCount = acknowledgement.SweepStepCount
 			if progress.dependsOnBackfill() {
 				progress.backfill = report.Backfill
@@ -202,7 +212,7 @@ func (v *progressSnapshot) applyReport(node cluster.NodeID, report *cluster.Repo
 		}
 		for _, kind := range kindOrder {
 			if progress := v.findConsumer(node, replica.Epoch, kind); progress != nil && progress.Partition != nil {
-				progress.watermark = watermark.Unbounded
+				progress.watermark, progress.scrubbedSequence = watermark.Unbounded, watermark.Unbounded.Sequence
 			}
 		}
 	}
