@@ -19,6 +19,17 @@ type ProposedEntry struct {
 	HasUnlistedTraces atomic.Bool
 }
 
+// FindUnlistedOffset returns the last offset among the applied entries that have HasUnlistedTraces, or 0. A later
+// call of ProposedRows.FindLinkRows has the link rows of the others.
+func FindUnlistedOffset(entries []*ProposedEntry) (offset logpos.Offset) {
+	for _, entry := range entries {
+		if entry.HasUnlistedTraces.Load() {
+			offset = max(offset, entry.Offset)
+		}
+	}
+	return offset
+}
+
 // ProposedRows collects the rows that one leader proposes between two cuts, while
 // they are in the CPU cache. That spares the build their decoding and matching.
 type ProposedRows struct {

@@ -69,7 +69,7 @@ func (l *Leader) completeProposal(offset logpos.Offset, target *state.Range) {
 		target.Proposed = oldest.rows
 	}
 	if oldest.HasUnlistedTraces.Load() && target != nil {
-		target.UnlistedOffset = offset
+		target.Unlisted = append(target.Unlisted, &oldest.ProposedEntry)
 	}
 	if oldest.hasClaim {
 		l.releaseClaimLocked(oldest.claimedID)

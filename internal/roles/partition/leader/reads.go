@@ -7,6 +7,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/logpos"
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/partition/batches"
@@ -24,6 +25,9 @@ const (
 	pollTimeout = 2 * time.Second
 	// currentSpillTimeout is how long a query waits for a new leader to build its first segment.
 	currentSpillTimeout = 2 * time.Second
+	// A search waits up to listingTimeout for the link rows of an applied entry, and then for its segment.
+	listingTimeout      = time.Second
+	listingPollInterval = 2 * time.Millisecond
 )
 
 // isSpillCurrentLocked reports whether a spill through spillThrough is current.
@@ -69,7 +73,7 @@ func (l *Leader) handleFlush(ctx context.Context, request *partitionrpc.FlushReq
 	l.log.Mutex.Lock()
 	lastBatchOffset := max(l.log.GetLastBatchOffset(), l.inheritedOffset)
 	if len(request.TraceHashes) > 0 && l.log.Uncut != nil && l.log.Uncut.Proposed != nil {
-		proposed, cutOffset := l.log.Uncut.Proposed, max(l.log.State.CutOffset, l.inheritedOffset, l.log.Uncut.UnlistedOffset)
+		proposed, cutOffset := l.log.Uncut.Proposed, max(l.log.State.CutOffset, l.inheritedOffset, batches.FindUnlistedOffset(l.log.Uncut.Unlisted))
 		l.log.Mutex.Unlock()
 		if rows, _ := proposed.FindLinkRows(request.TraceHashes); len(rows) == 0 {
 			lastBatchOffset = cutOffset
@@ -106,17 +110,21 @@ func (l *Leader) OpenUnstoredLinks(ctx context.Context, traceHashes []uint64) (u
 	}
 	l.log.Mutex.Lock()
 	var unbuilt []*batches.ProposedRows
+	var unlisted []*batches.ProposedEntry
 	minOffset := max(l.inheritedOffset, l.log.State.Durable)
 	for _, batchRange := range append(slices.Clip(l.log.Unbuilt), l.log.Uncut) {
 		if batchRange == nil {
 			continue
 		}
-		unbuilt, minOffset = append(unbuilt, batchRange.Proposed), max(minOffset, batchRange.UnlistedOffset)
+		unbuilt, unlisted = append(unbuilt, batchRange.Proposed), append(unlisted, batchRange.Unlisted...)
 		// Only the records show which subjects they name under the current rules.
 		if batchRange.Filtered.Rules < l.log.State.Erased.Rules {
 			minOffset = max(minOffset, batchRange.Offsets.Through)
 		}
 	}
+	l.log.Mutex.Unlock()
+	minOffset = max(minOffset, l.waitForListing(ctx, unlisted))
+	l.log.Mutex.Lock()
 	if minOffset > l.log.State.CutOffset {
 		l.mustCut = true
 		l.wakeUp()
@@ -137,6 +145,17 @@ func (l *Leader) OpenUnstoredLinks(ctx context.Context, traceHashes []uint64) (u
 		return nil, nil, err
 	}
 	return unbuiltRows, l.spill.Store.Snapshot(), nil
+}
+
+// waitForListing returns batches.FindUnlistedOffset of entries, after a short wait for that to be 0. An attempt lists its
+// link rows after its proposal, and on a busy core the entry can be applied first. A cut and a build would take far longer.
+func (l *Leader) waitForListing(ctx context.Context, entries []*batches.ProposedEntry) logpos.Offset {
+	for startedAt := time.Now(); ; {
+		offset := batches.FindUnlistedOffset(entries)
+		if offset <= l.spill.Store.Status().Through || time.Since(startedAt) > listingTimeout || platform.Sleep(ctx, listingPollInterval) != nil {
+			return offset
+		}
+	}
 }
 
 func (l *Leader) waitForErasure(ctx context.Context, request *partitionrpc.WaitForErasureRequest) (*partitionrpc.WaitForErasureResponse, error) {

@@ -26,8 +26,8 @@ type Range struct {
 	StartedAt, CutAt time.Time
 	// Proposed, unless nil, has the rows of batches that this replica proposed.
 	Proposed *batches.ProposedRows
-	// UnlistedOffset is that of the last batch that was applied with batches.ProposedEntry.HasUnlistedTraces, or 0.
-	UnlistedOffset logpos.Offset
+	// Unlisted has the entries that were applied with batches.ProposedEntry.HasUnlistedTraces. Most lose that a moment later.
+	Unlisted []*batches.ProposedEntry
 }
 
 func newRange(current State, now time.Time) *Range {
