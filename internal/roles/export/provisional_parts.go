@@ -51,7 +51,7 @@ func (e *localExport) waitForLinksOfPart(ctx context.Context, caller cluster.Nod
 	if err != nil || entries == nil {
 		return err
 	}
-	return e.manager.config.Provisional.WaitUntilResolved(ctx, caller, entries, provisional.ReadTimeout)
+	return e.manager.config.Provisional.WaitWhileResolving(ctx, caller, entries, provisional.ReadTimeout)
 }
 
 // describeWithLinks is describe, under which e is not ready while a part has a provisional trace.

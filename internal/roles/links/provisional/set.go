@@ -2,6 +2,7 @@ package provisional
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,7 +14,7 @@ import (
 )
 
 const (
-	// ReadTimeout is how long a read that must be complete waits for the search. It outlasts an election and a slow segment build.
+	// ReadTimeout is how long a read that must be complete waits for the searches to resolve any entry. It outlasts an election and a slow segment build.
 	ReadTimeout = 10 * time.Second
 	// minPollDelay separates two calls of Set.Poll by one read.
 	minPollDelay = 10 * time.Millisecond
@@ -116,6 +117,16 @@ func (s *Set) WaitUntilResolved(ctx context.Context, peer cluster.NodeID, awaite
 			err = s.refresh(ctx, peer)
 		}
 		if err != nil {
+			return err
+		}
+	}
+}
+
+// WaitWhileResolving is WaitUntilResolved that fails only once no entry has been resolved for timeout.
+func (s *Set) WaitWhileResolving(ctx context.Context, peer cluster.NodeID, awaited *View, timeout time.Duration) error {
+	for {
+		known := s.View().Version
+		if err := s.WaitUntilResolved(ctx, peer, awaited, timeout); timeout == 0 || !errors.Is(err, ErrUnresolved) || !s.View().HasRemovedSince(known) {
 			return err
 		}
 	}

@@ -46,7 +46,7 @@ func (s *scan) runWithoutProvisionalRows(ctx context.Context, entries *provision
 		return s.runOnce(ctx)
 	}
 	isProbeCostly := entries.CountEntries() > maxProbedEntryCount && s.program.Task.Operation != plan.OperationSearch && !s.program.IsLookup()
-	if isProbeCostly && s.waitForEntries(ctx, entries, policy.Timeout/firstWaitDivisor) == nil {
+	if isProbeCostly && s.waitForEntries(ctx, entries, policy.Timeout/firstWaitDivisor, false) == nil {
 		return s.runWithNewestView(ctx)
 	}
 	if hasRow, err := s.hasProvisionalRow(ctx, entries); err != nil {
@@ -55,7 +55,7 @@ func (s *scan) runWithoutProvisionalRows(ctx context.Context, entries *provision
 		return s.runOnce(ctx)
 	}
 	s.discardResult()
-	err := s.waitForEntries(ctx, entries, policy.Timeout)
+	err := s.waitForEntries(ctx, entries, policy.Timeout, !policy.AllowsOmission)
 	if errors.Is(err, provisional.ErrUnresolved) && policy.AllowsOmission {
 		s.traces, s.report.OmitsRows, err = store.NewTraceFilter(entries.ListHashes()).Invert(), true, nil
 	}
@@ -65,11 +65,15 @@ func (s *scan) runWithoutProvisionalRows(ctx context.Context, entries *provision
 	return s.runWithNewestView(ctx)
 }
 
-func (s *scan) waitForEntries(ctx context.Context, entries *provisional.View, timeout time.Duration) error {
+// waitForEntries waits up to timeout. With followsProgress, each search that ends starts that again.
+func (s *scan) waitForEntries(ctx context.Context, entries *provisional.View, timeout time.Duration, followsProgress bool) error {
 	// Another copy would have to wait too, so the coordinator must not hedge.
 	s.writer.isAlwaysProgressing.Store(true)
 	defer s.writer.isAlwaysProgressing.Store(false)
 	defer s.server.phases.Record(phasetrace.Span{Kind: "scan", Name: "provisional", Peer: uint64(s.caller), StartedAt: s.server.phases.StartSpan()})
+	if followsProgress {
+		return s.server.provisional.WaitWhileResolving(ctx, s.caller, entries, timeout)
+	}
 	return s.server.provisional.WaitUntilResolved(ctx, s.caller, entries, timeout)
 }
 

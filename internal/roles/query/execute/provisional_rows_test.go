@@ -110,6 +110,21 @@ func TestWaitingReadGetsTheResultOfTheSearch(t *testing.T) {
 	}
 }
 
+func TestReadWaitsForAsLongAsEntriesAreResolved(t *testing.T) {
+	runWithEntryCounts(t, func(c *testCluster, entryCount uint64) {
+		const searchDuration = provisional.ReadTimeout * 3 / 4
+		c.resolveAfter(2*searchDuration, c.addProvisionalTraces(entryCount)[1])
+		time.AfterFunc(searchDuration, func() {
+			firstRemoval := provisional.Delta{Version: provisional.Version{AddedCount: entryCount, RemovedCount: 1}}
+			require.NoError(c.t, c.nodes[coordinatorID].provisional.Apply(context.Background(), firstRemoval))
+		})
+		counted, err := c.engine.Count(c.t.Context(), c.getView(), query.CountRequest{Query: query.Query{Signal: record.Traces}})
+		if expectedCount := len(c.selectRows(record.Traces, nil)); err != nil || int(counted.Count) != expectedCount {
+			c.t.Errorf("Count() = %+v, %v, expected %d", counted, err, expectedCount)
+		}
+	})
+}
+
 func TestPartialReadOmitsExactlyTheProvisionalRowsAndSaysSo(t *testing.T) {
 	runWithEntryCounts(t, func(c *testCluster, entryCount uint64) {
 		ctx, spans, partial := c.t.Context(), c.addProvisionalTraces(entryCount), query.Query{Signal: record.Traces, AllowPartial: true}
