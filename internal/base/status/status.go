@@ -26,6 +26,7 @@ const (
 	LimitExceeded        Code = "limit_exceeded"
 	Unavailable          Code = "unavailable"
 	// Overloaded means that a leader refused a batch before proposing it, and that the caller should send fewer.
+	// For a read of its spill, it means that its builds are late, and that the caller may try again.
 	Overloaded Code = "overloaded"
 	// NotLeader tells the caller to try another node, Error.Leader if it is set.
 	NotLeader Code = "not_leader"

@@ -25,6 +25,8 @@ const (
 	// It spans a leader election.
 	SourceTimeout = 3 * time.Second
 	retryDelay    = 100 * time.Millisecond
+	// lateBuildRetryTimeout follows each response of a leader whose builds are late. It spans a handover and the next response.
+	lateBuildRetryTimeout = 2 * SourceTimeout
 )
 
 // Config is what a Coordinator needs.
@@ -90,7 +92,8 @@ type Policy struct {
 	SilenceTimeout, FirstFrameTimeout time.Duration
 	// RetryTimeout is how long the copies of a target are asked again after all have failed.
 	RetryTimeout time.Duration
-	// WaitsForSilentNodes extends RetryTimeout to MaxSilenceWait after the first silence of a node with a copy.
+	// WaitsForSilentNodes extends RetryTimeout to MaxSilenceWait after the first silence of a node with a copy,
+	// and for as long as the leader of a partition reports that its builds are late.
 	WaitsForSilentNodes bool
 	// Deadline is zero unless the read may be partial. A target that is unread by then has failed.
 	Deadline time.Time

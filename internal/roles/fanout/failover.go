@@ -11,6 +11,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/status"
 )
 
 var errNoStorageReplica = errors.New("no storage replica is active")
@@ -164,7 +165,7 @@ func (r *Read[Value]) reportFailure(_ context.Context, failed Target, cause erro
 }
 
 // retryTarget reads a target that no storage node could serve. Until Policy.RetryTimeout, or longer for a
-// silent node, it asks them again, and for a partition it alternates between them and the spill.
+// silent node or late builds, it asks them again, and for a partition it alternates between them and the spill.
 func (r *Read[Value]) retryTarget(ctx context.Context, failed Target, cause error) (Result[Value], error) {
 	retry := *r
 	retry.policy.FirstFrameTimeout = 0
@@ -181,6 +182,9 @@ func (r *Read[Value]) retryTarget(ctx context.Context, failed Target, cause erro
 		}
 		if failed.IsPartition() {
 			result, err := current.readSpillAndStorage(ctx, failed, func(ctx context.Context, whole Target, spillFailure error) (Result[Value], error) {
+				if r.policy.WaitsForSilentNodes && status.Is(spillFailure, status.Overloaded) {
+					end = time.Now().Add(lateBuildRetryTimeout)
+				}
 				return r.reportFailure(ctx, whole, fmt.Errorf("%w; %w", cause, spillFailure))
 			})
 			if err != nil || result.FindFailure() == nil || hasTimedOut() {

@@ -180,3 +180,25 @@ func BenchmarkCoordinateMonth(b *testing.B) {
 	c.coordinator.SuspectNode(firstStorageID)
 	b.Run("query with a failed node", encodeRequests)
 }
+
+func TestCompleteReadOutlastsLateBuildsButNotStuckOnes(t *testing.T) {
+	const buildDuration = 5 * SourceTimeout
+	for code, waitsByPolicy := range map[status.Code][2]bool{status.Overloaded: {false, true}, status.Unavailable: {false, false}} {
+		for index, expectsSuccess := range waitsByPolicy {
+			runCluster(t, 1, func(t *testing.T, c *modelCluster) {
+				startedAt, policy := time.Now(), Policy{RetryTimeout: SourceTimeout, WaitsForSilentNodes: index == 1}
+				result, err := NewRead(c.coordinator, policy, Pin{}, CallFunc(func(_ context.Context, call *Call) (Report, error) {
+					if !call.FromSpill {
+						return NewFailedReport(call.Targets, status.Errorf(status.Unavailable, "the replica lags")), nil
+					} else if time.Since(startedAt) < buildDuration {
+						return NewFailedReport(call.Targets, status.Errorf(code, "the spill is behind its log")), nil
+					}
+					return Report{Targets: []TargetResult{{Through: lastOffset}}}, nil
+				})).ReadAll(t.Context(), []Target{{}})
+				if require.NoError(t, err); (result.FindFailure() == nil) != expectsSuccess {
+					t.Errorf("the read with %+v after the code %s fails with %v, expected success: %t", policy, code, result.FindFailure(), expectsSuccess)
+				}
+			})
+		}
+	}
+}

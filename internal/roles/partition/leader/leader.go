@@ -41,6 +41,7 @@ type Leader struct {
 	// inheritedOffset is the offset of the last batch of an earlier term. After a recovery it also exceeds
 	// the offsets of the batches that the log has lost, which storage may have.
 	inheritedOffset logpos.Offset
+	startedAt       time.Time
 
 	// log.Mutex guards the remaining fields.
 	hasEnded bool
@@ -94,6 +95,7 @@ func (n *Node) StartTermLocked(log *raftlog.Log, table *raftlog.Table, writer *s
 		credits:         newCreditWindow(platform.GetCoreCount()),
 		claims:          map[protocol.Digest]chan struct{}{},
 		inheritedOffset: max(log.GetLastBatchOffset(), log.GetOffset(0)),
+		startedAt:       time.Now(),
 		storageThrough:  map[cluster.Epoch]logpos.Offset{},
 		fullSpills:      map[cluster.Epoch]fullSpillReport{},
 	}

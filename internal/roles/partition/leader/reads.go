@@ -25,6 +25,8 @@ const (
 	pollTimeout = 2 * time.Second
 	// currentSpillTimeout is how long a query waits for a new leader to build its first segment.
 	currentSpillTimeout = 2 * time.Second
+	// Queries repeat that wait for maxBuildDelay after the start of the term, or after the builds have passed maxUnbuiltAge.
+	maxBuildDelay = 18 * time.Second
 	// A search waits up to listingTimeout for the link rows of an applied entry, and then for its segment.
 	listingTimeout      = time.Second
 	listingPollInterval = 2 * time.Millisecond
@@ -44,14 +46,30 @@ func (l *Leader) OpenSpill(ctx context.Context) (*store.Snapshot, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, currentSpillTimeout)
 	defer cancel()
+	var isCurrent bool
 	if l.log.Changed.WaitUntil(ctx, func() bool {
 		l.log.Mutex.Lock()
 		defer l.log.Mutex.Unlock()
-		return l.isSpillCurrentLocked(l.spill.Store.Status().Through)
-	}) != nil {
-		return nil, status.Errorf(status.Unavailable, "the spill of partition %d is behind its log", l.log.Partition)
+		isCurrent = l.isSpillCurrentLocked(l.spill.Store.Status().Through)
+		return isCurrent || l.hasEnded
+	}) != nil || !isCurrent {
+		return nil, l.newSpillLagError()
 	}
 	return l.spill.Store.Snapshot(), nil
+}
+
+// newSpillLagError has status.Overloaded while the builds are only slow, so that a reader tries again. Later ones may be stuck.
+func (l *Leader) newSpillLagError() error {
+	l.log.Mutex.Lock()
+	defer l.log.Mutex.Unlock()
+	if l.hasEnded {
+		return l.log.NewNotLeaderError()
+	}
+	code := status.Unavailable
+	if age := l.log.GetUnbuiltAge(time.Now()); time.Since(l.startedAt) < maxBuildDelay || age >= maxUnbuiltAge && age < maxUnbuiltAge+maxBuildDelay {
+		code = status.Overloaded
+	}
+	return status.Errorf(code, "the spill of partition %d is behind its log", l.log.Partition)
 }
 
 // OpenSpillThrough is OpenSpill for a reader that needs no offset above through. It succeeds while later builds lag.
