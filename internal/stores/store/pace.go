@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/stores/segment"
 )
@@ -114,11 +115,18 @@ func (p *pacer) waitForTurn(byteCount int) {
 	p.byteCount += int64(byteCount)
 }
 
-// newBuildPacer returns the pacer of a build that starts now.
-func (s *Store) newBuildPacer() *pacer {
+// SkipPacingThrough lets the later builds of offsets through offset run at full speed, because readers wait for them.
+func (s *Store) SkipPacingThrough(offset logpos.Offset) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.manager.config.IsPaced || time.Since(s.lastAppendTime) < backlogInterval {
+	s.unpacedThrough = offset
+}
+
+// newBuildPacer returns the pacer of a build of offsets that starts now.
+func (s *Store) newBuildPacer(offsets Range) *pacer {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.manager.config.IsPaced || time.Since(s.lastAppendTime) < backlogInterval || offsets.After < s.unpacedThrough {
 		return nil
 	}
 	return &pacer{expectedBytes: s.lastAppendBytes}

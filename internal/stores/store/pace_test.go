@@ -38,6 +38,10 @@ func TestOnlyFreshSegmentsArePaced(t *testing.T) {
 		expectPacing("a build that follows at once", false, build)
 		expectPacing("the transfer of the older segment", false, newSend(0))
 		expectPacing("the transfer of the newest segment", true, newSend(batchCount))
+		s.SkipPacingThrough(2*batchCount + 1)
+		expectPacing("a build that readers wait for", false, build)
+		time.Sleep(backlogInterval)
+		expectPacing("the build after it", true, build)
 	})
 }
 

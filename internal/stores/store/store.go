@@ -52,6 +52,8 @@ type Store struct {
 	options   Options
 	compactor compactor
 	expirer   expirer
+	// mutex guards unpacedThrough, the argument of SkipPacingThrough.
+	unpacedThrough logpos.Offset
 }
 
 // Open opens or creates the store in directory.
@@ -93,7 +95,7 @@ func (s *Store) Build(ctx context.Context, builder *build.Builder, offsets Range
 		s.manager.lastBuildTime.Store(new(time.Now()))
 	}
 	return s.appendPendingFile(ctx, func(ctx context.Context) (*pendingFile, error) {
-		return s.buildPendingFile(ctx, builder, offsets, stamp, arrival, arrivalSpan, s.predictLifetime(), s.newBuildPacer())
+		return s.buildPendingFile(ctx, builder, offsets, stamp, arrival, arrivalSpan, s.predictLifetime(), s.newBuildPacer(offsets))
 	})
 }
 

@@ -101,6 +101,7 @@ func (n *Node) StartTermLocked(log *raftlog.Log, table *raftlog.Table, writer *s
 	}
 	l.ctx, l.cancel = context.WithCancel(log.Context)
 	log.IsLeader = true
+	writer.StartTermLocked(l.inheritedOffset)
 	log.Unwritten.SetIndexed(true)
 	return l
 }

@@ -40,12 +40,17 @@ type Writer struct {
 	// log.Mutex guards the memory of the uncut and unbuilt ranges, and the last error of RunMaintenance.
 	unbuiltBytes int64
 	diskError    error
+	// log.Mutex also guards inheritedOffset, the argument of StartTermLocked.
+	inheritedOffset logpos.Offset
 }
 
 // NewWriter returns the Writer of the spill segments.
 func NewWriter(log *raftlog.Log, table *raftlog.Table, segments *store.Store, limits *Limits) *Writer {
 	return &Writer{Store: segments, log: log, table: table, limits: limits, writeLock: platform.NewSemaphore(1)}
 }
+
+// StartTermLocked states that the replica leads, and that readers wait for the batches through inheritedOffset.
+func (w *Writer) StartTermLocked(inheritedOffset logpos.Offset) { w.inheritedOffset = inheritedOffset }
 
 // GetDiskErrorLocked returns the error that keeps the log from shrinking, or nil.
 func (w *Writer) GetDiskErrorLocked() error { return w.diskError }
@@ -96,6 +101,9 @@ func (w *Writer) advanceSpill() (hasBuilt bool, err error) {
 	w.log.Mutex.Lock()
 	w.DiscardBuiltLocked(spillStatus.Through)
 	durable, isLeader := w.log.State.Durable, w.log.IsLeader
+	if isLeader {
+		w.Store.SkipPacingThrough(w.inheritedOffset)
+	}
 	var next *state.Range
 	urgency := w.getSpillUrgencyLocked(spillStatus.Through)
 	if urgency != spillNotDue {
