@@ -159,7 +159,7 @@ func (r *Read[Value]) execute(ctx context.Context, call Call) (Result[Value], er
 }
 
 // callSpill reads partition from a spill, or fails. Without Policy.SpillNodes it
-// looks for the leader, and fails after SourceTimeout without progress.
+// looks for the leader, and fails after SourceTimeout without one.
 func (r *Read[Value]) callSpill(ctx context.Context, partition Target) (result Result[Value], err error) {
 	call := r.newCall(0, []Target{partition})
 	call.FromSpill, call.deadline = true, time.Time{}
@@ -175,7 +175,11 @@ func (r *Read[Value]) callSpill(ctx context.Context, partition Target) (result R
 	} else {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		call.stallTimer, call.stallTimeout = time.AfterFunc(SourceTimeout, cancel), SourceTimeout
+		// A starved leader can take that long to report that its builds are late.
+		if call.stallTimeout = SourceTimeout; r.policy.WaitsForSilentNodes {
+			call.stallTimeout = progressTimeout
+		}
+		call.stallTimer = time.AfterFunc(call.stallTimeout, cancel)
 		defer call.stallTimer.Stop()
 		startedAt := time.Now()
 		err = r.config.Router.CallLeader(ctx, partition.Partition, func(ctx context.Context, node cluster.NodeID) error {

@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/logpos"
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -200,5 +202,25 @@ func TestCompleteReadOutlastsLateBuildsButNotStuckOnes(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestCompleteReadOutlastsAStarvedLeader(t *testing.T) {
+	for _, injected := range []fault{isPaused, sendsOnlyHeartbeats} {
+		runCluster(t, 1, func(t *testing.T, c *modelCluster) {
+			respondsAt := time.Now().Add(2 * SourceTimeout)
+			result, err := NewRead(c.coordinator, Policy{RetryTimeout: SourceTimeout, WaitsForSilentNodes: true}, Pin{}, CallFunc(func(ctx context.Context, call *Call) (_ Report, err error) {
+				if !call.FromSpill {
+					return NewFailedReport(call.Targets, status.Errorf(status.Unavailable, "the replica lags")), nil
+				}
+				for err == nil && time.Now().Before(respondsAt) {
+					if err = platform.Sleep(ctx, HedgeDelay); err == nil && injected == sendsOnlyHeartbeats {
+						err = call.HandleFrame(false, ctx.Err)
+					}
+				}
+				return Report{Targets: []TargetResult{{Through: lastOffset}}}, err
+			})).ReadAll(t.Context(), []Target{{}})
+			require.NoError(t, cmp.Or(err, result.FindFailure()))
+		})
 	}
 }

@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -69,12 +70,16 @@ func (h *nodeHealth) getSilenceStart(node cluster.NodeID) time.Time {
 	return h.silences[node].firstAt
 }
 
-// extendRetryEnd returns end, or the later time until which s waits for a silent node with a copy of failed.
+// extendRetryEnd returns end, or the later time until which s waits for a silent node with a copy or the spill of failed.
 func (s *selector) extendRetryEnd(end time.Time, failed Target) time.Time {
 	if !s.policy.WaitsForSilentNodes {
 		return end
 	}
-	for _, node := range s.listCopyNodes(failed, func(node cluster.NodeID) bool { return s.health.getSilenceStart(node).IsZero() }) {
+	nodes := s.listCopyNodes(failed, func(node cluster.NodeID) bool { return s.health.getSilenceStart(node).IsZero() })
+	if failed.IsPartition() {
+		nodes = append(slices.Clip(nodes), s.config.Router.GuessLeader(failed.Partition))
+	}
+	for _, node := range nodes {
 		if waitEnd := s.health.getSilenceStart(node).Add(MaxSilenceWait); waitEnd.After(end) {
 			end = waitEnd
 		}

@@ -62,11 +62,9 @@ func (l *Leader) OpenSpill(ctx context.Context) (*store.Snapshot, error) {
 func (l *Leader) newSpillLagError() error {
 	l.log.Mutex.Lock()
 	defer l.log.Mutex.Unlock()
-	if l.hasEnded {
-		return l.log.NewNotLeaderError()
-	}
 	code := status.Unavailable
-	if age := l.log.GetUnbuiltAge(time.Now()); time.Since(l.startedAt) < maxBuildDelay || age >= maxUnbuiltAge && age < maxUnbuiltAge+maxBuildDelay {
+	// After a handover, those builds start again on the next leader.
+	if age := l.log.GetUnbuiltAge(time.Now()); l.hasEnded || time.Since(l.startedAt) < maxBuildDelay || age >= maxUnbuiltAge && age < maxUnbuiltAge+maxBuildDelay {
 		code = status.Overloaded
 	}
 	return status.Errorf(code, "the spill of partition %d is behind its log", l.log.Partition)
