@@ -53,7 +53,7 @@ func (l *Leader) runCuts() {
 			if placement.PreferredLeader != preferred {
 				handoverAt, preferred = time.Time{}, placement.PreferredLeader
 			}
-			if preferred != l.log.Epoch && time.Since(handoverAt) > handoverInterval && l.transferTowards(preferred, raftStatus) {
+			if preferred != l.log.Epoch && time.Since(handoverAt) > handoverInterval && !l.isBuildingInheritedRanges() && l.transferTowards(preferred, raftStatus) {
 				handoverAt = time.Now()
 			}
 		}
@@ -67,6 +67,14 @@ func (l *Leader) runCuts() {
 		case <-timer.C:
 		}
 	}
+}
+
+// isBuildingInheritedRanges reports whether a handover should wait. The next leader would
+// start those builds again, and searches and reads would wait for both.
+func (l *Leader) isBuildingInheritedRanges() bool {
+	l.log.Mutex.Lock()
+	defer l.log.Mutex.Unlock()
+	return len(l.log.Unbuilt) > 0 && l.log.Unbuilt[0].Offsets.After < l.inheritedOffset && l.spill.GetDiskErrorLocked() == nil && time.Since(l.startedAt) < maxBuildDelay
 }
 
 func (l *Leader) wakeUp() {

@@ -68,3 +68,19 @@ func TestReadersWaitForLateBuildsOnlyForALimitedTime(t *testing.T) {
 		})
 	}
 }
+
+func TestHandoverWaitsForInheritedBuildsOnlyForALimitedTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		inherited, own := &state.Range{Offsets: store.Range{Through: 5}}, &state.Range{Offsets: store.Range{After: 5, Through: 9}}
+		l := startLeader(t, nil, state.Machine{State: state.State{CutOffset: 5}})
+		expectWait := func(expected bool, unbuilt ...*state.Range) {
+			if l.log.Unbuilt = unbuilt; l.isBuildingInheritedRanges() != expected {
+				t.Errorf("isBuildingInheritedRanges() = %t for %d ranges after %s", !expected, len(unbuilt), time.Since(l.startedAt))
+			}
+		}
+		expectWait(true, inherited, own)
+		expectWait(false, own)
+		time.Sleep(maxBuildDelay)
+		expectWait(false, inherited, own)
+	})
+}
