@@ -51,16 +51,27 @@ func TestControllersRecoverFromASurvivorThatMissedAnErasure(t *testing.T) {
 	}
 	survivor.Restart()
 
-	later := getErasure(t, survivor, fileErasure(t, survivor, "rider-after"))
-	if later.Sequence <= missed.Sequence || later.State != client.ErasureBlocked {
-		t.Fatalf("erasure after the recovery = %+v, expected it blocked with a sequence above %d", later, missed.Sequence)
-	}
+	// The lost nodes could regain their quorum, and serve their exports.
+	harness.WaitUntil(t, "a filing is refused only because of the lost nodes", func() error {
+		request := client.ErasureRequest{Subjects: []client.Subject{{Key: "user.id", Value: "rider-after"}}}
+		accepted, err := survivor.Client.FileErasure(t.Context(), request)
+		if err == nil {
+			t.Fatalf("erasure before the attestation = %+v, expected a refusal", accepted)
+		}
+		if !client.HasStatus(err, http.StatusServiceUnavailable) || !strings.Contains(err.Error(), ": "+lost[0].Name+", "+lost[1].Name+". ") {
+			return err
+		}
+		return nil
+	})
 	for _, node := range nodes {
 		if node.Name == lost[0].Name || node.Name == lost[1].Name {
 			harness.Retry(t, func(ctx context.Context) (*client.Node, error) {
 				return survivor.Client.DecommissionNode(ctx, node.ID, client.DecommissionRequest{DiskDestroyed: true, AttestedBy: "test"})
 			})
 		}
+	}
+	if later := getErasure(t, survivor, fileErasure(t, survivor, "rider-after")); later.Sequence <= missed.Sequence {
+		t.Fatalf("erasure after the recovery = %+v, expected a sequence above %d", later, missed.Sequence)
 	}
 	refiledID := fileErasure(t, survivor, "rider-missed")
 	harness.WaitUntil(t, "the partitions are recovered and the erasures complete", func() error {

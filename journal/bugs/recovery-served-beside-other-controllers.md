@@ -9,10 +9,12 @@
 
 **Cause.** A filing waited for one collector or storage node. That excludes another recovery, but not the former quorum, which awaits no node. Reads wait for no controller.
 
-**Fix of the first.** While a controller is neither merged nor attested, filings wait for every storage node, since a query needs storage, and the nodes that have joined serve no other group. Waiting for collectors and query nodes too failed `TestControllersRecoverFromASurvivorThatMissedAnErasure`, which files before their attestation. So a former quorum with query nodes can still serve its ready exports. On real processes it did in 2 of 2 runs, while it reached no node that had joined the recovery. `TestFilingsWaitWhileTheFormerControllersCanServeAnExport` expects that failure.
+**Fix of the first.** While a controller is neither merged nor attested, filings wait for every storage node, since a query needs storage, and the nodes that have joined serve no other group. That was too little: a download needs no storage, and a former quorum with query nodes served its ready exports after the 202 in 2 of 2 runs on real processes. By reading, a partial query can also return the spill of a collector. So filings now wait for every node that holds records.
 
-**Test.** `TestFilingsWaitWhileTheFormerControllersCanServe` got a 202.
+**Test.** `TestFilingsWaitWhileTheFormerControllersCanServe` and both cases of `TestFilingsWaitWhileTheFormerControllersCanServeAnExport` got a 202.
 
-**Cost.** With all roles on every node, filings resume at the attestation, as reads do.
+`TestControllersRecoverFromASurvivorThatMissedAnErasure` required the wrong 202: it filed before the attestation of two controllers that were also collectors and query nodes. It now requires a 503 that names them, and checks the sequence of a filing after their attestation. `TestErasureIsBlockedUntilTheLostDedicatedControllersAreAttested` has its check that an accepted erasure is blocked until then.
+
+**Cost.** Unless the lost controllers were dedicated, filings resume at the attestation.
 
 **The second is open,** as `TestReadsWaitForAStoppedSurvivor` shows. So is its mirror, in which a former quorum of dedicated controllers accepts an erasure while the recovered one serves. A build whose reads waited for every controller ended the second. It also stopped 4 of 17 existing reproductions, which read before the attestation as the manual of 0.4.0 permits, so it was not kept. An untried alternative is a 202 that waits until a collector or storage node has the tombstone.

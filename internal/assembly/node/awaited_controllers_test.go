@@ -1,11 +1,11 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -52,21 +52,42 @@ func TestFilingsWaitWhileTheFormerControllersCanServe(t *testing.T) {
 	})
 }
 
-// A download needs no storage node, so y and z could regain their quorum and serve a ready export with the subject.
+// Neither a download nor a partial query of a spill needs a storage node, so y and z could regain their quorum and serve the subject.
 func TestFilingsWaitWhileTheFormerControllersCanServeAnExport(t *testing.T) {
-	var violation error
-	runRecoveryCluster(t, []cluster.Role{cluster.RoleController, cluster.RoleQuery}, func(t *testing.T, c *recoveryCluster) {
+	for _, role := range []cluster.Role{cluster.RoleQuery, cluster.RoleCollector} {
+		t.Run(string(role), func(t *testing.T) {
+			runRecoveryCluster(t, []cluster.Role{cluster.RoleController, role}, func(t *testing.T, c *recoveryCluster) {
+				c.stopNodes("x", "y", "z", "a", "b", "c")
+				require.NoError(t, c.attemptRecovery("x", nil))
+				c.startNodes("x", "a", "b", "c")
+				time.Sleep(45 * time.Second)
+				if _, isAccepted := c.fileThrough("x", "r-1"); isAccepted {
+					t.Errorf("x accepts an erasure while the controllers y and z with the role %s are awaited", role)
+				}
+				c.attestNodes("y", "z")
+				if _, isAccepted := c.fileThrough("x", "r-1"); !isAccepted {
+					t.Error("x accepts no erasure after the attestation of the other controllers")
+				}
+			})
+		})
+	}
+}
+
+func TestErasureIsBlockedUntilTheLostDedicatedControllersAreAttested(t *testing.T) {
+	runRecoveryCluster(t, controllerRoles, func(t *testing.T, c *recoveryCluster) {
 		c.stopNodes("x", "y", "z", "a", "b", "c")
 		require.NoError(t, c.attemptRecovery("x", nil))
 		c.startNodes("x", "a", "b", "c")
 		time.Sleep(45 * time.Second)
-		if _, isAccepted := c.fileThrough("x", "r-1"); isAccepted {
-			violation = errors.New("x accepts an erasure while the controllers and query nodes y and z are awaited")
+		filed, isAccepted := c.fileThrough("x", "r-1")
+		if !isAccepted {
+			t.Fatal("x accepts no erasure, although the awaited nodes hold no records")
+		}
+		time.Sleep(30 * time.Second)
+		if erasure, err := c.admin.GetErasure(t.Context(), filed.ID); err != nil || erasure.State != client.ErasureBlocked {
+			t.Errorf("GetErasure() = %+v, %v before the attestation, expected the state %s", erasure, err, client.ErasureBlocked)
 		}
 		c.attestNodes("y", "z")
-		if _, isAccepted := c.fileThrough("x", "r-1"); !isAccepted {
-			t.Error("x accepts no erasure after the attestation of the other controllers")
-		}
+		c.waitForReceipt(filed.ID)
 	})
-	require.ExpectFailure(t, "a former quorum without storage nodes serves its exports after a filing", violation)
 }

@@ -13,7 +13,7 @@ import (
 
 // The controllers that a recovery has left out may regain their quorum, or one may itself be recovered. Three rules keep two groups from both serving:
 //   - A node that has stored a map of one recovery joins no other while the controllers of that map can have a quorum.
-//   - Reads wait for every collector and storage node. While a controller is awaited, filings wait for every storage node.
+//   - Reads wait for every collector and storage node. While a controller is awaited, filings wait for those and for every query node.
 //   - Each leader announces its recovery to the controllers that have not joined it, so the earlier recovery stops.
 
 // announceRecovery stops the superseded control replicas of the awaited nodes, until ctx ends.
@@ -68,14 +68,15 @@ func (l *leadership) checkOtherRecoveries(ctx context.Context, id cluster.NodeID
 	return refusal
 }
 
-// CheckSoleRecovery returns status.Unavailable while the awaited nodes may be able to serve complete queries by themselves.
+// CheckSoleRecovery returns status.Unavailable while the awaited nodes may be able to serve records by themselves.
+// A download needs only a query node, and a partial query only a collector.
 func (s *Service) CheckSoleRecovery() error {
 	current := s.state.Load()
 	// An adoption without a recovery follows a rollback, which leaves one group.
 	if current.checkAwaitedNodes(cluster.RoleController) == nil || s.group.Raft().Status().RecoveryCount == 0 {
 		return nil
 	}
-	if err := current.checkAwaitedNodes(cluster.RoleStorage); err != nil {
+	if err := current.checkAwaitedNodes(cluster.RoleCollector, cluster.RoleStorage, cluster.RoleQuery); err != nil {
 		return status.Errorf(status.Unavailable, "the former controllers may still serve reads: %s", status.FromError(err).Message)
 	}
 	return nil
