@@ -1,11 +1,9 @@
 package test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/test/harness"
 )
 
@@ -23,11 +21,7 @@ func TestExportKeepsAnAffixedIDThatQueriesKeep(t *testing.T) {
 
 	waitUntilErased(t, entry, fileErasure(t, entry, "48213007"))
 	waitForCount(t, entry, client.SignalLogs, "label", "trip", len(bodies))
-	var violation error
 	if rowCount := int(downloadExport(t, entry, export.ID, t.TempDir(), nil).RowCount); rowCount != len(bodies) {
-		if violation = fmt.Errorf("the export has %d rows, expected the %d of a query", rowCount, len(bodies)); rowCount != len(bodies)-1 {
-			t.Fatal(violation)
-		}
+		t.Errorf("the export has %d rows, expected the %d of a query", rowCount, len(bodies))
 	}
-	require.ExpectFailure(t, "an export loses a row with an affixed erased ID that queries keep", violation)
 }

@@ -74,9 +74,13 @@ func (e *localExport) limitView(view *tombstone.View) *tombstone.View {
 
 // removeErasedRows removes the rows of e and the exemplars that view erases, in the array of rows.
 func (e *localExport) removeErasedRows(rows []record.Row, view *tombstone.View) (kept []record.Row, isChanged bool, err error) {
+	hasLostStems, err := removeUnlinkedStems(view, rows)
+	if err != nil {
+		return rows, false, err
+	}
 	sequences, isChanged, err := e.limitView(view).CheckRows(nil, rows)
 	if err != nil || !isChanged {
-		return rows, false, err
+		return rows, hasLostStems, err
 	}
 	kept = rows[:0]
 	for index := range rows {

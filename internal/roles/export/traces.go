@@ -92,6 +92,7 @@ func removeUnlinkedOwners(view *tombstone.View, rows []record.Row, namings []rec
 
 // appendStemOwners extends dst[start:], the owners of row, if only affixed IDs keep row from owner. The row goes when one request
 // erases owner and such an ID. That ID stands for both, because the erasure of owner alone must not withdraw the part.
+// The bound of owner, which identifies nobody, lets removeUnlinkedStems recognize that request.
 func appendStemOwners(dst []record.Owner, start int, view *tombstone.View, row *record.Row, owner record.Owner, protection link.Protection) ([]record.Owner, error) {
 	var stems []record.SubjectDigest
 	named := view.Matcher().AppendNamedSubjectsInTrace(nil, row, func(stem record.SubjectDigest) bool {
@@ -101,6 +102,7 @@ func appendStemOwners(dst []record.Owner, start int, view *tombstone.View, row *
 	if view.Matcher().KeyGroups().KeepsRecord(named, owner.Key, protection) {
 		return dst, nil
 	}
+	dst = append(dst, link.NewBound(owner.Key, owner.Digest))
 	if _, isErased, err := view.Lookup(owner.Digest); isErased || err != nil || len(stems) > link.MaxValueCount || slices.Contains(stems, owner.Digest) {
 		return append(dst, owner), err
 	}

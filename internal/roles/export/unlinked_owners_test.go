@@ -70,3 +70,43 @@ func TestRowWithAnAffixedIDGoesWithAnErasureOfItsStemAndAnotherOwner(t *testing.
 		}
 	}
 }
+
+func TestRowWithAnAffixedIDStaysUnlessOneErasureHasItsStemAndAnOwner(t *testing.T) {
+	const stem, rider, bystander = "48213007", "59990020", "55500001"
+	for _, test := range []struct {
+		owners           []string
+		erasures         [][]string
+		expectedRowCount int
+	}{
+		{[]string{rider}, [][]string{{stem}}, 1},
+		{[]string{rider}, [][]string{{stem, bystander}}, 1},
+		{[]string{rider}, [][]string{{rider}, {stem}}, 1},
+		{[]string{rider}, [][]string{{stem}, {rider}}, 1},
+		{[]string{rider}, [][]string{{bystander}, {stem, rider}, {"55500002"}}, 0},
+		{[]string{rider, bystander}, [][]string{{stem, bystander}}, 0},
+		{[]string{stem}, [][]string{{stem}}, 0},
+		{[]string{rider, stem}, [][]string{{stem}}, 0},
+	} {
+		set, rows := exportAffixedRow(t, "user_"+stem+"_profile", func(matcher *subject.Matcher) (owners []record.Owner) {
+			for _, id := range test.owners {
+				owners = append(owners, record.Owner{Digest: digestRider(t, matcher, id)})
+			}
+			return owners
+		})
+		for _, ids := range test.erasures {
+			delta := tombstone.Delta{After: set.View().Stamp().Sequence, Through: set.View().Stamp().Sequence + 1}
+			for _, id := range ids {
+				delta.Tombstones = append(delta.Tombstones, tombstone.Tombstone{Sequence: delta.Through, Digest: digestRider(t, set.View().Matcher(), id)})
+			}
+			require.NoError(t, set.Apply(delta))
+		}
+		kept, isChanged, err := new(localExport).removeErasedRows(rows, set.View())
+		if len(kept) != test.expectedRowCount || !isChanged || err != nil {
+			t.Fatalf("removeErasedRows() = %d rows, %t, %v for %+v, expected a change", len(kept), isChanged, err, test)
+		}
+		isErased := func(owner record.Owner) bool { _, isFound, _ := set.View().Lookup(owner.Digest); return isFound }
+		if len(kept) > 0 && slices.ContainsFunc(kept[0].Owners, isErased) {
+			t.Errorf("the row keeps the owners %v for %+v, expected no erased one", kept[0].Owners, test)
+		}
+	}
+}
