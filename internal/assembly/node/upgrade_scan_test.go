@@ -176,7 +176,52 @@ func TestErasureDuringTheUpgradeScanFollowsResolvedTraces(t *testing.T) {
 
 func TestExportDuringTheUpgradeScanKeepsASharedTrace(t *testing.T) {
 	_, exportOmission := eraseDuringUpgradeScan(t, time.Hour, 10*time.Second, formatMixedTraces()...)
-	require.ExpectFailure(t, "an export during the scan of the upgrade can omit the unnamed records of a trace that unscanned values share or veto", exportOmission)
+	require.NoError(t, exportOmission)
+}
+
+// The export has no owner from an unscanned record, so only that record links its rows.
+func TestExportDuringTheUpgradeScanEndsWithTheRecordsThatLinkIt(t *testing.T) {
+	const traceID = "5b8efff798038103d269b633813fc60c"
+	configure := func(o *Options) {
+		o.Config.RegroupInterval, o.Config.RegroupDelay, o.Config.Window = 2*time.Second, time.Second, 10*time.Second
+		o.Config.LinkHorizon, o.Config.Retention = time.Minute, 5*time.Minute
+	}
+	runConfiguredCluster(t, func(o *Options) { configure(o); withVersions(1, 2)(o) }, func(t *testing.T, c configuredCluster) {
+		c.requireResponse("", "batch", formatStoredLogs([]storedLog{newTextLog(traceID, "user.id=48213007"), newTextLog(traceID, "Storgata 1")}))
+		time.Sleep(12 * time.Second)
+		isPaused := new(atomic.Bool)
+		c.configure, c.wrapDisk = configure, func(disk vfs.FS) vfs.FS { return pausedScanFS{disk, isPaused, ""} }
+		c.restartNodes(restorableHosts...)
+		isPaused.Store(true)
+		_, err := c.admin.FinalizeUpgrade(t.Context())
+		require.NoError(t, err)
+		require.WaitUntil(t, time.Minute, time.Second, "the rules have the upgrade", func() bool {
+			rules, err := c.admin.GetRules(t.Context())
+			return err == nil && rules.Upgrade != nil
+		})
+		exportID := createLogExport(t, c)
+		if records := readExport(t, c, exportID); !strings.Contains(records, "Storgata") {
+			t.Fatalf("the export has %s, expected the address", records)
+		}
+		isPaused.Store(false)
+		eraseRider := func(value string) (receipt string) {
+			erasure, err := c.admin.FileErasure(t.Context(), client.ErasureRequest{Subjects: []client.Subject{{Key: "user.id", Value: value}}})
+			require.NoError(t, err)
+			return c.waitForReceipt(erasure.ID)
+		}
+		if receipt := eraseRider("59990020"); !strings.Contains(receipt, "unchecked_exports") || !strings.Contains(receipt, exportID) {
+			t.Errorf("the receipt is %s, expected the unchecked export %s", receipt, exportID)
+		}
+		c.restartNodes(restorableHosts...)
+		if state := waitForExport(t, c, exportID).State; state != client.ExportReady {
+			t.Errorf("the export is %s while its records are stored, expected %s", state, client.ExportReady)
+		}
+		time.Sleep(8 * time.Minute)
+		eraseRider("48213007")
+		if export := waitForExport(t, c, exportID); export.State != client.ExportFailed {
+			t.Errorf("the export is %s with %d rows after the erasure, expected %s", export.State, export.RowCount, client.ExportFailed)
+		}
+	})
 }
 
 func TestLinkTombstoneOutlastsTheUpgradeScan(t *testing.T) {

@@ -151,6 +151,8 @@ func (c *testCluster) ScanOffsets(ctx context.Context, selected *execute.ScanPla
 
 func (c *testCluster) LoadHistory(context.Context) (time.Duration, error) { return 0, nil }
 
+func (c *testCluster) GetIncompleteArrival() (time.Duration, bool) { return 0, false }
+
 func (c *testCluster) NeedsOwners(*record.Row) bool { return false }
 
 func (c *testCluster) ResolveOwners(context.Context, *tombstone.View, []discovery.Chunk) error {

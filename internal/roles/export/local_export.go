@@ -68,6 +68,8 @@ type localExport struct {
 	estimatedRowCount      int64
 	// outages holds the cause for each partition or shard that the export waits for.
 	outages map[string]error
+	// incompleteArrival, unless nil, is the result of discovery.OwnerResolver.GetIncompleteArrival.
+	incompleteArrival *time.Duration
 }
 
 // manifest lists the parts of a published export.
@@ -84,6 +86,8 @@ type manifest struct {
 	OwnerRules    logpos.Sequence `json:"owner_rules,omitempty"`
 	OldestArrival *time.Duration  `json:"oldest_arrival,omitempty"`
 	MinRetention  time.Duration   `json:"min_retention,omitempty"`
+	// IncompleteArrival needs the scan of the upgrade to cluster version 3.
+	IncompleteArrival *time.Duration `json:"incomplete_arrival,omitempty"`
 }
 
 func encodeManifest(content *manifest) ([]byte, error) {
@@ -129,7 +133,7 @@ func (m *Manager) loadExport(id string) (*localExport, error) {
 		e.parts = append(e.parts, newPart(v))
 		isListed[v.ID+sourceSuffix], isListed[v.ID+client.GetFileSuffix(e.format)] = true, true
 	}
-	e.minRetention = content.MinRetention
+	e.minRetention, e.incompleteArrival = content.MinRetention, content.IncompleteArrival
 	return e, m.removeUnlistedFiles(e.directory, isListed)
 }
 
@@ -171,7 +175,7 @@ func (e *localExport) writeManifest(ctx context.Context, publish bool) error {
 	e.mutex.Lock()
 	isNeeded := e.isPublished || publish
 	content := &manifest{Signal: e.signal, Format: e.format, WithdrawnRevisionCount: e.withdrawnRevisionCount, MatcherVersion: e.matcherVersion, ReadSequence: e.readSequence}
-	content.OwnerRules, content.OldestArrival, content.MinRetention = e.ownerRules, e.oldestArrival, e.minRetention
+	content.OwnerRules, content.OldestArrival, content.MinRetention, content.IncompleteArrival = e.ownerRules, e.oldestArrival, e.minRetention, e.incompleteArrival
 	for _, p := range e.parts {
 		if p.RowCount > 0 {
 			content.Parts = append(content.Parts, p.version)

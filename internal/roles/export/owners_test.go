@@ -32,6 +32,8 @@ type stageFixture struct {
 
 func (*stageFixture) LoadHistory(context.Context) (time.Duration, error) { return 0, nil }
 
+func (*stageFixture) GetIncompleteArrival() (time.Duration, bool) { return 0, false }
+
 func (*stageFixture) NeedsOwners(row *record.Row) bool { return row.TraceID != [16]byte{} }
 
 func (f *stageFixture) ResolveOwners(_ context.Context, _ *tombstone.View, chunks []discovery.Chunk) error {

@@ -9,6 +9,7 @@ import (
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/links/discovery"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -20,18 +21,39 @@ const maxExpiryMargin = time.Hour
 
 var errOlderRules = errors.New("the export precedes a change of the matching rules, and retention is removing the records by which erasures would find its linked rows: create it again")
 
-// checkOwnerRulesLocked returns errOlderRules if retention may remove the only evidence of a
-// link of a row of p. The caller holds the lock of p, which is examined.
+var errIncompleteOwners = errors.New("the export has run during the scan of an upgrade, and retention is removing the records by which erasures would find its linked rows: create it again with a later start_time, or after that scan")
+
+// checkOwnerRulesLocked returns errOlderRules or errIncompleteOwners if retention may remove the only
+// evidence of a link of a row of p. The caller holds the lock of p, which is examined.
 func (e *localExport) checkOwnerRulesLocked(p *part) error {
 	retention := min(e.manager.config.Retention.Get(), cmp.Or(e.minRetention, settings.Unlimited))
-	if p.stamp.Rules <= e.ownerRules || e.oldestArrival == nil || retention == 0 ||
-		e.manager.config.GetUptime() < *e.oldestArrival+retention-min(retention/10, maxExpiryMargin) {
-		return nil
+	mayExpire := func(arrival *time.Duration) bool {
+		return arrival != nil && retention != 0 && e.manager.config.GetUptime() >= *arrival+retention-min(retention/10, maxExpiryMargin)
 	}
-	if p.filter == nil || !p.filter.hasTraces() {
+	switch {
+	case p.filter == nil || !p.filter.hasTraces():
 		return nil
+	case p.stamp.Rules > e.ownerRules && mayExpire(e.oldestArrival):
+		return errOlderRules
+	case mayExpire(e.getIncompleteArrival()):
+		return errIncompleteOwners
 	}
-	return errOlderRules
+	return nil
+}
+
+func (e *localExport) getIncompleteArrival() *time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.incompleteArrival
+}
+
+// updateIncompleteArrival precedes the writing of the rows whose owners resolver has set.
+func (e *localExport) updateIncompleteArrival(resolver discovery.OwnerResolver) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if arrival, isIncomplete := resolver.GetIncompleteArrival(); isIncomplete {
+		e.incompleteArrival = &arrival
+	}
 }
 
 var errOutdatedValue = errors.New("the export precedes a change of the matching rules after which one of its rows no longer names a person, so erasures would miss that row: create it again")

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
@@ -130,7 +131,11 @@ func (e *localExport) buildReportLocked(ctx context.Context, p *part, view *tomb
 		AnonymousTraces:  ledger.EncodeTraceHashes(filter.anonymousTraces.compact()),
 		IdentifiedTraces: ledger.EncodeTraceHashes(filter.identifiedTraces.compact()),
 	}
-	if e.ownerRules < report.Rules && len(report.AnonymousTraces)+len(report.IdentifiedTraces) > 0 {
+	switch {
+	case len(report.AnonymousTraces)+len(report.IdentifiedTraces) == 0:
+	case e.getIncompleteArrival() != nil:
+		report.OwnerRules = new(logpos.Sequence(ledger.UnknownRules))
+	case e.ownerRules < report.Rules:
 		report.OwnerRules = &e.ownerRules
 	}
 	return report, err

@@ -44,9 +44,10 @@ var errDiskLow = errors.New("the disk of the holder has reached its reserve")
 // writer produces the parts of one export. It sends each row to a bucket by its
 // clustering key, so that an erasure touches the parts of one bucket only.
 type writer struct {
-	export  *localExport
-	request *Request
-	buckets []bucket
+	export   *localExport
+	request  *Request
+	resolver discovery.OwnerResolver
+	buckets  []bucket
 	// filterRowCount is the number of rows that the filter of a new part is sized for.
 	filterRowCount int64
 	// largeBlockBytes is the size of the large values at which a block ends.
@@ -76,7 +77,7 @@ func (e *localExport) write(request *Request, view *tombstone.View, input scanIn
 		return err
 	}
 	e.readSequence = view.Stamp().Sequence
-	w := &writer{export: e, request: request, filterRowCount: int64(request.RowsPerPart)}
+	w := &writer{export: e, request: request, resolver: input.resolver, filterRowCount: int64(request.RowsPerPart)}
 	bucketCount := unknownBucketCount
 	// The count only sizes the parts, so an export does not fail with it.
 	countContext, cancel := context.WithTimeout(e.ctx, countTimeout)
@@ -191,6 +192,7 @@ func (w *writer) copyRows(input scanInput) error {
 
 // addRows adds rows to their buckets or to w.sorter. indexesByBucket is a reusable buffer.
 func (w *writer) addRows(ctx context.Context, rows []record.Row, indexesByBucket [][]int) error {
+	w.export.updateIncompleteArrival(w.resolver)
 	rows, err := w.sorter.takeRows(ctx, rows)
 	if err != nil {
 		return err

@@ -155,6 +155,10 @@ type pass struct {
 	isDerived bool
 	// vetoesLaterMentions is set if an export keeps the resulting owners, whose identities then veto mentions that have not arrived.
 	vetoesLaterMentions bool
+	// hasUnresolvedRecords is set once a read of records has returned a row of unresolvedTrace.
+	hasUnresolvedRecords bool
+	// linkedOwners, unless nil, gets the owner lists of completeOwners as link rows and stored owners show them, if History has outdated records.
+	linkedOwners map[record.TraceDigest][]record.Owner
 	// needsAllNodes makes the pass fail unless it can read the derived links of every node.
 	needsAllNodes bool
 	// recordArrivals, unless nil, makes a read take the records of the partitions and of the windows that overlap it.

@@ -67,6 +67,9 @@ func (r *ownerResolver) checkOutdatedRecords(chunks []Chunk) error {
 // completeOutdatedOwners is addOutdatedOwners and then confirmMentions, because records and derived links
 // can have a mention from after p.offsets, and a withdrawal can link one that its link row shows as vetoed.
 func (p *pass) completeOutdatedOwners(ctx context.Context, start Cursor, traces []record.TraceDigest, ownersByTrace map[record.TraceDigest][]record.Owner) error {
+	for index := 0; index < len(traces) && p.linkedOwners != nil; index++ {
+		p.linkedOwners[traces[index]] = slices.Clone(ownersByTrace[traces[index]])
+	}
 	if err := p.addOutdatedOwners(ctx, traces, ownersByTrace); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -38,6 +39,9 @@ type OwnerResolver interface {
 	// ResolveOwners sets the Owners of the rows of chunks that need them, as link.KeyGroups.SelectRecordOwners selects them. It reads from every
 	// storage node and waits for the slowest, however few those rows are. It fails with status.Gone if retention has removed records that may have their owners.
 	ResolveOwners(ctx context.Context, view *tombstone.View, chunks []Chunk) error
+	// GetIncompleteArrival reports whether the scan of the upgrade may have hidden owners from a ResolveOwners that has returned. Only
+	// link tombstones then reach its rows, and the retention of the records that those need counts from arrival at the earliest.
+	GetIncompleteArrival() (arrival time.Duration, isIncomplete bool)
 }
 
 type ownerResolver struct {
@@ -50,6 +54,10 @@ type ownerResolver struct {
 	hasLostLinks bool
 	// history is zero unless stored records may precede a rule change.
 	history History
+
+	mutex sync.Mutex
+	// incompleteArrival is AnyArrival until addIncompleteChunks.
+	incompleteArrival time.Duration
 }
 
 // NewOwnerResolver returns the resolver for a read that has yet to start, of each partition through offsets.
@@ -58,7 +66,7 @@ func (f *Finder) NewOwnerResolver(offsets []logpos.Offset) OwnerResolver {
 }
 
 func (f *Finder) newOwnerResolver(offsets []logpos.Offset) *ownerResolver {
-	r := &ownerResolver{finder: f, offsets: offsets, initial: f.GetLayout(), initialMap: f.View.Map()}
+	r := &ownerResolver{finder: f, offsets: offsets, initial: f.GetLayout(), initialMap: f.View.Map(), incompleteArrival: AnyArrival}
 	for _, window := range r.initial.Windows {
 		if window.HasExpiredLinks {
 			r.start.round = window.Through
@@ -95,12 +103,15 @@ func (r *ownerResolver) ResolveOwners(ctx context.Context, view *tombstone.View,
 	if slices.ContainsFunc(unresolved, r.isRegrouped) {
 		start = Cursor{} // Link rows with omitted owners have late markers, and so do not expire.
 	}
-	expiredOffsets, err := r.finder.readOwners(ctx, r.offsets, start, r.history, view, ownersByTrace)
-	if err != nil {
+	p := r.finder.newOwnerPass(r.offsets, r.history, view)
+	if err := p.readOwners(ctx, start, ownersByTrace); err != nil {
 		return err
 	}
+	if p.hasUnresolvedRecords {
+		r.addIncompleteChunks(chunks)
+	}
 	hasExpired := func(row *record.Row) bool {
-		return !r.isRegrouped(row) && row.Position.Offset <= expiredOffsets[cluster.PartitionID(row.Position.Partition)]
+		return !r.isRegrouped(row) && row.Position.Offset <= p.expiredOffsets[cluster.PartitionID(row.Position.Partition)]
 	}
 	if slices.ContainsFunc(unresolved, hasExpired) || len(unresolved) > 0 && r.finder.hasLostLinksSince(r.initial, r.initialMap) {
 		return ErrLinksLost
@@ -138,18 +149,16 @@ func (f *Finder) hasLostLinksSince(initial *layout.Layout, initialMap *cluster.M
 	})
 }
 
-// readOwners completes each value of ownersByTrace with the subjects in the link rows after start and through offsets,
-// and with those that history requires. It returns pass.expiredOffsets.
-func (f *Finder) readOwners(ctx context.Context, offsets []logpos.Offset, start Cursor, history History, view *tombstone.View, ownersByTrace map[record.TraceDigest][]record.Owner) (map[cluster.PartitionID]logpos.Offset, error) {
-	p := f.newOwnerPass(offsets, history, view)
-	p.vetoesLaterMentions = true
+// readOwners completes each value of ownersByTrace with the subjects in the link rows after start, and with those that p.History requires.
+func (p *pass) readOwners(ctx context.Context, start Cursor, ownersByTrace map[record.TraceDigest][]record.Owner) error {
+	p.vetoesLaterMentions, p.linkedOwners = true, map[record.TraceDigest][]record.Owner{}
 	if err := p.completeOwners(ctx, start, ownersByTrace); err != nil {
-		return nil, err
+		return err
 	}
 	for trace, owners := range ownersByTrace {
-		ownersByTrace[trace] = p.KeyGroups.SelectRecordOwners(owners)
+		ownersByTrace[trace] = p.removeUnverifiedOwners(trace, p.KeyGroups.SelectRecordOwners(owners))
 	}
-	return p.expiredOffsets, nil
+	return nil
 }
 
 // newOwnerPass returns a pass through offsets for any node.

@@ -2,7 +2,11 @@ package discovery
 
 import (
 	"errors"
+	"slices"
+	"time"
 
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
@@ -47,7 +51,45 @@ func (p *pass) collectRecordEvidence(summariesByTrace map[record.TraceDigest]*ev
 		if p.needsAllNodes {
 			return ErrUnresolvedTraces
 		}
+		p.hasUnresolvedRecords = true
 		rounds.extend(current.rounds)
 		return nil
 	}
+}
+
+// removeUnverifiedOwners returns owners, those of a record of trace, without the subjects that only records and derived links show,
+// if unscanned records may share or veto that trace. The erasure of such a subject takes a search that waits for the scan.
+func (p *pass) removeUnverifiedOwners(trace record.TraceDigest, owners []record.Owner) []record.Owner {
+	if !p.hasUnresolvedRecords {
+		return owners
+	}
+	return slices.DeleteFunc(owners, func(owner record.Owner) bool {
+		return link.GetKind(owner) == link.Subject && !slices.Contains(p.linkedOwners[trace], owner)
+	})
+}
+
+// addIncompleteChunks lowers the result of GetIncompleteArrival to the records that can link the rows of chunks.
+func (r *ownerResolver) addIncompleteChunks(chunks []Chunk) {
+	oldestArrival, _ := findOldestArrival(r.initial)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, chunk := range chunks {
+		r.incompleteArrival = min(r.incompleteArrival, max(oldestArrival, findArrivalAfter(r.initial, chunk.AfterRound)-r.finder.Horizon.Get()))
+	}
+}
+
+// findArrivalAfter returns the OldestArrival of the window of pinned in which the rows after round start, or 0.
+func findArrivalAfter(pinned *layout.Layout, round layout.Round) time.Duration {
+	for _, window := range slices.Backward(pinned.Windows) {
+		if !window.IsEmpty() && window.After <= round {
+			return window.OldestArrival
+		}
+	}
+	return 0
+}
+
+func (r *ownerResolver) GetIncompleteArrival() (arrival time.Duration, isIncomplete bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.incompleteArrival, r.incompleteArrival != AnyArrival
 }
