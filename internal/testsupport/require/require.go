@@ -24,3 +24,11 @@ func WaitUntil(t testing.TB, timeout, pollInterval time.Duration, description st
 		}
 	}
 }
+
+// Equal ends the test unless actual equals expected.
+func Equal[T comparable](t testing.TB, expected, actual T) {
+	t.Helper()
+	if actual != expected {
+		t.Fatalf("got %v, expected %v", actual, expected)
+	}
+}
