@@ -32,6 +32,8 @@ const (
 	// pingInterval spaces the answers to pings. A gRPC client sends the next one with
 	// the first response after an answer, which would double the system calls of both sides.
 	pingInterval = 200 * time.Millisecond
+	// bandwidthPingInterval replaces it for bandwidthPing. Behind a balancer, a connection has few requests a second.
+	bandwidthPingInterval = 30 * time.Second
 	// lingerTimeout lets the peer read the last frames: closing a socket with unread input resets it.
 	lingerTimeout = time.Second
 
@@ -40,6 +42,10 @@ const (
 	defaultWindowBytes = 65535
 	headerTableBytes   = 4096
 )
+
+// bandwidthPing is the payload with which grpc-go sizes its receive window. It has no
+// timeout, unlike a keepalive, and the responses of this server fit the initial window.
+var bandwidthPing = [8]byte{2, 4, 16, 16, 9, 14, 7, 7}
 
 type connection struct {
 	server *Server
@@ -72,9 +78,9 @@ type connection struct {
 	receiveWindow  receiveWindow
 	sendWindow     int64
 	peerWindowSize int64
-	// heldPing, unless nil, is answered at nextPingTime.
-	heldPing     *[8]byte
-	nextPingTime time.Time
+	// heldPingTimer, unless nil, answers a ping. The last one was answered at lastPingTime.
+	heldPingTimer *time.Timer
+	lastPingTime  time.Time
 }
 
 func newConnection(s *Server, socket net.Conn) *connection {
@@ -227,6 +233,9 @@ func (c *connection) close() {
 	if c.writable.Broadcast(); c.idleTimer != nil {
 		c.idleTimer.Stop()
 	}
+	if c.heldPingTimer != nil {
+		c.heldPingTimer.Stop()
+	}
 }
 
 // flushOutput writes c.output, unless another goroutine is doing so. It releases c.mutex meanwhile.
@@ -320,13 +329,16 @@ func (c *connection) receiveWindowUpdate(frame *http2.WindowUpdateFrame) error {
 }
 
 func (c *connection) receivePing(data [8]byte) {
-	if delay := time.Until(c.nextPingTime); delay > 0 && c.heldPing == nil {
-		c.heldPing = &data
-		time.AfterFunc(delay, func() {
+	interval := pingInterval
+	if data == bandwidthPing {
+		interval = bandwidthPingInterval
+	}
+	if delay := interval - time.Since(c.lastPingTime); delay > 0 && c.heldPingTimer == nil {
+		c.heldPingTimer = time.AfterFunc(delay, func() {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			c.acknowledgePing(*c.heldPing)
-			c.heldPing = nil
+			c.acknowledgePing(data)
+			c.heldPingTimer = nil
 			c.flushOutput()
 		})
 		return
@@ -336,7 +348,7 @@ func (c *connection) receivePing(data [8]byte) {
 
 func (c *connection) acknowledgePing(data [8]byte) {
 	_ = c.framer.WritePing(true, data)
-	c.nextPingTime = time.Now().Add(pingInterval)
+	c.lastPingTime = time.Now()
 }
 
 func (c *connection) resetStream(id uint32, code http2.ErrCode) {

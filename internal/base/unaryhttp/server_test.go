@@ -347,3 +347,25 @@ func FuzzFrames(f *testing.F) {
 		})
 	})
 }
+
+func TestBandwidthPingWaitsAndDelaysNoKeepalive(t *testing.T) {
+	runWithServer(t, func(f *fixture) {
+		client, bandwidthPing := f.dial(), [8]byte{2, 4, 16, 16, 9, 14, 7, 7}
+		measureResponse := func(data [8]byte) time.Duration {
+			for start := time.Now(); ; {
+				frame, err := client.ReadFrame()
+				require.NoError(f, err)
+				if ping, isPing := frame.(*http2.PingFrame); isPing {
+					require.Equal(f, data, ping.Data)
+					return time.Since(start).Truncate(time.Second)
+				}
+			}
+		}
+		require.NoError(f, client.WritePing(false, bandwidthPing))
+		require.Equal(f, 0, measureResponse(bandwidthPing))
+		require.NoError(f, client.WritePing(false, bandwidthPing))
+		require.NoError(f, client.WritePing(false, [8]byte{}))
+		require.Equal(f, 0, measureResponse([8]byte{}))
+		require.Equal(f, 29*time.Second, measureResponse(bandwidthPing))
+	})
+}
