@@ -3,6 +3,7 @@ package routing
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,8 @@ const (
 	controllerTimeout = time.Second
 	// probedPartitionCount bounds the probes of a node in a large cluster.
 	probedPartitionCount = 5
+	// The nodes that a check needs only after a failure are probed if the others have not responded within probeHedgeDelay.
+	probeHedgeDelay = 100 * time.Millisecond
 	// minFailureCount is the number of consecutive failed checks after which a node is isolated.
 	minFailureCount = 2
 )
@@ -96,28 +99,39 @@ func (m *IsolationMonitor) sampleVoterSets() (voterSets [][]cluster.NodeID) {
 	return voterSets
 }
 
-// probeNodes probes each node of voterSets once, in parallel.
+// probeNodes probes each node of voterSets at most once, in parallel. It ends early if
+// a majority in a majority of voterSets responds at once, and the others then count as unreachable.
 func (m *IsolationMonitor) probeNodes(ctx context.Context, voterSets [][]cluster.NodeID) (isReachable func(cluster.NodeID) bool) {
 	ctx, cancel := context.WithTimeout(transport.WithFailover(ctx), probeTimeout)
 	defer cancel()
-	results := map[cluster.NodeID]*bool{}
+	results := map[cluster.NodeID]*atomic.Bool{}
 	var probes sync.WaitGroup
-	for _, voters := range voterSets {
-		for _, node := range voters {
+	startProbes := func(nodes []cluster.NodeID) {
+		for _, node := range nodes {
 			if results[node] != nil {
 				continue
 			}
-			hasResponded := new(bool)
+			hasResponded := new(atomic.Bool)
 			results[node] = hasResponded
 			probes.Go(func() {
 				_, err := probeMethod.Call(ctx, m.transport, transport.To(node), &struct{}{})
-				*hasResponded = err == nil || transport.IsUnknownMethod(err) // A node that is starting has no handler yet.
+				hasResponded.Store(err == nil || transport.IsUnknownMethod(err)) // A node that is starting has no handler yet.
 			})
 		}
 	}
+	for _, voters := range selectMajority(voterSets) {
+		startProbes(selectMajority(voters))
+	}
+	isReachable = func(node cluster.NodeID) bool { return results[node] != nil && results[node].Load() }
+	if platform.Sleep(ctx, probeHedgeDelay) == nil && !haveMostQuorums(voterSets, isReachable) {
+		startProbes(slices.Concat(voterSets...))
+	}
 	probes.Wait()
-	return func(node cluster.NodeID) bool { return *results[node] }
+	return isReachable
 }
+
+// selectMajority returns the shortest prefix that has more than half of values.
+func selectMajority[T any](values []T) []T { return values[:min(len(values)/2+1, len(values))] }
 
 // haveMostQuorums reports whether isAvailable holds for a majority in more than half of voterSets, or there are none.
 func haveMostQuorums(voterSets [][]cluster.NodeID, isAvailable func(cluster.NodeID) bool) bool {
