@@ -12,7 +12,7 @@ import (
 // Config holds the settings of a Host. The zero value selects the defaults.
 type Config struct {
 	// TickInterval is the unit of all Raft timeouts. The default is 100 ms: a
-	// heartbeat every 3 ticks and an election after 10 to 19 ticks without one.
+	// heartbeat or an append every 3 to 4 ticks, and an election after 10 to 19 ticks without one.
 	TickInterval time.Duration
 	// MaxCommitDelay bounds how long a proposal waits for others under load, to
 	// share an fsync and a message with them. The default is 40 ms.

@@ -280,3 +280,25 @@ func readCounter(counter prometheus.Counter) float64 {
 }
 
 func (e envelope) encode() []byte { return bytes.Join(e.encodeParts(), nil) }
+
+func TestAcknowledgedAppendsReplaceHeartbeats(t *testing.T) {
+	runCluster(t, 1, 3, func(c *testCluster) {
+		const writeCount = 300
+		leader := c.waitForLeader()
+		time.Sleep(time.Second)
+		term, before := leader.group.Status().Term, readCounter(leader.host.metrics.messages)
+		for range writeCount {
+			require.NoError(c.t, leader.write(time.Second))
+			time.Sleep(30 * time.Millisecond)
+		}
+		if count := readCounter(leader.host.metrics.messages) - before; count > 2*writeCount+4 {
+			c.t.Errorf("%d writes took %v messages, expected one append for each follower", writeCount, count)
+		}
+		// Each write suppresses another phase of the heartbeats.
+		for index := range 60 {
+			require.NoError(c.t, leader.write(time.Second))
+			time.Sleep(time.Duration(index) * 23 * time.Millisecond)
+		}
+		require.Equal(c.t, term, c.waitForLeader().group.Status().Term)
+	})
+}

@@ -122,6 +122,14 @@ func selectChannel(m *raftpb.Message) string {
 	return messageChannel
 }
 
+// sendMessage sends parts, the encoding of m, to node. The responses of a follower use the connections of its leader.
+func (h *Host) sendMessage(node cluster.NodeID, m *raftpb.Message, parts [][]byte) bool {
+	if m.GetType() == raftpb.MsgAppResp || m.GetType() == raftpb.MsgHeartbeatResp {
+		return h.transport.Reply(node, selectChannel(m), parts[0], parts[1:]...)
+	}
+	return h.transport.Send(transport.To(node), selectChannel(m), parts[0], parts[1:]...)
+}
+
 func (h *Host) handleMessage(from cluster.NodeID, payload []byte) {
 	received, err := decodeEnvelope(payload)
 	if err != nil {

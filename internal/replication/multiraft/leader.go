@@ -37,6 +37,8 @@ type leadership struct {
 	commitHistory [caughtUpTicks]uint64
 	// Entries after lastCommitIndex have waited for commitStallTicks. The links to a quorum have been stalled for linkStallTicks.
 	lastCommitIndex, commitStallTicks, linkStallTicks uint64
+	// tickIndex is the last index at the end of the previous tick.
+	tickIndex uint64
 	// configurationIndex is the index of the last change that was proposed.
 	configurationIndex uint64
 	standby            standby
@@ -76,7 +78,7 @@ func (r *replica) updateLeadership() {
 	}
 	if isLeader && r.leadership == nil {
 		r.host.metrics.elections.Inc()
-		r.leadership = &leadership{term: r.state.Term, startTick: r.tickCount, followers: map[uint64]*follower{}}
+		r.leadership = &leadership{term: r.state.Term, startTick: r.tickCount, tickIndex: r.lastIndex, followers: map[uint64]*follower{}}
 		r.leadership.ctx, r.leadership.cancel = context.WithCancel(r.ctx)
 		r.mutex.Lock()
 		r.proposalTerm = r.state.Term
@@ -123,6 +125,23 @@ func (r *replica) sendAppend(m *raftpb.Message) {
 		peer.emptyAppend = nil
 	}
 	r.send(m)
+}
+
+// sendHeartbeat sends m, a MsgHeartbeat, if it is needed.
+func (r *replica) sendHeartbeat(m *raftpb.Message) {
+	if l := r.leadership; l != nil && (!l.readQuorum.admitHeartbeat(m, r.isInTick) || r.isHeartbeatRedundant(m)) {
+		return
+	}
+	// Raft ignores this field. It is 0 for a compacted entry.
+	commitTerm, _ := r.storage.Term(m.GetCommit())
+	m.LogTerm = &commitTerm
+	r.send(m)
+}
+
+// isHeartbeatRedundant reports whether m confirms no read, and its follower has acknowledged an entry that
+// was appended since the previous tick. The commit index of m is at most what that follower has acknowledged.
+func (r *replica) isHeartbeatRedundant(m *raftpb.Message) bool {
+	return r.isInTick && len(m.Context) == 0 && m.GetCommit() > r.leadership.tickIndex
 }
 
 func (r *replica) tickLeader() {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/logpos"
-	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/stores/wal"
 )
 
@@ -126,7 +125,9 @@ func (r *replica) runLoop() error {
 			if err := r.processReady(); err != nil {
 				return err
 			}
-			r.isInTick = false
+			if r.isInTick = false; r.leadership != nil {
+				r.leadership.tickIndex = r.lastIndex
+			}
 		}
 		if r.leadership != nil {
 			if delay := r.flushProposals(false); delay > 0 {
@@ -228,7 +229,7 @@ func (r *replica) resolveNode(replicaID uint64) (cluster.NodeID, bool) {
 func (r *replica) send(m *raftpb.Message) {
 	node, ok := r.resolveNode(m.GetTo())
 	sent := envelope{groupID: r.config.GroupID, recoveryCount: r.state.RecoveryCount, message: m}
-	if parts := sent.encodeParts(); ok && r.host.transport.Send(transport.To(node), selectChannel(m), parts[0], parts[1:]...) {
+	if parts := sent.encodeParts(); ok && r.host.sendMessage(node, m, parts) {
 		r.host.metrics.messages.Inc()
 	} else {
 		r.node.ReportUnreachable(m.GetTo())
@@ -299,11 +300,7 @@ func (r *replica) processReady() error {
 			case raftpb.MsgApp:
 				r.sendAppend(m)
 			case raftpb.MsgHeartbeat:
-				// Raft ignores this field. It is 0 for a compacted entry.
-				commitTerm, _ := r.storage.Term(m.GetCommit())
-				if m.LogTerm = &commitTerm; r.leadership == nil || r.leadership.readQuorum.admitHeartbeat(m, r.isInTick) {
-					r.send(m)
-				}
+				r.sendHeartbeat(m)
 			case raftpb.MsgVote, raftpb.MsgPreVote:
 				r.sendVoteRequest(m)
 			default:

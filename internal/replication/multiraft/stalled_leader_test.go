@@ -42,6 +42,20 @@ func TestLeaderWhoseLargePacketsAreLostIsReplaced(t *testing.T) {
 	}
 }
 
+func TestLeaderThatNobodyCanDialIsReplaced(t *testing.T) {
+	runCluster(t, 1, 3, func(c *testCluster) {
+		leader := c.waitForCheckedLeader()
+		time.Sleep(10 * time.Second)
+		for id := range c.nodes {
+			c.network.SetLinkFault(peertest.GetHostName(id), peertest.GetHostName(leader.id), simnet.LinkFault{DropsConnections: true})
+		}
+		if time.Sleep(7 * time.Second); c.waitForLeader() == leader {
+			t.Fatalf("node %d still leads", leader.id)
+		}
+		c.network.Heal()
+	})
+}
+
 func TestLeaderWithSlowFollowersStays(t *testing.T) {
 	runCluster(t, 1, 3, func(c *testCluster) {
 		leader := c.waitForCheckedLeader()

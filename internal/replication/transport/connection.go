@@ -52,6 +52,8 @@ type connection struct {
 
 	// peer is the hello of the other side. It is set before any frame is served.
 	peer hello
+	// After the handshake, all connections with peer share dialedInput.
+	dialedInput *inputTime
 
 	mutex    sync.Mutex
 	socket   net.Conn
@@ -73,6 +75,8 @@ func newConnection(t *Transport, key route, isOutgoing bool) *connection {
 		wakeWriter: make(chan struct{}, 1),
 		pending:    make(map[uint64]*pendingCall),
 		serving:    make(map[uint64]*servedCall),
+
+		dialedInput: new(inputTime),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.mutex.Lock()
@@ -193,6 +197,7 @@ func (c *connection) performHandshake(socket net.Conn) (*link, error) {
 		return nil, err
 	}
 	t.recordAnnouncement(c.peer)
+	c.dialedInput = t.getDialedInput(c.peer.id)
 	if c.route.channel != checkChannel && c.peer.channel != checkChannel {
 		t.requestCheck(c.peer.id)
 	}
@@ -376,15 +381,18 @@ func (c *connection) readFrames(source io.Reader) error {
 		if err != nil {
 			return err
 		}
+		if c.isOutgoing {
+			c.dialedInput.recordInput()
+		}
 		switch {
 		case header.kind == framePing:
 			c.hasReceivedPing.Store(true)
 			c.enqueue(frame{kind: framePong})
 		case header.kind == framePong:
+		case header.kind == frameMessage && (!c.isOutgoing || c.route.class == classMessages):
+			err = c.receiveMessage(reader, header)
 		case c.isOutgoing:
 			err = c.receiveFromCallee(reader, header)
-		case header.kind == frameMessage:
-			err = c.receiveMessage(reader, header)
 		default:
 			err = c.receiveFromCaller(reader, header)
 		}
@@ -399,7 +407,8 @@ func (c *connection) receiveMessage(reader io.Reader, header frameHeader) error 
 	if _, err := io.ReadFull(reader, payload); err != nil {
 		return err
 	}
-	if handle, ok := c.transport.messageHandlers.Load(c.peer.channel); ok {
+	c.recordMessage()
+	if handle, ok := c.transport.messageHandlers.Load(c.getMessageRoute().channel); ok {
 		handle.(func(cluster.NodeID, []byte))(c.peer.id, payload)
 	}
 	return nil

@@ -111,6 +111,7 @@ type Transport struct {
 	handlers        sync.Map // Method name to *handler.
 	messageHandlers sync.Map // Channel name to func(cluster.NodeID, []byte).
 	requestSizes    sync.Map // Method name to *sizeHint.
+	dialedInputs    sync.Map // Node ID to *inputTime.
 
 	// workers runs the handlers of remote calls.
 	workers        platform.WorkerPool
@@ -128,6 +129,8 @@ type Transport struct {
 	connections map[*connection]struct{}
 	announced   map[cluster.NodeID]announcedAddress
 	stalls      map[cluster.NodeID]*stall
+	// incoming holds the connection on which the last message of each peer and channel has arrived.
+	incoming map[route]*connection
 }
 
 // New listens on config.ListenAddress and serves until Close.
@@ -162,6 +165,7 @@ func New(env platform.Env, config Config) (*Transport, error) {
 			Name: "tombline_transport_calls_total", Help: "Calls and streams that this node has started on other nodes.",
 		}, []string{"method"}),
 		outgoing:    make(map[route]*connection),
+		incoming:    make(map[route]*connection),
 		connections: make(map[*connection]struct{}),
 		announced:   make(map[cluster.NodeID]announcedAddress),
 		stalls:      make(map[cluster.NodeID]*stall),
@@ -281,6 +285,8 @@ func (t *Transport) removeConnection(c *connection) {
 	delete(t.connections, c)
 	if t.outgoing[c.route] == c {
 		delete(t.outgoing, c.route)
+	} else if key := c.getMessageRoute(); t.incoming[key] == c {
+		delete(t.incoming, key)
 	}
 }
 
