@@ -209,18 +209,10 @@ func requireRoundEvents(i simulator.Injector, inject func() (end func()), events
 	}
 }
 
-// delayAndLoseTasks makes the rounds leave their plans in every way, among the erasures of the workload.
-func delayAndLoseTasks(i simulator.Injector) {
-	// Each of 8 nodes builds three row shards, so one of them waits behind a build that is held.
-	const storageCount, shardCount = 8, 4 * 8
-	for len(i.ListMachinesWithRole(cluster.RoleStorage)) < storageCount {
-		i.AddMachine([]cluster.Role{cluster.RoleStorage})
-	}
-	// The workload of some seeds leaves partitions idle, and rounds without several sources.
+// startSteadySender sends logs until the call of stop. The workload of some seeds leaves partitions idle, and rounds without several sources.
+func startSteadySender(i simulator.Injector) (stop func()) {
 	var sender sync.WaitGroup
-	defer sender.Wait()
 	sendCtx, stopSending := context.WithCancel(i.Ctx)
-	defer stopSending()
 	sender.Go(func() {
 		for index := uint64(1); platform.Sleep(sendCtx, 250*time.Millisecond) == nil; index++ {
 			rows := make([]record.Row, 6)
@@ -230,6 +222,29 @@ func delayAndLoseTasks(i simulator.Injector) {
 			deliverLogs(i, rows)
 		}
 	})
+	return func() {
+		stopSending()
+		sender.Wait()
+	}
+}
+
+// holdFlushes makes one collector after another respond late to flushes, so that rounds take only the rows that an earlier one follows.
+func holdFlushes(i simulator.Injector) {
+	defer startSteadySender(i)()
+	for range 3 {
+		i.Sleep(simulator.DrawDuration(i.Random, 2*i.Config.RegroupInterval, 3*i.Config.RegroupInterval))
+		requireRoundEvents(i, func() func() { return i.HoldStep("partition.flush") }, "flush_limited")
+	}
+}
+
+// delayAndLoseTasks makes the rounds leave their plans in every way, among the erasures of the workload.
+func delayAndLoseTasks(i simulator.Injector) {
+	// Each of 8 nodes builds three row shards, so one of them waits behind a build that is held.
+	const storageCount, shardCount = 8, 4 * 8
+	for len(i.ListMachinesWithRole(cluster.RoleStorage)) < storageCount {
+		i.AddMachine([]cluster.Role{cluster.RoleStorage})
+	}
+	defer startSteadySender(i)()
 	i.WaitForCluster("a window on all storage nodes", func(description *client.Cluster) bool {
 		open := slices.IndexFunc(description.Layout.Windows, func(w client.Window) bool { return w.Open })
 		if open >= 0 && description.Layout.Windows[open].ShardCount < shardCount {
@@ -314,6 +329,13 @@ func init() {
 		"fault-at-every-step": {Configure: configureShortHorizon, ClientDuration: 10 * time.Minute, Run: injectFaultAtEveryStep, HasLargeClusterRounds: true},
 		"slow-and-lost-tasks": {
 			Configure: configureLongWindow, ClientDuration: 10 * time.Minute, Run: delayAndLoseTasks, HasLargeClusterRounds: true, HasSmallTasks: true, HasDedicatedControllers: true,
+		},
+		"slow-flushes": {
+			Configure: func(c *config.Config) {
+				configureLongWindow(c)
+				c.RegroupDelay = c.RegroupInterval
+			},
+			ClientDuration: 3 * time.Minute, Run: holdFlushes, HasLargeClusterRounds: true,
 		},
 		"lost-state-at-a-step": {Configure: configureShortHorizon, HasLargeClusterRounds: true, Run: func(i simulator.Injector) {
 			rollBackAtStepOfSeed(i)

@@ -30,6 +30,8 @@ type Registration struct {
 	After layout.Round
 	// RowCount and SizeBytes estimate its rows, and their size in segments.
 	RowCount, SizeBytes int64
+	// LaterRowCount counts rows that have arrived after those of the round. Its joins read their link rows too.
+	LaterRowCount int64
 	// SuspectNodes have failed recently, the most suspect one first. A new
 	// window avoids as many of them as the cluster can spare.
 	SuspectNodes []cluster.NodeID

@@ -128,7 +128,7 @@ func TestShardCountsFollowTheVolume(t *testing.T) {
 		{3, Registration{RowCount: 1e6, SizeBytes: 46e6}, [2]int{3, 3}},
 		{3, Registration{RowCount: 1e6, SizeBytes: 200e6}, [2]int{9, 3}},
 		{28, largeRound, [2]int{196, 28}},
-		{1000, smallRound, [2]int{1, 1}},
+		{1000, smallRound, [2]int{1, 125}},
 		{1000, Registration{RowCount: 600e6, SizeBytes: 27e9}, [2]int{3000, 1000}},
 	} {
 		m := newModel(t, test.nodeCount, 3)
@@ -137,6 +137,13 @@ func TestShardCountsFollowTheVolume(t *testing.T) {
 		if actual := [2]int{len(window.Shards[layout.RowShard]), len(window.Shards[layout.LinkShard])}; actual != test.expected {
 			t.Errorf("%+v: the shard counts are %v", test, actual)
 		}
+	}
+}
+
+func TestLinkShardsOfASmallRoundFollowItsLookahead(t *testing.T) {
+	window := newModel(t, 175, 3).runRound(Registration{RowCount: 42_700, SizeBytes: 2e6, LaterRowCount: 300e6})
+	if actual := len(window.Shards[layout.LinkShard]); actual != 175 {
+		t.Errorf("the window has %d link shards, expected 175", actual)
 	}
 }
 

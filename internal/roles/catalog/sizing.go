@@ -26,6 +26,9 @@ const (
 	// a round can give it fewer and add little to the others.
 	minUnevenNodeCount = 8
 	unevenRunCount     = 3
+	// Every round within the link horizon looks all its traces up in a window, however few rows
+	// that has. So a window has a link shard for each maxNodesPerLinkShard nodes at least.
+	maxNodesPerLinkShard = 8
 	// maxShardCount bounds the size of a layout delta.
 	maxShardCount = 8192
 	// minSampleRoundCount rounds of a window predict the next window better than one round does.
@@ -75,7 +78,7 @@ func (i *Input) countShards(round Registration, nodeCount int) [len(layout.Shard
 		rowShardCount = min(maxShardCount, nodeCount*divideUp(int64(rowShardCount), int64(nodeCount)))
 	}
 
-	linkShardCount := max(i.countWorkers(round, nodeCount), i.countWorkers(typical, nodeCount))
+	linkShardCount := max(i.countWorkers(Registration{RowCount: max(round.RowCount, round.LaterRowCount, typical.RowCount)}, nodeCount), nodeCount/maxNodesPerLinkShard)
 	if previous != nil {
 		// With an unchanged count, the earlier link rows of a trace are on the node that joins it.
 		if kept := len(previous.Shards[layout.LinkShard]); 2*linkShardCount <= 3*kept && kept <= 4*linkShardCount {

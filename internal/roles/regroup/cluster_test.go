@@ -113,8 +113,8 @@ type testCluster struct {
 	// laggingPartitions is set where the storage replicas are not current.
 	laggingPartitions [partitionCount]atomic.Bool
 
-	// cutMutex guards partitions during a flush.
-	cutMutex   sync.Mutex
+	// cutLocks guards each of partitions against a flush, which can outlast its step.
+	cutLocks   [partitionCount]platform.Semaphore
 	partitions [partitionCount]testPartition
 }
 
@@ -131,6 +131,7 @@ func runWithCluster(t *testing.T, seed uint64, test func(t *testing.T, c *testCl
 			c.tombstones = tombstonetest.OpenSet(t, env, "/tombstones")
 			for id := range cluster.PartitionID(partitionCount) {
 				c.clusterMap.Partitions = append(c.clusterMap.Partitions, cluster.Partition{ID: id})
+				c.cutLocks[id] = platform.NewSemaphore(1)
 			}
 			for id := range cluster.NodeID(nodeCount) {
 				c.startNode(id+1, [...]int{1024, build.DefaultPageBytes}[seed/2%2])
@@ -266,10 +267,10 @@ func (c *testCluster) CloseWindow(context.Context) (*layout.Layout, error) {
 
 // cutPartition appends the uncut rows of a partition to its storage replicas.
 func (c *testCluster) cutPartition(ctx context.Context, id cluster.PartitionID, _ time.Duration) (logpos.Offset, error) {
-	c.cutMutex.Lock()
+	c.cutLocks[id].AcquireUninterruptibly()
+	defer c.cutLocks[id].Release()
 	uncut := c.partitions[id]
 	c.partitions[id].rows, c.partitions[id].offsets.After = nil, uncut.offsets.Through
-	c.cutMutex.Unlock()
 	builder := build.NewBuilder()
 	builder.Add(uncut.rows)
 	for _, n := range c.nodes {

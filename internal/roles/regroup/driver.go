@@ -97,8 +97,10 @@ type term struct {
 	// exchanged, unless nil, is a round whose exchange has overlapped with its predecessor.
 	exchanged    *round
 	limitDivisor float64
-	suspects     map[cluster.NodeID]suspicion
-	speeds       speeds
+	// inheritedRowCount, unless 0, is the size of the rounds of the previous leader, until the first backlog or commit.
+	inheritedRowCount int64
+	suspects          map[cluster.NodeID]suspicion
+	speeds            speeds
 	// lateSources is that of the last exchange.
 	lateSources []cluster.NodeID
 	// hasLastCommitted is set from a commit until the next failure.
@@ -109,8 +111,7 @@ type term struct {
 	regroupedThrough []time.Duration
 	// recordedUptime is the minimum of regroupedThrough.
 	recordedUptime time.Duration
-	// flushes holds those of the last rounds, oldest first. The newest may be in progress.
-	flushes []*flush
+	flushHistory   flushHistory
 	// ruleFlush, unless nil, is the first flush that a round has used with its loggedRules and its recoveryCount.
 	ruleFlush *flush
 }
@@ -140,9 +141,10 @@ func (d *Driver) startTerm(ctx context.Context) *term {
 func (d *Driver) Run(ctx context.Context) {
 	t := d.startTerm(ctx)
 	// A new leader does not know how fast the nodes are, and may find a backlog.
-	t.limitDivisor = maxSlowDivisor
+	t.limitDivisor, t.inheritedRowCount = maxSlowDivisor, computeMeanRowCount(d.Registry.Layout())
 	defer t.flushers.Wait()
 	defer t.executions.Wait()
+	t.flushers.Go(t.runPeriodicFlushes)
 	backoff := platform.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
 	for ctx.Err() == nil {
 		requested, startedAt := d.requested.Changed(), time.Now()
@@ -211,8 +213,7 @@ func (t *term) runStep(ctx context.Context) (hasBacklog bool, err error) {
 // runIdleStep closes a large window once no row is waiting, and lets links expire while no round does.
 func (t *term) runIdleStep(ctx context.Context, current *layout.Layout, idle *plan) error {
 	now, open := t.Clock.GetUptime(), current.FindOpenWindow()
-	hasRows := slices.ContainsFunc(idle.replicas, func(replica *replicaDescription) bool { return len(replica.Parts) > 0 })
-	if open != nil && !open.IsSmall() && !hasRows && now-open.NewestArrival > layout.IdleDelay {
+	if open != nil && !open.IsSmall() && !idle.hasDescribedParts() && now-open.NewestArrival > layout.IdleDelay {
 		if _, err := t.Registry.CloseWindow(ctx); err != nil {
 			return err
 		}
@@ -274,6 +275,29 @@ func (t *term) recordFailure(err error) {
 		t.halveLimit()
 	}
 	t.hasLastCommitted = false
+}
+
+// computeMeanRowCount returns the rows of a round in the last window that has one, or 0.
+func computeMeanRowCount(current *layout.Layout) int64 {
+	for _, window := range slices.Backward(current.Windows) {
+		if window.RoundCount > 0 {
+			return window.RowCount / window.RoundCount
+		}
+	}
+	return 0
+}
+
+// inheritLimit raises the limit if it has kept first below the rounds of the previous leader, and reports whether it has.
+func (t *term) inheritLimit(first *plan) bool {
+	if !first.hasBacklog || t.inheritedRowCount == 0 {
+		return false
+	}
+	share := float64(first.rowCount) / float64(t.inheritedRowCount)
+	if t.inheritedRowCount = 0; share >= 1 || t.limitDivisor > maxSlowDivisor {
+		return false
+	}
+	t.limitDivisor = max(t.limitDivisor*share, 1)
+	return true
 }
 
 func (t *term) halveLimit() {

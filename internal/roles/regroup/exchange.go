@@ -36,6 +36,12 @@ func (r *round) isLarge() bool { return r.driver.isLargeCluster(r.input.nodeCoun
 // runExchange plans the round after previous, which may be nil, and runs its exchange if it has parts. It notes its failures.
 func (t *term) runExchange(ctx context.Context, previous *round) (*round, error) {
 	r, err := t.planNextRound(ctx, previous)
+	if err == nil && t.inheritLimit(r.plan) {
+		r, err = t.planNextRound(ctx, previous)
+	}
+	if err == nil {
+		r.planFlush = t.startPlanFlush(r.plan)
+	}
 	if err == nil && r.partCount > 0 {
 		if err = t.exchangeRows(ctx, r, previous); err != nil {
 			r.cancel()
@@ -179,13 +185,14 @@ func (r *round) setLookaheads(ctx context.Context, flushed []logpos.Offset) erro
 func (t *term) exchangeRows(ctx context.Context, r, previous *round) (err error) {
 	var attemptCtx context.Context
 	attemptCtx, r.cancel = context.WithCancel(t.ctx)
-	if r.flushed, err = t.waitForFlush(ctx, r.plan); err != nil {
+	if r.flushed, err = t.waitForFlush(ctx, r); err != nil {
 		return err
 	}
 	if err := r.setLookaheads(ctx, r.flushed.offsets); err != nil {
 		// Storage may never reach the offsets of a log that is lost.
 		if cause, isAttributed := errors.AsType[*failure](err); isAttributed && ctx.Err() == nil {
-			t.flushes, r.suspectedNodes[cause.Suspect] = nil, true
+			t.flushHistory.discardFlushes()
+			r.suspectedNodes[cause.Suspect] = true
 		}
 		return err
 	}
@@ -194,7 +201,7 @@ func (t *term) exchangeRows(ctx context.Context, r, previous *round) (err error)
 	}
 	isOutdated, _ := t.checkOutdatedRows(r.current, r.plan, r.flushed)
 	r.omitsOwners = r.omitsOwners || isOutdated
-	r.registration.RowCount, r.registration.SizeBytes = r.rowCount, r.sizeBytes
+	r.registration.RowCount, r.registration.SizeBytes, r.registration.LaterRowCount = r.rowCount, r.sizeBytes, r.countDescribedRows()-r.rowCount
 	r.registration.SuspectNodes, r.registration.Excesses = r.input.suspects, r.input.excesses
 	var reserved *layout.Layout
 	if reserved, r.registration.Reservation, err = t.Registry.ReserveRound(ctx, r.registration); err != nil {

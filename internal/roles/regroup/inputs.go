@@ -13,7 +13,8 @@ import (
 )
 
 // collectInputs makes the sources of the round final. In a protected round, the planned builders first copy their slices.
-func (w *runWriter) collectInputs(ctx context.Context) error {
+// It adds to extraCollects the calls that continue until ctx ends.
+func (w *runWriter) collectInputs(ctx context.Context, extraCollects *sync.WaitGroup) error {
 	w.omitSources(w.hasFailed)
 	if w.isProtected {
 		c := &collection{runWriter: w, reporters: map[cluster.NodeID]map[cluster.NodeID]bool{}}
@@ -21,12 +22,22 @@ func (w *runWriter) collectInputs(ctx context.Context) error {
 			return err
 		}
 		// One report may come from a builder that is cut off.
+		c.probeReportedSources(ctx)
 		w.omitSources(func(node cluster.NodeID) bool { return w.hasFailed(node) || len(c.reporters[node]) > 1 })
+		c.startExtraCollects(ctx, extraCollects)
 	}
 	if !w.truncateRanges() {
 		return &failure{Suspect: w.omittedSources[0], Message: errNoSource.Error()}
 	}
 	return ctx.Err()
+}
+
+// probeReportedSources records the failure of each source that only the last builder has found to be lost.
+func (c *collection) probeReportedSources(ctx context.Context) {
+	sources := slices.DeleteFunc(slices.Sorted(maps.Keys(c.reporters)), func(node cluster.NodeID) bool { return len(c.reporters[node]) > 1 || c.hasFailed(node) })
+	platform.RunConcurrently(len(sources), len(sources), func(index int) {
+		c.callCollect(ctx, sources[index], &collectRequest{taskRequest: c.newTaskRequest()})
+	})
 }
 
 func (w *runWriter) omitSources(isLost func(cluster.NodeID) bool) {
@@ -86,14 +97,13 @@ func (c *collection) collectSlices(ctx context.Context) (err error) {
 		c.runs[index].plannedBuilder = builders[0]
 		request := c.getRequest(requests, builders[0])
 		request.RowShards = append(request.RowShards, uint32(index))
-		// At least the slice that a builder has split itself would be lost with it.
 		if len(builders) > 1 && c.isFullyProtected {
 			request = c.getRequest(requests, builders[1])
 			request.RowShards = append(request.RowShards, uint32(index))
-		} else if len(builders) > 1 {
-			extra := c.getRequest(requests, builders[1]).ExtraRowShards
-			extra[builders[0]], c.runs[index].extraSource, c.runs[index].extraCollector = append(extra[builders[0]], uint32(index)), builders[0], builders[1]
 		}
+	}
+	if !c.isFullyProtected {
+		c.requestExtraSlices(requests)
 	}
 	nodes := slices.Collect(maps.Keys(requests))
 	sizes := make([]float64, len(nodes))
@@ -117,6 +127,28 @@ func (c *collection) collectSlices(ctx context.Context) (err error) {
 		})
 	})
 	return nil
+}
+
+// requestExtraSlices adds to requests a second copy of each slice that its planned builder has split itself, and that has none.
+func (c *collection) requestExtraSlices(requests collectRequests) {
+	for index, builders := range c.builders {
+		run := c.runs[index]
+		rank := slices.IndexFunc(builders, func(node cluster.NodeID) bool { return node != run.plannedBuilder && c.canWork(node) })
+		if rank >= 0 && run.extraSource != run.plannedBuilder && !slices.Contains(run.collectors, builders[rank]) {
+			extra := c.getRequest(requests, builders[rank]).ExtraRowShards
+			extra[run.plannedBuilder] = append(extra[run.plannedBuilder], uint32(index))
+		}
+	}
+}
+
+// startExtraCollects has the late builders collect the extra slices that they have left, and those of their replacements.
+// No build waits for that.
+func (c *collection) startExtraCollects(ctx context.Context, calls *sync.WaitGroup) {
+	requests := collectRequests{}
+	c.requestExtraSlices(requests)
+	for node, request := range requests {
+		calls.Go(func() { c.callCollect(ctx, node, request) })
+	}
 }
 
 // collectElsewhere has another builder of each of rowShards collect it in place of late. It reports whether all have.
@@ -156,6 +188,11 @@ func (c *collection) callCollect(ctx context.Context, node cluster.NodeID, reque
 	c.mutex.Lock()
 	for _, rowShard := range request.RowShards {
 		c.runs[rowShard].collectors = append(c.runs[rowShard].collectors, node)
+	}
+	for source, rowShards := range request.ExtraRowShards {
+		for _, rowShard := range rowShards {
+			c.runs[rowShard].extraSource, c.runs[rowShard].extraCollector = source, node
+		}
 	}
 	c.mutex.Unlock()
 	platform.RunConcurrently(len(result.SourceFailures), len(result.SourceFailures), func(index int) {

@@ -100,6 +100,8 @@ func (c *testCluster) logBatch(records []modelRecord, resource []byte) {
 }
 
 func (c *testCluster) appendBatch(id cluster.PartitionID, arrival time.Time, records []modelRecord, resource []byte) {
+	c.cutLocks[id].AcquireUninterruptibly()
+	defer c.cutLocks[id].Release()
 	partition, view := &c.partitions[id], c.tombstones.View()
 	if len(partition.rows) == 0 {
 		partition.stamp = view.Stamp()

@@ -167,6 +167,56 @@ func (p *plan) addPart(partition int, added *part) {
 	}
 }
 
+// listTakenParts returns the parts of partition in p that precede the first which accepts rejects.
+func (p *plan) listTakenParts(partition int, accepts func(partition int, taken *part) bool) []part {
+	parts := p.replicas[partition].Parts
+	for index := range parts {
+		if parts[index].Offsets.Through > p.ranges[partition].Offsets.Through || !accepts(partition, &parts[index]) {
+			return parts[:index]
+		}
+	}
+	return parts
+}
+
+// sumTakenWeights returns the weight of the results of listTakenParts, to which an empty part adds 1.
+func (p *plan) sumTakenWeights(accepts func(partition int, taken *part) bool) (weight int64) {
+	for partition := range p.ranges {
+		parts := p.listTakenParts(partition, accepts)
+		weight += sumWeights(parts) + int64(len(parts))
+	}
+	return weight
+}
+
+// retainParts limits p to the results of listTakenParts. The other parts are no backlog.
+func (p *plan) retainParts(accepts func(partition int, taken *part) bool) {
+	p.limitUsage *= float64(p.sumTakenWeights(accepts)) / float64(p.sumTakenWeights(acceptAnyPart))
+	p.partCount, p.rowCount, p.sizeBytes, p.oldestArrival, p.newestArrival, p.oldestRowArrival = 0, 0, 0, math.MaxInt64, 0, math.MaxInt64
+	for partition := range p.ranges {
+		parts, input := p.listTakenParts(partition, accepts), &p.ranges[partition]
+		input.Offsets.Through, input.RowCount, p.orders[partition], p.wholeOrders[partition] = input.Offsets.After, 0, 0, 0
+		for index := range parts {
+			p.addPart(partition, &parts[index])
+		}
+	}
+}
+
+func acceptAnyPart(int, *part) bool { return true }
+
+// countDescribedRows returns the rows of all parts of the replicas of p, also those that it does not take.
+func (p *plan) countDescribedRows() (rowCount int64) {
+	for _, replica := range p.replicas {
+		for _, described := range replica.Parts {
+			rowCount += described.RowCount
+		}
+	}
+	return rowCount
+}
+
+// hasDescribedParts reports whether any part awaits a round, due or not.
+func (p *plan) hasDescribedParts() bool {
+	return slices.ContainsFunc(p.replicas, func(replica *replicaDescription) bool { return len(replica.Parts) > 0 })
+}
+
 // truncateRange ends the range of partition at through, if its source has split no more. The rest is a backlog.
 func (p *plan) truncateRange(partition cluster.PartitionID, through logpos.Offset) {
 	if through >= p.ranges[partition].Offsets.Through {

@@ -39,7 +39,8 @@ type round struct {
 
 	// The remaining fields are unused if the plan has no parts.
 	registration catalog.Registration
-	flushed      *flush
+	// planFlush has started after the plan was made. flushed is the one that the round uses, which may be older.
+	planFlush, flushed *flush
 	// recordedUptime decides which windows the joins read. Their links must not expire before the commit.
 	recordedUptime time.Duration
 	// With isProtected, the results of the exchange are copied to a second node, so that the round survives the loss of one.
@@ -119,13 +120,13 @@ func (t *term) finishRound(ctx context.Context, r *round) error {
 	r.endPhase("wait")
 	successorCtx, cancelSuccessor := context.WithCancel(ctx)
 	defer cancelSuccessor()
-	var successor sync.WaitGroup
+	var successor, extraCollects sync.WaitGroup
 	var reachedRules logpos.Sequence
 	err := runWithTimeout(ctx, func(limitedCtx context.Context) error {
 		if err := w.registerRound(limitedCtx); err != nil {
 			return err
 		}
-		if err := w.collectInputs(limitedCtx); err != nil {
+		if err := w.collectInputs(limitedCtx, &extraCollects); err != nil {
 			return err
 		}
 		r.endPhase("collect")
@@ -137,7 +138,7 @@ func (t *term) finishRound(ctx context.Context, r *round) error {
 		}
 		return w.writeRuns(limitedCtx)
 	})
-	if err == nil {
+	if extraCollects.Wait(); err == nil {
 		err = w.commitRound(ctx, reachedRules)
 	}
 	r.endPhase("build")
@@ -162,7 +163,7 @@ func (t *term) finishRound(ctx context.Context, r *round) error {
 	if err != nil {
 		return fmt.Errorf("round %d: %w", r.registration.Round, err)
 	}
-	t.hasLastCommitted = true
+	t.hasLastCommitted, t.inheritedRowCount = true, 0
 	t.clearSuspects(w.listSucceededNodes())
 	t.recordRegrouped(r.plan, r.flushed.offsets, r.flushed.startedAt)
 	duration := r.exchangeDuration + writeDuration
