@@ -228,11 +228,22 @@ func startSteadySender(i simulator.Injector) (stop func()) {
 	}
 }
 
+func waitForStep(i simulator.Injector, step string) {
+	ctx, cancel := context.WithTimeout(i.Ctx, simulator.LivenessTimeout)
+	defer cancel()
+	if !i.WaitForStep(ctx, &simulator.StepTrigger{Step: step, IsFinished: true, Machines: i.ListMachines(), Fire: func(*simulator.Machine) <-chan struct{} { return nil }}) {
+		i.Failf("liveness: no node reaches the step %s", step)
+	}
+}
+
 // holdFlushes makes one collector after another respond late to flushes, so that rounds take only the rows that an earlier one follows.
 func holdFlushes(i simulator.Injector) {
 	defer startSteadySender(i)()
-	for range 3 {
-		i.Sleep(simulator.DrawDuration(i.Random, 2*i.Config.RegroupInterval, 3*i.Config.RegroupInterval))
+	for range 2 {
+		i.Sleep(2 * i.Config.RegroupInterval)
+		// The hold starts while the rows of one round arrive, so that a finished flush follows about half of them.
+		waitForStep(i, "regroup.describe")
+		i.Sleep(i.Config.RegroupInterval * 5 / 8)
 		requireRoundEvents(i, func() func() { return i.HoldStep("partition.flush") }, "flush_limited")
 	}
 }
@@ -254,17 +265,10 @@ func delayAndLoseTasks(i simulator.Injector) {
 		}
 		return open >= 0
 	})
-	waitForStep := func(step string) {
-		ctx, cancel := context.WithTimeout(i.Ctx, simulator.LivenessTimeout)
-		defer cancel()
-		if !i.WaitForStep(ctx, &simulator.StepTrigger{Step: step, IsFinished: true, Machines: i.ListMachines(), Fire: func(*simulator.Machine) <-chan struct{} { return nil }}) {
-			i.Failf("liveness: no node reaches the step %s", step)
-		}
-	}
 	// Each fault hits the first task of its kind in a round, which follows the step previous.
 	hold := func(previous, step string) func() func() {
 		return func() func() {
-			waitForStep(previous)
+			waitForStep(i, previous)
 			return i.HoldStep(step)
 		}
 	}
@@ -272,7 +276,7 @@ func delayAndLoseTasks(i simulator.Injector) {
 	const kill, powerLoss = 0, 16
 	stop := func(previous, step string, variant int) func() func() {
 		return func() func() {
-			waitForStep(previous)
+			waitForStep(i, previous)
 			ctx, cancel := context.WithTimeout(i.Ctx, simulator.LivenessTimeout)
 			defer cancel()
 			if !i.InjectStepFault(ctx, step, variant, 4*time.Second) {
@@ -335,7 +339,7 @@ func init() {
 				configureLongWindow(c)
 				c.RegroupDelay = c.RegroupInterval
 			},
-			ClientDuration: 3 * time.Minute, Run: holdFlushes, HasLargeClusterRounds: true,
+			ClientDuration: 3 * time.Minute, Run: holdFlushes,
 		},
 		"lost-state-at-a-step": {Configure: configureShortHorizon, HasLargeClusterRounds: true, Run: func(i simulator.Injector) {
 			rollBackAtStepOfSeed(i)

@@ -95,7 +95,9 @@ type term struct {
 	ctx                  context.Context
 	flushers, executions sync.WaitGroup
 	// exchanged, unless nil, is a round whose exchange has overlapped with its predecessor.
-	exchanged    *round
+	exchanged *round
+	// nextRoundAt is round.successorDueAt of the last step.
+	nextRoundAt  time.Time
 	limitDivisor float64
 	// inheritedRowCount, unless 0, is the size of the rounds of the previous leader, until the first backlog or commit.
 	inheritedRowCount int64
@@ -163,7 +165,10 @@ func (d *Driver) Run(ctx context.Context) {
 				d.logger.Warn("rounds of regrouping fail", "error", err)
 			}
 			delay = min(backoff.Next(), max(interval, time.Second))
-		case hasBacklog:
+		case t.exchanged == nil && !t.nextRoundAt.IsZero() && d.getCompaction() == nil:
+			delay = time.Until(t.nextRoundAt)
+			backoff.Reset()
+		case hasBacklog || t.exchanged != nil:
 			delay = 0
 			backoff.Reset()
 		default:
@@ -207,6 +212,7 @@ func (t *term) runStep(ctx context.Context) (hasBacklog bool, err error) {
 		t.recordFailure(err)
 	}
 	request := t.getCompaction()
+	t.nextRoundAt = r.successorDueAt
 	return r.hasBacklog || request != nil && request != r.compaction, err
 }
 

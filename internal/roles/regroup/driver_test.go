@@ -41,3 +41,58 @@ func TestNewLeaderKeepsTheSizeOfRounds(t *testing.T) {
 		}
 	})
 }
+
+func TestRoundsOfALargeClusterStartOnceTheyAreFull(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
+		c.term.MinLargeNodeCount = 1
+		for _, n := range c.nodes {
+			n.host.maxWeight = 32 << 10
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		var driver sync.WaitGroup
+		defer driver.Wait()
+		defer cancel()
+		driver.Go(func() { c.term.Run(ctx) })
+		// The limit holds about 10 s of these rows.
+		c.logSegments(60)
+		for range 30 {
+			c.logSegments(1)
+			if lag := time.Duration(c.partitions[0].offsets.Through-c.Layout().GetFrontier(0)) * time.Second; lag > c.term.Delay.Get()+15*time.Second {
+				t.Fatalf("the frontier is %v behind, expected at most 15s more than the delay", lag)
+			}
+		}
+	})
+}
+
+func TestSuccessorStartsAgainAfterTheCollectOmitsASource(t *testing.T) {
+	for seed := range uint64(nodeCount) {
+		runWithCluster(t, seed, func(t *testing.T, c *testCluster) {
+			c.term.MinLargeNodeCount = 1
+			c.prepareRound()
+			for _, n := range c.nodes {
+				n.host.MaxDescribedPartCount = 2
+			}
+			lost, first := c.nodes[seed], c.Layout().Reserved+1
+			lost.interceptTasks(func(name string, running *task, _ bool) error {
+				if name == "collect" && running.Round == first && c.Layout().Attempt == first {
+					time.Sleep(500 * time.Millisecond)
+					if reserved := c.Layout().Reserved; reserved == first {
+						t.Errorf("round %d is the last that is reserved during its collect, expected its successor", reserved)
+					}
+					running.attempt.cancel(errTestRestart)
+				}
+				return running.attempt.ctx.Err()
+			})
+			if c.requireCommit(); c.term.exchanged == nil {
+				t.Fatal("no exchange has overlapped the round")
+			}
+			for partition, input := range c.term.exchanged.ranges {
+				if frontier := c.Layout().Frontier[partition]; input.Offsets.After != frontier {
+					t.Fatalf("the successor takes %+v, expected the offsets after %d", input, frontier)
+				}
+			}
+			c.compact()
+			c.requireSafeOwners()
+		})
+	}
+}

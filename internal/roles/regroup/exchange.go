@@ -89,8 +89,14 @@ func (t *term) planNextRound(ctx context.Context, previous *round) (r *round, er
 	}
 	r.describedNodes = slices.Sorted(maps.Keys(r.input.descriptions))
 	r.isProtected = r.isLarge() || t.countFailedNodes(protectionPeriod) > 0
-	r.plan, err = planRound(r.input)
-	return r, err
+	if r.plan, err = planRound(r.input); err != nil {
+		return nil, err
+	}
+	// Rounds at an even pace keep the nodes as busy as the load requires, and leave no remainder for a small one.
+	if order, isFound := r.findNextFullOrder(r.input.computeMaxTotalWeight()); isFound && r.isLarge() && r.compaction == nil {
+		r.successorDueAt = r.startedAt.Add(min(order-r.input.dueOrder, t.Interval.Get()))
+	}
+	return r, nil
 }
 
 // describeNodes sets the descriptions of the nodes that respond. It prepends to input.suspects those of input.failedNodes that do not.

@@ -27,7 +27,7 @@ const (
 	// While rows wait, a flush starts flushesPerDelay times within DriverConfig.Delay, unless that is more than
 	// one each minFlushInterval. Its periodicCutDelay exceeds every cut interval, so it causes no cut.
 	flushesPerDelay  = 6
-	minFlushInterval = time.Second
+	minFlushInterval = 800 * time.Millisecond
 	periodicCutDelay = 10 * time.Second
 	// maxKeptFlushCount covers a backlog of about an hour.
 	maxKeptFlushCount = 768

@@ -15,7 +15,6 @@ import (
 // collectInputs makes the sources of the round final. In a protected round, the planned builders first copy their slices.
 // It adds to extraCollects the calls that continue until ctx ends.
 func (w *runWriter) collectInputs(ctx context.Context, extraCollects *sync.WaitGroup) error {
-	w.omitSources(w.hasFailed)
 	if w.isProtected {
 		c := &collection{runWriter: w, reporters: map[cluster.NodeID]map[cluster.NodeID]bool{}}
 		if err := c.collectSlices(ctx); err != nil {
@@ -26,10 +25,15 @@ func (w *runWriter) collectInputs(ctx context.Context, extraCollects *sync.WaitG
 		w.omitSources(func(node cluster.NodeID) bool { return w.hasFailed(node) || len(c.reporters[node]) > 1 })
 		c.startExtraCollects(ctx, extraCollects)
 	}
+	return ctx.Err()
+}
+
+// dropOmittedRanges limits the plan to the sources that are not omitted.
+func (w *runWriter) dropOmittedRanges() error {
 	if !w.truncateRanges() {
 		return &failure{Suspect: w.omittedSources[0], Message: errNoSource.Error()}
 	}
-	return ctx.Err()
+	return nil
 }
 
 // probeReportedSources records the failure of each source that only the last builder has found to be lost.

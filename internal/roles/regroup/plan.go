@@ -212,6 +212,21 @@ func (p *plan) countDescribedRows() (rowCount int64) {
 	return rowCount
 }
 
+// findNextFullOrder returns the Order at which the parts that p leaves exceed maxWeight.
+func (p *plan) findNextFullOrder(maxWeight int64) (order time.Duration, isFound bool) {
+	var remaining []part
+	for partition, replica := range p.replicas {
+		remaining = append(remaining, replica.Parts[len(p.listTakenParts(partition, acceptAnyPart)):]...)
+	}
+	slices.SortFunc(remaining, func(first, second part) int { return cmp.Compare(first.Order, second.Order) })
+	for index := range remaining {
+		if maxWeight -= remaining[index].getWeight(); maxWeight < 0 {
+			return remaining[index].Order, true
+		}
+	}
+	return 0, false
+}
+
 // hasDescribedParts reports whether any part awaits a round, due or not.
 func (p *plan) hasDescribedParts() bool {
 	return slices.ContainsFunc(p.replicas, func(replica *replicaDescription) bool { return len(replica.Parts) > 0 })

@@ -36,6 +36,8 @@ type round struct {
 	startedAt, phaseStartedAt time.Time
 	// describedNodes is the sorted keys of input.descriptions.
 	describedNodes []cluster.NodeID
+	// successorDueAt, unless zero, is when enough further rows are due to fill a round.
+	successorDueAt time.Time
 
 	// The remaining fields are unused if the plan has no parts.
 	registration catalog.Registration
@@ -118,24 +120,45 @@ func runWithTimeout(ctx context.Context, run func(context.Context) error) error 
 func (t *term) finishRound(ctx context.Context, r *round) error {
 	startedAt, w := time.Now(), newRunWriter(r)
 	r.endPhase("wait")
-	successorCtx, cancelSuccessor := context.WithCancel(ctx)
-	defer cancelSuccessor()
 	var successor, extraCollects sync.WaitGroup
+	cancelSuccessor := func() {}
+	defer func() { cancelSuccessor() }()
 	var reachedRules logpos.Sequence
+	// The successor continues the frontier of r, so it starts again if that changes.
+	settleFrontier := func() error {
+		cancelSuccessor()
+		successor.Wait()
+		t.discardExchanged()
+		if err := w.dropOmittedRanges(); err != nil {
+			return err
+		}
+		_, reachedRules = t.checkOutdatedRows(r.current, r.plan, r.flushed)
+		// The rows of a few omitted sources are not worth a round that starts early.
+		if r.hasPlannedBacklog && (r.isLarge() || t.isBehind(r.plan)) || !r.successorDueAt.IsZero() {
+			successorCtx, cancel := context.WithCancel(ctx)
+			cancelSuccessor = cancel
+			successor.Go(func() { t.runSuccessor(successorCtx, r) })
+		}
+		return nil
+	}
 	err := runWithTimeout(ctx, func(limitedCtx context.Context) error {
 		if err := w.registerRound(limitedCtx); err != nil {
 			return err
 		}
+		w.omitSources(w.hasFailed)
+		if err := settleFrontier(); err != nil {
+			return err
+		}
+		omittedCount := len(w.omittedSources)
 		if err := w.collectInputs(limitedCtx, &extraCollects); err != nil {
 			return err
 		}
-		r.endPhase("collect")
-		_, reachedRules = t.checkOutdatedRows(r.current, r.plan, r.flushed)
-		// The rows of a few omitted sources are not worth a round that starts early.
-		if r.hasPlannedBacklog && (r.isLarge() || t.isBehind(r.plan)) {
-			t.countEvent("overlap")
-			successor.Go(func() { t.runSuccessor(successorCtx, r) })
+		if len(w.omittedSources) > omittedCount {
+			if err := settleFrontier(); err != nil {
+				return err
+			}
 		}
+		r.endPhase("collect")
 		return w.writeRuns(limitedCtx)
 	})
 	if extraCollects.Wait(); err == nil {
@@ -176,7 +199,17 @@ func (t *term) finishRound(ctx context.Context, r *round) error {
 
 // runSuccessor sets t.exchanged, and owns t until it returns. It repeats an exchange that a node has failed while previous is in progress.
 func (t *term) runSuccessor(ctx context.Context, previous *round) {
-	for {
+	if delay := time.Until(previous.successorDueAt); delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-previous.isFinished:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+	t.countEvent("overlap")
+	for ctx.Err() == nil {
 		var err error
 		t.exchanged, err = t.runExchange(ctx, previous)
 		if cause, isAttributed := errors.AsType[*failure](err); !isAttributed || cause.endsRound() {
