@@ -90,7 +90,8 @@ func newConnection(s *Server, socket net.Conn) *connection {
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.writable.L, c.headerEncoder = &c.mutex, hpack.NewEncoder(&c.headerBlock)
-	buffered := bufferedSocket{socket, bufio.NewReaderSize(socketReader{c}, readBufferBytes)}
+	socketIO := platform.NewSocketIO(socket)
+	buffered := bufferedSocket{socket, bufio.NewReaderSize(socketReader{c, socketIO}, readBufferBytes), socketIO}
 	if c.link = buffered; s.TLSConfig != nil {
 		c.link = tls.Server(buffered, s.TLSConfig)
 	}
@@ -104,12 +105,18 @@ func newConnection(s *Server, socket net.Conn) *connection {
 type bufferedSocket struct {
 	net.Conn
 	reader *bufio.Reader
+	writer io.Writer
 }
 
 func (s bufferedSocket) Read(destination []byte) (int, error) { return s.reader.Read(destination) }
 
+func (s bufferedSocket) Write(data []byte) (int, error) { return s.writer.Write(data) }
+
 // socketReader finishes the work of the frames so far before each read, which may block.
-type socketReader struct{ *connection }
+type socketReader struct {
+	*connection
+	source io.Reader
+}
 
 func (r socketReader) Read(destination []byte) (int, error) {
 	r.startHandlers()
@@ -118,7 +125,7 @@ func (r socketReader) Read(destination []byte) (int, error) {
 		r.writable.Wait()
 	}
 	r.mutex.Unlock()
-	return r.socket.Read(destination)
+	return r.source.Read(destination)
 }
 
 func (c *connection) startHandlers() {

@@ -163,7 +163,7 @@ func (c *connection) performHandshake(socket net.Conn) (*link, error) {
 	}
 
 	t := c.transport
-	l := &link{socket: &bufferedSocket{Conn: socket, transport: t, hasReceived: &c.hasReceived}}
+	l := &link{socket: &bufferedSocket{Conn: socket, socketIO: platform.NewSocketIO(socket), transport: t, hasReceived: &c.hasReceived}}
 	local := hello{
 		class: c.route.class, id: t.config.LocalID, address: t.config.AdvertiseAddress, channel: c.route.channel,
 		release: t.config.Release, clusterVersion: t.ClusterVersion(),

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"io"
 	"net"
 	"sync/atomic"
 
@@ -15,6 +16,8 @@ const socketBufferBytes = 256 << 10
 // holds no buffer.
 type bufferedSocket struct {
 	net.Conn
+	// socketIO replaces the Read and Write of Conn.
+	socketIO  io.ReadWriter
 	transport *Transport
 	// hasReceived is set by each successful read.
 	hasReceived *atomic.Bool
@@ -52,7 +55,7 @@ func (s *bufferedSocket) Read(destination []byte) (int, error) {
 }
 
 func (s *bufferedSocket) readSocket(destination []byte) (int, error) {
-	count, err := s.Conn.Read(destination)
+	count, err := s.socketIO.Read(destination)
 	s.hasBacklog = count == len(destination)
 	if count > 0 {
 		s.hasReceived.Store(true)
@@ -89,7 +92,7 @@ func (s *bufferedSocket) endBatch() error {
 }
 
 func (s *bufferedSocket) writeSocket(data []byte) error {
-	count, err := s.Conn.Write(data)
+	count, err := s.socketIO.Write(data)
 	s.transport.writeCount.Inc()
 	s.transport.sentBytes.Add(float64(count))
 	return err
