@@ -2,13 +2,17 @@ package store
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/loadtools/workload"
+	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -23,27 +27,68 @@ func BenchmarkSweepForOtherNodes(b *testing.B) {
 			rowCount := len(appendSegments(b, s, newSource(b, workload.Config{Seed: 1, BatchSize: 500}), 10, 200))
 			var cpuTime time.Duration
 			for b.Loop() {
-				require.NoError(b, s.scrubber.lock.Acquire(b.Context(), 1))
-				delta := tombstone.Delta{After: l.set.View().Stamp().Sequence}
-				for index := range linkCount {
-					if index%tombstone.MaxEntryLinkCount == 0 {
-						delta.Through = max(delta.Through, delta.After) + 1
-					}
-					added := tombstone.Link{Sequence: delta.Through, Erasure: 1}
-					for position := range added.Trace {
-						added.Trace[position] = byte(rand.Uint32())
-					}
-					delta.Links = append(delta.Links, added)
-				}
-				require.NoError(b, l.set.Apply(delta))
-				startTime := getCPUTime(b)
-				s.scrubber.lock.Release(1)
-				for s.Status().Scrubbed.Sequence < delta.Through {
-					time.Sleep(20 * time.Millisecond)
-				}
-				cpuTime += getCPUTime(b) - startTime
+				cpuTime += measureLinkSweep(b, l, s, listRandomTraces(linkCount))
 			}
 			b.ReportMetric(float64(cpuTime)/float64(b.N*rowCount), "CPU-ns/row")
 		})
 	}
+}
+
+// BenchmarkSweepForLateTraces measures the sweep of a storage replica that has built its segments before
+// the link tombstones for 1% of their traces. Those are among the 225,000 of the whole cluster.
+func BenchmarkSweepForLateTraces(b *testing.B) {
+	const maxSweepCount = 8
+	l := newLedger(b)
+	manager := NewManager(platform.NewSystemEnv(), l.set, Config{IsRegrouping: true, Links: new(recordingLinkLedger)})
+	b.Cleanup(func() { require.NoError(b, manager.Close()) })
+	s, err := manager.Open(b.TempDir(), Options{DefersMerges: true})
+	require.NoError(b, err)
+	rows := appendSegments(b, s, newSource(b, workload.Config{Seed: 1, BatchSize: 500}), 5, 250)
+	rowCount, lateTraces := len(rows), [maxSweepCount]map[record.TraceDigest]bool{}
+	for index := range rows {
+		trace := l.set.View().Digester().DigestTrace(&rows[index].TraceID)
+		if sweep := trace.Hash() % 100; sweep < maxSweepCount && rows[index].CanLink() {
+			if lateTraces[sweep] == nil {
+				lateTraces[sweep] = map[record.TraceDigest]bool{}
+			}
+			lateTraces[sweep][trace] = true
+		}
+	}
+	var cpuTime time.Duration
+	for sweep := range maxSweepCount {
+		traces := slices.AppendSeq(listRandomTraces(225_000), maps.Keys(lateTraces[sweep]))
+		rand.Shuffle(len(traces), func(first, second int) { traces[first], traces[second] = traces[second], traces[first] })
+		cpuTime += measureLinkSweep(b, l, s, traces)
+	}
+	b.ReportMetric(float64(cpuTime)/float64(maxSweepCount*rowCount), "CPU-ns/row")
+	b.ReportMetric(readCounter(b, s, "scrubbed_rows_total", "")/maxSweepCount, "removed-rows")
+}
+
+func listRandomTraces(count int) []record.TraceDigest {
+	traces := make([]record.TraceDigest, count)
+	for index := range traces {
+		for position := range traces[index] {
+			traces[index][position] = byte(rand.Uint32())
+		}
+	}
+	return traces
+}
+
+// measureLinkSweep appends a link tombstone for each of traces, and returns the CPU time until s is scrubbed to them.
+func measureLinkSweep(b *testing.B, l *ledger, s *Store, traces []record.TraceDigest) time.Duration {
+	require.NoError(b, s.scrubber.lock.Acquire(b.Context(), 1))
+	delta := tombstone.Delta{After: l.set.View().Stamp().Sequence}
+	for index, trace := range traces {
+		if index%tombstone.MaxEntryLinkCount == 0 {
+			delta.Through = max(delta.Through, delta.After) + 1
+		}
+		delta.Links = append(delta.Links, tombstone.Link{Sequence: delta.Through, Erasure: 1, Trace: trace})
+	}
+	require.NoError(b, l.set.Apply(delta))
+	startTime := getCPUTime(b)
+	s.scrubber.lock.Release(1)
+	for s.Status().Scrubbed.Sequence < delta.Through {
+		time.Sleep(20 * time.Millisecond)
+	}
+	return getCPUTime(b) - startTime
 }
