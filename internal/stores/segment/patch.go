@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"encoding/binary"
 	"errors"
 	"io"
 	"os"
@@ -37,6 +38,17 @@ func (p *Patch) SizeBytes() int {
 		}
 	}
 	return size
+}
+
+// GetMaxEncodedBytes returns an upper bound of the size of the output of AppendTo.
+func (p *Patch) GetMaxEncodedBytes() (sizeBytes int) {
+	const maxWriteHeaderBytes = binary.MaxVarintLen64 + 2*binary.MaxVarintLen32
+	for _, writes := range [...][]frame.Write{p.appends, p.Overwrites} {
+		for _, w := range writes {
+			sizeBytes += maxWriteHeaderBytes + len(w.Data)
+		}
+	}
+	return sizeBytes
 }
 
 // AppendTo appends the encoding of p that ReplayPatch takes. It has no checksum.

@@ -58,22 +58,19 @@ func (s *scrubber) flushRedo(ctx context.Context) error {
 		if err := s.set.locator.removeRunsLackingMarkers(batch); err != nil {
 			return err
 		}
-		payload := make([]byte, 0, batch.sizeBytes+batch.sizeBytes/32)
-		for index, patch := range batch.patches {
-			start := len(payload)
-			payload = patch.AppendTo(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(payload, uint64(batch.entries[index].id)), 0))
-			binary.LittleEndian.PutUint32(payload[start+8:], uint32(len(payload)-start-redoRecordHeaderBytes))
+		budget, plannedBytes := s.set.manager.scrubBudget, batch.sizeBytes
+		for _, patch := range batch.patches {
+			plannedBytes += patch.GetMaxEncodedBytes()
 		}
-		payload = appendLocatorRecord(payload, batch.removedSubjects)
-		budget := s.set.manager.scrubBudget
-		if err := budget.WaitN(ctx, min(len(payload)+batch.sizeBytes, budget.Burst())); err != nil {
+		if err := budget.WaitN(ctx, min(plannedBytes, budget.Burst())); err != nil {
 			return err
 		}
-		if err := s.set.directory.WriteFile(redoFileName, storedir.SealPayload(redoMagic, payload)); err != nil {
+		payloadBytes, err := s.set.directory.WriteSealedFile(redoFileName, redoMagic, len(batch.patches)+1, batch.appendRecord)
+		if err != nil {
 			return err
 		}
 		batch.isLogged = true
-		writtenBytes.Add(float64(len(payload)))
+		writtenBytes.Add(float64(payloadBytes))
 	}
 	errs := make([]error, len(batch.patches))
 	runConcurrently(len(batch.patches), func(index int) {
@@ -110,6 +107,18 @@ func (s *scrubber) flushRedo(ctx context.Context) error {
 		delete(s.set.pending.files, batch.pendingFile)
 	})
 	return nil
+}
+
+// appendRecord appends the redo record of the patch with index, or after the last one that of the locator.
+func (b *redoBatch) appendRecord(dst []byte, index int) []byte {
+	if index == len(b.patches) {
+		return appendLocatorRecord(dst, b.removedSubjects)
+	}
+	start, patch := len(dst), b.patches[index]
+	dst = slices.Grow(dst, redoRecordHeaderBytes+patch.GetMaxEncodedBytes())
+	dst = patch.AppendTo(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(dst, uint64(b.entries[index].id)), 0))
+	binary.LittleEndian.PutUint32(dst[start+8:], uint32(len(dst)-start-redoRecordHeaderBytes))
+	return dst
 }
 
 // dropRemovedFilesLocked drops the patches of files whose stamps no longer count, so that

@@ -5,6 +5,7 @@
 package storedir
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -50,12 +51,42 @@ func UnsealPayload(magic string, data []byte) ([]byte, error) {
 
 // WriteFile atomically and durably replaces the file with name.
 func (d *Directory) WriteFile(name string, data []byte) error {
+	return d.replaceFile(name, func(file vfs.File) error {
+		_, err := file.WriteAt(data, 0)
+		return err
+	})
+}
+
+// WriteSealedFile is WriteFile for the result of SealPayload, without holding all of that in memory. appendPart appends
+// the part of the payload with index, which is below partCount. payloadBytes is the sum of their sizes.
+func (d *Directory) WriteSealedFile(name, magic string, partCount int, appendPart func(dst []byte, index int) []byte) (payloadBytes int64, err error) {
+	const minWriteBytes = 256 << 10
+	err = d.replaceFile(name, func(file vfs.File) error {
+		buffer, offset, checksum := append([]byte(magic), formatVersion), int64(0), uint32(0)
+		for index := range partCount {
+			if len(buffer) >= minWriteBytes {
+				if _, err := file.WriteAt(buffer, offset); err != nil {
+					return err
+				}
+				buffer, offset, checksum = buffer[:0], offset+int64(len(buffer)), codec.ComputeSeededChecksum(checksum, buffer)
+			}
+			start := len(buffer)
+			buffer = appendPart(buffer, index)
+			payloadBytes += int64(len(buffer) - start)
+		}
+		_, err := file.WriteAt(binary.LittleEndian.AppendUint32(buffer, codec.ComputeSeededChecksum(checksum, buffer)), offset)
+		return err
+	})
+	return payloadBytes, err
+}
+
+func (d *Directory) replaceFile(name string, write func(file vfs.File) error) error {
 	temporaryPath := d.JoinPath(name + platform.TemporarySuffix)
 	file, err := d.Env.FS.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(data, 0); err == nil {
+	if err = write(file); err == nil {
 		err = d.SyncTemporaryFile(file)
 	}
 	if err := errors.Join(err, file.Close()); err != nil {
