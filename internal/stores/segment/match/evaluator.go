@@ -139,6 +139,9 @@ func filterRows(f *segment.File, e *Evaluator, p *page.Page, selected []uint16, 
 	if err := f.DecodePage(p, columns); err != nil {
 		return nil, err
 	}
+	if checksTraces {
+		predicate.Filter.prefetchTraces(p, selected, f.IndexKey)
+	}
 	// Adjacent rows share their owners, their subjects and their trace.
 	var owners, subjects encoding.Span
 	var traceID [2]uint64

@@ -2,12 +2,17 @@ package match
 
 import (
 	"math/bits"
+	"unsafe"
 
+	"github.com/torvik/tombline/internal/stores/segment/encoding"
 	"github.com/torvik/tombline/internal/stores/segment/page"
 )
 
 // A HashFilter has about filterBitsPerHash bits for each hash, and from 2^minFilterBits to 2^maxFilterBits for each kind.
 const filterBitsPerHash, minFilterBits, maxFilterBits = 32, 12, 24
+
+// A bitmap of up to maxCachedWordCount words stays in the CPU cache beside the pages.
+const maxCachedWordCount = 16 << 10
 
 // HashFilter has a bit for the high bits of some fingerprints and trace hashes. Every row of a build, a split or a
 // scrubbed page is tested, and nearly none is listed. A nil *HashFilter can contain anything.
@@ -40,6 +45,23 @@ func newHashBitmap(values []uint64, valueShift uint) hashBitmap {
 func (b *hashBitmap) canContain(hash uint64) bool {
 	bit := hash >> (b.shift & 63)
 	return b.words[bit/64]>>(bit%64)&1 != 0
+}
+
+// prefetchTraces starts to load the bits for the rows of p with the indexes selected, whose trace IDs are decoded.
+func (f *HashFilter) prefetchTraces(p *page.Page, selected []uint16, indexKey uint64) {
+	if f == nil || len(f.traces.words) <= maxCachedWordCount {
+		return
+	}
+	var id [16]byte
+	var previous [2]uint64
+	for _, index := range selected {
+		if traceID := p.Rows[index].TraceID; traceID != previous {
+			previous = traceID
+			page.StoreTraceID(&id, traceID)
+			word := &f.traces.words[page.HashRowTrace(p.Signal, &id, indexKey)>>(f.traces.shift&63)/64]
+			encoding.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(word)), 1))
+		}
+	}
 }
 
 // CanContainSubject tests a fingerprint in the high bits, as in an index entry.
