@@ -61,17 +61,6 @@ func (e *Evaluator) confirmWithoutSymbols(predicate *Predicate, f *segment.File,
 	return predicate.Confirm(&e.Row)
 }
 
-// confirmByTrace calls predicate with only the trace and the position of the row r of the loaded page p. The row names
-// no subject, has no owner and is a candidate only by its trace, so its content and its dictionary blocks decide nothing.
-func (e *Evaluator) confirmByTrace(predicate *Predicate, f *segment.File, p *page.Page, r *page.Row) (bool, error) {
-	if err := f.DecodePage(p, page.ColumnPosition); err != nil {
-		return false, err
-	}
-	e.Row = record.Row{Signal: p.Signal, Position: r.GetPosition(), Subjects: e.Row.Subjects[:0]}
-	page.StoreTraceID(&e.Row.TraceID, r.TraceID)
-	return predicate.Confirm(&e.Row)
-}
-
 // confirm calls predicate for the row at selected[0] of the loaded page p, and applies its edits.
 func (e *Evaluator) confirm(predicate *Predicate, f *segment.File, p *page.Page, selected []uint16) (bool, error) {
 	r := &p.Rows[selected[0]]
@@ -191,10 +180,6 @@ func filterRows(f *segment.File, e *Evaluator, p *page.Page, selected []uint16, 
 			isMatch, err = true, e.reportOwnerMatch(predicate.Predicate, f, p, r)
 		case matchesUnnamed && r.NamedCount == 0 && hasCurrentNamings && predicate.OnUnconfirmedMatch == nil:
 			isMatch = true
-		case matchesUnnamed && r.NamedCount == 0 && hasCurrentNamings && r.Owners.Length() == 0 &&
-			(r.Subjects.Length() == 0 || !hasSubject) && (!checksEntries || !entries.isUsedBy(r)):
-			isMatch, err = e.confirmByTrace(predicate.Predicate, f, p, r)
-			needsConfirmation = !isMatch
 		case hasOwner && isOwnerDecisive && predicate.TrustsOwnerFingerprints && slices.Contains(p.GetSubjects(r), ownerFingerprint):
 			isMatch = true
 		case hasSubject && r.Subjects.Length() > 0:

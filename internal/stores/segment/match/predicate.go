@@ -93,8 +93,7 @@ type Predicate struct {
 	// subject of that row shares it once in 2^40 cases. That may hide a row until the scrub, so a removal must not set this.
 	TrustsOwnerFingerprints bool
 	// ClassifyTrace, unless nil, narrows the candidate traces of spans and log records, from any goroutine. With matchesUnnamed, Confirm
-	// must match each row of the trace that names no subject. It may then not be called for those, or with
-	// OnUnconfirmedMatch receive only the trace and the position of one that is no candidate otherwise.
+	// must match each row of the trace that names no subject. It may then not be called for those, unless OnUnconfirmedMatch is set.
 	ClassifyTrace func(traceID [16]byte) (isCandidate, matchesUnnamed bool, err error)
 	// OnUnconfirmedMatch, unless nil, receives each row that matches without Confirm, from any goroutine.
 	// subjects holds its owners, or the subjects that Change adds to it.
