@@ -38,10 +38,10 @@ func BenchmarkSweepForOtherNodes(b *testing.B) {
 // the link tombstones for 1% of their traces. Those are among the 225,000 of the whole cluster.
 func BenchmarkSweepForLateTraces(b *testing.B) {
 	const maxSweepCount = 8
-	l := newLedger(b)
+	l, directory := newLedger(b), b.TempDir()
 	manager := NewManager(platform.NewSystemEnv(), l.set, Config{IsRegrouping: true, Links: new(recordingLinkLedger)})
 	b.Cleanup(func() { require.NoError(b, manager.Close()) })
-	s, err := manager.Open(b.TempDir(), Options{DefersMerges: true})
+	s, err := manager.Open(directory, Options{DefersMerges: true})
 	require.NoError(b, err)
 	rows := appendSegments(b, s, newSource(b, workload.Config{Seed: 1, BatchSize: 500}), 5, 250)
 	rowCount, lateTraces := len(rows), [maxSweepCount]map[record.TraceDigest]bool{}
