@@ -17,4 +17,12 @@
 
 **Cost.** Unless the lost controllers were dedicated, filings resume at the attestation.
 
-**The second is open,** as `TestReadsWaitForAStoppedSurvivor` shows. So is its mirror, in which a former quorum of dedicated controllers accepts an erasure while the recovered one serves. A build whose reads waited for every controller ended the second. It also stopped 4 of 17 existing reproductions, which read before the attestation as the manual of 0.4.0 permits, so it was not kept. An untried alternative is a 202 that waits until a collector or storage node has the tombstone.
+**Fix of the second,** and of its mirror, in which a former quorum of dedicated controllers accepts an erasure while the recovered one serves. The 202 waits until a collector or storage node has stored the tombstone. Recovered controllers adopt it from that node before they serve a read. The leader asks three random ones with a call that 0.4.0 has, and none if it is such a node itself or the only controller. The first version lacked that last case, and failed `TestRolledBackControllerReusesNoSequenceOfSilentNodes`. A response with a sequence above the leader's own head comes from a node of another recovery, and does not count.
+
+A build whose reads waited for every controller also ended the second. It stopped 4 of 17 existing reproductions, which read before the attestation as the manual of 0.4.0 permits, so it was not kept.
+
+**Test.** `TestRecoveryBesideAStoppedSurvivorKeepsEachAcceptedErasure` counted 2 records of accepted erasures, and `TestFormerControllersAcceptNoErasureBesideARecovery` got a 202. The first replaces `TestReadsWaitForAStoppedSurvivor`, which required a 202 while every other node was down.
+
+**Cost.** With several dedicated controllers, a filing gets a 503 while every collector and storage node is down, when nothing can be read either. It also waits for one fetch and fsync on the fastest of three nodes, which is not measured. The completion does not.
+
+**What is left.** One node is certain to have the tombstone at the 202. If its disk is lost with the controllers before the others have fetched it, only the stopped survivor has the erasure.

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,13 +9,19 @@ import (
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
-func TestReadsWaitForAStoppedSurvivor(t *testing.T) {
-	var violation error
+// Recovered controllers serve reads without the stopped survivor y, so an accepted erasure must be on a node that they wait for.
+func TestRecoveryBesideAStoppedSurvivorKeepsEachAcceptedErasure(t *testing.T) {
 	runRecoveryCluster(t, controllerRoles, func(t *testing.T, c *recoveryCluster) {
 		c.requireIngest(c.adminToken, "user.id", "r-1", true)
-		c.stopNodes("x", "a", "b", "c")
+		c.requireIngest(c.adminToken, "user.id", "r-2", true)
+		c.stopNodes("x", "a", "b")
 		if _, isAccepted := c.fileThrough("y", "r-1"); !isAccepted {
-			t.Fatal("y accepts no erasure, although it has a quorum")
+			t.Fatal("y accepts no erasure, although it has a quorum and node c")
+		}
+		c.stopNodes("c")
+		expectedCount := 1
+		if _, isAccepted := c.fileThrough("y", "r-2"); isAccepted {
+			expectedCount = 0
 		}
 		c.stopNodes("y", "z")
 		require.NoError(t, c.attemptRecovery("x", nil))
@@ -24,14 +29,30 @@ func TestReadsWaitForAStoppedSurvivor(t *testing.T) {
 		time.Sleep(45 * time.Second)
 		c.attestNodes("z")
 
-		if count, err := c.countLogs(); err == nil && count > 0 {
-			violation = fmt.Errorf("the count is %d while only y has the erasure, expected an error or 0", count)
+		if count, err := c.countLogs(); err != nil || int(count) > expectedCount {
+			t.Errorf("the count is %d with the error %v while y is stopped, expected at most %d", count, err, expectedCount)
 		}
 		c.startNodes("y")
 		time.Sleep(10 * time.Second)
 		c.requireLogCount(0)
 	})
-	require.ExpectFailure(t, "recovered controllers serve a subject whose erasure only a stopped survivor has", violation)
+}
+
+func TestFormerControllersAcceptNoErasureBesideARecovery(t *testing.T) {
+	runRecoveryCluster(t, controllerRoles, func(t *testing.T, c *recoveryCluster) {
+		c.requireIngest(c.adminToken, "user.id", "r-1", true)
+		c.stopNodes("x", "y", "z", "a", "b", "c")
+		require.NoError(t, c.attemptRecovery("x", nil))
+		c.startNodes("x", "a", "b", "c")
+		time.Sleep(45 * time.Second)
+		c.requireLogCount(1)
+		c.stopNodes("x")
+		c.startNodes("y", "z")
+		time.Sleep(45 * time.Second)
+		if _, isAccepted := c.fileThrough("y", "r-1"); isAccepted {
+			t.Error("y accepts an erasure, although every collector and storage node has joined x")
+		}
+	})
 }
 
 // The controllers y and z could regain their quorum with a, b and c, and would serve the subject.

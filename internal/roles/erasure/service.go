@@ -10,6 +10,7 @@ package erasure
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -36,7 +37,9 @@ type Service struct {
 	Restorer   *restore.Restorer
 	Recoverer  *restore.Recoverer
 
-	owners *links.OwnerInvalidator
+	owners    *links.OwnerInvalidator
+	transport *transport.Transport
+	view      cluster.View
 }
 
 // NewService registers the commands and methods of the ledger. Call it before group.Start.
@@ -44,7 +47,7 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	components := ledger.Register(env, group, controllerService)
 	searcher := links.Register(components, linkConfig)
 	s := &Service{
-		Components: components, Links: searcher, owners: links.NewOwnerInvalidator(searcher),
+		Components: components, Links: searcher, owners: links.NewOwnerInvalidator(searcher), transport: t, view: linkConfig.View,
 		Completion: completion.NewMonitor(components, t, searcher.DiscoveryStatus, linkConfig),
 		Restorer:   restore.NewRestorer(components.Ledger), Recoverer: restore.NewRecoverer(components),
 	}
@@ -93,6 +96,11 @@ func (s *Service) handleFile(ctx context.Context, _ cluster.NodeID, request *led
 	for _, sequence := range outcome.Sequences {
 		if sequence != 0 {
 			sequences = append(sequences, sequence)
+		}
+	}
+	if len(sequences) > 0 {
+		if err := ledgersync.WaitForFilingWitness(ctx, s.Components, s.transport, s.view.IsDown, slices.Max(sequences)); err != nil {
+			return nil, err
 		}
 	}
 	// The command went through the log, so the applied state includes every earlier completion.
