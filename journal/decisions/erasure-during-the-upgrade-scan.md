@@ -18,4 +18,17 @@ My first test of the expiry passed without the fix: the derived link of its nami
 
 **Cost.** Linked records that only a removed record links are readable until the scan ends. Their derived links stay on disk, those of moved records also in the control log, and become link tombstones together at the end. No link tombstone expires during the scan. None of that is measured at full size.
 
-**What is left.** A naming record with the field of OTLP has a link row or an owner from release 0.4.0. That decides at once, without the values that were in no trace then, as 0.4.0 would have, and it now also takes the moved records that name nobody. After the scan only a stored owner does, if its ID was in hex or its link rows have expired. In the run of 96 traces, 12 to 16 records of other people went that way during the scan, and 0 to 6 after it. An owner could be released only by reading every trace of a subject at each filing. `TestIdentityInATextTraceVetoesAStoredLink` is an expected failure.
+## Links that release 0.4.0 has stored
+
+A naming record with the field of OTLP has a link row or an owner from release 0.4.0. That decides at once, without the values that were in no trace then, and it now also takes the moved records that name nobody. In the run of 96 traces, 12 to 16 records of other people went that way during the scan, and 0 to 6 after it.
+
+**After the scan,** a filing found no cause to release such an owner once its link rows had expired: the moved records carry no owner. It now reads the earlier records of every trace of its subjects, 32,768 traces at a time, and releases the owners of the shared ones. `TestValuesOfMovedRecordsShareATraceWhoseLinkRowsHaveExpired` lost the record of a job before. The run of 96 traces was not repeated.
+
+That read was first rejected for its cost. For a rider with 10,000 traces, a cluster of three nodes in one process used this CPU time, in three alternating runs on a busy machine. It applies for one retention after the upgrade.
+
+| | Filing | Until the completion |
+|---|---|---|
+| Before | 116, 31 and 30 ms | 570, 654 and 598 ms |
+| Now | 66, 59 and 82 ms | 707, 655 and 631 ms |
+
+**During the scan** it is open, and `TestIdentityInATextTraceVetoesAStoredLink` is an expected failure. No index has the values, so a filing can only read all unscanned data, wait for the scan, or release every owner and leave the decision to a derived link. The last two leave the rider, or all their linked records, readable for up to days. They were compared by reading, and none was built.

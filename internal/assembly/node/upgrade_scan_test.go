@@ -276,3 +276,39 @@ func TestRoundWaitsForTheUpgradeScanOfItsSegments(t *testing.T) {
 		}
 	})
 }
+
+func TestValuesOfMovedRecordsShareATraceWhoseLinkRowsHaveExpired(t *testing.T) {
+	const shared, linked = "5b8efff798038103d269b633813fc601", "5b8efff798038103d269b633813fc602"
+	configure := func(o *Options) {
+		o.Config.RegroupInterval, o.Config.RegroupDelay, o.Config.Window, o.Config.LinkHorizon = 2*time.Second, time.Second, 10*time.Second, time.Minute
+	}
+	runConfiguredCluster(t, func(o *Options) { configure(o); withVersions(1, 2)(o) }, func(t *testing.T, c configuredCluster) {
+		logs := []storedLog{{shared, "user.id=48213007"}, {shared, "kept job"}, {linked, "user.id=48213007"}, {linked, "Storgata 1"}, newTextLog(linked, "Storgata 2")}
+		for number := range 9 {
+			logs = append(logs, newTextLog(shared, fmt.Sprint("kept user.id=5999003", number)))
+		}
+		c.requireResponse("", "batch", formatStoredLogs(logs))
+		// Link rows expire in rounds, which need records.
+		const fillerCount = 5
+		for index := range fillerCount {
+			time.Sleep(30 * time.Second)
+			c.requireResponse("", fmt.Sprint("filler-", index), formatStoredLogs([]storedLog{{body: "kept filler"}}))
+		}
+		c.configure = configure
+		c.restartNodes(restorableHosts...)
+		_, err := c.admin.FinalizeUpgrade(t.Context())
+		require.NoError(t, err)
+		require.WaitUntil(t, time.Minute, time.Second, "the scan of the upgrade has ended", func() bool {
+			rules, err := c.admin.GetRules(t.Context())
+			return err == nil && rules.Upgrade != nil && rules.BackfilledVersion == rules.Version
+		})
+		erasure, err := c.admin.FileErasure(t.Context(), client.ErasureRequest{Subjects: []client.Subject{{Key: "user.id", Value: "48213007"}}})
+		require.NoError(t, err)
+		c.waitForReceipt(erasure.ID)
+		var response map[string]any
+		require.NoError(t, c.admin.DoJSON(t.Context(), "POST", "/api/v1/query", map[string]any{"signal": "logs"}, &response))
+		if records := fmt.Sprint(response["records"]); strings.Count(records, "kept") != 10+fillerCount || strings.Contains(records, "Storgata") {
+			t.Errorf("the erasure has left %d records with \"kept\" and %d addresses, expected %d and 0", strings.Count(records, "kept"), strings.Count(records, "Storgata"), 10+fillerCount)
+		}
+	})
+}

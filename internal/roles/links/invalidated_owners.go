@@ -210,7 +210,7 @@ func (i *OwnerInvalidator) searchSubjects(ctx context.Context, search *ownerSear
 	return nil
 }
 
-func (i *OwnerInvalidator) searchChunk(ctx context.Context, search *ownerSearch, subjects []byte) (err error) {
+func (i *OwnerInvalidator) searchChunk(ctx context.Context, search *ownerSearch, subjects []byte) error {
 	if err := i.chunkPermits.Acquire(ctx); err != nil {
 		return err
 	}
@@ -225,8 +225,10 @@ func (i *OwnerInvalidator) searchChunk(ctx context.Context, search *ownerSearch,
 			return i.commitLateLinks(ctx, found, nil)
 		},
 	}
-	if request.KeyGroups, err = ledger.ReadKeyGroups(i.Group); err != nil {
+	rules, err := ledger.ReadRuleState(i.Group)
+	if err != nil {
 		return err
 	}
+	request.KeyGroups, request.History.HasMovedRecords = rules.Rules.ComputeKeyGroups(), rules.Rules.GetTraceUpgradeVersion() != 0
 	return i.config.Finder.InvalidateOwners(ctx, request, subjects)
 }

@@ -27,6 +27,8 @@ type History struct {
 	OutdatedThrough time.Duration
 	// Rules is the newest rule version.
 	Rules logpos.Sequence
+	// HasMovedRecords, which only Finder.InvalidateOwners needs, is set if the scan of an upgrade moves records into their traces.
+	HasMovedRecords bool
 	// ListDigests returns those of the tombstones with the sequence erasure.
 	ListDigests func(erasure logpos.Sequence) ([]record.SubjectDigest, error)
 	// The cluster has recorded no link before UnlinkedBefore, in Unix nanoseconds. CountUnlinkedErasures

@@ -104,14 +104,19 @@ func (p *pass) findOutdatedTraces(ctx context.Context) error {
 	}
 	p.recordArrivals = p.newOutdatedRange(-AnyArrival)
 	defer func() { p.recordArrivals = nil }()
-	// The values that contradict an owner may be in records that are gone.
+	// The values that contradict an owner may be in records that are gone, or that have joined its trace without it.
 	settled := map[record.TraceDigest][]owner{}
 	addSettledTraces := func() error {
 		defer clear(settled)
 		// The read of p is still running.
-		nested := &pass{Finder: p.Finder, Request: p.Request}
-		traces, err := nested.selectTracesWithRemovedValues(ctx, slices.SortedFunc(maps.Keys(settled), compareTraces))
-		for _, trace := range traces {
+		nested := &pass{Finder: p.Finder, Request: p.Request, isOnLeader: true, offsets: p.offsets}
+		sorted := slices.SortedFunc(maps.Keys(settled), compareTraces)
+		shared, err := nested.selectTracesSharedByMovedRecords(ctx, sorted)
+		if err != nil {
+			return err
+		}
+		traces, err := nested.selectTracesWithRemovedValues(ctx, sorted)
+		for _, trace := range append(traces, shared...) {
 			err = cmp.Or(err, addTrace(&row{trace: trace, owners: settled[trace]}))
 		}
 		return err
@@ -138,6 +143,22 @@ func appendMissingOwners(dst, added []owner) []owner {
 		}
 	}
 	return dst
+}
+
+// selectTracesSharedByMovedRecords returns those of the sorted traces whose records name too many values,
+// if History.HasMovedRecords. A record that has moved into a trace has no owner of it, and no link row.
+func (p *pass) selectTracesSharedByMovedRecords(ctx context.Context, traces []record.TraceDigest) ([]record.TraceDigest, error) {
+	if len(traces) == 0 || !p.History.HasMovedRecords {
+		return nil, nil
+	}
+	summariesByTrace := make(map[record.TraceDigest]*evidence, len(traces))
+	for _, trace := range traces {
+		summariesByTrace[trace] = new(evidence)
+	}
+	err := p.readRecords(ctx, traces, encodeHashes(traces), p.newOutdatedRange(-AnyArrival), summariesByTrace)
+	return slices.DeleteFunc(slices.Clone(traces), func(trace record.TraceDigest) bool {
+		return !p.KeyGroups.MayBecomeShared(summariesByTrace[trace].owners)
+	}), err
 }
 
 // selectTracesWithRemovedValues returns those of the sorted traces that have a derived link, a retained link or a stored Shared marker.
