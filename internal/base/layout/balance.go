@@ -13,21 +13,32 @@ const SlowExcess = 2
 // one task, and the first does it. A node takes 1 + excess[node] units of time for a task. The
 // lists are reordered until no chain of exchanges can pass a task to a node that then ends earlier.
 func BalanceFirstNodes(candidates [][]cluster.NodeID, excess map[cluster.NodeID]float64) {
-	tasks := map[cluster.NodeID][][]cluster.NodeID{}
-	for _, nodes := range candidates {
-		tasks[nodes[0]] = append(tasks[nodes[0]], nodes)
+	BalanceWeightedFirstNodes(candidates, slices.Repeat([]float64{1}, len(candidates)), excess)
+}
+
+// BalanceWeightedFirstNodes is BalanceFirstNodes for tasks with the sizes in weights, which are positive multiples of a power of 2.
+// A chain of exchanges may lengthen the work of a node, as long as that ends before the first did.
+func BalanceWeightedFirstNodes(candidates [][]cluster.NodeID, weights []float64, excess map[cluster.NodeID]float64) {
+	tasks, loads := map[cluster.NodeID][]int{}, map[cluster.NodeID]float64{}
+	for task, nodes := range candidates {
+		tasks[nodes[0]], loads[nodes[0]] = append(tasks[nodes[0]], task), loads[nodes[0]]+weights[task]
 	}
-	getDuration := func(node cluster.NodeID, addedCount int) float64 {
-		return float64(len(tasks[node])+addedCount) * (1 + excess[node])
+	getDuration := func(node cluster.NodeID, addedWeight float64) float64 {
+		return (loads[node] + addedWeight) * (1 + excess[node])
 	}
-	var passOn func(node cluster.NodeID, duration float64, isVisited map[cluster.NodeID]bool) bool
-	passOn = func(node cluster.NodeID, duration float64, isVisited map[cluster.NodeID]bool) bool {
+	var passOn func(node cluster.NodeID, addedWeight, duration float64, isVisited map[cluster.NodeID]bool) bool
+	passOn = func(node cluster.NodeID, addedWeight, duration float64, isVisited map[cluster.NodeID]bool) bool {
 		isVisited[node] = true
-		for index, nodes := range tasks[node] {
+		for index, task := range tasks[node] {
+			nodes, weight := candidates[task], weights[task]
+			if weight < addedWeight && getDuration(node, addedWeight-weight) >= duration {
+				continue
+			}
 			for rank, other := range nodes {
-				if !isVisited[other] && (getDuration(other, 1) < duration || passOn(other, duration, isVisited)) {
+				if !isVisited[other] && (getDuration(other, weight) < duration || passOn(other, weight, duration, isVisited)) {
 					nodes[0], nodes[rank] = other, node
-					tasks[node], tasks[other] = slices.Delete(tasks[node], index, index+1), append(tasks[other], nodes)
+					tasks[node], tasks[other] = slices.Delete(tasks[node], index, index+1), append(tasks[other], task)
+					loads[node], loads[other] = loads[node]-weight, loads[other]+weight
 					return true
 				}
 			}
@@ -44,7 +55,7 @@ func BalanceFirstNodes(candidates [][]cluster.NodeID, excess map[cluster.NodeID]
 			if visitedByDuration[duration] == nil {
 				visitedByDuration[duration] = map[cluster.NodeID]bool{}
 			}
-			if !visitedByDuration[duration][node] && passOn(node, duration, visitedByDuration[duration]) {
+			if !visitedByDuration[duration][node] && passOn(node, 0, duration, visitedByDuration[duration]) {
 				isChanged = true
 				delete(visitedByDuration, duration)
 			}

@@ -20,6 +20,9 @@ const spareBytesDivisor = 4
 // The other partitions may lead one that fills its source by maxLead, so that a source which has missed a round does not hold them back.
 const maxLead = 45 * time.Second
 
+// A source splits minBalancedWeight within some milliseconds, so smaller partitions count as equal.
+const minBalancedWeight = 1 << 20
+
 // planInput is what a round is planned from.
 type planInput struct {
 	// frontier has an element for each partition.
@@ -89,11 +92,31 @@ func (i *planInput) computeMaxTotalWeight() int64 {
 	return max(totalWeight, maxNodeWeight)
 }
 
-// planRound takes due parts in the order of their arrival, until a limit is reached. It does no I/O.
+// planRound does no I/O. A partition that is busy, or that the last round has left behind, gets a source with less other work.
 func planRound(input *planInput) (*plan, error) {
+	shares := slices.Repeat([]float64{1}, len(input.frontier))
+	p, err := planWithShares(input, shares)
+	if err != nil || p.partCount == 0 {
+		return p, err
+	}
+	for partition := range shares {
+		shares[partition] = float64(sumWeights(p.listTakenParts(partition, acceptAnyPart)))
+	}
+	median := max(findMedian(slices.Clone(shares)), minBalancedWeight)
+	for partition, weight := range shares {
+		shares[partition] = max(math.Round(weight/median/excessStep)*excessStep, 1)
+	}
+	if slices.Max(shares) == 1 {
+		return p, nil
+	}
+	return planWithShares(input, shares)
+}
+
+// planWithShares takes due parts in the order of their arrival, until a limit is reached. shares has the relative work of each partition.
+func planWithShares(input *planInput, shares []float64) (*plan, error) {
 	p := &plan{ranges: make([]sourceRange, len(input.frontier)), orders: make([]time.Duration, len(input.frontier)), oldestArrival: math.MaxInt64, oldestRowArrival: math.MaxInt64}
 	p.wholeOrders = make([]time.Duration, len(input.frontier))
-	if err := p.selectSources(input); err != nil {
+	if err := p.selectSources(input, shares); err != nil {
 		return nil, err
 	}
 	type candidate struct {
@@ -246,7 +269,7 @@ func (p *plan) truncateRange(partition cluster.PartitionID, through logpos.Offse
 }
 
 // selectSources picks one replica of each partition, and divides the partitions among the healthy ones by their speed.
-func (p *plan) selectSources(input *planInput) error {
+func (p *plan) selectSources(input *planInput, shares []float64) error {
 	type candidate struct {
 		*replicaDescription
 		node cluster.NodeID
@@ -292,7 +315,7 @@ func (p *plan) selectSources(input *planInput) error {
 		loads[selected.node] += 2
 		suitable[partition] = slices.Insert(slices.Sorted(slices.Values(suitable[partition])), 0, selected.node)
 	}
-	layout.BalanceFirstNodes(suitable, input.excesses)
+	layout.BalanceWeightedFirstNodes(suitable, shares, input.excesses)
 	for partition, candidates := range byPartition {
 		selected := candidates[slices.IndexFunc(candidates, func(c candidate) bool { return c.node == suitable[partition][0] })]
 		p.sources, p.replicas = append(p.sources, selected.node), append(p.replicas, selected.replicaDescription)

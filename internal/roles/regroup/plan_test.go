@@ -2,12 +2,14 @@ package regroup
 
 import (
 	"bytes"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -153,4 +155,33 @@ func FuzzJoinMessages(f *testing.F) {
 		}
 		_, _ = new(historyRequest).UnmarshalBinary(message), new(historyResponse).UnmarshalBinary(message)
 	})
+}
+
+func TestLaggingPartitionsGetSourcesOfTheirOwn(t *testing.T) {
+	const sourceCount, plannedCount, segmentBytes, segmentCount = 175, 243, 4 << 20, 6
+	input := &planInput{frontier: make([]logpos.Offset, plannedCount), descriptions: map[cluster.NodeID]*description{}, dueOrder: time.Hour, maxSpan: time.Hour}
+	for node := range cluster.NodeID(sourceCount) {
+		input.descriptions[node+1] = &description{MaxWeight: 1 << 30, MaxSourceWeight: 1 << 30, SpareBytes: 1 << 40}
+	}
+	for partition := range plannedCount {
+		replica := replicaDescription{Partition: cluster.PartitionID(partition), IsCurrent: true}
+		// The last round has omitted the source of every tenth partition.
+		for offset := range logpos.Offset(segmentCount * (1 + codec.EncodeBool(partition%10 == 0))) {
+			replica.Parts = append(replica.Parts, part{Part: store.Part{Offsets: store.Range{After: offset, Through: offset + 1}, SizeBytes: segmentBytes, RowCount: 1}})
+			replica.Offsets.Through++
+		}
+		for _, index := range [...]int{partition * sourceCount / plannedCount, partition*sourceCount/plannedCount + 1 + partition%5} {
+			described := input.descriptions[cluster.NodeID(index%sourceCount+1)]
+			described.Replicas = append(described.Replicas, replica)
+		}
+	}
+	planned, err := planRound(input)
+	require.NoError(t, err)
+	segmentCounts := map[cluster.NodeID]int64{}
+	for partition, source := range planned.sources {
+		segmentCounts[source] += planned.ranges[partition].RowCount
+	}
+	if actual := slices.Max(slices.Collect(maps.Values(segmentCounts))); actual > 2*segmentCount {
+		t.Errorf("a source reads %d segments, expected at most %d", actual, 2*segmentCount)
+	}
 }
