@@ -34,6 +34,9 @@ const (
 	// last catchUpRoundDuration, which spreads their fixed costs over more rows.
 	maxLag               = 20 * time.Second
 	catchUpRoundDuration = 20 * time.Second
+	// Two overlapping rounds of that length hold an erasure for 40 s. A large cluster gains little from
+	// them, so it keeps targetRoundDuration until rows have been due for an interval and maxShortRoundLag.
+	maxShortRoundLag = 2 * time.Minute
 	// Decoding a merged segment can take that long by itself, however few of its rows the round takes.
 	dividingRoundDuration = executionTimeout * 3 / 4
 )
@@ -317,7 +320,7 @@ func (t *term) adjustLimit(committed *plan, limitDivisor float64, duration time.
 	excess := duration.Seconds() / targetRoundDuration.Seconds()
 	if t.isBehind(committed) && committed.dividesLargeSegment {
 		excess = duration.Seconds() / dividingRoundDuration.Seconds()
-	} else if t.isBehind(committed) {
+	} else if t.isBehind(committed) && !committed.keepsTargetDuration {
 		excess = duration.Seconds() / catchUpRoundDuration.Seconds()
 	}
 	if excess > 1 {

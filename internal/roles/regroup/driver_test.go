@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
 // logSegments logs count segments of 40 rows in each partition, a second apart.
@@ -93,6 +94,22 @@ func TestSuccessorStartsAgainAfterTheCollectOmitsASource(t *testing.T) {
 			}
 			c.compact()
 			c.requireSafeOwners()
+		})
+	}
+}
+
+func TestRoundsOfALargeClusterStayShortInABriefBacklog(t *testing.T) {
+	for age, expectsGrowth := range map[time.Duration]bool{2 * time.Minute: false, 10 * time.Minute: true} {
+		runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
+			c.term.MinLargeNodeCount, c.term.limitDivisor = 1, 2
+			c.logSegments(1)
+			c.advanceTime(age)
+			r, err := c.term.planNextRound(t.Context(), nil)
+			require.NoError(t, err)
+			r.hasBacklog = true
+			if c.term.adjustLimit(r.plan, 2, targetRoundDuration, false); (c.term.limitDivisor < 2) != expectsGrowth {
+				t.Errorf("after rows of the age %v, limitDivisor = %v; growth is expected: %t", age, c.term.limitDivisor, expectsGrowth)
+			}
 		})
 	}
 }

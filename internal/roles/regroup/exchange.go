@@ -92,6 +92,7 @@ func (t *term) planNextRound(ctx context.Context, previous *round) (r *round, er
 	if r.plan, err = planRound(r.input); err != nil {
 		return nil, err
 	}
+	r.keepsTargetDuration = r.isLarge() && r.lag <= t.Interval.Get()+maxShortRoundLag
 	// Rounds at an even pace keep the nodes as busy as the load requires, and leave no remainder for a small one.
 	if order, isFound := r.findNextFullOrder(r.input.computeMaxTotalWeight()); isFound && r.isLarge() && r.compaction == nil {
 		r.successorDueAt = r.startedAt.Add(min(order-r.input.dueOrder, t.Interval.Get()))

@@ -69,6 +69,8 @@ type plan struct {
 	dividesLargeSegment bool
 	// hasBacklog is set if due parts are left.
 	hasBacklog bool
+	// keepsTargetDuration is set if catchUpRoundDuration does not apply.
+	keepsTargetDuration bool
 	// lag is the time since the first part became due.
 	lag time.Duration
 }
