@@ -44,8 +44,6 @@ type attempt struct {
 	throttle       platform.Throttle
 	pacedCoreCount float64
 	chargedWork    atomic.Int64
-	// isOverlapping is set once the node has the exchange of one round beside the runs of another. Rounds then have little time to spare.
-	isOverlapping atomic.Bool
 
 	// Every row and link row covers stamp. It and view are set before isStarted is closed.
 	stamp     watermark.Stamp

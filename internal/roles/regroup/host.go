@@ -154,10 +154,6 @@ func (h *Host) prepareAttempt(ctx context.Context, _ cluster.NodeID, request *pr
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.attempts[a.Round] = a
-	if previous := h.attempts[a.After]; previous != nil && current.Committed < a.After {
-		previous.isOverlapping.Store(true)
-		a.isOverlapping.Store(true)
-	}
 	go func() {
 		defer h.slots.Release()
 		defer release()

@@ -90,7 +90,7 @@ func (p *pacer) yieldIfDue() {
 	}
 	a, work := p.task.attempt, min(now.Sub(p.yieldTime)+workQuantum, maxChargedWork)
 	a.chargedWork.Add(int64(work))
-	a.host.Stores.RecordRoundWork(a.IsBehind || a.isOverlapping.Load())
+	a.host.Stores.RecordRoundWork(a.IsBehind)
 	if now.Sub(a.startedAt) < a.getPacing().maxPacedTime {
 		isIngesting := a.host.Stores.IsIngesting()
 		if isIngesting || !now.Before(p.turnEnd) {

@@ -39,12 +39,6 @@ func (m *Manager) isMasking() bool {
 	return time.Since(time.Unix(0, m.lastMaskTime.Load())).Abs() < maxMaskGap
 }
 
-// isRoundShortOfCores reports whether a round that is behind computes on a small node. All other nodes wait for it, and so does the erasure.
-func (m *Manager) isRoundShortOfCores() bool {
-	round := m.findRoundWork()
-	return round != nil && round.isBehind && platform.GetCoreCount() <= roundCoreCount
-}
-
 // planNextPatch sets the patch of f, once it has its planSlots.
 func (m *Manager) planNextPatch(ctx context.Context, f *fileScrub, isPaced bool) (err error) {
 	// A longer time was spent waiting for the CPU or the disk.
@@ -67,7 +61,7 @@ func (m *Manager) planNextPatch(ctx context.Context, f *fileScrub, isPaced bool)
 		m.YieldToCommits(work)
 	}
 	// A read that masks a burst of erasures has a fraction of the work of their sweep, and a client waits for it.
-	for pauseEnd := time.Now().Add(maskPauseFactor * work); (m.isMasking() || !isIngesting && m.isRoundShortOfCores()) && time.Now().Before(pauseEnd); {
+	for pauseEnd := time.Now().Add(maskPauseFactor * work); m.isMasking() && time.Now().Before(pauseEnd); {
 		time.Sleep(maxMaskGap / 2)
 	}
 	return err
