@@ -60,10 +60,15 @@ func (s *evidenceStore) encodeMissingLinks(ctx context.Context, rows []record.Ro
 	subjectsByHash, err := s.FindSubjects(ctx, request)
 	for index := range rows {
 		trace := record.TraceDigest(rows[index].TraceID)
-		for _, owner := range rows[index].Owners {
-			if !slices.Contains(subjectsByHash[trace.Hash()], owner) {
-				entries = append(entries, ledger.RetainedLink{Trace: trace, Owner: owner}.EncodeEntry()...)
-			}
+		missing := slices.DeleteFunc(slices.Clone(rows[index].Owners), func(owner record.Owner) bool { return slices.Contains(subjectsByHash[trace.Hash()], owner) })
+		// A Late marker only vetoes the mentions beside it.
+		if !slices.ContainsFunc(missing, func(owner record.Owner) bool {
+			return link.GetKind(owner) != link.Late
+		}) {
+			continue
+		}
+		for _, owner := range missing {
+			entries = append(entries, ledger.RetainedLink{Trace: trace, Owner: owner}.EncodeEntry()...)
 		}
 	}
 	return entries, err

@@ -80,7 +80,8 @@ func (d *derivedLink) areMergedOwnersRemoved(view *tombstone.View, links []tombs
 }
 
 // AddErasedRecord queues the links of row, which view erases, to the erased subjects for which it may have no link row.
-func (q *Queue) AddErasedRecord(view *tombstone.View, row *record.Row) error {
+// findUnstoredOwners, unless nil, returns the owners of a trace in the link rows that no segment has yet.
+func (q *Queue) AddErasedRecord(view *tombstone.View, row *record.Row, findUnstoredOwners func(record.TraceDigest) []record.Owner) error {
 	if !row.CanLink() || len(row.NamedSubjects()) == 0 || q.config.Committer.Ledger == nil {
 		return nil
 	}
@@ -89,6 +90,13 @@ func (q *Queue) AddErasedRecord(view *tombstone.View, row *record.Row) error {
 	firstErasure, err := findFirstErasure(view, named)
 	if err != nil {
 		return err
+	}
+	listEvidence := func() ([]record.Owner, error) {
+		evidence, err := ListEvidence(view, row, named)
+		if findUnstoredOwners != nil {
+			evidence = addProtectingMarkers(view.Matcher().KeyGroups(), evidence, findUnstoredOwners(derived.trace))
+		}
+		return evidence, err
 	}
 	for _, owner := range named {
 		sequence, isErased, err := view.Lookup(owner.Digest)
@@ -99,7 +107,7 @@ func (q *Queue) AddErasedRecord(view *tombstone.View, row *record.Row) error {
 			continue
 		}
 		if derived.marker = link.NewPendingMarker(owner.Key, sequence); derived.named == nil {
-			if derived.named, err = ListEvidence(view, row, named); err != nil {
+			if derived.named, err = listEvidence(); err != nil {
 				return err
 			}
 		}
@@ -110,7 +118,7 @@ func (q *Queue) AddErasedRecord(view *tombstone.View, row *record.Row) error {
 			return err
 		}
 	}
-	return q.addRetainedLinks(view, row, derived, named)
+	return q.addRetainedLinks(view, row, derived, named, listEvidence)
 }
 
 // findFirstErasure returns the earliest erasure of one of named, or 0.

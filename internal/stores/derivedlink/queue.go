@@ -38,6 +38,8 @@ type linkGroup struct {
 	links []derivedLink
 	// isReplicated is set once the ledger has a copy, and isDelegated if only the controller leader commits them. Queue.mutex guards both.
 	isReplicated, isDelegated bool
+	// lacksProtection is set until closeGroups has passed links to addStoredProtection. Queue.mutex guards it.
+	lacksProtection bool
 }
 
 // QueueConfig holds the parameters of a Queue.
@@ -46,6 +48,8 @@ type QueueConfig struct {
 	Directory *storedir.Directory
 	// IsSpill makes the queue replicate its links also while the rules have never changed.
 	IsSpill bool
+	// ScanLinkRows visits the link rows of the sorted traces in the segments of a partition, and nothing in other sets.
+	ScanLinkRows func(traces []record.TraceDigest, visit func(*record.Row)) error
 	// OnGroupAdded is called when CommitOldest has new work, and OnGroupsDeleted when the result
 	// of LimitWatermark may have risen. OnGroupAdded must not call the Queue.
 	OnGroupAdded, OnGroupsDeleted func()
@@ -54,8 +58,10 @@ type QueueConfig struct {
 // Queue holds the derived links of one store.Set that may lack their link tombstone. It is safe for concurrent use.
 type Queue struct {
 	config QueueConfig
-	// fileMutex guards the files, and the links of each group but openGroup. Only mutex is acquired while it is held.
+	// fileMutex guards the files, and the links of each group but openGroup. Only closeMutex and mutex are acquired while it is held.
 	fileMutex platform.Semaphore
+	// closeMutex keeps closeGroups from returning a group that another call is completing.
+	closeMutex platform.Semaphore
 	// hasReplicationFailed leaves the further replication to CommitOldest.
 	hasReplicationFailed atomic.Bool
 
@@ -70,7 +76,7 @@ type Queue struct {
 
 // NewQueue returns an empty Queue. The caller passes each file of the directory to LoadFile.
 func NewQueue(config QueueConfig) *Queue {
-	return &Queue{config: config, fileMutex: platform.NewSemaphore(1)}
+	return &Queue{config: config, fileMutex: platform.NewSemaphore(1), closeMutex: platform.NewSemaphore(1)}
 }
 
 // LoadFile adds the links of the file with name to q, unless it is another kind of file.
@@ -133,6 +139,7 @@ func (q *Queue) enqueueLink(derived derivedLink, scope erasureScope) {
 	if q.openGroup == nil {
 		q.openGroup = q.addGroupLocked(q.lastNumber + 1)
 		q.openGroup.limit, q.openGroup.scrubbedLimit = limit, scrubbedLimit
+		q.openGroup.lacksProtection = true
 		q.config.OnGroupAdded()
 	}
 	q.openGroup.limit, q.openGroup.scrubbedLimit = q.openGroup.limit.Min(limit), min(q.openGroup.scrubbedLimit, scrubbedLimit)
@@ -154,10 +161,21 @@ func (q *Queue) AddLoss() {
 
 // closeGroups returns every group. Those take no further link.
 func (q *Queue) closeGroups() []*linkGroup {
+	q.closeMutex.AcquireUninterruptibly()
+	defer q.closeMutex.Release()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.openGroup = nil
-	return q.groups
+	groups := q.groups
+	for _, group := range groups {
+		if links := group.links; group.lacksProtection {
+			q.mutex.Unlock()
+			links = q.addStoredProtection(links)
+			q.mutex.Lock()
+			group.links, group.lacksProtection = links, false
+		}
+	}
+	return groups
 }
 
 // Flush makes the queue durable. It must precede each write that makes the removal of a record durable.

@@ -15,7 +15,7 @@ import (
 var retainedMarker = link.NewPendingMarker(link.PersonKey, 0)
 
 // addRetainedLinks queues derived for the subjects among named that are not erased, unless a round has stored their links.
-func (q *Queue) addRetainedLinks(view *tombstone.View, row *record.Row, derived derivedLink, named []record.Owner) error {
+func (q *Queue) addRetainedLinks(view *tombstone.View, row *record.Row, derived derivedLink, named []record.Owner, listEvidence func() ([]record.Owner, error)) error {
 	if view.Stamp().Rules == 0 {
 		return nil
 	}
@@ -31,7 +31,7 @@ func (q *Queue) addRetainedLinks(view *tombstone.View, row *record.Row, derived 
 			return err
 		} else if !isErased && !groups.IsResolved(row.Owners, owner) {
 			derived.marker, derived.isInLinkShard = retainedMarker, false
-			if derived.named, err = ListEvidence(view, row, named); err != nil {
+			if derived.named, err = listEvidence(); err != nil {
 				return err
 			}
 			return q.enqueueUnlessCommitted(derived, erasureScope{})

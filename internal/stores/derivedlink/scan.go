@@ -10,10 +10,13 @@ import (
 	"github.com/torvik/tombline/internal/stores/storedir"
 )
 
+func compareHashes(first, second record.TraceDigest) int {
+	return cmp.Compare(first.Hash(), second.Hash())
+}
+
 // Scan visits the link rows of the removed records of the sorted traces whose derived links are not
 // committed yet. It compares only hashes, and calls visit once for each file. The rows are valid during the call.
 func (q *Queue) Scan(traces []record.TraceDigest, visit func(rows []record.Row) error) error {
-	compareTraces := func(first, second record.TraceDigest) int { return cmp.Compare(first.Hash(), second.Hash()) }
 	var rows []record.Row
 	for _, group := range q.copyGroups() {
 		var err error
@@ -25,7 +28,7 @@ func (q *Queue) Scan(traces []record.TraceDigest, visit func(rows []record.Row) 
 		}
 		rows = rows[:0]
 		for _, derived := range group.links {
-			if _, isSelected := slices.BinarySearchFunc(traces, derived.trace, compareTraces); isSelected {
+			if _, isSelected := slices.BinarySearchFunc(traces, derived.trace, compareHashes); isSelected {
 				rows = append(rows, record.Row{Signal: record.Links, TraceID: derived.trace, Owners: derived.named})
 			}
 		}

@@ -261,7 +261,7 @@ func (c *Chain) rewriteRows(ctx context.Context, inputs []*entry, operation stri
 		return nil
 	}
 	if err := s.pending.encodeMaskedFile(ctx, d, operation, metadata, func(writer *build.Writer) error {
-		return c.addReindexedRows(ctx, writer, view, metadata.Offsets, forEachRow, nil)
+		return c.addReindexedRows(ctx, writer, &c.set.removals, view, metadata.Offsets, forEachRow, nil)
 	}); err != nil {
 		return err
 	}

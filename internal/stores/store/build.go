@@ -63,11 +63,13 @@ func (c *Chain) buildPendingFile(ctx context.Context, builder *build.Builder, of
 
 // addBuilder writes the rows of builder, which have stamp, at the stamp of view.
 func (c *Chain) addBuilder(ctx context.Context, writer *build.Writer, builder *build.Builder, offsets Range, stamp watermark.Stamp, view *tombstone.View) error {
-	if stamp.Rules < view.Stamp().Rules {
+	isOutdated := stamp.Rules < view.Stamp().Rules
+	removals := c.set.newBuilderRecorder(view, builder, isOutdated)
+	if isOutdated {
 		view = view.LimitToStoredRecords(stamp.Sequence)
-		return c.addReindexedRows(ctx, writer, view, offsets, builder.ForEachRow, builder.Pace)
+		return c.addReindexedRows(ctx, writer, removals, view, offsets, builder.ForEachRow, builder.Pace)
 	}
-	erased, err := c.set.removals.newRemovalPredicate(c.set.limitView(view, offsets), stamp.Sequence, c.findAttempt(offsets))
+	erased, err := removals.newRemovalPredicate(c.set.limitView(view, offsets), stamp.Sequence, c.findAttempt(offsets))
 	if err != nil {
 		return err
 	}
@@ -85,7 +87,7 @@ func (s *Set) waitForStamp(ctx context.Context, stamp watermark.Stamp) (*tombsto
 
 // addReindexedRows writes the rows of forEachRow that are in offsets and that view
 // does not erase, with their subjects and traces under the rules of view. pace is build.Builder.Pace.
-func (c *Chain) addReindexedRows(ctx context.Context, writer *build.Writer, view *tombstone.View, offsets Range, forEachRow func(func(*record.Row) error) error, pace func()) error {
+func (c *Chain) addReindexedRows(ctx context.Context, writer *build.Writer, removals *removalRecorder, view *tombstone.View, offsets Range, forEachRow func(func(*record.Row) error) error, pace func()) error {
 	view = c.set.limitView(view, offsets)
 	builder, attempt, offsets := build.NewBuilder(), c.findAttempt(offsets), c.getRowOffsets(offsets)
 	builder.Pace = pace
@@ -97,7 +99,7 @@ func (c *Chain) addReindexedRows(ctx context.Context, writer *build.Writer, view
 		if !offsets.Contains(row.Position.Offset) {
 			return ctx.Err()
 		}
-		if isErased, err := c.set.removals.checkRemovalInResolvedTrace(view, row, attempt); isErased || err != nil {
+		if isErased, err := removals.checkRemovalInResolvedTrace(view, row, attempt); isErased || err != nil {
 			return err
 		}
 		// The memory of row is reused, which Add tolerates between calls only.

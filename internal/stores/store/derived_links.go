@@ -2,9 +2,13 @@ package store
 
 import (
 	"context"
+	"sync"
 
+	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/derivedlink"
+	"github.com/torvik/tombline/internal/stores/segment/build"
+	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
 // ReplicatedLinkBatch is a copy of derived links in the ledger.
@@ -27,3 +31,38 @@ func (m *Manager) ScanDerivedLinks(traces []record.TraceDigest, visit func(rows 
 
 // storeDerivedLinks must precede each write that makes the removal of a record durable.
 func (s *Set) storeDerivedLinks() error { return s.derivedLinks.Flush(s.ctx) }
+
+// scanPartitionLinks is derivedlink.QueueConfig.ScanLinkRows.
+func (s *Set) scanPartitionLinks(traces []record.TraceDigest, visit func(*record.Row)) error {
+	s.mutex.Lock()
+	chain := s.chains[""]
+	if s.mutex.Unlock(); s.partition == nil || chain == nil {
+		return nil
+	}
+	snapshot := chain.Snapshot()
+	defer snapshot.Release()
+	return snapshot.ScanLinks(context.Background(), LinkSelection{Traces: traces}, new(PageBuffer), func(rows []record.Row, _ Range) error {
+		for index := range rows {
+			visit(&rows[index])
+		}
+		return nil
+	})
+}
+
+// newBuilderRecorder returns the recorder for the removals from builder, whose link rows scanPartitionLinks cannot read yet.
+// With isOutdated, those follow earlier rules than view, and may lack the mentions that they veto.
+func (s *Set) newBuilderRecorder(view *tombstone.View, builder *build.Builder, isOutdated bool) *removalRecorder {
+	if s.partition == nil {
+		return &s.removals
+	}
+	collectOwners := sync.OnceValue(func() map[record.TraceDigest][]record.Owner {
+		ownersByTrace, groups := map[record.TraceDigest][]record.Owner{}, view.Matcher().KeyGroups()
+		builder.ForEachLink(func(trace record.TraceDigest, owners []record.Owner) {
+			if isOutdated || derivedlink.MayProtectTrace(groups, owners) {
+				ownersByTrace[trace] = link.MergeOwners(ownersByTrace[trace], owners)
+			}
+		})
+		return ownersByTrace
+	})
+	return &removalRecorder{set: s, findUnstoredOwners: func(trace record.TraceDigest) []record.Owner { return collectOwners()[trace] }}
+}

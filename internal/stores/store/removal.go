@@ -12,7 +12,11 @@ import (
 //
 // The parameter attempt is the uncommitted round whose output is written, or 0. A row can have
 // an owner there that a later round would not give it, so it is removed only if that round commits.
-type removalRecorder struct{ set *Set }
+type removalRecorder struct {
+	set *Set
+	// findUnstoredOwners is the parameter of derivedlink.Queue.AddErasedRecord.
+	findUnstoredOwners func(record.TraceDigest) []record.Owner
+}
 
 // findAttempt returns the round of offsets if that is an uncommitted one of a shard, or 0.
 func (c *Chain) findAttempt(offsets Range) uint64 {

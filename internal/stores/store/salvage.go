@@ -147,7 +147,7 @@ func (c *Chain) Salvage(ctx context.Context, corrupt Range, sources []OpenStream
 		return c.set.removals.checkRemoval(c.set.limitView(c.set.manager.tombstones.View(), corrupt), row, 0)
 	}
 	err = c.set.pending.encodeMaskedFile(ctx, d, operationSalvage, metadata, func(writer *build.Writer) error {
-		return c.addReindexedRows(ctx, writer, view, corrupt, func(visit func(*record.Row) error) (err error) {
+		return c.addReindexedRows(ctx, writer, &c.set.removals, view, corrupt, func(visit func(*record.Row) error) (err error) {
 			result.LostRowCount, err = salvage.CombineCopies(damaged, copies, isErased, visit)
 			if err == nil && result.LostRowCount > 0 && c.set.partition != nil {
 				_, err = salvage.CombineCopies(damaged, copies, isErased, newLinkVisitor(view, linkArrival, visit))

@@ -132,7 +132,7 @@ func (m *Manager) newSet(directory string, options SetOptions) *Set {
 		verifier: verifier{set: s},
 		removals: removalRecorder{set: s},
 		derivedLinks: derivedlink.NewQueue(derivedlink.QueueConfig{
-			Committer: m.linkCommitter, Directory: s.directory, IsSpill: options.isSpill,
+			Committer: m.linkCommitter, Directory: s.directory, IsSpill: options.isSpill, ScanLinkRows: s.scanPartitionLinks,
 			OnGroupAdded: s.wakeup.Notify, OnGroupsDeleted: m.changed.Notify,
 		}),
 		tasks: taskRunner{set: s},

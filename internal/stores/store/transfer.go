@@ -72,7 +72,7 @@ func (c *Chain) sendRows(ctx context.Context, w io.Writer, view *tombstone.View,
 	}
 	writer := build.NewWriter(ctx, output, c.set.manager.writerOptions)
 	defer writer.Release()
-	if err := c.addReindexedRows(ctx, writer, view, metadata.Offsets, forEachRow, nil); err != nil {
+	if err := c.addReindexedRows(ctx, writer, &c.set.removals, view, metadata.Offsets, forEachRow, nil); err != nil {
 		return err
 	}
 	if err := c.set.storeDerivedLinks(); err != nil {

@@ -139,3 +139,13 @@ func (w *Writer) mergeLinks(inputs []*mergeInput) error {
 	w.flushPage()
 	return w.output.Err
 }
+
+// ForEachLink calls visit with the trace and the owners of each link row. owners is valid during the call.
+func (b *Builder) ForEachLink(visit func(trace record.TraceDigest, owners []record.Owner)) {
+	var row record.Row
+	for index := range b.links.rows {
+		link := &b.links.rows[index]
+		link.fillRow(&row, b.links.getOwners(link))
+		visit(row.TraceID, row.Owners)
+	}
+}
