@@ -10,4 +10,4 @@
 | 2001336 | The same | Three records of a new batch were absent | Open. They name nobody, and their trace began before the loss. The same guess. |
 | 2000542 | The same, with a lost shard | One record of a new batch was absent | Open. Its history was not read. |
 
-The last three had [one cause](../bugs/derived-link-outlives-its-veto.md), which is fixed.
+The seed 2001573 is [fixed](../bugs/added-partition-unknown-to-survivors.md). The last three had [one cause](../bugs/derived-link-outlives-its-veto.md), which is fixed.

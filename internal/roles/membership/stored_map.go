@@ -66,14 +66,16 @@ func (a *Agent) storeMap(clusterMap *cluster.Map) {
 }
 
 // isAffectedBy reports whether delta changes the settings, the ingest rules, the cluster version,
-// the progress of an adoption, a node, or a partition with a replica on this node.
+// the progress of an adoption, a node, the slots, the number of partitions, or a partition with a replica on this node.
+// So any survivor tells recovered controllers of a partition that has lost all its replicas.
 func (a *Agent) isAffectedBy(delta cluster.Delta) bool {
 	if delta.Settings != a.storedMap.Settings || delta.IngestRules.Version != a.storedMap.IngestRules.Version || delta.ClusterVersion != a.storedMap.ClusterVersion ||
 		delta.ProvisionalVersion != a.storedMap.ProvisionalVersion {
 		return true
 	}
-	return len(delta.Nodes) > 0 || slices.ContainsFunc(delta.Partitions, func(partition cluster.Partition) bool {
-		return slices.ContainsFunc(slices.Concat(partition.Log, partition.Storage), func(replica cluster.Replica) bool { return replica.Node == a.LocalID() })
+	return len(delta.Nodes)+len(delta.Slots) > 0 || slices.ContainsFunc(delta.Partitions, func(partition cluster.Partition) bool {
+		return a.storedMap.FindPartition(partition.ID) == nil ||
+			slices.ContainsFunc(slices.Concat(partition.Log, partition.Storage), func(replica cluster.Replica) bool { return replica.Node == a.LocalID() })
 	})
 }
 
