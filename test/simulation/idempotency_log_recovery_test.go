@@ -146,7 +146,13 @@ func retryAfterSnapshotOfDeposedLeader(i simulator.Injector, fullPathPart string
 		time.AfterFunc(20*time.Second, seed.HoldDown(simulator.StopKill))
 	}
 	for number := range 2 * batchCount {
-		series.sendBatch(number)
+		position := series.sendBatch(number).Position
+		if other := slices.Index(series.positions, position); other >= 0 && other != number {
+			i.Failf("batch %d gets the position %s, which the lost log has given batch %d", number, position, other)
+		}
+		if repeated := series.sendBatch(number).Position; repeated != position {
+			i.Failf("batch %d gets the position %s, and then %s", number, position, repeated)
+		}
 	}
 	i.Sleep(6 * time.Second)
 	requireCount(i, newSeriesCount(), 2*batchCount)

@@ -174,9 +174,11 @@ type RecoveredLogSuffix struct {
 	StorageThrough *logpos.Offset `json:"storage_through,omitempty"`
 	// SeedThrough, unless 0, is the offset of the last entry of the seed.
 	SeedThrough logpos.Offset `json:"seed_through,omitzero" gate:"the end of a recovered log"`
+	// MayBeDeposed is set unless the last leader that the controllers have heard of had the last term of the seed.
+	MayBeDeposed bool `json:"may_be_deposed,omitzero" gate:"the end of a recovered log"`
 }
 
-// SeedThroughGate is the gate of RecoveredLogSuffix.SeedThrough.
+// SeedThroughGate is the gate of RecoveredLogSuffix.SeedThrough and MayBeDeposed.
 var SeedThroughGate = version.NewGate("the end of a recovered log", 3)
 
 // UnmarshalJSON also accepts a bare Index, as earlier builds wrote it.

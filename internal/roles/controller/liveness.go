@@ -230,6 +230,19 @@ func (l *liveness) recordHeartbeat(clusterMap *cluster.Map, id cluster.NodeID, r
 	return hasElection
 }
 
+// listLastTerms returns placement.Input.LastTerms, which only a recovery needs.
+func (l *liveness) listLastTerms(clusterMap *cluster.Map) map[cluster.PartitionID]uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	terms := map[cluster.PartitionID]uint64{}
+	for id, hint := range l.leaders {
+		if partition := clusterMap.FindPartition(id); partition != nil && hint.node != 0 && hint.recoveryCount == partition.LogRecoveryCount {
+			terms[id] = hint.term
+		}
+	}
+	return terms
+}
+
 // listOutgoingLeaders returns the leaders of the partitions whose preferred leader next changes to another node than them.
 func (l *liveness) listOutgoingLeaders(previous, next *cluster.Map) (nodes []cluster.NodeID) {
 	l.mutex.Lock()

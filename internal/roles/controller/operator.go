@@ -187,6 +187,7 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 			return err
 		}
 		input := l.buildInput(d.base)
+		input.LastTerms = l.liveness.listLastTerms(input.Map)
 		var shardLosses []catalog.ShardLoss
 		layoutInput := l.buildLayoutInput(d.base, input)
 		d.Layout, shardLosses = catalog.RecoverShards(layoutInput)

@@ -76,6 +76,8 @@ type Input struct {
 	// Replicas and Leaders hold the current reports of the nodes that are Up.
 	Replicas map[cluster.Epoch]cluster.ReplicaReport
 	Leaders  map[cluster.PartitionID]Leader
+	// LastTerms holds the term of the last leader of each current log that has reported to this controller leader.
+	LastTerms map[cluster.PartitionID]uint64
 	// WriteErrorAges tells for how long the writes of a replica have failed. After RepairDelay it is replaced.
 	WriteErrorAges map[cluster.Epoch]time.Duration
 	RepairDelay    time.Duration

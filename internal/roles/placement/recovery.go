@@ -101,7 +101,8 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 			kept.StorageThrough = new(storageThrough)
 		}
 		if cluster.SeedThroughGate.IsOpen(p.Map.ClusterVersion) {
-			kept.SeedThrough = loss.TailAfter
+			lastTerm, isKnown := p.LastTerms[id]
+			kept.SeedThrough, kept.MayBeDeposed = loss.TailAfter, !isKnown || lastTerm > p.Replicas[partition.LogRecoverySeed].LastTerm
 		}
 		partition.RecoveredLogSuffixes = append(slices.Clone(partition.RecoveredLogSuffixes), kept)
 		if tail := (cluster.OffsetRange{After: loss.MayBeLostAfter, Through: max(storageThrough, p.getStorageStart(partition))}); tail.After < tail.Through {

@@ -8,6 +8,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
+	"github.com/torvik/tombline/internal/roles/partition/recovery"
 	"github.com/torvik/tombline/internal/stores/idempotency"
 )
 
@@ -175,7 +176,7 @@ func (l *Leader) replayResponse(ctx context.Context, first *idempotency.Record) 
 	response = newResponse(first)
 	response.Replayed = true
 	if origin := l.log.View.Map().FindPartition(first.Partition); origin != nil {
-		response.PartialLossCount = origin.CountPartialLosses(first.Offset)
+		response.Offset, response.PartialLossCount = recovery.GetReportedOffset(origin, first.Offset), origin.CountPartialLosses(first.Offset)
 	}
 	if response.PartialLossCount > 0 {
 		response.ArrivalSeconds, response.LogPartition = first.ArrivalSeconds, l.log.Partition

@@ -38,9 +38,7 @@ func MayBeLost(clusterMap *cluster.Map, local cluster.PartitionID, idempotencyRe
 		isFromSeed := slices.ContainsFunc(origin.RecoveredLogSuffixes, func(tail cluster.RecoveredLogSuffix) bool {
 			return tail.Index == index && (idempotencyRecord.Partition == local || state.SlotSet(tail.Slots).Contains(idempotency.GetSlot(idempotencyRecord.ID)))
 		})
-		isStored := slices.ContainsFunc(origin.StorageSuffixes, func(tail cluster.OffsetRange) bool {
-			return tail.After == kept && tail.Contains(idempotencyRecord.Offset)
-		})
+		isStored := isConfirmedByStorage(origin, kept, idempotencyRecord.Offset)
 		if uint64(index) >= partitionrpc.GetRecoveryCount(idempotencyRecord.Offset) && idempotencyRecord.Offset > kept && !isFromSeed && !isStored {
 			return true
 		}

@@ -56,6 +56,7 @@ type BatchSelection struct {
 func (r *Restorer) RestoreBatch(ctx context.Context, request *protocol.AppendRequest, first *protocol.AppendResponse, reserveMemory func() error) error {
 	ctx, cancel := context.WithTimeout(ctx, restorationTimeout)
 	defer cancel()
+	first = restoreStoredOffset(first)
 	parts, err := r.listPositions(ctx, request, first)
 	if err != nil {
 		return err
@@ -116,13 +117,15 @@ func (r *Restorer) sendRequest(ctx context.Context, request *protocol.AppendRequ
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	request.Partition = routeID(r.View, request.ID)
-	return protocol.Append(ctx, r.Router, r.Transport, request)
+	response, err := protocol.Append(ctx, r.Router, r.Transport, request)
+	return restoreStoredOffset(response), err
 }
 
 func (r *Restorer) lookUpID(ctx context.Context, id protocol.Digest) (*protocol.AppendResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return protocol.Lookup(ctx, r.Router, r.Transport, &protocol.LookupRequest{Partition: routeID(r.View, id), ID: id})
+	response, err := protocol.Lookup(ctx, r.Router, r.Transport, &protocol.LookupRequest{Partition: routeID(r.View, id), ID: id})
+	return restoreStoredOffset(response), err
 }
 
 // listPositions returns first, the response to request, with each position that may have its rows.
