@@ -1,4 +1,4 @@
-# `recover` gives up lost storage although a collector had the batches (open)
+# `recover` gives up lost storage although a collector had the batches
 
 **Found by** an independent tester (a model), on real processes.
 
@@ -6,6 +6,18 @@
 
 **Cause.** [Holders resend](../decisions/surviving-copies.md) only after a recovery of the log. Without one, a replica truncates its log, or installs the snapshot of its leader, because storage once had those offsets. `recover` needs that node running, so this usually precedes the declaration of the loss. The check of the simulation excuses the same case: in a range of lost storage, `mayBeLost` counts no frame of a log.
 
-**Not fixed.** A replica would have to keep every range while no storage replica responds, and to hold erasures meanwhile. That was not attempted. It would save about 10 s of each such log.
+**Fix.** A replica that starts, or sees every active storage node down, adds the batches of its log files to its overwritten entries, as *backups*. It discards them once a storage replica responds, which at a usual start is at once and without a write. Otherwise it stores them in the same file, holds the erasures that match them, and resends those that a recovery declares lost, without their drops. No erasure completes while those nodes are down. If only a link is broken, the word of the controllers releases them 30 s after the start.
 
-**Test.** `TestRecoveryOfStorageReturnsTheBatchesOfAStoppedLog` is expected to fail.
+| Option | Verdict |
+|---|---|
+| Stop the truncation while storage is down | The log would grow for the whole outage, and no erasure would pass it. Not built. |
+| Keep only the entries that the replica knows to be committed | Built first. A follower that stopped 300 ms after the 200 had not stored that commit in 1 of 2 runs. The terms of the leader now decide, or the idempotency table if it has forgotten them. |
+| Ask storage before the log opens | Delays each start by a timeout while storage is down. Not built. |
+
+The file was not rewritten when only some of its entries were finished, although the replica then acknowledged the erasures that matched only those. It now is.
+
+**Cost.** A replica reads its log files twice at its start. An outage of both storage nodes writes one copy of them, and keeps it in memory. Not measured under load.
+
+**Limit.** A running log that truncates before the controllers find the nodes down loses its copy: that was so in 3 of 4 runs whose truncation was due a second after the loss. So does one beside running nodes that have lost their files. The check of the simulation still requires no frame of a log in a range of lost storage.
+
+**Tests.** `TestRecoveryOfStorageReturnsTheBatchesOfAStoppedLog` and the scenarios `lost-storage-beside-*`. All but the one with an erasure failed before.

@@ -103,6 +103,9 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 	}
 	hasOverwrittenEntries := r.overwrites.HasEntries()
 	if err == nil {
+		_ = r.overwrites.KeepLoggedBatches(groupConfig.Directory) // StartGroup reports unreadable files.
+	}
+	if err == nil {
 		r.log.Group, err = h.Raft.StartGroup(groupConfig)
 	}
 	if err != nil {
@@ -133,6 +136,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 	}
 	r.log.Mutex.Unlock()
 	r.startWorkers()
+	r.workers.Go(func() { r.overwrites.RunStorageWatch(groupConfig.Directory) })
 	return r, nil
 }
 

@@ -29,11 +29,12 @@ type OverwriteRepair struct {
 	Uncommitted UncommittedEntries
 	log         *raftlog.Log
 	resender    Resender
+	openedAt    time.Time
 }
 
 // OpenOverwriteRepair loads the overwritten entries of the replica in directory.
 func OpenOverwriteRepair(log *raftlog.Log, directory string, resender Resender) (*OverwriteRepair, error) {
-	o := &OverwriteRepair{log: log, resender: resender}
+	o := &OverwriteRepair{log: log, resender: resender, openedAt: time.Now()}
 	return o, o.Uncommitted.loadEntries(overwrittenFile{fs: log.Env.FS, logger: log.Logger, directory: directory})
 }
 
@@ -70,7 +71,7 @@ func (o *OverwriteRepair) HasEntries() bool { return len(o.Uncommitted.listEntri
 // FindOverwrittenOffset returns cluster.ReplicaReport.OverwrittenOffset for a log with the applied terms.
 func (o *OverwriteRepair) FindOverwrittenOffset(terms partitionrpc.Terms) (lowestOffset logpos.Offset) {
 	for _, logEntry := range o.Uncommitted.listEntries() {
-		if offset := logEntry.Offset; terms.FindTerm(offset).Number != logEntry.Term {
+		if offset := logEntry.Offset; !logEntry.isBackup && terms.FindTerm(offset).Number != logEntry.Term {
 			lowestOffset = min(cmp.Or(lowestOffset, offset), offset)
 		}
 	}
@@ -80,10 +81,12 @@ func (o *OverwriteRepair) FindOverwrittenOffset(terms partitionrpc.Terms) (lowes
 // Run empties o.uncommitted whenever it has entries.
 func (o *OverwriteRepair) Run() {
 	for o.Uncommitted.changed.WaitUntil(o.log.Context, o.HasEntries) == nil {
-		entries := o.Uncommitted.listEntries()
-		finishedCount, err := o.resendOverwritten(entries)
-		removalError := o.Uncommitted.removeEntries(entries[:finishedCount])
+		finished, err := o.resendOverwritten(o.Uncommitted.listEntries())
+		removalError := o.Uncommitted.removeEntries(finished)
 		o.log.Group.WriteErrors().RecordResult("removal of overwritten entries", removalError)
+		if errors.Is(err, errStorageUnavailable) {
+			_ = o.Uncommitted.storeBackups() // The memory keeps them, and the next iteration tries again.
+		}
 		if err != nil {
 			o.passUnrelatedErasures()
 		}
@@ -116,45 +119,66 @@ func mayHaveErasedData(view *tombstone.View, data []byte) bool {
 }
 
 // resendOverwritten resends each batch of entries that the leader lacks, unless it cannot have been acknowledged.
-func (o *OverwriteRepair) resendOverwritten(entries []entryCopy) (finishedCount int, err error) {
+// It returns those of entries that the replica no longer needs.
+func (o *OverwriteRepair) resendOverwritten(entries []entryCopy) (finished []entryCopy, err error) {
 	ctx, cancel := context.WithTimeout(o.log.Context, callTimeout)
 	defer cancel()
+	declared := recoveredLog{partition: o.log.GetPlacement()}
+	isStorageAvailable := sync.OnceValue(func() bool { return o.isStorageAvailable(ctx, declared.partition) })
+	// This is the usual start of a replica, which needs no leader.
+	if !slices.ContainsFunc(entries, func(entry entryCopy) bool { return !entry.isBackup || declared.isDeclaredLost(entry.Offset) }) && isStorageAvailable() {
+		return entries, nil
+	}
 	history, err := o.log.ReadLeaderHistory(ctx)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	getIntactTerm := sync.OnceValues(func() (uint64, bool) { return o.findIntactTerm(ctx) })
 	getRecoveredLog := sync.OnceValues(func() (recoveredLog, error) { return readRecoveredLog(ctx, o.log) })
 	if partitionrpc.GetRecoveryCount(history.Through) != o.log.RecoveryCount {
-		return 0, errors.New("the leader and the replica differ in the number of log recoveries")
+		return nil, errors.New("the leader and the replica differ in the number of log recoveries")
 	}
-	for index, logEntry := range entries {
+	resendEntry := func(logEntry entryCopy) error {
 		if partitionrpc.GetRecoveryCount(logEntry.Offset) < o.log.RecoveryCount {
 			recovered, err := getRecoveredLog()
-			if err == nil {
-				err = o.resender.resendEntryCopy(ctx, o.log, recovered, logEntry)
-			}
 			if err != nil {
-				return index, err
+				return err
 			}
-			continue
+			return o.resender.resendEntryCopy(ctx, o.log, recovered, logEntry)
 		}
 		// A log that has forgotten the term has been without the replica for long.
 		if term := history.Terms.FindTerm(logEntry.Offset); term.Number == 0 || term.Number == logEntry.Term && logEntry.Offset <= history.Through {
-			continue
+			if declared.isDeclaredLost(logEntry.Offset) {
+				return o.resendLostEntry(ctx, logEntry, term.Number != 0)
+			} else if o.mayBeOnlyInStorage(logEntry.Offset, history.Through) && !isStorageAvailable() {
+				return errStorageUnavailable
+			}
+			return nil
+		}
+		// Raft reports an overwritten entry itself, and a diverged one is left to the DivergenceRepair.
+		if logEntry.isBackup {
+			return nil
 		}
 		if intactTerm, isKnown := getIntactTerm(); isKnown && intactTerm <= logEntry.Term {
-			continue
+			return nil
 		}
 		decoded, err := logentry.Decode(logEntry.Data)
-		if err == nil {
-			err = o.resender.resendEntry(ctx, o.log, logEntry, &decoded, protocol.FromOverwrittenEntry)
-		}
 		if err != nil {
-			return index, err
+			return err
+		}
+		return o.resender.resendEntry(ctx, o.log, logEntry, &decoded, protocol.FromOverwrittenEntry)
+	}
+	for _, logEntry := range entries {
+		switch resendError := resendEntry(logEntry); {
+		case resendError == nil:
+			finished = append(finished, logEntry)
+		case errors.Is(resendError, errStorageUnavailable):
+			err = resendError
+		default:
+			return finished, resendError
 		}
 	}
-	return len(entries), nil
+	return finished, err
 }
 
 // findIntactTerm returns a term since which every other log replica has been running, so that none has lost an entry of it.

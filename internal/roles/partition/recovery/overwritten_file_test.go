@@ -45,14 +45,14 @@ func requireNoFiles(t *testing.T, fs vfs.FS) {
 	}
 }
 
-func TestOverwrittenEntriesStayOnDiskUntilTheLastIsFinished(t *testing.T) {
+func TestOverwrittenEntriesStayOnDiskUntilTheyAreFinished(t *testing.T) {
 	fs, auditedCount := storeOverwrittenEntries(t), 0
 	require.NoError(t, wal.AuditFile(fs, overwrittenPath, func([]byte) { auditedCount++ }))
 	if auditedCount != len(overwrittenEntries) {
 		t.Errorf("the audit finds %d entries, expected %d", auditedCount, len(overwrittenEntries))
 	}
 	require.NoError(t, loadUncommitted(t, fs, overwrittenEntries).removeEntries(overwrittenEntries[:1]))
-	require.NoError(t, loadUncommitted(t, fs, overwrittenEntries).removeEntries(overwrittenEntries))
+	require.NoError(t, loadUncommitted(t, fs, overwrittenEntries[1:]).removeEntries(overwrittenEntries[1:]))
 	requireNoFiles(t, fs)
 }
 

@@ -1,0 +1,123 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/replication/transfer"
+	"github.com/torvik/tombline/internal/roles/partition/logentry"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
+	"github.com/torvik/tombline/internal/stores/idempotency"
+)
+
+// A log drops the batches that storage has taken (I4). If both storage replicas are lost by then, its files have the last copy.
+// So a replica that starts, or sees all its storage nodes down, keeps the batches of its files with the overwritten
+// entries, until a storage replica responds or a recovery has declared them lost. No erasure completes while those nodes are down.
+
+const (
+	storagePollInterval = time.Second
+	// downDetectionTimeout exceeds the time in which the controllers find a node down.
+	downDetectionTimeout = 30 * time.Second
+)
+
+var errStorageUnavailable = errors.New("no storage replica confirms the batches that the log has dropped")
+
+// KeepLoggedBatches adds the batches in the log files of logDirectory that no shard has. It writes nothing.
+func (o *OverwriteRepair) KeepLoggedBatches(logDirectory string) error {
+	entries, recoveryCount, err := readLogCopies(o.log, logDirectory)
+	if err != nil || len(entries) == 0 || recoveryCount != o.log.RecoveryCount {
+		return err
+	}
+	entries = slices.DeleteFunc(entries, func(entry entryCopy) bool {
+		if partitionrpc.GetRecoveryCount(entry.Offset) != recoveryCount {
+			return true
+		}
+		decoded, err := logentry.Decode(entry.Data)
+		return err != nil || decoded.Kind != logentry.KindBatch || decoded.IsStored
+	})
+	for index := range entries {
+		entries[index].isBackup = true
+	}
+	frontier := o.log.Layouts.Layout().GetFrontier(o.log.Partition)
+	// The replica acknowledges the erasures of its checkpoint under this lock, and no entry before those may return to the disk (I7).
+	o.log.Mutex.Lock()
+	defer o.log.Mutex.Unlock()
+	if entries = slices.DeleteFunc(entries, func(entry entryCopy) bool { return entry.Offset <= max(frontier, o.log.Checkpoint.Offset) }); len(entries) > 0 {
+		o.Uncommitted.addEntries(entries)
+	}
+	return nil
+}
+
+// RunStorageWatch calls KeepLoggedBatches whenever the last storage node of the partition has gone down.
+func (o *OverwriteRepair) RunStorageWatch(logDirectory string) {
+	for isKept := false; platform.Sleep(o.log.Context, storagePollInterval) == nil; {
+		// A truncation can fail the read.
+		isKept = !o.hasRunningStorageNode(o.log.GetPlacement()) && (isKept || o.KeepLoggedBatches(logDirectory) == nil)
+	}
+}
+
+func (o *OverwriteRepair) hasRunningStorageNode(placement *cluster.Partition) bool {
+	return slices.ContainsFunc(placement.Storage, func(storage cluster.Replica) bool {
+		return storage.State == cluster.ReplicaActive && !o.log.View.IsDown(storage.Node)
+	})
+}
+
+// isStorageAvailable reports whether an active storage replica of placement responds, or is only cut off from this node.
+func (o *OverwriteRepair) isStorageAvailable(ctx context.Context, placement *cluster.Partition) bool {
+	if time.Since(o.openedAt) > downDetectionTimeout {
+		return o.hasRunningStorageNode(placement)
+	}
+	return slices.ContainsFunc(placement.Storage, func(storage cluster.Replica) bool {
+		if storage.State != cluster.ReplicaActive || o.log.View.IsDown(storage.Node) {
+			return false
+		}
+		ctx, cancel := context.WithTimeout(ctx, voterTimeout)
+		defer cancel()
+		_, err := transfer.SourceReplica{Transport: o.log.Transport, Kind: transfer.Storage, Node: storage.Node, Partition: o.log.Partition}.Describe(ctx)
+		return err == nil
+	})
+}
+
+// mayBeOnlyInStorage reports whether the log, whose leader has applied it through leaderOffset, can have left the batch at offset to storage.
+func (o *OverwriteRepair) mayBeOnlyInStorage(offset, leaderOffset logpos.Offset) bool {
+	if offset <= o.log.Layouts.Layout().GetFrontier(o.log.Partition) {
+		return false
+	}
+	o.log.Mutex.Lock()
+	defer o.log.Mutex.Unlock()
+	return offset <= o.log.State.Durable || o.log.State.Offset < leaderOffset && o.log.HasState(cluster.ReplicaActive)
+}
+
+// resendLostEntry resends the batch of entry, at whose offset a recovery has declared the rows lost. The log has kept its drops.
+// Unless isInHistory, the leader has forgotten the term of that offset, and only its idempotency table shows whether entry was committed.
+func (o *OverwriteRepair) resendLostEntry(ctx context.Context, entry entryCopy, isInHistory bool) error {
+	decoded, err := logentry.Decode(entry.Data)
+	if err != nil || decoded.Kind != logentry.KindBatch || decoded.IsStored || hasExpired(o.log, &decoded.Record) {
+		return err
+	}
+	if !isInHistory && !entry.IsCommitted {
+		if isLogged, err := o.isLogged(entry.Offset, &decoded); !isLogged {
+			return err
+		}
+	}
+	decoded.Drops, decoded.Record.Partition, decoded.Record.Offset = nil, 0, 0
+	return o.resender.resendEntry(ctx, o.log, entry, &decoded, protocol.FromDivergedLog)
+}
+
+// isLogged reports whether the idempotency table has the batch decoded at offset.
+func (o *OverwriteRepair) isLogged(offset logpos.Offset, decoded *logentry.Entry) (isLogged bool, err error) {
+	err = idempotency.NewTable(o.log.Database, o.log.Epoch).ForEachRecord(offset-1, offset, func(logged *idempotency.LoggedRecord) bool {
+		isLogged = decoded.IsDeduplicated && logged.ID == decoded.Record.ID && logged.PayloadDigest == decoded.Record.PayloadDigest
+		return false
+	})
+	if o.log.Database.IsDamaged() {
+		return false, nil
+	}
+	return isLogged, err
+}
