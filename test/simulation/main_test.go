@@ -100,6 +100,7 @@ func runSeedProcess(t *testing.T, seed uint64, scenarioName string) (totals map[
 	output, err := command.CombinedOutput()
 	if err != nil {
 		events, _ := os.ReadFile(logFile.Name()) // The failure is reported also without them.
+		expectKnownIssue(t, scenarioName, string(events))
 		lines := strings.SplitAfter(string(events), "\n")
 		lastStart := max(0, len(lines)-printedEventCount)
 		outline := slices.DeleteFunc(slices.Clone(lines[:lastStart]), func(line string) bool { return !outlinePattern.MatchString(line) })

@@ -27,7 +27,8 @@ func (h *Host) releaseFailedRun(ctx context.Context, held *localShard) error {
 	current := h.config.Layouts.Layout()
 	_, attempt := held.chain.ListSegments()
 	round, own := layout.Round(attempt), current.FindWindow(held.id.Window)
-	if held.id.Kind != layout.RowShard || own == nil || own.ID <= current.RowsExpiredThrough || round <= own.Through || round >= current.Committed {
+	// The oldest window expires at once if all its rounds have failed, while their rows are in the next one.
+	if held.id.Kind != layout.RowShard || round <= current.GetLastExpiredRound() || own != nil && round <= own.Through || round >= current.Committed {
 		return nil
 	}
 	successors := slices.DeleteFunc(slices.Clone(current.Windows), func(window *layout.Window) bool { return window.IsEmpty() || window.Through <= round })

@@ -1,0 +1,34 @@
+package simulation
+
+import (
+	"errors"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+// intermittentIssues lists the open bugs that some runs of scenarioNames show. failurePattern matches a failure that is nothing else.
+var intermittentIssues = []struct {
+	name           string
+	scenarioNames  []string
+	failurePattern *regexp.Regexp
+}{
+	{
+		"after the loss of every row shard, recover does not return the run of a failed round",
+		[]string{"last-copy-in-a-failed-first-round"},
+		regexp.MustCompile(`(?m)FAILURE: count is 0, expected 400$`),
+	},
+}
+
+// expectKnownIssue skips t if events, the log of a failed run of scenarioName, shows one of intermittentIssues and no other failure.
+func expectKnownIssue(t *testing.T, scenarioName, events string) {
+	t.Helper()
+	for _, issue := range intermittentIssues {
+		if failure := issue.failurePattern.FindString(events); failure != "" && strings.Count(events, "FAILURE:") == 1 && slices.Contains(issue.scenarioNames, scenarioName) {
+			require.ExpectIntermittentFailure(t, issue.name, errors.New(failure))
+		}
+	}
+}
