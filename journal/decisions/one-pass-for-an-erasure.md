@@ -43,7 +43,7 @@ Two storage nodes at 57,000 records/s each, with 15,000 further link tombstones 
 | Checking rows at ingest | | 0.8 |
 | Encoding a batch that has lost a record, instead of logging its gzip body | | 1.0 |
 
-**The cost of sweeps follows the delay of the search,** not the number of tombstones. A tombstone that precedes the build costs no patch. With the delay of 8 s above, scrubs wrote 78 to 99% of the received bytes, and without it 44 to 56%. On 118 machines, sweeps had 31% of the storage profile with up to 51,000 provisional entries, and 16% with up to 14,000. The profile of a patch is flat.
+**The cost of sweeps follows the delay of the search,** not the number of tombstones. A tombstone that precedes the build costs no patch. With the delay of 8 s above, scrubs wrote 78 to 99% of the received bytes, and without it 43 to 56%. On 118 machines, sweeps had 31% of the storage profile with up to 51,000 provisional entries, and 16% with up to 14,000. The profile of a patch is flat.
 
 `BenchmarkSweepForLateTraces`, CPU-ns for each stored row, alternately, each line with the changes above it:
 
