@@ -102,7 +102,7 @@ type testCluster struct {
 	clusterMap cluster.Map
 	nodes      []*testNode
 	term       *term
-	// layoutMutex guards snapshot during a step.
+	// layoutMutex guards snapshot and the records of model during a step.
 	layoutMutex sync.Mutex
 	snapshot    *catalog.Snapshot
 	// workerCount, from 1 to nodeCount, is the least number of link shards of a new window.

@@ -123,7 +123,9 @@ func (c *testCluster) appendBatch(id cluster.PartitionID, arrival time.Time, rec
 			})
 		}
 		added.position, added.position.Partition = row.Position, uint32(id)
+		c.layoutMutex.Lock()
 		c.records = append(c.records, added)
+		c.layoutMutex.Unlock()
 	}
 }
 
