@@ -197,8 +197,8 @@ func keepDivergedLog(i simulator.Injector) {
 }
 
 // rollBackElections stops the leader, so that the other two logs elect another. It restores
-// one of them to its state before that election, copyAge after the batches of the series.
-func rollBackElections(i simulator.Injector, copyAge time.Duration) {
+// one of them to its state before that election, copyAge after the batches of the series but the last lateBatchCount.
+func rollBackElections(i simulator.Injector, copyAge time.Duration, lateBatchCount int) {
 	i.Sleep(8 * time.Second)
 	lagging := i.FindMachine(i.WaitUntilRepaired().Partitions[0].Leader)
 	followers := removeMachine(i.ListMachinesWithRole(cluster.RoleCollector), lagging)
@@ -209,6 +209,7 @@ func rollBackElections(i simulator.Injector, copyAge time.Duration) {
 	startIntact := rollBackOneWrite(i, []*simulator.Machine{restored, lagging}, intact, func() {
 		series.sendNewBatches(3)
 		i.Sleep(copyAge)
+		series.sendNewBatches(lateBatchCount)
 	})
 	i.Rollback = simulator.UnnoticedRollback{Leader: intact, CopiedAt: copiedAt, StoppedAt: time.Now(), CommittedThrough: readPartitionLog(i, intact).State.Commit}
 	startControllers()
@@ -244,6 +245,8 @@ func init() {
 		"unwitnessed-rollback-and-full-disks": {Configure: configureOnePartition, HasTwoStorageNodes: true, Run: keepDivergedLog},
 		"drain-of-a-diverged-log":             {Configure: configureOnePartition, HasTwoStorageNodes: true, Run: func(i simulator.Injector) { i.Sleep(time.Second) }, Finish: drainDivergedLog},
 	})
-	scenarios["rollback-of-one-election"] = simulator.Scenario{Configure: configureOnePartition, HasTwoStorageNodes: true, Run: func(i simulator.Injector) { rollBackElections(i, time.Second) }}
-	scenarios["rollback-of-a-compacted-election"] = simulator.Scenario{Configure: configureOnePartition, HasTwoStorageNodes: true, Run: func(i simulator.Injector) { rollBackElections(i, 24*time.Second) }}
+	scenarios["rollback-of-one-election"] = simulator.Scenario{Configure: configureOnePartition, HasTwoStorageNodes: true, Run: func(i simulator.Injector) { rollBackElections(i, time.Second, 0) }}
+	// The diverged replica had not stored the commit of its last batch, and resent it as an overwritten one, at a new position.
+	scenarios["rollback-of-an-election-and-the-newest-batch"] = simulator.Scenario{Configure: configureOnePartition, HasTwoStorageNodes: true, Run: func(i simulator.Injector) { rollBackElections(i, time.Second, 1) }}
+	scenarios["rollback-of-a-compacted-election"] = simulator.Scenario{Configure: configureOnePartition, HasTwoStorageNodes: true, Run: func(i simulator.Injector) { rollBackElections(i, 24*time.Second, 0) }}
 }

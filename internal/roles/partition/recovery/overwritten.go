@@ -166,6 +166,11 @@ func (o *OverwriteRepair) resendOverwritten(entries []entryCopy) (finished []ent
 		if err != nil {
 			return err
 		}
+		// The DivergenceRepair resends such an entry too, and its response must not depend on which of the two is first.
+		if o.isInDivergedTail(logEntry.Offset, history) {
+			o.log.SetPosition(&decoded.Record, logEntry.Offset)
+			return o.resender.resendEntry(ctx, o.log, logEntry, &decoded, protocol.FromDivergedLog)
+		}
 		return o.resender.resendEntry(ctx, o.log, logEntry, &decoded, protocol.FromOverwrittenEntry)
 	}
 	for _, logEntry := range entries {
@@ -179,6 +184,14 @@ func (o *OverwriteRepair) resendOverwritten(entries []entryCopy) (finished []ent
 		}
 	}
 	return finished, err
+}
+
+// isInDivergedTail reports whether offset follows applied entries that the history of the leader contradicts.
+func (o *OverwriteRepair) isInDivergedTail(offset logpos.Offset, history *partitionrpc.History) bool {
+	o.log.Mutex.Lock()
+	defer o.log.Mutex.Unlock()
+	commonOffset, isKnown := o.log.State.Terms.FindCommonOffset(history.Terms)
+	return isKnown && commonOffset < min(o.log.State.Offset, history.Through) && offset > o.log.State.Offset
 }
 
 // findIntactTerm returns a term since which every other log replica has been running, so that none has lost an entry of it.
