@@ -1,8 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"context"
 
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/roles/controller"
 	"github.com/torvik/tombline/internal/roles/links"
 	"github.com/torvik/tombline/internal/roles/links/discovery"
@@ -18,6 +20,7 @@ func (n *node) newLinkConfig(registry *controller.Service) links.Config {
 	return links.Config{
 		Finder: finder, Clock: clock, Horizon: horizon, Retention: n.getRetention, CommitReplicatedLinks: n.commitReplicatedLinks,
 		View: n.agent, MaxDirectCallCount: n.MaxDirectCallCount, MaxProvisionalCount: n.MaxProvisionalCount,
+		CoreCount: cmp.Or(n.ControllerCoreCount, platform.GetCoreCount()),
 	}
 }
 

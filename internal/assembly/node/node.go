@@ -72,6 +72,8 @@ type Options struct {
 	MaxRedoFileCount       int
 	// MaxDirectCallCount and MaxProvisionalCount are those of links.Config. The first also applies to queries.
 	MaxDirectCallCount, MaxProvisionalCount int
+	// ControllerCoreCount, unless 0, replaces the cores of this process in links.Config.CoreCount.
+	ControllerCoreCount int
 	// MinLargeNodeCount is that of regroup.DriverConfig, and MaxDescribedPartCount that of regroup.HostConfig.
 	MinLargeNodeCount, MaxDescribedPartCount int
 }

@@ -69,7 +69,7 @@ func NewClient(env platform.Env, controlClient *control.Client, agent *membershi
 	syncer := ledgersync.NewSyncer(env, controlClient, agent, t, tombstones)
 	heads := ledgersync.NewHeadReader(syncer)
 	c := &Client{
-		HeadReader: heads, Syncer: syncer, Links: links.NewClient(controlClient, t, agent, syncer, heads, maxDirectCallCount),
+		HeadReader: heads, Syncer: syncer, Links: links.NewClient(env, controlClient, t, agent, syncer, heads, maxDirectCallCount),
 		Receipts: receipt.NewClient(controlClient, clusterKey, ids.format),
 		control:  controlClient, agent: agent, transport: t, tombstones: tombstones, router: router,
 		ids: ids, tokenKey: security.DeriveKey(clusterKey, "erasure idempotency"),

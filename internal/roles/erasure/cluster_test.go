@@ -99,6 +99,10 @@ type testCluster struct {
 	controllerRoles []cluster.Role
 	// addedRetention applies to the nodes that start later.
 	addedRetention time.Duration
+	// These are those of links.Config.
+	maxDirectCallCount, maxProvisionalCount, coreCount int
+	// adjustNode, unless nil, may change env, and returns the roles of the node at index.
+	adjustNode func(index int, env *platform.Env) []cluster.Role
 }
 
 // runCluster runs test in virtual time. The first controllerCount nodes are the controllers.
@@ -110,22 +114,31 @@ func runCluster(t *testing.T, nodeCount int, test func(*testing.T, *testCluster)
 }
 
 func startCluster(t testing.TB, nodeCount int, newDisk func() (vfs.FS, string), controllerRoles ...cluster.Role) *testCluster {
-	c := &testCluster{t: t, network: simnet.New(1), nodes: make([]*testNode, nodeCount), controllerRoles: controllerRoles}
+	c := newTestCluster(t, nodeCount)
+	c.controllerRoles = controllerRoles
+	c.startNodes(newDisk)
+	return c
+}
+
+func newTestCluster(t testing.TB, nodeCount int) *testCluster {
+	return &testCluster{t: t, network: simnet.New(1), nodes: make([]*testNode, nodeCount), maxDirectCallCount: maxDirectCallCount, maxProvisionalCount: maxProvisionalCount}
+}
+
+func (c *testCluster) startNodes(newDisk func() (vfs.FS, string)) {
 	var starts sync.WaitGroup
 	for index := range c.nodes {
 		fs, directory := newDisk()
 		starts.Go(func() { c.startNode(index, fs, directory) })
 	}
 	starts.Wait()
-	t.Cleanup(func() {
+	c.t.Cleanup(func() {
 		for _, node := range c.nodes {
 			node.stop()
 		}
 	})
-	waitUntil(t, "the partitions are placed", func() bool {
+	waitUntil(c.t, "the partitions are placed", func() bool {
 		return !slices.ContainsFunc(c.nodes, func(node *testNode) bool { return len(node.agent.Map().Partitions) == 0 })
 	})
-	return c
 }
 
 func (c *testCluster) startNode(index int, fs vfs.FS, directory string) *testNode {
@@ -149,6 +162,9 @@ func (c *testCluster) startNode(index int, fs vfs.FS, directory string) *testNod
 	} else if c.controllerRoles != nil {
 		roles = c.controllerRoles
 	}
+	if c.adjustNode != nil {
+		roles = c.adjustNode(index, &n.env)
+	}
 	file := settings.GetDefaults()
 	file.LinkHorizon = linkHorizon
 	var err error
@@ -166,7 +182,7 @@ func (c *testCluster) startNode(index int, fs vfs.FS, directory string) *testNod
 			n.service = erasure.NewService(n.env, n.group, n.transport, controller.NewService(n.env, n.group, n.transport, controller.Config{
 				PartitionCount: partitionCount, ExpectedNodeCount: len(c.nodes), Secret: peertest.Secret, LedgerHead: func() logpos.Sequence { return n.service.Ledger.Head() },
 				Clock: identity.Clock(),
-			}), links.Config{View: n.agent, MaxDirectCallCount: maxDirectCallCount, MaxProvisionalCount: maxProvisionalCount,
+			}), links.Config{View: n.agent, MaxDirectCallCount: c.maxDirectCallCount, MaxProvisionalCount: c.maxProvisionalCount, CoreCount: c.coreCount,
 				Finder: &c.finder, Clock: identity.Clock(), Horizon: settings.Fixed(linkHorizon), Retention: settings.Fixed(retention + c.addedRetention)})
 			return n.group.Start(initialVoters)
 		}
@@ -174,7 +190,7 @@ func (c *testCluster) startNode(index int, fs vfs.FS, directory string) *testNod
 	ctx, cancel := context.WithCancel(context.Background())
 	must(0, n.agent.Join(ctx, n.transport, n.controlClient, startControl))
 	n.tombstones = must(tombstone.Open(n.env, directory+"/tombstones", n.agent.ClusterKey()))
-	n.ledger = erasure.NewClient(n.env, n.controlClient, n.agent, n.transport, n.tombstones, routing.NewRouter(n.agent), maxDirectCallCount)
+	n.ledger = erasure.NewClient(n.env, n.controlClient, n.agent, n.transport, n.tombstones, routing.NewRouter(n.agent), c.maxDirectCallCount)
 	var heartbeats sync.WaitGroup
 	heartbeats.Go(func() { _ = n.agent.Run(ctx, n.collectReport) })
 	n.closers = append(n.closers, func() { _ = n.tombstones.Close() }, n.ledger.Close, heartbeats.Wait, cancel)

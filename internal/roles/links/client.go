@@ -2,6 +2,7 @@ package links
 
 import (
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/erasure/ledgersync"
@@ -17,8 +18,8 @@ type Client struct {
 
 // NewClient returns the client of the node to which syncer and heads belong, and lets that node serve as a delegate.
 // maxDirectCallCount is that of cluster.CallDelegates.
-func NewClient(controlClient *control.Client, t *transport.Transport, view cluster.View, syncer *ledgersync.Syncer, heads *ledgersync.HeadReader, maxDirectCallCount int) *Client {
-	return &Client{control: controlClient, syncer: syncer, heads: heads, markers: startMarkerForwarder(controlClient, t, view, maxDirectCallCount)}
+func NewClient(env platform.Env, controlClient *control.Client, t *transport.Transport, view cluster.View, syncer *ledgersync.Syncer, heads *ledgersync.HeadReader, maxDirectCallCount int) *Client {
+	return &Client{control: controlClient, syncer: syncer, heads: heads, markers: startMarkerForwarder(env.Metrics, controlClient, t, view, maxDirectCallCount)}
 }
 
 // Close stops the goroutines of c.

@@ -42,7 +42,10 @@ func newLateLinkResolver(searcher *Searcher) *lateLinkResolver {
 	limiter := rate.NewLimiter(rate.Every(searchInterval), searchBurstCount)
 	return &lateLinkResolver{
 		Searcher: searcher, searchLimiter: limiter, markers: newMarkerQueue(),
-		provisional: &provisionalQueue{Searcher: searcher, searchLimiter: limiter, markers: newMarkerQueue()},
+		provisional: &provisionalQueue{
+			Searcher: searcher, searchLimiter: limiter, markers: newMarkerQueue(),
+			routes: &markerRoutes{view: searcher.config.View, maxDirectCallCount: searcher.config.MaxDirectCallCount},
+		},
 	}
 }
 

@@ -41,6 +41,8 @@ type Config struct {
 	MaxDirectCallCount int
 	// MaxProvisionalCount bounds the provisional entries. 0 is the default.
 	MaxProvisionalCount int
+	// CoreCount is that of this node, and sets its budget of calls with pending markers.
+	CoreCount int
 	// CommitReplicatedLinks is store.Manager.CommitReplicatedLinks of this node.
 	CommitReplicatedLinks func(ctx context.Context, linkBatches []store.ReplicatedLinkBatch) error
 }

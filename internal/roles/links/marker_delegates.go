@@ -3,11 +3,11 @@ package links
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -17,28 +17,19 @@ import (
 	"github.com/torvik/tombline/internal/replication/transport"
 )
 
-// In a large cluster, the pending markers of all nodes pass through one or two levels of delegates, so that no node
-// gets the calls of more than about 16 others. A delegate responds only with the response of the leader (I14).
+// In a large cluster, a node calls the leader only within the call budget that the leader grants. Its other pending
+// markers pass through one or two levels of delegates. A delegate responds only with the response of the leader (I14).
 //
-// Each level of a node has a fixed number of calls in flight, and groups the markers that arrive meanwhile. A call
-// is repeated only if its callee fails or answers no ping. So a slow leader or delegate gets fewer calls, and never more.
+// Each level of a node has a fixed number of calls in flight, and groups the markers that arrive meanwhile. A call is
+// repeated only if its callee fails or answers no ping, or as a hedge. So a slow leader gets fewer calls, and never more.
 
 const (
-	maxDelegateLevelCount = 2
-	// A delegate serves childFactor times maxDirectCallCount nodes. The leader serves as many
-	// nodes itself, but only maxDirectCallCount/childFactor delegates, since it has more to do in such a cluster.
-	childFactor = 2
-	// A cluster of fewer than minDelegatedNodeCount has hardly a node that is no controller.
-	minDelegatedNodeCount = 5
-	// forwardInterval is the least time between the starts of two calls of a delegate. It spreads
-	// its calls in flight over the duration of the last one, because calls that start together end together.
+	// forwardInterval is the least time between the starts of two calls of a delegate without a call budget. It
+	// spreads its calls in flight over the duration of the last one, because calls that start together end together.
 	forwardInterval = 12 * time.Millisecond
-	// Unless its last call has ended within maxFastCallTime, a delegate has one in flight. All delegates then get their responses
-	// from one commit, and each waits for its level times forwardInterval, so that its children reach it in time for the next.
+	// Unless its last call has ended within maxFastCallTime, a delegate starts one only after one has ended. All delegates then get
+	// their responses from one commit, and each waits for its level times forwardInterval, so that its children reach it in time for the next.
 	maxFastCallTime = 600 * time.Millisecond
-	// After a failure, a node uses the next of successorCount delegates for suspicionPeriod.
-	successorCount  = 3
-	suspicionPeriod = 10 * time.Second
 )
 
 // maxCallCounts has the calls in flight for each markersRequest.Level. They suffice unless the leader is slow.
@@ -46,36 +37,30 @@ var maxCallCounts = [1 + maxDelegateLevelCount]int64{8, 4, 3}
 
 // markerForwarder is both the user and the provider of delegates on one node.
 type markerForwarder struct {
-	control            *control.Client
-	transport          *transport.Transport
-	view               cluster.View
-	maxDirectCallCount int
-	// queues and suspicions are indexed by the markersRequest.Level of the calls for them.
-	queues [1 + maxDelegateLevelCount]*markerQueue
+	control   *control.Client
+	transport *transport.Transport
+	routes    *markerRoutes
+	grant     *callGrant
+	// queues and hedgers are indexed by the markersRequest.Level of the calls for them.
+	queues  [1 + maxDelegateLevelCount]*markerQueue
+	hedgers [maxDelegateLevelCount]hedger
+	metrics markerMetrics
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-
-	// mutex guards the fields below.
-	mutex      sync.Mutex
-	suspicions [maxDelegateLevelCount]suspicion
-	// candidates is the result of listCandidates for candidatesMap, and has this node at localIndex.
-	candidates    []cluster.NodeID
-	localIndex    int
-	candidatesMap *cluster.Map
 }
 
-// suspicion states that skippedCount delegates have failed, the last one at failedAt.
-type suspicion struct {
-	skippedCount int
-	failedAt     time.Time
-}
-
-func startMarkerForwarder(controlClient *control.Client, t *transport.Transport, view cluster.View, maxDirectCallCount int) *markerForwarder {
+func startMarkerForwarder(registerer prometheus.Registerer, controlClient *control.Client, t *transport.Transport, view cluster.View, maxDirectCallCount int) *markerForwarder {
 	ctx, cancel := context.WithCancel(context.Background())
-	f := &markerForwarder{control: controlClient, transport: t, view: view, maxDirectCallCount: cmp.Or(maxDirectCallCount, cluster.DefaultMaxDirectCallCount), cancel: cancel}
+	f := &markerForwarder{
+		control: controlClient, transport: t, routes: &markerRoutes{view: view, maxDirectCallCount: maxDirectCallCount}, grant: newCallGrant(),
+		metrics: newMarkerMetrics(registerer), cancel: cancel,
+	}
 	for level := range f.queues {
 		f.queues[level] = newMarkerQueue()
+	}
+	for level := range f.hedgers {
+		f.hedgers[level].meanCallTime = initialCallTime
 	}
 	forwardMarkersMethod.Handle(t, f.handleForward)
 	for level := range f.queues {
@@ -111,27 +96,44 @@ func (f *markerForwarder) runCalls(ctx context.Context, level uint8) {
 	queue, calls := f.queues[level], semaphore.NewWeighted(maxCallCounts[level])
 	var isFast atomic.Bool
 	var lastCallTime atomic.Int64
-	for queue.waitForGroup(ctx) == nil {
-		weight := int64(1)
-		if level > 0 && !isFast.Load() {
-			weight = maxCallCounts[level]
+	// callEnded has a value unless a call has started since the last one ended.
+	callEnded := make(chan struct{}, 1)
+	callEnded <- struct{}{}
+	for queue.waitForGroup(ctx) == nil && calls.Acquire(ctx, 1) == nil {
+		isSlow := level > 0 && !isFast.Load()
+		if isSlow {
+			select {
+			case <-callEnded:
+			case <-ctx.Done():
+			}
+			if platform.Sleep(ctx, time.Duration(level)*forwardInterval) != nil {
+				return
+			}
 		}
-		if calls.Acquire(ctx, weight) != nil || weight > 1 && platform.Sleep(ctx, time.Duration(level)*forwardInterval) != nil {
-			return
+		select {
+		case <-callEnded:
+		default:
 		}
 		group, startedAt := queue.takeGroup(), time.Now()
 		f.goroutines.Go(func() {
-			defer calls.Release(weight)
+			defer calls.Release(1)
 			ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
 			defer cancel()
 			response, err := f.sendRequest(ctx, &markersRequest{Level: level, Entries: group.entries})
 			lastCallTime.Store(int64(time.Since(startedAt)))
 			isFast.Store(err == nil && time.Since(startedAt) < maxFastCallTime)
+			if err == nil {
+				f.grant.update(response.Budget, f.routes.getTree())
+			}
 			group.complete(*cmp.Or(response, new(markersResponse)), err)
+			select {
+			case callEnded <- struct{}{}:
+			default:
+			}
 		})
 		if level > 0 {
-			interval := forwardInterval
-			if weight == 1 {
+			interval := f.grant.getForwardInterval()
+			if !isSlow {
 				interval = max(interval, min(time.Duration(lastCallTime.Load()), maxFastCallTime)/time.Duration(maxCallCounts[level]))
 			}
 			_ = platform.Sleep(ctx, interval)
@@ -139,86 +141,93 @@ func (f *markerForwarder) runCalls(ctx context.Context, level uint8) {
 	}
 }
 
-// sendRequest calls the leader only if the level has no delegate, or all have failed. The leader may get the entries twice.
+// sendRequest calls the leader without a grant only if the level has no delegate, or all have failed. The leader may get the entries twice.
 func (f *markerForwarder) sendRequest(ctx context.Context, request *markersRequest) (*markersResponse, error) {
-	for range successorCount {
-		delegate, skippedCount := f.selectDelegate(request.Level)
+	level := request.Level
+	if level == maxDelegateLevelCount {
+		return f.callControl(ctx, request)
+	}
+	if leader := f.grant.admitCall(level); leader != 0 {
+		if response, err := f.callGrantingLeader(ctx, leader, request); isFinal(err) || ctx.Err() != nil {
+			return response, err
+		}
+	}
+	for range f.routes.getTree().countChoices(level) {
+		delegate, skippedCount := f.routes.selectDelegate(level)
 		if delegate == 0 {
 			break
 		}
-		response, err := forwardMarkersMethod.Call(transport.WithFailover(ctx), f.transport, transport.To(delegate), request)
-		if err == nil || status.Is(err, status.Overloaded) {
+		if response, err := f.callHedgedDelegate(ctx, delegate, skippedCount, request); isFinal(err) || ctx.Err() != nil {
 			return response, err
 		}
-		// A delegate that responds too late may be cut off from the controllers.
-		f.mutex.Lock()
-		f.suspicions[request.Level] = suspicion{(skippedCount + 1) % successorCount, time.Now()}
-		f.mutex.Unlock()
-		if ctx.Err() != nil {
-			return nil, err
-		}
 	}
+	return f.callControl(ctx, request)
+}
+
+// isFinal reports whether err is a result of the leader, which another route would not change.
+func isFinal(err error) bool { return err == nil || status.Is(err, status.Overloaded) }
+
+func (f *markerForwarder) callControl(ctx context.Context, request *markersRequest) (*markersResponse, error) {
+	f.metrics.leaderCallCount.Inc()
 	return control.Call(ctx, f.control, resolveMarkersMethod, request)
 }
 
-// countDelegates returns how many each level has in a cluster of nodeCount. The callers of a level without any call the leader.
-func countDelegates(nodeCount, maxDirectCallCount int) (counts [maxDelegateLevelCount]int) {
-	childCount := childFactor * maxDirectCallCount
-	if nodeCount > max(childCount, minDelegatedNodeCount-1) {
-		counts[0] = (nodeCount + childCount - 1) / childCount
-	}
-	if maxTopCount := max(maxDirectCallCount/childFactor, 1); counts[0] > maxTopCount {
-		counts[1] = min((counts[0]+childCount-1)/childCount, maxTopCount)
-	}
-	return counts
+func (f *markerForwarder) callDelegate(ctx context.Context, delegate cluster.NodeID, request *markersRequest) (*markersResponse, error) {
+	return forwardMarkersMethod.Call(transport.WithFailover(ctx), f.transport, transport.To(delegate), request)
 }
 
-// selectDelegate returns the node that gets the requests of this one with level, or 0 for the leader.
-func (f *markerForwarder) selectDelegate(level uint8) (delegate cluster.NodeID, skippedCount int) {
-	if level == maxDelegateLevelCount {
-		return 0, 0
+// callGrantingLeader makes one attempt. During an election, only the last level of delegates looks for the new leader.
+func (f *markerForwarder) callGrantingLeader(ctx context.Context, leader cluster.NodeID, request *markersRequest) (*markersResponse, error) {
+	f.metrics.leaderCallCount.Inc()
+	response, isHedgeResponse, err := callWithHedge(ctx, maxGrantedCallTime, func(ctx context.Context) (*markersResponse, error) {
+		return resolveMarkersMethod.Call(transport.WithFailover(ctx), f.transport, transport.To(leader), request)
+	}, func(ctx context.Context) *markersResponse {
+		f.grant.revoke()
+		delegate, _ := f.routes.selectDelegate(request.Level)
+		return f.sendHedge(ctx, delegate, request)
+	})
+	f.hedgers[request.Level].addCredit()
+	if isHedgeResponse || !isFinal(err) {
+		f.grant.suspect(leader)
 	}
-	current, state := f.view.Map(), &f.suspicions[level]
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.candidatesMap != current {
-		f.candidates, f.candidatesMap = listCandidates(current), current
-		f.localIndex = max(slices.Index(f.candidates, f.view.LocalID()), 0)
-	}
-	counts := countDelegates(len(f.candidates), f.maxDirectCallCount)
-	if counts[level] == 0 {
-		return 0, 0
-	}
-	if time.Since(state.failedAt) > suspicionPeriod {
-		state.skippedCount = 0
-	}
-	// The upper level has the first candidates. All children of a delegate choose the same successor, which had no children.
-	index, stride := f.localIndex%counts[level], counts[0]+counts[1]
-	if level == 0 {
-		index += counts[1]
-	}
-	for step := range successorCount {
-		skippedCount = (state.skippedCount + step) % successorCount
-		if delegate = f.candidates[(index+skippedCount*stride)%len(f.candidates)]; !f.view.IsDown(delegate) {
-			return delegate, skippedCount
-		}
-	}
-	return 0, 0
+	f.metrics.recordHedgeResponse(isHedgeResponse)
+	return response, err
 }
 
-// listCandidates returns the nodes of current in the order in which they become delegates: those
-// that hold no records first, and the controllers last, because one of them is the leader. The highest
-// IDs come first, because the lowest are the parents of cluster.ListTreeParent.
-func listCandidates(current *cluster.Map) (candidates []cluster.NodeID) {
-	getRank := func(node *cluster.Node) int {
-		return slices.IndexFunc([]cluster.Role{cluster.RoleController, cluster.RoleStorage, cluster.RoleCollector, cluster.RoleQuery}, node.HasRole)
-	}
-	for rank := len(cluster.AllRoles) - 1; rank >= 0; rank-- {
-		for index := range slices.Backward(current.Nodes) {
-			if node := &current.Nodes[index]; !node.Decommissioned && getRank(node) == rank {
-				candidates = append(candidates, node.ID)
-			}
+// callHedgedDelegate avoids delegate for a time if it fails, or if its hedge responds first and in the usual time. A slow leader delays both.
+func (f *markerForwarder) callHedgedDelegate(ctx context.Context, delegate cluster.NodeID, skippedCount int, request *markersRequest) (*markersResponse, error) {
+	f.metrics.delegateCallCount.Inc()
+	hedger, startedAt := &f.hedgers[request.Level], time.Now()
+	delay := hedger.getDelay()
+	response, isHedgeResponse, err := callWithHedge(ctx, delay, func(ctx context.Context) (*markersResponse, error) {
+		return f.callDelegate(ctx, delegate, request)
+	}, func(ctx context.Context) *markersResponse {
+		if successor := f.routes.findDelegate(request.Level, skippedCount+1); successor != delegate && delay < maxFastCallTime {
+			return f.sendHedge(ctx, successor, request)
 		}
+		return nil
+	})
+	callTime := time.Since(startedAt)
+	if isHedgeResponse {
+		callTime -= delay
 	}
-	return candidates
+	if hedger.addCredit(); err == nil {
+		hedger.recordCallTime(callTime)
+	}
+	// A delegate that responds too late may be cut off from the controllers.
+	if isHedgeResponse && callTime < delay || !isFinal(err) {
+		f.routes.suspectDelegate(request.Level, skippedCount)
+	}
+	f.metrics.recordHedgeResponse(isHedgeResponse)
+	return response, err
+}
+
+// sendHedge returns nil if delegate is 0, if the level has no credit for a hedge, or if the call fails.
+func (f *markerForwarder) sendHedge(ctx context.Context, delegate cluster.NodeID, request *markersRequest) *markersResponse {
+	if delegate == 0 || !f.hedgers[request.Level].takeCredit() {
+		return nil
+	}
+	f.metrics.hedgeCallCount.Inc()
+	response, _ := f.callDelegate(ctx, delegate, request) // The caller has the error of the first call.
+	return response
 }

@@ -32,8 +32,8 @@ func TestNoDelegateHasManyChildren(t *testing.T) {
 			for level := uint8(0); len(senders) > 0; level++ {
 				delegates := map[cluster.NodeID]bool{}
 				for sender := range senders {
-					forwarder := &markerForwarder{view: fixedView{clusterMap: clusterMap, localID: sender, down: down}, maxDirectCallCount: cluster.DefaultMaxDirectCallCount}
-					delegate, _ := forwarder.selectDelegate(level)
+					routes := &markerRoutes{view: fixedView{clusterMap: clusterMap, localID: sender, down: down}, maxDirectCallCount: cluster.DefaultMaxDirectCallCount}
+					delegate, _ := routes.selectDelegate(level)
 					childCounts[delegate]++
 					delegates[delegate] = true
 				}

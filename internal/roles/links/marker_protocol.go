@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -44,15 +45,25 @@ type markersResponse struct {
 	Witnessed logpos.Sequence
 	// Head is that of the ledger. The sooner a collector has a link tombstone, the fewer of its records it writes and then scrubs.
 	Head logpos.Sequence
+	// Budget is zero until callBudgetGate is open.
+	Budget callBudget
 }
 
 func (r *markersResponse) AppendBinary(dst []byte) ([]byte, error) {
-	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.Witnessed)), uint64(r.Head)), nil
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.Witnessed)), uint64(r.Head))
+	if r.Budget != (callBudget{}) {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.Budget.Leader)), r.Budget.CallsPerSecond)
+	}
+	return dst, nil
 }
 
 func (r *markersResponse) UnmarshalBinary(data []byte) error {
 	input := codec.Decoder{Data: data}
-	if r.Witnessed, r.Head = logpos.Sequence(input.ReadUvarint()), logpos.Sequence(input.ReadUvarint()); input.Failed || len(input.Data) > 0 {
+	*r = markersResponse{Witnessed: logpos.Sequence(input.ReadUvarint()), Head: logpos.Sequence(input.ReadUvarint())}
+	if len(input.Data) > 0 {
+		r.Budget = callBudget{Leader: cluster.NodeID(input.ReadUvarint()), CallsPerSecond: input.ReadUvarint()}
+	}
+	if input.Failed || len(input.Data) > 0 {
 		return errMalformedMarkers
 	}
 	return nil

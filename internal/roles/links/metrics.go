@@ -10,6 +10,31 @@ import (
 type linkMetrics struct {
 	passDuration prometheus.Histogram
 	linkCount    prometheus.Counter
+	callBudget   prometheus.Gauge
+}
+
+// markerMetrics counts the calls with pending markers that one node makes.
+type markerMetrics struct {
+	leaderCallCount, delegateCallCount, hedgeCallCount, hedgeResponseCount prometheus.Counter
+}
+
+func newMarkerMetrics(registerer prometheus.Registerer) markerMetrics {
+	factory := promauto.With(registerer)
+	callCounts := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "tombline_erasure_marker_calls_total", Help: "Calls with late links: to the controller leader, to a delegate, or as the hedge of a slow call.",
+	}, []string{"route"})
+	return markerMetrics{
+		leaderCallCount: callCounts.WithLabelValues("leader"), delegateCallCount: callCounts.WithLabelValues("delegate"), hedgeCallCount: callCounts.WithLabelValues("hedge"),
+		hedgeResponseCount: factory.NewCounter(prometheus.CounterOpts{
+			Name: "tombline_erasure_marker_hedge_responses_total", Help: "Hedges that have responded before the call that they repeat.",
+		}),
+	}
+}
+
+func (m markerMetrics) recordHedgeResponse(isHedgeResponse bool) {
+	if isHedgeResponse {
+		m.hedgeResponseCount.Inc()
+	}
 }
 
 func (s *Searcher) registerMetrics() {
@@ -33,6 +58,9 @@ func (s *Searcher) registerMetrics() {
 		passDuration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "tombline_erasure_discovery_seconds", Help: "Duration of a search for the traces of erased subjects.",
 			Buckets: []float64{0.1, 1, 4, 15, 60, 300},
+		}),
+		callBudget: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "tombline_erasure_marker_call_budget", Help: "Calls with late links a second that this controller last granted to the collectors as their leader.",
 		}),
 		linkCount: factory.NewCounter(prometheus.CounterOpts{
 			Name: "tombline_erasure_link_tombstones_total", Help: "Link tombstones that this controller has appended to the ledger.",

@@ -15,7 +15,12 @@ import (
 const (
 	// commitInterval is the least time between the starts of two commits of entries, and so the longest wait for one.
 	commitInterval = 10 * time.Millisecond
-	// All partitions commit at the same times, so under load their markers arrive in bursts. Without delegates, a
+	// A leader that grants a call budget has spare cores, and uses fastCommitInterval instead.
+	fastCommitInterval = 2 * time.Millisecond
+	// After a commit of maxFastCallTime, the leader waits slowCommitPause for the next calls of the delegates that it has
+	// just responded to, whose pauses add up to 3 times forwardInterval. Otherwise two delegates take turns, and each of their calls waits for two commits.
+	slowCommitPause = 5 * forwardInterval
+	// All partitions commit at the same times, so under load their markers arrive in bursts. Without a call budget, a
 	// group that starts within burstInterval of the last commit waits burstDuration for the rest of its burst.
 	burstDuration = 5 * time.Millisecond
 	burstInterval = 100 * time.Millisecond
@@ -40,6 +45,7 @@ type provisionalQueue struct {
 	*Searcher
 	searchLimiter *rate.Limiter
 	markers       *markerQueue
+	routes        *markerRoutes
 	added         platform.Notifier
 	// searchEnded is notified when a search has succeeded.
 	searchEnded platform.Notifier
@@ -48,6 +54,7 @@ type provisionalQueue struct {
 // runCommits commits one group after another while this controller leads.
 func (q *provisionalQueue) runCommits(ctx context.Context) {
 	var nextCommitAt, expectsBurstUntil time.Time
+	var meanCommitTime time.Duration
 	for q.markers.waitForGroup(ctx) == nil {
 		delay := time.Until(nextCommitAt)
 		if delay <= 0 && time.Now().Before(expectsBurstUntil) {
@@ -56,7 +63,8 @@ func (q *provisionalQueue) runCommits(ctx context.Context) {
 		if platform.Sleep(ctx, delay) != nil {
 			return
 		}
-		nextCommitAt, expectsBurstUntil = time.Now().Add(commitInterval), time.Now().Add(burstInterval)
+		startedAt := time.Now()
+		nextCommitAt, expectsBurstUntil = startedAt.Add(commitInterval), startedAt.Add(burstInterval)
 		q.markers.completeGroup(func(entries provisional.Entries) (markersResponse, error) {
 			if err := q.prepareEpoch(ctx); err != nil {
 				return markersResponse{}, err
@@ -68,9 +76,25 @@ func (q *provisionalQueue) runCommits(ctx context.Context) {
 				return markersResponse{}, err
 			}
 			q.added.Notify()
-			return markersResponse{Witnessed: state.Epoch, Head: q.Ledger.Head()}, nil
+			meanCommitTime = updateMean(meanCommitTime, time.Since(startedAt))
+			budget := q.computeCallBudget(meanCommitTime)
+			if q.metrics.callBudget.Set(float64(budget.CallsPerSecond)); budget.CallsPerSecond > 0 {
+				nextCommitAt, expectsBurstUntil = startedAt.Add(fastCommitInterval), time.Time{}
+			} else if time.Since(startedAt) >= maxFastCallTime {
+				nextCommitAt = time.Now().Add(slowCommitPause)
+			}
+			return markersResponse{Witnessed: state.Epoch, Head: q.Ledger.Head(), Budget: budget}, nil
 		})
 	}
+}
+
+// computeCallBudget returns no budget in a cluster without delegates, where every node calls the leader.
+func (q *provisionalQueue) computeCallBudget(meanCommitTime time.Duration) callBudget {
+	callsPerSecond := computeCallRate(q.config.CoreCount, meanCommitTime)
+	if tree := q.routes.getTree(); callsPerSecond == 0 || tree.counts[0] == 0 || !callBudgetGate.IsOpen(tree.clusterMap.ClusterVersion) {
+		return callBudget{}
+	}
+	return callBudget{Leader: q.config.View.LocalID(), CallsPerSecond: callsPerSecond}
 }
 
 // prepareEpoch returns once a command may append the ledger entry that starts an epoch.

@@ -160,7 +160,7 @@ func (m *Machine) getOptions() node.Options {
 		Name: m.Name, Roles: m.Roles, DataDirectory: DataDirectory, Secret: m.secret, Config: nodeConfig, Dev: true,
 		PeerListen: m.Name + PeerPort, HTTPListen: m.Name + httpPort, GRPCListen: m.Name + grpcPort,
 		PeerAdvertise: m.Name + PeerPort, HTTPAdvertise: m.Name + httpPort, GRPCAdvertise: m.Name + grpcPort,
-		MaxDirectCallCount: m.getMaxDirectCallCount(), MaxProvisionalCount: m.getMaxProvisionalCount(),
+		MaxDirectCallCount: m.getMaxDirectCallCount(), MaxProvisionalCount: m.getMaxProvisionalCount(), ControllerCoreCount: m.getControllerCoreCount(),
 		TombstoneFlushCount: m.getTombstoneFlushCount(), MinRunRowCount: m.getMinRunRowCount(), MinLocatorSegmentCount: m.getMinLocatorSegmentCount(),
 		MaxRedoFileCount: m.getMaxRedoFileCount(), MinLargeNodeCount: m.getMinLargeNodeCount(), MaxDescribedPartCount: m.getMaxDescribedPartCount(),
 	}

@@ -119,6 +119,9 @@ func (s *simulation) getMaxRedoFileCount() int { return [...]int{2, 0}[s.Seed/5%
 // getMaxDirectCallCount makes two of five seeds use delegates, despite their few nodes.
 func (s *simulation) getMaxDirectCallCount() int { return [...]int{0, 1, 0, 1, 0}[s.Seed%5] }
 
+// getControllerCoreCount makes the leader grant a call budget in half of the seeds with delegates, on any machine.
+func (s *simulation) getControllerCoreCount() int { return [...]int{8, 1}[s.Seed%2] }
+
 // getMaxProvisionalCount makes the provisional entries overflow in one of seven random seeds.
 func (s *simulation) getMaxProvisionalCount() int {
 	if s.scenario.Run == nil && s.Seed%7 == 3 {
