@@ -106,7 +106,7 @@ func (n *testNode) commitWitnessedTrace(trace int) error {
 // TestMeasureLateLinksOfFleet prints the wait for provisional entries among 476 nodes, in virtual time. A message costs
 // 0.2 ms at each end, a tenth of the one-core machines lose 25 to 70% of their time, and batches arrive in bursts.
 func TestMeasureLateLinksOfFleet(t *testing.T) {
-	const collectorCount, storageCount, burstInterval, warmUp, duration = 283, 175, 40 * time.Millisecond, 3 * time.Second, 12 * time.Second
+	const collectorCount, storageCount, burstInterval, warmUp, duration = 283, 175, 40 * time.Millisecond, 3 * time.Second, 8 * time.Second
 	if *fleetBatchRate == 0 {
 		t.Skip("needs -fleet-batch-rate")
 	}
@@ -131,6 +131,7 @@ func TestMeasureLateLinksOfFleet(t *testing.T) {
 		c.startNodes(func() (vfs.FS, string) { return vfs.NewMem(), "/data" })
 		c.nodes[0].erase("user.id", "r-1")
 		require.NoError(t, c.nodes[0].commitTraces(0, 1))
+		time.Sleep(9 * time.Second) // The call budget reaches its maximum.
 		c.network.SetLatency(700*time.Microsecond, 1700*time.Microsecond)
 		c.provisionalDelay.Store(int64(time.Millisecond)) // The fsync.
 		random, isStarved := rand.New(rand.NewPCG(*fleetSeed, 1<<32)), make([]bool, len(machines))

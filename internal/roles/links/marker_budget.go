@@ -1,6 +1,7 @@
 package links
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -13,10 +14,17 @@ import (
 const (
 	// Each core of the leader beyond reservedCoreCount adds callsPerSpareCore to its budget. A call can cost it 0.4 ms.
 	reservedCoreCount = 2
-	callsPerSpareCore = 700
-	// The budget falls with the square of a mean commit time above targetCommitTime, and is 0 below minCallsPerSecond.
-	targetCommitTime  = 15 * time.Millisecond
+	callsPerSpareCore = 900
+	// After each budgetPeriod, the budget falls by budgetDecreaseFactor if commits above targetCommitTime
+	// took most of the time of all commits. Otherwise it rises, from 0 to its maximum in budgetRecoveryTime.
+	budgetPeriod         = 200 * time.Millisecond
+	budgetDecreaseFactor = 0.7
+	targetCommitTime     = 12 * time.Millisecond
+	budgetRecoveryTime   = 8 * time.Second
+	// The leader grants no budget below minCallsPerSecond.
 	minCallsPerSecond = callsPerSpareCore / 2
+	// The node of a batch may save its share for maxGrantedBurstCount calls.
+	maxGrantedBurstCount = 4
 	// A call within the budget that takes maxGrantedCallTime revokes the grant of its node, and is hedged through a delegate.
 	maxGrantedCallTime = 100 * time.Millisecond
 	// grantValidity is how long after a response its budget counts.
@@ -25,20 +33,43 @@ const (
 
 var callBudgetGate = version.NewGate("the call budget for pending markers", 3)
 
-// callBudget lets all nodes of batches together call Leader CallsPerSecond times a second, and the lower delegates as often.
-// Its zero value allows no call.
+// callBudget lets all nodes together call Leader about CallsPerSecond times a second, the lower delegates first. Its zero value allows no call.
 type callBudget struct {
 	Leader         cluster.NodeID
 	CallsPerSecond uint64
 }
 
-// computeCallRate returns callBudget.CallsPerSecond for a leader with coreCount.
-func computeCallRate(coreCount int, meanCommitTime time.Duration) uint64 {
-	speed := float64(targetCommitTime) / float64(max(meanCommitTime, targetCommitTime))
-	if callsPerSecond := float64((coreCount-reservedCoreCount)*callsPerSpareCore) * speed * speed; callsPerSecond >= minCallsPerSecond {
-		return uint64(callsPerSecond)
+// budgetController adapts callBudget.CallsPerSecond in one term. Its cores do not show a leader whose network or disk is the limit.
+type budgetController struct {
+	maxCallsPerSecond, callsPerSecond float64
+	periodStartedAt                   time.Time
+	// slowTimeExcess is the time of the slow commits of this period, less that of the others.
+	slowTimeExcess time.Duration
+}
+
+func newBudgetController(coreCount int) *budgetController {
+	return &budgetController{maxCallsPerSecond: float64(max(coreCount-reservedCoreCount, 0) * callsPerSpareCore), periodStartedAt: time.Now()}
+}
+
+// recordCommit returns the budget after a commit that has taken commitTime.
+func (c *budgetController) recordCommit(commitTime time.Duration) (callsPerSecond uint64) {
+	if commitTime > targetCommitTime {
+		c.slowTimeExcess += commitTime
+	} else {
+		c.slowTimeExcess -= commitTime
 	}
-	return 0
+	if elapsed := time.Since(c.periodStartedAt); elapsed >= budgetPeriod {
+		if c.slowTimeExcess > 0 {
+			c.callsPerSecond *= math.Pow(budgetDecreaseFactor, max(float64(c.slowTimeExcess)/float64(budgetPeriod), 1))
+		} else {
+			c.callsPerSecond = min(c.callsPerSecond+c.maxCallsPerSecond*float64(elapsed)/float64(budgetRecoveryTime), c.maxCallsPerSecond)
+		}
+		c.periodStartedAt, c.slowTimeExcess = time.Now(), 0
+	}
+	if c.callsPerSecond < minCallsPerSecond {
+		return 0
+	}
+	return uint64(c.callsPerSecond)
 }
 
 // callGrant is the share of one node in the last callBudget that it has received. It is safe for concurrent use.
@@ -51,14 +82,14 @@ type callGrant struct {
 	// leader is 0 without a grant.
 	leader    cluster.NodeID
 	updatedAt time.Time
-	// delegateInterval is the share of a lower delegate, as the time between two calls.
+	// delegateInterval is the time between two calls at which the lower delegates would use the whole budget.
 	delegateInterval time.Duration
 	// A call of suspectedLeader has failed at failedAt. This node may be cut off from it.
 	suspectedLeader cluster.NodeID
 	failedAt        time.Time
 }
 
-func newCallGrant() *callGrant { return &callGrant{limiter: rate.NewLimiter(0, int(maxCallCounts[0]))} }
+func newCallGrant() *callGrant { return &callGrant{limiter: rate.NewLimiter(0, maxGrantedBurstCount)} }
 
 func (g *callGrant) update(budget callBudget, tree *delegateTree) {
 	g.mutex.Lock()
@@ -67,8 +98,9 @@ func (g *callGrant) update(budget callBudget, tree *delegateTree) {
 		return
 	}
 	g.leader, g.updatedAt = budget.Leader, time.Now()
-	g.delegateInterval = time.Duration(float64(tree.getPoolSize(0)) / float64(budget.CallsPerSecond) * float64(time.Second))
-	g.limiter.SetLimit(rate.Limit(budget.CallsPerSecond) / rate.Limit(max(tree.collectorCount, 1)))
+	callsPerSecond, delegateCount := float64(budget.CallsPerSecond), float64(tree.getPoolSize(0))
+	g.delegateInterval = time.Duration(delegateCount / callsPerSecond * float64(time.Second))
+	g.limiter.SetLimit(rate.Limit(max(callsPerSecond-delegateCount/forwardInterval.Seconds(), 0) / float64(max(tree.collectorCount, 1))))
 }
 
 // revoke ends the grant until the next update.
@@ -93,7 +125,7 @@ func (g *callGrant) isValidLocked() bool {
 func (g *callGrant) admitCall(level uint8) cluster.NodeID {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.isValidLocked() && (level == 0 && g.limiter.Allow() || level > 0 && g.delegateInterval <= forwardInterval) {
+	if g.isValidLocked() && g.delegateInterval <= forwardInterval && (level > 0 || g.limiter.Allow()) {
 		return g.leader
 	}
 	return 0

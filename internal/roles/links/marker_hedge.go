@@ -35,11 +35,7 @@ func (h *hedger) getDelay() time.Duration {
 func (h *hedger) recordCallTime(callTime time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.meanCallTime = updateMean(h.meanCallTime, callTime)
-}
-
-func updateMean(mean, sample time.Duration) time.Duration {
-	return mean + (sample-mean)/meanSampleCount
+	h.meanCallTime += (callTime - h.meanCallTime) / meanSampleCount
 }
 
 // addCredit follows each call that is no hedge.

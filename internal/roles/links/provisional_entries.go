@@ -54,7 +54,7 @@ type provisionalQueue struct {
 // runCommits commits one group after another while this controller leads.
 func (q *provisionalQueue) runCommits(ctx context.Context) {
 	var nextCommitAt, expectsBurstUntil time.Time
-	var meanCommitTime time.Duration
+	budgets := newBudgetController(q.config.CoreCount)
 	for q.markers.waitForGroup(ctx) == nil {
 		delay := time.Until(nextCommitAt)
 		if delay <= 0 && time.Now().Before(expectsBurstUntil) {
@@ -76,8 +76,7 @@ func (q *provisionalQueue) runCommits(ctx context.Context) {
 				return markersResponse{}, err
 			}
 			q.added.Notify()
-			meanCommitTime = updateMean(meanCommitTime, time.Since(startedAt))
-			budget := q.computeCallBudget(meanCommitTime)
+			budget := q.newCallBudget(budgets.recordCommit(time.Since(startedAt)))
 			if q.metrics.callBudget.Set(float64(budget.CallsPerSecond)); budget.CallsPerSecond > 0 {
 				nextCommitAt, expectsBurstUntil = startedAt.Add(fastCommitInterval), time.Time{}
 			} else if time.Since(startedAt) >= maxFastCallTime {
@@ -88,9 +87,8 @@ func (q *provisionalQueue) runCommits(ctx context.Context) {
 	}
 }
 
-// computeCallBudget returns no budget in a cluster without delegates, where every node calls the leader.
-func (q *provisionalQueue) computeCallBudget(meanCommitTime time.Duration) callBudget {
-	callsPerSecond := computeCallRate(q.config.CoreCount, meanCommitTime)
+// newCallBudget returns no budget in a cluster without delegates, where every node calls the leader.
+func (q *provisionalQueue) newCallBudget(callsPerSecond uint64) callBudget {
 	if tree := q.routes.getTree(); callsPerSecond == 0 || tree.counts[0] == 0 || !callBudgetGate.IsOpen(tree.clusterMap.ClusterVersion) {
 		return callBudget{}
 	}
