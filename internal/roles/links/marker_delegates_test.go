@@ -1,9 +1,11 @@
 package links
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/version"
 )
 
 type fixedView struct {
@@ -48,4 +50,77 @@ func TestNoDelegateHasManyChildren(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestNodesWithoutRecordsAreTheOnlyDelegatesIfTheySuffice(t *testing.T) {
+	const collectorCount, storageCount = 283, 175
+	for queryCount, suffices := range map[int]bool{15: true, 12: true, 11: false} {
+		clusterMap := &cluster.Map{}
+		for role, count := range map[cluster.Role]int{cluster.RoleQuery: queryCount, cluster.RoleCollector: collectorCount, cluster.RoleStorage: storageCount} {
+			for range count {
+				clusterMap.Nodes = append(clusterMap.Nodes, cluster.Node{ID: cluster.NodeID(len(clusterMap.Nodes) + 1), Roles: []cluster.Role{role}})
+			}
+		}
+		hasOnlyQueryNodes := true
+		for _, node := range clusterMap.Nodes {
+			routes := &markerRoutes{view: fixedView{clusterMap: clusterMap, localID: node.ID}}
+			for level := range uint8(maxDelegateLevelCount) {
+				choices, choiceCount := map[cluster.NodeID]bool{}, routes.getTree().countChoices(level)
+				for skippedCount := range choiceCount {
+					delegate := routes.findDelegate(level, skippedCount)
+					choices[delegate], hasOnlyQueryNodes = true, hasOnlyQueryNodes && clusterMap.Nodes[delegate-1].HasRole(cluster.RoleQuery)
+				}
+				if len(choices) != choiceCount || choiceCount < minPoolSize {
+					t.Fatalf("node %d has %d delegates at level %d, expected %d and at least %d", node.ID, len(choices), level, choiceCount, minPoolSize)
+				}
+			}
+		}
+		if hasOnlyQueryNodes != suffices {
+			t.Errorf("with %d query nodes, hasOnlyQueryNodes is %t, expected %t", queryCount, hasOnlyQueryNodes, suffices)
+		}
+	}
+}
+
+func TestHedgesAreATenthOfTheCalls(t *testing.T) {
+	const callCount = 1000
+	var h hedger
+	hedgeCount := 0
+	for range callCount {
+		if h.takeCredit() {
+			hedgeCount++
+		}
+		h.addCredit()
+	}
+	if minCount := callCount / callsPerHedge; hedgeCount < minCount || hedgeCount > minCount+maxHedgeBurstCount {
+		t.Errorf("%d slow calls have %d hedges, expected %d to %d", callCount, hedgeCount, minCount, minCount+maxHedgeBurstCount)
+	}
+}
+
+func TestLeaderGrantsNoBudgetBeforeItsGate(t *testing.T) {
+	for _, clusterVersion := range []version.Version{callBudgetGate.GetVersion() - 1, callBudgetGate.GetVersion()} {
+		view := fixedView{clusterMap: &cluster.Map{ClusterVersion: clusterVersion}, localID: 1}
+		for id := range cluster.NodeID(20) {
+			view.clusterMap.Nodes = append(view.clusterMap.Nodes, cluster.Node{ID: id + 1, Roles: cluster.AllRoles})
+		}
+		queue := &provisionalQueue{Searcher: &Searcher{config: Config{View: view}}, routes: &markerRoutes{view: view}}
+		encoded, _ := (&markersResponse{Witnessed: 1, Head: 2, Budget: queue.newCallBudget(1000)}).AppendBinary(nil)
+		if hasOldFormat := bytes.Equal(encoded, []byte{1, 2}); hasOldFormat == callBudgetGate.IsOpen(clusterVersion) {
+			t.Errorf("the response at cluster version %d is %x", clusterVersion, encoded)
+		}
+	}
+}
+
+func FuzzMarkersResponse(f *testing.F) {
+	f.Add([]byte{1, 2})
+	f.Add([]byte{1, 2, 3})
+	f.Add([]byte{1, 2, 3, 4})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var first, second markersResponse
+		if first.UnmarshalBinary(data) != nil {
+			return
+		}
+		if encoded, _ := first.AppendBinary(nil); second.UnmarshalBinary(encoded) != nil || second != first {
+			t.Errorf("%+v is decoded as %+v", first, second)
+		}
+	})
 }

@@ -13,8 +13,8 @@ const (
 	// The mean starts at initialCallTime, and a sample has a weight of 1/meanSampleCount.
 	initialCallTime = 40 * time.Millisecond
 	meanSampleCount = 8
-	// After a burst of maxHedgeBurstCount hedges, a level makes one for callsPerHedge calls.
-	maxHedgeBurstCount = 4
+	// After a burst of maxHedgeBurstCount hedges, which covers its calls in flight, a level makes one for callsPerHedge calls.
+	maxHedgeBurstCount = 8
 	callsPerHedge      = 10
 )
 

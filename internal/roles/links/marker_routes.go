@@ -14,8 +14,8 @@ const (
 	// A delegate serves childFactor times maxDirectCallCount nodes. The leader serves as many
 	// nodes itself, but only maxDirectCallCount/childFactor delegates, since it has more to do in such a cluster.
 	childFactor = 2
-	// A delegate serves up to spareChildFactor times as many collectors if all delegates then are nodes that hold no records.
-	spareChildFactor = 2
+	// A delegate serves up to spareChildFactor times maxDirectCallCount collectors if all delegates then are nodes that hold no records.
+	spareChildFactor = 3
 	// A cluster of fewer than minDelegatedNodeCount has hardly a node that is no controller.
 	minDelegatedNodeCount = 5
 	// A level has at least minPoolSize delegates, so that a hedge has a target. The added one has no children of its own.
@@ -34,6 +34,8 @@ type delegateTree struct {
 	collectorCount int
 	// counts has the delegates with children at each level.
 	counts [maxDelegateLevelCount]int
+	// The upper pool starts with the first of candidates, and the lower one at lowerOffset.
+	lowerOffset int
 }
 
 func newDelegateTree(current *cluster.Map, localID cluster.NodeID, maxDirectCallCount int) *delegateTree {
@@ -50,8 +52,12 @@ func newDelegateTree(current *cluster.Map, localID cluster.NodeID, maxDirectCall
 	}
 	maxDirectCallCount = cmp.Or(maxDirectCallCount, cluster.DefaultMaxDirectCallCount)
 	tree.counts = countDelegates(len(tree.candidates), maxDirectCallCount)
-	if count := spareCount - tree.getPoolSize(1); count >= minPoolSize && count*spareChildFactor*childFactor*maxDirectCallCount >= tree.collectorCount {
-		tree.counts[0] = min(tree.counts[0], count)
+	tree.lowerOffset = tree.getPoolSize(1)
+	// The pools overlap only if the lower one would otherwise need a node with records.
+	childCount := spareChildFactor * maxDirectCallCount
+	if minCount := max((tree.collectorCount+childCount-1)/childCount, minPoolSize); spareCount >= minCount {
+		tree.counts[0] = min(tree.counts[0], max(spareCount-tree.lowerOffset, minCount))
+		tree.lowerOffset = min(tree.lowerOffset, spareCount-tree.getPoolSize(0))
 	}
 	return tree
 }
@@ -141,12 +147,12 @@ func (r *markerRoutes) findDelegate(level uint8, skippedCount int) cluster.NodeI
 	if step := skippedCount % tree.countChoices(level); step > 0 {
 		index = (index + 1 + (tree.localIndex/count+step-1)%(poolSize-1)) % poolSize
 	}
-	// The upper level has the first candidates. A node that was in no pool replaces one that is down.
 	if level == 0 {
-		index += tree.getPoolSize(1)
+		index += tree.lowerOffset
 	}
+	// A node that is in no pool replaces one that is down.
 	for step := range successorCount {
-		if delegate := tree.candidates[(index+step*(tree.getPoolSize(0)+tree.getPoolSize(1)))%len(tree.candidates)]; !r.view.IsDown(delegate) {
+		if delegate := tree.candidates[(index+step*(tree.lowerOffset+tree.getPoolSize(0)))%len(tree.candidates)]; !r.view.IsDown(delegate) {
 			return delegate
 		}
 	}
