@@ -90,9 +90,10 @@ func TestLeaderWithSpareCoresGetsDirectCallsOnlyWhileItIsFast(t *testing.T) {
 		for range 2 {
 			c.provisionalDelay.Store(0)
 			c.sendBatches(c.nodes, 3*time.Second)
-			delegatedCount := c.countMarkerCalls("delegate")
-			if c.sendBatches(c.nodes, time.Second); c.countMarkerCalls("delegate") != delegatedCount {
-				t.Errorf("%d calls have used a delegate of a fast leader, expected 0", c.countMarkerCalls("delegate")-delegatedCount)
+			delegatedCount, directCount := c.countMarkerCalls("delegate"), c.countMarkerCalls("leader")
+			c.sendBatches(c.nodes, time.Second)
+			if delegatedCount, directCount = c.countMarkerCalls("delegate")-delegatedCount, c.countMarkerCalls("leader")-directCount; delegatedCount != 0 || directCount != 100 {
+				t.Errorf("100 batches have made %d calls to delegates and %d to a fast leader, expected 0 and 100", delegatedCount, directCount)
 			}
 			c.provisionalDelay.Store(int64(300 * time.Millisecond))
 			c.sendBatches(c.nodes, 3*time.Second)
@@ -107,7 +108,7 @@ func TestLeaderWithSpareCoresGetsDirectCallsOnlyWhileItIsFast(t *testing.T) {
 }
 
 func TestNodeThatIsCutOffFromItsGrantingLeaderUsesADelegate(t *testing.T) {
-	runRouteTest(t, 8, func(t *testing.T, c *routeTest) {
+	runRouteTest(t, 8, func(_ *testing.T, c *routeTest) {
 		for _, node := range c.nodes[controllerCount:] {
 			c.sendBatches(c.nodes, time.Second)
 			for _, controller := range c.nodes[:controllerCount] {

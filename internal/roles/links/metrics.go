@@ -60,7 +60,7 @@ func (s *Searcher) registerMetrics() {
 			Buckets: []float64{0.1, 1, 4, 15, 60, 300},
 		}),
 		callBudget: factory.NewGauge(prometheus.GaugeOpts{
-			Name: "tombline_erasure_marker_call_budget", Help: "Calls with late links a second that this controller last granted to the collectors as their leader.",
+			Name: "tombline_erasure_marker_call_budget", Help: "Calls with late links a second that the controller leader has last granted to all nodes together.",
 		}),
 		linkCount: factory.NewCounter(prometheus.CounterOpts{
 			Name: "tombline_erasure_link_tombstones_total", Help: "Link tombstones that this controller has appended to the ledger.",

@@ -55,6 +55,7 @@ type provisionalQueue struct {
 func (q *provisionalQueue) runCommits(ctx context.Context) {
 	var nextCommitAt, expectsBurstUntil time.Time
 	budgets := newBudgetController(q.config.CoreCount)
+	defer q.metrics.callBudget.Set(0)
 	for q.markers.waitForGroup(ctx) == nil {
 		delay := time.Until(nextCommitAt)
 		if delay <= 0 && time.Now().Before(expectsBurstUntil) {
