@@ -59,7 +59,7 @@ Nine single-role processes with `GOMAXPROCS=1` on nine cores of a shared EPYC gu
 ## What is left
 
 - A search needs every partition leader, and no copy can stand in for a starved one.
-- The acknowledgement still passes two delegates and the leader. With a balancer, 300 machines had a p50 of 160 ms with erased senders and 49 ms without. A starved lower delegate delays all its children.
+- The acknowledgement still passes two delegates and the leader. With a balancer, 300 machines had a p50 of 160 ms with erased senders and 49 ms without. A starved lower delegate delays all its children. [Shorter routes](routes-of-late-links.md) followed.
 - The leader's core bounds the rate. A follower could run the searches, and a leader on a starved machine could hand over.
 - At 50,000 late links a second, extending the lists of unswept link tombstones for reads is a fifth of a storage profile. Letting a list serve ranges of less than half its size lowered that from 21 and 24% to 13 and 14% in one run, but a sweep could then search the list of the previous period too. Not kept. Two levels, a large and a recent list, would remove the copying.
 - A trace lookup still calls every storage node.
