@@ -20,11 +20,20 @@ The wait for the late link, in ms. The p99 is that of the collectors that are no
 |---|---|---|--:|---|---|
 | Before | 36, 35, 44 | 160, 63, 273 | 167 | 37; 134 | 37; 73 |
 | One level of query nodes, with shorter timers, without hedges (one seed) | 15 | 82 | 1,830 | | |
-| With hedges (the commit "Pass every late link through one delegate") | 15, 15, 15 | 20, 19, 20 | 1,820 | 17; 23 | 25; 37 |
+| **With hedges** | 15, 15, 15 | 20, 19, 20 | 1,820 | 17; 23 | 25; 37 |
 | Direct calls, within a budget that follows the mean of the last 8 commits (the commit "Send late links to a leader with spare cores, and hedge slow delegates", one seed) | 11 | 16 | 4,000 | 16; 23 | **179; 385** |
-| **Direct calls, within a budget with additive increase and multiplicative decrease** | 11, 11, 11 | 17, 17, 17 | 3,980 | 16; 23 | 31; 67 |
+| Direct calls, within a budget with additive increase and multiplicative decrease (the commit "Limit a delegate to 24 collectors, and test the routes of late links") | 11, 11, 11 | 17, 17, 17 | 3,980 | 16; 23 | 31; 67 |
 
 So one level and the timers give 20 ms of the median, hedges the tail, and direct calls 4 ms more. The level and the timers were not measured apart. Direct calls lose to one delegate if the leader's network is one core, and the model cannot decide between those two.
+
+118 machines did, with controllers of four cores and with the diversion of batches, in one run each. These are the p50 and p99 of the whole acknowledgement, in ms:
+
+| Load of a node as on 500 machines at | Before | One hedged delegate | Direct calls |
+|---|---|---|---|
+| 3.1M records/s | 52; 116 | 38; 95 | 44; 142 |
+| 10M | 83; 267 | 64; 307 | 71; 1,227 |
+
+The hosts were worse in the runs with direct calls, so these do not prove a loss. But they show no gain, and **the direct calls were removed.** The budget stays, to decide whether the second level is needed. The p99 at the high load did not improve. All figures of the chosen design are from a build that only disabled the direct calls; their removal also replaced a delegate's single, hedged attempt at the leader with the usual call that retries. One seed of the model then gave the same 15 and 20 ms.
 
 | One-core controllers that lose 30% of their time, 4,000 batches a second | p50 | p99 | Leader's calls a second |
 |---|---|---|---|
@@ -48,7 +57,7 @@ Such controllers without stolen time, at 13,000 batches a second and one seed, h
 |---|---|---|---|
 | Before | 20, 20, 28 | 224, 252, 228 | 18, 16, 16 |
 | Now, controllers with `GOMAXPROCS=2`: hedges alone | 26, 22, 22 | 75, 77, 59 | 17, 16, 16 |
-| Now, with 8: direct calls | 14, 11, 10 | 53, 32, 34 | 19, 20, 17 |
+| With 8, and the direct calls that were later removed | 14, 11, 10 | 53, 32, 34 | 19, 20, 17 |
 
 ## Wrong guesses
 
@@ -62,5 +71,5 @@ After the commit it waits for witnesses only if the partition leader's report is
 
 ## What is left
 
-- A starved receiver: over all collectors, the p99 of the model is 38 to 47 ms.
+- A starved receiver: over all collectors, the p99 of the model is 47 to 52 ms.
 - Commits every 2 ms make up to five times as many groups in the queue, each a key that a read of the head scans. At 6,250 entries a second on 118 machines, the old leader spent 2.5% of a core on those reads, 1.1% on applying entries and 1.5% on searches. The leader's time for each entry at 50,000 a second was not measured again; it was [2.4 µs](cost-of-a-late-trace.md#the-constant).

@@ -85,15 +85,15 @@ func TestPausedDelegateDelaysNoBatchUntilItsFailover(t *testing.T) {
 	})
 }
 
-func TestLeaderWithSpareCoresGetsDirectCallsOnlyWhileItIsFast(t *testing.T) {
+func TestLeaderWithSpareCoresHasOneLevelOfDelegatesOnlyWhileItIsFast(t *testing.T) {
 	runRouteTest(t, 8, func(t *testing.T, c *routeTest) {
 		for range 2 {
 			c.provisionalDelay.Store(0)
 			c.sendBatches(c.nodes, 3*time.Second)
-			delegatedCount, directCount := c.countMarkerCalls("delegate"), c.countMarkerCalls("leader")
+			previousCount := c.countMarkerCalls("delegate")
 			c.sendBatches(c.nodes, time.Second)
-			if delegatedCount, directCount = c.countMarkerCalls("delegate")-delegatedCount, c.countMarkerCalls("leader")-directCount; delegatedCount != 0 || directCount != 100 {
-				t.Errorf("100 batches have made %d calls to delegates and %d to a fast leader, expected 0 and 100", delegatedCount, directCount)
+			if count := c.countMarkerCalls("delegate") - previousCount; count != 100 {
+				t.Errorf("100 batches have made %d calls to the delegates of a fast leader, expected one each", count)
 			}
 			c.provisionalDelay.Store(int64(300 * time.Millisecond))
 			c.sendBatches(c.nodes, 3*time.Second)
@@ -107,7 +107,7 @@ func TestLeaderWithSpareCoresGetsDirectCallsOnlyWhileItIsFast(t *testing.T) {
 	})
 }
 
-func TestNodeThatIsCutOffFromItsGrantingLeaderUsesADelegate(t *testing.T) {
+func TestDelegateThatIsCutOffFromItsGrantingLeaderFailsNoBatch(t *testing.T) {
 	runRouteTest(t, 8, func(_ *testing.T, c *routeTest) {
 		for _, node := range c.nodes[controllerCount:] {
 			c.sendBatches(c.nodes, time.Second)

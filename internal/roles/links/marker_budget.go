@@ -2,12 +2,8 @@ package links
 
 import (
 	"math"
-	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
-	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/version"
 )
 
@@ -23,23 +19,11 @@ const (
 	budgetRecoveryTime   = 8 * time.Second
 	// The leader grants no budget below minCallsPerSecond.
 	minCallsPerSecond = callsPerSpareCore / 2
-	// The node of a batch may save its share for maxGrantedBurstCount calls.
-	maxGrantedBurstCount = 4
-	// A call within the budget that takes maxGrantedCallTime revokes the grant of its node, and is hedged through a delegate.
-	maxGrantedCallTime = 100 * time.Millisecond
-	// grantValidity is how long after a response its budget counts.
-	grantValidity = 10 * time.Second
 )
 
 var callBudgetGate = version.NewGate("the call budget for pending markers", 3)
 
-// callBudget lets all nodes together call Leader about CallsPerSecond times a second, the lower delegates first. Its zero value allows no call.
-type callBudget struct {
-	Leader         cluster.NodeID
-	CallsPerSecond uint64
-}
-
-// budgetController adapts callBudget.CallsPerSecond in one term. Its cores do not show a leader whose network or disk is the limit.
+// budgetController adapts markersResponse.CallBudget in one term. Its cores do not show a leader whose network or disk is the limit.
 type budgetController struct {
 	maxCallsPerSecond, callsPerSecond float64
 	periodStartedAt                   time.Time
@@ -72,71 +56,13 @@ func (c *budgetController) recordCommit(commitTime time.Duration) (callsPerSecon
 	return uint64(c.callsPerSecond)
 }
 
-// callGrant is the share of one node in the last callBudget that it has received. It is safe for concurrent use.
-type callGrant struct {
-	// limiter admits the calls with level 0.
-	limiter *rate.Limiter
-
-	// mutex guards the fields below.
-	mutex sync.Mutex
-	// leader is 0 without a grant.
-	leader    cluster.NodeID
-	updatedAt time.Time
-	// delegateInterval is the time between two calls at which the lower delegates would use the whole budget.
-	delegateInterval time.Duration
-	// A call of suspectedLeader has failed at failedAt. This node may be cut off from it.
-	suspectedLeader cluster.NodeID
-	failedAt        time.Time
-}
-
-func newCallGrant() *callGrant { return &callGrant{limiter: rate.NewLimiter(0, maxGrantedBurstCount)} }
-
-func (g *callGrant) update(budget callBudget, tree *delegateTree) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.leader = 0; budget.CallsPerSecond == 0 || tree.counts[0] == 0 {
-		return
+// computeDelegateInterval returns the time between two calls at which the lower delegates of tree use
+// callBudget, and whether that lets them skip the upper ones. Otherwise the result is forwardInterval.
+func computeDelegateInterval(callBudget uint64, tree *delegateTree) (_ time.Duration, isGranted bool) {
+	if callBudget > 0 {
+		if interval := uint64(tree.getPoolSize(0)) * uint64(time.Second) / callBudget; interval <= uint64(forwardInterval) {
+			return time.Duration(interval), true
+		}
 	}
-	g.leader, g.updatedAt = budget.Leader, time.Now()
-	callsPerSecond, delegateCount := float64(budget.CallsPerSecond), float64(tree.getPoolSize(0))
-	g.delegateInterval = time.Duration(delegateCount / callsPerSecond * float64(time.Second))
-	g.limiter.SetLimit(rate.Limit(max(callsPerSecond-delegateCount/forwardInterval.Seconds(), 0) / float64(max(tree.collectorCount, 1))))
-}
-
-// revoke ends the grant until the next update.
-func (g *callGrant) revoke() {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.leader = 0
-}
-
-// suspect makes the grants of leader invalid for suspicionPeriod.
-func (g *callGrant) suspect(leader cluster.NodeID) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.suspectedLeader, g.failedAt = leader, time.Now()
-}
-
-func (g *callGrant) isValidLocked() bool {
-	return g.leader != 0 && time.Since(g.updatedAt) < grantValidity && (g.leader != g.suspectedLeader || time.Since(g.failedAt) > suspicionPeriod)
-}
-
-// admitCall returns the leader if one call with level may skip the delegates, or else 0.
-func (g *callGrant) admitCall(level uint8) cluster.NodeID {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.isValidLocked() && g.delegateInterval <= forwardInterval && (level > 0 || g.limiter.Allow()) {
-		return g.leader
-	}
-	return 0
-}
-
-// getForwardInterval returns the least time between the starts of two calls of a delegate.
-func (g *callGrant) getForwardInterval() time.Duration {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.isValidLocked() {
-		return min(g.delegateInterval, forwardInterval)
-	}
-	return forwardInterval
+	return forwardInterval, false
 }

@@ -17,8 +17,8 @@ import (
 	"github.com/torvik/tombline/internal/replication/transport"
 )
 
-// In a large cluster, a node calls the leader only within the call budget that the leader grants. Its other pending
-// markers pass through one or two levels of delegates. A delegate responds only with the response of the leader (I14).
+// In a large cluster, the pending markers of all nodes pass through one or two levels of delegates. The lower ones skip the
+// upper ones while the leader grants them a call budget. A delegate responds only with the response of the leader (I14).
 //
 // Each level of a node has a fixed number of calls in flight, and groups the markers that arrive meanwhile. A call is
 // repeated only if its callee fails or answers no ping, or as a hedge. So a slow leader gets fewer calls, and never more.
@@ -40,7 +40,8 @@ type markerForwarder struct {
 	control   *control.Client
 	transport *transport.Transport
 	routes    *markerRoutes
-	grant     *callGrant
+	// callBudget is that of the last response to this node as a lower delegate, or 0 after a failure.
+	callBudget atomic.Uint64
 	// queues and hedgers are indexed by the markersRequest.Level of the calls for them.
 	queues  [1 + maxDelegateLevelCount]*markerQueue
 	hedgers [maxDelegateLevelCount]hedger
@@ -53,7 +54,7 @@ type markerForwarder struct {
 func startMarkerForwarder(registerer prometheus.Registerer, controlClient *control.Client, t *transport.Transport, view cluster.View, maxDirectCallCount int) *markerForwarder {
 	ctx, cancel := context.WithCancel(context.Background())
 	f := &markerForwarder{
-		control: controlClient, transport: t, routes: &markerRoutes{view: view, maxDirectCallCount: maxDirectCallCount}, grant: newCallGrant(),
+		control: controlClient, transport: t, routes: &markerRoutes{view: view, maxDirectCallCount: maxDirectCallCount},
 		metrics: newMarkerMetrics(registerer), cancel: cancel,
 	}
 	for level := range f.queues {
@@ -122,17 +123,17 @@ func (f *markerForwarder) runCalls(ctx context.Context, level uint8) {
 			response, err := f.sendRequest(ctx, &markersRequest{Level: level, Entries: group.entries})
 			lastCallTime.Store(int64(time.Since(startedAt)))
 			isFast.Store(err == nil && time.Since(startedAt) < maxFastCallTime)
-			if err == nil {
-				f.grant.update(response.Budget, f.routes.getTree())
+			if response = cmp.Or(response, new(markersResponse)); level == 1 {
+				f.callBudget.Store(response.CallBudget)
 			}
-			group.complete(*cmp.Or(response, new(markersResponse)), err)
+			group.complete(*response, err)
 			select {
 			case callEnded <- struct{}{}:
 			default:
 			}
 		})
 		if level > 0 {
-			interval := f.grant.getForwardInterval()
+			interval, _ := f.getCallInterval(level)
 			if !isSlow {
 				interval = max(interval, min(time.Duration(lastCallTime.Load()), maxFastCallTime)/time.Duration(maxCallCounts[level]))
 			}
@@ -141,16 +142,19 @@ func (f *markerForwarder) runCalls(ctx context.Context, level uint8) {
 	}
 }
 
-// sendRequest calls the leader without a grant only if the level has no delegate, or all have failed. The leader may get the entries twice.
+// getCallInterval returns the least time between the starts of two calls with level, and whether they have a call budget.
+func (f *markerForwarder) getCallInterval(level uint8) (_ time.Duration, isGranted bool) {
+	if level != 1 {
+		return forwardInterval, false
+	}
+	return computeDelegateInterval(f.callBudget.Load(), f.routes.getTree())
+}
+
+// sendRequest calls the leader without a call budget only if the level has no delegate, or all have failed. The leader may get the entries twice.
 func (f *markerForwarder) sendRequest(ctx context.Context, request *markersRequest) (*markersResponse, error) {
 	level := request.Level
-	if level == maxDelegateLevelCount {
+	if _, isGranted := f.getCallInterval(level); isGranted || level == maxDelegateLevelCount {
 		return f.callControl(ctx, request)
-	}
-	if leader := f.grant.admitCall(level); leader != 0 {
-		if response, err := f.callGrantingLeader(ctx, leader, request); isFinal(err) || ctx.Err() != nil {
-			return response, err
-		}
 	}
 	for range f.routes.getTree().countChoices(level) {
 		delegate, skippedCount := f.routes.selectDelegate(level)
@@ -176,24 +180,6 @@ func (f *markerForwarder) callDelegate(ctx context.Context, delegate cluster.Nod
 	return forwardMarkersMethod.Call(transport.WithFailover(ctx), f.transport, transport.To(delegate), request)
 }
 
-// callGrantingLeader makes one attempt. During an election, only the last level of delegates looks for the new leader.
-func (f *markerForwarder) callGrantingLeader(ctx context.Context, leader cluster.NodeID, request *markersRequest) (*markersResponse, error) {
-	f.metrics.leaderCallCount.Inc()
-	response, isHedgeResponse, err := callWithHedge(ctx, maxGrantedCallTime, func(ctx context.Context) (*markersResponse, error) {
-		return resolveMarkersMethod.Call(transport.WithFailover(ctx), f.transport, transport.To(leader), request)
-	}, func(ctx context.Context) *markersResponse {
-		f.grant.revoke()
-		delegate, _ := f.routes.selectDelegate(request.Level)
-		return f.sendHedge(ctx, delegate, request)
-	})
-	f.hedgers[request.Level].addCredit()
-	if isHedgeResponse || !isFinal(err) {
-		f.grant.suspect(leader)
-	}
-	f.metrics.recordHedgeResponse(isHedgeResponse)
-	return response, err
-}
-
 // callHedgedDelegate avoids delegate for a time if it fails, or if its hedge responds first and in the usual time. A slow leader delays both.
 func (f *markerForwarder) callHedgedDelegate(ctx context.Context, delegate cluster.NodeID, skippedCount int, request *markersRequest) (*markersResponse, error) {
 	f.metrics.delegateCallCount.Inc()
@@ -202,14 +188,18 @@ func (f *markerForwarder) callHedgedDelegate(ctx context.Context, delegate clust
 	response, isHedgeResponse, err := callWithHedge(ctx, delay, func(ctx context.Context) (*markersResponse, error) {
 		return f.callDelegate(ctx, delegate, request)
 	}, func(ctx context.Context) *markersResponse {
-		if successor := f.routes.findDelegate(request.Level, skippedCount+1); successor != delegate && delay < maxFastCallTime {
-			return f.sendHedge(ctx, successor, request)
+		successor := f.routes.findDelegate(request.Level, skippedCount+1)
+		if successor == 0 || successor == delegate || delay >= maxFastCallTime || !hedger.takeCredit() {
+			return nil
 		}
-		return nil
+		f.metrics.hedgeCallCount.Inc()
+		response, _ := f.callDelegate(ctx, successor, request) // The error of the first call is the result.
+		return response
 	})
 	callTime := time.Since(startedAt)
 	if isHedgeResponse {
 		callTime -= delay
+		f.metrics.hedgeResponseCount.Inc()
 	}
 	if hedger.addCredit(); err == nil {
 		hedger.recordCallTime(callTime)
@@ -218,16 +208,5 @@ func (f *markerForwarder) callHedgedDelegate(ctx context.Context, delegate clust
 	if isHedgeResponse && callTime < delay || !isFinal(err) {
 		f.routes.suspectDelegate(request.Level, skippedCount)
 	}
-	f.metrics.recordHedgeResponse(isHedgeResponse)
 	return response, err
-}
-
-// sendHedge returns nil if delegate is 0, if the level has no credit for a hedge, or if the call fails.
-func (f *markerForwarder) sendHedge(ctx context.Context, delegate cluster.NodeID, request *markersRequest) *markersResponse {
-	if delegate == 0 || !f.hedgers[request.Level].takeCredit() {
-		return nil
-	}
-	f.metrics.hedgeCallCount.Inc()
-	response, _ := f.callDelegate(ctx, delegate, request) // The caller has the error of the first call.
-	return response
 }

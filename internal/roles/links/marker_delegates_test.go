@@ -102,8 +102,8 @@ func TestLeaderGrantsNoBudgetBeforeItsGate(t *testing.T) {
 		for id := range cluster.NodeID(20) {
 			view.clusterMap.Nodes = append(view.clusterMap.Nodes, cluster.Node{ID: id + 1, Roles: cluster.AllRoles})
 		}
-		queue := &provisionalQueue{Searcher: &Searcher{config: Config{View: view}}, routes: &markerRoutes{view: view}}
-		encoded, _ := (&markersResponse{Witnessed: 1, Head: 2, Budget: queue.newCallBudget(1000)}).AppendBinary(nil)
+		queue := &provisionalQueue{routes: &markerRoutes{view: view}}
+		encoded, _ := (&markersResponse{Witnessed: 1, Head: 2, CallBudget: queue.limitCallBudget(1000)}).AppendBinary(nil)
 		if hasOldFormat := bytes.Equal(encoded, []byte{1, 2}); hasOldFormat == callBudgetGate.IsOpen(clusterVersion) {
 			t.Errorf("the response at cluster version %d is %x", clusterVersion, encoded)
 		}

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -45,14 +44,14 @@ type markersResponse struct {
 	Witnessed logpos.Sequence
 	// Head is that of the ledger. The sooner a collector has a link tombstone, the fewer of its records it writes and then scrubs.
 	Head logpos.Sequence
-	// Budget is zero until callBudgetGate is open.
-	Budget callBudget
+	// CallBudget is the calls a second that the leader takes from all lower delegates together. It is 0 until callBudgetGate is open.
+	CallBudget uint64
 }
 
 func (r *markersResponse) AppendBinary(dst []byte) ([]byte, error) {
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.Witnessed)), uint64(r.Head))
-	if r.Budget != (callBudget{}) {
-		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.Budget.Leader)), r.Budget.CallsPerSecond)
+	if r.CallBudget > 0 {
+		dst = binary.AppendUvarint(dst, r.CallBudget)
 	}
 	return dst, nil
 }
@@ -61,7 +60,7 @@ func (r *markersResponse) UnmarshalBinary(data []byte) error {
 	input := codec.Decoder{Data: data}
 	*r = markersResponse{Witnessed: logpos.Sequence(input.ReadUvarint()), Head: logpos.Sequence(input.ReadUvarint())}
 	if len(input.Data) > 0 {
-		r.Budget = callBudget{Leader: cluster.NodeID(input.ReadUvarint()), CallsPerSecond: input.ReadUvarint()}
+		r.CallBudget = input.ReadUvarint()
 	}
 	if input.Failed || len(input.Data) > 0 {
 		return errMalformedMarkers

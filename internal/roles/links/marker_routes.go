@@ -29,9 +29,8 @@ const (
 type delegateTree struct {
 	clusterMap *cluster.Map
 	// candidates is the result of listCandidates, and has this node at localIndex.
-	candidates     []cluster.NodeID
-	localIndex     int
-	collectorCount int
+	candidates []cluster.NodeID
+	localIndex int
 	// counts has the delegates with children at each level.
 	counts [maxDelegateLevelCount]int
 	// The upper pool starts with the first of candidates, and the lower one at lowerOffset.
@@ -39,13 +38,14 @@ type delegateTree struct {
 }
 
 func newDelegateTree(current *cluster.Map, localID cluster.NodeID, maxDirectCallCount int) *delegateTree {
-	tree, spareCount := &delegateTree{clusterMap: current, candidates: listCandidates(current)}, 0
+	tree := &delegateTree{clusterMap: current, candidates: listCandidates(current)}
+	var collectorCount, spareCount int
 	tree.localIndex = max(slices.Index(tree.candidates, localID), 0)
 	for index := range current.Nodes {
 		switch node := &current.Nodes[index]; {
 		case node.Decommissioned:
 		case node.HasRole(cluster.RoleCollector):
-			tree.collectorCount++
+			collectorCount++
 		case !node.HasRole(cluster.RoleStorage) && !node.HasRole(cluster.RoleController):
 			spareCount++
 		}
@@ -55,7 +55,7 @@ func newDelegateTree(current *cluster.Map, localID cluster.NodeID, maxDirectCall
 	tree.lowerOffset = tree.getPoolSize(1)
 	// The pools overlap only if the lower one would otherwise need a node with records.
 	childCount := spareChildFactor * maxDirectCallCount
-	if minCount := max((tree.collectorCount+childCount-1)/childCount, minPoolSize); spareCount >= minCount {
+	if minCount := max((collectorCount+childCount-1)/childCount, minPoolSize); spareCount >= minCount {
 		tree.counts[0] = min(tree.counts[0], max(spareCount-tree.lowerOffset, minCount))
 		tree.lowerOffset = min(tree.lowerOffset, spareCount-tree.getPoolSize(0))
 	}

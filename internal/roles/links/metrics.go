@@ -31,12 +31,6 @@ func newMarkerMetrics(registerer prometheus.Registerer) markerMetrics {
 	}
 }
 
-func (m markerMetrics) recordHedgeResponse(isHedgeResponse bool) {
-	if isHedgeResponse {
-		m.hedgeResponseCount.Inc()
-	}
-}
-
 func (s *Searcher) registerMetrics() {
 	factory := promauto.With(s.Env.Metrics)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
@@ -60,7 +54,7 @@ func (s *Searcher) registerMetrics() {
 			Buckets: []float64{0.1, 1, 4, 15, 60, 300},
 		}),
 		callBudget: factory.NewGauge(prometheus.GaugeOpts{
-			Name: "tombline_erasure_marker_call_budget", Help: "Calls with late links a second that the controller leader has last granted to all nodes together.",
+			Name: "tombline_erasure_marker_call_budget", Help: "Calls with late links a second that the controller leader has last granted to its delegates.",
 		}),
 		linkCount: factory.NewCounter(prometheus.CounterOpts{
 			Name: "tombline_erasure_link_tombstones_total", Help: "Link tombstones that this controller has appended to the ledger.",

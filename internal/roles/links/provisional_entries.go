@@ -77,23 +77,23 @@ func (q *provisionalQueue) runCommits(ctx context.Context) {
 				return markersResponse{}, err
 			}
 			q.added.Notify()
-			budget := q.newCallBudget(budgets.recordCommit(time.Since(startedAt)))
-			if q.metrics.callBudget.Set(float64(budget.CallsPerSecond)); budget.CallsPerSecond > 0 {
+			budget := q.limitCallBudget(budgets.recordCommit(time.Since(startedAt)))
+			if q.metrics.callBudget.Set(float64(budget)); budget > 0 {
 				nextCommitAt, expectsBurstUntil = startedAt.Add(fastCommitInterval), time.Time{}
 			} else if time.Since(startedAt) >= maxFastCallTime {
 				nextCommitAt = time.Now().Add(slowCommitPause)
 			}
-			return markersResponse{Witnessed: state.Epoch, Head: q.Ledger.Head(), Budget: budget}, nil
+			return markersResponse{Witnessed: state.Epoch, Head: q.Ledger.Head(), CallBudget: budget}, nil
 		})
 	}
 }
 
-// newCallBudget returns no budget in a cluster without delegates, where every node calls the leader.
-func (q *provisionalQueue) newCallBudget(callsPerSecond uint64) callBudget {
-	if tree := q.routes.getTree(); callsPerSecond == 0 || tree.counts[0] == 0 || !callBudgetGate.IsOpen(tree.clusterMap.ClusterVersion) {
-		return callBudget{}
+// limitCallBudget returns 0 before callBudgetGate opens, and in a cluster without delegates.
+func (q *provisionalQueue) limitCallBudget(callsPerSecond uint64) uint64 {
+	if tree := q.routes.getTree(); tree.counts[0] == 0 || !callBudgetGate.IsOpen(tree.clusterMap.ClusterVersion) {
+		return 0
 	}
-	return callBudget{Leader: q.config.View.LocalID(), CallsPerSecond: callsPerSecond}
+	return callsPerSecond
 }
 
 // prepareEpoch returns once a command may append the ledger entry that starts an epoch.
