@@ -51,8 +51,11 @@ func (s *scan) runWithoutProvisionalRows(ctx context.Context, entries *provision
 	}
 	if hasRow, err := s.hasProvisionalRow(ctx, entries); err != nil {
 		return err
-	} else if !hasRow {
+	} else if !hasRow && s.program.Task.Operation == plan.OperationSearch {
 		return s.runOnce(ctx)
+	} else if !hasRow {
+		// The probe may have masked with link tombstones that the first result of a lookup lacks.
+		return s.runWithNewestView(ctx)
 	}
 	s.discardResult()
 	err := s.waitForEntries(ctx, entries, policy.Timeout, !policy.AllowsOmission)

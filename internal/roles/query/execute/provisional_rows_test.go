@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/layout"
@@ -14,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/roles/links/provisional"
 	"github.com/torvik/tombline/internal/roles/query"
 	"github.com/torvik/tombline/internal/roles/query/expression"
+	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -216,4 +218,44 @@ func TestLookupFailsExactlyIfItHasARowOfAProvisionalTrace(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A lookup runs before its probe, which masks with the newest tombstones of the node.
+func TestLookupCountsNoRowWhoseLinkTombstoneArrivesBetweenTwoTurns(t *testing.T) {
+	for turnCount := range 5 {
+		runCluster(t, 3, func(c *testCluster) {
+			span := c.addProvisionalTraces(2)[1]
+			var heldBuffers []chan *store.PageBuffer
+			for _, node := range c.nodes {
+				for range cap(node.server.workers.buffers) {
+					<-node.server.workers.buffers
+					heldBuffers = append(heldBuffers, node.server.workers.buffers)
+				}
+			}
+			var reader sync.WaitGroup
+			defer reader.Wait()
+			reader.Go(func() {
+				lookup := query.Query{Signal: record.Traces, Filters: []expression.Filter{newFilter("trace_id", expression.Equal, string(expression.AppendID(nil, span.TraceID[:])))}}
+				if counted, err := c.engine.Count(c.t.Context(), c.getView(), query.CountRequest{Query: lookup}); err != nil || counted.Count != 0 {
+					c.t.Errorf("Count() = %+v, %v with the link tombstone after %d turns, expected 0", counted, err, turnCount)
+				}
+			})
+			for range turnCount {
+				time.Sleep(10 * time.Millisecond)
+				for _, node := range c.nodes {
+					// The receiver queues behind the waiting workers, so each of those gets one turn.
+					var receiver sync.WaitGroup
+					receiver.Go(func() { <-node.server.workers.buffers })
+					synctest.Wait()
+					node.server.workers.buffers <- new(store.PageBuffer)
+					receiver.Wait()
+				}
+			}
+			c.resolveAfter(10*time.Millisecond, span)
+			time.Sleep(20 * time.Millisecond)
+			for _, buffers := range heldBuffers {
+				buffers <- new(store.PageBuffer)
+			}
+		})
+	}
 }
