@@ -21,8 +21,8 @@ The wait for the late link, in ms. The p99 is that of the collectors that are no
 | Before | 36, 35, 44 | 160, 63, 273 | 167 | 37; 134 | 37; 73 |
 | One level of query nodes, with shorter timers, without hedges (one seed) | 15 | 82 | 1,830 | | |
 | **With hedges** | 15, 15, 15 | 20, 19, 20 | 1,820 | 17; 23 | 25; 37 |
-| Direct calls, within a budget that follows the mean of the last 8 commits (the commit "Send late links to a leader with spare cores, and hedge slow delegates", one seed) | 11 | 16 | 4,000 | 16; 23 | **179; 385** |
-| Direct calls, within a budget with additive increase and multiplicative decrease (the commit "Limit a delegate to 24 collectors, and test the routes of late links") | 11, 11, 11 | 17, 17, 17 | 3,980 | 16; 23 | 31; 67 |
+| Direct calls, within a budget that follows the mean of the last 8 commits (c8414e3c, one seed) | 11 | 16 | 4,000 | 16; 23 | **179; 385** |
+| Direct calls, within a budget with additive increase and multiplicative decrease (d188d022) | 11, 11, 11 | 17, 17, 17 | 3,980 | 16; 23 | 31; 67 |
 
 So one level and the timers give 20 ms of the median, hedges the tail, and direct calls 4 ms more. The level and the timers were not measured apart. Direct calls lose to one delegate if the leader's network is one core, and the model cannot decide between those two.
 
@@ -33,7 +33,7 @@ So one level and the timers give 20 ms of the median, hedges the tail, and direc
 | 3.1M records/s | 52; 116 | 38; 95 | 44; 142 |
 | 10M | 83; 267 | 64; 307 | 71; 1,227 |
 
-The hosts were worse in the runs with direct calls, so these do not prove a loss. But they show no gain, and **the direct calls were removed.** The budget stays, to decide whether the second level is needed. The p99 at the high load did not improve. All figures of the chosen design are from a build that only disabled the direct calls; their removal also replaced a delegate's single, hedged attempt at the leader with the usual call that retries. One seed of the model then gave the same 15 and 20 ms.
+The hosts were worse in the runs with direct calls, so these do not prove a loss. But they show no gain, and **the direct calls were removed** in 418986c1. The budget stays, to decide whether the second level is needed. The p99 at the high load did not improve. All figures of the chosen design are from a build that only disabled the direct calls; their removal also replaced a delegate's single, hedged attempt at the leader with the usual call that retries. One seed of the model then gave the same 15 and 20 ms.
 
 | One-core controllers that lose 30% of their time, 4,000 batches a second | p50 | p99 | Leader's calls a second |
 |---|---|---|---|
@@ -71,5 +71,6 @@ After the commit it waits for witnesses only if the partition leader's report is
 
 ## What is left
 
+- A node chooses only within its pool. An independent tester (a model) cut 9 collectors off from both delegates of 19 nodes: no batch failed, and about 1% waited 1.3 to 2 s. The old build had a p99 of up to 1.3 s, and got about 40% more batches through.
 - A starved receiver: over all collectors, the p99 of the model is 47 to 52 ms.
 - Commits every 2 ms make up to five times as many groups in the queue, each a key that a read of the head scans. At 6,250 entries a second on 118 machines, the old leader spent 2.5% of a core on those reads, 1.1% on applying entries and 1.5% on searches. The leader's time for each entry at 50,000 a second was not measured again; it was [2.4 µs](cost-of-a-late-trace.md#the-constant).
