@@ -27,13 +27,18 @@ import (
 	"github.com/torvik/tombline/internal/interfaces/trafficapi"
 	"github.com/torvik/tombline/internal/roles/audit"
 	"github.com/torvik/tombline/internal/roles/export"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
 )
 
 // newMux returns the routes of a node that has joined, and its ingest service.
 func (n *node) newMux(ctx context.Context) (*api.Mux, *ingest.Service, error) {
+	var findLocalTarget func() *protocol.Target
+	if n.collector != nil {
+		findLocalTarget = n.collector.FindTarget
+	}
 	ingestService, err := ingest.New(n.env, ingest.Config{
 		ClusterKey: n.agent.ClusterKey(), View: n.agent, Router: n.router, Transport: n.transport, CommitLinkTombstones: n.erasures.CommitLinkTombstones,
-		Meter: n.meter, Restorer: n.newRestorer(),
+		Meter: n.meter, Restorer: n.newRestorer(), FindLocalTarget: findLocalTarget,
 		MustShedConnections: func() bool { return n.Config.MaxConnectionAge > 0 && n.agent.MustShedConnections() },
 	})
 	if err != nil {

@@ -143,6 +143,8 @@ type Partition struct {
 	// replica LogRecoverySeed makes itself the only voter.
 	LogRecoveryCount uint64 `json:"log_recovery_count,omitempty"`
 	LogRecoverySeed  Epoch  `json:"log_recovery_seed,omitempty"`
+	// RebindCount is LogRecoveryCount if the last recovery can have lost the binding of a diverted batch, and otherwise 0.
+	RebindCount uint64 `json:"rebind_count,omitzero" gate:"the diversion of a batch"`
 	// MayBeLostAfter holds, for each of those recoveries, the offset that its seed
 	// had applied. The later entries of that log may differ from what storage has.
 	MayBeLostAfter []logpos.Offset `json:"may_be_lost_after,omitempty"`
@@ -179,6 +181,11 @@ type RecoveredLogSuffix struct {
 }
 
 // SeedThroughGate is the gate of RecoveredLogSuffix.SeedThrough and MayBeDeposed.
+
+// DiversionGate is the gate of bindings, and of all that concerns them.
+var DiversionGate = version.NewGate("the diversion of a batch", 3)
+
+// SeedThroughGate is the gate of RecoveredLogSuffix.SeedThrough.
 var SeedThroughGate = version.NewGate("the end of a recovered log", 3)
 
 // UnmarshalJSON also accepts a bare Index, as earlier builds wrote it.

@@ -39,6 +39,8 @@ type Env struct {
 	Fail func(error)
 	// ReadCPUTimes, unless nil, returns the busy and the idle seconds of the cores that the process may run on.
 	ReadCPUTimes func() (busy, idle float64, err error)
+	// MeasureRunQueueDelay, unless nil, returns the recent mean wait of a runnable goroutine for a core.
+	MeasureRunQueueDelay func() time.Duration
 	// ObserveStep, unless nil, is called before and after each peer method and control
 	// command, on its goroutine, so that a simulation can inject a fault there.
 	ObserveStep func(name string, isFinished bool)
@@ -70,7 +72,8 @@ func NewSystemEnv() Env {
 		Phases:  new(phasetrace.Recorder),
 		Fail:    func(err error) { panic(err) },
 
-		ReadCPUTimes: readCPUTimes,
+		ReadCPUTimes:         readCPUTimes,
+		MeasureRunQueueDelay: new(runQueueMeter).measureDelay,
 	}
 }
 

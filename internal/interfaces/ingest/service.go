@@ -66,6 +66,8 @@ type Config struct {
 	// CommitLinkTombstones returns nil once no read can return a record that
 	// protocol.AppendResponse.PendingMarkers links, and otherwise status.Unavailable.
 	CommitLinkTombstones func(ctx context.Context, id cluster.PartitionID, markers string, witnessedSequence logpos.Sequence, sentAt time.Time) error
+	// FindLocalTarget is that of protocol.Forwarder.
+	FindLocalTarget func() *protocol.Target
 	// MustShedConnections, unless nil, reports whether other nodes would serve the senders better. It must not block.
 	MustShedConnections func() bool
 	// MaxBodyBytes bounds a body, both before and after decompression.
@@ -106,7 +108,8 @@ func New(env platform.Env, config Config) (*Service, error) {
 	}
 	s := &Service{config: config, logger: env.Logger, phases: env.Phases, digester: newDigester(config.ClusterKey), decompressors: decompressors}
 	s.budget.limitBytes = config.BudgetBytes
-	s.forwarder = protocol.NewForwarder(config.Router, config.Transport)
+	s.forwarder = protocol.NewForwarder(config.View, config.Router, config.Transport)
+	s.forwarder.FindLocalTarget = config.FindLocalTarget
 	s.limiter = traffic.NewLimiter(config.View, config.Transport)
 	s.admission = newAdmission(config.BudgetBytes, platform.GetCoreCount())
 	s.restorations = newRestorationLimiter(config.BudgetBytes)
@@ -243,7 +246,7 @@ func (s *Service) submit(ctx context.Context, memory *reservation, request submi
 		return response, err
 	}
 	// The ID decides first, whichever node has found the defect: an earlier release may have stored the batch (I1).
-	response, lookupErr := s.callPartition(ctx, forwarded.ID, 0, func(id cluster.PartitionID, deadline time.Time) (*protocol.AppendResponse, error) {
+	response, lookupErr := s.callPartition(ctx, forwarded, 0, func(id cluster.PartitionID, deadline time.Time) (*protocol.AppendResponse, error) {
 		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
 		return protocol.Lookup(ctx, s.config.Router, s.config.Transport, &protocol.LookupRequest{Partition: id, ID: forwarded.ID, PayloadDigest: forwarded.PayloadDigest})
@@ -297,7 +300,7 @@ func (s *Service) convertJSON(memory *reservation, request submission) ([]byte, 
 func (s *Service) appendRequest(ctx context.Context, memory *reservation, permit *admissionPermit, forwarded *protocol.AppendRequest, bodyBytes int) (*protocol.AppendResponse, error) {
 	startedAt := time.Now()
 	forwarded.HoldObserver = permit
-	response, err := s.callPartition(ctx, forwarded.ID, bodyBytes+forwarded.ScopeCopyBytes, func(id cluster.PartitionID, deadline time.Time) (*protocol.AppendResponse, error) {
+	response, err := s.callPartition(ctx, forwarded, bodyBytes+forwarded.ScopeCopyBytes, func(id cluster.PartitionID, deadline time.Time) (*protocol.AppendResponse, error) {
 		forwarded.Partition = id
 		return s.forwarder.Append(ctx, forwarded, deadline)
 	})
@@ -313,18 +316,21 @@ func (s *Service) appendRequest(ctx context.Context, memory *reservation, permit
 	return response, nil
 }
 
-// callPartition runs call for the partition that holds the slot of ingestID. Its timeout grows with sizeBytes.
-func (s *Service) callPartition(ctx context.Context, ingestID protocol.Digest, sizeBytes int,
+// callPartition runs call for the partition that holds the slot of forwarded.ID. If that responds with a binding,
+// it makes forwarded follow that, and runs call again. Its timeout grows with sizeBytes.
+func (s *Service) callPartition(ctx context.Context, forwarded *protocol.AppendRequest, sizeBytes int,
 	call func(id cluster.PartitionID, deadline time.Time) (*protocol.AppendResponse, error),
 ) (response *protocol.AppendResponse, err error) {
-	slot := idempotency.GetSlot(ingestID)
 	deadline := time.Now().Add(appendTimeout + time.Duration(sizeBytes/appendBytesPerSecond)*time.Second)
 	for {
-		id, isPlaced := s.config.View.Map().RouteSlot(slot)
+		id, isPlaced := s.config.View.Map().RouteSlot(idempotency.GetSlot(forwarded.ID))
 		if !isPlaced {
 			return nil, status.Errorf(status.Unavailable, "the cluster has no partitions yet: it is waiting for nodes to join")
 		}
-		response, err = call(id, deadline)
+		if response, err = call(id, deadline); err == nil && response.Binding != nil {
+			forwarded.FollowBinding(response.Binding)
+			continue
+		}
 		if !status.Is(err, status.OutOfRange) || time.Until(deadline) <= rerouteDelay || platform.Sleep(ctx, rerouteDelay) != nil {
 			return response, err
 		}

@@ -156,6 +156,18 @@ func (h *Host) findLeader(partition cluster.PartitionID) (*leader.Leader, error)
 	return nil, r.log.NewNotLeaderError()
 }
 
+// FindTarget implements protocol.Forwarder.FindLocalTarget.
+func (h *Host) FindTarget() (best *protocol.Target) {
+	for _, r := range h.replicas.List() {
+		if current := r.leader.Load(); current != nil {
+			if target := current.FindTarget(); target != nil && (best == nil || target.QueueDelay < best.QueueDelay) {
+				best = target
+			}
+		}
+	}
+	return best
+}
+
 // handleOnReplica serves method with the replica of the partition that a request names.
 func handleOnReplica[Request, Response any](h *Host, method transport.Method[Request, Response],
 	getPartition func(*Request) cluster.PartitionID, handle func(*replica, context.Context, *Request) (*Response, error),

@@ -143,7 +143,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 func (h *Host) newReplica(partition *cluster.Partition, epoch cluster.Epoch, table *idempotency.Table, tableThrough logpos.Offset, segments *store.Store) *replica {
 	log := &raftlog.Log{Node: h.node, Logger: h.env.Logger.With("partition", partition.ID, "epoch", epoch), Epoch: epoch}
 	log.Config = state.Config{
-		Partition: partition.ID, RecoveryCount: partition.LogRecoveryCount, StorageSuffixes: partition.StorageSuffixes,
+		Partition: partition.ID, RecoveryCount: partition.LogRecoveryCount, RebindCount: partition.RebindCount, StorageSuffixes: partition.StorageSuffixes,
 		ReplacedOffsets: state.FindReplacedOffsets(partition, epoch, segments.Status().Through, tableThrough),
 	}
 	r := &replica{host: h, log: log, table: raftlog.NewTable(log, table), openedTableThrough: tableThrough}

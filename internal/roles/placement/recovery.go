@@ -383,7 +383,9 @@ func (p *planner) selectSeed(survivors []cluster.Replica) (cluster.Replica, bool
 // seed 0 it registers a seed too, possibly on a node that must first destroy its log.
 func (p *planner) reformLog(partition *cluster.Partition, seed cluster.Epoch, mayBeLostAfter logpos.Offset) {
 	p.edit(partition)
-	partition.LogRecoveryCount++
+	if partition.LogRecoveryCount++; cluster.DiversionGate.IsOpen(p.Map.ClusterVersion) {
+		partition.RebindCount = partition.LogRecoveryCount
+	}
 	partition.MayBeLostAfter = append(slices.Clone(partition.MayBeLostAfter), mayBeLostAfter)
 	partition.LogRecoverySeed, partition.PreferredLeader = seed, seed
 	for index := range partition.Log {

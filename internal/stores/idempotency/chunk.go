@@ -63,7 +63,7 @@ func appendChunk(dst []byte, id chunkID, records []LoggedRecord) []byte {
 		header := (record.LogOffset - previous.LogOffset) << flagCount
 		for bit, isSet := range [flagCount]bool{
 			record.ID == record.PayloadDigest, record.ArrivalSeconds != previous.ArrivalSeconds, record.Partition != previous.Partition,
-			record.ErasedCount != 0 || record.packCounts() != 0 || record.MalformedCause != "",
+			record.packErasedCount() != 0 || record.packCounts() != 0 || record.MalformedCause != "",
 		} {
 			header |= logpos.Offset(codec.EncodeBool(isSet)) << bit
 		}
@@ -81,7 +81,7 @@ func appendChunk(dst []byte, id chunkID, records []LoggedRecord) []byte {
 			dst = binary.AppendUvarint(dst, uint64(record.Offset-previous.Offset))
 		}
 		if header&flagRejections != 0 {
-			dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(record.ErasedCount)), record.packCounts())
+			dst = binary.AppendUvarint(binary.AppendUvarint(dst, record.packErasedCount()), record.packCounts())
 			dst = codec.AppendSized(dst, []byte(record.MalformedCause))
 		}
 		previous = record
@@ -110,8 +110,9 @@ func decodeChunk(dst []LoggedRecord, id chunkID, data []byte) ([]LoggedRecord, e
 		} else {
 			record.Offset = record.LogOffset
 		}
+		record.Diversion = Diversion{}
 		if record.ErasedCount, record.MalformedCount, record.DroppedCount, record.MalformedCause = 0, 0, 0, ""; header&flagRejections != 0 {
-			record.ErasedCount = uint32(input.ReadUvarint())
+			record.unpackErasedCount(input.ReadUvarint())
 			record.unpackCounts(input.ReadUvarint())
 			record.MalformedCause = string(input.ReadSized())
 		}

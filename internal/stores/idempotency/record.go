@@ -36,6 +36,16 @@ type Record struct {
 	MalformedCause string
 	// DroppedCount is the records of services that an operator has dropped.
 	DroppedCount uint32
+	Diversion    Diversion
+}
+
+// packErasedCount returns the stored form of ErasedCount and Diversion.
+func (r *Record) packErasedCount() uint64 {
+	return uint64(r.Diversion.OtherSlot)<<34 | uint64(r.Diversion.Kind)<<32 | uint64(r.ErasedCount)
+}
+
+func (r *Record) unpackErasedCount(packed uint64) {
+	r.ErasedCount, r.Diversion = uint32(packed), Diversion{Kind: DiversionKind(packed >> 32 & 3), OtherSlot: cluster.Slot(packed >> 34)}
 }
 
 // packCounts returns the stored form of MalformedCount and DroppedCount. Earlier releases wrote only the low half.
@@ -64,7 +74,7 @@ func AppendRecord(dst []byte, record *Record) []byte {
 	dst = append(dst, record.PayloadDigest[:]...)
 	for _, number := range [...]uint64{
 		record.ArrivalSeconds, uint64(record.Partition), uint64(record.Offset),
-		uint64(record.ErasedCount), record.packCounts(), uint64(len(record.MalformedCause)),
+		record.packErasedCount(), record.packCounts(), uint64(len(record.MalformedCause)),
 	} {
 		dst = binary.AppendUvarint(dst, number)
 	}
@@ -79,7 +89,7 @@ func DecodeRecord(data []byte) (Record, []byte, error) {
 	record := Record{ID: [16]byte(data), PayloadDigest: [16]byte(data[16:])}
 	input := codec.Decoder{Data: data[32:]}
 	record.ArrivalSeconds, record.Partition, record.Offset = input.ReadUvarint(), cluster.PartitionID(input.ReadUvarint()), logpos.Offset(input.ReadUvarint())
-	record.ErasedCount = uint32(input.ReadUvarint())
+	record.unpackErasedCount(input.ReadUvarint())
 	record.unpackCounts(input.ReadUvarint())
 	if record.MalformedCause = string(input.ReadSized()); input.Failed {
 		return Record{}, nil, ErrMalformed

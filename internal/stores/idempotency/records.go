@@ -231,7 +231,7 @@ func (t *Table) expireChunks(arrivalSeconds uint64) (isDone bool, err error) {
 			if records, err = chunks.appendRecords(records[:0]); err != nil {
 				return err
 			}
-			if keptIndex := slices.IndexFunc(records, func(record LoggedRecord) bool { return record.ArrivalSeconds >= arrivalSeconds }); keptIndex == 0 {
+			if keptIndex := slices.IndexFunc(records, func(record LoggedRecord) bool { return !record.isExpired(arrivalSeconds) }); keptIndex == 0 {
 				return nil
 			} else if keptIndex > 0 {
 				return batch.Set(chunks.Key(), appendChunk(nil, chunks.getID(), records[keptIndex:]), nil)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/logpos"
@@ -31,10 +32,33 @@ type Selection struct {
 	// Slots restricts the stream to the records of these slots. Without it, the
 	// stream also holds the drop totals that changed after After.
 	Slots *cluster.SlotRange `json:"slots,omitempty"`
+	// Diverted, unless nil, restricts the stream to some records of diverted batches.
+	Diverted *DivertedSelection `json:"diverted,omitempty"`
+}
+
+// DivertedSelection is the batches that were diverted from OriginalSlots. It may omit those that arrived before ArrivalSeconds.
+type DivertedSelection struct {
+	OriginalSlots  []cluster.SlotRange `json:"original_slots"`
+	ArrivalSeconds uint64              `json:"arrival_seconds"`
+}
+
+func (s *Selection) containsRecord(record *Record) bool {
+	if s.Diverted != nil {
+		return record.Diversion.Kind == Diverted &&
+			slices.ContainsFunc(s.Diverted.OriginalSlots, func(slots cluster.SlotRange) bool { return slots.Contains(record.Diversion.OtherSlot) })
+	}
+	return s.Slots == nil || s.Slots.Contains(GetSlot(record.ID))
 }
 
 // Send writes selection to destination, the records in log order.
 func (t *Table) Send(destination io.Writer, selection Selection) error {
+	if selection.Diverted != nil {
+		after, err := t.findOffsetBefore(selection.Diverted.ArrivalSeconds, selection.Through)
+		if err != nil {
+			return err
+		}
+		selection.After = max(selection.After, after)
+	}
 	writer := bufio.NewWriterSize(destination, streamBufferBytes)
 	var item []byte
 	writeItem := func(kind byte, number uint64, value []byte) (bool, error) {
@@ -45,13 +69,13 @@ func (t *Table) Send(destination io.Writer, selection Selection) error {
 	}
 	var value []byte
 	err := t.scanRecords(selection.After, selection.Through, func(record *LoggedRecord) (bool, error) {
-		if selection.Slots != nil && !selection.Slots.Contains(GetSlot(record.ID)) {
+		if !selection.containsRecord(&record.Record) {
 			return true, nil
 		}
 		value = AppendRecord(value[:0], &record.Record)
 		return writeItem(itemRecord, uint64(record.LogOffset), value)
 	})
-	if err == nil && selection.Slots == nil {
+	if err == nil && selection.Slots == nil && selection.Diverted == nil {
 		err = t.scan(keyDropTotal, 0, math.MaxUint64, func(sequence uint64, value []byte) (bool, error) {
 			if total, err := decodeDropTotal(logpos.Sequence(sequence), value); err != nil || total.LogOffset <= selection.After {
 				return true, err

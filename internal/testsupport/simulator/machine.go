@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -66,8 +67,10 @@ type machineFaults struct {
 // Machine is a host name, a disk, and a supervisor that restarts the node.
 type Machine struct {
 	*simulation
-	Name  string
-	Roles []cluster.Role
+	// runQueueDelay is a time.Duration.
+	runQueueDelay atomic.Int64
+	Name          string
+	Roles         []cluster.Role
 
 	// StateMutex guards the fields below. It is never held while virtual time passes.
 	StateMutex sync.Mutex
@@ -132,7 +135,7 @@ func (m *Machine) startIfDue() bool {
 	m.process = p
 	m.Disk.SetFaults(p)
 	env := p.host.NewEnv(m.Disk)
-	env.Now, env.Fail, env.ObserveStep = m.readWallClock, p.fail, p.observeStep
+	env.Now, env.Fail, env.ObserveStep, env.MeasureRunQueueDelay = m.readWallClock, p.fail, p.observeStep, m.measureRunQueueDelay
 	env.Logger = slog.New(slog.NewTextHandler(p, &slog.HandlerOptions{ReplaceAttr: removeTime}))
 	m.Logf("%s starts", m.Name)
 	release := m.getReleaseLocked()

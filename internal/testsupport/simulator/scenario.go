@@ -26,6 +26,8 @@ type Scenario struct {
 	HasLargeClusterRounds bool
 	// HasSmallTasks gives every seed a shard for each row of a round, up to the limit for its nodes, and a backlog.
 	HasSmallTasks bool
+	// HasCongestion makes changing collectors divert their batches while the clients run.
+	HasCongestion bool
 	// StartsAtBaseline makes each machine support only version.Baseline, until its IsUpgraded is set.
 	StartsAtBaseline bool
 	// HasTwoStorageNodes leaves the storage role to one controller and one collector.

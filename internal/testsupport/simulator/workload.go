@@ -61,6 +61,9 @@ func (i Injector) runWorkload() {
 	})
 	clients.Go(func() { i.NewInjector(101).readOverStalledLink(clientCtx) })
 	clients.Go(func() { i.NewInjector(103).requestCompactions(clientCtx) })
+	if i.divertsBatches() {
+		clients.Go(func() { i.NewInjector(131).congestCollectors(clientCtx) })
+	}
 	if changeCount := i.Random.IntN(3); changeCount > 0 {
 		i.ruleChanges.Go(func() { i.NewInjector(100).changeRules(changeCount) })
 	}
@@ -238,6 +241,7 @@ func (s *simulation) checkMetrics() {
 		s.RetryUntilSuccess("the metrics of "+m.Name, func(context.Context, *client.Client) error {
 			text, err := s.ReadMetrics(m)
 			s.checkNoSubjectValue("the metrics of "+m.Name, text)
+			s.AddToTotal("diverted batches since the last restart", ParseDivertedCount(text))
 			for event, count := range ParseRoundEvents(text) {
 				s.AddToTotal("events of rounds since the last restart: "+event, count)
 			}

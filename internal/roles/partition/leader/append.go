@@ -50,12 +50,22 @@ type appendAttempt struct {
 	pendingMarkers, erasedLinks string
 }
 
-// start proposes the batch unless it is a duplicate. The caller must call finish unless start fails.
+func (a *appendAttempt) claimID(ctx context.Context) (err error) {
+	a.record, a.isDuplicate, err = a.leader.claimID(ctx, a.request.ID)
+	a.isClaimed = err == nil && !a.isDuplicate
+	return err
+}
+
+// start proposes the batch or its binding, unless it is a duplicate. The caller must call finish unless start fails.
 func (a *appendAttempt) start(ctx context.Context) (err error) {
-	if a.record, a.isDuplicate, err = a.leader.claimID(ctx, a.request.ID); err != nil {
+	switch err := a.claimID(ctx); {
+	case err != nil:
 		return err
+	case a.record.IsBinding():
+		return a.renewBindingIfOld()
+	case a.isUnused() && a.leader.mustDivert(a.request):
+		return a.proposeBinding(a.request.Target.Slot)
 	}
-	a.isClaimed = !a.isDuplicate
 	if err = a.reserveMemory(ctx); err == nil {
 		decoded := batches.AcquireDecoded()
 		err = a.processRows(ctx, decoded)
@@ -74,6 +84,9 @@ func (a *appendAttempt) start(ctx context.Context) (err error) {
 // finish returns the response once two disks hold the batch.
 func (a *appendAttempt) finish(ctx context.Context) (response protocol.AppendResponse, err error) {
 	defer a.releaseMemory()
+	if a.record.IsBinding() {
+		return a.finishBinding(ctx)
+	}
 	l := a.leader
 	if a.proposed == nil {
 		response, err = l.replayResponse(ctx, &a.record)
@@ -258,6 +271,9 @@ func (a *appendAttempt) tryToPropose(decoded *batches.Decoded) (err error) {
 		ID: request.ID, PayloadDigest: request.PayloadDigest, ArrivalSeconds: l.log.GetArrivalSeconds(), DroppedCount: uint32(decoded.DroppedCount),
 		ErasedCount: uint32(decoded.ErasedCount), MalformedCount: uint32(decoded.Parsed.RejectedCount), MalformedCause: decoded.Parsed.RejectedCause,
 	}
+	if request.Binding != nil {
+		a.record.Diversion = idempotency.Diversion{Kind: idempotency.Diverted, OtherSlot: request.Binding.OriginalSlot}
+	}
 	if a.resend != nil && a.resend.Record != nil {
 		recovery.InheritResponse(&a.record, *a.resend.Record)
 	}
@@ -271,6 +287,9 @@ func (a *appendAttempt) tryToPropose(decoded *batches.Decoded) (err error) {
 	}
 	if !l.openSlots.Contains(idempotency.GetSlot(request.ID)) {
 		return l.newClosedSlotError(request.ID)
+	}
+	if err := l.checkFenceLocked(request.Binding); err != nil {
+		return err
 	}
 	// No memory budget limits how many such batches pass the admission together.
 	if largeValueBytes > 0 && l.isOverloadedLocked() {

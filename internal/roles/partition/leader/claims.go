@@ -30,6 +30,9 @@ func (l *Leader) claimID(ctx context.Context, id protocol.Digest) (first idempot
 	if err := l.checkSecondVoter(); err != nil {
 		return first, false, err
 	}
+	if err := l.waitUntilClaimable(ctx); err != nil {
+		return first, false, err
+	}
 	l.log.Mutex.Lock()
 	for {
 		if l.hasEnded {
@@ -52,7 +55,7 @@ func (l *Leader) claimID(ctx context.Context, id protocol.Digest) (first idempot
 		}
 		l.log.Mutex.Lock()
 	}
-	if err := l.log.CheckSuffixesImported(); err != nil {
+	if err := l.checkRecoveredLocked(); err != nil {
 		l.log.Mutex.Unlock()
 		return first, false, err
 	}
@@ -100,8 +103,9 @@ func (l *Leader) releaseClaimLocked(id protocol.Digest) {
 	delete(l.claims, id)
 }
 
+// mayBeLost is false for a binding, whose batch is in another log.
 func (l *Leader) mayBeLost(first *idempotency.Record) bool {
-	return recovery.MayBeLost(l.log.View.Map(), l.log.Partition, first)
+	return !first.IsBinding() && recovery.MayBeLost(l.log.View.Map(), l.log.Partition, first)
 }
 
 func (l *Leader) handleIsKept(ctx context.Context, request *recovery.KeptRequest) (*bool, error) {

@@ -103,6 +103,12 @@ func (w *creditWindow) hasStandingQueue() bool {
 	return time.Since(w.congestedAt) < congestionDuration && time.Since(w.shortWaitAt) > standingDuration
 }
 
+func (w *creditWindow) isCongested() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return time.Since(w.congestedAt) < congestionDuration
+}
+
 func (w *creditWindow) markCongested() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -9,6 +9,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -42,6 +43,11 @@ type Leader struct {
 	// the offsets of the batches that the log has lost, which storage may have.
 	inheritedOffset logpos.Offset
 	startedAt       time.Time
+	// termStartOffset is that of the first entry of the term. isTermRecoverable is set once getRecoverableOffset has reached it.
+	termStartOffset   logpos.Offset
+	isTermRecoverable atomic.Bool
+	// isClaimable is closed by restoreRolledBackBindings.
+	isClaimable chan struct{}
 
 	// log.Mutex guards the remaining fields.
 	hasEnded bool
@@ -64,6 +70,7 @@ type Leader struct {
 type proposedState struct {
 	erased                    watermark.Stamp
 	openSlots                 state.SlotSet
+	fences                    state.Fences
 	durable                   logpos.Offset
 	mapVersion, recoveryCount uint64
 	// sealMapVersion is the newest map under which this leader has released slots.
@@ -89,6 +96,7 @@ func (n *Node) StartTermLocked(log *raftlog.Log, table *raftlog.Table, writer *s
 		node: n, log: log, table: table, spill: writer, term: term,
 		proposedState: proposedState{
 			erased: applied.Erased, openSlots: applied.OpenSlots, durable: applied.Durable, mapVersion: applied.MapVersion, recoveryCount: applied.RecoveryCount,
+			fences: applied.Fences,
 		},
 		openRange:       openRange{uncutRows: new(batches.ProposedRows), mustCut: true},
 		wake:            make(chan struct{}, 1),
@@ -96,6 +104,8 @@ func (n *Node) StartTermLocked(log *raftlog.Log, table *raftlog.Table, writer *s
 		claims:          map[protocol.Digest]chan struct{}{},
 		inheritedOffset: max(log.GetLastBatchOffset(), log.GetOffset(0)),
 		startedAt:       time.Now(),
+		isClaimable:     make(chan struct{}),
+		termStartOffset: applied.Offset,
 		storageThrough:  map[cluster.Epoch]logpos.Offset{},
 		fullSpills:      map[cluster.Epoch]fullSpillReport{},
 	}
@@ -116,7 +126,9 @@ func (l *Leader) Run() {
 		workers.Go(func() { control.RequestHeartbeat(l.ctx, l.log.Transport, l.log.View.LocalID()) })
 	}
 	workers.Go(func() {
+		l.restoreRolledBackBindings()
 		recovery.ImportStorageSuffixes(l.ctx, l.log, l.table, l.commitImport)
+		l.restoreBindings()
 		l.runSlotChanges()
 	})
 	l.runCuts()

@@ -32,7 +32,9 @@ import (
 // startLeader returns the leader of a log without a Raft group.
 func startLeader(t *testing.T, node *raftlog.Node, machine state.Machine) *Leader {
 	log := &raftlog.Log{Node: node, Context: t.Context(), Machine: machine}
-	return NewNode(nil, Config{}).StartTermLocked(log, nil, spill.NewWriter(log, nil, nil, new(spill.Limits)), 2)
+	l := NewNode(nil, Config{}).StartTermLocked(log, nil, spill.NewWriter(log, nil, nil, new(spill.Limits)), 2)
+	close(l.isClaimable)
+	return l
 }
 
 func newSampleRequest() *protocol.AppendRequest {

@@ -35,6 +35,8 @@ func Serve(t *transport.Transport, findLeader func(cluster.PartitionID) (*Leader
 	s := server{transport: t, findLeader: findLeader}
 	serveMethod(s, protocol.AppendMethod, (*Leader).handleAppend, func(r *protocol.AppendRequest) id { return r.Partition })
 	serveMethod(s, protocol.ReserveMethod, (*Leader).handleReserve, func(r *protocol.ReserveRequest) id { return r.Partition })
+	serveMethod(s, protocol.BindMethod, (*Leader).handleBind, func(r *protocol.BindRequest) id { return r.Partition })
+	serveMethod(s, fenceMethod, (*Leader).handleFence, func(r *fenceRequest) id { return r.Partition })
 	serveMethod(s, protocol.LookupMethod, (*Leader).handleLookup, func(r *protocol.LookupRequest) id { return r.Partition })
 	serveMethod(s, protocol.ResendMethod, (*Leader).handleResend, func(r *protocol.ResendRequest) id { return r.Batch.Partition })
 	serveMethod(s, partitionrpc.FlushMethod, (*Leader).handleFlush, func(r *partitionrpc.FlushRequest) id { return r.Partition })

@@ -11,6 +11,8 @@ import (
 type metrics struct {
 	storedBySignal                        [len(record.Signals) + 1]prometheus.Counter
 	erased, malformed, dropped, duplicate prometheus.Counter
+	bindings                              prometheus.Counter
+	queueDelay                            prometheus.Histogram
 }
 
 func newMetrics(registry prometheus.Registerer) (m metrics) {
@@ -27,6 +29,13 @@ func newMetrics(registry prometheus.Registerer) (m metrics) {
 	m.erased, m.malformed, m.dropped = dropped.WithLabelValues("erased"), dropped.WithLabelValues("malformed"), dropped.WithLabelValues("service")
 	m.duplicate = factory.NewCounter(prometheus.CounterOpts{
 		Name: "tombline_ingest_duplicate_batches_total", Help: "Retries that got their first answer again.",
+	})
+	m.bindings = factory.NewCounter(prometheus.CounterOpts{
+		Name: "tombline_ingest_diverted_batches_total", Help: "Batches that the partitions led by this node have diverted to others.",
+	})
+	m.queueDelay = factory.NewHistogram(prometheus.HistogramOpts{
+		Name: "tombline_ingest_queue_delay_seconds", Help: "The queue delay that the partitions led by this node have stated in their responses.",
+		Buckets: prometheus.ExponentialBuckets(0.002, 2, 8),
 	})
 	return m
 }

@@ -71,6 +71,9 @@ func (l *Leader) lookUpID(ctx context.Context, request *protocol.LookupRequest) 
 		l.releaseClaim(request.ID)
 		return nil, status.Errorf(status.NotFound, "the ingest ID is unused")
 	}
+	if first.IsBinding() {
+		return new(l.newBindingResponse(&first)), nil
+	}
 	if first.PayloadDigest != request.PayloadDigest {
 		return nil, l.confirmConflict(ctx, request.ID, errOtherPayload, conflictTimeout)
 	}
@@ -102,7 +105,7 @@ func (l *Leader) appendBatch(ctx context.Context, request *protocol.AppendReques
 	if err != nil {
 		return nil, err
 	}
-	response.IsCongested, response.CommitWait = isCongested, time.Since(proposedAt)
+	response.IsCongested, response.CommitWait, response.QueueDelay = isCongested, time.Since(proposedAt), l.reportQueueDelay(request.CallerHash)
 	response.RecordPhase(l.log.Env.Phases, "append", 0, receivedAt)
 	response.RecordPhase(l.log.Env.Phases, "commit", 0, proposedAt)
 	return &response, nil
@@ -150,9 +153,10 @@ func (l *Leader) appendGroup(ctx context.Context, members []protocol.AppendReque
 			results[index].Failure = status.FromError(err)
 		}
 	}
-	commitWait := time.Since(proposedAt)
+	commitWait, queueDelay := time.Since(proposedAt), l.reportQueueDelay(total.CallerHash)
 	for index := range results {
-		results[index].Response.IsCongested, results[index].Response.CommitWait = isCongested, commitWait
+		response := &results[index].Response
+		response.IsCongested, response.CommitWait, response.QueueDelay = isCongested, commitWait, queueDelay
 	}
 	return &protocol.GroupResponse{Results: results}, nil
 }

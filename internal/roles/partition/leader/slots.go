@@ -62,7 +62,7 @@ func (l *Leader) releaseSlots(ctx context.Context, request *releaseRequest) (*pa
 	}
 	l.log.Mutex.Lock()
 	defer l.log.Mutex.Unlock()
-	return &partitionrpc.FlushResponse{Offset: l.log.State.Offset}, l.log.CheckSuffixesImported()
+	return &partitionrpc.FlushResponse{Offset: l.log.State.Offset}, l.checkRecoveredLocked()
 }
 
 func isMovingFrom(assignment cluster.SlotAssignment, source cluster.PartitionID) bool {

@@ -53,6 +53,15 @@ type Update struct {
 	ImportedTailCount int                `json:"imported_tail_count,omitempty"`
 	// TermTag is the partitionrpc.Term.Tag of the term of the entry.
 	TermTag uint64 `json:"term_tag,omitempty"`
+	// These need cluster.DiversionGate.
+	Fence        *Fence `json:"fence,omitempty"`
+	ReboundCount uint64 `json:"rebound_count,omitempty"`
+}
+
+// Fence excludes the batches that Owner has diverted before its log recovery with the number RecoveryCount.
+type Fence struct {
+	Owner         cluster.PartitionID `json:"owner"`
+	RecoveryCount uint64              `json:"recovery_count"`
 }
 
 // Entry is a decoded log entry. Its slices alias the encoded entry.

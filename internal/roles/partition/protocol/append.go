@@ -62,6 +62,10 @@ type AppendRequest struct {
 	// Credit is set by the Forwarder. HoldObserver, unless nil, is for it, and is not sent.
 	Credit       Credit
 	HoldObserver HoldObserver
+	// Target, unless nil, lets the leader divert the batch. The Forwarder sets it.
+	Target *Target
+	// Binding, unless nil, has diverted the batch, whose ID is in its TargetSlot.
+	Binding *Binding
 
 	// Body is an OTLP export request in protobuf. The callee does not keep it.
 	Body []byte
@@ -82,11 +86,15 @@ type EncodedRows struct {
 }
 
 // AppendResponse is the response to an AppendRequest. A replayed one repeats the
-// first response, apart from Replayed, RecordCount, StoredCount, PendingMarkers, WitnessedSequence, ErasedLinks and PartialLossCount.
+// first response, apart from Replayed, QueueDelay, RecordCount, StoredCount, PendingMarkers, WitnessedSequence, ErasedLinks and PartialLossCount.
 type AppendResponse struct {
-	Partition cluster.PartitionID
-	Offset    logpos.Offset
-	Replayed  bool
+	// Binding, unless nil, states that the request must go to another slot. Only IsCongested, CommitWait and QueueDelay are then set.
+	Binding *Binding
+	// QueueDelay is how long a batch now waits for the CPU at the leader. It is 0 until cluster.DiversionGate is open.
+	QueueDelay time.Duration
+	Partition  cluster.PartitionID
+	Offset     logpos.Offset
+	Replayed   bool
 	// IsCongested asks the forwarder to reserve credit for its next batch.
 	IsCongested bool
 	// CommitWait is the time from the proposal of the batch until this response.

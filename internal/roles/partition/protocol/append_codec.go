@@ -21,6 +21,38 @@ const (
 	MaxPooledRowCount = 20_000
 )
 
+// The flags of a request and of a response. Those with "has" need cluster.DiversionGate, and add fields.
+const (
+	flagDerivedID = 1 << iota
+	flagHasTarget
+	flagHasRequestBinding
+)
+
+const (
+	flagReplayed = 1 << iota
+	flagCongested
+	flagHasQueueDelay
+	flagHasResponseBinding
+)
+
+func encodeFlag(isSet bool, flag byte) byte { return codec.EncodeBool(isSet) * flag }
+
+func appendBinding(dst []byte, binding *Binding) []byte {
+	if binding == nil {
+		return dst
+	}
+	for _, number := range [...]uint64{uint64(binding.OriginalSlot), uint64(binding.TargetSlot), uint64(binding.Owner), binding.RecoveryCount} {
+		dst = binary.AppendUvarint(dst, number)
+	}
+	return dst
+}
+
+func readBinding(d *codec.Decoder) *Binding {
+	return &Binding{
+		OriginalSlot: cluster.Slot(d.ReadUvarint()), TargetSlot: cluster.Slot(d.ReadUvarint()), Owner: cluster.PartitionID(d.ReadUvarint()), RecoveryCount: d.ReadUvarint(),
+	}
+}
+
 var errTruncatedMessage = errors.New("append message is truncated")
 
 var batchPool = sync.Pool{New: func() any { return new(record.Batch) }}
@@ -33,9 +65,13 @@ func IsPoolable(batch *record.Batch) bool {
 // AppendBinary appends r to dst. It fails with a status error if Body does not parse.
 func (r *AppendRequest) AppendBinary(dst []byte) ([]byte, error) {
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(r.Partition))
-	dst = append(dst, byte(r.Signal), codec.EncodeBool(r.IDIsDerived), codec.EncodeBool(r.IsRedirected), codec.EncodeBool(r.IsRestoration))
+	flags := encodeFlag(r.IDIsDerived, flagDerivedID) | encodeFlag(r.Target != nil, flagHasTarget) | encodeFlag(r.Binding != nil, flagHasRequestBinding)
+	dst = append(dst, byte(r.Signal), flags, codec.EncodeBool(r.IsRedirected), codec.EncodeBool(r.IsRestoration))
 	dst = append(append(dst, r.ID[:]...), r.PayloadDigest[:]...)
-	dst = binary.LittleEndian.AppendUint32(dst, r.CallerHash)
+	dst = appendBinding(binary.LittleEndian.AppendUint32(dst, r.CallerHash), r.Binding)
+	if r.Target != nil {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.Target.Slot)), uint64(r.Target.QueueDelay))
+	}
 	if r.Gzip != nil {
 		return logentry.AppendGzipPayload(r.appendSummary(dst, otlp.ParseResult{}), r.Signal, r.Gzip), nil
 	}
@@ -75,9 +111,15 @@ func (r *AppendRequest) UnmarshalBinary(data []byte) error {
 		return errTruncatedMessage
 	}
 	r.Partition = cluster.PartitionID(binary.LittleEndian.Uint32(data))
-	r.Signal, r.IDIsDerived, r.IsRedirected, r.IsRestoration = record.Signal(data[4]), data[5] != 0, data[6] != 0, data[7] != 0
+	r.Signal, r.IDIsDerived, r.IsRedirected, r.IsRestoration = record.Signal(data[4]), data[5]&flagDerivedID != 0, data[6] != 0, data[7] != 0
 	r.ID, r.PayloadDigest, r.CallerHash = Digest(data[8:]), Digest(data[24:]), binary.LittleEndian.Uint32(data[40:])
 	decoder := codec.Decoder{Data: data[appendRequestHeaderBytes:]}
+	if r.Binding = nil; data[5]&flagHasRequestBinding != 0 {
+		r.Binding = readBinding(&decoder)
+	}
+	if r.Target = nil; data[5]&flagHasTarget != 0 {
+		r.Target = &Target{Slot: cluster.Slot(decoder.ReadUvarint()), QueueDelay: time.Duration(decoder.ReadUvarint())}
+	}
 	r.Credit = Credit{GrantID: decoder.ReadUvarint(), Bytes: int64(uint32(decoder.ReadUvarint()))}
 	r.RecordCount = uint32(decoder.ReadUvarint())
 	r.Rows = &EncodedRows{BodyBytes: int(uint32(decoder.ReadUvarint()))}
@@ -99,10 +141,14 @@ func (r *AppendRequest) Release() { r.Rows, r.Gzip = nil, nil }
 func (r *AppendResponse) AppendBinary(dst []byte) ([]byte, error) {
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(r.Partition))
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(r.Offset))
-	dst = append(dst, codec.EncodeBool(r.Replayed)|codec.EncodeBool(r.IsCongested)<<1)
+	dst = append(dst, encodeFlag(r.Replayed, flagReplayed)|encodeFlag(r.IsCongested, flagCongested)|
+		encodeFlag(r.QueueDelay != 0, flagHasQueueDelay)|encodeFlag(r.Binding != nil, flagHasResponseBinding))
 	dst = binary.LittleEndian.AppendUint32(dst, r.ErasedCount)
 	dst = binary.LittleEndian.AppendUint32(dst, r.MalformedCount)
-	dst = binary.LittleEndian.AppendUint32(dst, r.StoredCount)
+	dst = appendBinding(binary.LittleEndian.AppendUint32(dst, r.StoredCount), r.Binding)
+	if r.QueueDelay != 0 {
+		dst = binary.AppendUvarint(dst, uint64(r.QueueDelay))
+	}
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.PartialLossCount)), r.ArrivalSeconds)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.LogPartition)), uint64(r.LogOffset))
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.RecordCount)), uint64(r.DroppedCount))
@@ -117,6 +163,14 @@ func (r *AppendResponse) UnmarshalBinary(data []byte) error {
 		return errTruncatedMessage
 	}
 	trailer := codec.Decoder{Data: data[appendResponseHeaderBytes:]}
+	var binding *Binding
+	if data[12]&flagHasResponseBinding != 0 {
+		binding = readBinding(&trailer)
+	}
+	var queueDelay time.Duration
+	if data[12]&flagHasQueueDelay != 0 {
+		queueDelay = time.Duration(trailer.ReadUvarint())
+	}
 	partialLossCount, arrivalSeconds, logPartition, logOffset := trailer.ReadUvarint(), trailer.ReadUvarint(), trailer.ReadUvarint(), trailer.ReadUvarint()
 	recordCount, droppedCount := trailer.ReadUvarint(), trailer.ReadUvarint()
 	commitWait := time.Duration(trailer.ReadUvarint())
@@ -128,8 +182,10 @@ func (r *AppendResponse) UnmarshalBinary(data []byte) error {
 	*r = AppendResponse{
 		Partition:         cluster.PartitionID(binary.LittleEndian.Uint32(data)),
 		Offset:            logpos.Offset(binary.LittleEndian.Uint64(data[4:])),
-		Replayed:          data[12]&1 != 0,
-		IsCongested:       data[12]&2 != 0,
+		Replayed:          data[12]&flagReplayed != 0,
+		IsCongested:       data[12]&flagCongested != 0,
+		Binding:           binding,
+		QueueDelay:        queueDelay,
 		CommitWait:        commitWait,
 		ErasedCount:       binary.LittleEndian.Uint32(data[13:]),
 		MalformedCount:    binary.LittleEndian.Uint32(data[17:]),

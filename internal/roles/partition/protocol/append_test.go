@@ -31,8 +31,15 @@ func forwardRequest(t testing.TB, request *AppendRequest) *AppendRequest {
 }
 
 func FuzzForwardedRequest(f *testing.F) {
-	data, _ := newSampleRequest().AppendBinary(nil)
-	f.Add(data)
+	offered, diverted := newSampleRequest(), newSampleRequest()
+	offered.Target, diverted.Binding = &Target{Slot: 4, QueueDelay: 5}, &Binding{OriginalSlot: 6, TargetSlot: 7, Owner: 8, RecoveryCount: 9}
+	for _, sample := range []*AppendRequest{newSampleRequest(), offered, diverted} {
+		if received := forwardRequest(f, sample); !reflect.DeepEqual(received.Target, sample.Target) || !reflect.DeepEqual(received.Binding, sample.Binding) {
+			f.Fatalf("forwarding %+v gave %+v", sample, received)
+		}
+		data, _ := sample.AppendBinary(nil)
+		f.Add(data)
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var request AppendRequest
 		if request.UnmarshalBinary(data) != nil {

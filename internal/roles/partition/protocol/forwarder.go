@@ -24,8 +24,12 @@ const (
 	minResendDelay, maxResendDelay = 10 * time.Millisecond, time.Second
 )
 
-// Forwarder is Append for many concurrent callers. It groups small batches, and holds those of a congested partition.
+// Forwarder is Append for many concurrent callers. It groups small batches, offers their leaders a target for them, and holds those of a congested partition.
 type Forwarder struct {
+	// FindLocalTarget, unless nil, returns a Target in a partition that this node leads, or nil. It is set before the first call.
+	FindLocalTarget func() *Target
+
+	view      cluster.View
 	router    *routing.Router
 	transport *transport.Transport
 
@@ -35,18 +39,26 @@ type Forwarder struct {
 	// These are sums over the hold queues of all routes.
 	heldBytes, holdQueueCount int64
 	heldPartitionCount        int
+	// recentRoutes is a ring with the routes of the last of recentCallCount calls that other nodes have answered.
+	recentRoutes    [recentRouteCount]*partitionRoute
+	recentCallCount int
 }
 
 // partitionRoute is the state of a Forwarder for one partition.
 type partitionRoute struct {
 	partition cluster.PartitionID
-	// needsCredit follows the last result of a call.
-	needsCredit bool
+	// These follow the last result of a call.
+	needsCredit, hasFailed bool
+	load                   routeLoad
 	// callCount batches are being sent. progressAt is when one last ended, or callCount left 0.
 	callCount  int
 	progressAt time.Time
 	small      forwardQueue
 	holdQueues map[uint32]*holdQueue
+}
+
+func (r *partitionRoute) isStalled(now time.Time) bool {
+	return r.callCount > 0 && now.Sub(r.progressAt) > slowCallTime
 }
 
 // forwardQueue describes the small batches in flight to one partition.
@@ -66,8 +78,8 @@ type forwardGroup struct {
 }
 
 // NewForwarder returns a Forwarder that calls the leaders that router finds, and receives their announcements on t.
-func NewForwarder(router *routing.Router, t *transport.Transport) *Forwarder {
-	f := &Forwarder{router: router, transport: t, routes: map[cluster.PartitionID]*partitionRoute{}}
+func NewForwarder(view cluster.View, router *routing.Router, t *transport.Transport) *Forwarder {
+	f := &Forwarder{view: view, router: router, transport: t, routes: map[cluster.PartitionID]*partitionRoute{}}
 	announceMethod.Handle(t, f.handleAnnouncement)
 	return f
 }
@@ -88,6 +100,12 @@ func (f *Forwarder) Append(ctx context.Context, request *AppendRequest, deadline
 
 func (f *Forwarder) forwardBatch(ctx context.Context, leader cluster.NodeID, request *AppendRequest, deadline time.Time) (response *AppendResponse, err error) {
 	route, needsCredit := f.findRoute(request.Partition)
+	if request.Binding == nil {
+		request.Target = f.selectTarget(leader)
+	}
+	if response = f.bindWithoutBody(ctx, route, leader, request, deadline); response != nil {
+		return response, nil
+	}
 	backoff := platform.Backoff{Min: minResendDelay, Max: maxResendDelay}
 	for request.Credit = (Credit{}); ; needsCredit = true {
 		if needsCredit || leader == 0 {
@@ -116,7 +134,7 @@ func (f *Forwarder) findRoute(partition cluster.PartitionID) (route *partitionRo
 		route = &partitionRoute{partition: partition, holdQueues: map[uint32]*holdQueue{}}
 		f.routes[partition] = route
 	}
-	return route, route.needsCredit || route.callCount > 0 && time.Since(route.progressAt) > slowCallTime
+	return route, route.needsCredit || route.isStalled(time.Now())
 }
 
 // sendBatch passes request to leader, alone or in a group.
@@ -135,7 +153,7 @@ func (f *Forwarder) sendBatch(ctx context.Context, route *partitionRoute, leader
 	}
 	response.RecordPhase(f.transport.GetPhaseRecorder(), "call", leader, startedAt)
 	f.endCall(route, isSmall, startedAt, isResendable(err) || transport.IsUnreachable(err) || err == nil && response.IsCongested)
-	if transport.IsOutcomeUnknown(err) {
+	if f.recordLoad(route, leader, request.ID, response, err); transport.IsOutcomeUnknown(err) {
 		return nil, NewUnknownOutcomeError(err)
 	}
 	return response, err

@@ -24,6 +24,8 @@ type leaderView struct{ cluster.View }
 func (leaderView) GuessLeader(cluster.PartitionID) cluster.NodeID { return 2 }
 func (leaderView) IsDown(cluster.NodeID) bool                     { return false }
 
+func (leaderView) LocalID() cluster.NodeID { return 1 }
+
 func (leaderView) Map() *cluster.Map { return &cluster.Map{} }
 
 // mockLeader is node 2. It numbers a batch by the first byte of its ID, which is also its offset.
@@ -88,7 +90,7 @@ func startMockLeader(t *testing.T, handleGroup func(*mockLeader, []AppendRequest
 		results, err := handleGroup(l, members)
 		return &GroupResponse{results}, err
 	})
-	l.forwarder = NewForwarder(routing.NewRouter(leaderView{}), transports[1])
+	l.forwarder = NewForwarder(leaderView{}, routing.NewRouter(leaderView{}), transports[1])
 	return l
 }
 
@@ -158,7 +160,9 @@ func TestGroupIsNotResentAfterAReset(t *testing.T) {
 }
 
 func FuzzGroupMessages(f *testing.F) {
-	data, _ := (&GroupResponse{[]MemberResult{{Response: AppendResponse{Offset: 1}}, {Failure: &status.Error{Code: status.Conflict, Message: "used"}}}}).AppendBinary(nil)
+	data, _ := (&GroupResponse{[]MemberResult{
+		{Response: AppendResponse{Offset: 1}}, {Response: AppendResponse{QueueDelay: 2, Binding: &Binding{TargetSlot: 3}}}, {Failure: &status.Error{Code: status.Conflict, Message: "used"}},
+	}}).AppendBinary(nil)
 	f.Add(data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = (&GroupRequest{data}).DecodeMembers()

@@ -36,6 +36,9 @@ type Resender struct {
 
 // Resend stores batch and counts its drops once, however many of its holders resend it. An acknowledged batch keeps its first response.
 func (r Resender) Resend(ctx context.Context, batch *protocol.LostBatch) error {
+	if batch.Record != nil && batch.Record.IsBinding() {
+		return r.resendBinding(ctx, batch.Record)
+	}
 	// The drops have an ID of their own, because a retry or the resend of a segment may store the rows first.
 	if len(batch.Drops) > 0 {
 		empty := protocol.AppendRequest{Signal: record.Traces, ID: protocol.DeriveIDInSlot(deriveResentID(batch), "drops")}
@@ -59,6 +62,14 @@ func (r Resender) Resend(ctx context.Context, batch *protocol.LostBatch) error {
 	return r.sendRequest(ctx, &renamed)
 }
 
+func (r Resender) resendBinding(ctx context.Context, binding *idempotency.Record) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	request := &protocol.BindRequest{Partition: routeID(r.View, binding.ID), ID: binding.ID, TargetSlot: binding.Diversion.OtherSlot, IsResent: true}
+	_, err := protocol.Bind(ctx, r.Router, r.Transport, request)
+	return err
+}
+
 // hasRowsOrResponse is true for a batch without rows too, unless another entry holds its response.
 func hasRowsOrResponse(batch *protocol.LostBatch) bool {
 	if batch.Source != protocol.FromSegment {
@@ -78,6 +89,11 @@ func (r Resender) sendRequest(ctx context.Context, request *protocol.ResendReque
 	defer cancel()
 	request.Batch.Partition = routeID(r.View, request.Batch.ID)
 	response, err := protocol.Resend(ctx, r.Router, r.Transport, request)
+	if err == nil && response.Binding != nil {
+		diverted := *request
+		diverted.Batch.FollowBinding(response.Binding)
+		return r.sendRequest(ctx, &diverted)
+	}
 	if err == nil && response.PendingMarkers != "" {
 		err = r.CommitLinkTombstones(ctx, response.Partition, response.PendingMarkers)
 	}
@@ -97,7 +113,8 @@ func newResendRequest(batch *protocol.LostBatch) *protocol.ResendRequest {
 	resend := &protocol.ResendRequest{Record: batch.Record, IsOverwritten: batch.Source == protocol.FromOverwrittenEntry}
 	request := &resend.Batch
 	if request.Signal, request.ID = record.Traces, deriveResentID(batch); batch.Record != nil {
-		request.ID, request.PayloadDigest = batch.Record.ID, batch.Record.PayloadDigest
+		// A diverted batch goes through its owner again, whose recovery may have lost the binding too.
+		request.ID, request.PayloadDigest = batch.Record.GetOriginalID(), batch.Record.PayloadDigest
 	}
 	var rows []record.Row
 	var links batches.LinkRowMerger

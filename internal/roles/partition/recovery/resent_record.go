@@ -10,7 +10,7 @@ import (
 
 // InheritResponse gives created, the idempotency record of a resent batch, the response of lost, that of its lost entry.
 func InheritResponse(created *idempotency.Record, lost idempotency.Record) {
-	lost.ID, lost.PayloadDigest, lost.ArrivalSeconds = created.ID, created.PayloadDigest, created.ArrivalSeconds
+	lost.ID, lost.PayloadDigest, lost.ArrivalSeconds, lost.Diversion = created.ID, created.PayloadDigest, created.ArrivalSeconds, created.Diversion
 	// An overwritten entry has no position. Its rows lack the records that it has counted.
 	if lost.Offset == 0 {
 		lost.ErasedCount += created.ErasedCount

@@ -25,6 +25,8 @@ type Config struct {
 	Partition cluster.PartitionID
 	// RecoveryCount is the LogRecoveryCount of the partition. State.RecoveryCount reaches it at the first cut after the recovery.
 	RecoveryCount uint64
+	// RebindCount is the RebindCount of the partition. The log responds to no batch until State.ReboundCount has reached it.
+	RebindCount uint64
 	// StorageSuffixes holds the offsets whose idempotency records the log must import from storage.
 	StorageSuffixes []cluster.OffsetRange
 	// ReplacedOffsets is the result of FindReplacedOffsets.

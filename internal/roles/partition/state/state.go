@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/logpos"
@@ -42,6 +43,23 @@ type State struct {
 	Replicated logpos.Offset `json:"replicated,omitempty"`
 	// ImportedTailCount counts the elements of cluster.Partition.StorageSuffixes that the log has imported.
 	ImportedTailCount int `json:"imported_tail_count,omitempty"`
+	// ReboundCount is the number of the last log recovery after which the log has restored its bindings.
+	ReboundCount uint64 `json:"rebound_count,omitempty"`
+	Fences       Fences `json:"fences,omitempty"`
+}
+
+// Fences has the highest logentry.Fence.RecoveryCount of each owner. It is replaced, never modified.
+type Fences map[cluster.PartitionID]uint64
+
+// Add returns f with fence, which may be nil.
+func (f Fences) Add(fence *logentry.Fence) Fences {
+	if fence == nil || fence.RecoveryCount <= f[fence.Owner] {
+		return f
+	}
+	raised := Fences{}
+	maps.Copy(raised, f)
+	raised[fence.Owner] = fence.RecoveryCount
+	return raised
 }
 
 // NewInitial returns the state before the first entry of the log of partition.
@@ -86,6 +104,7 @@ func (s *State) applyUpdate(content logentry.Update) {
 	s.OpenSlots = s.OpenSlots.Apply(content)
 	s.Replicated = max(s.Replicated, content.Replicated)
 	s.ImportedTailCount = max(s.ImportedTailCount, content.ImportedTailCount)
+	s.ReboundCount, s.Fences = max(s.ReboundCount, content.ReboundCount), s.Fences.Add(content.Fence)
 	if content.TermTag != 0 {
 		s.Terms = s.Terms.SetLastTag(content.TermTag)
 	}
