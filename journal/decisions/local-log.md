@@ -23,7 +23,7 @@ Six collectors with `GOMAXPROCS=1` and two storage nodes shared three cores of a
 
 Only the parallel form keeps the p99. But then a duplicate is logged before its owner has refused it, so each cut would have to wait for the verdicts on its batches, and a new leader would have to ask for them again. I1 would no longer follow from one log.
 
-**What it could still give is unmeasured:** a slow collector would get only bindings. Moving a leadership [adds 45% to one neighbor](late-leaders.md#left-open), whereas this would spread the same load over all collectors. Using it only for a congested partition would have that gain without the cost, but with all of the complexity.
+**What it could still give is unmeasured:** a slow collector would get only bindings. Moving a leadership [adds 45% to one neighbor](late-leaders.md#left-open), whereas this would spread the same load over all collectors. Using it only for a congested partition would have that gain without the cost, but with all of the complexity. That was [built later](diversion.md).
 
 ## The rest of the append path
 

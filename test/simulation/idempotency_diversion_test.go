@@ -60,13 +60,14 @@ func (b *batchSeries) checkConflicts() {
 			if err != nil {
 				return err
 			}
+			defer response.Body.Close()
 			if response.StatusCode == http.StatusServiceUnavailable {
-				return fmt.Errorf("batch %d got %s, and %v", number, response.Status, response.Body.Close())
+				return fmt.Errorf("batch %d got %s", number, response.Status)
 			}
 			if response.StatusCode != http.StatusConflict {
 				b.Failf("another payload for batch %d got %s, expected 409", number, response.Status)
 			}
-			return response.Body.Close()
+			return nil
 		})
 	}
 }
@@ -243,6 +244,9 @@ func init() {
 			i.LoseLogQuorum()
 			i.Sleep(10 * time.Second)
 		},
+	}
+	scenarios["diverted-workload-and-a-rolling-upgrade"] = simulator.Scenario{
+		HasCongestion: true, StartsAtBaseline: true, Configure: configure, ClientDuration: 2 * time.Minute, Run: upgradeAmongFaults,
 	}
 	for name, keepsBatches := range map[string]bool{"diverted-batches-after-a-rollback-of-bindings": true, "diverted-batches-after-a-rollback-of-both-logs": false} {
 		scenarios[name] = simulator.Scenario{

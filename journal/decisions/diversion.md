@@ -1,0 +1,78 @@
+# Diverting batches from a congested partition
+
+## Problem
+
+A batch was pinned to the partition of its ingest ID. On 500 one-core machines at 10M records/s the median collector was a third idle, but about a tenth lost 25 to 70% of their core to their hosts. Their partitions filled the windows of all senders, and the ack p99 was 19 s. The only remedy moved a whole leadership, 45% of a collector, onto one neighbor, and took seconds. [Logging every batch where it arrives](local-log.md) had been prototyped and rejected; its last section proposed this.
+
+## Design
+
+The owner logs a binding of the ID to another **slot**, and the receiving node sends the batch again with that slot in its ID. [The architecture](../../docs/internals/architecture.md#diversion) has the rules.
+
+| Option | Why it lost |
+|---|---|
+| A binding names a partition, which accepts the ID although its slot is closed | The first sketch. A binding and its record then share one key, and shadow each other when the slot moves to the target. Resends, restorations and `MayBeLost` all route by slot, and would each need a case. With a slot in the ID, the target does nothing new but note the original slot. |
+| The forwarder decides, by the delays in earlier responses | Each of 283 forwarders calls a partition once in 3 s, so it decides by old news. Instead every batch carries an offer, and the owner decides. A body that is turned around costs about a twentieth of its batch, by the bytes on those machines. The forwarder omits the body only if it expects a share of 1. |
+| Shared entries and calls for bindings | A forwarder has no second batch for the partition. Small batches keep their groups, and Raft shares the fsync and the message. |
+| No binding for a payload that is never deduplicated | Only parsing tells, and that is the work to avoid. |
+| The wait for the `cores` semaphore as the signal | With one core it is never contended: each handler runs to its end, and the queue is Go's run queue. It remains a second input. |
+| `/proc/stat` as the signal | It has ticks of 10 ms and does not show a CPU quota. |
+| Each batch yields, and times that | It would wait behind a build for a second time slice. A separate goroutine yields instead, at most every 5 ms. |
+| A binding commits on all three logs | No loss of two disks and no rollback could lose it, which would remove the fence and both imports. But it would wait for the slowest of three, end the standby, and fail with one replica down. |
+
+None of these was built.
+
+## Measurements
+
+### One machine
+
+20 collectors with 12% of a core each, 206,000 records/s through a balancer, about 80% busy. Two have half speed, another two every 20 s. No leadership moves for load, no rounds. The host had a load average above 100 from other work.
+
+| Signal | Ack p50; p99; maximum, in ms | Diverted at the weak ones | At the others |
+|---|---|---|---|
+| No diversion | 75; 5,983; 23,930, and 340 failed attempts | | |
+| Mean of 0.2 s | 99; 1,467; 2,657 | 22 to 37% | 0 to 13% |
+| That, or 3 times the mean of 2 s (kept) | 52; 438; 912 | 31 to 66% | 0 to 22% |
+| That, or 8 times the mean of 2 s | 58; 289; 810 | 46 to 70% | 0 to 19%, and a p99 of 778 ms without weak ones, against 191 |
+
+These are single runs. **The wrong guess** was that a short mean suffices. A share in proportion to the delay leaves the weak node 98% busy, so it stays slow as a receiver and as a follower. A lower threshold would divert during every segment build of a healthy node. The long mean tells the two apart.
+
+### 118 machines
+
+64 collectors of one core with 55 partitions, 2.5M records/s with erased senders for 60 s, which is the load a node of 10M on 500. One run each, on one cluster.
+
+| | Ack p50; p99; maximum, in ms | Diverted |
+|---|---|--:|
+| Off | 94; 842; 5,419 | |
+| On, with leadership moves only for late probes | 83; 326; 1,619 | 6% |
+| On, without any move for load | 75; 374; 1,526 | 5% |
+| From 6 ms over a range of 15, instead of 15 and 40 | 78; 346; 1,619 | 12% |
+
+At the load a node of 3.1M on 500, 2% were diverted, and the p99 was 139 ms.
+
+## Beyond the fault model
+
+A binding and its batch are in different logs, so one can be lost without the other. Each rule was removed once, and these scenarios then failed.
+
+| Removed | Fails |
+|---|---|
+| The import after a recovery | `diverted-batches-after-a-lost-quorum`, `-after-lost-logs` |
+| The wait of a new leader for the third log or storage | `diverted-batches-beside-a-deposed-owner`: 38 records instead of 24 |
+| The import after a restart without the third replica | `diverted-batches-after-a-rollback-of-bindings` |
+| The resend through the owner | `diverted-batches-after-a-rollback-of-both-logs`: 30 instead of 24 |
+| Bindings in a slot move; the claim until a binding commits | `diverted-batches-and-slot-moves` |
+| The lookup of an invalid retry follows the binding | Five of them |
+
+The fence, the renewal and the expiry have unit tests only: a batch in flight times out before a simulated recovery ends, and the simulation lasts no hour.
+
+### What it costs
+
+- A recovered log waits for a leader of every other partition, and each reads its idempotency records since an hour before the loss. After the loss of all three logs it reads all of them.
+- A leader that a restarted voter has elected without the third replica takes batches 0.3 to 2.3 s later.
+- The retry of a diverted batch needs two partitions.
+- A binding takes about 30 bytes in the table and its index, and its record 8 more than another.
+
+### What remains
+
+- **After an undetected rollback, a retry is stored twice if the target cannot be read within those 2 s.** A leader cannot tell that case from a plain restart, so to exclude it, every such leader would have to refuse batches while any other partition has no leader.
+- A recovery keeps the attempts of a deposed leader beyond the last offset of storage. If storage has passed the start of the next term but not those attempts, and a retry was diverted in that second or two, it is stored twice. From reading; not reproduced.
+- The owner still receives, follows and commits. A collector that loses more than its leader's share of the work stays saturated.
