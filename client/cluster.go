@@ -179,7 +179,7 @@ type Partition struct {
 	UnderReplicated bool `json:"under_replicated"`
 	// Unreadable is set if no active storage replica is on a node that is up, or such a shard is unreadable.
 	Unreadable bool `json:"unreadable,omitempty"`
-	// IngestRefusal, unless empty, names a follower whose lack of space makes the leader refuse batches.
+	// IngestRefusal, unless empty, names a follower without space, or another partition, that makes the leader refuse batches.
 	IngestRefusal string `json:"ingest_refusal,omitempty"`
 	// Recoveries lists the recoveries of the partition, oldest first.
 	Recoveries []Recovery `json:"recoveries,omitempty"`

@@ -1312,7 +1312,7 @@ components:
         regrouped_through_offset: {type: integer, format: int64}
         under_replicated: {type: boolean, description: "Covers the shards too, once the partition has records in them."}
         unreadable: {type: boolean, description: "Set if no active storage replica is on a node that is up, or such a shard is unreadable."}
-        ingest_refusal: {type: string, description: "Names a follower whose lack of space makes the leader refuse batches."}
+        ingest_refusal: {type: string, description: "Names a follower without space, or another partition, that makes the leader refuse batches."}
         recoveries: {type: array, items: {$ref: "#/components/schemas/Recovery"}}
     Replica:
       type: object

@@ -148,16 +148,21 @@ func retryAfterLossOfTarget(i simulator.Injector) {
 	series.checkStoredOnce()
 }
 
-// retryAttemptsOfDeposedOwner recovers the owner from a deposed leader, whose attempts its congested successor has got again.
-func retryAttemptsOfDeposedOwner(i simulator.Injector) {
+// retryAttemptsOfDeposedOwner recovers the owner from a deposed leader, whose attempts its successor has got again.
+// With hasStorage, storage has taken the offsets of a few of those attempts from the successor.
+func retryAttemptsOfDeposedOwner(i simulator.Injector, hasStorage bool, delay time.Duration) {
+	const attemptCount = 20 * divertedSeriesCount
 	i.Sleep(8 * time.Second)
 	seed, _ := findLeaders(i)
 	lost := removeMachine(i.ListMachinesWithRole(cluster.RoleCollector), seed)
-	startStorage, endIsolation := simulator.CutPower(i.ListMachinesWithRole(cluster.RoleStorage)), i.Isolate(seed)
+	startStorage, endIsolation := func() {}, i.Isolate(seed)
+	if !hasStorage {
+		startStorage = simulator.CutPower(i.ListMachinesWithRole(cluster.RoleStorage))
+	}
 	ctx, cancel := context.WithTimeout(i.Ctx, 500*time.Millisecond)
 	defer cancel()
 	var senders sync.WaitGroup
-	for number := range divertedSeriesCount {
+	for number := range attemptCount {
 		if isOwnedByFirstPartition(number) {
 			senders.Go(func() { _, _ = (&batchSeries{Injector: i, entry: seed}).sendUntilDone(ctx, number) })
 		}
@@ -178,15 +183,18 @@ func retryAttemptsOfDeposedOwner(i simulator.Injector) {
 		successor = i.FindMachine(description.Partitions[0].Leader)
 		return nil
 	})
-	endCongestion := successor.Congest(simulator.DivertingDelay)
 	series := &batchSeries{Injector: i, entry: removeMachine(slices.Clone(lost), successor)[0]}
-	series.sendNewBatches(divertedSeriesCount)
+	series.sendNewBatches(divertedSeriesCount / 2)
+	i.Sleep(8 * time.Second)
+	endCongestion := successor.Congest(delay)
+	series.sendNewBatches(divertedSeriesCount / 2)
+	i.Sleep(8 * time.Second)
 	removeLogsAndRecover(i, 0, lost, endCongestion, endIsolation, startSeed, startStorage)
-	for number := range divertedSeriesCount {
+	for number := range attemptCount {
 		series.sendBatch(number)
 	}
 	i.Sleep(10 * time.Second)
-	requireCount(i, newSeriesCount(), divertedSeriesCount)
+	requireCount(i, newSeriesCount(), attemptCount)
 }
 
 // retryDivertedBatchesAfterRollback restores a snapshot without the bindings while all its witnesses are down. With keepsBatches,
@@ -248,6 +256,13 @@ func init() {
 	scenarios["diverted-workload-and-a-rolling-upgrade"] = simulator.Scenario{
 		HasCongestion: true, StartsAtBaseline: true, Configure: configure, ClientDuration: 2 * time.Minute, Run: upgradeAmongFaults,
 	}
+	for name, run := range map[string]func(simulator.Injector){
+		"diverted-batches-beside-a-deposed-owner":       func(i simulator.Injector) { retryAttemptsOfDeposedOwner(i, false, simulator.DivertingDelay) },
+		"diverted-batches-beside-a-long-deposed-suffix": func(i simulator.Injector) { retryAttemptsOfDeposedOwner(i, true, simulator.DivertingDelay) },
+		"stored-batches-beside-a-long-deposed-suffix":   func(i simulator.Injector) { retryAttemptsOfDeposedOwner(i, true, 0) },
+	} {
+		scenarios[name] = simulator.Scenario{HasDedicatedControllers: true, HasDedicatedCollectors: true, Configure: configure, ClientDuration: 3 * time.Second, Run: run}
+	}
 	for name, keepsBatches := range map[string]bool{"diverted-batches-after-a-rollback-of-bindings": true, "diverted-batches-after-a-rollback-of-both-logs": false} {
 		scenarios[name] = simulator.Scenario{
 			HasDedicatedControllers: true, HasDedicatedCollectors: true, Configure: configure, ClientDuration: 3 * time.Second,
@@ -255,11 +270,10 @@ func init() {
 		}
 	}
 	for name, run := range map[string]func(simulator.Injector){
-		"diverted-batches-and-slot-moves":         retryDivertedBatchesAfterSlotMoves,
-		"diverted-batches-after-a-lost-quorum":    func(i simulator.Injector) { retryAfterLossOfBindings(i, true) },
-		"diverted-batches-after-lost-logs":        func(i simulator.Injector) { retryAfterLossOfBindings(i, false) },
-		"diverted-batches-after-a-lost-target":    retryAfterLossOfTarget,
-		"diverted-batches-beside-a-deposed-owner": retryAttemptsOfDeposedOwner,
+		"diverted-batches-and-slot-moves":      retryDivertedBatchesAfterSlotMoves,
+		"diverted-batches-after-a-lost-quorum": func(i simulator.Injector) { retryAfterLossOfBindings(i, true) },
+		"diverted-batches-after-lost-logs":     func(i simulator.Injector) { retryAfterLossOfBindings(i, false) },
+		"diverted-batches-after-a-lost-target": retryAfterLossOfTarget,
 	} {
 		scenarios[name] = simulator.Scenario{HasDedicatedControllers: true, HasDedicatedCollectors: true, Run: run, Configure: configure}
 	}

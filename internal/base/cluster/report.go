@@ -150,7 +150,7 @@ type LeaderReport struct {
 	HasReplacedLeader bool `json:"has_replaced_leader,omitempty"`
 	// HasStandingQueue is set while the leader is congested, and no recent batch has passed without a wait.
 	HasStandingQueue bool `json:"has_standing_queue,omitempty"`
-	// IngestRefusal, unless empty, is why a follower makes the leader refuse batches.
+	// IngestRefusal, unless empty, is why a follower or another partition makes the leader refuse batches.
 	IngestRefusal string `json:"ingest_refusal,omitempty"`
 }
 

@@ -192,6 +192,7 @@ func (h *Host) registerMethods() {
 	})
 	handleOnReplica(h, handoverMethod, func(request *handoverRequest) cluster.PartitionID { return request.Partition }, (*replica).handleHandover)
 	handleOnReplica(h, protocol.FirstTermMethod, func(partition *cluster.PartitionID) cluster.PartitionID { return *partition }, (*replica).handleFirstTerm)
+	handleOnReplica(h, protocol.CheckReplicaMethod, func(partition *cluster.PartitionID) cluster.PartitionID { return *partition }, (*replica).handleCheck)
 	partitionrpc.CountSpillMethod.Handle(h.Transport, h.countSpilledRecords)
 	partitionrpc.FailedOutcomesMethod.Handle(h.Transport, h.readFailedOutcomes)
 	partitionrpc.LogHistoryMethod.Handle(h.Transport, func(_ context.Context, _ cluster.NodeID, partition *cluster.PartitionID) (*partitionrpc.History, error) {

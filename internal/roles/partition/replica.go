@@ -15,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/transfer"
 	"github.com/torvik/tombline/internal/roles/partition/leader"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
 	"github.com/torvik/tombline/internal/roles/partition/raftlog"
 	"github.com/torvik/tombline/internal/roles/partition/recovery"
 	"github.com/torvik/tombline/internal/roles/partition/spill"
@@ -214,6 +215,12 @@ func (r *replica) listWitnesses() (nodes []cluster.NodeID) {
 
 func (r *replica) handleFirstTerm(context.Context, *cluster.PartitionID) (*uint64, error) {
 	return new(r.log.Group.Status().FirstLeaderTerm), nil
+}
+
+func (r *replica) handleCheck(context.Context, *cluster.PartitionID) (*protocol.CheckReplicaResponse, error) {
+	// Entries are reported before they are overwritten, so this order misses none.
+	raftStatus := r.log.Group.Status()
+	return &protocol.CheckReplicaResponse{FirstLeaderTerm: raftStatus.FirstLeaderTerm, LastTerm: raftStatus.LastTerm, HasUnsentBindings: r.overwrites.HasBindings()}, raftStatus.Failure
 }
 
 // IsOutdated implements replicaset.Instance.

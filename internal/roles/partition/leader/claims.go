@@ -30,7 +30,7 @@ func (l *Leader) claimID(ctx context.Context, id protocol.Digest) (first idempot
 	if err := l.checkSecondVoter(); err != nil {
 		return first, false, err
 	}
-	if err := l.waitUntilClaimable(ctx); err != nil {
+	if err := l.waitUntilConfirmed(ctx); err != nil {
 		return first, false, err
 	}
 	l.log.Mutex.Lock()
@@ -54,10 +54,6 @@ func (l *Leader) claimID(ctx context.Context, id protocol.Digest) (first idempot
 			return first, false, status.Errorf(status.Unavailable, "an earlier attempt with this ingest ID is still in progress")
 		}
 		l.log.Mutex.Lock()
-	}
-	if err := l.checkRecoveredLocked(); err != nil {
-		l.log.Mutex.Unlock()
-		return first, false, err
 	}
 	// The applied set, too: until a range is open, its records may not all be imported.
 	if slot := idempotency.GetSlot(id); !l.openSlots.Contains(slot) || !l.log.State.OpenSlots.Contains(slot) {

@@ -42,13 +42,13 @@ func (l *Leader) reportQueueDelay(callerHash uint32) time.Duration {
 
 // FindTarget returns an open slot of the partition with its queue delay, or nil if it refuses batches.
 func (l *Leader) FindTarget() *protocol.Target {
-	if l.node.Limits.CheckSpace() != nil || l.checkSecondVoter() != nil {
+	if !l.hasConfirmedBindings() || l.node.Limits.CheckSpace() != nil || l.checkSecondVoter() != nil {
 		return nil
 	}
 	delay := l.measureQueueDelay(0)
 	l.log.Mutex.Lock()
 	defer l.log.Mutex.Unlock()
-	if len(l.openSlots) == 0 || l.checkRecoveredLocked() != nil || l.describeFullFollowerLocked() != "" {
+	if len(l.openSlots) == 0 || l.describeFullFollowerLocked() != "" {
 		return nil
 	}
 	slots := l.openSlots[rand.IntN(len(l.openSlots))]

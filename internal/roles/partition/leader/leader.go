@@ -6,6 +6,7 @@
 package leader
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -46,8 +47,8 @@ type Leader struct {
 	// termStartOffset is that of the first entry of the term. isTermRecoverable is set once getRecoverableOffset has reached it.
 	termStartOffset   logpos.Offset
 	isTermRecoverable atomic.Bool
-	// isClaimable is closed by restoreRolledBackBindings.
-	isClaimable chan struct{}
+	// isConfirmed is closed by confirmBindings.
+	isConfirmed chan struct{}
 
 	// log.Mutex guards the remaining fields.
 	hasEnded bool
@@ -62,6 +63,9 @@ type Leader struct {
 	storageThrough map[cluster.Epoch]logpos.Offset
 	// confirmedAt is a time after which a quorum still followed this leader.
 	confirmedAt time.Time
+	// awaitedSources holds the partitions that an import of bindings has yet to read, since importStartedAt.
+	awaitedSources  map[cluster.PartitionID]bool
+	importStartedAt time.Time
 	// fullSpills holds the recent reports of the followers that have no space.
 	fullSpills map[cluster.Epoch]fullSpillReport
 }
@@ -104,7 +108,7 @@ func (n *Node) StartTermLocked(log *raftlog.Log, table *raftlog.Table, writer *s
 		claims:          map[protocol.Digest]chan struct{}{},
 		inheritedOffset: max(log.GetLastBatchOffset(), log.GetOffset(0)),
 		startedAt:       time.Now(),
-		isClaimable:     make(chan struct{}),
+		isConfirmed:     make(chan struct{}),
 		termStartOffset: applied.Offset,
 		storageThrough:  map[cluster.Epoch]logpos.Offset{},
 		fullSpills:      map[cluster.Epoch]fullSpillReport{},
@@ -126,9 +130,8 @@ func (l *Leader) Run() {
 		workers.Go(func() { control.RequestHeartbeat(l.ctx, l.log.Transport, l.log.View.LocalID()) })
 	}
 	workers.Go(func() {
-		l.restoreRolledBackBindings()
 		recovery.ImportStorageSuffixes(l.ctx, l.log, l.table, l.commitImport)
-		l.restoreBindings()
+		l.confirmBindings(l.restoreBindings())
 		l.runSlotChanges()
 	})
 	l.runCuts()
@@ -176,7 +179,7 @@ func (l *Leader) confirmLeadership(ctx context.Context, maxAge time.Duration) er
 func (l *Leader) DescribeLocked(raftStatus multiraft.Status) cluster.LeaderReport {
 	report := cluster.LeaderReport{
 		Partition: l.log.Partition, Term: l.term, MapVersion: l.log.State.MapVersion, OpenSlots: l.log.State.OpenSlots,
-		Members: raftlog.ConvertIDs[cluster.Epoch](slices.Concat(raftStatus.Voters, raftStatus.Learners)), IngestRefusal: l.describeFullFollowerLocked(),
+		Members: raftlog.ConvertIDs[cluster.Epoch](slices.Concat(raftStatus.Voters, raftStatus.Learners)), IngestRefusal: cmp.Or(l.describeFullFollowerLocked(), l.describeAwaitedImportLocked()),
 		HasStandingQueue: l.credits.hasStandingQueue(), HasReplacedLeader: raftStatus.HasReplacedLeader,
 	}
 	for _, voter := range raftStatus.Voters {

@@ -33,7 +33,7 @@ import (
 func startLeader(t *testing.T, node *raftlog.Node, machine state.Machine) *Leader {
 	log := &raftlog.Log{Node: node, Context: t.Context(), Machine: machine}
 	l := NewNode(nil, Config{}).StartTermLocked(log, nil, spill.NewWriter(log, nil, nil, new(spill.Limits)), 2)
-	close(l.isClaimable)
+	close(l.isConfirmed)
 	return l
 }
 

@@ -2,7 +2,10 @@ package leader
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,6 +27,9 @@ import (
 
 const (
 	maxConcurrentRebindCount = 16
+	// Batches wait for an import that has started within lateImportDelay, and are then refused.
+	lateImportDelay     = 2 * time.Second
+	maxNamedSourceCount = 8
 	// rebindMarginSeconds covers the differences among the clocks of the leaders.
 	rebindMarginSeconds = 60 * 60
 )
@@ -68,81 +74,114 @@ func (l *Leader) checkFenceLocked(binding *protocol.Binding) error {
 	return nil
 }
 
-// checkRecoveredLocked fails while the log lacks idempotency records that a recovery has lost and that others have.
+// describeAwaitedImportLocked names the partitions that an import of bindings has been waiting for since lateImportDelay, or returns "".
+func (l *Leader) describeAwaitedImportLocked() string {
+	if len(l.awaitedSources) == 0 || time.Since(l.importStartedAt) < lateImportDelay {
+		return ""
+	}
+	sources := slices.Sorted(maps.Keys(l.awaitedSources))
+	return fmt.Sprintf("after a recovery, or a restart without its third log replica, its leader must read the batches that it has diverted, and waits for %d partitions, first %v",
+		len(sources), sources[:min(len(sources), maxNamedSourceCount)])
+}
+
+// checkRecoveredLocked fails while the log waits for idempotency records that storage or other partitions have.
 func (l *Leader) checkRecoveredLocked() error {
-	if l.log.State.ReboundCount < l.log.RebindCount {
-		return status.Errorf(status.Unavailable, "partition %d is being recovered, and waits for the idempotency records of its storage replicas and of all other partitions", l.log.Partition)
+	if refusal := l.describeAwaitedImportLocked(); refusal != "" {
+		return status.Errorf(status.Unavailable, "partition %d: %s", l.log.Partition, refusal)
 	}
 	return l.log.CheckSuffixesImported()
 }
 
-// restoreBindings returns once the log has the binding of every diverted batch, or the term has ended.
-func (l *Leader) restoreBindings() {
+// restoreBindings imports the bindings that recoveries can have lost, and reports whether it has.
+func (l *Leader) restoreBindings() (isImported bool) {
 	l.log.Mutex.Lock()
 	reboundCount := l.log.State.ReboundCount
 	l.log.Mutex.Unlock()
-	placement := l.log.GetPlacement()
+	if reboundCount >= l.log.RebindCount {
+		return false
+	}
 	// A map with another count closes the replica.
-	if reboundCount >= l.log.RebindCount || placement.LogRecoveryCount != l.log.RecoveryCount {
-		return
-	}
-	for isFinished := map[cluster.PartitionID]bool{}; l.ctx.Err() == nil; {
-		err := l.importAllBindings(l.ctx, slices.Min(placement.MayBeLostAfter[reboundCount:]), isFinished)
-		if err == nil {
-			if err = l.commit(l.ctx, logentry.EncodeUpdate(logentry.KindUpdate, logentry.Update{ReboundCount: l.log.RebindCount}), nil); err == nil {
-				return
-			}
+	if placement := l.log.GetPlacement(); placement.LogRecoveryCount == l.log.RecoveryCount {
+		l.importBindingsUntilDone(l.ctx, slices.Min(placement.MayBeLostAfter[reboundCount:]))
+		if l.commit(l.ctx, logentry.EncodeUpdate(logentry.KindUpdate, logentry.Update{ReboundCount: l.log.RebindCount}), nil) == nil {
+			return true
 		}
-		l.log.Logger.Warn("the search for the diverted batches of the recovered partition failed and is retried", "error", err)
-		_ = platform.Sleep(l.ctx, slotImportRetryDelay)
 	}
+	<-l.ctx.Done()
+	return false
 }
 
-// importAllBindings calls importBindings for each partition that is not in isFinished, and adds it.
-// The log has lost nothing through keptOffset.
-func (l *Leader) importAllBindings(ctx context.Context, keptOffset logpos.Offset, isFinished map[cluster.PartitionID]bool) error {
+// importBindingsUntilDone returns once it has read every partition, or ctx ends. The log has lost nothing through keptOffset.
+func (l *Leader) importBindingsUntilDone(ctx context.Context, keptOffset logpos.Offset) {
+	clusterMap := l.log.View.Map()
+	l.log.Mutex.Lock()
+	l.awaitedSources, l.importStartedAt = map[cluster.PartitionID]bool{}, time.Now()
+	for index := range clusterMap.Partitions {
+		l.awaitedSources[clusterMap.Partitions[index].ID] = true
+	}
+	l.log.Mutex.Unlock()
+	for ctx.Err() == nil {
+		err := l.importAwaitedBindings(ctx, clusterMap, keptOffset)
+		if err == nil || ctx.Err() != nil {
+			break
+		}
+		l.log.Logger.Warn("the search for the diverted batches of the partition failed and is retried", "error", err)
+		_ = platform.Sleep(ctx, slotImportRetryDelay)
+	}
+	l.log.Mutex.Lock()
+	defer l.log.Mutex.Unlock()
+	l.awaitedSources = nil
+}
+
+// importAwaitedBindings calls importBindings for each of l.awaitedSources, and removes those that succeed.
+func (l *Leader) importAwaitedBindings(ctx context.Context, clusterMap *cluster.Map, keptOffset logpos.Offset) error {
+	var sources []cluster.PartitionID
 	// An entry before the first cut would have an offset of the lost log.
 	if err := l.log.Changed.WaitUntil(ctx, func() bool {
 		l.log.Mutex.Lock()
 		defer l.log.Mutex.Unlock()
+		sources = slices.Collect(maps.Keys(l.awaitedSources))
 		return l.log.State.RecoveryCount >= l.log.RecoveryCount
 	}); err != nil {
 		return err
 	}
+	selection, err := l.selectDivertedBatches(clusterMap, keptOffset)
+	if err != nil || len(selection.OriginalSlots) == 0 {
+		return err
+	}
+	var imports errgroup.Group
+	imports.SetLimit(maxConcurrentRebindCount)
+	for _, source := range sources {
+		imports.Go(func() error {
+			err := l.importBindings(ctx, source, selection)
+			if err == nil {
+				l.log.Mutex.Lock()
+				defer l.log.Mutex.Unlock()
+				delete(l.awaitedSources, source)
+			}
+			return err
+		})
+	}
+	return imports.Wait()
+}
+
+// selectDivertedBatches returns the batches whose bindings can follow keptOffset.
+func (l *Leader) selectDivertedBatches(clusterMap *cluster.Map, keptOffset logpos.Offset) (*idempotency.DivertedSelection, error) {
 	if _, err := l.table.Write(); err != nil {
-		return err
+		return nil, err
 	}
-	clusterMap, selection := l.log.View.Map(), new(idempotency.DivertedSelection)
-	// Each lost binding, and so its batch, follows the last record that the log has kept.
+	// Each lost binding, and so its batch, follows the last kept record, unless that is from an import which has not finished.
 	lastKept, _, err := l.table.Stored.FindLast(keptOffset)
-	if err != nil {
-		return err
+	for err == nil && lastKept.IsBinding() && lastKept.Offset == 0 {
+		lastKept, _, err = l.table.Stored.FindLast(lastKept.LogOffset - 1)
 	}
-	selection.ArrivalSeconds = lastKept.ArrivalSeconds - min(lastKept.ArrivalSeconds, rebindMarginSeconds)
+	selection := &idempotency.DivertedSelection{ArrivalSeconds: lastKept.ArrivalSeconds - min(lastKept.ArrivalSeconds, rebindMarginSeconds)}
 	for _, assignment := range clusterMap.Slots {
 		if assignment.Partition == l.log.Partition || isMovingFrom(assignment, l.log.Partition) {
 			selection.OriginalSlots = append(selection.OriginalSlots, assignment.SlotRange)
 		}
 	}
-	var imports errgroup.Group
-	imports.SetLimit(maxConcurrentRebindCount)
-	isImported := make([]bool, len(clusterMap.Partitions))
-	for index := range clusterMap.Partitions {
-		if source := cluster.PartitionID(index); !isFinished[source] && len(selection.OriginalSlots) > 0 {
-			imports.Go(func() error {
-				err := l.importBindings(ctx, source, selection)
-				isImported[index] = err == nil
-				return err
-			})
-		}
-	}
-	err = imports.Wait()
-	for index := range isImported {
-		if isImported[index] {
-			isFinished[cluster.PartitionID(index)] = true
-		}
-	}
-	return err
+	return selection, err
 }
 
 // importBindings fences source, and commits the missing bindings of its records in diverted.

@@ -2,92 +2,124 @@ package leader
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
-	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/partition/logentry"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
 )
 
 // A voter with an undetected rollback can elect a leader that lacks committed bindings. The third replica resends them when it
-// returns, but an earlier retry would be stored beside the batch in its target. So a leader that a restarted voter may have
-// elected without the third one first imports bindings. That is no proof of a rollback, so it waits only briefly.
+// returns, but an earlier retry would be stored beside the batch in its target. So a leader responds to no batch until it has
+// confirmed its bindings (I1). Usually one call does that. After a restart it takes every log replica, or else the import from every partition.
 
 const (
-	// thirdReplicaTimeout keeps the partitions of a starting cluster from all reading each other.
-	thirdReplicaTimeout   = 300 * time.Millisecond
-	rollbackSearchTimeout = 2 * time.Second
+	// The import starts after replicaCheckTimeout, which keeps the partitions of a starting cluster from all reading each other.
+	replicaCheckTimeout = 300 * time.Millisecond
+	// The checks of one replica are spaced within these bounds.
+	minReplicaCheckDelay, maxReplicaCheckDelay = 2 * time.Millisecond, 500 * time.Millisecond
 )
 
-// restoreRolledBackBindings precedes the first claim of the term.
-func (l *Leader) restoreRolledBackBindings() {
-	defer close(l.isClaimable)
+// confirmBindings precedes the first claim of the term. isImported is set if the term has restored the bindings after a recovery.
+func (l *Leader) confirmBindings(isImported bool) {
 	clusterMap := l.log.View.Map()
-	l.log.Mutex.Lock()
-	isBeingRecovered := l.checkRecoveredLocked() != nil
-	l.log.Mutex.Unlock()
-	isFirstTerm := l.termStartOffset <= l.log.GetOffset(multiraft.BootstrapIndex+1)
-	if !cluster.DiversionGate.IsOpen(clusterMap.ClusterVersion) || len(clusterMap.Partitions) < 2 || isBeingRecovered || isFirstTerm || !l.mayLackCommittedEntries() {
+	if !cluster.DiversionGate.IsOpen(clusterMap.ClusterVersion) {
+		close(l.isConfirmed)
 		return
 	}
-	ctx, cancel := context.WithTimeout(l.ctx, rollbackSearchTimeout)
-	defer cancel()
-	if err := l.importAllBindings(ctx, l.termStartOffset, map[cluster.PartitionID]bool{}); err != nil && l.ctx.Err() == nil {
-		l.log.Logger.Info("the leader follows a restart without its third log replica, and has not read the diverted batches of every partition", "error", err)
+	if !isImported && len(clusterMap.Partitions) > 1 {
+		ctx, cancel := context.WithCancel(l.ctx)
+		var importer sync.WaitGroup
+		importer.Go(func() {
+			if platform.Sleep(ctx, replicaCheckTimeout) == nil {
+				l.importBindingsUntilDone(ctx, l.termStartOffset)
+				cancel()
+			}
+		})
+		l.waitForReplicas(ctx)
+		cancel()
+		importer.Wait()
+	}
+	l.log.Mutex.Lock()
+	defer l.log.Mutex.Unlock()
+	// The end of the term follows an error.
+	if _, err := l.proposeLocked(logentry.EncodeUpdate(logentry.KindUpdate, logentry.Update{ConfirmedTerm: l.term})); err == nil {
+		close(l.isConfirmed)
 	}
 }
 
-// mayLackCommittedEntries is false after a handover, if two voters have been running since an earlier term, or if all three follow l.
-func (l *Leader) mayLackCommittedEntries() bool {
-	ctx, cancel := context.WithTimeout(l.ctx, thirdReplicaTimeout)
+// waitForReplicas returns when ctx ends, or when the log replicas that follow l without a binding to resend include every one
+// that can have a committed binding: all of them, or two that have been running since the last confirmed term.
+func (l *Leader) waitForReplicas(ctx context.Context) {
+	l.log.Mutex.Lock()
+	confirmedTerm := l.log.State.ConfirmedTerm
+	l.log.Mutex.Unlock()
+	ctx, cancel := context.WithCancel(ctx)
+	var checks sync.WaitGroup
+	defer checks.Wait()
 	defer cancel()
-	if raftStatus := l.log.Group.Status(); raftStatus.FirstLeaderTerm < l.term && (!raftStatus.HasReplacedLeader || l.hasIntactFollower(ctx)) {
-		return false
-	}
-	for l.log.GetOffset(l.log.Group.Status().MinMatch) < l.termStartOffset {
-		if platform.Sleep(ctx, admissionPollInterval) != nil {
-			return true
-		}
-	}
-	return false
-}
-
-// hasIntactFollower reports whether the first other log replica that responds has known a leader before l since its start.
-func (l *Leader) hasIntactFollower(ctx context.Context) bool {
 	replicas := l.log.GetPlacement().Log
-	firstTerms := make(chan uint64, len(replicas))
-	for _, other := range replicas {
-		if other.Epoch != l.log.Epoch && other.State == cluster.ReplicaActive {
-			go func() {
-				if firstTerm, err := protocol.FirstTermMethod.Call(ctx, l.log.Transport, transport.To(other.Node), &l.log.Partition); err == nil {
-					firstTerms <- *firstTerm
-				}
-			}()
+	isIntact := make(chan bool, len(replicas))
+	for _, member := range replicas {
+		checks.Go(func() {
+			if firstTerm, err := l.waitUntilFollowed(ctx, member.Node); err == nil {
+				isIntact <- member.State == cluster.ReplicaActive && firstTerm <= confirmedTerm
+			}
+		})
+	}
+	for followerCount, intactCount := 0, 0; followerCount < len(replicas) && intactCount < 2; followerCount++ {
+		select {
+		case result := <-isIntact:
+			if result {
+				intactCount++
+			}
+		case <-ctx.Done():
+			return
 		}
 	}
+}
+
+// waitUntilFollowed returns the FirstLeaderTerm of the log replica on node, once that has an entry of l and no binding to resend.
+func (l *Leader) waitUntilFollowed(ctx context.Context, node cluster.NodeID) (firstTerm uint64, err error) {
+	for backoff := (platform.Backoff{Min: minReplicaCheckDelay, Max: maxReplicaCheckDelay}); err == nil; err = backoff.Wait(ctx) {
+		response, callError := protocol.CheckReplicaMethod.Call(transport.WithFailover(ctx), l.log.Transport, transport.To(node), &l.log.Partition)
+		if callError == nil && response.LastTerm == l.term && response.FirstLeaderTerm != 0 && !response.HasUnsentBindings {
+			return response.FirstLeaderTerm, nil
+		}
+	}
+	return 0, err
+}
+
+func (l *Leader) hasConfirmedBindings() bool {
 	select {
-	case firstTerm := <-firstTerms:
-		return firstTerm != 0 && firstTerm < l.term
-	case <-ctx.Done():
+	case <-l.isConfirmed:
+		return true
+	default:
 		return false
 	}
 }
 
-func (l *Leader) waitUntilClaimable(ctx context.Context) error {
-	select {
-	case <-l.isClaimable:
+// waitUntilConfirmed returns nil once confirmBindings has finished. It fails at once while the log is being recovered, or an import is late.
+func (l *Leader) waitUntilConfirmed(ctx context.Context) error {
+	if l.hasConfirmedBindings() {
 		return nil
-	default:
+	}
+	l.log.Mutex.Lock()
+	err := l.checkRecoveredLocked()
+	l.log.Mutex.Unlock()
+	if err != nil {
+		return err
 	}
 	select {
-	case <-l.isClaimable:
+	case <-l.isConfirmed:
 		return nil
 	case <-l.ctx.Done():
 		return l.log.NewNotLeaderError()
 	case <-ctx.Done():
-		return status.Errorf(status.Unavailable, "the new leader of partition %d is not ready yet", l.log.Partition)
+		return status.Errorf(status.Unavailable, "the new leader of partition %d has not confirmed its idempotency records yet", l.log.Partition)
 	}
 }

@@ -37,6 +37,9 @@ func (l *Leader) releaseSlots(ctx context.Context, request *releaseRequest) (*pa
 	if err := l.checkSecondVoter(); err != nil {
 		return nil, err
 	}
+	if err := l.waitUntilConfirmed(ctx); err != nil {
+		return nil, err
+	}
 	if err := l.confirmLeadership(ctx, 0); err != nil {
 		return nil, err
 	}
@@ -62,7 +65,7 @@ func (l *Leader) releaseSlots(ctx context.Context, request *releaseRequest) (*pa
 	}
 	l.log.Mutex.Lock()
 	defer l.log.Mutex.Unlock()
-	return &partitionrpc.FlushResponse{Offset: l.log.State.Offset}, l.checkRecoveredLocked()
+	return &partitionrpc.FlushResponse{Offset: l.log.State.Offset}, l.log.CheckSuffixesImported()
 }
 
 func isMovingFrom(assignment cluster.SlotAssignment, source cluster.PartitionID) bool {

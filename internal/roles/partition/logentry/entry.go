@@ -54,8 +54,9 @@ type Update struct {
 	// TermTag is the partitionrpc.Term.Tag of the term of the entry.
 	TermTag uint64 `json:"term_tag,omitempty"`
 	// These need cluster.DiversionGate.
-	Fence        *Fence `json:"fence,omitempty"`
-	ReboundCount uint64 `json:"rebound_count,omitempty"`
+	Fence         *Fence `json:"fence,omitempty"`
+	ReboundCount  uint64 `json:"rebound_count,omitempty"`
+	ConfirmedTerm uint64 `json:"confirmed_term,omitempty"`
 }
 
 // Fence excludes the batches that Owner has diverted before its log recovery with the number RecoveryCount.

@@ -61,6 +61,17 @@ type BindRequest struct {
 	IsResent bool `json:"is_resent,omitempty"`
 }
 
+// CheckReplicaMethod describes any log replica of a partition to a new leader, unless the replica has failed.
+var CheckReplicaMethod = transport.NewMethod[cluster.PartitionID, CheckReplicaResponse]("partition.check_replica").WithGate(cluster.DiversionGate)
+
+// CheckReplicaResponse is the response of CheckReplicaMethod. The terms are those of multiraft.Status.
+type CheckReplicaResponse struct {
+	FirstLeaderTerm uint64 `json:"first_leader_term"`
+	LastTerm        uint64 `json:"last_term"`
+	// HasUnsentBindings is set while the replica may have to resend a binding that a leader has overwritten.
+	HasUnsentBindings bool `json:"has_unsent_bindings,omitempty"`
+}
+
 // Bind calls BindMethod on the leader of request.Partition.
 func Bind(ctx context.Context, router *routing.Router, t *transport.Transport, request *BindRequest) (*AppendResponse, error) {
 	return callLeaderOnce(ctx, router, t, request.Partition, BindMethod, request)

@@ -45,7 +45,9 @@ type State struct {
 	ImportedTailCount int `json:"imported_tail_count,omitempty"`
 	// ReboundCount is the number of the last log recovery after which the log has restored its bindings.
 	ReboundCount uint64 `json:"rebound_count,omitempty"`
-	Fences       Fences `json:"fences,omitempty"`
+	// ConfirmedTerm is the last term whose leader has found that the log lacks no committed binding.
+	ConfirmedTerm uint64 `json:"confirmed_term,omitempty"`
+	Fences        Fences `json:"fences,omitempty"`
 }
 
 // Fences has the highest logentry.Fence.RecoveryCount of each owner. It is replaced, never modified.
@@ -105,6 +107,7 @@ func (s *State) applyUpdate(content logentry.Update) {
 	s.Replicated = max(s.Replicated, content.Replicated)
 	s.ImportedTailCount = max(s.ImportedTailCount, content.ImportedTailCount)
 	s.ReboundCount, s.Fences = max(s.ReboundCount, content.ReboundCount), s.Fences.Add(content.Fence)
+	s.ConfirmedTerm = max(s.ConfirmedTerm, content.ConfirmedTerm)
 	if content.TermTag != 0 {
 		s.Terms = s.Terms.SetLastTag(content.TermTag)
 	}
