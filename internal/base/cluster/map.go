@@ -180,12 +180,10 @@ type RecoveredLogSuffix struct {
 	MayBeDeposed bool `json:"may_be_deposed,omitzero" gate:"the end of a recovered log"`
 }
 
-// SeedThroughGate is the gate of RecoveredLogSuffix.SeedThrough and MayBeDeposed.
-
 // DiversionGate is the gate of bindings, and of all that concerns them.
 var DiversionGate = version.NewGate("the diversion of a batch", 3)
 
-// SeedThroughGate is the gate of RecoveredLogSuffix.SeedThrough.
+// SeedThroughGate is the gate of RecoveredLogSuffix.SeedThrough and MayBeDeposed.
 var SeedThroughGate = version.NewGate("the end of a recovered log", 3)
 
 // UnmarshalJSON also accepts a bare Index, as earlier builds wrote it.

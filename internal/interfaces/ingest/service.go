@@ -307,6 +307,9 @@ func (s *Service) appendRequest(ctx context.Context, memory *reservation, permit
 	if err != nil {
 		return nil, addRetryDelay(convertAppendError(err, forwarded.IDIsDerived), err, time.Since(startedAt))
 	}
+	if forwarded.Binding != nil {
+		response.RecordPhase(s.phases, "divert", 0, startedAt)
+	}
 	if response.PartialLossCount > 0 {
 		if err := s.restoreBatch(ctx, memory, permit, forwarded, response, bodyBytes); err != nil {
 			return nil, err
