@@ -36,6 +36,13 @@ None of these was built.
 
 These are single runs. **The wrong guess** was that a short mean suffices. A share in proportion to the delay leaves the weak node 98% busy, so it stays slow as a receiver and as a follower. A lower threshold would divert during every segment build of a healthy node. The long mean tells the two apart.
 
+A later build against its parent, alternately, after other changes had made messages cheaper. The load of the host varied.
+
+| | Ack p50; p99; maximum, in ms |
+|---|---|
+| No diversion | 36; 447; 1,302. 27; 474; 1,027. 2,267; 11,966; 17,090 |
+| Diversion | 29; 198; 968. 41; 262; 567. 30; 233; 691 |
+
 ### 118 machines
 
 64 collectors of one core with 55 partitions, 2.5M records/s with erased senders for 60 s, which is the load a node of 10M on 500. One run each, on one cluster.
@@ -57,22 +64,26 @@ A binding and its batch are in different logs, so one can be lost without the ot
 |---|---|
 | The import after a recovery | `diverted-batches-after-a-lost-quorum`, `-after-lost-logs` |
 | The wait of a new leader for the third log or storage | `diverted-batches-beside-a-deposed-owner`: 38 records instead of 24 |
-| The import after a restart without the third replica | `diverted-batches-after-a-rollback-of-bindings` |
+| The confirmation by a new leader | `diverted-batches-after-a-rollback-of-bindings` |
 | The resend through the owner | `diverted-batches-after-a-rollback-of-both-logs`: 30 instead of 24 |
 | Bindings in a slot move; the claim until a binding commits | `diverted-batches-and-slot-moves` |
 | The lookup of an invalid retry follows the binding | Five of them |
 
 The fence, the renewal and the expiry have unit tests only: a batch in flight times out before a simulated recovery ends, and the simulation lasts no hour.
 
+**The first rule for rollbacks lost.** It made one import of at most 2 s, to keep a partition with a quorum available, and weakened a guarantee for the rest. An independent tester (a model) showed that any staggered start exceeds that, and that the handover 5 s later forgets the doubt. A leader cannot tell a rollback from a restart, so either the answer or the availability has to give. Now the log records the last term whose leader has confirmed its bindings, and there is no timeout.
+
+The wait for storage also rested on a wrong guess: that a recovery discards the attempts of a deposed leader once storage has a later term. [It did not](../bugs/duplicates-from-the-suffix-of-a-deposed-seed.md).
+
 ### What it costs
 
 - A recovered log waits for a leader of every other partition, and each reads its idempotency records since an hour before the loss. After the loss of all three logs it reads all of them.
-- A leader that a restarted voter has elected without the third replica takes batches 0.3 to 2.3 s later.
+- Each election takes one more round trip before the first batch. If a replica has restarted since the last leader and the third is down, the new leader waits 0.3 s, and then for every other partition as after a recovery.
 - The retry of a diverted batch needs two partitions.
 - A binding takes about 30 bytes in the table and its index, and its record 8 more than another.
 
 ### What remains
 
-- **After an undetected rollback, a retry is stored twice if the target cannot be read within those 2 s.** A leader cannot tell that case from a plain restart, so to exclude it, every such leader would have to refuse batches while any other partition has no leader.
-- A recovery keeps the attempts of a deposed leader beyond the last offset of storage. If storage has passed the start of the next term but not those attempts, and a retry was diverted in that second or two, it is stored twice. From reading; not reproduced.
+- The fence counts recoveries, so it does not stop a batch that is in flight throughout an undetected rollback, the election and the import.
 - The owner still receives, follows and commits. A collector that loses more than its leader's share of the work stays saturated.
+- On 118 machines, diverted batches are half of the slowest 1%, and the binding takes 115 ms of those. It waits for the `commit_delay` like any entry, and the batch then arrives just after a commit of its target. Committing it at once would add fsyncs and messages where CPU time is short; that was not tried.

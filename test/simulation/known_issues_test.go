@@ -21,11 +21,6 @@ var intermittentIssues = []struct {
 		[]string{"last-copy-in-a-failed-first-round"},
 		regexp.MustCompile(`(?m)FAILURE: count is 0, expected 400$`),
 	},
-	{
-		"recover stores the attempts of a deposed leader beyond the end of storage, although their retries are stored",
-		[]string{"stored-batches-beside-a-long-deposed-suffix", "diverted-batches-beside-a-long-deposed-suffix"},
-		regexp.MustCompile(`(?m)FAILURE: count is (48[1-9]|49\d|50[0-4]), expected 480$`),
-	},
 }
 
 // expectKnownIssue skips t if events, the log of a failed run of scenarioName, shows one of intermittentIssues and no other failure.

@@ -89,7 +89,7 @@ type ReplicaReport struct {
 	Through logpos.Offset `json:"through"`
 	// DroppedThrough is the offset through which the replica has no segment and will get none.
 	DroppedThrough logpos.Offset `json:"dropped_through,omitempty"`
-	// LastTerm and LastIndex identify the last entry of a log replica.
+	// LastTerm and LastIndex identify the last entry of a log replica. A storage replica has the term at Through, or 0.
 	LastTerm  uint64       `json:"last_term,omitempty"`
 	LastIndex logpos.Index `json:"last_index,omitempty"`
 	// Voters is the Raft configuration that a log replica has applied, and

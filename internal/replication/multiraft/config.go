@@ -85,6 +85,8 @@ type GroupConfig struct {
 	// MinRecoveryIndex is the index that the state machine holds durably by
 	// itself. If the log ends below it, a recovery moves the snapshot there.
 	MinRecoveryIndex logpos.Index
+	// MaxRecoveryIndex, unless 0, makes a recovery discard the later entries that the seed has not committed.
+	MaxRecoveryIndex logpos.Index
 	StateMachine     StateMachine
 }
 

@@ -103,6 +103,9 @@ func prepareLog(config GroupConfig, log *wal.Log, content *wal.Content) error {
 	case !config.IsRecoverySeed:
 		return ErrSuperseded
 	}
+	if lastIndex := max(uint64(config.MaxRecoveryIndex), state.Commit); config.MaxRecoveryIndex > 0 {
+		content.Entries = slices.DeleteFunc(content.Entries, func(entry *raftpb.Entry) bool { return entry.GetIndex() > lastIndex })
+	}
 	entries, err := createRecoveryEntries(config.ReplicaID, *content)
 	if err != nil {
 		return err

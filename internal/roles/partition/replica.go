@@ -95,6 +95,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 		IsRecoverySeed: partition.LogRecoverySeed == registration.Epoch,
 		StateMachine:   r,
 
+		MaxRecoveryIndex:  recovery.FindMaxSeedIndex(partition),
 		GetCommittedIndex: r.getRegroupedIndex,
 		OnUncommitted:     r.overwrites.AddEntries,
 		StoreUncommitted:  r.overwrites.Uncommitted.StoreEntries,

@@ -103,6 +103,9 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 		if cluster.SeedThroughGate.IsOpen(p.Map.ClusterVersion) {
 			lastTerm, isKnown := p.LastTerms[id]
 			kept.SeedThrough, kept.MayBeDeposed = loss.TailAfter, !isKnown || lastTerm > p.Replicas[partition.LogRecoverySeed].LastTerm
+			if end := max(storageThrough, loss.MayBeLostAfter); end < kept.SeedThrough && p.hasLaterTerm(storageSurvivors, p.Replicas[partition.LogRecoverySeed]) {
+				kept.SeedThrough, kept.IsTruncated = end, true
+			}
 		}
 		partition.RecoveredLogSuffixes = append(slices.Clone(partition.RecoveredLogSuffixes), kept)
 		if tail := (cluster.OffsetRange{After: loss.MayBeLostAfter, Through: max(storageThrough, p.getStorageStart(partition))}); tail.After < tail.Through {
@@ -161,6 +164,14 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 		return Plan{}, Loss{}, err
 	}
 	return p.buildPlan(), loss, nil
+}
+
+// hasLaterTerm reports whether one of storage has an entry of the log of seed with a later term than any entry of seed.
+func (p *planner) hasLaterTerm(storage []cluster.Replica, seed cluster.ReplicaReport) bool {
+	return slices.ContainsFunc(storage, func(replica cluster.Replica) bool {
+		report := p.Replicas[replica.Epoch]
+		return partitionrpc.GetRecoveryCount(report.Through) == seed.RecoveryCount && report.LastTerm > seed.LastTerm
+	})
 }
 
 // findDeduplicatedOffset returns Loss.DeduplicatedAfter for a new log that starts after logStart.

@@ -164,6 +164,7 @@ func (r *replica) AddToReport(report *cluster.Report) {
 	replicaReport := cluster.ReplicaReport{
 		Partition: r.partition, Epoch: r.epoch, Through: storeStatus.Through, StoredBytes: storeStatus.StoredBytes, CaughtUp: r.isCurrent(),
 		NeedsPeer: storeStatus.Through < logpos.Offset(spillStart), DroppedThrough: storeStatus.Start, OutcomesAfter: min(r.outcomes.getFirstOffset(), storeStatus.Through),
+		LastTerm: r.outcomes.getHistory().Terms.FindTerm(storeStatus.Through).Number,
 	}
 	report.AddWriteError(r.epoch, &r.writeErrors)
 	r.repairer.AddToReport(&replicaReport)

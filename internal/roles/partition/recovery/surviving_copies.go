@@ -66,6 +66,14 @@ func (r recoveredLog) findSeed(index uint64) *cluster.RecoveredLogSuffix {
 	return &r.partition.RecoveredLogSuffixes[position]
 }
 
+// FindMaxSeedIndex returns multiraft.GroupConfig.MaxRecoveryIndex for the last recovery of partition. The seed resends what it discards.
+func FindMaxSeedIndex(partition *cluster.Partition) logpos.Index {
+	if seed := (recoveredLog{partition: partition}).findSeed(partition.LogRecoveryCount - 1); seed != nil && seed.IsTruncated {
+		return partitionrpc.GetIndex(partitionrpc.GetRecoveryCount(seed.SeedThrough), seed.SeedThrough)
+	}
+	return 0
+}
+
 func containsOffset(ranges []cluster.OffsetRange, offset logpos.Offset) bool {
 	return slices.ContainsFunc(ranges, func(offsets cluster.OffsetRange) bool { return offsets.Contains(offset) })
 }
