@@ -62,9 +62,10 @@ A binding and its batch are in different logs, so one can be lost without the ot
 
 | Removed | Fails |
 |---|---|
-| The import after a recovery | `diverted-batches-after-a-lost-quorum`, `-after-lost-logs` |
-| The wait of a new leader for the third log or storage | `diverted-batches-beside-a-deposed-owner`: 38 records instead of 24 |
+| The import after a recovery | `diverted-batches-after-a-lost-quorum`, `-after-lost-logs`. Since the confirmation below, which makes the same import there, they pass without it. |
+| The wait of a new leader for the third log or storage | `diverted-batches-beside-a-deposed-owner`: 488 records instead of 480 |
 | The confirmation by a new leader | `diverted-batches-after-a-rollback-of-bindings` |
+| The confirmation of a term from before the upgrade | `diverted-batches-need-no-import-after-an-upgrade` |
 | The resend through the owner | `diverted-batches-after-a-rollback-of-both-logs`: 30 instead of 24 |
 | Bindings in a slot move; the claim until a binding commits | `diverted-batches-and-slot-moves` |
 | The lookup of an invalid retry follows the binding | Five of them |
@@ -78,7 +79,7 @@ The wait for storage also rested on a wrong guess: that a recovery discards the 
 ### What it costs
 
 - A recovered log waits for a leader of every other partition, and each reads its idempotency records since an hour before the loss. After the loss of all three logs it reads all of them.
-- Each election takes one more round trip before the first batch. If a replica has restarted since the last leader and the third is down, the new leader waits 0.3 s, and then for every other partition as after a recovery.
+- Each election takes one more round trip before the first batch. If a replica has restarted since the last leader and the third is down, the new leader waits 0.3 s, and then for every other partition as after a recovery. The tester cut the power of six collectors and left two down, so that one of six partitions had no quorum: 81% of the batches were refused, against 17% before. That also holds if no batch was ever diverted, since a rollback could have lost that fact.
 - The retry of a diverted batch needs two partitions.
 - A binding takes about 30 bytes in the table and its index, and its record 8 more than another.
 

@@ -13,6 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/assembly/config"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/testsupport/simdisk"
 	"github.com/torvik/tombline/internal/testsupport/simulator"
 )
@@ -240,6 +241,29 @@ func retryDivertedBatchesAfterRollback(i simulator.Injector, keepsBatches bool) 
 	series.checkStoredOnce()
 }
 
+// failOverAfterUpgrade kills the leader of a term from before the finalization. Its successor must need no other partition.
+func failOverAfterUpgrade(i simulator.Injector) {
+	for _, m := range i.ListMachines() {
+		m.Update(func() { m.IsUpgraded = true })
+	}
+	simulator.CutPower(i.ListMachines())()
+	i.Sleep(20 * time.Second)
+	i.RetryUntilSuccess("the finalization", func(ctx context.Context, c *client.Client) error {
+		finalized, err := c.FinalizeUpgrade(ctx)
+		if err == nil && finalized.Version != uint32(version.Supported.Max) {
+			return fmt.Errorf("the cluster has version %d", finalized.Version)
+		}
+		return err
+	})
+	i.Sleep(5 * time.Second)
+	owner, _ := findLeaders(i)
+	defer owner.HoldDown(simulator.StopKill)()
+	newBatchSeries(i).sendNewBatches(divertedSeriesCount)
+	if count := i.CountSteps("partition.fence"); count > 0 {
+		i.Failf("the failover has made %d steps of an import of bindings, expected none", count)
+	}
+}
+
 func init() {
 	configure := func(c *config.Config) {
 		configureShortWindows(c)
@@ -262,6 +286,9 @@ func init() {
 		"stored-batches-beside-a-long-deposed-suffix":   func(i simulator.Injector) { retryAttemptsOfDeposedOwner(i, true, 0) },
 	} {
 		scenarios[name] = simulator.Scenario{HasDedicatedControllers: true, HasDedicatedCollectors: true, Configure: configure, ClientDuration: 3 * time.Second, Run: run}
+	}
+	scenarios["diverted-batches-need-no-import-after-an-upgrade"] = simulator.Scenario{
+		HasDedicatedControllers: true, HasDedicatedCollectors: true, StartsAtBaseline: true, Configure: configure, Run: failOverAfterUpgrade,
 	}
 	for name, keepsBatches := range map[string]bool{"diverted-batches-after-a-rollback-of-bindings": true, "diverted-batches-after-a-rollback-of-both-logs": false} {
 		scenarios[name] = simulator.Scenario{

@@ -131,7 +131,9 @@ func (l *Leader) Run() {
 	}
 	workers.Go(func() {
 		recovery.ImportStorageSuffixes(l.ctx, l.log, l.table, l.commitImport)
-		l.confirmBindings(l.restoreBindings())
+		if !l.confirmBindings(l.restoreBindings()) {
+			workers.Go(l.confirmAfterUpgrade)
+		}
 		l.runSlotChanges()
 	})
 	l.runCuts()

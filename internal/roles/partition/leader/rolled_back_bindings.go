@@ -25,11 +25,12 @@ const (
 )
 
 // confirmBindings precedes the first claim of the term. isImported is set if the term has restored the bindings after a recovery.
-func (l *Leader) confirmBindings(isImported bool) {
+// It reports false if the gate of bindings is closed.
+func (l *Leader) confirmBindings(isImported bool) (isGateOpen bool) {
 	clusterMap := l.log.View.Map()
 	if !cluster.DiversionGate.IsOpen(clusterMap.ClusterVersion) {
 		close(l.isConfirmed)
-		return
+		return false
 	}
 	if !isImported && len(clusterMap.Partitions) > 1 {
 		ctx, cancel := context.WithCancel(l.ctx)
@@ -44,12 +45,30 @@ func (l *Leader) confirmBindings(isImported bool) {
 		cancel()
 		importer.Wait()
 	}
-	l.log.Mutex.Lock()
-	defer l.log.Mutex.Unlock()
 	// The end of the term follows an error.
-	if _, err := l.proposeLocked(logentry.EncodeUpdate(logentry.KindUpdate, logentry.Update{ConfirmedTerm: l.term})); err == nil {
+	if l.proposeConfirmation() == nil {
 		close(l.isConfirmed)
 	}
+	return true
+}
+
+func (l *Leader) proposeConfirmation() error {
+	l.log.Mutex.Lock()
+	defer l.log.Mutex.Unlock()
+	_, err := l.proposeLocked(logentry.EncodeUpdate(logentry.KindUpdate, logentry.Update{ConfirmedTerm: l.term}))
+	return err
+}
+
+// confirmAfterUpgrade logs the confirmation of a term that has started before any binding could exist, once its gate opens.
+func (l *Leader) confirmAfterUpgrade() {
+	for changed := l.log.View.MapChanged(); !cluster.DiversionGate.IsOpen(l.log.View.Map().ClusterVersion); changed = l.log.View.MapChanged() {
+		select {
+		case <-changed:
+		case <-l.ctx.Done():
+			return
+		}
+	}
+	_ = l.proposeConfirmation() // It fails only at the end of the term.
 }
 
 // waitForReplicas returns when ctx ends, or when the log replicas that follow l without a binding to resend include every one
