@@ -10,4 +10,4 @@
 
 **Limit.** If storage has nothing of the successor, nothing shows that the seed was deposed. The retries are then lost with the successor, so the attempts are stored once.
 
-**Tests.** `TestRegressions/stored-batches-beside-a-long-deposed-suffix` and `/diverted-batches-beside-a-long-deposed-suffix` failed in each of two runs before the fix.
+**Tests.** `TestRegressions/stored-batches-beside-a-long-deposed-suffix` and `/diverted-batches-beside-a-long-deposed-suffix` failed in each of two runs before the fix. The script of the tester, which duplicated about 20 of 30 batches, then duplicated none in one run.
