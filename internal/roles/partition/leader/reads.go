@@ -124,10 +124,13 @@ func (l *Leader) OpenUnstoredLinks(ctx context.Context, traceHashes []uint64) (u
 	if err := l.confirmLeadership(ctx, 0); err != nil {
 		return nil, nil, err
 	}
+	if err := l.log.Changed.WaitUntil(ctx, l.hasInheritedLinks); err != nil {
+		return nil, nil, err
+	}
 	l.log.Mutex.Lock()
 	var unbuilt []*batches.ProposedRows
 	var unlisted []*batches.ProposedEntry
-	minOffset := max(l.inheritedOffset, l.log.State.Durable)
+	minOffset := max(l.log.SkipListedRanges(l.inheritedOffset), l.log.State.Durable)
 	for _, batchRange := range append(slices.Clip(l.log.Unbuilt), l.log.Uncut) {
 		if batchRange == nil {
 			continue
@@ -161,6 +164,13 @@ func (l *Leader) OpenUnstoredLinks(ctx context.Context, traceHashes []uint64) (u
 		return nil, nil, err
 	}
 	return unbuiltRows, l.spill.Store.Snapshot(), nil
+}
+
+// hasInheritedLinks reports whether the link rows of earlier terms are in memory or in segments, or the term has ended.
+func (l *Leader) hasInheritedLinks() bool {
+	l.log.Mutex.Lock()
+	defer l.log.Mutex.Unlock()
+	return l.log.SkipListedRanges(l.inheritedOffset) <= l.spill.Store.Status().Through || l.hasEnded
 }
 
 // waitForListing returns batches.FindUnlistedOffset of entries, after a short wait for that to be 0. An attempt lists its

@@ -12,11 +12,17 @@ import (
 	"github.com/torvik/tombline/internal/roles/partition/state"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/segment/build"
+	"github.com/torvik/tombline/internal/stores/tombstone"
 )
+
+// waitForView returns the tombstones under which the batches of cutRange can be decoded.
+func (w *Writer) waitForView(ctx context.Context, cutRange *state.Range) (*tombstone.View, error) {
+	return w.log.Tombstones.WaitFor(ctx, max(cutRange.Filtered.Sequence, cutRange.Filtered.Rules))
+}
 
 // buildSegment durably appends the segment of cutRange to the spill.
 func (w *Writer) buildSegment(ctx context.Context, cutRange *state.Range) error {
-	view, err := w.log.Tombstones.WaitFor(ctx, max(cutRange.Filtered.Sequence, cutRange.Filtered.Rules))
+	view, err := w.waitForView(ctx, cutRange)
 	if err != nil {
 		return err
 	}

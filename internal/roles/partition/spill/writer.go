@@ -105,6 +105,7 @@ func (w *Writer) advanceSpill() (hasBuilt bool, err error) {
 		w.Store.SkipPacingThrough(w.inheritedOffset)
 	}
 	var next *state.Range
+	inherited := w.selectInheritedRangeLocked()
 	urgency := w.getSpillUrgencyLocked(spillStatus.Through)
 	if urgency != spillNotDue {
 		next = w.log.Unbuilt[0]
@@ -123,6 +124,10 @@ func (w *Writer) advanceSpill() (hasBuilt bool, err error) {
 	}
 	if urgency == spillNotDue {
 		return false, nil
+	}
+	if inherited != nil {
+		w.listRange(w.log.Context, inherited)
+		return true, nil
 	}
 	if !isLeader {
 		if err := w.checkRangeSpace(next.PayloadBytes); err != nil {

@@ -28,7 +28,20 @@ type Range struct {
 	Proposed *batches.ProposedRows
 	// Unlisted has the entries that were applied with batches.ProposedEntry.HasUnlistedTraces. Most lose that a moment later.
 	Unlisted []*batches.ProposedEntry
+	// Listing changes after the cut, together with Proposed, if a leader has inherited the range.
+	Listing Listing
 }
+
+// Listing tells whether Range.Proposed has every batch of a cut range, whoever has proposed it.
+type Listing int
+
+// The values of Listing.
+const (
+	NotListed Listing = iota
+	Listed
+	// ListingFailed leaves the link rows of the range to its segment.
+	ListingFailed
+)
 
 func newRange(current State, now time.Time) *Range {
 	return &Range{Offsets: store.Range{After: current.CutOffset}, Filtered: current.Erased, StartedAt: now}
@@ -64,6 +77,16 @@ func (m *Machine) GetLastBatchOffset() logpos.Offset {
 		return m.Uncut.Batches[len(m.Uncut.Batches)-1].Offset
 	}
 	return m.State.CutOffset
+}
+
+// SkipListedRanges returns the offset that segments must reach so that they and the Listed ranges have every link row through offset.
+func (m *Machine) SkipListedRanges(offset logpos.Offset) logpos.Offset {
+	for _, cutRange := range slices.Backward(m.Unbuilt) {
+		if cutRange.Listing == Listed && cutRange.Offsets.After < offset && offset <= cutRange.Offsets.Through {
+			offset = cutRange.Offsets.After
+		}
+	}
+	return offset
 }
 
 // GetUnbuiltAge returns the age at now of the oldest batch that is in no segment.
