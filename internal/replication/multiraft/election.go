@@ -24,7 +24,11 @@ func (r *replica) stepElection(m *raftpb.Message) {
 	if basic.RaftState != raft.StateCandidate || basic.GetTerm() == previousTerm {
 		return
 	}
-	r.isTransferElection = m.GetType() == raftpb.MsgTimeoutNow
+	if r.isTransferElection = m.GetType() == raftpb.MsgTimeoutNow; r.isTransferElection {
+		r.handoverSource.Store(m.GetFrom())
+	} else {
+		r.handoverSource.Store(0)
+	}
 	// Raft adopts the term of this message, and campaigns in the next without another pre-vote.
 	_ = r.node.Step(&raftpb.Message{
 		Type: raftpb.MsgTimeoutNow.Enum(), From: new(r.config.ReplicaID), To: new(r.config.ReplicaID),

@@ -50,6 +50,8 @@ type Group struct {
 	changed, applied platform.Notifier
 	// lastCommitDelay is the result of GetCommitDelay.
 	lastCommitDelay atomic.Int64
+	// handoverSource is the result of GetHandoverSource.
+	handoverSource atomic.Uint64
 
 	mutex  sync.Mutex
 	inbox  inbox
@@ -137,6 +139,9 @@ func (g *Group) Status() Status {
 	defer g.mutex.Unlock()
 	return g.status
 }
+
+// GetHandoverSource returns the leader that has asked for the last campaign of the replica, or 0. The replica had its whole log then.
+func (g *Group) GetHandoverSource() uint64 { return g.handoverSource.Load() }
 
 // WriteErrors returns the tracker of the failures that the log retries. The state machine may add its own.
 func (g *Group) WriteErrors() *diskspace.ErrorTracker { return g.writeErrors }

@@ -115,7 +115,7 @@ func (p *pacer) waitForTurn(byteCount int) {
 	p.byteCount += int64(byteCount)
 }
 
-// SkipPacingThrough lets the later builds of offsets through offset run at full speed, because readers wait for them.
+// SkipPacingThrough lets the later builds and transfers of offsets through offset run at full speed, because readers wait for them.
 func (s *Store) SkipPacingThrough(offset logpos.Offset) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -135,7 +135,9 @@ func (s *Store) newBuildPacer(offsets Range) *pacer {
 // paceStream returns stream, paced if header is that of the newest segment of a spill. A receiver
 // that asks for older ones is catching up.
 func (s *Store) paceStream(stream io.Writer, header *segment.Header) io.Writer {
-	if !s.manager.config.IsPaced || !s.options.Spill || header.Offsets.Through < s.Status().Through {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.manager.config.IsPaced || !s.options.Spill || header.Offsets.Through < s.through || header.Offsets.After < s.unpacedThrough {
 		return stream
 	}
 	return &pacedWriter{pacer: pacer{expectedBytes: header.SizeBytes}, stream: stream}

@@ -143,6 +143,7 @@ func (l *Leader) Run() {
 func (l *Leader) EndTermLocked() {
 	l.hasEnded, l.log.IsLeader = true, false
 	l.log.Unwritten.SetIndexed(false)
+	l.spill.EndTermLocked()
 	l.cancel()
 	for len(l.proposals) > 0 {
 		l.proposals[0].isDiscarded = len(l.proposals) <= l.log.Group.CountDiscardedProposals(l.term)

@@ -65,20 +65,20 @@ func (w *Writer) GetUnspilledRange() store.Range {
 	return unspilled
 }
 
-// copySegment appends the leader's segment of cutRange to the spill, and reports
+// copySegment appends the segment of cutRange from the replica sourceID to the spill, and reports
 // whether it did. That is far cheaper than decoding, matching and building the rows.
 // Like any copy, the segment must cover the floor of the spill (I7). The caller has locked the spill.
-func (w *Writer) copySegment(cutRange *state.Range) bool {
-	leaderID := w.log.Group.Status().Leader
-	leader, isKnown := w.log.ResolveNode(leaderID)
+// It ends after timeout, or as soon as leaderID no longer leads.
+func (w *Writer) copySegment(ctx context.Context, cutRange *state.Range, sourceID, leaderID uint64, timeout time.Duration) bool {
+	source, isKnown := w.log.ResolveNode(sourceID)
 	// Before the last log recovery, the leader can hold other records at the same offsets.
-	if !isKnown || leaderID == uint64(w.log.Epoch) || partitionrpc.GetRecoveryCount(cutRange.Offsets.After) != w.log.RecoveryCount ||
+	if !isKnown || sourceID == uint64(w.log.Epoch) || partitionrpc.GetRecoveryCount(cutRange.Offsets.After) != w.log.RecoveryCount ||
 		time.Since(w.copyTimedOutAt) < segmentCopyBackoff {
 		return false
 	}
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
-	ctx, cancel := context.WithTimeout(w.log.Context, segmentCopyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	// A new leader must not wait for its predecessor.
 	watcher.Go(func() {
@@ -90,7 +90,7 @@ func (w *Writer) copySegment(cutRange *state.Range) bool {
 			}
 		}
 	})
-	sourceReplica := transfer.SourceReplica{Transport: w.log.Transport, Kind: transfer.Spill, Node: leader, Partition: w.log.Partition}
+	sourceReplica := transfer.SourceReplica{Transport: w.log.Transport, Kind: transfer.Spill, Node: source, Partition: w.log.Partition}
 	err := sourceReplica.CopyNext(ctx, w.Store, cutRange.Offsets.Through, cutRange.Filtered)
 	// The code OutOfRange means that the leader has not built the segment yet, or has dropped it.
 	if err != nil && !status.Is(err, status.OutOfRange) {

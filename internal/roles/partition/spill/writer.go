@@ -28,9 +28,11 @@ type Writer struct {
 	log    *raftlog.Log
 	table  *raftlog.Table
 	limits *Limits
-	// writeLock admits one writer to the end of the spill. It guards copyTimedOutAt.
+	// writeLock admits one writer to the end of the spill. It guards the next two fields.
 	writeLock      platform.Semaphore
 	copyTimedOutAt time.Time
+	// inheritedCopyFailedAt is the end of the last call of copyInheritedSegment that has asked in vain.
+	inheritedCopyFailedAt time.Time
 	// unspilledThrough, unless 0, is the end of the range that a follower has no space to spill.
 	unspilledThrough atomic.Uint64
 	// leaderDurable, unless 0, is a durable offset for RunRelease.
@@ -51,6 +53,9 @@ func NewWriter(log *raftlog.Log, table *raftlog.Table, segments *store.Store, li
 
 // StartTermLocked states that the replica leads, and that readers wait for the batches through inheritedOffset.
 func (w *Writer) StartTermLocked(inheritedOffset logpos.Offset) { w.inheritedOffset = inheritedOffset }
+
+// EndTermLocked states that the next leader may wait for the segments of this one.
+func (w *Writer) EndTermLocked() { w.Store.SkipPacingThrough(w.log.State.CutOffset) }
 
 // GetDiskErrorLocked returns the error that keeps the log from shrinking, or nil.
 func (w *Writer) GetDiskErrorLocked() error { return w.diskError }
@@ -125,17 +130,17 @@ func (w *Writer) advanceSpill() (hasBuilt bool, err error) {
 	if urgency == spillNotDue {
 		return false, nil
 	}
-	if inherited != nil {
-		w.listRange(w.log.Context, inherited)
-		return true, nil
-	}
 	if !isLeader {
 		if err := w.checkRangeSpace(next.PayloadBytes); err != nil {
 			unspilledThrough = next.Offsets.Through
 			return false, err
 		}
 	}
-	if !w.copySegment(next) {
+	if leaderID := w.log.Group.Status().Leader; !w.copySegment(w.log.Context, next, leaderID, leaderID, segmentCopyTimeout) && !w.copyInheritedSegment(next) {
+		if inherited != nil {
+			w.listRange(w.log.Context, inherited)
+			return true, nil
+		}
 		if urgency != spillRequired {
 			return false, nil
 		}
