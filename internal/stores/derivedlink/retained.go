@@ -21,8 +21,7 @@ func (q *Queue) addRetainedLinks(view *tombstone.View, row *record.Row, derived 
 	}
 	groups := view.Matcher().KeyGroups()
 	for _, owner := range row.Owners {
-		// Every linked record of the trace goes with that owner.
-		if _, isErased, err := view.Lookup(owner.Digest); err != nil || isErased && groups.IsPersonKey(owner.Key) && !groups.IsVetoed(row.Owners, owner.Key) {
+		if removesTrace, err := checkOwnerRemovesTrace(view, row, derived.trace, owner); removesTrace || err != nil {
 			return err
 		}
 	}
@@ -38,6 +37,17 @@ func (q *Queue) addRetainedLinks(view *tombstone.View, row *record.Row, derived 
 		}
 	}
 	return nil
+}
+
+// checkOwnerRemovesTrace reports whether every linked record of trace goes with owner, one of row.Owners.
+// The row still has an invalidated owner if one sweep applies both the invalidation and the erasure.
+func checkOwnerRemovesTrace(view *tombstone.View, row *record.Row, trace record.TraceDigest, owner record.Owner) (bool, error) {
+	groups := view.Matcher().KeyGroups()
+	if _, isErased, err := view.Lookup(owner.Digest); err != nil || !isErased || !groups.IsPersonKey(owner.Key) || groups.IsVetoed(row.Owners, owner.Key) {
+		return false, err
+	}
+	links, err := view.FindOwnerLinks(trace, []record.Owner{owner})
+	return !slices.ContainsFunc(links, func(found tombstone.Link) bool { return found.InvalidatesOwner && found.Owner == owner }), err
 }
 
 // isObsolete reports whether a link tombstone of view leaves no record that a subject of d links:

@@ -11,6 +11,7 @@ import (
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -59,4 +60,40 @@ func TestLinkOfASubjectThatIsErasedDuringItsRetentionGetsATombstone(t *testing.T
 			t.Errorf("the erasures %v have committed markers after a power loss, expected those of the session and the rider", committed.erasures)
 		}
 	})
+}
+
+func TestRecordOfAReleasedOwnerKeepsTheLinksOfItsOtherSubjects(t *testing.T) {
+	for name, isReleased := range map[string]bool{"released": true, "linked": false} {
+		t.Run(name, func(t *testing.T) {
+			committed := new(countingExpiryLedger)
+			runWithStore(t, Config{Links: committed}, Options{}, func(t *testing.T, f *fixture) {
+				row := record.Row{Signal: record.Logs, TraceID: [16]byte{1}, Attributes: encodeAttributes("holder", "rider-1", "note", "invited by user_48213007")}
+				row.Owners = f.ledger.set.View().Matcher().AppendNamedSubjects(nil, &row)
+				if len(row.Owners) != 1 {
+					t.Fatalf("the record has the owners %v before the alias, expected only its mention", row.Owners)
+				}
+				f.ledger.extendRules(subject.KeyRule{Key: "user.id", Aliases: []string{"holder"}})
+				expectedCount := int64(0)
+				if view := f.ledger.set.View(); isReleased {
+					after := view.Stamp().Sequence
+					release := tombstone.Link{
+						Sequence: after + 1, Erasure: after, Owner: row.Owners[0], Trace: view.Digester().DigestTrace(&row.TraceID),
+						IsShared: true, IsVetoed: true, InvalidatesOwner: true,
+					}
+					require.NoError(t, f.ledger.set.Apply(tombstone.Delta{After: after, Through: after + 1, Links: []tombstone.Link{release}}))
+					expectedCount = 1
+				}
+				f.ledger.erase(row.Owners[0].Digest)
+
+				// One sweep takes the release and the erasure, so the record still has its owner.
+				view := f.ledger.set.View()
+				view.Matcher().SetSubjects(&row)
+				require.NoError(t, f.derivedLinks.AddErasedRecord(view, &row, nil))
+				waitForBackgroundWork()
+				if count := committed.retainedCount.Load(); count != expectedCount {
+					t.Errorf("the ledger has retained %d links, expected %d", count, expectedCount)
+				}
+			})
+		})
+	}
 }
