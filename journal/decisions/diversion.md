@@ -43,6 +43,15 @@ A later build against its parent, alternately, after other changes had made mess
 | No diversion | 36; 447; 1,302. 27; 474; 1,027. 2,267; 11,966; 17,090 |
 | Diversion | 29; 198; 968. 41; 262; 567. 30; 233; 691 |
 
+`scripts/measure-collector-faults --fault slow --rate 150000 --cpu-share 0.2 --emulate-machines`: one of 12 collectors keeps a third of its CPU time, with leadership moves. Alternately, with exact counts and no failed attempt.
+
+| Ack p99, ms | Before the fault | Its first 5 s | The rest of it |
+|---|---|---|---|
+| e9a97ecf | 99, 107, 99 | 1,156; 826; 1,382 | 1,252; 92; 1,090 |
+| With diversion | 257, 176, 74 | 339, 374, 267 | 252, 160, 267 |
+
+The first column may show a cost on a healthy cluster, since a diverted batch takes two commits. The collectors were 76, 70 and 60% busy in those runs, against 67 to 70%, so the load of the host is not excluded.
+
 ### 118 machines
 
 64 collectors of one core with 55 partitions, 2.5M records/s with erased senders for 60 s, which is the load a node of 10M on 500. One run each, on one cluster.
