@@ -233,6 +233,9 @@ type Report struct {
 	Serving bool `json:"serving"`
 }
 
+// StolenShareGate covers Load.StolenShare.
+var StolenShareGate = version.NewGate("the stolen CPU time of a collector", 3)
+
 // Load describes the last seconds of a collector. A member is 0 if it is unknown.
 type Load struct {
 	// Utilization is the share of the time of the CPUs of the process that was not idle,
@@ -241,6 +244,8 @@ type Load struct {
 	LeaderCount float32 `json:"leader_count,omitempty"`
 	// RecentUtilization covers only the last second.
 	RecentUtilization float32 `json:"recent_utilization,omitempty"`
+	// StolenShare is the share of that time that a hypervisor has withheld, over about 8 s. Utilization includes it.
+	StolenShare float32 `json:"stolen_share,omitempty"`
 	// ProbeDelay is the time from when a probe was due until its first response.
 	ProbeDelay time.Duration    `json:"probe_delay,omitempty"`
 	Appends    *AppendLatencies `json:"appends,omitempty"`

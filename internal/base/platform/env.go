@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/procfs"
 
 	"github.com/torvik/tombline/internal/base/phasetrace"
 )
@@ -37,8 +36,8 @@ type Env struct {
 	// Fail stops the node after an error that makes its durable state unknown,
 	// such as a failed fsync. It may return; the caller then acknowledges nothing.
 	Fail func(error)
-	// ReadCPUTimes, unless nil, returns the busy and the idle seconds of the cores that the process may run on.
-	ReadCPUTimes func() (busy, idle float64, err error)
+	// ReadCPUTimes, unless nil, returns the times of the cores that the process may run on.
+	ReadCPUTimes func() (CPUTimes, error)
 	// MeasureRunQueueDelay, unless nil, returns the recent mean wait of a runnable goroutine for a core.
 	MeasureRunQueueDelay func() time.Duration
 	// ObserveStep, unless nil, is called before and after each peer method and control
@@ -75,23 +74,6 @@ func NewSystemEnv() Env {
 		ReadCPUTimes:         readCPUTimes,
 		MeasureRunQueueDelay: new(runQueueMeter).measureDelay,
 	}
-}
-
-// readCPUTimes counts as busy the time that a hypervisor has withheld.
-func readCPUTimes() (busy, idle float64, err error) {
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return 0, 0, err
-	}
-	stat, err := proc.Stat()
-	isAllowed := readCPUAffinity()
-	for index, times := range stat.CPU {
-		if isAllowed(int(index)) {
-			busy += times.User + times.Nice + times.System + times.IRQ + times.SoftIRQ + times.Steal
-			idle += times.Idle + times.Iowait
-		}
-	}
-	return busy, idle, err
 }
 
 type tcpNetwork struct{}

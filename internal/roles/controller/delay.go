@@ -82,6 +82,8 @@ type delayState struct {
 	lastSurplus, lastLeading                    time.Time
 	delayedUntil, stalledUntil, overloadedUntil time.Time
 	holdTime                                    time.Duration
+	// isContended is placement.NodeCondition.Contended.
+	isContended bool
 	// shedsConnections is HeartbeatResponse.ShedsConnections.
 	shedsConnections bool
 }
@@ -164,6 +166,7 @@ func (d *delayState) addLateBucket(now, start time.Time, isProbe bool) {
 
 func (d *delayState) addToCondition(now time.Time, condition *placement.NodeCondition) {
 	condition.Delayed, condition.Stalled, condition.Overloaded = now.Before(d.delayedUntil), now.Before(d.stalledUntil), now.Before(d.overloadedUntil)
+	condition.Contended = d.isContended
 	condition.HasLastingDelay = condition.Delayed && d.lateCount >= 2*lastingBucketCount && now.Sub(d.lastLate) < reportLag
 }
 
@@ -177,6 +180,7 @@ type lateBucket struct {
 type loadSummary struct {
 	unexplainedCount       int
 	cpuRates, utilizations []float64
+	stolenShares           []float64
 	// utilizationRises has each recent utilization less its mean.
 	utilizationRises         []float64
 	callsPerSecond           float64
@@ -203,6 +207,7 @@ func (l *liveness) summarizeLoadsLocked(now time.Time) loadSummary {
 		}
 		c.delay.observeCPUTime(c.lastHeard, c.report.CPUSeconds)
 		summary.cpuRates, summary.utilizations = append(summary.cpuRates, c.delay.cpuRate), append(summary.utilizations, float64(load.Utilization))
+		summary.stolenShares = append(summary.stolenShares, float64(load.StolenShare))
 		summary.utilizationRises = append(summary.utilizationRises, float64(load.RecentUtilization-load.Utilization))
 		if summary.callsPerSecond += float64(load.Appends.CallsPerSecond); load.Appends.CallsPerSecond > 0 {
 			summary.appendWaits = append(summary.appendWaits, load.Appends.MedianWait)
@@ -232,6 +237,7 @@ func (l *liveness) detectDelaysLocked(clusterMap *cluster.Map, now time.Time) {
 	offsets := slices.Sorted(maps.Keys(summary.buckets))
 	maxProbeDelay := max(slowProbeDelay, slowProbeFactor*findMedian(summary.probeDelays), slowProbeWaitFactor*findMedian(summary.appendWaits))
 	medianCPURate, medianUtilization := findMedian(summary.cpuRates), findMedian(summary.utilizations)
+	medianStolenShare := findMedian(summary.stolenShares)
 	isBurst := findMedian(summary.utilizationRises) > minBurstRise
 	partitionCount := max(len(clusterMap.Partitions), 1)
 	fairCount := placement.ComputeFairLeaderCount(float64(partitionCount) / float64(max(len(summary.probeDelays), 1)))
@@ -267,7 +273,12 @@ func (l *liveness) detectDelaysLocked(clusterMap *cluster.Map, now time.Time) {
 		if c.report.Load.ProbeDelay > maxProbeDelay {
 			c.delay.addLateBucket(now, l.start.Add(now.Sub(l.start).Truncate(delayBucketDuration)), true)
 		}
-		c.delay.shedsConnections = c.report.Load.ProbeDelay > maxProbeDelay ||
+		if isDedicated[id] {
+			c.delay.observeStolenShare(float64(c.report.Load.StolenShare), medianStolenShare, medianUtilization)
+		} else {
+			c.delay.isContended = false
+		}
+		c.delay.shedsConnections = c.delay.isContended || c.report.Load.ProbeDelay > maxProbeDelay ||
 			isDedicated[id] && float64(c.report.Load.Utilization) > max(minSheddingUtilization, medianUtilization+sheddingMargin)
 	}
 }

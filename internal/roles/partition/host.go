@@ -264,7 +264,9 @@ func (h *Host) Acknowledge() []cluster.Acknowledgement {
 func (h *Host) AddToReport(report *cluster.Report) {
 	h.replicas.AddToReport(report)
 	h.failedSpills.addToReports(report.Replicas)
-	report.Load = h.load.getLoad()
+	if report.Load = h.load.getLoad(); !cluster.StolenShareGate.IsOpen(h.Transport.ClusterVersion()) {
+		report.Load.StolenShare = 0
+	}
 	report.AddWriteError(0, h.node.Database.WriteErrors())
 }
 

@@ -7,25 +7,27 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/replication/routing"
 )
 
 const (
-	// utilizationPeriod is the time constant of the mean utilization.
+	// These are the time constants of the mean utilization and of the mean stolen share.
 	utilizationPeriod = 4 * time.Second
+	stolenSharePeriod = 8 * time.Second
 	probeSampleCount  = 5
 )
 
 // loadMeter measures how busy the machine is, so that the controller can move leaderships off it.
 type loadMeter struct {
 	// readCPUTimes is platform.Env.ReadCPUTimes.
-	readCPUTimes func() (busy, idle float64, err error)
+	readCPUTimes func() (platform.CPUTimes, error)
 
 	mutex       sync.Mutex
 	latencies   *routing.LatencyMonitor
 	load        cluster.Load
 	sampledAt   time.Time
-	busy, idle  float64
+	times       platform.CPUTimes
 	probeDelays []time.Duration
 }
 
@@ -47,17 +49,22 @@ func (m *loadMeter) addSample(leaderCount int, probeDelay time.Duration) {
 	if m.readCPUTimes == nil {
 		return
 	}
-	busy, idle, err := m.readCPUTimes()
-	if err != nil || busy+idle <= m.busy+m.idle {
+	times, err := m.readCPUTimes()
+	elapsedSeconds := times.Busy + times.Idle - m.times.Busy - m.times.Idle
+	if err != nil || elapsedSeconds <= 0 {
 		return
 	}
 	if !m.sampledAt.IsZero() {
-		weight := float32(1 - math.Exp(-time.Since(m.sampledAt).Seconds()/utilizationPeriod.Seconds()))
-		m.load.RecentUtilization = float32((busy - m.busy) / (busy + idle - m.busy - m.idle))
+		computeWeight := func(period time.Duration) float32 {
+			return float32(1 - math.Exp(-time.Since(m.sampledAt).Seconds()/period.Seconds()))
+		}
+		weight := computeWeight(utilizationPeriod)
+		m.load.RecentUtilization = float32((times.Busy - m.times.Busy) / elapsedSeconds)
+		m.load.StolenShare += computeWeight(stolenSharePeriod) * (float32((times.Stolen-m.times.Stolen)/elapsedSeconds) - m.load.StolenShare)
 		m.load.Utilization += weight * (m.load.RecentUtilization - m.load.Utilization)
 		m.load.LeaderCount += weight * (float32(leaderCount) - m.load.LeaderCount)
 	}
-	m.sampledAt, m.busy, m.idle = time.Now(), busy, idle
+	m.sampledAt, m.times = time.Now(), times
 }
 
 func (m *loadMeter) getLoad() cluster.Load {

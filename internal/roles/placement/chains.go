@@ -33,7 +33,9 @@ func (b *leaderBalancer) relieveAlongChains() {
 		return b.isResponsive(target) && len(b.led[target]) <= fairCount && predicted > 0 && predicted < limit
 	}
 	b.shiftWhile(shortChainLength, func(_, target cluster.NodeID) bool { return staysBelow(target, lowUtilization) },
-		func(source cluster.NodeID) bool { return isDelayed(source) || b.isSaturated(source) })
+		func(source cluster.NodeID) bool {
+			return isDelayed(source) || b.Nodes[source].Contended || b.isSaturated(source)
+		})
 	// A spare node that would be no busier than most leaders is the last resort of a delayed one.
 	b.shiftWhile(math.MaxInt, func(_, target cluster.NodeID) bool {
 		return staysBelow(target, busyUtilization) || b.isResponsive(target) && len(b.led[target]) < fairCount && b.predictUtilization(target, 1) < b.getOutlierUtilization()

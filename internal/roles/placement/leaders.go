@@ -234,7 +234,7 @@ func (b *leaderBalancer) shiftLeadership(start cluster.NodeID, maxLength int, st
 	for queue := []cluster.NodeID{start}; len(queue) > 0 && steps[queue[0]].chainLength < maxLength; queue = queue[1:] {
 		for _, partition := range b.led[queue[0]] {
 			for _, replica := range partition.Log {
-				if _, isReached := steps[replica.Node]; isReached || !b.isEligibleLeader(partition, replica) {
+				if _, isReached := steps[replica.Node]; isReached || !b.isEligibleLeader(partition, replica) || b.Nodes[replica.Node].Contended {
 					continue
 				}
 				steps[replica.Node] = leaderStep{source: queue[0], partition: partition, replica: replica, chainLength: steps[queue[0]].chainLength + 1}

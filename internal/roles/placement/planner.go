@@ -45,7 +45,9 @@ type NodeCondition struct {
 	Delayed, Stalled, HasLastingDelay bool
 	// An Overloaded collector has responded late for long with more than its share, and passes that surplus on.
 	Overloaded bool
-	Draining   bool
+	// A Contended collector loses much more CPU time to its host than most. It passes leaderships on where that is cheap.
+	Contended bool
+	Draining  bool
 	// Lost nodes have been down for longer than the repair delay.
 	Lost bool
 	// Unusable nodes are replaced or quarantined: their replicas do not run.
