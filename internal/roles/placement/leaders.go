@@ -76,6 +76,8 @@ func (p *planner) planLeaders(firstNewPartition int) {
 	}), 1)
 	b.meanLeaderCount = float64(len(p.partitions)) / float64(collectorCount)
 	b.medianUtilization = b.findMedianUtilization()
+	b.relieveAlongChains()
+	b.relieveLateNodes(collectorCount)
 	b.evenOutCounts()
 }
 
