@@ -262,7 +262,7 @@ func (l *liveness) detectDelaysLocked(clusterMap *cluster.Map, now time.Time) {
 		hasIdleTime := isDedicated[id] && medianUtilization > 0 && medianUtilization < minSaturatedUtilization
 		c.delay.observeSaturation(now, !hasIdleTime && (hasStandingQueue || otherLateCount > len(summary.cpuRates)/commonLatenessDivisor), medianCPURate)
 		// On a saturated host, the backlog of its collectors gathers at any one of them.
-		if false {
+		if isDedicated[id] || c.report.Load.Utilization < placement.HighUtilization {
 			trafficShare := float64(max(len(c.report.Leaders), 1)) / float64(partitionCount)
 			for _, offset := range offsets {
 				if summary.buckets[offset].isLate(id, trafficShare, summary.callsPerSecond*delayBucketDuration.Seconds()) {

@@ -37,7 +37,7 @@ func (b *leaderBalancer) relieveAlongChains() {
 			return isDelayed(source) || b.Nodes[source].Contended || b.isSaturated(source)
 		})
 	// A spare node that would be no busier than most leaders is the last resort of a delayed one.
-	b.shiftWhile(shortChainLength, func(_, target cluster.NodeID) bool {
+	b.shiftWhile(math.MaxInt, func(_, target cluster.NodeID) bool {
 		return staysBelow(target, busyUtilization) || b.isResponsive(target) && len(b.led[target]) < fairCount && b.predictUtilization(target, 1) < b.getOutlierUtilization()
 	}, isDelayed)
 	b.shiftWhile(math.MaxInt, func(_, target cluster.NodeID) bool { return staysBelow(target, busyUtilization) }, b.isSaturated)
@@ -46,7 +46,7 @@ func (b *leaderBalancer) relieveAlongChains() {
 // isSaturated reports whether node has no idle time. The prediction is lower
 // if this plan has relieved node, and higher if it has just received a leadership.
 func (b *leaderBalancer) isSaturated(node cluster.NodeID) bool {
-	return false
+	return min(float64(b.Nodes[node].Load.Utilization), b.predictUtilization(node, 0)) > saturatedUtilization
 }
 
 // getOutlierUtilization returns that from which a node has no CPU time for a takeover, unless most nodes have none.

@@ -129,7 +129,7 @@ func (b *leaderBalancer) relieveLateNodes(collectorCount int) {
 			candidates := filter(partition.Log, func(replica cluster.Replica) bool {
 				target := b.Nodes[replica.Node]
 				// The prediction is pessimistic. After a lasting delay it is tested, and an overloaded target returns the leadership.
-				hasSpareCPU := b.predictUtilization(replica.Node, 1) < HighUtilization
+				hasSpareCPU := b.predictUtilization(replica.Node, 1) < HighUtilization || condition.HasLastingDelay && target.Load.Utilization < HighUtilization
 				return replica.Node != source && b.isEligibleLeader(partition, replica) && !target.Delayed && hasSpareCPU && len(b.led[replica.Node]) < limit
 			})
 			if len(candidates) > 0 {
