@@ -17,6 +17,7 @@ A problem, the options with their numbers, and the choice.
 - [One node's file deleted every record](decisions/committed-settings.md)
 - [Jaeger, Prometheus and Loki on the masked engine](decisions/compatible-apis.md)
 - [The web console](decisions/console.md)
+- [Collectors on contended hosts](decisions/contended-hosts.md)
 - [Recovering the control group](decisions/controller-recovery.md)
 - [Every node paid for every late trace, and a slow leader multiplied its own calls](decisions/cost-of-a-late-trace.md)
 - [The count index](decisions/count-index.md)
@@ -27,6 +28,7 @@ A problem, the options with their numbers, and the choice.
 - [A record from before a rule did not link its trace](decisions/derived-links.md)
 - [A search for links cost the controller leader nodes × windows](decisions/discovery-through-delegates.md)
 - [Discovering the traces of an erased subject](decisions/discovery.md)
+- [Diverting batches from a congested partition](decisions/diversion.md)
 - [Downloads whose rows are linked later](decisions/downloaded-traces.md)
 - [Encoding a row once](decisions/encoding-once.md)
 - [Equal log lines: what a node can decide](decisions/equal-log-lines-decidability.md)
@@ -76,8 +78,10 @@ A problem, the options with their numbers, and the choice.
 - [Merges under erasures](decisions/merges-under-erasure.md)
 - [Messages, fsyncs and copies on one-core nodes](decisions/messages-and-copies.md)
 - [One fan-out for queries, exports and discovery](decisions/one-fan-out.md)
+- [An erasure waits for one pass and one sweep](decisions/one-pass-for-an-erasure.md)
 - [Parsing OTLP](decisions/otlp-parser.md)
 - [Goodput and fairness under overload](decisions/overload.md)
+- [The packets of a node](decisions/packets-of-a-node.md)
 - [The partition log](decisions/partition-log.md)
 - [Splitting the partition](decisions/partition-split.md)
 - [The passes after the cut segment stay](decisions/passes-after-the-cut.md)
@@ -101,9 +105,12 @@ A problem, the options with their numbers, and the choice.
 - [`--include-related` needs a declaration](decisions/rider-services.md)
 - [Detecting a rolled-back data directory](decisions/rollback-detection.md)
 - [Rounds as tasks](decisions/round-tasks.md)
+- [Rounds that wait for no partition](decisions/rounds-without-waits.md)
 - [Running a round](decisions/rounds.md)
+- [Routes of late links](decisions/routes-of-late-links.md)
 - [What a light read load costs a storage node](decisions/scans-beside-ingest.md)
 - [Scans by distinct value](decisions/scans-by-distinct-value.md)
+- [Searches and reads beside new and starved partition leaders](decisions/searches-beside-starved-leaders.md)
 - [Rotating the secret without a stop](decisions/secret-rotation.md)
 - [The segment package and store.Set are split by job](decisions/segment-and-store-layout.md)
 - [Segment layout](decisions/segment-layout.md)
@@ -173,6 +180,7 @@ Benchmarks, fault campaigns and reviews.
 - [Keeping rounds ahead of ingest on separate machines](measurements/rounds-on-the-fleet.md)
 - [Scaling](measurements/scaling.md)
 - [Random seeds after the fixes of evidence and recovery](measurements/seeds-after-the-evidence-fixes.md)
+- [A slow machine among hundreds](measurements/slow-machines-among-hundreds.md)
 - [Stages at part load](measurements/stages-at-part-load.md)
 - [Stock traffic from the socket to the log](measurements/stock-traffic.md)
 - [The code beside its reference codebases](measurements/style-review.md)
@@ -192,6 +200,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [An added backup kept a shorter retention](bugs/added-backup-kept-a-short-retention.md)
 - [An added backup repeated audit events](bugs/added-backup-repeated-audit-events.md)
 - [An added erasure was missing from lists, drops and its receipt](bugs/added-erasure-sequences.md)
+- [`recover` did not report a newly added partition that was lost](bugs/added-partition-unknown-to-survivors.md)
 - [The receipt of an added erasure omitted a download of its rider](bugs/added-receipt-omits-download.md)
 - [Adopted tombstones counted as saved in a backup](bugs/adopted-tombstones-look-saved.md)
 - [Large answers were built whole, outside the memory budget](bugs/answers-outside-the-memory-budget.md)
@@ -225,6 +234,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [After a zone outage, both copies stayed in one zone](bugs/copies-in-one-zone.md)
 - [No budget counted the copies of a metric scope](bugs/copies-of-metric-scopes.md)
 - [A count included an erased record](bugs/count-of-an-erased-record.md)
+- [A count returned a late-linked record](bugs/count-returned-a-late-linked-record.md)
 - [Token and CA files with a byte order mark were refused](bugs/credential-files-with-a-byte-order-mark.md)
 - [One cut link blocked every erasure](bugs/cut-link-blocks-erasures.md)
 - [A collector that cannot reach storage](bugs/cut-off-collector.md)
@@ -232,6 +242,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [An erasure that was filed in NFD missed NFC after the upgrade](bugs/decomposed-erasure-after-upgrade.md)
 - [Decorated values were filed and erased nobody](bugs/decorated-values-erase-nobody.md)
 - [The demo did not expect linked records to go](bugs/demo-counts-linked-records.md)
+- [A derived link outlived its veto, and erased another person's trace](bugs/derived-link-outlives-its-veto.md)
 - [Sort orders, line numbers and service principals kept linked records](bugs/descriptions-keep-linked-records.md)
 - [Running out of file descriptors](bugs/descriptor-exhaustion.md)
 - [The digest of an erased value under a key that is merged later](bugs/digest-after-a-key-merge.md)
@@ -240,6 +251,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Discovery could read the link rows of a lost history](bugs/discovery-in-a-lost-history.md)
 - [Linked records stayed where copies differed](bugs/discovery-reads-one-copy.md)
 - [A disk that filled early had no retention reserve](bugs/disk-fills-before-its-reserve.md)
+- [The newest batch of a diverged log could get another position](bugs/diverged-tail-gets-a-new-position.md)
 - [An ID after a dotted operator survived](bugs/dotted-operator.md)
 - [A download gave up at once while the holder was paused](bugs/download-beside-a-paused-holder.md)
 - [A first download blocked unrelated erasures](bugs/download-blocks-erasures.md)
@@ -255,6 +267,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A dry run omitted linked records](bugs/dry-run-omits-linked-records.md)
 - [A dry run failed for a rider in a large batch job](bugs/dry-run-reads-a-shared-trace.md)
 - [A dry run missed the traces whose naming record was not stored](bugs/dry-run-without-link-rows.md)
+- [A recovery stores the attempts of a deposed leader beside their retries](bugs/duplicates-from-the-suffix-of-a-deposed-seed.md)
 - [A span without an end lasted over 500 years in counts](bugs/duration-without-its-start.md)
 - [Elections between a disk snapshot and its restore](bugs/elections-after-a-rollback.md)
 - [An empty span name matched no filter](bugs/empty-span-name.md)
@@ -279,17 +292,19 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Damaged export files](bugs/export-damage.md)
 - [Erasures of other riders kept an export from being ready](bugs/export-filter-saturates.md)
 - [An export held records that were sent after its 202](bugs/export-holds-later-records.md)
-- [A running export keeps a linked row behind an outdated veto](bugs/export-keeps-a-row-behind-an-outdated-veto.md)
+- [A running export kept a linked row behind an outdated veto](bugs/export-keeps-a-row-behind-an-outdated-veto.md)
 - [An export kept the rows that a later alias links](bugs/export-keeps-alias-linked-rows.md)
-- [A running export loses the records of a trace whose mention is vetoed later](bugs/export-misses-a-later-veto.md)
+- [A running export lost the records of a trace whose mention is vetoed later](bugs/export-misses-a-later-veto.md)
 - [An export kept the records that the upgrade scan had linked](bugs/export-misses-the-upgrade-scan.md)
 - [A ready export lacked the records that expired while it ran](bugs/export-omits-expired-records.md)
 - [An export serves linked records whose evidence expired before its lookup](bugs/export-outlasts-its-evidence.md)
 - [An export outlived the links of its rows](bugs/export-outlives-its-links.md)
 - [An export replaced the only copy of a revocation](bugs/export-overwrites-revocations.md)
 - [An export copied a large resource for each row](bugs/export-repeats-large-resource.md)
+- [An export lost a row with an affixed ID that queries keep](bugs/export-withdraws-an-affixed-id.md)
 - [Eight exports beside ingest took a node past 1 GiB](bugs/exports-beside-ingest-exceed-memory.md)
 - [A node whose database fails to open can panic](bugs/failed-open-panics.md)
+- [`recover` does not use the run of a failed round once every row shard is lost (open)](bugs/failed-run-after-the-loss-of-all-shards.md)
 - [Two failing batches blocked a sender's partition, and a slow link its buffer](bugs/failing-batches-block-a-sender.md)
 - [A file erased a driver's number as a rider, and left riders after exit code 0](bugs/file-checks-compare-with-one-form.md)
 - [An erasure file refused exact Snowflake IDs as rounded](bugs/file-refuses-snowflake-ids.md)
@@ -326,6 +341,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [`inspect` exits with 0 for a damaged file that holds the subject](bugs/inspect-passes-damaged-files.md)
 - [`inspect` scanned a large resource for each row](bugs/inspect-scans-a-resource-per-row.md)
 - [`inspect` skipped a damaged block of an unfinished export part](bugs/inspect-skips-damaged-block.md)
+- [The erasure of a mentioned rider removed the only link of another](bugs/invalidated-owner-loses-alias-link.md)
 - [A node that was cut off kept its senders](bugs/isolated-node-behind-a-load-balancer.md)
 - [Jaeger found no trace for a displayed array or byte string under a subject key](bugs/jaeger-misses-displayed-subject-tags.md)
 - [Jaeger missed the aliases of an ID in base64 or in braces](bugs/jaeger-skips-the-lookup-of-text-ids.md)
@@ -387,7 +403,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A recovery of the controllers loses a read barrier](bugs/lost-read-barrier.md)
 - [Receipts lost `links_lost_at` with the controllers](bugs/lost-recovery-reports.md)
 - [A lost `state` file made a missing segment look expired](bugs/lost-state-file.md)
-- [`recover` gives up lost storage although a collector had the batches (open)](bugs/lost-storage-ignores-log-files.md)
+- [`recover` gives up lost storage although a collector had the batches](bugs/lost-storage-ignores-log-files.md)
 - [Each machine check that timed out left the child of its script running](bugs/machine-check-leaks-children.md)
 - [The gRPC server served malformed HTTP/2 requests](bugs/malformed-http2-requests.md)
 - [Many slow readers of small pages used up the query memory](bugs/many-slow-readers.md)
@@ -524,12 +540,14 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A round took records past the upgrade scan](bugs/round-bypasses-the-upgrade-scan.md)
 - [A round fell inside a count of remote calls](bugs/round-inside-a-call-count.md)
 - [The minimum and maximum of large integers were rounded](bugs/rounded-bounds-of-large-integers.md)
+- [Rounds stalled on 500 machines](bugs/rounds-stall-under-load.md)
 - [A round took the rows of a lost history](bugs/rounds-take-a-lost-history.md)
 - [The 200 for a rule change preceded its effect](bugs/rule-change-answer.md)
 - [A rule under another spelling created a second key](bugs/rule-under-another-spelling.md)
 - [`safe-to-stop` approved an outage](bugs/safe-to-stop-approves-an-outage.md)
 - [Linked records stayed after `recover` with later aliases](bugs/salvage-before-an-alias.md)
 - [Streaming reads missed salvaged records](bugs/scan-misses-salvaged-rows.md)
+- [Searches for late links waited for builds that they did not need](bugs/search-waited-for-builds-of-listed-batches.md)
 - [A second identifier erased the other riders of a trace](bugs/second-key-erases-other-riders.md)
 - [Bringing matcher version 3 to existing clusters](bugs/second-matcher-upgrade.md)
 - [A second member of a oneof dropped the first without a word](bugs/second-member-of-a-oneof.md)

@@ -36,4 +36,4 @@ The table had charged 82% of the slow batches to handovers, as a correlation. Wi
 | Only for late probes, along short chains | 733, 590 | 267 | |
 | No rule for saturation | | | 252; 237 with short chains only |
 
-The third row had the first version of this rule. The second row is HASH1 and the third HASH2, both reverted. Without moves the provisional queue was a third as long, so handovers did delay searches. [That cause is fixed](searches-beside-starved-leaders.md) in the new leader.
+The third row had the first version of this rule. The second row is baf30837 and the third 09e999c0, both reverted. Without moves the provisional queue was a third as long, so handovers did delay searches. [That cause is fixed](searches-beside-starved-leaders.md) in the new leader.
