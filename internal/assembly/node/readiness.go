@@ -9,7 +9,7 @@ import (
 )
 
 // startReadinessCheck returns the function that gives the reason why a load balancer should avoid the node, or nil.
-// It is current until ctx ends.
+// It is current until ctx ends. For as long, a collector also keeps the connections that its first batches need.
 func (n *node) startReadinessCheck(ctx context.Context, authorizer *token.Authorizer) (checkReady func() error) {
 	isolation := routing.NewIsolationMonitor(n.agent, n.transport)
 	n.workers.Go(func() {
@@ -18,6 +18,7 @@ func (n *node) startReadinessCheck(ctx context.Context, authorizer *token.Author
 			return err
 		})
 	})
+	n.workers.Go(func() { routing.KeepCollectorsConnected(ctx, n.agent, n.transport) })
 	return func() error {
 		switch {
 		case !n.isServing.Load():

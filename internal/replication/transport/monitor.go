@@ -187,6 +187,17 @@ func (t *Transport) FailOverIfSilent(target Target) {
 	}
 }
 
+// IsClosingSoon reports whether the connection for small calls of target has been unused for half of its idle timeout.
+func (t *Transport) IsClosingSoon(target Target) bool {
+	c := t.findCallConnection(target)
+	if c == nil {
+		return false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !c.monitor.isProbing && time.Since(c.monitor.idleSince) >= idleTimeout/2
+}
+
 // reserveSlowProbe returns the delay of the next probe of a slow peer.
 func (t *Transport) reserveSlowProbe() time.Duration {
 	if t.slowProbes.Tokens() <= 1-slowProbesPerSecond*maxProbeDelay.Seconds() {
