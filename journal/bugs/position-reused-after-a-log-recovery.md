@@ -15,7 +15,7 @@ No survivor can tell that history from one in which the same entries were acknow
 | Change the position of every tail | Built first. `retry-of-the-tail-of-a-seed` failed: a follower whose leader was never replaced must keep the first responses. |
 | **Report the offset with the highest bit of its index set** | Needs no map to reverse, and no new field. The position stays above `may_be_lost_after_offset`. |
 
-**Fix.** The leader applies that bit to a replay whose offset is above the kept one, at most `seed_through`, and not confirmed by storage, if the recovery has `may_be_deposed`. The controller leader sets that unless the last leader that has reported to it had the last term of the seed. Rows and idempotency records keep their offsets. Both fields exist from cluster version 3.
+**Fix.** The leader applies that bit to a replay whose offset is above the kept one, at most `seed_through`, and not confirmed by storage, if the recovery has `may_be_deposed`. The controller leader sets that unless the last leader that has reported to it had the last term of the seed, or none has reported and [the seed was a follower](follower-tail-loses-its-position.md). Rows and idempotency records keep their offsets. Both fields exist from cluster version 3.
 
 **Cost.** The retry of a batch that such a seed had, and that was really acknowledged there, now gets another position. Such a position lies outside a later `lost_through_offset` of the same log, although its rows can be inside.
 

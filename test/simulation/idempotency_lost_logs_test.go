@@ -171,7 +171,8 @@ func recoverLog(i simulator.Injector) (recovery *client.Recovery) {
 }
 
 // retryBatchInTailOfSeed recovers a log from a follower that has a batch, but has not stored that it is committed.
-func retryBatchInTailOfSeed(i simulator.Injector) {
+// With restartsControllers, the controller leader has heard of no leader of that log.
+func retryBatchInTailOfSeed(i simulator.Injector, restartsControllers bool) {
 	description, series := i.WaitUntilRepaired(), newBatchSeries(i)
 	leader := i.FindMachine(description.Partitions[0].Leader)
 	followers := slices.DeleteFunc(i.ListMachinesWithRole(cluster.RoleCollector), func(m *simulator.Machine) bool { return m == leader })
@@ -180,6 +181,9 @@ func retryBatchInTailOfSeed(i simulator.Injector) {
 	series.sendNewBatches(seriesBatchCount)
 	restoreSeed, lost := simulator.CutPower(followers[:1]), []*simulator.Machine{leader, followers[1]}
 	restoreLost, removedDisks := i.RemoveDisks(lost)
+	if restartsControllers {
+		simulator.CutPower(i.ListMachinesWithRole(cluster.RoleController))()
+	}
 	simulator.CombineEnds([]func(){restoreOthers, restoreSeed, restoreLost})()
 	i.AttestDisks(description, lost, removedDisks)
 	i.RecoverPartitions(len(lost))
@@ -271,9 +275,11 @@ func init() {
 		},
 		ClientDuration: 4 * time.Minute, Run: loseSeedOfRecovery,
 	}
-	scenarios["retry-of-the-tail-of-a-seed"] = simulator.Scenario{
-		Configure:               func(c *config.Config) { c.Partitions, c.SpillQuota = 1, config.Default().SpillQuota },
-		HasDedicatedControllers: true, HasDedicatedCollectors: true, Run: retryBatchInTailOfSeed,
+	for name, restartsControllers := range map[string]bool{"retry-of-the-tail-of-a-seed": false, "retry-of-the-tail-beside-restarted-controllers": true} {
+		scenarios[name] = simulator.Scenario{
+			Configure:               func(c *config.Config) { c.Partitions, c.SpillQuota = 1, config.Default().SpillQuota },
+			HasDedicatedControllers: true, HasDedicatedCollectors: true, Run: func(i simulator.Injector) { retryBatchInTailOfSeed(i, restartsControllers) },
+		}
 	}
 	for name, isSecondLogStalled := range map[string]bool{"retry-of-the-tail-of-moving-slots": false, "retry-of-moving-slots-beside-one-log": true} {
 		scenarios[name] = simulator.Scenario{

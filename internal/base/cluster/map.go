@@ -176,7 +176,7 @@ type RecoveredLogSuffix struct {
 	StorageThrough *logpos.Offset `json:"storage_through,omitempty"`
 	// SeedThrough, unless 0, is the offset of the last entry of the seed.
 	SeedThrough logpos.Offset `json:"seed_through,omitzero" gate:"the end of a recovered log"`
-	// MayBeDeposed is set unless the last leader that the controllers have heard of had the last term of the seed.
+	// MayBeDeposed is set if the controller leader has heard of a later leader than the seed has, or of none and the seed may have led.
 	MayBeDeposed bool `json:"may_be_deposed,omitzero" gate:"the end of a recovered log"`
 	// IsTruncated is set if the seed discards its entries after SeedThrough. Storage has a later term there, so they were never committed.
 	IsTruncated bool `json:"is_truncated,omitzero" gate:"the end of a recovered log"`
@@ -185,7 +185,7 @@ type RecoveredLogSuffix struct {
 // DiversionGate is the gate of bindings, and of all that concerns them.
 var DiversionGate = version.NewGate("the diversion of a batch", 3)
 
-// SeedThroughGate is the gate of RecoveredLogSuffix.SeedThrough and the fields after it.
+// SeedThroughGate is the gate of RecoveredLogSuffix.SeedThrough and the fields after it, and of ReplicaReport.IsFollowerOfLastTerm.
 var SeedThroughGate = version.NewGate("the end of a recovered log", 3)
 
 // UnmarshalJSON also accepts a bare Index, as earlier builds wrote it.

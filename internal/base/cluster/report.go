@@ -98,6 +98,8 @@ type ReplicaReport struct {
 	RecoveryCount uint64  `json:"recovery_count,omitempty"`
 	// Terms is the applied history of a log replica that has no leader.
 	Terms []LogTerm `json:"terms,omitempty"`
+	// IsFollowerOfLastTerm is multiraft.Status.IsFollowerOfLastTerm of a log replica that has no leader.
+	IsFollowerOfLastTerm bool `json:"is_follower_of_last_term,omitzero" gate:"the end of a recovered log"`
 	// SpillStart is the offset after which the spill and log of a log replica start.
 	SpillStart logpos.Offset `json:"spill_start,omitempty"`
 	// SeedStart replaces SpillStart if the replica becomes the seed of a recovery, which revokes the

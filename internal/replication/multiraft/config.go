@@ -157,6 +157,8 @@ type Status struct {
 	Compacted logpos.Index
 	LastIndex logpos.Index
 	LastTerm  uint64
+	// IsFollowerOfLastTerm is set if LastTerm is the current term, and the replica was no candidate in it.
+	IsFollowerOfLastTerm bool
 	// Voters and Learners are the committed configuration, sorted.
 	Voters, Learners []uint64
 	// CaughtUp lists, on the leader, itself and the recently active members

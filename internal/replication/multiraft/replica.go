@@ -334,6 +334,7 @@ func (r *replica) publishStatus() {
 		s.CaughtUp, isChanged = append([]uint64(nil), caughtUp...), true
 	}
 	s.Term, s.Leader, s.IsLeader, s.RecoveryCount = r.state.Term, basic.Lead, r.leadership != nil, r.state.RecoveryCount
+	s.IsFollowerOfLastTerm = r.state.Term == r.lastTerm && r.state.Vote != r.config.ReplicaID
 	s.HasReplacedLeader = s.IsLeader && !r.isTransferElection && s.FirstLeaderTerm < s.Term
 	s.Committed, s.Compacted, s.LastIndex, s.LastTerm, s.LogBytes = logpos.Index(r.state.Commit), logpos.Index(r.compactedIndex), logpos.Index(r.lastIndex), r.lastTerm, r.logBytes
 	s.Voters, s.Learners, s.MinActiveMatch, s.MinMatch = members.Voters, members.Learners, logpos.Index(r.minActiveMatch), logpos.Index(r.minMatch)

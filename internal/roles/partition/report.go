@@ -64,6 +64,7 @@ func (r *replica) AddToReport(report *cluster.Report) {
 	}
 	if raftStatus.Leader == 0 {
 		replicaReport.Terms = current.Terms
+		replicaReport.IsFollowerOfLastTerm = raftStatus.IsFollowerOfLastTerm && cluster.SeedThroughGate.IsOpen(r.log.View.Map().ClusterVersion)
 	}
 	// The empty spill of a follower is not updated.
 	if spillStatus.Start == spillStatus.Through {

@@ -102,8 +102,10 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 		}
 		if cluster.SeedThroughGate.IsOpen(p.Map.ClusterVersion) {
 			lastTerm, isKnown := p.LastTerms[id]
-			kept.SeedThrough, kept.MayBeDeposed = loss.TailAfter, !isKnown || lastTerm > p.Replicas[partition.LogRecoverySeed].LastTerm
-			if end := max(storageThrough, loss.MayBeLostAfter); end < kept.SeedThrough && p.hasLaterTerm(storageSurvivors, p.Replicas[partition.LogRecoverySeed]) {
+			seedReport := p.Replicas[partition.LogRecoverySeed]
+			// The tail of a follower is on its leader too, and those two are a quorum.
+			kept.SeedThrough, kept.MayBeDeposed = loss.TailAfter, !isKnown && !seedReport.IsFollowerOfLastTerm || lastTerm > seedReport.LastTerm
+			if end := max(storageThrough, loss.MayBeLostAfter); end < kept.SeedThrough && p.hasLaterTerm(storageSurvivors, seedReport) {
 				kept.SeedThrough, kept.IsTruncated = end, true
 			}
 		}
