@@ -20,7 +20,8 @@ const (
 	// take about 1.5 times that, and a join or a builder no more.
 	maxCoreWeight = 192 << 20
 	// While the limit is reduced, one source may read this multiple of it. A partition that was left out of a round so catches up.
-	sourceWeightFactor = 3
+	// Every node waits for the largest source.
+	sourceWeightFactor = 2
 	// On a node with little memory it reads this share of the Go memory limit.
 	weightMemoryDivisor = 12
 	// A segment above the reduced limit, or 1/partsPerRound of the full one, is divided into pieces of 1/partsPerRound of the former. That decodes pages.

@@ -30,6 +30,9 @@ const (
 	targetRoundDuration = 12 * time.Second
 	maxSlowDivisor      = 8
 	maxLimitDivisor     = 1 << 10
+	// An erasure waits for both stages of a round, and their sum is overlappedRoundDuration while the rounds of a large
+	// cluster overlap. About half of that is independent of the size there, so shorter rounds fall behind.
+	overlappedRoundDuration = 22 * time.Second
 	// Rounds are behind once rows have been due for an interval and maxLag. They then
 	// last catchUpRoundDuration, which spreads their fixed costs over more rows.
 	maxLag               = 20 * time.Second
@@ -314,6 +317,17 @@ func (t *term) halveLimit() {
 }
 
 func (d *Driver) isBehind(next *plan) bool { return next.lag > d.Interval.Get()+maxLag }
+
+// computeSizingDuration returns the duration that adjustLimit compares with its target. hasSuccessor is set if another exchange has overlapped r.
+func (r *round) computeSizingDuration(writeDuration time.Duration, hasSuccessor bool) time.Duration {
+	total := r.exchangeDuration + writeDuration
+	if r.keepsTargetDuration && (hasSuccessor || r.hasPlannedBacklog) {
+		return time.Duration(float64(total) * targetRoundDuration.Seconds() / overlappedRoundDuration.Seconds())
+	} else if hasSuccessor {
+		return max(r.exchangeDuration, writeDuration)
+	}
+	return total
+}
 
 // adjustLimit follows the round committed, which was planned with limitDivisor and took duration.
 func (t *term) adjustLimit(committed *plan, limitDivisor float64, duration time.Duration, isNearLimit bool) {

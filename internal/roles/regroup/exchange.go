@@ -61,7 +61,7 @@ func (t *term) runExchange(ctx context.Context, previous *round) (*round, error)
 func (t *term) planNextRound(ctx context.Context, previous *round) (r *round, err error) {
 	r = &round{
 		driver: t.Driver, compaction: t.getCompaction(), current: t.Registry.Layout(), startedAt: time.Now(), phaseStartedAt: time.Now(), recordedUptime: t.recordedUptime,
-		isFinished: make(chan struct{}), nodeFailures: newNodeFailures(),
+		isFinished: make(chan struct{}), successorPrepared: make(chan struct{}, 1), nodeFailures: newNodeFailures(),
 	}
 	r.input = &planInput{
 		limitDivisor: t.limitDivisor, suspects: t.listSuspects(), excesses: t.speeds.listExcesses(),
@@ -218,9 +218,12 @@ func (t *term) exchangeRows(ctx context.Context, r, previous *round) (err error)
 	startedAt := time.Now()
 	defer func() { r.exchangeDuration = time.Since(startedAt) }()
 	return runWithTimeout(ctx, func(ctx context.Context) error {
-		stamp, err := r.prepareNodes(ctx, reserved)
+		stamp, err := r.prepareNodes(ctx, reserved, previous != nil)
 		if err != nil {
 			return err
+		}
+		if previous != nil {
+			previous.signalSuccessorPrepared()
 		}
 		for node := range r.input.descriptions {
 			if !r.hasFailed(node) {
@@ -255,7 +258,7 @@ func (r *round) newTaskRequest() taskRequest { return taskRequest{r.registration
 func (r *round) listSources() []cluster.NodeID { return slices.Sorted(maps.Keys(r.sourceRanges)) }
 
 // prepareNodes returns a stamp that covers the one which each node holds. A node that does not answer is lost.
-func (r *round) prepareNodes(ctx context.Context, reserved *layout.Layout) (stamp watermark.Stamp, err error) {
+func (r *round) prepareNodes(ctx context.Context, reserved *layout.Layout, isOverlapping bool) (stamp watermark.Stamp, err error) {
 	r.sourceRanges = map[cluster.NodeID][]sourceRange{}
 	for partition, input := range r.ranges {
 		if input.Lookahead > input.Offsets.After {
@@ -281,8 +284,12 @@ func (r *round) prepareNodes(ctx context.Context, reserved *layout.Layout) (stam
 		}
 		request := template
 		request.Ranges = r.sourceRanges[nodes[index]]
-		callCtx, cancel := context.WithTimeout(transport.WithFailover(ctx), prepareTimeout)
+		callCtx, cancel := context.WithTimeout(ctx, prepareTimeout)
 		defer cancel()
+		// A node that receives the slices of the previous round can be silent for longer than a failover waits.
+		if !isOverlapping {
+			callCtx = transport.WithFailover(callCtx)
+		}
 		held, err := callNode(callCtx, r.driver.Transport, nodes[index], prepareMethod, &request)
 		if err == nil {
 			return *held, nil

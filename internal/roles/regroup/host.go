@@ -212,6 +212,9 @@ func (w countingWriter) Write(data []byte) (int, error) {
 func (h *Host) serveStream(method transport.StreamMethod[streamRequest], label string, send func(a *attempt, to cluster.NodeID, request *streamRequest, w io.Writer) error) {
 	counter := h.sentBytes.WithLabelValues(label)
 	method.Handle(h.Transport, func(_ context.Context, from cluster.NodeID, request *streamRequest, w io.Writer) error {
-		return h.useAttempt(request.Round, func(a *attempt) error { return send(a, from, request, countingWriter{w, counter}) })
+		return h.useAttempt(request.Round, func(a *attempt) error {
+			h.Stores.RecordRoundWork(a.IsBehind)
+			return send(a, from, request, countingWriter{w, counter})
+		})
 	})
 }

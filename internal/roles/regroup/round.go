@@ -21,6 +21,8 @@ const (
 	executionTimeout = time.Minute
 	// A node ends its attempt when it learns of the commit. The driver ends it releaseTimeout after that commit.
 	releaseTimeout = 10 * time.Second
+	// The collect of a round saturates every node, so it waits up to maxCollectDelay until the nodes have prepared the successor.
+	maxCollectDelay = time.Second
 )
 
 var errInconsistent = errors.New("the counts of the senders and the receivers differ")
@@ -54,6 +56,8 @@ type round struct {
 	// cancel ends the attempts of all nodes. isFinished is closed when the round has committed or failed.
 	cancel     context.CancelFunc
 	isFinished chan struct{}
+	// successorPrepared gets an element when the successor has prepared its nodes, or has ended.
+	successorPrepared chan struct{}
 	// sourceRanges has the input of each source, and splits the result of each that is in the commit.
 	sourceRanges     map[cluster.NodeID][]sourceRange
 	splits           map[cluster.NodeID]*splitResult
@@ -124,6 +128,7 @@ func (t *term) finishRound(ctx context.Context, r *round) error {
 	cancelSuccessor := func() {}
 	defer func() { cancelSuccessor() }()
 	var reachedRules logpos.Sequence
+	var isSuccessorDue bool
 	// The successor continues the frontier of r, so it starts again if that changes.
 	settleFrontier := func() error {
 		cancelSuccessor()
@@ -137,7 +142,11 @@ func (t *term) finishRound(ctx context.Context, r *round) error {
 		if r.hasPlannedBacklog && (r.isLarge() || t.isBehind(r.plan)) || !r.successorDueAt.IsZero() {
 			successorCtx, cancel := context.WithCancel(ctx)
 			cancelSuccessor = cancel
-			successor.Go(func() { t.runSuccessor(successorCtx, r) })
+			successor.Go(func() {
+				defer r.signalSuccessorPrepared()
+				t.runSuccessor(successorCtx, r)
+			})
+			isSuccessorDue = !r.successorDueAt.After(time.Now())
 		}
 		return nil
 	}
@@ -148,6 +157,12 @@ func (t *term) finishRound(ctx context.Context, r *round) error {
 		w.omitSources(w.hasFailed)
 		if err := settleFrontier(); err != nil {
 			return err
+		}
+		if isSuccessorDue && r.isLarge() {
+			select {
+			case <-r.successorPrepared:
+			case <-time.After(maxCollectDelay):
+			}
 		}
 		omittedCount := len(w.omittedSources)
 		if err := w.collectInputs(limitedCtx, &extraCollects); err != nil {
@@ -189,12 +204,15 @@ func (t *term) finishRound(ctx context.Context, r *round) error {
 	t.hasLastCommitted, t.inheritedRowCount = true, 0
 	t.clearSuspects(w.listSucceededNodes())
 	t.recordRegrouped(r.plan, r.flushed.offsets, r.flushed.startedAt)
-	duration := r.exchangeDuration + writeDuration
-	if t.exchanged != nil {
-		duration = max(r.exchangeDuration, writeDuration)
-	}
-	t.adjustLimit(r.plan, r.input.limitDivisor, duration, w.isNearLimit)
+	t.adjustLimit(r.plan, r.input.limitDivisor, r.computeSizingDuration(writeDuration, t.exchanged != nil), w.isNearLimit)
 	return nil
+}
+
+func (r *round) signalSuccessorPrepared() {
+	select {
+	case r.successorPrepared <- struct{}{}:
+	default:
+	}
 }
 
 // runSuccessor sets t.exchanged, and owns t until it returns. It repeats an exchange that a node has failed while previous is in progress.

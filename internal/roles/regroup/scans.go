@@ -67,7 +67,7 @@ func (r *round) scanSources(ctx context.Context) (*scanSet, error) {
 		lateSignals[index] = make(chan struct{})
 	}
 	rowCounts := r.countRows(sources)
-	callWithDeadlines(rowCounts, r.minLateDuration, func(index int) {
+	callWithDeadlines(rowCounts, max(r.minLateDuration, minLateScanDuration), func(index int) {
 		if err := s.scanSource(ctx, sources[index], lateSignals[index]); err != nil {
 			cancel(err)
 		}

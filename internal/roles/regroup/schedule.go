@@ -19,6 +19,8 @@ const (
 	minLateDuration     = time.Second
 	minIdleLateDuration = 3 * time.Second
 	lateCheckInterval   = 100 * time.Millisecond
+	// A source whose scan is late is omitted, and has twice the rows in the next round.
+	minLateScanDuration = 2 * time.Second
 )
 
 var errNoWorker = status.Errorf(status.Unavailable, "no node is left for a task of the round")

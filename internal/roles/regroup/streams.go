@@ -52,6 +52,7 @@ func (t *task) openStream(method transport.StreamMethod[streamRequest], node clu
 	if t.isAvoided(node) {
 		return peerStream{}, attributeError(node, errAvoided)
 	}
+	t.host.Stores.RecordRoundWork(t.IsBehind)
 	stream, err := method.Open(t.ctx, t.host.Transport, transport.To(node), request)
 	if err != nil {
 		return peerStream{}, attributeError(node, err)

@@ -39,13 +39,19 @@ func (m *Manager) isMasking() bool {
 	return time.Since(time.Unix(0, m.lastMaskTime.Load())).Abs() < maxMaskGap
 }
 
+// shouldPauseSweep reports whether a read is masking, or a round computes on a node with too few cores for both.
+// All other nodes wait for that round, and so do the erasures of the sweep. Beside ingest, a round is paced itself.
+func (m *Manager) shouldPauseSweep(coreCount int) bool {
+	return m.isMasking() || coreCount < roundCoreCount && !m.IsIngesting() && m.findRoundWork() != nil
+}
+
 // planNextPatch sets the patch of f, once it has its planSlots.
 func (m *Manager) planNextPatch(ctx context.Context, f *fileScrub, isPaced bool) (err error) {
 	// A longer time was spent waiting for the CPU or the disk.
 	const maxChargedWork = 30 * time.Millisecond
 	weight := int64(1)
-	isIngesting := m.IsIngesting()
-	if isPaced && (isIngesting || m.isMasking()) {
+	isIngesting, coreCount := m.IsIngesting(), platform.GetCoreCount()
+	if isPaced && (isIngesting || m.shouldPauseSweep(coreCount)) {
 		weight = min(pacedPlanWeight, m.planSlotCount)
 	}
 	if err := m.planSlots.Acquire(ctx, weight); err != nil {
@@ -61,7 +67,7 @@ func (m *Manager) planNextPatch(ctx context.Context, f *fileScrub, isPaced bool)
 		m.YieldToCommits(work)
 	}
 	// A read that masks a burst of erasures has a fraction of the work of their sweep, and a client waits for it.
-	for pauseEnd := time.Now().Add(maskPauseFactor * work); m.isMasking() && time.Now().Before(pauseEnd); {
+	for pauseEnd := time.Now().Add(maskPauseFactor * work); m.shouldPauseSweep(coreCount) && time.Now().Before(pauseEnd); {
 		time.Sleep(maxMaskGap / 2)
 	}
 	return err

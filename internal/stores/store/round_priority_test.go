@@ -49,3 +49,27 @@ func TestScanSleepsOnlyWhileARoundThatIsBehindComputes(t *testing.T) {
 		}
 	})
 }
+
+func TestSweepPausesWhileARoundComputesOnASmallNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for name, test := range map[string]struct {
+			coreCount                    int
+			idleTime                     time.Duration
+			isIngesting, isPauseExpected bool
+		}{
+			"one core":           {1, 0, false, true},
+			"enough cores":       {roundCoreCount, 0, false, false},
+			"waiting for a peer": {1, maxRoundWorkGap, false, false},
+			"beside ingest":      {1, 0, true, false},
+		} {
+			var manager Manager
+			if manager.RecordRoundWork(false); test.isIngesting {
+				manager.lastBuildTime.Store(new(time.Now()))
+			}
+			time.Sleep(test.idleTime)
+			if actual := manager.shouldPauseSweep(test.coreCount); actual != test.isPauseExpected {
+				t.Errorf("%s: shouldPauseSweep() = %t, expected %t", name, actual, test.isPauseExpected)
+			}
+		}
+	})
+}
