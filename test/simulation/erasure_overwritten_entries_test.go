@@ -10,10 +10,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/assembly/config"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/commands/inspect"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/partition"
 	"github.com/torvik/tombline/internal/testsupport/simdisk"
 	"github.com/torvik/tombline/internal/testsupport/simulator"
 )
@@ -157,7 +159,51 @@ func eraseBeforeSnapshot(i simulator.Injector) {
 	requireNoRecords(i, client.CountRequest{QueryRequest: client.QueryRequest{Selection: linkedSelection}})
 }
 
+// eraseAcrossInterruptedTruncation kills a follower between the checkpoint that passes an erasure and the removal of the
+// log file with the subject. It then reaches no storage replica, so it keeps the batches of that file.
+func eraseAcrossInterruptedTruncation(i simulator.Injector) {
+	// The erasure of a rule change would truncate the log.
+	i.Sleep(5 * time.Second)
+	i.WaitForRuleChanges()
+	i.Sleep(15 * time.Second)
+	leader, holder := findLogMachines(i)
+	// The next truncation is then a whole interval away.
+	newBatchSeries(i).sendNewBatches(1)
+	i.Sleep(15 * time.Second)
+	var ends []func()
+	for _, storage := range i.ListMachinesWithRole(cluster.RoleStorage) {
+		ends = append(ends, i.BlockLink(holder.Name, storage.Name))
+	}
+	if err := sendAttempt(i, leader, attemptEventName, time.Minute); err != nil {
+		i.Failf("the batch fails: %v", err)
+	}
+	// A cut closes the log file.
+	i.Sleep(3 * time.Second)
+	files := i.Disks.ListDurableFiles(holder.Disk)[0]
+	index := slices.IndexFunc(files, func(file simdisk.DurableFile) bool {
+		return path.Base(path.Dir(file.Path)) == partition.LogDirectoryName && bytes.Contains(file.Data, []byte(attemptSubject.Value))
+	})
+	if index < 0 {
+		i.Failf("no log file of %s has the batch", holder.Name)
+		return
+	}
+	ends = append(ends, i.KillAtChange(holder, files[index].Path))
+	erasureID := simulator.RuleChange{Injector: i}.FileErasure(attemptSubject)
+	for deadline := time.Now().Add(time.Minute); i.Ctx.Err() == nil && !hasOverwrittenFile(i, holder); i.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			i.Failf("%s has no file %s a minute after the filing", holder.Name, simulator.OverwrittenFileName)
+		}
+	}
+	waitForReceipt(i, erasureID)
+	i.AuditCompletion(attemptSubject)
+	simulator.CombineEnds(ends)()
+}
+
 func init() {
+	scenarios["erasure-across-an-interrupted-truncation"] = simulator.Scenario{
+		HasDedicatedControllers: true, HasDedicatedCollectors: true, ClientDuration: time.Second, Run: eraseAcrossInterruptedTruncation,
+		Configure: func(c *config.Config) { configureOnePartition(c); c.RegroupInterval = 0 },
+	}
 	for name, run := range map[string]func(simulator.Injector){
 		"erasure-before-a-resend-on-full-disks":   eraseOtherSubjectBeforeResend,
 		"erasure-before-a-snapshot-on-full-disks": eraseBeforeSnapshot,

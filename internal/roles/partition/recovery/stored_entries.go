@@ -30,6 +30,9 @@ var errStorageUnavailable = errors.New("no storage replica confirms the batches 
 
 // KeepLoggedBatches adds the batches in the log files of logDirectory that no shard has. It writes nothing.
 func (o *OverwriteRepair) KeepLoggedBatches(logDirectory string) error {
+	o.log.Mutex.Lock()
+	checkpointOffset := o.log.Checkpoint.Offset
+	o.log.Mutex.Unlock()
 	entries, recoveryCount, err := readLogCopies(o.log, logDirectory)
 	if err != nil || len(entries) == 0 || recoveryCount != o.log.RecoveryCount {
 		return err
@@ -45,10 +48,14 @@ func (o *OverwriteRepair) KeepLoggedBatches(logDirectory string) error {
 		entries[index].isBackup = true
 	}
 	frontier := o.log.Layouts.Layout().GetFrontier(o.log.Partition)
-	// The replica acknowledges the erasures of its checkpoint under this lock, and no entry before those may return to the disk (I7).
+	// The replica acknowledges the erasures of its checkpoint under this lock, and no entry of the files before it may return
+	// to the disk (I7). The offset does not identify those: a replaced entry of such a file can have any.
 	o.log.Mutex.Lock()
 	defer o.log.Mutex.Unlock()
-	if entries = slices.DeleteFunc(entries, func(entry entryCopy) bool { return entry.Offset <= max(frontier, o.log.Checkpoint.Offset) }); len(entries) > 0 {
+	if o.log.Checkpoint.Offset != checkpointOffset {
+		return errors.New("the log was truncated during the read of its files")
+	}
+	if entries = slices.DeleteFunc(entries, func(entry entryCopy) bool { return entry.Offset <= max(frontier, checkpointOffset) }); len(entries) > 0 {
 		o.Uncommitted.addEntries(entries)
 	}
 	return nil
