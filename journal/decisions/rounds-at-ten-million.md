@@ -33,6 +33,13 @@ Four causes follow from this.
 
 **No gain was measured before these were committed, neither together nor apart.** One machine cannot show the tail of 175. The constants are estimates from the table above.
 
+As a check for harm, `scripts/measure-regrouping --storage-count 12 --cpu-percent 8 --rate 260000 --erased-fraction 0.001 --warm-up-seconds 30 --seconds 70` ran alternately on a busy machine, twice each. These nodes use 92% of their limits, so they have no waits to remove.
+
+| | 1,000 rows/s | Time in `plan`, s | Failed rounds |
+|---|--:|--:|--:|
+| Before | 136, 114 | 6.6, 5.9 | 0 |
+| 76094478 | 133, 123 | 1.8, 2.6 | 0 |
+
 ## Rejected on paper
 
 | Option | Why |
