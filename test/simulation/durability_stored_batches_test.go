@@ -18,6 +18,10 @@ type lostStorageCase struct {
 	isRestarted bool
 	// isErased files the erasure of the subject of the batch before the recovery.
 	isErased bool
+	// restartsControllers restarts every controller before the recovery, so that they have to find the storage nodes down again.
+	restartsControllers bool
+	// hasStaleLeader delays the cluster map with the recovery on its way to the partition leader.
+	hasStaleLeader bool
 }
 
 func (c lostStorageCase) run(i simulator.Injector) {
@@ -44,12 +48,23 @@ func (c lostStorageCase) run(i simulator.Injector) {
 	if i.Sleep(30 * time.Second); c.isRestarted {
 		simulator.CutPower(i.ListMachinesWithRole(cluster.RoleCollector))()
 	}
+	if c.restartsControllers {
+		i.Sleep(10 * time.Second)
+		simulator.CutPower(i.ListMachinesWithRole(cluster.RoleController))()
+		i.Sleep(15 * time.Second)
+	}
 	expectedCount := int64(1)
 	if c.isErased {
 		simulator.RuleChange{Injector: i}.FileErasure(attemptSubject)
 		expectedCount = 0
 	}
 	i.AttestDisks(description, storage, removedDisks)
+	if c.hasStaleLeader {
+		i.Sleep(3 * time.Second)
+		for _, controller := range i.ListMachinesWithRole(cluster.RoleController) {
+			time.AfterFunc(3*time.Second, i.BlockLink(controller.Name, leader.Name))
+		}
+	}
 	i.RecoverPartitions(len(storage))
 	i.Sleep(10 * time.Second)
 	requireCount(i, newEventCount(attemptEventName), expectedCount)
@@ -66,6 +81,9 @@ func init() {
 		"lost-storage-beside-a-stopped-log":   {isHolderStopped: true},
 		"lost-storage-beside-a-restarted-log": {isHolderStopped: true, isRestarted: true},
 		"lost-storage-beside-an-erased-log":   {isHolderStopped: true, isErased: true},
+		"lost-storage-beside-a-stale-leader":  {isHolderStopped: true, hasStaleLeader: true},
+
+		"lost-storage-beside-restarted-controllers": {isHolderStopped: true, restartsControllers: true},
 	} {
 		scenarios[name] = simulator.Scenario{
 			HasDedicatedControllers: true, HasDedicatedCollectors: true, ClientDuration: time.Second, Run: lost.run,

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -29,12 +30,14 @@ type OverwriteRepair struct {
 	Uncommitted UncommittedEntries
 	log         *raftlog.Log
 	resender    Resender
-	openedAt    time.Time
+	// storageDownAt is the last time at which every storage node was known to be down, or that of the opening.
+	storageDownAt atomic.Pointer[time.Time]
 }
 
 // OpenOverwriteRepair loads the overwritten entries of the replica in directory.
 func OpenOverwriteRepair(log *raftlog.Log, directory string, resender Resender) (*OverwriteRepair, error) {
-	o := &OverwriteRepair{log: log, resender: resender, openedAt: time.Now()}
+	o := &OverwriteRepair{log: log, resender: resender}
+	o.storageDownAt.Store(new(time.Now()))
 	return o, o.Uncommitted.loadEntries(overwrittenFile{fs: log.Env.FS, logger: log.Logger, directory: directory})
 }
 

@@ -64,8 +64,12 @@ func (o *OverwriteRepair) KeepLoggedBatches(logDirectory string) error {
 // RunStorageWatch calls KeepLoggedBatches whenever the last storage node of the partition has gone down.
 func (o *OverwriteRepair) RunStorageWatch(logDirectory string) {
 	for isKept := false; platform.Sleep(o.log.Context, storagePollInterval) == nil; {
+		isDown := !o.hasRunningStorageNode(o.log.GetPlacement())
+		if isDown {
+			o.storageDownAt.Store(new(time.Now()))
+		}
 		// A truncation can fail the read.
-		isKept = !o.hasRunningStorageNode(o.log.GetPlacement()) && (isKept || o.KeepLoggedBatches(logDirectory) == nil)
+		isKept = isDown && (isKept || o.KeepLoggedBatches(logDirectory) == nil)
 	}
 }
 
@@ -77,7 +81,8 @@ func (o *OverwriteRepair) hasRunningStorageNode(placement *cluster.Partition) bo
 
 // isStorageAvailable reports whether an active storage replica of placement responds, or is only cut off from this node.
 func (o *OverwriteRepair) isStorageAvailable(ctx context.Context, placement *cluster.Partition) bool {
-	if time.Since(o.openedAt) > downDetectionTimeout {
+	// A new controller leader reports no node as down until it has detected that again.
+	if time.Since(*o.storageDownAt.Load()) > downDetectionTimeout {
 		return o.hasRunningStorageNode(placement)
 	}
 	return slices.ContainsFunc(placement.Storage, func(storage cluster.Replica) bool {
