@@ -22,8 +22,9 @@ const (
 	// idleTimeout closes an unused outgoing connection. The accepting side waits
 	// longer, so that it does not close a connection with a request in transit.
 	// Among 250 partitions, a pair exchanges a batch every 10 s, and a shorter timeout would cost some a handshake.
-	idleTimeout         = 2 * time.Minute
-	incomingIdleTimeout = 3 * time.Minute
+	idleTimeout = 2 * time.Minute
+	// A late response keeps the outgoing side open for a second idleTimeout.
+	incomingIdleTimeout = 2*idleTimeout + time.Minute
 	// A peer that has answered a ping is only slow. A node probes all such peers together slowProbesPerSecond
 	// times, but delays none beyond maxProbeDelay. In a round, every storage node waits for every other.
 	slowProbesPerSecond = 50

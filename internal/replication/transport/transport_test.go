@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -350,6 +351,29 @@ func TestIdleConnectionClosesAndReopens(t *testing.T) {
 			t.Fatalf("%d connections are open, expected 0", count)
 		}
 		require.NoError(t, caller.callEcho(t.Context(), To(2), nil))
+	})
+}
+
+// A close by the callee could meet a request in transit, whose outcome would be unknown.
+func TestCallerClosesAnIdleConnectionAfterALateResponse(t *testing.T) {
+	runPair(t, func(t *testing.T, _ *testNetwork, caller, callee *testNode) {
+		method := NewMethod[struct{}, struct{}]("test.late")
+		method.Handle(callee.Transport, func(context.Context, cluster.NodeID, *struct{}) (*struct{}, error) {
+			time.Sleep(10 * time.Second)
+			return nil, nil
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := method.Call(ctx, caller.Transport, To(2), nil); err == nil {
+			t.Fatal("the call has succeeded, expected a timeout")
+		}
+		c := caller.findCallConnection(To(2))
+		time.Sleep(3 * idleTimeout)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if !strings.HasSuffix(fmt.Sprint(c.closeErr), errIdle.Error()) {
+			t.Errorf("the connection has closed with %v, expected %v", c.closeErr, errIdle)
+		}
 	})
 }
 
