@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"time"
@@ -31,29 +30,15 @@ func storeInheritedTraces(i simulator.Injector, number byte) inheritedTraces {
 	return traces
 }
 
-// sendNamingBatch repeats the batch after a 503, which is the response to a proposal that a handover interrupts.
-func (t lateTrace) sendNamingBatch(name, value string) {
-	t.RetryUntilSuccess("batch "+name, func(context.Context, *client.Client) error {
-		switch status := t.postBatch(name, makeNamingRow(value)); status {
-		case http.StatusOK:
-		case http.StatusServiceUnavailable:
-			return fmt.Errorf("the status is %d", status)
-		default:
-			t.Failf("batch %s of trace %d has the status %d, expected 200 or 503", name, t.number, status)
-		}
-		return nil
-	})
-}
-
 // sendValuesAndRoots spreads the values over two ranges.
 func (t inheritedTraces) sendValuesAndRoots() {
 	for index := range link.MaxValueCount + 1 {
-		if t.shared.sendNamingBatch(fmt.Sprint("value-", index), fmt.Sprint("other-", index)); index == link.MaxValueCount/2 {
+		if t.shared.requireStatus(http.StatusOK, fmt.Sprint("value-", index), makeNamingRow(fmt.Sprint("other-", index))); index == link.MaxValueCount/2 {
 			t.shared.Sleep(2 * inheritedCutInterval)
 		}
 	}
-	t.erased.sendNamingBatch("root", linkedSubject.Value)
-	t.shared.sendNamingBatch("root", linkedSubject.Value)
+	t.erased.sendRoot(http.StatusOK)
+	t.shared.sendRoot(http.StatusOK)
 }
 
 func (t inheritedTraces) requireChildren() {

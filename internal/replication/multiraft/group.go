@@ -52,6 +52,8 @@ type Group struct {
 	lastCommitDelay atomic.Int64
 	// handoverSource is the result of GetHandoverSource.
 	handoverSource atomic.Uint64
+	// hasSynced is set after each fsync of the log, until the next tick.
+	hasSynced *atomic.Bool
 
 	mutex  sync.Mutex
 	inbox  inbox

@@ -19,8 +19,10 @@ const (
 	// A leader whose disk finishes nothing for maxDiskStallTicks hands over to a
 	// follower that is ahead of it: it could commit, but not apply.
 	maxDiskStallTicks = 20
-	// A handover waits at most maxHandoverTicks for the leader to apply its log.
-	maxHandoverTicks = 20
+	// A handover waits at most maxHandoverTicks for the leader to apply its log, or
+	// maxSyncingHandoverTicks while its fsyncs finish. By then, the proposers have timed out.
+	maxHandoverTicks        = 20
+	maxSyncingHandoverTicks = 50
 )
 
 // leadership is the state of one term as the leader.
@@ -220,7 +222,11 @@ func (r *replica) continueHandover() {
 	if l.successor == 0 || r.node.HasReady() {
 		return // lastIndex may lack the newest proposals.
 	}
-	if r.dispatchedIndex >= r.lastIndex || r.tickCount-l.handoverTick >= maxHandoverTicks || r.diskStallTicks >= maxDiskStallTicks {
+	waitedTicks := r.tickCount - l.handoverTick
+	isOverdue := waitedTicks >= maxHandoverTicks || r.diskStallTicks >= maxDiskStallTicks
+	// One disk task can take several fsyncs.
+	isSyncing := r.tickCount-r.lastSyncTick < maxDiskStallTicks && waitedTicks < maxSyncingHandoverTicks
+	if r.dispatchedIndex >= r.lastIndex || isOverdue && !isSyncing {
 		r.node.TransferLeader(l.successor)
 		l.successor = 0
 	}

@@ -66,6 +66,8 @@ type replica struct {
 	iteratedAt time.Time
 	// diskTaskCount counts unfinished tasks; diskStallTicks, the ticks since one finished.
 	diskTaskCount, diskStallTicks int
+	// lastSyncTick is the first tick after the last fsync of the log.
+	lastSyncTick uint64
 }
 
 func (r *replica) run() {
@@ -250,6 +252,9 @@ func (r *replica) campaignIfOnlyVoter() {
 
 func (r *replica) tick() {
 	r.tickCount++
+	if r.hasSynced.Swap(false) {
+		r.lastSyncTick = r.tickCount
+	}
 	if r.diskTaskCount > 0 {
 		r.diskStallTicks++
 	} else if r.state != r.queuedState {

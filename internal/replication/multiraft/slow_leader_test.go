@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -70,4 +71,40 @@ func TestSlowLeaderAppliesItsProposalsBeforeAHandover(t *testing.T) {
 		leader.syncDelay.Store(0)
 		time.Sleep(time.Second)
 	})
+}
+
+// Each boundary takes an fsync of its own, so the pending writes outlast maxHandoverTicks.
+func TestHandoverWaitsWhileTheFsyncsOfTheLeaderFinish(t *testing.T) {
+	runCluster(t, 1, 3, func(c *testCluster) {
+		require.NoError(t, handOverDuringSlowWrites(c, 900*time.Millisecond))
+	})
+}
+
+func TestHandoverOfAStalledDiskAppliesItsProposals(t *testing.T) {
+	var violation error
+	runCluster(t, 1, 3, func(c *testCluster) { violation = handOverDuringSlowWrites(c, 2500*time.Millisecond) })
+	require.ExpectFailure(t, "a leader whose fsyncs take over 2 s steps down without the outcome of its proposals", violation)
+}
+
+// handOverDuringSlowWrites fails if a leader whose fsyncs take syncDelay steps down before it has applied its proposals.
+func handOverDuringSlowWrites(c *testCluster, syncDelay time.Duration) error {
+	leader := c.waitForLeader()
+	require.NoError(c.t, leader.write(time.Second))
+	time.Sleep(2 * time.Second)
+	successor := c.getFollower(leader)
+	index := leader.group.Status().LastIndex
+	leader.syncDelay.Store(int64(syncDelay))
+	for _, kind := range []byte("DBBD") {
+		_, err := leader.propose(kind, 100)
+		require.NoError(c.t, err)
+		index++
+	}
+	leader.group.TransferLeadership(successor.id)
+	waitUntil(c.t, 6*time.Second, "the handover", func() bool { return !leader.group.Status().IsLeader })
+	defer time.Sleep(2 * syncDelay)
+	leader.syncDelay.Store(0)
+	if applied := leader.group.Status().Applied; applied < index {
+		return fmt.Errorf("the leader stepped down at the applied index %d, expected %d", applied, index)
+	}
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -34,7 +35,11 @@ const (
 )
 
 func startGroup(h *Host, config GroupConfig) (*Group, error) {
-	options := wal.Options{IsBoundary: config.IsBoundary, OnSync: h.metrics.syncs.Inc, WriteErrors: new(diskspace.ErrorTracker)}
+	hasSynced := new(atomic.Bool)
+	options := wal.Options{IsBoundary: config.IsBoundary, WriteErrors: new(diskspace.ErrorTracker), OnSync: func() {
+		h.metrics.syncs.Inc()
+		hasSynced.Store(true)
+	}}
 	if positions := h.config.LogPositions; positions != nil {
 		options.MinPosition = positions.GetLogPosition(config.ReplicaID)
 		options.OnDurable = func(position uint64) { positions.SetLogPosition(config.ReplicaID, position) }
@@ -45,7 +50,7 @@ func startGroup(h *Host, config GroupConfig) (*Group, error) {
 	}
 	g := &Group{
 		host: h, config: config, logger: h.env.Logger.With("group", config.GroupID, "replica", config.ReplicaID),
-		wake: make(chan struct{}, 1), snapshotSlot: platform.NewSemaphore(1), writeErrors: options.WriteErrors,
+		wake: make(chan struct{}, 1), snapshotSlot: platform.NewSemaphore(1), writeErrors: options.WriteErrors, hasSynced: hasSynced,
 	}
 	g.diskTasks.wake, g.applyTasks.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	var r *replica
