@@ -17,6 +17,6 @@ A running replica had a similar race, found by reading. It read its files, a tru
 | Load the checkpoint first, and keep only later entries | Keeps the replaced entries of the obsolete files, and discards what may be the last copy of a batch. Not built. |
 | Lower the reported stamp when entries are added | The controllers may have completed the erasure already. Not built. |
 
-**Cost.** After each start, a log acknowledges no pending erasure until a storage replica has responded.
+**Cost.** After each start, a log acknowledges no pending erasure until a storage replica has responded, or it has checked its batches against that erasure.
 
 **Tests.** `erasure-across-an-interrupted-truncation` failed 10 of 10 seeds before. `TestBatchesThatWereReadBeforeATruncationAreNotKept` has the race.

@@ -6,7 +6,7 @@
 
 **Cause.** [Holders resend](../decisions/surviving-copies.md) only after a recovery of the log. Without one, a replica truncates its log, or installs the snapshot of its leader, because storage once had those offsets. `recover` needs that node running, so this usually precedes the declaration of the loss. The check of the simulation excuses the same case: in a range of lost storage, `mayBeLost` counts no frame of a log.
 
-**Fix.** A replica that starts, or sees every active storage node down, adds the batches of its log files to its overwritten entries, as *backups*. It discards them once a storage replica responds, which at a usual start is at once and without a write. Otherwise it stores them in the same file, holds the erasures that match them, and resends those that a recovery declares lost, without their drops. No erasure completes while those nodes are down. If only a link is broken, the word of the controllers releases them 30 s after the start, or after they last reported every storage node down.
+**Fix.** A replica that starts, or sees every active storage node down, adds the batches of its log files to its overwritten entries, as *backups*. It discards them once a storage replica responds, which at a usual start is at once and without a write. Otherwise it stores them in the same file, [discards them for an erasure](backups-hold-erasures-during-a-storage-outage.md) that matches one, and resends those that a recovery declares lost, without their drops. No erasure completes while those nodes are down. If only a link is broken, the word of the controllers releases them 30 s after the start, or after they last reported every storage node down.
 
 | Option | Verdict |
 |---|---|

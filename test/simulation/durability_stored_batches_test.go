@@ -18,6 +18,8 @@ type lostStorageCase struct {
 	isRestarted bool
 	// isErased files the erasure of the subject of the batch before the recovery.
 	isErased bool
+	// erasesOtherBatch files the erasure of a subject that only a second batch of the same log files names.
+	erasesOtherBatch bool
 	// restartsControllers restarts every controller before the recovery, so that they have to find the storage nodes down again.
 	restartsControllers bool
 	// hasStaleLeader delays the cluster map with the recovery on its way to the partition leader.
@@ -33,6 +35,9 @@ func (c lostStorageCase) run(i simulator.Injector) {
 	i.Sleep(15 * time.Second)
 	if err := sendAttempt(i, leader, attemptEventName, time.Minute); err != nil {
 		i.Failf("the batch fails: %v", err)
+	}
+	if c.erasesOtherBatch {
+		sendResentSubjects(i, leader, "other", [16]byte{1, 2, 3}, 0)
 	}
 	startHolder := func() {}
 	if i.Sleep(300 * time.Millisecond); c.isHolderStopped {
@@ -57,6 +62,11 @@ func (c lostStorageCase) run(i simulator.Injector) {
 	if c.isErased {
 		simulator.RuleChange{Injector: i}.FileErasure(attemptSubject)
 		expectedCount = 0
+	}
+	if c.erasesOtherBatch {
+		simulator.RuleChange{Injector: i}.FileErasure(getResentSubject(0))
+		i.RecordErasureRequest(getResentSubject(0).Value)
+		i.Sleep(10 * time.Second)
 	}
 	i.AttestDisks(description, storage, removedDisks)
 	if c.hasStaleLeader {
@@ -84,6 +94,7 @@ func init() {
 		"lost-storage-beside-a-stale-leader":  {isHolderStopped: true, hasStaleLeader: true},
 
 		"lost-storage-beside-restarted-controllers": {isHolderStopped: true, restartsControllers: true},
+		"lost-storage-beside-another-erased-batch":  {isHolderStopped: true, erasesOtherBatch: true},
 	} {
 		scenarios[name] = simulator.Scenario{
 			HasDedicatedControllers: true, HasDedicatedCollectors: true, ClientDuration: time.Second, Run: lost.run,

@@ -189,13 +189,14 @@ func eraseAcrossInterruptedTruncation(i simulator.Injector) {
 	}
 	ends = append(ends, i.KillAtChange(holder, files[index].Path))
 	erasureID := simulator.RuleChange{Injector: i}.FileErasure(attemptSubject)
-	for deadline := time.Now().Add(time.Minute); i.Ctx.Err() == nil && !hasOverwrittenFile(i, holder); i.Sleep(100 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			i.Failf("%s has no file %s a minute after the filing", holder.Name, simulator.OverwrittenFileName)
-		}
-	}
 	waitForReceipt(i, erasureID)
 	i.AuditCompletion(attemptSubject)
+	// The holder writes its backups once its calls of storage have timed out.
+	for range 20 {
+		if i.Sleep(500 * time.Millisecond); hasText(i, holder, datadir.Log, attemptSubject.Value) {
+			i.Failf("the erased subject has returned to the disk of %s", holder.Name)
+		}
+	}
 	simulator.CombineEnds(ends)()
 }
 

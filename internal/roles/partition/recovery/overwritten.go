@@ -176,17 +176,21 @@ func (o *OverwriteRepair) resendOverwritten(entries []entryCopy) (finished []ent
 		}
 		return o.resender.resendEntry(ctx, o.log, logEntry, &decoded, protocol.FromOverwrittenEntry)
 	}
+	var unconfirmed []entryCopy
 	for _, logEntry := range entries {
 		switch resendError := resendEntry(logEntry); {
 		case resendError == nil:
 			finished = append(finished, logEntry)
 		case errors.Is(resendError, errStorageUnavailable):
-			err = resendError
+			unconfirmed = append(unconfirmed, logEntry)
 		default:
 			return finished, resendError
 		}
 	}
-	return finished, err
+	if len(unconfirmed) == 0 || o.mustDiscardBackups(unconfirmed) {
+		return entries, nil
+	}
+	return finished, errStorageUnavailable
 }
 
 // isInDivergedTail reports whether offset follows applied entries that the history of the leader contradicts.

@@ -18,7 +18,7 @@ import (
 
 // A log drops the batches that storage has taken (I4). If both storage replicas are lost by then, its files have the last copy.
 // So a replica that starts, or sees all its storage nodes down, keeps the batches of its files with the overwritten
-// entries, until a storage replica responds or a recovery has declared them lost. No erasure completes while those nodes are down.
+// entries, until a storage replica responds, a recovery has declared them lost, or an erasure matches one of them.
 
 const (
 	storagePollInterval = time.Second
@@ -104,6 +104,16 @@ func (o *OverwriteRepair) mayBeOnlyInStorage(offset, leaderOffset logpos.Offset)
 	o.log.Mutex.Lock()
 	defer o.log.Mutex.Unlock()
 	return offset <= o.log.State.Durable || o.log.State.Offset < leaderOffset && o.log.HasState(cluster.ReplicaActive)
+}
+
+// mustDiscardBackups reports whether a pending erasure may match one of backups, the batches that the log has left to storage.
+// They are discarded together: a linked record must not return without the record that names its subject.
+func (o *OverwriteRepair) mustDiscardBackups(backups []entryCopy) bool {
+	view := o.log.Tombstones.View()
+	if o.log.View.Completed().Covers(view.Stamp()) || o.Uncommitted.LimitStamp(view.Stamp()) == view.Stamp() {
+		return false
+	}
+	return slices.ContainsFunc(backups, func(entry entryCopy) bool { return mayHaveErasedData(view, entry.Data) })
 }
 
 // resendLostEntry resends the batch of entry, at whose offset a recovery has declared the rows lost. The log has kept its drops.
