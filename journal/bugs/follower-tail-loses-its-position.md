@@ -12,4 +12,4 @@
 
 **Test.** `retry-of-the-tail-beside-restarted-controllers`. It failed 6 of 6 seeds before.
 
-**An open lead.** Before the changes to the searches of new partition leaders, 3 of about 190 runs of that scenario failed with `missing_record`, two of them with the seed 10. One history was read. An unnamed record was removed although its trace had an identity, acknowledged in a partition that was 2 s old, 32 ms before the 200 of a dropped mention. A rule change followed after 50 ms. The veto was therefore missed or withdrawn. The cause is not known, and it was not shown on real processes. It has not recurred since, also not in that build with debug output.
+That scenario also showed [another bug](veto-in-an-added-partition.md).

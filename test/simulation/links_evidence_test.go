@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/torvik/tombline/client"
@@ -64,28 +65,59 @@ func requireExportedLinkedRecord(i simulator.Injector, exportID string) {
 	})
 }
 
+func makeNumberedTraceRow(trace int, timestamp uint64, body string) record.Row {
+	row := makeJobRow(timestamp, body)
+	row.TraceID = [16]byte{7, byte(trace), byte(trace >> 8)}
+	return row
+}
+
 // mentionBesideRounds sends the identity and then the mention of one trace after another, each to any partition,
 // while rounds take the linked records of all those traces.
 func mentionBesideRounds(i simulator.Injector) {
 	const traceCount, groupCount = 600, 6
-	makeRow := func(trace int, timestamp uint64, body string) record.Row {
-		row := makeJobRow(timestamp, body)
-		row.TraceID = [16]byte{7, byte(trace), byte(trace >> 8)}
-		return row
-	}
 	for first := 0; first < traceCount; first += traceCount / groupCount {
 		var rows []record.Row
 		for trace := first; trace < first+traceCount/groupCount; trace++ {
-			rows = append(rows, makeRow(trace, uint64(linkedRecordTime.UnixNano()), "route"))
+			rows = append(rows, makeNumberedTraceRow(trace, uint64(linkedRecordTime.UnixNano()), "route"))
 		}
 		deliverLogs(i, rows)
 		for trace := first; trace < first+traceCount/groupCount; trace++ {
-			deliverLogs(i, []record.Row{makeRow(trace, 1, fmt.Sprint("user.id=", 70000000+trace))})
-			deliverLogs(i, []record.Row{makeRow(trace, 1, mentionBody)})
+			deliverLogs(i, []record.Row{makeNumberedTraceRow(trace, 1, fmt.Sprint("user.id=", 70000000+trace))})
+			deliverLogs(i, []record.Row{makeNumberedTraceRow(trace, 1, mentionBody)})
 			i.Sleep(simulator.DrawDuration(i.Random, 0, 200*time.Millisecond))
 		}
 	}
 	eraseAndWait(i, mentionedSubject)
+	requireCount(i, linkedCount, traceCount)
+}
+
+// mentionAfterAddedPartitions adds partitions while the pass of an erasure waits for the next cut of partition 0.
+// It then sends the identity and the erased mention of each trace after another, each to any partition.
+func mentionAfterAddedPartitions(i simulator.Injector) {
+	const traceCount, senderCount = 1500, 15
+	var rows []record.Row
+	for trace := range traceCount {
+		rows = append(rows, makeNumberedTraceRow(trace, uint64(linkedRecordTime.UnixNano()), "route"))
+	}
+	// Partition 0 becomes idle, so the next batch starts a whole cut interval.
+	i.Sleep(15 * time.Second)
+	deliverLogs(i, rows)
+	erasureID := simulator.RuleChange{Injector: i}.FileErasure(mentionedSubject)
+	i.Sleep(200 * time.Millisecond)
+	i.RetryUntilSuccess("adding partitions", func(ctx context.Context, c *client.Client) error { return c.SetPartitionCount(ctx, 2) })
+	// The pass sees only the markers that their own search has not resolved by the cut, so several must be in progress at any time.
+	var senders sync.WaitGroup
+	for first := range senderCount {
+		senders.Go(func() {
+			for trace := first; trace < traceCount; trace += senderCount {
+				deliverLogs(i, []record.Row{makeNumberedTraceRow(trace, 1, fmt.Sprint("user.id=", 70000000+trace))})
+				deliverLogs(i, []record.Row{makeNumberedTraceRow(trace, 1, mentionBody)})
+				i.Sleep(time.Duration(30+first) * time.Millisecond)
+			}
+		})
+	}
+	senders.Wait()
+	waitForReceipt(i, erasureID)
 	requireCount(i, linkedCount, traceCount)
 }
 
@@ -243,6 +275,12 @@ func init() {
 			c.Partitions, c.CutInterval, c.SpillQuota, c.RegroupInterval, c.RegroupDelay = 6, 2*time.Second, config.Default().SpillQuota, 10*time.Second, time.Second
 		},
 		Run: func(i simulator.Injector) { i.Sleep(time.Second) }, Finish: mentionBesideRounds,
+	}
+	scenarios["mentions-after-added-partitions"] = simulator.Scenario{
+		Configure: func(c *config.Config) {
+			c.Partitions, c.CutInterval, c.SpillQuota = 1, 5*time.Second, config.Default().SpillQuota
+		},
+		Run: func(i simulator.Injector) { i.Sleep(time.Second) }, Finish: mentionAfterAddedPartitions,
 	}
 	otherParty := client.Rules{OtherPartyKeys: []string{"driver_user_id"}}
 	addScenario("veto-before-other-party", eraseMentionAfterWithdrawal("driver_user_id=99887766", otherParty, false))

@@ -14,7 +14,7 @@ import (
 func (n *node) newLinkConfig(registry *controller.Service) links.Config {
 	clock, horizon := n.identity.Clock(), n.getLinkHorizon
 	finder := discovery.NewFinder(discovery.Config{
-		Transport: n.transport, View: n.agent, GetLayout: registry.Layout, FindSpillBelow: registry.FindSpillBelow, Clock: clock, Horizon: horizon, Retention: n.getRetention,
+		Transport: n.transport, View: n.agent, GetMap: registry.Map, GetLayout: registry.Layout, FindSpillBelow: registry.FindSpillBelow, Clock: clock, Horizon: horizon, Retention: n.getRetention,
 		MaxDirectCallCount: n.MaxDirectCallCount,
 	})
 	return links.Config{

@@ -99,7 +99,7 @@ func (d *discoverer) resolveRetainedLinks(ctx context.Context, request discovery
 		return d.proposeRetainedDeletions(ctx, entries)
 	}
 	if err := d.config.Finder.ResolveMarkers(ctx, discovery.MarkerRequest{
-		Map: request.Map, Markers: link.ListMarkers(rows), IsDerived: true, SkipsDownNodes: true, KeyGroups: request.KeyGroups, History: request.History,
+		Markers: link.ListMarkers(rows), IsDerived: true, SkipsDownNodes: true, KeyGroups: request.KeyGroups, History: request.History,
 		Commit: func(ctx context.Context, found discovery.Findings) (logpos.Sequence, error) {
 			_, err := request.Commit(ctx, found)
 			return 0, err // A pass for written markers does not mask.

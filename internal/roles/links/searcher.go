@@ -70,7 +70,7 @@ func (s *Searcher) searchMarkers(ctx context.Context, markers []link.Marker, lim
 		return err
 	}
 	return s.config.Finder.ResolveMarkers(ctx, discovery.MarkerRequest{
-		Map: s.Controller.Map(), Markers: markers, IsDerived: limit != nil, KeyGroups: groups, History: s.GetHistory(),
+		Markers: markers, IsDerived: limit != nil, KeyGroups: groups, History: s.GetHistory(),
 		Commit: func(ctx context.Context, found discovery.Findings) (logpos.Sequence, error) {
 			return s.commitLateLinks(ctx, found, limit)
 		},

@@ -85,8 +85,8 @@ func TestMarkerSearchReadsStorageIfTheSpillResponseIsTooLarge(t *testing.T) {
 		c.cutSegment(0, []record.Row{makeLinkRow(1, link.NewSharedMarker(userKey))}, 2, 3)
 		var links []tombstone.Link
 		require.NoError(t, c.finder.ResolveMarkers(t.Context(), MarkerRequest{
-			Map: c.Map(), Markers: link.ListMarkers([]record.Row{makeLinkRow(1, marker)}),
-			Commit: func(_ context.Context, found Findings) (logpos.Sequence, error) { links = found.Links; return 0, nil },
+			Markers: link.ListMarkers([]record.Row{makeLinkRow(1, marker)}),
+			Commit:  func(_ context.Context, found Findings) (logpos.Sequence, error) { links = found.Links; return 0, nil },
 		}))
 		if len(links) != 1 || !links[0].IsShared {
 			t.Errorf("tombstones = %+v, expected that of a shared trace", links)

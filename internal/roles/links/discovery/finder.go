@@ -7,7 +7,8 @@
 //     or fails. It may return a row twice. On the leader, it follows the rounds that overtake it.
 //   - A trace gets a tombstone for an erasure only after every partition has been read through
 //     the entry of that erasure, so all values that were acknowledged before it count (I13).
-//     For a pending marker or a mention, all values that were acknowledged before it count.
+//     For a pending marker or a mention, all values that were acknowledged before it count,
+//     also those in a partition that was added after the start of the pass.
 //   - Rows are masked by the link tombstones of the ledger, so a repeated pass finds only the remainder.
 package discovery
 
@@ -46,6 +47,8 @@ const (
 type Config struct {
 	Transport *transport.Transport
 	View      cluster.View
+	// GetMap, unless nil, replaces View.Map, which lags. Its result has every partition that has acknowledged a batch before the call.
+	GetMap func() *cluster.Map
 	// GetLayout returns a layout with every committed round.
 	GetLayout func() *layout.Layout
 	Clock     *clusterclock.Clock
@@ -75,6 +78,9 @@ type Finder struct {
 
 // NewFinder returns a Finder.
 func NewFinder(config Config) *Finder {
+	if config.GetMap == nil {
+		config.GetMap = config.View.Map
+	}
 	router := routing.NewRouter(config.View)
 	coordinator := fanout.NewCoordinator(fanout.Config{View: config.View, Router: router})
 	coordinator.MaxDirectNodeCount = cmp.Or(config.MaxDirectCallCount, cluster.DefaultMaxDirectCallCount)
@@ -104,7 +110,7 @@ func (c Cursor) PrecedesEveryRecord() bool { return len(c.offsets) > 0 && slices
 
 // Request describes one pass.
 type Request struct {
-	// Map has every partition.
+	// Map has every partition that exists at the start of the pass.
 	Map *cluster.Map
 	// The pass finds the traces of the subjects that were erased in (After, Through], and those
 	// with a pending marker of an erasure through Through. Head is the head of the ledger.

@@ -43,7 +43,7 @@ func TestRecordsReplaceLostLinkRows(t *testing.T) {
 				marker.TraceID = c.tombstones.View().Digester().DigestTrace(&[16]byte{1})
 				var settled []tombstone.Link
 				require.NoError(t, c.finder.ResolveMarkers(t.Context(), MarkerRequest{
-					Map: c.Map(), Markers: link.ListMarkers([]record.Row{marker}),
+					Markers: link.ListMarkers([]record.Row{marker}),
 					History: History{ListDigests: func(logpos.Sequence) ([]record.SubjectDigest, error) {
 						return []record.SubjectDigest{makeRider(2).Digest}, nil
 					}},

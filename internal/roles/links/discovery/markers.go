@@ -6,7 +6,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -15,8 +14,6 @@ import (
 
 // MarkerRequest asks for the link tombstones of the pending markers that are in the partition logs.
 type MarkerRequest struct {
-	// Map has every partition.
-	Map     *cluster.Map
 	Markers []link.Marker
 	// IsDerived is set for markers that a store has derived from erased records, whose subjects Markers then
 	// has too. The link rows of their traces may be lost or expired, so all records of those are read.
@@ -33,7 +30,7 @@ type MarkerRequest struct {
 // acknowledged before the call counts towards a shared trace. A failure to read is a *SourceError.
 func (f *Finder) ResolveMarkers(ctx context.Context, request MarkerRequest) error {
 	// With a Head of 0, no node waits for the link entries of the previous call.
-	p := &pass{Finder: f, Request: Request{Map: request.Map, KeyGroups: request.KeyGroups, History: request.History, Commit: request.Commit}, isOnLeader: true, isDerived: request.IsDerived}
+	p := &pass{Finder: f, Request: Request{Map: f.GetMap(), KeyGroups: request.KeyGroups, History: request.History, Commit: request.Commit}, isOnLeader: true, isDerived: request.IsDerived}
 	if p.needsAllNodes = request.IsDerived && !request.SkipsDownNodes; p.needsAllNodes {
 		p.Head = request.History.Rules // A node reports its unresolved segments only once it has the upgrade.
 	}
@@ -110,7 +107,7 @@ func (p *pass) commitFoundMarkers(ctx context.Context) error {
 	if p.foundMarkers = nil; len(rows) == 0 {
 		return nil
 	}
-	return p.ResolveMarkers(ctx, MarkerRequest{Map: p.Map, Markers: link.ListMarkers(rows), KeyGroups: p.KeyGroups, History: p.History, Commit: func(ctx context.Context, found Findings) (_ logpos.Sequence, err error) {
+	return p.ResolveMarkers(ctx, MarkerRequest{Markers: link.ListMarkers(rows), KeyGroups: p.KeyGroups, History: p.History, Commit: func(ctx context.Context, found Findings) (_ logpos.Sequence, err error) {
 		p.Head, err = p.Commit(ctx, found)
 		return 0, err
 	}})

@@ -25,7 +25,7 @@ func TestWrittenMarkersAreSettledFromShardsAndSpills(t *testing.T) {
 		c.cutSegment(0, []record.Row{makeLinkRow(2, makeRider(9))})
 		linksByTrace := map[int][]tombstone.Link{}
 		require.NoError(t, c.finder.ResolveMarkers(t.Context(), MarkerRequest{
-			Map: c.Map(), Markers: link.ListMarkers([]record.Row{makeLinkRow(1, marker), makeLinkRow(2, marker), makeLinkRow(3, marker), makeLinkRow(1, marker)}),
+			Markers: link.ListMarkers([]record.Row{makeLinkRow(1, marker), makeLinkRow(2, marker), makeLinkRow(3, marker), makeLinkRow(1, marker)}),
 			Commit: func(_ context.Context, found Findings) (logpos.Sequence, error) {
 				for _, committed := range found.Links {
 					linksByTrace[getTraceNumber(committed.Trace)] = append(linksByTrace[getTraceNumber(committed.Trace)], committed)
@@ -84,7 +84,7 @@ func TestMarkersOfTracesWithOneHashGetTheirOwnVerdicts(t *testing.T) {
 		}
 		var verdicts []verdict
 		require.NoError(t, c.finder.ResolveMarkers(t.Context(), MarkerRequest{
-			Map: c.Map(), Markers: link.ListMarkers([]record.Row{makeLinkRow(1, second), makeColliding(first), makeLinkRow(1, first, second)}),
+			Markers: link.ListMarkers([]record.Row{makeLinkRow(1, second), makeColliding(first), makeLinkRow(1, first, second)}),
 			Commit: func(_ context.Context, found Findings) (logpos.Sequence, error) {
 				for _, current := range found.Links {
 					verdicts = append(verdicts, verdict{current.Trace, current.Owner, current.IsShared})

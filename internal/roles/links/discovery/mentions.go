@@ -15,7 +15,8 @@ import (
 // readLaterOwners returns the owner list of each of the sorted traces in the link rows after start,
 // with every batch that was acknowledged before the call. It waits for no cut.
 func (p *pass) readLaterOwners(ctx context.Context, traces []record.TraceDigest, start Cursor) (map[record.TraceDigest][]record.Owner, error) {
-	later := &pass{Finder: p.Finder, Request: Request{Map: p.Map, ReportDelay: p.ReportDelay}, isOnLeader: p.isOnLeader, maxArrival: p.maxArrival}
+	// p.Map can precede a mention that p has read, and so lack the partition of its identity.
+	later := &pass{Finder: p.Finder, Request: Request{Map: p.GetMap(), ReportDelay: p.ReportDelay}, isOnLeader: p.isOnLeader, maxArrival: p.maxArrival}
 	ownersByTrace := make(map[record.TraceDigest][]record.Owner, len(traces))
 	for chunk := range slices.Chunk(traces, maxRequestTraceCount) {
 		request := readRequest{Traces: encodeHashes(chunk)}

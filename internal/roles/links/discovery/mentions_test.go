@@ -1,13 +1,16 @@
 package discovery
 
 import (
+	"context"
 	"slices"
 	"testing"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -69,4 +72,40 @@ func TestRowIsRestorableUnlessARoundHasStoredTheVetoedMentionOfItsTrace(t *testi
 			}
 		}
 	})
+}
+
+func TestReadAfterAMentionCoversAPartitionAddedSinceTheStartOfThePass(t *testing.T) {
+	for _, name := range []string{"stored mention", "dropped mention", "receipt"} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, c *testCluster) {
+				sequence, mention := c.eraseRider(1), makeMention(1)
+				if name == "dropped mention" {
+					mention = link.NewPendingMarker(mention.Key, sequence)
+				}
+				// Partition 1 is added after the start, and acknowledges the identity. Partition 0 then logs the mention.
+				initialMap, groups := c.Map(), c.tombstones.View().Matcher().KeyGroups()
+				initialMap.Partitions = initialMap.Partitions[:1]
+				c.unbuiltRows[1] = []record.Row{makeLinkRow(1, makeIdentity(2))}
+				c.cutSegment(0, []record.Row{makeLinkRow(1, mention)}, 2, 3)
+				if hash := record.TraceDigest(makeDigest(1)).Hash(); name == "receipt" {
+					subjects, err := c.finder.FindSubjects(t.Context(), SubjectRequest{Map: initialMap, KeyGroups: groups, TraceHashes: []uint64{hash}})
+					if require.NoError(t, err); !slices.Equal(subjects[hash], []record.Owner{makeIdentity(2)}) {
+						t.Errorf("subjects = %v, expected only the identity", subjects[hash])
+					}
+					return
+				}
+				var links []tombstone.Link
+				_, err := c.finder.FindLinks(t.Context(), Request{
+					Map: initialMap, Through: sequence, Head: sequence, KeyGroups: groups,
+					Commit: func(_ context.Context, found Findings) (logpos.Sequence, error) {
+						links = append(links, found.Links...)
+						return sequence, nil
+					},
+				})
+				if require.NoError(t, err); len(links) != 1 || !links[0].IsVetoed {
+					t.Errorf("tombstones = %+v, expected one with IsVetoed", links)
+				}
+			})
+		})
+	}
 }

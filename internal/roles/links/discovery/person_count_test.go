@@ -45,7 +45,7 @@ func TestTraceOfTheFirstReleaseIsSharedOnlyWithASecondPerson(t *testing.T) {
 			marker.TraceID = view.Digester().DigestTrace(&traceID)
 			var links []tombstone.Link
 			require.NoError(t, c.finder.ResolveMarkers(t.Context(), MarkerRequest{
-				Map: c.Map(), Markers: link.ListMarkers([]record.Row{marker}), IsDerived: true,
+				Markers: link.ListMarkers([]record.Row{marker}), IsDerived: true,
 				History: History{
 					OutdatedThrough: AnyArrival, UnlinkedBefore: math.MaxInt64,
 					CountUnlinkedErasures: func() (int, error) { return link.MaxValueCount, nil },

@@ -54,7 +54,7 @@ func TestStoredOwnersCountTowardsASharedTrace(t *testing.T) {
 			retained.TraceID = c.tombstones.View().Digester().DigestTrace(&summary.TraceID)
 			var links []tombstone.Link
 			require.NoError(t, c.finder.ResolveMarkers(t.Context(), MarkerRequest{
-				Map: c.Map(), Markers: link.ListMarkers([]record.Row{retained}), IsDerived: true,
+				Markers: link.ListMarkers([]record.Row{retained}), IsDerived: true,
 				History: History{ListDigests: func(logpos.Sequence) ([]record.SubjectDigest, error) {
 					return []record.SubjectDigest{makeRider(1).Digest}, nil
 				}},
@@ -85,7 +85,7 @@ func TestSearchReadsPartitionRecordsUntilARoundHasPassedARuleChange(t *testing.T
 			t.Helper()
 			var links []tombstone.Link
 			require.NoError(t, c.finder.ResolveMarkers(t.Context(), MarkerRequest{
-				Map: c.Map(), Markers: link.ListMarkers([]record.Row{written}),
+				Markers: link.ListMarkers([]record.Row{written}),
 				History: History{OutdatedThrough: outdatedThrough, ListDigests: func(logpos.Sequence) ([]record.SubjectDigest, error) { return nil, nil }},
 				Commit:  func(_ context.Context, found Findings) (logpos.Sequence, error) { links = found.Links; return 0, nil },
 			}))

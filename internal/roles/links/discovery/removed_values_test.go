@@ -25,7 +25,7 @@ func TestDerivedLinksOfOtherNodesCountTowardsASharedTrace(t *testing.T) {
 		}
 		settleMarker := func(isDerived bool) (links []tombstone.Link, err error) {
 			err = c.finder.ResolveMarkers(t.Context(), MarkerRequest{
-				Map: c.Map(), Markers: link.ListMarkers([]record.Row{makeLinkRow(1, link.NewPendingMarker(userKey, 1))}), IsDerived: isDerived, History: History{OutdatedThrough: AnyArrival},
+				Markers: link.ListMarkers([]record.Row{makeLinkRow(1, link.NewPendingMarker(userKey, 1))}), IsDerived: isDerived, History: History{OutdatedThrough: AnyArrival},
 				Commit: func(_ context.Context, found Findings) (logpos.Sequence, error) { links = found.Links; return 0, nil },
 			})
 			return links, err

@@ -56,8 +56,8 @@ func TestSearchesAvoidASlowNodeAndFindTheSameLinks(t *testing.T) {
 					var links []tombstone.Link
 					startedAt := time.Now()
 					require.NoError(t, c.finder.ResolveMarkers(t.Context(), MarkerRequest{
-						Map: c.Map(), Markers: link.ListMarkers(written),
-						Commit: func(_ context.Context, found Findings) (logpos.Sequence, error) { links = found.Links; return 0, nil },
+						Markers: link.ListMarkers(written),
+						Commit:  func(_ context.Context, found Findings) (logpos.Sequence, error) { links = found.Links; return 0, nil },
 					}))
 					isWrong := func(found tombstone.Link) bool { return found.IsShared != (getTraceNumber(found.Trace)%2 == 0) }
 					if len(links) != len(written) || slices.ContainsFunc(links, isWrong) {

@@ -83,7 +83,7 @@ func TestLegacyIdentityVetoesAMentionUnlessItsRecordContradictsIt(t *testing.T) 
 			request := c.storeTraceBeforeUpgrade([]string{text}, stored, append(stored, link.NewLateMarker(link.PersonKey, 1)))
 			var links []tombstone.Link
 			require.NoError(t, c.finder.ResolveMarkers(t.Context(), MarkerRequest{
-				Map: request.Map, KeyGroups: request.KeyGroups, History: request.History,
+				KeyGroups: request.KeyGroups, History: request.History,
 				Markers: link.ListMarkers([]record.Row{c.makeTraceLinkRow(1, link.NewPendingMarker(makeMention(0).Key, 2))}),
 				Commit:  func(_ context.Context, found Findings) (logpos.Sequence, error) { links = found.Links; return 0, nil },
 			}))
@@ -123,7 +123,7 @@ func TestOutdatedIdentityVetoesNothingBeforeTheUpgradeIsFinalized(t *testing.T) 
 		c.clusterMap.ClusterVersion = version.Baseline + 1
 		var links []tombstone.Link
 		require.NoError(t, c.finder.ResolveMarkers(t.Context(), MarkerRequest{
-			Map: c.Map(), KeyGroups: request.KeyGroups, History: request.History,
+			KeyGroups: request.KeyGroups, History: request.History,
 			Markers: link.ListMarkers([]record.Row{c.makeTraceLinkRow(1, link.NewPendingMarker(makeMention(0).Key, 2))}),
 			Commit:  func(_ context.Context, found Findings) (logpos.Sequence, error) { links = found.Links; return 0, nil },
 		}))
