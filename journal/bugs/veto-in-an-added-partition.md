@@ -19,8 +19,8 @@ The marker's own search has a current map, and its veto masks the marker from th
 
 **Wrong guesses.** The wait for the listing of link rows (2db9d77c), the rule change that followed by 50 ms in the first history, and a repair by the changes for new partition leaders. None is involved. Delaying each pass by 8 s did not amplify it: about 25 seeds passed.
 
-**Fix.** `ResolveMarkers` has no map parameter any more. It and the second read take the map when they start, on the controller leader from the registry.
+**Fix.** `ResolveMarkers` has no map parameter any more. It and the second read take the map when they start, on the controller leader from the registry. The holder of an export has only its own map, which can lag. Its second read fails, and is repeated, while that map has fewer partitions than the last round, or than the registry had after the flush of the export. The registry reports that count from cluster version 3.
 
-**Tests.** `TestReadAfterAMentionCoversAPartitionAddedSinceTheStartOfThePass` failed for a stored mention, a dropped one and a receipt. The scenario `mentions-after-added-partitions` lost 1 to 10 of 1,500 records in 7 of 10 seeds. Its first version, with one sender, lost records in 3 of 10.
+**Tests.** `TestReadAfterAMentionCoversAPartitionAddedSinceTheStartOfThePass` failed for a stored mention, a dropped one and a receipt, and `TestExportConfirmsNoMentionWhileItsNodeLacksAPartition` for an export. The scenario `mentions-after-added-partitions` lost 1 to 10 of 1,500 records in 7 of 10 seeds. Its first version, with one sender, lost records in 3 of 10.
 
 **Open leads, from reading.** A pass also keeps the rules of its start, so it may miss a veto that only an alias added during that pass shows.

@@ -66,9 +66,13 @@ func (s *evidenceStore) handleReadLinkHistory(ctx context.Context, _ cluster.Nod
 		}
 	}
 	erasureCount, err := history.CountUnlinkedErasures()
-	return &discovery.HistoryExcerpt{
+	excerpt := &discovery.HistoryExcerpt{
 		OutdatedThrough: history.OutdatedThrough, UnlinkedBefore: history.UnlinkedBefore, UnlinkedErasureCount: erasureCount, Rows: record.AppendBatch(nil, rows),
-	}, err
+	}
+	if current := s.Controller.Map(); discovery.PartitionCountGate.IsOpen(current.ClusterVersion) {
+		excerpt.PartitionCount = len(current.Partitions)
+	}
+	return excerpt, err
 }
 
 // getOutdatedThrough returns discovery.History.OutdatedThrough.

@@ -47,7 +47,7 @@ const (
 type Config struct {
 	Transport *transport.Transport
 	View      cluster.View
-	// GetMap, unless nil, replaces View.Map, which lags. Its result has every partition that has acknowledged a batch before the call.
+	// GetMap, unless nil, replaces View.Map, which can lag. Its result has every partition that has acknowledged a batch before the call.
 	GetMap func() *cluster.Map
 	// GetLayout returns a layout with every committed round.
 	GetLayout func() *layout.Layout
@@ -149,6 +149,8 @@ type pass struct {
 	traces        []record.TraceDigest
 	// hasDeferredMarker is set once a pending marker was left to a later pass.
 	hasDeferredMarker bool
+	// minPartitionCount is the least number of partitions that readLaterOwners accepts in the map of this node.
+	minPartitionCount int
 	// isOnLeader is set on the controller leader.
 	isOnLeader bool
 	// hasFailed holds the nodes on which a read has failed, whose derived links are skipped unless needsAllNodes is set.

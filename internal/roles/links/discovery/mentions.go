@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -15,8 +16,13 @@ import (
 // readLaterOwners returns the owner list of each of the sorted traces in the link rows after start,
 // with every batch that was acknowledged before the call. It waits for no cut.
 func (p *pass) readLaterOwners(ctx context.Context, traces []record.TraceDigest, start Cursor) (map[record.TraceDigest][]record.Owner, error) {
-	// p.Map can precede a mention that p has read, and so lack the partition of its identity.
-	later := &pass{Finder: p.Finder, Request: Request{Map: p.GetMap(), ReportDelay: p.ReportDelay}, isOnLeader: p.isOnLeader, maxArrival: p.maxArrival}
+	// p.Map can precede a mention that p has read, and so lack the partition of its identity. A round has every partition that precedes its rows.
+	minCount := max(p.minPartitionCount, len(p.GetLayout().Frontier))
+	current := p.GetMap()
+	if len(traces) > 0 && len(current.Partitions) < minCount {
+		return nil, status.Errorf(status.Unavailable, "the map of this node has %d partitions, expected at least %d", len(current.Partitions), minCount)
+	}
+	later := &pass{Finder: p.Finder, Request: Request{Map: current, ReportDelay: p.ReportDelay}, isOnLeader: p.isOnLeader, maxArrival: p.maxArrival}
 	ownersByTrace := make(map[record.TraceDigest][]record.Owner, len(traces))
 	for chunk := range slices.Chunk(traces, maxRequestTraceCount) {
 		request := readRequest{Traces: encodeHashes(chunk)}

@@ -4,8 +4,11 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/torvik/tombline/internal/base/logpos"
+	"github.com/torvik/tombline/internal/base/settings"
+	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -104,6 +107,39 @@ func TestReadAfterAMentionCoversAPartitionAddedSinceTheStartOfThePass(t *testing
 				})
 				if require.NoError(t, err); len(links) != 1 || !links[0].IsVetoed {
 					t.Errorf("tombstones = %+v, expected one with IsVetoed", links)
+				}
+			})
+		})
+	}
+}
+
+func TestExportConfirmsNoMentionWhileItsNodeLacksAPartition(t *testing.T) {
+	for name, isRegrouped := range map[string]bool{"flushed mention": false, "regrouped mention": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, c *testCluster) {
+				partitions, excerpt := c.clusterMap.Partitions, &HistoryExcerpt{}
+				c.clusterMap.Partitions = partitions[:1]
+				c.finder.ReadHistory = func(context.Context, []byte) (*HistoryExcerpt, error) { return excerpt, nil }
+				c.finder.Retention = settings.Fixed(time.Minute) // No record precedes a rule change.
+				c.unbuiltRows[1] = []record.Row{c.makeTraceLinkRow(1, makeIdentity(2))}
+				mentions := []record.Row{c.makeTraceLinkRow(1, makeMention(1))}
+				c.cutSegment(0, mentions, 2, 3)
+				resolver := c.finder.NewOwnerResolver(c.offsets[:1])
+				if isRegrouped {
+					c.commitWindow(mentions)
+				} else {
+					excerpt.PartitionCount = len(partitions)
+				}
+				_, err := resolver.LoadHistory(t.Context())
+				require.NoError(t, err)
+				rows := []record.Row{{Signal: record.Logs, TraceID: [16]byte{1}, Position: record.Position{Offset: 1}}}
+				if err := resolver.ResolveOwners(t.Context(), c.tombstones.View(), []Chunk{{Rows: rows}}); !status.Is(err, status.Unavailable) {
+					t.Fatalf("ResolveOwners() = %v with the owners %v, expected status.Unavailable", err, rows[0].Owners)
+				}
+				c.clusterMap.Partitions = partitions
+				require.NoError(t, resolver.ResolveOwners(t.Context(), c.tombstones.View(), []Chunk{{Rows: rows}}))
+				if expected := []record.Owner{makeIdentity(2)}; !slices.Equal(rows[0].Owners, expected) {
+					t.Errorf("owners = %v, expected %v", rows[0].Owners, expected)
 				}
 			})
 		})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/fanout"
@@ -15,11 +16,16 @@ import (
 // While records from before a rule change are stored, neither link rows nor stored owners have every subject of a trace.
 // An OwnerResolver then also reads what a pass reads: the records, the derived links and the ledger, in that order.
 
+// PartitionCountGate is the gate of HistoryExcerpt.PartitionCount.
+var PartitionCountGate = version.NewGate("discovery.partition_count", 3)
+
 // HistoryExcerpt is the History of some traces for a node that is not the controller leader.
 type HistoryExcerpt struct {
 	OutdatedThrough      time.Duration `json:"outdated_through"`
 	UnlinkedBefore       uint64        `json:"unlinked_before"`
 	UnlinkedErasureCount int           `json:"unlinked_erasure_count"`
+	// PartitionCount, unless 0, is that of the registry.
+	PartitionCount int `json:"partition_count,omitzero" gate:"discovery.partition_count"`
 	// Rows is encoded link rows with the retained owners and the Shared markers of those traces.
 	Rows []byte `json:"rows"`
 }
@@ -30,6 +36,7 @@ func (r *ownerResolver) LoadHistory(ctx context.Context) (oldestArrival time.Dur
 	if err != nil {
 		return 0, err
 	}
+	r.partitionCount = history.PartitionCount
 	if f.mayStoreOutdatedRecords(r.initial, history.OutdatedThrough) {
 		r.history = History{OutdatedThrough: history.OutdatedThrough, UnlinkedBefore: history.UnlinkedBefore}
 	}

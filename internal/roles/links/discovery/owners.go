@@ -54,6 +54,8 @@ type ownerResolver struct {
 	hasLostLinks bool
 	// history is zero unless stored records may precede a rule change.
 	history History
+	// partitionCount covers every batch that was acknowledged before the rows through offsets were logged.
+	partitionCount int
 
 	mutex sync.Mutex
 	// incompleteArrival is AnyArrival until addIncompleteChunks.
@@ -104,6 +106,7 @@ func (r *ownerResolver) ResolveOwners(ctx context.Context, view *tombstone.View,
 		start = Cursor{} // Link rows with omitted owners have late markers, and so do not expire.
 	}
 	p := r.finder.newOwnerPass(r.offsets, r.history, view)
+	p.minPartitionCount = r.partitionCount
 	if err := p.readOwners(ctx, start, ownersByTrace); err != nil {
 		return err
 	}
