@@ -236,6 +236,15 @@ func waitForStep(i simulator.Injector, step string) {
 	}
 }
 
+// waitForIdleRounds returns once no round has started for 2 s, so that the next one overlaps with no predecessor.
+func waitForIdleRounds(i simulator.Injector) {
+	for hasStarted := true; hasStarted; {
+		ctx, cancel := context.WithTimeout(i.Ctx, 2*time.Second)
+		hasStarted = i.WaitForStep(ctx, &simulator.StepTrigger{Step: "regroup.prepare", Machines: i.ListMachines(), Fire: func(*simulator.Machine) <-chan struct{} { return nil }})
+		cancel()
+	}
+}
+
 // holdFlushes makes one collector after another respond late to flushes, so that rounds take only the rows that an earlier one follows.
 func holdFlushes(i simulator.Injector) {
 	defer startSteadySender(i)()
@@ -274,17 +283,24 @@ func delayAndLoseTasks(i simulator.Injector) {
 	}
 	// These variants hit the start of a step. After a power loss a task is late before it fails.
 	const kill, powerLoss = 0, 16
+	// A node that returns before the round has found it lost needs no substitute.
+	const outageDuration = 10 * time.Second
 	stop := func(previous, step string, variant int) func() func() {
 		return func() func() {
+			// A predecessor that loses the node too cancels the round before it reacts.
+			waitForIdleRounds(i)
 			waitForStep(i, previous)
 			ctx, cancel := context.WithTimeout(i.Ctx, simulator.LivenessTimeout)
 			defer cancel()
-			if !i.InjectStepFault(ctx, step, variant, 4*time.Second) {
+			if !i.InjectStepFault(ctx, step, variant, outageDuration) {
 				i.Failf("liveness: no node reaches the step %s", step)
 			}
 			return func() { i.WaitUntilRepaired() }
 		}
 	}
+	// A source whose replica moves to a new node fails, and may be the only other builder of the held task.
+	i.WaitUntilRepaired()
+	waitForIdleRounds(i)
 	requireRoundEvents(i, hold("layout.register_round", "regroup.build"), "moved", "duplicated", "overlap")
 	requireRoundEvents(i, hold("regroup.prepare", "regroup.split"), "split_stopped")
 	// The next round may have only the rows that this source has left.
