@@ -21,6 +21,8 @@ The marker's own search has a current map, and its veto masks the marker from th
 
 **Fix.** `ResolveMarkers` has no map parameter any more. It and the second read take the map when they start, on the controller leader from the registry. The holder of an export has only its own map, which can lag. Its second read fails, and is repeated, while that map has fewer partitions than the last round, or than the registry had after the flush of the export. The registry reports that count from cluster version 3.
 
-**Tests.** `TestReadAfterAMentionCoversAPartitionAddedSinceTheStartOfThePass` failed for a stored mention, a dropped one and a receipt, and `TestExportConfirmsNoMentionWhileItsNodeLacksAPartition` for an export. The scenario `mentions-after-added-partitions` lost 1 to 10 of 1,500 records in 7 of 10 seeds. Its first version, with one sender, lost records in 3 of 10.
+**Rates.** Just before the fix, the first scenario failed in 1 of 152 runs with the seed 10, in the same order, and in none of about 215 other seeds. With the fix, 275 runs with the seed 10 passed.
+
+**Tests.** `TestReadAfterAMentionCoversAPartitionAddedSinceTheStartOfThePass` failed for a stored mention, a dropped one and a receipt, and `TestExportConfirmsNoMentionWhileItsNodeLacksAPartition` for an export. The scenario `mentions-after-added-partitions` lost 1 to 10 of 1,500 records in 7 of 10 seeds, and passes 50 of 50 with the fix. Its first version, with one sender, lost records in 3 of 10.
 
 **Open leads, from reading.** A pass also keeps the rules of its start, so it may miss a veto that only an alias added during that pass shows.
