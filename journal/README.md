@@ -16,6 +16,7 @@ A problem, the options with their numbers, and the choice.
 - [The scrub of a cold block](decisions/cold-scrub.md)
 - [One node's file deleted every record](decisions/committed-settings.md)
 - [Jaeger, Prometheus and Loki on the masked engine](decisions/compatible-apis.md)
+- [Connections between collectors before the load](decisions/connections-before-the-load.md)
 - [The web console](decisions/console.md)
 - [Collectors on contended hosts](decisions/contended-hosts.md)
 - [Recovering the control group](decisions/controller-recovery.md)
@@ -105,6 +106,7 @@ A problem, the options with their numbers, and the choice.
 - [`--include-related` needs a declaration](decisions/rider-services.md)
 - [Detecting a rolled-back data directory](decisions/rollback-detection.md)
 - [Rounds as tasks](decisions/round-tasks.md)
+- [The size and the tails of rounds among 175 storage nodes](decisions/rounds-at-ten-million.md)
 - [Rounds that wait for no partition](decisions/rounds-without-waits.md)
 - [Running a round](decisions/rounds.md)
 - [Routes of late links](decisions/routes-of-late-links.md)
@@ -208,10 +210,13 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [The simulation's audit read a record that a damaged JSON part never held](bugs/audit-misreads-damaged-json-part.md)
 - [A downloaded backup left no audit event](bugs/backup-download-audit.md)
 - [The scheduled export replaced the last copy of a tombstone](bugs/backup-of-another-history.md)
+- [A log discarded the last copy of a batch before it was stored again](bugs/backups-discarded-before-their-resend.md)
+- [A log did not pass an erasure while both storage nodes were down](bugs/backups-hold-erasures-during-a-storage-outage.md)
 - [The inherited key of another rider's row matched as a rider](bugs/base-object-of-another-row.md)
 - [A benchmark restarted a node before the killed one had exited](bugs/benchmark-restart-race.md)
 - [One missing or unreadable file blocked a buffer](bugs/buffer-blocked-by-one-file.md)
 - [A sender buffer could be opened twice under two spellings of its path](bugs/buffer-lock-by-path.md)
+- [The callee could close an idle connection first](bugs/callee-closes-an-idle-connection.md)
 - [Running nodes used the controllers of another cluster](bugs/calls-to-another-cluster.md)
 - [A change of the secret hid a missing ledger](bugs/changed-secret-hides-missing-ledger.md)
 - [The chart let empty controllers form a second cluster, and had no restore](bugs/chart-join-list.md)
@@ -278,6 +283,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Equal log lines that a Collector had converted were lost](bugs/equal-lines-from-a-collector.md)
 - [Equal log lines were lost after a 503, a change of leader or a gateway's queue](bugs/equal-log-lines-across-faults.md)
 - [Equal log lines of one millisecond were taken for retries](bugs/equal-log-lines.md)
+- [An erased batch returned to the disk after an interrupted truncation](bugs/erased-batch-of-an-interrupted-truncation.md)
 - [An erased rider who kept sending stalled other erasures](bugs/erased-hot-rider.md)
 - [The drop counts showed an erased ID in a service name](bugs/erased-id-in-service-name.md)
 - [An erasure destroyed the last evidence of a damaged link](bugs/erasure-before-link-recovery.md)
@@ -306,6 +312,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A node whose database fails to open can panic](bugs/failed-open-panics.md)
 - [`recover` does not use the run of a failed round once every row shard is lost (open)](bugs/failed-run-after-the-loss-of-all-shards.md)
 - [Two failing batches blocked a sender's partition, and a slow link its buffer](bugs/failing-batches-block-a-sender.md)
+- [The faults of `slow-and-lost-tasks` did not always provoke their events](bugs/faults-that-provoked-no-event-of-a-round.md)
 - [A file erased a driver's number as a rider, and left riders after exit code 0](bugs/file-checks-compare-with-one-form.md)
 - [An erasure file refused exact Snowflake IDs as rounded](bugs/file-refuses-snowflake-ids.md)
 - [A file erased riders that it did not list, and skipped some that it did](bugs/file-rows-outside-the-table.md)
@@ -316,6 +323,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A fixed word counted as another rider](bugs/fixed-word-as-a-rider.md)
 - [A flood of one token at a leader refuses other tokens](bugs/flood-at-a-leader.md)
 - [A follower at its reserve kept batches in its log, which blocked erasures](bugs/follower-at-the-reserve-blocks-erasures.md)
+- [A retry reported another position after a recovery without any election](bugs/follower-tail-loses-its-position.md)
 - [Followers spilled past the quota, and then could not free their disks](bugs/followers-without-space.md)
 - [A footer that counted the header erased a rider](bugs/footer-counts-the-header.md)
 - [`jq .` made a receipt invalid](bugs/formatted-receipt-is-invalid.md)
@@ -326,6 +334,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A gateway never drained its backlog on a slow link](bugs/gateway-on-a-slow-link.md)
 - [A gateway that restarts with a full disk loses acknowledged batches](bugs/gateway-restart-with-full-disk.md)
 - [The gateway's split lost and duplicated logs (narrowed, still open)](bugs/gateway-splits-ordinary-requests.md)
+- [A handover refused batches while the disk of the leader made progress](bugs/handover-during-several-slow-fsyncs.md)
 - [A handover from a slow disk refused the batches in flight](bugs/handover-of-a-slow-leader.md)
 - [Health was wrong after a controller election](bugs/health-after-election.md)
 - [One hung storage disk stopped all ingest](bugs/hung-disk-stops-ingest.md)
@@ -617,6 +626,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A user name matched a route of all riders](bugs/user-name-matches-a-route.md)
 - [An affixed ID still kept its record in four cases](bugs/variants-beyond-stored-records.md)
 - [A rider's own ID with a suffix kept their record](bugs/variants-of-an-erased-id.md)
+- [An erasure missed the veto in a partition that was added during its pass](bugs/veto-in-an-added-partition.md)
 - [Three states that need an operator (open)](bugs/waits-after-several-faults.md)
 - [A search skips a window with records from before a rule change](bugs/window-arrival-is-no-lower-bound.md)
 - [A wipe left the records behind a symbolic link](bugs/wipe-of-a-linked-directory.md)
