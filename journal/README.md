@@ -182,6 +182,7 @@ Benchmarks, fault campaigns and reviews.
 - [Keeping rounds ahead of ingest on separate machines](measurements/rounds-on-the-fleet.md)
 - [Scaling](measurements/scaling.md)
 - [Random seeds after the fixes of evidence and recovery](measurements/seeds-after-the-evidence-fixes.md)
+- [A slow machine among hundreds: the output of the script](measurements/slow-machines-among-hundreds-in-full.md)
 - [A slow machine among hundreds](measurements/slow-machines-among-hundreds.md)
 - [Stages at part load](measurements/stages-at-part-load.md)
 - [Stock traffic from the socket to the log](measurements/stock-traffic.md)

@@ -36,6 +36,48 @@ de7d16e0 adds [connections before the load](../decisions/connections-before-the-
 
 That is 95% of the acknowledged records and points, which is what rounds count in the end, less the regrouped rows. `regroup_delay` alone is 310. **The backlog is steady through both power losses, steps up at the failover, and does not fall.**
 
+## The table, before and after
+
+*After* is the second cluster, whole runs with their start and faults. *Before* is [the table](where-the-time-goes.md), on other machines: a at 3.1M, and at 10M c1 or, for rounds and erasures, c2. The limits are counted as there. [The output of the script](slow-machines-among-hundreds-in-full.md) has all phases.
+
+| What | Before | After | Limit |
+|---|--:|--:|--:|
+| The 2,974M records of 10M, acknowledged | | 300 s, as offered | 157 s |
+| Those, regrouped | | 360 s, of which 30 are `regroup_delay` | 219 s |
+| Ack p99 at 3.1M; at 10M | 374 ms; 24 s | 119; 295 ms | 65 ms |
+| A search for late links, median, at 3.1M; at 10M | 0.35; 12 s | 0.11; 0.41 s | 0.04; 0.34 s |
+| An erasure, median, at 3.1M; at 10M | 30; 124 s | 20; 32 s | About 8 s |
+
+| Phase at 10M | Before: half; 90%; last, s | After | % computing; sending; disk wait; stolen; idle | Why the last was last |
+|---|---|---|---|---|
+| Search: leaders | 0.11; 0.65; 8.9 | 0.015; 0.029; 0.12 | 19; 32; 1; 6; 41 | stolen 57%, busy 26%, new leader 6% |
+| Search: storage | 0.16; 0.22; 1.1 | 0.03; 0.07; 0.20 | 24; 35; 0; 13; 27 | busy 47%, stolen 44% |
+| Round: flush | 2.4; 3.6; 5.8 | 2.2; 3.1; 3.7, beside the rounds | 19; 30; 1; 6; 44 | waiting for the cut 88% |
+| scan | 0.84; 1.8; 3.7 | 1.1; 1.7; 2.8 | 31; 39; 0; 15; 14 | busy 91% |
+| join | 2.8; 3.5; 6.3 | 1.1; 1.8; 2.9 | 32; 39; 0; 15; 13 | busy 77% |
+| split | 1.8; 4.1; 8.6 | 1.2; 1.8; 3.3 | 38; 28; 0; 9; 24 | busy 95% |
+| collect | 1.3; 1.9; 2.4 | 1.5; 1.7; 2.0 | 23; 40; 0; 17; 19 | stolen 76% |
+| build and copy | 2.4; 4.2; 9.2 | 2.4; 3.4; 5.1 | 37; 38; 0; 13; 12 | busy 70% |
+| Lookup | 0.03; 0.61; 1.3 | 0.02; 0.06; 0.19 | 28; 34; 0; 13; 26 | busy 50%, stolen 32% |
+| Erasure: logs and spill | 5.7; 8.2; 14 | 5.3; 6.4; 8.5 | 17; 31; 2; 7; 44 | waiting for the cut 81% |
+| storage | 66; 67; 69 | 15; 16; 19 | 21; 28; 0; 10; 41 | waiting 36%, busy 35%, stolen 29% |
+| storage, its links | 20; 20; 36 | 13; 14; 15 | 24; 30; 0; 10; 37 | stolen 46%, waiting 37% |
+
+*Sending* is the system calls and the time outside the process, fsyncs included. The last node of a scan, join or split computes 2.6 to 3.1 times as much as the median one.
+
+| Acknowledgement, ms | 3.1M: p50; p99 | Mean of the slowest 1% | 10M: p50; p99 | Mean of the slowest 1% |
+|---|---|--:|---|--:|
+| Sender: behind its schedule | 0.8; 4.2 | 2 | 0.7; 38 | 219 |
+| Sender to receiver; back | 1.8; 12. 1.8; 10 | 19 | 2.7; 42. 2.2; 36 | 103 |
+| Binding, for 0.6 and 3.2% of the batches | 24; 169 | 5 | 40; 316 | 29 |
+| Wait for credit or a leader | 0.0; 7.3 | 4 | 0.0; 1.9 | 2 |
+| Commit delay | 6.3; 38 | 21 | 18; 38 | 18 |
+| Late link: queue of the receiver | 0.1; 38 | 20 | 0.1; 52 | 237 |
+| Late link: hops | 6.3; 23 | 13 | 6.0; 33 | 23 |
+| Late link: queue of the delegate | 3.2; 28 | 11 | 2.2; 19 | 87 |
+| Late link: controller leader | 8.7; 31 | 12 | 6.4; 18 | 10 |
+| **All, of the sampled batches** | 40; 111 | 143 | 55; 275 | 797 |
+
 ## What each change gains
 
 On 118 machines at 2.5M records/s, which is the load a node of 10M on 500, unless a row says otherwise. The p99 is after the first 10 s.
@@ -74,10 +116,18 @@ The new build always ran second while the host calmed down, so this shows no gai
 
 Diversion hides a slow leader, so its leadership moves later. A frozen one commits no binding, and gains nothing.
 
+The three scripts that reproduced the stalls under CPU quotas hold in five runs of five at fee24f2e, on a busy machine:
+
+| Trigger | 0.4.0 | Now |
+|---|---|---|
+| Two of 20 collectors at half speed: slowest batch | 11 to 37 s | 1.2 to 2.1 s, without a failed attempt |
+| One starved partition: failed counts of 60, for any cause | 15 to 38 | 0 |
+| One starved partition: longest plan of a round | 19 to 26 s | 0.1 s |
+
 ## What stands in the way
 
 1. **Rounds have no headroom at 10M.** Storage is a third idle, because each phase waits for the last of 175 nodes, and a failover discards two rounds.
-2. **100 ms at 3.1M.** The commit delay is 38 ms of the p99, and the generators, which lose CPU time too, about 15. The rest is the chance of meeting a contended follower, delegate or controller.
+2. **100 ms at 3.1M.** On the second cluster, the host of the controller leader withheld 26% of its time, and nothing moves that leadership for it. With the late links subtracted, the p99 is 73 ms instead of 111; on the first cluster, 83 instead of 96. The commit delay accounts for about 18 ms, and the generators for 8 to 15.
 3. **The first seconds of a sudden load,** and the 1.1 s of a controller election, which 64% of the batches wait for.
 4. **Bytes.** A collector sends 8 to 10 MB/s through its tunnel at 10M, and spends as much outside its process as in it.
 
