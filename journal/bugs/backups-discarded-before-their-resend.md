@@ -16,3 +16,5 @@ The first guess was that the attestation, or the recovery itself, ends the state
 **Limit.** A replica that has had no word from the controllers for 30 s since then still discards the batches. Not tested.
 
 **Tests.** `lost-storage-beside-a-stale-leader` failed 9 of 10 seeds before, and `lost-storage-beside-restarted-controllers` 10 of 10.
+
+The mechanism, this fix and their tests were [reverted](lost-storage-ignores-log-files.md) later.

@@ -15,3 +15,5 @@
 **Cost.** If both storage disks are lost and such an erasure arrives before `recover`, the backups do not return. A batch with the links of dropped records counts as matching any erasure. `lost-storage-beside-another-erased-batch` shows the loss as a known issue.
 
 **Tests.** The two above, unchanged. `erasure-across-an-interrupted-truncation` no longer waits for the file of backups, which the holder now does not write. It searches the disk of the holder for 10 s after the completion instead.
+
+The mechanism, this fix and their tests were [reverted](lost-storage-ignores-log-files.md) later.

@@ -20,3 +20,5 @@ A running replica had a similar race, found by reading. It read its files, a tru
 **Cost.** After each start, a log acknowledges no pending erasure until a storage replica has responded, or it has checked its batches against that erasure.
 
 **Tests.** `erasure-across-an-interrupted-truncation` failed 10 of 10 seeds before. `TestBatchesThatWereReadBeforeATruncationAreNotKept` has the race.
+
+The mechanism, this fix and their tests were [reverted](lost-storage-ignores-log-files.md) later.

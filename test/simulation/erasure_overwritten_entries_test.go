@@ -10,12 +10,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/assembly/config"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/commands/inspect"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/roles/partition"
 	"github.com/torvik/tombline/internal/testsupport/simdisk"
 	"github.com/torvik/tombline/internal/testsupport/simulator"
 )
@@ -159,52 +157,7 @@ func eraseBeforeSnapshot(i simulator.Injector) {
 	requireNoRecords(i, client.CountRequest{QueryRequest: client.QueryRequest{Selection: linkedSelection}})
 }
 
-// eraseAcrossInterruptedTruncation kills a follower between the checkpoint that passes an erasure and the removal of the
-// log file with the subject. It then reaches no storage replica, so it keeps the batches of that file.
-func eraseAcrossInterruptedTruncation(i simulator.Injector) {
-	// The erasure of a rule change would truncate the log.
-	i.Sleep(5 * time.Second)
-	i.WaitForRuleChanges()
-	i.Sleep(15 * time.Second)
-	leader, holder := findLogMachines(i)
-	// The next truncation is then a whole interval away.
-	newBatchSeries(i).sendNewBatches(1)
-	i.Sleep(15 * time.Second)
-	var ends []func()
-	for _, storage := range i.ListMachinesWithRole(cluster.RoleStorage) {
-		ends = append(ends, i.BlockLink(holder.Name, storage.Name))
-	}
-	if err := sendAttempt(i, leader, attemptEventName, time.Minute); err != nil {
-		i.Failf("the batch fails: %v", err)
-	}
-	// A cut closes the log file.
-	i.Sleep(3 * time.Second)
-	files := i.Disks.ListDurableFiles(holder.Disk)[0]
-	index := slices.IndexFunc(files, func(file simdisk.DurableFile) bool {
-		return path.Base(path.Dir(file.Path)) == partition.LogDirectoryName && bytes.Contains(file.Data, []byte(attemptSubject.Value))
-	})
-	if index < 0 {
-		i.Failf("no log file of %s has the batch", holder.Name)
-		return
-	}
-	ends = append(ends, i.KillAtChange(holder, files[index].Path))
-	erasureID := simulator.RuleChange{Injector: i}.FileErasure(attemptSubject)
-	waitForReceipt(i, erasureID)
-	i.AuditCompletion(attemptSubject)
-	// The holder writes its backups once its calls of storage have timed out.
-	for range 20 {
-		if i.Sleep(500 * time.Millisecond); hasText(i, holder, datadir.Log, attemptSubject.Value) {
-			i.Failf("the erased subject has returned to the disk of %s", holder.Name)
-		}
-	}
-	simulator.CombineEnds(ends)()
-}
-
 func init() {
-	scenarios["erasure-across-an-interrupted-truncation"] = simulator.Scenario{
-		HasDedicatedControllers: true, HasDedicatedCollectors: true, ClientDuration: time.Second, Run: eraseAcrossInterruptedTruncation,
-		Configure: func(c *config.Config) { configureOnePartition(c); c.RegroupInterval = 0 },
-	}
 	for name, run := range map[string]func(simulator.Injector){
 		"erasure-before-a-resend-on-full-disks":   eraseOtherSubjectBeforeResend,
 		"erasure-before-a-snapshot-on-full-disks": eraseBeforeSnapshot,

@@ -21,11 +21,6 @@ var intermittentIssues = []struct {
 		[]string{"last-copy-in-a-failed-first-round"},
 		regexp.MustCompile(`(?m)FAILURE: count is 0, expected 400$`),
 	},
-	{
-		"an erasure during the loss of both storage replicas discards the other batches that a log has kept",
-		[]string{"lost-storage-beside-another-erased-batch"},
-		regexp.MustCompile(`(?m)FAILURE: count is 0, expected 1$`),
-	},
 }
 
 // expectKnownIssue skips t if events, the log of a failed run of scenarioName, shows one of intermittentIssues and no other failure.

@@ -103,9 +103,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 	if err == nil && groupConfig.IsRecoverySeed {
 		err = r.overwrites.KeepReplacedEntries(partition, groupConfig.Directory)
 	}
-	if err == nil {
-		_ = r.overwrites.KeepLoggedBatches(groupConfig.Directory) // StartGroup reports unreadable files.
-	}
+	hasOverwrittenEntries := r.overwrites.HasEntries()
 	if err == nil {
 		r.log.Group, err = h.Raft.StartGroup(groupConfig)
 	}
@@ -131,14 +129,12 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 		r.log.Group.Campaign()
 	}
 	r.log.Mutex.Lock()
-	if r.reportedStamp = r.log.Checkpoint.Erased; r.overwrites.HasEntries() {
-		// The checkpoint may have passed erasures that were waiting for those entries, or for the removal of their log files,
-		// before the restart. No worker runs yet, so none of the entries that were added since has been removed.
+	if r.reportedStamp = r.log.Checkpoint.Erased; hasOverwrittenEntries {
+		// The checkpoint may have passed erasures that were waiting for those entries before the restart.
 		r.reportedStamp = r.reportedStamp.Min(registration.MinWatermark.Max(h.View.Completed()))
 	}
 	r.log.Mutex.Unlock()
 	r.startWorkers()
-	r.workers.Go(func() { r.overwrites.RunStorageWatch(groupConfig.Directory) })
 	return r, nil
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -30,14 +29,11 @@ type OverwriteRepair struct {
 	Uncommitted UncommittedEntries
 	log         *raftlog.Log
 	resender    Resender
-	// storageDownAt is the last time at which every storage node was known to be down, or that of the opening.
-	storageDownAt atomic.Pointer[time.Time]
 }
 
 // OpenOverwriteRepair loads the overwritten entries of the replica in directory.
 func OpenOverwriteRepair(log *raftlog.Log, directory string, resender Resender) (*OverwriteRepair, error) {
 	o := &OverwriteRepair{log: log, resender: resender}
-	o.storageDownAt.Store(new(time.Now()))
 	return o, o.Uncommitted.loadEntries(overwrittenFile{fs: log.Env.FS, logger: log.Logger, directory: directory})
 }
 
@@ -74,7 +70,7 @@ func (o *OverwriteRepair) HasEntries() bool { return len(o.Uncommitted.listEntri
 // FindOverwrittenOffset returns cluster.ReplicaReport.OverwrittenOffset for a log with the applied terms.
 func (o *OverwriteRepair) FindOverwrittenOffset(terms partitionrpc.Terms) (lowestOffset logpos.Offset) {
 	for _, logEntry := range o.Uncommitted.listEntries() {
-		if offset := logEntry.Offset; !logEntry.isBackup && terms.FindTerm(offset).Number != logEntry.Term {
+		if offset := logEntry.Offset; terms.FindTerm(offset).Number != logEntry.Term {
 			lowestOffset = min(cmp.Or(lowestOffset, offset), offset)
 		}
 	}
@@ -84,12 +80,10 @@ func (o *OverwriteRepair) FindOverwrittenOffset(terms partitionrpc.Terms) (lowes
 // Run empties o.uncommitted whenever it has entries.
 func (o *OverwriteRepair) Run() {
 	for o.Uncommitted.changed.WaitUntil(o.log.Context, o.HasEntries) == nil {
-		finished, err := o.resendOverwritten(o.Uncommitted.listEntries())
-		removalError := o.Uncommitted.removeEntries(finished)
+		entries := o.Uncommitted.listEntries()
+		finishedCount, err := o.resendOverwritten(entries)
+		removalError := o.Uncommitted.removeEntries(entries[:finishedCount])
 		o.log.Group.WriteErrors().RecordResult("removal of overwritten entries", removalError)
-		if errors.Is(err, errStorageUnavailable) {
-			_ = o.Uncommitted.storeBackups() // The memory keeps them, and the next iteration tries again.
-		}
 		if err != nil {
 			o.passUnrelatedErasures()
 		}
@@ -122,75 +116,51 @@ func mayHaveErasedData(view *tombstone.View, data []byte) bool {
 }
 
 // resendOverwritten resends each batch of entries that the leader lacks, unless it cannot have been acknowledged.
-// It returns those of entries that the replica no longer needs.
-func (o *OverwriteRepair) resendOverwritten(entries []entryCopy) (finished []entryCopy, err error) {
+func (o *OverwriteRepair) resendOverwritten(entries []entryCopy) (finishedCount int, err error) {
 	ctx, cancel := context.WithTimeout(o.log.Context, callTimeout)
 	defer cancel()
-	declared := recoveredLog{partition: o.log.GetPlacement()}
-	isStorageAvailable := sync.OnceValue(func() bool { return o.isStorageAvailable(ctx, declared.partition) })
-	// This is the usual start of a replica, which needs no leader.
-	if !slices.ContainsFunc(entries, func(entry entryCopy) bool { return !entry.isBackup || declared.isDeclaredLost(entry.Offset) }) && isStorageAvailable() {
-		return entries, nil
-	}
 	history, err := o.log.ReadLeaderHistory(ctx)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	getIntactTerm := sync.OnceValues(func() (uint64, bool) { return o.findIntactTerm(ctx) })
 	getRecoveredLog := sync.OnceValues(func() (recoveredLog, error) { return readRecoveredLog(ctx, o.log) })
 	if partitionrpc.GetRecoveryCount(history.Through) != o.log.RecoveryCount {
-		return nil, errors.New("the leader and the replica differ in the number of log recoveries")
+		return 0, errors.New("the leader and the replica differ in the number of log recoveries")
 	}
-	resendEntry := func(logEntry entryCopy) error {
+	for index, logEntry := range entries {
 		if partitionrpc.GetRecoveryCount(logEntry.Offset) < o.log.RecoveryCount {
 			recovered, err := getRecoveredLog()
-			if err != nil {
-				return err
+			if err == nil {
+				err = o.resender.resendEntryCopy(ctx, o.log, recovered, logEntry)
 			}
-			return o.resender.resendEntryCopy(ctx, o.log, recovered, logEntry)
+			if err != nil {
+				return index, err
+			}
+			continue
 		}
 		// A log that has forgotten the term has been without the replica for long.
 		if term := history.Terms.FindTerm(logEntry.Offset); term.Number == 0 || term.Number == logEntry.Term && logEntry.Offset <= history.Through {
-			if declared.isDeclaredLost(logEntry.Offset) {
-				return o.resendLostEntry(ctx, logEntry, term.Number != 0)
-			} else if o.mayBeOnlyInStorage(logEntry.Offset, history.Through) && !isStorageAvailable() {
-				return errStorageUnavailable
-			}
-			return nil
-		}
-		// Raft reports an overwritten entry itself, and a diverged one is left to the DivergenceRepair.
-		if logEntry.isBackup {
-			return nil
+			continue
 		}
 		if intactTerm, isKnown := getIntactTerm(); isKnown && intactTerm <= logEntry.Term {
-			return nil
+			continue
 		}
 		decoded, err := logentry.Decode(logEntry.Data)
 		if err != nil {
-			return err
+			return index, err
 		}
 		// The DivergenceRepair resends such an entry too, and its response must not depend on which of the two is first.
+		source := protocol.FromOverwrittenEntry
 		if o.isInDivergedTail(logEntry.Offset, history) {
 			o.log.SetPosition(&decoded.Record, logEntry.Offset)
-			return o.resender.resendEntry(ctx, o.log, logEntry, &decoded, protocol.FromDivergedLog)
+			source = protocol.FromDivergedLog
 		}
-		return o.resender.resendEntry(ctx, o.log, logEntry, &decoded, protocol.FromOverwrittenEntry)
-	}
-	var unconfirmed []entryCopy
-	for _, logEntry := range entries {
-		switch resendError := resendEntry(logEntry); {
-		case resendError == nil:
-			finished = append(finished, logEntry)
-		case errors.Is(resendError, errStorageUnavailable):
-			unconfirmed = append(unconfirmed, logEntry)
-		default:
-			return finished, resendError
+		if err := o.resender.resendEntry(ctx, o.log, logEntry, &decoded, source); err != nil {
+			return index, err
 		}
 	}
-	if len(unconfirmed) == 0 || o.mustDiscardBackups(unconfirmed) {
-		return entries, nil
-	}
-	return finished, errStorageUnavailable
+	return len(entries), nil
 }
 
 // isInDivergedTail reports whether offset follows applied entries that the history of the leader contradicts.

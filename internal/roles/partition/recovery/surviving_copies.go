@@ -28,8 +28,6 @@ type entryCopy struct {
 	Data   []byte
 	// IsCommitted is set if the holder knows that the entry was committed.
 	IsCommitted bool
-	// isBackup is set if KeepLoggedBatches has added the entry, which is resent only after a loss of storage.
-	isBackup bool
 }
 
 // readLogCopies returns the entries in the log files of directory, and the number of recoveries that the log has passed.

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 )
@@ -17,22 +16,17 @@ type UncommittedEntries struct {
 	fileMutex platform.Semaphore
 	// file exists only while entries is not empty.
 	file overwrittenFile
-	// hasStoredBackups is set if file has the entries with isBackup too. fileMutex guards it.
-	hasStoredBackups bool
 
 	mutex sync.Mutex
 	// entries is replaced, never modified.
 	entries []entryCopy
-	// hasNewEntries is set if file may lack one of entries.
-	hasNewEntries bool
 	// passedStamp is a stamp whose tombstones match none of entries.
 	passedStamp watermark.Stamp
 	changed     platform.Notifier
 }
 
 func compareEntries(first, second entryCopy) int {
-	return cmp.Or(cmp.Compare(first.Term, second.Term), cmp.Compare(first.Offset, second.Offset),
-		cmp.Compare(codec.EncodeBool(first.isBackup), codec.EncodeBool(second.isBackup)))
+	return cmp.Or(cmp.Compare(first.Term, second.Term), cmp.Compare(first.Offset, second.Offset))
 }
 
 func (u *UncommittedEntries) addEntries(added []entryCopy) {
@@ -41,7 +35,7 @@ func (u *UncommittedEntries) addEntries(added []entryCopy) {
 	entries := slices.Concat(u.entries, added)
 	slices.SortFunc(entries, compareEntries)
 	u.entries = slices.CompactFunc(entries, func(first, second entryCopy) bool { return compareEntries(first, second) == 0 })
-	u.passedStamp, u.hasNewEntries = watermark.Stamp{}, true
+	u.passedStamp = watermark.Stamp{}
 	u.changed.Notify()
 }
 
@@ -49,34 +43,10 @@ func (u *UncommittedEntries) addEntries(added []entryCopy) {
 func (u *UncommittedEntries) StoreEntries() error {
 	u.fileMutex.AcquireUninterruptibly()
 	defer u.fileMutex.Release()
-	return u.writeFile(u.listEntries(), u.hasStoredBackups)
-}
-
-// storeBackups is StoreEntries with the backups, unless no entry was added since its last success.
-func (u *UncommittedEntries) storeBackups() (err error) {
-	u.fileMutex.AcquireUninterruptibly()
-	defer u.fileMutex.Release()
-	u.mutex.Lock()
-	entries, hasNewEntries := u.entries, u.hasNewEntries
-	u.hasNewEntries = false
-	if u.mutex.Unlock(); hasNewEntries {
-		err = u.writeFile(entries, true)
+	if entries := u.listEntries(); len(entries) > 0 {
+		return u.file.writeEntries(entries)
 	}
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	u.hasNewEntries = u.hasNewEntries || err != nil
-	return err
-}
-
-// writeFile replaces the content of the file with entries. The caller holds fileMutex.
-func (u *UncommittedEntries) writeFile(entries []entryCopy, includesBackups bool) (err error) {
-	if entries = slices.DeleteFunc(slices.Clone(entries), func(entry entryCopy) bool { return entry.isBackup && !includesBackups }); len(entries) == 0 {
-		err = u.file.removeFile()
-	} else {
-		err = u.file.writeEntries(entries)
-	}
-	u.hasStoredBackups = err == nil && includesBackups && len(entries) > 0
-	return err
+	return nil
 }
 
 // loadEntries initializes u with the entries of file.
@@ -90,7 +60,7 @@ func (u *UncommittedEntries) loadEntries(file overwrittenFile) (err error) {
 
 // removeEntries removes finished, a sorted part of a result of listEntries. The file has records,
 // so they leave it first: their removal lets the watermark rise.
-func (u *UncommittedEntries) removeEntries(finished []entryCopy) error {
+func (u *UncommittedEntries) removeEntries(finished []entryCopy) (err error) {
 	if len(finished) == 0 {
 		return nil
 	}
@@ -100,10 +70,13 @@ func (u *UncommittedEntries) removeEntries(finished []entryCopy) error {
 		_, isFinished := slices.BinarySearchFunc(finished, logEntry, compareEntries)
 		return isFinished
 	}
-	if u.file.mayExist {
-		if err := u.writeFile(slices.DeleteFunc(slices.Clone(u.listEntries()), isFinished), u.hasStoredBackups); err != nil {
-			return err
-		}
+	if remaining := slices.DeleteFunc(slices.Clone(u.listEntries()), isFinished); len(remaining) == 0 {
+		err = u.file.removeFile()
+	} else if u.file.mayExist {
+		err = u.file.writeEntries(remaining)
+	}
+	if err != nil {
+		return err
 	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
