@@ -239,6 +239,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Controllers with conflicting histories have no quorum](bugs/controllers-with-conflicting-histories.md)
 - [After a zone outage, both copies stayed in one zone](bugs/copies-in-one-zone.md)
 - [No budget counted the copies of a metric scope](bugs/copies-of-metric-scopes.md)
+- [`veto-before-value-pattern` counted a record before it had to be queryable](bugs/count-before-the-record-was-queryable.md)
 - [A count included an erased record](bugs/count-of-an-erased-record.md)
 - [A count returned a late-linked record](bugs/count-returned-a-late-linked-record.md)
 - [Token and CA files with a byte order mark were refused](bugs/credential-files-with-a-byte-order-mark.md)

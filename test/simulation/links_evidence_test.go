@@ -12,6 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/commands/inspect"
+	"github.com/torvik/tombline/internal/loadtools/verify"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/testsupport/simulator"
@@ -124,17 +125,34 @@ func mentionAfterAddedPartitions(i simulator.Injector) {
 // eraseMentionAfterWithdrawal has the mention vetoed by the identity in identityBody, which addition then withdraws.
 func eraseMentionAfterWithdrawal(identityBody string, addition client.Rules, hasExpiredLinks bool) func(simulator.Injector) {
 	return func(i simulator.Injector) {
-		if sendLinkedRecordWith(i, identityBody, mentionBody); hasExpiredLinks {
+		sendLinkedRecordWith(i, identityBody, mentionBody)
+		acknowledgedAt := time.Now()
+		if hasExpiredLinks {
 			waitForLinkExpiry(i)
 		}
 		i.RetryUntilSuccess("the rule change", func(ctx context.Context, c *client.Client) error {
 			_, err := c.AddRules(ctx, addition)
 			return err
 		})
-		requireCount(i, linkedCount, 1)
+		waitForLinkedRecord(i, acknowledgedAt)
 		eraseAndWait(i, mentionedSubject)
 		requireCount(i, linkedCount, 0)
 	}
+}
+
+// waitForLinkedRecord returns once linkedCount is 1. It may be 0 only in a query that starts before the record must be queryable.
+func waitForLinkedRecord(i simulator.Injector, acknowledgedAt time.Time) {
+	i.RetryUntilSuccess("the count", func(ctx context.Context, c *client.Client) error {
+		age := time.Since(acknowledgedAt)
+		response, err := c.Count(ctx, linkedCount)
+		switch {
+		case err != nil || response.Count == 1:
+			return err
+		case response.Count > 1 || age >= verify.QueryableDelay:
+			i.Failf("count is %d at %v after the acknowledgement, expected 1", response.Count, age)
+		}
+		return fmt.Errorf("count is %d at %v after the acknowledgement, expected 1", response.Count, age)
+	})
 }
 
 // retryVetoedMention retries the batch with an erased mention after the link rows of its trace have expired. It calls prepare before that.
