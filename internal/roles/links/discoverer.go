@@ -60,6 +60,8 @@ type discoverer struct {
 type linkExpiry struct {
 	uptime time.Duration
 	head   logpos.Sequence
+	// openThrough is ledger.UptimeRequest.OpenThrough.
+	openThrough logpos.Sequence
 }
 
 // runDiscovery appends and expires link entries while this controller leads.
@@ -287,17 +289,33 @@ func (d *discoverer) expireLinksIfDue(ctx context.Context, state ledger.State) e
 		if isResolving, err := ledger.IsResolvingTraces(d.Group, state); isResolving || err != nil {
 			return err
 		}
-		d.dueExpiry = &linkExpiry{uptime: uptime, head: d.Ledger.Head()}
+		openThrough, err := d.findOpenThrough(state)
+		if openThrough == oldest.Through || err != nil {
+			return err
+		}
+		d.dueExpiry = &linkExpiry{uptime: uptime, head: d.Ledger.Head(), openThrough: openThrough}
 	}
 	if state.GetAcknowledged().Sequence < d.dueExpiry.head {
 		return nil
 	}
-	uptime := d.dueExpiry.uptime
+	due := d.dueExpiry
 	d.dueExpiry = nil
 	if err := d.Sequencer.PrepareSequences(ctx); err != nil {
 		return err
 	}
 	return ledger.Propose(ctx, d.Ledger.Commands.ExpireLinks, &ledger.UptimeRequest{
-		Uptime: uptime, Horizon: d.config.Horizon.Get(), EvidenceCutoff: d.config.computeEvidenceCutoff(),
+		Uptime: due.uptime, Horizon: d.config.Horizon.Get(), EvidenceCutoff: d.config.computeEvidenceCutoff(), OpenThrough: due.openThrough,
 	})
+}
+
+// findOpenThrough returns ledger.UptimeRequest.OpenThrough. An erasure that waits for a backfill is open although its link entries are acknowledged.
+func (d *discoverer) findOpenThrough(state ledger.State) (logpos.Sequence, error) {
+	if !ledger.LinkRenewalGate.IsOpen(d.Controller.Map().ClusterVersion) {
+		return 0, nil
+	}
+	open, err := ledger.FindOpenLinkBatch(d.Group, state)
+	if open == nil {
+		return 0, err
+	}
+	return open.Through, nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/replication/clusterclock"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
@@ -25,6 +26,7 @@ type Monitor struct {
 	ledger.Components
 	transport          *transport.Transport
 	view               cluster.View
+	clock              *clusterclock.Clock
 	maxDirectCallCount int
 	getDiscoveryStatus func() *links.DiscoveryStatus
 	tracker            *tracker
@@ -35,7 +37,7 @@ type Monitor struct {
 
 // NewMonitor registers the completion loop. Call it before the control group starts.
 func NewMonitor(components ledger.Components, t *transport.Transport, getDiscoveryStatus func() *links.DiscoveryStatus, linkConfig links.Config) *Monitor {
-	m := &Monitor{Components: components, transport: t, getDiscoveryStatus: getDiscoveryStatus, view: linkConfig.View, maxDirectCallCount: linkConfig.MaxDirectCallCount}
+	m := &Monitor{Components: components, transport: t, getDiscoveryStatus: getDiscoveryStatus, view: linkConfig.View, clock: linkConfig.Clock, maxDirectCallCount: linkConfig.MaxDirectCallCount}
 	m.tracker, m.metrics = &tracker{registry: m.Controller, now: m.Env.Now}, newMonitorMetrics(m.Env, m.Ledger)
 	m.tracker.isResolvingTraces = func() bool {
 		isResolving, err := ledger.IsResolvingTraces(m.Group, *m.Ledger.State())
@@ -117,6 +119,11 @@ func (m *Monitor) proposeCompletion(ctx context.Context, request *ledger.Complet
 	}
 	if request.Removals, err = counter.countRemovals(ctx, before, completed); err != nil {
 		return err
+	}
+	if ledger.LinkRenewalGate.IsOpen(m.Controller.Map().ClusterVersion) {
+		if request.LinkRenewal, err = ledger.ComputeLinkRenewal(m.Group, before, m.clock.GetUptime()); err != nil {
+			return err
+		}
 	}
 	if _, err := m.Ledger.Commands.Complete.Propose(ctx, request); err != nil {
 		return err

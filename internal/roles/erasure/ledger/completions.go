@@ -34,6 +34,8 @@ type CompleteRequest struct {
 	HasLostLinks bool `json:"has_lost_links,omitempty"`
 	// HasRecoveredControllers is the result of completion.checkControllersRecovered.
 	HasRecoveredControllers bool `json:"has_recovered_controllers,omitempty"`
+	// LinkRenewal is the result of ComputeLinkRenewal.
+	LinkRenewal *LinkRenewal `json:"link_renewal,omitzero" gate:"erasure.link_renewal"`
 }
 
 // ApplyComplete commits the minimum over the consumers and the completion that follows from it, unless
@@ -93,6 +95,7 @@ func (r *Replica) ApplyComplete(tx *control.Tx, request *CompleteRequest) (*bool
 	return new(true), errors.Join(
 		WriteValue(tx, MakeKey(CompletionPrefix, uint64(added.Stamp.Sequence), uint64(added.Stamp.Rules)), added),
 		recordAttestations(tx, added.Stamp),
+		request.LinkRenewal.apply(tx),
 		cmp.Or(request.Removals, &CountedRemovals{}).writeCounts(tx),
 		r.Commit(writer),
 	)

@@ -82,6 +82,8 @@ type UptimeRequest struct {
 	// A command that expires links has the current link horizon, and the result of links.Config.computeEvidenceCutoff.
 	Horizon        time.Duration `json:"horizon,omitempty"`
 	EvidenceCutoff time.Duration `json:"evidence_cutoff,omitempty"`
+	// OpenThrough, unless 0, is the Through of the result of FindOpenLinkBatch, which does not expire.
+	OpenThrough logpos.Sequence `json:"open_through,omitzero" gate:"erasure.link_renewal"`
 }
 
 // EncodeLinks numbers the entries of links from 1, in place, and returns them as a delta.
@@ -250,7 +252,7 @@ func (w *Writer) readKeyTimes() (map[string]int64, error) {
 func (w *Writer) expireLinks(request *UptimeRequest) error {
 	var expired []logpos.Sequence
 	err := ScanLinkBatches(w.Tx, 0, func(batch *LinkBatch) bool {
-		canExpire := batch.CanExpire(w.State, request.Uptime, request.Horizon)
+		canExpire := batch.Through != request.OpenThrough && batch.CanExpire(w.State, request.Uptime, request.Horizon)
 		if canExpire {
 			expired = append(expired, batch.Through)
 		}
