@@ -13,6 +13,7 @@ import (
 )
 
 func TestSafeToStopFollowsTheCopiesAndTheNodesThatHaveJustStopped(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{StorageNodeCount: 2, Config: "cut_interval: 100ms\nregroup_interval: 200ms\nregroup_delay: 100ms\n"})
 	entry := cluster.Nodes[0]

@@ -72,6 +72,7 @@ func newChartMetrics(start time.Time) pmetric.Metrics {
 }
 
 func TestConsoleChartsFollowTheTypeOfAMetric(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	browser := harness.StartBrowser(t)
 	node := harness.StartCluster(t, harness.Options{PartitionCount: 1, Config: "cut_interval: 300ms\n"}).Nodes[0]

@@ -12,6 +12,7 @@ import (
 )
 
 func TestOperatorFindsAndStopsAFlood(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	browser := harness.StartBrowser(t)
 	cluster := harness.StartCluster(t, harness.Options{})

@@ -9,6 +9,7 @@ import (
 )
 
 func TestConsoleShowsWhatAnErasureDoesNotDecide(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	const rider = "48213007"
 	browser := harness.StartBrowser(t)

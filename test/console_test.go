@@ -63,6 +63,7 @@ func expectNoInjectedElement(t *testing.T, browser *harness.Browser) {
 }
 
 func TestConsoleFollowsErasureToReceipt(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	browser := harness.StartBrowser(t)
 	cluster := harness.StartCluster(t, harness.Options{})

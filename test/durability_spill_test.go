@@ -221,6 +221,7 @@ func waitUntilBlockedOnlyBy(t *testing.T, entry *harness.Node, erasureID string,
 }
 
 func TestEveryLeaderRefusesAtTheSpillQuotaOfAFollower(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	_, collectors, storage := startClusterWithStorageNodes(t, "cut_interval: 200ms\n")
 	reconfigure := func(config string, nodes ...*harness.Node) {

@@ -114,6 +114,7 @@ func (p *bufferingPhone) drainBuffer(ctx context.Context, timeout time.Duration)
 }
 
 func TestPhonesReplayAfterEveryDataDirectoryIsDestroyed(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	const phoneCount, erasedCount, offlineBatchCount = 4, 2, 5
 	c := startSecuredCluster(t)
@@ -202,6 +203,7 @@ func TestPhonesReplayAfterEveryDataDirectoryIsDestroyed(t *testing.T) {
 }
 
 func TestDevClusterWaitsForItsLedger(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	directory, backupPath := t.TempDir(), filepath.Join(t.TempDir(), "ledger.backup")
 	// Each phase is a subtest, so that its dev command has ended before the next. One whose name ends in _kept leaves its data directories.

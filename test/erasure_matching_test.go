@@ -36,6 +36,7 @@ func newCaseList(seed uint16, name string) *caseList {
 type casePredicate func(subjecttest.Case) bool
 
 func TestEveryLocationAndSpellingIsErased(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{StorageNodeCount: 2, PartitionCount: 1, Config: "cut_interval: 300ms\n"})
 	entry, storage := cluster.Nodes[0], cluster.Nodes[3]

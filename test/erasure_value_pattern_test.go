@@ -12,6 +12,7 @@ import (
 )
 
 func TestValuePatternMakesALoginNobody(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	entry := harness.StartCluster(t, harness.Options{Config: "cut_interval: 100ms\nmatching:\n  keys:\n    - key: session.id\n      value_pattern: 's-\\d+'\n"}).Nodes[0]
 	addPattern := func(valuePattern string) {

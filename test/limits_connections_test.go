@@ -15,6 +15,7 @@ import (
 )
 
 func TestNodeSurvivesIdleConnectionsAndHangup(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	const descriptorLimit, connectionCount = 512, 550
 	cluster := harness.StartCluster(t, harness.Options{})

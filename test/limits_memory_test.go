@@ -228,6 +228,7 @@ func TestFloodOfLargeMetricScopesStaysWithinTheMemoryCap(t *testing.T) {
 }
 
 func TestManySlowReadersLeaveMemoryForOtherQueries(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	const recordCount, maxReaderCount = 60, 200
 	node := harness.StartCluster(t, harness.Options{PartitionCount: 3}).Nodes[0]

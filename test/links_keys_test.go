@@ -226,6 +226,7 @@ func TestErasureOfAnOperatorKeepsTheRiderBesideTheirID(t *testing.T) {
 }
 
 func TestErasureKeepsAJobOfProbableRiders(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	const otherRiderCount = 9
 	entry, job := harness.StartCluster(t, harness.Options{Config: "cut_interval: 100ms\nregroup_interval: 200ms\nregroup_delay: 0s\n"}).Nodes[0], []string{"user.id=r-1"}

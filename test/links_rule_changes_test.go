@@ -136,6 +136,7 @@ func TestUpgradeKeepsAJobWhoseRidersTheFirstReleaseHasErased(t *testing.T) {
 }
 
 func TestReceiptListsTheDownloadOfARoundWithoutOwners(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	entry := harness.StartCluster(t, harness.Options{Config: "cut_interval: 100ms\n"}).Nodes[0]
 	sendTraceLogs(t, entry, "trip", "user.id=r-1", "session.id=s-1")

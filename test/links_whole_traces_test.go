@@ -51,6 +51,7 @@ func TestErasureRemovesWholeTracesFromCutSegments(t *testing.T) {
 }
 
 func TestErasureRemovesWholeTracesFromShards(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	testWholeTraceErasure(t, "regroup_interval: 30s\n", func(node *harness.Node) { regroupRecords(t, node) })
 }

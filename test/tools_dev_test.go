@@ -10,6 +10,7 @@ import (
 )
 
 func TestDevClusterReopensAfterAnAttestation(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	options := harness.Options{NodeCount: 4, PartitionCount: 1, Directory: t.TempDir(), BasePort: harness.ReservePorts(t, 40)}
 	// The dev command of the subtest ends with it.

@@ -157,6 +157,7 @@ func expectUpgradedErasure(t *testing.T, cluster *harness.Cluster, manifest upgr
 }
 
 func TestRestoreOfAVersion2BackupUpgradesTheMatcherOnce(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	t.Parallel()
 	fixtureDirectory, manifest := version2Fixture.extractFiles(t)
 	backupPath := filepath.Join(fixtureDirectory, fixtureBackupName)

@@ -22,6 +22,7 @@ const expansionSeriesCount = 90
 
 // Each request is small and within the limits of its text, but expands to much memory or time.
 func TestExpansionOfRequestsIsBounded(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	f := &fixture{
 		cluster: harness.StartCluster(t, harness.Options{PartitionCount: 1, Environment: []string{"GOMAXPROCS=1", "GOMEMLIMIT=600MiB"}}),
 		start:   time.Now().Add(-time.Minute).Truncate(time.Second),

@@ -14,6 +14,7 @@ import (
 )
 
 func TestJaegerSearchUnderLargeResources(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	const podCount, traceCount, spansPerPod, limit = 2, 50, 20, 20
 	f := &fixture{cluster: harness.StartCluster(t, harness.Options{PartitionCount: 3}), start: time.Now().Add(-time.Minute)}
 	f.url = f.cluster.Nodes[0].HTTPURL

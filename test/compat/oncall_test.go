@@ -13,6 +13,7 @@ import (
 
 // TestOnCallQueriesMatchTheirModel checks each query of the read benchmark while rounds move the records.
 func TestOnCallQueriesMatchTheirModel(t *testing.T) {
+	harness.SkipUnlessSlow(t)
 	cluster := harness.StartCluster(t, harness.Options{PartitionCount: 3, Config: "regroup_interval: 500ms\nregroup_delay: 1s\n"})
 	f := &fixture{cluster: cluster, url: cluster.Nodes[0].HTTPURL}
 	dataset := oncall.Dataset{Seed: 1, End: time.Now().Truncate(time.Minute), RecordCount: 30_000}

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-var runsSlowTests = flag.Bool("slow", false, "also run the slow fault tests")
+var runsSlowTests = flag.Bool("slow", false, "also run the slow tests")
 
 // IsSlowRun reports whether the flag -slow is set.
 func IsSlowRun() bool { return *runsSlowTests }
@@ -14,6 +14,6 @@ func IsSlowRun() bool { return *runsSlowTests }
 func SkipUnlessSlow(t testing.TB) {
 	t.Helper()
 	if !IsSlowRun() {
-		t.Skip("slow fault test: run it with -slow")
+		t.Skip("slow test: run it with -slow")
 	}
 }
