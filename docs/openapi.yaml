@@ -780,7 +780,7 @@ components:
       type: object
       description: It has exactly one member.
       properties:
-        name: {type: string, description: "An exact value of service.name."}
+        name: {type: string, description: "An exact value of service.name. One that starts or ends with a space or an invisible character is a 400: give its digest."}
         digest: {$ref: "#/components/schemas/NameDigest"}
     ServiceDrop:
       type: object

@@ -3,6 +3,8 @@ package trafficapi
 import (
 	"context"
 	"net/http"
+	"strings"
+	"unicode"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/api"
@@ -58,6 +60,8 @@ func (b Backend) liftTokenLimit(w http.ResponseWriter, r *http.Request) error {
 	return callController(b, w, r, controller.SetTokenLimitMethod, request)
 }
 
+func isBlank(character rune) bool { return character == ' ' || !unicode.IsPrint(character) }
+
 func (b Backend) dropService(w http.ResponseWriter, r *http.Request) error {
 	var body client.ServiceDropRequest
 	if err := api.DecodeJSON(w, r, maxBodyBytes, &body); err != nil {
@@ -66,6 +70,9 @@ func (b Backend) dropService(w http.ResponseWriter, r *http.Request) error {
 	request := &controller.ServiceDropRequest{IsDropped: true, Caller: api.GetCaller(r.Context())}
 	if (body.Name == "") == (body.Digest == "") {
 		return status.Errorf(status.InvalidArgument, "the request needs exactly one of name and digest")
+	} else if strings.TrimFunc(body.Name, isBlank) != body.Name {
+		return status.Errorf(status.InvalidArgument, "the service name starts or ends with a space or an invisible character: "+
+			"remove it, or drop a service that really has such a name from the list of traffic, by its digest")
 	} else if body.Name != "" {
 		request.Service = settings.NameDigest(b.Tombstones.View().RegisterService([]byte(body.Name)))
 	} else if err := request.Service.UnmarshalText([]byte(body.Digest)); err != nil {

@@ -7,13 +7,14 @@ const unboundedRangeMilliseconds = 30 * 86_400_000;
 const stepSeconds = [1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 1800, 3600, 7200, 21_600, 43_200, 86_400];
 
 // Returns the buckets for selection, in milliseconds. The cluster aligns them to the Unix epoch.
-export function planBuckets(selection) {
+// outermostStart is the start of the range from which the user has zoomed into selection, if they have.
+export function planBuckets(selection, outermostStart = Infinity) {
   const end = selection.end ? Date.parse(selection.end) : Date.now();
   const start = selection.start ? Date.parse(selection.start) : end - unboundedRangeMilliseconds;
   const minSeconds = (end - start) / 1000 / maxBucketCount;
   const step = 1000 * (stepSeconds.find((seconds) => seconds >= minSeconds) ?? Math.ceil(minSeconds / 86_400) * 86_400);
   const first = Math.floor(start / step) * step;
-  return { start, first, step, count: Math.max(1, Math.ceil((end - first) / step)) };
+  return { start, outermostStart: Math.min(start, outermostStart), first, step, count: Math.max(1, Math.ceil((end - first) / step)) };
 }
 
 // Returns the groups of a response of /count for each bucket, and those outside all buckets.

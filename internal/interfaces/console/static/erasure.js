@@ -26,7 +26,7 @@ const causeDescriptions = {
   diverged: "The log of the node holds batches that the others lost",
   links_unreadable: "The traces of the person cannot be searched",
   discovery: "Searching for the traces of the person",
-  recovering: "The node is starting",
+  recovering: "The node has not reported: it may be down",
   rule_backfill: "Older data is being scanned under new rules",
   lagging: "Catching up",
   scrubbing: "Removing records",

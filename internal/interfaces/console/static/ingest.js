@@ -41,7 +41,7 @@ function renderTokens({ tokens, other_tokens: others }, rules) {
       digest && createAction("limit", "Limit", token.name, digest),
     ];
   });
-  const headers = ["Token", ">Stored", ">Duplicate", ">Rejected", ">Bytes", ">Requests OK", ">Limited", ">Unavailable", ">Invalid", ">"];
+  const headers = ["Token", ">Stored", ">Duplicate", ">Rejected", ">Request bytes", ">Requests OK", ">Limited", ">Unavailable", ">Invalid", ">"];
   return rows.length > 0 ? createStackingTable(headers, rows) : createEmptyState("No request has arrived in the last seconds.");
 }
 
@@ -59,8 +59,9 @@ function renderTotals(traffic) {
   return [
     traffic.missing_node_count > 0 && createNotice("warning", "The rates are incomplete", h("p", `Nodes that are down or have not responded: ${formatCount(traffic.missing_node_count)}.`)),
     createTiles([
-      ["Stored records", formatRate(sumTokens((token) => token.records_per_second.stored)), `${formatBytes(sumTokens((token) => token.bytes_per_second))} a second`],
+      ["Stored records", formatRate(sumTokens((token) => token.records_per_second.stored)), "Without duplicates and rejected records"],
       ["Rejected records", formatRate(sumTokens((token) => countRejected(token.records_per_second))), "Erased, dropped or malformed"],
+      ["Accepted requests", formatRate(sumTokens((token) => token.requests_per_second.accepted)), `${formatBytes(sumTokens((token) => token.bytes_per_second))} a second, stored or not`],
       ["Refused requests", formatRate(refusedRate), "Limited, unavailable or invalid", refusedRate > 0 ? "warning" : "neutral"],
     ]),
   ];

@@ -28,7 +28,7 @@ const layouts = {
   },
   metrics: {
     noun: "data point", errorSelections: [], headers: ["Name", "Type", "Value"],
-    listCells: (point) => [point.name, point.type, "count" in point ? `count ${point.count}` : appendUnit(formatValue(point.value), point.unit)],
+    listCells: (point) => [point.name, point.type, point.flags % 2 === 1 ? "No recorded value" : "count" in point ? `count ${point.count}` : appendUnit(formatValue(point.value), point.unit)],
   },
 };
 
@@ -36,11 +36,11 @@ const selectsOneMetric = ({ signal, filters }) => signal === "metrics" && filter
 
 // request, here and below, posts the selection of the search with further members and filters to a path.
 async function renderChart(request, { form, selection }) {
-  const [{ noun, levelKey }, buckets] = [layouts[form.signal], planBuckets(selection)];
+  const [{ noun, levelKey }, buckets] = [layouts[form.signal], planBuckets(selection, form.outermostStart)];
   const countByStep = (members, ...filters) => request("/count", { step: `${buckets.step}ms`, ...members }, ...filters);
   const selectRange = (...times) => {
     const [start, end] = times.map((time) => new Date(time).toISOString().slice(0, 19));
-    startSearch({ ...form, range: "custom", start, end });
+    startSearch({ ...form, range: "custom", start, end, outermostStart: buckets.outermostStart });
   };
   const response = await countByStep({ group_by: levelKey && [levelKey] });
   const heading = h("h2", { role: "status" }, response.partial && "At least ", formatQuantity(response.count, noun));

@@ -69,7 +69,7 @@ var causeTexts = map[string]causeText{
 	replicaset.CauseDiverged:  {3, "has diverged and holds batches that the other replicas lack", "see its log for why it cannot resend them, or decommission the node, which discards them"},
 	replicaset.CauseNoLeader:  {2, "has no partition leader", "bring up a majority of the log replicas of the partition"},
 	causeLinksUnreadable:      {1, "does not supply its links to the search for the traces of the subject", ""},
-	causeRecovering:           {1, "has not reported since it or the controller started", ""},
+	causeRecovering:           {1, "has not reported since it or the controller started", "check that the node is running; if it is, it reports within seconds"},
 	causeBackfill:             {0, "is scanning older data under the new matching rules", ""},
 	causeDiscovery:            {0, "is searching for the traces of the subject", ""},
 	replicaset.CauseLagging:   {0, "is catching up", ""},

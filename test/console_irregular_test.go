@@ -23,8 +23,8 @@ import (
 // noRecordedValue stands for a data point with the flag NO_RECORDED_VALUE and the value 0.
 const noRecordedValue = -1
 
-// chartIssue is an open bug of the chart of one series, whose bars are one minute each.
-type chartIssue struct {
+// chartCase is the chart of one series, whose bars are one minute each.
+type chartCase struct {
 	// name is also that of the metric.
 	name       string
 	metricType pmetric.MetricType
@@ -35,22 +35,28 @@ type chartIssue struct {
 	age time.Duration
 	// isZoomed selects the last bar first.
 	isZoomed bool
-	// expected and knownWrong are the labels of the bars other than "0". Any third result fails the test.
-	expected, knownWrong string
+	// expected has the labels of the bars other than "0".
+	expected string
 }
 
-var chartIssues = []chartIssue{
-	{"ResetWithinABar", pmetric.MetricTypeSum, []float64{200, 210, 240, 5, 30}, 5 * time.Second, -1, false, "70", "235"},
-	{"StartAtTheFirstPoint", pmetric.MetricTypeSum, []float64{900, 904, 910}, time.Minute, 0, false, "4|6", "900|4|6"},
-	{"GapOfACounter", pmetric.MetricTypeSum, []float64{200, 210, noRecordedValue, 240}, time.Minute, 2 * time.Hour, false, "10|30", "10|240"},
-	{"GapOfAGauge", pmetric.MetricTypeGauge, []float64{7, noRecordedValue, 9}, time.Minute, -1, false, "mean 7|mean 9", "mean 7|mean 0|mean 9"},
-	{"NegativeObservations", pmetric.MetricTypeHistogram, []float64{800, 840, 820}, time.Minute, 2 * time.Hour, false, "mean 4|mean -2", "mean 4|mean 82"},
-	{"ZoomIntoACounter", pmetric.MetricTypeSum, []float64{200, 210, 240}, time.Minute, 2 * time.Hour, true, "30", ""},
-	{"ZoomIntoAHistogram", pmetric.MetricTypeHistogram, []float64{800, 840, 900}, time.Minute, 2 * time.Hour, true, "mean 6", ""},
+var chartCases = []chartCase{
+	{"ResetWithinABar", pmetric.MetricTypeSum, []float64{1000, 1010, 1030, 1060, 5, 25, 55}, 5 * time.Second, -1, false, "115"},
+	{"StartAtTheFirstPoint", pmetric.MetricTypeSum, []float64{900, 904, 910}, time.Minute, 0, false, "4|6"},
+	{"StartAtTheFirstPointOfABar", pmetric.MetricTypeSum, []float64{900, 904, 910, 917}, 20 * time.Second, 0, false, "10|7"},
+	{"StartBeforeTheFirstPoint", pmetric.MetricTypeSum, []float64{900, 904}, time.Minute, time.Second, false, "900|4"},
+	{"GapOfACounter", pmetric.MetricTypeSum, []float64{200, 210, noRecordedValue, 240}, time.Minute, 2 * time.Hour, false, "10|30"},
+	{"GapOfAGauge", pmetric.MetricTypeGauge, []float64{7, noRecordedValue, 9}, time.Minute, -1, false, "mean 7|mean 9"},
+	{"GapOfAHistogram", pmetric.MetricTypeHistogram, []float64{800, 840, noRecordedValue, 900}, time.Minute, 2 * time.Hour, false, "mean 4|mean 3"},
+	{"NegativeObservations", pmetric.MetricTypeHistogram, []float64{800, 840, 820}, time.Minute, 2 * time.Hour, false, "mean 4|mean -2"},
+	{"FallingSumWithinABar", pmetric.MetricTypeHistogram, []float64{800, 900, 740}, 5 * time.Second, 2 * time.Hour, false, "mean -3"},
+	{"ZoomIntoACounter", pmetric.MetricTypeSum, []float64{200, 210, 240}, time.Minute, 2 * time.Hour, true, "30"},
+	{"ZoomIntoAHistogram", pmetric.MetricTypeHistogram, []float64{800, 840, 900}, time.Minute, 2 * time.Hour, true, "mean 6"},
+	{"ZoomAfterALongGap", pmetric.MetricTypeSum, []float64{200, 240}, 15 * time.Minute, -1, true, "40"},
+	{"ZoomIntoAFirstPoint", pmetric.MetricTypeSum, []float64{25}, time.Minute, 15 * time.Minute, true, "25"},
 }
 
 // fillMetric gives metric the data points of c from firstTime on.
-func (c chartIssue) fillMetric(metric pmetric.Metric, firstTime time.Time) {
+func (c chartCase) fillMetric(metric pmetric.Metric, firstTime time.Time) {
 	metric.SetName(c.name)
 	switch c.metricType {
 	case pmetric.MetricTypeSum:
@@ -73,8 +79,11 @@ func (c chartIssue) fillMetric(metric pmetric.Metric, firstTime time.Time) {
 			histogram := metric.Histogram().DataPoints().AppendEmpty()
 			histogram.SetStartTimestamp(startTime)
 			histogram.SetTimestamp(timestamp)
-			histogram.SetCount(uint64(100 + 10*index))
-			histogram.SetSum(value)
+			if histogram.SetSum(max(value, 0)); value == noRecordedValue {
+				histogram.SetFlags(pmetric.DefaultDataPointFlags.WithNoRecordedValue(true))
+			} else {
+				histogram.SetCount(uint64(100 + 10*index))
+			}
 			continue
 		case pmetric.MetricTypeSum:
 			point = metric.Sum().DataPoints().AppendEmpty()
@@ -88,25 +97,6 @@ func (c chartIssue) fillMetric(metric pmetric.Metric, firstTime time.Time) {
 	}
 }
 
-// readBars draws the chart of c, and returns its bars in the form of c.expected.
-func (c chartIssue) readBars(browser *harness.Browser, node *harness.Node) string {
-	browser.Open(node.HTTPURL + "/console/#/search")
-	browser.Reload()
-	browser.Click("Metrics")
-	browser.Click("Last hour")
-	browser.Evaluate(`document.querySelector("#search").click()`)
-	browser.WaitForText("Select the name of a metric")
-	browser.Click(c.name)
-	browser.WaitForText(" and shows ")
-	if c.isZoomed {
-		const caption = `document.querySelector("figcaption")?.textContent`
-		previous := browser.Evaluate(caption)
-		browser.Evaluate(`[...document.querySelectorAll(".bars button")].at(-1).click()`)
-		browser.WaitForScript(fmt.Sprintf("![undefined, %q].includes(%s)", previous, caption))
-	}
-	return browser.Evaluate(`[...document.querySelectorAll(".bars button")].map((bar) => bar.title.split("UTC: ")[1]).filter((label) => label !== "0").join("|")`)
-}
-
 func TestConsoleChartsOfIrregularSeries(t *testing.T) {
 	harness.SkipUnlessSlow(t)
 	t.Parallel()
@@ -115,25 +105,50 @@ func TestConsoleChartsOfIrregularSeries(t *testing.T) {
 	metrics, firstTime := pmetric.NewMetrics(), time.Now().Add(-20*time.Minute).Truncate(time.Minute).Add(10*time.Second)
 	group := metrics.ResourceMetrics().AppendEmpty()
 	group.Resource().Attributes().PutStr("service.name", "charts")
-	for _, issue := range chartIssues {
-		issue.fillMetric(group.ScopeMetrics().AppendEmpty().Metrics().AppendEmpty(), firstTime)
+	for _, testCase := range chartCases {
+		testCase.fillMetric(group.ScopeMetrics().AppendEmpty().Metrics().AppendEmpty(), firstTime)
 	}
 	body, err := (&pmetric.ProtoMarshaler{}).MarshalMetrics(metrics)
 	require.NoError(t, err)
 	sendBatch(t, node, client.Batch{ID: "charts", Signal: client.SignalMetrics, Body: body})
 	waitForCount(t, node, client.SignalMetrics, "service.name", "charts", metrics.DataPointCount())
 
-	for _, issue := range chartIssues {
-		actual := issue.readBars(browser, node)
-		t.Run(issue.name, func(t *testing.T) {
-			var violation error
-			if actual != issue.expected {
-				if violation = fmt.Errorf("the bars are %q, expected %q", actual, issue.expected); actual != issue.knownWrong {
-					t.Fatalf("%v, or %q while the bug is open", violation, issue.knownWrong)
-				}
-			}
-			require.ExpectFailure(t, "the console draws wrong bars for an irregular series", violation)
-		})
+	for _, testCase := range chartCases {
+		if browser.OpenMetricChart(node, testCase.name); testCase.isZoomed {
+			browser.ZoomIntoBar(-1)
+		}
+		labels := slices.DeleteFunc(browser.ListBarLabels(), func(label string) bool { return label == "0" })
+		if actual := strings.Join(labels, "|"); actual != testCase.expected {
+			t.Errorf("the bars of %s are %q, expected %q", testCase.name, actual, testCase.expected)
+		}
+	}
+}
+
+func TestConsoleLabelsAChartWithTooManyPointsAsAnEstimate(t *testing.T) {
+	harness.SkipUnlessSlow(t)
+	t.Parallel()
+	const batchCount, batchPointCount = 4, 26_000
+	browser := harness.StartBrowser(t)
+	node := harness.StartCluster(t, harness.Options{PartitionCount: 1, Config: "cut_interval: 300ms\n"}).Nodes[0]
+	firstTime := time.Now().Add(-20 * time.Minute).Truncate(time.Minute)
+	for batch := range batchCount {
+		dense := chartCase{name: "dense.counter", metricType: pmetric.MetricTypeSum, interval: time.Millisecond, age: -1}
+		for index := range batchPointCount {
+			dense.values = append(dense.values, float64(batch*batchPointCount+index))
+		}
+		metrics := pmetric.NewMetrics()
+		group := metrics.ResourceMetrics().AppendEmpty()
+		group.Resource().Attributes().PutStr("service.name", "charts")
+		dense.fillMetric(group.ScopeMetrics().AppendEmpty().Metrics().AppendEmpty(), firstTime.Add(time.Duration(batch)*time.Minute))
+		body, err := (&pmetric.ProtoMarshaler{}).MarshalMetrics(metrics)
+		require.NoError(t, err)
+		sendBatch(t, node, client.Batch{ID: fmt.Sprint("dense-", batch), Signal: client.SignalMetrics, Body: body})
+	}
+	waitForCount(t, node, client.SignalMetrics, "service.name", "charts", batchCount*batchPointCount)
+	browser.OpenMetricChart(node, "dense.counter")
+	browser.WaitForText("These bars are estimates")
+	if labels, expected := browser.ListBarLabels(), []string{"25,999", "26,000", "26,000", "26,000"}; !slices.Equal(labels, expected) {
+		t.Errorf("the bars are %q, expected %q", labels, expected)
 	}
 }
 
@@ -154,9 +169,10 @@ func dropServiceAndSendUntil(t *testing.T, node *harness.Node, service string, i
 	})
 }
 
-func TestConsoleDropsAServiceThatIsTypedWithATrailingSpace(t *testing.T) {
+func TestConsoleAndCommandRefuseToDropANameWithATrailingSpace(t *testing.T) {
 	harness.SkipUnlessSlow(t)
 	t.Parallel()
+	const message = "starts or ends with a space"
 	browser := harness.StartBrowser(t)
 	node := harness.StartCluster(t, harness.Options{PartitionCount: 1}).Nodes[0]
 	browser.Open(node.HTTPURL + "/console/#/ingest")
@@ -164,15 +180,19 @@ func TestConsoleDropsAServiceThatIsTypedWithATrailingSpace(t *testing.T) {
 	browser.Click("Service name, exactly")
 	browser.TypeKeys("verbose ", harness.KeyEnter)
 	browser.Click("Drop its records")
-	browser.WaitForScript(`document.body.innerText.includes("Service dropped") || [...document.querySelectorAll("main [role=alert]")].at(-1).innerText !== ""`)
-	isListed := strings.Contains(browser.GetText(), "Service dropped")
+	browser.WaitForText(message, "no service is dropped")
 
-	dropServiceAndSendUntil(t, node, "marker", func() error { return nil })
-	var violation error
-	if ack := sendBatch(t, node, newServiceBatch(t, "after-the-drop", "verbose", "body=line")); isListed && ack.RejectedCount != 1 {
-		violation = fmt.Errorf("the drop is listed and %d records are rejected, expected 1 or an error in the form", ack.RejectedCount)
+	for _, name := range []string{"verbose ", " verbose", "verbose\n", "verbose\u00a0", "\ufeffverbose", "verbose\u200b", " "} {
+		if _, err := node.Client.DropService(t.Context(), client.ServiceDropRequest{Name: name}); !client.HasStatus(err, http.StatusBadRequest) {
+			t.Errorf("DropService(%q) = %v, expected a 400", name, err)
+		}
 	}
-	require.ExpectFailure(t, "the console lists a drop without effect for a name with a trailing space", violation)
+	// expectCommandResult splits its arguments at white space, which this character is not.
+	expectCommandResult(t, node, "ingest drop verbose\u200b", "", 2, message)
+	expectCommandResult(t, node, "ingest rules", "", 0, "no service is dropped")
+	expectCommandResult(t, node, "ingest drop verbose", "", 0, "service drop verbose")
+	_, err := node.Client.DropService(t.Context(), client.ServiceDropRequest{Name: "zahlungs dienst ü"})
+	require.NoError(t, err)
 }
 
 func TestConsoleCountsNoDroppedBytesAsStored(t *testing.T) {
@@ -190,11 +210,10 @@ func TestConsoleCountsNoDroppedBytesAsStored(t *testing.T) {
 		}
 		return nil
 	})
-	var violation error
 	if strings.HasSuffix(values[1], "B a second") && values[1] != "0 B a second" {
-		violation = fmt.Errorf("0 stored records have %s, expected no bytes", values[1])
+		t.Errorf("0 stored records have %s, expected no bytes", values[1])
 	}
-	require.ExpectFailure(t, "the stored bytes of the console include dropped ones", violation)
+	browser.WaitForText("B a second, stored or not")
 }
 
 func TestConsoleCallsNoKilledNodeStarting(t *testing.T) {
@@ -232,10 +251,10 @@ func TestConsoleCallsNoKilledNodeStarting(t *testing.T) {
 	browser.Open(server.URL + "/console/#/erasures/" + erasureID)
 	browser.WaitForText("Waiting for", killed.Name)
 	row := browser.Evaluate(fmt.Sprintf(`[...document.querySelectorAll("tr")].find((row) => row.querySelector("strong")?.textContent === %q).textContent`, killed.Name))
-	var violation error
-	if strings.Contains(row, "is starting") {
-		violation = fmt.Errorf("the row of the killed node is %q, expected that it is down or has not reported", row)
+	if !strings.Contains(row, "down") || strings.Contains(row, "is starting") {
+		t.Errorf("the row of the killed node is %q, expected that it is or may be down", row)
 	}
-	// On a starved host, the first status can be later than those 10 s.
-	require.ExpectIntermittentFailure(t, "the console calls a killed leader of the controllers starting", violation)
+	if text := browser.GetText(); strings.Contains(text, "Nothing needs to be done") {
+		t.Errorf("the page is %q, expected a warning", text)
+	}
 }
