@@ -18,3 +18,5 @@ After the fixes, the four seeds ran 16 times each. Two of those 64 runs failed i
 |---|---|---|
 | 2001336 | `unexpected_record` in an export before the loss | A batch got a 503 and was stored. Its storage was lost, another payload took the freed ID, and its retry got a 409, from which the check concludes that it was never stored. Probably a gap of the check. |
 | 2001573 | `linked_record` after the loss of every shard | The retry of a lost batch was stored whole 143 s after an erasure had removed its linked records. Probably their link tombstone had expired, as for any later arrival. |
+
+Both are [fixed](../bugs/lost-retry-restores-erased-records.md), the first in the check and the second in the product.

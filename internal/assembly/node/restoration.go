@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/roles/catalog"
 	"github.com/torvik/tombline/internal/roles/partition/recovery"
 	"github.com/torvik/tombline/internal/roles/query"
 	"github.com/torvik/tombline/internal/roles/shard"
@@ -20,11 +19,7 @@ func (n *node) newResender() recovery.Resender {
 }
 
 func (n *node) newRestorer() *recovery.Restorer {
-	// The oldest link row of a record precedes it by one horizon.
-	getMaxLinkedAge := func() time.Duration {
-		horizon := n.getLinkHorizon()
-		return min(-catalog.ComputeLinkExpiry(horizon, horizon), horizon)
-	}
+	getMaxLinkedAge := func() time.Duration { return recovery.ComputeMaxLinkedAge(n.getLinkHorizon()) }
 	return &recovery.Restorer{
 		View: n.agent, Layouts: n.layouts, Router: n.router, Transport: n.transport, Clock: n.identity.Clock(),
 		Retention: n.getRetention, MaxLinkedAge: getMaxLinkedAge,

@@ -94,11 +94,17 @@ type HorizonRaise struct {
 	UnlinkedThroughTime int64         `json:"unlinked_through_time,omitempty"`
 }
 
+// A node applies a raise within applicationDelay.
+const applicationDelay = time.Minute
+
+// Follows reports whether a link of a record that has arrived at the uptime arrival may have expired under a shorter horizon.
+func (r HorizonRaise) Follows(arrival time.Duration) bool {
+	return r.UnlinkedThrough > 0 && arrival <= r.Uptime+applicationDelay
+}
+
 // RaiseHorizon returns HorizonRaise after a raise of LinkHorizon to horizon, at uptime and the wall time now.
 func (c Committed) RaiseHorizon(horizon, uptime time.Duration, now time.Time) HorizonRaise {
 	raise := c.HorizonRaise
-	// A node applies the raise within applicationDelay.
-	const applicationDelay = time.Minute
 	if raise.Uptime = uptime; uptime+applicationDelay > c.LinkHorizon {
 		increase := min(horizon, Unlimited) - c.LinkHorizon + applicationDelay
 		raise.UnlinkedThrough = max(raise.UnlinkedThrough, uptime+increase)

@@ -118,6 +118,9 @@ func (c *checker) collectRemovals() {
 					removals = append(removals, linked)
 				}
 			}
+			if slices.Contains(batch.OmissibleOrdinals, ordinal) {
+				removals = append(removals, removal{subjectIndex: noSubject, isLinked: true, allowedAt: c.batches[batchIndex].sentAt, hiddenAt: never, mayDropFrom: never, dropsFrom: never})
+			}
 			c.batches[batchIndex].removals[ordinal] = removals
 		}
 	}

@@ -83,6 +83,8 @@ type Batch struct {
 	LogRecoveryCount int `json:"log_recovery_count,omitempty"`
 	// DropsLostBefore is the end of the last recovery of a log that may have held its drop counts.
 	DropsLostBefore Instant `json:"drops_lost_before,omitempty"`
+	// OmissibleOrdinals lists the records that a retry after the loss of the batch may have rejected as possibly erased. A Recorder leaves it empty.
+	OmissibleOrdinals []int `json:"omissible_ordinals,omitempty"`
 }
 
 // Context relates a record to other records and subjects.

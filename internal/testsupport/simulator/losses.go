@@ -266,6 +266,8 @@ func (l lossList) exemptLinks(history *verify.History, recoveredAt verify.Instan
 // An attempt that starts after RecoveredAt cannot be in a lost log.
 func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time) {
 	l.exemptLinks(history, recoveredAt.Sub(history.Epoch))
+	l.exemptOmittedRecords(history, recoveredAt.Sub(history.Epoch))
+	l.exemptLateConflicts(history, recoveredAt.Sub(history.Epoch))
 	keptDropsEnd := l.findKeptDropsEnd(history)
 	isExempt, mayRepeat, hasUnknownOutcome, positions := map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]string{}
 	for index := range history.Operations {

@@ -92,12 +92,7 @@ func listLastReads(history *verify.History) (lastReadAt map[verify.RecordID]veri
 func (l lossList) checkRestoredRecords(history *verify.History, recoveredAt verify.Instant, retention time.Duration) (requiredCount int, _ error) {
 	lastReadAt, end := listLastReads(history)
 	outcomes := verify.ListOutcomes(history)
-	isLost, isShared := listLostBatches(history, l.mayBeLost), listSharedTraces(history)
-	hasErasedRecord := map[int]bool{}
-	for id, outcome := range outcomes {
-		trace := getContext(history, id).Trace
-		hasErasedRecord[trace] = hasErasedRecord[trace] || outcome.RemovableAt != math.MaxInt64
-	}
+	isLost, mayBeLinked := listLostBatches(history, l.mayBeLost), findPossiblyLinkedRecords(history, outcomes)
 	for _, retry := range history.Operations {
 		if retry.Kind != verify.KindIngest || retry.Position == "" || retry.Start < recoveredAt || !isLost[retry.Batch] {
 			continue
@@ -106,12 +101,10 @@ func (l lossList) checkRestoredRecords(history *verify.History, recoveredAt veri
 		for ordinal := range batch.Subjects {
 			id := verify.RecordID(retry.Batch*recordIDsPerBatch + ordinal)
 			outcome, relations := outcomes[id], getContext(history, id)
-			// The rule that keeps a record may have followed the erasure.
-			mayBeLinked := hasErasedRecord[relations.Trace] && (isShared[relations.Trace] || relations.HasDriver || history.MayUseAddedAlias(id))
 			// A restoration cannot know whether a lost link shard of the trace had a row of it.
 			mayLackLinks := history.MayHaveLostLinks(id, outcome.SentAt) || l.hasLostLinkRow != nil && outcome.SentAt < recoveredAt
 			// An arrival time has whole seconds.
-			mayBeErased := relations.Trace != 0 && (mayBeLinked || retry.RejectedCount > 0 || mayLackLinks ||
+			mayBeErased := relations.Trace != 0 && (mayBeLinked(id) || retry.RejectedCount > 0 || mayLackLinks ||
 				retry.End-outcome.SentAt+time.Second >= history.LinkHorizon/12)
 			if mayBeErased || outcome.RemovableAt != math.MaxInt64 || outcome.SentAt+retention < end {
 				continue

@@ -31,6 +31,8 @@ type Decoded struct {
 	// Rules, unless nil, makes Filter remove the rows of its dropped services too, and count them in DroppedCount.
 	Rules        *settings.IngestRules
 	DroppedCount int
+	// MayBeErased, unless nil, makes Filter remove the rows that it accepts too. They count in ErasedCount, but for no erasure.
+	MayBeErased func(*tombstone.View, *record.Row) (bool, error)
 	// Services is set by Filter, with a sample for each run of rows that share a resource. Its names alias the rows.
 	Services []traffic.ServiceSample
 	// IsRepeatable is set for a batch without an ingest ID whose payload can also be that of another batch.
@@ -74,7 +76,7 @@ func (d *Decoded) reset() {
 func (d *Decoded) Release() {
 	if protocol.IsPoolable(&d.Batch) && cap(d.namings) <= link.MaxValueCount*protocol.MaxPooledRowCount {
 		d.reset()
-		d.ProbeLimit, d.IsDuplicate, d.Rules = 0, false, nil
+		d.ProbeLimit, d.IsDuplicate, d.Rules, d.MayBeErased = 0, false, nil, nil
 		decodedPool.Put(d)
 	}
 }

@@ -38,10 +38,14 @@ func (d *Decoded) Filter(view *tombstone.View, arrival time.Duration) (err error
 	if d.sequences, d.IsModified, err = view.CheckRows(d.sequences, d.Batch.Rows); err == nil {
 		err = d.checkFormerTraces()
 	}
-	if err != nil || !d.IsModified && len(d.resentLinks) == 0 && !hasDroppedService && !hasRejectedRow {
+	if err != nil || !d.IsModified && len(d.resentLinks) == 0 && !hasDroppedService && !hasRejectedRow && d.MayBeErased == nil {
 		return err
 	}
 	if err := d.markLinkedRows(); err != nil {
+		return err
+	}
+	possiblyErasedCount, err := d.markPossiblyErasedRows(acceptedCount)
+	if err != nil {
 		return err
 	}
 	d.markDroppedRows()
@@ -52,6 +56,7 @@ func (d *Decoded) Filter(view *tombstone.View, arrival time.Duration) (err error
 		return err
 	}
 	d.removeMarkedRows()
+	d.ErasedCount += possiblyErasedCount
 	return nil
 }
 

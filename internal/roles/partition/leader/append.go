@@ -177,7 +177,11 @@ func (a *appendAttempt) processRows(ctx context.Context, decoded *batches.Decode
 	a.recordCount = len(decoded.Batch.Rows) + decoded.Parsed.RejectedCount
 	isFromSender := a.resend == nil && !a.request.IsRestoration
 	if isFromSender && !a.isDuplicate {
-		decoded.Rules = &a.leader.log.View.Map().IngestRules
+		clusterMap := a.leader.log.View.Map()
+		// An ID that is claimed in spite of its idempotency record is that of a lost batch.
+		if decoded.Rules = &clusterMap.IngestRules; a.isClaimed && !a.isUnused() && a.record.PayloadDigest == a.request.PayloadDigest {
+			decoded.MayBeErased = recovery.NewLostArrival(clusterMap, &a.record, time.Duration(a.leader.log.GetArrivalSeconds())*time.Second).MayBeErased
+		}
 	}
 	if a.isDuplicate {
 		err = a.countDuplicate(ctx, decoded)

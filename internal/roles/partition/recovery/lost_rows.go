@@ -76,7 +76,8 @@ func (r *Restorer) flushThrough(ctx context.Context, part *protocol.AppendRespon
 
 // hasUnexpiredLinks is false if first has drops, because a link tombstone from before the batch may have expired since.
 func (r *Restorer) hasUnexpiredLinks(first *protocol.AppendResponse) bool {
-	return first.ErasedCount == 0 && r.getAge(first) < r.MaxLinkedAge.Get()
+	hadShorterHorizon := r.View.Map().GetSettings().HorizonRaise.Follows(time.Duration(first.ArrivalSeconds) * time.Second)
+	return first.ErasedCount == 0 && !hadShorterHorizon && r.getAge(first) < r.MaxLinkedAge.Get()
 }
 
 // mayBeErasedByLink reports whether an erasure may have removed row, which view passes, as a linked record.

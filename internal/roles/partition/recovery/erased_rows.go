@@ -1,0 +1,53 @@
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/catalog"
+	"github.com/torvik/tombline/internal/stores/idempotency"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+// ComputeMaxLinkedAge returns the time after its arrival for which no link row or later link tombstone of a record expires.
+func ComputeMaxLinkedAge(horizon time.Duration) time.Duration {
+	// The oldest link row of a record precedes it by one horizon.
+	return min(-catalog.ComputeLinkExpiry(horizon, horizon), horizon)
+}
+
+// LostArrival is the first arrival of a batch that a recovery has declared lost as a whole.
+type LostArrival struct {
+	// mayHaveOwners is set if a round may have stored the rows, so that an erasure needed no link tombstone to remove them.
+	mayHaveOwners bool
+	// mayLackLinkRows and mayLackTombstones are set if those of its traces are old enough to have expired.
+	mayLackLinkRows, mayLackTombstones bool
+}
+
+// NewLostArrival describes the batch of first, for which MayBeLost is true, at the uptime now.
+func NewLostArrival(clusterMap *cluster.Map, first *idempotency.Record, now time.Duration) LostArrival {
+	committed, arrival := clusterMap.GetSettings(), time.Duration(first.ArrivalSeconds)*time.Second
+	horizon, hadShorterHorizon := committed.GetLinkHorizon(), committed.HorizonRaise.Follows(arrival)
+	origin := clusterMap.FindPartition(first.Partition)
+	return LostArrival{
+		// The loss of every row shard starts at the offset 0. Other lost offsets are above the frontier.
+		mayHaveOwners:   origin != nil && slices.ContainsFunc(origin.LostBatches, func(lost cluster.OffsetRange) bool { return lost.After == 0 && lost.Contains(first.Offset) }),
+		mayLackLinkRows: hadShorterHorizon || now-arrival >= ComputeMaxLinkedAge(horizon),
+		// The tombstone of a drop can be older than the batch.
+		mayLackTombstones: hadShorterHorizon || first.ErasedCount > 0 || now-arrival >= horizon,
+	}
+}
+
+// MayBeErased reports whether an erasure may have removed or dropped the lost copy of row, which view passes, as a linked record.
+func (a LostArrival) MayBeErased(view *tombstone.View, row *record.Row) (bool, error) {
+	switch {
+	case !row.CanLink():
+		return false, nil
+	case a.mayLackTombstones && view.ExpiredLinkSequence() > 0, a.mayHaveOwners && a.mayLackLinkRows && view.CountAfter(0) > 0:
+		return true, nil
+	case a.mayHaveOwners:
+		return view.MayHaveRemoved(row)
+	}
+	return view.MayHaveRemovedWithoutOwners(row)
+}
