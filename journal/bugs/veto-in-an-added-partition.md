@@ -25,4 +25,4 @@ The marker's own search has a current map, and its veto masks the marker from th
 
 **Tests.** `TestReadAfterAMentionCoversAPartitionAddedSinceTheStartOfThePass` failed for a stored mention, a dropped one and a receipt, and `TestExportConfirmsNoMentionWhileItsNodeLacksAPartition` for an export. The scenario `mentions-after-added-partitions` lost 1 to 10 of 1,500 records in 7 of 10 seeds, and passes 50 of 50 with the fix. Its first version, with one sender, lost records in 3 of 10.
 
-**Open leads, from reading.** A pass also keeps the rules of its start, so it may miss a veto that only an alias added during that pass shows.
+A pass also kept the rules of its start, which is [fixed](rules-change-during-a-pass.md).

@@ -39,6 +39,7 @@ func (d *discoverer) findLinks(ctx context.Context, request discovery.Request, h
 			return true
 		})
 	}
+	request.ReadRules = d.readRules
 	cursor, err := d.config.Finder.FindLinks(ctx, request)
 	if d.skippedThrough = max(d.skippedThrough, skippedThrough); err != nil || !hasErasures {
 		return cursor, err

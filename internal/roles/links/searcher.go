@@ -63,14 +63,20 @@ func (s *Searcher) FindSubjects(ctx context.Context, request discovery.SubjectRe
 	return s.config.Finder.FindSubjects(ctx, request)
 }
 
+// readRules implements discovery.Request.ReadRules.
+func (s *Searcher) readRules() (link.KeyGroups, discovery.History, error) {
+	groups, err := ledger.ReadKeyGroups(s.Group)
+	return groups, s.GetHistory(), err
+}
+
 // searchMarkers commits the link tombstones of markers. limit is ledger.LinkBatch.Limit.
 func (s *Searcher) searchMarkers(ctx context.Context, markers []link.Marker, limit *watermark.Stamp) error {
-	groups, err := ledger.ReadKeyGroups(s.Group)
+	groups, history, err := s.readRules()
 	if err != nil {
 		return err
 	}
 	return s.config.Finder.ResolveMarkers(ctx, discovery.MarkerRequest{
-		Markers: markers, IsDerived: limit != nil, KeyGroups: groups, History: s.GetHistory(),
+		Markers: markers, IsDerived: limit != nil, KeyGroups: groups, History: history,
 		Commit: func(ctx context.Context, found discovery.Findings) (logpos.Sequence, error) {
 			return s.commitLateLinks(ctx, found, limit)
 		},

@@ -118,6 +118,8 @@ type Request struct {
 	// KeyGroups is that of the rules at Head.
 	KeyGroups link.KeyGroups
 	History   History
+	// ReadRules, unless nil, returns the current KeyGroups and History. The pass can read a mention that is younger than a rule change which follows its start.
+	ReadRules func() (link.KeyGroups, History, error)
 	// Cursor is the result of an earlier pass. It is used if After equals Through.
 	Cursor Cursor
 	// Commit appends found to the ledger, and returns the new head. Calls do not overlap.
@@ -264,6 +266,9 @@ func (p *pass) resolveBufferedTraces(ctx context.Context) error {
 		chunkSize = maxMarkerTraceCount
 	}
 	for traces := range slices.Chunk(slices.Compact(p.traces), chunkSize) {
+		if err := p.updateRules(); err != nil {
+			return err
+		}
 		found, err := p.resolveTraces(ctx, traces)
 		if err == nil && len(found.Links) > 0 {
 			endPhase := p.startPhase("commit")
@@ -279,6 +284,17 @@ func (p *pass) resolveBufferedTraces(ctx context.Context) error {
 	}
 	p.traces = p.traces[:0]
 	return nil
+}
+
+// updateRules takes the current rules, and makes the nodes wait for them if the pass may have them read records.
+func (p *pass) updateRules() (err error) {
+	if p.ReadRules != nil {
+		p.KeyGroups, p.History, err = p.ReadRules()
+	}
+	if p.History.OutdatedThrough != 0 {
+		p.Head = max(p.Head, p.History.Rules)
+	}
+	return err
 }
 
 // readEvidence adds each row that request selects to the summary of its trace. It returns the result of readRows.

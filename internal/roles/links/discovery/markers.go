@@ -107,6 +107,9 @@ func (p *pass) commitFoundMarkers(ctx context.Context) error {
 	if p.foundMarkers = nil; len(rows) == 0 {
 		return nil
 	}
+	if err := p.updateRules(); err != nil {
+		return err
+	}
 	return p.ResolveMarkers(ctx, MarkerRequest{Markers: link.ListMarkers(rows), KeyGroups: p.KeyGroups, History: p.History, Commit: func(ctx context.Context, found Findings) (_ logpos.Sequence, err error) {
 		p.Head, err = p.Commit(ctx, found)
 		return 0, err
