@@ -55,7 +55,15 @@ func (s *scan) runWithoutProvisionalRows(ctx context.Context, entries *provision
 		return s.runOnce(ctx)
 	} else if !hasRow {
 		// The probe may have masked with link tombstones that the first result of a lookup lacks.
-		return s.runWithNewestView(ctx)
+		probedRules := s.program.View.Stamp().Rules
+		if err := s.updateView(); err != nil {
+			return err
+		}
+		// Under a further alias, a filter on a subject matches rows that the probe has not seen.
+		if s.program.View.Stamp().Rules != probedRules {
+			return s.runWithoutProvisionalRows(ctx, entries)
+		}
+		return s.runOnce(ctx)
 	}
 	s.discardResult()
 	err := s.waitForEntries(ctx, entries, policy.Timeout, !policy.AllowsOmission)

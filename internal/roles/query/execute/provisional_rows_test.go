@@ -12,6 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/roles/links/provisional"
 	"github.com/torvik/tombline/internal/roles/query"
 	"github.com/torvik/tombline/internal/roles/query/expression"
@@ -221,41 +222,79 @@ func TestLookupFailsExactlyIfItHasARowOfAProvisionalTrace(t *testing.T) {
 }
 
 // A lookup runs before its probe, which masks with the newest tombstones of the node.
+// interruptRead runs read, and calls interrupt once each of its workers has had turnCount turns.
+func (c *testCluster) interruptRead(turnCount int, read, interrupt func()) {
+	var heldBuffers []chan *store.PageBuffer
+	for _, node := range c.nodes {
+		for range cap(node.server.workers.buffers) {
+			<-node.server.workers.buffers
+			heldBuffers = append(heldBuffers, node.server.workers.buffers)
+		}
+	}
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	reader.Go(read)
+	for range turnCount {
+		time.Sleep(10 * time.Millisecond)
+		for _, node := range c.nodes {
+			// The receiver queues behind the waiting workers, so each of those gets one turn.
+			var receiver sync.WaitGroup
+			receiver.Go(func() { <-node.server.workers.buffers })
+			synctest.Wait()
+			node.server.workers.buffers <- new(store.PageBuffer)
+			receiver.Wait()
+		}
+	}
+	interrupt()
+	time.Sleep(20 * time.Millisecond)
+	for _, buffers := range heldBuffers {
+		buffers <- new(store.PageBuffer)
+	}
+}
+
+func TestCountHasNoProvisionalRowThatAnAliasSelectsAfterItsProbe(t *testing.T) {
+	for turnCount := range 5 {
+		runCluster(t, 3, func(c *testCluster) {
+			const aliasKey, value = "customer", "70000001"
+			// A lookup that finds no row at first has no probe.
+			keys, aliasedTrace := []string{workload.RiderKey, aliasKey}, [16]byte{1}
+			c.addEditedSegment(20, func(_ int, row *record.Row) {
+				if len(keys) > 0 && row.Signal == record.Traces {
+					row.Attributes, row.TraceID, keys = encodeAttribute(keys[0], value), [16]byte{byte(len(keys))}, keys[1:]
+				}
+			})
+			c.checkAllSpans()
+			delta := provisional.Delta{Version: provisional.Version{AddedCount: 1}}
+			delta.AppendHash(c.getView().Digester().HashTrace(&aliasedTrace))
+			require.NoError(c.t, c.nodes[coordinatorID].provisional.Apply(c.t.Context(), delta))
+			rules, _, err := c.getView().Matcher().Rules().Extend(subject.Rules{Keys: []subject.KeyRule{{Key: workload.RiderKey, Aliases: []string{aliasKey}}}})
+			require.NoError(c.t, err)
+			c.interruptRead(turnCount, func() {
+				lookup := query.Query{Signal: record.Traces, Filters: []expression.Filter{newFilter(workload.RiderKey, expression.Equal, value)}}
+				counted, err := c.engine.Count(c.t.Context(), c.getView(), query.CountRequest{Query: lookup})
+				if !errors.Is(err, provisional.ErrUnresolved) && (err != nil || counted.Count != 1) {
+					c.t.Errorf("Count() = %+v, %v with the alias after %d turns, expected 1 or provisional.ErrUnresolved", counted, err, turnCount)
+				}
+			}, func() {
+				time.Sleep(10 * time.Millisecond)
+				for _, node := range c.nodes {
+					require.NoError(c.t, node.tombstones.Apply(tombstone.Delta{Through: 1, RuleChanges: []tombstone.RuleChange{{Sequence: 1, Rules: rules}}}))
+				}
+			})
+		})
+	}
+}
+
 func TestLookupCountsNoRowWhoseLinkTombstoneArrivesBetweenTwoTurns(t *testing.T) {
 	for turnCount := range 5 {
 		runCluster(t, 3, func(c *testCluster) {
 			span := c.addProvisionalTraces(2)[1]
-			var heldBuffers []chan *store.PageBuffer
-			for _, node := range c.nodes {
-				for range cap(node.server.workers.buffers) {
-					<-node.server.workers.buffers
-					heldBuffers = append(heldBuffers, node.server.workers.buffers)
-				}
-			}
-			var reader sync.WaitGroup
-			defer reader.Wait()
-			reader.Go(func() {
+			c.interruptRead(turnCount, func() {
 				lookup := query.Query{Signal: record.Traces, Filters: []expression.Filter{newFilter("trace_id", expression.Equal, string(expression.AppendID(nil, span.TraceID[:])))}}
 				if counted, err := c.engine.Count(c.t.Context(), c.getView(), query.CountRequest{Query: lookup}); err != nil || counted.Count != 0 {
 					c.t.Errorf("Count() = %+v, %v with the link tombstone after %d turns, expected 0", counted, err, turnCount)
 				}
-			})
-			for range turnCount {
-				time.Sleep(10 * time.Millisecond)
-				for _, node := range c.nodes {
-					// The receiver queues behind the waiting workers, so each of those gets one turn.
-					var receiver sync.WaitGroup
-					receiver.Go(func() { <-node.server.workers.buffers })
-					synctest.Wait()
-					node.server.workers.buffers <- new(store.PageBuffer)
-					receiver.Wait()
-				}
-			}
-			c.resolveAfter(10*time.Millisecond, span)
-			time.Sleep(20 * time.Millisecond)
-			for _, buffers := range heldBuffers {
-				buffers <- new(store.PageBuffer)
-			}
+			}, func() { c.resolveAfter(10*time.Millisecond, span) })
 		})
 	}
 }
