@@ -103,7 +103,6 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 	if err == nil && groupConfig.IsRecoverySeed {
 		err = r.overwrites.KeepReplacedEntries(partition, groupConfig.Directory)
 	}
-	hasOverwrittenEntries := r.overwrites.HasEntries()
 	if err == nil {
 		r.log.Group, err = h.Raft.StartGroup(groupConfig)
 	}
@@ -129,8 +128,9 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 		r.log.Group.Campaign()
 	}
 	r.log.Mutex.Lock()
-	if r.reportedStamp = r.log.Checkpoint.Erased; hasOverwrittenEntries {
-		// The checkpoint may have passed erasures that were waiting for those entries before the restart.
+	// The group is running, and reports its entries before a snapshot replaces them and the checkpoint. So this order misses none.
+	if r.reportedStamp = r.log.Checkpoint.Erased; r.overwrites.HasEntries() {
+		// The checkpoint may have passed erasures that were waiting for those entries.
 		r.reportedStamp = r.reportedStamp.Min(registration.MinWatermark.Max(h.View.Completed()))
 	}
 	r.log.Mutex.Unlock()
