@@ -76,6 +76,8 @@ type ErasureFileRow struct {
 	// LinkedCount is set with MatchCount. It counts the other records that the erasure would remove with their traces.
 	LinkedCount             *uint64 `json:"linked_count,omitempty"`
 	LinkedCountIsLowerBound bool    `json:"linked_count_is_lower_bound,omitempty"`
+	// LinkedCountIsEstimate is set with LinkedCountIsLowerBound if the links were not read. The counts can then also be too high.
+	LinkedCountIsEstimate bool `json:"linked_count_is_estimate,omitempty"`
 	// MentionCount counts the matching records in which no subject is an identity, which may be wrong matches. KeptSharedTraceCount
 	// predicts that of RemovedRecords. Both are set with LinkedCount, and are lower bounds if that is one.
 	MentionCount         *uint64 `json:"mention_count,omitempty"`

@@ -685,6 +685,7 @@ components:
         match_count: {type: integer, format: int64}
         linked_count: {type: integer, format: int64, description: "The other records that the erasure would remove with their traces."}
         linked_count_is_lower_bound: {type: boolean}
+        linked_count_is_estimate: {type: boolean, description: "Set with linked_count_is_lower_bound if the links were not read. The counts can then also be too high."}
         mention_count: {type: integer, format: int64, description: "The matching records in which no subject is an identity. A lower bound if linked_count is one."}
         kept_shared_trace_count: {type: integer, format: int64, description: "The traces that would keep records because they name more than 8 people. A lower bound if linked_count is one."}
         undeclared_keys: {type: array, items: {type: string}, description: "Up to 32 attribute keys that hold the value of a subject and are no subject key."}

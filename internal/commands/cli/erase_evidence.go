@@ -191,8 +191,10 @@ func describeDryRun(rows ...client.ErasureFileRow) (lines []string) {
 	for _, row := range rows {
 		matchCount, linkedCount = matchCount+getMatchCount(row), linkedCount+*cmp.Or(row.LinkedCount, new(uint64))
 		mentionCount, keptTraceCount = mentionCount+*cmp.Or(row.MentionCount, new(uint64)), keptTraceCount+*cmp.Or(row.KeptSharedTraceCount, new(uint64))
-		if row.LinkedCountIsLowerBound || row.MatchCount != nil && row.LinkedCount == nil {
-			qualifier = "at least "
+		if row.LinkedCountIsEstimate {
+			qualifier = "an estimated "
+		} else if row.LinkedCountIsLowerBound || row.MatchCount != nil && row.LinkedCount == nil {
+			qualifier = cmp.Or(qualifier, "at least ")
 		}
 		for _, key := range row.UndeclaredKeys {
 			keys = append(keys, strconv.Quote(key))
@@ -204,7 +206,7 @@ func describeDryRun(rows ...client.ErasureFileRow) (lines []string) {
 	addCount := func(description string, count uint64) {
 		lines = append(lines, fmt.Sprintf("%s: %s%s.", description, qualifier, formatCount(count)))
 	}
-	if matchCount > 0 || linkedCount > 0 {
+	if matchCount > 0 || linkedCount > 0 || qualifier != "" {
 		addCount("An erasure also removes the other spans and logs of the person's traces", linkedCount)
 	}
 	if mentionCount > 0 {

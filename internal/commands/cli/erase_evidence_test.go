@@ -2,6 +2,7 @@ package cli
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/torvik/tombline/client"
@@ -21,6 +22,10 @@ func TestDryRunDescribesWhatItCannotDecide(t *testing.T) {
 	}
 	if lines := describeDryRun(row, partial); !slices.Equal(lines, expected) {
 		t.Errorf("describeDryRun() = %q, expected %q", lines, expected)
+	}
+	estimated := client.ErasureFileRow{MatchCount: new(uint64), LinkedCount: new(uint64), LinkedCountIsLowerBound: true, LinkedCountIsEstimate: true}
+	if lines := describeDryRun(estimated, partial); !strings.HasSuffix(lines[0], "an estimated 4.") {
+		t.Errorf("describeDryRun() = %q, expected an estimate", lines)
 	}
 	if lines := describeDryRun(client.ErasureFileRow{MatchCount: new(uint64), LinkedCount: new(uint64)}); lines != nil {
 		t.Errorf("describeDryRun() = %q without a match, expected no line", lines)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/roles/query"
 	"github.com/torvik/tombline/internal/roles/query/expression"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -35,6 +36,10 @@ func (h *handler) countRows(r *http.Request, rows []acceptedRow, findsRelated bo
 	var sharedTraces sync.Map
 	keyFinder := newUndeclaredKeyFinder(response.View().Matcher(), rows)
 	evidence := h.newEvidenceReader(ctx)
+	// An erasure also removes the acknowledged records that a query does not return yet. Without a flush, every row is an estimate.
+	if offsets, err := evidence.flushPartitions(); err == nil {
+		ctx = fanout.WithMinOffsets(ctx, offsets)
+	}
 	for _, row := range rows {
 		group.Go(func() error {
 			matchCount, err := h.countMatches(ctx, response.View(), row.request.Subjects)

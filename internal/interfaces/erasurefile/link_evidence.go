@@ -18,7 +18,7 @@ const (
 	evidenceTimeout = linkedCountTimeout / 2
 	// staleLayoutDelay precedes the retry of a read that a round has overtaken.
 	staleLayoutDelay = 100 * time.Millisecond
-	// After maxEvidenceTimeoutCount timeouts, the remaining rows of a file get lower bounds without a read.
+	// After maxEvidenceTimeoutCount timeouts, the remaining rows of a file get estimates without a read.
 	maxEvidenceTimeoutCount = 2 * maxConcurrentCountCalls
 )
 

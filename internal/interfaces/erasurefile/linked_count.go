@@ -46,7 +46,7 @@ type linkedCounter struct {
 	preview discovery.Preview
 }
 
-// countLinkedRecords sets the LinkedCount, the MentionCount, the KeptSharedTraceCount and the LinkedCountIsLowerBound of row.
+// countLinkedRecords sets the LinkedCount, the MentionCount and the KeptSharedTraceCount of row, and their labels.
 func (h *handler) countLinkedRecords(ctx context.Context, view *tombstone.View, evidence *evidenceReader, sharedTraces *sync.Map, keyFinder *undeclaredKeyFinder, row acceptedRow) error {
 	c := &linkedCounter{h.engine, view, map[record.SubjectDigest]bool{}, sharedTraces, keyFinder, row.result, map[[16]byte][]record.KeyID{}, discovery.Preview{}}
 	for _, item := range row.request.Subjects {
@@ -69,7 +69,8 @@ func (h *handler) countLinkedRecords(ctx context.Context, view *tombstone.View, 
 		err = c.scanMatches(countContext, row.request.Subjects)
 	}
 	if errors.Is(err, errScanStopped) || err == nil && !c.addLinkEvidence(countContext, evidence) {
-		row.result.LinkedCountIsLowerBound, err = true, nil
+		// The value of a dropped or erased record may share or veto a trace that the stored records link.
+		row.result.LinkedCountIsLowerBound, row.result.LinkedCountIsEstimate, err = true, true, nil
 	}
 	for traceIDs := range slices.Chunk(slices.Collect(maps.Keys(c.erasedKeys)), scannedTraceCount) {
 		if err == nil {
@@ -150,7 +151,7 @@ func (c *linkedCounter) addLinkEvidence(ctx context.Context, evidence *evidenceR
 	})
 	for traceID, owners := range c.preview.OwnersByTrace {
 		keys := c.erasedKeys[traceID]
-		for _, owner := range owners {
+		for _, owner := range slices.Concat(owners, c.preview.DisplacedOwners[traceID]) {
 			if c.isErased[owner.Digest] && !slices.Contains(keys, owner.Key) {
 				keys = append(keys, owner.Key)
 			}

@@ -80,7 +80,7 @@ func (c *Coordinator) ReadNewest(ctx context.Context, allowsPartial bool, read f
 		if len(clusterMap.Partitions) == 0 {
 			return Coverage{}, ErrNoPartitions
 		}
-		report, err := read(pinned, c.readOffsets.listTargets(clusterMap))
+		report, err := read(pinned, applyMinOffsets(ctx, c.readOffsets.listTargets(clusterMap)))
 		if err == nil {
 			c.readOffsets.recordResults(clusterMap, report.Targets)
 			return checkCoverage(report, len(clusterMap.Partitions), allowsPartial)

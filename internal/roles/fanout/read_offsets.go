@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"context"
 	"sync"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -56,4 +57,20 @@ func (r *readOffsets) recordResults(clusterMap *cluster.Map, results []TargetRes
 			r.byPartition[result.Partition] = readOffset{history, result.Through}
 		}
 	}
+}
+
+type minOffsetsKey struct{}
+
+// WithMinOffsets returns a context in which ReadNewest reads each partition at least through its element of offsets.
+func WithMinOffsets(ctx context.Context, offsets []logpos.Offset) context.Context {
+	return context.WithValue(ctx, minOffsetsKey{}, offsets)
+}
+
+// applyMinOffsets raises the MinThrough of targets, one for each partition, to the offsets of ctx, and returns targets.
+func applyMinOffsets(ctx context.Context, targets []Target) []Target {
+	offsets, _ := ctx.Value(minOffsetsKey{}).([]logpos.Offset)
+	for index := range min(len(offsets), len(targets)) {
+		targets[index].MinThrough = max(targets[index].MinThrough, offsets[index])
+	}
+	return targets
 }

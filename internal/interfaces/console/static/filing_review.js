@@ -37,7 +37,7 @@ const describeCount = (count) => (count > 0 ? h("strong", formatCount(count)) : 
 
 // Returns the notes below the match count of row.
 function describeDryRun(row) {
-  const qualifier = row.linked_count_is_lower_bound ? "at least " : "";
+  const qualifier = row.linked_count_is_estimate ? "an estimated " : row.linked_count_is_lower_bound ? "at least " : "";
   return [
     (row.linked_count > 0 || row.linked_count_is_lower_bound) && `and ${qualifier}${formatCount(row.linked_count)} in their traces`,
     row.mention_count > 0 && `${qualifier}${formatQuantity(row.mention_count, "record matches", "records match")} by a mention alone`,

@@ -2,6 +2,7 @@ package discovery
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/version"
+	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -37,7 +39,10 @@ type PreviewRequest struct {
 type Preview struct {
 	// OwnersByTrace has the owner list of each of TraceIDs, and of each other
 	// trace that has a stored record and one of Subjects in a link row or as a stored owner.
+	// A trace that has a marker of too many values and no stored record is listed under its digest.
 	OwnersByTrace map[[16]byte][]record.Owner
+	// DisplacedOwners has those of Subjects that such a marker has replaced in OwnersByTrace, and that a link row still has.
+	DisplacedOwners map[[16]byte][]record.Owner
 	// HasStoredOwner holds the traces with a record that has one of Subjects as a stored owner.
 	HasStoredOwner map[[16]byte]bool
 	// MayReleaseOwners is set if the filing can release such an owner, because records precede a rule change.
@@ -96,21 +101,38 @@ func (f *Finder) PreviewTraces(ctx context.Context, request PreviewRequest) (Pre
 	if _, err := p.readRows(ctx, readRequest{ReadsRecords: true, ListsTraceIDs: true}, Cursor{}, addRecord); err != nil {
 		return Preview{}, err
 	}
-	maps.DeleteFunc(linkedTraces, func(trace record.TraceDigest, _ bool) bool { _, isKnown := idsByTrace[trace]; return isKnown })
-	unidentified := slices.SortedFunc(maps.Keys(linkedTraces), func(first, second record.TraceDigest) int { return bytes.Compare(first[:], second[:]) })
+	sortedTraces := slices.SortedFunc(maps.Keys(linkedTraces), func(first, second record.TraceDigest) int { return bytes.Compare(first[:], second[:]) })
+	unidentified := slices.DeleteFunc(slices.Clone(sortedTraces), func(trace record.TraceDigest) bool { _, isKnown := idsByTrace[trace]; return isKnown })
 	for traces := range slices.Chunk(unidentified, maxRequestTraceCount) {
 		if _, err := p.readRows(ctx, readRequest{Traces: encodeHashes(traces), ReadsRecords: true, ListsTraceIDs: true}, Cursor{}, addRecord); err != nil {
 			return Preview{}, err
 		}
 	}
 
-	for trace := range idsByTrace {
+	for _, trace := range slices.AppendSeq(unidentified, maps.Keys(idsByTrace)) {
 		if _, isFound := ownersByTrace[trace]; !isFound {
 			ownersByTrace[trace] = nil
 		}
 	}
 	if err := f.newOwnerPass(request.Offsets, resolver.history, request.View).completeOwners(ctx, Cursor{}, ownersByTrace); err != nil {
 		return Preview{}, err
+	}
+	markedTraces := slices.DeleteFunc(sortedTraces, func(trace record.TraceDigest) bool {
+		return !slices.ContainsFunc(ownersByTrace[trace], func(current record.Owner) bool { return link.GetKind(current) == link.Shared })
+	})
+	p.recordArrivals, preview.DisplacedOwners = nil, map[[16]byte][]record.Owner{}
+	for traces := range slices.Chunk(markedTraces, maxRequestTraceCount) {
+		if _, err := p.readRows(ctx, readRequest{Traces: encodeHashes(traces)}, Cursor{}, func(found *row) error {
+			for _, named := range found.owners {
+				if named.erasure != 0 {
+					id := cmp.Or(idsByTrace[found.trace], found.trace)
+					idsByTrace[found.trace], preview.DisplacedOwners[id] = id, append(preview.DisplacedOwners[id], named.Owner)
+				}
+			}
+			return nil
+		}); err != nil {
+			return Preview{}, err
+		}
 	}
 	preview.OwnersByTrace = make(map[[16]byte][]record.Owner, len(idsByTrace))
 	for trace, id := range idsByTrace {
