@@ -53,7 +53,7 @@ The sweeps of a burst took 128 erasures, then 2,048, then the rest. In a store o
 
 ## The shortcut for owners
 
-A read hides a row that lists the 40-bit fingerprint of its erased owner, without the matcher. The owner itself is compared by its whole digest. Another subject of the same row has that fingerprint once in 2^40 cases, and the row would then be hidden until the sweep, which still confirms on the bytes and keeps it. Confirming took half of the first pass.
+A read hides a row that lists the 40-bit fingerprint of its erased owner, without the matcher. The owner itself is compared by its whole digest. Another subject of the same row has that fingerprint once in 2^40 cases, and the row would then be hidden until the sweep, which still confirms on the bytes and keeps it. Confirming took half of the first pass. The shortcut was [removed later](fingerprint-collision-hides-a-row.md).
 
 ## Not built
 

@@ -27,7 +27,7 @@ A position (partition, offset, ordinal) names a row in every copy for life. Each
 Losing a part of a set can only lower the union, so what remains is a lower bound. It is labelled as one unless all of these hold:
 
 - Each node has run since before the erasure. It marks the sequences up to the ledger head at its start. Its own tombstones are not enough, because a damaged journal is cut short.
-- No node has been decommissioned meanwhile. A new leader cannot know that, so it marks all open erasures.
+- No node has been decommissioned meanwhile. A new leader [reads that from the last completion](../bugs/election-makes-a-count-a-lower-bound.md).
 - Each node answered within 3 seconds, and no set was truncated.
 
 A lower bound of 0 would read as a mistyped ID, so it is left out. The counts are keyed by a random ID of their completion: a backup from another history of the cluster then cannot add one to a receipt that is already issued.

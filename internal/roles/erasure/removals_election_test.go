@@ -1,13 +1,17 @@
 package erasure_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/interfaces/clusterapi"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
 func TestRowCountsOnceAcrossAnElection(t *testing.T) {
@@ -33,5 +37,77 @@ func TestRowCountsOnceAcrossAnElection(t *testing.T) {
 	})
 	if totalCount != 1 {
 		t.Errorf("the erasures count %d records, expected 1", totalCount)
+	}
+}
+
+// countRemovedRows has the last node of c remove rowCount rows for the erasure of value, runs fault, and returns the count of the erasure.
+func countRemovedRows(c *testCluster, value string, rowCount int, fault func()) string {
+	holder, remover := c.nodes[controllerCount], c.nodes[len(c.nodes)-1]
+	holder.holdBack(cluster.ConsumerReader, watermark.Stamp{})
+	erasure := holder.erase("user.id", value)
+	sequence := remover.findTombstone("user.id", value)
+	for index := range rowCount {
+		remover.tombstones.Removals().Add(sequence, 0, record.Position{Offset: 1, Ordinal: uint32(index)})
+	}
+	fault()
+	holder.setAdjustment(nil)
+	return formatRemoved(holder.waitForCompletion(erasure).RemovedRecords)
+}
+
+func TestElectionKeepsTheCountExactUnlessANodeHasLeft(t *testing.T) {
+	runCluster(t, controllerCount+5, func(t *testing.T, c *testCluster) {
+		holder := c.nodes[controllerCount]
+		clusterapi.Register(holder.mux, holder.controlClient)
+		destroyNode := func(index int) {
+			id := c.nodes[index].agent.LocalID()
+			c.crashNode(index)
+			time.Sleep(10 * time.Second)
+			if response := holder.send("POST", fmt.Sprint("/api/v1/nodes/", id, "/decommission"), `{"disk_destroyed": true, "attested_by": "ops"}`); response.Code/100 != 2 {
+				t.Fatalf("the attestation gets %s, expected a success", response.Body)
+			}
+		}
+		expectCountAfterElection := func(value, expected string, beforeElection func()) {
+			if actual := countRemovedRows(c, value, 2, func() {
+				beforeElection()
+				leaderIndex := c.findLeaderIndex()
+				c.startNode(leaderIndex, c.crashNode(leaderIndex), "/data")
+				time.Sleep(10 * time.Second)
+			}); actual != expected {
+				t.Errorf("the erasure of %s counts %s, expected %s", value, actual, expected)
+			}
+		}
+		expectCountAfterElection("r-1", "2", func() {})
+		expectCountAfterElection("r-2", "at least 2", func() { destroyNode(controllerCount + 1) })
+		expectCountAfterElection("r-3", "2", func() {})
+
+		// The departure precedes a completion of the old leader, at which r-5 stays open.
+		holder.holdBack(cluster.ConsumerReader, watermark.Stamp{})
+		earlier := holder.erase("user.id", "r-4")
+		expectCountAfterElection("r-5", "at least 2", func() {
+			destroyNode(controllerCount + 2)
+			holder.holdBack(cluster.ConsumerReader, watermark.Stamp{Sequence: logpos.Sequence(earlier.Sequence)})
+			holder.waitForCompletion(earlier)
+		})
+	}, cluster.RoleController)
+}
+
+func TestRemovedCountIsExactAfterARestartAndInABurst(t *testing.T) {
+	for name, test := range map[string]struct {
+		rowCount    int
+		isRestarted bool
+	}{"restart": {2, true}, "burst": {1<<20 + 1, false}} {
+		t.Run(name, func(t *testing.T) {
+			var violation error
+			runCluster(t, controllerCount+2, func(_ *testing.T, c *testCluster) {
+				if actual := countRemovedRows(c, "r-1", test.rowCount, func() {
+					if lastIndex := len(c.nodes) - 1; test.isRestarted {
+						c.startNode(lastIndex, c.crashNode(lastIndex), "/data")
+					}
+				}); actual != fmt.Sprint(test.rowCount) {
+					violation = fmt.Errorf("the count is %s, expected %d", actual, test.rowCount)
+				}
+			})
+			require.ExpectFailure(t, "a node keeps its removed rows only in bounded memory", violation)
+		})
 	}
 }

@@ -123,6 +123,25 @@ func TestSearchOfAnEditedPageHidesNoErasureFromALaterCount(t *testing.T) {
 	})
 }
 
+func TestReadKeepsARowWhoseSubjectHasTheFingerprintOfItsErasedOwner(t *testing.T) {
+	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
+		owner, view := f.ledger.digestSubject("user.id", "companion"), f.ledger.set.View()
+		owner[15]++
+		rows := []record.Row{{
+			Signal: record.Traces, TraceID: [16]byte{1}, Time: uint64(time.Second), Attributes: encodeAttributes("user.id", "companion"),
+			Position: record.Position{Offset: 1}, Owners: []record.Owner{{Digest: owner}},
+		}}
+		view.Matcher().SetSubjects(&rows[0])
+		require.NoError(t, buildRows(f.Store, rows, 1, view.Stamp()))
+		require.NoError(t, f.scrubber.lock.Acquire(t.Context(), 1))
+		defer f.scrubber.lock.Release(1)
+		f.ledger.erase(owner)
+		if counts, found := f.countBySecond(0, 1<<63, func() {}), scanStore(t, f.Store, Selection{}); counts[1] != 1 || len(found) != 1 {
+			t.Errorf("the count is %d and the scan has %d rows before the sweep, expected 1 and 1", counts[1], len(found))
+		}
+	})
+}
+
 func TestRepeatedReadExaminesNoRowAgain(t *testing.T) {
 	runWithStore(t, Config{PageBytes: 1024}, Options{}, func(t *testing.T, f *fixture) {
 		f.append(1, 4)

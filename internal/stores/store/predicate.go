@@ -126,8 +126,7 @@ func (s *erasureScope) getPredicate(subjects, traces *hashList) *match.Predicate
 
 // getSharedMask is getRecordPredicate for a read that shares its results with others. stamp is that of e, and view that of s.
 func (s *erasureScope) getSharedMask(e *entry, stamp watermark.Stamp, view *tombstone.View) *match.Predicate {
-	erased := new(*s.getRecordPredicate(e))
-	erased.TrustsOwnerFingerprints = true
+	erased := s.getRecordPredicate(e)
 	shared := *erased
 	shared.Mask = &match.Mask{FileStamp: stamp, ViewStamp: view.Stamp(), OnWork: e.chain.set.manager.recordMaskWork, GetLaterPredicate: func(sequence logpos.Sequence) (*match.Predicate, error) {
 		if sequence = max(sequence, stamp.Sequence); sequence == s.listedAfter {

@@ -52,8 +52,7 @@ func NewMonitor(components ledger.Components, t *transport.Transport, getDiscove
 func (m *Monitor) runCompletion(ctx context.Context) {
 	m.tracker.reset()
 	defer m.metrics.clearOpen()
-	counter := &removalCounter{Monitor: m, incompleteThrough: m.Ledger.Head(), uncomparedThrough: m.Ledger.State().CountsOverlapThrough}
-	counter.acceptDepartures()
+	counter := m.newRemovalCounter()
 	for ctx.Err() == nil {
 		ledgerChanged, reportsChanged := m.Ledger.Changed(), m.Controller.Changed()
 		state := *m.Ledger.State()

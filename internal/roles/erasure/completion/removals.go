@@ -155,15 +155,29 @@ func (u *removalUnion) addNodes(ctx context.Context, t *transport.Transport, nod
 // removalCounter belongs to the completion loop of one term.
 type removalCounter struct {
 	*Monitor
-	// A node that leaves takes its removals along, so they may be missing for the erasures
-	// through incompleteThrough, which were open when departedCount last changed.
-	incompleteThrough logpos.Sequence
-	departedCount     int
+	// A node that leaves takes its removals along, so they may be missing for the erasures that were open when departures last changed.
+	departures ledger.Departures
 	// counted lists the rows of recent completions, oldest first. Copies of one row can
 	// credit different erasures, if those were open together.
 	counted []countedRows
 	// The erasures through uncomparedThrough may share rows with a completion that counted lacks. They get no count.
 	uncomparedThrough logpos.Sequence
+}
+
+// newRemovalCounter continues from the departures that earlier leaders have committed.
+func (m *Monitor) newRemovalCounter() *removalCounter {
+	state := *m.Ledger.State()
+	c := &removalCounter{Monitor: m, departures: state.Departures, uncomparedThrough: state.CountsOverlapThrough}
+	// Recovered controllers may not know every node that has left.
+	if isRecovered, err := checkControllersRecovered(m.Group, state); isRecovered || err != nil || !c.commitsDepartures() {
+		c.departures.IncompleteThrough = m.Ledger.Head()
+		c.acceptDepartures()
+	}
+	return c
+}
+
+func (c *removalCounter) commitsDepartures() bool {
+	return ledger.DeparturesGate.IsOpen(c.Controller.Map().ClusterVersion)
 }
 
 // countedRows holds the sorted IDs that were counted for the erasures through a sequence, when the ledger ended at head.
@@ -241,19 +255,24 @@ func listNodes(clusterMap *cluster.Map) (nodes []cluster.NodeID, departedCount i
 	return nodes, departedCount
 }
 
-// acceptDepartures must be called only before a node can have applied an erasure above c.incompleteThrough.
-func (c *removalCounter) acceptDepartures() { _, c.departedCount = listNodes(c.Controller.Map()) }
+// acceptDepartures must be called only before a node can have applied an erasure above c.departures.IncompleteThrough.
+func (c *removalCounter) acceptDepartures() {
+	_, c.departures.NodeCount = listNodes(c.Controller.Map())
+}
 
 // countRemovals returns the counts of the erasures that completed covers and before.Completed does not.
 // A node that does not answer makes them lower bounds.
 func (c *removalCounter) countRemovals(ctx context.Context, before ledger.State, completed watermark.Stamp) (*ledger.CountedRemovals, error) {
 	nodes, departedCount := listNodes(c.Controller.Map())
-	if departedCount != c.departedCount {
-		c.incompleteThrough, c.departedCount = c.Ledger.Head(), departedCount
+	if departedCount != c.departures.NodeCount {
+		c.departures = ledger.Departures{NodeCount: departedCount, IncompleteThrough: c.Ledger.Head()}
 	}
 	result := &ledger.CountedRemovals{Stamp: completed}
+	if c.commitsDepartures() {
+		result.Departures = c.departures
+	}
 	// A resend drops acknowledged records without a removal. Its hold precedes the acknowledgements, but may follow before.
-	result.ID, result.IncompleteThrough = platform.RandomUint64(), max(c.incompleteThrough, before.RestoredSequence, c.Ledger.State().Links.HeldThrough)
+	result.ID, result.IncompleteThrough = platform.RandomUint64(), max(c.departures.IncompleteThrough, before.RestoredSequence, c.Ledger.State().Links.HeldThrough)
 	if completed == before.Completed {
 		return result, nil
 	}

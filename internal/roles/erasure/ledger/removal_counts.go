@@ -3,11 +3,23 @@ package ledger
 import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/logpos"
+	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/control"
 )
 
 const removalCountPrefix = "e/n/"
+
+// DeparturesGate covers CountedRemovals.Departures.
+var DeparturesGate = version.NewGate("erasure.counted_departures", 3)
+
+// Departures lets the next controller leader tell whether a node has left, with its removals, while an erasure was open.
+type Departures struct {
+	// NodeCount is the number of decommissioned collectors and storage nodes.
+	NodeCount int `json:"node_count,omitempty"`
+	// The erasures through IncompleteThrough may lack the removals of those nodes.
+	IncompleteThrough logpos.Sequence `json:"incomplete_through,omitempty"`
+}
 
 // removalSummary is the part of a completion that leads to the counts of its erasures.
 type removalSummary struct {
@@ -34,6 +46,8 @@ type CountedRemovals struct {
 	Counts []RemovalCount  `json:"counts,omitempty"`
 	// OverlapsThrough, unless 0, is the last erasure to which another copy may credit a row of Counts.
 	OverlapsThrough logpos.Sequence `json:"overlaps_through,omitempty"`
+	// Departures, unless zero, replaces State.Departures.
+	Departures Departures `json:"departures,omitzero"`
 }
 
 // limitCompletion returns the stamp to complete, given that allowed may be: no erasure completes without its count.

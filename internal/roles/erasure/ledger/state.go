@@ -51,6 +51,7 @@ type State struct {
 	Relocated        RelocatedRange  `json:"relocated,omitzero"`
 	// CountsOverlapThrough is the highest CountedRemovals.OverlapsThrough.
 	CountsOverlapThrough logpos.Sequence `json:"counts_overlap_through,omitempty"`
+	Departures           Departures      `json:"departures,omitzero"`
 	// DownloadsLostAt is the time, in Unix nanoseconds, of the last CompleteRequest with HasLostDownloads.
 	DownloadsLostAt int64 `json:"downloads_lost_at,omitempty"`
 	// ControllersRecoveredAt is that of the last one with HasRecoveredControllers.

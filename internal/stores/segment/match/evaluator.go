@@ -145,7 +145,6 @@ func filterRows(f *segment.File, e *Evaluator, p *page.Page, selected []uint16, 
 	// Adjacent rows share their owners, their subjects and their trace.
 	var owners, subjects encoding.Span
 	var traceID [2]uint64
-	var ownerFingerprint uint64
 	var hasOwner, hasSubject, hasTrace, matchesUnnamed bool
 	hasCurrentNamings := predicate.Change == nil && f.Header().Stamp.Rules >= predicate.Rules && !f.Header().HasOutdatedNamings
 	isOwnerDecisive := predicate.MatchOwner != nil && p.Signal != record.Links && hasCurrentNamings
@@ -154,7 +153,7 @@ func filterRows(f *segment.File, e *Evaluator, p *page.Page, selected []uint16, 
 		r := &p.Rows[index]
 		if r.Owners != owners {
 			owners = r.Owners
-			if ownerFingerprint, hasOwner, err = predicate.matchOwners(p.Signal, p.GetOwners(r)); err != nil {
+			if hasOwner, err = predicate.matchOwners(p.Signal, p.GetOwners(r)); err != nil {
 				return nil, err
 			}
 		}
@@ -179,8 +178,6 @@ func filterRows(f *segment.File, e *Evaluator, p *page.Page, selected []uint16, 
 		case hasOwner && isOwnerDecisive && r.NamedCount == 0 && !predicate.reportsSeveral(p.GetSubjects(r), 1):
 			isMatch, err = true, e.reportOwnerMatch(predicate.Predicate, f, p, r)
 		case matchesUnnamed && r.NamedCount == 0 && hasCurrentNamings && predicate.OnUnconfirmedMatch == nil:
-			isMatch = true
-		case hasOwner && isOwnerDecisive && predicate.TrustsOwnerFingerprints && slices.Contains(p.GetSubjects(r), ownerFingerprint):
 			isMatch = true
 		case hasSubject && r.Subjects.Length() > 0:
 			if predicate.Candidates&AnySubject == 0 && !predicate.NeedsCompleteRows && !predicate.reportsSeveral(p.GetSubjects(r), 0) {

@@ -41,15 +41,14 @@ func (p *Predicate) HasCandidateOwner(owners []record.Owner) bool {
 	return false
 }
 
-// matchOwners is HasCandidateOwner, narrowed by MatchOwner. fingerprint is that of the first match.
-func (p *Predicate) matchOwners(signal record.Signal, owners []record.Owner) (fingerprint uint64, isMatch bool, err error) {
+// matchOwners is HasCandidateOwner, narrowed by MatchOwner.
+func (p *Predicate) matchOwners(signal record.Signal, owners []record.Owner) (isMatch bool, err error) {
 	for index := 0; index < len(owners) && !isMatch && err == nil; index++ {
 		if isMatch = p.HasCandidateOwner(owners[index : index+1]); isMatch && p.MatchOwner != nil && signal != record.Links {
-			fingerprint = page.FingerprintSubject(owners[index].Digest)
 			isMatch, err = p.MatchOwner(owners[index])
 		}
 	}
-	return fingerprint, isMatch, err
+	return isMatch, err
 }
 
 // Candidates states which rows a Predicate has to examine.
@@ -89,9 +88,6 @@ type Predicate struct {
 	// MatchOwner, unless nil, narrows the candidate owners of spans and log records, from any goroutine. Confirm
 	// must match each row that has an accepted owner and names no subject, so it may not be called for those.
 	MatchOwner func(owner record.Owner) (bool, error)
-	// TrustsOwnerFingerprints extends that to a row that lists the fingerprint of an accepted owner. Another
-	// subject of that row shares it once in 2^40 cases. That may hide a row until the scrub, so a removal must not set this.
-	TrustsOwnerFingerprints bool
 	// ClassifyTrace, unless nil, narrows the candidate traces of spans and log records, from any goroutine. With matchesUnnamed, Confirm
 	// must match each row of the trace that names no subject. It may then not be called for those, unless OnUnconfirmedMatch is set.
 	ClassifyTrace func(traceID [16]byte) (isCandidate, matchesUnnamed bool, err error)
