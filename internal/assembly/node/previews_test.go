@@ -194,7 +194,8 @@ func (c *previewCluster) compareErasure() {
 		return
 	}
 	// The receipt can be too low after a rule change: see TestKeptTraceOfADroppedRecordIsCountedAfterARuleChange.
-	if isWrong(*row.KeptSharedTraceCount, erasure.KeptSharedTraceCount) && !(c.hasRuleChange && erasure.KeptSharedTraceCount < *row.KeptSharedTraceCount) {
+	isKnownIssue := c.hasRuleChange && erasure.KeptSharedTraceCount < *row.KeptSharedTraceCount
+	if isWrong(*row.KeptSharedTraceCount, erasure.KeptSharedTraceCount) && !isKnownIssue {
 		c.t.Errorf("the dry run of %s counts %d kept traces, and the receipt %d", line, *row.KeptSharedTraceCount, erasure.KeptSharedTraceCount)
 	}
 	if count := erasure.RemovedRecordCount; count != nil && (*count > removedCount || *count < removedCount && !erasure.RemovedRecordCountIsLowerBound) {
