@@ -15,6 +15,8 @@
 
 **Cost.** The counts wait for the flush, for up to 7.5 s if a partition has no leader. One more read for a row that has a shared trace. One field in the response.
 
+**Tests.** Seed 1 of that test, and `TestDryRunCountsASharedTraceOfDroppedRecordsOrIsAnEstimate`. Seeds 1 to 100 pass, with 600 erasures.
+
 **The other previews.** The same test shortens the retention and stops nodes after `safe-to-stop`. Neither differed from its action. The product has no further dry run; the review of the console is that of the erasure.
 
-**Not found by it.** The test files one row at a time. The totals of a file add its rows, so a record of two of them counts twice.
+**Not found by it.** The test files one row at a time. The totals of a file add its rows, so a record of two of them counts twice. The command now says so.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -271,4 +272,32 @@ func TestPreviewsMatchTheirActions(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDryRunCountsASharedTraceOfDroppedRecordsOrIsAnEstimate(t *testing.T) {
+	runConfiguredCluster(t, withVersions(1, 2), func(t *testing.T, c configuredCluster) {
+		c.changeRules(c.admin.DropService(t.Context(), client.ServiceDropRequest{Name: "noisy"}))
+		// sendJob sends a trace that only its dropped records share, and returns the dry run of one of its riders.
+		sendJob := func(trace int, storedResources ...string) client.ErasureFileRow {
+			for index := range link.MaxValueCount + 1 {
+				storedResources = append(storedResources, formatServiceLogs("noisy", trace, fmt.Sprint("r-", trace, "-", index), 1))
+			}
+			c.requireResponse("rejected", fmt.Sprint("job-", trace), storedResources...)
+			response, err := c.admin.EraseFile(t.Context(), client.ErasureFileRequest{Content: fmt.Append(nil, "user.id\nr-", trace, "-0"), DryRun: true, CountMatches: true})
+			require.NoError(t, err)
+			return response.Rows[0]
+		}
+		if row := sendJob(1, formatServiceLogs("trips", 1, "r-1-0", 1), formatServiceLogs("trips", 1, "", 2)); !row.LinkedCountIsEstimate {
+			t.Errorf("the dry run at cluster version 2 counts %d linked records, expected an estimate because its erasure removes none", *row.LinkedCount)
+		}
+
+		c.configure = nil
+		c.restartNodes(restorableHosts...)
+		_, err := c.admin.FinalizeUpgrade(t.Context())
+		require.NoError(t, err)
+		time.Sleep(30 * time.Second)
+		if row := sendJob(2); row.LinkedCountIsLowerBound || *row.KeptSharedTraceCount != 1 {
+			t.Errorf("the dry run counts %d kept traces with the lower bound %t, expected exactly 1", *row.KeptSharedTraceCount, row.LinkedCountIsLowerBound)
+		}
+	})
 }

@@ -126,6 +126,9 @@ func (j *fileJob) printSummary(rowCount int, isDryRun bool) (refusedCount int) {
 		for _, line := range describeDryRun(people...) {
 			fmt.Fprintln(j.messages, line)
 		}
+		if len(people) > 1 && matchCount > 1 {
+			fmt.Fprintln(j.messages, "These totals add the counts of each person, so a record or a trace of two of them counts twice.")
+		}
 	} else {
 		fmt.Fprintf(j.messages, "Filed: %s (%s of them earlier). Completed: %s.\n",
 			formatCount(counts[client.ErasureBlocked]+counts[client.ErasureCompleted]), formatCount(replayedCount), formatCount(counts[client.ErasureCompleted]))
