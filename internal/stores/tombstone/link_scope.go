@@ -68,7 +68,7 @@ func (v *View) isRefutedByOwners(erased *Link, owners []record.Owner) bool {
 	if !v.scope.hasResolvedOwners {
 		return false
 	}
-	// A later rule can withdraw the identity of a veto, and leaves a trace shared. No export removes
+	// A later rule can withdraw the identity of a veto, and leaves a trace shared. An export may keep
 	// withdrawn identities before the cluster version that brings subject.TraceMatcherVersion.
 	isCurrent := v.scope.ownerRules == v.stamp.Rules && (v.stamp.Rules == 0 || v.Matcher().GetVersion() >= subject.TraceMatcherVersion)
 	verdict := v.Matcher().KeyGroups().DecideLink(owners, erased.Owner.Key)

@@ -63,8 +63,9 @@ type readRequest struct {
 	// ReadsRecords selects the link rows that the records of Traces would have, in place of the stored ones.
 	ReadsRecords bool `json:"reads_records,omitempty"`
 	// ReviewsRecords is set with ReadsRecords. With Traces, the response is that of worker.addReviewedRecords.
-	// Without, it also has the rows with isSettled.
-	ReviewsRecords bool `json:"reviews_records,omitzero" gate:"discovery.record_review"`
+	// Without, it also has the rows with isSettled. It has no gate: release 0.4.0 ignores it, also as a delegate, and
+	// responds with the stored owners too. Those then count as named, so that none of them is withdrawn.
+	ReviewsRecords bool `json:"reviews_records,omitzero"`
 	// ListsTraceIDs is set with ReadsRecords. The response is that of worker.addTraceIDs.
 	ListsTraceIDs bool `json:"lists_trace_ids,omitzero" gate:"discovery.trace_ids"`
 	// UnlinkedBefore is that of History.

@@ -121,7 +121,7 @@ func (p *pass) findOutdatedTraces(ctx context.Context) error {
 		}
 		return err
 	}
-	_, err := p.readRows(ctx, readRequest{ReadsRecords: true, ReviewsRecords: recordReviewGate.IsOpen(p.Map.ClusterVersion)}, Cursor{offsets: p.offsets}, func(found *row) error {
+	_, err := p.readRows(ctx, readRequest{ReadsRecords: true, ReviewsRecords: true}, Cursor{offsets: p.offsets}, func(found *row) error {
 		if !found.isSettled {
 			return addTrace(found)
 		}

@@ -40,7 +40,7 @@ func (p *pass) isContested(owners []record.Owner) bool {
 
 // reviewContestedTraces adds the Withdrawn markers in the records from oldestArrival on, for those of the sorted traces in which they can matter.
 func (p *pass) reviewContestedTraces(ctx context.Context, traces []record.TraceDigest, oldestArrival time.Duration, summariesByTrace map[record.TraceDigest]*evidence) error {
-	if p.History.OutdatedThrough == 0 || !recordReviewGate.IsOpen(p.Map.ClusterVersion) {
+	if p.History.OutdatedThrough == 0 {
 		return nil
 	}
 	defer func() { p.recordArrivals, p.recordOffsets = nil, nil }()

@@ -2,7 +2,6 @@ package discovery
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -116,7 +115,6 @@ func TestFilingReleasesAVetoedMentionBeforeTheUpgradeIsFinalized(t *testing.T) {
 }
 
 func TestOutdatedIdentityVetoesNothingBeforeTheUpgradeIsFinalized(t *testing.T) {
-	var violation error
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		stored := []record.Owner{{Digest: c.digestRider("59990020")}}
 		request := c.storeTraceBeforeUpgrade([]string{"notify user_id=59990020,59990021"}, stored, stored)
@@ -128,8 +126,7 @@ func TestOutdatedIdentityVetoesNothingBeforeTheUpgradeIsFinalized(t *testing.T) 
 			Commit:  func(_ context.Context, found Findings) (logpos.Sequence, error) { links = found.Links; return 0, nil },
 		}))
 		if len(links) != 1 || links[0].IsVetoed {
-			violation = fmt.Errorf("tombstones = %+v, expected one without IsVetoed", links)
+			t.Errorf("tombstones = %+v, expected one without IsVetoed", links)
 		}
 	})
-	require.ExpectFailure(t, "an identity of earlier rules vetoes until the upgrade is finalized", violation)
 }
