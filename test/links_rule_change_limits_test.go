@@ -51,9 +51,7 @@ func TestKeptTraceOfADroppedRecordIsCountedAfterARuleChange(t *testing.T) {
 	dropServiceAndWait(t, entry)
 	sendTraceBodies(t, entry, droppedService, 1, "user.id=48213007")
 	sendTraceBodies(t, entry, "trips", 1, listOtherRiders(link.MaxValueCount+1)...)
-	var violation error
 	if keptCount := eraseAfterValuePattern(t, entry); keptCount != 1 {
-		violation = fmt.Errorf("kept_shared_trace_count = %d, expected 1", keptCount)
+		t.Errorf("kept_shared_trace_count = %d, expected 1", keptCount)
 	}
-	require.ExpectFailure(t, "a receipt omits the kept trace of a dropped record after a rule change", violation)
 }

@@ -1,12 +1,20 @@
-# Three effects of a rule change that remain
+# Three effects of a rule change
 
-**Found by** an independent tester (a model), with random traces on real processes. All three are open, and each test is an expected failure.
+**Found by** an independent tester (a model), with random traces on real processes. The second is open, and its test is an expected failure.
 
-| Effect | Cause | Why it is open | Test |
+| Effect | Cause | Fix, or why it is open | Test |
 |---|---|---|---|
-| An erasure that completes before the upgrade from 0.4.0 is finalized keeps the linked records of a mention, if an identity of earlier rules vetoes it. The finalization does not remove them. | The read that [withdraws](../decisions/withdrawn-identities.md) the identity needs cluster version 3, and the mention is gone by then. | Waiting for the finalization would block every later erasure, in each cluster with a rule change in its retention. | `TestOutdatedIdentityVetoesNothingBeforeTheUpgradeIsFinalized` |
+| An erasure that completes before the upgrade from 0.4.0 is finalized keeps the linked records of a mention, if an identity of earlier rules vetoes it. The finalization does not remove them. | The read that [withdraws](../decisions/withdrawn-identities.md) the identity needed cluster version 3, and the mention is gone by then. | The read has no gate, [see below](#before-the-finalization). | `TestOutdatedIdentityVetoesNothingBeforeTheUpgradeIsFinalized`, `TestErasureBeforeTheFinalizationIgnoresAnIdentityOfEarlierRules` |
 | A trace with exactly 8 riders and a login from before a `value_pattern` is shared. The receipt counts it. | The ninth value replaces the others in the owner list before any is withdrawn. | A second count without the withdrawn values is safe only until the next round, [see below](#the-ninth-value). | `TestValueOutsideALaterPatternIsNoNinthRider` |
-| A receipt omits a shared trace in which only a dropped record from before a rule change named the rider. | By reading: the filing releases that owner and so masks its link row, and a release belongs to no erasure. | Not tried. | `TestKeptTraceOfADroppedRecordIsCountedAfterARuleChange` |
+| A receipt omits a shared trace in which only a dropped record from before a rule change named the rider. | By reading: the filing releases that owner and so masks its link row, and a release belongs to no erasure. | The filing [retains the link](../decisions/deferred-links.md), and the discovery counts it. | `TestKeptTraceOfADroppedRecordIsCountedAfterARuleChange` |
+
+## Before the finalization
+
+Waiting for the finalization would block every later erasure, in each cluster with a rule change in its retention. But the gate was needless. Release 0.4.0 ignores unknown fields of this one request, and responds with what the records name and their stored owners. The leader takes all of that for named, so a node of 0.4.0 can keep an identity and cannot withdraw one.
+
+MIXED
+
+While a node of 0.4.0 runs, it can be the leader and complete the erasure by itself, so no later release can fix that period. The changelog lists those receipts. The second read now has [its cost](../decisions/withdrawn-identities.md#cost) before the finalization too.
 
 ## The ninth value
 

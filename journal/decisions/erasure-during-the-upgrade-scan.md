@@ -31,4 +31,4 @@ That read was first rejected for its cost. For a rider with 10,000 traces, a clu
 | Before | 116, 31 and 30 ms | 570, 654 and 598 ms |
 | Now | 66, 59 and 82 ms | 707, 655 and 631 ms |
 
-**During the scan** it is open, and `TestIdentityInATextTraceVetoesAStoredLink` is an expected failure. No index has the values, so a filing can only read all unscanned data, wait for the scan, or release every owner and leave the decision to a derived link. The last two leave the rider, or all their linked records, readable for up to days. They were compared by reading, and none was built.
+**During the scan** no index has the values, so a filing can only read all unscanned data, wait for the scan, or release every owner and leave the decision to a later search. The second leaves the rider readable for days. The third was first rejected by reading, and is [now built](deferred-links.md).

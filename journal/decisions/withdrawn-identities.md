@@ -24,7 +24,7 @@ The matchers of 0.2.0 and 0.3.0 are not in the binary. `LegacyReader` runs the c
 
 ## Compatibility
 
-An upgrade from 0.3.0 scans before it is finalized, so the markers in derived links cannot wait for cluster version 3. They use the 32 key IDs under which 0.3.0 stored variants, which every release carries along and ignores. The read of records that returns markers is a new request, and waits for that version.
+An upgrade from 0.3.0 scans before it is finalized, so the markers in derived links cannot wait for cluster version 3. They use the 32 key IDs under which 0.3.0 stored variants, which every release carries along and ignores. The read of records that returns markers first waited for that version, and [now does not](../bugs/outdated-identities-that-remain.md#before-the-finalization).
 
 ## What remains
 

@@ -10,7 +10,7 @@ import (
 
 func TestErasureBeforeTheFinalizationIgnoresAnIdentityOfEarlierRules(t *testing.T) {
 	configure := func(o *Options) { o.Config.RegroupInterval, o.Config.RegroupDelay = 2*time.Second, time.Second }
-	runConfiguredCluster(t, func(o *Options) { configure(o); withVersions(1, 2)(o) }, func(t *testing.T, c configuredCluster) {
+	runConfiguredCluster(t, func(o *Options) { configure(o); withVersions(1, 2)(o) }, func(_ *testing.T, c configuredCluster) {
 		linked, vetoed := fmt.Sprintf("%032x", 1), fmt.Sprintf("%032x", 2)
 		c.requireResponse("{}", "batch", formatStoredLogs([]storedLog{
 			{linked, "driver_user_id=99887766"}, {linked, "charged user_48213007"}, {linked, "Storgata 1"},

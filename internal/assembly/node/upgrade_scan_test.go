@@ -15,6 +15,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/stores/derivedlink"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -97,6 +98,11 @@ func requireDryRunIsLowerBound(t *testing.T, c configuredCluster) {
 // also in the exports that are created during the scan. exportOmission is set if the one after the filing lacks any.
 // One of the records must have its trace ID in text.
 func eraseDuringUpgradeScan(t *testing.T, linkHorizon, scanDelay time.Duration, batches ...string) (violation, exportOmission error) {
+	return eraseAndActDuringUpgradeScan(t, linkHorizon, scanDelay, "", func(configuredCluster) {}, batches)
+}
+
+// eraseAndActDuringUpgradeScan is eraseDuringUpgradeScan that pauses the segments of pausedDirectory, and calls beforeScan after scanDelay.
+func eraseAndActDuringUpgradeScan(t *testing.T, linkHorizon, scanDelay time.Duration, pausedDirectory string, beforeScan func(configuredCluster), batches []string) (violation, exportOmission error) {
 	configure := func(o *Options) {
 		o.Config.RegroupInterval, o.Config.RegroupDelay, o.Config.Window, o.Config.LinkHorizon = 2*time.Second, time.Second, 10*time.Second, linkHorizon
 	}
@@ -107,7 +113,7 @@ func eraseDuringUpgradeScan(t *testing.T, linkHorizon, scanDelay time.Duration, 
 			time.Sleep(12 * time.Second)
 		}
 		isPaused := new(atomic.Bool)
-		c.configure, c.wrapDisk = configure, func(disk vfs.FS) vfs.FS { return pausedScanFS{disk, isPaused, ""} }
+		c.configure, c.wrapDisk = configure, func(disk vfs.FS) vfs.FS { return pausedScanFS{disk, isPaused, pausedDirectory} }
 		c.restartNodes(restorableHosts...)
 		earlierExport := createLogExport(t, c)
 		isPaused.Store(true)
@@ -123,6 +129,7 @@ func eraseDuringUpgradeScan(t *testing.T, linkHorizon, scanDelay time.Duration, 
 		require.NoError(t, err)
 		time.Sleep(scanDelay)
 		exportIDs = append(exportIDs, createLogExport(t, c))
+		beforeScan(c)
 		isPaused.Store(false)
 		c.waitForReceipt(erasure.ID)
 		var response map[string]any
@@ -234,11 +241,85 @@ func TestLinkTombstoneOutlastsTheUpgradeScan(t *testing.T) {
 	require.NoError(t, errors.Join(eraseDuringUpgradeScan(t, time.Minute, 3*time.Minute, address, formatServiceLogs("noisy", 1, "48213007", 1))))
 }
 
+// A batch needs a spill and storage, so the tests that send one during the scan pause only shardDirectory.
+const shardDirectory = "/" + datadir.Shards + "/"
+
+// sendLateLink returns a beforeScan that sends a record of traceID with body, which names the erased rider, and delays the scan by delay.
+func sendLateLink(traceID, body string, delay time.Duration) func(configuredCluster) {
+	return func(c configuredCluster) {
+		c.requireResponse("", "late", formatStoredLogs([]storedLog{{traceID, body}}))
+		time.Sleep(delay)
+	}
+}
+
+func TestLinkTombstoneOfALateLinkOutlastsTheUpgradeScan(t *testing.T) {
+	traceID := fmt.Sprintf("%032x", 1)
+	logs := []storedLog{newTextLog(traceID, "Storgata 1")}
+	for number := range 9 {
+		logs = append(logs, storedLog{body: fmt.Sprint("kept user.id=5999003", number)})
+	}
+	require.NoError(t, errors.Join(eraseAndActDuringUpgradeScan(t, time.Minute, time.Second, shardDirectory, sendLateLink(traceID, "user.id=48213007", 3*time.Minute), []string{formatStoredLogs(logs)})))
+}
+
+func TestIdentityInATextTraceVetoesALateLink(t *testing.T) {
+	traceID := fmt.Sprintf("%032x", 1)
+	logs := []storedLog{{traceID, "kept Storgata 1"}, newTextLog(traceID, "kept user.id=59990020")}
+	violation, _ := eraseAndActDuringUpgradeScan(t, time.Hour, 10*time.Second, shardDirectory, sendLateLink(traceID, "cache miss user_48213007", 5*time.Second), []string{formatStoredLogs(logs)})
+	require.ExpectFailure(t, "a late link during the scan of the upgrade can ignore the values whose trace ID was only in text", violation)
+}
+
+func TestDeferredLinkOfADroppedRiderStillCounts(t *testing.T) {
+	traceID := fmt.Sprintf("%032x", 1)
+	logs := []storedLog{{traceID, "user.id=48213007"}, {traceID, "kept job"}}
+	for number := range 7 {
+		logs = append(logs, newTextLog(traceID, fmt.Sprint("kept user.id=5999003", number)))
+	}
+	// The links of the first rider fill one search, so the link of the second is in another.
+	for number := range derivedlink.MaxBatchLinkCount - 1 {
+		logs = append(logs, storedLog{fmt.Sprintf("%032x", 2+number), "user.id=48213007"})
+	}
+	fileDroppedRider := func(c configuredCluster) {
+		_, err := c.admin.FileErasure(c.t.Context(), client.ErasureRequest{Subjects: []client.Subject{{Key: "user.id", Value: "59990020"}}})
+		require.NoError(c.t, err)
+		time.Sleep(5 * time.Second)
+	}
+	batches := []string{formatServiceLogs("noisy", 1, "59990020", 1), formatStoredLogs(logs)}
+	require.NoError(t, errors.Join(eraseAndActDuringUpgradeScan(t, time.Hour, 10*time.Second, "", fileDroppedRider, batches)))
+}
+
 func TestIdentityInATextTraceVetoesAStoredLink(t *testing.T) {
 	const traceID = "5b8efff798038103d269b633813fc60c"
 	logs := []storedLog{{traceID, "cache miss user_48213007"}, {traceID, "kept Storgata 1"}, newTextLog(traceID, "kept user.id=59990020")}
 	violation, _ := eraseDuringUpgradeScan(t, time.Hour, 10*time.Second, formatStoredLogs(logs))
-	require.ExpectFailure(t, "a link from before cluster version 3 can ignore the values whose trace ID was only in text", violation)
+	require.NoError(t, violation)
+}
+
+// formatStoredLinks returns the batches of traces that the rider has linked at cluster version 2, with a stored and a dropped naming record.
+func formatStoredLinks() (batches []string) {
+	formatTraceID := func(number int) string { return fmt.Sprintf("%032x", number) }
+	logs := []storedLog{
+		{formatTraceID(1), "user.id=48213007"}, {formatTraceID(1), "Storgata 1"}, newTextLog(formatTraceID(1), "Storgata 2"),
+		{formatTraceID(2), "user.id=48213007"}, {formatTraceID(2), "kept job"},
+		{formatTraceID(3), "Storgata 3"}, {formatTraceID(4), "kept job"},
+		{formatTraceID(5), "cache miss user_48213007"}, {formatTraceID(5), "kept Storgata 5"}, newTextLog(formatTraceID(5), "kept user.id=59990020"),
+	}
+	for number := range 8 {
+		logs = append(logs, newTextLog(formatTraceID(2), fmt.Sprint("kept user.id=5999003", number)), newTextLog(formatTraceID(4), fmt.Sprint("kept user.id=5999003", number)))
+	}
+	return []string{formatServiceLogs("noisy", 3, "48213007", 1), formatServiceLogs("noisy", 4, "48213007", 1), formatStoredLogs(logs)}
+}
+
+func TestStoredLinksWaitForTheUpgradeScan(t *testing.T) {
+	require.NoError(t, errors.Join(eraseDuringUpgradeScan(t, time.Hour, 10*time.Second, formatStoredLinks()...)))
+}
+
+func TestStoredOwnersWithoutLinkRowsWaitForTheUpgradeScan(t *testing.T) {
+	// Link rows expire in rounds, which need records.
+	batches := formatStoredLinks()
+	for number := range 6 {
+		batches = append(batches, formatStoredLogs([]storedLog{{body: fmt.Sprint("kept filler ", number)}}))
+	}
+	require.NoError(t, errors.Join(eraseDuringUpgradeScan(t, 30*time.Second, 10*time.Second, batches...)))
 }
 
 func TestRoundWaitsForTheUpgradeScanOfItsSegments(t *testing.T) {

@@ -222,6 +222,9 @@ func (i *OwnerInvalidator) searchChunk(ctx context.Context, search *ownerSearch,
 			if len(found.Links) > 0 && search.firstCommitAt == nil {
 				search.firstCommitAt = new(i.config.Clock.GetUptime())
 			}
+			if err := i.retainReleasedOwners(ctx, found.Deferred, head.Sequence); err != nil {
+				return 0, err
+			}
 			return i.commitLateLinks(ctx, found, nil)
 		},
 	}

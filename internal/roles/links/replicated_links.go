@@ -30,6 +30,9 @@ func (s *evidenceStore) runReplicatedLinkResolution(ctx context.Context) {
 		keys, linkBatches, err := ledger.ReadOldestReplicatedLinks(s.Group)
 		if err == nil && len(keys) > 0 {
 			if err = s.config.CommitReplicatedLinks(ctx, linkBatches); err == nil {
+				err = s.deleteDeferredLinks(ctx, linkBatches)
+			}
+			if err == nil {
 				err = ledger.Propose(ctx, s.Ledger.Commands.DeleteReplicatedLinks, &keys)
 			}
 		}

@@ -1,6 +1,7 @@
 package links
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/roles/links/discovery"
+	"github.com/torvik/tombline/internal/stores/derivedlink"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -39,13 +41,18 @@ func (s *evidenceStore) handleRetainLinks(ctx context.Context, _ cluster.NodeID,
 	if err != nil {
 		return nil, status.Errorf(status.Unavailable, "read the link rows of retained links: %v", err)
 	}
+	return &struct{}{}, s.proposeRetainedLinks(ctx, entries, request.CheckedSequence)
+}
+
+// proposeRetainedLinks adds those of entries whose subjects are not erased after checkedSequence.
+func (s *Searcher) proposeRetainedLinks(ctx context.Context, entries []byte, checkedSequence logpos.Sequence) error {
 	for part := range slices.Chunk(entries, ledger.MaxCommandRetainedCount*ledger.RetainedEntryBytes) {
-		added := &ledger.RetainedLinksUpdate{Added: part, CheckedSequence: request.CheckedSequence, AddedAt: s.config.Clock.GetUptime()}
+		added := &ledger.RetainedLinksUpdate{Added: part, CheckedSequence: checkedSequence, AddedAt: s.config.Clock.GetUptime()}
 		if err := ledger.Propose(ctx, s.Ledger.Commands.UpdateRetainedLinks, added); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return &struct{}{}, nil
+	return nil
 }
 
 // encodeMissingLinks returns the entries of the links of rows that no stored link row has.
@@ -79,40 +86,58 @@ func (d *discoverer) resolveRetainedLinks(ctx context.Context, request discovery
 	if exists, err := ledger.HasKeys(d.Group, ledger.RetainedSubjectPrefix); !exists || err != nil {
 		return err
 	}
-	var rows []record.Row
 	entries, err := ledger.ListExpiredEntries(d.Group, d.config.computeEvidenceCutoff())
 	if err != nil {
 		return err
 	}
+	var links []derivedlink.ErasedLink
 	err = ledger.ScanTombstones(d.Group, request.After, request.Through, func(erased tombstone.Tombstone) error {
 		return control.ScanPrefix(d.Group, ledger.RetainedSubjectPrefix+string(erased.Digest[:]), func(pair control.Pair) error {
 			found := ledger.DecodeRetainedLink(pair.Key)
-			rows = append(rows, record.Row{Signal: record.Links, TraceID: found.Trace, Owners: []record.Owner{link.NewPendingMarker(found.Owner.Key, erased.Sequence)}})
-			entries = append(entries, found.EncodeEntry()...)
+			links = append(links, derivedlink.ErasedLink{Trace: found.Trace, Owner: found.Owner, Erasure: erased.Sequence})
 			return nil
 		})
 	})
+	isResolving, stateError := ledger.IsResolvingTraces(d.Group, *d.Ledger.State())
+	switch err = cmp.Or(err, stateError); {
+	case err != nil || len(links) == 0:
+	case isResolving:
+		err = d.deferRetainedLinks(ctx, links)
+	default:
+		entries, err = appendErasedEntries(entries, links), d.searchRetainedLinks(ctx, request, links)
+	}
 	if err != nil {
-		return err
-	}
-	if len(rows) == 0 {
-		return d.proposeRetainedDeletions(ctx, entries)
-	}
-	if err := d.config.Finder.ResolveMarkers(ctx, discovery.MarkerRequest{
-		Markers: link.ListMarkers(rows), IsDerived: true, SkipsDownNodes: true, KeyGroups: request.KeyGroups, History: request.History,
-		Commit: func(ctx context.Context, found discovery.Findings) (logpos.Sequence, error) {
-			_, err := request.Commit(ctx, found)
-			return 0, err // A pass for written markers does not mask.
-		},
-	}); err != nil {
 		return err
 	}
 	return d.proposeRetainedDeletions(ctx, entries)
 }
 
-func (d *discoverer) proposeRetainedDeletions(ctx context.Context, entries []byte) error {
+// appendErasedEntries appends the result of ledger.RetainedLink.EncodeEntry for each of links.
+func appendErasedEntries(dst []byte, links []derivedlink.ErasedLink) []byte {
+	for _, erased := range links {
+		dst = append(dst, ledger.RetainedLink{Trace: erased.Trace, Owner: erased.Owner}.EncodeEntry()...)
+	}
+	return dst
+}
+
+// searchRetainedLinks commits the link tombstones of links.
+func (d *discoverer) searchRetainedLinks(ctx context.Context, request discovery.Request, links []derivedlink.ErasedLink) error {
+	markers := make([]link.Marker, len(links))
+	for index, erased := range links {
+		markers[index] = link.Marker{Trace: erased.Trace, Owner: link.NewPendingMarker(erased.Owner.Key, erased.Erasure)}
+	}
+	return d.config.Finder.ResolveMarkers(ctx, discovery.MarkerRequest{
+		Markers: markers, IsDerived: true, SkipsDownNodes: true, KeyGroups: request.KeyGroups, History: request.History,
+		Commit: func(ctx context.Context, found discovery.Findings) (logpos.Sequence, error) {
+			_, err := request.Commit(ctx, found)
+			return 0, err // A pass for written markers does not mask.
+		},
+	})
+}
+
+func (s *Searcher) proposeRetainedDeletions(ctx context.Context, entries []byte) error {
 	for part := range slices.Chunk(entries, ledger.MaxCommandRetainedCount*ledger.RetainedEntryBytes) {
-		if err := ledger.Propose(ctx, d.Ledger.Commands.UpdateRetainedLinks, &ledger.RetainedLinksUpdate{Deleted: part}); err != nil {
+		if err := ledger.Propose(ctx, s.Ledger.Commands.UpdateRetainedLinks, &ledger.RetainedLinksUpdate{Deleted: part}); err != nil {
 			return err
 		}
 	}

@@ -22,8 +22,8 @@ const (
 	retryDelay = time.Second
 )
 
-// maxBatchLinkCount derived links share one search of the controller leader.
-const maxBatchLinkCount = 1 << 12
+// MaxBatchLinkCount derived links share one search of the controller leader.
+const MaxBatchLinkCount = 1 << 12
 
 // Ledger turns derived links into link tombstones.
 type Ledger interface {
@@ -66,7 +66,7 @@ func (q *Queue) CommitOldest(ctx context.Context) (time.Duration, error) {
 	if len(groups) == 0 || err != nil {
 		return NoWork, err
 	}
-	for chunk := range slices.Chunk(links, maxBatchLinkCount) {
+	for chunk := range slices.Chunk(links, MaxBatchLinkCount) {
 		// A failure of the ledger is no error of this disk.
 		for backoff := (platform.Backoff{Min: retryDelay / 10, Max: retryDelay}); ; {
 			err := q.config.Committer.commitLinks(ctx, chunk, computeLimit(groups))

@@ -199,12 +199,12 @@ func (q *Queue) Flush(ctx context.Context) error {
 	return nil
 }
 
-// readOldestLinks returns the first of the closed groups that reach maxBatchLinkCount, or all, and their links.
+// readOldestLinks returns the first of the closed groups that reach MaxBatchLinkCount, or all, and their links.
 func (q *Queue) readOldestLinks(groups []*linkGroup) (links []derivedLink, _ []*linkGroup, _ error) {
 	q.fileMutex.AcquireUninterruptibly()
 	defer q.fileMutex.Release()
 	for index, group := range groups {
-		if len(links) >= maxBatchLinkCount {
+		if len(links) >= MaxBatchLinkCount {
 			return links, groups[:index], nil
 		}
 		q.mutex.Lock()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/storedir"
 )
@@ -29,6 +30,34 @@ type ReplicatedBatch struct {
 	Limit watermark.Stamp `json:"limit"`
 	// IsLost replaces the other fields if their file is damaged, or after Queue.AddLoss. Later receipts state the loss.
 	IsLost bool `json:"is_lost,omitempty"`
+}
+
+// ErasedLink states that Trace names Owner, a subject of Erasure.
+type ErasedLink struct {
+	Trace   record.TraceDigest
+	Owner   record.Owner
+	Erasure logpos.Sequence
+}
+
+// NewReplicatedBatch returns the batch of up to MaxBatchLinkCount links, which were found under the version rules. It holds only their erasures and later ones.
+func NewReplicatedBatch(links []ErasedLink, rules logpos.Sequence) *ReplicatedBatch {
+	derived, limit := make([]derivedLink, len(links)), watermark.Unbounded
+	for index, erased := range links {
+		derived[index] = derivedLink{trace: erased.Trace, marker: link.NewPendingMarker(erased.Owner.Key, erased.Erasure), named: []record.Owner{erased.Owner}}
+		limit.Sequence = min(limit.Sequence, erased.Erasure-1)
+	}
+	return &ReplicatedBatch{Links: encodeLinks(derived), Rules: rules, Limit: limit}
+}
+
+// ListErasedLinks returns the links of b that name only their erased subject, as those of NewReplicatedBatch do.
+func (b *ReplicatedBatch) ListErasedLinks() (erased []ErasedLink, err error) {
+	links, err := appendDecodedLinks(nil, b.Links)
+	for _, derived := range links {
+		if derived.marker != retainedMarker && len(derived.named) == 1 && derived.named[0].Key == derived.marker.Key {
+			erased = append(erased, ErasedLink{derived.trace, derived.named[0], logpos.Sequence(link.GetMarkerNumber(derived.marker))})
+		}
+	}
+	return erased, err
 }
 
 // replicateGroups replicates those of the closed groups that are not replicated yet.
@@ -60,7 +89,7 @@ func (q *Queue) replicateGroup(ctx context.Context, group *linkGroup) (err error
 		return err
 	}
 	links = slices.DeleteFunc(slices.Clone(links), func(derived derivedLink) bool { return derived.isInLinkShard })
-	for chunk := range slices.Chunk(links, maxBatchLinkCount) {
+	for chunk := range slices.Chunk(links, MaxBatchLinkCount) {
 		if err := q.sendBatch(ctx, &ReplicatedBatch{Links: encodeLinks(chunk), Rules: rules, Limit: group.limit}); err != nil {
 			return err
 		}
@@ -96,7 +125,7 @@ func (c *Committer) CommitBatches(ctx context.Context, batches []ReplicatedBatch
 	if _, err := c.Tombstones.WaitFor(ctx, rules); err != nil {
 		return err
 	}
-	for chunk := range slices.Chunk(links, maxBatchLinkCount) {
+	for chunk := range slices.Chunk(links, MaxBatchLinkCount) {
 		if err := c.commitLinks(ctx, chunk, limit); err != nil {
 			return err
 		}

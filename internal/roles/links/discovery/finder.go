@@ -137,6 +137,8 @@ type Findings struct {
 	Links []tombstone.Link
 	// OldestPending is the earliest arrival of a pending marker among Links, or 0.
 	OldestPending time.Duration
+	// Deferred has the links that Links removes from link rows and records without a final verdict. The ledger must retain them before it has Links (I13).
+	Deferred []DeferredLink
 }
 
 // pass is one call of FindLinks.
@@ -167,6 +169,8 @@ type pass struct {
 	vetoesLaterMentions bool
 	// hasUnresolvedRecords is set once a read of records has returned a row of unresolvedTrace.
 	hasUnresolvedRecords bool
+	// defersLinks makes the pass call deferUnverifiedLinks.
+	defersLinks bool
 	// linkedOwners, unless nil, gets the owner lists of completeOwners as link rows and stored owners show them, if History has outdated records.
 	linkedOwners map[record.TraceDigest][]record.Owner
 	// needsAllNodes makes the pass fail unless it can read the derived links of every node.
@@ -189,7 +193,7 @@ type pass struct {
 // FindLinks commits the link tombstones for request. A failure to read is a *SourceError.
 func (f *Finder) FindLinks(ctx context.Context, request Request) (Cursor, error) {
 	// The rounds through this one hold only rows that precede p.offsets.
-	p, round := &pass{Finder: f, Request: request, isOnLeader: true}, f.GetLayout().Committed
+	p, round := &pass{Finder: f, Request: request, isOnLeader: true, defersLinks: true}, f.GetLayout().Committed
 	if err := p.waitForErasureEntries(ctx); err != nil {
 		return request.Cursor, err
 	}
@@ -374,6 +378,9 @@ func (p *pass) resolveTraces(ctx context.Context, traces []record.TraceDigest) (
 		if summary.oldestPending != 0 && len(summary.erased) > 0 {
 			found.OldestPending = min(cmp.Or(found.OldestPending, summary.oldestPending), summary.oldestPending)
 		}
+	}
+	if p.defersLinks && p.hasUnresolvedRecords {
+		p.deferUnverifiedLinks(&found, summariesByTrace)
 	}
 	for index := range found.Links {
 		p.markLastingVeto(&found.Links[index], summariesByTrace[found.Links[index].Trace])

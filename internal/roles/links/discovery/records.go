@@ -154,8 +154,13 @@ func (p *pass) selectErasedTraces(traces []record.TraceDigest, summariesByTrace 
 	if selected = encodeHashes(erased); p.isDerived {
 		return selected, &arrivalRange{first: -AnyArrival, last: AnyArrival}
 	}
-	// A link reaches back one horizon, and the values that keep those records one more.
-	return selected, p.newOutdatedRange(oldestArrival - 2*p.Horizon.Get())
+	return selected, p.newOutdatedRange(p.findOldestValueArrival(oldestArrival))
+}
+
+// findOldestValueArrival returns the earliest arrival of a value that counts for a link with linkArrival.
+// A link reaches back one horizon, and the values that keep those records one more.
+func (p *pass) findOldestValueArrival(linkArrival time.Duration) time.Duration {
+	return linkArrival - 2*p.Horizon.Get()
 }
 
 // listValues returns the subjects of key among e.owners.

@@ -18,7 +18,8 @@ import (
 const digestBytes = len(record.SubjectDigest{})
 
 // InvalidateOwners commits a link tombstone with InvalidatesOwner for each trace from before the rule change request.Through
-// that has an unlinked owner among subjects, a concatenation of digests that are not erased yet. It ignores request.After and request.Cursor.
+// that has an unlinked or unverified owner among subjects, a concatenation of digests that are not erased yet. Findings.Deferred has
+// those that no identity vetoes, for the discovery of their erasure to decide or count. It ignores request.After and request.Cursor.
 func (f *Finder) InvalidateOwners(ctx context.Context, request Request, subjects []byte) error {
 	if MayStoreVetoedOwners(request.Map) {
 		if err := f.invalidateVetoedMentions(ctx, request, subjects); err != nil {
@@ -76,13 +77,16 @@ func (f *Finder) invalidateVetoedMentions(ctx context.Context, request Request, 
 
 // newReleasePass returns a pass that reads no partition yet, and commits a release for each link tombstone that isReleased accepts.
 func (f *Finder) newReleasePass(request Request, isReleased func(*tombstone.Link) bool) *pass {
-	p := &pass{Finder: f, Request: request, isOnLeader: true, offsets: make([]logpos.Offset, len(request.Map.Partitions))}
+	p := &pass{Finder: f, Request: request, isOnLeader: true, defersLinks: true, offsets: make([]logpos.Offset, len(request.Map.Partitions))}
 	p.Commit = func(ctx context.Context, found Findings) (logpos.Sequence, error) {
 		links := slices.DeleteFunc(found.Links, func(erased tombstone.Link) bool { return !isReleased(&erased) })
 		for index := range links {
+			if released := &links[index]; released.IsShared && !released.IsVetoed {
+				found.Deferred = append(found.Deferred, DeferredLink{Trace: released.Trace, Owner: released.Owner})
+			}
 			links[index].ConvertToRelease()
 		}
-		_, err := request.Commit(ctx, Findings{Links: links})
+		_, err := request.Commit(ctx, Findings{Links: links, Deferred: found.Deferred})
 		return request.Head, err
 	}
 	return p
@@ -145,7 +149,7 @@ func appendMissingOwners(dst, added []owner) []owner {
 	return dst
 }
 
-// selectTracesSharedByMovedRecords returns those of the sorted traces whose records name too many values,
+// selectTracesSharedByMovedRecords returns those of the sorted traces whose records name too many values, or are not all scanned,
 // if History.HasMovedRecords. A record that has moved into a trace has no owner of it, and no link row.
 func (p *pass) selectTracesSharedByMovedRecords(ctx context.Context, traces []record.TraceDigest) ([]record.TraceDigest, error) {
 	if len(traces) == 0 || !p.History.HasMovedRecords {
@@ -157,7 +161,7 @@ func (p *pass) selectTracesSharedByMovedRecords(ctx context.Context, traces []re
 	}
 	err := p.readRecords(ctx, traces, encodeHashes(traces), p.newOutdatedRange(-AnyArrival), summariesByTrace)
 	return slices.DeleteFunc(slices.Clone(traces), func(trace record.TraceDigest) bool {
-		return !p.KeyGroups.MayBecomeShared(summariesByTrace[trace].owners)
+		return !p.hasUnresolvedRecords && !p.KeyGroups.MayBecomeShared(summariesByTrace[trace].owners)
 	}), err
 }
 

@@ -57,6 +57,26 @@ func (p *pass) collectRecordEvidence(summariesByTrace map[record.TraceDigest]*ev
 	}
 }
 
+// DeferredLink states that Trace names Owner, and that a later search has to decide whether that links it.
+type DeferredLink struct {
+	Trace record.TraceDigest
+	Owner record.Owner
+}
+
+// deferUnverifiedLinks replaces each tombstone of found that would erase a trace from before the upgrade by a release of its
+// owner and a deferred link, because unscanned records may share or veto that trace. The release has no Shared marker.
+// An erasure through p.After is not deferred, because no later pass reads its retained links.
+func (p *pass) deferUnverifiedLinks(found *Findings, summariesByTrace map[record.TraceDigest]*evidence) {
+	for index := range found.Links {
+		erased := &found.Links[index]
+		if !erased.IsShared && erased.Erasure > p.After && p.findOldestValueArrival(summariesByTrace[erased.Trace].oldestArrival) <= p.History.OutdatedThrough {
+			found.Deferred = append(found.Deferred, DeferredLink{erased.Trace, erased.Owner})
+			erased.SetVerdict(link.Vetoed)
+			erased.InvalidatesOwner = true
+		}
+	}
+}
+
 // removeUnverifiedOwners returns owners, those of a record of trace, without the subjects that only records and derived links show,
 // if unscanned records may share or veto that trace. The erasure of such a subject takes a search that waits for the scan.
 func (p *pass) removeUnverifiedOwners(trace record.TraceDigest, owners []record.Owner) []record.Owner {
