@@ -51,11 +51,28 @@ func TestCompatibleAPIsFindWhatTheyDisplay(t *testing.T) {
 	t.Run("JaegerIndexedKeys", f.testIndexedKeysAsTags)
 	t.Run("JaegerSubjectKeys", f.testDisplayedSubjectTags)
 	t.Run("JaegerTextIDs", f.testTextIDsThatResembleOtherTypes)
+	t.Run("JaegerIntegerService", f.testIntegerService)
 	t.Run("LokiLabels", f.testDisplayedLabels)
 	t.Run("LokiNumbers", f.testLongNumbersAndInvalidJSON)
 	t.Run("StartZero", f.testListingsFromTimeZero)
 	t.Run("MixedTemporality", f.testMixedTemporality)
 	t.Run("LabelText", f.testLabelText)
+}
+
+func (f *fixture) testIntegerService(t *testing.T) {
+	body := fmt.Sprintf(`{"resourceSpans":[{"resource":{"attributes":%s},"scopeSpans":[{"spans":[{"traceId":%s,"spanId":"0000000000000001","name":"poll","startTimeUnixNano":%d}]}]}]}`,
+		formatAttributes("service.name", `"intValue":4711`), formatTraceID(0x4711), f.start.UnixNano())
+	if code, reply := sendRequest(t, http.MethodPost, f.url+"/v1/traces", body, http.Header{"Content-Type": {"application/json"}}); code != http.StatusOK {
+		t.Fatalf("ingest = %d: %s", code, reply)
+	}
+	harness.WaitUntil(t, "the service is listed", func() error {
+		if reply := getBody(t, f.url+"/jaeger/api/services"); !strings.Contains(reply, `"4711"`) {
+			return fmt.Errorf("the services are %s, expected 4711", reply)
+		}
+		return nil
+	})
+	f.expectJSON(t, "/jaeger/api/services/4711/operations", `["poll"]`, "data")
+	f.expectJSON(t, "/jaeger/api/traces?service=4711", `["poll"]`, "data", 0, "spans", "*", "operationName")
 }
 
 func (f *fixture) testDisplayedTags(t *testing.T) {

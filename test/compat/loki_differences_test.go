@@ -22,7 +22,7 @@ const (
 	queryError = "query error"
 )
 
-// lokiDifference is an open bug: a query whose result is not that of Loki.
+// lokiDifference is a query whose result in release 0.4.0 is not that of Loki.
 type lokiDifference struct {
 	// name is also the service of lines.
 	name  string
@@ -31,51 +31,59 @@ type lokiDifference struct {
 	attributes object
 	// query has %[1]s for the selector of lines.
 	query string
-	// expected and knownWrong are sorted lines or sample values. Any third result fails the test.
-	expected, knownWrong []string
+	// expected has sorted lines or sample values.
+	expected []string
 }
 
 var lokiDifferences = []lokiDifference{
 	{name: "MetricOverParserErrors", lines: []string{`{"fare": 8}`, `plain text`},
-		query: `sum(count_over_time(%[1]s | json [1m]))`, expected: []string{queryError}, knownWrong: []string{"2"}},
+		query: `sum(count_over_time(%[1]s | json [1m]))`, expected: []string{queryError}},
 	{name: "ComparisonWithText", lines: []string{`seats=6`, `seats=many`},
-		query: `%[1]s | logfmt | seats > 4`, expected: []string{`seats=6`, `seats=many`}, knownWrong: []string{`seats=6`}},
+		query: `%[1]s | logfmt | seats > 4`, expected: []string{`seats=6`, `seats=many`}},
 	{name: "UnwrapOfText", lines: []string{"waited 4", "waited 70\n"},
-		query: `sum(sum_over_time(%[1]s | pattern "waited <seconds>" | unwrap seconds [1m]))`, expected: []string{queryError}, knownWrong: []string{"4"}},
+		query: `sum(sum_over_time(%[1]s | pattern "waited <seconds>" | unwrap seconds [1m]))`, expected: []string{queryError}},
 	{name: "NumberOnSubjectKey", lines: []string{`paid`, `refund for user 73550912`}, attributes: object{"userId": "73550912"},
-		query: `%[1]s | userId=73550912`, expected: []string{`paid`}, knownWrong: []string{`paid`, `refund for user 73550912`}},
+		query: `%[1]s | userId=73550912`, expected: []string{`paid`}},
 	{name: "SeriesOfFilteredLabel", lines: []string{`zone=east`, `zone=west`, `zone=west`},
-		query: `count_over_time(%[1]s | logfmt | zone=~"east|west" [1m])`, expected: []string{"1", "2"}, knownWrong: []string{"3"}},
+		query: `count_over_time(%[1]s | logfmt | zone=~"east|west" [1m])`, expected: []string{"1", "2"}},
 	{name: "AddressWithPort", lines: []string{`from=203.0.113.9`, `from=203.0.113.9:443`},
-		query: `%[1]s | logfmt | from = ip("203.0.113.0/28")`, expected: []string{`from=203.0.113.9`, `from=203.0.113.9:443`}, knownWrong: []string{`from=203.0.113.9`}},
+		query: `%[1]s | logfmt | from = ip("203.0.113.0/28")`, expected: []string{`from=203.0.113.9`, `from=203.0.113.9:443`}},
 	{name: "AddressAfterColon", lines: []string{`via 2001:db8::9`, `via:2001:db8::9`},
-		query: `%[1]s |= ip("2001:db8::/64")`, expected: []string{`via 2001:db8::9`, `via:2001:db8::9`}, knownWrong: []string{`via 2001:db8::9`}},
+		query: `%[1]s |= ip("2001:db8::/64")`, expected: []string{`via 2001:db8::9`, `via:2001:db8::9`}},
 	{name: "NegatedAddressWithoutLabel", lines: []string{`from=203.0.113.99`, `zone=east`},
-		query: `%[1]s | logfmt | from != ip("203.0.113.0/28")`, expected: []string{`from=203.0.113.99`}, knownWrong: []string{`from=203.0.113.99`, `zone=east`}},
+		query: `%[1]s | logfmt | from != ip("203.0.113.0/28")`, expected: []string{`from=203.0.113.99`}},
 	{name: "DecolorizeCharacterSet", lines: []string{"\x1b[33mlate\x1b(B\x1b[m pickup"},
-		query: `%[1]s | decolorize`, expected: []string{"late pickup"}, knownWrong: []string{"late\x1b(B pickup"}},
+		query: `%[1]s | decolorize`, expected: []string{"late pickup"}},
 	{name: "DecolorizeCursorMovement", lines: []string{"\x1b[1A\x1b[33mlate\x1b[0m pickup"},
-		query: `%[1]s | decolorize`, expected: []string{"late pickup"}, knownWrong: []string{"\x1b[1Alate pickup"}},
+		query: `%[1]s | decolorize`, expected: []string{"late pickup"}},
 	{name: "JSONFieldBeforeDefect", lines: []string{`{"fare": 1}`, `{"fare": 2} suffix`, `{"fare": 4, "note": "trunc`, `{"fare": 8, "surge": NaN}`},
-		query: `sum(sum_over_time(%[1]s | json fare | drop __error__ | unwrap fare [1m]))`, expected: []string{"15"}, knownWrong: []string{"1"}},
+		query: `sum(sum_over_time(%[1]s | json fare | drop __error__ | unwrap fare [1m]))`, expected: []string{"15"}},
 	{name: "JSONFieldAfterEarlierParser", lines: []string{`{"zone": "outer", "payload": "{\"zone\": \"inner\"}"}`},
-		query: `%[1]s | json | line_format "{{.payload}}" | json zone="zone" | line_format "{{.zone}}"`, expected: []string{"inner"}, knownWrong: []string{"outer"}},
+		query: `%[1]s | json | line_format "{{.payload}}" | json zone="zone" | line_format "{{.zone}}"`, expected: []string{"inner"}},
 	{name: "TemplatesOfOneStage", lines: []string{`origin=airport target=harbor`},
 		query:    `%[1]s | logfmt | label_format origin="{{.target}}", target="{{.origin}}" | line_format "{{.origin}} {{.target}}"`,
-		expected: []string{"harbor airport"}, knownWrong: []string{"harbor harbor"}},
+		expected: []string{"harbor airport"}},
 	{name: "LogfmtEscapeAndLineBreak", lines: []string{"note=\"gate \\\"B\\\"\nclosed\""},
-		query: `%[1]s | logfmt | line_format "[{{.note}}]"`, expected: []string{"[gate \"B\"\nclosed]"}, knownWrong: []string{"[]"}},
+		query: `%[1]s | logfmt | line_format "[{{.note}}]"`, expected: []string{"[gate \"B\"\nclosed]"}},
 	{name: "LogfmtEscapedApostrophe", lines: []string{`note="driver\'s side"`},
-		query: `%[1]s | logfmt | line_format "[{{.note}}]"`, expected: []string{"[driver's side]"}, knownWrong: []string{"[]"}},
+		query: `%[1]s | logfmt | line_format "[{{.note}}]"`, expected: []string{"[driver's side]"}},
 	{name: "DivisionByZero", lines: []string{`timeout`},
-		query: `sum(count_over_time(%[1]s[1m])) / vector(0)`, expected: []string{"NaN"}, knownWrong: []string{"+Inf"}},
+		query: `sum(count_over_time(%[1]s[1m])) / vector(0)`, expected: []string{"NaN"}},
 	{name: "SpanIDAttribute", lines: []string{`first`, `second`}, attributes: object{"span_id": "00c0ffee00c0ffee"},
 		query: `%[1]s | span_id="00c0ffee00c0ffee"`, expected: []string{`first`}},
 	{name: "TraceIDAttribute", lines: []string{`first`, `second`}, attributes: object{"trace_id": "00c0ffee00c0ffee00c0ffee00c0ffee"},
 		query: `%[1]s | trace_id="00c0ffee00c0ffee00c0ffee00c0ffee"`, expected: []string{`first`}},
+	{name: "SeriesOfMetadata", lines: []string{`first`, `second`, `third`}, attributes: object{"zone": "east"},
+		query: `count_over_time(%[1]s[1m])`, expected: []string{"1", "2"}},
+	{name: "SeriesOfUnnamedField", lines: []string{`zone=east`, `zone=west`, `zone=west`},
+		query: `count(count_over_time(%[1]s | logfmt [1m]))`, expected: []string{"2"}},
+	{name: "ComparisonWithTextAttribute", lines: []string{`first`, `second`}, attributes: object{"seats": "many"},
+		query: `%[1]s | seats > 4 | __error__="LabelFilterErr"`, expected: []string{`first`}},
+	{name: "MetricOverComparisonErrors", lines: []string{`first`, `second`}, attributes: object{"seats": "many"},
+		query: `sum(count_over_time(%[1]s | seats > 4 [1m]))`, expected: []string{queryError}},
 	// The query names the label that the API returns for the attribute.
 	{name: "LabelWithLeadingDigit", lines: []string{`first`, `second`}, attributes: object{"5g.band": "n78"},
-		query: `%[1]s | %[2]s="n78"`, expected: []string{`first`}, knownWrong: []string{queryError}},
+		query: `%[1]s | %[2]s="n78"`, expected: []string{`first`}},
 }
 
 func (d lokiDifference) formatSelector() string { return fmt.Sprintf("{service_name=%q}", d.name) }
@@ -153,14 +161,9 @@ func (f *fixture) testLokiDifferences(t *testing.T) {
 	for _, difference := range lokiDifferences {
 		t.Run(difference.name, func(t *testing.T) {
 			query := fmt.Sprintf(difference.query, difference.formatSelector(), f.findAttributeLabel(t, difference))
-			var violation error
 			if actual := f.evaluateLogQL(t, query); !slices.Equal(actual, difference.expected) {
-				violation = fmt.Errorf("%s returns %q, expected %q", query, actual, difference.expected)
-				if !slices.Equal(actual, difference.knownWrong) {
-					t.Fatalf("%v, or %q while the bug is open", violation, difference.knownWrong)
-				}
+				t.Errorf("%s returns %q, expected %q", query, actual, difference.expected)
 			}
-			require.ExpectFailure(t, "LogQL differs from Loki", violation)
 		})
 	}
 }

@@ -156,7 +156,7 @@ func (f *fixture) testLokiPipelines(t *testing.T) {
 	instant := f.formatTime(pipelineStartSeconds + 10)
 	for query, expected := range map[string]string{
 		`sum(rate(%[1]s |= "code" [16s])) / sum(rate(%[1]s[16s])) * 3 > 0.5`:                       `["2"]`,
-		`sort_desc(max_over_time(%[1]s | json c="code" | unwrap c [1m]) by (detected_level))`:      `["502", "200"]`,
+		`sort_desc(max_over_time(%[1]s | json c="code" | unwrap c [1m]) by (detected_level))`:      `["502", "404", "200"]`,
 		"sum(sum_over_time(%[1]s | regexp `code=(?P<c>\\d+)` | unwrap c [1m])) or vector(0)":       `["429"]`,
 		`sum(bytes_over_time(%[1]s | logfmt | line_format "{{.msg}}" |> "try<_>" [1m])) + 1`:       `["10"]`,
 		`absent_over_time(%[1]s[1m] offset 1m) and absent_over_time(%[1]s |= "no such text" [1m])`: `["1"]`,

@@ -58,7 +58,7 @@ func (f *fixture) testLoki(t *testing.T) {
 	f.expectJSON(t, buildPath("/loki/api/v1/label/detected_level/values", "query", `{service_name="pricing"}`), `["error", "info"]`, "data")
 	f.expectJSON(t, buildPath("/loki/api/v1/label/service_name/values", "start", f.formatTime(59), "end", f.formatTime(102)), `["dispatch", "pricing"]`, "data")
 	f.expectJSON(t, buildPath("/loki/api/v1/series", "match[]", `{service_name="pricing"}`), `[{"k8s_pod_name": "pricing-0", "service_name": "pricing"}]`, "data")
-	f.expectJSON(t, buildPath(instantPath, "query", `rate({service_name="pricing"}[20s])`, "time", f.formatTime(30)),
+	f.expectJSON(t, buildPath(instantPath, "query", `rate({service_name="pricing"} | drop detected_level, retry_count, severity_text, trace_id [20s])`, "time", f.formatTime(30)),
 		`[{"metric": {"k8s_pod_name": "pricing-0", "service_name": "pricing"}, "value": [`+f.formatTime(30)+`, "0.5"]}]`, "data", "result")
 
 	for _, test := range []struct {

@@ -1,6 +1,7 @@
 package loki
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -37,7 +38,10 @@ const (
 // displacedSuffix renames a record attribute whose label has another source.
 const displacedSuffix = "_extracted"
 
-// displacingLabels displace a record attribute whatever the resource holds.
+// digitPrefix precedes the label of an attribute whose key starts with a digit.
+const digitPrefix = "key_"
+
+// displacingLabels displace a record attribute whatever the resource holds. The IDs do so only if the record has their field.
 var displacingLabels = []string{labelService, labelLevel, labelSeverityText, labelTraceID, labelSpanID}
 
 // maxSelectorCount bounds the parameters match[] of one request.
@@ -52,11 +56,43 @@ func getKey(label string) expression.Key {
 		return expression.Key{Name: expression.DerivedLevel, Scope: expression.ScopeDerived}
 	case labelSeverityText:
 		return expression.Key{Name: expression.DerivedSeverityText, Scope: expression.ScopeDerived}
-	case labelTraceID:
-		return expression.Key{Name: label, IsLabel: true}
-	case labelSpanID, labelSeverityNumber:
+	case labelTraceID, labelSpanID:
+		return newFirstKey(getIDKey(label), getAttributeKey(label))
+	case labelSeverityNumber:
 		return expression.Key{Name: label}
 	}
+	if name, hasPrefix := strings.CutPrefix(label, digitPrefix); hasPrefix && name != "" && isDigit(name[0]) {
+		return newFirstKey(getAttributeKey(label), getAttributeKey(name))
+	}
+	return getAttributeKey(label)
+}
+
+// getIDKey returns the key of the field labelTraceID or labelSpanID, as its sender has set it.
+func getIDKey(label string) expression.Key {
+	return expression.Key{Name: label, IsLabel: label == labelTraceID}
+}
+
+// getTraceIndexKey returns the key of the trace of a record, which ingest can also take from an attribute.
+func getTraceIndexKey() expression.Key { return expression.Key{Name: expression.FieldTraceID} }
+
+func getBodyKey() expression.Key { return expression.Key{Name: "body"} }
+
+// getMetadataKey returns the key whose value expression.DecodeLogMetadata takes.
+func getMetadataKey() expression.Key {
+	return expression.Key{Name: expression.DerivedLogMetadata, Scope: expression.ScopeDerived}
+}
+
+// formatLabel returns the label of the attribute key.
+func formatLabel(key []byte) string {
+	var name []byte
+	if len(key) > 0 && isDigit(key[0]) {
+		name = []byte(digitPrefix)
+	}
+	return string(record.AppendLabelName(name, key))
+}
+
+// getAttributeKey is getKey for a label that comes from an attribute.
+func getAttributeKey(label string) expression.Key {
 	key := compat.GetLabelKey(label)
 	key.Scope = expression.ScopeLogLabel
 	key.FallbackPath = map[string]string{labelEventName: "event_name", labelScopeName: "scope.name", labelScopeVersion: "scope.version"}[label]
@@ -71,10 +107,12 @@ func getKey(label string) expression.Key {
 func getDisplacedKey(key expression.Key, displaced string) expression.Key {
 	extended, resourceKey := key, compat.GetLabelKey(displaced)
 	extended.FallbackPath, resourceKey.Scope = "attributes."+displaced, expression.ScopeResource
-	if slices.Contains(displacingLabels, displaced) {
+	if displaced == labelTraceID || displaced == labelSpanID {
+		resourceKey = newFirstKey(getIDKey(displaced), resourceKey)
+	} else if slices.Contains(displacingLabels, displaced) {
 		return extended
 	}
-	return expression.NewComputedKey(expression.FunctionFirst, "", key, expression.NewComputedKey(expression.FunctionLast, "", resourceKey, extended))
+	return newFirstKey(key, newLastKey(resourceKey, extended))
 }
 
 // getStreamKey returns the key whose value getStreamLabels takes.
@@ -90,18 +128,15 @@ func newSelection(view *tombstone.View, conditions []condition, start, end int64
 		selection.Filters = append(selection.Filters, c.convertToFilter())
 		if c.label != "" && c.operator == expression.Equal && !c.isNumber && c.function == "" && !c.stages.overwrites(c.label) {
 			selection.Filters = compat.AppendSubjectFilter(selection.Filters, view, c.label, c.value)
+			if id, isID := expression.ParseTraceID(c.value); isID && id != [16]byte{} && c.label == labelTraceID && !c.stages.canSet(c.label) {
+				selection.Filters = append(selection.Filters, expression.Filter{Key: getTraceIndexKey(), Operator: expression.Equal, Value: c.value})
+			}
 		}
 	}
 	return selection
 }
 
 func (c condition) convertToFilter() expression.Filter {
-	if c.isNumber && c.operator == expression.NotEqual {
-		// Unlike a negated filter of the engine, it needs the label.
-		less, greater := c, c
-		less.operator, greater.operator = expression.Less, expression.Greater
-		c.alternatives = [][]condition{{less}, {greater}}
-	}
 	if len(c.alternatives) > 0 {
 		alternatives := make([][]expression.Filter, len(c.alternatives))
 		for index, alternative := range c.alternatives {
@@ -111,14 +146,27 @@ func (c condition) convertToFilter() expression.Filter {
 		}
 		return expression.Filter{Alternatives: alternatives}
 	}
-	filter := expression.Filter{Key: expression.Key{Name: "body"}, Operator: c.operator, Value: c.value, IsNumber: c.isNumber, CompareText: !c.isNumber}
+	filter := expression.Filter{Key: getBodyKey(), Operator: c.operator, Value: c.value, IsNumber: c.isNumber, CompareText: true}
 	if c.label != "" {
 		filter.Key = c.stages.resolveKey(c.label)
 	} else if formatted := c.stages.resolveLine(); formatted != nil {
 		filter.Key = formatted[0]
 	}
-	if c.function != "" {
+	switch {
+	case c.isNumber:
+		filter.Conversion = cmp.Or(c.function, expression.FunctionNumber)
+	case c.function != "" && c.label == "":
 		filter.Key = expression.NewComputedKey(c.function, c.argument, filter.Key)
+	case c.function != "":
+		// With both operators, ip needs the label and passes each line that has an error.
+		if operand := filter.Key; c.value == "true" {
+			filter.Key = expression.NewComputedKey(c.function, c.argument, operand)
+		} else {
+			filter.Key = newLastKey(operand, expression.NewComputedKey(c.function, c.argument, operand))
+		}
+		if c.stages.findErrorStage() >= 0 {
+			return expression.Filter{Alternatives: [][]expression.Filter{{filter}, {newTextFilter(c.stages.resolveKey(labelError), expression.NotEqual, "")}}}
+		}
 	}
 	return filter
 }
@@ -143,11 +191,10 @@ func (s labelSet) removeEmpty() labelSet {
 // convertAttributes keeps, as the engine does, the first attribute of each label form.
 func convertAttributes(keyValueList []byte) labelSet {
 	labels := labelSet{}
-	var name []byte
 	record.ForEachAttribute(keyValueList, func(key []byte, value record.Value) bool {
-		name = record.AppendLabelName(name[:0], key)
-		if _, isSet := labels[string(name)]; !isSet {
-			labels[string(name)] = compat.FormatValue(value)
+		name := formatLabel(key)
+		if _, isSet := labels[name]; !isSet {
+			labels[name] = compat.FormatValue(value)
 		}
 		return true
 	})
@@ -158,9 +205,9 @@ func getStreamLabels(resource []byte) labelSet {
 	return convertAttributes(record.ResourceAttributes(resource)).removeEmpty()
 }
 
-// getRecordLabels returns the structured metadata of row. resourceLabels is
+// getRecordLabels returns the structured metadata of row, which has level. resourceLabels is
 // convertAttributes of its resource, and the result has none of those names.
-func getRecordLabels(row *record.Row, resourceLabels labelSet) labelSet {
+func getRecordLabels(row *record.Row, level string, resourceLabels labelSet) labelSet {
 	labels, scope := convertAttributes(row.Attributes), wire.FindPayload(row.Scope, 1)
 	// A label with another source moves aside, so that no attribute is hidden.
 	setLabel := func(name, value string) {
@@ -179,10 +226,14 @@ func getRecordLabels(row *record.Row, resourceLabels labelSet) labelSet {
 		}
 	}
 	setLabel(labelService, "")
-	setLabel(labelLevel, expression.GetLevel(row))
+	setLabel(labelLevel, level)
 	setLabel(labelSeverityText, string(expression.GetSeverityText(row)))
-	setLabel(labelTraceID, string(expression.AppendSentTraceID(nil, row)))
-	setLabel(labelSpanID, string(expression.AppendID(nil, row.SpanID[:])))
+	if id := expression.AppendSentTraceID(nil, row); len(id) > 0 {
+		setLabel(labelTraceID, string(id))
+	}
+	if id := expression.AppendID(nil, row.SpanID[:]); len(id) > 0 {
+		setLabel(labelSpanID, string(id))
+	}
 	return labels.removeEmpty()
 }
 
@@ -208,6 +259,9 @@ func parseListing(ctx context.Context, r *compat.Request, selector string) (quer
 	if r.Form.Get("start") == "" && selection.StartTime == 0 {
 		err = r.BoundListing(ctx, &selection)
 	}
+	if err == nil {
+		err = adaptRequest(ctx, r, &selection)
+	}
 	return selection, err
 }
 
@@ -224,7 +278,7 @@ func handleLabelNames(ctx context.Context, r *compat.Request) (any, error) {
 	// that the line has. Structured metadata would hide the other lines of its stream.
 	names := compat.StringSet{}
 	for _, key := range keys.ResourceKeys {
-		names.Add(string(record.AppendLabelName(nil, []byte(key))))
+		names.Add(formatLabel([]byte(key)))
 	}
 	if start, end, _ := parseTimeRange(r, 0); start == end {
 		return names.ListSorted(), nil
@@ -234,7 +288,7 @@ func handleLabelNames(ctx context.Context, r *compat.Request) (any, error) {
 		candidates.Add(name)
 	}
 	for _, key := range keys.RecordKeys {
-		name := string(record.AppendLabelName(nil, []byte(key)))
+		name := formatLabel([]byte(key))
 		if _, isStreamLabel := slices.BinarySearch(streamLabels, name); isStreamLabel || slices.Contains(displacingLabels, name) {
 			candidates.Add(name + displacedSuffix)
 		}

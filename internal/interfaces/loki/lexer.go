@@ -1,6 +1,7 @@
 package loki
 
 import (
+	"regexp"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -13,7 +14,7 @@ const (
 	// tokenInvalid is a malformed string or a character outside the language.
 	tokenInvalid
 	tokenIdentifier
-	// tokenNumber starts with a digit and may have a unit, as 1.5 and 5m do.
+	// tokenNumber may have an exponent or a unit, as 1.5, .5, 1e-3 and 5m do.
 	tokenNumber
 	tokenString
 	tokenSymbol
@@ -26,6 +27,8 @@ type token struct {
 	// offset is the index of its first byte in the query.
 	offset int
 }
+
+var numberToken = regexp.MustCompile(`^(?:[0-9.]+[eE][-+][0-9])?[0-9A-Za-z_.µμ]*`)
 
 // lexer splits a query into tokens.
 type lexer struct {
@@ -57,16 +60,16 @@ func (l *lexer) readToken() token {
 				result.kind, size = tokenString, len(quoted)
 			}
 		}
+	case isDigit(rest[0]) || rest[0] == '.' && len(rest) > 1 && isDigit(rest[1]):
+		result.kind, result.text = tokenNumber, numberToken.FindString(rest)
+		size = len(result.text)
 	case isWordCharacter(rest[0]):
-		if result.kind = tokenIdentifier; isDigit(rest[0]) {
-			result.kind = tokenNumber
-		}
-		for size < len(rest) && (isWordCharacter(rest[size]) || (rest[size] == '.' && result.kind == tokenNumber)) {
+		for size < len(rest) && isWordCharacter(rest[size]) {
 			size++
 		}
-		result.text = rest[:size]
+		result.kind, result.text = tokenIdentifier, rest[:size]
 	default:
-		for symbol := range strings.FieldsSeq("|= |~ |> != !~ !> =~ == >= <= | = > < { } ( ) [ ] , + - * / % ^") {
+		for symbol := range strings.FieldsSeq("/* // |= |~ |> != !~ !> =~ == >= <= | = > < { } ( ) [ ] , + - * / % ^") {
 			if strings.HasPrefix(rest, symbol) {
 				result.kind, result.text, size = tokenSymbol, symbol, len(symbol)
 				break

@@ -132,6 +132,9 @@ func searchLogs(ctx context.Context, r *compat.Request, selection query.Query, s
 	if direction != "backward" && direction != "forward" {
 		return nil, status.Errorf(status.InvalidArgument, "direction must be backward or forward")
 	}
+	if err := adaptRequest(ctx, r, &selection); err != nil {
+		return nil, err
+	}
 	rows, err := r.Engine.SearchToLimit(ctx, r.View, query.SearchRequest{Query: selection, Limit: limit, OldestFirst: direction == "forward"})
 	if err != nil {
 		return nil, err

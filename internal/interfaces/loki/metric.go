@@ -21,6 +21,14 @@ type steps struct{ start, interval, count int64 }
 
 func (s steps) getTime(index int64) int64 { return s.start + index*s.interval }
 
+// findDelay returns the time from instant to the first step that is not before it.
+func (s steps) findDelay(instant int64) int64 {
+	if instant <= s.start || s.count == 1 {
+		return s.start - instant
+	}
+	return (s.interval - (instant-s.start)%s.interval) % s.interval
+}
+
 type point struct {
 	// time is in Unix nanoseconds.
 	time  int64
@@ -52,8 +60,22 @@ type evaluation struct {
 
 func newEvaluation(r *compat.Request, times steps) *evaluation {
 	return &evaluation{view: r.View, chargeMemory: r.Memory.Charge, times: times, count: func(ctx context.Context, request query.CountRequest) (*query.CountResult, error) {
+		if err := adaptRequest(ctx, r, &request.Query, listKeys(request)...); err != nil {
+			return nil, err
+		}
 		return r.Engine.Count(ctx, r.View, request)
 	}}
+}
+
+// listKeys returns the address of each key of request outside its filters.
+func listKeys(request query.CountRequest) (keys []*expression.Key) {
+	for index := range request.GroupBy {
+		keys = append(keys, &request.GroupBy[index])
+	}
+	if request.Measure != nil {
+		keys = append(keys, request.Measure)
+	}
+	return keys
 }
 
 // evaluateMetric returns the series that have at least one point.

@@ -74,6 +74,17 @@ func selectRows(t *testing.T, rows []record.Row, selection query.Query) []record
 	})
 }
 
+// countRows evaluates request as a storage node does.
+func countRows(t *testing.T, rows []record.Row, request query.CountRequest) (*query.CountResult, error) {
+	grouper := expression.NewGrouper(record.Logs, expression.Grouping{GroupBy: request.GroupBy, Step: request.Step, StepOrigin: request.StepOrigin, Measure: request.Measure})
+	grouper.BeginPage()
+	for _, row := range selectRows(t, rows, request.Query) {
+		require.NoError(t, grouper.AddRows(&row, 1))
+	}
+	groups, err := expression.DecodeGroups(&grouper.Groups, len(request.GroupBy))
+	return &query.CountResult{Groups: groups}, err
+}
+
 // modelVector holds the value of each series by its labels, as in "a=1 b=2".
 type modelVector map[string]float64
 
@@ -181,12 +192,15 @@ var metricModels = []modelCase{
 	{source: `max by (path) (count_over_time({app=~"json"} | json [1m]))`, getVector: func(w modelWindow) modelVector {
 		counts := map[string]int{}
 		return reduceLines(w("json", 0), slices.Max, func(l modelLine) (string, int) {
-			counts[l.pod+l.path]++
-			return "path=" + l.path, counts[l.pod+l.path]
+			series := fmt.Sprint(l.pod, l.path, " ", l.code, l.duration)
+			counts[series]++
+			return "path=" + l.path, counts[series]
 		})
 	}},
 	{source: `sum without (pod) (bytes_rate({app=~"access"} | pattern "<_>GET <path>\"" [1m])) * 60`, getVector: func(w modelWindow) modelVector {
-		return reduceLines(w("access", 0), sumValues, func(l modelLine) (string, int) { return "app=access path=" + l.path, len(l.text) })
+		return reduceLines(w("access", 0), sumValues, func(l modelLine) (string, int) {
+			return "app=access detected_level=unknown path=" + l.path, len(l.text)
+		})
 	}},
 	{source: `bytes_over_time({app=~"json"} | json | line_format "{{.ms}}" | keep pod, code [1m])`, getVector: func(w modelWindow) modelVector {
 		return reduceLines(w("json", 0), sumValues, func(l modelLine) (string, int) {
@@ -194,13 +208,15 @@ var metricModels = []modelCase{
 		})
 	}},
 	{source: `avg_over_time({app=~"json|access"} | json | unwrap ms | __error__="" [1m])`, getVector: func(w modelWindow) modelVector {
-		return reduceLines(w("json", 0), averageValues, func(l modelLine) (string, int) { return "app=json pod=" + l.pod, l.duration })
+		return reduceLines(w("json", 0), averageValues, func(l modelLine) (string, int) {
+			return fmt.Sprint("app=json code=", l.code, " detected_level=unknown path=", l.path, " pod=", l.pod), l.duration
+		})
 	}},
 	{source: `min(min_over_time({app=~"logfmt"} | logfmt | unwrap duration(took) [1m])) * 1000`, getVector: func(w modelWindow) modelVector {
 		return reduceLines(w("logfmt", 0), slices.Min, func(l modelLine) (string, int) { return "", l.duration })
 	}},
 	{source: `max_over_time({app=~"logfmt"}[1m] | logfmt size | unwrap bytes(size)) without (app)`, getVector: func(w modelWindow) modelVector {
-		return reduceLines(w("logfmt", 0), slices.Max, func(l modelLine) (string, int) { return "pod=" + l.pod, 1000 * l.duration })
+		return reduceLines(w("logfmt", 0), slices.Max, func(l modelLine) (string, int) { return "detected_level=unknown pod=" + l.pod, 1000 * l.duration })
 	}},
 	{source: `sum(rate({} | json | unwrap ms [1m])) * 120 - sum(sum_over_time({} | json | unwrap ms [1m]))`, getVector: func(w modelWindow) modelVector {
 		return reduceLines(w("json", 0), sumValues, func(l modelLine) (string, int) { return "", l.duration })
@@ -211,6 +227,16 @@ var metricModels = []modelCase{
 			rank := 0.9 * float64(len(values)-1)
 			return values[int(rank)] + (rank-math.Floor(rank))*(values[int(math.Ceil(rank))]-values[int(rank)])
 		}, func(l modelLine) (string, int) { return "path=" + l.path, l.duration })
+	}},
+	{source: `max by (path) (count_over_time({app=~"json"} | json | drop ms, code [1m]))`, getVector: func(w modelWindow) modelVector {
+		counts := map[string]int{}
+		return reduceLines(w("json", 0), slices.Max, func(l modelLine) (string, int) {
+			counts[l.pod+l.path]++
+			return "path=" + l.path, counts[l.pod+l.path]
+		})
+	}},
+	{source: `sum by (path) (60 * rate({app=~"json"} | json | code != 200 [1m]) / 2) * 2`, getVector: func(w modelWindow) modelVector {
+		return reduceLines(w("json", 0), sumValues, func(l modelLine) (string, int) { return skipUnless(l.code != 200, "path="+l.path), 1 })
 	}},
 	{source: `absent_over_time({app=~"json"}[1m])`, getVector: func(w modelWindow) modelVector {
 		return modelVector{"": 1}.mapValues(func(string, float64) float64 { return keepIf(len(w("json", 0)) == 0, 1) })
@@ -223,13 +249,11 @@ func TestMetricQueriesMatchAModel(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		lines, rows := generateLines(random)
 		count := func(_ context.Context, request query.CountRequest) (*query.CountResult, error) {
-			grouper := expression.NewGrouper(record.Logs, expression.Grouping{GroupBy: request.GroupBy, Step: request.Step, StepOrigin: request.StepOrigin, Measure: request.Measure})
-			grouper.BeginPage()
-			for _, row := range selectRows(t, rows, request.Query) {
-				require.NoError(t, grouper.AddRows(&row, 1))
+			// The releases agree on the generated lines.
+			if seed == 1 {
+				new(downgrade).rewriteRequest(&request.Query, listKeys(request))
 			}
-			groups, err := expression.DecodeGroups(&grouper.Groups, len(request.GroupBy))
-			return &query.CountResult{Groups: groups}, err
+			return countRows(t, rows, request)
 		}
 		times := steps{start: (950 + random.Int64N(20)) * 1e9, interval: (20 + random.Int64N(60)) * 1e9, count: 24}
 		if seed == 0 {

@@ -3,6 +3,7 @@ package loki
 import (
 	"context"
 	"errors"
+	"math"
 	"strconv"
 	"strings"
 	"time"
@@ -26,6 +27,9 @@ var (
 	operatorParser = promqlparser.NewParser(promqlparser.Options{})
 	operatorEngine = promql.NewEngine(promql.EngineOpts{MaxSamples: maxSampleCount, Timeout: query.Timeout, LookbackDelta: time.Millisecond, Parser: operatorParser})
 )
+
+// operatorLabelPrefix precedes each label in the engine, which would otherwise treat one such as __name__ specially.
+const operatorLabelPrefix = "label_"
 
 // checkOperands validates the types in a result of parseMetric, and reports whether it is a scalar.
 func checkOperands(text string) (isScalar bool, _ error) {
@@ -77,7 +81,12 @@ func (s *rangeSeriesSet) At() storage.Series {
 	for index, p := range s.current.Values {
 		points[index] = promql.FPoint{T: (p.time - s.times.start) / max(s.times.interval, 1) * 1000, F: p.value}
 	}
-	return promql.NewStorageSeries(promql.Series{Metric: labels.FromMap(s.current.Metric), Floats: points})
+	builder := labels.NewScratchBuilder(len(s.current.Metric))
+	for name, value := range s.current.Metric {
+		builder.Add(operatorLabelPrefix+name, value)
+	}
+	builder.Sort()
+	return promql.NewStorageSeries(promql.Series{Metric: builder.Labels(), Floats: points})
 }
 
 func (*rangeSeriesSet) Err() error                        { return nil }
@@ -89,13 +98,67 @@ func (e *evaluation) applyOperators(ctx context.Context, parsed parsedQuery, res
 	if err := e.chargeMemory(2 * int(e.seriesCount*e.times.count) * pointBytes); err != nil {
 		return nil, err
 	}
-	source := storage.QueryableFunc(func(int64, int64) (storage.Querier, error) {
-		return &rangeQuerier{storage.NoopQuerier(), e.times, results}, nil
-	})
+	root, err := operatorParser.ParseExpr(parsed.operators)
+	if err != nil {
+		return nil, convertOperatorError(err)
+	}
+	querier := &rangeQuerier{storage.NoopQuerier(), e.times, results}
+	if err := e.replaceDivisors(ctx, querier, root); err != nil {
+		return nil, err
+	}
+	matrix, err := e.evaluateExpression(ctx, querier, root)
+	if !parsed.isSorted || e.times.count > 1 {
+		seriesByLabels := map[string]*series{}
+		for _, s := range matrix {
+			seriesByLabels[s.Metric.format()] = s
+		}
+		matrix = listByKey(seriesByLabels)
+	}
+	return matrix, err
+}
+
+// replaceDivisors evaluates each divisor in node, and puts in its position a range whose zeros
+// are NaN. A division by zero is then NaN as in Loki, and not infinite as in PromQL.
+func (e *evaluation) replaceDivisors(ctx context.Context, querier *rangeQuerier, node promqlparser.Node) error {
+	for _, child := range promqlparser.Children(node) {
+		if err := e.replaceDivisors(ctx, querier, child); err != nil {
+			return err
+		}
+	}
+	division, isBinary := node.(*promqlparser.BinaryExpr)
+	if !isBinary || division.Op != promqlparser.DIV {
+		return nil
+	}
+	divisor, err := e.evaluateExpression(ctx, querier, division.RHS)
+	if err != nil {
+		return err
+	}
+	for _, s := range divisor {
+		if err := e.chargeMemory(len(s.Values) * pointBytes); err != nil {
+			return err
+		}
+		for index := range s.Values {
+			if s.Values[index].value == 0 {
+				s.Values[index].value = math.NaN()
+			}
+		}
+	}
+	if division.RHS.Type() == promqlparser.ValueTypeScalar {
+		division.RHS = &promqlparser.ParenExpr{Expr: &promqlparser.NumberLiteral{Val: divisor[0].Values[0].value}}
+	} else {
+		division.RHS = &promqlparser.VectorSelector{Name: formatRangeName(len(querier.results))}
+		querier.results = append(querier.results, divisor)
+	}
+	return nil
+}
+
+// evaluateExpression returns the series of root in the order of the engine.
+func (e *evaluation) evaluateExpression(ctx context.Context, querier *rangeQuerier, root promqlparser.Expr) ([]*series, error) {
+	source := storage.QueryableFunc(func(int64, int64) (storage.Querier, error) { return querier, nil })
 	// Only an instant query keeps the order of sort.
-	prepared, err := operatorEngine.NewInstantQuery(ctx, source, nil, parsed.operators, time.Unix(0, 0))
+	prepared, err := operatorEngine.NewInstantQuery(ctx, source, nil, root.String(), time.Unix(0, 0))
 	if e.times.count > 1 {
-		prepared, err = operatorEngine.NewRangeQuery(ctx, source, nil, parsed.operators, time.Unix(0, 0), time.Unix(e.times.count-1, 0), time.Second)
+		prepared, err = operatorEngine.NewRangeQuery(ctx, source, nil, root.String(), time.Unix(0, 0), time.Unix(e.times.count-1, 0), time.Second)
 	}
 	if err != nil {
 		return nil, convertOperatorError(err)
@@ -114,24 +177,28 @@ func (e *evaluation) applyOperators(ctx context.Context, parsed parsedQuery, res
 			matrix = append(matrix, promql.Series{Metric: sample.Metric, Floats: []promql.FPoint{{F: sample.F}}})
 		}
 	}
-	converted, seriesByLabels := make([]*series, len(matrix)), map[string]*series{}
+	converted := make([]*series, len(matrix))
 	for index, source := range matrix {
-		target := &series{Metric: source.Metric.Map(), Values: make([]point, len(source.Floats))}
+		target := &series{Metric: labelSet{}, Values: make([]point, len(source.Floats))}
+		source.Metric.Range(func(label labels.Label) {
+			target.Metric[strings.TrimPrefix(label.Name, operatorLabelPrefix)] = label.Value
+		})
 		for index, p := range source.Floats {
 			target.Values[index] = point{e.times.getTime(p.T / 1000), p.F}
 		}
-		converted[index], seriesByLabels[target.Metric.format()] = target, target
+		converted[index] = target
 	}
-	if parsed.isSorted && e.times.count == 1 {
-		return converted, nil
-	}
-	return listByKey(seriesByLabels), nil
+	return converted, nil
 }
 
 // convertOperatorError drops the text of err, which can hold label values (I10).
 func convertOperatorError(err error) error {
 	if _, isTooLarge := errors.AsType[promql.ErrTooManySamples](err); isTooLarge {
 		return status.Errorf(status.LimitExceeded, "the operators hold more than %d points: raise step, add filters or sum by fewer labels", maxSampleCount)
+	}
+	_, isTimeout := errors.AsType[promql.ErrQueryTimeout](err)
+	if _, isCanceled := errors.AsType[promql.ErrQueryCanceled](err); isTimeout || isCanceled || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
+		return status.Errorf(status.Unavailable, "the operators were canceled or exceeded the timeout of %s: raise step or sum by fewer labels", query.Timeout)
 	}
 	return status.Errorf(status.InvalidArgument, "LogQL error: several series of a binary operator have the same matching labels: aggregate them, or use group_left or group_right")
 }

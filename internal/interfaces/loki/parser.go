@@ -99,7 +99,9 @@ func parseQuery(source string) (parsedQuery, error) {
 func (p *parser) advance() token {
 	previous := p.current
 	if p.err == nil {
-		p.current = p.lexer.readToken()
+		if p.current = p.lexer.readToken(); p.current.kind == tokenSymbol && (p.current.text == "/*" || p.current.text == "//") {
+			p.fail("a comment with " + p.current.text + " is not supported: start it with #")
+		}
 	}
 	return previous
 }
@@ -159,7 +161,7 @@ func (p *parser) checkDepth(depth int) {
 func (p *parser) parseSelector() {
 	p.expect("{")
 	for hasMatcher := !p.isAt("}"); hasMatcher; hasMatcher = p.accept(",") {
-		p.logs.conditions = append(p.logs.conditions, p.parseLabelCondition())
+		p.addFilter([]condition{p.parseLabelCondition()})
 	}
 	p.logs.matcherCount = len(p.logs.conditions)
 	p.expect("}")
@@ -177,7 +179,7 @@ func (p *parser) parseLineFilter() {
 		case symbol[1] == '>':
 			regexes = append(regexes, p.parsePatternFilter())
 		case p.isAt("ip"):
-			filters = append(filters, p.parseAddressFilter(condition{stages: stages}, expression.FunctionContainsIP, isNegated))
+			filters = append(filters, p.parseAddressFilter(condition{stages: stages}, isNegated))
 		default:
 			value := p.expectKind(tokenString, "a string")
 			values, regexes = append(values, value), append(regexes, regexp.QuoteMeta(value))
@@ -211,15 +213,15 @@ func (p *parser) parsePatternFilter() string {
 	for _, literal := range pattern.Literals {
 		literals = append(literals, regexp.QuoteMeta(literal))
 	}
-	return "^(?s:" + strings.Join(literals, ".*") + ")$"
+	return anchorRegex(strings.Join(literals, ".+"))
 }
 
 // parseAddressFilter completes filter with the call of ip at the current token.
-func (p *parser) parseAddressFilter(filter condition, function expression.Function, isNegated bool) condition {
+func (p *parser) parseAddressFilter(filter condition, isNegated bool) condition {
 	p.advance()
 	p.expect("(")
-	filter.function, filter.argument = function, p.compileTerm(function, p.current.text).text
-	filter.operator, filter.value = pickOperator(isNegated, expression.Equal, expression.NotEqual), "true"
+	filter.function, filter.argument = expression.FunctionContainsIP, p.compileTerm(expression.FunctionContainsIP, p.current.text).text
+	filter.operator, filter.value = expression.Equal, strconv.FormatBool(!isNegated)
 	p.expectKind(tokenString, "a string")
 	p.expect(")")
 	return filter
@@ -238,6 +240,21 @@ func pickOperator(isNegated bool, positive, negated expression.Operator) express
 		return negated
 	}
 	return positive
+}
+
+// anchorRegex returns the expression that matches the texts which regex matches entirely.
+func anchorRegex(regex string) string { return "^(?s:" + regex + ")$" }
+
+// parseLabel returns the name of a label whose value the query reads.
+func (p *parser) parseLabel() string {
+	p.checkLabel(p.current.text)
+	return p.expectKind(tokenIdentifier, "a label name")
+}
+
+func (p *parser) checkLabel(label string) {
+	if label == labelErrorDetails {
+		p.fail("the label " + labelErrorDetails + " is not supported: use " + labelError)
+	}
 }
 
 // parseRegex returns an expression that is valid by itself, so that it cannot close a group around it.

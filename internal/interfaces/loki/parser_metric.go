@@ -3,6 +3,7 @@ package loki
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,6 +30,9 @@ var combinedFunctions = map[string]string{
 	"sum": "count_over_time rate bytes_over_time bytes_rate sum_over_time", "min": "min_over_time", "max": "max_over_time",
 }
 
+// scaledRange matches a result of parseMetric that multiplies or divides one range by numbers, and so commutes with sum.
+var scaledRange = regexp.MustCompile(`^(?:\([-+.0-9e]+\) \* )*range\d+(?: [*/] \([-+.0-9e]+\))*$`)
+
 func containsWord(words, word string) bool { return slices.Contains(strings.Fields(words), word) }
 
 // grouping is a by or without clause.
@@ -48,9 +52,10 @@ type rangeAggregation struct {
 	unwrappedLabel string
 	// grouping, unless nil, merges the series.
 	grouping *grouping
-	// usedLabels are named by the operations around it, up to the first that discards labels, which sets isEnclosed.
-	usedLabels []string
-	isEnclosed bool
+	// isAggregated is set if grouping is that of an aggregation around it.
+	isAggregated bool
+	// keepsErrors is set if the query asks for the samples with labelError. Otherwise one of them fails it.
+	keepsErrors bool
 }
 
 // formatRangeName returns the metric name that stands for a range aggregation in PromQL.
@@ -59,14 +64,13 @@ func formatRangeName(index int) string { return "range" + strconv.Itoa(index) }
 func formatLabelList(labels []string) string {
 	quoted := make([]string, len(labels))
 	for index, label := range labels {
-		quoted[index] = strconv.Quote(label)
+		quoted[index] = operatorLabelPrefix + label
 	}
 	return "(" + strings.Join(quoted, ",") + ")"
 }
 
 // parseMetric returns an expression as PromQL, whose operators have the same precedence.
 func (p *parser) parseMetric(depth int) string {
-	firstRange := len(p.ranges)
 	text := p.parseOperand(depth)
 	for p.isAt(binaryOperators) {
 		if p.operatorCount++; p.operatorCount > maxOperatorCount {
@@ -75,7 +79,6 @@ func (p *parser) parseMetric(depth int) string {
 		if text += " " + strings.ToLower(p.advance().text); p.accept("bool") {
 			text += " bool"
 		}
-		var usedLabels []string
 		for _, keywords := range []string{"on ignoring", "group_left group_right"} {
 			if !p.isAt(keywords) {
 				break
@@ -84,12 +87,9 @@ func (p *parser) parseMetric(depth int) string {
 			if keywords == "on ignoring" || p.isBeforeLabelList() {
 				labels = p.parseLabelList()
 			}
-			if text += " " + keyword + formatLabelList(labels); keyword != "ignoring" {
-				usedLabels = append(usedLabels, labels...)
-			}
+			text += " " + keyword + formatLabelList(labels)
 		}
 		text += " " + p.parseOperand(depth)
-		p.useLabels(firstRange, usedLabels, false)
 	}
 	return text
 }
@@ -99,15 +99,6 @@ func (p *parser) isBeforeLabelList() bool {
 	lookahead := *p
 	lookahead.parseLabelList()
 	return lookahead.err == nil
-}
-
-// useLabels makes the series of the ranges from firstRange on have labels.
-func (p *parser) useLabels(firstRange int, labels []string, discardsOthers bool) {
-	for _, r := range p.ranges[firstRange:] {
-		if !r.isEnclosed {
-			r.usedLabels, r.isEnclosed = append(r.usedLabels, labels...), discardsOthers
-		}
-	}
 }
 
 func (p *parser) parseOperand(depth int) (text string) {
@@ -140,7 +131,6 @@ func (p *parser) parseAggregation(depth int) string {
 	operator, firstRange := strings.ToLower(p.advance().text), len(p.ranges)
 	clause, parameter := p.parseGrouping(), ""
 	p.expect("(")
-	selectsSeries := containsWord("topk bottomk sort sort_desc", operator)
 	if containsWord("topk bottomk", operator) {
 		count, err := strconv.ParseUint(p.current.text, 10, 31)
 		if p.current.kind != tokenNumber || err != nil || count == 0 {
@@ -161,14 +151,19 @@ func (p *parser) parseAggregation(depth int) string {
 		return operator + "(" + operand + ")"
 	}
 	clause = cmp.Or(clause, new(grouping))
-	if operand == formatRangeName(firstRange) && p.ranges[firstRange].grouping == nil && containsWord(combinedFunctions[operator], p.ranges[firstRange].function) {
-		p.ranges[firstRange].grouping = clause
-		return operand
+	for _, r := range p.ranges[firstRange:] {
+		r.keepsErrors = r.keepsErrors || !clause.isWithout && slices.Contains(clause.labels, labelError)
+	}
+	isRange := operand == formatRangeName(firstRange)
+	if (isRange || operator == "sum" && scaledRange.MatchString(operand)) && p.ranges[firstRange].grouping == nil && containsWord(combinedFunctions[operator], p.ranges[firstRange].function) {
+		if p.ranges[firstRange].grouping, p.ranges[firstRange].isAggregated = clause, true; isRange {
+			return operand
+		}
+		return "(" + operand + ")"
 	}
 	if clause.isWithout {
 		return operator + " without" + formatLabelList(clause.labels) + "(" + parameter + operand + ")"
 	}
-	p.useLabels(firstRange, clause.labels, !selectsSeries)
 	return operator + " by" + formatLabelList(clause.labels) + "(" + parameter + operand + ")"
 }
 
@@ -184,7 +179,7 @@ func (p *parser) parseGrouping() *grouping {
 func (p *parser) parseLabelList() (labels []string) {
 	p.expect("(")
 	for hasLabel := !p.isAt(")"); hasLabel; hasLabel = p.accept(",") {
-		labels = append(labels, p.expectKind(tokenIdentifier, "a label name"))
+		labels = append(labels, p.parseLabel())
 	}
 	p.expect(")")
 	return labels
@@ -225,6 +220,7 @@ func (p *parser) parseRange() string {
 		p.fail(r.function + " takes no stage unwrap")
 	}
 	p.expect(")")
+	r.keepsErrors = slices.ContainsFunc(r.conditions, condition.asksForErrors)
 	if r.grouping = p.parseGrouping(); r.grouping != nil && !containsWord(groupableFunctions, r.function) {
 		p.fail(r.function + " takes no grouping: put it in sum")
 	}
@@ -239,25 +235,33 @@ func (p *parser) parseRangePipeline(r *rangeAggregation) {
 		}
 		p.advance()
 		p.advance()
-		r.unwrappedLabel = p.expectKind(tokenIdentifier, "a label name")
+		r.unwrappedLabel = p.parseLabel()
 		conversion := map[string]expression.Function{
 			"duration": expression.FunctionSeconds, "duration_seconds": expression.FunctionSeconds, "bytes": expression.FunctionBytes,
 		}[r.unwrappedLabel]
 		if conversion != "" && p.accept("(") {
-			r.unwrappedLabel = p.expectKind(tokenIdentifier, "a label name")
+			r.unwrappedLabel = p.parseLabel()
 			p.expect(")")
 		} else {
-			conversion = ""
+			conversion = expression.FunctionNumber
 		}
 		if p.err != nil {
 			return
 		}
-		if r.unwrapped = new(p.logs.stages.resolveKey(r.unwrappedLabel)); conversion != "" {
-			r.unwrapped = new(expression.NewComputedKey(conversion, "", *r.unwrapped))
-		}
+		r.unwrapped = new(expression.NewComputedKey(expression.FunctionSample, string(conversion), p.logs.stages.resolveKey(r.unwrappedLabel)))
 	}
 	for p.accept("|") {
-		p.logs.conditions = append(p.logs.conditions, p.parseAlternatives(0)...)
+		conditions, sample := p.parseAlternatives(0), r.unwrapped.Computation
+		if slices.ContainsFunc(conditions, condition.rejectsErrors) {
+			sample.Function = expression.FunctionLenientSample
+		} else if slices.ContainsFunc(conditions, func(c condition) bool {
+			return c.containsCondition(func(nested condition) bool { return nested.label == labelError })
+		}) {
+			// Only such a filter pays for a second conversion, which sets the label.
+			conversion := condition{label: r.unwrappedLabel, operator: expression.Equal, value: "0", isNumber: true, function: expression.Function(sample.Text)}
+			p.logs.stages, _ = p.bindConditions([]condition{conversion}, p.logs.stages, sampleError)
+		}
+		p.addFilter(conditions)
 	}
 }
 

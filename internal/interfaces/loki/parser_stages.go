@@ -35,7 +35,7 @@ func (p *parser) parsePipeline() {
 
 func (p *parser) parseStage() {
 	if !p.isAt(unsupportedStages+" json logfmt pattern regexp drop keep label_format line_format decolorize") || p.isBeforeComparison() {
-		p.logs.conditions = append(p.logs.conditions, p.parseAlternatives(0)...)
+		p.addFilter(p.parseAlternatives(0))
 		return
 	} else if p.isAt(unsupportedStages) {
 		p.fail("the stage " + p.current.text + " is not supported")
@@ -52,9 +52,7 @@ func (p *parser) parseStage() {
 	case "keep":
 		p.addStage(stage{kind: stageKeep, labels: p.parseStageLabels(name)})
 	case "label_format":
-		for hasLabel := true; hasLabel; hasLabel = p.accept(",") {
-			p.parseLabelFormat()
-		}
+		p.parseLabelFormat()
 	case "line_format":
 		p.addStage(stage{kind: stageFormatLine, terms: p.parseTemplate()})
 	case "decolorize":
@@ -112,29 +110,77 @@ func (p *parser) parseCaptureParser(function expression.Function) {
 }
 
 func (p *parser) addStage(added stage) {
-	stages, renameCount := append(p.logs.stages, added), 0
+	stages, stageCount, renameCount := append(p.logs.stages, added), 0, 0
 	for _, s := range stages {
+		if s.kind != stageCompare {
+			stageCount++
+		}
 		if s.kind == stageRename {
 			renameCount++
 		}
 	}
-	if p.logs.stages = stages; len(stages) > maxStageCount || renameCount > maxRenameCount {
+	if p.logs.stages = stages; stageCount > maxStageCount || renameCount > maxRenameCount {
 		p.fail("the query has more than " + strconv.Itoa(maxStageCount) + " parsers and changed labels, or " + strconv.Itoa(maxRenameCount) + " renamed ones")
-	} else if stages.countKeyNodes() > maxKeyNodeCount {
-		p.fail("the templates expand to more than " + strconv.Itoa(maxKeyNodeCount) + " terms: use fewer that read each other's results")
+	}
+	p.checkKeySize(stages)
+}
+
+func (p *parser) checkKeySize(stages pipeline) {
+	if counts := stages.countKeyNodes(); max(counts.label, counts.line, counts.errorLabel) > maxKeyNodeCount {
+		p.fail("the templates and comparisons expand to more than " + strconv.Itoa(maxKeyNodeCount) + " terms: use fewer that read each other's results")
 	}
 }
 
-func (p *parser) parseLabelFormat() {
-	added := stage{kind: stageRename, label: p.expectKind(tokenIdentifier, "a label name")}
-	if p.expect("="); p.current.kind != tokenIdentifier {
-		added.kind, added.terms = stageFormatLabel, p.parseTemplate()
-	} else if p.current.text == added.label {
-		p.fail("label_format renames a label to itself")
-	} else {
-		added.argument = p.advance().text
+// addFilter adds conditions that must all hold.
+func (p *parser) addFilter(conditions []condition) {
+	p.logs.stages, _ = p.bindConditions(conditions, p.logs.stages, comparisonError)
+	p.logs.conditions = append(p.logs.conditions, conditions...)
+}
+
+// bindConditions sets the stages of conditions, each of which sees the errors of those before it. It returns
+// the stages after them, in which a failed conversion sets errorValue, and a bound on the keys that they consist of.
+func (p *parser) bindConditions(conditions []condition, stages pipeline, errorValue string) (_ pipeline, totalNodeCount int) {
+	for index := 0; index < len(conditions) && p.err == nil; index++ {
+		c, nodeCount := &conditions[index], 0
+		for _, alternative := range c.alternatives {
+			_, alternativeNodeCount := p.bindConditions(alternative, stages, errorValue)
+			nodeCount += alternativeNodeCount
+		}
+		if len(c.alternatives) == 0 {
+			c.stages, nodeCount = slices.Clip(stages), stages.countKeyNodes().countCondition(*c)
+		}
+		if totalNodeCount += nodeCount; c.containsCondition(func(nested condition) bool { return nested.isNumber }) {
+			stages = append(slices.Clip(stages), stage{kind: stageCompare, comparison: &comparison{condition: *c, errorValue: errorValue, nodeCount: nodeCount}})
+			p.checkKeySize(stages)
+		}
 	}
-	p.addStage(added)
+	return stages, totalNodeCount
+}
+
+// parseLabelFormat adds a stage for each label. The templates all read the labels as they are before the first.
+func (p *parser) parseLabelFormat() {
+	var labels []string
+	templateDistance := 0
+	for hasLabel := true; hasLabel; hasLabel = p.accept(",") {
+		added := stage{kind: stageRename, label: p.parseLabel()}
+		if slices.Contains(labels, added.label) {
+			p.fail("label_format sets a label twice")
+		}
+		if p.expect("="); p.current.kind != tokenIdentifier {
+			added.kind, added.terms, added.templateDistance = stageFormatLabel, p.parseTemplate(), templateDistance
+		} else if p.current.text == added.label {
+			p.fail("label_format renames a label to itself")
+		} else {
+			added.argument = p.parseLabel()
+		}
+		if added.label == labelError || added.argument == labelError {
+			p.fail("label_format cannot set or rename " + labelError)
+		}
+		if labels = append(labels, added.label); templateDistance > 0 || added.kind == stageFormatLabel {
+			templateDistance++
+		}
+		p.addStage(added)
+	}
 }
 
 // parseAlternatives parses a label filter, and returns conditions that must all hold. As in Loki,
@@ -172,7 +218,7 @@ func (p *parser) isBeforeComparison() bool {
 }
 
 func (p *parser) parseLabelCondition() condition {
-	filter := condition{label: p.expectKind(tokenIdentifier, "a label name"), stages: slices.Clip(p.logs.stages)}
+	filter := condition{label: p.parseLabel()}
 	if !p.isAt(labelOperators) {
 		p.fail("expected one of " + labelOperators)
 	}
@@ -183,11 +229,11 @@ func (p *parser) parseLabelCondition() condition {
 	}[symbol]
 	switch {
 	case symbol == "=~" || symbol == "!~":
-		filter.value = "^(?s:" + p.parseRegex() + ")$"
+		filter.value = anchorRegex(p.parseRegex())
 	case p.current.kind == tokenString && (symbol == "=" || symbol == "!="):
 		filter.value = p.advance().text
 	case p.isAt("ip") && (symbol == "=" || symbol == "!="):
-		return p.parseAddressFilter(filter, expression.FunctionIsIP, symbol == "!=")
+		return p.parseAddressFilter(filter, symbol == "!=")
 	default:
 		filter.isNumber = true
 		filter.value, filter.function = p.parseNumericOperand()

@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/base/version"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/query"
 	"github.com/torvik/tombline/internal/roles/query/expression"
 )
 
@@ -45,11 +48,11 @@ var validMetricQueries = map[string]parsedQuery{
 		function: "rate", window: 90 * time.Minute, logQuery: logQuery{matcherCount: 1, conditions: []condition{selectsApp, {operator: expression.Contains, value: "x"}}},
 	}}},
 	`sum by (level, detected_level) (count_over_time({app="a"} | drop __error__[1d]))`: {operators: "range0", ranges: []*rangeAggregation{{
-		function: "count_over_time", window: 24 * time.Hour, grouping: &grouping{labels: []string{"level", "detected_level"}},
+		function: "count_over_time", window: 24 * time.Hour, isAggregated: true, grouping: &grouping{labels: []string{"level", "detected_level"}},
 		logQuery: logQuery{matcherCount: 1, stages: pipeline{{kind: stageDrop, label: "__error__"}}, conditions: []condition{selectsApp}},
 	}}},
 	`sum(count_over_time(({app="a"})[5s])) by (x)`: {operators: "range0", ranges: []*rangeAggregation{{
-		function: "count_over_time", window: 5 * time.Second, grouping: &grouping{labels: []string{"x"}}, logQuery: logQuery{matcherCount: 1, conditions: []condition{selectsApp}},
+		function: "count_over_time", window: 5 * time.Second, isAggregated: true, grouping: &grouping{labels: []string{"x"}}, logQuery: logQuery{matcherCount: 1, conditions: []condition{selectsApp}},
 	}}},
 	`vector(1)+vector(1)`: {operators: "vector(1) + vector(1)"},
 	`1 + -2`:              {operators: "(1) + (-2)", isScalar: true},
@@ -68,29 +71,34 @@ var invalidQueries = map[string]string{
 	`{app="a"} | logfmt --strict`:             "--strict and --keep-empty are not supported",
 	`{app="a"} | line_format "{{.rider7"`:     "invalid template",
 	`{app="a"} | line_format "{{rider7 .a}}"`: "the action is not supported",
-	`{app="a"} | line_format "{{if .rider7}}a{{end}}"`:      "if, range, with and variables are not supported",
-	`{app="a"} | label_format a="{{.rider7 | ToUpper}}"`:    "the template function ToUpper is not supported",
-	`{app="a"} | pattern "<rider7><b>"`:                     "two captures without a literal",
-	`{app="a"} | pattern "<rider7> <rider7>"`:               "is repeated",
-	`{app="a"} | regexp "rider7"`:                           "named captures",
-	`{app="a"} | drop a="rider7"`:                           "matchers in drop are not supported",
-	`{app="a"} | unpack`:                                    "the stage unpack is not supported",
-	`{app="a"} | unwrap a`:                                  "the stage unwrap needs a function",
-	`{app="a"} | a="b" or`:                                  "expected a label name",
-	`{app="a"} | (a="b"`:                                    "expected ')'",
-	`{app="a"} | latency > 5rider7`:                         "expected a finite number",
-	`{app="a"} |= ip("rider7")`:                             "expected an IP address",
-	`{app="a"} |> "<rider7>"`:                               "no named capture",
-	`topk(0, rate({app="a"}[1m]))`:                          "expected a positive integer",
-	`last_over_time({app="a"} | unwrap a [1m])`:             "the function last_over_time is not supported",
-	`label_replace(rate({app="a"}[1m]))`:                    "the function label_replace is not supported",
-	`avg_over_time({app="a"}[1m])`:                          "avg_over_time needs the stage unwrap",
-	`bytes_rate({app="a"} | unwrap a [1m])`:                 "takes no stage unwrap",
-	`rate({app="a"}[1m]) by (a)`:                            "rate takes no grouping",
-	`rate({app="a"}[1m]) offset 1h`:                         "must follow the range",
-	`rate({app="a"}[0s])`:                                   "positive duration",
-	`rate({app="a"}[1m]) or 1`:                              "not allowed in binary scalar expression",
-	`vector(1) / on (rider7) group_left (rider7) vector(1)`: "must not occur in ON and GROUP clause",
+	`{app="a"} | line_format "{{if .rider7}}a{{end}}"`:          "if, range, with and variables are not supported",
+	`{app="a"} | label_format a="{{.rider7 | ToUpper}}"`:        "the template function ToUpper is not supported",
+	`{app="a"} | pattern "<rider7><b>"`:                         "two captures without a literal",
+	`{app="a"} | pattern "<rider7> <rider7>"`:                   "is repeated",
+	`{app="a"} | regexp "rider7"`:                               "named captures",
+	`{app="a"} | drop a="rider7"`:                               "matchers in drop are not supported",
+	`{app="a"} /* rider7 */`:                                    "a comment with /* is not supported",
+	`{app="a"} | label_format a=b, a="rider7"`:                  "sets a label twice",
+	`{app="a"} | label_format a=__error__`:                      "cannot set or rename __error__",
+	`{app="a"} | json | __error_details__="rider7"`:             "__error_details__ is not supported",
+	`{app="a"}` + strings.Repeat(`| a > 1 or __error__=""`, 20): "expand to more than 1200 terms",
+	`{app="a"} | unpack`:                                        "the stage unpack is not supported",
+	`{app="a"} | unwrap a`:                                      "the stage unwrap needs a function",
+	`{app="a"} | a="b" or`:                                      "expected a label name",
+	`{app="a"} | (a="b"`:                                        "expected ')'",
+	`{app="a"} | latency > 5rider7`:                             "expected a finite number",
+	`{app="a"} |= ip("rider7")`:                                 "expected an IP address",
+	`{app="a"} |> "<rider7>"`:                                   "no named capture",
+	`topk(0, rate({app="a"}[1m]))`:                              "expected a positive integer",
+	`last_over_time({app="a"} | unwrap a [1m])`:                 "the function last_over_time is not supported",
+	`label_replace(rate({app="a"}[1m]))`:                        "the function label_replace is not supported",
+	`avg_over_time({app="a"}[1m])`:                              "avg_over_time needs the stage unwrap",
+	`bytes_rate({app="a"} | unwrap a [1m])`:                     "takes no stage unwrap",
+	`rate({app="a"}[1m]) by (a)`:                                "rate takes no grouping",
+	`rate({app="a"}[1m]) offset 1h`:                             "must follow the range",
+	`rate({app="a"}[0s])`:                                       "positive duration",
+	`rate({app="a"}[1m]) or 1`:                                  "not allowed in binary scalar expression",
+	`vector(1) / on (rider7) group_left (rider7) vector(1)`:     "must not occur in ON and GROUP clause",
 	`sum(1)`:         "expected type instant vector",
 	`sum({app="a"})`: "a log query is no operand",
 	`{app="a"} > 1`:  "the operator > is not supported here",
@@ -103,9 +111,21 @@ var invalidQueries = map[string]string{
 	`{a="a"}` + strings.Repeat("| label_format a=b", 5):                   "4 renamed",
 }
 
+// removeComparisons removes the stages that set the errors of numeric conditions, which TestPipelineErrors covers.
+func removeComparisons(stages pipeline) pipeline {
+	if stages = slices.DeleteFunc(slices.Clone(stages), func(s stage) bool { return s.kind == stageCompare }); len(stages) == 0 {
+		return nil
+	}
+	return stages
+}
+
 func TestParseQuery(t *testing.T) {
 	for source, expected := range validQueries {
 		actual, err := parseQuery(source)
+		actual.logs.stages = removeComparisons(actual.logs.stages)
+		for index, c := range actual.logs.conditions {
+			actual.logs.conditions[index].stages = removeComparisons(c.stages)
+		}
 		if actual.logs.matcherCount = 0; err != nil || !reflect.DeepEqual(actual, parsedQuery{logs: expected}) {
 			t.Errorf("parseQuery(%q) = %+v, %v, expected %+v", source, actual, err, expected)
 		}
@@ -132,6 +152,9 @@ func FuzzParseQuery(f *testing.F) {
 	for source := range invalidQueries {
 		f.Add(source)
 	}
+	for _, test := range pipelineCases {
+		f.Add(test.source)
+	}
 	f.Fuzz(func(t *testing.T, source string) {
 		parsed, err := parseQuery(source)
 		if err != nil {
@@ -146,7 +169,17 @@ func FuzzParseQuery(f *testing.F) {
 				t.Fatalf("parseQuery(%q) has the window %s", source, r.window)
 			}
 		}
-		if _, _, err := parsed.logs.stages.apply(source, labelSet{}); err != nil {
+		for _, r := range parsed.ranges {
+			request := query.CountRequest{Query: query.Query{Signal: record.Logs}, GroupBy: r.listGroupKeys(r.planSeries()), Measure: r.unwrapped}
+			for _, c := range r.conditions {
+				request.Filters = append(request.Filters, c.convertToFilter())
+			}
+			new(downgrade).rewriteRequest(&request.Query, listKeys(request))
+			if err := version.CheckFields(request, expression.LogQLGate.GetVersion()-1); err != nil {
+				t.Fatalf("the request of %q for the previous release fails with %v", source, err)
+			}
+		}
+		if _, _, err := parsed.logs.stages.apply(new(record.Row), source, labelSet{}); err != nil {
 			t.Fatalf("the stages of %q fail with %v", source, err)
 		}
 		for _, c := range conditions {

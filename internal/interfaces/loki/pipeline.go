@@ -6,14 +6,11 @@ import (
 	"strings"
 
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/query/expression"
 )
 
 const (
-	labelError = "__error__"
-	// jsonError is the value of labelError for a line that the stage json cannot parse.
-	jsonError = "JSONParserErr"
-
 	// maxLineLabelBytes bounds the names of the fields of one line, with labelOverheadBytes
 	// for each. A name repeats the keys of all objects around its field.
 	maxLineLabelBytes, labelOverheadBytes = 16 << 20, 64
@@ -39,6 +36,8 @@ const (
 	stageFormatLabel
 	// stageFormatLine sets the line to the concatenation of terms.
 	stageFormatLine
+	// stageCompare sets labelError if a label does not convert for comparison.
+	stageCompare
 )
 
 // stage changes a line or its labels.
@@ -48,7 +47,41 @@ type stage struct {
 	labels          []string
 	// terms has, for stageExtract, the value of each of labels.
 	terms []term
+	// templateDistance is the number of stages before a stageFormatLabel whose effects its terms do not see.
+	templateDistance int
+	// neededFields is the Member of expression.FunctionJSONError for a stageJSON.
+	neededFields string
+	comparison   *comparison
 }
+
+// comparison is a label filter with a number, a duration or a size.
+type comparison struct {
+	condition
+	errorValue string
+	// nodeCount is an upper bound on the keys that condition consists of.
+	nodeCount int
+	// accessor is that of getErrorKey, once apply has needed it.
+	accessor *expression.Accessor
+	monitor  *expression.RegexMonitor
+}
+
+func (c *comparison) getErrorKey() expression.Key {
+	key := expression.NewComputedKey(expression.FunctionConversionError, c.errorValue)
+	key.Computation.Filters = []expression.Filter{c.convertToFilter()}
+	return key
+}
+
+func (c *comparison) computeError(row *record.Row) string {
+	if c.accessor == nil {
+		c.accessor = new(expression.NewAccessor(record.Logs, c.getErrorKey()))
+	}
+	c.accessor.SetMonitor(c.monitor)
+	return string(c.accessor.AppendText(nil, row, new([]byte)))
+}
+
+// foreignLineStart captures the first character of a line that starts no JSON object, array or string.
+// As in Loki, json with a list of fields reports only such a line.
+var foreignLineStart = new(parser).compileTerm(expression.FunctionRegexp, `^[ \t\r\n]*(?P<start>[^ \t\r\n{\["])`)
 
 // term is the value of label, or if that is empty the result of function for the line.
 type term struct {
@@ -60,8 +93,11 @@ type term struct {
 func (s stage) isParser() bool { return s.kind <= stageExtract }
 
 func (s stage) parsesJSON() bool {
-	return s.kind == stageJSON || s.kind == stageExtract && s.terms[0].function == expression.FunctionJSONPath
+	return s.kind == stageJSON || s.kind == stageExtract && len(s.terms) > 0 && s.terms[0].function == expression.FunctionJSONPath
 }
+
+// replacesFields reports whether a field of the parser s replaces a label that an earlier stage has set.
+func (s stage) replacesFields() bool { return s.kind == stageExtract && s.parsesJSON() }
 
 func (s stage) removes(label string) bool {
 	return s.kind == stageDrop && label == s.label || s.kind == stageRename && label == s.argument ||
@@ -75,7 +111,7 @@ func (s stage) findField(name string) (_ term, found bool) {
 		return term{function: expression.FunctionJSON, text: name}, true
 	case s.kind == stageLogfmt:
 		return term{function: expression.FunctionLogfmt, text: name}, true
-	case index >= 0:
+	case index >= 0 && s.kind == stageExtract:
 		return s.terms[index], true
 	}
 	return term{}, false
@@ -87,6 +123,10 @@ type pipeline []stage
 
 func newFirstKey(keys ...expression.Key) expression.Key {
 	return expression.NewComputedKey(expression.FunctionFirst, "", keys...)
+}
+
+func newLastKey(keys ...expression.Key) expression.Key {
+	return expression.NewComputedKey(expression.FunctionLast, "", keys...)
 }
 
 // resolveLine returns the key that holds the line after p, or nothing if that is the body.
@@ -126,16 +166,23 @@ func (p pipeline) resolveKey(label string) expression.Key {
 	}
 	earlier, last := p[:len(p)-1], p[len(p)-1]
 	switch {
+	case last.kind == stageJSON && label == labelError:
+		return newFirstKey(earlier.resolveKey(label), earlier.resolveTerm(term{function: expression.FunctionJSONError, text: jsonError, member: last.neededFields}))
 	case last.parsesJSON() && label == labelError:
-		return newFirstKey(earlier.resolveKey(label), earlier.resolveTerm(term{function: expression.FunctionJSONError, text: jsonError}))
+		start := earlier.resolveTerm(term{function: foreignLineStart.function, text: foreignLineStart.text, member: "start"})
+		return newFirstKey(earlier.resolveKey(label), newLastKey(start, expression.NewComputedKey(expression.FunctionConstant, jsonError)))
+	case last.kind == stageCompare && label == labelError:
+		return newFirstKey(earlier.resolveKey(label), last.comparison.getErrorKey())
 	case last.isParser() && label != labelError:
 		sources := []expression.Key{earlier.resolveKey(label)}
-		if field, found := last.findField(label); found {
+		if field, found := last.findField(label); found && last.replacesFields() && earlier.canSet(label) {
+			sources = []expression.Key{newLastKey(getKey(label), sources[0]), earlier.resolveTerm(field), sources[0]}
+		} else if found {
 			sources = append(sources, earlier.resolveTerm(field))
 		}
 		displaced, hasSuffix := strings.CutSuffix(label, displacedSuffix)
 		if field, found := last.findField(displaced); found && hasSuffix && displaced != "" {
-			sources = append(sources, expression.NewComputedKey(expression.FunctionLast, "", getKey(displaced), earlier.resolveTerm(field)))
+			sources = append(sources, newLastKey(getKey(displaced), earlier.resolveTerm(field)))
 		}
 		if len(sources) == 1 {
 			return sources[0]
@@ -146,35 +193,66 @@ func (p pipeline) resolveKey(label string) expression.Key {
 	case last.kind == stageRename && label == last.label:
 		return newFirstKey(earlier.resolveKey(last.argument), earlier.resolveKey(label))
 	case last.kind == stageFormatLabel && label == last.label:
-		return earlier.resolveConcatenation(last.terms)
+		return earlier[:len(earlier)-last.templateDistance].resolveConcatenation(last.terms)
 	}
 	return earlier.resolveKey(label)
 }
 
-// countKeyNodes returns an upper bound on the keys that a result of resolveKey or resolveLine consists of.
-func (p pipeline) countKeyNodes() int {
-	labelCount, lineCount := 1, 0
-	for _, s := range p {
+// keyNodeCounts has upper bounds on the keys that a result of resolveKey or resolveLine consists of.
+type keyNodeCounts struct{ label, errorLabel, line int }
+
+func (k keyNodeCounts) countLabel(label string) int {
+	if label == labelError {
+		return k.errorLabel
+	}
+	return k.label
+}
+
+func (k keyNodeCounts) countCondition(c condition) int {
+	if c.function == expression.FunctionContainsIP {
+		return 2*k.countLabel(c.label) + k.errorLabel + 2
+	}
+	return k.countLabel(c.label)
+}
+
+func (p pipeline) countKeyNodes() keyNodeCounts {
+	counts := keyNodeCounts{label: 1, errorLabel: 1}
+	for index, s := range p {
 		termCount := 1
 		for _, t := range s.terms {
 			if termCount++; t.label != "" {
-				termCount += labelCount
+				termCount += counts.countLabel(t.label)
 			} else if t.function != expression.FunctionConstant {
-				termCount += lineCount
+				termCount += counts.line
 			}
 		}
 		switch {
 		case s.isParser():
-			labelCount += 5 + 2*lineCount
+			if s.replacesFields() && slices.ContainsFunc(s.labels, p[:index].canSet) {
+				counts.label = 2*counts.label + 2
+			}
+			counts.label += 5 + 2*counts.line
+			counts.errorLabel += 4 + counts.line
 		case s.kind == stageRename:
-			labelCount = 2*labelCount + 1
+			counts.label = 2*counts.label + 1
 		case s.kind == stageFormatLabel:
-			labelCount = max(labelCount, termCount)
+			counts.label = max(counts.label, termCount)
 		case s.kind == stageFormatLine:
-			lineCount = termCount
+			counts.line = termCount
+		case s.kind == stageCompare:
+			counts.errorLabel += 2 + s.comparison.nodeCount
 		}
 	}
-	return max(labelCount, lineCount)
+	return counts
+}
+
+// canSet reports whether a stage of p can give label a value.
+func (p pipeline) canSet(label string) bool {
+	return slices.ContainsFunc(p, func(s stage) bool {
+		_, isField := s.findField(label)
+		_, isDisplacedField := s.findField(strings.TrimSuffix(label, displacedSuffix))
+		return s.isParser() && (isField || isDisplacedField) || s.label == label
+	})
 }
 
 // overwrites reports whether a stage of p can set label to something other than a field of that name in the body.
@@ -187,6 +265,9 @@ func (p pipeline) overwrites(label string) bool {
 // setMonitor makes the regular expressions of apply report to monitor.
 func (p pipeline) setMonitor(monitor *expression.RegexMonitor) {
 	for _, s := range p {
+		if s.comparison != nil {
+			s.comparison.monitor = monitor
+		}
 		for _, t := range s.terms {
 			if t.compiled != nil {
 				t.compiled.Monitor = monitor
@@ -195,9 +276,10 @@ func (p pipeline) setMonitor(monitor *expression.RegexMonitor) {
 	}
 }
 
-// apply returns line and its labels after p. original holds the labels before it.
-func (p pipeline) apply(line string, original labelSet) (string, labelSet, error) {
+// apply returns line and its labels after p. original holds the labels before it. Both come from row.
+func (p pipeline) apply(row *record.Row, line string, original labelSet) (string, labelSet, error) {
 	labels := maps.Clone(original)
+	var templateLabels labelSet
 	for _, s := range p {
 		switch s.kind {
 		case stageJSON, stageLogfmt, stageExtract:
@@ -209,6 +291,9 @@ func (p pipeline) apply(line string, original labelSet) (string, labelSet, error
 			}
 			delete(fields, labelError)
 			for name, value := range fields {
+				if s.replacesFields() && original[name] == "" {
+					delete(labels, name)
+				}
 				labels.addIfAbsent(name, value)
 			}
 			for name, value := range fields {
@@ -224,11 +309,16 @@ func (p pipeline) apply(line string, original labelSet) (string, labelSet, error
 				delete(labels, s.argument)
 			}
 		case stageFormatLabel:
-			value := concatenateTerms(s.terms, line, labels)
+			if s.templateDistance == 0 {
+				templateLabels = maps.Clone(labels)
+			}
+			value := concatenateTerms(s.terms, line, templateLabels)
 			delete(labels, s.label)
 			labels.addIfAbsent(s.label, value)
 		case stageFormatLine:
 			line = concatenateTerms(s.terms, line, labels)
+		case stageCompare:
+			labels.addIfAbsent(labelError, s.comparison.computeError(row))
 		}
 	}
 	return line, labels, nil
@@ -241,7 +331,7 @@ func (s stage) parseFields(line string) (fields labelSet, isValid bool, err erro
 		for index, t := range s.terms {
 			fields.addIfAbsent(s.labels[index], t.compiled.Compute(line, t.member))
 		}
-		return fields, !s.parsesJSON() || expression.ForEachJSONField(line, func([]byte, string) bool { return true }), nil
+		return fields, !s.parsesJSON() || foreignLineStart.compiled.Compute(line, "start") == "", nil
 	}
 	forEachField, sizeBytes := expression.ForEachJSONField, 0
 	if s.kind == stageLogfmt {
@@ -282,10 +372,10 @@ func (s labelSet) addIfAbsent(name, value string) {
 
 // categorize applies p to line, its stream labels and its metadata. It removes from
 // both what p has changed, and returns the labels that p has set.
-func (p pipeline) categorize(line string, streamLabels, metadata labelSet) (string, labelSet, error) {
+func (p pipeline) categorize(row *record.Row, line string, streamLabels, metadata labelSet) (string, labelSet, error) {
 	original := maps.Clone(streamLabels)
 	maps.Copy(original, metadata)
-	line, parsed, err := p.apply(line, original)
+	line, parsed, err := p.apply(row, line, original)
 	if err != nil {
 		return "", nil, err
 	}

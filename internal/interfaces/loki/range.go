@@ -1,33 +1,84 @@
 package loki
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/wire"
 	"github.com/torvik/tombline/internal/roles/query"
 	"github.com/torvik/tombline/internal/roles/query/expression"
 )
 
-// listSeriesLabels returns what tells the series of r apart: the values of labels, and if hasStream the other labels of the stream.
-func (r *rangeAggregation) listSeriesLabels() (labels []string, hasStream bool) {
-	if r.function == "absent_over_time" {
-		return nil, false
-	} else if r.grouping != nil && !r.grouping.isWithout {
-		return r.grouping.labels, false
+// seriesLayout states what tells the series of a range apart.
+type seriesLayout struct {
+	// labels each have a key of their own.
+	labels []string
+	// hasRecord adds the keys of the stream and of the structured metadata, and hasLine then that of the line.
+	hasRecord, hasLine bool
+}
+
+// planSeries lets the replicas compute the labels whose names the query shows. For the others, the coordinator applies the stages.
+func (r *rangeAggregation) planSeries() (layout seriesLayout) {
+	switch {
+	case r.function == "absent_over_time":
+	case r.grouping != nil && !r.grouping.isWithout:
+		layout.labels = slices.Clone(r.grouping.labels)
+	default:
+		layout = r.planUngroupedSeries()
 	}
-	labels, hasStream = slices.Clone(r.usedLabels), true
+	if r.canHaveErrors() {
+		layout.labels = append(layout.labels, labelError)
+	}
+	slices.Sort(layout.labels)
+	layout.labels = slices.Compact(layout.labels)
+	return layout
+}
+
+func (r *rangeAggregation) planUngroupedSeries() seriesLayout {
+	// The keys of the stream, of the metadata and of labelError.
+	const otherKeyCount = 3
+	layout := seriesLayout{hasRecord: true}
 	for _, s := range r.stages {
-		labels = slices.DeleteFunc(labels, func(label string) bool { return s.removes(label) && !slices.Contains(r.usedLabels, label) })
-		if labels = append(labels, s.labels...); s.kind == stageRename || s.kind == stageFormatLabel {
-			labels = append(labels, s.label)
+		switch layout.labels = slices.DeleteFunc(layout.labels, s.removes); s.kind {
+		case stageJSON, stageLogfmt:
+			layout.hasLine = true
+		case stageExtract:
+			for _, label := range s.labels {
+				layout.labels = append(layout.labels, label, label+displacedSuffix)
+			}
+		case stageKeep:
+			layout = seriesLayout{labels: slices.Clone(s.labels)}
+		case stageRename, stageFormatLabel:
+			layout.labels = append(layout.labels, s.label)
+		default:
 		}
-		hasStream = hasStream && s.kind != stageKeep
 	}
-	slices.Sort(labels)
-	return slices.DeleteFunc(slices.Compact(labels), r.discards), hasStream
+	if layout.labels = slices.DeleteFunc(layout.labels, r.discards); layout.hasLine || len(layout.labels) > expression.MaxGroupKeyCount-otherKeyCount {
+		return seriesLayout{hasRecord: true, hasLine: true}
+	}
+	return layout
+}
+
+func (r *rangeAggregation) listGroupKeys(layout seriesLayout) (keys []expression.Key) {
+	for _, label := range layout.labels {
+		if label == labelError {
+			keys = append(keys, r.resolveErrorKey())
+		} else {
+			keys = append(keys, r.stages.resolveKey(label))
+		}
+	}
+	if layout.hasRecord {
+		keys = append(keys, getStreamKey(), getMetadataKey())
+	}
+	if layout.hasLine {
+		keys = append(keys, getBodyKey())
+	}
+	return keys
 }
 
 // discards reports whether the series of r lack label, unless a by clause names it.
@@ -49,31 +100,17 @@ func (e *evaluation) evaluateRange(ctx context.Context, r *rangeAggregation) ([]
 	if r.function == "bytes_over_time" || r.function == "bytes_rate" {
 		request.Measure = new(r.stages.resolveTerm(term{function: expression.FunctionLength}))
 	}
-	names, hasStream := r.listSeriesLabels()
-	for _, label := range names {
-		request.GroupBy = append(request.GroupBy, r.stages.resolveKey(label))
-	}
-	if hasStream {
-		request.GroupBy = append(request.GroupBy, getStreamKey())
-	}
+	layout := r.planSeries()
+	request.GroupBy = r.listGroupKeys(layout)
 	result, err := e.count(ctx, request)
-	if err != nil {
+	if layout.hasRecord && status.Is(err, status.LimitExceeded) {
+		return nil, status.Errorf(status.LimitExceeded, "%v. Each label of a line splits the series of a range: put the range in sum by, or add keep", err)
+	} else if err != nil {
 		return nil, err
 	}
-	seriesByLabels := map[string]*series{}
-	if r.function == "absent_over_time" {
-		seriesByLabels[""] = new(series)
-	}
-	for _, group := range result.Groups {
-		if request.Measure != nil && group.Statistics == nil {
-			continue
-		}
-		labels := r.getGroupLabels(names, group)
-		key := labels.format()
-		if seriesByLabels[key] == nil {
-			seriesByLabels[key] = &series{Metric: labels}
-		}
-		seriesByLabels[key].buckets = append(seriesByLabels[key].buckets, group)
+	seriesByLabels, err := e.collectSeries(ctx, r, layout, result.Groups, times)
+	if err != nil {
+		return nil, err
 	}
 	if e.seriesCount += int64(len(seriesByLabels)); e.seriesCount*times.count > maxPointCount {
 		return nil, status.Errorf(status.LimitExceeded, "%d series of %d steps exceed %d points: raise step, add filters or sum by fewer labels",
@@ -96,26 +133,70 @@ func (e *evaluation) evaluateRange(ctx context.Context, r *rangeAggregation) ([]
 	return listByKey(seriesByLabels), nil
 }
 
-// getGroupLabels takes a group with the value of each of names, and optionally its stream.
-func (r *rangeAggregation) getGroupLabels(names []string, group expression.Group) labelSet {
-	labels := labelSet{}
-	if len(group.Values) > len(names) {
-		labels = getStreamLabels([]byte(group.Values[len(names)].Text))
-		maps.DeleteFunc(labels, func(name, _ string) bool {
-			return r.discards(name) || slices.ContainsFunc(r.stages, func(s stage) bool { return s.removes(name) })
-		})
+// collectSeries assigns to their series those of groups that are in a window of r.
+func (e *evaluation) collectSeries(ctx context.Context, r *rangeAggregation, layout seriesLayout, groups []expression.Group, times steps) (map[string]*series, error) {
+	seriesByLabels := map[string]*series{}
+	if r.function == "absent_over_time" {
+		seriesByLabels[""] = new(series)
 	}
-	for index, label := range names {
+	labeler := &lineLabeler{stages: r.stages, labelsByResource: map[string]labelSet{}}
+	r.stages.setMonitor(expression.NewRegexMonitor(ctx, func() {}))
+	canHaveErrors := r.canHaveErrors()
+	for _, group := range groups {
+		if r.unwrapped != nil && group.Statistics == nil || times.findDelay(int64(group.Time)) >= int64(r.window) {
+			continue
+		}
+		labels, err := r.getGroupLabels(labeler, layout, group)
+		switch err = cmp.Or(err, ctx.Err()); {
+		case err != nil:
+			return nil, err
+		case r.unwrapped != nil && group.Statistics.Min == expression.InvalidSample:
+			return nil, errInvalidSample
+		case canHaveErrors && labels[labelError] != "" && !r.keepsErrors:
+			return nil, newPipelineError(labels[labelError])
+		case r.function == "absent_over_time" || r.isAggregated && r.grouping.isWithout == slices.Contains(r.grouping.labels, labelError):
+			delete(labels, labelError)
+		}
+		key := labels.format()
+		if seriesByLabels[key] == nil {
+			if err := e.chargeMemory(2 * len(key)); err != nil {
+				return nil, err
+			}
+			seriesByLabels[key] = &series{Metric: labels}
+		}
+		seriesByLabels[key].buckets = append(seriesByLabels[key].buckets, group)
+	}
+	return seriesByLabels, nil
+}
+
+// getGroupLabels takes a group with the keys of listGroupKeys.
+func (r *rangeAggregation) getGroupLabels(labeler *lineLabeler, layout seriesLayout, group expression.Group) (labelSet, error) {
+	labels := labelSet{}
+	if values := group.Values[len(layout.labels):]; layout.hasRecord {
+		row, level := expression.DecodeLogMetadata([]byte(values[1].Text))
+		var text string
+		if row.Resource = []byte(values[0].Text); layout.hasLine {
+			text = values[2].Text
+			row.Body = wire.AppendBytes(nil, int(record.StringValue), text)
+		}
+		line, err := labeler.labelText(&row, text, level, true)
+		if err != nil {
+			return nil, err
+		}
+		labels = line.stream
+		maps.DeleteFunc(labels, func(name, _ string) bool { return r.discards(name) || name == labelError })
+	}
+	for index, label := range layout.labels {
 		labels[label] = group.Values[index].Text
 	}
-	return labels.removeEmpty()
+	return labels.removeEmpty(), nil
 }
 
 // getAbsentLabels returns the labels for which the selector has one matcher, an equality.
 func (r *rangeAggregation) getAbsentLabels() labelSet {
 	labels := labelSet{}
 	for _, c := range r.conditions[:r.matcherCount] {
-		if _, isRepeated := labels[c.label]; isRepeated || c.operator != expression.Equal || c.function != "" {
+		if _, isRepeated := labels[c.label]; isRepeated || c.operator != expression.Equal || c.function != "" || c.isNumber {
 			c.value = ""
 		}
 		labels[c.label] = c.value

@@ -11,6 +11,7 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/interfaces/compat"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/query/expression"
 )
 
 // maxStreamLabelBytes bounds the labels of all streams of an answer.
@@ -42,16 +43,22 @@ func (l *lineLabeler) labelLine(row *record.Row, needsStream bool) (line labeled
 	if !needsStream && !l.isCategorized && !l.formatsLines() {
 		return line, nil
 	}
+	return l.labelText(row, line.text, expression.GetLevel(row), needsStream)
+}
+
+// labelText is labelLine for a row with the line text and the detected level.
+func (l *lineLabeler) labelText(row *record.Row, text, level string, needsStream bool) (line labeledLine, err error) {
+	line.text = text
 	resourceLabels := l.labelsByResource[string(row.Resource)]
 	if resourceLabels == nil {
 		resourceLabels = convertAttributes(record.ResourceAttributes(row.Resource))
 		l.labelsByResource[string(row.Resource)] = resourceLabels
 	}
-	if line.metadata = getRecordLabels(row, resourceLabels); needsStream || len(l.stages) > 0 {
+	if line.metadata = getRecordLabels(row, level, resourceLabels); needsStream || len(l.stages) > 0 {
 		line.stream = getStreamLabels(row.Resource)
 	}
 	if len(l.stages) > 0 {
-		line.text, line.parsed, err = l.stages.categorize(line.text, line.stream, line.metadata)
+		line.text, line.parsed, err = l.stages.categorize(row, line.text, line.stream, line.metadata)
 	}
 	if !l.isCategorized {
 		maps.Copy(line.stream, line.metadata)

@@ -44,6 +44,7 @@ func (p *parser) convertTemplateNode(node parse.Node) term {
 	}
 	if arguments := action.Pipe.Cmds[0].Args; len(action.Pipe.Cmds) == 1 {
 		if field, isField := arguments[0].(*parse.FieldNode); isField && len(arguments) == 1 && len(field.Ident) == 1 {
+			p.checkLabel(field.Ident[0])
 			return term{label: field.Ident[0]}
 		} else if len(arguments) == 1 && arguments[0].String() == "__line__" {
 			return p.compileTerm(expression.FunctionLine, "")

@@ -25,6 +25,7 @@ import (
 	"github.com/torvik/tombline/internal/base/phasetrace"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -275,6 +276,9 @@ func (e *Engine) SearchTraces(ctx context.Context, view *tombstone.View, traceID
 	GroupSharedResources(rows)
 	return &query.SearchResult{Coverage: coverage, Rows: rows}, nil
 }
+
+// CheckGate returns an error unless every node supports gate.
+func (e *Engine) CheckGate(gate version.Gate) error { return gate.Check(e.transport.ClusterVersion()) }
 
 // Count returns the number of matching rows, in total and by group.
 func (e *Engine) Count(ctx context.Context, view *tombstone.View, request query.CountRequest) (*query.CountResult, error) {

@@ -2,9 +2,7 @@ package expression
 
 import (
 	"strconv"
-	"time"
-
-	"github.com/dustin/go-humanize"
+	"unsafe"
 
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
@@ -21,6 +19,14 @@ const (
 	FunctionLast Function = "last"
 	// FunctionPresence is "true" if its operand is present.
 	FunctionPresence Function = "presence"
+	// FunctionNumber is only a Filter.Conversion. It also reads NaN and the infinities.
+	FunctionNumber Function = "number"
+	// FunctionConversionError is Text if a Conversion fails in Filters, which compare texts and are evaluated from left to right.
+	FunctionConversionError Function = "conversion_error"
+	// FunctionSample is its operand after the conversion Text, or InvalidSample if that gives no finite number.
+	FunctionSample Function = "sample"
+	// FunctionLenientSample is FunctionSample, but absent for a text that does not convert.
+	FunctionLenientSample Function = "lenient_sample"
 	// FunctionSeconds converts the duration in its operand, such as 1.5ms, to seconds.
 	FunctionSeconds Function = "seconds"
 	// FunctionBytes converts the size in its operand, such as 1.5KB, to bytes.
@@ -39,8 +45,9 @@ type Computation struct {
 	Function Function `json:"function"`
 	Text     string   `json:"text,omitempty"`
 	// Member selects one of the results of a function that has several.
-	Member   string `json:"member,omitempty"`
-	Operands []Key  `json:"operands,omitempty"`
+	Member   string   `json:"member,omitempty"`
+	Operands []Key    `json:"operands,omitempty"`
+	Filters  []Filter `json:"filters,omitzero" gate:"this LogQL query"`
 }
 
 // NewComputedKey returns the key whose value is the result of function.
@@ -57,6 +64,22 @@ func newComputedAccessor(signal record.Signal, key Key) Accessor {
 	switch c.Function {
 	case FunctionConstant:
 		computed.field.appendText = func(dst []byte, _ *record.Row) []byte { return append(dst, c.Text...) }
+	case FunctionConversionError:
+		// The coordinator has validated c.Filters, and invalid ones compute nothing.
+		if compiled, err := compileAlternatives(signal, [][]Filter{c.Filters}); err == nil {
+			computed.conditions = compiled.alternatives[0]
+		}
+		conditions := computed.conditions
+		computed.field.appendText = func(dst []byte, row *record.Row) []byte {
+			if _, hasFailed := evaluateInOrder(conditions, row, new([]byte)); hasFailed {
+				return append(dst, c.Text...)
+			}
+			return dst
+		}
+	case FunctionSample, FunctionLenientSample:
+		computed.field.appendText = func(dst []byte, row *record.Row) []byte {
+			return convertSample(combineOperands(dst, row, FunctionFirst, operands), len(dst), Function(c.Text), c.Function == FunctionLenientSample)
+		}
 	case FunctionConcatenate:
 		computed.field.appendText = func(dst []byte, row *record.Row) []byte { return concatenateOperands(dst, row, operands) }
 	case FunctionFirst, FunctionLast, FunctionPresence, FunctionSeconds, FunctionBytes:
@@ -74,25 +97,26 @@ func newComputedAccessor(signal record.Signal, key Key) Accessor {
 	return computed
 }
 
-// getLine returns the text of the operand, or without one that of the body.
+// getLine returns the text of the operand, or without one that of the body. It is valid as long as row.
 func getLine(row *record.Row, operands []Accessor) string {
 	if len(operands) > 0 {
 		return string(operands[0].AppendText(nil, row, new([]byte)))
 	}
 	body := record.ParseValue(row.Body)
 	if body.Kind == record.StringValue {
-		return string(body.Bytes())
+		return unsafe.String(unsafe.SliceData(body.Bytes()), len(body.Bytes()))
 	}
 	return string(AppendText(nil, body))
 }
 
-// setMonitor makes the regular expressions of a report to monitor.
-func (a *Accessor) setMonitor(monitor *RegexMonitor) {
+// SetMonitor makes the regular expressions of a report to monitor.
+func (a *Accessor) SetMonitor(monitor *RegexMonitor) {
 	if a.lineFunction != nil {
 		a.lineFunction.Monitor = monitor
 	}
+	MonitorRegexes(a.conditions, monitor)
 	for index := range a.operands {
-		a.operands[index].setMonitor(monitor)
+		a.operands[index].SetMonitor(monitor)
 	}
 }
 
@@ -118,16 +142,8 @@ func combineOperands(dst []byte, row *record.Row, function Function, operands []
 	case len(dst) == start:
 	case function == FunctionPresence:
 		dst = strconv.AppendBool(dst[:start], true)
-	case function == FunctionSeconds:
-		duration, err := time.ParseDuration(string(dst[start:]))
-		if dst = dst[:start]; err == nil {
-			dst = appendDouble(dst, duration.Seconds())
-		}
-	case function == FunctionBytes:
-		byteCount, err := humanize.ParseBytes(string(dst[start:]))
-		if dst = dst[:start]; err == nil {
-			dst = strconv.AppendUint(dst, byteCount, 10)
-		}
+	case function == FunctionSeconds || function == FunctionBytes:
+		dst = convertSample(dst, start, function, true)
 	}
 	return dst
 }

@@ -80,6 +80,9 @@ type Condition struct {
 	monitor *RegexMonitor
 	// instant, unless nil, is the operand of a comparison of times.
 	instant *time.Time
+	// conversion and comparison are those of the filter if operator is operatorConverted.
+	conversion Function
+	comparison Operator
 	// alternatives, unless empty, replaces the other fields.
 	alternatives [][]*Condition
 }
@@ -120,6 +123,9 @@ func CompileFilter(signal record.Signal, filter Filter) (*Condition, error) {
 	c.number, c.hasNumber = parseNumber(c.text)
 	if filter.IsNumber && !c.hasNumber {
 		return nil, errors.New("value is not a finite number")
+	}
+	if filter.Conversion != "" {
+		return c, c.compileConversion(filter)
 	}
 	switch c.operator {
 	case Contains, Exists:
@@ -167,8 +173,8 @@ func compileRegex(expression string) (compiledRegex, error) {
 	return compiledRegex{regex, len(program.Inst), literals, isExact}, err
 }
 
-func (c *Condition) acceptsOrder(order int) bool {
-	switch c.operator {
+func acceptsOrder(operator Operator, order int) bool {
+	switch operator {
 	case Less:
 		return order < 0
 	case LessOrEqual:
@@ -187,17 +193,20 @@ func (c *Condition) isComparison() bool {
 
 func (c *Condition) testNumber(value number) bool {
 	order, isOrdered := value.compare(c.number)
-	return c.hasNumber && isOrdered && c.acceptsOrder(order)
+	return c.hasNumber && isOrdered && acceptsOrder(c.operator, order)
 }
 
 // testText evaluates the positive operator on a string.
 func (c *Condition) testText(text []byte) bool {
 	if c.instant != nil {
 		if instant, err := time.Parse(time.RFC3339Nano, string(text)); err == nil {
-			return c.acceptsOrder(instant.Compare(*c.instant))
+			return acceptsOrder(c.operator, instant.Compare(*c.instant))
 		}
 	}
 	switch c.operator {
+	case operatorConverted:
+		isMatch, _ := c.testConverted(text)
+		return isMatch
 	case Exists:
 		return !c.compareText || len(text) > 0
 	case Contains:
@@ -213,7 +222,7 @@ func (c *Condition) testText(text []byte) bool {
 		return isNumber && (c.number.isInteger || math.Abs(c.number.double) < 1<<53) && c.testNumber(value)
 	}
 	if !c.hasNumber {
-		return c.acceptsOrder(bytes.Compare(text, c.text))
+		return acceptsOrder(c.operator, bytes.Compare(text, c.text))
 	}
 	value, isNumber := parseNumber(text)
 	return isNumber && c.testNumber(value)
@@ -298,9 +307,9 @@ func (c *Condition) testResource(resource []byte, scratch *[]byte) resourceResul
 }
 
 // selectsService reports whether the store's service index can serve c. That
-// index knows only the service names that are strings.
+// index knows only the service names that are strings, so a comparison of texts needs Selection.UsesServiceLabel.
 func (c *Condition) selectsService() bool {
-	return c.operator == Equal && c.key.Name == ServiceNameKey && !c.key.IsLabel && c.key.Scope != ScopeTag && !c.operandIsNumber && len(c.text) > 0
+	return c.operator == Equal && c.key.Name == ServiceNameKey && !c.key.IsLabel && c.key.Scope != ScopeTag && !c.operandIsNumber && !c.compareText && len(c.text) > 0
 }
 
 // Evaluator applies the filters of a task to rows. One goroutine uses it.

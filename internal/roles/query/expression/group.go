@@ -141,10 +141,10 @@ func NewGrouper(signal record.Signal, options Grouping) *Grouper {
 // MonitorRegexes makes each regular expression of g report to monitor.
 func (g *Grouper) MonitorRegexes(monitor *RegexMonitor) {
 	for index := range g.accessors {
-		g.accessors[index].setMonitor(monitor)
+		g.accessors[index].SetMonitor(monitor)
 	}
 	if g.measure != nil {
-		g.measure.setMonitor(monitor)
+		g.measure.SetMonitor(monitor)
 	}
 }
 
@@ -232,7 +232,7 @@ func (g *Grouper) appendValue(index int, row *record.Row) ValueType {
 	accessor := &g.accessors[index]
 	if accessor.field != nil {
 		if accessor.key.Name == fieldBody {
-			return g.appendAnyValue(record.ParseValue(row.Body))
+			return g.appendAnyValue(accessor, record.ParseValue(row.Body))
 		}
 		start := len(g.key)
 		g.key = accessor.field.appendText(g.key, row)
@@ -246,7 +246,7 @@ func (g *Grouper) appendValue(index int, row *record.Row) ValueType {
 		}
 	}
 	if value, found := accessor.findAttribute(row); found {
-		return g.appendAnyValue(value)
+		return g.appendAnyValue(accessor, value)
 	}
 	memo, isKnown := g.memos[index].find(row.Resource)
 	if !isKnown {
@@ -257,10 +257,15 @@ func (g *Grouper) appendValue(index int, row *record.Row) ValueType {
 		value, _ = accessor.findFallback(row, row.Resource, &g.scratch)
 		g.hasUsedFallback = true
 	}
-	return g.appendAnyValue(value)
+	return g.appendAnyValue(accessor, value)
 }
 
-func (g *Grouper) appendAnyValue(value record.Value) ValueType {
+func (g *Grouper) appendAnyValue(accessor *Accessor, value record.Value) ValueType {
+	// A filter on a displayed key takes -0 for 0. The other scopes are those of labels, which are texts.
+	if value.Kind == record.DoubleValue && value.Double() == 0 && accessor.key.Scope == ScopeDisplayed {
+		g.key = append(g.key, '0')
+		return TypeJSON
+	}
 	g.key = AppendText(g.key, value)
 	switch value.Kind {
 	case record.EmptyValue:

@@ -88,6 +88,9 @@ type Filter struct {
 	// record is converted to text, an absent key is the empty string, and a
 	// subject key is an ordinary key.
 	CompareText bool `json:"compare_text,omitempty"`
+	// Conversion, unless empty, is FunctionNumber, FunctionSeconds or FunctionBytes, and converts the text of the key
+	// for a comparison with a number. With every operator, an absent key fails and a text that does not convert passes.
+	Conversion Function `json:"conversion,omitzero" gate:"this LogQL query"`
 	// Alternatives, unless empty, replaces the other fields. A record must match all
 	// filters of one alternative. A subject key in them is an ordinary key.
 	Alternatives [][]Filter `json:"alternatives,omitempty"`

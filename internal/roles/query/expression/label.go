@@ -14,6 +14,8 @@ const (
 	DerivedLevel = "level"
 	// DerivedSeverityText is GetSeverityText of a log record.
 	DerivedSeverityText = "severity_text"
+	// DerivedLogMetadata is all that the structured metadata of a log record comes from; see DecodeLogMetadata.
+	DerivedLogMetadata = "log_metadata"
 )
 
 func findDerivedField(name string) *field {
@@ -22,6 +24,8 @@ func findDerivedField(name string) *field {
 		return &field{columns: segment.ColumnResource, appendText: func(dst []byte, row *record.Row) []byte { return append(dst, row.Resource...) }}
 	case DerivedLevel:
 		return &field{columns: levelColumns, appendText: func(dst []byte, row *record.Row) []byte { return append(dst, GetLevel(row)...) }}
+	case DerivedLogMetadata:
+		return &field{columns: logMetadataColumns, appendText: appendLogMetadata}
 	case DerivedSeverityText:
 		return &field{columns: segment.ColumnRest, appendText: func(dst []byte, row *record.Row) []byte { return append(dst, GetSeverityText(row)...) }}
 	}
@@ -34,5 +38,8 @@ func AppendSentTraceID(dst []byte, row *record.Row) []byte {
 	return AppendID(dst, traceID[:])
 }
 
+// severityTextField is the number of severity_text in the LogRecord of OTLP.
+const severityTextField = 3
+
 // GetSeverityText returns the severity text of the log record row.
-func GetSeverityText(row *record.Row) []byte { return wire.FindPayload(row.Rest, 3) }
+func GetSeverityText(row *record.Row) []byte { return wire.FindPayload(row.Rest, severityTextField) }

@@ -1,6 +1,7 @@
 package expression
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/parquet-go/jsonlite"
@@ -81,20 +82,36 @@ func ForEachLogfmtField(line string, visit func(name []byte, value string) bool)
 	return true
 }
 
-// cutQuotedValue splits text, which starts with a quote, after the closing one. The value
-// has the escapes of JSON, and may hold line breaks. Without a closing quote, rest is empty.
+// cutQuotedValue splits text, which starts with a quote, after the closing one. Without a closing quote, rest is empty.
 func cutQuotedValue(text string) (value, rest string, isValid bool) {
-	for index := 1; index < len(text); index++ {
-		switch text[index] {
-		case '\\':
-			index++
-		case '"':
-			if value, rest = text[1:index], text[index+1:]; !strings.Contains(value, `\`) {
-				return value, rest, true
-			}
-			value, err := jsonlite.Unquote(text[:index+1])
-			return value, rest, err == nil
-		}
+	quoted, rest := cutJSONValue(text)
+	if quoted == "" {
+		return "", "", false
 	}
-	return "", "", false
+	value, isValid = unquoteText(quoted)
+	return value, rest, isValid
+}
+
+// strictEscaper rewrites as JSON what unquoteText accepts beyond it.
+var strictEscaper = func() *strings.Replacer {
+	replacements := []string{`\\`, `\\`, `\'`, `'`}
+	for character := range rune(' ') {
+		replacements = append(replacements, string(character), fmt.Sprintf(`\u%04x`, character))
+	}
+	return strings.NewReplacer(replacements...)
+}()
+
+// unquoteText returns the content of a JSON string, which may also hold control characters and escaped apostrophes.
+func unquoteText(quoted string) (text string, isValid bool) {
+	if !strings.Contains(quoted, `\`) {
+		return quoted[1 : len(quoted)-1], true
+	}
+	text, err := jsonlite.Unquote(quoted)
+	if err != nil {
+		text, err = jsonlite.Unquote(strictEscaper.Replace(quoted))
+	}
+	if err != nil {
+		return "", false
+	}
+	return text, true
 }

@@ -1,15 +1,12 @@
 package expression
 
 import (
-	"encoding/json"
 	"errors"
 	"net/netip"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/parquet-go/jsonlite"
 )
 
 // The functions of a line, which is their operand, or without one the text of the body.
@@ -17,14 +14,15 @@ const (
 	// FunctionLine is the line, and FunctionLength its size in bytes.
 	FunctionLine   Function = "line"
 	FunctionLength Function = "length"
-	// FunctionDecolorize is the line without its ANSI color codes.
+	// FunctionDecolorize is the line without its ANSI escape sequences.
 	FunctionDecolorize Function = "decolorize"
 	// FunctionJSON and FunctionLogfmt are the first field of the line that has the name Text and a value.
 	FunctionJSON   Function = "json"
 	FunctionLogfmt Function = "logfmt"
 	// FunctionJSONPath is the value under the path Text, such as servers[0].name or headers["User-Agent"].
 	FunctionJSONPath Function = "json_path"
-	// FunctionJSONError is Text if the line is no JSON object.
+	// FunctionJSONError is Text if the line is no JSON object. If Member lists names of fields, separated
+	// by commas, the line is read only until it has given all of them.
 	FunctionJSONError Function = "json_error"
 	// FunctionPattern and FunctionRegexp are the capture with the name Member of the expression Text.
 	FunctionPattern Function = "pattern"
@@ -33,12 +31,13 @@ const (
 	FunctionContains Function = "contains"
 	// FunctionContainsIP is FunctionContains for an IP address in Text, which is an address, a range or a CIDR prefix.
 	FunctionContainsIP Function = "contains_ip"
-	// FunctionIsIP is FunctionContainsIP for a line that is one address.
+	// FunctionIsIP is FunctionContainsIP for a line that is one address. Only a coordinator of release 0.4.0 sends it.
 	FunctionIsIP Function = "is_ip"
 )
 
 var (
-	colorCode      = regexp.MustCompile("\x1b\\[[0-9;:]*[mK]")
+	// escapeSequence is a control sequence, an operating system command or another escape sequence of ECMA-48.
+	escapeSequence = regexp.MustCompile(`(?:\x1b\[|\x{9b})[0-?]*[!-/]*[@-~]|\x1b\][^\a\x1b]*(?:\a|\x1b\\)|\x1b[!-/]*[0-Z^-~]`)
 	patternCapture = regexp.MustCompile(`<[A-Za-z_][A-Za-z0-9_]*>`)
 	jsonPathStep   = regexp.MustCompile(`^(?:\.([A-Za-z_][A-Za-z0-9_]*)|\[(\d{1,9})\]|\[("(?:[^"\\]|\\.)*")\])`)
 	captureName    = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]*$`)
@@ -171,7 +170,10 @@ func (f *LineFunction) Compute(line, member string) (result string) {
 	case FunctionLength:
 		return strconv.Itoa(len(line))
 	case FunctionDecolorize:
-		return colorCode.ReplaceAllLiteralString(line, "")
+		if !strings.Contains(line, "\x1b") && !strings.Contains(line, "\u009b") {
+			return line
+		}
+		return escapeSequence.ReplaceAllLiteralString(line, "")
 	case FunctionContains:
 		return strconv.FormatBool(strings.Contains(line, f.text))
 	case FunctionContainsIP:
@@ -185,7 +187,7 @@ func (f *LineFunction) Compute(line, member string) (result string) {
 	case FunctionJSONPath:
 		return f.followPath(line)
 	case FunctionJSONError:
-		if !ForEachJSONField(line, func([]byte, string) bool { return true }) {
+		if hasJSONError(line, member) {
 			return f.text
 		}
 	case FunctionPattern, FunctionRegexp:
@@ -217,28 +219,16 @@ func (f *LineFunction) ListCaptures(line string) []string {
 	return values
 }
 
-func (f *LineFunction) followPath(line string) string {
-	// Valid also bounds the depth, and so the recursion of Parse.
-	if !json.Valid([]byte(line)) {
-		return ""
+// hasJSONError implements FunctionJSONError.
+func hasJSONError(line, requiredFields string) bool {
+	var missing []string
+	if requiredFields != "" {
+		missing = slices.AppendSeq(make([]string, 0, 8), strings.SplitSeq(requiredFields, ","))
 	}
-	value, err := jsonlite.Parse(line)
-	for _, step := range f.path {
-		switch {
-		case err != nil || value == nil:
-			return ""
-		case step.index < 0 && value.Kind() == jsonlite.Object:
-			value = value.Lookup(step.key)
-		case step.index >= 0 && value.Kind() == jsonlite.Array && step.index < value.Len():
-			value = value.Index(step.index)
-		default:
-			return ""
-		}
-	}
-	if value == nil || value.Kind() == jsonlite.Null {
-		return ""
-	}
-	return value.String()
+	return !ForEachJSONField(line, func(name []byte, _ string) bool {
+		missing = slices.DeleteFunc(missing, func(required string) bool { return required == string(name) })
+		return len(missing) > 0 || requiredFields == ""
+	})
 }
 
 func (f *LineFunction) isAddress(text string) bool {
@@ -247,15 +237,30 @@ func (f *LineFunction) isAddress(text string) bool {
 }
 
 // containsAddress tests each longest run of the characters of an address, also without the punctuation after it.
+// A run that continues a word or is no address is also tested from its first colon on, as in client:2001:db8::1.
 func (f *LineFunction) containsAddress(line string) bool {
 	characters := "0123456789."
 	if !f.first.Is4() {
 		characters += "abcdefABCDEF:"
 	}
-	for word := range strings.FieldsFuncSeq(line, func(character rune) bool { return !strings.ContainsRune(characters, character) }) {
-		if word = strings.Trim(word, "."); len(word) >= len("::") && (f.isAddress(word) || f.isAddress(strings.TrimSuffix(word, ":"))) {
+	isMatch := func(run string) bool {
+		return len(run) >= len("::") && (f.isAddress(run) || f.isAddress(strings.TrimSuffix(run, ":")))
+	}
+	for start := 0; start < len(line); start++ {
+		end := start
+		for end < len(line) && strings.IndexByte(characters, line[end]) >= 0 {
+			end++
+		}
+		run := strings.Trim(line[start:end], ".")
+		if isMatch(run) {
 			return true
 		}
+		if _, rest, _ := strings.Cut(run, ":"); isMatch(rest) {
+			if _, err := netip.ParseAddr(strings.TrimSuffix(run, ":")); err != nil || start > 0 && line[start-1]|0x20 >= 'a' && line[start-1]|0x20 <= 'z' {
+				return true
+			}
+		}
+		start = end
 	}
 	return false
 }

@@ -93,6 +93,9 @@ func (p *Pushdown) requireKey(accessor *Accessor) {
 	for index := range accessor.operands {
 		p.requireKey(&accessor.operands[index])
 	}
+	for _, c := range accessor.conditions {
+		p.requireCondition(c)
+	}
 	if accessor.field != nil {
 		p.RequireColumns(accessor.field.columns)
 	}

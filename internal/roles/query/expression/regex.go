@@ -49,7 +49,7 @@ func NewRegexMonitor(ctx context.Context, yield func()) *RegexMonitor {
 func MonitorRegexes(conditions []*Condition, monitor *RegexMonitor) {
 	for _, c := range conditions {
 		c.monitor = monitor
-		c.setMonitor(monitor)
+		c.SetMonitor(monitor)
 		for _, alternative := range c.alternatives {
 			MonitorRegexes(alternative, monitor)
 		}

@@ -191,8 +191,9 @@ type Accessor struct {
 	isPathOnly bool
 	// searchesNested is true if the key also names entries of maps and of all other attribute lists.
 	searchesNested bool
-	// operands holds those of key.Computation.
+	// operands and conditions hold the operands and the filters of key.Computation.
 	operands     []Accessor
+	conditions   []*Condition
 	lineFunction *LineFunction
 }
 

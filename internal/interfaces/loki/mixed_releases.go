@@ -1,0 +1,165 @@
+package loki
+
+import (
+	"cmp"
+	"context"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/interfaces/compat"
+	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/expression"
+)
+
+// Until expression.LogQLGate opens, a replica can be of release 0.4.0, which lacks some functions and
+// computes others wrongly for some lines. A request is then rewritten for that release, and is refused
+// if its range has a line on which the releases can differ.
+
+// probe selects the lines on which the releases can differ in construct.
+type probe struct {
+	construct string
+	filters   []expression.Filter
+}
+
+// downgrade collects the probes of the keys and filters that it rewrites.
+type downgrade struct {
+	probes []probe
+	// changeCount also counts the repetitions of a probe.
+	changeCount   int
+	needsMetadata bool
+}
+
+// adaptRequest makes selection and keys safe for every node of the cluster, or fails.
+func adaptRequest(ctx context.Context, r *compat.Request, selection *query.Query, keys ...*expression.Key) error {
+	gateErr := r.Engine.CheckGate(expression.LogQLGate)
+	if gateErr == nil {
+		return nil
+	}
+	d := new(downgrade)
+	unchanged := d.rewriteRequest(selection, keys)
+	if d.needsMetadata {
+		return status.Errorf(status.Conflict, "a range has a series for each combination of all labels, unless it is in sum by or has keep: %v", gateErr)
+	}
+	for _, p := range d.probes {
+		probed := *selection
+		probed.Filters = slices.Concat(unchanged, p.filters)
+		if rows, err := r.Engine.SearchToLimit(ctx, r.View, query.SearchRequest{Query: probed, Limit: 1}); err != nil {
+			return err
+		} else if len(rows) > 0 {
+			return status.Errorf(status.Conflict, "the previous release evaluates %s differently for a selected line: %v", p.construct, gateErr)
+		}
+	}
+	return nil
+}
+
+// rewriteRequest returns the filters of selection that both releases evaluate alike for every line.
+func (d *downgrade) rewriteRequest(selection *query.Query, keys []*expression.Key) (unchanged []expression.Filter) {
+	var filters []expression.Filter
+	for _, filter := range selection.Filters {
+		// The trace index of that release lacks the IDs in attributes.
+		if filter.Key == getTraceIndexKey() {
+			continue
+		}
+		changeCount := d.changeCount
+		if filters = append(filters, d.rewriteFilter(filter)); d.changeCount == changeCount {
+			unchanged = append(unchanged, filter)
+		}
+	}
+	selection.Filters = filters
+	for _, key := range keys {
+		*key = d.rewriteKey(*key)
+	}
+	return unchanged
+}
+
+func (d *downgrade) addProbe(construct string, filters ...expression.Filter) {
+	added := probe{construct, filters}
+	if d.changeCount++; !slices.ContainsFunc(d.probes, func(p probe) bool { return reflect.DeepEqual(p, added) }) {
+		d.probes = append(d.probes, added)
+	}
+}
+
+func newTextFilter(key expression.Key, operator expression.Operator, value string) expression.Filter {
+	return expression.Filter{Key: key, Operator: operator, Value: value, CompareText: true}
+}
+
+// rewriteConversion returns the key of the finite number in key, and adds the probe for other texts.
+func (d *downgrade) rewriteConversion(construct string, conversion expression.Function, key expression.Key) expression.Key {
+	converted := key
+	hasFailed := newTextFilter(key, expression.NotRegex, `^[-+]?(?:\d{1,200}\.?\d*|\.\d+)(?:[eE][-+]?\d\d?)?$`)
+	if conversion != expression.FunctionNumber {
+		converted = expression.NewComputedKey(conversion, "", key)
+		hasFailed = newTextFilter(converted, expression.Equal, "")
+	}
+	d.addProbe(construct, newTextFilter(key, expression.NotEqual, ""), hasFailed)
+	return converted
+}
+
+func (d *downgrade) rewriteFilter(filter expression.Filter) expression.Filter {
+	alternatives := filter.Alternatives
+	filter.Key, filter.Alternatives = d.rewriteKey(filter.Key), nil
+	for _, alternative := range alternatives {
+		var rewritten []expression.Filter
+		for _, nested := range alternative {
+			rewritten = append(rewritten, d.rewriteFilter(nested))
+		}
+		filter.Alternatives = append(filter.Alternatives, rewritten)
+	}
+	if filter.Conversion == "" {
+		return filter
+	}
+	filter.Key, filter.Conversion = d.rewriteConversion("a numeric comparison", filter.Conversion, filter.Key), ""
+	if filter.Operator != expression.NotEqual {
+		return filter
+	}
+	// A negated filter would pass without the label.
+	less, greater := filter, filter
+	less.Operator, greater.Operator = expression.Less, expression.Greater
+	return expression.Filter{Alternatives: [][]expression.Filter{{less}, {greater}}}
+}
+
+func (d *downgrade) rewriteKey(key expression.Key) expression.Key {
+	if d.needsMetadata = d.needsMetadata || key == getMetadataKey(); key.Computation == nil {
+		return key
+	}
+	c := *key.Computation
+	key.Computation, c.Operands = &c, slices.Clone(c.Operands)
+	line := getBodyKey()
+	for index, operand := range c.Operands {
+		c.Operands[index] = d.rewriteKey(operand)
+		line = c.Operands[0]
+	}
+	matchLine := func(regex string) expression.Filter { return newTextFilter(line, expression.Regex, regex) }
+	switch c.Function {
+	case expression.FunctionConversionError:
+		// Its filters have their own probes, so no conversion fails.
+		d.changeCount++
+		return newFirstKey()
+	case expression.FunctionSample:
+		return d.rewriteConversion("unwrap", expression.Function(c.Text), line)
+	case expression.FunctionLenientSample:
+		if conversion := expression.Function(c.Text); conversion != expression.FunctionNumber {
+			return expression.NewComputedKey(conversion, "", line)
+		}
+		d.addProbe("unwrap", matchLine(`^(?i:[-+]?(?:nan|inf|infinity|0x.*p.*))$`))
+		return line
+	case expression.FunctionJSONError:
+		c.Member = ""
+	case expression.FunctionLogfmt:
+		d.addProbe("logfmt", newTextFilter(line, expression.Contains, `\`), matchLine(`(?s)\\'|="(?:[^"\\]|\\.)*[\x00-\x1f]`))
+	case expression.FunctionDecolorize:
+		d.addProbe("decolorize", matchLine(`\x{9b}|\x1b(?:[^\[]|\[[0-9;:]*[^0-9;:mK])`))
+	case expression.FunctionContainsIP:
+		if strings.Contains(c.Text, ":") {
+			d.addProbe("ip", newTextFilter(key, expression.Equal, "false"), matchLine(`:.*::|(?:[[:xdigit:]]*:){7}`))
+		}
+	case expression.FunctionJSONPath:
+		isMalformed := newTextFilter(expression.NewComputedKey(expression.FunctionJSONError, jsonError, line), expression.NotEqual, "")
+		opening := map[bool]string{true: `^\s*\[`}[strings.HasPrefix(c.Text, "[") && !strings.HasPrefix(c.Text, `["`)]
+		d.addProbe("json with a list of fields", matchLine(cmp.Or(opening, `^\s*\{`)), newTextFilter(key, expression.Equal, ""),
+			expression.Filter{Alternatives: [][]expression.Filter{{isMalformed}, {matchLine(`\}\s*[^\s,\]}]|^\s*\{[^{]*\}\s*\S`)}}})
+	}
+	return key
+}

@@ -1,0 +1,143 @@
+package loki
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/wire"
+	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/query/expression"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+type pipelineCase struct {
+	// lines are separated by a semicolon, as are the elements of expected.
+	source, lines string
+	// expected has each line with its parsed labels, or each series with its value, or "error" and a part of the message.
+	expected string
+	// isProbed is set if a replica of release 0.4.0 can evaluate a line differently.
+	isProbed bool
+}
+
+var pipelineCases = []pipelineCase{
+	// Conversions.
+	{`{} | logfmt n | n > 4`, `n=6;n=2;n=x;m=1`, `n=6 {n=6};n=x {__error__=LabelFilterErr n=x}`, true},
+	{`{} | logfmt n | n != 4`, `n=6;n=4;m=1`, `n=6 {n=6}`, false},
+	{`{} | logfmt n | n > 4, __error__=""`, `n=6;n=x`, `n=6 {n=6}`, true},
+	{`{} | logfmt n | (n > 4 and __error__="") or n="y"`, `n=6;n=x`, `n=6 {n=6}`, true},
+	{`{} | logfmt n | n="x" or n > 4`, `n=x;n=y`, `n=x {n=x};n=y {__error__=LabelFilterErr n=y}`, true},
+	{`{} | logfmt n | n > 4`, `n=+Inf;n=NaN;n=-Inf`, `n=+Inf {n=+Inf}`, true},
+	{`{} | logfmt n | n > 100µs`, `n=1ms;n=1us;n=5`, `n=1ms {n=1ms};n=5 {__error__=LabelFilterErr n=5}`, true},
+	{`{} | logfmt n | n > 1e-3 | n < .4`, `n=0.1;n=0.5;n=1e-4`, `n=0.1 {n=0.1}`, false},
+	{`{} | json n | n > 4 | line_format "{{.__error__}}"`, `{"n":"x"}`, `LabelFilterErr {__error__=LabelFilterErr n=x}`, true},
+	// Parsers and formats.
+	{`{} | json x="[0].a" | x="1"`, `[{"a":1}];[{"a":2}]`, `[{"a":1}] {x=1}`, false},
+	{`{} | json x="a.b", y="c" | x!=""`, `{"a":{"b":[1, 2]},"c":"tr`, `{"a":{"b":[1, 2]},"c":"tr {x=[1, 2]}`, false},
+	{`{} | json a | a=""`, `text;{"a":null};{"a":tr`, `text {__error__=JSONParserErr};{"a":null} {};{"a":tr {}`, true},
+	{`{} | json a | a="1"`, `{"a":1};{"b":{"c":"}"}}`, `{"a":1} {a=1}`, true},
+	{`{} | json a | a="1"`, `{"a":1};{"b":{"c":2},"d":[{}]};[INFO] text`, `{"a":1} {a=1}`, false},
+	{`{} | logfmt a | a="b'c"`, `a="b\'c"`, `a="b\'c" {a=b'c}`, true},
+	{`{} | logfmt a | a!=""`, "a=\"b\\\"c\"\n", "a=\"b\\\"c\"\n {a=b\"c}", false},
+	{`{} | logfmt | label_format a="{{.b}}", c=b, d="{{.a}}{{.b}}" | d="12"`, `a=1 b=2`, `a=1 b=2 {a=2 c=2 d=12}`, false},
+	{`{} | decolorize |= "ab"`, "a\x1b[?25l\x1b[2J\x1b]0\a\x1b7b", `ab {}`, true},
+	{`{} | decolorize |= "ab"`, "a\x1b[0mb", `ab {}`, false},
+	{`{} |> "a<_>b"`, `ab;a b`, `a b {}`, false},
+	{`{} |= ip("2001:db8::/32")`, `added:2001:db8::1;[2001:db8::2]:80;1:2001:db8::3`, `added:2001:db8::1 {};[2001:db8::2]:80 {}`, true},
+	{`{} | json | a != ip("10.0.0.0/8")`, `{"a":"10.0.0.1:80"};{"a":"11.0.0.1"};{};text`, `{"a":"11.0.0.1"} {a=11.0.0.1};text {__error__=JSONParserErr}`, false},
+	// Errors in metric queries.
+	{`sum(count_over_time({} | json [1m]))`, `{};text`, `error JSONParserErr`, false},
+	{`absent_over_time({} | json [1m])`, `text`, `error JSONParserErr`, false},
+	{`sum(count_over_time({} | json [1s]))`, `text;{}`, `{} 1`, false},
+	{`sum(count_over_time({} | json | __error__="" [1m]))`, `{};text`, `{} 1`, false},
+	{`sum(count_over_time({} | json | __error__!="" [1m]))`, `{};text;text`, `{} 2`, false},
+	{`sum(count_over_time({} | json | __error__=~".*" [1m]))`, `{};text`, `{} 2`, false},
+	{`sum(count_over_time({} | json | __error__="" or a="" [1m]))`, `{};text`, `error JSONParserErr`, false},
+	{`sum by (__error__) (count_over_time({} | json [1m]))`, `{};text`, `{} 1;{__error__=JSONParserErr} 1`, false},
+	{`sum by (a) (count_over_time({} | json [1m]))`, `{"a":1,"b":"tr`, `{a=1} 1`, false},
+	{`sum by (b) (count_over_time({} | json [1m]))`, `{"a":1,"b":"tr`, `error JSONParserErr`, false},
+	{`sum(count_over_time({} | json | __error__="" | a > 1 [1m]))`, `{"a":"x"}`, `error LabelFilterErr`, true},
+	{`sum(sum_over_time({} | json | unwrap a [1m]))`, `{"a":2};text`, `{} 2`, false},
+	{`sum(sum_over_time({} | logfmt | unwrap duration(a) [1m]))`, `a=2s;a=3`, `error SampleExtractionErr`, true},
+	{`sum(sum_over_time({} | logfmt | unwrap a | __error__="" [1m]))`, `a=2;a=x`, `{} 2`, false},
+	{`sum(sum_over_time({} | logfmt | unwrap a | __error__="" [1m]))`, `a=2;a=NaN`, `error SampleExtractionErr`, true},
+	{`sum(sum_over_time({} | logfmt | unwrap a | __error__!="SampleExtractionErr" [1m]))`, `a=2;a=x`, `{} 2`, true},
+	// Series and operators.
+	{`count_over_time({} | logfmt [1m])`, `a=1;a=1 text;a=2`, `{a=1 detected_level=unknown} 2;{a=2 detected_level=unknown} 1`, false},
+	{`count_over_time({} | keep a | logfmt [1m])`, `a=1 b=2`, `{a=1 b=2} 1`, false},
+	{`count_over_time({} | pattern "<detected_level>" [1m])`, `x`, `{detected_level=unknown detected_level_extracted=x} 1`, false},
+	{`sum by (__name__) (count_over_time({} | logfmt [1m])) * 2`, `__name__=a;__name__=b`, `{__name__=a} 2;{__name__=b} 2`, false},
+	{`sum(count_over_time({}[1m])) / (1 - 1)`, `a`, `{} NaN`, false},
+	{`8 / (sum(count_over_time({}[1m])) / vector(0.25)) / 2 ^ 2`, `a`, `{} 0.5`, false},
+	{`-1 / 0 + vector(1)`, `a`, `{} NaN`, false},
+}
+
+// evaluateCase returns the result of test, for which line N is at second N+1, and whether a probe selects a line.
+func evaluateCase(t *testing.T, view *tombstone.View, test pipelineCase) (results []string, isProbed bool) {
+	var rows []record.Row
+	for line := range strings.SplitSeq(test.lines, ";") {
+		rows = append(rows, record.Row{Signal: record.Logs, Time: uint64(len(rows)+1) * 1e9, Body: wire.AppendBytes(nil, 1, line)})
+	}
+	runProbes := func(selection query.Query, keys []*expression.Key) {
+		d := new(downgrade)
+		unchanged := d.rewriteRequest(&selection, keys)
+		for _, p := range d.probes {
+			selection.Filters = slices.Concat(unchanged, p.filters)
+			isProbed = isProbed || len(selectRows(t, rows, selection)) > 0
+		}
+	}
+	parsed, err := parseQuery(test.source)
+	require.NoError(t, err)
+	if parsed.operators == "" {
+		selection := newSelection(view, parsed.logs.conditions, 0, math.MaxInt64)
+		labeler := &lineLabeler{stages: parsed.logs.stages, isCategorized: true, labelsByResource: map[string]labelSet{}}
+		for _, row := range selectRows(t, rows, selection) {
+			line, err := labeler.labelLine(&row, true)
+			require.NoError(t, err)
+			results = append(results, line.text+" {"+formatModelLabels(line.parsed)+"}")
+		}
+		runProbes(selection, nil)
+		return results, isProbed
+	}
+	e := &evaluation{view: view, chargeMemory: func(int) error { return nil }, times: steps{start: int64(len(rows)) * 1e9, count: 1}}
+	e.count = func(_ context.Context, request query.CountRequest) (*query.CountResult, error) {
+		result, err := countRows(t, rows, request)
+		runProbes(request.Query, listKeys(request))
+		return result, err
+	}
+	matrix, err := e.evaluateMetric(t.Context(), parsed)
+	if _, name, _ := strings.Cut(fmt.Sprint(err), "pipeline error "); status.Is(err, status.InvalidArgument) && name != "" {
+		return []string{"error " + strings.TrimSuffix(strings.Fields(name)[0], ":")}, isProbed
+	}
+	require.NoError(t, err)
+	for _, s := range matrix {
+		results = append(results, fmt.Sprintf("{%s} %g", formatModelLabels(s.Metric), s.Values[0].value))
+	}
+	return results, isProbed
+}
+
+func TestPipelineErrors(t *testing.T) {
+	view := openEmptyView(t)
+	for _, test := range pipelineCases {
+		if results, isProbed := evaluateCase(t, view, test); strings.Join(results, ";") != test.expected || isProbed != test.isProbed {
+			t.Errorf("%s on %q = %q with isProbed %t, expected %q with %t", test.source, test.lines, results, isProbed, test.expected, test.isProbed)
+		}
+	}
+}
+
+func TestCanceledOperatorsAreNoInvalidQuery(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	parsed, err := parseQuery(`vector(1) + vector(1)`)
+	require.NoError(t, err)
+	e := &evaluation{chargeMemory: func(int) error { return nil }, times: steps{count: 1}}
+	if _, err := e.evaluateMetric(ctx, parsed); !status.Is(err, status.Unavailable) {
+		t.Errorf("the canceled evaluation fails with %v, expected status.Unavailable", err)
+	}
+}
