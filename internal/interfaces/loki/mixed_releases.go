@@ -1,7 +1,6 @@
 package loki
 
 import (
-	"cmp"
 	"context"
 	"reflect"
 	"slices"
@@ -11,6 +10,7 @@ import (
 	"github.com/torvik/tombline/internal/interfaces/compat"
 	"github.com/torvik/tombline/internal/roles/query"
 	"github.com/torvik/tombline/internal/roles/query/expression"
+	"github.com/torvik/tombline/internal/roles/query/plan"
 )
 
 // Until expression.LogQLGate opens, a replica can be of release 0.4.0, which lacks some functions and
@@ -36,6 +36,10 @@ func adaptRequest(ctx context.Context, r *compat.Request, selection *query.Query
 	gateErr := r.Engine.CheckGate(expression.LogQLGate)
 	if gateErr == nil {
 		return nil
+	}
+	// The limit on filters also bounds the probes.
+	if err := plan.Validate(*selection, r.View); err != nil {
+		return err
 	}
 	d := new(downgrade)
 	unchanged := d.rewriteRequest(selection, keys)
@@ -157,9 +161,12 @@ func (d *downgrade) rewriteKey(key expression.Key) expression.Key {
 		}
 	case expression.FunctionJSONPath:
 		isMalformed := newTextFilter(expression.NewComputedKey(expression.FunctionJSONError, jsonError, line), expression.NotEqual, "")
-		opening := map[bool]string{true: `^\s*\[`}[strings.HasPrefix(c.Text, "[") && !strings.HasPrefix(c.Text, `["`)]
-		d.addProbe("json with a list of fields", matchLine(cmp.Or(opening, `^\s*\{`)), newTextFilter(key, expression.Equal, ""),
-			expression.Filter{Alternatives: [][]expression.Filter{{isMalformed}, {matchLine(`\}\s*[^\s,\]}]|^\s*\{[^{]*\}\s*\S`)}}})
+		opening := `^\s*\{`
+		if strings.HasPrefix(c.Text, "[") && !strings.HasPrefix(c.Text, `["`) {
+			opening = `^\s*\[`
+		}
+		d.addProbe("json with a list of fields", matchLine(opening), newTextFilter(key, expression.Equal, ""),
+			expression.Filter{Alternatives: [][]expression.Filter{{isMalformed}, {matchLine(`\}\s*[^\s,\]}]|^\s*\{[^{]*\}\s*\S|NaN|Infinity`)}}})
 	}
 	return key
 }

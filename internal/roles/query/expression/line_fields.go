@@ -24,9 +24,57 @@ func AppendFieldName(prefix []byte, key string) []byte {
 // that is in no array, until it returns false or line is malformed. name is the label form
 // of the path, and is valid during the call. It reports false if line is no object or is malformed.
 func ForEachJSONField(line string, visit func(name []byte, value string) bool) bool {
-	if !strings.HasPrefix(strings.TrimLeft(line, " \t\r\n"), "{") {
+	members, isObject := strings.CutPrefix(strings.TrimLeft(line, " \t\r\n"), "{")
+	if !isObject {
 		return false
 	}
+	// The iterator takes three times as long for a member, so it starts at the first that is not plain.
+	for name, rest := make([]byte, 0, 64), members; ; {
+		key, value, next, isPlain := cutPlainMember(rest)
+		switch {
+		case !isPlain && len(rest) == len(members):
+			return iterateJSONFields(line, visit)
+		case !isPlain:
+			return iterateJSONFields("{"+rest, visit)
+		case !visit(AppendFieldName(name, key), value) || next[0] == '}':
+			return true
+		}
+		rest = next[1:]
+	}
+}
+
+// cutPlainString splits text after its first string, if that has only printable ASCII and no escape.
+func cutPlainString(text string) (content, rest string, isPlain bool) {
+	if text != "" && text[0] == '"' {
+		for index := 1; index < len(text) && text[index] >= ' ' && text[index] <= '~' && text[index] != '\\'; index++ {
+			if text[index] == '"' {
+				return text[1:index], text[index+1:], true
+			}
+		}
+	}
+	return "", text, false
+}
+
+// cutPlainMember splits text before the comma or brace after its first member, if the
+// key is a plain string and the value is one too, or a positive integer.
+func cutPlainMember(text string) (key, value, rest string, isPlain bool) {
+	key, rest, isPlain = cutPlainString(strings.TrimPrefix(text, " "))
+	rest, hasColon := strings.CutPrefix(rest, ":")
+	if !isPlain || !hasColon {
+		return "", "", "", false
+	}
+	if value, rest, isPlain = cutPlainString(strings.TrimPrefix(rest, " ")); !isPlain {
+		size := 0
+		for size < len(rest) && rest[size] >= '0' && rest[size] <= '9' {
+			size++
+		}
+		value, rest, isPlain = rest[:size], rest[size:], size > 0 && rest[0] != '0'
+	}
+	return key, value, rest, isPlain && rest != "" && (rest[0] == ',' || rest[0] == '}')
+}
+
+// iterateJSONFields is ForEachJSONField for a line that starts an object.
+func iterateJSONFields(line string, visit func(name []byte, value string) bool) bool {
 	iterator, isDone, isValid := jsonlite.Iterate(line), false, true
 	var visitObject func(prefix []byte)
 	visitObject = func(prefix []byte) {

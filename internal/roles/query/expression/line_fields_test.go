@@ -9,9 +9,10 @@ import (
 // lineFields has the fields of each line as JSON, or "error" after them, and then as logfmt.
 var lineFields = map[string][2]string{
 	`{"a.b": {"c": "d\n\u00e9", "": {"e": 1.50}}, "1x": true, "list": [{"f": 1}], "none": null, " g ": "h"}`: {"a_b_c=d\né|a_b_e=1.50|_1x=true|g=h|", ""},
-	`{"a": "b", "c": {"d": "trunc`: {"a=b|error", ""},
-	`["a"]`:                        {"error", ""},
-	``:                             {"error", ""},
+	`{"a": "b", "c": {"d": "trunc`:            {"a=b|error", ""},
+	`{"a": 10,"b":"c", "d":0.5,"e":"f"} text`: {"a=10|b=c|d=0.5|e=f|", ""},
+	`["a"]`: {"error", ""},
+	``:      {"error", ""},
 	`at=info path=/ flag fwd="1 \"2\"" http.code=200 empty= =x url=/?a=b "q"=1 open="a last=1`: {"error", `at=info|path=/|fwd=1 "2"|http_code=200|empty=|`},
 	"a=\"1\n2\" b=\"\\/\" c=\"\\q\" d=4":                                     {"error", "a=1\n2|b=/|d=4|"},
 	strings.Repeat(`{"a":`, 100) + "1" + strings.Repeat("}", 99) + `,"b":2}`: {"b=2|", ""},
@@ -42,6 +43,18 @@ func FuzzLineFields(f *testing.F) {
 		f.Add(line)
 	}
 	f.Fuzz(func(t *testing.T, line string) {
+		var iterated string
+		if strings.HasPrefix(line, "{") {
+			if !iterateJSONFields(line, func(name []byte, value string) bool {
+				iterated += string(name) + "=" + value + "|"
+				return true
+			}) {
+				iterated += "error"
+			}
+			if actual := formatLineFields(line)[0]; actual != iterated {
+				t.Fatalf("the fields of %q are %q, expected those of the iterator, %q", line, actual, iterated)
+			}
+		}
 		var object map[string]any
 		if formatted := formatLineFields(line); json.Unmarshal([]byte(line), &object) == nil && object != nil && strings.HasSuffix(formatted[0], "error") {
 			t.Fatalf("the JSON object %q is reported as malformed", line)
