@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/record/recordtest"
@@ -68,8 +69,10 @@ func TestForEachTraceIDListsTheTracesOfARange(t *testing.T) {
 
 func TestGoldenFile(t *testing.T) {
 	rows, f := segmenttest.GenerateRows(1, 600), segmenttest.MustOpenBytes(t, segmenttest.Version1Segment)
-	if f.Header().Metadata != segmenttest.Metadata {
-		t.Fatalf("Metadata = %+v, expected %+v", f.Header().Metadata, segmenttest.Metadata)
+	expected := segmenttest.Metadata
+	expected.ArrivalSpan = 10 * time.Second
+	if f.Header().Metadata != expected {
+		t.Fatalf("Metadata = %+v, expected %+v", f.Header().Metadata, expected)
 	}
 	segmenttest.RequireContent(t, f, rows)
 	segmenttest.CheckSelections(t, f, rows)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
@@ -42,7 +43,7 @@ type Metadata struct {
 	Stamp watermark.Stamp
 	// Arrival is the newest arrival time of a row, in Unix nanoseconds.
 	Arrival int64
-	// ArrivalSpan is the time from the oldest arrival of a row to Arrival. It is 0 in versions 1 and 2, and not maintained in a shard.
+	// ArrivalSpan is the time from the oldest arrival of a row to Arrival. It is an upper bound in versions 1 and 2, which do not store it, and not maintained in a shard.
 	ArrivalSpan time.Duration
 	// Level is 0 for a built segment, else 1 more than the highest level merged into it.
 	Level uint32
@@ -158,7 +159,13 @@ func decodeHeader(data []byte) (*Header, error) {
 	if len(data) >= frame.HeaderBytes {
 		h.IsVersion1, h.IsVersion2 = frame.GetSize(data) == Version1HeaderBytes, frame.GetSize(data) == Version2HeaderBytes
 	}
-	return h, frame.DecodeFixed(data, frame.KindHeader, h.listFields()...)
+	err := frame.DecodeFixed(data, frame.KindHeader, h.listFields()...)
+	if isOld := h.IsVersion1 || h.IsVersion2; isOld && h.Level == 0 {
+		h.ArrivalSpan = layout.MaxUnstoredRangeSpan
+	} else if isOld {
+		h.ArrivalSpan = layout.MaxUnstoredArrivalSpan
+	}
+	return h, err
 }
 
 // RowCount returns the number of rows of all signals, link rows included.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
@@ -43,11 +42,6 @@ func (s *Snapshot) ListParts(offset logpos.Offset) (parts []Part) {
 		}
 		header := e.file.Header()
 		part := Part{Offsets: offsets, RowCount: header.RowCount(), SizeBytes: header.SizeBytes, Arrival: time.Duration(header.Arrival), ArrivalSpan: header.ArrivalSpan}
-		if isOld := header.IsVersion1 || header.IsVersion2; isOld && header.Level == 0 {
-			part.ArrivalSpan = layout.MaxUnstoredRangeSpan
-		} else if isOld {
-			part.ArrivalSpan = layout.MaxUnstoredArrivalSpan
-		}
 		for _, size := range header.DictionaryBytes {
 			part.SizeBytes += int64(size)
 		}
