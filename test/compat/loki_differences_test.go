@@ -166,4 +166,19 @@ func (f *fixture) testLokiDifferences(t *testing.T) {
 			}
 		})
 	}
+	t.Run("TraceIDOutsideTheIndex", f.testTraceIDOutsideTheIndex)
+}
+
+// The attribute traceId decides the trace of the record, so the lookup for its label trace_id misses it.
+func (f *fixture) testTraceIDOutsideTheIndex(t *testing.T) {
+	attributes := formatAttributes("traceId", `"stringValue":`+formatTraceID(0x5a5a), "trace_id", `"stringValue":`+formatTraceID(0x6b6b))
+	f.sendJSON(t, client.SignalLogs, "two-ids", fmt.Sprintf(`{"timeUnixNano":%d,"body":{"stringValue":"first"},"attributes":%s}`, f.start.UnixNano(), attributes), 1)
+	if lines := f.evaluateLogQL(t, `{service_name="two-ids"} | trace_id=~`+formatTraceID(0x6b6b)); len(lines) != 1 {
+		t.Fatalf("the regular expression returns %q, expected 1 line", lines)
+	}
+	var violation error
+	if lines := f.evaluateLogQL(t, `{service_name="two-ids"} | trace_id=`+formatTraceID(0x6b6b)); len(lines) != 1 {
+		violation = fmt.Errorf("the equality returns %q, expected 1 line", lines)
+	}
+	require.ExpectFailure(t, "an equality on the label trace_id misses a line outside that trace", violation)
 }
