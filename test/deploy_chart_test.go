@@ -49,12 +49,13 @@ func TestChartRefusesAClusterThatCannotForm(t *testing.T) {
 	for values, expected := range map[string]string{
 		`{}`:              "zones",
 		`{zones: [a, b]}`: "expected at least 3",
-		`{zones: [a, b, c], groups: {more: {roles: [controller]}}}`:            "several groups have the role controller",
-		`{zones: [a, b, c], groups: {core: {roles: [controller, collector]}}}`: "expected at least",
-		`{zones: [a, b, c], groups: {core: {replicas: 3}}}`:                    "replicas",
-		`{zones: [a, b, c], ingestIngress: {host: otlp.example}}`:              "tlsSecretName",
-		`{zones: [a, b, c], recoverControllers: {pod: store-core-a-1}}`:        "expected a pod with the role controller",
-		`{zones: [a, b, c], restoreLedger: {zone: d}}`:                         "expected one of zones",
+		`{zones: [a, b, c], groups: {more: {roles: [controller]}}}`:                "several groups have the role controller",
+		`{zones: [a, b, c], groups: {core: {roles: [controller, collector]}}}`:     "expected at least",
+		`{zones: [a, b, c], groups: {core: {replicas: 3}}}`:                        "replicas",
+		`{zones: [a, b, c], ingestIngress: {host: otlp.example}}`:                  "tlsSecretName",
+		`{zones: [a, b, c], recoverControllers: {pod: store-core-a-1}}`:            "expected a pod with the role controller",
+		`{zones: [a, b, c], groups: {core: {extraArgs: [--recover-controllers]}}}`: "set recoverControllers.pod",
+		`{zones: [a, b, c], restoreLedger: {zone: d}}`:                             "expected one of zones",
 	} {
 		if output, err := renderChart(t, values); err == nil || !bytes.Contains(output, []byte(expected)) {
 			t.Errorf("values %s gave %.300s (%v), expected an error with %q", values, output, err, expected)

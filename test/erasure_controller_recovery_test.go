@@ -101,3 +101,16 @@ func TestControllersRecoverFromASurvivorThatMissedAnErasure(t *testing.T) {
 		}
 	}
 }
+
+func TestUnitWithALeftoverRecoveryFlagRecoversNothing(t *testing.T) {
+	harness.SkipUnlessSlow(t)
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{NodeCount: 3, PartitionCount: 1})
+	for _, node := range cluster.Nodes {
+		node.Kill()
+	}
+	arguments := slices.Concat([]string{"-c", `SYSTEMD_EXEC_PID=$$ exec "$@"`, "sh"}, cluster.Nodes[0].Command, []string{"--recover-controllers"})
+	if output, err := exec.Command("sh", arguments...).CombinedOutput(); err == nil || !strings.Contains(string(output), "a supervisor has started this command") {
+		t.Errorf("the command prints %q and returns %v, expected a refusal", output, err)
+	}
+}

@@ -10,4 +10,6 @@
 
 **Test.** `TestAddedErasureCountsItsDrops` and `TestErasureThatIsFiledAgainAfterARecoveryCountsItsDrops` failed with 1 and 0 of 2.
 
-**Cost.** Such an erasure reads the tombstones since its first copy, and one counter more for each copy. Two cases stay low: the linked drops of a renumbered erasure, and a repeated filing that is read through a node which joined after the recovery.
+**Cost.** Such an erasure reads the tombstones since its first copy, and one counter more for each copy. One case stays low: a repeated filing that is read through a node which joined after the recovery.
+
+**The linked drops of a renumbered erasure** were low too, and were counted for the erasure that had taken its old sequence. The link tombstones of the backup kept that sequence. The merge now translates it, as it does for idempotency keys and downloads, at one lookup for each erasure of a link entry. `TestRenumberedErasureCountsItsLinkedDrops` failed for both erasures.

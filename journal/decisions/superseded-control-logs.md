@@ -13,7 +13,7 @@ A recovery made one controller the only voter, and every other replica deleted i
 | Refuse while a majority answers | A quorum can be absent with conflicting histories, so it needs an override, and it misses the reboot of two. |
 | Record each attempt in the data directory; only a refused one needs its code | Chosen. A normal start proves that the flag is gone, and removes the record. |
 
-A flag that is added to the configuration of a running node and meets a later power loss is still a first call. The merge below bounds its damage.
+A flag that is added to the configuration of a running node and meets a later power loss is still a first call. The merge below bounds its damage, and [systemd and the chart now refuse it](../bugs/recovery-flag-in-a-unit.md).
 
 ## A log that the recovery lacks
 

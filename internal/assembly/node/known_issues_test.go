@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"net/http"
 	"testing"
 	"time"
 
@@ -72,57 +71,6 @@ func TestReceiptCountsASharedTraceWhoseDroppedRidersHaveExpired(t *testing.T) {
 		c.requireLogCount(1 + fillerCount)
 	})
 	require.ExpectFailure(t, "a receipt omits a shared trace whose naming record was dropped over one horizon ago", violation)
-}
-
-func TestErasureOfAStoppedSurvivorIsNotReportedAsUnknown(t *testing.T) {
-	var violation error
-	runRecoveryCluster(t, controllerRoles, func(t *testing.T, c *recoveryCluster) {
-		c.stopNodes("x")
-		erasure, err := c.fileErasure("r-1")
-		require.NoError(t, err)
-		c.stopNodes("y", "z")
-		require.NoError(t, c.attemptRecovery("x", nil))
-		c.startNodes("x")
-		time.Sleep(45 * time.Second)
-		if _, err := c.admin.GetErasure(t.Context(), erasure.ID); client.HasStatus(err, http.StatusNotFound) {
-			violation = fmt.Errorf("an accepted erasure returns %w, expected its status or a 503", err)
-		}
-		c.startNodes("y")
-		time.Sleep(10 * time.Second)
-		_, err = c.admin.GetErasure(t.Context(), erasure.ID)
-		require.NoError(t, err)
-	})
-	require.ExpectFailure(t, "the erasures that only a stopped survivor has return 404", violation)
-}
-
-func TestRenumberedErasureCountsItsLinkedDrops(t *testing.T) {
-	var violation error
-	runRestorableCluster(t, func(t *testing.T, c *restorableCluster) {
-		c.sendTraceRecord(1, "r-1")
-		time.Sleep(10 * time.Second)
-		olderDisks := c.copyDisks()
-		original := c.eraseSubject("user.id", "r-1", "CASE-A")
-		encoded := c.exportLedger()
-		c.restart(olderDisks, nil)
-		c.eraseSubject("user.id", "r-2", "CASE-B")
-		c.eraseSubject("user.id", "r-3", "CASE-C")
-		c.restart(c.copyDisks(), encoded)
-		renumbered := c.eraseSubject("user.id", "r-1", "CASE-A")
-		if !renumbered.RequestedAt.Equal(original.RequestedAt) || renumbered.Sequence == original.Sequence {
-			t.Fatalf("the erasure is %+v, expected %s under another sequence than %d", renumbered, original.ID, original.Sequence)
-		}
-
-		if c.sendTraceRecord(7, "r-1") || c.sendTraceRecord(1, "") {
-			t.Fatal("a record of the erased rider is stored")
-		}
-		drops, err := c.admin.GetDrops(t.Context(), renumbered.ID)
-		if require.NoError(t, err); drops.DroppedRecordCount != 2 {
-			if violation = fmt.Errorf("the erasure has dropped %d records, expected a naming and a linked one", drops.DroppedRecordCount); drops.DroppedRecordCount != 1 {
-				t.Fatal(violation)
-			}
-		}
-	})
-	require.ExpectFailure(t, "a renumbered erasure counts too few linked drops", violation)
 }
 
 func TestLedgerForgetsTheExpiredLinksOfAnErasedSender(t *testing.T) {

@@ -55,6 +55,8 @@ type Options struct {
 	LedgerBackup *backup.File
 	// RecoveryConfirmation is the code of a RefusedRecoveryError, which permits RecoverControllers one more attempt.
 	RecoveryConfirmation string
+	// IsSupervised makes the first attempt of RecoverControllers need a RecoveryConfirmation too.
+	IsSupervised bool
 	// SecretMarkerPath, unless it is empty, names a file outside DataDirectory that
 	// records that Secret has formed a cluster.
 	SecretMarkerPath string

@@ -66,6 +66,8 @@ func (n *node) beginRecoveryAttempt() (recoveryAttempt, error) {
 		}
 	}
 	switch {
+	case isConfirmed && n.IsSupervised && n.RecoveryConfirmation == "":
+		err = errors.New("a supervisor has started this command, so its flag may have been added long before")
 	case isConfirmed:
 		return attempt, nil
 	case n.RecoveryConfirmation == "":

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -157,7 +158,13 @@ func (f *nodeFlags) complete(options *node.Options) (err error) {
 	return nil
 }
 
+// isSystemdService reports whether this process is the command of a unit, and no descendant of one. Systemd sets SYSTEMD_EXEC_PID from version 248.
+func isSystemdService() bool {
+	return os.Getenv("SYSTEMD_EXEC_PID") == strconv.Itoa(os.Getpid()) || os.Getenv("INVOCATION_ID") != "" && os.Getppid() == 1
+}
+
 func recoverControllers(command *cobra.Command, options node.Options) error {
+	options.IsSupervised = isSystemdService()
 	keptSequence, err := node.RecoverControllers(command.Context(), platform.NewSystemEnv(), options)
 	if refused, isRefused := errors.AsType[*node.RefusedRecoveryError](err); isRefused {
 		return fmt.Errorf("%w\nThe control group is unchanged. Start the node without --recover-controllers, or try again with --confirm-recovery %s", err, refused.Confirmation)

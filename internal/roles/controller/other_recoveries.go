@@ -13,7 +13,7 @@ import (
 
 // The controllers that a recovery has left out may regain their quorum, or one may itself be recovered. Three rules keep two groups from both serving:
 //   - A node that has stored a map of one recovery joins no other while the controllers of that map can have a quorum.
-//   - Reads wait for every collector and storage node. While a controller is awaited, filings wait for those and for every query node.
+//   - Reads wait for every collector and storage node, and if one of those is attested, for every controller. While a controller is awaited, filings wait for those and for every query node.
 //   - Each leader announces its recovery to the controllers that have not joined it, so the earlier recovery stops.
 
 // announceRecovery stops the superseded control replicas of the awaited nodes, until ctx ends.
@@ -68,15 +68,38 @@ func (l *leadership) checkOtherRecoveries(ctx context.Context, id cluster.NodeID
 	return refusal
 }
 
+// CheckControllersMerged returns status.Unavailable while a controller that a recovery has left out may have erasures that the ledger lacks.
+func (s *Service) CheckControllersMerged() error {
+	err := s.state.Load().checkAwaitedNodes(cluster.RoleController)
+	// An adoption without a recovery follows a rollback, which leaves one group.
+	if err == nil || s.group.Raft().Status().RecoveryCount == 0 {
+		return nil
+	}
+	return status.Errorf(status.Unavailable, "a former controller may have further erasures: %s", status.FromError(err).Message)
+}
+
+// CheckTombstonesAdopted is CheckControllersMerged once a collector or storage node has been attested instead of
+// joining. That node may have been the only other one with the tombstones of an accepted erasure.
+func (s *Service) CheckTombstonesAdopted() error {
+	current := s.state.Load()
+	if !current.Adoption.IsOpen {
+		return nil
+	}
+	for _, record := range current.nodes {
+		if record.AwaitsAdoption && record.Decommissioned && (record.HasRole(cluster.RoleCollector) || record.HasRole(cluster.RoleStorage)) {
+			return s.CheckControllersMerged()
+		}
+	}
+	return nil
+}
+
 // CheckSoleRecovery returns status.Unavailable while the awaited nodes may be able to serve records by themselves.
 // A download needs only a query node, and a partial query only a collector.
 func (s *Service) CheckSoleRecovery() error {
-	current := s.state.Load()
-	// An adoption without a recovery follows a rollback, which leaves one group.
-	if current.checkAwaitedNodes(cluster.RoleController) == nil || s.group.Raft().Status().RecoveryCount == 0 {
+	if s.CheckControllersMerged() == nil {
 		return nil
 	}
-	if err := current.checkAwaitedNodes(cluster.RoleCollector, cluster.RoleStorage, cluster.RoleQuery); err != nil {
+	if err := s.state.Load().checkAwaitedNodes(cluster.RoleCollector, cluster.RoleStorage, cluster.RoleQuery); err != nil {
 		return status.Errorf(status.Unavailable, "the former controllers may still serve reads: %s", status.FromError(err).Message)
 	}
 	return nil

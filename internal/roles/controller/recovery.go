@@ -51,6 +51,8 @@ func (s *Service) prepareRecovery(d *mapBuilder, seenMapVersion uint64, caller s
 	for id, record := range d.base.nodes {
 		if !record.Decommissioned {
 			d.editNode(id).AwaitsAdoption = true
+		} else if record.AwaitsAdoption && !d.base.Adoption.IsOpen {
+			d.editNode(id).AwaitsAdoption = false // It was attested during an earlier adoption.
 		}
 	}
 	d.AuditEvent = &audit.Event{Action: audit.ActionRecoverControllers, Caller: caller, Target: s.localID.String()}

@@ -60,7 +60,8 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 		return s.readCurrentRules(ctx)
 	})
 	control.HandleRead(group, getStatusMethod, func(reader control.Reader, request *ledger.SequenceRequest) (*completion.StatusList, error) {
-		return s.Completion.ReadStatuses(reader, []logpos.Sequence{request.Sequence})
+		statuses, err := s.Completion.ReadStatuses(reader, []logpos.Sequence{request.Sequence})
+		return statuses, s.ConfirmNotFound(err)
 	})
 	control.HandleRead(group, listMethod, s.listErasures)
 	control.HandleRead(group, findByTombstonesMethod, s.findTombstoneOwners)

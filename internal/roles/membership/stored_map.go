@@ -90,6 +90,8 @@ func (a *Agent) callCheck(ctx context.Context) (*controller.CheckResponse, error
 		if err != nil || !response.NeedsAdoption {
 			return response, err
 		}
+		// The offer can have gated fields, and no peer tells the cluster version to a node that the controllers do not know.
+		a.transport.RaiseClusterVersion(a.storedMap.ClusterVersion)
 		if a.config.OfferLedger != nil {
 			if err := a.config.OfferLedger(ctx); err != nil {
 				return nil, err

@@ -33,6 +33,7 @@ args:
   - --tls-cert-file=/etc/tombline/tls/tls.crt
   - --tls-key-file=/etc/tombline/tls/tls.key
   {{- end }}
+  {{- if contains "--recover-controllers" (join " " .group.extraArgs) }}{{ fail "extraArgs has --recover-controllers, which would take effect at a later restart: set recoverControllers.pod" }}{{ end }}
   {{- range concat .group.extraArgs .flags }}
   - {{ quote . }}
   {{- end }}

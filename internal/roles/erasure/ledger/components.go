@@ -11,9 +11,11 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/controller"
 )
@@ -25,6 +27,15 @@ type Components struct {
 	Controller *controller.Service
 	Ledger     *Replica
 	Sequencer  *Sequencer
+}
+
+// ConfirmNotFound returns err, the result of a lookup by ID, but status.Unavailable instead of
+// status.NotFound while a controller that a recovery has left out may have the erasure.
+func (c Components) ConfirmNotFound(err error) error {
+	if !status.Is(err, status.NotFound) {
+		return err
+	}
+	return cmp.Or(c.Controller.CheckControllersMerged(), err)
 }
 
 // Register adds the ledger to group. Call it before group.Start.

@@ -16,7 +16,7 @@ import (
 )
 
 // Recovered controllers serve reads once they have adopted the tombstones of every collector and storage node, and wait
-// for no other controller. So an erasure is accepted only when one of those nodes has it.
+// for other controllers only if one of those is lost. So an erasure is accepted only when one of those nodes has it.
 
 // filingWitnessCount nodes are asked at once, and the first response counts.
 const filingWitnessCount = 3

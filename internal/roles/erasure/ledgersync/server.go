@@ -84,6 +84,9 @@ func readHeadOnLeader(ctx context.Context, components ledger.Components, request
 	if err != nil {
 		return nil, err
 	}
+	if err := components.Controller.CheckTombstonesAdopted(); err != nil {
+		return nil, err
+	}
 	head := &Head{PartitionCount: partitionCount, LayoutVersion: layoutVersion}
 	err = components.Group.View(func(reader control.Reader) error {
 		state, stateError := ledger.ReadState(reader)

@@ -76,7 +76,10 @@ func readReceipt(reader control.Reader, state ledger.State, erasure ledger.Erasu
 
 // Register registers the methods and the leader's loop of this package. Call it before the control group starts.
 func Register(components ledger.Components, searcher *links.Searcher, config links.Config) {
-	control.HandleRead(components.Group, getReceiptsMethod, readReceipts)
+	control.HandleRead(components.Group, getReceiptsMethod, func(reader control.Reader, request *ledger.SequencesRequest) (*[]*client.Receipt, error) {
+		receipts, err := readReceipts(reader, request)
+		return receipts, components.ConfirmNotFound(err)
+	})
 	control.HandleOnLeader(components.Group, recordDownloadMethod, func(ctx context.Context, _ cluster.NodeID, report *ledger.DownloadReport) (*struct{}, error) {
 		return components.Ledger.Commands.RecordDownload.Propose(ctx, report)
 	})

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -212,6 +213,22 @@ func (r *backupMerger) findRestoredSequence(sequence logpos.Sequence) (logpos.Se
 		return 0, nil
 	}
 	return sequence, err
+}
+
+// renumberLinks gives links the sequences that their erasures have taken. The drops of their traces would otherwise count for other erasures.
+func (r *backupMerger) renumberLinks(links []tombstone.Link) (err error) {
+	if r.Fork == nil || !r.TracksRenumbering {
+		return nil
+	}
+	var original, restored logpos.Sequence
+	for index := 0; index < len(links) && err == nil; index++ {
+		if links[index].Erasure != original {
+			original = links[index].Erasure
+			restored, err = r.findRestoredSequence(original)
+		}
+		links[index].Erasure = cmp.Or(restored, original)
+	}
+	return err
 }
 
 // restoreForkedPair adds pair with the restored sequence of the erasure at offset of field, which points to its key or value.

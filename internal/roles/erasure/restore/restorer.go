@@ -222,6 +222,9 @@ func (r *backupMerger) restoreLinks(pair control.Pair) error {
 	if err := stored.UnmarshalBinary(pair.Value); err != nil {
 		return rejectUndecodable(err)
 	}
+	if err := r.renumberLinks(stored.Links); err != nil {
+		return err
+	}
 	return ledger.EnqueueLinks(r.Tx, stored.Links)
 }
 
