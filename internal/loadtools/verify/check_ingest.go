@@ -69,8 +69,8 @@ func (c *checker) checkRetries(batchIndex int) {
 func (c *checker) checkRejectedCount(batchIndex int) {
 	batch := &c.batches[batchIndex]
 	minimum, maximum := 0, 0
-	for _, removals := range batch.removals {
-		if removals.findRule(0, batch.sentAt, batch.answer.End) != "" {
+	for ordinal, removals := range batch.removals {
+		if c.history.Batches[batchIndex].getContext(ordinal).IsMalformed || removals.findRule(0, batch.sentAt, batch.answer.End) != "" {
 			minimum++
 		}
 		if removals.mayBeRemovedBy(batch.answer.End) {

@@ -118,7 +118,10 @@ func (c *checker) collectRemovals() {
 					removals = append(removals, linked)
 				}
 			}
-			if slices.Contains(batch.OmissibleOrdinals, ordinal) {
+			if batch.getContext(ordinal).IsMalformed {
+				removals = nil // Its rejection counts for no erasure.
+			}
+			if slices.Contains(batch.OmissibleOrdinals, ordinal) || batch.getContext(ordinal).IsMalformed {
 				removals = append(removals, removal{subjectIndex: noSubject, isLinked: true, allowedAt: c.batches[batchIndex].sentAt, hiddenAt: never, mayDropFrom: never, dropsFrom: never})
 			}
 			c.batches[batchIndex].removals[ordinal] = removals
@@ -200,7 +203,7 @@ func (c *checker) isStored(id RecordID) bool {
 	batch, facts := &c.history.Batches[id.batchIndex()], &c.batches[id.batchIndex()]
 	droppedCount := 0
 	for ordinal := range batch.Subjects {
-		if slices.ContainsFunc(batch.listSubjects(ordinal), func(subjectIndex int) bool {
+		if batch.getContext(ordinal).IsMalformed || slices.ContainsFunc(batch.listSubjects(ordinal), func(subjectIndex int) bool {
 			return c.getMatchFacts(newRecordID(id.batchIndex(), ordinal), subjectIndex).completedAt < facts.sentAt
 		}) {
 			if ordinal == id.ordinal() {

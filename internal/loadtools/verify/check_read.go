@@ -54,7 +54,7 @@ func (c *checker) findProhibition(read *Operation, id RecordID) Rule {
 		return RuleUnexpectedRecord
 	}
 	batch, facts := &c.history.Batches[id.batchIndex()], &c.batches[id.batchIndex()]
-	if !read.Selector.matches(id, batch) || facts.sentAt > read.End || facts.isRefused {
+	if !read.Selector.matches(id, batch) || facts.sentAt > read.End || facts.isRefused || batch.getContext(id.ordinal()).IsMalformed {
 		return RuleUnexpectedRecord
 	}
 	rule := c.getRemovals(id).findRule(read.Start, facts.sentAt, c.getLoggedBy(facts))

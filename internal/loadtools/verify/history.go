@@ -101,6 +101,8 @@ type Context struct {
 	IsMention bool `json:"mention,omitempty"`
 	// HasDriver is set if the record has the attribute that a KindOtherParty marks.
 	HasDriver bool `json:"driver,omitempty"`
+	// IsMalformed is set if ingest must reject the record, which still links its trace.
+	IsMalformed bool `json:"malformed,omitempty"`
 }
 
 func (b *Batch) getContext(ordinal int) Context {

@@ -32,6 +32,8 @@ const (
 	// A subject whose index has sessionRemainder modulo sessionInterval is a session, and any other a rider.
 	sessionInterval, sessionRemainder = 8, 5
 	sessionKey                        = "session.id"
+	// malformedDepth exceeds the limit on nested values.
+	malformedDepth = 70
 	// unboundedBatch is the Selector.EndBatch of a read that has no batch filter.
 	unboundedBatch = math.MaxInt32
 )
@@ -213,6 +215,9 @@ func (r *Recorder) encodeBatch(batchIndex int, batch Batch) (body []byte, conten
 		}
 		if context.HasDriver {
 			attributes.PutStr(r.getDriverKey(), "driver")
+		}
+		for depth := 0; context.IsMalformed && depth < malformedDepth; depth++ {
+			attributes = attributes.PutEmptyMap("nested")
 		}
 	}
 	isJSON := batchIndex%5 == 4

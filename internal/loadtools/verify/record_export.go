@@ -21,6 +21,8 @@ const (
 	// exportLifetime is how long an export is followed through erasures and faults.
 	exportLifetime     = 25 * time.Second
 	exportPollInterval = time.Second
+	// An export at slowRowsPerSecond runs through several erasures, and can outlast a short link horizon.
+	slowRowsPerSecond = 10
 )
 
 // followedExport is an export and what has been downloaded of it. One goroutine uses it.
@@ -40,7 +42,7 @@ func (r *Recorder) followNewExport(ctx context.Context) {
 	selector := &Selector{Signal: signals[r.drawInt(len(signals))], EndBatch: unboundedBatch, Subject: noSubject}
 	batchCount := r.countBatches()
 	selector.StartTime, selector.EndTime = time.Duration(batchCount-300)*batchTimeStep, time.Duration(batchCount+100)*batchTimeStep
-	export := r.createExport(ctx, selector, client.ExportRequest{RowsPerPart: 100, RowsPerSecond: []int{0, 0, 200}[r.drawInt(3)]})
+	export := r.createExport(ctx, selector, client.ExportRequest{RowsPerPart: 100, RowsPerSecond: []int{0, 0, []int{200, slowRowsPerSecond}[batchCount%2]}[r.drawInt(3)]})
 	if export == nil {
 		return
 	}

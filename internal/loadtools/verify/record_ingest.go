@@ -30,10 +30,21 @@ func (r *Recorder) addFilledBatch(ingestID string, fillLocked func(*Batch)) (bat
 		ingestID = fmt.Sprintf("verify-%s-%d", r.config.Name, batchIndex)
 	}
 	batch = Batch{IngestID: ingestID, Signal: signals[r.random.IntN(5)/2]}
-	fillLocked(&batch)
+	if fillLocked(&batch); r.config.HasMalformedRecords {
+		markMalformedRecords(batchIndex, &batch)
+	}
 	r.batches = append(r.batches, batch)
 	r.openBatches[batchIndex] = true
 	return batchIndex, batch
+}
+
+// markMalformedRecords selects about one in malformedInterval of the records with a trace. No stored record shows what those name under a later alias, so none has one.
+func markMalformedRecords(batchIndex int, batch *Batch) {
+	const malformedInterval = 13
+	for ordinal := range batch.Contexts {
+		id, context := newRecordID(batchIndex, ordinal), &batch.Contexts[ordinal]
+		context.IsMalformed = context.Trace != 0 && id%malformedInterval == 0 && getSubjectVariant(id) != addedAliasVariant
+	}
 }
 
 // drawSubjectLocked favors the subjects that were just erased or are about to be.

@@ -59,6 +59,8 @@ type Config struct {
 	HasLateAliases bool
 	// HasOtherParty makes Run mark an attribute of some records as another party's key, permanently.
 	HasOtherParty bool
+	// HasMalformedRecords makes some records of traces exceed a limit. They link their traces from cluster version 3.
+	HasMalformedRecords bool
 	// LinkHorizon is the link_horizon of the cluster (default 12 h).
 	LinkHorizon time.Duration
 	// Retention, unless 0, is the retention of the cluster. A record must be gone ExpiryDelay

@@ -42,7 +42,7 @@ func (i Injector) runWorkload() {
 	recorder, err := verify.NewRecorder(verify.Config{
 		Name: recorderName, Seed: i.Seed, URLs: urls, HTTPClient: i.HTTPClient,
 		BatchRate: Pick(i.Random, 0.5, 3, 3, 8), ReadRate: 3, ErasureRate: Pick(i.Random, 0.15, 0.5), ExportRate: 0.1,
-		HasOtherParty: i.Seed%4 != 0, LinkHorizon: i.Config.LinkHorizon, SubjectsPerAlias: subjectsPerAlias,
+		HasOtherParty: i.Seed%4 != 0, HasMalformedRecords: i.scenario.Run == nil, LinkHorizon: i.Config.LinkHorizon, SubjectsPerAlias: subjectsPerAlias,
 		OnCompleted: func(subject client.Subject) { i.AuditCompletion(inspect.Subject(subject)) },
 	})
 	if err != nil {
@@ -61,6 +61,7 @@ func (i Injector) runWorkload() {
 	})
 	clients.Go(func() { i.NewInjector(101).readOverStalledLink(clientCtx) })
 	clients.Go(func() { i.NewInjector(103).requestCompactions(clientCtx) })
+	clients.Go(func() { i.NewInjector(132).raiseShortHorizon(clientCtx) })
 	if i.divertsBatches() {
 		clients.Go(func() { i.NewInjector(131).congestCollectors(clientCtx) })
 	}
