@@ -34,7 +34,7 @@ func TestHistoryOfKillsAndPausesKeepsEveryPromise(t *testing.T) {
 	runContext, stopRun := context.WithCancel(t.Context())
 	defer stopRun()
 	for _, config := range []verify.Config{
-		{Name: "test", Seed: 1, ErasureRate: 2, ExportRate: 1, CompatibleReadRate: 4, SubjectsPerAlias: 24, HasOtherParty: true, HasMalformedRecords: true},
+		{Name: "test", Seed: 1, ErasureRate: 2, ExportRate: 1, CompatibleReadRate: 4, SubjectsPerAlias: 24, HasOtherParty: true, HasMalformedRecords: true, HasSlowExports: true},
 		{Name: "late", Seed: 2, ErasureRate: 1, SubjectsPerAlias: 8, HasLateAliases: true},
 	} {
 		config.URLs, config.HTTPClient, config.GRPCConnections = cluster.ListURLs(), http.DefaultClient, connections

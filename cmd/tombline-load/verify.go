@@ -148,7 +148,7 @@ every open batch and erasure, and reads everything back, which takes at least 30
 	flags.Uint64Var(&f.config.Seed, "seed", 0, "seed of the random choices (default random)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		defer f.closeGRPCConnections()
-		f.config.HasMalformedRecords = true
+		f.config.HasMalformedRecords, f.config.HasSlowExports = true, true
 		recorder, err := f.newRecorder(*grpcAddresses...)
 		if err != nil {
 			return err

@@ -108,7 +108,7 @@ func TestNodeThatTheSurvivorDoesNotKnowOffersAMapWithARaisedHorizon(t *testing.T
 
 func TestUnknownSupervisorMakesNoRecovery(t *testing.T) {
 	var violation error
-	runRecoveryCluster(t, controllerRoles, func(t *testing.T, c *recoveryCluster) {
+	runRecoveryCluster(t, controllerRoles, func(_ *testing.T, c *recoveryCluster) {
 		c.stopNodes(recoveryHosts...)
 		if c.attemptRecovery("x", nil) == nil {
 			violation = errors.New("a restart with the flag has recovered the controllers, expected a refusal")

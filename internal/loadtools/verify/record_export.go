@@ -42,7 +42,11 @@ func (r *Recorder) followNewExport(ctx context.Context) {
 	selector := &Selector{Signal: signals[r.drawInt(len(signals))], EndBatch: unboundedBatch, Subject: noSubject}
 	batchCount := r.countBatches()
 	selector.StartTime, selector.EndTime = time.Duration(batchCount-300)*batchTimeStep, time.Duration(batchCount+100)*batchTimeStep
-	export := r.createExport(ctx, selector, client.ExportRequest{RowsPerPart: 100, RowsPerSecond: []int{0, 0, []int{200, slowRowsPerSecond}[batchCount%2]}[r.drawInt(3)]})
+	limitedRate := 200
+	if r.config.HasSlowExports && batchCount%2 == 1 {
+		limitedRate = slowRowsPerSecond
+	}
+	export := r.createExport(ctx, selector, client.ExportRequest{RowsPerPart: 100, RowsPerSecond: []int{0, 0, limitedRate}[r.drawInt(3)]})
 	if export == nil {
 		return
 	}

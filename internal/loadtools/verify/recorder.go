@@ -61,6 +61,8 @@ type Config struct {
 	HasOtherParty bool
 	// HasMalformedRecords makes some records of traces exceed a limit. They link their traces from cluster version 3.
 	HasMalformedRecords bool
+	// HasSlowExports limits some exports to slowRowsPerSecond.
+	HasSlowExports bool
 	// LinkHorizon is the link_horizon of the cluster (default 12 h).
 	LinkHorizon time.Duration
 	// Retention, unless 0, is the retention of the cluster. A record must be gone ExpiryDelay

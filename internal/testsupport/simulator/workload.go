@@ -42,7 +42,8 @@ func (i Injector) runWorkload() {
 	recorder, err := verify.NewRecorder(verify.Config{
 		Name: recorderName, Seed: i.Seed, URLs: urls, HTTPClient: i.HTTPClient,
 		BatchRate: Pick(i.Random, 0.5, 3, 3, 8), ReadRate: 3, ErasureRate: Pick(i.Random, 0.15, 0.5), ExportRate: 0.1,
-		HasOtherParty: i.Seed%4 != 0, HasMalformedRecords: i.scenario.Run == nil, LinkHorizon: i.Config.LinkHorizon, SubjectsPerAlias: subjectsPerAlias,
+		HasOtherParty: i.Seed%4 != 0, HasMalformedRecords: i.scenario.Run == nil, HasSlowExports: i.scenario.Run == nil,
+		LinkHorizon: i.Config.LinkHorizon, SubjectsPerAlias: subjectsPerAlias,
 		OnCompleted: func(subject client.Subject) { i.AuditCompletion(inspect.Subject(subject)) },
 	})
 	if err != nil {
