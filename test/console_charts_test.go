@@ -96,6 +96,8 @@ func TestConsoleChartsFollowTheTypeOfAMetric(t *testing.T) {
 		"cumulative.histogram": "mean 10 ms|mean 1,000 ms|mean 10 ms",
 	} {
 		browser.WaitForText("Select the name of a metric")
+		// Until the table of groups has arrived, the first element with name is a record.
+		browser.WaitForScript(`document.querySelector("main td button") !== null`)
 		browser.Click(name)
 		browser.WaitForText(" and shows ")
 		if actual := browser.Evaluate(`[...document.querySelectorAll(".bars button")].map((bar) => bar.title.split("UTC: ")[1]).join("|")`); actual != expectedBars {

@@ -193,6 +193,7 @@ func drawMetrics(t *testing.T, browser *harness.Browser) {
 	browser.Click("Group by")
 	browser.TypeKeys(harness.KeyEnter)
 	browser.WaitForText("200 data points", "Select the name of a metric")
+	browser.WaitForScript(`document.querySelector("main td button") !== null`)
 	browser.Click("queue.depth")
 	browser.WaitForText("100 data points", "500\n0")
 	browser.WaitForScript(`/^[^|]*mean 7.5, from 5 to 10\|.*mean 500$/.test([...document.querySelectorAll(".bars button")].map((bar) => bar.title).join("|"))`)

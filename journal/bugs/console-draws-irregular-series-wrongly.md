@@ -19,6 +19,8 @@ The same mistake elsewhere: histogram points without a sum added to the divisor 
 | A fixed lookback for a zoom | A series that is sent every 15 minutes, or whose first point follows its start by that much, still zooms to nothing. |
 | **Buckets where no value can fall, else points, else buckets with a label** | Chosen. |
 
+**A mistake of the first fix.** The read of the points allowed a partial response, like every count of the console. On a busy host it passed the 5 s of that in 1 of 8 runs, and an empty chart replaced the complete buckets. It is now complete or fails.
+
 **Cost.** A cumulative chart takes two to five more counts, and one more for each bar in which a series starts. One that needs points downloads up to 100,000 groups.
 
 **What no reader can see.** A counter without start times that restarts and passes its last value before the next point.

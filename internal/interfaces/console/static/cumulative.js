@@ -20,8 +20,9 @@ function createSample({ time, keys }, first, last) {
   return { seriesID: getSeriesID(keys), bucket: time, time: Date.parse(keys[".time"] ?? time), startTime: Date.parse(keys[".start_time"]), first, last };
 }
 
+// A partial response would replace the complete buckets, so this one is complete or fails.
 async function fetchPointSamples(count, measures, range) {
-  return (await count({ ...range, group_by: [...seriesKeys, ".time", ...measures] })).groups.map((group) => {
+  return (await count({ ...range, allow_partial: false, partial_timeout: undefined, group_by: [...seriesKeys, ".time", ...measures] })).groups.map((group) => {
     const values = measures.map((measure) => Number(group.keys[measure] ?? NaN));
     return createSample(group, values, values);
   });
@@ -86,7 +87,7 @@ async function computeIncreases(count, measures, buckets) {
     try {
       [allSeries, isEstimate] = [await fetchWith(fetchPointSamples), false];
     } catch (error) {
-      if (!isGroupLimit(error)) throw error;
+      if (!isGroupLimit(error) && !(error.status >= 500)) throw error;
     }
   }
   const isNew = ({ previous, samples }) => !previous && samples[0].startTime >= historyStart;
@@ -107,7 +108,7 @@ async function computeIncreases(count, measures, buckets) {
 }
 
 // Returns increases, which has for each of measures a Map from the time of each bucket to the increase over all series.
-// isEstimate is set if a value can fall within a bucket, and the data points exceed the group limit of a count.
+// isEstimate is set if a value can fall within a bucket, and the data points exceed the group limit of a count or cannot be read.
 // count posts to /count with the step of buckets, further members and filters.
 export function fetchIncreases(count, measures, buckets) {
   return computeIncreases(count, measures, buckets).catch((error) => {

@@ -24,7 +24,7 @@ async function fetchTotals(countByStep, measures, temporality, buckets) {
 }
 
 const renderEstimateNotice = () => createNotice("warning", "These bars are estimates",
-  h("p", "The metric has too many data points to find each restart or negative observation within a bar. Add a filter, or select a shorter time range."));
+  h("p", "Not all data points could be read, so a bar may miss a restart or a negative observation. Add a filter, or select a shorter time range."));
 
 async function renderKind(countByStep, [type, temporality, isMonotonic, unit], buckets, selectRange) {
   const isDelta = temporality === "delta";
