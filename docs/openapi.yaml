@@ -643,7 +643,7 @@ components:
         subjects: {type: array, items: {$ref: "#/components/schemas/Subject"}, description: "1 to 1,000 identifiers."}
         reference: {type: string, description: "A case number. It is kept in clear text, so one that looks like an identifier of a person is refused."}
         allow_new_key: {type: boolean, description: "Makes each unknown key a subject key, permanently. It needs the scope admin. Field names and keys that identify no single person are always refused."}
-        literal: {type: boolean, description: "Accepts a value that looks like a placeholder, such as null, or like a list, or that does not fit its value_pattern."}
+        literal: {type: boolean, description: "Accepts a value that looks like a placeholder, such as null, or like a list, and after a restore one that does not fit its value_pattern."}
         idempotency_key: {type: string}
     ErasureFileRequest:
       type: object

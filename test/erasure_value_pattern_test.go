@@ -29,7 +29,7 @@ func TestValuePatternMakesALoginNobody(t *testing.T) {
 		return nil
 	})
 	for _, key := range []string{"enduser.id", "session.id"} {
-		_, err := entry.Client.FileErasure(t.Context(), client.ErasureRequest{Subjects: []client.Subject{{Key: key, Value: "ada1815"}}})
+		_, err := entry.Client.FileErasure(t.Context(), client.ErasureRequest{Subjects: []client.Subject{{Key: key, Value: "ada1815"}}, Literal: key == "enduser.id"})
 		if err == nil || !strings.Contains(err.Error(), "value_pattern") || strings.Contains(err.Error(), "ada1815") {
 			t.Errorf("filing a login under %s: %v, expected an error that names value_pattern and not the value", key, err)
 		}
@@ -40,15 +40,6 @@ func TestValuePatternMakesALoginNobody(t *testing.T) {
 	waitUntilErased(t, entry, fileErasure(t, entry, "48213007"))
 	sendTraceLogs(t, entry, "replay", `user.id="early-login"`, "Storgata 1")
 	expectTraceLogCounts(t, entry, map[string]int{"trip": 1, "login": 2, "replay": 0})
-
-	// After a restore, an erasure that had preceded the pattern is filed under it.
-	sendTraceLogs(t, entry, "literal", "enduser.id=cy1912", "Storgata 1")
-	regroupRecords(t, entry)
-	waitUntilErased(t, entry, harness.Retry(t, func(ctx context.Context) (*client.Erasure, error) {
-		return entry.Client.FileErasure(ctx, client.ErasureRequest{Subjects: []client.Subject{{Key: "user.id", Value: "cy1912"}}, Literal: true})
-	}).ID)
-	sendTraceLogs(t, entry, "literal-replay", "enduser.id=cy1912", "Storgata 1")
-	expectTraceLogCounts(t, entry, map[string]int{"literal": 0, "literal-replay": 0, "login": 2})
 
 	addPattern(`[a-z]+\d+`)
 	waitUntilErased(t, entry, fileErasure(t, entry, "bo1906"))

@@ -6,6 +6,8 @@
 
 **Fix.** `literal` accepts it, as it does a placeholder. The matcher already treats an erased value as an identity whatever the pattern.
 
-**Test.** `TestValuePatternMakesALoginNobody` files such a value, and checks its stored trace and a replay.
+**That weakened a promise.** A review (by a model) found that 0.4.0 had refused such a value also with `literal`. That flag applies to a whole file, so one long number that needs it would also have filed a login beside it, and erased the riders' traces in which that login appears. `literal` now overrides the pattern only in a cluster whose ledger has skipped sequences, by a restore or a recovery. There the lost erasure and a mistaken request are the same bytes.
+
+**Test.** `TestLiteralOverridesAValuePatternOnlyAfterARestore` checks the refusal, and after a restore the stored trace and a replay.
 
 **Cost.** None.

@@ -82,7 +82,7 @@ Running the same file twice files nothing twice. The exit code is 1 if a row was
 	flagSet.StringVar(&flags.defaultKey, "key", "", `the subject key of a list without a header, or of a column with a title such as "Rider ID"`)
 	flagSet.StringArrayVar(&flags.columnMappings, "column", nil, `NAME=KEY: read column NAME as subject key KEY or as "reference", or skip it with "ignore"; repeatable`)
 	flagSet.BoolVar(&flags.ignoreOtherColumns, "ignore-other-columns", false, "skip the columns that are no subject key")
-	flagSet.BoolVar(&flags.literal, "literal", false, "accept values that look like a placeholder, a list or the work of a spreadsheet, such as null or 1.23E+15, or that do not fit their value_pattern")
+	flagSet.BoolVar(&flags.literal, "literal", false, "accept values that look like a placeholder, a list or the work of a spreadsheet, such as null or 1.23E+15, and after a restore those that do not fit their value_pattern")
 	command.MarkFlagsMutuallyExclusive("dry-run", "wait")
 	// A repeated command would find no related identifier, and so conflict with the first.
 	command.MarkFlagsMutuallyExclusive("file", "idempotency-key", "include-related")

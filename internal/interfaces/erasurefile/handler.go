@@ -75,7 +75,7 @@ func (h *handler) processFile(w http.ResponseWriter, r *http.Request) (*client.E
 	for index, row := range file.rows {
 		result := &response.Rows[index]
 		row.request.AllowNewKey = row.request.AllowNewKey && mayAddKeys
-		reference, err := erasure.PreviewRequest(matcher, &row.request)
+		reference, err := erasure.PreviewRequest(matcher, h.ledger.IsRestored(), &row.request)
 		if err = cmp.Or(row.err, err); err != nil {
 			*result = newRefusal(row.line, err)
 			continue

@@ -371,7 +371,7 @@ func (f *relatedFinder) collectCandidates(ctx context.Context, item client.Subje
 // listCandidates returns the candidates that a request can name: inferred, if it is not nil, and then the most frequent.
 func (f *relatedFinder) listCandidates(inferred *candidate) []*candidate {
 	candidates := slices.DeleteFunc(slices.Collect(maps.Values(f.candidates)), func(item *candidate) bool {
-		_, refusal := erasure.PreviewRequest(f.view.Matcher(), &client.ErasureRequest{Subjects: []client.Subject{item.Subject}})
+		_, refusal := erasure.PreviewRequest(f.view.Matcher(), false, &client.ErasureRequest{Subjects: []client.Subject{item.Subject}})
 		return refusal != nil
 	})
 	slices.SortFunc(candidates, func(a, b *candidate) int {

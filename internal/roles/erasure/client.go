@@ -106,6 +106,11 @@ func (c *Client) ReadMatcher(ctx context.Context) (*subject.Matcher, error) {
 	return view.Matcher(), nil
 }
 
+// IsRestored reports whether a restore or a recovery of the controllers has skipped sequences, whose erasures the ledger may lack.
+func (c *Client) IsRestored() bool {
+	return c.tombstones.View().Stamp().Sequence >= ledger.MinSequenceGap
+}
+
 // AddRules adds what is new in addition to the matching rules, as one ledger
 // entry. It refuses the keys that subject.CheckKey refuses.
 // On return this node's tombstone set has the returned version.

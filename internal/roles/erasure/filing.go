@@ -61,7 +61,7 @@ func (c *Client) fileUnderLocalRules(ctx context.Context, requests []client.Eras
 	results := make([]Result, len(requests))
 	subjectCount := 0
 	for index := range requests {
-		results[index].Err = validateRequest(c.tombstones.View().Matcher(), &requests[index])
+		results[index].Err = validateRequest(c.tombstones.View().Matcher(), c.IsRestored(), &requests[index])
 		subjectCount += len(requests[index].Subjects)
 	}
 	if len(requests) > client.MaxErasureBatchSize || subjectCount > MaxBatchSubjectCount {

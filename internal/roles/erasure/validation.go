@@ -29,9 +29,9 @@ var (
 )
 
 // PreviewRequest returns the reference that File would store for request, or the error
-// with which File would refuse it under the rules of matcher.
-func PreviewRequest(matcher *subject.Matcher, request *client.ErasureRequest) (storedReference string, err error) {
-	if err := validateRequest(matcher, request); err != nil {
+// with which File would refuse it under the rules of matcher. isRestored is the result of Client.IsRestored.
+func PreviewRequest(matcher *subject.Matcher, isRestored bool, request *client.ErasureRequest) (storedReference string, err error) {
+	if err := validateRequest(matcher, isRestored, request); err != nil {
 		return "", err
 	}
 	for index, item := range request.Subjects {
@@ -57,7 +57,7 @@ func newUnknownKeyError(matcher *subject.Matcher, subjectIndex int) error {
 
 // validateRequest checks all but whether the keys are known. Its errors
 // are status.InvalidArgument and repeat nothing of request.
-func validateRequest(matcher *subject.Matcher, request *client.ErasureRequest) error {
+func validateRequest(matcher *subject.Matcher, isRestored bool, request *client.ErasureRequest) error {
 	if count := len(request.Subjects); count == 0 || count > MaxSubjectCount {
 		return status.Errorf(status.InvalidArgument, "subjects has %d elements, expected 1 to %d", count, MaxSubjectCount)
 	}
@@ -84,9 +84,10 @@ func validateRequest(matcher *subject.Matcher, request *client.ErasureRequest) e
 		if _, isKey := matcher.ResolveKey(value); isKey && !request.Literal && GetIdentifierForm(value) == "" {
 			return status.Errorf(status.InvalidArgument, "subjects[%d].value is the name of a subject key; if it is a real identifier, set literal", index)
 		}
-		// An erasure that had preceded the pattern is filed again after a restore.
-		if !matcher.AcceptsValue(item.Key, value) && !request.Literal {
-			return status.Errorf(status.InvalidArgument, "subjects[%d].value does not fit the value_pattern of its key; if it is a real identifier, add a pattern for it to the rules, or set literal", index)
+		// A lost erasure that had preceded the pattern is filed again.
+		if !matcher.AcceptsValue(item.Key, value) && (!request.Literal || !isRestored) {
+			return status.Errorf(status.InvalidArgument, "subjects[%d].value does not fit the value_pattern of its key; if it is a real identifier, "+
+				"add a pattern for it to the rules; to repeat an erasure after a restore, set literal", index)
 		}
 		if err := CheckValue(value); err != nil && !request.Literal {
 			return status.Errorf(status.InvalidArgument, "subjects[%d].value %v; if it is a real identifier, set literal", index, err)
