@@ -12,4 +12,4 @@
 
 **Cost.** Those traces count against the budget of 131,072 for each expiry delay, and stay in the ledger for one retention.
 
-**What remains.** Above the budget links are still lost, and receipts say so. Only few traces span two windows, but the link rows that would tell them without a lookup have expired by then. A fix needs the backfill to mark them while they are stored. It was not tried.
+**What remains.** Above the budget links are still lost, and receipts say so. Only few traces span two windows, but the link rows that would tell them without a lookup have expired by then. That was [fixed later](links-expire-above-the-budget.md), without the budget.

@@ -47,3 +47,25 @@ func TestLedgerRetainsALinkUntilItsErasureOrExpiry(t *testing.T) {
 		}))
 	})
 }
+
+func TestRetainedLinkOfAnExpiredRecordExpiresByItsLatestArrival(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		node, early, extended := c.nodes[3], makeTrace(1), makeTrace(2)
+		node.addAlias(t)
+		time.Sleep(retention)
+		retainLink := func(trace record.TraceDigest, arrival time.Duration) {
+			row := record.Row{Signal: record.Links, TraceID: trace, Time: uint64(arrival), Owners: []record.Owner{node.makeOwner("r-1")}}
+			require.NoError(t, node.ledger.Links.RetainLinks(t.Context(), []record.Row{row}, 0))
+		}
+		retainLink(early, time.Second)
+		for _, arrival := range []time.Duration{time.Second, retention, time.Second} {
+			retainLink(extended, arrival)
+		}
+		time.Sleep(retention)
+		var stored record.Batch
+		require.NoError(t, record.DecodeBatch(&stored, must(node.ledger.Links.ReadLinkHistory(t.Context(), slices.Concat(early[:], extended[:]))).Rows))
+		if len(stored.Rows) != 1 || stored.Rows[0].TraceID != extended {
+			t.Errorf("the ledger has the rows %v, expected only that of the later arrival", stored.Rows)
+		}
+	})
+}

@@ -16,18 +16,19 @@ import (
 // A search that releases an owner without a final verdict first retains its link (I13). During the scan of the upgrade, the discovery
 // of its erasure adds a derived link, whose search waits for that scan. The retained link stays until then, because it counts for others.
 
-// encodeDeferredLinks returns the concatenated results of ledger.RetainedLink.EncodeEntry.
-func encodeDeferredLinks(links []discovery.DeferredLink) (entries []byte) {
+// retainDeferredLinks retains those of links whose owners are not erased after checkedSequence.
+func (s *Searcher) retainDeferredLinks(ctx context.Context, links []discovery.DeferredLink, checkedSequence logpos.Sequence) error {
+	update := ledger.RetainedLinksUpdate{CheckedSequence: checkedSequence, AddedAt: s.config.Clock.GetUptime()}
 	for _, deferred := range links {
-		entries = append(entries, ledger.RetainedLink(deferred).EncodeEntry()...)
+		update.Added = append(update.Added, ledger.RetainedLink(deferred).EncodeEntry()...)
 	}
-	return entries
+	return s.proposeRetainedLinks(ctx, update)
 }
 
 // retainReleasedOwners retains links, whose owners are not erased through checkedSequence. It
 // fails if one is erased since, because the ledger may then have skipped it. A new search omits that owner.
 func (s *Searcher) retainReleasedOwners(ctx context.Context, links []discovery.DeferredLink, checkedSequence logpos.Sequence) error {
-	if err := s.proposeRetainedLinks(ctx, encodeDeferredLinks(links), checkedSequence); err != nil || len(links) == 0 {
+	if err := s.retainDeferredLinks(ctx, links, checkedSequence); err != nil || len(links) == 0 {
 		return err
 	}
 	isReleased := map[record.SubjectDigest]bool{}

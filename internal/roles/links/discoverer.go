@@ -184,7 +184,7 @@ func selectPassRange(reader control.Reader, after logpos.Sequence, maxTombstoneC
 func (d *discoverer) runPass(ctx context.Context, request discovery.Request, tombstoneCount int) (err error) {
 	startedAt, uptime, linkCount := time.Now(), d.config.Clock.GetUptime(), 0
 	request.Commit = func(ctx context.Context, found discovery.Findings) (logpos.Sequence, error) {
-		if err := d.proposeRetainedLinks(ctx, encodeDeferredLinks(found.Deferred), d.Ledger.Head()); err != nil {
+		if err := d.retainDeferredLinks(ctx, found.Deferred, d.Ledger.Head()); err != nil {
 			return 0, err
 		}
 		for links := range slices.Chunk(found.Links, ledger.MaxCommandLinkCount) {

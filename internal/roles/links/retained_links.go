@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/logpos"
@@ -41,14 +42,28 @@ func (s *evidenceStore) handleRetainLinks(ctx context.Context, _ cluster.NodeID,
 	if err != nil {
 		return nil, status.Errorf(status.Unavailable, "read the link rows of retained links: %v", err)
 	}
-	return &struct{}{}, s.proposeRetainedLinks(ctx, entries, request.CheckedSequence)
+	// A link is needed only as long as the records that its own can link.
+	now, arrival := s.config.Clock.GetUptime(), time.Duration(0)
+	for index := range batch.Rows {
+		arrival = max(arrival, cmp.Or(time.Duration(batch.Rows[index].Time), now))
+	}
+	// The ledger keeps an existing entry as it is, so one that would expire too early is replaced.
+	update := ledger.RetainedLinksUpdate{Added: entries, CheckedSequence: request.CheckedSequence, AddedAt: min(arrival, now)}
+	for ; err == nil && len(update.Added) > 0; update.Deleted = update.Added {
+		if err = s.proposeRetainedLinks(ctx, update); err == nil {
+			update.Added, err = ledger.SelectEarlierEntries(s.Group, update.Added, update.AddedAt)
+		}
+	}
+	return &struct{}{}, err
 }
 
-// proposeRetainedLinks adds those of entries whose subjects are not erased after checkedSequence.
-func (s *Searcher) proposeRetainedLinks(ctx context.Context, entries []byte, checkedSequence logpos.Sequence) error {
-	for part := range slices.Chunk(entries, ledger.MaxCommandRetainedCount*ledger.RetainedEntryBytes) {
-		added := &ledger.RetainedLinksUpdate{Added: part, CheckedSequence: checkedSequence, AddedAt: s.config.Clock.GetUptime()}
-		if err := ledger.Propose(ctx, s.Ledger.Commands.UpdateRetainedLinks, added); err != nil {
+// proposeRetainedLinks commits update in parts. Its Deleted is empty or equal to its Added.
+func (s *Searcher) proposeRetainedLinks(ctx context.Context, update ledger.RetainedLinksUpdate) error {
+	for part := range slices.Chunk(update.Added, ledger.MaxCommandRetainedCount*ledger.RetainedEntryBytes) {
+		if update.Added = part; len(update.Deleted) > 0 {
+			update.Deleted = part
+		}
+		if err := ledger.Propose(ctx, s.Ledger.Commands.UpdateRetainedLinks, &update); err != nil {
 			return err
 		}
 	}

@@ -37,7 +37,7 @@ type Ledger interface {
 	// Nothing beyond limit completes before every consumer has applied those.
 	CommitDerivedLinks(ctx context.Context, rows []record.Row, limit watermark.Stamp) error
 	// RetainLinks keeps the links of rows that have no link row, for the erasures of their subjects. None of
-	// those is erased through checkedSequence, and it skips the ones that have been erased since.
+	// those is erased through checkedSequence, and it skips the ones that have been erased since. The Time of a row is 0, or at least the arrival of its record.
 	RetainLinks(ctx context.Context, rows []record.Row, checkedSequence logpos.Sequence) error
 	// ReplicateDerivedLinks commits batch. The controller leader passes it to Committer.CommitBatches.
 	ReplicateDerivedLinks(ctx context.Context, batch *ReplicatedBatch) error
@@ -66,23 +66,35 @@ func (q *Queue) CommitOldest(ctx context.Context) (time.Duration, error) {
 	if len(groups) == 0 || err != nil {
 		return NoWork, err
 	}
+	if err := q.retryCall(ctx, func() (err error) {
+		links, err = q.removeNeedlessLinks(ctx, links)
+		return err
+	}); err != nil {
+		return NoWork, err
+	}
 	for chunk := range slices.Chunk(links, MaxBatchLinkCount) {
-		// A failure of the ledger is no error of this disk.
-		for backoff := (platform.Backoff{Min: retryDelay / 10, Max: retryDelay}); ; {
-			err := q.config.Committer.commitLinks(ctx, chunk, computeLimit(groups))
-			if err == nil {
-				break
-			}
-			if backoff.IsLastBelowMax() {
-				q.config.Directory.Env.Logger.Info("derived links are waiting for the controllers", "directory", q.config.Directory.Path, "error", err)
-			}
-			if err := backoff.Wait(ctx); err != nil {
-				return NoWork, err
-			}
-			_ = q.replicateGroups(ctx, q.closeGroups()) // The next iteration repeats it.
+		if err := q.retryCall(ctx, func() error { return q.config.Committer.commitLinks(ctx, chunk, computeLimit(groups)) }); err != nil {
+			return NoWork, err
 		}
 	}
 	return 0, q.deleteGroups(groups)
+}
+
+// retryCall repeats call until it succeeds or ctx ends. A failure of another node is no error of this disk.
+func (q *Queue) retryCall(ctx context.Context, call func() error) error {
+	for backoff := (platform.Backoff{Min: retryDelay / 10, Max: retryDelay}); ; {
+		err := call()
+		if err == nil {
+			return nil
+		}
+		if backoff.IsLastBelowMax() {
+			q.config.Directory.Env.Logger.Info("derived links are waiting for the controllers", "directory", q.config.Directory.Path, "error", err)
+		}
+		if err := backoff.Wait(ctx); err != nil {
+			return err
+		}
+		_ = q.replicateGroups(ctx, q.closeGroups()) // The next iteration repeats it.
+	}
 }
 
 // commitLinks passes to the ledger those of links that have no link tombstone after the discovery of their erasures.

@@ -9,6 +9,7 @@ package derivedlink
 
 import (
 	"slices"
+	"time"
 
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/logpos"
@@ -27,11 +28,13 @@ type derivedLink struct {
 	afterRound, throughRound layout.Round
 	// isInLinkShard is set if a round has stored the link. Only a loss, an outdated veto or a record that gets its trace later needs more.
 	isInLinkShard bool
+	// expiredArrival is 0 unless retention has deleted the record, and is then at least its arrival. Such a link has retainedMarker and no rounds.
+	expiredArrival time.Duration
 }
 
 func (d *derivedLink) equals(other derivedLink) bool {
 	return d.trace == other.trace && d.marker == other.marker && d.throughRound == other.throughRound &&
-		d.isInLinkShard == other.isInLinkShard && slices.Equal(d.named, other.named)
+		d.isInLinkShard == other.isInLinkShard && d.expiredArrival == other.expiredArrival && slices.Equal(d.named, other.named)
 }
 
 // isCommitted reports whether view has a link tombstone for d, from a discovery or from another copy of the record.

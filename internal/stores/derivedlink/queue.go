@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/layout"
@@ -50,6 +51,8 @@ type QueueConfig struct {
 	IsSpill bool
 	// ScanLinkRows visits the link rows of the sorted traces in the segments of a partition, and nothing in other sets.
 	ScanLinkRows func(traces []record.TraceDigest, visit func(*record.Row)) error
+	// SelectLinkedTraces returns those of the traces of expired records, each with at least their arrival, that may still have a linked record.
+	SelectLinkedTraces func(ctx context.Context, arrivalsByTrace map[record.TraceDigest]time.Duration) ([]record.TraceDigest, error)
 	// OnGroupAdded is called when CommitOldest has new work, and OnGroupsDeleted when the result
 	// of LimitWatermark may have risen. OnGroupAdded must not call the Queue.
 	OnGroupAdded, OnGroupsDeleted func()
@@ -260,7 +263,9 @@ func (q *Queue) deleteGroups(groups []*linkGroup) error {
 func encodeLinks(links []derivedLink) (payload []byte) {
 	var encoder record.OwnerCodec
 	for _, derived := range links {
-		payload = binary.AppendUvarint(binary.AppendUvarint(append(payload, derived.trace[:]...), uint64(derived.afterRound)), uint64(derived.throughRound))
+		// Every release ignores the first round unless the second is set.
+		first := cmp.Or(uint64(derived.expiredArrival), uint64(derived.afterRound))
+		payload = binary.AppendUvarint(binary.AppendUvarint(append(payload, derived.trace[:]...), first), uint64(derived.throughRound))
 		payload = append(payload, codec.EncodeBool(derived.isInLinkShard))
 		payload = encoder.AppendOwners(encoder.AppendOwners(payload, []record.Owner{derived.marker}), derived.named)
 	}
@@ -278,7 +283,9 @@ func appendDecodedLinks(dst []derivedLink, payload []byte) ([]derivedLink, error
 		if derived.named = decoder.ReadOwners(nil, &input); input.Failed || len(markers) != 1 {
 			return dst, storedir.ErrDamaged
 		}
-		derived.marker = markers[0]
+		if derived.marker = markers[0]; derived.marker == retainedMarker && derived.throughRound == 0 {
+			derived.expiredArrival, derived.afterRound = time.Duration(derived.afterRound), 0
+		}
 		dst = append(dst, derived)
 	}
 	return dst, nil

@@ -88,7 +88,8 @@ func (q *Queue) replicateGroup(ctx context.Context, group *linkGroup) (err error
 	if err != nil && !errors.Is(err, fs.ErrNotExist) { // The links of a missing file are committed.
 		return err
 	}
-	links = slices.DeleteFunc(slices.Clone(links), func(derived derivedLink) bool { return derived.isInLinkShard })
+	// Each copy of an expired record queues its own link, and most of those may be needless.
+	links = slices.DeleteFunc(slices.Clone(links), func(derived derivedLink) bool { return derived.isInLinkShard || derived.expiredArrival != 0 })
 	for chunk := range slices.Chunk(links, MaxBatchLinkCount) {
 		if err := q.sendBatch(ctx, &ReplicatedBatch{Links: encodeLinks(chunk), Rules: rules, Limit: group.limit}); err != nil {
 			return err

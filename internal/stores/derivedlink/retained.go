@@ -3,6 +3,7 @@ package derivedlink
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -98,7 +99,7 @@ func splitRetainedLinks(view *tombstone.View, links []derivedLink) (rows []recor
 		} else if isObsolete {
 			continue
 		}
-		row, firstErased := record.Row{Signal: record.Links, TraceID: derived.trace}, len(erased)
+		row, firstErased := record.Row{Signal: record.Links, TraceID: derived.trace, Time: uint64(derived.expiredArrival)}, len(erased)
 		for _, owner := range derived.named {
 			switch sequence, isErased, err := view.Lookup(owner.Digest); {
 			case err != nil:
@@ -122,6 +123,29 @@ func splitRetainedLinks(view *tombstone.View, links []derivedLink) (rows []recor
 }
 
 // AddExpiringTrace queues the links of trace to named, the subjects of its records that are about to expire.
-func (q *Queue) AddExpiringTrace(trace record.TraceDigest, named []record.Owner) error {
-	return q.enqueueUnlessCommitted(derivedLink{trace: trace, marker: retainedMarker, named: named}, erasureScope{})
+// None of those is later than arrival. The ledger gets the links only if QueueConfig.SelectLinkedTraces returns trace.
+func (q *Queue) AddExpiringTrace(trace record.TraceDigest, named []record.Owner, arrival time.Duration) error {
+	return q.enqueueUnlessCommitted(derivedLink{trace: trace, marker: retainedMarker, named: named, expiredArrival: max(arrival, 1)}, erasureScope{})
+}
+
+// removeNeedlessLinks returns links without those of expired records whose traces have no linked record. After an error it returns links.
+func (q *Queue) removeNeedlessLinks(ctx context.Context, links []derivedLink) ([]derivedLink, error) {
+	arrivalsByTrace := map[record.TraceDigest]time.Duration{}
+	for _, derived := range links {
+		if derived.expiredArrival != 0 {
+			arrivalsByTrace[derived.trace] = max(arrivalsByTrace[derived.trace], derived.expiredArrival)
+		}
+	}
+	if len(arrivalsByTrace) == 0 {
+		return links, nil
+	}
+	linked, err := q.config.SelectLinkedTraces(ctx, arrivalsByTrace)
+	if err != nil {
+		return links, err
+	}
+	isLinked := make(map[record.TraceDigest]bool, len(linked))
+	for _, trace := range linked {
+		isLinked[trace] = true
+	}
+	return slices.DeleteFunc(links, func(derived derivedLink) bool { return derived.expiredArrival != 0 && !isLinked[derived.trace] }), nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -21,14 +22,9 @@ import (
 const (
 	// maxExpiringTraceCount traces share one lookup.
 	maxExpiringTraceCount = 1 << 15
-	// expiryLookupTimeout bounds the attempts of one call of ExpiryLookup.
-	expiryLookupTimeout = 10 * time.Minute
-	// An outage is presumed after half of Config.MaxExpiryDelay, and after at least its share 1/minLookupDivisor of failed attempts.
+	// The lookups before a deletion end after half of Config.MaxExpiryDelay, and take at least its share 1/minLookupDivisor.
 	minLookupDivisor = 20
 )
-
-// ErrExpiryBudgetExceeded is the error of an ExpiryLookup that is not retried.
-var ErrExpiryBudgetExceeded = errors.New("the lookups of expiring traces have exceeded their budget")
 
 // ExpiryLookup finds the expiring records whose links are still needed.
 type ExpiryLookup interface {
@@ -39,14 +35,11 @@ type ExpiryLookup interface {
 	// SelectStoredTraces returns those of the sorted traces that have a record outside the expired
 	// windows. It ignores the partition of expiring through its offset.
 	SelectStoredTraces(ctx context.Context, traces []record.TraceDigest, expiring record.Position) ([]record.TraceDigest, error)
-	// ReserveTraces reports whether the budget allows the links of traceCount traces to be retained without a lookup, and charges them.
-	ReserveTraces(traceCount int) bool
 }
 
-// RetainExpiringLinks must precede the expiry of the segments through an offset or round, which became due at dueTime. A failure
-// must not stop retention, so in an outage it retains the links of all traces. If those exceed the budget, Config.MaxExpiryDelay
-// after dueTime it has later receipts state a loss instead.
-// It fails only if ctx ends or the set closes.
+// RetainExpiringLinks must precede the expiry of the segments through an offset or round, which became due at dueTime. Retention
+// must not wait for other nodes, so it queues the links of all traces that it cannot look up in time. If this disk cannot be
+// read or written, it has later receipts state a loss. It fails only if ctx ends or the set closes.
 func (c *Chain) RetainExpiringLinks(ctx context.Context, through logpos.Offset, dueTime time.Time) error {
 	s, config := c.set, &c.set.manager.config
 	if config.ExpiryLookup == nil || s.manager.tombstones.View().Stamp().Rules == 0 {
@@ -57,44 +50,37 @@ func (c *Chain) RetainExpiringLinks(ctx context.Context, through logpos.Offset, 
 		return err
 	}
 	defer end()
-	limited, cancel := context.WithDeadline(ctx, dueTime.Add(config.MaxExpiryDelay.Get()))
+	s.expiringThrough.Store(uint64(through))
+	maxDelay := config.MaxExpiryDelay.Get()
+	lookupContext, cancel := context.WithTimeout(ctx, max(time.Until(dueTime.Add(maxDelay/2)), maxDelay/minLookupDivisor))
 	defer cancel()
-	lookupError := c.queueExpiringLinks(limited, through, dueTime)
-	if lookupError != nil && ctx.Err() == nil {
+	queueError := c.queueExpiringLinks(ctx, lookupContext, through)
+	if queueError != nil && ctx.Err() == nil {
 		s.derivedLinks.AddLoss()
 	}
-	if err := errors.Join(lookupError, s.storeDerivedLinks()); err != nil && ctx.Err() == nil {
+	if err := errors.Join(queueError, s.storeDerivedLinks()); err != nil && ctx.Err() == nil {
 		s.env.Logger.Error("records from before a rule change expire without all of their links", "directory", s.directory.Path, "shard", c.name, "error", err)
 	}
 	return ctx.Err()
 }
 
-func retryExpiryLookup[Result any](ctx context.Context, lookUp func(context.Context) (Result, error)) (Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, expiryLookupTimeout)
-	defer cancel()
-	for backoff := (platform.Backoff{Min: retryDelay / 10, Max: 10 * retryDelay}); ; {
-		if result, err := lookUp(ctx); err == nil || errors.Is(err, ErrExpiryBudgetExceeded) || backoff.Wait(ctx) != nil {
-			return result, err
+// retryExpiryLookup calls lookUp until it succeeds or ctx ends.
+func retryExpiryLookup[Result any](ctx context.Context, lookUp func(context.Context) (Result, error)) (result Result, err error) {
+	for backoff := (platform.Backoff{Min: retryDelay / 10, Max: 10 * retryDelay}); ctx.Err() == nil; _ = backoff.Wait(ctx) {
+		if result, err = lookUp(ctx); err == nil {
+			return result, nil
 		}
 	}
+	return result, ctx.Err()
 }
 
-// retryUntilOutage is retryExpiryLookup that sets l.isInOutage if it has no result in time to retain the links without one.
-func retryUntilOutage[Result any](ctx context.Context, l *expiringLinks, lookUp func(context.Context) (Result, error)) (Result, error) {
-	maxDelay := l.chain.set.manager.config.MaxExpiryDelay.Get()
-	limited, cancel := context.WithTimeout(ctx, max(time.Until(l.dueTime.Add(maxDelay/2)), maxDelay/minLookupDivisor))
-	defer cancel()
-	result, err := retryExpiryLookup(limited, lookUp)
-	l.isInOutage = err != nil && !errors.Is(err, ErrExpiryBudgetExceeded) && ctx.Err() == nil
-	return result, err
-}
-
-func (c *Chain) queueExpiringLinks(ctx context.Context, through logpos.Offset, dueTime time.Time) error {
+// queueExpiringLinks calls other nodes only until lookupContext ends.
+func (c *Chain) queueExpiringLinks(ctx, lookupContext context.Context, through logpos.Offset) error {
 	s := c.set
-	expiring := expiringLinks{chain: c, through: through, dueTime: dueTime, namedByTrace: map[record.TraceDigest][]record.Owner{}}
+	expiring := expiringLinks{chain: c, namedByTrace: map[record.TraceDigest][]record.Owner{}}
 	// Without the controllers, any record may precede a rule change.
-	if isOutdated, err := retryUntilOutage(ctx, &expiring, s.manager.config.ExpiryLookup.MayExpireOutdatedRecords); !expiring.isInOutage && (!isOutdated || err != nil) {
-		return err
+	if isOutdated, err := retryExpiryLookup(lookupContext, s.manager.config.ExpiryLookup.MayExpireOutdatedRecords); !isOutdated && err == nil {
+		return nil
 	}
 	s.mutex.Lock()
 	// After a restart no layout commits the rounds of an expired shard, so its last run can be the attempt.
@@ -103,12 +89,13 @@ func (c *Chain) queueExpiringLinks(ctx context.Context, through logpos.Offset, d
 	s.mutex.Unlock()
 	defer s.unpin(entries)
 	var named []record.Owner
-	var readErrors, lookupError error
+	var readErrors, queueError error
 	scheduler := yielder{manager: s.manager}
 	for _, e := range entries {
 		if !s.manager.config.ExpiryLookup.MayLinkStoredRecords(time.Duration(e.file.Header().Arrival)) {
 			continue // The retention was lowered, or the node was down.
 		}
+		expiring.arrival = max(expiring.arrival, time.Duration(e.file.Header().Arrival))
 		view := s.manager.tombstones.View()
 		err := e.file.ForEachRow(func(row *record.Row) error {
 			if scheduler.yieldIfDue(); !row.CanLink() {
@@ -126,67 +113,74 @@ func (c *Chain) queueExpiringLinks(ctx context.Context, through logpos.Offset, d
 			if len(expiring.namedByTrace) < maxExpiringTraceCount {
 				return ctx.Err()
 			}
-			lookupError = expiring.queueNeededLinks(ctx)
-			return lookupError
+			if queueError = expiring.queueNeededLinks(ctx, lookupContext); queueError == nil {
+				queueError = s.storeDerivedLinks() // That frees their memory.
+			}
+			return queueError
 		})
-		if lookupError != nil || ctx.Err() != nil {
-			return errors.Join(lookupError, ctx.Err())
+		if queueError != nil || ctx.Err() != nil {
+			return errors.Join(queueError, ctx.Err())
 		}
 		readErrors = errors.Join(readErrors, s.checkReadError(e, err))
 	}
-	return errors.Join(readErrors, expiring.queueNeededLinks(ctx))
+	return errors.Join(readErrors, expiring.queueNeededLinks(ctx, lookupContext))
 }
 
-// expiringLinks buffers the subjects that the records of chain through an offset or round name.
+// expiringLinks buffers the subjects that the expiring records of chain name.
 type expiringLinks struct {
 	chain        *Chain
-	through      logpos.Offset
-	dueTime      time.Time
 	namedByTrace map[record.TraceDigest][]record.Owner
-	// isInOutage is set while lookups fail.
-	isInOutage bool
+	// arrival is at least that of each of those records.
+	arrival time.Duration
 }
 
 func (l *expiringLinks) listTraces() []record.TraceDigest {
-	return slices.SortedFunc(maps.Keys(l.namedByTrace), func(first, second record.TraceDigest) int { return bytes.Compare(first[:], second[:]) })
+	return sortTraces(maps.Keys(l.namedByTrace))
 }
 
-// queueNeededLinks empties the buffer.
-func (l *expiringLinks) queueNeededLinks(ctx context.Context) error {
+func sortTraces(traces iter.Seq[record.TraceDigest]) []record.TraceDigest {
+	return slices.SortedFunc(traces, func(first, second record.TraceDigest) int { return bytes.Compare(first[:], second[:]) })
+}
+
+// queueNeededLinks empties the buffer. Its lookup only keeps needless links from limiting the watermark: the queue repeats it.
+func (l *expiringLinks) queueNeededLinks(ctx, lookupContext context.Context) error {
 	defer clear(l.namedByTrace)
 	s := l.chain.set
-	var expiring record.Position
 	if s.partition != nil && len(l.namedByTrace) > 0 {
-		expiring = record.Position{Partition: *s.partition, Offset: l.through}
 		l.dropTracesWithLinkRows(ctx)
 	}
 	traces := l.listTraces()
-	if len(traces) == 0 {
-		return nil
+	if stored, err := retryExpiryLookup(lookupContext, func(ctx context.Context) ([]record.TraceDigest, error) { return s.selectStoredTraces(ctx, traces) }); err == nil {
+		traces = stored
 	}
-	stored, err := l.selectNeededTraces(ctx, traces, expiring)
-	for index := 0; err == nil && index < len(stored); index++ {
-		err = s.derivedLinks.AddExpiringTrace(stored[index], l.namedByTrace[stored[index]])
-	}
-	return err
-}
-
-// selectNeededTraces returns at least those of the sorted traces that have a record outside expiring.
-func (l *expiringLinks) selectNeededTraces(ctx context.Context, traces []record.TraceDigest, expiring record.Position) ([]record.TraceDigest, error) {
-	lookup := l.chain.set.manager.config.ExpiryLookup
-	selectStored := func(ctx context.Context) ([]record.TraceDigest, error) {
-		return lookup.SelectStoredTraces(ctx, traces, expiring)
-	}
-	if !l.isInOutage {
-		if stored, err := retryUntilOutage(ctx, l, selectStored); !l.isInOutage {
-			return stored, err
+	for _, trace := range traces {
+		if err := s.derivedLinks.AddExpiringTrace(trace, l.namedByTrace[trace], l.arrival); err != nil {
+			return err
 		}
 	}
-	if lookup.ReserveTraces(len(traces)) {
+	return nil
+}
+
+// selectStoredTraces returns those of the sorted traces that have a record which is not expiring.
+func (s *Set) selectStoredTraces(ctx context.Context, traces []record.TraceDigest) ([]record.TraceDigest, error) {
+	if len(traces) == 0 {
+		return nil, nil
+	}
+	var expiring record.Position
+	if s.partition != nil {
+		expiring = record.Position{Partition: *s.partition, Offset: logpos.Offset(s.expiringThrough.Load())}
+	}
+	return s.manager.config.ExpiryLookup.SelectStoredTraces(ctx, traces, expiring)
+}
+
+// selectLinkedTraces is derivedlink.QueueConfig.SelectLinkedTraces.
+func (s *Set) selectLinkedTraces(ctx context.Context, arrivalsByTrace map[record.TraceDigest]time.Duration) ([]record.TraceDigest, error) {
+	traces, lookup := sortTraces(maps.Keys(arrivalsByTrace)), s.manager.config.ExpiryLookup
+	if lookup == nil {
 		return traces, nil
 	}
-	l.isInOutage = false
-	return retryExpiryLookup(ctx, selectStored)
+	// This bounds a backlog at about one horizon.
+	return s.selectStoredTraces(ctx, slices.DeleteFunc(traces, func(trace record.TraceDigest) bool { return !lookup.MayLinkStoredRecords(arrivalsByTrace[trace]) }))
 }
 
 // dropTracesWithLinkRows is for a Store, whose records have no owners. After a read error it drops fewer.

@@ -6,13 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/torvik/tombline/internal/base/logpos"
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
@@ -20,28 +24,55 @@ import (
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
-// countingExpiryLedger is a derivedlink.Ledger and an ExpiryLookup for which only the first trace of each call is stored.
+// countingExpiryLedger is a derivedlink.Ledger and an ExpiryLookup for which about one trace in 256 is stored.
 type countingExpiryLedger struct {
 	recordingLinkLedger
-	lookupError     error
-	isBeyondHorizon bool
-	// hasNoBudget fails ReserveTraces, and historyError MayExpireOutdatedRecords.
-	hasNoBudget                  bool
-	historyError                 error
-	lookedUpCount, retainedCount atomic.Int64
+	// lookupDelay is the duration of SelectStoredTraces, which fails while isLookupDown is set. So does MayExpireOutdatedRecords with isHistoryDown.
+	lookupDelay                                  time.Duration
+	isLookupDown, isHistoryDown, isBeyondHorizon atomic.Bool
+	// storedCount is the number of stored traces that runAfterAliasedExpiry has created.
+	storedCount                                   int64
+	lookedUpCount, retainedCount, replicatedCount atomic.Int64
 }
+
+var errLookupDown = errors.New("a partition has no leader")
+
+func isStoredTrace(trace record.TraceDigest) bool { return trace[15] == 0 }
 
 func (l *countingExpiryLedger) MayExpireOutdatedRecords(context.Context) (bool, error) {
-	return l.historyError == nil, l.historyError
+	if l.isHistoryDown.Load() {
+		return false, errLookupDown
+	}
+	return true, nil
 }
 
-func (l *countingExpiryLedger) ReserveTraces(int) bool { return !l.hasNoBudget }
+func (l *countingExpiryLedger) MayLinkStoredRecords(time.Duration) bool {
+	return !l.isBeyondHorizon.Load()
+}
 
-func (l *countingExpiryLedger) MayLinkStoredRecords(time.Duration) bool { return !l.isBeyondHorizon }
-
-func (l *countingExpiryLedger) SelectStoredTraces(_ context.Context, traces []record.TraceDigest, _ record.Position) ([]record.TraceDigest, error) {
+func (l *countingExpiryLedger) SelectStoredTraces(ctx context.Context, traces []record.TraceDigest, _ record.Position) ([]record.TraceDigest, error) {
+	if l.isLookupDown.Load() || platform.Sleep(ctx, l.lookupDelay) != nil {
+		return nil, errLookupDown
+	}
 	l.lookedUpCount.Add(int64(len(traces)))
-	return traces[:1], l.lookupError
+	return slices.DeleteFunc(slices.Clone(traces), func(trace record.TraceDigest) bool { return !isStoredTrace(trace) }), nil
+}
+
+func (l *countingExpiryLedger) ReplicateDerivedLinks(ctx context.Context, batch *ReplicatedLinkBatch) error {
+	if !batch.IsLost {
+		l.replicatedCount.Add(1)
+	}
+	return l.recordingLinkLedger.ReplicateDerivedLinks(ctx, batch)
+}
+
+// requireAllLinks fails unless the records of f have expired, and l has exactly the links of the stored traces.
+func (l *countingExpiryLedger) requireAllLinks(t *testing.T, f *fixture) {
+	t.Helper()
+	spanCount, _ := f.countStoredRows(storeDirectory)
+	if spanCount != 0 || l.storedCount == 0 || l.retainedCount.Load() != l.storedCount || l.lossCount.Load()+l.replicatedCount.Load() != 0 {
+		t.Errorf("%d spans are stored, %d traces retained, %d losses reported and %d batches replicated, expected 0, %d, 0 and 0",
+			spanCount, l.retainedCount.Load(), l.lossCount.Load(), l.replicatedCount.Load(), l.storedCount)
+	}
 }
 
 func (l *countingExpiryLedger) RetainLinks(_ context.Context, rows []record.Row, _ logpos.Sequence) error {
@@ -49,7 +80,11 @@ func (l *countingExpiryLedger) RetainLinks(_ context.Context, rows []record.Row,
 	return nil
 }
 
-const testExpiryDelay = 5 * time.Minute
+const (
+	testExpiryDelay = 5 * time.Minute
+	// smallTraceCount traces include a stored one.
+	smallTraceCount = 2000
+)
 
 // runAfterAliasedExpiry calls check a minute after the retention of traceCount traces that precede their alias, and of others with link rows.
 func runAfterAliasedExpiry(t *testing.T, counter *countingExpiryLedger, traceCount int, check func(*testing.T, *fixture)) {
@@ -63,7 +98,9 @@ func runAfterAliasedExpiry(t *testing.T, counter *countingExpiryLedger, traceCou
 				Attributes: encodeAttributes("holder", fmt.Sprint("aliased-", number)),
 			}
 			binary.BigEndian.PutUint32(span.TraceID[2:], uint32(number))
-			rows = append(rows, span)
+			if rows = append(rows, span); isStoredTrace(f.ledger.set.View().Digester().DigestTrace(&span.TraceID)) {
+				counter.storedCount++
+			}
 		}
 		require.NoError(t, buildRows(f.Store, append(rows, linkRows...), 1, watermark.Stamp{}))
 		f.ledger.extendRules(subject.KeyRule{Key: "user.id", Aliases: []string{"holder"}})
@@ -72,21 +109,26 @@ func runAfterAliasedExpiry(t *testing.T, counter *countingExpiryLedger, traceCou
 	})
 }
 
+func newLedgerInOutage() *countingExpiryLedger {
+	counter := new(countingExpiryLedger)
+	counter.isLookupDown.Store(true)
+	return counter
+}
+
 func TestExpiryRetainsOnlyMissingLinksOfStoredTraces(t *testing.T) {
 	const traceCount = maxExpiringTraceCount + 10
 	counter := &countingExpiryLedger{}
 	runAfterAliasedExpiry(t, counter, traceCount, func(t *testing.T, f *fixture) {
-		if spanCount, _ := f.countStoredRows(storeDirectory); spanCount != 0 || counter.lookedUpCount.Load() != traceCount || counter.retainedCount.Load() != 2 {
-			t.Errorf("%d spans are stored, %d traces looked up and %d retained, expected 0, %d and 2",
-				spanCount, counter.lookedUpCount.Load(), counter.retainedCount.Load(), traceCount)
+		if counter.requireAllLinks(t, f); counter.lookedUpCount.Load() != traceCount+counter.storedCount {
+			t.Errorf("%d traces are looked up, expected %d, and the %d stored ones again", counter.lookedUpCount.Load(), traceCount, counter.storedCount)
 		}
 	})
 }
 
 func TestFailedLookupDelaysExpiryByAtMostMaxExpiryDelay(t *testing.T) {
-	runAfterAliasedExpiry(t, &countingExpiryLedger{lookupError: errors.New("a partition has no leader")}, 1, func(t *testing.T, f *fixture) {
+	runAfterAliasedExpiry(t, newLedgerInOutage(), 1, func(t *testing.T, f *fixture) {
 		earlierCount, _ := f.countStoredRows(storeDirectory)
-		time.Sleep(testExpiryDelay)
+		time.Sleep(testExpiryDelay - time.Minute)
 		if spanCount, _ := f.countStoredRows(storeDirectory); earlierCount == 0 || spanCount != 0 {
 			t.Errorf("%d spans are stored during MaxExpiryDelay and %d after it, expected some and 0", earlierCount, spanCount)
 		}
@@ -94,7 +136,8 @@ func TestFailedLookupDelaysExpiryByAtMostMaxExpiryDelay(t *testing.T) {
 }
 
 func TestExpirySkipsRecordsWhoseLinkedRecordsHaveExpired(t *testing.T) {
-	counter := &countingExpiryLedger{isBeyondHorizon: true}
+	counter := &countingExpiryLedger{}
+	counter.isBeyondHorizon.Store(true)
 	runAfterAliasedExpiry(t, counter, 1, func(t *testing.T, f *fixture) {
 		if spanCount, _ := f.countStoredRows(storeDirectory); spanCount != 0 || counter.lookedUpCount.Load() != 0 {
 			t.Errorf("%d spans are stored and %d traces looked up, expected 0 and 0", spanCount, counter.lookedUpCount.Load())
@@ -102,65 +145,95 @@ func TestExpirySkipsRecordsWhoseLinkedRecordsHaveExpired(t *testing.T) {
 	})
 }
 
-func TestExceededBudgetDoesNotDelayExpiry(t *testing.T) {
-	runAfterAliasedExpiry(t, &countingExpiryLedger{lookupError: ErrExpiryBudgetExceeded}, 1, func(t *testing.T, f *fixture) {
+func TestExpiryKeepsLinksDuringALongOutage(t *testing.T) {
+	for _, isHistoryDown := range []bool{false, true} {
+		counter := newLedgerInOutage()
+		counter.isHistoryDown.Store(isHistoryDown)
+		runAfterAliasedExpiry(t, counter, smallTraceCount, func(t *testing.T, f *fixture) {
+			time.Sleep(2 * testExpiryDelay)
+			counter.isLookupDown.Store(false)
+			time.Sleep(time.Minute)
+			counter.requireAllLinks(t, f)
+		})
+	}
+}
+
+// The lookups take three times MaxExpiryDelay.
+func TestExpiryKeepsLinksAboveTheBudget(t *testing.T) {
+	counter := &countingExpiryLedger{lookupDelay: testExpiryDelay}
+	runAfterAliasedExpiry(t, counter, 2*maxExpiringTraceCount+10, func(t *testing.T, f *fixture) {
+		time.Sleep(testExpiryDelay - time.Minute)
 		if spanCount, _ := f.countStoredRows(storeDirectory); spanCount != 0 {
-			t.Errorf("%d spans are stored, expected 0", spanCount)
+			t.Errorf("%d spans are stored after MaxExpiryDelay, expected 0", spanCount)
+		}
+		time.Sleep(3 * testExpiryDelay)
+		counter.requireAllLinks(t, f)
+	})
+}
+
+func TestBacklogOfExpiredLinksEndsWithTheirLinkedRecords(t *testing.T) {
+	counter := newLedgerInOutage()
+	runAfterAliasedExpiry(t, counter, smallTraceCount, func(t *testing.T, f *fixture) {
+		time.Sleep(testExpiryDelay)
+		f.ledger.erase(f.ledger.digestSubject("user.id", "absent"))
+		counter.isBeyondHorizon.Store(true)
+		time.Sleep(time.Minute)
+		if isAcknowledged := f.Acknowledge(watermark.Unbounded).Covers(f.ledger.set.View().Stamp()); !isAcknowledged || counter.retainedCount.Load() != 0 {
+			t.Errorf("the erasure is acknowledged: %t, and %d traces are retained, expected true and 0", isAcknowledged, counter.retainedCount.Load())
 		}
 	})
 }
 
-func TestExpiryKeepsLinksDuringALongOutage(t *testing.T) {
-	const traceCount = 3
-	outage := errors.New("the controllers have no quorum")
-	for _, counter := range []*countingExpiryLedger{{lookupError: outage}, {lookupError: outage, historyError: outage}} {
-		runAfterAliasedExpiry(t, counter, traceCount, func(t *testing.T, f *fixture) {
-			time.Sleep(testExpiryDelay)
-			if spanCount, _ := f.countStoredRows(storeDirectory); spanCount != 0 || counter.retainedCount.Load() != traceCount || counter.lossCount.Load() != 0 {
-				t.Errorf("%d spans are stored, %d traces retained and %d losses reported, expected 0, %d and 0", spanCount, counter.retainedCount.Load(), counter.lossCount.Load(), traceCount)
-			}
-		})
+func TestExpiredLinksLimitTheWatermarkAndSurviveAPowerLoss(t *testing.T) {
+	counter := newLedgerInOutage()
+	runAfterAliasedExpiry(t, counter, smallTraceCount, func(t *testing.T, f *fixture) {
+		time.Sleep(testExpiryDelay)
+		available := &countingExpiryLedger{storedCount: counter.storedCount}
+		f.requireAcknowledgementAfterRestart(Config{Links: available, ExpiryLookup: available})
+		available.requireAllLinks(t, f)
+	})
+}
+
+// requireAcknowledgementAfterRestart fails unless only a copy of the store, which runs with config after a power loss, acknowledges a new erasure.
+func (f *fixture) requireAcknowledgementAfterRestart(config Config) {
+	f.ledger.erase(f.ledger.digestSubject("user.id", "absent"))
+	waitForBackgroundWork()
+	erased := f.ledger.set.View().Stamp()
+	if f.Acknowledge(watermark.Unbounded).Covers(erased) {
+		f.t.Error("the store acknowledges an erasure before the ledger has its queue")
+	}
+	restarted := openStore(f.t, f.fs.CrashClone(vfs.CrashCloneCfg{}), f.ledger, config, Options{})
+	if waitForBackgroundWork(); !restarted.Acknowledge(watermark.Unbounded).Covers(erased) {
+		f.t.Error("the restarted store does not acknowledge the erasure")
 	}
 }
 
-func TestExpiryKeepsLinksAboveTheBudget(t *testing.T) {
-	counter := &countingExpiryLedger{lookupError: ErrExpiryBudgetExceeded, hasNoBudget: true}
-	runAfterAliasedExpiry(t, counter, 1, func(*testing.T, *fixture) { time.Sleep(testExpiryDelay) })
-	var violation error
-	if counter.retainedCount.Load() == 0 {
-		violation = errors.New("0 traces are retained, expected 1")
-	}
-	require.ExpectFailure(t, "links from before an alias are lost if they expire above the lookup budget", violation)
-}
-
-func TestExpiryWithoutALookupReportsALinkLoss(t *testing.T) {
-	for _, lookupError := range []error{nil, errors.New("a partition has no leader"), ErrExpiryBudgetExceeded} {
-		counter := &countingExpiryLedger{lookupError: lookupError, hasNoBudget: true}
-		runAfterAliasedExpiry(t, counter, 1, func(t *testing.T, f *fixture) {
-			time.Sleep(testExpiryDelay)
-			if spanCount, _ := f.countStoredRows(storeDirectory); spanCount != 0 || (counter.lossCount.Load() > 0) != (lookupError != nil) {
-				t.Errorf("%d spans are stored and %d losses reported after the lookup error %v, expected no span and a loss only after an error",
-					spanCount, counter.lossCount.Load(), lookupError)
+func TestExpiryWithoutSpaceForItsLinksReportsALinkLoss(t *testing.T) {
+	counter := newLedgerInOutage()
+	runAfterAliasedExpiry(t, counter, maxExpiringTraceCount+10, func(t *testing.T, f *fixture) {
+		var hasFailed atomic.Bool
+		f.interceptWrites(func(operation errorfs.Op) error {
+			if strings.Contains(operation.Path, "derived-links") && !hasFailed.Swap(true) {
+				return syscall.ENOSPC
 			}
+			return nil
 		})
-	}
+		time.Sleep(testExpiryDelay)
+		if spanCount, _ := f.countStoredRows(storeDirectory); spanCount != 0 || counter.lossCount.Load() == 0 {
+			t.Errorf("%d spans are stored and %d losses reported, expected no span and a loss", spanCount, counter.lossCount.Load())
+		}
+	})
 }
 
 func TestUnreportedLinkLossLimitsTheWatermarkAndSurvivesAPowerLoss(t *testing.T) {
-	counter := &countingExpiryLedger{lookupError: ErrExpiryBudgetExceeded}
+	counter := new(countingExpiryLedger)
 	counter.isUnavailable = true
-	runAfterAliasedExpiry(t, counter, 1, func(t *testing.T, f *fixture) {
-		f.ledger.erase(f.ledger.digestSubject("user.id", "aliased-0"))
-		waitForBackgroundWork()
-		erased := f.ledger.set.View().Stamp()
-		if f.Acknowledge(watermark.Unbounded).Covers(erased) {
-			t.Error("the store acknowledges an erasure before the ledger has the loss")
-		}
+	runAfterAliasedExpiry(t, counter, 0, func(t *testing.T, f *fixture) {
+		f.derivedLinks.AddLoss()
+		require.NoError(t, f.storeDerivedLinks())
 		available := new(recordingLinkLedger)
-		restarted := openStore(t, f.fs.CrashClone(vfs.CrashCloneCfg{}), f.ledger, Config{Links: available}, Options{})
-		waitForBackgroundWork()
-		if isAcknowledged := restarted.Acknowledge(watermark.Unbounded).Covers(erased); available.lossCount.Load() != 1 || !isAcknowledged {
-			t.Errorf("the ledger has %d losses and the erasure is acknowledged: %t, expected 1 and true", available.lossCount.Load(), isAcknowledged)
+		if f.requireAcknowledgementAfterRestart(Config{Links: available}); available.lossCount.Load() != 1 {
+			t.Errorf("the ledger has %d losses, expected 1", available.lossCount.Load())
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -107,7 +108,9 @@ type setComponents struct {
 	verifier     verifier
 	removals     removalRecorder
 	derivedLinks *derivedlink.Queue
-	tasks        taskRunner
+	// expiringThrough is the last offset that was passed to RetainExpiringLinks.
+	expiringThrough atomic.Uint64
+	tasks           taskRunner
 }
 
 // newSet returns a Set without a segment, and reads no file.
@@ -132,7 +135,7 @@ func (m *Manager) newSet(directory string, options SetOptions) *Set {
 		verifier: verifier{set: s},
 		removals: removalRecorder{set: s},
 		derivedLinks: derivedlink.NewQueue(derivedlink.QueueConfig{
-			Committer: m.linkCommitter, Directory: s.directory, IsSpill: options.isSpill, ScanLinkRows: s.scanPartitionLinks,
+			Committer: m.linkCommitter, Directory: s.directory, IsSpill: options.isSpill, ScanLinkRows: s.scanPartitionLinks, SelectLinkedTraces: s.selectLinkedTraces,
 			OnGroupAdded: s.wakeup.Notify, OnGroupsDeleted: m.changed.Notify,
 		}),
 		tasks: taskRunner{set: s},

@@ -31,7 +31,7 @@ const (
 type RetainedLinksUpdate struct {
 	Added   []byte `json:"added,omitempty"`
 	Deleted []byte `json:"deleted,omitempty"`
-	// CheckedSequence and AddedAt, as in ShareTracesRequest, are those of Added.
+	// CheckedSequence and AddedAt are those of Added. AddedAt is an uptime at or after the arrival of their records.
 	CheckedSequence logpos.Sequence `json:"checked_sequence,omitempty"`
 	AddedAt         time.Duration   `json:"expires_at,omitempty"`
 }
@@ -106,6 +106,18 @@ func deleteRetainedLinks(tx *control.Tx, entries []byte) error {
 		tx.Delete(deleted.makeTraceKey())
 	}
 	return nil
+}
+
+// SelectEarlierEntries returns those of a concatenation of entries that the ledger has with an AddedAt before uptime.
+func SelectEarlierEntries(reader control.Reader, entries []byte, uptime time.Duration) (earlier []byte, _ error) {
+	for entry := range slices.Chunk(entries, RetainedEntryBytes) {
+		if addedAt, exists, err := reader.Get(DecodeRetainedLink(entry).makeSubjectKey()); err != nil {
+			return nil, err
+		} else if exists && time.Duration(GetLastNumber(addedAt)) < uptime {
+			earlier = append(earlier, entry...)
+		}
+	}
+	return earlier, nil
 }
 
 // ListExpiredEntries returns those of the oldest retained links that were added before uptime, up to MaxCommandRetainedCount.
