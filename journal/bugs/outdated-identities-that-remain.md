@@ -12,7 +12,13 @@
 
 Waiting for the finalization would block every later erasure, in each cluster with a rule change in its retention. But the gate was needless. Release 0.4.0 ignores unknown fields of this one request, and responds with what the records name and their stored owners. The leader takes all of that for named, so a node of 0.4.0 can keep an identity and cannot withdraw one.
 
-MIXED
+On three processes with data of 0.4.0, 20 such traces and 40 with a real veto, one run each:
+
+| Nodes, at cluster version 2 | Addresses that stayed | Vetoed records that stayed |
+|---|--:|--:|
+| All upgraded, before the fix | 20 | 40 |
+| All upgraded | 0 | 40 |
+| Only the controller leader upgraded | 20 | 40 |
 
 While a node of 0.4.0 runs, it can be the leader and complete the erasure by itself, so no later release can fix that period. The changelog lists those receipts. The second read now has [its cost](../decisions/withdrawn-identities.md#cost) before the finalization too.
 

@@ -14,4 +14,8 @@
 
 **Cost.** About 20 bytes for each dropped subject of a shared trace, and one retained link row for each trace that becomes shared after its first round. A command that has a kept trace scans the open tombstones.
 
-**What remains.** The subjects of dropped records are kept for the horizon only. Keeping them for the retention would store, for a month, the riders of a service whose records the operator has refused. One command records at most 32,768 kept traces, so thousands of repetitions of one subject are undercounted.
+**Dropped records after the horizon.** Their subjects were first kept for the horizon only, to spare the disk a month of a refused service. That is a cost, and left the count wrong. A round now retains every row with replaced subjects, which also removes the distinction between two kinds of them. It cannot retain only those of traces with a stored record, because that record can follow in a later round. `TestReceiptCountsASharedTraceWhoseDroppedRidersHaveExpired` was the expected failure.
+
+That keeps 16 bytes and an index entry for each subject, shared trace and round, for the retention instead of 12 hours. By computation, the realistic workload has 0.018 of them for each trace. A dropped flood of shared traces grows by them for a month.
+
+**What remains.** A trace that only an export still has is not counted: its holder reports no kept trace, which would be a new message. `TestReceiptCountsASharedTraceThatOnlyAnExportHas` is the expected failure. One command records at most 32,768 kept traces, so thousands of repetitions of one subject are undercounted.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -36,41 +35,29 @@ func TestRemovedIdentityOfEarlierRulesVetoesNoMention(t *testing.T) {
 	require.ExpectFailure(t, "an identity of earlier rules whose record is gone still vetoes a mention", violation)
 }
 
-func TestReceiptCountsASharedTraceWhoseDroppedRidersHaveExpired(t *testing.T) {
-	const linkHorizon = time.Minute
+func TestReceiptCountsASharedTraceThatOnlyAnExportHas(t *testing.T) {
+	const retention = time.Minute
 	configure := func(o *Options) {
-		o.Config.RegroupInterval, o.Config.RegroupDelay, o.Config.Window, o.Config.LinkHorizon = 2*time.Second, time.Second, 10*time.Second, linkHorizon
+		o.Config.RegroupInterval, o.Config.RegroupDelay, o.Config.Retention, o.Config.LinkHorizon = 2*time.Second, time.Second, retention, retention/4
 	}
 	var violation error
 	runConfiguredCluster(t, configure, func(t *testing.T, c configuredCluster) {
-		countKeptTraces := func(rider string) uint64 {
-			signed, err := c.admin.GetReceipt(t.Context(), c.eraseSubject("user.id", rider, "CASE-"+rider[2:]).ID)
-			require.NoError(t, err)
-			return decodeJSON[client.Receipt](t, signed.Receipt).KeptSharedTraceCount
-		}
-		c.changeRules(c.admin.DropService(t.Context(), client.ServiceDropRequest{Name: "noisy"}))
 		resources := []string{formatServiceLogs("jobs", 1, "", 1)}
 		for index := range link.MaxValueCount + 2 {
-			resources = append(resources, formatServiceLogs("noisy", 1, fmt.Sprint("r-", index), 1))
+			resources = append(resources, formatServiceLogs("jobs", 1, fmt.Sprint("r-", index), 1))
 		}
-		c.requireResponse("rejected", "job", resources...)
-		if count := countKeptTraces("r-0"); count != 1 {
-			t.Fatalf("a receipt within the horizon counts %d kept traces, expected 1", count)
+		c.requireResponse("{}", "job", resources...)
+		exportID := createLogExport(t, c)
+		time.Sleep(3 * retention)
+		c.requireLogCount(0)
+		if count := c.eraseAndCountKeptTraces("r-0"); count != 1 {
+			violation = fmt.Errorf("the receipt counts %d kept traces, expected 1", count)
 		}
-
-		// Link rows expire in rounds, which need records.
-		const fillerCount = 4
-		for index := range fillerCount {
-			time.Sleep(linkHorizon / 2)
-			c.requireResponse("{}", fmt.Sprint("filler-", index), formatServiceLogs("jobs", 2+index, "", 1))
+		if rowCount := waitForExport(t, c, exportID).RowCount; int(rowCount) != len(resources)-1 {
+			t.Errorf("the export has %d rows, expected %d", rowCount, len(resources)-1)
 		}
-		time.Sleep(linkHorizon / 2)
-		if count := countKeptTraces("r-1"); count != 1 {
-			violation = fmt.Errorf("a receipt after the horizon counts %d kept traces, expected 1", count)
-		}
-		c.requireLogCount(1 + fillerCount)
 	})
-	require.ExpectFailure(t, "a receipt omits a shared trace whose naming record was dropped over one horizon ago", violation)
+	require.ExpectFailure(t, "a receipt omits a shared trace that only an export has", violation)
 }
 
 func TestLedgerForgetsTheExpiredLinksOfAnErasedSender(t *testing.T) {

@@ -57,12 +57,11 @@ type previewCluster struct {
 	// descriptions has the trace, the service and the body of each label that was sent.
 	descriptions map[string]string
 	// firstTrace is the lowest trace of the next batches.
-	firstTrace    int
-	hasRuleChange bool
+	firstTrace int
 }
 
 func startPreviewCluster(base *restorableCluster, seed uint64) *previewCluster {
-	c := &previewCluster{configuredCluster{base, map[string]*separateNode{}}, rand.New(rand.NewPCG(seed, 0)), new(atomic.Int64), map[string]string{}, 1, false}
+	c := &previewCluster{configuredCluster{base, map[string]*separateNode{}}, rand.New(rand.NewPCG(seed, 0)), new(atomic.Int64), map[string]string{}, 1}
 	regroupInterval := []time.Duration{2 * time.Second, 2 * time.Second, 20 * time.Second, 0}[seed%4]
 	c.configure = func(o *Options) {
 		o.Config.Partitions, o.Config.DiskReserve = 2, 1<<20
@@ -124,7 +123,6 @@ func (c *previewCluster) runRandomSteps(stepCount int) {
 			addition := previewRuleChanges[c.random.IntN(len(previewRuleChanges))]
 			c.t.Logf("after batch %d: rules %+v", c.batchCount, addition)
 			c.addRules("a", addition)
-			c.hasRuleChange = true
 		case kind < 4:
 			time.Sleep(time.Duration(c.random.IntN(8000)) * time.Millisecond)
 		default:
@@ -194,9 +192,7 @@ func (c *previewCluster) compareErasure() {
 	if filed.Rows[0].Replayed {
 		return
 	}
-	// The receipt can be too low after a rule change: see TestKeptTraceOfADroppedRecordIsCountedAfterARuleChange.
-	isKnownIssue := c.hasRuleChange && erasure.KeptSharedTraceCount < *row.KeptSharedTraceCount
-	if isWrong(*row.KeptSharedTraceCount, erasure.KeptSharedTraceCount) && !isKnownIssue {
+	if isWrong(*row.KeptSharedTraceCount, erasure.KeptSharedTraceCount) {
 		c.t.Errorf("the dry run of %s counts %d kept traces, and the receipt %d", line, *row.KeptSharedTraceCount, erasure.KeptSharedTraceCount)
 	}
 	if count := erasure.RemovedRecordCount; count != nil && (*count > removedCount || *count < removedCount && !erasure.RemovedRecordCountIsLowerBound) {

@@ -35,3 +35,15 @@ func TestNoTwoLongerKeysShareACount(t *testing.T) {
 	}
 	require.ExpectFailure(t, "two longer keys can share one count of values", violation)
 }
+
+// No later rule can therefore tell from a link row which of the two keys a removed record has had.
+func TestOwnerOfALongerKeyDoesNotDetermineThatKey(t *testing.T) {
+	matcher := newMatcher(t, subject.Rules{})
+	driver := makeAttributeRow("driver_user_id", "48213007")
+	for index := range 1000 {
+		if other := makeAttributeRow(fmt.Sprintf("role%d_user_id", index), "48213007"); slices.Equal(matcher.AppendNamedSubjects(nil, &other), matcher.AppendNamedSubjects(nil, &driver)) {
+			return
+		}
+	}
+	t.Error("no other key has the owners of driver_user_id, expected one among 1,000")
+}

@@ -98,7 +98,7 @@ func (j *join) deferMentions(trace *traceState, owners []record.Owner) []record.
 func (j *join) countLaterMentions(pace func()) {
 	for digest, mentions := range j.laterMentions {
 		trace := j.table.findTrace(&digest)
-		j.table.setOwners(trace, j.groups.MergeLaterRead(j.table.getOwners(trace), mentions), mentions, j.table.getOwners(trace))
+		j.table.setOwners(trace, j.groups.MergeLaterRead(j.table.getOwners(trace), mentions), mentions)
 		pace()
 	}
 }

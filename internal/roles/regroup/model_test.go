@@ -199,7 +199,9 @@ func (c *testCluster) checkAgainstModel() {
 	}
 	linkedRiders := map[record.TraceDigest][]int{}
 	for _, row := range c.readShards(rank, record.Links) {
-		if linkedRiders[row.TraceID] = append(linkedRiders[row.TraceID], listRiders(row.Owners)...); row.Position.Partition == 0 {
+		// Discovery also finds a subject behind the shared marker.
+		subjects := slices.DeleteFunc(slices.Clone(row.Owners), func(owner record.Owner) bool { return link.GetKind(owner) != link.Subject })
+		if linkedRiders[row.TraceID] = append(linkedRiders[row.TraceID], listRiders(subjects)...); row.Position.Partition == 0 {
 			links[row.TraceID] = append(links[row.TraceID], row)
 		}
 	}

@@ -2,6 +2,7 @@ package regroup
 
 import (
 	"bytes"
+	"maps"
 	"math"
 	"math/bits"
 	"slices"
@@ -27,7 +28,7 @@ type traceTable struct {
 	traces []traceState
 	// owners holds the owner lists. A list that changes is appended again.
 	owners, scratch []record.Owner
-	// displaced holds the subjects that a shared marker has replaced, with true for the owners of earlier rounds.
+	// displaced holds the subjects that a shared marker has replaced.
 	displaced map[record.TraceDigest]map[record.Owner]bool
 	// loadedBits keeps the compiler from removing the loads of prefetch.
 	loadedBits uint64
@@ -120,14 +121,12 @@ func (t *traceTable) getOwners(trace *traceState) []record.Owner {
 	return t.owners[trace.ownerStart:trace.ownerEnd]
 }
 
-// setOwners replaces the owner list of trace with owners, into which that list, added and stored were merged.
-// The rows of earlier rounds may have the subjects of stored as their owners.
-func (t *traceTable) setOwners(trace *traceState, owners, added, stored []record.Owner) {
+// setOwners replaces the owner list of trace with owners, into which that list and added were merged.
+func (t *traceTable) setOwners(trace *traceState, owners, added []record.Owner) {
 	for _, marker := range owners {
 		if link.GetKind(marker) == link.Shared {
-			t.addDisplaced(trace, marker.Key, t.getOwners(trace), false)
-			t.addDisplaced(trace, marker.Key, added, false)
-			t.addDisplaced(trace, marker.Key, stored, true)
+			t.addDisplaced(trace, marker.Key, t.getOwners(trace))
+			t.addDisplaced(trace, marker.Key, added)
 		}
 	}
 	if t.scratch = owners; !slices.Equal(owners, t.getOwners(trace)) {
@@ -136,7 +135,7 @@ func (t *traceTable) setOwners(trace *traceState, owners, added, stored []record
 	}
 }
 
-func (t *traceTable) addDisplaced(trace *traceState, key record.KeyID, owners []record.Owner, isStored bool) {
+func (t *traceTable) addDisplaced(trace *traceState, key record.KeyID, owners []record.Owner) {
 	for _, owner := range owners {
 		if owner.Key != key || link.GetKind(owner) != link.Subject {
 			continue
@@ -144,7 +143,7 @@ func (t *traceTable) addDisplaced(trace *traceState, key record.KeyID, owners []
 		if t.displaced[trace.digest] == nil {
 			t.displaced[trace.digest] = map[record.Owner]bool{}
 		}
-		t.displaced[trace.digest][owner] = t.displaced[trace.digest][owner] || isStored
+		t.displaced[trace.digest][owner] = true
 	}
 }
 
@@ -162,7 +161,7 @@ func (trace *traceState) observeArrival(owners []record.Owner, arrivalSeconds ui
 // addLink adds a link row of a partition.
 func (t *traceTable) addLink(trace *traceState, owners []record.Owner, arrivalSeconds uint32) {
 	trace.observeArrival(owners, arrivalSeconds)
-	t.setOwners(trace, link.MergeOwners(append(t.scratch[:0], t.getOwners(trace)...), owners), owners, nil)
+	t.setOwners(trace, link.MergeOwners(append(t.scratch[:0], t.getOwners(trace)...), owners), owners)
 }
 
 // addHistory adds the newest link row of trace in the link shards, after all other link rows. Its
@@ -176,7 +175,7 @@ func (t *traceTable) addHistory(trace *traceState, previous *historyRow, round l
 	}
 	trace.observeArrival(previous.owners, previous.arrivalSeconds)
 	trace.roundSpan, t.hasHistory = uint32(min(round-previous.firstRound, math.MaxUint32)), true
-	t.setOwners(trace, merged, nil, previous.owners)
+	t.setOwners(trace, merged, previous.owners)
 }
 
 // addLateMarkers marks as late, after addHistory, the subjects of each trace whose rows get no owners in round.
@@ -198,7 +197,7 @@ func (t *traceTable) addLateMarkers(round layout.Round, omitsOwners func(*traceS
 				hasOmittedOwners = hasOmittedOwners || !link.IsShared(marked, link.PersonKey)
 			}
 		}
-		t.setOwners(trace, marked, nil, nil)
+		t.setOwners(trace, marked, nil)
 	}
 	return hasOmittedOwners
 }
@@ -218,21 +217,11 @@ func (t *traceTable) fillLinkRow(row *record.Row, trace *traceState, round layou
 // fillLinkRow. Sources and abandoned runs still have those subjects, and lose one only by a link
 // tombstone, so discovery must find it here. Position.Partition numbers these rows from 1.
 func (t *traceTable) appendDisplacedRows(dst []record.Row, row record.Row) []record.Row {
-	for _, isStored := range [...]bool{false, true} {
-		var subjects []record.Owner
-		for subject, isOwner := range t.displaced[row.TraceID] {
-			if isOwner == isStored {
-				subjects = append(subjects, subject)
-			}
-		}
-		for _, row.Owners = range link.SplitDisplaced(subjects) {
-			// The marker retains the row. No store derives the link of a stored owner, by which a receipt would count the trace.
-			if isStored {
-				row.Owners = link.InsertSharedMarker(row.Owners, row.Owners[0].Key)
-			}
-			row.Position.Partition++
-			dst = append(dst, row)
-		}
+	for _, row.Owners = range link.SplitDisplaced(slices.Collect(maps.Keys(t.displaced[row.TraceID]))) {
+		// The marker retains the row. No store derives the link of a stored owner or a dropped record, by which a receipt would count the trace.
+		row.Owners = link.InsertSharedMarker(row.Owners, row.Owners[0].Key)
+		row.Position.Partition++
+		dst = append(dst, row)
 	}
 	return dst
 }
