@@ -28,6 +28,13 @@ Only during the scan, and for traces from before the upgrade:
 - Their linked records are readable until the scan ends. Before, those with a stored owner were hidden at the 202. The manual promises their removal by the completion, which already waited for the scan.
 - Each such trace of an erased rider takes a release, three keys of a retained link and about 60 bytes of a derived link in the control log, beside the link tombstone that it took before. None of these expires during the scan.
 
+For a rider with 10,000 such traces, a cluster of three nodes in one process used this CPU time, in three alternating runs on a busy machine. Nothing was measured at full size, where a filing will more often need its retries after a 503.
+
+| | Filing | Until the completion |
+|---|---|---|
+| Before | 120, 212 and 172 ms | 655, 654 and 664 ms |
+| Now | 381, 515 and 453 ms | 2,140, 2,233 and 2,341 ms |
+
 After any rule change, a filing adds the three keys for each shared trace of its subjects, until their discovery.
 
 ## What remains
